@@ -44,6 +44,8 @@ class Engine : private flow::Gather::Port {
 
   flow::JobId run(std::unique_ptr<flow::Job> job);
   void cancel(flow::JobId job, const Error& reason);
+  // False while the node is known to be down or silent.
+  [[nodiscard]] bool answers(NodeId node) { return gather_.answers(node); }
   // Connects to the nodes ahead of the first job.
   void connect(const catalog::Layout& layout);
 

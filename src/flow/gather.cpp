@@ -48,6 +48,7 @@ struct Gather::Run {
   Duration overdue{};
   Duration going_for{};
   Duration stalled_for{};
+  Tail tail;
 
   void fail(const Error& error) {
     if (!outcome) outcome = std::unexpected(error);
@@ -125,7 +126,7 @@ void Gather::on_declined(NodeId node, const wire::Declined& declined) {
       token->lacks |= 1 << token->side;
     }
     refund(*run, *lane, 1);
-    run->again.push_back(*token);
+    take_back(*run, *token);
   }
 }
 
@@ -142,6 +143,8 @@ Result<> Gather::on_answers(NodeId node, JobId job, ByteView answers) {
     const std::optional<Token> token = lane->take(header.extent);
     if (!token) continue;
     refund(*run, *lane, 1);
+    if (token->twin) drop_twin(*run, *token);
+    ration_.earn();
     --run->remaining;
     // Progress buys a fetch more time. A slice has one deadline for as long as any extent is wanting.
     if (token->was_stuck && (--run->troubled == 0 || run->job->order.leaf == wire::Leaf::fetch))
@@ -158,12 +161,31 @@ void Gather::refund(Run& run, Lane& lane, std::size_t tokens) {
   out_bytes_ -= tokens * run.job->answer_bytes;
 }
 
+// The other holder's answer is no longer wanted.
+void Gather::drop_twin(Run& run, const Token& token) {
+  Lane& lane = *run.lane(run.holders(token)[1 - token.side]);
+  MT_CHECK(lane.take(token.extent));
+  refund(run, lane, 1);
+  lane.abandoned = true;
+}
+
+// A token that has left its lane unanswered is routed again, unless its twin is still out.
+void Gather::take_back(Run& run, const Token& token) {
+  if (!token.twin) return run.again.push_back(token);
+  for (Token& twin : run.lane(run.holders(token)[1 - token.side])->open()) {
+    if (twin.extent != token.extent) continue;
+    twin.twin = false;
+    twin.lacks |= token.lacks;
+    return;
+  }
+}
+
 // Stops waiting for the lane's node. With `avoid`, its tokens prefer their other holders, once.
 void Gather::recall(Run& run, Lane& lane, bool avoid) {
   for (Token token : lane.take_all()) {
     if (avoid && token.late == 0) token.late = 1 << token.side;
     refund(run, lane, 1);
-    run.again.push_back(token);
+    take_back(run, token);
     lane.abandoned = true;
   }
 }
@@ -180,7 +202,7 @@ bool Gather::usable(const Token& token, const Holders& holders, int side) {
 
 // Of two usable holders. An extent stays with the preferred one, so that it is cached once, unless there
 // is a reason to move it.
-int Gather::choose(const Run& run, const Token& token, const Holders& holders) {
+int Gather::prefer(const Run& run, const Token& token, const Holders& holders) {
   if (token.late != 0) return token.late & 1;
   const std::uint64_t key = run.key(token.extent);
   const std::uint32_t share = health_.node(holders[0]).share;
@@ -192,29 +214,39 @@ int Gather::choose(const Run& run, const Token& token, const Holders& holders) {
              : 0;
 }
 
-void Gather::route(Run& run, Token token, const Holders& holders) {
+// The side to ask, if either holder is usable.
+std::optional<int> Gather::choose(const Run& run, const Token& token, const Holders& holders) {
   const bool first = usable(token, holders, 0);
   const bool second = usable(token, holders, 1);
-  if (!first && !second && !run.job->needs(token.extent)) {
+  if (!first && !second) return std::nullopt;
+  return first && second ? prefer(run, token, holders) : static_cast<int>(second);
+}
+
+void Gather::route(Run& run, Token token, const Holders& holders) {
+  if (const std::optional<int> side = choose(run, token, holders)) {
+    token.side = *side;
+    token.insist = token.late != 0 || !shift_replicas_ || !usable(token, holders, 1 - *side);
+    assign(run, token, holders[*side]);
+  } else if (!run.job->needs(token.extent)) {
     --run.remaining;
-  } else if (!first && !second) {
+  } else {
     if (run.stuck.empty() && !token.was_stuck) run.job->on_stuck();
     run.troubled += token.was_stuck ? 0 : 1;
     token.was_stuck = true;
     run.stuck.push_back(token);
-  } else {
-    token.side = first && second ? choose(run, token, holders) : static_cast<int>(second);
-    token.insist = !first || !second || token.late != 0 || !shift_replicas_;
-    Lane* lane = run.lane(holders[token.side]);
-    if (lane == nullptr) {
-      Health::Node& node = health_.node(holders[token.side]);
-      lane = &run.lanes.try_emplace(node.id, node, run.extents.size() * 3 / 2 / health_.size()).first->second;
-    }
-    lane->add(token);
-    ++lane->node->owed;
-    ++run.in_flight;
-    out_bytes_ += run.job->answer_bytes;
   }
+}
+
+void Gather::assign(Run& run, const Token& token, NodeId node) {
+  Lane* lane = run.lane(node);
+  if (lane == nullptr) {
+    Health::Node& asked = health_.node(node);
+    lane = &run.lanes.try_emplace(node, asked, run.extents.size() * 3 / 2 / health_.size()).first->second;
+  }
+  lane->add(token);
+  ++lane->node->owed;
+  ++run.in_flight;
+  out_bytes_ += run.job->answer_bytes;
 }
 
 // Splits the job, and first routes the extents that have no holder up, so that it is held from the start.
@@ -248,6 +280,10 @@ void Gather::release(JobId id, Run& run) {
             .subspan(run.released, std::min({room, kRouteBatch, run.extents.size() - run.released}));
     for (const Holders& holders : run.job->route(next)) route(run, {run.extents[run.released++]}, holders);
   }
+  send(id, run);
+}
+
+void Gather::send(JobId id, Run& run) {
   std::array<std::vector<ExtentId>, 2> batches;
   for (auto& [node, lane] : run.lanes) {
     for (const Token& token : lane.take_unsent()) batches[token.insist ? 1 : 0].push_back(token.extent);
@@ -264,11 +300,7 @@ void Gather::read_ahead(Run& run) {
   boost::unordered_flat_map<NodeId, std::vector<ExtentId>> batches;
   for (auto extent = extents.begin(); const Holders& holders : run.job->route(extents)) {
     const Token token{*extent++};
-    const bool first = usable(token, holders, 0);
-    const bool second = usable(token, holders, 1);
-    if (first || second)
-      batches[holders[first && second ? choose(run, token, holders) : static_cast<int>(second)]].push_back(
-          token.extent);
+    if (const auto side = choose(run, token, holders)) batches[holders[*side]].push_back(token.extent);
   }
   wire::Order order = run.job->order;
   order.leaf = wire::Leaf::prefetch;
@@ -292,12 +324,38 @@ void Gather::watch_stuck(Run& run, Duration waited, bool behind_stuck) {
   }
 }
 
+// Asks the other holders too for all that is still out. The first answer for an extent counts.
+void Gather::hedge(JobId id, Run& run) {
+  std::vector<std::pair<Token, NodeId>> twins;
+  for (auto& [node, lane] : run.lanes) {
+    for (Token& token : lane.open()) {
+      const Holders holders = run.holders(token);
+      if (token.insist || !usable(token, holders, 1 - token.side)) continue;
+      token.twin = true;
+      twins.emplace_back(token, holders[1 - token.side]).first.side ^= 1;
+    }
+    if (!lane.empty()) health_.doubt(*lane.node, ticked_at_);
+  }
+  for (const auto& [token, node] : twins) assign(run, token, node);
+  run.job->stats.moved_extents += twins.size();
+  send(id, run);
+}
+
+void Gather::watch_tail(JobId id, Run& run, Duration listened) {
+  if (!run.begun || run.job->order.leaf != wire::Leaf::cut) return;
+  const bool all_asked = run.in_flight >= run.remaining;
+  const std::size_t owing =
+      std::ranges::count_if(run.lanes, [](const auto& entry) { return !entry.second.empty(); });
+  if (run.tail.lags(listened, all_asked ? owing : 0, run.lanes.size()) && ration_.spend(run.in_flight))
+    hedge(id, run);
+}
+
 void Gather::watch_stalled(Run& run, Duration listened) {
   if (run.in_flight == 0) return;
   const bool was_moving = run.stalled_for < kStallHedge;
   if (!crosses(run.stalled_for, listened, kStallHedge)) return;
   if (run.stalled_for >= kStallLimit)
-    return run.fail({Code::unavailable, "the nodes answer but their disks do not"});
+    return run.fail({Code::overloaded, "the nodes answer, but have sent nothing of this request for 20 s"});
   if (!was_moving || !shift_replicas_) return;
   for (auto& [node, lane] : run.lanes) recall(run, lane, true);
 }
@@ -339,7 +397,9 @@ void Gather::tick(Time now, bool listening) {
     watch_stuck(*run, health_.any_silent() ? listened : passed, waiting);
     // Nodes serve a client's jobs in order, so one is not stalled while it, or an older one, is answered.
     if (id >= oldest_answered_) run->stalled_for = {};
-    if (!run->outcome) watch_stalled(*run, listened);
+    if (run->outcome) continue;
+    watch_tail(id, *run, listened);
+    watch_stalled(*run, listened);
   }
   oldest_answered_ = std::numeric_limits<JobId>::max();
   if (moved_[0].size() > kMaxMoved || now - moved_since_ > 30s) {

@@ -11,10 +11,12 @@
 #include <limits>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "flow/health.h"
+#include "flow/hedge.h"
 #include "flow/lane.h"
 #include "wire/frames.h"
 
@@ -79,6 +81,7 @@ class Gather {
   void pump(Time now, bool listening = true);
 
   [[nodiscard]] bool idle() const { return runs_.empty(); }
+  [[nodiscard]] bool answers(NodeId node) { return health_.node(node).state == Health::State::up; }
   // Null once the job has ended.
   [[nodiscard]] Job* find(JobId job) const;
 
@@ -90,13 +93,20 @@ class Gather {
   void release(JobId id, Run& run);
   void route(Run& run, Token token, const Holders& holders);
   [[nodiscard]] bool usable(const Token& token, const Holders& holders, int side);
-  [[nodiscard]] int choose(const Run& run, const Token& token, const Holders& holders);
+  [[nodiscard]] int prefer(const Run& run, const Token& token, const Holders& holders);
+  [[nodiscard]] std::optional<int> choose(const Run& run, const Token& token, const Holders& holders);
+  void assign(Run& run, const Token& token, NodeId node);
+  void send(JobId id, Run& run);
+  void hedge(JobId id, Run& run);
+  void drop_twin(Run& run, const Token& token);
+  static void take_back(Run& run, const Token& token);
   void read_ahead(Run& run);
   void refund(Run& run, Lane& lane, std::size_t tokens);
   void recall(Run& run, Lane& lane, bool avoid);
   void leave(const Health::Node& node);
   void tick(Time now, bool listening);
   void watch_stuck(Run& run, Duration waited, bool behind_stuck);
+  void watch_tail(JobId id, Run& run, Duration listened);
   void watch_stalled(Run& run, Duration listened);
   void end(JobId id, std::unique_ptr<Run> run);
   [[nodiscard]] Error unavailable(const Run& run);
@@ -108,6 +118,7 @@ class Gather {
   std::size_t out_bytes_ = 0;
   JobId next_id_ = 1;
   std::map<JobId, std::unique_ptr<Run>> runs_;
+  HedgeRation ration_;
   Time ticked_at_;
   JobId oldest_answered_ = std::numeric_limits<JobId>::max();  // Since the last tick.
   // Extents that a slow disk turned away. They stay with their other holder, which now has them cached.

@@ -1,6 +1,7 @@
 #include "flow/health.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace microtome::flow {
 namespace {
@@ -9,6 +10,7 @@ constexpr Duration kLeastPatience = 60ms;
 constexpr Duration kLag = 100ms;          // Bytes that come this long after an unanswered ping have queued.
 constexpr Duration kCrowded = 250ms;      // How long such evidence counts.
 constexpr Duration kPingInterval = 60ms;  // While a node owes answers.
+constexpr int kSamplesPerTick = 4;        // Pings to talking nodes. All of them would add to a backlog.
 constexpr Duration kLongestWarmUp = 3s;
 
 }  // namespace
@@ -46,6 +48,12 @@ void Health::lost(Node& node, Time now) {
   set_state(node, State::down, now);
 }
 
+void Health::doubt(Node& node, Time now) {
+  if (std::exchange(node.pinged, true)) return;
+  node.pinged_at = now;
+  port_.ping(node.id);
+}
+
 void Health::set_state(Node& node, State state, Time now) {
   absent_count_ -= node.state != State::up ? 1 : 0;
   absent_count_ += state != State::up ? 1 : 0;
@@ -68,6 +76,7 @@ void Health::hurry(Duration patience) {
 
 std::vector<Health::Node*> Health::advance(Time now, Duration passed, Duration listened, bool waiting) {
   std::vector<Node*> given_up;
+  int samples = 0;
   for (const auto& [id, entry] : nodes_) {
     Node& node = *entry;
     if (node.state != State::up) {
@@ -77,16 +86,16 @@ std::vector<Health::Node*> Health::advance(Time now, Duration passed, Duration l
     if (node.share < kWholeShare)
       node.share =
           std::min<std::int64_t>(kWholeShare, kWholeShare * (now - node.changed_at) / (node.warm_up + 1ms));
-    node.silence = node.owed > 0 ? node.silence + listened : Duration{};
+    node.silence = node.owed > 0 || node.pinged ? node.silence + listened : Duration{};
     node.unpinged_for = node.owed > 0 && !node.pinged ? node.unpinged_for + passed : Duration{};
     if (node.silence >= patience(node)) {
       set_state(node, State::silent, now);
       node.probed_at = now;
       given_up.push_back(&node);
-    } else if (!node.pinged && (node.silence >= patience(node) / 2 || node.unpinged_for >= kPingInterval)) {
-      node.pinged = true;
-      node.pinged_at = now;
-      port_.ping(id);
+    } else if (node.silence >= patience(node) / 2) {
+      doubt(node, now);
+    } else if (node.unpinged_for >= kPingInterval && samples++ < kSamplesPerTick) {
+      doubt(node, now);
     }
   }
   return given_up;

@@ -60,6 +60,8 @@ class Health {
   bool heard(Node& node, Time now);
   static void ponged(Node& node) { node.pinged = false; }
   void lost(Node& node, Time now);
+  // Pings the node, so that its silence goes on counting if others answer in its place.
+  void doubt(Node& node, Time now);
 
   // Whether silence means anything now. It does not while replies queue on this client's own link.
   [[nodiscard]] bool can_hear(Time now) const { return now >= crowded_until_; }

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <utility>
 #include <vector>
@@ -11,8 +12,9 @@
 
 namespace microtome::flow {
 
-// One extent of one job. It is in one place at a time, so an answer that does not find it in the
-// answering node's lane is late or repeated, and is dropped.
+// One extent of one job. It is in one place at a time, or as twins in both holders' lanes, and an answer
+// takes it from everywhere. So one that does not find it in its node's lane is late or repeated, and is
+// dropped.
 struct Token {
   ExtentId extent = 0;
   std::uint8_t side : 1 = 0;   // Which holder was asked.
@@ -21,6 +23,7 @@ struct Token {
   bool insist : 1 = false;
   bool was_stuck : 1 = false;
   bool gone : 1 = false;
+  bool twin : 1 = false;
 };
 
 // Answers come mostly in the order of asking, so a cursor finds them without the cache misses of a hash
@@ -28,6 +31,12 @@ struct Token {
 class Lane {
  public:
   Lane(Health::Node& asked, std::size_t expected) : node(&asked) { tokens_.reserve(expected); }
+
+  [[nodiscard]] bool empty() const { return first_open_ == tokens_.size(); }
+  [[nodiscard]] auto open() {
+    return std::span(tokens_).subspan(first_open_) |
+           std::views::filter([](const Token& token) { return !token.gone; });
+  }
 
   void add(Token token) { tokens_.push_back(token); }
   // The tokens added since the last call.
@@ -38,8 +47,8 @@ class Lane {
   std::optional<Token> take(ExtentId extent) {
     const auto matches = [&](const Token& token) { return token.extent == extent && !token.gone; };
     const auto near = std::span(tokens_).subspan(cursor_, std::min(kNear, tokens_.size() - cursor_));
-    const auto open = std::span(tokens_).subspan(first_open_);
-    for (const auto range : {near, open}) {
+    const auto rest = std::span(tokens_).subspan(first_open_);
+    for (const auto range : {near, rest}) {
       const auto found = std::ranges::find_if(range, matches);
       if (found == range.end()) continue;
       const Token token = *found;

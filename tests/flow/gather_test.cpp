@@ -38,6 +38,41 @@ TEST(Gather, AFrozenNodeCostsOneShortWaitAndOnlyItsOwnExtents) {
   expect_whole(*second);
 }
 
+TEST(Gather, AStragglerIsCoveredBeforeItCountsAsSilentAndThenLeft) {
+  const auto cluster = warm_cluster(240, 24 * kMiB);
+  cluster->nodes[3].frozen = true;
+  for (int slice = 0; slice < 6; ++slice) {
+    cluster->nodes[3].asked = 0;
+    const auto record = cluster->start(0, 8000).second;
+    cluster->run_for(66ms);
+    expect_whole(*record);
+    EXPECT_LT(record->ended - record->started, 40ms);
+  }
+  EXPECT_EQ(cluster->nodes[3].asked, 0);
+}
+
+TEST(Gather, NodesThatAreAlwaysSlowAreCoveredWithinARation) {
+  const auto cluster = warm_cluster(240, 24 * kMiB);
+  for (NodeId id = 0; id < 12; ++id) cluster->nodes[id].read_time = 2ms;
+  std::size_t repeated = 0;
+  for (int slice = 0; slice < 60; ++slice) {
+    const auto record = cluster->start(0, 8000).second;
+    cluster->run_for(200ms);
+    expect_whole(*record);
+    repeated += record->stats.moved_extents;
+  }
+  EXPECT_GT(repeated, 4000);
+  EXPECT_LE(repeated, 2048 + (60 * 8000 / 64));
+}
+
+TEST(Gather, BusyDisksAreOverloadedAndNotUnavailable) {
+  const auto cluster = warm_cluster(6);
+  for (auto& node : cluster->nodes) node.hung_disk = true;
+  const auto record = cluster->start(0, 600).second;
+  cluster->run_for(21s);
+  EXPECT_EQ(error_of(*record).code, Code::overloaded);
+}
+
 TEST(Gather, AReturningNodeTakesItsLoadBackGradually) {
   const auto cluster = warm_cluster(6);
   cluster->kill(2);
@@ -187,9 +222,8 @@ TEST(Gather, TooManyJobsAreRefused) {
 // Random faults and jobs. Whatever happens, a job ends once, soon, and either whole or for a true reason.
 class Schedule {
  public:
-  explicit Schedule(std::uint64_t seed)
-      : cluster_(seed, 3 + (seed % 6), (seed % 3 == 0 ? 40 : 4000) * kKiB),
-        failed_at_(cluster_.nodes.size()) {}
+  Schedule(std::uint64_t seed, std::size_t nodes)
+      : cluster_(seed, nodes, (seed % 3 == 0 ? 40 : 4000) * kKiB), failed_at_(cluster_.nodes.size()) {}
 
   void run(std::map<Code, int>& endings) {
     for (int step = 0; step < 30; ++step) {
@@ -225,7 +259,8 @@ class Schedule {
       node.dead = node.empty = node.slow_disk = false;
       cluster_.thaw(id);
     }
-    if (action >= 10) jobs_.insert(cluster_.start(roll(100), roll(60)));
+    if (action >= 10)
+      jobs_.insert(cluster_.start(roll(100), roll(std::max<std::size_t>(60, 6 * failed_at_.size()))));
   }
 
   void check(std::map<Code, int>& endings) {
@@ -257,7 +292,8 @@ TEST(Gather, SurvivesRandomSchedules) {
   std::map<Code, int> endings;
   for (std::uint64_t seed = 0; seed < 3000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    Schedule(seed).run(endings);
+    Schedule(seed, 3 + (seed % 6)).run(endings);
+    if (seed % 4 == 0) Schedule(seed, 20 + (seed % 29)).run(endings);  // Enough nodes to have stragglers.
   }
   for (const Code code : {Code::internal, Code::unavailable, Code::superseded})
     EXPECT_GT(endings[code], 100) << code_name(code);

@@ -1,0 +1,54 @@
+// When a slice that waits for a few stragglers may ask their extents' other holders too.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <utility>
+
+#include "base/types.h"
+
+namespace microtome::flow {
+
+// One job's watch on its last nodes.
+class Tail {
+ public:
+  // `waited` has passed, and `owing` of the `asked` nodes have not finished. True once, when the
+  // last few have lagged for longer than a queue on the client's own link could explain.
+  bool lags(Duration waited, std::size_t owing, std::size_t asked) {
+    if (owing == 0 || owing > asked / kNodesPerStraggler) {
+      head_ += waited + std::exchange(tail_, {});
+      return false;
+    }
+    // The time since the last look may have gone on the others.
+    (std::exchange(seen_, true) ? tail_ : head_) += waited;
+    return tail_ >= std::max(kLeastLag, head_ / 4) && !std::exchange(reported_, true);
+  }
+
+ private:
+  static constexpr std::size_t kNodesPerStraggler = 16;
+  static constexpr Duration kLeastLag = 10ms;
+
+  Duration head_{};
+  Duration tail_{};
+  bool seen_ = false;
+  bool reported_ = false;
+};
+
+// Bounds a client's repeated asks to a small share of its answers, so that they cannot feed an overload.
+class HedgeRation {
+ public:
+  void earn() { saved_ = std::min(saved_ + 1, kMostSaved); }
+  bool spend(std::size_t extents) {
+    if (extents * kAnswersPerExtent > saved_) return false;
+    saved_ -= extents * kAnswersPerExtent;
+    return true;
+  }
+
+ private:
+  static constexpr std::size_t kAnswersPerExtent = 64;
+  static constexpr std::size_t kMostSaved = 2048 * kAnswersPerExtent;
+
+  std::size_t saved_ = kMostSaved;
+};
+
+}  // namespace microtome::flow
