@@ -60,7 +60,8 @@ class Bytes {
   }
   void clear() { size_ = 0; }
   void append(ByteView bytes) {
-    std::ranges::copy(bytes, spare(bytes.size()));
+    // In libstdc++ 12, std::ranges::copy from constant bytes is a loop, not a memmove.
+    std::copy_n(bytes.data(), bytes.size(), spare(bytes.size()));
     size_ += bytes.size();
   }
   template <class T>

@@ -30,8 +30,4 @@ Box Blocks::operator[](std::size_t number) const {
   return block;
 }
 
-bool Blocks::ends_layer(std::size_t number) const {
-  return (number + 1) % (std::size_t{counts_[0]} * counts_[1]) == 0;
-}
-
 }  // namespace microtome::client

@@ -36,7 +36,6 @@ class Blocks {
 
   [[nodiscard]] std::size_t size() const { return std::size_t{counts_[0]} * counts_[1] * counts_[2]; }
   [[nodiscard]] Box operator[](std::size_t number) const;
-  [[nodiscard]] bool ends_layer(std::size_t number) const;
   [[nodiscard]] const Dims& step() const { return step_; }
 
  private:

@@ -32,6 +32,7 @@ void Client::Parts::saw(const catalog::ScanRecord& record) const {
 Result<std::unique_ptr<Client>> Client::connect(const ClientConfig& config, const ClientOptions& options) {
   const wire::Credentials credentials{.token = config.token, .ca_pem = config.ca_pem};
   auto parts = std::make_unique<Parts>();
+  parts->credentials = credentials;
   parts->rpc = MT_TRY(wire::Rpc::start(credentials));
   parts->directory = client::Directory::make(*parts->rpc, config.seeds);
   const catalog::Roster roster = MT_TRY(parts->directory->roster());

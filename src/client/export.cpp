@@ -163,7 +163,7 @@ class ExportGraph {
     return {.count = runs.size(), .merge = [=, this, &ring](std::size_t number, Bytes& voxels) -> Result<> {
               voxels.resize(box_bytes(type_, runs[number]));
               MT_TRY(ring.read(runs[number], voxels.span(), stop));
-              ring.release(end_of(runs[number], 2));
+              ring.release(runs[number]);
               return write(level, runs[number], voxels.view());
             }};
   }

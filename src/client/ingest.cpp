@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kRenewalPeriod = 1s;
 constexpr int kMostAttempts = 3;
+constexpr std::size_t kMostSenders = 4;
 constexpr std::size_t kLeastMemoryBytes = 16 * kMiB;
 
 // JSON has no form for a number that is not finite, so the record could not be read back.
@@ -49,7 +50,10 @@ void renew(client::Directory& directory, const client::PendingIngest& ingest, cl
 Result<ScanInfo> store(Client::Parts& parts, client::PendingIngest& ingest, Source& source,
                        const ScanInfo& blank, TransferOptions options) {
   const catalog::Roster roster = MT_TRY(parts.directory->roster());
-  client::Uploader uploader(*parts.rpc, ingest, blank, roster, options.memory_bytes / 12);
+  // One thread cannot write both copies to the sockets as fast as the others encode them.
+  std::vector<std::unique_ptr<wire::Rpc>> senders(std::min(ingest.layout.members.size(), kMostSenders));
+  for (auto& sender : senders) sender = MT_TRY(wire::Rpc::start(parts.credentials));
+  client::Uploader uploader(senders, ingest, blank, roster, options.memory_bytes / 12);
   flow::Group work(options.stop);
   options.stop = work.stop();
   const std::jthread renewer(

@@ -18,8 +18,9 @@ namespace {
 
 using geometry::kExtentSide;
 
-constexpr std::size_t kMostThreads = 16;  // For level 0. Each further level has half as many.
-constexpr std::size_t kMostBlockBytes = 4 * kMiB;
+constexpr std::size_t kMostThreads = 8;  // For level 0. Each further level has half as many.
+constexpr std::size_t kCachedBlockBytes = 768 * kKiB;
+constexpr std::size_t kMostBlockBytes = 8 * kMiB;
 
 struct Block {
   Box cells;  // Its extents.
@@ -109,39 +110,38 @@ class IngestGraph {
     };
   }
 
+  // A block is as wide as the scan if it can be, so that files are read in long runs. It is no larger than
+  // that needs, so that it may stay in a core's cache from the read to the last encoding.
   flow::Pipeline<Block> level_pipeline(std::uint32_t level) {
     const geometry::Grid grid = geometry::grid_of(shape_, level);
+    const std::size_t extent_bytes = geometry::extent_bytes(shape_.type);
+    const std::size_t memory_bytes = options_.memory_bytes / 16 >> level;
+    const std::size_t row_bytes = grid.counts[0] * extent_bytes;
+    const std::size_t block_bytes =
+        std::min(std::clamp(row_bytes, kCachedBlockBytes, kMostBlockBytes), memory_bytes / 4);
+    const Blocks blocks({{}, grid.counts}, {}, {1, 1, 1}, block_bytes / extent_bytes);
     const std::size_t cores = std::clamp<std::size_t>(std::thread::hardware_concurrency(), 2, kMostThreads);
-    const std::size_t threads = std::max<std::size_t>(cores >> level, 1);
-    // A layer has a block for every thread, if it can, since a ring holds little more than one layer.
-    const std::size_t block_bytes = std::min(options_.memory_bytes / 20 / cores, kMostBlockBytes);
-    const std::size_t block_extents =
-        std::min<std::size_t>(block_bytes / geometry::extent_bytes(shape_.type),
-                              grid.counts[0] * std::max<std::size_t>(grid.counts[1] / threads, 1));
-    const Blocks blocks({{}, grid.counts}, {}, {1, 1, 1}, block_extents);
-    flow::Pipeline<Block> pipeline{.count = blocks.size(),
-                                   .window = threads,
-                                   .leaf = [=, this](std::size_t number, Block& block) -> Result<> {
-                                     place(block, grid, blocks[number]);
-                                     MT_TRY(read(level, block));
-                                     if (level == 0) summarise(block);
-                                     if (level + 1 < shape_.levels)
-                                       MT_TRY(halve_into(*rings_[level + 1], block));
-                                     return encode(grid, block);
-                                   }};
-    if (PlaneRing* ring = rings_[level].get()) {
-      pipeline.merge = [=](std::size_t number, Block& block) {
-        if (blocks.ends_layer(number)) ring->release(end_of(block.box, 2) - 1);
-        return Result<>();
-      };
-    }
-    return pipeline;
+    return {
+        .count = blocks.size(),
+        .window = std::min(cores >> level, memory_bytes / (Box{{}, blocks.step()}.voxels() * extent_bytes)),
+        .leaf = [=, this](std::size_t number, Block& block) -> Result<> {
+          place(block, grid, blocks[number]);
+          MT_TRY(read(level, block));
+          if (level == 0) summarise(block);
+          if (level + 1 < shape_.levels) MT_TRY(halve_into(*rings_[level + 1], block));
+          return encode(grid, block);
+        }};
   }
 
   Result<> read(std::uint32_t level, Block& block) {
     block.voxels.resize(box_bytes(shape_.type, block.box));
-    if (rings_[level]) return rings_[level]->read(block.box, block.voxels.span(), group_.stop());
-    return source_.read(block.box, block.voxels.span());
+    if (!rings_[level]) return source_.read(block.box, block.voxels.span());
+    MT_TRY(rings_[level]->read(block.box, block.voxels.span(), group_.stop()));
+    Box done = block.own;  // The next layer needs this one's last plane.
+    done.start[2] = block.box.start[2];
+    done.size[2] = block.box.size[2] - 1;
+    rings_[level]->release(done);
+    return {};
   }
 
   void summarise(const Block& block) {
@@ -150,23 +150,13 @@ class IngestGraph {
     done_bytes_ += box_bytes(shape_.type, block.own);
   }
 
-  // Two planes at a time, so that the cropped copy stays in the processor's cache.
   Result<> halve_into(PlaneRing& ring, Block& block) {
-    const Box& own = block.own;
-    const Box half{geometry::halved(own.start), geometry::halved(own.size)};
+    const Box half{geometry::halved(block.own.start), geometry::halved(block.own.size)};
+    Box part = block.own;
+    for (std::size_t axis = 0; axis < 3; ++axis) part.start[axis] -= block.box.start[axis];
     block.halved.resize(box_bytes(shape_.type, half));
-    const std::size_t plane_bytes = block.halved.size() / half.size[2];
-    for (std::uint32_t z = 0; z < own.size[2]; z += 2) {
-      const Box pair{{own.start[0], own.start[1], own.start[2] + z},
-                     {own.size[0], own.size[1], std::min(2U, own.size[2] - z)}};
-      block.scratch.clear();
-      for_each_stretch(shape_.type, block.box, pair,
-                       [&](std::size_t offset, std::size_t, std::size_t length) {
-                         block.scratch.append(block.voxels.view().subspan(offset, length));
-                       });
-      geometry::halve(shape_.type, info_.volume.labels, block.scratch.view(), pair.size,
-                      block.halved.span().subspan(z / 2 * plane_bytes, plane_bytes));
-    }
+    geometry::halve_part(shape_.type, info_.volume.labels, block.voxels.view(), block.box.size, part,
+                         block.halved.span());
     return ring.write(half, block.halved.view(), group_.stop());
   }
 

@@ -10,6 +10,7 @@
 namespace microtome {
 
 struct Client::Parts {
+  wire::Credentials credentials;
   std::unique_ptr<wire::Rpc> rpc;
   std::unique_ptr<client::Directory> directory;
   std::unique_ptr<client::Engine> engine;

@@ -79,7 +79,8 @@ PlaneRing::PlaneRing(const Plan& plan, std::uint32_t planes, Fd file)
       plane_bytes_(plane_bytes(plan)),
       file_(std::move(file)),
       memory_(file_ ? 0 : planes * plane_bytes_),
-      written_(planes) {}
+      written_{.counted = std::vector<std::uint64_t>(planes)},
+      released_(written_) {}
 
 template <class Copy>
 Result<> PlaneRing::copy_stretches(const Box& box, Copy copy) const {
@@ -94,7 +95,7 @@ Result<> PlaneRing::copy_stretches(const Box& box, Copy copy) const {
 
 Result<> PlaneRing::write(const Box& box, ByteView voxels, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  if (!changed_.wait(lock, stop, [&] { return end_of(box, 2) <= released_ + planes_; }))
+  if (!changed_.wait(lock, stop, [&] { return end_of(box, 2) <= released_.z + planes_; }))
     return flow::cancelled();
   lock.unlock();
   // The kernel takes writes to one file in turn anyway, but spins while it waits.
@@ -105,21 +106,15 @@ Result<> PlaneRing::write(const Box& box, ByteView voxels, const std::stop_token
     std::memcpy(memory_.data() + in_ring, &voxels[in_box], length);
     return true;
   }));
-  lock.lock();
-  for (std::uint32_t z = box.start[2]; z < end_of(box, 2); ++z) {
-    written_[z % planes_] += std::uint64_t{box.size[0]} * box.size[1];
-  }
-  const std::uint32_t before = whole_;
-  while (written_[whole_ % planes_] == std::uint64_t{dims_[0]} * dims_[1]) written_[whole_++ % planes_] = 0;
-  if (whole_ != before) changed_.notify_all();
+  advance(written_, box);
   return {};
 }
 
 Result<> PlaneRing::read(const Box& box, std::span<std::byte> voxels, const std::stop_token& stop) {
   {
     std::unique_lock lock(mutex_);
-    MT_CHECK(box.start[2] >= released_);
-    if (!changed_.wait(lock, stop, [&] { return end_of(box, 2) <= whole_; })) return flow::cancelled();
+    MT_CHECK(box.start[2] >= released_.z);
+    if (!changed_.wait(lock, stop, [&] { return end_of(box, 2) <= written_.z; })) return flow::cancelled();
   }
   return copy_stretches(box, [&](std::size_t in_ring, std::size_t in_box, std::size_t length) {
     if (file_) return move_all(::pread, file_, voxels.subspan(in_box, length), in_ring);
@@ -128,9 +123,17 @@ Result<> PlaneRing::read(const Box& box, std::span<std::byte> voxels, const std:
   });
 }
 
-void PlaneRing::release(std::uint32_t z) {
-  const std::scoped_lock lock(mutex_);
-  released_ = z;
+void PlaneRing::release(const Box& box) { advance(released_, box); }
+
+void PlaneRing::advance(Frontier& frontier, const Box& box) {
+  std::unique_lock lock(mutex_);
+  for (std::uint32_t z = box.start[2]; z < end_of(box, 2); ++z)
+    frontier.counted[z % planes_] += std::uint64_t{box.size[0]} * box.size[1];
+  const std::uint32_t before = frontier.z;
+  while (frontier.counted[frontier.z % planes_] == std::uint64_t{dims_[0]} * dims_[1])
+    frontier.counted[frontier.z++ % planes_] = 0;
+  if (frontier.z == before) return;
+  lock.unlock();
   changed_.notify_all();
 }
 

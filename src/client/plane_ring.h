@@ -33,10 +33,17 @@ class PlaneRing {
   Result<> write(const Box& box, ByteView voxels, const std::stop_token& stop);
   // Waits until the box's planes are whole.
   Result<> read(const Box& box, std::span<std::byte> voxels, const std::stop_token& stop);
-  // No plane before `z` will be read again.
-  void release(std::uint32_t z);
+  // Each voxel is released at most once. A plane goes when it, and all before it, are wholly released.
+  void release(const Box& box);
 
  private:
+  // The first plane of which some voxels have not been counted.
+  struct Frontier {
+    std::uint32_t z = 0;
+    std::vector<std::uint64_t> counted;  // For each slot.
+  };
+
+  void advance(Frontier& frontier, const Box& box);
   template <class Copy>
   Result<> copy_stretches(const Box& box, Copy copy) const;
 
@@ -50,9 +57,8 @@ class PlaneRing {
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::vector<std::uint64_t> written_;  // Voxels in each slot whose plane is not yet counted whole.
-  std::uint32_t whole_ = 0;             // Planes before this one are whole.
-  std::uint32_t released_ = 0;
+  Frontier written_;
+  Frontier released_;
 };
 
 }  // namespace microtome::client

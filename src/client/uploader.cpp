@@ -14,6 +14,15 @@ constexpr std::size_t kCredits = 6;           // Batches in flight to one node.
 constexpr Duration kCallTimeout = 120s;       // For a slow disk. A dead or frozen node is found much sooner.
 constexpr Duration kCourtesyTimeout = 500ms;  // For calls whose outcome changes nothing here.
 constexpr int kMostFruitlessFills = 3;
+constexpr std::size_t kMostBatchBytes = 512 * kKiB;
+
+// glibc gives free memory back to the kernel once there is twice as much as the largest mapped block that
+// has been freed (mallopt(3)). If that is a batch, most batches are faulted in anew, which halves the rate.
+// Unlike mallopt, freeing one large block leaves a program's own settings in force.
+void keep_freed_batches() {
+  void* volatile block = ::operator new(16 * kMiB);
+  ::operator delete(block);
+}
 
 // Whether the error would be the same at any node.
 bool ends_ingest(const Error& error) {
@@ -24,6 +33,7 @@ bool ends_ingest(const Error& error) {
 
 // Shared with the calls in flight, which may outlive the uploader.
 struct Uploader::Link {
+  wire::Rpc* sender = nullptr;
   wire::Peer peer;
   flow::Window window{kCredits};
   std::mutex batch_mutex;
@@ -34,16 +44,17 @@ struct Uploader::Link {
   Json reply;   // The last one. Read only while no call is in flight.
 };
 
-Uploader::Uploader(wire::Rpc& rpc, const PendingIngest& ingest, const ScanInfo& info,
-                   const catalog::Roster& roster, std::size_t memory_bytes)
-    : rpc_(rpc),
-      id_(catalog::version_id(ingest.name, ingest.nonce)),
-      batch_bytes_(std::min(memory_bytes / (ingest.layout.members.size() * (kCredits + 1)), kMiB)),
+Uploader::Uploader(std::span<const std::unique_ptr<wire::Rpc>> senders, const PendingIngest& ingest,
+                   const ScanInfo& info, const catalog::Roster& roster, std::size_t memory_bytes)
+    : id_(catalog::version_id(ingest.name, ingest.nonce)),
+      batch_bytes_(std::min(memory_bytes / (ingest.layout.members.size() * (kCredits + 1)), kMostBatchBytes)),
       troubled_(std::make_shared<std::atomic<bool>>(false)),
       record_{info, ingest.nonce, ingest.layout},
       sent_(geometry::extent_count(geometry::shape_of(info))) {
+  keep_freed_batches();
   for (const auto& member : ingest.layout.members) {
     auto& link = links_[member.node] = std::make_shared<Link>();
+    link->sender = senders[links_.size() % senders.size()].get();
     const auto known = std::ranges::find(roster, member.node, &catalog::NodeAddress::id);
     link->peer = {member.node, known == roster.end() ? "" : known->address};
   }
@@ -54,8 +65,9 @@ Uploader::~Uploader() {
   // Not against the links' credit, which a slow node may be holding.
   flow::Window calls(links_.size());
   for (const auto& [node, link] : links_) {
-    rpc_.call_async(link->peer, "ingest.discard", request(), kCourtesyTimeout,
-                    [credit = calls.take(1)](const Result<wire::Message>&) mutable { credit.reset(); });
+    link->sender->call_async(
+        link->peer, "ingest.discard", request(), kCourtesyTimeout,
+        [credit = calls.take(1)](const Result<wire::Message>&) mutable { credit.reset(); });
   }
   calls.take(links_.size());
 }
@@ -64,7 +76,7 @@ wire::Message Uploader::request() const { return {{{"name", record_.info.name}, 
 
 void Uploader::post(const std::shared_ptr<Link>& link, const std::string& method, wire::Message message,
                     std::shared_ptr<void> credit) const {
-  rpc_.call_async(
+  link->sender->call_async(
       link->peer, method, std::move(message), kCallTimeout,
       [link, troubled = troubled_, credit = std::move(credit)](Result<wire::Message> reply) mutable {
         if (reply) {
@@ -121,8 +133,8 @@ void Uploader::keep_alive() const {
   for (const auto& [node, link] : links_) {
     wire::Message put = request();
     put.fields["crc32"] = crc32({});
-    rpc_.call_async(link->peer, "ingest.put", std::move(put), kCourtesyTimeout,
-                    [](const Result<wire::Message>&) {});
+    link->sender->call_async(link->peer, "ingest.put", std::move(put), kCourtesyTimeout,
+                             [](const Result<wire::Message>&) {});
   }
 }
 

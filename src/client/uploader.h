@@ -18,8 +18,9 @@ namespace microtome::client {
 class Uploader {
  public:
   // `info` gives the version's shape. Batches, waiting or in flight, stay within about `memory_bytes`.
-  Uploader(wire::Rpc& rpc, const PendingIngest& ingest, const ScanInfo& info, const catalog::Roster& roster,
-           std::size_t memory_bytes);
+  // Each node is called through one of the `senders`.
+  Uploader(std::span<const std::unique_ptr<wire::Rpc>> senders, const PendingIngest& ingest,
+           const ScanInfo& info, const catalog::Roster& roster, std::size_t memory_bytes);
   ~Uploader();  // Asks the nodes to discard what was not sealed.
 
   // Readies the nodes. Those that are down are dropped before anything is sent.
@@ -51,7 +52,6 @@ class Uploader {
   Result<> top_up(const std::stop_token& stop);
   [[nodiscard]] Json sent_ranges() const;
 
-  wire::Rpc& rpc_;
   const VersionId id_;
   const std::size_t batch_bytes_;
   std::map<NodeId, std::shared_ptr<Link>> links_;

@@ -26,6 +26,14 @@ Result<> read_run(const DenseLayout& layout, std::size_t width, std::uint64_t fi
   return {};
 }
 
+Result<> read_box(const InputFile& file, const DenseLayout& layout, std::size_t width, const Dims& dims,
+                  const Box& box, std::span<std::byte> voxels) {
+  return for_each_run(dims, box, [&](std::uint64_t first, std::uint64_t at, std::uint64_t count) {
+    return read_run(layout, width, first, voxels.subspan(at * width, count * width),
+                    [&](std::uint64_t offset, std::span<std::byte> out) { return file.read(offset, out); });
+  });
+}
+
 // Reads a stream at offsets. Going backwards opens it again.
 struct Cursor {
   StreamOpener open;
@@ -66,11 +74,26 @@ Result<> read_from_file(Reader& reader, const Path& path, const DenseLayout& lay
   reader.access = Access::any_box;
   reader.read = [file, layout, dims = reader.volume.dims, width = sample_bytes(reader.sample)](
                     const Box& box, std::span<std::byte> voxels) {
-    return for_each_run(dims, box, [&](std::uint64_t first, std::uint64_t at, std::uint64_t count) {
-      return read_run(
-          layout, width, first, voxels.subspan(at * width, count * width),
-          [&](std::uint64_t offset, std::span<std::byte> out) { return file->read(offset, out); });
-    });
+    return read_box(*file, layout, width, dims, box, voxels);
+  };
+  return {};
+}
+
+Result<> read_planes_from_file(Reader& reader, const Path& path, const DenseLayout& layout,
+                               std::vector<std::uint64_t> plane_offsets) {
+  const auto file = std::make_shared<InputFile>(MT_TRY(InputFile::open(path)));
+  reader.access = Access::any_box;
+  reader.read = [file, layout, offsets = std::move(plane_offsets), dims = reader.volume.dims,
+                 width = sample_bytes(reader.sample)](const Box& box,
+                                                      std::span<std::byte> voxels) -> Result<> {
+    const Box sheet{{box.start[0], box.start[1], 0}, {box.size[0], box.size[1], 1}};
+    const std::size_t bytes = sheet.voxels() * width;
+    for (std::uint32_t z = 0; z < box.size[2]; ++z) {
+      DenseLayout plane = layout;
+      plane.offset_bytes += offsets[box.start[2] + z];
+      MT_TRY(read_box(*file, plane, width, dims, sheet, voxels.subspan(z * bytes, bytes)));
+    }
+    return {};
   };
   return {};
 }

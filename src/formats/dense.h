@@ -19,6 +19,9 @@ using StreamOpener = std::function<Result<std::unique_ptr<ByteStream>>()>;
 Result<> read_from_file(Reader& reader, const Path& path, const DenseLayout& layout,
                         std::uint64_t file_bytes);
 Result<> read_from_stream(Reader& reader, StreamOpener open, const DenseLayout& layout);
+// The same where each plane has its own place in the file. The layout's offset is within a plane.
+Result<> read_planes_from_file(Reader& reader, const Path& path, const DenseLayout& layout,
+                               std::vector<std::uint64_t> plane_offsets);
 
 // Copies `width` bytes from every `stride` bytes of `from` until `to` is full.
 void gather(const std::byte* from, std::size_t stride, std::size_t width, std::span<std::byte> to);

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <atomic>
+#include <future>
 #include <mutex>
 #include <thread>
 #include <vector>
 
+#include "base/pool.h"
 #include "base/result.h"
 
 namespace microtome::formats {
@@ -17,10 +19,10 @@ inline std::size_t threads_within(std::size_t budget_bytes, std::size_t bytes_ea
   return std::clamp<std::size_t>(budget_bytes / std::max<std::size_t>(bytes_each, 1), 1, all_cores());
 }
 
-// Calls `work(0)` to `work(count - 1)` on up to `threads` threads, the caller's among them. A failure
-// stops further calls, and the failure with the lowest index is returned, so messages are repeatable.
+// Calls `work(0)` to `work(count - 1)` on up to `threads` of the pool's. A failure stops further calls,
+// and the failure with the lowest index is returned, so messages are repeatable.
 template <class Work>
-Result<> parallel_for(std::size_t count, std::size_t threads, const Work& work) {
+Result<> parallel_for(Pool& pool, std::size_t count, std::size_t threads, const Work& work) {
   std::atomic<std::size_t> next = 0;
   std::mutex mutex;
   std::size_t failed_at = count;
@@ -36,12 +38,22 @@ Result<> parallel_for(std::size_t count, std::size_t threads, const Work& work) 
       outcome = std::move(result);
     }
   };
-  {
-    std::vector<std::jthread> others;
-    for (std::size_t i = 1; i < std::min(threads, count); ++i) others.emplace_back(run);
-    run();
+  std::vector<std::future<void>> runs;
+  while (runs.size() < std::min(threads, count)) {
+    std::packaged_task<void()> task(run);
+    runs.push_back(task.get_future());
+    pool.submit(std::move(task));
   }
+  for (const auto& each : runs) each.wait();
+  for (auto& each : runs) each.get();
   return outcome;
+}
+
+// For work that is done once. Starting threads again and again costs more than decoding a small slice.
+template <class Work>
+Result<> parallel_for(std::size_t count, std::size_t threads, const Work& work) {
+  Pool pool(threads);
+  return parallel_for(pool, count, threads, work);
 }
 
 }  // namespace microtome::formats

@@ -29,6 +29,7 @@ struct PlaneBatches {
   std::uint32_t threads = 1;
   Bytes ahead;
   std::uint32_t ahead_from = 0;
+  Pool pool{threads};
 
   Result<> read(std::uint32_t z, std::span<std::byte> out) {
     if (z >= ahead_from && (z - ahead_from) * plane_bytes < ahead.size()) {
@@ -44,7 +45,7 @@ struct PlaneBatches {
     ahead_from = z + wanted;
     ahead.clear();
     std::byte* spare = ahead.spare(count > wanted ? (threads - 1) * plane_bytes : 0);
-    MT_TRY(parallel_for(count, threads, [&](std::size_t i) {
+    MT_TRY(parallel_for(pool, count, threads, [&](std::size_t i) {
       std::byte* plane = i < wanted ? &out[i * plane_bytes] : spare + (i - wanted) * plane_bytes;
       return decode(z + i, {plane, plane_bytes});
     }));

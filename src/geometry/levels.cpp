@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/result.h"
+#include "base/vectorise.h"
 
 namespace microtome::geometry {
 namespace {
@@ -19,7 +20,7 @@ template <class T>
 using Block = std::array<T, 8>;
 
 template <class T>
-T mean(const Block<T>& block) {
+[[gnu::always_inline]] inline T mean(const Block<T>& block) {
   if constexpr (std::is_same_v<T, float>) {
     const auto pair = [&](std::size_t at) { return double{block[at]} + block[at + 1]; };
     const auto value = static_cast<float>(((pair(0) + pair(2)) + (pair(4) + pair(6))) / 8);
@@ -46,9 +47,10 @@ T commonest(const Block<T>& block) {
 
 // A voxel is kChannels values of type T, each reduced alone.
 template <class T, std::size_t kChannels, T (*reduce)(const Block<T>&)>
-void halve_row(const Rows& source, std::size_t width, std::byte* __restrict out) {
+[[gnu::always_inline]] inline void halve_row(const Rows& source, std::size_t width,
+                                             std::byte* __restrict out) {
   const Rows rows = source;
-  const auto write = [&](std::size_t x, std::size_t step) {
+  const auto write = [&](std::size_t x, std::size_t step) __attribute__((always_inline)) {
     for (std::size_t channel = 0; channel < kChannels; ++channel) {
       Block<T> block;
       for (std::size_t corner = 0; corner < 8; ++corner) {
@@ -63,34 +65,45 @@ void halve_row(const Rows& source, std::size_t width, std::byte* __restrict out)
   if (width % 2 != 0) write(width / 2, 0);
 }
 
-template <class T, std::size_t kChannels = 1>
-constexpr HalveRow kMeanRow = halve_row<T, kChannels, mean<T>>;
+MT_VECTORISE void mean_row(VoxelType type, const Rows& rows, std::size_t width, std::byte* out) {
+  if (type == VoxelType::uint8) halve_row<std::uint8_t, 1, mean>(rows, width, out);
+  if (type == VoxelType::int16) halve_row<std::int16_t, 1, mean>(rows, width, out);
+  if (type == VoxelType::uint16) halve_row<std::uint16_t, 1, mean>(rows, width, out);
+  if (type == VoxelType::float32) halve_row<float, 1, mean>(rows, width, out);
+  if (type == VoxelType::rgb8) halve_row<std::uint8_t, 3, mean>(rows, width, out);
+}
+
 template <class T>
 constexpr HalveRow kLabelRow = halve_row<T, 1, commonest<T>>;
 
 // In the order of VoxelType.
-constexpr std::array kMeanRows{kMeanRow<std::uint8_t>, kMeanRow<std::int16_t>, kMeanRow<std::uint16_t>,
-                               kMeanRow<float>, kMeanRow<std::uint8_t, 3>};
 constexpr std::array kLabelRows{kLabelRow<std::uint8_t>, kLabelRow<std::uint16_t>, kLabelRow<std::uint16_t>,
                                 kLabelRow<std::uint32_t>, kLabelRow<std::array<std::uint8_t, 3>>};
 
 }  // namespace
 
 void halve(VoxelType type, bool labels, ByteView voxels, const Dims& size, std::span<std::byte> out) {
-  const Dims half = halved(size);
+  halve_part(type, labels, voxels, size, {.size = size}, out);
+}
+
+void halve_part(VoxelType type, bool labels, ByteView voxels, const Dims& size, const Box& part,
+                std::span<std::byte> out) {
+  const Dims half = halved(part.size);
   const std::size_t bytes = voxel_bytes(type);
   MT_CHECK(voxels.size() >= Box{.size = size}.voxels() * bytes);
   MT_CHECK(out.size() >= Box{.size = half}.voxels() * bytes);
-  const HalveRow reduce = (labels ? kLabelRows : kMeanRows).at(static_cast<std::size_t>(type));
+  for (std::size_t axis = 0; axis < 3; ++axis) MT_CHECK(part.start[axis] + part.size[axis] <= size[axis]);
+  const HalveRow label_row = kLabelRows.at(static_cast<std::size_t>(type));
   const auto row = [&](std::size_t y, std::size_t z) {
-    const std::size_t index =
-        std::min<std::size_t>(y, size[1] - 1) + (std::min<std::size_t>(z, size[2] - 1) * size[1]);
-    return voxels.data() + (index * size[0] * bytes);
+    y = part.start[1] + std::min<std::size_t>(y, part.size[1] - 1);
+    z = part.start[2] + std::min<std::size_t>(z, part.size[2] - 1);
+    return voxels.data() + (((((z * size[1]) + y) * size[0]) + part.start[0]) * bytes);
   };
   std::byte* next = out.data();
-  for (std::size_t z = 0; z < size[2]; z += 2) {
-    for (std::size_t y = 0; y < size[1]; y += 2, next += half[0] * bytes) {
-      reduce({row(y, z), row(y + 1, z), row(y, z + 1), row(y + 1, z + 1)}, size[0], next);
+  for (std::size_t z = 0; z < part.size[2]; z += 2) {
+    for (std::size_t y = 0; y < part.size[1]; y += 2, next += half[0] * bytes) {
+      const Rows rows{row(y, z), row(y + 1, z), row(y, z + 1), row(y + 1, z + 1)};
+      labels ? label_row(rows, part.size[0], next) : mean_row(type, rows, part.size[0], next);
     }
   }
 }

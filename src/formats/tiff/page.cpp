@@ -125,13 +125,16 @@ Result<std::optional<std::uint64_t>> check_blocks(const Handle& file, const Inpu
   const bool compressed =
       file.field<std::uint16_t>(TIFFTAG_COMPRESSION, COMPRESSION_NONE) != COMPRESSION_NONE;
   const std::uint64_t start = TIFFGetStrileOffset(file.get(), 0);
-  bool flat = !compressed && !blocks.tiled && !blocks.planar && format.bits % 8 == 0;
+  bool flat = !compressed && !blocks.tiled && (!blocks.planar || format.samples == 1) &&
+              format.bits % 8 == 0 &&
+              file.field<std::uint16_t>(TIFFTAG_FILLORDER, FILLORDER_MSB2LSB) == FILLORDER_MSB2LSB;
   for (std::uint32_t i = 0; i < blocks.count; ++i) {
     const std::uint64_t offset = TIFFGetStrileOffset(file.get(), i);
     const std::uint64_t count = TIFFGetStrileByteCount(file.get(), i);
     if (offset == 0 || count == 0) return refuse(file.path(), "is damaged: a strip or tile has no data");
     MT_TRY(bytes.expect(offset, count));
-    flat &= offset == start + i * blocks.height * blocks.row_bytes;
+    flat = flat && offset == start + i * blocks.height * blocks.row_bytes &&
+           count >= std::min(blocks.height, format.height - i * blocks.height) * blocks.row_bytes;
   }
   if (!flat) return std::nullopt;
   MT_TRY(bytes.expect(start, blocks.row_bytes * format.height));
@@ -210,12 +213,11 @@ Result<Contents> read_contents(const Path& path) {
       const auto flat_offset = MT_TRY(check_blocks(file, bytes, format));
       if (contents.pages.empty()) {
         contents.format = format;
-        contents.flat_offset = flat_offset;
         describe_first_page(file, contents);
       }
       if (format != contents.format)
         return refuse(path, "page {} differs from the first in size or type", number);
-      contents.pages.push_back(TIFFCurrentDirOffset(file.get()));
+      contents.pages.push_back({TIFFCurrentDirOffset(file.get()), flat_offset});
     }
     if (TIFFLastDirectory(file.get()) != 0) break;
     file.forget_complaints();
@@ -244,6 +246,14 @@ Result<> read_page(const Path& path, std::uint64_t page, const PageFormat& forma
   }
   file.forget_complaints();
   const std::size_t width = sample_bytes(format.sample);
+  if (!blocks.tiled && !blocks.planar && count == format.samples && format.bits % 8 == 0) {
+    // The strips hold just what is wanted, so they are decoded in place.
+    for (std::size_t y = 0; y < format.height; y += blocks.height) {
+      const std::size_t rows = std::min(blocks.height, format.height - y);
+      MT_TRY(read_block(file, blocks, 0, y, 0, out.subspan(y * blocks.row_bytes, rows * blocks.row_bytes)));
+    }
+    return {};
+  }
   if (!blocks.planar || count == 1) {
     const std::size_t skipped = blocks.planar ? 0 : first * width;
     return for_each_row(file, blocks, format, blocks.planar ? first : 0,

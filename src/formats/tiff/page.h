@@ -22,14 +22,18 @@ struct PageFormat {
   bool operator==(const PageFormat&) const = default;
 };
 
+struct Place {
+  std::uint64_t directory = 0;
+  std::optional<std::uint64_t> flat_offset;  // Of the pixels, if they are uncompressed and in one run.
+};
+
 struct Contents {
   PageFormat format;
-  std::vector<std::uint64_t> pages;  // The offsets of their directories. Thumbnails are left out.
+  std::vector<Place> pages;  // Thumbnails are left out.
   // The rest is from the first page.
   std::string description;  // Free text: never to be stored or shown.
   std::array<double, 2> pixels_per_unit{};
-  std::size_t block_bytes = 0;               // Of a strip or a tile.
-  std::optional<std::uint64_t> flat_offset;  // Of the pixels, if they are uncompressed and in one run.
+  std::size_t block_bytes = 0;  // Of a strip or a tile.
   bool big_endian = false;
   std::vector<std::string> doubts;
 };

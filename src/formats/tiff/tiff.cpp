@@ -59,31 +59,30 @@ Result<> read_pages(const Opening& opening, const Contents& contents, const Sele
                         });
 }
 
+// Uncompressed pages of one file, which start at `offsets`, can be read in any box.
+Result<> read_flat_pages(const Path& path, const Contents& contents, const Selection& selection,
+                         std::vector<std::uint64_t> offsets, Reader& reader) {
+  const std::size_t width = sample_bytes(contents.format.sample);
+  return read_planes_from_file(
+      reader, path,
+      {selection.first_sample * width, contents.format.samples * width, contents.big_endian && width > 1},
+      std::move(offsets));
+}
+
 // Above 4 GB, ImageJ describes only the first page, and the rest follow it directly.
-Result<> read_undescribed_pages(const Opening& opening, const Path& path, const Contents& contents,
-                                const Arrangement& pages, const Selection& selection, Reader& reader) {
+Result<std::vector<std::uint64_t>> undescribed_pages(const Path& path, const Contents& contents,
+                                                     const Arrangement& pages, const Selection& selection) {
   const tiff::PageFormat& format = contents.format;
-  const std::size_t width = sample_bytes(format.sample);
-  const std::uint64_t page_bytes = std::uint64_t{format.width} * format.height * format.samples * width;
-  const std::uint64_t start = contents.flat_offset.value_or(0);
-  const auto file = std::make_shared<InputFile>(MT_TRY(InputFile::open(path)));
-  if (const std::uint64_t held = (file->size() - start) / page_bytes; std::cmp_less(held, pages.pages)) {
+  const std::uint64_t page_bytes =
+      std::uint64_t{format.width} * format.height * format.samples * sample_bytes(format.sample);
+  const std::uint64_t start = contents.pages[0].flat_offset.value_or(0);
+  const std::uint64_t held = (MT_TRY(InputFile::open(path)).size() - start) / page_bytes;
+  if (std::cmp_less(held, pages.pages))
     return refuse(path, "is truncated: it claims {} images and has room for {}", pages.pages, held);
-  }
-  return read_by_planes(
-      opening, reader, page_bytes,
-      [=, big_endian = contents.big_endian](std::uint32_t z, std::span<std::byte> plane) -> Result<> {
-        const std::uint64_t offset = start + (selection.first_page + z * pages.z.stride) * page_bytes;
-        if (plane.size() == page_bytes) {
-          MT_TRY(file->read(offset, plane));
-        } else {
-          const Bytes page = MT_TRY(file->read(offset, page_bytes));
-          gather(page.data() + selection.first_sample * width, format.samples * width,
-                 selection.samples * width, plane);
-        }
-        if (big_endian) swap_bytes(plane, width);
-        return {};
-      });
+  std::vector<std::uint64_t> offsets(pages.z.size);
+  for (std::int64_t z = 0; z < pages.z.size; ++z)
+    offsets[z] = start + (selection.first_page + z * pages.z.stride) * page_bytes;
+  return offsets;
 }
 
 Result<Reader> open_file(const Opening& opening, const Path& path, Reader reader) {
@@ -91,20 +90,23 @@ Result<Reader> open_file(const Opening& opening, const Path& path, Reader reader
   const Arrangement pages = MT_TRY(tiff::read_description(path, contents, reader.volume));
   const Selection selection = MT_TRY(select(opening, contents, pages, reader));
   if (pages.z.size == 1) reader.volume.doubts.emplace_back(kSingleSlice);
-  if (pages.pages > 1 && contents.pages.size() == 1 && contents.flat_offset) {
-    MT_TRY(read_undescribed_pages(opening, path, contents, pages, selection, reader));
-    return reader;
-  }
-  if (pages.pages != std::ssize(contents.pages)) {
+  std::vector<Page> planes;
+  std::vector<std::uint64_t> flat_offsets;
+  if (pages.pages > 1 && contents.pages.size() == 1 && contents.pages[0].flat_offset) {
+    flat_offsets = MT_TRY(undescribed_pages(path, contents, pages, selection));
+  } else if (pages.pages == std::ssize(contents.pages)) {
+    for (std::int64_t z = 0; z < pages.z.size; ++z) {
+      const tiff::Place& place = contents.pages[selection.first_page + z * pages.z.stride];
+      planes.push_back({path, place.directory});
+      if (place.flat_offset) flat_offsets.push_back(*place.flat_offset);
+    }
+  } else {
     return refuse(path, "its description claims {} images, but it has {}", pages.pages,
                   contents.pages.size());
   }
-  std::vector<Page> planes;
-  planes.reserve(pages.z.size);
-  for (std::int64_t z = 0; z < pages.z.size; ++z) {
-    planes.push_back({path, contents.pages[selection.first_page + z * pages.z.stride]});
-  }
-  MT_TRY(read_pages(opening, contents, selection, std::move(planes), reader));
+  MT_TRY(std::ssize(flat_offsets) == pages.z.size
+             ? read_flat_pages(path, contents, selection, std::move(flat_offsets), reader)
+             : read_pages(opening, contents, selection, std::move(planes), reader));
   return reader;
 }
 
@@ -130,7 +132,7 @@ Result<Reader> open_slices(const Opening& opening, const std::vector<Path>& file
         (own.slope != reader.volume.slope || own.intercept != reader.volume.intercept)) {
       return refuse(files[i], "is calibrated differently from {}", files[0].filename().string());
     }
-    planes[i] = {files[i], contents.pages[0]};
+    planes[i] = {files[i], contents.pages[0].directory};
     return {};
   }));
   if (described.z.size > 1 && described.z.size != std::ssize(files)) {
