@@ -74,7 +74,7 @@ so blobs that wait 250 ms are dropped and read again. An 800 MB export takes 0.7
 The commit, trim and reclaim paths gave no fault on reading. One failed run was the harness's own: it did not reconnect a
 WebSocket that was refused during a full restart.
 
-**Still open.** An export's 2 s count from its first missing extent, not from the start of the command. A slice is still given
+**Still open.** A slice is still given
 up after 20 s with no answer to it or to an older one, even if its nodes are only busy.
 
 ## Tests that were changed

@@ -1,7 +1,6 @@
 // Reading voxels back out:  split into blocks ─ fetch blobs ─ decode ─ sink
 // A sink that takes only whole planes in order gets a ring of planes in front of it.
-#include "client/blob_batch.h"
-#include "client/parts.h"
+#include "client/box_reader.h"
 #include "client/plane_ring.h"
 #include "client/voxel_summary.h"
 #include "flow/pipeline.h"
@@ -11,93 +10,12 @@ namespace {
 
 using client::Blocks;
 using client::box_bytes;
+using client::BoxReader;
 using client::end_of;
 using geometry::kExtentStep;
 
-constexpr std::size_t kMostThreads = 12;
 constexpr std::size_t kMostBlockBytes = 8 * kMiB;
 constexpr Dims kExtentUnit{kExtentStep, kExtentStep, kExtentStep};
-
-struct Block {
-  Bytes blobs;
-  Bytes voxels;
-};
-
-// Reads boxes of one version, following it from layout to layout. Thread-safe.
-class BoxReader {
- public:
-  BoxReader(Client::Parts& parts, catalog::ScanRecord record)
-      : parts_(parts), shape_(geometry::shape_of(record.info)), record_(std::move(record)) {}
-
-  [[nodiscard]] const geometry::Shape& shape() const { return shape_; }
-
-  // Blobs are decoded here, and not as they arrive, so that the engine's one thread only copies.
-  Result<> read(std::uint32_t level, const Box& box, Bytes& blobs, std::span<std::byte> voxels,
-                const std::stop_token& stop) {
-    const geometry::Grid grid = geometry::grid_of(shape_, level);
-    Box cells;
-    for (std::size_t axis = 0; axis < 3; ++axis) {
-      const auto cell = [&](std::uint32_t voxel) {
-        return std::min(voxel / kExtentStep, grid.counts[axis] - 1);
-      };
-      cells.start[axis] = cell(box.start[axis]);
-      cells.size[axis] = cell(end_of(box, axis) - 1) + 1 - cells.start[axis];
-    }
-    std::vector<ExtentId> extents;
-    client::for_each_point(cells, [&](const Dims& cell) { extents.push_back(grid.id(cell)); });
-    MT_TRY(fetch(extents, blobs, stop));
-    blobs.spare(64);  // The decoder may read past a blob's end.
-    return client::for_each_blob(blobs.view(), [&](ExtentId extent, ByteView blob) {
-      return geometry::copy_extent(shape_.type, blob, grid.box(grid.cell(extent)), voxels, box);
-    });
-  }
-
- private:
-  Result<> fetch(const std::vector<ExtentId>& extents, Bytes& blobs, const std::stop_token& stop) {
-    const auto keep = [&](ExtentId extent, ByteView blob) {
-      client::append_blob(blobs, extent, blob);
-      return Result<>();
-    };
-    for (;;) {
-      const catalog::ScanRecord used = (std::scoped_lock(mutex_), record_);
-      blobs.clear();
-      Result<> fetched = parts_.engine->fetch(used, extents, keep, stop);
-      if (fetched || fetched.error().code != Code::unavailable) return fetched;
-
-      // The client follows the scan by itself. Asking the catalog now would delay the error.
-      const Result<catalog::ScanRecord> now = parts_.current(used.info.name);
-      if (!now) return now.error().code == Code::not_found ? std::unexpected(now.error()) : fetched;
-      if (now->id() != used.id())
-        return fail(Code::conflict, "{} was replaced while it was being read", used.info.name);
-      if (now->layout_epoch <= used.layout_epoch) return fetched;
-      const std::scoped_lock lock(mutex_);
-      record_ = *now;
-    }
-  }
-
-  Client::Parts& parts_;
-  const geometry::Shape shape_;
-  std::mutex mutex_;
-  catalog::ScanRecord record_;
-};
-
-using Deliver = std::function<Result<>(const Box&, ByteView voxels)>;
-
-// Delivers the blocks in any order, from several threads. Uses at most about `memory_bytes`.
-void start_reading(flow::Group& group, BoxReader& reader, std::uint32_t level, const Blocks& blocks,
-                   std::size_t memory_bytes, const Deliver& deliver) {
-  const VoxelType type = reader.shape().type;
-  const std::size_t token_bytes =
-      4 * box_bytes(type, {{}, blocks.step()});  // Voxels, and room for their blobs.
-  const auto leaf = [=, &reader, stop = group.stop()](std::size_t number, Block& block) -> Result<> {
-    block.voxels.resize(box_bytes(type, blocks[number]));
-    MT_TRY(reader.read(level, blocks[number], block.blobs, block.voxels.span(), stop));
-    return deliver(blocks[number], block.voxels.view());
-  };
-  flow::start<Block>(
-      group,
-      {.count = blocks.size(), .window = std::min(memory_bytes / token_bytes, kMostThreads), .leaf = leaf});
-}
 
 Result<> check_box(const Box& box, const Dims& dims) {
   for (std::size_t axis = 0; axis < 3; ++axis) {
@@ -117,13 +35,18 @@ class ExportGraph {
   // Writes one box for each level. Returns the checksum of the first, which means something if it is the
   // whole scan.
   Result<std::uint32_t> run(const std::vector<Box>& levels) {
-    for (const Box& box : levels) total_bytes_ += box_bytes(type_, box);
-    for (std::uint32_t level = 0; level < levels.size(); ++level) MT_TRY(write_level(level, levels[level]));
+    std::vector<BoxReader::Pass*> passes;
+    for (const Box& box : levels) {
+      total_bytes_ += box_bytes(type_, box);
+      passes.push_back(&reader_.plan(passes.size(), blocks_of(box)));
+    }
+    for (BoxReader::Pass* pass : passes) MT_TRY(write_level(*pass, levels[pass->level]));
     return crc_.value();
   }
 
  private:
-  Result<> write_level(std::uint32_t level, const Box& whole) {
+  Result<> write_level(BoxReader::Pass& pass, const Box& whole) {
+    const std::uint32_t level = pass.level;
     std::vector<std::unique_ptr<client::PlaneRing>> rings;
     flow::Group group(options_.stop);
     if (sink_.access() == Access::planes_in_order) {
@@ -133,13 +56,12 @@ class ExportGraph {
                                              options_.memory_bytes / 3));
       flow::start(group, plane_pipeline(level, *rings[0], whole.size, planes, group.stop()));
     }
-    start_reading(
-        group, reader_, level, blocks_of(whole), options_.memory_bytes / 3, [&](Box box, ByteView voxels) {
-          for (std::size_t axis = 0; axis < 3; ++axis) box.start[axis] -= whole.start[axis];
-          if (level == 0) crc_.add(voxels, box, box);
-          return rings.empty() ? write(level, box, voxels) : rings[0]->write(box, voxels, group.stop());
-        });
-    return group.wait([this] {
+    reader_.start(group, pass, options_.memory_bytes / 3, [&](Box box, ByteView voxels) {
+      for (std::size_t axis = 0; axis < 3; ++axis) box.start[axis] -= whole.start[axis];
+      if (level == 0) crc_.add(voxels, box, box);
+      return rings.empty() ? write(level, box, voxels) : rings[0]->write(box, voxels, group.stop());
+    });
+    return reader_.wait(group, [this] {
       if (options_.progress) options_.progress(done_bytes_, total_bytes_);
     });
   }
@@ -226,14 +148,14 @@ Result<> Client::read_box(const ScanInfo& scan, std::uint32_t level, const Box& 
 
   flow::Group group(stop);
   const Blocks blocks(box, {}, kExtentUnit, kMostBlockBytes / 2 / voxel_bytes(type));
-  start_reading(group, reader, level, blocks, 128 * kMiB, [&](const Box& block, ByteView from) {
+  reader.start(group, reader.plan(level, blocks), 128 * kMiB, [&](const Box& block, ByteView from) {
     client::for_each_stretch(type, box, block,
                              [&](std::size_t in_box, std::size_t in_block, std::size_t length) {
                                std::memcpy(&voxels[in_box], &from[in_block], length);
                              });
     return Result<>();
   });
-  MT_TRY(group.wait());
+  MT_TRY(reader.wait(group));
   MT_TRY(same_version());
   return {};
 }

@@ -4,6 +4,7 @@ import gzip
 import json
 import signal
 import subprocess
+import time
 from contextlib import contextmanager, suppress
 
 import numpy_model
@@ -149,6 +150,22 @@ def test_a_stopped_ingest_leaves_no_version_and_later_no_data(start_cluster, how
     cluster("info", "a", status=4)
     wait_until(lambda: disk_bytes(cluster) < 1e6, timeout=90, what="reclaiming")
     assert cluster.json("ingest", "phantom:1", "--dims", "8,8,8", "--name", "a")["version"] == 1
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_an_export_fails_at_once_if_it_cannot_be_whole(start_cluster, tmp_path, fault):
+    """The disks are so slow that the first block alone would take longer than the promise allows."""
+    cluster = start_cluster("--disk-mb-per-s", 0.5, nodes=6, disks=1)
+    cluster("ingest", "phantom:1", "--name", "a", "--dims", "372,310,32")
+    getattr(cluster, fault)(4, 5)
+    try:
+        started = time.monotonic()
+        failed = cluster("export", "a", "-o", tmp_path / "a.raw", status=3)
+        assert time.monotonic() - started < 2
+    finally:
+        cluster.resume(4, 5)
+    assert "unavailable" in failed.stderr
+    assert not any(tmp_path.iterdir())
 
 
 def test_a_stopped_export_leaves_no_file(start_cluster, tmp_path):

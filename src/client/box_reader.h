@@ -1,0 +1,57 @@
+// The leaf of the graphs that read voxels back out:  fetch a block's blobs ─ decode them
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <map>
+#include <mutex>
+
+#include "client/blocks.h"
+#include "client/parts.h"
+#include "flow/group.h"
+
+namespace microtome::client {
+
+// Reads one version, following it from layout to layout. One thread calls its methods.
+class BoxReader {
+ public:
+  // The blocks of one level that are to be read.
+  struct Pass {
+    std::uint32_t level = 0;
+    Blocks blocks;
+    std::vector<std::atomic<bool>> fetched;
+  };
+  using Deliver = std::function<Result<>(const Box&, ByteView voxels)>;
+
+  BoxReader(Client::Parts& parts, catalog::ScanRecord record);
+
+  [[nodiscard]] const geometry::Shape& shape() const { return shape_; }
+
+  // The pass lives as long as the reader.
+  Pass& plan(std::uint32_t level, const Blocks& blocks);
+  // Delivers the blocks in any order, from several of the group's threads, within about `memory_bytes`.
+  void start(flow::Group& group, Pass& pass, std::size_t memory_bytes, const Deliver& deliver);
+  // As `group.wait`, but fails as `unavailable` as soon as any block that is planned has lost both
+  // holders of an extent, however long it would have been until that block's turn.
+  Result<> wait(flow::Group& group, const std::function<void()>& tick = {});
+
+ private:
+  [[nodiscard]] catalog::ScanRecord record();
+  [[nodiscard]] std::vector<ExtentId> extents_of(std::uint32_t level, const Box& box) const;
+  Result<> fetch(const std::vector<ExtentId>& extents, Bytes& blobs, const std::stop_token& stop);
+  Result<> follow(const catalog::ScanRecord& used, const Error& unavailable);
+  Result<> watch();
+  [[nodiscard]] std::optional<Holders> find_pair(const catalog::ScanRecord& record,
+                                                 const std::vector<NodeId>& nodes) const;
+
+  Client::Parts& parts_;
+  const geometry::Shape shape_;
+  std::deque<Pass> passes_;
+  std::map<NodeId, int> absent_ticks_;  // For how long each node of the layout has not answered.
+  std::vector<NodeId> harmless_;        // Nodes that were found to share no wanted extent.
+
+  std::mutex mutex_;  // The group's threads share the record.
+  catalog::ScanRecord record_;
+};
+
+}  // namespace microtome::client
