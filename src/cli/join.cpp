@@ -1,16 +1,47 @@
+#include <pwd.h>
+#include <unistd.h>
+
 #include "cli/command.h"
 #include "cluster/deploy.h"
 
 namespace microtome::cli {
 namespace {
 
+Result<> join(const cluster::JoinOptions& options, const std::string& user, const Globals& globals) {
+  passwd entry{};
+  passwd* owner = nullptr;
+  std::array<char, 16384> strings{};
+  if (!user.empty()) {
+    ::getpwnam_r(user.c_str(), &entry, strings.data(), strings.size(), &owner);
+    if (owner == nullptr) return fail(Code::invalid, "there is no user {:?}", user);
+    if (::geteuid() != 0 && ::geteuid() != owner->pw_uid) return fail(Code::invalid, "--user needs root");
+  }
+  const cluster::NodeConfig node = MT_TRY(cluster::join_cluster(options));
+  if (owner != nullptr) {
+    std::vector<Path> made{Path(options.dir) / cluster::kNodeFile, options.dir};
+    // An operator may name a disk by a link. The user can replace the others with links, so those are
+    // not followed.
+    for (const std::string& disk : node.disks) made.push_back(std::filesystem::canonical(disk));
+    for (const Path& path : made) {
+      if (::lchown(path.c_str(), owner->pw_uid, owner->pw_gid) != 0)
+        return fail_errno(Code::internal, fmt::format("cannot give {} to {}", path.string(), user));
+    }
+  }
+  globals.print({{"id", node.id}, {"address", node.address}, {"dir", options.dir}},
+                fmt::format("This is node {}. Start its service, or run: microtome node --dir {}", node.id,
+                            options.dir));
+  return {};
+}
+
 Action declare(CLI::App& app) {
+  auto user = std::make_shared<std::string>();
   auto options = std::make_shared<cluster::JoinOptions>();
   app.add_option("JOIN_FILE", options->join_file, "The join.json that `init` made")->required();
   app.add_option("--dir", options->dir, "The node's folder, for its settings, logs and catalog member")
       ->required();
   app.add_option("--address", options->address, "HOST[:PORT] at which others reach this node")->required();
   app.add_option("--disk", options->disks, "A folder on each of its disks")->required();
+  app.add_option("--user", *user, "For root: give the node's folder and disks to the user that will run it");
   app.add_option("--seed", options->seeds, "A running node, if the first three have gone")->delimiter(',');
   app.add_option("--rack", options->rack, "A number from 1; replicas go to different racks");
   app.add_option("--cache-mb", options->cache_mb, "The extent cache; by default a quarter of the memory");
@@ -25,13 +56,7 @@ Action declare(CLI::App& app) {
   app.add_option("--replace-after-s", options->replace_after_s,
                  "Silence after which a catalog member is replaced");
   app.add_option("--wait-s", options->wait_s, "How long to wait for the first nodes to start");
-  return [options](const Globals& globals) -> Result<> {
-    const cluster::NodeConfig node = MT_TRY(cluster::join_cluster(*options));
-    globals.print(
-        {{"id", node.id}, {"address", node.address}, {"dir", options->dir}},
-        fmt::format("This is node {}. Run it with: microtome node --dir {}", node.id, options->dir));
-    return {};
-  };
+  return [options, user](const Globals& globals) { return join(*options, *user, globals); };
 }
 
 const Command kJoin("join", "Make this machine a node of a cluster", declare);
