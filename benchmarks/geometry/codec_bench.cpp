@@ -1,10 +1,12 @@
 // How well and how quickly blobs and tiles are coded, on the phantom or on a raw file.
 #include <CLI/CLI.hpp>
 #include <fstream>
+#include <numeric>
 
 #include "bench/reference/phantom.h"
 #include "bench/reference/reference.h"
 #include "common.h"
+#include "geometry/bricks.h"
 #include "geometry/cut.h"
 #include "geometry/extent.h"
 #include "geometry/levels.h"
@@ -28,10 +30,12 @@ void report_rate(std::string_view name, std::size_t bytes, const Work& work) {
   fmt::print("{:28}{:7.2f} GB/s\n", name, static_cast<double>(bytes) / best_ns);
 }
 
+constexpr std::size_t kSlotBytes = kMaxPackedLines * kLineBytes;
+
 // Leaves every extent decoded in `pool`.
 void time_blobs(const Shape& shape, ByteView voxels, std::span<std::byte> pool) {
   const Grid grid = grid_of(shape, 0);
-  const std::size_t bytes = extent_bytes(shape.type);
+  std::vector<std::size_t> packed_bytes(grid.size());
   const Box whole{.size = shape.dims};
   std::vector<Bytes> blobs(grid.size());
   const auto for_each_extent = [&](const auto& work) {
@@ -43,9 +47,15 @@ void time_blobs(const Shape& shape, ByteView voxels, std::span<std::byte> pool) 
                 blobs[id].clear();
                 encode_extent(shape.type, voxels, whole, box, blobs[id]);
               }));
-  report_rate("decode blobs for the kernel", pool.size(), for_each_extent([&](ExtentId id, const Box&) {
-                MT_CHECK(decode_extent(shape.type, blobs[id].view(), pool.subspan(id * bytes, bytes)));
+  const std::size_t plain_bytes = grid.size() * extent_bytes(shape.type);
+  report_rate("decode blobs for the kernel", plain_bytes, for_each_extent([&](ExtentId id, const Box&) {
+                const ByteView packed = decode_extent(shape.type, blobs[id].view()).value();
+                store_extent(packed, &pool[id * kSlotBytes]);
+                packed_bytes[id] = packed.size();
               }));
+  fmt::print(
+      "in memory, extents are {:.2f} times smaller than their voxels\n",
+      static_cast<double>(plain_bytes) / std::accumulate(packed_bytes.begin(), packed_bytes.end(), 0.0));
   Bytes copy(voxels.size());
   report_rate("decode blobs for export", voxels.size(), for_each_extent([&](ExtentId id, const Box& box) {
                 MT_CHECK(copy_extent(shape.type, blobs[id].view(), box, copy.span(), whole));
@@ -74,7 +84,7 @@ void size_tiles(const Shape& shape, ByteView pool) {
     centre_on(request, {shape.dims[0] / 2.0, shape.dims[1] / 2.0, shape.dims[2] / 2.0});
     const Cut cut = Cut::make(shape, request).value();
     std::vector<ExtentView> extents;
-    for (const ExtentId id : cut.plan()) extents.push_back({id, &pool[id * extent_bytes(shape.type)]});
+    for (const ExtentId id : cut.plan()) extents.push_back({id, &pool[id * kSlotBytes]});
     const std::size_t start = tiles.size();
     cut.cut_tiles(extents, tiles);
     tiles.spare(64);
@@ -120,7 +130,7 @@ int run(int argc, char** argv) {
     fmt::print(stderr, "{} is shorter than --dims and --type say\n", file);
     return 2;
   }
-  const HugePages pool(extent_count(shape) * extent_bytes(shape.type));
+  const HugePages pool(extent_count(shape) * kSlotBytes);
   time_blobs(shape, voxels.view(), pool.span());
   size_tiles(shape, pool.span());
   return 0;

@@ -7,6 +7,7 @@
 
 #include "bench/reference/phantom.h"
 #include "common.h"
+#include "geometry/bricks.h"
 #include "geometry/cut.h"
 #include "geometry/extent.h"
 
@@ -23,6 +24,7 @@ struct Case {
   std::string name;
   SliceRequest request{.width = 2560, .height = 2048};
   VoxelType type = VoxelType::uint16;
+  bool noise = false;   // In place of the phantom. Types other than uint16 always have it.
   bool oblique = true;  // If not, the request's u and v stand.
   double step = 1;
   double offset = 0.37;  // Of the centre from an extent's corner, in voxels.
@@ -42,6 +44,7 @@ std::vector<Case> all_cases() {
           {.name = "seam", .oblique = false, .offset = 0},
           {.name = "lattice", .request = aligned({0, 1, 1}, {1, 0, 0}), .oblique = false, .offset = 0},
           {.name = "nearest", .request = {.width = 2560, .height = 2048, .interp = Interp::nearest}},
+          {.name = "noise", .noise = true},
           {.name = "uint8", .type = VoxelType::uint8},
           {.name = "rgb8", .type = VoxelType::rgb8},
           {.name = "float32", .type = VoxelType::float32},
@@ -72,23 +75,25 @@ struct Totals {
   double merge_ns = 0;
 };
 
-// Fills the pool with decoded extents: the phantom's for uint16, and noise for other types.
-void fill_pool(VoxelType type, std::span<std::byte> pool) {
-  constexpr std::size_t kDistinct = 256;
-  const std::size_t bytes = extent_bytes(type);
-  for (std::size_t slot = 0; slot < pool.size() / bytes; ++slot) {
-    const auto extent = pool.subspan(slot * bytes, bytes);
-    if (slot >= kDistinct) {
-      std::ranges::copy(pool.subspan(slot % kDistinct * bytes, bytes), extent.begin());
-      continue;
-    }
-    const Box box{{static_cast<std::uint32_t>(slot * 31), static_cast<std::uint32_t>(slot * 62), 0},
-                  {32, 32, 32}};
-    Bytes blob;
-    type == VoxelType::uint16 ? reference::fill_phantom(1, box, extent)
-                              : reference::fill_noise(type, 1, box, extent);
-    encode_extent(type, extent, box, box, blob);
-    MT_CHECK(decode_extent(type, blob.view(), extent));
+// Fills the pool with decoded extents, and returns where they start.
+using Pool = std::vector<const std::byte*>;
+Pool fill_pool(VoxelType type, bool noise, std::span<std::byte> memory) {
+  constexpr std::uint32_t kDistinct = 256;
+  std::vector<Bytes> blobs(kDistinct);
+  Bytes voxels(extent_bytes(type));
+  for (std::uint32_t index = 0; index < kDistinct; ++index) {
+    const Box box{{index * 31, index * 62, 0}, {32, 32, 32}};
+    noise ? reference::fill_noise(type, 1, box, voxels.span())
+          : reference::fill_phantom(1, box, voxels.span());
+    encode_extent(type, voxels.view(), box, box, blobs[index]);
+  }
+  Pool pool;
+  while (true) {
+    const ByteView extent = decode_extent(type, blobs[pool.size() % kDistinct].view()).value();
+    if (extent.size() > memory.size()) return pool;
+    store_extent(extent, memory.data());
+    pool.push_back(memory.data());
+    memory = memory.subspan(extent.size());
   }
 }
 
@@ -104,8 +109,8 @@ SliceRequest draw_request(const Case& test, std::mt19937& random) {
 }
 
 // Deals the extents among nodes, cuts a batch for each node in turn, and merges each batch as it is cut.
-void run_slice(const Case& test, std::span<const std::byte> pool, std::span<std::byte> image,
-               std::mt19937& random, Totals& totals) {
+void run_slice(const Case& test, const Pool& pool, std::span<std::byte> image, std::mt19937& random,
+               Totals& totals) {
   const Shape shape{{kSide, kSide, kSide}, test.type};
   const SliceRequest request = draw_request(test, random);
   std::vector<Cut> cuts;  // Each node's, and the client's.
@@ -116,9 +121,8 @@ void run_slice(const Case& test, std::span<const std::byte> pool, std::span<std:
     plan = cuts.back().plan();
   });
   std::array<std::vector<ExtentView>, kNodes> shares;
-  const std::size_t bytes = extent_bytes(test.type);
   for (const ExtentId extent : plan)
-    shares[mix64(extent) % kNodes].push_back({extent, &pool[random() % (pool.size() / bytes) * bytes]});
+    shares[mix64(extent) % kNodes].push_back({extent, pool[random() % pool.size()]});
 
   std::optional<Canvas> canvas;
   add_time(totals.merge_ns, [&] { canvas.emplace(cuts.back(), image.first(cuts.back().image_bytes())); });
@@ -149,8 +153,7 @@ void run_slice(const Case& test, std::span<const std::byte> pool, std::span<std:
   totals.extents += static_cast<double>(plan.size());
 }
 
-void run_case(const Case& test, std::span<const std::byte> pool, std::size_t threads,
-              std::chrono::duration<double> time) {
+void run_case(const Case& test, const Pool& pool, std::size_t threads, std::chrono::duration<double> time) {
   std::vector<Totals> results(threads);
   std::latch ready(static_cast<std::ptrdiff_t>(threads));
   std::vector<std::jthread> workers;
@@ -206,14 +209,17 @@ int run(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
   hwy::SetSupportedTargetsForTest(target);
 
-  const HugePages pool(pool_mib * kMiB);
-  std::optional<VoxelType> filled;
+  const HugePages memory(pool_mib * kMiB);
+  Pool pool;
+  std::optional<std::pair<VoxelType, bool>> filled;
   fmt::print("{:16}{:>8}{:>9}{:>9}{:>9}{:>9}{:>11}{:>9}{:>9}\n", "case", "extents", "plan ms", "cut ms",
              "merge ms", "all ms", "cut ns/smp", "merge ns", "ratio");
   for (const Case& test : all_cases()) {
     if (!names.empty() && std::ranges::find(names, test.name) == names.end()) continue;
-    if (std::exchange(filled, test.type) != test.type) fill_pool(test.type, pool.span());
-    run_case(test, pool.span(), threads, std::chrono::duration<double>(seconds));
+    const std::pair content(test.type, test.noise || test.type != VoxelType::uint16);
+    if (std::exchange(filled, content) != content)
+      pool = fill_pool(content.first, content.second, memory.span());
+    run_case(test, pool, threads, std::chrono::duration<double>(seconds));
   }
   return 0;
 }

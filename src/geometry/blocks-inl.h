@@ -37,6 +37,7 @@ inline constexpr hn::Full128<std::uint8_t> kBlock;
 using U8 = hn::Vec<hn::ScalableTag<std::uint8_t>>;
 using U16 = hn::Vec<hn::ScalableTag<std::uint16_t>>;
 using U32 = hn::Vec<hn::ScalableTag<std::uint32_t>>;
+using U64 = hn::Vec<hn::ScalableTag<std::uint64_t>>;
 using I32 = hn::Vec<hn::ScalableTag<std::int32_t>>;
 
 inline constexpr std::size_t kVectorBytes = hn::MaxLanes(kU8);

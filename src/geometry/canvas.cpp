@@ -14,10 +14,8 @@ namespace microtome::geometry {
 
 class Canvas::Painter {
  public:
-  Painter(const Plane& plane, const LineOrder& lines, std::span<std::byte> image)
-      : plane_(plane),
-        lines_(lines),
-        image_{image, voxel_bytes(plane.type), voxel_bytes(plane.type) * plane.width} {
+  Painter(const Plane& plane, std::span<std::byte> image)
+      : plane_(plane), image_{image, voxel_bytes(plane.type), voxel_bytes(plane.type) * plane.width} {
     if (plane.slab == SlabMode::none) return;
     spans_.rows = plane.height;
     std::fill_n(spans_.begin.reserve(plane.height), plane.height, 0);
@@ -76,9 +74,11 @@ class Canvas::Painter {
 
   // Cuts the extent here, in bands of rows that keep the working memory small.
   Result<> merge_extent(const TileShape& shape, ByteView blob) {
-    const std::span extent(extent_.reserve(extent_bytes(plane_.type)), extent_bytes(plane_.type));
-    MT_TRY(decode_extent(plane_.type, blob, extent));
-    sampler_.open(plane_, lines_, shape.cell, extent.data(), kExtentVoxels);
+    const std::byte* extent = MT_TRY(decode_extent(plane_.type, blob)).data();
+    const BrickDepths depths(plane_);
+    Footprint footprint;
+    footprint.find(plane_.type, depths, depths.reach(plane_, shape.cell), extent);
+    sampler_.open(plane_, shape.cell, extent, &footprint);
     const std::int32_t band = static_cast<std::int32_t>(kExtentVoxels) / plane_.width;
     const Range planes = plane_.planes_in(shape.region);
     for (std::int32_t k = planes.begin; k < planes.end; ++k) {
@@ -167,7 +167,6 @@ class Canvas::Painter {
   }
 
   const Plane plane_;
-  const LineOrder lines_;
   const Image image_;
   std::uint64_t samples_ = 0;
   std::uint64_t inside_pixels_ = 0;
@@ -183,14 +182,13 @@ class Canvas::Painter {
   Channels words_;
 
   Scratch<std::byte> packed_;
-  Scratch<std::byte> extent_;
   Sampler sampler_;
   Bytes fill_row_;
 };
 
 Canvas::Canvas(const Cut& cut, std::span<std::byte> image) {
   MT_CHECK(image.size() == cut.image_bytes());
-  painter_ = std::make_unique<Painter>(cut.plane_, cut.lines_, image);
+  painter_ = std::make_unique<Painter>(cut.plane_, image);
 }
 
 Canvas::Canvas(Canvas&&) noexcept = default;

@@ -7,7 +7,6 @@
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "geometry/channels.cpp"
-#include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>
 
 #include "geometry/blocks-inl.h"
@@ -41,7 +40,6 @@ HWY_INLINE void interleave(Lanes<kCount> lanes, std::size_t count, std::byte* pa
     if constexpr (kCount == 1) hn::StoreU(lane(0), kPacked<T>, out);
     if constexpr (kCount == 2) hn::StoreInterleaved2(lane(0), lane(1), kPacked<T>, out);
     if constexpr (kCount == 3) hn::StoreInterleaved3(lane(0), lane(1), lane(2), kPacked<T>, out);
-    if constexpr (kCount == 4) hn::StoreInterleaved4(lane(0), lane(1), lane(2), lane(3), kPacked<T>, out);
   }
   for (i *= kCount; i < count * kCount; ++i)
     std::memcpy(packed + (i * sizeof(T)), &lanes[i % kCount][i / kCount], sizeof(T));
@@ -56,8 +54,6 @@ HWY_INLINE void deinterleave(const std::byte* packed, std::size_t count, Lanes<k
     if constexpr (kCount == 1) values[0] = hn::LoadU(kPacked<T>, in);
     if constexpr (kCount == 2) hn::LoadInterleaved2(kPacked<T>, in, values[0], values[1]);
     if constexpr (kCount == 3) hn::LoadInterleaved3(kPacked<T>, in, values[0], values[1], values[2]);
-    if constexpr (kCount == 4)
-      hn::LoadInterleaved4(kPacked<T>, in, values[0], values[1], values[2], values[3]);
     for (std::size_t lane = 0; lane < kCount; ++lane) {
       if constexpr (sizeof(T) == 1)
         hn::StoreU(hn::PromoteTo(kU16, values[lane]), kU16, lanes[lane] + i);
@@ -113,40 +109,6 @@ void join(VoxelType type, const Channels& channels, std::size_t first_word, cons
                       HWY_ATTR { interleave<decltype(value)>(lanes, count, row); });
 }
 
-// Calls visit(the beam's four rows, its offset in the extent), in the order of memory.
-template <class Visit>
-HWY_INLINE void for_each_beam(VoxelType type, const Channels& channels, const Visit& visit) {
-  for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
-    for (std::size_t beam = 0; beam < kExtentVoxels / kBeamVoxels; ++beam) {
-      std::uint16_t* const row = channels[channel] + (beam_y(beam) * kRow) + (beam_z(beam) * kSheet);
-      visit(Lanes<4>{row, row + kRow, row + kSheet, row + kSheet + kRow},
-            ((channel * kExtentVoxels) + (beam * kBeamVoxels)) * channel_bytes(type));
-    }
-  }
-}
-
-void arrange(VoxelType type, const Channels& channels, std::byte* extent) {
-  for_each_beam(type, channels, [&](Lanes<4> rows, std::size_t offset) HWY_ATTR {
-    alignas(64) std::array<std::byte, 2 * kBeamVoxels> beam;
-    // Streaming stores spare the read of memory that is about to be overwritten.
-    const auto write = [&]<class T>(T) HWY_ATTR {
-      interleave<T>(rows, kExtentSide, beam.data());
-      for (std::size_t at = 0; at < kBeamVoxels * sizeof(T); at += kVectorBytes) {
-        hn::Stream(hn::Load(kU8, as_u8(&beam[at])), kU8, as_u8(extent + offset + at));
-      }
-    };
-    is_narrow(type) ? write(std::uint8_t{}) : write(std::uint16_t{});
-  });
-  hwy::FlushStream();
-}
-
-void flatten(VoxelType type, const std::byte* extent, const Channels& channels) {
-  for_each_beam(type, channels, [&](Lanes<4> rows, std::size_t offset) HWY_ATTR {
-    if (is_narrow(type)) return deinterleave<std::uint8_t>(extent + offset, kExtentSide, rows);
-    deinterleave<std::uint16_t>(extent + offset, kExtentSide, rows);
-  });
-}
-
 }  // namespace microtome::geometry::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -155,8 +117,6 @@ namespace microtome::geometry {
 
 HWY_EXPORT(split);
 HWY_EXPORT(join);
-HWY_EXPORT(arrange);
-HWY_EXPORT(flatten);
 
 void split_stack(VoxelType type, const std::byte* voxels, const Stack& stack, const Channels& channels) {
   HWY_DYNAMIC_DISPATCH(split)(type, voxels, stack, channels);
@@ -165,14 +125,6 @@ void split_stack(VoxelType type, const std::byte* voxels, const Stack& stack, co
 void join_stack(VoxelType type, const Channels& channels, std::size_t first_word, const Stack& stack,
                 std::byte* voxels) {
   HWY_DYNAMIC_DISPATCH(join)(type, channels, first_word, stack, voxels);
-}
-
-void arrange_extent(VoxelType type, const Channels& channels, std::byte* extent) {
-  HWY_DYNAMIC_DISPATCH(arrange)(type, channels, extent);
-}
-
-void flatten_extent(VoxelType type, const std::byte* extent, const Channels& channels) {
-  HWY_DYNAMIC_DISPATCH(flatten)(type, extent, channels);
 }
 
 }  // namespace microtome::geometry

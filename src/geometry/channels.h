@@ -1,5 +1,5 @@
 // Every voxel type is handled as one to three channels of 16-bit words: uint8 and each colour of rgb8 are
-// widened, and float32 is its low half and its high half. Also the order of a decoded extent in memory.
+// widened, and float32 is its low half and its high half.
 #pragma once
 
 #include <array>
@@ -48,25 +48,5 @@ inline void split_voxels(VoxelType type, const std::byte* voxels, std::size_t co
 inline void join_voxels(VoxelType type, const Channels& channels, std::size_t count, std::byte* voxels) {
   join_stack(type, channels, 0, {.size = {static_cast<std::uint32_t>(count), 1, 1}}, voxels);
 }
-
-// In memory, an extent is its channels one after another, each of channel_bytes a voxel. A channel is 16 x 16
-// beams. A beam runs along x and is 2 x 2 voxels across, with y fastest, then z, then x. So a cache line
-// holds a compact 8 x 2 x 2 brick, and yet a voxel and the next along x are always within one 16-byte load.
-// Beams are in blocks of 4 x 4, so that a 4 KiB page is compact too: 32 x 8 x 8 voxels. The xors spread a
-// plane of constant y or z over all the sets of the CPU's cache.
-inline constexpr std::size_t kBeamVoxels = 4 * std::size_t{kExtentSide};
-constexpr std::size_t beam_of(std::size_t y, std::size_t z) {
-  return (z / 8 * 64) | (y / 8 * 16) | (((z / 2 % 4) ^ (y / 8)) * 4) | ((y / 2 % 4) ^ (z / 8));
-}
-constexpr std::size_t beam_y(std::size_t beam) {
-  return (beam / 16 % 4 * 8) | (((beam % 4) ^ (beam / 64)) * 2);
-}
-constexpr std::size_t beam_z(std::size_t beam) {
-  return (beam / 64 * 8) | (((beam / 4) ^ (beam / 16)) % 4 * 2);
-}
-
-// Between that order and channels of 32^3 words, x fastest.
-void arrange_extent(VoxelType type, const Channels& channels, std::byte* extent);
-void flatten_extent(VoxelType type, const std::byte* extent, const Channels& channels);
 
 }  // namespace microtome::geometry

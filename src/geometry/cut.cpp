@@ -17,20 +17,31 @@ namespace {
 // One thread's working memory for cutting tiles.
 class Cutter {
  public:
-  void cut(const Plane& plane, const LineOrder& order, std::span<const ExtentView> extents, Bytes& out) {
-    list_tiles(plane, order, extents);
-    // While one tile is cut, the next one's lines are fetched. Sorting by size keeps the two in step.
-    std::ranges::sort(turns_);
+  // While one tile is cut, the next one's lines are fetched, and the notes of a later one.
+  void cut(const Plane& plane, std::span<const ExtentView> extents, Bytes& out) {
+    const BrickDepths depths(plane);
+    list_tiles(plane, depths, extents);
+    const bool dense = !is_sparse(plane);
     const auto tile_of = [&](std::size_t turn) -> Tile& { return tiles_[turns_[turn] & 0xFFFFFFFF]; };
-    for (const Tile& tile : tiles_) tile.lines.warm_pages();
+    const auto look_ahead = [&](std::size_t turn) -> Prefetches {
+      if (!dense || turn >= turns_.size()) return {};
+      const Tile& tile = tile_of(turn);
+      footprints_[turn % 2].find(plane.type, depths, tile.reach, tile.extent.voxels);
+      return {tile.extent.voxels, footprints_[turn % 2].lines()};
+    };
+    const auto fetch_notes = [&](std::size_t turn) {
+      if (dense && turn < turns_.size()) prefetch_notes(plane.type, tile_of(turn).extent.voxels);
+    };
+    for (std::size_t turn = 0; turn < kNotesAhead; ++turn) fetch_notes(turn);
+    look_ahead(0).issue_all();
     codes_.clear();
     for (std::size_t turn = 0; turn < turns_.size(); ++turn) {
       Tile& tile = tile_of(turn);
-      tile.lines.issue_all(plane.type);
+      Prefetches next = look_ahead(turn + 1);
+      fetch_notes(turn + kNotesAhead);
       tile.start = codes_.size();
-      Prefetches none;
-      Prefetches& next = turn + 1 < turns_.size() ? tile_of(turn + 1).lines : none;
-      cut_tile(plane, order, tile.extent, next, codes_);
+      cut_tile(plane, tile.extent, dense ? &footprints_[turn % 2] : nullptr, next, codes_);
+      next.issue_all();
       tile.bytes = static_cast<std::uint32_t>(codes_.size() - tile.start);
     }
     for (const Tile& tile : tiles_) {
@@ -40,26 +51,33 @@ class Cutter {
   }
 
  private:
+  static constexpr std::size_t kNotesAhead = 3;
+
   struct Tile {
     ExtentView extent;
-    Prefetches lines;
+    BrickDepths::Reach reach;
     std::size_t start = 0;  // In codes_.
     std::uint32_t bytes = 0;
   };
 
-  void list_tiles(const Plane& plane, const LineOrder& order, std::span<const ExtentView> extents) {
-    const double margin = plane.planes > 1 ? 3 : 0;  // Making quads reads a little more.
+  // Tiles take their turns by depth, so that each is about the size of the next, and uses the same part of
+  // the sheet.
+  void list_tiles(const Plane& plane, const BrickDepths& depths, std::span<const ExtentView> extents) {
     tiles_.clear();
     turns_.clear();
     for (const ExtentView& extent : extents) {
-      Prefetches lines{extent.voxels, {}};
-      if (plane.grid.holds(extent.id)) lines.offsets = order.lines(plane, plane.grid.cell(extent.id), margin);
-      turns_.push_back((lines.offsets.size() << 32) | tiles_.size());
-      tiles_.push_back({.extent = extent, .lines = lines});
+      tiles_.push_back({.extent = extent});
+      if (!plane.grid.holds(extent.id)) continue;
+      // Touching both ends of a whole batch at once overlaps the walks of the page tables.
+      __builtin_prefetch(extent.voxels, 0, 2);
+      __builtin_prefetch(extent.voxels + kExtentVoxels, 0, 2);
+      tiles_.back().reach = depths.reach(plane, plane.grid.cell(extent.id));
+      turns_.push_back((std::int64_t{tiles_.back().reach.low} << 32) | (std::ssize(tiles_) - 1));
     }
+    std::ranges::sort(turns_);
   }
 
-  void cut_tile(const Plane& plane, const LineOrder& order, const ExtentView& extent, Prefetches& next,
+  void cut_tile(const Plane& plane, const ExtentView& extent, const Footprint* footprint, Prefetches& next,
                 Bytes& out) {
     shape_.find(plane, extent.id);
     if (shape_.form == TileForm::empty) return;
@@ -67,9 +85,10 @@ class Cutter {
       encode_decoded_extent(plane.type, extent.voxels, plane.grid.box(shape_.cell).size[2], out);
       return;
     }
-    sampler_.open(plane, order, shape_.cell, extent.voxels, shape_.samples);
+    sampler_.open(plane, shape_.cell, extent.voxels, footprint);
     if (shape_.form == TileForm::partials) return cut_slab(plane, next, out);
     const Channels& values = sampler_.sample(0, shape_.spans, tile_order(plane.type), next);
+    next.issue_all();
     for (std::size_t channel = 0; channel < channel_count(plane.type); ++channel) {
       encode_words(values[channel], shape_.samples, Predictor::left, is_narrow(plane.type), out);
     }
@@ -85,7 +104,8 @@ class Cutter {
   }
 
   std::vector<Tile> tiles_;
-  std::vector<std::uint64_t> turns_;  // A count of lines, then an index in tiles_.
+  std::vector<std::int64_t> turns_;  // A depth, then an index in tiles_.
+  std::array<Footprint, 2> footprints_;
   Bytes codes_;
   TileShape shape_;
   Sampler sampler_;
@@ -123,7 +143,7 @@ std::uint32_t Cut::tile_samples() const {
 
 void Cut::cut_tiles(std::span<const ExtentView> extents, Bytes& out) const {
   thread_local Cutter cutter;
-  cutter.cut(plane_, lines_, extents, out);
+  cutter.cut(plane_, extents, out);
 }
 
 }  // namespace microtome::geometry

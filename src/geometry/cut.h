@@ -10,13 +10,12 @@
 
 #include "base/bytes.h"
 #include "geometry/grid.h"
-#include "geometry/lines.h"
 #include "geometry/plane.h"
 #include "microtome/slice.h"
 
 namespace microtome::geometry {
 
-// A decoded extent. At least 64 readable bytes follow it.
+// An extent as decode_extent gives it.
 struct ExtentView {
   ExtentId id = 0;
   const std::byte* voxels = nullptr;
@@ -50,10 +49,9 @@ class Cut {
 
  private:
   friend class Canvas;
-  explicit Cut(const Plane& plane) : plane_(plane), lines_(plane) {}
+  explicit Cut(const Plane& plane) : plane_(plane) {}
 
   Plane plane_;
-  LineOrder lines_;
 };
 
 // Builds one slice from its tiles, which come in any order, each exactly once. Not thread-safe.

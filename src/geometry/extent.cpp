@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "base/result.h"
-#include "geometry/channels.h"
+#include "geometry/bricks.h"
 #include "geometry/words.h"
 
 namespace microtome::geometry {
@@ -136,16 +136,16 @@ void encode_extent(VoxelType type, ByteView voxels, const Box& voxels_box, const
 
 void encode_decoded_extent(VoxelType type, const std::byte* extent, std::uint32_t depth, Bytes& out) {
   const Channels& flat = flat_extent(type);
-  flatten_extent(type, extent, flat);
+  unpack_extent(type, extent, flat);
   encode_flat(type, flat, depth, out);
 }
 
-Result<> decode_extent(VoxelType type, ByteView blob, std::span<std::byte> extent) {
-  MT_CHECK(extent.size() >= extent_bytes(type));
+Result<ByteView> decode_extent(VoxelType type, ByteView blob) {
+  thread_local Scratch<std::byte> extent;
   const Channels& flat = flat_extent(type);
   MT_TRY(decode_flat(type, blob, flat));
-  arrange_extent(type, flat, extent.data());
-  return {};
+  extent.reserve(kMaxPackedLines * kLineBytes);
+  return ByteView(extent.data(), pack_extent(type, flat, extent.data()));
 }
 
 Result<> copy_extent(VoxelType type, ByteView blob, const Box& extent_box, std::span<std::byte> voxels,

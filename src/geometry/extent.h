@@ -1,5 +1,5 @@
 // An extent's forms: dense voxels outside the cluster, a losslessly coded blob on disks and in
-// transfers, and the order in memory that the kernels read.
+// transfers, and the packed form in memory that the kernels read (bricks.h).
 #pragma once
 
 #include <cstddef>
@@ -20,9 +20,9 @@ void encode_extent(VoxelType type, ByteView voxels, const Box& voxels_box, const
 // Appends the blob of the first `depth` z planes of an extent that decode_extent made.
 void encode_decoded_extent(VoxelType type, const std::byte* extent, std::uint32_t depth, Bytes& out);
 
-// Decodes a blob for the kernels. `extent` is extent_bytes(type) long and 64-byte aligned. A blob that
-// is malformed or of another type fails as `damaged`.
-Result<> decode_extent(VoxelType type, ByteView blob, std::span<std::byte> extent);
+// Decodes a blob for the kernels. The result is aligned to a line, and lasts until this thread's next call.
+// A blob that is malformed or of another type fails as `damaged`.
+Result<ByteView> decode_extent(VoxelType type, ByteView blob);
 
 // Copies the part of the blob's `extent_box` that lies in `voxels_box` into the dense `voxels`.
 Result<> copy_extent(VoxelType type, ByteView blob, const Box& extent_box, std::span<std::byte> voxels,

@@ -12,7 +12,8 @@
 #include <span>
 
 #include "geometry/blocks-inl.h"
-#include "geometry/lines.h"
+#include "geometry/footprint.h"
+#include "geometry/sheet.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace microtome::geometry::HWY_NAMESPACE {
@@ -61,25 +62,23 @@ class Axis {
   Axis(const Plane& plane, const Dims& cell, std::int32_t k, std::size_t axis) {
     const std::int64_t first = std::int64_t{cell[axis]} * kExtentStep;
     const std::int64_t last = std::min<std::int64_t>(kExtentStep, plane.grid.dims[axis] - 1 - first);
-    const auto u = static_cast<std::uint32_t>(plane.u[axis]);
-    const auto v = static_cast<std::uint32_t>(plane.v[axis]);
-    // Each step is split into two signed words.
-    low_steps_ = (u & 0xFFFF) | (v << 16);
-    high_steps_ = ((u + 0x8000) >> 16) | ((v + 0x8000) & 0xFFFF0000);
+    u_ = static_cast<std::uint32_t>(plane.u[axis]);
+    v_ = static_cast<std::uint32_t>(plane.v[axis]) - (u_ << 16);
     origin_ = static_cast<std::uint32_t>(plane.origin_of(k)[axis] - (first * kOne));
     limit_ = static_cast<std::int32_t>(last * kOne);
   }
 
   [[nodiscard]] HWY_INLINE U32 at(U32 pixels) const {
-    const U32 high =
-        hn::ShiftLeft<16>(dot_pairs(hn::Set(kU32, origin_ >> 16), pixels, hn::Set(kU32, high_steps_)));
-    const U32 p = dot_pairs(high | hn::Set(kU32, origin_ & 0xFFFF), pixels, hn::Set(kU32, low_steps_));
+    return (pixels * hn::Set(kU32, u_)) + (hn::ShiftRight<16>(pixels) * hn::Set(kU32, v_)) +
+           hn::Set(kU32, origin_);
+  }
+  [[nodiscard]] HWY_INLINE U32 clamp(U32 p) const {
     return hn::BitCast(kU32, hn::Min(hn::Max(hn::BitCast(kI32, p), hn::Zero(kI32)), hn::Set(kI32, limit_)));
   }
 
  private:
-  std::uint32_t low_steps_;
-  std::uint32_t high_steps_;
+  std::uint32_t u_;
+  std::uint32_t v_;  // Less what a row adds through u_, which multiplies i + (j << 16).
   std::uint32_t origin_;
   std::int32_t limit_;
 };
@@ -87,10 +86,7 @@ class Axis {
 // What the first stage leaves for the second.
 struct alignas(64) Ring {
   std::array<std::array<std::uint32_t, kRing>, 3> weights;  // For each axis, the words 16384 - w and w.
-  // For z and z + 1, and for each pixel, the byte offsets of x in the beams of y and y + 1.
-  std::array<std::array<std::uint16_t, 2 * kRing>, 2> offsets;
-  // The byte shuffle that picks x and x + 1 of row (y, z) from its load.
-  std::array<std::uint32_t, kRing> picks;
+  std::array<std::uint32_t, kRing> offsets;                 // In a channel of the sheet.
 };
 
 // Leaves the three weights of each pixel in the ring.
@@ -102,22 +98,24 @@ HWY_INLINE void weigh(const std::array<U32, 3>& p, Ring& ring, std::size_t at) {
   }
 }
 
-// pairs_at(dy, dz) gives each pixel's words at x and x + 1 of row (y + dy, z + dz).
-template <VoxelType kType, class Pairs>
-HWY_INLINE void blend_integers(const Pairs& pairs_at, const Ring& ring, std::size_t at, std::uint16_t* out) {
-  const U32 bias =
-      hn::Set(kU32, kType == VoxelType::uint16 ? 0x80008000 : 0);  // The multiplier takes signed words.
+// Each pixel's words at x and x + 1 of rows y and y + 1.
+using Square = std::array<U32, 2>;
+
+template <VoxelType kType>
+HWY_INLINE void blend_integers(const std::array<Square, 2>& cube, const Ring& ring, std::size_t at,
+                               std::uint16_t* out) {
   const auto blend = [&](U32 pairs, std::size_t axis) HWY_ATTR {
     return dot_pairs(hn::Set(kU32, 1 << (kWeightBits - 1)), pairs, hn::Load(kU32, &ring.weights[axis][at]));
   };
   const auto join = [](U32 a, U32 b) HWY_ATTR {
     return pair_of(hn::ShiftRight<kWeightBits>(a), hn::ShiftLeft<16 - kWeightBits>(b));
   };
-  const auto along_x = [&](std::size_t dy, std::size_t dz) HWY_ATTR
-      __attribute__((always_inline)) { return blend(pairs_at(dy, dz) ^ bias, 0); };
-  const U32 near = blend(join(along_x(0, 0), along_x(1, 0)), 1);
-  const U32 far = blend(join(along_x(0, 1), along_x(1, 1)), 1);
-  store_words(hn::ShiftRight<kWeightBits>(blend(join(near, far), 2)) ^ bias, out);
+  const auto along_xy = [&](const Square& square)
+                            HWY_ATTR { return blend(join(blend(square[0], 0), blend(square[1], 0)), 1); };
+  const U32 rounding = hn::Set(kU32, (1 << (kWeightBits - 1)) + (Sheet::bias(kType) << kWeightBits));
+  const U32 sum =
+      dot_pairs(rounding, join(along_xy(cube[0]), along_xy(cube[1])), hn::Load(kU32, &ring.weights[2][at]));
+  store_words(hn::ShiftRight<kWeightBits>(sum), out);
 }
 
 // One call's pixels. Their list is in a Scratch, so the first stage may run past its end.
@@ -127,33 +125,43 @@ class Job {
       Prefetches& prefetches)
       : axes_{Axis(plane, cell, k, 0), Axis(plane, cell, k, 1), Axis(plane, cell, k, 2)},
         pixels_(pixels),
-        prefetches_(&prefetches) {}
+        prefetches_(&prefetches),
+        clamped_(plane.on_rim(cell)) {}
 
   // For each vector of pixels, calls first(coordinates, place in the ring), and later second(place in the
   // ring, place in the list).
   template <VoxelType kType, class First, class Second>
   HWY_INLINE void run(const First& first, const Second& second) const {
-    constexpr std::size_t kPace = 1 + (kIntLanes / 4);  // Most planes need a line for four pixels.
+    clamped_ ? loop<kType, true>(first, second) : loop<kType, false>(first, second);
+  }
+
+ private:
+  template <VoxelType kType, bool kClamped, class First, class Second>
+  HWY_INLINE void loop(const First& first, const Second& second) const {
+    // Most planes need a line of each channel for eight pixels.
+    constexpr std::size_t kPace = channel_count(kType) * (1 + (kIntLanes / 16));
     const std::array<Axis, 3> axes = axes_;
     const std::span pixels = pixels_;
     Prefetches prefetches = *prefetches_;
     const auto prepare = [&](std::size_t index) HWY_ATTR __attribute__((always_inline)) {
       const U32 ij = hn::Load(kU32, pixels.data() + index);
-      first(std::array{axes[0].at(ij), axes[1].at(ij), axes[2].at(ij)}, index % kRing);
+      std::array p{axes[0].at(ij), axes[1].at(ij), axes[2].at(ij)};
+      if constexpr (kClamped) p = {axes[0].clamp(p[0]), axes[1].clamp(p[1]), axes[2].clamp(p[2])};
+      first(p, index % kRing);
     };
     for (std::size_t index = 0; index < kLead; index += kIntLanes) prepare(index);
     for (std::size_t index = 0; index < pixels.size(); index += kIntLanes) {
       prepare(index + kLead);
-      prefetches.issue<kType, kPace>();
+      prefetches.issue<kPace>();
       second(index % kRing, index);
     }
-    prefetches_->offsets = prefetches.offsets;
+    prefetches_->lines = prefetches.lines;
   }
 
- private:
   std::array<Axis, 3> axes_;
   std::span<const std::uint32_t> pixels_;
   Prefetches* prefetches_;
+  bool clamped_;
 };
 
 }  // namespace microtome::geometry::HWY_NAMESPACE

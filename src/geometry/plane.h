@@ -69,6 +69,8 @@ struct Plane {
   [[nodiscard]] Region owned_region(const Dims& cell) const;
   // The cell that owns a coordinate, or the nearest if it is outside the scan.
   [[nodiscard]] std::uint32_t owner(std::size_t axis, std::int64_t coordinate) const;
+  // Whether the cell is at a face of the scan, where samples are clamped.
+  [[nodiscard]] bool on_rim(const Dims& cell) const;
   // Every k, and every row j or column i of plane k, that has a sample in the region; perhaps a few more.
   [[nodiscard]] Range planes_in(const Region& region) const;
   [[nodiscard]] Range rows_in(const Region& region, std::int32_t k) const;
@@ -114,6 +116,11 @@ inline Gauge::Reading Gauge::over(const Region& region, const Fixed& origin) con
 inline Region Plane::scan_region() const {
   const auto end = [&](std::size_t axis) { return (grid.dims[axis] * kOne) - kHalf; };
   return {{-kHalf, -kHalf, -kHalf}, {end(0), end(1), end(2)}};
+}
+
+inline bool Plane::on_rim(const Dims& cell) const {
+  const auto outer = [&](std::size_t axis) { return cell[axis] == 0 || cell[axis] + 1 == grid.counts[axis]; };
+  return outer(0) || outer(1) || outer(2);
 }
 
 inline Region Plane::owned_region(const Dims& cell) const {

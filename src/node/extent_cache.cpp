@@ -1,13 +1,14 @@
 #include "node/extent_cache.h"
 
 #include "base/metrics.h"
+#include "geometry/bricks.h"
 #include "geometry/extent.h"
 
 namespace microtome::node {
 namespace {
 
-constexpr std::size_t kUnitBytes = geometry::extent_bytes(VoxelType::uint8);
-constexpr std::size_t kLeastUnits = 64;
+constexpr std::size_t kUnitBytes = 4 * kKiB;
+constexpr std::size_t kLeastUnits = 512;
 constexpr std::size_t kMaxPrefetches = 2048;
 
 struct Counters {
@@ -25,16 +26,21 @@ Counters& counters() {
 
 Result<std::shared_ptr<ExtentCache>> ExtentCache::make(store::Store& store, std::size_t bytes) {
   const std::size_t units = std::max(bytes / kUnitBytes, kLeastUnits);
-  // The kernels read a little past an extent's end.
-  auto cache = std::make_shared<ExtentCache>(store, MT_TRY(map_pages(units * kUnitBytes)), units - 1);
+  auto cache = std::make_shared<ExtentCache>(store, MT_TRY(map_pages(units * kUnitBytes)), units);
   cache->self_ = cache;
   return cache;
 }
 
 ExtentCache::ExtentCache(store::Store& store, Pages arena, std::size_t units)
-    : store_(store), arena_(std::move(arena)), units_(units), keys_(units) {}
+    : store_(store), arena_(std::move(arena)), units_(units) {}
 
-std::byte* ExtentCache::address(std::uint32_t unit) const { return arena_.get() + (unit * kUnitBytes); }
+std::byte* ExtentCache::address(std::uint32_t unit) const {
+  return arena_.get() + (unit * kUnitBytes) + geometry::kLineBytes;
+}
+
+ExtentCache::Key& ExtentCache::key_of(std::uint32_t unit) const {
+  return *reinterpret_cast<Key*>(arena_.get() + (unit * kUnitBytes));
+}
 
 ExtentCache::Unit& ExtentCache::unit_of(const geometry::ExtentView& extent) {
   return units_[(extent.voxels - arena_.get()) / kUnitBytes];
@@ -50,6 +56,7 @@ void ExtentCache::get(const Demand& demand, std::span<const ExtentId> extents,
     for (const ExtentId extent : extents) {
       const Key key{demand.version, extent, demand.type};
       if (const auto found = resident_.find(key); found != resident_.end()) {
+        __builtin_prefetch(&units_[found->second]);
         resident.push_back({extent, address(found->second)});
         continue;
       }
@@ -121,28 +128,27 @@ store::Read ExtentCache::read_for(const Key& key, const Demand& demand, store::P
 void ExtentCache::on_read(const Key& key, bool insisted, store::Outcome outcome, ByteView blob) {
   using Kind = Arrival::Kind;
   Kind kind = outcome == store::Outcome::late ? Kind::late : Kind::missing;
+  const ByteView packed = outcome == store::Outcome::ok
+                              ? geometry::decode_extent(key.type, blob).value_or(ByteView())
+                              : ByteView();
   std::unique_lock lock(mutex_);
   std::optional<std::uint32_t> unit;
-  if (outcome == store::Outcome::ok) {
-    unit = allocate(key);
-    kind = Kind::retry;  // Unless there is room. The extents that are pinned now will soon have been cut.
+  if (!packed.empty()) {
+    unit = allocate(geometry::kLineBytes + packed.size());
+    kind = unit ? Kind::ready : Kind::retry;  // The extents that are pinned now will soon have been cut.
   }
   if (unit) {
     lock.unlock();
-    const bool decoded =
-        geometry::decode_extent(key.type, blob, {address(*unit), geometry::extent_bytes(key.type)})
-            .has_value();
+    key_of(*unit) = key;
+    geometry::store_extent(packed, address(*unit));
     lock.lock();
-    kind = decoded ? Kind::ready : Kind::missing;
   }
   const auto load = loading_.find(key);
   const std::vector<Demand> demands = std::move(load->second.demands);
   loading_.erase(load);
   if (unit) {
-    Unit& first = units_[*unit];
-    first.listed = kind == Kind::ready;
-    first.pins = first.listed ? demands.size() : 0;
-    if (first.listed) resident_.emplace(key, *unit);
+    units_[*unit].pins = demands.size();
+    resident_.emplace(key, *unit);
   }
   lock.unlock();
   for (const Demand& demand : demands) {
@@ -153,8 +159,8 @@ void ExtentCache::on_read(const Key& key, bool insisted, store::Outcome outcome,
 }
 
 // CLOCK over a ring of units: the hand frees a run of extents that nobody has used since it last passed.
-std::optional<std::uint32_t> ExtentCache::allocate(const Key& key) {
-  const auto length = static_cast<std::uint32_t>(voxel_bytes(key.type));
+std::optional<std::uint32_t> ExtentCache::allocate(std::size_t bytes) {
+  const auto length = static_cast<std::uint32_t>((bytes + kUnitBytes - 1) / kUnitBytes);
   std::uint32_t start = hand_;
   for (std::size_t steps = 0; hand_ - start < length; ++steps) {
     if (steps > 2 * units_.size() + 8) return std::nullopt;
@@ -167,12 +173,11 @@ std::optional<std::uint32_t> ExtentCache::allocate(const Key& key) {
   for (std::uint32_t unit = start; unit < hand_; ++unit) evict(unit);
   hand_ = start + length;
   units_[start] = {1, length};
-  keys_[start] = key;
   return start;
 }
 
 void ExtentCache::evict(std::uint32_t unit) {
-  if (units_[unit].listed) resident_.erase(keys_[unit]);
+  if (units_[unit].length > 0) resident_.erase(key_of(unit));
   units_[unit] = {};
 }
 

@@ -1,4 +1,4 @@
-// Decoded extents in a fixed arena, with one disk read shared by all who wait for an extent. Thread-safe.
+// Packed extents in a fixed arena, with one disk read shared by all who wait for an extent. Thread-safe.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -68,12 +68,11 @@ class ExtentCache {
     bool operator==(const Key&) const = default;
     friend std::size_t hash_value(const Key& key) { return key.version + key.extent; }
   };
-  // The arena is counted in units. An extent's first unit describes it.
+  // The arena is counted in units. An extent's first unit describes it, and starts with a line for its key.
   struct Unit {
     std::uint32_t pins : 24 = 0;
-    std::uint32_t length : 3 = 0;  // 0 if no extent starts here.
+    std::uint32_t length : 7 = 0;  // 0 if no extent starts here.
     bool used : 1 = false;         // Since the hand last passed.
-    bool listed : 1 = false;
   };
   struct Load {
     std::vector<Demand> demands;
@@ -82,17 +81,17 @@ class ExtentCache {
 
   store::Read read_for(const Key& key, const Demand& demand, store::Priority priority);
   void on_read(const Key& key, bool insisted, store::Outcome outcome, ByteView blob);
-  std::optional<std::uint32_t> allocate(const Key& key);
+  std::optional<std::uint32_t> allocate(std::size_t bytes);
   Unit& unit_of(const geometry::ExtentView& extent);
   void evict(std::uint32_t unit);
   [[nodiscard]] std::byte* address(std::uint32_t unit) const;
+  [[nodiscard]] Key& key_of(std::uint32_t unit) const;
 
   store::Store& store_;
   Pages arena_;
   std::weak_ptr<ExtentCache> self_;
   std::mutex mutex_;
-  std::vector<Unit> units_;  // Small and apart from the keys, as every hit touches one.
-  std::vector<Key> keys_;
+  std::vector<Unit> units_;  // Small and apart from the arena, as every hit touches one.
   std::uint32_t hand_ = 0;
   boost::unordered_flat_map<Key, std::uint32_t> resident_;
   boost::unordered_flat_map<Key, Load> loading_;

@@ -22,7 +22,9 @@ constexpr std::size_t kMaxReading = 768;
 constexpr std::size_t kMaxFetching = 12;
 constexpr std::size_t kMaxTasks = 512;
 constexpr std::size_t kMaxQueuedExtents = 1 << 16;
-constexpr Duration kLinger = 4ms;        // How long a finished read may wait for others.
+constexpr std::size_t kShortReplyBytes = 48 * kKiB;
+constexpr Duration kLinger = 4ms;        // How long a finished read, or a short reply, may wait for others.
+constexpr Duration kRest = 1ms;          // A session that has rested this long need not queue for its turn.
 constexpr Duration kParcelLife = 250ms;  // How long a fetched blob may wait for the socket.
 constexpr Duration kSlowSpell = 2s;
 
@@ -121,12 +123,13 @@ Result<> TileSession::admit(wire::Ask ask) {
   if (tasks_.size() >= kMaxTasks || queued > kMaxQueuedExtents) {
     return fail(Code::overloaded, "a node has too much work queued for this client");
   }
+  const Time now = Clock::now();
   Task task{.job = ask.job,
             .demand = demand,
             .missing = {ask.job, false},
             .late = {ask.job, true},
             .trace = order.trace,
-            .asked_at = Clock::now()};
+            .asked_at = now};
   if (order.leaf == wire::Leaf::cut) task.cut = MT_TRY(geometry::Cut::make(order.shape, order.request));
   if (order.trace && std::exchange(traced_job_, ask.job) != ask.job) traced_from_ = task.asked_at;
   if (order.trace) task.asked_at = traced_from_;
@@ -134,7 +137,8 @@ Result<> TileSession::admit(wire::Ask ask) {
   std::ranges::reverse(task.todo);
   tasks_.emplace(demand.task, std::move(task));
   ++meters().tasks;
-  if (!turn_.pending()) turn_.after(0s);
+  if (turn_.pending()) return {};
+  now - turn_ended_ > kRest ? take_turn() : turn_.after(0s);
   return {};
 }
 
@@ -146,12 +150,14 @@ void TileSession::withdraw(std::uint32_t job) {
 void TileSession::take_turn() {
   thread_local Bytes out;
   out.clear();
+  out.append(std::exchange(held_, {}).view());
   const Time start = Clock::now();
   const bool blocked = connection_.backlog() > 0;
   collect(out);
   send_parcels(blocked, out);
   std::size_t samples = blocked ? 0 : kTurnSamples;
   bool more = !parcels_.empty();
+  bool may_hold = tasks_.size() == 1;
   for (auto entry = tasks_.begin(); entry != tasks_.end();) {
     Task& task = entry->second;
     if (task.cut) {
@@ -161,9 +167,12 @@ void TileSession::take_turn() {
     }
     meters().bounced += std::ssize(task.late.extents);
     for (wire::Declined* declined : {&task.missing, &task.late}) {
-      if (!declined->extents.empty()) declined->append_to(out);
+      if (declined->extents.empty()) continue;
+      declined->append_to(out);
       declined->extents.clear();
+      may_hold = false;
     }
+    may_hold = may_hold && task.cut && task.reading > 0 && start - task.asked_at < kLinger / 2;
     if (task.todo.empty() && task.reading == 0) {
       meters().ask.record(Clock::now() - task.asked_at);
       --meters().tasks;
@@ -173,11 +182,15 @@ void TileSession::take_turn() {
       ++entry;
     }
   }
-  if (!out.empty()) {
+  // In a large cluster a reply is so short that a second message would cost both ends more than its tiles.
+  if (may_hold && out.size() < kShortReplyBytes) {
+    held_ = Bytes(out.view());
+  } else if (!out.empty()) {
     connection_.send(out.view());
     meters().bytes += static_cast<std::int64_t>(out.size());
-    meters().turn.record(Clock::now() - start);
   }
+  turn_ended_ = Clock::now();
+  if (!out.empty()) meters().turn.record(turn_ended_ - start);
   if (const auto unsent = static_cast<std::int64_t>(connection_.backlog()); unsent != unsent_)
     meters().unsent += unsent - std::exchange(unsent_, unsent);
   if (more && connection_.backlog() == 0) turn_.after(0s);

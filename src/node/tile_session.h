@@ -72,6 +72,8 @@ class TileSession : public wire::Session {
   std::size_t reading_ = 0;  // For withdrawn tasks too. A fetch counts until its blob is sent.
   std::int64_t unsent_ = 0;  // Its part of the node's count of bytes that sockets have not taken.
   std::deque<Parcel> parcels_;
+  Bytes held_;  // Tiles that wait for the rest of their reply.
+  Time turn_ended_;
   Time slow_until_;  // Till then it fetches one blob at a time.
   struct {
     std::string scan;

@@ -143,9 +143,12 @@ TEST(Cut, IsExactAtTheLimitsOfItsInputs) {
 
 TEST(Cut, GivesAnEmptyTileForAnyOtherExtent) {
   const Cut cut = Cut::make(kSmall, kOblique).value();
+  Bytes blob;
+  phantom_blob({.size = {32, 32, 32}}, blob);
+  const std::byte* voxels = decode_extent(kSmall.type, blob.view()).value().data();
   for (const ExtentId extent : {18U, 27U, 1000U, std::numeric_limits<ExtentId>::max()}) {
     Bytes out;
-    cut.cut_tiles(std::array{ExtentView{extent, nullptr}}, out);
+    cut.cut_tiles(std::array{ExtentView{extent, voxels}}, out);
     EXPECT_FALSE(cut.needs(extent));
     EXPECT_EQ(out.size(), sizeof(TileHeader));
   }

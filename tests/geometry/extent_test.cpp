@@ -26,10 +26,9 @@ Bytes blob_of(VoxelType type, ByteView voxels, const Box& box) {
 }
 
 // From a buffer of exactly the blob's size, so that a sanitizer sees any read past it.
-Result<> decode(VoxelType type, ByteView blob) {
-  static Scratch<std::byte> extent;
+Result<ByteView> decode(VoxelType type, ByteView blob) {
   const std::vector<std::byte> exact(blob.begin(), blob.end());
-  return decode_extent(type, exact, {extent.reserve(extent_bytes(type)), extent_bytes(type)});
+  return decode_extent(type, exact);
 }
 
 MT_ON_EVERY_TARGET(Blobs);
@@ -78,6 +77,26 @@ TEST_P(Blobs, HaveTheDocumentedSizes) {
     EXPECT_LE(size, std::min(kMaxBlobBytes, extent_bytes(type) * 107 / 100));
     const Box edge{.size = {5, 32, 7}};
     EXPECT_LE(blob_of(type, std::vector(edge.voxels() * voxel_bytes(type), std::byte{9}), edge).size(), 9U);
+  }
+}
+
+// A brick takes one line if its words lie within 255 of an even base, and two if not.
+TEST_P(Blobs, ComeBackFromMemoryAndTakeLessOfItWhenSmooth) {
+  for (const VoxelType type : {VoxelType::uint16, VoxelType::int16}) {
+    for (const int least : {0, 1, 1001, 32700, 65278, -100}) {
+      for (const int range : {254, 255, 256, 257}) {
+        std::vector<std::uint16_t> words(kWhole.voxels(), least);
+        for (std::size_t i = 0; i < words.size(); i += 3) words[i] += i % 2 == 0 ? range : i % range;
+        const Bytes blob = blob_of(type, std::as_bytes(std::span(words)), kWhole);
+        const ByteView packed = decode(type, blob.view()).value();
+        const bool wraps = least == (type == VoxelType::int16 ? 32700 : -100);
+        EXPECT_EQ(packed.size(), wraps || range + (least & 1) > 255 ? 65 * kKiB : 33 * kKiB)
+            << least << " " << range;
+        Bytes again;
+        encode_decoded_extent(type, packed.data(), 32, again);
+        EXPECT_TRUE(std::ranges::equal(again.view(), blob.view())) << least << " " << range;
+      }
+    }
   }
 }
 

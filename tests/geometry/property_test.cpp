@@ -43,6 +43,17 @@ class Dice {
     return out;
   }
 
+  // Words that mostly differ by about a byte's worth, so that bricks of both kinds lie side by side.
+  Bytes smooth_voxels(VoxelType type, const Dims& dims) {
+    const std::uint32_t least = pick({0U, 1001U, 32700U, 65400U});
+    const std::uint32_t range = pick({2U, 250U, 262U});
+    Bytes out;
+    while (out.size() < Box{.size = dims}.voxels() * voxel_bytes(type))
+      out.put(static_cast<std::uint16_t>(least + below(below(300) == 0 ? 65536 : range)));
+    out.resize(Box{.size = dims}.voxels() * voxel_bytes(type));
+    return out;
+  }
+
   // On a lattice, so that samples land exactly on seams and faces, or in general position.
   Vec3 step(bool lattice, double scale) {
     const auto component = [&] {
@@ -105,12 +116,13 @@ void expect_plan_covers(const Shape& shape, const Cut& cut, const std::vector<Ti
     EXPECT_TRUE(!cut.needs(extent) || planned.contains(extent));
 }
 
-void check_random_requests(std::uint32_t first_seed, std::uint32_t scans, bool slab) {
+void check_random_requests(std::uint32_t first_seed, std::uint32_t scans, bool slab, bool smooth = false) {
   std::uint32_t cut_count = 0;
   for (std::uint32_t seed = first_seed; seed < first_seed + scans; ++seed) {
     Dice dice(seed);
     const Shape shape{dice.dims(), kTypes.at(seed % kTypes.size()), 3};
-    const Bytes voxels = dice.voxels(shape.type, shape.dims);
+    const Bytes voxels =
+        smooth ? dice.smooth_voxels(shape.type, shape.dims) : dice.voxels(shape.type, shape.dims);
     const reference::DenseScan scan{shape.type, shape.dims, voxels.view(), dice.below(4) == 0};
     for (int turn = 0; turn < 10; ++turn) {
       SCOPED_TRACE(fmt::format("seed {}, request {}", seed, turn));
@@ -142,6 +154,10 @@ std::uint32_t first_seed(std::int64_t target) {
 
 TEST_P(Random, SlicesMatchTheReference) { check_random_requests(first_seed(GetParam()), 50, false); }
 TEST_P(Random, SlabsMatchTheReference) { check_random_requests(first_seed(GetParam()), 40, true); }
+TEST_P(Random, SmoothScansMatchTheReference) {
+  check_random_requests(first_seed(GetParam()) + 50, 30, false, true);
+  check_random_requests(first_seed(GetParam()) + 80, 10, true, true);
+}
 
 TEST(Levels, MatchTheReference) {
   for (std::uint32_t seed = 0; seed < 40; ++seed) {

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "base/result.h"
+#include "geometry/bricks.h"
 #include "geometry/cut.h"
 #include "geometry/extent.h"
 #include "geometry/scratch.h"
@@ -62,9 +63,10 @@ inline std::vector<Tile> cut_all(const Shape& shape, const Cut& cut, const BlobS
     for (const ExtentId extent : std::span(plan).subspan(first, std::min(kBatch, plan.size() - first))) {
       Bytes blob;
       blobs(grid.box(grid.cell(extent)), blob);
-      const std::span slot(slots[batch.size()].reserve(extent_bytes(shape.type)), extent_bytes(shape.type));
-      EXPECT_TRUE(decode_extent(shape.type, blob.view(), slot));
-      batch.push_back({extent, slot.data()});
+      const ByteView packed = decode_extent(shape.type, blob.view()).value();
+      std::byte* slot = slots[batch.size()].reserve(packed.size());
+      store_extent(packed, slot);
+      batch.push_back({extent, slot});
     }
     cut.cut_tiles(batch, stream);
   }

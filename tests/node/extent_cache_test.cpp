@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <map>
 #include <random>
 
 #include "geometry/extent.h"
@@ -12,6 +13,18 @@ namespace {
 
 using Kind = Arrival::Kind;
 constexpr Box kCube{{}, {32, 32, 32}};
+
+// The higher its number, the more of an extent is rough, and the more memory it takes.
+ByteView blob_of(VoxelType type, ExtentId extent) {
+  static std::map<std::pair<VoxelType, ExtentId>, Bytes> blobs;
+  Bytes& blob = blobs[{type, extent}];
+  if (!blob.empty()) return blob.view();
+  std::string voxels(geometry::extent_bytes(type), static_cast<char>(extent));
+  for (std::size_t at = 0; at < voxels.size() * extent / 40; ++at)
+    voxels[at] = static_cast<char>(mix64(at + extent));
+  geometry::encode_extent(type, bytes_of(voxels), kCube, kCube, blob);
+  return blob.view();
+}
 
 // Holds reads until the test answers them.
 struct HeldStore : store::Store {
@@ -29,13 +42,10 @@ struct HeldStore : store::Store {
   std::vector<store::DiskStatus> status() override { return {}; }
   Result<> set_throttle(std::size_t /*disk*/, const store::Throttle& /*throttle*/) override { return {}; }
 
-  // Every byte of an extent is its number, and a version's number is its voxel type.
+  // A version's number is its voxel type.
   void answer(store::Outcome outcome = store::Outcome::ok) {
     for (store::Read& read : std::exchange(held, {})) {
-      const auto type = static_cast<VoxelType>(read.version);
-      const std::string voxels(geometry::extent_bytes(type), static_cast<char>(read.extent));
-      Bytes blob;
-      geometry::encode_extent(type, bytes_of(voxels), kCube, kCube, blob);
+      Bytes blob(blob_of(static_cast<VoxelType>(read.version), read.extent));
       blob.spare(64);
       read.done(outcome, blob.view());
     }
@@ -108,10 +118,8 @@ TEST_F(ExtentCacheTest, PinnedExtentsOfEverySizeStayIntactThroughEviction) {
     }
     while (!pinned.empty() && (pinned.size() > 22 || random() % 40 == 0)) {
       const auto [held_type, extent] = pinned.front();
-      const ByteView voxels(extent.voxels, geometry::extent_bytes(held_type));
-      // The kernels' form of a value may differ from the stored one, but a constant extent stays periodic.
-      ASSERT_EQ(static_cast<ExtentId>(voxels.front()) & 0x7F, extent.id);
-      ASSERT_EQ(static_cast<ExtentId>(voxels[voxels.size() - 4]) & 0x7F, extent.id);
+      const ByteView packed = geometry::decode_extent(held_type, blob_of(held_type, extent.id)).value();
+      ASSERT_EQ(std::memcmp(extent.voxels, packed.data(), packed.size()), 0);
       cache->unpin({&extent, 1});
       pinned.pop_front();
     }

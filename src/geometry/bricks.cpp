@@ -1,0 +1,156 @@
+#include "geometry/bricks.h"
+
+#include <cstring>
+
+#include "geometry/targets.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "geometry/bricks.cpp"
+#include <hwy/cache_control.h>
+#include <hwy/foreach_target.h>
+
+#include "geometry/bricks-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace microtome::geometry::HWY_NAMESPACE {
+
+constexpr std::size_t kAcross = kExtentSide / kBrickSide;
+constexpr std::size_t kBrickRows = kBrickSide * kBrickSide;
+
+// Where row (y, z) of a brick starts in a channel of words.
+constexpr std::size_t row_start(std::size_t y, std::size_t z) {
+  return (y + (z * kExtentSide)) * kExtentSide;
+}
+
+// Leaves in each four words their least.
+HWY_INLINE U16 least_of_fours(U16 words) {
+  words = hn::Min(words, hn::Reverse2(kU16, words));
+  return hn::Min(words, hn::BitCast(kU16, hn::Shuffle2301(hn::BitCast(kU32, words))));
+}
+
+// The eight bricks that share a y and a z, on their way to being packed.
+struct alignas(64) Run {
+  // [low or high bytes][z][x % 2][x / 2] is one layer of brick x.
+  std::array<std::array<std::array<std::array<Block, kAcross / 2>, 2>, kBrickSide>, 2> layers;
+  std::array<std::uint16_t, kExtentSide> notes;  // Four times each. 1 if the brick is wide.
+};
+
+// `sign` makes the words' order that of their values.
+HWY_INLINE void split_run(const std::uint16_t* words, U16 mask, U16 sign, Run& run) {
+  for (std::size_t x = 0; x < kExtentSide; x += kWordLanes) {
+    const auto row = [&](std::size_t y, std::size_t z)
+                         HWY_ATTR { return hn::Load(kU16, words + row_start(y, z) + x) & mask; };
+    U16 least = hn::Set(kU16, 0xFFFF);
+    U16 most = hn::Zero(kU16);
+    HWY_UNROLL(16)
+    for (std::size_t index = 0; index < kBrickRows; ++index) {
+      const U16 value = row(index % kBrickSide, index / kBrickSide) ^ sign;
+      least = hn::Min(least, value);
+      most = hn::Max(most, value);
+    }
+    least = least_of_fours(least) & hn::Set(kU16, 0xFFFE);
+    const auto fits = hn::ShiftRight<8>(hn::Not(least_of_fours(hn::Not(most))) - least) == hn::Zero(kU16);
+    const U16 base = hn::IfThenElseZero(fits, least ^ sign);
+    hn::Store(hn::IfThenElse(fits, base, hn::Set(kU16, 1)), kU16, &run.notes[x]);
+    HWY_UNROLL(4)
+    for (std::size_t z = 0; z < kBrickSide; ++z) {
+      const std::array rows{row(0, z) - base, row(1, z) - base, row(2, z) - base, row(3, z) - base};
+      const auto keep = [&](std::size_t half, U16 near, U16 far) HWY_ATTR {
+        hn::Store(hn::BitCast(kU8, hn::InterleaveLower(kU16, near, far)), kU8,
+                  run.layers[half][z][0][x / 8].data());
+        hn::Store(hn::BitCast(kU8, hn::InterleaveUpper(kU16, near, far)), kU8,
+                  run.layers[half][z][1][x / 8].data());
+      };
+      const U16 low = hn::Set(kU16, 0xFF);
+      keep(0, (rows[0] & low) | hn::ShiftLeft<8>(rows[1]), (rows[2] & low) | hn::ShiftLeft<8>(rows[3]));
+      keep(1, hn::ShiftRight<8>(rows[0]) | hn::AndNot(low, rows[1]),
+           hn::ShiftRight<8>(rows[2]) | hn::AndNot(low, rows[3]));
+    }
+  }
+}
+
+std::size_t pack(VoxelType type, const Channels& channels, std::byte* extent) {
+  const U16 mask = hn::Set(kU16, is_narrow(type) ? 0xFF : 0xFFFF);
+  const U16 sign = hn::Set(kU16, type == VoxelType::int16 ? 0x8000 : 0);
+  std::size_t lines = channel_count(type) * kChannelLines;
+  Run run;
+  const auto write = [&](std::size_t half, std::size_t x, std::size_t line) HWY_ATTR {
+    for (std::size_t z = 0; z < kBrickSide; z += kBlocks) {
+      hn::Store(
+          load_pieces<16>([&](std::size_t block) { return &run.layers[half][z + block][x % 2][x / 2]; }), kU8,
+          as_u8(extent + (line * kLineBytes) + (z * sizeof(Block))));
+    }
+  };
+  for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
+    std::byte* const notes = extent + (channel * kChannelBytes) + kExtentVoxels;
+    for (std::size_t index = 0; index < kAcross * kAcross; ++index) {
+      const std::size_t y = index % kAcross;
+      const std::size_t z = index / kAcross;
+      split_run(channels[channel] + (kBrickSide * row_start(y, z)), mask, sign, run);
+      HWY_UNROLL(8)
+      for (std::size_t x = 0; x < kAcross; ++x) {
+        const std::size_t brick = brick_at(x, y, z);
+        std::uint16_t note = run.notes[x * kBrickSide];
+        write(0, x, (channel * kChannelLines) + brick);
+        write(1, x, lines);  // The next wide brick overwrites it, unless this one is wide.
+        const std::size_t wide = note % 2;
+        note += wide * 2 * lines;
+        lines += wide;
+        std::memcpy(notes + (brick * sizeof note), &note, sizeof note);
+      }
+    }
+  }
+  return lines * kLineBytes;
+}
+
+void unpack(VoxelType type, const std::byte* extent, const Channels& channels) {
+  alignas(16) static constexpr Block kTranspose{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15};
+  for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
+    for (std::size_t index = 0; index < kBricks; ++index) {
+      const Bricks bricks(extent, channel);
+      std::uint16_t* const out =
+          channels[channel] + (kBrickSide * (brick_x(index) + row_start(brick_y(index), brick_z(index))));
+      for (std::size_t z = 0; z < kBrickSide; ++z) {
+        const auto layer = [&](const std::byte* line) HWY_ATTR {
+          return hn::TableLookupBytes(hn::Load(kBlock, as_u8(line + (z * sizeof(Block)))),
+                                      hn::Load(kBlock, kTranspose.data()));
+        };
+        const auto [near, far] = widen(layer, bricks, index, 0);
+        alignas(16) std::array<std::uint16_t, kBrickRows> rows;
+        hn::Store(near, kBlockWords, rows.data());
+        hn::Store(far, kBlockWords, &rows[8]);
+        for (std::size_t y = 0; y < kBrickSide; ++y)
+          std::memcpy(out + row_start(y, z), &rows[y * kBrickSide], 2 * kBrickSide);
+      }
+    }
+  }
+}
+
+void stream(ByteView extent, std::byte* out) {
+  for (std::size_t at = 0; at < extent.size(); at += kVectorBytes)
+    hn::Stream(hn::Load(kU8, as_u8(&extent[at])), kU8, as_u8(out + at));
+  hwy::FlushStream();
+}
+
+}  // namespace microtome::geometry::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace microtome::geometry {
+
+HWY_EXPORT(pack);
+HWY_EXPORT(unpack);
+HWY_EXPORT(stream);
+
+std::size_t pack_extent(VoxelType type, const Channels& channels, std::byte* extent) {
+  return HWY_DYNAMIC_DISPATCH(pack)(type, channels, extent);
+}
+
+void unpack_extent(VoxelType type, const std::byte* extent, const Channels& channels) {
+  HWY_DYNAMIC_DISPATCH(unpack)(type, extent, channels);
+}
+
+void store_extent(ByteView extent, std::byte* out) { HWY_DYNAMIC_DISPATCH(stream)(extent, out); }
+
+}  // namespace microtome::geometry
+#endif

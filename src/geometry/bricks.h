@@ -1,0 +1,61 @@
+// The form of an extent in memory. A slice reads a thin sheet of thousands of extents, none of them in the
+// CPU's cache, so the form puts as many neighbours as it can in one cache line.
+//
+// A channel is 8 x 8 x 8 bricks of 4 x 4 x 4 voxels. A brick is one line of bytes, with y fastest, then x,
+// then z, and a 16-bit note. If the note is even, a voxel is the note plus its byte. If not, the brick's
+// range is too wide for that: the bytes are its voxels' low bytes, and their high bytes are in line note / 2.
+// Each channel's bricks and notes come in turn, and then all the lines of high bytes.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "geometry/channels.h"
+
+namespace microtome::geometry {
+
+inline constexpr std::size_t kLineBytes = 64;
+inline constexpr std::size_t kBrickSide = 4;
+inline constexpr std::size_t kBricks = kExtentVoxels / kLineBytes;
+inline constexpr std::size_t kNoteLines = kBricks * sizeof(std::uint16_t) / kLineBytes;
+inline constexpr std::size_t kChannelLines = kBricks + kNoteLines;
+inline constexpr std::size_t kChannelBytes = kChannelLines * kLineBytes;
+inline constexpr std::size_t kMaxPackedLines = 2 * (kChannelLines + kBricks);
+
+// Coordinates are in bricks. Sheet::unpack needs y to fall fastest, and x to rise. A 4 KiB page is compact.
+constexpr std::size_t brick_at(std::size_t x, std::size_t y, std::size_t z) {
+  return (7 - y) | (x % 4 * 8) | (z % 2 * 32) | (x / 4 * 64) | (z / 2 * 128);
+}
+constexpr std::size_t brick_x(std::size_t brick) { return (brick / 8 % 4) | (brick / 64 % 2 * 4); }
+constexpr std::size_t brick_y(std::size_t brick) { return 7 - (brick % 8); }
+constexpr std::size_t brick_z(std::size_t brick) { return (brick / 32 % 2) | (brick / 128 * 2); }
+
+// One channel of a packed extent.
+class Bricks {
+ public:
+  Bricks(const std::byte* extent, std::size_t channel)
+      : extent_(extent), first_(extent + (channel * kChannelBytes)) {}
+
+  [[nodiscard]] const std::uint16_t* notes() const {
+    return reinterpret_cast<const std::uint16_t*>(first_ + kExtentVoxels);
+  }
+  [[nodiscard]] const std::byte* bytes(std::size_t brick) const { return first_ + (brick * kLineBytes); }
+  [[nodiscard]] const std::byte* high_bytes(std::size_t odd_note) const {
+    return extent_ + (odd_note / 2 * kLineBytes);
+  }
+
+ private:
+  const std::byte* extent_;
+  const std::byte* first_;
+};
+
+// Between that form and channels of 32^3 words, x fastest. `extent` is aligned to a line and has room for
+// kMaxPackedLines. Returns how many bytes it took.
+std::size_t pack_extent(VoxelType type, const Channels& channels, std::byte* extent);
+void unpack_extent(VoxelType type, const std::byte* extent, const Channels& channels);
+
+// Copies a packed extent to aligned memory that is not in the CPU's cache, without first reading that.
+void store_extent(ByteView extent, std::byte* out);
+
+}  // namespace microtome::geometry

@@ -1,0 +1,81 @@
+// Which lines of a packed extent a request reads: they are fetched ahead of the kernel, and then unpacked.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "geometry/bricks.h"
+#include "geometry/plane.h"
+
+namespace microtome::geometry {
+
+// The depth of each brick along a plane's normal, which is the same in every extent.
+class BrickDepths {
+ public:
+  explicit BrickDepths(const Plane& plane);
+
+  // A range of depths. A brick outside it holds no voxel that the request reads.
+  struct Reach {
+    std::int16_t low = 0;
+    std::int16_t high = 0;
+  };
+  [[nodiscard]] Reach reach(const Plane& plane, const Dims& cell) const;
+  [[nodiscard]] const std::int16_t* data() const { return depths_.data(); }
+
+ private:
+  alignas(kLineBytes) std::array<std::int16_t, kBricks> depths_;
+  double support_voxels_;  // The furthest that a brick's centre can be from a sample that reads it.
+  double clamp_voxels_;    // The furthest that clamping to the scan moves a sample.
+};
+
+// Whether the samples are so far apart that most bricks within reach are not read.
+inline bool is_sparse(const Plane& plane) {
+  return plane.width < 8 || plane.height < 8 || plane.pixel_area > 32.0 * plane.planes;
+}
+
+class Footprint {
+ public:
+  // Becomes the bricks within reach. It reads the extent's notes.
+  void find(VoxelType type, const BrickDepths& depths, BrickDepths::Reach reach, const std::byte* extent);
+  // Becomes exactly the bricks round some pixels of plane k, each i + (j << 16), and lists no lines.
+  void find(const Plane& plane, const Dims& cell, std::int32_t k, std::span<const std::uint32_t> pixels);
+
+  // In rising order.
+  [[nodiscard]] std::span<const std::uint16_t> bricks() const { return {numbers_.data(), bricks_}; }
+  [[nodiscard]] std::span<const std::uint16_t> lines() const { return {numbers_.data(), lines_}; }
+
+ private:
+  // A brick's number is also that of its line in the first channel.
+  std::array<std::uint16_t, kMaxPackedLines + 64> numbers_;
+  std::size_t bricks_ = 0;
+  std::size_t lines_ = 0;
+};
+
+// Lines of a later tile, which the kernel prefetches a few at a time between its own steps. They go all the
+// way to the first-level cache: a miss there would set the CPU's own prefetchers fetching lines that no one
+// wants.
+struct Prefetches {
+  const std::byte* extent = nullptr;
+  std::span<const std::uint16_t> lines;
+
+  template <std::size_t kCount>
+  [[gnu::always_inline]] void issue() {
+    if (lines.size() < kCount) return;
+    for (const std::uint16_t line : lines.first<kCount>()) __builtin_prefetch(extent + (line * kLineBytes));
+    lines = lines.subspan(kCount);
+  }
+  void issue_all() {
+    while (!lines.empty()) issue<1>();
+  }
+};
+
+inline void prefetch_notes(VoxelType type, const std::byte* extent) {
+  for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
+    for (std::size_t line = kBricks; line < kChannelLines; ++line)
+      __builtin_prefetch(extent + (channel * kChannelBytes) + (line * kLineBytes));
+  }
+}
+
+}  // namespace microtome::geometry

@@ -1,0 +1,36 @@
+// The bricks that a tile reads, unpacked into words that stay in the CPU's cache. Bricks keep their places in
+// the extent, and the rest is rubbish that no sample gives any weight.
+//
+// A lane runs along x, and is five voxels across in y: a brick's four, and the first of the next. So one
+// 16-byte load holds the four voxels that a sample needs from each z.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "geometry/bricks.h"
+#include "geometry/scratch.h"
+
+namespace microtome::geometry {
+
+class Sheet {
+ public:
+  // Strides in bytes. The padding takes the ends of whole-vector stores.
+  static constexpr std::size_t kColumn = 2 * (kBrickSide + 1);
+  static constexpr std::size_t kLane = (kExtentSide * kColumn) + 32;
+  static constexpr std::size_t kLayer = kExtentSide / kBrickSide * kLane;
+  static constexpr std::size_t kChannel = (kExtentSide + 1) * kLayer;
+
+  // What is added to each word, because the kernel's multiplier takes signed ones.
+  static constexpr std::uint16_t bias(VoxelType type) { return type == VoxelType::uint16 ? 0x8000 : 0; }
+
+  // `bricks` is in rising order.
+  void unpack(VoxelType type, const std::byte* extent, std::span<const std::uint16_t> bricks);
+  [[nodiscard]] const std::byte* data() const { return bytes_.data(); }
+
+ private:
+  Scratch<std::byte> bytes_;
+};
+
+}  // namespace microtome::geometry
