@@ -32,7 +32,6 @@ inline constexpr hn::ScalableTag<std::int16_t> kI16;
 inline constexpr hn::ScalableTag<std::uint32_t> kU32;
 inline constexpr hn::ScalableTag<std::int32_t> kI32;
 inline constexpr hn::ScalableTag<std::uint64_t> kU64;
-inline constexpr hn::Full128<std::uint8_t> kBlock;
 
 using U8 = hn::Vec<hn::ScalableTag<std::uint8_t>>;
 using U16 = hn::Vec<hn::ScalableTag<std::uint16_t>>;
@@ -65,6 +64,9 @@ using Block = std::array<std::uint8_t, 16>;
 HWY_INLINE U8 shuffle(U8 bytes, const Block& order) {
   return hn::TableLookupBytes(bytes, hn::LoadDup128(kU8, order.data()));
 }
+
+// Each block's low bytes, and then its high bytes.
+alignas(16) inline constexpr Block kSplitBytes{0, 2, 4, 6, 8, 10, 12, 14, 1, 3, 5, 7, 9, 11, 13, 15};
 
 // The low 16 bits of each lane.
 HWY_INLINE void store_words(U32 values, std::uint16_t* out) {

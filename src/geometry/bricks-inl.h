@@ -1,4 +1,4 @@
-// Reading a brick's voxels with the vectors that every CPU has.
+// Reading a brick's voxels.
 #if defined(MICROTOME_GEOMETRY_BRICKS_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef MICROTOME_GEOMETRY_BRICKS_INL_H
 #undef MICROTOME_GEOMETRY_BRICKS_INL_H
@@ -12,18 +12,26 @@
 HWY_BEFORE_NAMESPACE();
 namespace microtome::geometry::HWY_NAMESPACE {
 
-inline constexpr hn::Full128<std::uint16_t> kBlockWords;
+using BrickWords = std::array<U16, kLineBytes / kWordLanes>;
 
-// The 16 voxels, each plus `bias`, whose bytes `pick` takes from a line.
-template <class Pick>
-HWY_INLINE auto widen(const Pick& pick, const Bricks& bricks, std::size_t brick, std::uint16_t bias) {
+// Each voxel plus `bias`, which is 0 or 2^15.
+HWY_INLINE BrickWords widen(const Bricks& bricks, std::size_t brick, std::uint16_t bias) {
+  const auto load = [](const std::byte* line, std::size_t piece) HWY_ATTR {
+    return hn::PromoteTo(kU16, hn::Load(hn::Rebind<std::uint8_t, hn::ScalableTag<std::uint16_t>>(), as_u8(line + (piece * kWordLanes))));
+  };
   const std::uint16_t note = bricks.notes()[brick];
-  const bool wide = note % 2 != 0;
-  const auto low = pick(bricks.bytes(brick));
-  const auto high = wide ? pick(bricks.high_bytes(note)) : hn::Zero(kBlock);
-  const auto base = hn::Set(kBlockWords, wide ? bias : static_cast<std::uint16_t>(note + bias));
-  return std::array{hn::BitCast(kBlockWords, hn::InterleaveLower(kBlock, low, high)) + base,
-                    hn::BitCast(kBlockWords, hn::InterleaveUpper(kBlock, low, high)) + base};
+  BrickWords words;
+  if (HWY_LIKELY(note % 2 == 0)) {
+    const U16 base = hn::Set(kU16, static_cast<std::uint16_t>(note + bias));
+    HWY_UNROLL(8)
+    for (std::size_t piece = 0; piece < words.size(); ++piece) words[piece] = load(bricks.bytes(brick), piece) + base;
+    return words;
+  }
+  HWY_UNROLL(8)
+  for (std::size_t piece = 0; piece < words.size(); ++piece) {
+    words[piece] = (hn::ShiftLeft<8>(load(bricks.high_bytes(note), piece)) ^ hn::Set(kU16, bias)) | load(bricks.bytes(brick), piece);
+  }
+  return words;
 }
 
 }  // namespace microtome::geometry::HWY_NAMESPACE

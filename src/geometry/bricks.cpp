@@ -54,17 +54,16 @@ HWY_INLINE void split_run(const std::uint16_t* words, U16 mask, U16 sign, Run& r
     hn::Store(hn::IfThenElse(fits, base, hn::Set(kU16, 1)), kU16, &run.notes[x]);
     HWY_UNROLL(4)
     for (std::size_t z = 0; z < kBrickSide; ++z) {
-      const std::array rows{row(0, z) - base, row(1, z) - base, row(2, z) - base, row(3, z) - base};
-      const auto keep = [&](std::size_t half, U16 near, U16 far) HWY_ATTR {
-        hn::Store(hn::BitCast(kU8, hn::InterleaveLower(kU16, near, far)), kU8,
-                  run.layers[half][z][0][x / 8].data());
-        hn::Store(hn::BitCast(kU8, hn::InterleaveUpper(kU16, near, far)), kU8,
-                  run.layers[half][z][1][x / 8].data());
+      // Each block becomes the low bytes of two bricks' rows, and then their high bytes.
+      const auto bytes = [&](std::size_t y) HWY_ATTR { return hn::BitCast(kU32, shuffle(hn::BitCast(kU8, row(y, z) - base), kSplitBytes)); };
+      const auto keep = [&](std::size_t half, U32 near, U32 far) HWY_ATTR {
+        const U64 a = hn::BitCast(kU64, near);
+        const U64 b = hn::BitCast(kU64, far);
+        hn::Store(hn::BitCast(kU8, hn::InterleaveLower(kU64, a, b)), kU8, run.layers[half][z][0][x / 8].data());
+        hn::Store(hn::BitCast(kU8, hn::InterleaveUpper(kU64, a, b)), kU8, run.layers[half][z][1][x / 8].data());
       };
-      const U16 low = hn::Set(kU16, 0xFF);
-      keep(0, (rows[0] & low) | hn::ShiftLeft<8>(rows[1]), (rows[2] & low) | hn::ShiftLeft<8>(rows[3]));
-      keep(1, hn::ShiftRight<8>(rows[0]) | hn::AndNot(low, rows[1]),
-           hn::ShiftRight<8>(rows[2]) | hn::AndNot(low, rows[3]));
+      keep(0, hn::InterleaveLower(kU32, bytes(0), bytes(1)), hn::InterleaveLower(kU32, bytes(2), bytes(3)));
+      keep(1, hn::InterleaveUpper(kU32, bytes(0), bytes(1)), hn::InterleaveUpper(kU32, bytes(2), bytes(3)));
     }
   }
 }
@@ -104,23 +103,13 @@ std::size_t pack(VoxelType type, const Channels& channels, std::byte* extent) {
 }
 
 void unpack(VoxelType type, const std::byte* extent, const Channels& channels) {
-  alignas(16) static constexpr Block kTranspose{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15};
   for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
-    for (std::size_t index = 0; index < kBricks; ++index) {
-      const Bricks bricks(extent, channel);
-      std::uint16_t* const out =
-          channels[channel] + (kBrickSide * (brick_x(index) + row_start(brick_y(index), brick_z(index))));
-      for (std::size_t z = 0; z < kBrickSide; ++z) {
-        const auto layer = [&](const std::byte* line) HWY_ATTR {
-          return hn::TableLookupBytes(hn::Load(kBlock, as_u8(line + (z * sizeof(Block)))),
-                                      hn::Load(kBlock, kTranspose.data()));
-        };
-        const auto [near, far] = widen(layer, bricks, index, 0);
-        alignas(16) std::array<std::uint16_t, kBrickRows> rows;
-        hn::Store(near, kBlockWords, rows.data());
-        hn::Store(far, kBlockWords, &rows[8]);
-        for (std::size_t y = 0; y < kBrickSide; ++y)
-          std::memcpy(out + row_start(y, z), &rows[y * kBrickSide], 2 * kBrickSide);
+    for (std::size_t brick = 0; brick < kBricks; ++brick) {
+      const auto vectors = widen(Bricks(extent, channel), brick, 0);
+      std::uint16_t* const out = channels[channel] + (kBrickSide * (brick_x(brick) + row_start(brick_y(brick), brick_z(brick))));
+      HWY_UNROLL(16)
+      for (std::size_t row = 0; row < kBrickRows; ++row) {
+        std::memcpy(out + row_start(row % kBrickSide, row / kBrickSide), as_u8(&vectors) + (row * 2 * kBrickSide), 2 * kBrickSide);
       }
     }
   }

@@ -1,8 +1,8 @@
 // The form of an extent in memory. A slice reads a thin sheet of thousands of extents, none of them in the
 // CPU's cache, so the form puts as many neighbours as it can in one cache line.
 //
-// A channel is 8 x 8 x 8 bricks of 4 x 4 x 4 voxels. A brick is one line of bytes, with y fastest, then x,
-// then z, and a 16-bit note. If the note is even, a voxel is the note plus its byte. If not, the brick's
+// A channel is 8 x 8 x 8 bricks of 4 x 4 x 4 voxels. A brick is one line of bytes, with x fastest,
+// then y, and a 16-bit note. If the note is even, a voxel is the note plus its byte. If not, the brick's
 // range is too wide for that: the bytes are its voxels' low bytes, and their high bytes are in line note / 2.
 // Each channel's bricks and notes come in turn, and then all the lines of high bytes.
 #pragma once
@@ -23,12 +23,12 @@ inline constexpr std::size_t kChannelLines = kBricks + kNoteLines;
 inline constexpr std::size_t kChannelBytes = kChannelLines * kLineBytes;
 inline constexpr std::size_t kMaxPackedLines = 2 * (kChannelLines + kBricks);
 
-// Coordinates are in bricks. Sheet::unpack needs y to fall fastest, and x to rise. A 4 KiB page is compact.
+// Coordinates are in bricks. Sheet::unpack needs x to fall fastest. A 4 KiB page is compact.
 constexpr std::size_t brick_at(std::size_t x, std::size_t y, std::size_t z) {
-  return (7 - y) | (x % 4 * 8) | (z % 2 * 32) | (x / 4 * 64) | (z / 2 * 128);
+  return (7 - x) | (y % 4 * 8) | (z % 2 * 32) | (y / 4 * 64) | (z / 2 * 128);
 }
-constexpr std::size_t brick_x(std::size_t brick) { return (brick / 8 % 4) | (brick / 64 % 2 * 4); }
-constexpr std::size_t brick_y(std::size_t brick) { return 7 - (brick % 8); }
+constexpr std::size_t brick_x(std::size_t brick) { return 7 - (brick % 8); }
+constexpr std::size_t brick_y(std::size_t brick) { return (brick / 8 % 4) | (brick / 64 % 2 * 4); }
 constexpr std::size_t brick_z(std::size_t brick) { return (brick / 32 % 2) | (brick / 128 * 2); }
 
 // One channel of a packed extent.

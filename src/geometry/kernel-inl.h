@@ -35,18 +35,6 @@ HWY_INLINE U32 dot_pairs(U32 base, U32 a, U32 b) {
 #endif
 }
 
-// The 16 bits from bit kFrom of each lane, in both of its words.
-template <int kFrom>
-HWY_INLINE U16 twice(U32 lanes) {
-#if HWY_TARGET == HWY_AVX3_DL
-  return U16{_mm512_multishift_epi64_epi8(
-      hn::Set(kU64, 0x2820282008000800 + (kFrom * 0x0101010101010101)).raw, lanes.raw)};
-#else
-  alignas(16) static constexpr Block kLowWords{0, 1, 0, 1, 4, 5, 4, 5, 8, 9, 8, 9, 12, 13, 12, 13};
-  return hn::BitCast(kU16, shuffle(hn::BitCast(kU8, hn::ShiftRight<kFrom>(lanes)), kLowWords));
-#endif
-}
-
 HWY_INLINE U16 pairs_of(std::uint16_t low, std::uint16_t high) {
   return hn::BitCast(kU16, hn::Set(kU32, low | (std::uint32_t{high} << 16)));
 }
@@ -92,7 +80,8 @@ struct alignas(64) Ring {
 // Leaves the three weights of each pixel in the ring.
 HWY_INLINE void weigh(const std::array<U32, 3>& p, Ring& ring, std::size_t at) {
   for (std::size_t axis = 0; axis < 3; ++axis) {
-    const U16 weight = twice<kFractionBits - kWeightBits>(p[axis]) & hn::Set(kU16, kWeightMask);
+    alignas(16) static constexpr Block kMiddleTwice{1, 2, 1, 2, 5, 6, 5, 6, 9, 10, 9, 10, 13, 14, 13, 14};
+    const U16 weight = hn::ShiftRight<16 - kWeightBits>(hn::BitCast(kU16, shuffle(hn::BitCast(kU8, p[axis]), kMiddleTwice)));
     hn::Store(hn::BitCast(kU32, (weight ^ pairs_of(kWeightMask, 0)) + pairs_of(1, 0)), kU32,
               &ring.weights[axis][at]);
   }

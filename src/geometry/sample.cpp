@@ -18,45 +18,24 @@ namespace microtome::geometry::HWY_NAMESPACE {
 
 // Leaves in the ring where each pixel's first voxel is.
 HWY_INLINE void locate(const std::array<U32, 3>& p, Ring& ring, std::size_t at) {
-  const auto strides = [](std::uint16_t low, std::uint16_t high)
-                           HWY_ATTR { return hn::BitCast(kU32, pairs_of(low, high)); };
-  const U32 xz =
-      hn::BitCast(kU32, hn::ShiftRight<8>(hn::BitCast(kU16, pair_of(hn::ShiftRight<16>(p[0]), p[2]))));
-  const U32 y_and_lane = pair_of(hn::ShiftRight<24>(p[1]), hn::ShiftRight<10>(p[1]));
-  const U32 offsets = dot_pairs(hn::Zero(kU32), xz, strides(Sheet::kColumn, Sheet::kLayer));
-  hn::Store(dot_pairs(offsets, y_and_lane, strides(2, Sheet::kLane - (2 * kBrickSide))), kU32,
-            &ring.offsets[at]);
+  const U32 yz = hn::BitCast(kU32, hn::ShiftRight<8>(hn::BitCast(kU16, pair_of(hn::ShiftRight<16>(p[1]), p[2]))));
+  // Byte 1 of an offset is x / 2, and bit 1 is x % 2.
+  static_assert(Sheet::kLane == 256);
+  const U32 x = (hn::ShiftRight<17>(p[0]) & hn::Set(kU32, 0xF00)) | (hn::ShiftRight<23>(p[0]) & hn::Set(kU32, 2));
+  hn::Store(dot_pairs(x, yz, hn::BitCast(kU32, pairs_of(Sheet::kRow, Sheet::kLayer))), kU32, &ring.offsets[at]);
 }
 
 HWY_INLINE std::array<Square, 2> load_cube(const std::byte* channel, const Ring& ring, std::size_t at) {
-  // In each block, row y of two pixels, and then their row y + 1.
-  const auto two_pixels = [&](std::size_t first, std::size_t z) HWY_ATTR __attribute__((always_inline)) {
+  const auto square = [&](const std::byte* layer) HWY_ATTR __attribute__((always_inline)) {
+    // An odd pixel is loaded from a little earlier, so that its rows fall between an even one's.
     const auto loads = [&](std::size_t lane) HWY_ATTR __attribute__((always_inline)) {
-      return load_pieces<16>([&](std::size_t block) {
-        return channel + (z * Sheet::kLayer) + ring.offsets[at + lane + (4 * block)];
-      });
+      return hn::BitCast(kU32, load_pieces<16>([&](std::size_t block) { return layer + ring.offsets[at + lane + (4 * block)] - (lane % 2 * 4); }));
     };
-#if HWY_TARGET == HWY_AVX3_DL
-    alignas(64) static constexpr auto kWords = [] {
-      std::array<std::uint16_t, 32> words{0, 5, 32, 37, 1, 6, 33, 38};
-      for (std::size_t word = 8; word < 32; ++word) words[word] = words[word - 8] + 8;
-      return words;
-    }();
-    return U64{_mm512_permutex2var_epi16(loads(first).raw, _mm512_load_si512(&kWords), loads(first + 1).raw)};
-#else
-    alignas(16) static constexpr Block kPairs{0, 1, 10, 11, 0, 1, 10, 11, 2, 3, 12, 13, 2, 3, 12, 13};
-    const auto pairs = [&](std::size_t lane)
-                           HWY_ATTR { return hn::BitCast(kU32, shuffle(loads(lane), kPairs)); };
-    return hn::BitCast(kU64, hn::OddEven(pairs(first + 1), pairs(first)));
-#endif
+    const U64 near = hn::BitCast(kU64, hn::OddEven(loads(1), loads(0)));
+    const U64 far = hn::BitCast(kU64, hn::OddEven(loads(3), loads(2)));
+    return Square{hn::BitCast(kU32, hn::InterleaveLower(kU64, near, far)), hn::BitCast(kU32, hn::InterleaveUpper(kU64, near, far))};
   };
-  const std::array<std::array<U64, 2>, 2> front_back{
-      {{two_pixels(0, 0), two_pixels(0, 1)}, {two_pixels(2, 0), two_pixels(2, 1)}}};
-  const auto square = [&](std::size_t z) HWY_ATTR {
-    return Square{hn::BitCast(kU32, hn::InterleaveLower(kU64, front_back[0][z], front_back[1][z])),
-                  hn::BitCast(kU32, hn::InterleaveUpper(kU64, front_back[0][z], front_back[1][z]))};
-  };
-  return {square(0), square(1)};
+  return {square(channel), square(channel + Sheet::kLayer)};
 }
 
 HWY_INLINE void blend_floats(const std::byte* sheet, const Ring& ring, std::size_t at, std::uint16_t* low_out,

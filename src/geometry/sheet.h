@@ -1,8 +1,8 @@
 // The bricks that a tile reads, unpacked into words that stay in the CPU's cache. Bricks keep their places in
 // the extent, and the rest is rubbish that no sample gives any weight.
 //
-// A lane runs along x, and is five voxels across in y: a brick's four, and the first of the next. So one
-// 16-byte load holds the four voxels that a sample needs from each z.
+// A lane runs along y, and is four voxels across in x. One starts at every second x. So one 16-byte load holds
+// the four voxels that a sample needs from each z.
 #pragma once
 
 #include <cstddef>
@@ -16,10 +16,10 @@ namespace microtome::geometry {
 
 class Sheet {
  public:
-  // Strides in bytes. The padding takes the ends of whole-vector stores.
-  static constexpr std::size_t kColumn = 2 * (kBrickSide + 1);
-  static constexpr std::size_t kLane = (kExtentSide * kColumn) + 32;
-  static constexpr std::size_t kLayer = kExtentSide / kBrickSide * kLane;
+  // Strides in bytes. The padding spreads the layers over the sets of the CPU's cache.
+  static constexpr std::size_t kRow = 2 * kBrickSide;
+  static constexpr std::size_t kLane = kExtentSide * kRow;
+  static constexpr std::size_t kLayer = (kExtentSide / 2 * kLane) + (5 * kLineBytes);
   static constexpr std::size_t kChannel = (kExtentSide + 1) * kLayer;
 
   // What is added to each word, because the kernel's multiplier takes signed ones.

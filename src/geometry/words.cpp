@@ -21,7 +21,6 @@ namespace microtome::geometry::HWY_NAMESPACE {
 constexpr std::size_t kRun = 32;  // Words that share two bytes of width codes.
 constexpr std::size_t kRunBytes = 2 * kRun;
 
-alignas(16) constexpr Block kSplitBytes{0, 2, 4, 6, 8, 10, 12, 14, 1, 3, 5, 7, 9, 11, 13, 15};
 alignas(16) constexpr Block kJoinBytes{0, 8, 1, 9, 2, 10, 3, 11, 4, 12, 5, 13, 6, 14, 7, 15};
 
 // A width of 15 is stored as 16, so that a code fits four bits.
