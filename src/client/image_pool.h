@@ -12,6 +12,16 @@ namespace microtome::client {
 // Thread-safe. Images may outlive it.
 class ImagePool : public std::enable_shared_from_this<ImagePool> {
  public:
+  // A process's clients share one, since they seldom all fall behind at once. It ends with the last of them.
+  static std::shared_ptr<ImagePool> join() {
+    static std::mutex mutex;
+    static std::weak_ptr<ImagePool> current;
+    const std::scoped_lock lock(mutex);
+    auto pool = current.lock();
+    if (!pool) current = pool = std::make_shared<ImagePool>();
+    return pool;
+  }
+
   Result<std::shared_ptr<std::byte>> take(std::size_t bytes) {
     Pages pages = reuse(bytes);
     if (!pages) pages = MT_TRY(map_pages(bytes));
@@ -24,6 +34,7 @@ class ImagePool : public std::enable_shared_from_this<ImagePool> {
   }
 
  private:
+  // For each client.
   static constexpr std::size_t kMaxIdleBytes = 64 * kMiB;
   static constexpr std::size_t kMaxIdleImages = 16;
 
@@ -44,7 +55,8 @@ class ImagePool : public std::enable_shared_from_this<ImagePool> {
     const std::scoped_lock lock(mutex_);
     idle_bytes_ += size(pages);
     idle_.insert(idle_.begin(), std::move(pages));
-    for (; idle_bytes_ > kMaxIdleBytes || idle_.size() > kMaxIdleImages; idle_.pop_back())
+    const std::size_t clients = weak_from_this().use_count() - 1;  // The caller holds it too.
+    for (; idle_bytes_ > clients * kMaxIdleBytes || idle_.size() > clients * kMaxIdleImages; idle_.pop_back())
       idle_bytes_ -= size(idle_.back());
   }
 

@@ -63,7 +63,7 @@ class Viewer {
   Engine& engine_;
   Directory& directory_;
   const std::uint32_t prefetch_steps_;
-  std::shared_ptr<ImagePool> images_ = std::make_shared<ImagePool>();
+  std::shared_ptr<ImagePool> images_ = ImagePool::join();
   std::map<std::string, Scan> scans_;
   std::map<std::string, std::uint64_t> floors_;  // Never forgotten.
   std::map<std::uint64_t, std::shared_ptr<Request>> requests_;

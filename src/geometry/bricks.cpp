@@ -55,12 +55,16 @@ HWY_INLINE void split_run(const std::uint16_t* words, U16 mask, U16 sign, Run& r
     HWY_UNROLL(4)
     for (std::size_t z = 0; z < kBrickSide; ++z) {
       // Each block becomes the low bytes of two bricks' rows, and then their high bytes.
-      const auto bytes = [&](std::size_t y) HWY_ATTR { return hn::BitCast(kU32, shuffle(hn::BitCast(kU8, row(y, z) - base), kSplitBytes)); };
+      const auto bytes = [&](std::size_t y) HWY_ATTR {
+        return hn::BitCast(kU32, shuffle(hn::BitCast(kU8, row(y, z) - base), kSplitBytes));
+      };
       const auto keep = [&](std::size_t half, U32 near, U32 far) HWY_ATTR {
         const U64 a = hn::BitCast(kU64, near);
         const U64 b = hn::BitCast(kU64, far);
-        hn::Store(hn::BitCast(kU8, hn::InterleaveLower(kU64, a, b)), kU8, run.layers[half][z][0][x / 8].data());
-        hn::Store(hn::BitCast(kU8, hn::InterleaveUpper(kU64, a, b)), kU8, run.layers[half][z][1][x / 8].data());
+        hn::Store(hn::BitCast(kU8, hn::InterleaveLower(kU64, a, b)), kU8,
+                  run.layers[half][z][0][x / 8].data());
+        hn::Store(hn::BitCast(kU8, hn::InterleaveUpper(kU64, a, b)), kU8,
+                  run.layers[half][z][1][x / 8].data());
       };
       keep(0, hn::InterleaveLower(kU32, bytes(0), bytes(1)), hn::InterleaveLower(kU32, bytes(2), bytes(3)));
       keep(1, hn::InterleaveUpper(kU32, bytes(0), bytes(1)), hn::InterleaveUpper(kU32, bytes(2), bytes(3)));
@@ -82,22 +86,25 @@ std::size_t pack(VoxelType type, const Channels& channels, std::byte* extent) {
   };
   for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
     std::byte* const notes = extent + (channel * kChannelBytes) + kExtentVoxels;
-    for (std::size_t index = 0; index < kAcross * kAcross; ++index) {
-      const std::size_t y = index % kAcross;
-      const std::size_t z = index / kAcross;
-      split_run(channels[channel] + (kBrickSide * row_start(y, z)), mask, sign, run);
+    BrickSet wides{};
+    for (std::size_t first = 0; first < kBricks; first += kAcross) {
+      split_run(channels[channel] + (kBrickSide * row_start(brick_y(first), brick_z(first))), mask, sign,
+                run);
       HWY_UNROLL(8)
-      for (std::size_t x = 0; x < kAcross; ++x) {
-        const std::size_t brick = brick_at(x, y, z);
+      for (std::size_t index = 0; index < kAcross; ++index) {
+        const std::size_t brick = first + index;
+        const std::size_t x = brick_x(index);
         std::uint16_t note = run.notes[x * kBrickSide];
         write(0, x, (channel * kChannelLines) + brick);
         write(1, x, lines);  // The next wide brick overwrites it, unless this one is wide.
         const std::size_t wide = note % 2;
         note += wide * 2 * lines;
         lines += wide;
+        wides[first / 64] |= wide << (brick % 64);
         std::memcpy(notes + (brick * sizeof note), &note, sizeof note);
       }
     }
+    std::memcpy(notes + (kNoteLines * kLineBytes), &wides, sizeof wides);
   }
   return lines * kLineBytes;
 }
@@ -106,10 +113,12 @@ void unpack(VoxelType type, const std::byte* extent, const Channels& channels) {
   for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
     for (std::size_t brick = 0; brick < kBricks; ++brick) {
       const auto vectors = widen(Bricks(extent, channel), brick, 0);
-      std::uint16_t* const out = channels[channel] + (kBrickSide * (brick_x(brick) + row_start(brick_y(brick), brick_z(brick))));
+      std::uint16_t* const out =
+          channels[channel] + (kBrickSide * (brick_x(brick) + row_start(brick_y(brick), brick_z(brick))));
       HWY_UNROLL(16)
       for (std::size_t row = 0; row < kBrickRows; ++row) {
-        std::memcpy(out + row_start(row % kBrickSide, row / kBrickSide), as_u8(&vectors) + (row * 2 * kBrickSide), 2 * kBrickSide);
+        std::memcpy(out + row_start(row % kBrickSide, row / kBrickSide),
+                    as_u8(&vectors) + (row * 2 * kBrickSide), 2 * kBrickSide);
       }
     }
   }

@@ -1,12 +1,15 @@
 // The form of an extent in memory. A slice reads a thin sheet of thousands of extents, none of them in the
 // CPU's cache, so the form puts as many neighbours as it can in one cache line.
 //
-// A channel is 8 x 8 x 8 bricks of 4 x 4 x 4 voxels. A brick is one line of bytes, with x fastest,
-// then y, and a 16-bit note. If the note is even, a voxel is the note plus its byte. If not, the brick's
-// range is too wide for that: the bytes are its voxels' low bytes, and their high bytes are in line note / 2.
-// Each channel's bricks and notes come in turn, and then all the lines of high bytes.
+// A channel is 8 x 8 x 8 bricks of 4 x 4 x 4 voxels. A brick is one line of bytes, x fastest, and a 16-bit
+// note. If the note is even, a voxel is the note plus its byte. If not, the brick is wide: its bytes are its
+// voxels' low bytes, and their high bytes are in line note / 2.
+//
+// Each channel has its bricks, its notes, and a line with a bit for each wide brick. After the last channel
+// come the lines of high bytes, in the order of their bricks.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -19,7 +22,7 @@ inline constexpr std::size_t kLineBytes = 64;
 inline constexpr std::size_t kBrickSide = 4;
 inline constexpr std::size_t kBricks = kExtentVoxels / kLineBytes;
 inline constexpr std::size_t kNoteLines = kBricks * sizeof(std::uint16_t) / kLineBytes;
-inline constexpr std::size_t kChannelLines = kBricks + kNoteLines;
+inline constexpr std::size_t kChannelLines = kBricks + kNoteLines + 1;
 inline constexpr std::size_t kChannelBytes = kChannelLines * kLineBytes;
 inline constexpr std::size_t kMaxPackedLines = 2 * (kChannelLines + kBricks);
 
@@ -31,6 +34,8 @@ constexpr std::size_t brick_x(std::size_t brick) { return 7 - (brick % 8); }
 constexpr std::size_t brick_y(std::size_t brick) { return (brick / 8 % 4) | (brick / 64 % 2 * 4); }
 constexpr std::size_t brick_z(std::size_t brick) { return (brick / 32 % 2) | (brick / 128 * 2); }
 
+using BrickSet = std::array<std::uint64_t, kBricks / 64>;
+
 // One channel of a packed extent.
 class Bricks {
  public:
@@ -39,6 +44,9 @@ class Bricks {
 
   [[nodiscard]] const std::uint16_t* notes() const {
     return reinterpret_cast<const std::uint16_t*>(first_ + kExtentVoxels);
+  }
+  [[nodiscard]] const BrickSet& wide() const {
+    return *reinterpret_cast<const BrickSet*>(first_ + kChannelBytes - kLineBytes);
   }
   [[nodiscard]] const std::byte* bytes(std::size_t brick) const { return first_ + (brick * kLineBytes); }
   [[nodiscard]] const std::byte* high_bytes(std::size_t odd_note) const {

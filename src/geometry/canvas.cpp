@@ -78,7 +78,8 @@ class Canvas::Painter {
     const BrickDepths depths(plane_);
     Footprint footprint;
     footprint.find(plane_.type, depths, depths.reach(plane_, shape.cell), extent);
-    sampler_.open(plane_, shape.cell, extent, &footprint);
+    Prefetches none;
+    sampler_.open(plane_, shape.cell, extent, &footprint, none);
     const std::int32_t band = static_cast<std::int32_t>(kExtentVoxels) / plane_.width;
     const Range planes = plane_.planes_in(shape.region);
     for (std::int32_t k = planes.begin; k < planes.end; ++k) {

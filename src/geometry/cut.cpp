@@ -17,7 +17,7 @@ namespace {
 // One thread's working memory for cutting tiles.
 class Cutter {
  public:
-  // While one tile is cut, the next one's lines are fetched, and the notes of a later one.
+  // While one tile is cut, the next one's lines are fetched.
   void cut(const Plane& plane, std::span<const ExtentView> extents, Bytes& out) {
     const BrickDepths depths(plane);
     list_tiles(plane, depths, extents);
@@ -29,16 +29,11 @@ class Cutter {
       footprints_[turn % 2].find(plane.type, depths, tile.reach, tile.extent.voxels);
       return {tile.extent.voxels, footprints_[turn % 2].lines()};
     };
-    const auto fetch_notes = [&](std::size_t turn) {
-      if (dense && turn < turns_.size()) prefetch_notes(plane.type, tile_of(turn).extent.voxels);
-    };
-    for (std::size_t turn = 0; turn < kNotesAhead; ++turn) fetch_notes(turn);
     look_ahead(0).issue_all();
     codes_.clear();
     for (std::size_t turn = 0; turn < turns_.size(); ++turn) {
       Tile& tile = tile_of(turn);
       Prefetches next = look_ahead(turn + 1);
-      fetch_notes(turn + kNotesAhead);
       tile.start = codes_.size();
       cut_tile(plane, tile.extent, dense ? &footprints_[turn % 2] : nullptr, next, codes_);
       next.issue_all();
@@ -51,8 +46,6 @@ class Cutter {
   }
 
  private:
-  static constexpr std::size_t kNotesAhead = 3;
-
   struct Tile {
     ExtentView extent;
     BrickDepths::Reach reach;
@@ -68,9 +61,7 @@ class Cutter {
     for (const ExtentView& extent : extents) {
       tiles_.push_back({.extent = extent});
       if (!plane.grid.holds(extent.id)) continue;
-      // Touching both ends of a whole batch at once overlaps the walks of the page tables.
-      __builtin_prefetch(extent.voxels, 0, 2);
-      __builtin_prefetch(extent.voxels + kExtentVoxels, 0, 2);
+      prefetch_ends(plane.type, extent.voxels);
       tiles_.back().reach = depths.reach(plane, plane.grid.cell(extent.id));
       turns_.push_back((std::int64_t{tiles_.back().reach.low} << 32) | (std::ssize(tiles_) - 1));
     }
@@ -85,7 +76,7 @@ class Cutter {
       encode_decoded_extent(plane.type, extent.voxels, plane.grid.box(shape_.cell).size[2], out);
       return;
     }
-    sampler_.open(plane, shape_.cell, extent.voxels, footprint);
+    sampler_.open(plane, shape_.cell, extent.voxels, footprint, next);
     if (shape_.form == TileForm::partials) return cut_slab(plane, next, out);
     const Channels& values = sampler_.sample(0, shape_.spans, tile_order(plane.type), next);
     next.issue_all();

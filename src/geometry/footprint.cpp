@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <cstring>
 
 #include "geometry/targets.h"
 
@@ -35,38 +36,78 @@ void gauge_bricks(const std::array<std::int16_t, 3>& slope, std::int16_t* depths
   }
 }
 
-// Writes the chosen words, and may write a vector's worth.
-HWY_INLINE void append(U16 words, hn::Mask<decltype(kU16)> chosen, std::uint16_t*& out) {
+// Appends the number of each brick in the set, plus `first`. It may write a vector more.
+HWY_INLINE std::uint16_t* append_bricks(const BrickSet& set, std::size_t first, std::uint16_t* out) {
 #if HWY_TARGET == HWY_AVX3_DL
-  _mm512_storeu_si512(out, _mm512_mask_compress_epi16(words.raw, chosen.raw, words.raw));
-  out += hn::CountTrue(kU16, chosen);
+  U16 numbers = hn::Iota(kU16, 0) + hn::Set(kU16, first);
+  HWY_UNROLL(16)
+  for (std::size_t at = 0; at < kBricks; at += kWordLanes, numbers += hn::Set(kU16, kWordLanes)) {
+    const auto bits = static_cast<std::uint32_t>(set[at / 64] >> (at % 64));
+    _mm512_storeu_si512(out, _mm512_mask_compress_epi16(numbers.raw, bits, numbers.raw));
+    out += std::popcount(bits);
+  }
 #else
-  out += hn::CompressStore(words, chosen, kU16, out);
+  alignas(16) static constexpr auto kBitsOf = [] {
+    std::array<std::array<std::uint16_t, 8>, 256> bits_of{};
+    for (std::uint32_t byte = 0; byte < 256; ++byte) {
+      for (std::uint32_t bits = byte, count = 0; bits != 0; bits &= bits - 1)
+        bits_of[byte][count++] = std::countr_zero(bits);
+    }
+    return bits_of;
+  }();
+  const hn::Full128<std::uint16_t> d;
+  auto firsts = hn::Set(d, first);
+  HWY_UNROLL(8)
+  for (std::size_t at = 0; at < sizeof set; ++at, firsts += hn::Set(d, 8)) {
+    const std::uint8_t bits = as_u8(&set)[at];
+    hn::StoreU(hn::Load(d, kBitsOf[bits].data()) + firsts, d, out);
+    out += std::popcount(bits);
+  }
 #endif
+  return out;
+}
+
+HWY_INLINE BrickSet within(const std::int16_t* depths, BrickDepths::Reach reach) {
+  std::array<std::uint8_t, sizeof(BrickSet) + 8> bytes;
+  HWY_UNROLL(8)
+  for (std::size_t at = 0; at < kBricks; at += kWordLanes) {
+    const auto depth = hn::Load(kI16, depths + at);
+    hn::StoreMaskBits(kI16, hn::And(depth > hn::Set(kI16, reach.low), depth < hn::Set(kI16, reach.high)),
+                      &bytes[at / 8]);
+  }
+  BrickSet set;
+  std::memcpy(&set, &bytes, sizeof set);
+  return set;
 }
 
 // Returns the count of bricks and of lines.
-std::pair<std::size_t, std::size_t> list_lines(VoxelType type, const std::int16_t* depths,
-                                               BrickDepths::Reach reach, const std::byte* extent,
+std::pair<std::size_t, std::size_t> list_lines(VoxelType type, const BrickSet& set, const std::byte* extent,
                                                std::uint16_t* const start) {
-  const auto within = [&](std::size_t at) HWY_ATTR {
-    const auto depth = hn::Load(kI16, depths + at);
-    return hn::RebindMask(kU16, hn::And(depth > hn::Set(kI16, reach.low), depth < hn::Set(kI16, reach.high)));
-  };
   std::uint16_t* out = start;
-  for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
-    U16 lines = hn::Iota(kU16, 0) + hn::Set(kU16, channel * kChannelLines);
-    for (std::size_t at = 0; at < kBricks; at += kWordLanes, lines += hn::Set(kU16, kWordLanes))
-      append(lines, within(at), out);
-  }
+  for (std::size_t channel = 0; channel < channel_count(type); ++channel)
+    out = append_bricks(set, channel * kChannelLines, out);
   const std::size_t bricks = (out - start) / channel_count(type);
-  for (std::size_t channel = 0; !is_narrow(type) && channel < channel_count(type); ++channel) {
-    for (std::size_t at = 0; at < kBricks; at += kWordLanes) {
-      const U16 notes = hn::Load(kU16, Bricks(extent, channel).notes() + at);
-      append(hn::ShiftRight<1>(notes), hn::And(within(at), hn::TestBit(notes, hn::Set(kU16, 1))), out);
+  std::size_t high_line = channel_count(type) * kChannelLines;
+  for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
+    HWY_UNROLL(8)
+    for (std::size_t word = 0; word < set.size(); ++word) {
+      for (std::size_t half = 0; half < 2; ++half) {
+        *out = (channel * kChannelLines) + kBricks + (2 * word) + half;
+        out += static_cast<std::uint32_t>(set[word] >> (32 * half)) != 0 ? 1 : 0;
+      }
+      const std::uint64_t wide = Bricks(extent, channel).wide()[word];
+      for (std::uint64_t bits = wide & set[word]; bits != 0; bits &= bits - 1)
+        *out++ = high_line + std::popcount(wide & ~bits & (bits - 1));
+      high_line += std::popcount(wide);
     }
   }
   return {bricks, out - start};
+}
+
+std::pair<std::size_t, std::size_t> list_within(VoxelType type, const std::int16_t* depths,
+                                                BrickDepths::Reach reach, const std::byte* extent,
+                                                std::uint16_t* out) {
+  return list_lines(type, within(depths, reach), extent, out);
 }
 
 }  // namespace microtome::geometry::HWY_NAMESPACE
@@ -78,6 +119,7 @@ namespace {
 
 HWY_EXPORT(gauge_bricks);
 HWY_EXPORT(list_lines);
+HWY_EXPORT(list_within);
 
 constexpr double kDepthsAVoxel = 512;
 constexpr double kRounding = 14;  // Each of three slopes is out by at most a half, and is multiplied by 7.
@@ -114,12 +156,12 @@ BrickDepths::Reach BrickDepths::reach(const Plane& plane, const Dims& cell) cons
 void Footprint::find(VoxelType type, const BrickDepths& depths, BrickDepths::Reach reach,
                      const std::byte* extent) {
   std::tie(bricks_, lines_) =
-      HWY_DYNAMIC_DISPATCH(list_lines)(type, depths.data(), reach, extent, numbers_.data());
+      HWY_DYNAMIC_DISPATCH(list_within)(type, depths.data(), reach, extent, numbers_.data());
 }
 
 void Footprint::find(const Plane& plane, const Dims& cell, std::int32_t k,
-                     std::span<const std::uint32_t> pixels) {
-  std::array<std::uint64_t, kBricks / 64> marks{};
+                     std::span<const std::uint32_t> pixels, const std::byte* extent) {
+  BrickSet marks{};
   const Fixed origin = plane.origin_of(k);
   for (const std::uint32_t pixel : pixels) {
     std::array<std::array<std::size_t, 2>, 3> sides{};
@@ -135,11 +177,7 @@ void Footprint::find(const Plane& plane, const Dims& cell, std::int32_t k,
       marks[brick / 64] |= std::uint64_t{1} << (brick % 64);
     }
   }
-  bricks_ = lines_ = 0;
-  for (std::size_t word = 0; word < marks.size(); ++word) {
-    for (std::uint64_t bits = marks[word]; bits != 0; bits &= bits - 1)
-      numbers_[bricks_++] = (64 * word) + std::countr_zero(bits);
-  }
+  std::tie(bricks_, lines_) = HWY_DYNAMIC_DISPATCH(list_lines)(plane.type, marks, extent, numbers_.data());
 }
 
 }  // namespace microtome::geometry

@@ -37,10 +37,11 @@ inline bool is_sparse(const Plane& plane) {
 
 class Footprint {
  public:
-  // Becomes the bricks within reach. It reads the extent's notes.
+  // Becomes the bricks within reach.
   void find(VoxelType type, const BrickDepths& depths, BrickDepths::Reach reach, const std::byte* extent);
-  // Becomes exactly the bricks round some pixels of plane k, each i + (j << 16), and lists no lines.
-  void find(const Plane& plane, const Dims& cell, std::int32_t k, std::span<const std::uint32_t> pixels);
+  // Becomes exactly the bricks round some pixels of plane k, each i + (j << 16).
+  void find(const Plane& plane, const Dims& cell, std::int32_t k, std::span<const std::uint32_t> pixels,
+            const std::byte* extent);
 
   // In rising order.
   [[nodiscard]] std::span<const std::uint16_t> bricks() const { return {numbers_.data(), bricks_}; }
@@ -71,11 +72,12 @@ struct Prefetches {
   }
 };
 
-inline void prefetch_notes(VoxelType type, const std::byte* extent) {
-  for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
-    for (std::size_t line = kBricks; line < kChannelLines; ++line)
-      __builtin_prefetch(extent + (channel * kChannelBytes) + (line * kLineBytes));
-  }
+// Fetches what Footprint::find reads, and the extent's first line. Doing so for a whole batch at once
+// overlaps the walks of the page tables.
+inline void prefetch_ends(VoxelType type, const std::byte* extent) {
+  __builtin_prefetch(extent, 0, 2);
+  for (std::size_t channel = 0; channel < channel_count(type); ++channel)
+    __builtin_prefetch(&Bricks(extent, channel).wide(), 0, 2);
 }
 
 }  // namespace microtome::geometry

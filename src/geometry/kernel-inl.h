@@ -81,7 +81,8 @@ struct alignas(64) Ring {
 HWY_INLINE void weigh(const std::array<U32, 3>& p, Ring& ring, std::size_t at) {
   for (std::size_t axis = 0; axis < 3; ++axis) {
     alignas(16) static constexpr Block kMiddleTwice{1, 2, 1, 2, 5, 6, 5, 6, 9, 10, 9, 10, 13, 14, 13, 14};
-    const U16 weight = hn::ShiftRight<16 - kWeightBits>(hn::BitCast(kU16, shuffle(hn::BitCast(kU8, p[axis]), kMiddleTwice)));
+    const U16 weight =
+        hn::ShiftRight<16 - kWeightBits>(hn::BitCast(kU16, shuffle(hn::BitCast(kU8, p[axis]), kMiddleTwice)));
     hn::Store(hn::BitCast(kU32, (weight ^ pairs_of(kWeightMask, 0)) + pairs_of(1, 0)), kU32,
               &ring.weights[axis][at]);
   }
@@ -127,7 +128,7 @@ class Job {
  private:
   template <VoxelType kType, bool kClamped, class First, class Second>
   HWY_INLINE void loop(const First& first, const Second& second) const {
-    // Most planes need a line of each channel for eight pixels.
+    // Most planes need a line of each channel for seven pixels, and unpacking has taken a third of them.
     constexpr std::size_t kPace = channel_count(kType) * (1 + (kIntLanes / 16));
     const std::array<Axis, 3> axes = axes_;
     const std::span pixels = pixels_;

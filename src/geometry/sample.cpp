@@ -18,22 +18,28 @@ namespace microtome::geometry::HWY_NAMESPACE {
 
 // Leaves in the ring where each pixel's first voxel is.
 HWY_INLINE void locate(const std::array<U32, 3>& p, Ring& ring, std::size_t at) {
-  const U32 yz = hn::BitCast(kU32, hn::ShiftRight<8>(hn::BitCast(kU16, pair_of(hn::ShiftRight<16>(p[1]), p[2]))));
+  const U32 yz =
+      hn::BitCast(kU32, hn::ShiftRight<8>(hn::BitCast(kU16, pair_of(hn::ShiftRight<16>(p[1]), p[2]))));
   // Byte 1 of an offset is x / 2, and bit 1 is x % 2.
   static_assert(Sheet::kLane == 256);
-  const U32 x = (hn::ShiftRight<17>(p[0]) & hn::Set(kU32, 0xF00)) | (hn::ShiftRight<23>(p[0]) & hn::Set(kU32, 2));
-  hn::Store(dot_pairs(x, yz, hn::BitCast(kU32, pairs_of(Sheet::kRow, Sheet::kLayer))), kU32, &ring.offsets[at]);
+  const U32 x =
+      (hn::ShiftRight<17>(p[0]) & hn::Set(kU32, 0xF00)) | (hn::ShiftRight<23>(p[0]) & hn::Set(kU32, 2));
+  hn::Store(dot_pairs(x, yz, hn::BitCast(kU32, pairs_of(Sheet::kRow, Sheet::kLayer))), kU32,
+            &ring.offsets[at]);
 }
 
 HWY_INLINE std::array<Square, 2> load_cube(const std::byte* channel, const Ring& ring, std::size_t at) {
   const auto square = [&](const std::byte* layer) HWY_ATTR __attribute__((always_inline)) {
     // An odd pixel is loaded from a little earlier, so that its rows fall between an even one's.
     const auto loads = [&](std::size_t lane) HWY_ATTR __attribute__((always_inline)) {
-      return hn::BitCast(kU32, load_pieces<16>([&](std::size_t block) { return layer + ring.offsets[at + lane + (4 * block)] - (lane % 2 * 4); }));
+      return hn::BitCast(kU32, load_pieces<16>([&](std::size_t block) {
+                           return layer + ring.offsets[at + lane + (4 * block)] - (lane % 2 * 4);
+                         }));
     };
     const U64 near = hn::BitCast(kU64, hn::OddEven(loads(1), loads(0)));
     const U64 far = hn::BitCast(kU64, hn::OddEven(loads(3), loads(2)));
-    return Square{hn::BitCast(kU32, hn::InterleaveLower(kU64, near, far)), hn::BitCast(kU32, hn::InterleaveUpper(kU64, near, far))};
+    return Square{hn::BitCast(kU32, hn::InterleaveLower(kU64, near, far)),
+                  hn::BitCast(kU32, hn::InterleaveUpper(kU64, near, far))};
   };
   return {square(channel), square(channel + Sheet::kLayer)};
 }
@@ -123,19 +129,20 @@ namespace microtome::geometry {
 
 HWY_EXPORT(sample_pixels);
 
-void Sampler::open(const Plane& plane, const Dims& cell, const std::byte* extent,
-                   const Footprint* footprint) {
+void Sampler::open(const Plane& plane, const Dims& cell, const std::byte* extent, const Footprint* footprint,
+                   Prefetches& prefetches) {
   plane_ = &plane;
   cell_ = cell;
   packed_ = footprint == nullptr ? extent : nullptr;
-  if (footprint != nullptr) sheet_.unpack(plane.type, extent, footprint->bricks());
+  if (footprint != nullptr) sheet_.unpack(plane.type, extent, footprint->bricks(), prefetches);
 }
 
 const Channels& Sampler::sample(std::int32_t k, const Spans& spans, Order order, Prefetches& prefetches) {
   const std::span pixels(spans.list(order, pixels_), spans.pixels);
   if (packed_ != nullptr) {
-    round_pixels_.find(*plane_, cell_, k, pixels);
-    sheet_.unpack(plane_->type, packed_, round_pixels_.bricks());
+    round_pixels_.find(*plane_, cell_, k, pixels, packed_);
+    Prefetches{packed_, round_pixels_.lines()}.issue_all();
+    sheet_.unpack(plane_->type, packed_, round_pixels_.bricks(), prefetches);
   }
   values_.reserve(plane_->type, spans.pixels);
   HWY_DYNAMIC_DISPATCH(sample_pixels)(*plane_, cell_, k, pixels, sheet_.data(), prefetches, values_);

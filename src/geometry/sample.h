@@ -16,7 +16,8 @@ class Sampler {
  public:
   // Turns to a packed extent, and unpacks the footprint. With none, each call unpacks what its own pixels
   // need. The plane and the extent must outlive those calls.
-  void open(const Plane& plane, const Dims& cell, const std::byte* extent, const Footprint* footprint);
+  void open(const Plane& plane, const Dims& cell, const std::byte* extent, const Footprint* footprint,
+            Prefetches& prefetches);
 
   // The values of plane k at the spans' pixels, which the extent owns. There is at least one. They last until
   // the next call. Meanwhile it takes some lines from `prefetches`, at an even pace.

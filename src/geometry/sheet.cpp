@@ -15,7 +15,9 @@ namespace microtome::geometry::HWY_NAMESPACE {
 constexpr auto kPlaces = [] {
   std::array<std::uint16_t, kBricks> places{};
   for (std::size_t brick = 0; brick < kBricks; ++brick) {
-    places[brick] = ((2 * brick_x(brick) * Sheet::kLane) + (kBrickSide * ((brick_y(brick) * Sheet::kRow) + (brick_z(brick) * Sheet::kLayer)))) / 8;
+    places[brick] = ((2 * brick_x(brick) * Sheet::kLane) +
+                     (kBrickSide * ((brick_y(brick) * Sheet::kRow) + (brick_z(brick) * Sheet::kLayer)))) /
+                    8;
   }
   return places;
 }();
@@ -23,7 +25,8 @@ constexpr auto kPlaces = [] {
 // Stores a vector of a brick's words, of which this is the `piece`, in one lane.
 HWY_INLINE void store_piece(U8 bytes, std::size_t piece, std::byte* lane) {
   constexpr std::size_t kLayerBytes = kBrickSide * Sheet::kRow;
-  std::uint8_t* const out = as_u8(lane + (piece * kVectorBytes / kLayerBytes * Sheet::kLayer) + (piece * kVectorBytes % kLayerBytes));
+  std::uint8_t* const out = as_u8(lane + (piece * kVectorBytes / kLayerBytes * Sheet::kLayer) +
+                                  (piece * kVectorBytes % kLayerBytes));
 #if HWY_TARGET <= HWY_AVX3
   const hn::Full256<std::uint8_t> d;
   hn::Store(hn::LowerHalf(d, bytes), d, out);
@@ -35,21 +38,27 @@ HWY_INLINE void store_piece(U8 bytes, std::size_t piece, std::byte* lane) {
 
 // Half of a brick's second lane comes from the brick before it. If a sample reads that half, both bricks are
 // listed, and so the one before is its neighbour.
-void unpack_bricks(const Bricks channel, std::span<const std::uint16_t> bricks, std::uint16_t bias, std::byte* sheet) {
+void unpack_bricks(const Bricks channel, std::span<const std::uint16_t> bricks, std::uint16_t bias,
+                   std::byte* sheet, Prefetches& prefetches) {
+  Prefetches ahead = prefetches;
   BrickWords before;
   before.fill(hn::Zero(kU16));
   HWY_UNROLL(2)
-  for (const std::uint16_t brick : bricks) {
+  for (std::size_t index = 0; index < bricks.size(); ++index) {
+    const std::size_t brick = bricks[index];
     std::byte* const out = sheet + (std::size_t{8} * kPlaces[brick]);
+    if (index % 2 == 0) ahead.issue<1>();
     const BrickWords words = widen(channel, brick, bias);
     HWY_UNROLL(8)
     for (std::size_t piece = 0; piece < words.size(); ++piece) {
-      const U32 across = hn::Shuffle2301(hn::OddEven(hn::BitCast(kU32, words[piece]), hn::BitCast(kU32, before[piece])));
+      const U32 across =
+          hn::Shuffle2301(hn::OddEven(hn::BitCast(kU32, words[piece]), hn::BitCast(kU32, before[piece])));
       store_piece(hn::BitCast(kU8, words[piece]), piece, out);
       store_piece(hn::BitCast(kU8, across), piece, out + Sheet::kLane);
       before[piece] = words[piece];
     }
   }
+  prefetches.lines = ahead.lines;
 }
 
 }  // namespace microtome::geometry::HWY_NAMESPACE
@@ -60,11 +69,12 @@ namespace microtome::geometry {
 
 HWY_EXPORT(unpack_bricks);
 
-void Sheet::unpack(VoxelType type, const std::byte* extent, std::span<const std::uint16_t> bricks) {
+void Sheet::unpack(VoxelType type, const std::byte* extent, std::span<const std::uint16_t> bricks,
+                   Prefetches& prefetches) {
   std::byte* const out = bytes_.reserve(channel_count(type) * kChannel);
   for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
     HWY_DYNAMIC_DISPATCH(unpack_bricks)(Bricks(extent, channel), bricks, bias(type),
-                                        out + (channel * kChannel));
+                                        out + (channel * kChannel), prefetches);
   }
 }
 

@@ -1,15 +1,15 @@
 // The bricks that a tile reads, unpacked into words that stay in the CPU's cache. Bricks keep their places in
 // the extent, and the rest is rubbish that no sample gives any weight.
 //
-// A lane runs along y, and is four voxels across in x. One starts at every second x. So one 16-byte load holds
-// the four voxels that a sample needs from each z.
+// A lane runs along y, and is four voxels across in x. One starts at every second x. So one 16-byte load
+// holds the four voxels that a sample needs from each z.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <span>
 
-#include "geometry/bricks.h"
+#include "geometry/footprint.h"
 #include "geometry/scratch.h"
 
 namespace microtome::geometry {
@@ -25,8 +25,9 @@ class Sheet {
   // What is added to each word, because the kernel's multiplier takes signed ones.
   static constexpr std::uint16_t bias(VoxelType type) { return type == VoxelType::uint16 ? 0x8000 : 0; }
 
-  // `bricks` is in rising order.
-  void unpack(VoxelType type, const std::byte* extent, std::span<const std::uint16_t> bricks);
+  // `bricks` is in rising order. Meanwhile it takes some lines from `prefetches`.
+  void unpack(VoxelType type, const std::byte* extent, std::span<const std::uint16_t> bricks,
+              Prefetches& prefetches);
   [[nodiscard]] const std::byte* data() const { return bytes_.data(); }
 
  private:

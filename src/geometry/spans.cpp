@@ -95,32 +95,39 @@ void list_pixels(const Spans& spans, Order order, std::uint32_t* out) {
   if (out != start) hn::StoreU(hn::Set(kU32, out[-1]), kU32, out);
 }
 
-// Writes the first `count` bytes. It may rewrite the others, up to `limit`.
-HWY_INLINE void store_first(U8 bytes, std::size_t count, std::byte* out,
-                            [[maybe_unused]] const std::byte* limit) {
-#if HWY_TARGET <= HWY_AVX3
-  hn::BlendedStore(bytes, hn::FirstN(kU8, count), kU8, as_u8(out));
-#else
-  if (HWY_LIKELY(limit - out >= static_cast<std::ptrdiff_t>(kVectorBytes))) {
-    hn::StoreU(hn::IfThenElse(hn::FirstN(kU8, count), bytes, hn::LoadU(kU8, as_u8(out))), kU8, as_u8(out));
-  } else {
-    std::memcpy(out, &bytes, count);
-  }
-#endif
-}
-
+// `values` may be read a vector beyond either end.
 template <bool kBackwards>
 HWY_INLINE void paste_row(const std::uint8_t* values, std::size_t bytes, std::byte* out,
-                          const std::byte* limit) {
-  const auto piece = [&](std::size_t done) HWY_ATTR {
-    if constexpr (!kBackwards) return hn::LoadU(kU8, values + done);
+                          [[maybe_unused]] const std::byte* limit) {
+  const auto piece = [&](auto d, std::size_t done) HWY_ATTR {
+    const hn::Repartition<std::uint16_t, decltype(d)> words;
+    if constexpr (!kBackwards) return hn::LoadU(d, values + done);
     return hn::BitCast(
-        kU8, hn::Reverse(kU16, hn::BitCast(kU16, hn::LoadU(kU8, values + bytes - done - kVectorBytes))));
+        d, hn::Reverse(words, hn::BitCast(words, hn::LoadU(d, values + bytes - done - hn::Lanes(d)))));
   };
+#if HWY_TARGET <= HWY_AVX3
   std::size_t done = 0;
   for (; HWY_UNLIKELY(bytes - done > kVectorBytes); done += kVectorBytes)
-    hn::StoreU(piece(done), kU8, as_u8(out + done));
-  store_first(piece(done), bytes - done, out + done, limit);
+    hn::StoreU(piece(kU8, done), kU8, as_u8(out + done));
+  hn::BlendedStore(piece(kU8, done), hn::FirstN(kU8, bytes - done), kU8, as_u8(out + done));
+#else
+  // With no masked stores, whole blocks overlap instead. Reading the image to blend into it is far slower.
+  const hn::Full128<std::uint8_t> d;
+  const auto copy = [&](std::size_t done) HWY_ATTR { hn::StoreU(piece(d, done), d, as_u8(out + done)); };
+  if (HWY_LIKELY(bytes >= sizeof(Block))) {
+    const std::size_t last = bytes - sizeof(Block);
+    copy(0);
+    copy(std::min(sizeof(Block), last));
+    copy(std::min(2 * sizeof(Block), last));
+    for (std::size_t done = 3 * sizeof(Block); HWY_UNLIKELY(done < last); done += sizeof(Block)) copy(done);
+    copy(last);
+  } else if (HWY_LIKELY(limit - out >= static_cast<std::ptrdiff_t>(sizeof(Block)))) {
+    hn::StoreU(hn::IfThenElse(hn::FirstN(d, bytes), piece(d, 0), hn::LoadU(d, as_u8(out))), d, as_u8(out));
+  } else {
+    const auto block = piece(d, 0);
+    std::memcpy(out, &block, bytes);
+  }
+#endif
 }
 
 template <Order kOrder>

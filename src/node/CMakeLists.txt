@@ -1,1 +1,2 @@
-microtome_module(node mt_client mt_store)
+find_package(absl REQUIRED GLOBAL)
+microtome_module(node mt_client mt_store absl::flat_hash_map)

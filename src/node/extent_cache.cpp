@@ -46,6 +46,11 @@ ExtentCache::Unit& ExtentCache::unit_of(const geometry::ExtentView& extent) {
   return units_[(extent.voxels - arena_.get()) / kUnitBytes];
 }
 
+// The table is seldom in the CPU's cache, so a batch's misses are started together.
+void ExtentCache::foresee(const Demand& demand, std::span<const ExtentId> extents) const {
+  for (const ExtentId extent : extents) resident_.prefetch({demand.version, extent, demand.type});
+}
+
 void ExtentCache::get(const Demand& demand, std::span<const ExtentId> extents,
                       std::vector<geometry::ExtentView>& resident) {
   std::vector<store::Read> reads;
@@ -53,6 +58,7 @@ void ExtentCache::get(const Demand& demand, std::span<const ExtentId> extents,
   const std::size_t before = resident.size();
   {
     const std::scoped_lock lock(mutex_);
+    foresee(demand, extents);
     for (const ExtentId extent : extents) {
       const Key key{demand.version, extent, demand.type};
       if (const auto found = resident_.find(key); found != resident_.end()) {
@@ -81,6 +87,7 @@ void ExtentCache::prefetch(const Demand& demand, std::span<const ExtentId> exten
   std::vector<store::Read> reads;
   {
     const std::scoped_lock lock(mutex_);
+    foresee(demand, extents);
     for (const ExtentId extent : extents) {
       if (loading_.size() >= kMaxPrefetches) break;
       const Key key{demand.version, extent, demand.type};

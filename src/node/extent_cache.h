@@ -1,7 +1,8 @@
 // Packed extents in a fixed arena, with one disk read shared by all who wait for an extent. Thread-safe.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <mutex>
 #include <span>
@@ -66,7 +67,9 @@ class ExtentCache {
     VoxelType type = VoxelType::uint16;
 
     bool operator==(const Key&) const = default;
-    friend std::size_t hash_value(const Key& key) { return key.version + key.extent; }
+  };
+  struct Hash {
+    std::size_t operator()(const Key& key) const { return mix64(key.version + key.extent); }
   };
   // The arena is counted in units. An extent's first unit describes it, and starts with a line for its key.
   struct Unit {
@@ -79,6 +82,7 @@ class ExtentCache {
     bool prefetch = false;
   };
 
+  void foresee(const Demand& demand, std::span<const ExtentId> extents) const;
   store::Read read_for(const Key& key, const Demand& demand, store::Priority priority);
   void on_read(const Key& key, bool insisted, store::Outcome outcome, ByteView blob);
   std::optional<std::uint32_t> allocate(std::size_t bytes);
@@ -93,8 +97,8 @@ class ExtentCache {
   std::mutex mutex_;
   std::vector<Unit> units_;  // Small and apart from the arena, as every hit touches one.
   std::uint32_t hand_ = 0;
-  boost::unordered_flat_map<Key, std::uint32_t> resident_;
-  boost::unordered_flat_map<Key, Load> loading_;
+  absl::flat_hash_map<Key, std::uint32_t, Hash> resident_;
+  absl::flat_hash_map<Key, Load, Hash> loading_;
 };
 
 }  // namespace microtome::node
