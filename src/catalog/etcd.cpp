@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kReadBarrierTimeout = 1600ms;
 constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kPeekTimeout = 1s;
+constexpr int kMaxLoggedReads = 4;  // In flight. More share barriers, which keeps etcd's log short.
 
 std::string to_base64(const std::string& bytes) {
   std::string text((bytes.size() + 2) / 3 * 4, '\0');
@@ -41,6 +42,9 @@ EtcdHttp::Request range_request(const Range& range) {
   return {"/v3/kv/range", std::move(request)};
 }
 
+// Deleting an absent key goes through the log and stores nothing.
+Json barrier_body() { return {{"key", to_base64("barrier")}}; }
+
 EtcdHttp::Request transaction_request(const Transaction& transaction) {
   Json guards = Json::array();
   Json changes = Json::array();
@@ -59,9 +63,11 @@ EtcdHttp::Request transaction_request(const Transaction& transaction) {
   return {"/v3/kv/txn", {{"compare", guards}, {"success", changes}}, true};
 }
 
-Revision revision_of(const Json& answer) {
-  return static_cast<Revision>(etcd_number(answer.value("header", Json::object()), "revision"));
+std::uint64_t header_number(const Json& answer, const char* field) {
+  return etcd_number(answer.value("header", Json::object()), field);
 }
+
+Revision revision_of(const Json& answer) { return static_cast<Revision>(header_number(answer, "revision")); }
 
 Result<std::vector<Entry>> entries_of(const Json& answer) {
   std::vector<Entry> entries;
@@ -86,19 +92,10 @@ class EtcdKv final : public Kv {
       : http_(http), endpoints_(std::move(endpoints)) {}
 
   Result<std::vector<Entry>> read(const Range& range) override {
-    const auto passed = barrier(Clock::now() + kReadBarrierTimeout);
-    if (!passed) return catalog_failed(passed.error());
-    const auto request = range_request(range);
-    auto answer = http_.post(passed->endpoint, request, kRequestTimeout);
-    if (!answer && answer.error().code == Code::unavailable) {  // The member failed after the barrier.
-      const auto again = barrier(Clock::now() + kReadBarrierTimeout);
-      if (again) answer = http_.post(again->endpoint, request, kRequestTimeout);
-    }
-    if (!answer) return catalog_failed(answer.error());
-    if (revision_of(*answer) < revision_of(passed->body)) {
-      return catalog_failed({Code::unavailable, "a member went back during a read"});
-    }
-    return entries_of(*answer);
+    const bool few = ++readers_ <= kMaxLoggedReads;
+    auto entries = few && range.to.empty() ? read_with_barrier(range) : read_after_barrier(range);
+    --readers_;
+    return entries;
   }
 
   Result<std::vector<Entry>> peek(const Range& range) override {
@@ -118,9 +115,39 @@ class EtcdKv final : public Kv {
     return revision_of(*answer);
   }
 
+  // Raft's term: members that start from a copy must first hold an election.
+  [[nodiscard]] std::uint64_t epoch() const override { return epoch_; }
+
  private:
+  // One request in place of two. etcd runs it in its apply loop, so it is only for single keys.
+  Result<std::vector<Entry>> read_with_barrier(const Range& range) {
+    const Json steps = Json::array(
+        {{{"request_delete_range", barrier_body()}}, {{"request_range", range_request(range).body}}});
+    const auto answer = race({"/v3/kv/txn", {{"success", steps}}, true}, kReadBarrierTimeout);
+    if (!answer) return catalog_failed(answer.error());
+    const Json::json_pointer found("/responses/1/response_range");
+    if (!answer->body.contains(found)) return fail(Code::damaged, "the catalog left a read unanswered");
+    return entries_of(answer->body.at(found));
+  }
+
+  Result<std::vector<Entry>> read_after_barrier(const Range& range) {
+    const auto passed = barrier(Clock::now() + kReadBarrierTimeout);
+    if (!passed) return catalog_failed(passed.error());
+    const auto request = range_request(range);
+    auto answer = http_.post(passed->endpoint, request, kRequestTimeout);
+    if (!answer && answer.error().code == Code::unavailable) {  // The member failed after the barrier.
+      const auto again = barrier(Clock::now() + kReadBarrierTimeout);
+      if (again) answer = http_.post(again->endpoint, request, kRequestTimeout);
+    }
+    if (!answer) return catalog_failed(answer.error());
+    if (revision_of(*answer) < revision_of(passed->body)) {
+      return catalog_failed({Code::unavailable, "a member went back during a read"});
+    }
+    return entries_of(*answer);
+  }
+
   // Waits for a barrier that began after this call. One is in flight at a time, and all who arrive
-  // meanwhile share the next. Deleting an absent key goes through the log and stores nothing.
+  // meanwhile share the next.
   Result<EtcdHttp::Answer> barrier(Time deadline) {
     std::unique_lock lock(mutex_);
     const std::uint64_t needed = begun_ + 1;
@@ -133,8 +160,7 @@ class EtcdKv final : public Kv {
       in_flight_ = true;
       const std::uint64_t round = ++begun_;
       lock.unlock();
-      auto answer =
-          race({"/v3/kv/deleterange", {{"key", to_base64("barrier")}}, true}, deadline - Clock::now());
+      auto answer = race({"/v3/kv/deleterange", barrier_body(), true}, deadline - Clock::now());
       lock.lock();
       in_flight_ = false;
       finished_.notify_all();
@@ -154,6 +180,7 @@ class EtcdKv final : public Kv {
     auto answer = http_.race(endpoints, request, timeout);
     lock.lock();
     if (answer) preferred_ = answer->endpoint;
+    if (answer && request.needs_leader) epoch_ = header_number(answer->body, "raft_term");
     return answer;
   }
 
@@ -166,6 +193,8 @@ class EtcdKv final : public Kv {
   std::uint64_t begun_ = 0;  // Barriers are numbered from 1.
   std::uint64_t passed_ = 0;
   EtcdHttp::Answer latest_;
+  std::atomic<int> readers_ = 0;
+  std::atomic<std::uint64_t> epoch_ = 0;
 };
 
 }  // namespace

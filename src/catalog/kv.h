@@ -54,6 +54,9 @@ class Kv {
   virtual Result<std::vector<Entry>> peek(const Range& range) = 0;
   // The new revision, or `conflict` if a guard fails. After `unavailable` it may yet take effect.
   virtual Result<Revision> commit(const Transaction& transaction) = 0;
+  // As of the last read or commit. It changes when the store may have been stopped and put back from a
+  // recent copy, and at other times too. Never blocks.
+  [[nodiscard]] virtual std::uint64_t epoch() const = 0;
 };
 
 }  // namespace microtome::catalog

@@ -1,11 +1,13 @@
 #include "cluster/node.h"
 
+#include <malloc.h>
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <csignal>
 
+#include "base/metrics.h"
 #include "catalog/etcd.h"
 #include "client/directory.h"
 #include "cluster/admin.h"
@@ -25,6 +27,7 @@ namespace {
 
 constexpr std::size_t kLogFileBytes = 32 * kMiB;
 constexpr std::size_t kOldLogFiles = 8;
+constexpr std::uint64_t kHeapPeriodS = 10;
 constexpr Duration kPortPatience = 3s;  // A killed process drops its lock a little before its sockets.
 
 // Each part uses only those above it, and they are destroyed in the reverse order.
@@ -150,6 +153,14 @@ bool still_in_place(const Fd& lock, const Path& path) {
   return ::fstat(lock.get(), &held) != 0 || (held.st_dev == named.st_dev && held.st_ino == named.st_ino);
 }
 
+// Each thread's arena would otherwise keep the most that it ever held, and so the sum would creep up.
+void tidy_heap() {
+  static auto& in_use = metrics::number("heap_bytes");
+  ::malloc_trim(0);
+  const struct mallinfo2 heap = ::mallinfo2();
+  in_use = static_cast<std::int64_t>(heap.uordblks + heap.hblkhd);
+}
+
 Result<> serve(const Path& dir, const NodeConfig& config, const Fd& lock) {
   sigset_t stops;
   ::sigemptyset(&stops);
@@ -163,7 +174,8 @@ Result<> serve(const Path& dir, const NodeConfig& config, const Fd& lock) {
   MT_TRY(node.start());
   spdlog::info("node {} serves on {} as process {}", config.id, config.address, ::getpid());
   const timespec period{.tv_sec = 1};
-  while (::sigtimedwait(&stops, nullptr, &period) < 0) {
+  for (std::uint64_t seconds = 1; ::sigtimedwait(&stops, nullptr, &period) < 0; ++seconds) {
+    if (seconds % kHeapPeriodS == 0) tidy_heap();
     if (!still_in_place(lock, dir / kNodeLock)) return fail(Code::internal, "{} was removed", dir.string());
   }
   spdlog::info("stopping");

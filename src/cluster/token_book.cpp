@@ -26,6 +26,8 @@ Result<wire::Principal> TokenBook::authenticate(const std::string& token) const 
   if (const auto known = grants_.find(grant.id); known != grants_.end() && known->second.revoked) {
     return fail(Code::denied, "the token has been revoked");
   }
+  if (doubtful_ && *role < wire::Role::admin)
+    return fail(Code::unavailable, "this node has reached no other yet, to learn which tokens are revoked");
   return wire::Principal{grant.name, *role, grant.prefix};
 }
 

@@ -1,6 +1,7 @@
 // The record of which tokens were issued and which are revoked.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <string>
@@ -20,7 +21,11 @@ class TokenBook {
   // An unreadable file counts as empty: the other nodes have the same book.
   TokenBook(Path file, std::string key, const std::vector<Grant>& first);
 
-  // Never waits for the disk. Fails as `denied`.
+  // A book that has met no other may lack revocations. Until it has, only admins and nodes are admitted.
+  void set_doubtful(bool doubtful) { doubtful_ = doubtful; }
+  [[nodiscard]] bool doubtful() const { return doubtful_; }
+
+  // Never waits for the disk. Fails as `denied`, or as `unavailable` while the book is doubtful.
   Result<wire::Principal> authenticate(const std::string& token) const;
 
   // Takes effect at once, even if it then fails to save the book.
@@ -35,6 +40,7 @@ class TokenBook {
 
   const Path file_;
   const std::string key_;
+  std::atomic<bool> doubtful_ = false;
   std::mutex saving_;
   bool unsaved_ = false;
   mutable std::mutex mutex_;

@@ -8,6 +8,7 @@ namespace microtome::cluster {
 namespace {
 
 constexpr Duration kComparePeriod = 2s;
+constexpr Duration kDoubtfulPeriod = 100ms;
 constexpr Duration kCompareTimeout = 500ms;
 constexpr Duration kRecordTimeout = 2s;
 constexpr std::size_t kMaxTextBytes = 255;
@@ -45,6 +46,7 @@ void TokenService::install(wire::Router& router) {
             [this](const Principal&, const Message& request) -> Result<Message> {
               if (request.fields.contains("grants")) MT_TRY(book_.merge(request.fields.at("grants")));
               const bool differs = request.fields.value("digest", book_.digest()) != book_.digest();
+              if (!differs) book_.set_doubtful(false);
               return differs ? Message{{{"grants", book_.grants()}}} : Message{};
             });
 }
@@ -110,6 +112,7 @@ bool TokenService::compare(std::set<std::string> addresses) {
       call_all(rpc_, {address}, "token.sync", {{"grants", ours}}, kCompareTimeout);
     }
   }
+  if (!answers.empty()) book_.set_doubtful(false);
   return !answers.empty();
 }
 
@@ -130,7 +133,7 @@ void TokenService::step() {
 void TokenService::start() {
   ticker_.start([this] {
     step();
-    return kComparePeriod;
+    return book_.doubtful() ? kDoubtfulPeriod : kComparePeriod;
   });
 }
 

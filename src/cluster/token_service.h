@@ -12,7 +12,9 @@ namespace microtome::cluster {
 class TokenService {
  public:
   TokenService(TokenBook& book, const NodeConfig& config, Keeper& keeper, wire::Rpc& rpc)
-      : book_(book), config_(config), keeper_(keeper), rpc_(rpc), turn_(config.id) {}
+      : book_(book), config_(config), keeper_(keeper), rpc_(rpc), turn_(config.id) {
+    book.set_doubtful(true);
+  }
 
   // Call it before listening, so that a node whose book is old or empty admits no revoked token.
   void catch_up();

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/rebuild.h"
+#include "control/sweeper.h"
 
 namespace microtome::control {
 namespace {
@@ -152,7 +153,8 @@ Result<Json> settings(const Context& context, const wire::Principal& who, const 
 Result<Json> rebuild_now(const Context& context, const wire::Principal& who, const Json& in) {
   spdlog::info("audit: {} asked for a rebuild with {}", dump(who.name), dump(in));
   Json out = MT_TRY(rebuild(context, in.value("force", false)));
-  out["unmarked_versions"] = MT_TRY(sweep_unmarked(context, in.value("discard_unmarked", false)));
+  out["unmarked_versions"] =
+      MT_TRY(sweep_unmarked(context, in.value("discard_unmarked", false) ? Sweep::all : Sweep::none));
   return out;
 }
 
@@ -171,12 +173,18 @@ void serve_admin(wire::Router& router, const Context& context, const Election& e
   add("cluster.drain", drain);
   add("cluster.settings", settings);
   add("cluster.rebuild", rebuild_now);
-  serve(router, "controller.report", wire::Role::node, wire::Lane::control,
-        [&election](const wire::Principal&, const Json& in) -> Result<Json> {
-          const auto controller = election.controller();
-          if (!controller) return fail(Code::unavailable, "this node is not the controller");
-          return controller->report(in.at("live"));
-        });
+  const auto add_for_nodes = [&](const char* name, auto method) {
+    serve(router, name, wire::Role::node, wire::Lane::control,
+          [&election, method](const wire::Principal&, const Json& in) -> Result<Json> {
+            const auto controller = election.controller();
+            if (!controller) return fail(Code::unavailable, "this node is not the controller");
+            return MT_TRY(method(*controller, in));
+          });
+  };
+  add_for_nodes("controller.report",
+                [](Controller& self, const Json& in) { return self.report(in.at("live")); });
+  add_for_nodes("controller.vouch",
+                [](Controller& self, const Json& in) { return self.vouch(in.at("names")); });
 }
 
 }  // namespace microtome::control

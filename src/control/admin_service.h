@@ -5,7 +5,7 @@
 
 namespace microtome::control {
 
-// cluster.status, cluster.drain, cluster.settings, cluster.rebuild and controller.report.
+// cluster.status, cluster.drain, cluster.settings, cluster.rebuild, controller.report and controller.vouch.
 // Both arguments must outlive the router's use.
 void serve_admin(wire::Router& router, const Context& context, const Election& election);
 

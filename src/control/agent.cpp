@@ -33,7 +33,7 @@ class NodeAgent final : public Agent {
         view_(options.dir, with_self(options)),
         context_{options.id, options.runtime != nullptr ? *options.runtime : Runtime::real(), kv, rpc, view_},
         shelf_(router, store),
-        holdings_(router, context_, store),
+        holdings_(router, context_, store, shelf_),
         election_(context_, {options.id, options.address, options.rack}) {
     examine_disks();
     mended_stamp_ = vitals().loss_stamp;

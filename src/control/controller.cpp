@@ -26,6 +26,7 @@ Controller::Controller(const Context& context, const Row<NodeId>& term)
       term_(term),
       census_(context),
       jobs_(context, census_, term, stopping_),
+      sweeper_(context, census_),
       last_company_(context.runtime.now()) {
   for (int k = 0; k < kMovers + kClerks; ++k) {
     const auto crew = k < kMovers ? JobQueue::Crew::movers : JobQueue::Crew::clerks;
@@ -42,7 +43,8 @@ Controller::~Controller() {
   for (Loop& loop : workers_) loop.stop();
 }
 
-Result<Json> Controller::report(const LiveNodes& live) {
+// Brings the mirror up to date.
+Result<> Controller::confirm_term() {
   if (!loaded_) return fail(Code::unavailable, "the controller is starting");
   std::ignore = MT_TRY(census_.follow(Freshness::linearizable));
   // A successor drops changes that this mirror has not seen.
@@ -51,6 +53,32 @@ Result<Json> Controller::report(const LiveNodes& live) {
   }
   if (!census_.with(std::mem_fn(&Mirror::sound)))
     return fail(Code::unavailable, "the catalog is being rebuilt");
+  return {};
+}
+
+// A copy from before the last pulse lacks that pulse, and a later one comes back in another epoch.
+Result<Assurance> Controller::vouch(const std::vector<std::string>& names) {
+  const auto doubt = [] {
+    return fail(Code::unavailable, "the catalog has not been compared with the markers");
+  };
+  if (!census_.with(std::mem_fn(&Mirror::proven))) return doubt();
+  const catalog::Revision pulse = pulse_;
+  MT_TRY(confirm_term());
+  if (MT_TRY(read_row<NodeId>(context_.kv, key::kPulse)).modified < pulse) return doubt();
+  return census_.with([&](Mirror& mirror) -> Result<Assurance> {
+    mirror.enter(context_.kv.epoch());
+    if (!mirror.proven) return doubt();
+    Assurance assurance{mirror.epoch};
+    for (const auto& name : names) {
+      if (const auto scan = mirror.scans.find(name); scan != mirror.scans.end())
+        assurance.ranks[name] = scan->second.rank;
+    }
+    return assurance;
+  });
+}
+
+Result<Json> Controller::report(const LiveNodes& live) {
+  MT_TRY(confirm_term());
   MT_TRY(compare_markers(live));
   Json repair = queue_.progress();
   repair["copied_extents"] = jobs_.copied_extents();
@@ -149,7 +177,8 @@ Result<> Controller::drop_changes(const std::vector<catalog::Entry>& changes) {
 Duration Controller::plan() {
   if (!loaded_ && !load()) return kTick;
   if (const auto changes = census_.follow(Freshness::any)) (void)drop_changes(*changes);
-  census_.with([&](const Mirror& mirror) {
+  census_.with([&](Mirror& mirror) {
+    mirror.enter(context_.kv.epoch());
     std::vector<Member> members;
     for (const auto& [id, row] : mirror.members) members.push_back(row.value);
     context_.view.merge(members,
@@ -184,13 +213,16 @@ Duration Controller::inspect() {
   });
   (void)compare_markers(live);  // Nodes that were not compared are tried on the next tick.
   census_.audit(live, kAuditTime);
+  sweeper_.step(live);
   return kTick;
 }
 
 // Looks both ways, once for each loss stamp: for markers that the catalog lacks, and that the node does.
 Result<> Controller::compare_markers(const LiveNodes& live) {
   NodeSet due;
-  census_.with([&](const Mirror& mirror) {
+  const std::uint64_t epoch = context_.kv.epoch();
+  census_.with([&](Mirror& mirror) {
+    mirror.enter(epoch);
     for (const auto& [node, vitals] : live) {
       if (mirror.node(node).survey_stamp != vitals.loss_stamp) due.insert(node);
     }
@@ -214,6 +246,8 @@ Result<> Controller::compare_markers(const LiveNodes& live) {
       }
       if (scan.marker_lost) mirror.attention.insert(name);
     }
+    mirror.enter(context_.kv.epoch());
+    if (mirror.epoch != epoch) return std::nullopt;
     for (const auto& [node, ranks] : survey) mirror.nodes[node].survey_stamp = live.at(node).loss_stamp;
     return std::nullopt;
   });

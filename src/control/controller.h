@@ -6,6 +6,8 @@
 #include "control/job_queue.h"
 #include "control/jobs.h"
 #include "control/loop.h"
+#include "control/sweeper.h"
+#include "control/witnesses.h"
 
 namespace microtome::control {
 
@@ -19,6 +21,11 @@ class Controller {
 
   // The catalog's state, a Tally and the progress of repair, given which nodes have just answered.
   Result<Json> report(const LiveNodes& live);
+  // Confirms that the catalog has forgotten nothing, and gives the names' ranks. It fails unless this term
+  // has compared the markers, and the catalog has run without a break since.
+  Result<Assurance> vouch(const std::vector<std::string>& names);
+  // Call after each write of the pulse.
+  void note_pulse(catalog::Revision revision) { pulse_ = revision; }
   // No other node has answered for a while, so another could do better.
   [[nodiscard]] bool isolated() const { return isolated_; }
   // The catalog was found to be behind during this term, so the mirror cannot be trusted.
@@ -27,6 +34,7 @@ class Controller {
   catalog::Revision followed() { return census_.followed(); }
 
  private:
+  Result<> confirm_term();
   Duration heartbeat();
   void note_liveness(const NodeSet& asked, const LiveNodes& answered);
   void spread_view(const LiveNodes& answered);
@@ -44,8 +52,10 @@ class Controller {
   std::atomic<bool> loaded_ = false;
   std::atomic<bool> isolated_ = false;
   std::atomic<bool> was_sound_ = false;
+  std::atomic<catalog::Revision> pulse_ = 0;
   Census census_;
   Jobs jobs_;
+  Sweeper sweeper_;  // The inspector's own.
   JobQueue queue_;
   Time last_company_;         // The heartbeat's own.
   std::string last_refusal_;  // The inspector's own.

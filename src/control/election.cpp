@@ -53,6 +53,8 @@ Result<> Election::register_self() {
   member.duty =
       row.exists() ? row.value.duty : std::max(Duty::active, context_.view.get()->members.at(self_.id).duty);
   member.lost = row.value.lost;
+  member.awaited = row.value.awaited;
+  member.returns = row.value.returns;
   if (std::exchange(row.value, member) != member) MT_TRY(Change().put(row).commit(context_.kv));
   context_.view.merge({member});
   registered_ = true;
@@ -100,6 +102,7 @@ Result<> Election::beat() {
   next_beat_ = context_.runtime.now() + kPulse;
   pulse_.modified = MT_TRY(context_.kv.commit(
       {{{term_.key, term_.modified}, {pulse_.key, pulse_.modified}}, {{key::kPulse, dump(self_.id)}}}));
+  controller()->note_pulse(pulse_.modified);
   if (pulse_.modified <= followed || controller()->outdated())
     return fail(Code::conflict, "the catalog has fallen back");
   return {};

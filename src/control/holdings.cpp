@@ -18,7 +18,8 @@ bool holds(const catalog::Placement& placement, NodeId node, VersionId id, Exten
 
 }  // namespace
 
-Holdings::Holdings(wire::Router& router, const Context& context, store::Store& store)
+Holdings::Holdings(wire::Router& router, const Context& context, store::Store& store,
+                   const MarkerShelf& shelf)
     : context_(context), store_(store) {
   const auto add = [&](const char* name, wire::Lane lane, std::function<Result<Json>(const Json&)> method) {
     serve(router, name, wire::Role::node, lane,
@@ -38,7 +39,8 @@ Holdings::Holdings(wire::Router& router, const Context& context, store::Store& s
     MT_TRY(removed);
     return Json::object();
   });
-  add("holdings.list", wire::Lane::bulk, [this](const Json&) { return Json{{"ids", store_.versions()}}; });
+  add("holdings.list", wire::Lane::bulk,
+      [this, &shelf](const Json&) { return Json(HeldVersions{store_.versions(), shelf.sealed()}); });
 }
 
 // Versions that were found complete are remembered, so a new controller's audit costs the disks nothing.

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "control/context.h"
+#include "control/marker_shelf.h"
 #include "store/store.h"
 
 namespace microtome::control {
@@ -29,6 +30,12 @@ struct AuditReply {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditReply, loss_stamp, missing)
 
+struct HeldVersions {
+  std::vector<VersionId> ids;
+  bool sealed = false;  // See MarkerShelf.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeldVersions, ids, sealed)
+
 // Serves holdings.audit, holdings.claim, holdings.trim, holdings.discard and holdings.list. Thread-safe.
 //
 // A trim needs the ticket from the node's latest claim of that version. A controller claims, confirms in the
@@ -36,7 +43,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditReply, loss_stamp, missing)
 // trim that was decided before a move either ends before the move's claim or is refused, however late it is.
 class Holdings {
  public:
-  Holdings(wire::Router& router, const Context& context, store::Store& store);
+  Holdings(wire::Router& router, const Context& context, store::Store& store, const MarkerShelf& shelf);
 
  private:
   // Versions share slots. That can only refuse a trim, which is then tried again.

@@ -173,7 +173,12 @@ Result<> Jobs::reclaim(const std::string& key) {
   // This marks the change that made it garbage, so no rebuild can bring the version back.
   const auto current =
       garbage.name.empty() ? std::nullopt : MT_TRY(read_name(context_, garbage.name)).value.marker.record;
-  if (current && current->id() == garbage.id) garbage.nodes.clear();  // A rebuild found it committed.
+  const auto has_it = [&](const auto& scan) { return scan.second.id == garbage.id; };
+  const bool named_since = garbage.name.empty() && census_.with([&](const Mirror& mirror) {
+    return std::ranges::any_of(mirror.scans, has_it);
+  });
+  if (named_since || (current && current->id() == garbage.id))
+    garbage.nodes.clear();  // A rebuild found it committed.
   // The order must still stand after that, or the catalog has fallen back in between.
   MT_TRY(fenced().require(MT_TRY(read_sound_meta(context_))).save(context_.kv, row));
   const NodeSet nodes = live(garbage.nodes);

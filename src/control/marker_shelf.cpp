@@ -8,6 +8,7 @@ namespace microtome::control {
 namespace {
 
 constexpr std::string_view kNotePrefix = "marker-";
+constexpr const char* kSealKey = "seal";
 constexpr std::size_t kPageMarkers = 4096;
 
 std::string note_key(const std::string& name) {
@@ -18,6 +19,7 @@ std::string note_key(const std::string& name) {
 
 MarkerShelf::MarkerShelf(wire::Router& router, store::Store& store) : store_(store) {
   for (auto& [key, text] : store_.notes()) {
+    if (key == kSealKey) sealed_ = true;
     if (!key.starts_with(kNotePrefix)) continue;
     const auto marker = parse_row<Marker>({key, text});
     if (!marker || marker->value.format != kFormat) {
@@ -28,6 +30,7 @@ MarkerShelf::MarkerShelf(wire::Router& router, store::Store& store) : store_(sto
     const auto [kept, first] = kept_.try_emplace(marker->value.name, found);
     if (kept->second.rank < found.rank) kept->second = std::move(found);
   }
+  if (store_.versions().empty()) (void)seal();  // If this fails, the controller asks again.
   using wire::Lane;
   const auto role = wire::Role::node;
   serve(router, "marker.put", role, Lane::bulk, [this](const auto&, const Json& in) -> Result<Json> {
@@ -36,9 +39,19 @@ MarkerShelf::MarkerShelf(wire::Router& router, store::Store& store) : store_(sto
   serve(router, "marker.ranks", role, Lane::quick,
         [this](const auto&, const Json& in) { return Json(ranks(in.at("names"))); });
   serve(router, "marker.list", role, Lane::bulk,
-        [this](const auto&, const Json& in) { return Json(list(in.at("after"))); });
+        [this](const auto&, const Json& in) { return Json(list(in.value("prefix", ""), in.at("after"))); });
   serve(router, "marker.get", role, Lane::bulk,
         [this](const auto&, const Json& in) { return get(in.at("names")); });
+  serve(router, "marker.seal", role, Lane::bulk, [this](const auto&, const Json&) -> Result<Json> {
+    MT_TRY(seal());
+    return Json::object();
+  });
+}
+
+Result<> MarkerShelf::seal() {
+  if (!sealed_) MT_TRY(store_.put_note(kSealKey, ""));
+  sealed_ = true;
+  return {};
 }
 
 Result<Rank> MarkerShelf::put(const Marker& marker) {
@@ -60,6 +73,7 @@ void MarkerShelf::mend() {
     const std::string key = note_key(name);
     if (!on_disk.contains({key, kept.text}) && !store_.put_note(key, kept.text)) return;
   }
+  if (sealed_ && !on_disk.contains({kSealKey, ""})) (void)store_.put_note(kSealKey, "");
 }
 
 RankPage MarkerShelf::ranks(const std::vector<std::string>& names) {
@@ -71,13 +85,13 @@ RankPage MarkerShelf::ranks(const std::vector<std::string>& names) {
   return page;
 }
 
-RankPage MarkerShelf::list(const std::string& after) {
+RankPage MarkerShelf::list(const std::string& prefix, const std::string& after) {
   RankPage page;
   const std::scoped_lock lock(mutex_);
-  auto next = kept_.upper_bound(after);
-  for (; next != kept_.end() && page.ranks.size() < kPageMarkers; ++next)
-    page.ranks[next->first] = next->second.rank;
-  page.more = next != kept_.end();
+  auto next = after < prefix ? kept_.lower_bound(prefix) : kept_.upper_bound(after);
+  const auto in_range = [&] { return next != kept_.end() && next->first.starts_with(prefix); };
+  for (; in_range() && page.ranks.size() < kPageMarkers; ++next) page.ranks[next->first] = next->second.rank;
+  page.more = in_range();
   return page;
 }
 

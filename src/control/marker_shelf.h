@@ -1,6 +1,7 @@
 // The markers that this node keeps, as notes in its store.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -17,8 +18,11 @@ struct RankPage {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RankPage, ranks, more)
 
-// Serves marker.put, marker.ranks, marker.list and marker.get. A marker is only ever replaced by a newer
-// one. Thread-safe.
+// Serves marker.put, marker.ranks, marker.list, marker.get and marker.seal. A marker is only ever replaced by
+// a newer one. Thread-safe.
+//
+// The seal is a note that is written when the node holds no data that the catalog does not mention. A node
+// without it may have lost its notes and kept its segments.
 class MarkerShelf {
  public:
   MarkerShelf(wire::Router& router, store::Store& store);
@@ -27,6 +31,7 @@ class MarkerShelf {
   Result<Rank> put(const Marker& marker);
   // Writes again the markers that the disks have lost.
   void mend();
+  [[nodiscard]] bool sealed() const { return sealed_; }
 
  private:
   struct Kept {
@@ -34,11 +39,13 @@ class MarkerShelf {
     std::string text;
   };
 
+  Result<> seal();
   RankPage ranks(const std::vector<std::string>& names);
-  RankPage list(const std::string& after);
+  RankPage list(const std::string& prefix, const std::string& after);
   Json get(const std::vector<std::string>& names);
 
   store::Store& store_;
+  std::atomic<bool> sealed_ = false;
   std::mutex writing_;  // Held while a note is written. Taken before `mutex_`.
   std::mutex mutex_;    // `kept_` changes only under both.
   std::map<std::string, Kept> kept_;

@@ -74,6 +74,12 @@ void Mirror::reaudit(const std::string& name) {
   if (scan.layout) by_serial[scan.serial] = name;
 }
 
+void Mirror::enter(std::uint64_t catalog_epoch) {
+  if (std::exchange(epoch, catalog_epoch) == catalog_epoch) return;
+  proven = false;
+  for (auto& [id, node] : nodes) node.survey_stamp.reset();
+}
+
 const NodeState& Mirror::node(NodeId id) const {
   static const NodeState kUnknown;
   const auto found = nodes.find(id);

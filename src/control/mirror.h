@@ -47,6 +47,8 @@ struct Mirror {
   void apply_scan(const ScanEntry& entry, Time now);
   // Queues the scan for an audit on all of its nodes.
   void reaudit(const std::string& name);
+  // Notes the catalog's epoch. In a new one the markers must be compared again.
+  void enter(std::uint64_t catalog_epoch);
 
   [[nodiscard]] bool sound() const {
     return meta.exists() && meta.value.format == kFormat && !meta.value.behind;
@@ -54,6 +56,8 @@ struct Mirror {
   [[nodiscard]] const NodeState& node(NodeId id) const;
 
   Row<Meta> meta;
+  std::uint64_t epoch = 0;  // See Kv::epoch.
+  bool proven = false;      // In this epoch, the markers of all witnesses but one have been compared.
   std::map<NodeId, Row<Member>> members;
   std::map<std::string, ScanState> scans;
   std::map<std::string, Aged<Pending>> pending;  // By key, aged from the last renewal.

@@ -4,72 +4,20 @@
 
 #include <algorithm>
 
-#include "control/marker_shelf.h"
+#include "control/witnesses.h"
 
 namespace microtome::control {
 namespace {
 
-constexpr Duration kAskTime = 1s;          // For keepers to tell their ranks.
-constexpr Duration kStragglerTime = 30ms;  // For the last keeper, once the others have answered.
-constexpr Duration kSyncTime = 5s;         // For keepers to sync a marker.
-constexpr Duration kSpareDelay = 250ms;    // Before another node is asked to stand in for a slow keeper.
-constexpr Duration kStartTime = 10s;       // After this, keepers that are still away are not waited for.
+constexpr Duration kMetaTime = 1s;       // For a new cluster to get its catalog.
+constexpr Duration kSyncTime = 5s;       // For keepers to sync a marker.
+constexpr Duration kSpareDelay = 250ms;  // Before another node is asked to stand in for a slow keeper.
 constexpr std::size_t kMaxCandidates = 16;
 
 std::unexpected<Error> behind_error() {
   return fail(Code::unavailable,
               "the catalog is empty or older than the nodes' markers; it is rebuilt once the nodes are up, "
               "or run `microtome rebuild`");
-}
-
-struct Inquiry {
-  std::string name;
-  NodeSet keepers;  // Past and present. All but one must answer, since a marker is on two.
-  Rank newest{};
-  std::size_t answers = 0;
-  std::size_t silences = 0;  // Keepers that did not refuse the call and are not known to be down.
-
-  [[nodiscard]] bool enough() const { return answers + 1 >= keepers.size(); }
-};
-
-void inquire(const Context& context, std::span<Inquiry> inquiries) {
-  const auto view = context.view.get();
-  const NodeSet down = context.view.verdict().down;
-  std::map<NodeId, std::vector<Inquiry*>> asked;
-  for (Inquiry& inquiry : inquiries) {
-    const auto first = view->keepers(inquiry.name, kKeepers);
-    inquiry.keepers.insert(first.begin(), first.end());
-    NodeSet nodes = inquiry.keepers;
-    if (!down.empty()) {
-      for (const NodeId node : view->keepers(inquiry.name, kKeepers, down)) nodes.insert(node);
-    }
-    for (const NodeId node : nodes) asked[node].push_back(&inquiry);
-  }
-  auto calls = context.calls();
-  NodeSet awaited;
-  for (const auto& [node, about] : asked) {
-    std::vector<std::string> names;
-    for (const Inquiry* inquiry : about) names.push_back(inquiry->name);
-    calls.start(view->peer(node), "marker.ranks", {{"names", names}}, 2 * kAskTime);
-    if (!down.contains(node) || down.size() * 2 > view->members.size()) awaited.insert(node);
-  }
-  Time until = context.runtime.now() + kAskTime;
-  while (const auto answer = calls.next(until)) {
-    awaited.erase(answer->peer.id);
-    if (const auto page = Context::reply_as<RankPage>(*answer)) {
-      for (Inquiry* inquiry : asked[answer->peer.id]) {
-        const auto found = page->ranks.find(inquiry->name);
-        if (found != page->ranks.end()) inquiry->newest = std::max(inquiry->newest, found->second);
-        inquiry->answers += inquiry->keepers.count(answer->peer.id);
-      }
-    }
-    const bool enough = std::ranges::all_of(inquiries, &Inquiry::enough);
-    if (enough && awaited.empty()) break;
-    if (enough || awaited.empty()) until = std::min(until, context.runtime.now() + kStragglerTime);
-  }
-  for (const NodeId node : awaited) {
-    for (Inquiry* inquiry : asked[node]) inquiry->silences += inquiry->keepers.count(node);
-  }
 }
 
 Result<ScanRow> read_entry(const Context& context, const std::string& name) {
@@ -81,15 +29,9 @@ Result<ScanRow> read_entry(const Context& context, const std::string& name) {
 // Brings a row that was read before the inquiry up to at least what the keepers hold, and marks it.
 Result<> settle(const Context& context, ScanRow& row, const Inquiry& inquiry) {
   const std::string& name = inquiry.name;
-  // With two keepers down the catalog is trusted. But this node may be the one that is cut off, or they may
-  // still be starting.
-  const bool starting = !context.view.ever_verified() && context.uptime() < kStartTime;
-  if (!inquiry.enough() && (inquiry.silences > 0 || starting)) {
-    return fail(Code::unavailable, "nodes {} keep the marker of {}, and too few of them answer",
-                dump(inquiry.keepers), dump(name));
-  }
   if (row.value.marker.rank() < inquiry.newest) row = MT_TRY(read_entry(context, name));
   if (row.value.marker.rank() < inquiry.newest) return raise_behind(context, name);
+  if (!inquiry.conclusive()) return unwitnessed(dump(name), inquiry.silent());
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     if (!row.exists() || row.value.marked || MT_TRY(mark(context, row))) return {};
     const Rank before = row.value.marker.rank();
@@ -123,9 +65,14 @@ Result<NodeSet> sync_marker(const Context& context, const ScanEntry& entry, Rank
       calls.start(view->peer(node), "marker.put", request, kSyncTime);
   }
   NodeSet synced;
-  while (calls.in_flight() > 0) {
+  // A third copy outlasts one silent node together with one that has lost its disks.
+  const auto enough = [&] {
+    return synced.size() >= kKeepers ||
+           (synced.size() == 2 && chosen.size() == order.size() && calls.in_flight() == 1);
+  };
+  for (bool overdue = false; calls.in_flight() > 0 && !(overdue && enough());) {
     const auto answer = calls.next(context.runtime.now() + kSpareDelay);
-    if (!answer && synced.size() >= 2) break;
+    overdue |= !answer;
     const auto rank = answer && answer->fields ? decode<Rank>(answer->fields->value("rank", Json()))
                                                : std::unexpected(Error{});
     const bool wanted = !answer || chosen.contains(answer->peer.id);
@@ -189,18 +136,8 @@ void retire(ScanEntry& entry, Change& change) {
   entry.strays.clear();
 }
 
-std::vector<Rank> hint_ranks(const Context& context, const std::vector<std::string>& names) {
-  std::vector<Inquiry> inquiries;
-  inquiries.reserve(names.size());
-  for (const auto& name : names) inquiries.push_back({name});
-  inquire(context, inquiries);
-  std::vector<Rank> ranks(names.size());
-  std::ranges::transform(inquiries, ranks.begin(), &Inquiry::newest);
-  return ranks;
-}
-
 Result<Row<Meta>> read_sound_meta(const Context& context) {
-  const Time deadline = context.runtime.now() + kAskTime;
+  const Time deadline = context.runtime.now() + kMetaTime;
   auto meta = MT_TRY(read_row<Meta>(context.kv, key::kMeta));
   while (!meta.exists() &&
          context.runtime.now() < deadline) {  // A new cluster's controller is about to write it.

@@ -1,7 +1,7 @@
 // The state of a scan's name, kept in step between the catalog and the markers.
 //
 // A change is a compare-and-swap that leaves the entry unmarked. Whoever reads it next syncs its marker on
-// two nodes before going on. So whatever anyone has seen or acted on can be rebuilt without the catalog.
+// its keepers before going on. So whatever anyone has seen or acted on can be rebuilt without the catalog.
 #pragma once
 
 #include <span>
@@ -13,7 +13,7 @@ namespace microtome::control {
 using ScanRow = Row<ScanEntry>;
 
 // Linearizable, marked, and no older than its keepers' markers. Fails as `unavailable` if the catalog is
-// found to be behind them. A name never used gives a tombstone of version 0.
+// found to be behind them, or if nobody can tell. A name never used gives a tombstone of version 0.
 Result<ScanRow> read_name(const Context& context, const std::string& name);
 
 // The same for rows that have just been read together.
@@ -27,9 +27,6 @@ void unmark(const Context& context, ScanEntry& entry);
 
 // Makes the entry a tombstone, and adds to `change` the order to free the version that it held.
 void retire(ScanEntry& entry, Change& change);
-
-// The newest markers that the names' keepers hold. It does not use the catalog.
-std::vector<Rank> hint_ranks(const Context& context, const std::vector<std::string>& names);
 
 // Fails as `unavailable` while the catalog is empty or behind the markers.
 Result<Row<Meta>> read_sound_meta(const Context& context);

@@ -100,6 +100,24 @@ bool Planner::plan_scan(const std::string& name, const ScanState& scan, std::vec
   return true;
 }
 
+// A node that is lost beside others, or from a catalog in doubt, is awaited until its markers are elsewhere.
+Member Planner::judged(Member member, bool may_lose) const {
+  const NodeState& node = mirror_.node(member.id);
+  if (node.up) {
+    member.returns += std::exchange(member.lost, false) ? 1 : 0;
+    member.awaited = false;
+  } else if (!member.lost && may_lose && older(node.since.value_or(now_), view_.settings.lost_after_s)) {
+    const auto silent = [&](NodeId other) { return !mirror_.node(other).up; };
+    member.lost = true;
+    member.awaited = !mirror_.proven || std::ranges::count_if(view_.witnesses(), silent) > 1;
+  } else if (member.awaited && mirror_.proven) {
+    member.awaited = std::ranges::any_of(mirror_.scans, [&](const auto& scan) {
+      return std::ranges::binary_search(scan.second.keepers, member.id);
+    });
+  }
+  return member;
+}
+
 // When most nodes seem down, the fault is more likely near the controller, and repair could not help.
 void Planner::plan_members(std::vector<Job>& jobs) const {
   std::ptrdiff_t majority = 0;
@@ -107,15 +125,12 @@ void Planner::plan_members(std::vector<Job>& jobs) const {
     if (member.duty == Duty::active && !member.lost) majority += mirror_.node(id).up ? 1 : -1;
   }
   for (auto [id, member] : view_.members) {
-    const NodeState& node = mirror_.node(id);
     if (member.duty == Duty::unregistered) continue;
     const auto row = mirror_.members.find(id);
     const bool known = row != mirror_.members.end();
     if (known) member = row->second.value;
-    if (node.since && member.duty != Duty::forgotten) {
-      member.lost =
-          !node.up && (member.lost || (majority >= 0 && older(*node.since, view_.settings.lost_after_s)));
-    }
+    member.catch_up(view_.members.at(id));
+    if (mirror_.node(id).since && member.duty != Duty::forgotten) member = judged(member, majority >= 0);
     if (known && member == row->second.value) continue;
     jobs.push_back({Job::Kind::enrol, key::member(id), 3, {}, known ? row->second.modified : 0, member});
   }
@@ -142,6 +157,8 @@ std::vector<Job> Planner::jobs() {
   if (std::exchange(mirror_.outlook, outlook_) != outlook_) {
     for (const auto& [name, scan] : mirror_.scans) mirror_.attention.insert(mirror_.attention.end(), name);
   }
+  const auto unseen = [&](NodeId node) { return !mirror_.node(node).survey_stamp; };
+  mirror_.proven = mirror_.proven || std::ranges::count_if(view_.witnesses(), unseen) <= 1;
   plan_members(jobs);
   if (verified_) plan_garbage(jobs);
   std::erase_if(mirror_.attention,

@@ -39,8 +39,8 @@ class Planner {
   // The layout itself while such a move could not finish.
   [[nodiscard]] catalog::Layout wanted(const catalog::Layout& layout) const;
 
-  // The markers of all nodes but one have been compared with the catalog, so it has forgotten nothing that
-  // was acknowledged. Nothing is freed or abandoned before then.
+  // The markers of all nodes but one, and but those that are lost, have been compared with the catalog.
+  // Nothing is freed or abandoned before then.
   [[nodiscard]] bool verified() const;
   [[nodiscard]] const NodeSet& down() const { return down_; }
 
@@ -48,6 +48,8 @@ class Planner {
   // Returns whether the name still needs watching.
   bool plan_scan(const std::string& name, const ScanState& scan, std::vector<Job>& jobs);
   void plan_members(std::vector<Job>& jobs) const;
+  // The member as its row should be.
+  [[nodiscard]] Member judged(Member member, bool may_lose) const;
   void plan_garbage(std::vector<Job>& jobs) const;
   [[nodiscard]] bool needs_marking(const std::string& name, const ScanState& scan) const;
   [[nodiscard]] double danger(const ScanState& scan) const;

@@ -7,6 +7,7 @@
 
 #include "control/marker_shelf.h"
 #include "control/names.h"
+#include "control/witnesses.h"
 
 namespace microtome::control {
 namespace {
@@ -55,7 +56,9 @@ Result<std::map<std::string, ScanRow>> find_stale(const Context& context, const 
   const Holders newest = newest_holders(survey);
   std::map<std::string, ScanRow> stale;
   for (const auto& [name, held] : newest) stale[name].key = key::scan(name);
-  MT_TRY(scan_range(context.kv, catalog::Range::under(key::kScans), Freshness::linearizable,
+  if (stale.empty()) return stale;
+  const catalog::Range range{stale.begin()->second.key, stale.rbegin()->second.key + '\0'};
+  MT_TRY(scan_range(context.kv, range, Freshness::linearizable,
                     [&](const catalog::Entry& entry) -> Result<bool> {
                       ScanRow row = MT_TRY(parse_row<ScanEntry>(entry));
                       const auto found = stale.find(row.value.marker.name);
@@ -103,8 +106,7 @@ void restore(const View& view, ScanRow row, ScanEntry entry, Change& change) {
 NodeSet silent_nodes(const View& view, const Survey& survey, bool forgetful) {
   NodeSet silent;
   for (const auto& [id, member] : view.members) {
-    const bool expected =
-        member.duty == Duty::unregistered ? forgetful : member.duty != Duty::forgotten && !member.lost;
+    const bool expected = member.duty == Duty::unregistered ? forgetful : member.witnesses();
     if (expected && !survey.contains(id)) silent.insert(id);
   }
   return silent;
@@ -150,10 +152,14 @@ Result<RebuildReport> try_rebuild(const Context& context, bool force) {
 
 }  // namespace
 
-Survey survey_markers(const Context& context, const NodeSet& nodes) {
+Survey survey_markers(const Context& context, const NodeSet& nodes, const std::string& prefix,
+                      const std::string& after) {
   const auto view = context.view.get();
   auto calls = context.calls();
-  for (const NodeId node : nodes) calls.start(view->peer(node), "marker.list", {{"after", ""}}, kCallTime);
+  const auto ask = [&](NodeId node, const std::string& last) {
+    calls.start(view->peer(node), "marker.list", {{"prefix", prefix}, {"after", last}}, kCallTime);
+  };
+  for (const NodeId node : nodes) ask(node, after);
   Survey survey;
   while (const auto answer = calls.next()) {
     auto page = Context::reply_as<RankPage>(*answer);
@@ -161,9 +167,7 @@ Survey survey_markers(const Context& context, const NodeSet& nodes) {
       survey.erase(answer->peer.id);
       continue;
     }
-    if (page->more && !page->ranks.empty()) {
-      calls.start(answer->peer, "marker.list", {{"after", page->ranks.rbegin()->first}}, kCallTime);
-    }
+    if (page->more && !page->ranks.empty()) ask(answer->peer.id, page->ranks.rbegin()->first);
     survey[answer->peer.id].merge(page->ranks);
   }
   return survey;
@@ -194,35 +198,17 @@ Result<RebuildReport> rebuild(const Context& context, bool force) {
   return contended("the catalog");
 }
 
-// A version goes from pending to committed to garbage, so reading in that order cannot miss one.
-Result<std::size_t> sweep_unmarked(const Context& context, bool discard) {
-  const auto meta = MT_TRY(read_sound_meta(context));
-  std::map<VersionId, NodeSet> unmarked;
-  for (const auto& [node, reply] :
-       context.ask(context.view.get()->nodes(), "holdings.list", Json::object(), kCallTime)) {
-    for (const VersionId id : MT_TRY(decode<std::vector<VersionId>>(reply.value("ids", Json()))))
-      unmarked[id].insert(node);
-  }
-  for (const auto& row : MT_TRY(read_rows<Pending>(context.kv, key::kPending))) {
-    unmarked.erase(catalog::version_id(row.value.name, row.value.nonce));
-  }
-  MT_TRY(scan_range(context.kv, catalog::Range::under(key::kScans), Freshness::linearizable,
-                    [&](const catalog::Entry& entry) -> Result<bool> {
-                      const auto record = MT_TRY(parse_row<ScanEntry>(entry)).value.marker.record;
-                      if (record) unmarked.erase(record->id());
-                      return true;
-                    }));
-  for (const auto& row : MT_TRY(read_rows<Garbage>(context.kv, key::kGarbage))) unmarked.erase(row.value.id);
-  if (!discard) return unmarked.size();
-  const RebuildReport again = MT_TRY(rebuild(context, false));
-  if (again.restored > 0 || again.silent.size() > 1) {
-    return fail(Code::conflict,
-                "nothing was discarded, since a marker may not have been seen; start every node first");
-  }
-  for (const auto& [id, nodes] : unmarked) {
-    MT_TRY(Change().require(meta).put(key::garbage(id), Garbage{id, "", 0, nodes}).commit(context.kv));
-  }
-  return unmarked.size();
+Result<> check_names(const Context& context, const std::string& prefix, const std::string& after) {
+  MT_TRY(context.read_members());
+  const auto view = context.view.get();
+  NodeSet live;  // A frozen node is passed over sooner than a survey would give up on it.
+  for (const auto& [node, vitals] : context.probe(view->nodes(), "node.ping")) live.insert(node);
+  const Survey survey = survey_markers(context, live, prefix, after);
+  if (const auto stale = MT_TRY(find_stale(context, survey)); !stale.empty())
+    return raise_behind(context, stale.begin()->first);
+  if (const NodeSet silent = silent_nodes(*view, survey, false); silent.size() > 1)
+    return unwitnessed("the list of scans", silent);
+  return {};
 }
 
 }  // namespace microtome::control

@@ -7,8 +7,9 @@ namespace microtome::control {
 
 using Survey = std::map<NodeId, std::map<std::string, Rank>>;
 
-// The ranks of all the markers on each of the nodes that answer.
-Survey survey_markers(const Context& context, const NodeSet& nodes);
+// The ranks of the markers on each of the nodes that answer, for names with `prefix` that come after `after`.
+Survey survey_markers(const Context& context, const NodeSet& nodes, const std::string& prefix = "",
+                      const std::string& after = "");
 
 // Fetches the newest surveyed marker of each name that `wanted` accepts, as an entry with its keepers.
 Result<> visit_newest(const Context& context, const Survey& survey,
@@ -26,7 +27,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RebuildReport, nodes, silent, restored)
 // so unless `force` is set it then fails as `unavailable`, and the catalog stays closed.
 Result<RebuildReport> rebuild(const Context& context, bool force);
 
-// Counts the versions on disks that the catalog does not mention. With `discard`, orders them freed.
-Result<std::size_t> sweep_unmarked(const Context& context, bool discard);
+// Fails as `unavailable` unless the markers of all witnesses but one agree with the catalog, for the names
+// that start with `prefix` and come after `after`.
+Result<> check_names(const Context& context, const std::string& prefix, const std::string& after);
 
 }  // namespace microtome::control

@@ -6,6 +6,8 @@
 
 #include "client/directory.h"
 #include "control/names.h"
+#include "control/rebuild.h"
+#include "control/witnesses.h"
 
 namespace microtome::control {
 namespace {
@@ -61,6 +63,10 @@ Result<Json> list(const Context& context, const wire::Principal& who, const Json
   const catalog::Range range{std::max(key::scan(prefix), key::scan(in.at("after")) + '\0'),
                              key::scan(prefix) + '\xFF', limit + 1};
   MT_TRY(read_sound_meta(context));
+  // Keepers speak only for the names that are listed, and not for one that the catalog has forgotten.
+  const std::uint64_t epoch = context.kv.epoch();
+  const auto assurance = seek_assurance(context, {});
+  if (!assurance || assurance->epoch != epoch) MT_TRY(check_names(context, prefix, in.at("after")));
   std::vector<ScanRow> rows;
   std::size_t bytes = 0;
   bool more = false;
@@ -78,6 +84,8 @@ Result<Json> list(const Context& context, const wire::Principal& who, const Json
   if (prefix.starts_with(asked) && prefix.starts_with(who.prefix) && range.from < range.to) {
     MT_TRY(scan_range(context.kv, range, Freshness::linearizable, visit));
   }
+  if (context.kv.epoch() != epoch)
+    return fail(Code::unavailable, "the catalog held an election during the listing");
   MT_TRY(confirm_names(context, rows));
   Json scans = Json::array();
   for (const ScanRow& row : rows) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "catalog/record.h"
@@ -66,7 +67,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pending, name, nonce, replace, nodes)
 // The order to free a version. Nothing else ever deletes one.
 struct Garbage {
   VersionId id = 0;
-  std::string name;           // Empty for unmarked data that an operator discarded.
+  std::string name;           // Empty for data that no record mentioned.
   std::uint64_t version = 0;  // 0 if it was never committed.
   NodeSet nodes;              // Those that have not freed it yet.
 };
@@ -83,12 +84,21 @@ struct Member {
   std::string address;
   std::uint32_t rack = 0;
   Duty duty = Duty::unregistered;
-  bool lost = false;  // Away for so long that its data is copied elsewhere.
+  bool lost = false;          // Away for so long that its data is copied elsewhere.
+  bool awaited = false;       // Lost, and it may hold a marker that the serving nodes lack.
+  std::uint32_t returns = 0;  // From being lost. It shows that an old catalog's `lost` is out of date.
 
   [[nodiscard]] bool serves() const { return duty <= Duty::active && !lost; }
+  // Its silence could hide a marker.
+  [[nodiscard]] bool witnesses() const { return duty != Duty::forgotten && (!lost || awaited); }
+  // Takes over `other`'s word on being lost, if that is from a later absence.
+  void catch_up(const Member& other) {
+    if (other.returns > returns)
+      std::tie(lost, awaited, returns) = std::tie(other.lost, other.awaited, other.returns);
+  }
   bool operator==(const Member&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, id, address, rack, duty, lost)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, id, address, rack, duty, lost, awaited, returns)
 
 struct Settings {
   std::uint32_t lost_after_s = 30;     // A node's silence before it is lost.

@@ -18,6 +18,19 @@ std::shared_ptr<const View> sealed(View view) {
   return std::make_shared<View>(std::move(view));
 }
 
+std::vector<NodeId> first_for(const View& view, const std::string& name, std::size_t count, auto eligible) {
+  const std::uint64_t seed = hash_text(name);
+  std::vector<std::pair<std::uint64_t, NodeId>> scores;
+  scores.reserve(view.members.size());
+  for (const auto& [id, member] : view.members) {
+    if (eligible(member)) scores.emplace_back(mix64(seed + id), id);
+  }
+  std::vector<NodeId> first(std::min(count, scores.size()));
+  std::ranges::partial_sort(scores, scores.begin() + std::ssize(first));
+  for (std::size_t k = 0; k < first.size(); ++k) first[k] = scores[k].second;
+  return first;
+}
+
 }  // namespace
 
 wire::Peer View::peer(NodeId node) const {
@@ -45,16 +58,21 @@ catalog::Roster View::roster() const {
 }
 
 std::vector<NodeId> View::keepers(const std::string& name, std::size_t count, const NodeSet& skip) const {
-  const std::uint64_t seed = hash_text(name);
-  std::vector<std::pair<std::uint64_t, NodeId>> scores;
-  scores.reserve(members.size());
+  return first_for(*this, name, count,
+                   [&](const Member& member) { return member.serves() && !skip.contains(member.id); });
+}
+
+std::vector<NodeId> View::witnesses(const std::string& name, std::size_t count) const {
+  return first_for(*this, name, count,
+                   [](const Member& member) { return member.duty <= Duty::active && member.witnesses(); });
+}
+
+NodeSet View::witnesses() const {
+  NodeSet all;
   for (const auto& [id, member] : members) {
-    if (member.serves() && !skip.contains(id)) scores.emplace_back(mix64(seed + id), id);
+    if (member.duty != Duty::unregistered && member.witnesses()) all.insert(all.end(), id);
   }
-  std::vector<NodeId> first(std::min(count, scores.size()));
-  std::ranges::partial_sort(scores, scores.begin() + std::ssize(first));
-  for (std::size_t k = 0; k < first.size(); ++k) first[k] = scores[k].second;
-  return first;
+  return all;
 }
 
 Json describe(const View& view) {
@@ -87,8 +105,9 @@ std::shared_ptr<const View> SharedView::get() const {
 void SharedView::merge(const std::vector<Member>& members, const std::optional<Settings>& settings) {
   const std::scoped_lock lock(mutex_);
   View view = *view_;
-  for (const auto& member : members) {
+  for (Member member : members) {
     Member& known = view.members.try_emplace(member.id, member).first->second;
+    member.catch_up(known);
     if (member.duty != Duty::unregistered || known.duty == Duty::unregistered) known = member;
   }
   view.settings = settings.value_or(view.settings);

@@ -1,4 +1,4 @@
-// What a node believes about the cluster. It needs no quorum and may be stale: nothing safe rests on it.
+// What a node believes about the cluster. It needs no quorum and may be stale.
 #pragma once
 
 #include <map>
@@ -15,7 +15,7 @@ namespace microtome::control {
 inline constexpr NodeId kGroupNodes = 256;
 inline NodeId group_of(NodeId node) { return node / kGroupNodes; }
 
-// A marker is acknowledged on two nodes, and kept on this many.
+// A marker is synced on this many nodes, or on two if no more are up.
 inline constexpr std::size_t kKeepers = 3;
 
 // The controller's word, repeated in each heartbeat.
@@ -40,6 +40,10 @@ struct View {
   // The first `count` serving nodes outside `skip`, in an order that the name picks.
   [[nodiscard]] std::vector<NodeId> keepers(const std::string& name, std::size_t count,
                                             const NodeSet& skip = {}) const;
+  // The same order, with the lost nodes that are still awaited in their places.
+  [[nodiscard]] std::vector<NodeId> witnesses(const std::string& name, std::size_t count) const;
+  // The registered nodes whose silence could hide a marker.
+  [[nodiscard]] NodeSet witnesses() const;
 };
 
 // Thread-safe. Only the constructor and `save` touch the disk.

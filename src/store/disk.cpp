@@ -31,12 +31,13 @@ Disk::State Disk::state() const {
   return full_ ? State::full : State::ok;
 }
 
-bool Disk::unchanged() {
+bool Disk::unchanged(Look look) {
   if (!mounted_ || state() == State::failed || hung()) return false;
   FileSystem& files = *context_.files;
   note_space(files.space(root_));
-  return files.change_stamp(root_ / "label") == label_stamp_.load() &&
-         files.change_stamp(root_ / "segments") == segments_stamp_.load();
+  if (files.change_stamp(root_ / "label") != label_stamp_.load()) return false;
+  const auto stamp = files.change_stamp(root_ / "segments");
+  return stamp == segments_stamp_.load() || (stamp && own_change_ && look == Look::glance);
 }
 
 void Disk::refresh() {
@@ -50,7 +51,10 @@ void Disk::refresh() {
   const std::uint64_t label_stamp = files_.change_stamp(root_ / "label").value_or(0);
   const bool relabelled = label_stamp_ != label_stamp;
   if (!mounted_ && !relabelled && Clock::now() < retry_at_) return;
-  if (relabelled) segments_stamp_ = 0;  // So `unchanged` stays false until the disk has been listed again.
+  if (relabelled) {  // So `unchanged` stays false until the disk has been listed again.
+    segments_stamp_ = 0;
+    own_change_ = false;
+  }
   label_stamp_ = label_stamp;
   if (mounted_ && strikes_ >= kMaxStrikes) {
     unmount({Code::internal, "too many I/O errors"});
@@ -106,6 +110,7 @@ Result<> Disk::list_segments() {
   removed_meanwhile_.clear();
   context_.inventory.reconcile(number_, std::move(names));
   segments_stamp_ = stamp;
+  own_change_ = false;
   return {};
 }
 
@@ -158,6 +163,7 @@ Result<> Disk::publish(Draft& draft, const SegmentName& name) {
     return published;
   }
   context_.inventory.add(name, number_);
+  own_change_ = true;
   return {};
 }
 
@@ -180,7 +186,7 @@ Result<> Disk::remove_locked(std::span<const SegmentPtr> segments) {
     context_.inventory.retire(segment);
     segments_stamp_ = 0;  // If the file stays, the next listing finds it again.
     MT_TRY(files_.unlink(path_of(segment->name)));
-    changed = true;
+    own_change_ = changed = true;
   }
   return changed ? files_.sync_folder(root_ / "segments") : Result<>{};
 }

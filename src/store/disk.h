@@ -52,12 +52,15 @@ class Disk {
         files_(*context.files, context.file_calls, hung_after),
         retry_after_(retry_after) {}
 
+  // A listing costs milliseconds, and this node's own changes to a folder look like anyone's. So a glance
+  // takes a folder that this node has changed as it should be, and leaves it to the next thorough look.
+  enum class Look : std::uint8_t { glance, thorough };
+
   // Takes the disk into use, or notices that it was emptied, replaced or has failed, and brings the
-  // inventory up to date. Does nothing if the disk is held
-  // up in a change.
+  // inventory up to date. Does nothing if the disk is held up in a change.
   void refresh();
   // Whether `refresh` has nothing to do. It notes the free space too. For `try_at_once`: it waits out a hang.
-  bool unchanged();
+  bool unchanged(Look look);
   void check_space() { note_space(files_.space(root_)); }
   // Counts an operation's outcome towards the disk's health. Never blocks.
   void observe(const Operation& operation);
@@ -103,9 +106,10 @@ class Disk {
   std::atomic<std::uint64_t> free_bytes_ = 0;
 
   std::timed_mutex mutex_;  // Keeps the folder and the inventory in step, and guards the rest.
-  std::atomic<std::uint64_t> label_stamp_ = 0;  // `unchanged` reads these two without the mutex.
+  std::atomic<std::uint64_t> label_stamp_ = 0;  // `unchanged` reads these three without the mutex.
   std::atomic<std::uint64_t> segments_stamp_ = 0;
-  Time retry_at_{};  // Set once the disk has been out of use.
+  std::atomic<bool> own_change_ = false;  // Since the last listing.
+  Time retry_at_{};                       // Set once the disk has been out of use.
   Duration retry_after_;
   std::set<VersionId> removed_meanwhile_;  // While the disk was out of use.
 };

@@ -3,6 +3,12 @@
 #include <random>
 
 namespace microtome::store {
+namespace {
+
+// Opening a segment and reading its index count as this much, or many small scans would keep a node busy.
+constexpr std::size_t kSegmentCostBytes = 256 * kKiB;
+
+}  // namespace
 
 Scrubber::Scrubber(Context& context, Disks& disks, double mb_per_s, Duration rest)
     : context_(context),
@@ -36,11 +42,13 @@ void Scrubber::run(const std::stop_token& stop) {
 Result<> Scrubber::scrub(VersionId version, const std::stop_token& stop) {
   static auto& scrubbed_bytes = metrics::number("scrub_bytes_total");
   const auto index = Index::load(context_, disks_, version, nullptr);
+  std::size_t opening = index->sources.size() * kSegmentCostBytes;
   return for_each_blob(
       context_, disks_, *index, index->entries, [&](std::span<const Blob> blobs) -> Result<> {
         std::size_t bytes = kBlockBytes;
         for (const Blob& blob : blobs) bytes += std::max(blob.bytes.size(), kBlockBytes);
         scrubbed_bytes += static_cast<std::int64_t>(bytes);
+        bytes += std::exchange(opening, 0);
         const auto pause = 1us * static_cast<std::int64_t>(static_cast<double>(bytes) / mb_per_s_);
         // Holding the files of a removed version would keep its space from being freed.
         if (!sleep(pause, stop) || context_.inventory.revision(version) != index->revision) {

@@ -48,7 +48,7 @@ class DiskStore final : public Store {
   void hurry(VersionId version, ExtentId extent) override { reader_.hurry(version, extent); }
 
   Result<std::unique_ptr<Writer>> write(VersionId version) override {
-    refresh();
+    refresh(Disk::Look::glance);
     return make_writer(context_, disks_, version);
   }
 
@@ -58,7 +58,7 @@ class DiskStore final : public Store {
   }
 
   std::vector<ExtentId> extents(VersionId version) override {
-    refresh();
+    refresh(Disk::Look::glance);
     const auto index = reader_.index(version);
     std::vector<ExtentId> extents;
     for (const Index::Entry& entry : index->entries) {
@@ -72,7 +72,7 @@ class DiskStore final : public Store {
   // Segments are immutable, so one that holds an unwanted extent is replaced by a copy of the rest.
   Result<> trim(VersionId version, const std::function<bool(ExtentId)>& keep) override {
     const std::lock_guard lock(mutex_of(version));
-    refresh();
+    refresh(Disk::Look::glance);
     const auto index = reader_.index(version);
     std::set<std::size_t> doomed;
     for (const Index::Entry& entry : index->entries) {
@@ -100,7 +100,7 @@ class DiskStore final : public Store {
   }
 
   Result<> put_note(const std::string& key, const std::string& value) override {
-    refresh();
+    refresh(Disk::Look::glance);
     return notes_.put(key, value);
   }
   Result<> remove_note(const std::string& key) override { return notes_.remove(key); }
@@ -138,10 +138,10 @@ class DiskStore final : public Store {
   }
 
   // The disks are looked at when somebody asks about them, not on a timer, so that an idle node is idle.
-  void refresh() {
-    const auto unchanged = try_at_once(context_.file_calls, [this] {
+  void refresh(Disk::Look look = Disk::Look::thorough) {
+    const auto unchanged = try_at_once(context_.file_calls, [this, look] {
       std::vector<bool> answers;
-      for (Disk& disk : disks_) answers.push_back(disk.unchanged());
+      for (Disk& disk : disks_) answers.push_back(disk.unchanged(look));
       return answers;
     });
     for (Disk& disk : disks_) {

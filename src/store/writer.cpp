@@ -1,6 +1,7 @@
 #include "store/writer.h"
 
 #include <condition_variable>
+#include <cstring>
 #include <future>
 
 namespace microtome::store {
@@ -66,7 +67,7 @@ class Stream {
     while (!bytes.empty()) {
       if (filled_ == 0) chunk_ = Blocks(kChunkBytes);
       const std::size_t count = std::min(bytes.size(), kChunkBytes - filled_);
-      std::ranges::copy(bytes.first(count), chunk_.span().subspan(filled_).begin());
+      std::memcpy(chunk_.span().subspan(filled_).data(), bytes.data(), count);
       bytes = bytes.subspan(count);
       filled_ += count;
       if (filled_ == kChunkBytes) MT_TRY(flush());

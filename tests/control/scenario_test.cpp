@@ -1,57 +1,8 @@
 // Single stories on the simulated cluster, where times and counts are exact.
-#include <gtest/gtest.h>
-#include <spdlog/spdlog.h>
-
-#include "sim/oracle.h"
+#include "sim/stage.h"
 
 namespace microtome::sim {
 namespace {
-
-struct Stage {
-  Stage(Scheduler& clock, NodeId nodes)
-      : clock(clock), world(clock, nodes), oracle(world), admin(world, {"admin", wire::Role::admin}) {}
-
-  void start_all() {
-    for (NodeId node = 0; node < world.founders; ++node) world.start(node);
-    clock.sleep(5s);
-  }
-
-  Result<catalog::ScanRecord> ingest_as(client::Directory& directory, const std::string& name) {
-    const auto pending = MT_TRY(directory.begin_ingest(name, true));
-    EXPECT_TRUE(world.upload(pending, small_scan()));
-    return directory.commit_ingest(pending, small_scan());
-  }
-  catalog::ScanRecord ingest(const std::string& name) { return ingest_as(directory(), name).value(); }
-  [[nodiscard]] client::Directory& directory() const { return *admin.directory; }
-  Json status() { return directory().call("cluster.status", Json::object()).value(); }
-
-  // The calls made during the next `duration`.
-  std::map<std::string, std::uint64_t> calls_during(Duration duration) {
-    world.counts.clear();
-    clock.sleep(duration);
-    return world.counts;
-  }
-
-  Scheduler& clock;
-  World world;
-  Oracle oracle;
-  Client admin;
-};
-
-void play(NodeId nodes, const std::function<void(Stage&)>& story) {
-  spdlog::set_level(spdlog::level::off);
-  Scheduler clock(1);
-  clock.run([&] {
-    Stage stage(clock, nodes);
-    story(stage);
-    EXPECT_EQ(stage.oracle.violation, std::nullopt);
-  });
-}
-
-template <class T>
-std::optional<Code> code_of(const Result<T>& result) {
-  return result ? std::nullopt : std::optional(result.error().code);
-}
 
 TEST(Directory, FailsAtOnceWhenNothingRunsAndWithinTwoSecondsWhenNothingAnswers) {
   play(5, [](Stage& stage) {
@@ -210,6 +161,8 @@ TEST(Controller, FreesAfterTheGracePeriodAndKeepsTheCatalogFlat) {
     EXPECT_EQ(stage.calls_during(59s)["freed"], 0);
     EXPECT_EQ(stage.calls_during(3s)["freed"], 2 * 27);
     stage.world.kill(4);
+    stage.clock.sleep(
+        2s);  // Until the controller knows, it may announce a move to node 4, and so owe it an order.
     for (int round = 0; round < 100; ++round) stage.ingest("a");
     stage.clock.sleep(70s);
     EXPECT_EQ(stage.world.catalog.entries.size(), keys + 1);  // The one version that node 4 still has.

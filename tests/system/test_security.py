@@ -93,6 +93,22 @@ def test_revocation_needs_no_quorum_and_outlasts_restarts(start_cluster, tmp_pat
     assert alone.wait() == 0
 
 
+def test_a_node_with_an_old_folder_admits_no_reader_until_it_has_reached_another(start_cluster, tmp_path):
+    cluster = start_cluster()
+    holder(cluster, tmp_path, "ann")("ls")
+    ann = through(tmp_path / "ann.json", 3)
+    old = cluster.snapshot(3)
+    cluster("token", "revoke", "ann")
+    cluster.kill_all()
+    cluster.roll_back(3, old)
+    alone = cluster.popen("node", "--dir", cluster.node_dir(3))
+    wait_until(lambda: "which tokens are revoked" in ann("ls", status=None).stderr, timeout=10)
+    cluster.up()
+    wait_until(lambda: is_refused(ann, "revoked"), timeout=10)
+    cluster.down()
+    assert alone.wait() == 0
+
+
 def reserve_ports():
     """Four ports in a row, free on every address. Servers can use them, but no other test will."""
     while True:

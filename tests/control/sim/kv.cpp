@@ -71,6 +71,8 @@ class Kv final : public catalog::Kv {
     return back(std::move(revision));
   }
 
+  [[nodiscard]] std::uint64_t epoch() const override { return epoch_; }
+
  private:
   static std::unexpected<Error> no_quorum() { return fail(Code::unavailable, "the catalog has no quorum"); }
 
@@ -78,7 +80,10 @@ class Kv final : public catalog::Kv {
     world_.scheduler.sleep(world_.scheduler.between(200us, 4ms));
     if (process_.dead) return no_quorum();
     ++world_.counts[what];
-    if (!world_.weather.without_quorum.contains(node_)) return {};
+    if (!world_.weather.without_quorum.contains(node_)) {
+      epoch_ = world_.catalog_life;
+      return {};
+    }
     world_.scheduler.sleep(world_.scheduler.between(0s, 2s));
     return no_quorum();
   }
@@ -97,6 +102,7 @@ class Kv final : public catalog::Kv {
   World& world_;
   Process& process_;
   NodeId node_;
+  std::uint64_t epoch_ = 0;
 };
 
 }  // namespace

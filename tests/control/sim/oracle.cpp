@@ -75,6 +75,7 @@ void Oracle::saw(const catalog::ScanRecord& record, Floor before) {
   const auto remembers = [&](const auto& machine) {
     const auto& notes = machine.second.disks.notes;
     return damaged.contains(machine.first) || std::ranges::any_of(notes, [&](const auto& note) {
+             if (!note.first.starts_with("marker-")) return false;
              const Json marker = Json::parse(note.second);
              return marker.at("name") == record.info.name && marker.at("version") >= record.info.version;
            });

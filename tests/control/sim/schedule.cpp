@@ -11,8 +11,8 @@ constexpr int kRounds = 2;
 constexpr Duration kRoundTime = 40s;
 constexpr Duration kHealTime = 120s;
 
-// Faults stay within what docs/guarantees.md assumes. Between two rests one node loses data. In a round in
-// which the catalog is lost, only one node misbehaves. Anything else may happen to any number at once.
+// Faults stay within what docs/guarantees.md assumes. Between two rests one node loses data.
+// Anything else may happen to any number at once.
 class Schedule {
  public:
   explicit Schedule(Scheduler& scheduler)
@@ -66,17 +66,16 @@ class Schedule {
     const double level = scheduler_.chance(0.5) ? 0.03 : 0.003;
     world_.weather = {.late_commit = level, .lost_commit_reply = level, .stale_peek = 0.2, .slow_free = 0.2};
     if (!loses_catalog) world_.weather.late_request = world_.weather.lost_reply = level / 3;
-    const NodeId only = victim();
     const bool restarts = scheduler_.chance(0.5);
     const Workload workload(world_, oracle_, !loses_catalog);
     for (const Time end = scheduler_.now() + kRoundTime; scheduler_.now() < end && !oracle_.violation;) {
       scheduler_.sleep(scheduler_.between(0s, 4s));
-      const NodeId node = loses_catalog ? only : victim();
+      const NodeId node = victim();
       old_catalogs_.push_back(world_.catalog);
       old_disks_.emplace(node, world_.machines[node].disks);
       const auto die = scheduler_.below(10);
       if (die < 4) disturb(node);
-      if (die == 4 && !(loses_catalog && restarts)) destroy(node);
+      if (die == 4) destroy(node);
       if (die == 5 && restarts) restart_all(loses_catalog && scheduler_.chance(0.7));
       if (die == 6 || die == 7) operate();
       if (die == 8) lose_quorum();
@@ -123,7 +122,6 @@ class Schedule {
       return;
     }
     world_.replace_disks(node, kind == 1 ? old_disks_.find(node)->second : Disks{});
-    forgetful_ |= kind == 1;
     if (kind == 3) gone_ = node;
     later(10s, [this, node] { start(node); });
   }
@@ -151,7 +149,6 @@ class Schedule {
     note(empty ? "empty catalog" : "old catalog", 0);
     const std::size_t age = scheduler_.below(std::min<std::size_t>(old_catalogs_.size(), 8));
     world_.replace_catalog(empty ? Catalog{} : old_catalogs_[old_catalogs_.size() - 1 - age]);
-    forgetful_ = true;
   }
 
   void operate() {
@@ -205,11 +202,12 @@ class Schedule {
     }
   }
 
-  // Old disks and catalogs bring back data that no record mentions. Only an operator frees that.
+  // Old disks and catalogs bring back data that no record mentions, and so do copies that land late.
   void check_space() {
-    world_.counts[forgetful_ ? "orphans after a roll-back" : "orphans of late fills"] += oracle_.orphans();
-    insist("cluster.rebuild", {{"discard_unmarked", true}});
-    wait_for_rest();
+    for (int minute = 0; minute < 12 && oracle_.orphans() > 0; ++minute) {
+      ++world_.counts["minutes waited for a sweep"];
+      scheduler_.sleep(1min);
+    }
     if (oracle_.orphans() > 0)
       oracle_.violate("space_is_reclaimed", fmt::format("{} versions stay", oracle_.orphans()));
   }
@@ -222,7 +220,6 @@ class Schedule {
   int round_ = 0;
   NodeId gone_ = kAnyNode;
   std::optional<NodeId> draining_;
-  bool forgetful_ = false;
   std::vector<Catalog> old_catalogs_;
   std::map<NodeId, Disks> old_disks_;
 };

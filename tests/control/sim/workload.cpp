@@ -60,7 +60,9 @@ void Workload::open(client::Directory& directory, const std::string& name) {
 void Workload::list(client::Directory& directory, const std::string& name) {
   const auto before = oracle_.floor(name);
   const auto page = directory.list({.prefix = name});
-  if (page && !page->scans.empty()) oracle_.saw(name, before, page->scans.front().version);
+  if (page)
+    oracle_.saw(name, before,
+                page->scans.empty() ? std::nullopt : std::optional(page->scans.front().version));
 }
 
 void Workload::status(client::Directory& directory, const std::string& /*name*/) {

@@ -1,0 +1,117 @@
+#include "control/witnesses.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "control/marker_shelf.h"
+
+namespace microtome::control {
+namespace {
+
+constexpr Duration kAskTime = 1s;          // For keepers to tell their ranks.
+constexpr Duration kStragglerTime = 30ms;  // For the last keeper, once the others have answered.
+constexpr Duration kVouchTime = 500ms;
+
+// Fills in the inquiry's keepers and spare, and returns them with the rest of the name's first `depth`.
+NodeSet nodes_to_ask(const View& view, const NodeSet& down, std::size_t depth, Inquiry& inquiry) {
+  const auto order = view.witnesses(inquiry.name, depth);
+  NodeSet nodes(order.begin(), order.end());
+  if (!down.empty()) {
+    for (const NodeId node : view.keepers(inquiry.name, kKeepers, down)) nodes.insert(node);
+  }
+  std::erase_if(inquiry.keepers, [&](NodeId node) {
+    const auto member = view.members.find(node);
+    return member != view.members.end() && !member->second.witnesses();
+  });
+  for (std::size_t k = 0; k < std::min(kKeepers, order.size()); ++k) inquiry.keepers.insert(order[k]);
+  if (order.size() > kKeepers) inquiry.spare = order[kKeepers];
+  nodes.insert(inquiry.keepers.begin(), inquiry.keepers.end());
+  return nodes;
+}
+
+void take(const std::map<std::string, Rank>& ranks, Inquiry& inquiry) {
+  if (const auto found = ranks.find(inquiry.name); found != ranks.end())
+    inquiry.newest = std::max(inquiry.newest, found->second);
+}
+
+void ask_keepers(const Context& context, std::span<Inquiry> inquiries, std::size_t depth) {
+  const auto view = context.view.get();
+  const NodeSet down = context.view.verdict().down;
+  std::map<NodeId, std::vector<Inquiry*>> asked;
+  for (Inquiry& inquiry : inquiries) {
+    for (const NodeId node : nodes_to_ask(*view, down, depth, inquiry)) asked[node].push_back(&inquiry);
+  }
+  auto calls = context.calls();
+  NodeSet expected;
+  for (const auto& [node, about] : asked) {
+    std::vector<std::string> names;
+    for (const Inquiry* inquiry : about) names.push_back(inquiry->name);
+    calls.start(view->peer(node), "marker.ranks", {{"names", names}}, 2 * kAskTime);
+    if (!down.contains(node) || down.size() * 2 > view->members.size()) expected.insert(node);
+  }
+  Time until = context.runtime.now() + kAskTime;
+  while (const auto answer = calls.next(until)) {
+    expected.erase(answer->peer.id);
+    if (const auto page = Context::reply_as<RankPage>(*answer)) {
+      for (Inquiry* inquiry : asked[answer->peer.id]) {
+        take(page->ranks, *inquiry);
+        inquiry->answered.insert(answer->peer.id);
+      }
+    }
+    const bool enough = std::ranges::all_of(inquiries, &Inquiry::conclusive);
+    if (enough && expected.empty()) break;
+    if (enough || expected.empty()) until = std::min(until, context.runtime.now() + kStragglerTime);
+  }
+}
+
+}  // namespace
+
+NodeSet Inquiry::silent() const {
+  NodeSet nodes;
+  std::ranges::set_difference(keepers, answered, std::inserter(nodes, nodes.end()));
+  if (!nodes.empty() && spare && !answered.contains(*spare)) nodes.insert(*spare);
+  return nodes;
+}
+
+std::optional<Assurance> seek_assurance(const Context& context, const std::vector<std::string>& names) {
+  const NodeId controller = context.view.verdict().controller;
+  if (controller == kAnyNode) return std::nullopt;
+  auto replies = context.ask<Assurance>({controller}, "controller.vouch", {{"names", names}}, kVouchTime);
+  return replies.empty() ? std::nullopt : std::optional(std::move(replies.begin()->second));
+}
+
+// Twice the keepers are asked, to reach the nodes that stood in for any which have only just come back.
+void inquire(const Context& context, std::span<Inquiry> inquiries) {
+  ask_keepers(context, inquiries, 2 * kKeepers);
+  std::vector<std::string> in_doubt;
+  for (const Inquiry& inquiry : inquiries) {
+    if (!inquiry.conclusive()) in_doubt.push_back(inquiry.name);
+  }
+  const auto assurance = in_doubt.empty() ? std::nullopt : seek_assurance(context, in_doubt);
+  if (!assurance) return;
+  for (Inquiry& inquiry : inquiries) {
+    take(assurance->ranks, inquiry);
+    inquiry.vouched = true;
+  }
+}
+
+std::vector<Rank> hint_ranks(const Context& context, const std::vector<std::string>& names) {
+  std::vector<Inquiry> inquiries;
+  inquiries.reserve(names.size());
+  for (const auto& name : names) inquiries.push_back({name});
+  ask_keepers(context, inquiries, kKeepers);
+  std::vector<Rank> ranks(names.size());
+  std::ranges::transform(inquiries, ranks.begin(), &Inquiry::newest);
+  return ranks;
+}
+
+std::unexpected<Error> unwitnessed(const std::string& what, const NodeSet& silent) {
+  return fail(
+      Code::unavailable,
+      "nodes {} are silent and may know more of {} than the catalog does; start them, or give them up "
+      "with `microtome drain NODE --forget`",
+      fmt::join(silent, ", "), what);
+}
+
+}  // namespace microtome::control

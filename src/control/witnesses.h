@@ -1,0 +1,43 @@
+// Asks those who would know if the catalog had forgotten a change: a name's keepers, and the controller.
+#pragma once
+
+#include <span>
+
+#include "control/context.h"
+
+namespace microtome::control {
+
+// The controller's word that the catalog has forgotten nothing.
+struct Assurance {
+  std::uint64_t epoch = 0;  // See Kv::epoch.
+  std::map<std::string, Rank> ranks;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Assurance, epoch, ranks)
+
+// Absent if there is no controller, or it is not sure.
+std::optional<Assurance> seek_assurance(const Context& context, const std::vector<std::string>& names);
+
+struct Inquiry {
+  std::string name;
+  NodeSet keepers;              // Give those that the catalog names. Today's are added.
+  std::optional<NodeId> spare;  // The next in line, which takes the marker when a keeper cannot.
+  NodeSet answered;
+  Rank newest{};
+  bool vouched = false;
+
+  // The keepers that did not answer, and the spare too if one did not.
+  [[nodiscard]] NodeSet silent() const;
+  // No acknowledged marker is newer than `newest`, even if one of the nodes has lost its own.
+  [[nodiscard]] bool conclusive() const { return vouched || silent().size() <= 1; }
+};
+
+// Asks the keepers, and then the controller about the names that they leave in doubt.
+void inquire(const Context& context, std::span<Inquiry> inquiries);
+
+// The newest markers that the names' keepers hold. It does not use the catalog.
+std::vector<Rank> hint_ranks(const Context& context, const std::vector<std::string>& names);
+
+// The error for `what`, which these silent nodes leave in doubt.
+std::unexpected<Error> unwitnessed(const std::string& what, const NodeSet& silent);
+
+}  // namespace microtome::control

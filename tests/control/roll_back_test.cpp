@@ -1,0 +1,204 @@
+// Stories in which the catalog or a node's disks go back in time.
+#include "control/view.h"
+#include "sim/stage.h"
+
+namespace microtome::sim {
+namespace {
+
+NodeId controller(Stage& stage) { return stage.status().at("controller"); }
+
+// The nodes in the order in which they would keep the name's marker.
+std::vector<NodeId> order_of(const Stage& stage, const std::string& name) {
+  control::View view;
+  for (NodeId node = 0; node < stage.world.founders; ++node) view.members[node] = {node};
+  return view.keepers(name, stage.world.founders);
+}
+
+// A name whose first four keepers do not include the controller.
+std::string name_away_from_controller(Stage& stage) {
+  const NodeId spared = controller(stage);
+  for (std::string name = "a";; name += "a") {
+    const auto order = order_of(stage, name);
+    if (std::ranges::find(order, spared) - order.begin() >= 4) return name;
+  }
+}
+
+void expect_closed(Stage& stage, const std::string& name) {
+  for (int round = 0; round < 10; ++round) {  // Well past the delay after which the nodes are lost.
+    EXPECT_EQ(code_of(stage.directory().open(name)), Code::unavailable) << "round " << round;
+    EXPECT_EQ(code_of(stage.directory().begin_ingest(name, true)), Code::unavailable);
+    EXPECT_EQ(code_of(stage.directory().list({})), Code::unavailable);
+  }
+  stage.clock.sleep(100s);
+  EXPECT_EQ(code_of(stage.directory().open(name)), Code::unavailable);
+}
+
+TEST(RollBack, ANameStaysClosedWhileItsNewestMarkersAreAway) {
+  for (const bool existed : {true, false}) {
+    play(8, [&](Stage& stage) {
+      stage.start_all();
+      const std::string name = name_away_from_controller(stage);
+      if (existed) stage.ingest(name);
+      const Catalog backup = stage.world.catalog;  // No pulse falls between this and its return.
+      const auto newest = stage.ingest(name);
+      const NodeSet keepers = stage.world.entry(name).value().keepers;
+      for (const NodeId node : keepers) stage.world.kill(node);
+      stage.world.replace_catalog(backup);
+      expect_closed(stage, name);
+      for (const NodeId node : keepers) stage.world.start(node);
+      stage.clock.sleep(10s);
+      EXPECT_EQ(stage.directory().open(name).value().nonce, newest.nonce);
+    });
+  }
+}
+
+TEST(RollBack, NodesThatTheOldCatalogCallsLostAreStillWaitedFor) {
+  play(8, [](Stage& stage) {
+    stage.start_all();
+    const std::string name = name_away_from_controller(stage);
+    stage.ingest(name);
+    const NodeSet keepers = stage.world.entry(name).value().keepers;
+    for (const NodeId node : keepers) {
+      stage.world.kill(node);
+      stage.clock.sleep(45s);
+    }
+    const Catalog backup = stage.world.catalog;
+    for (const NodeId node : keepers) stage.world.start(node);
+    stage.clock.sleep(20s);
+    stage.ingest(name);
+    for (const NodeId node : keepers) stage.world.kill(node);
+    stage.world.replace_catalog(backup);
+    expect_closed(stage, name);
+  });
+}
+
+TEST(RollBack, OneKeeperDownAndOneWithOldDisksAreOutvoted) {
+  play(8, [](Stage& stage) {
+    stage.start_all();
+    const std::string name = name_away_from_controller(stage);
+    const auto order = order_of(stage, name);
+    stage.ingest(name);
+    const Catalog backup = stage.world.catalog;
+    const Disks old = stage.world.machines[order[1]].disks;
+    const auto pending = stage.directory().begin_ingest(name, true).value();
+    EXPECT_TRUE(stage.world.upload(pending, small_scan()));
+    stage.world.kill(order[2]);
+    EXPECT_TRUE(stage.directory().commit_ingest(pending, small_scan()));
+    for (NodeId node = 0; node < 8; ++node) stage.world.kill(node);
+    stage.oracle.damaged.insert(order[1]);
+    stage.world.replace_disks(order[1], old);
+    stage.world.replace_catalog(backup);
+    for (NodeId node = 0; node < 8; ++node) {
+      if (node != order[0]) stage.world.start(node);
+    }
+    for (int attempt = 0; attempt < 5; ++attempt) {
+      if (const auto record = stage.directory().open(name)) EXPECT_EQ(record->nonce, pending.nonce);
+    }
+    stage.clock.sleep(10s);
+    EXPECT_EQ(stage.directory().open(name).value().nonce, pending.nonce);
+  });
+}
+
+TEST(RollBack, AListingNeverLacksANewName) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    const Catalog backup = stage.world.catalog;
+    stage.ingest("a");
+    stage.world.replace_catalog(backup);
+    EXPECT_EQ(stage.directory().list({}).value().scans.size(), 1);
+  });
+}
+
+TEST(SoundCatalog, ServesANameWhoseKeepersAreAllDown) {
+  play(8, [](Stage& stage) {
+    stage.start_all();
+    const std::string name = name_away_from_controller(stage);
+    stage.ingest(name);
+    const NodeSet keepers = stage.world.entry(name).value().keepers;
+    for (const NodeId node : keepers) stage.world.kill(node);
+    EXPECT_TRUE(stage.directory().open(name));
+    EXPECT_EQ(stage.directory().list({}).value().scans.size(), 1);
+    stage.clock.sleep(45s);
+    stage.world.kill(controller(stage));
+    EXPECT_TRUE(stage.directory().open(name));
+    EXPECT_EQ(stage.ingest(name).info.version, 2);
+  });
+}
+
+TEST(SoundCatalog, ServesEveryNameAtOnceAsControllersAreLostOneAfterAnother) {
+  play(6, [](Stage& stage) {
+    stage.start_all();
+    for (int scan = 0; scan < 20; ++scan) stage.ingest(std::to_string(scan));
+    for (int loss = 0; loss < 3; ++loss) {
+      stage.world.kill(controller(stage));
+      const Time start = stage.clock.now();
+      for (int scan = 0; scan < 20; ++scan) EXPECT_TRUE(stage.directory().open(std::to_string(scan)));
+      EXPECT_EQ(stage.directory().list({}).value().scans.size(), 20);
+      EXPECT_LT(stage.clock.now() - start, 1s);
+      while (stage.status().at("under_replicated") != 0) stage.clock.sleep(100ms);
+    }
+  });
+}
+
+TEST(SoundCatalog, ForgettingTheSilentNodesOpensTheirNames) {
+  play(8, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    const NodeSet keepers = stage.world.entry("a").value().keepers;
+    for (NodeId node = 0; node < 8; ++node) stage.world.kill(node);
+    for (NodeId node = 0; node < 8; ++node) {
+      if (!keepers.contains(node)) stage.world.start(node);
+    }
+    expect_closed(stage, "a");
+    for (const NodeId node : keepers)
+      EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", node}, {"duty", "forgotten"}}));
+    stage.clock.sleep(3s);
+    EXPECT_EQ(stage.ingest("a").info.version, 2);
+  });
+}
+
+TEST(DeadVersions, AreFreedAfterARebuildButNotWhileANodeIsAway) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    stage.ingest("a");
+    EXPECT_TRUE(stage.world.upload(stage.directory().begin_ingest("b", false).value(), small_scan()));
+    stage.world.kill(4);
+    stage.world.replace_catalog({});
+    EXPECT_EQ(stage.calls_during(200s)["freed"], 0);
+    stage.world.start(4);
+    stage.clock.sleep(100s);
+    EXPECT_EQ(stage.oracle.orphans(), 0);
+    EXPECT_TRUE(stage.oracle.gaps().empty());
+  });
+}
+
+TEST(DeadVersions, AreFreedFromANodeWithOldDisks) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    const Disks old = stage.world.machines[3].disks;
+    stage.ingest("a");
+    stage.clock.sleep(70s);
+    stage.world.replace_disks(3, old);
+    stage.world.start(3);
+    stage.clock.sleep(100s);
+    EXPECT_EQ(stage.oracle.orphans(), 0);
+  });
+}
+
+TEST(DeadVersions, AreNotGuessedAtWhenTheMarkersWereLostWithTheCatalog) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    for (auto& [node, machine] : stage.world.machines)
+      stage.world.replace_disks(node, {machine.disks.extents});
+    stage.world.replace_catalog({});
+    stage.start_all();
+    stage.ingest("b");
+    EXPECT_EQ(stage.calls_during(1500s)["freed"], 0);
+  });
+}
+
+}  // namespace
+}  // namespace microtome::sim
