@@ -30,6 +30,8 @@ class Keeper {
   std::set<std::string> hubs();
   // A few nodes drawn from the roster.
   std::set<std::string> some_nodes();
+  // See Member::run.
+  [[nodiscard]] std::uint64_t run() const { return member_.run(); }
 
  private:
   Duration step();

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/runtime.h"
 #include "cluster/json_file.h"
 #include "cluster/process.h"
 
@@ -144,6 +145,7 @@ Result<> Member::start() {
     return {};
   }
   pid_ = MT_TRY(launch({etcd_, etcd_arguments(*seat_), dir_ / "etcd.log", dir_ / kEtcdLock, true}));
+  run_ = Runtime::real().random() | 1;
   started_ = Clock::now();
   spdlog::info("catalog: started etcd as process {}", pid_);
   return {};
@@ -154,6 +156,7 @@ void Member::supervise() {
   if (Clock::now() - started_ > kSteadyAfter) quick_ends_ = 0;
   if (has_ended(pid_)) {
     pid_ = 0;
+    run_ = 0;
     ++quick_ends_;
     spdlog::warn("catalog: etcd ended by itself; see etcd.log");
   }
@@ -169,6 +172,7 @@ void Member::stop() { end_process(SIGTERM); }
 
 void Member::end_process(int signal) {
   if (!running()) return;
+  run_ = 0;
   ::kill(pid_, signal);
   if (!wait_until([this] { return has_ended(pid_); }, 300ms)) {
     ::kill(pid_, SIGKILL);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <atomic>
 
 #include <optional>
 
@@ -21,6 +22,8 @@ class Member {
   Member(Path node_dir, const NodeConfig& config, Path etcd);
 
   [[nodiscard]] const std::optional<Seat>& seat() const { return seat_; }
+  // Different for each process that is started, and 0 without one. Any thread may ask.
+  [[nodiscard]] std::uint64_t run() const { return run_; }
   [[nodiscard]] bool running() const { return pid_ != 0; }
   [[nodiscard]] bool ready() const { return running() && ready_pid_ == pid_; }
   [[nodiscard]] bool unborn() const { return seat_ && !seat_->has_log && !log_exists(); }
@@ -54,6 +57,7 @@ class Member {
   const NodeConfig& config_;
   const Path etcd_;
   std::optional<Seat> seat_;
+  std::atomic<std::uint64_t> run_ = 0;
   pid_t pid_ = 0;
   pid_t ready_pid_ = 0;
   Time started_;

@@ -98,6 +98,7 @@ class Node {
         node::TransferService::install(*server_, *store_, config_.id, config_.credentials(), *directory_));
     control::AgentOptions options{config_.id, config_.address, config_.rack, config_.cluster_id,
                                   dir_,       config_.known};
+    options.catalog_run = [this] { return keeper_.run(); };
     if (config_.local) options.local = {{"pid", ::getpid()}, {"dir", dir_.string()}};
     agent_ = MT_TRY(control::Agent::install(*server_, *store_, *kv_, *rpc_, std::move(options)));
     return {};

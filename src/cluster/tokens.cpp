@@ -31,10 +31,9 @@ Grant new_grant(const std::string& name, const std::string& role) {
 }
 
 Result<wire::Role> parse_role(std::string_view name) {
-  constexpr std::array<std::string_view, 4> kNames{"read", "ingest", "admin", "node"};
-  const auto* found = std::ranges::find(kNames, name);
-  if (found == kNames.end()) return fail(Code::invalid, "{:?} is not a role", name);
-  return static_cast<wire::Role>(found - kNames.begin());
+  const auto* found = std::ranges::find(wire::kRoleNames, name);
+  if (found == wire::kRoleNames.end()) return fail(Code::invalid, "{:?} is not a role", name);
+  return static_cast<wire::Role>(found - wire::kRoleNames.begin());
 }
 
 Result<> require_no_prefix(const wire::Principal& who) {

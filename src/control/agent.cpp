@@ -30,6 +30,7 @@ class NodeAgent final : public Agent {
   NodeAgent(wire::Router& router, store::Store& store, catalog::Kv& kv, wire::Rpc& rpc, AgentOptions options)
       : store_(store),
         local_(std::move(options.local)),
+        catalog_run_(std::move(options.catalog_run)),
         view_(options.dir, with_self(options)),
         context_{options.id, options.runtime != nullptr ? *options.runtime : Runtime::real(), kv, rpc, view_},
         shelf_(router, store),
@@ -105,6 +106,7 @@ class NodeAgent final : public Agent {
   Vitals vitals() {
     const std::scoped_lock lock(mutex_);
     vitals_.view_digest = view_.get()->digest;
+    vitals_.catalog_run = catalog_run_();
     return vitals_;
   }
 
@@ -118,6 +120,7 @@ class NodeAgent final : public Agent {
 
   store::Store& store_;
   const Json local_;
+  const std::function<std::uint64_t()> catalog_run_;
   SharedView view_;
   const Context context_;
   MarkerShelf shelf_;

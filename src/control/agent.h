@@ -2,6 +2,7 @@
 // controller when it is elected.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -23,6 +24,8 @@ struct AgentOptions {
   catalog::Roster known;        // The nodes in this node's configuration.
   Json local = Json::object();  // Merged into this node's status.
   Runtime* runtime = nullptr;   // The real clock and threads if null.
+  // Tells apart the runs of this node's catalog member, and gives 0 while it has none. It must not block.
+  std::function<std::uint64_t()> catalog_run = [] { return 0; };
 };
 
 class Agent {

@@ -19,6 +19,14 @@ constexpr std::size_t kDropsPerTransaction = 60;
 constexpr int kMovers = 4;  // Versions being copied at once, each by all of its nodes.
 constexpr int kClerks = 4;
 
+Runs runs_of(const LiveNodes& nodes) {
+  Runs runs;
+  for (const auto& [node, vitals] : nodes) {
+    if (vitals.catalog_run != 0) runs[node] = vitals.catalog_run;
+  }
+  return runs;
+}
+
 }  // namespace
 
 Controller::Controller(const Context& context, const Row<NodeId>& term)
@@ -198,11 +206,13 @@ Duration Controller::inspect() {
   if (!loaded_ || !heard_nodes_) return kStartTick;
   if (!census_.with(std::mem_fn(&Mirror::sound))) {
     if (was_sound_) return kTick;  // The term is about to end.
+    const std::uint64_t epoch = context_.kv.epoch();
     const auto rebuilt = rebuild(context_, false);
     if (!rebuilt && std::exchange(last_refusal_, rebuilt.error().message) != rebuilt.error().message) {
       spdlog::error("cannot rebuild the catalog: {}", last_refusal_);
     }
     if (!rebuilt || !census_.follow(Freshness::linearizable)) return kHeartbeat;
+    if (rebuilt->silent.size() <= 1) note_proof(epoch);
   }
   LiveNodes live;
   census_.with([&](const Mirror& mirror) {
@@ -212,9 +222,53 @@ Duration Controller::inspect() {
     }
   });
   (void)compare_markers(live);  // Nodes that were not compared are tried on the next tick.
+  prove();
+  (void)record_runs(live);
   census_.audit(live, kAuditTime);
   sweeper_.step(live);
   return kTick;
+}
+
+// Either the markers of all witnesses but one agree with the catalog, or it has run on since that was so.
+void Controller::prove() {
+  const std::uint64_t epoch = context_.kv.epoch();
+  const auto view = context_.view.get();
+  const bool proven = census_.with([&](Mirror& mirror) {
+    mirror.enter(epoch);
+    NodeSet unseen = view->witnesses();
+    for (const auto& [id, row] : mirror.members) {
+      if (row.value.witnesses()) unseen.insert(id);  // The view may not have taken it in yet.
+    }
+    std::erase_if(unseen, [&](NodeId node) { return mirror.node(node).survey_stamp.has_value(); });
+    return mirror.proven = mirror.proven || (mirror.sound() && unseen.size() <= 1);
+  });
+  if (proven) return;
+  const auto then = read_row<Runs>(context_.kv, key::kRuns);
+  if (!then) return;
+  const Runs now = runs_of(context_.probe<Vitals>(view->nodes(), "node.ping"));
+  if (std::ranges::count_if(now, [&](const auto& run) { return std::ranges::count(then->value, run) > 0; }) >=
+      2)
+    note_proof(epoch);
+}
+
+// `epoch` is from before the evidence was gathered.
+void Controller::note_proof(std::uint64_t epoch) {
+  if (!confirm_term()) return;
+  census_.with([&](Mirror& mirror) {
+    mirror.enter(context_.kv.epoch());
+    mirror.proven |= mirror.epoch == epoch;
+  });
+}
+
+// The runs were seen before the catalog is confirmed, so a copy that is put back afterwards has ended them.
+Result<> Controller::record_runs(const LiveNodes& live) {
+  Runs runs = runs_of(live);
+  if (std::ranges::includes(recorded_runs_, runs)) return {};
+  std::ignore = MT_TRY(vouch({}));
+  runs.merge(MT_TRY(read_row<Runs>(context_.kv, key::kRuns)).value);  // A silent member may still run.
+  std::ignore = MT_TRY(context_.kv.commit({{{term_.key, term_.modified}}, {{key::kRuns, dump(runs)}}}));
+  recorded_runs_ = std::move(runs);
+  return {};
 }
 
 // Looks both ways, once for each loss stamp: for markers that the catalog lacks, and that the node does.

@@ -21,8 +21,8 @@ class Controller {
 
   // The catalog's state, a Tally and the progress of repair, given which nodes have just answered.
   Result<Json> report(const LiveNodes& live);
-  // Confirms that the catalog has forgotten nothing, and gives the names' ranks. It fails unless this term
-  // has compared the markers, and the catalog has run without a break since.
+  // Confirms that the catalog has forgotten nothing, and gives the names' ranks. It fails unless
+  // that was proved in this term, and the catalog has run without a break since.
   Result<Assurance> vouch(const std::vector<std::string>& names);
   // Call after each write of the pulse.
   void note_pulse(catalog::Revision revision) { pulse_ = revision; }
@@ -43,6 +43,9 @@ class Controller {
   Result<> drop_changes(const std::vector<catalog::Entry>& changes);
   Duration inspect();
   Result<> compare_markers(const LiveNodes& live);
+  void prove();
+  void note_proof(std::uint64_t epoch);
+  Result<> record_runs(const LiveNodes& live);
   Duration work(JobQueue::Crew crew);
 
   const Context& context_;
@@ -58,6 +61,7 @@ class Controller {
   Sweeper sweeper_;  // The inspector's own.
   JobQueue queue_;
   Time last_company_;         // The heartbeat's own.
+  Runs recorded_runs_;        // The inspector's own.
   std::string last_refusal_;  // The inspector's own.
   std::list<Loop> workers_;
   std::list<Loop> loops_;  // Last, so that they end first.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "control/context.h"
 
 namespace microtome::control {
@@ -9,6 +11,8 @@ namespace {
 
 constexpr std::string_view kNotePrefix = "marker-";
 constexpr const char* kSealKey = "seal";
+constexpr const char* kFenceKey = "fence";
+constexpr std::ptrdiff_t kMaxSwept = 4096;
 constexpr std::size_t kPageMarkers = 4096;
 
 std::string note_key(const std::string& name) {
@@ -20,6 +24,10 @@ std::string note_key(const std::string& name) {
 MarkerShelf::MarkerShelf(wire::Router& router, store::Store& store) : store_(store) {
   for (auto& [key, text] : store_.notes()) {
     if (key == kSealKey) sealed_ = true;
+    if (key == kFenceKey) {
+      auto fence = parse_row<Fence>({key, text});
+      if (fence && fence->value.stamp_ms > fence_.stamp_ms) fence_ = std::move(fence->value);
+    }
     if (!key.starts_with(kNotePrefix)) continue;
     const auto marker = parse_row<Marker>({key, text});
     if (!marker || marker->value.format != kFormat) {
@@ -34,7 +42,15 @@ MarkerShelf::MarkerShelf(wire::Router& router, store::Store& store) : store_(sto
   using wire::Lane;
   const auto role = wire::Role::node;
   serve(router, "marker.put", role, Lane::bulk, [this](const auto&, const Json& in) -> Result<Json> {
-    return Json{{"rank", MT_TRY(put(in.at("marker")))}};
+    return offer(in.at("marker"), in.value("first", false));
+  });
+  serve(router, "marker.fence", role, Lane::bulk, [this](const auto&, const Json& in) -> Result<Json> {
+    MT_TRY(raise_fence(in));
+    return Json::object();
+  });
+  serve(router, "marker.swept", role, Lane::quick, [this](const auto&, const Json& in) {
+    const std::scoped_lock lock(mutex_);
+    return Json{{"swept", std::ranges::count(fence_.swept, in.at("id").get<VersionId>()) > 0}};
   });
   serve(router, "marker.ranks", role, Lane::quick,
         [this](const auto&, const Json& in) { return Json(ranks(in.at("names"))); });
@@ -54,9 +70,32 @@ Result<> MarkerShelf::seal() {
   return {};
 }
 
-Result<Rank> MarkerShelf::put(const Marker& marker) {
-  Kept next{marker.rank(), dump(marker)};
+Result<> MarkerShelf::raise_fence(const Fence& fence) {
   const std::scoped_lock writing(writing_);
+  Fence next{std::max(fence_.stamp_ms + 1, fence.stamp_ms), fence_.swept};
+  next.swept.insert(next.swept.end(), fence.swept.begin(), fence.swept.end());
+  next.swept.erase(next.swept.begin(), next.swept.end() - std::min(kMaxSwept, std::ssize(next.swept)));
+  MT_TRY(store_.put_note(kFenceKey, dump(next)));
+  const std::scoped_lock lock(mutex_);
+  fence_ = std::move(next);
+  return {};
+}
+
+Result<Json> MarkerShelf::offer(const Marker& marker, bool first) {
+  const std::scoped_lock writing(writing_);
+  const auto kept = kept_.find(marker.name);
+  const bool news = kept == kept_.end() || kept->second.rank < marker.rank();
+  if (first && news && marker.stamp_ms <= fence_.stamp_ms) return Json{{"fence_ms", fence_.stamp_ms}};
+  return Json{{"rank", MT_TRY(put_locked(marker))}};
+}
+
+Result<Rank> MarkerShelf::put(const Marker& marker) {
+  const std::scoped_lock writing(writing_);
+  return put_locked(marker);
+}
+
+Result<Rank> MarkerShelf::put_locked(const Marker& marker) {
+  Kept next{marker.rank(), dump(marker)};
   const auto found = kept_.find(marker.name);
   if (found != kept_.end() && found->second.rank >= next.rank) return found->second.rank;
   MT_TRY(store_.put_note(note_key(marker.name), next.text));

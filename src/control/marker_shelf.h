@@ -18,8 +18,16 @@ struct RankPage {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RankPage, ranks, more)
 
-// Serves marker.put, marker.ranks, marker.list, marker.get and marker.seal. A marker is only ever replaced by
-// a newer one. Thread-safe.
+// What a sweep leaves on every node, against changes from a catalog that has been lost.
+struct Fence {
+  // A change stamped before this is not taken for the first time. If it is real, it is stamped again.
+  std::int64_t stamp_ms = 0;
+  std::vector<VersionId> swept;  // The latest. They may not commit, though an old catalog shows them pending.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fence, stamp_ms, swept)
+
+// Serves marker.put, marker.ranks, marker.list, marker.get, marker.seal, marker.fence and marker.swept. A
+// marker is only ever replaced by a newer one. Thread-safe.
 //
 // The seal is a note that is written when the node holds no data that the catalog does not mention. A node
 // without it may have lost its notes and kept its segments.
@@ -39,6 +47,9 @@ class MarkerShelf {
     std::string text;
   };
 
+  Result<Json> offer(const Marker& marker, bool first);
+  Result<Rank> put_locked(const Marker& marker);
+  Result<> raise_fence(const Fence& fence);
   Result<> seal();
   RankPage ranks(const std::vector<std::string>& names);
   RankPage list(const std::string& prefix, const std::string& after);
@@ -47,8 +58,9 @@ class MarkerShelf {
   store::Store& store_;
   std::atomic<bool> sealed_ = false;
   std::mutex writing_;  // Held while a note is written. Taken before `mutex_`.
-  std::mutex mutex_;    // `kept_` changes only under both.
+  std::mutex mutex_;    // `kept_` and `fence_` change only under both.
   std::map<std::string, Kept> kept_;
+  Fence fence_;
 };
 
 }  // namespace microtome::control

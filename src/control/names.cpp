@@ -41,8 +41,14 @@ Result<> settle(const Context& context, ScanRow& row, const Inquiry& inquiry) {
   return contended(name);
 }
 
-// Returns the nodes that synced the marker: the first in the name's order, and spares if those fail.
-Result<NodeSet> sync_marker(const Context& context, const ScanEntry& entry, Rank& newest) {
+struct Synced {
+  NodeSet nodes;
+  Rank newest{};              // That any of them holds.
+  std::int64_t fence_ms = 0;  // Set if one turned the marker away. See MarkerShelf.
+};
+
+// Sends the marker to the first nodes in the name's order, and to spares if those fail.
+Synced sync_marker(const Context& context, const ScanEntry& entry) {
   const auto view = context.view.get();
   const NodeSet down = context.view.verdict().down;
   auto order = view->keepers(entry.marker.name, kMaxCandidates, down);
@@ -50,7 +56,7 @@ Result<NodeSet> sync_marker(const Context& context, const ScanEntry& entry, Rank
     if (down.contains(node)) order.push_back(node);  // It may be back.
   }
   auto calls = context.calls();
-  const Json request{{"marker", entry.marker}};
+  const Json request{{"marker", entry.marker}, {"first", !entry.marked}};
   NodeSet chosen;
   const auto choose_another = [&] {
     if (chosen.size() == order.size()) return;
@@ -65,6 +71,8 @@ Result<NodeSet> sync_marker(const Context& context, const ScanEntry& entry, Rank
       calls.start(view->peer(node), "marker.put", request, kSyncTime);
   }
   NodeSet synced;
+  Rank newest;
+  std::int64_t fence_ms = 0;
   // A third copy outlasts one silent node together with one that has lost its disks.
   const auto enough = [&] {
     return synced.size() >= kKeepers ||
@@ -73,17 +81,15 @@ Result<NodeSet> sync_marker(const Context& context, const ScanEntry& entry, Rank
   for (bool overdue = false; calls.in_flight() > 0 && !(overdue && enough());) {
     const auto answer = calls.next(context.runtime.now() + kSpareDelay);
     overdue |= !answer;
+    if (answer && answer->fields) fence_ms = std::max(fence_ms, answer->fields->value("fence_ms", fence_ms));
     const auto rank = answer && answer->fields ? decode<Rank>(answer->fields->value("rank", Json()))
                                                : std::unexpected(Error{});
     const bool wanted = !answer || chosen.contains(answer->peer.id);
     if (rank) newest = std::max(newest, *rank);
     if (rank && wanted) synced.insert(answer->peer.id);
-    if (!rank && wanted && synced.size() < kKeepers) choose_another();
+    if (!rank && wanted && fence_ms == 0 && synced.size() < kKeepers) choose_another();
   }
-  if (synced.size() < 2) {
-    return fail(Code::unavailable, "cannot sync the marker of {} on two nodes", dump(entry.marker.name));
-  }
-  return synced;
+  return {synced, newest, fence_ms};
 }
 
 }  // namespace
@@ -105,15 +111,24 @@ Result<> confirm_names(const Context& context, std::span<ScanRow> rows) {
 }
 
 Result<bool> mark(const Context& context, ScanRow& row) {
-  ScanRow next = row;
-  Rank newest;
-  next.value.keepers = MT_TRY(sync_marker(context, row.value, newest));
-  next.value.marked = true;
+  const auto [keepers, newest, fence_ms] = sync_marker(context, row.value);
   if (newest > row.value.marker.rank()) {
     const std::string& name = row.value.marker.name;
     if (MT_TRY(read_entry(context, name)).value.marker.rank() < newest) return raise_behind(context, name);
     return false;
   }
+  ScanRow next = row;
+  if (fence_ms != 0) {  // The swap fails unless the change is in today's catalog.
+    next.value.marker.stamp_ms = fence_ms;
+    unmark(context, next.value);
+    std::ignore = MT_TRY(Change().put(next).attempt(context.kv));
+    return false;
+  }
+  if (keepers.size() < 2) {
+    return fail(Code::unavailable, "cannot sync the marker of {} on two nodes", dump(row.value.marker.name));
+  }
+  next.value.keepers = keepers;
+  next.value.marked = true;
   const auto saved = Change().save(context.kv, next);
   if (!saved && saved.error().code == Code::conflict) return false;
   MT_TRY(saved);

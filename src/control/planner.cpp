@@ -157,8 +157,6 @@ std::vector<Job> Planner::jobs() {
   if (std::exchange(mirror_.outlook, outlook_) != outlook_) {
     for (const auto& [name, scan] : mirror_.scans) mirror_.attention.insert(mirror_.attention.end(), name);
   }
-  const auto unseen = [&](NodeId node) { return !mirror_.node(node).survey_stamp; };
-  mirror_.proven = mirror_.proven || std::ranges::count_if(view_.witnesses(), unseen) <= 1;
   plan_members(jobs);
   if (verified_) plan_garbage(jobs);
   std::erase_if(mirror_.attention,

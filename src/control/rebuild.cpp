@@ -102,7 +102,7 @@ void restore(const View& view, ScanRow row, ScanEntry entry, Change& change) {
   change.put(row);
 }
 
-// Nodes that never registered are not expected, unless there is proof that the catalog has forgotten things.
+// Nodes that never registered are not expected, unless that may have been forgotten too.
 NodeSet silent_nodes(const View& view, const Survey& survey, bool forgetful) {
   NodeSet silent;
   for (const auto& [id, member] : view.members) {
@@ -112,13 +112,34 @@ NodeSet silent_nodes(const View& view, const Survey& survey, bool forgetful) {
   return silent;
 }
 
+// This node may have lost its roster with the catalog. Of two others, one has not.
+void recall_members(const Context& context, const Survey& survey) {
+  NodeSet others;
+  for (const auto& [node, ranks] : survey) {
+    if (node != context.self && others.size() < 2) others.insert(node);
+  }
+  const Json request{{"members", Json::array()}, {"settings", nullptr}};
+  for (const auto& [node, reply] : context.ask(others, "node.learn", request, kCallTime)) {
+    auto members =
+        decode<std::vector<Member>>(reply.value("members", Json())).value_or(std::vector<Member>());
+    const auto view = context.view.get();
+    std::erase_if(members, [&](const Member& member) {
+      const auto known = view->members.find(member.id);
+      return known != view->members.end() && known->second.duty != Duty::unregistered;
+    });
+    context.view.merge(members);
+  }
+}
+
 Result<RebuildReport> try_rebuild(const Context& context, bool force) {
   auto meta = MT_TRY(read_row<Meta>(context.kv, key::kMeta));
   MT_TRY(context.read_members());
+  const Survey survey = survey_markers(context, context.view.get()->nodes());
+  if (!meta.exists()) recall_members(context, survey);
   const auto view = context.view.get();
-  const Survey survey = survey_markers(context, view->nodes());
   const auto stale = MT_TRY(find_stale(context, survey));
-  RebuildReport report{survey.size(), silent_nodes(*view, survey, !stale.empty()), stale.size()};
+  RebuildReport report{survey.size(), silent_nodes(*view, survey, !stale.empty() || survey.size() < 2),
+                       stale.size()};
   if (meta.exists() && !meta.value.behind && stale.empty()) return report;
   if (!meta.exists()) meta.value.settings = view->settings;
   if (!stale.empty() && !meta.value.behind) {

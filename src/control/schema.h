@@ -2,6 +2,7 @@
 #pragma once
 
 #include <compare>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -117,11 +118,16 @@ struct Meta {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Meta, format, behind, settings)
 
+// A run of each of the catalog's members during which it was seen to have forgotten nothing. No member can be
+// put back from a copy while it runs, so that still holds as long as two of these go on.
+using Runs = std::map<NodeId, std::uint64_t>;
+
 namespace key {
 
 inline constexpr const char* kMeta = "meta";
 inline constexpr const char* kController = "controller";
 inline constexpr const char* kPulse = "pulse";
+inline constexpr const char* kRuns = "runs";
 inline constexpr const char* kScans = "scan/";
 inline constexpr const char* kPending = "pending/";
 inline constexpr const char* kGarbage = "garbage/";

@@ -50,10 +50,13 @@ Result<std::size_t> sweep_unmarked(const Context& context, Sweep sweep) {
   const auto sealed = std::ranges::count_if(held, [](const auto& node) { return node.second.sealed; });
   if (sweep == Sweep::dead && sealed + 1 < std::ssize(nodes)) return 0;
   const auto unmarked = MT_TRY(find_unmarked(context, held));
-  if (sweep == Sweep::none) return unmarked.size();
+  if (sweep == Sweep::none || unmarked.empty()) return unmarked.size();
+  const auto fenced =
+      context.ask(nodes, "marker.fence", {{"stamp_ms", context.runtime.unix_ms()}}, kCallTime);
   const RebuildReport again = MT_TRY(rebuild(context, false));
-  const bool unheard =
-      sweep == Sweep::dead ? again.nodes < context.view.get()->nodes().size() : again.silent.size() > 1;
+  const bool unheard = sweep == Sweep::dead
+                           ? std::min(fenced.size(), again.nodes) < context.view.get()->nodes().size()
+                           : again.silent.size() > 1;
   if (again.restored > 0 || unheard || context.kv.epoch() != epoch) {
     return fail(Code::conflict,
                 "nothing was discarded, since a marker may not have been seen; start every node first");

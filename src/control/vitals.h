@@ -12,7 +12,9 @@ struct Vitals {
   std::uint64_t view_digest = 0;  // See View::digest.
   bool readable = false;          // It has a disk that works.
   bool writable = false;          // It has one with room.
+  std::uint64_t catalog_run = 0;  // See AgentOptions.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vitals, loss_stamp, view_digest, readable, writable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Vitals, loss_stamp, view_digest, readable, writable,
+                                                catalog_run)
 
 }  // namespace microtome::control

@@ -1,6 +1,7 @@
 // Calls between processes: everything except the tile stream.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -27,6 +28,8 @@ struct Peer {
 
 // Each role may do all that the ones before it may.
 enum class Role : std::uint8_t { read, ingest, admin, node };
+inline constexpr std::array<std::string_view, 4> kRoleNames{"read", "ingest", "admin", "node"};
+inline std::string_view name_of(Role role) { return kRoleNames.at(static_cast<std::size_t>(role)); }
 
 // Who is calling, as their token says.
 struct Principal {

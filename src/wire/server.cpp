@@ -145,8 +145,11 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
     if (found == shared_.routes.end())
       return send(answer(id, fail(Code::invalid, "unknown method {}", dump(call.method))));
     const Route& route = found->second;
-    if (principal_->role < route.least_role)
-      return send(answer(id, fail(Code::denied, "this token's role may not call {}", call.method)));
+    if (principal_->role < route.least_role) {
+      return send(
+          answer(id, fail(Code::denied, "this needs a token with the role {}, and this token has the role {}",
+                          name_of(route.least_role), name_of(principal_->role))));
+    }
     if (route.lane == Lane::quick) return send(answer(id, run(route, *principal_, std::move(call.message))));
 
     ++calls_;

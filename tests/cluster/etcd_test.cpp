@@ -119,6 +119,18 @@ TEST_F(Etcd, AMemberThatWakesNeverServesAStaleRead) {
   }
 }
 
+TEST_F(Etcd, ReadsStoreNothingAndARestartChangesTheEpoch) {
+  const auto first = kv_->commit({.puts = {{"key", "1"}}}).value();
+  ASSERT_TRUE(kv_->read({"key"}));
+  ASSERT_TRUE(kv_->read(Range::under("k")));
+  EXPECT_EQ(kv_->commit({.puts = {{"key", "2"}}}).value(), first + 1);
+  const std::uint64_t epoch = kv_->epoch();
+  for (Member& member : members_) member.stop();
+  for (Member& member : members_) ASSERT_TRUE(member.start());
+  ASSERT_TRUE(wait_until([&] { return kv_->read({"key"}).has_value(); }, 60s));
+  EXPECT_GT(kv_->epoch(), epoch);
+}
+
 TEST_F(Etcd, OnlyPeekWorksWithoutAQuorum) {
   signal(0, SIGKILL);
   ASSERT_TRUE(put("key", "value"));

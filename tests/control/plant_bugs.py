@@ -17,9 +17,15 @@ BATCH = 25
 # What the bug is, its file under src/control, the text to find, and what to put there.
 BUGS = [
     ("show a version before it is marked", "names.cpp", "row.value.marked ||", "true ||"),
-    ("accept a marker on one node", "names.cpp", "synced.size() < 2", "synced.empty()"),
+    ("accept a marker on one node", "names.cpp", "keepers.size() < 2", "keepers.empty()"),
     ("never ask the keepers", "names.cpp", "row.value.marker.rank() < inquiry.newest", "false"),
-    ("trust the catalog when cut off", "names.cpp", "inquiry.silences > 0 || starting", "starting"),
+    ("trust the catalog when keepers are silent", "names.cpp", "!inquiry.conclusive()", "false"),
+    ("vouch across an epoch", "mirror.cpp", "  proven = false;", ""),
+    ("trust runs that have ended", "controller.cpp", "count(then->value, run) > 0", "count(now, run) > 0"),
+    ("list without asking", "scan_service.cpp", "!assurance || assurance->epoch != epoch", "false"),
+    ("believe an old catalog's lost nodes", "schema.h", "other.returns > returns", "false"),
+    ("take a marker from before a sweep", "marker_shelf.cpp", "first && news", "!first && first && news"),
+    ("sweep without seals", "sweeper.cpp", "sealed + 1 < std::ssize(nodes)", "sealed < 0"),
     ("read the catalog as a stale etcd would", "table.h", "kv.read({key})", "kv.peek({key})"),
     ("leave an abandoned ingest pending", "ingest_service.cpp", "))).erase(pending);", ")));"),
     ("replace without --replace", "ingest_service.cpp", "current && !pending.value.replace", "false"),

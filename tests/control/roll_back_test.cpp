@@ -99,6 +99,22 @@ TEST(RollBack, OneKeeperDownAndOneWithOldDisksAreOutvoted) {
   });
 }
 
+TEST(RollBack, AWipedNodeThatStartsFirstDoesNotTakeTheClusterForNew) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    for (NodeId node = 0; node < 5; ++node) stage.world.kill(node);
+    stage.oracle.damaged.insert(0);
+    stage.world.replace_disks(0, {});
+    stage.world.replace_catalog({});
+    stage.world.start(0);
+    expect_closed(stage, "a");
+    EXPECT_EQ(stage.status().at("catalog"), "needs rebuild");
+    stage.start_all();
+    EXPECT_TRUE(stage.directory().open("a"));
+  });
+}
+
 TEST(RollBack, AListingNeverLacksANewName) {
   play(5, [](Stage& stage) {
     stage.start_all();
@@ -122,6 +138,17 @@ TEST(SoundCatalog, ServesANameWhoseKeepersAreAllDown) {
     stage.world.kill(controller(stage));
     EXPECT_TRUE(stage.directory().open(name));
     EXPECT_EQ(stage.ingest(name).info.version, 2);
+  });
+}
+
+TEST(SoundCatalog, IsStillKnownToBeSoundWhenTheControllerDiesWithOthers) {
+  play(8, [](Stage& stage) {
+    stage.start_all();
+    for (int scan = 0; scan < 20; ++scan) stage.ingest(std::to_string(scan));
+    ASSERT_LT(controller(stage), 3);
+    for (const NodeId node : {controller(stage), 3U, 4U, 5U}) stage.world.kill(node);
+    stage.clock.sleep(10s);
+    for (int scan = 0; scan < 20; ++scan) EXPECT_TRUE(stage.directory().open(std::to_string(scan)));
   });
 }
 
@@ -170,6 +197,25 @@ TEST(DeadVersions, AreFreedAfterARebuildButNotWhileANodeIsAway) {
     stage.clock.sleep(100s);
     EXPECT_EQ(stage.oracle.orphans(), 0);
     EXPECT_TRUE(stage.oracle.gaps().empty());
+  });
+}
+
+TEST(DeadVersions, AreNotRevivedByAMarkerThatArrivesLate) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    const auto pending = stage.directory().begin_ingest("a", true).value();
+    EXPECT_TRUE(stage.world.upload(pending, small_scan()));
+    control::Marker late =
+        stage.world.entry("a").value().marker;  // Of a commit that the catalog takes with it.
+    late = {.name = "a", .stamp_ms = late.stamp_ms + 1, .version = 2, .record = late.record.value()};
+    late.record.value().nonce = pending.nonce;
+    stage.world.replace_catalog({});
+    stage.clock.sleep(100s);
+    EXPECT_EQ(stage.oracle.orphans(), 0);
+    const Client node(stage.world, {"node", wire::Role::node});
+    EXPECT_TRUE(node.directory->call("marker.put", {{"marker", late}, {"first", true}}));
+    EXPECT_NE(stage.directory().open("a").value().nonce, pending.nonce);
   });
 }
 

@@ -64,6 +64,22 @@ class FaultTest : public testing::Test {
   const std::vector<ExtentId> all = range(0, 150);
 };
 
+TEST_F(FaultTest, OwnWritesCauseNoListingAndAVanishedSegmentIsStillNoticed) {
+  restart();
+  ASSERT_TRUE(put(*store, 1, range(0, 20)));
+  const std::uint64_t stamp = store->loss_stamp();
+  ASSERT_TRUE(put(*store, 2, range(0, 20)));
+  const int listings = files->listings;
+  for (VersionId version = 3; version < 10; ++version) {
+    ASSERT_TRUE(put(*store, version, range(0, 20)));
+    ASSERT_TRUE(store->put_note("k", "v"));
+    EXPECT_EQ(store->extents(version), range(0, 20));
+  }
+  EXPECT_EQ(files->listings, listings);
+  ASSERT_TRUE(files->unlink(Path("a/segments") / files->list("a/segments").value().at(0)));
+  EXPECT_NE(store->loss_stamp(), stamp);
+}
+
 TEST_F(FaultTest, PowerLossAtEveryStepKeepsWhatWasAcknowledged) {
   std::mt19937_64 random(1);
   for (const double chance : {0.0, 0.5, 1.0}) {

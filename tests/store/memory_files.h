@@ -58,6 +58,7 @@ class MemoryFiles final : public FileSystem {
     released_.notify_all();
   }
   std::atomic<bool> threaded = false;
+  std::atomic<int> listings = 0;
   void run_out_of_descriptors(bool out) { out_of_descriptors_ = out; }
 
   Result<std::shared_ptr<File>> open(const Path& path) override {
@@ -97,6 +98,7 @@ class MemoryFiles final : public FileSystem {
   }
   Result<std::vector<std::string>> list(const Path& folder) override {
     const std::lock_guard lock(mutex_);
+    ++listings;
     std::vector<std::string> names;
     for (const auto& [path, content] : live_) {
       if (path.parent_path() == folder) names.push_back(path.filename());

@@ -1,5 +1,6 @@
 """Repair, growth, draining, reclaiming and rebuilding, with real processes."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -221,6 +222,41 @@ def test_a_rebuild_waits_for_two_silent_nodes_unless_forced(start_cluster):
     assert cluster.status()["catalog"] == "needs rebuild"
     assert cluster.json("rebuild", "--force")["restored"] == 1
     assert cluster.json("info", "a")["version"] == 1
+
+
+def test_a_rolled_back_catalog_shows_no_old_version_while_the_new_markers_are_away(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=6)
+    names = [f"scan-{k}" for k in range(40)]
+    for name in names:
+        cluster("ingest", "phantom:1", "--name", name, "--dims", "9,9,9")
+    cluster.kill_all()
+    for node in range(3):
+        shutil.copytree(cluster.node_dir(node) / "catalog", tmp_path / str(node))
+    cluster.up()
+    kept = b"".join(note.read_bytes() for note in cluster.dir.glob("node-[012]/disk-*/notes/*"))
+    name = next(name for name in names if f'"{name}"'.encode() not in kept)
+    cluster("ingest", "phantom:2", "--name", name, "--dims", "9,9,9", "--replace")
+
+    restart_with_catalog(cluster, tmp_path)
+    first = [cluster.popen("node", "--dir", cluster.node_dir(node)) for node in range(3)]
+    wait_until(lambda: json.loads(cluster("status", "--json", status=None).stdout).get("repair"))
+    assert "nodes 3, 4, 5 are silent" in cluster("info", name, status=3).stderr
+    cluster.up()
+    wait_until(lambda: '"version":2' in cluster("info", name, "--json", status=None).stdout)
+    cluster.down()
+    assert [node.wait() for node in first] == [0, 0, 0]
+
+
+def test_dead_versions_are_freed_after_the_catalog_is_lost(start_cluster):
+    cluster = start_cluster()
+    ingest_array(cluster, "a", noise(15))
+    one_version = total_bytes(cluster)
+    ingest_array(cluster, "a", noise(16), "--replace")
+    restart_with_catalog(cluster)
+    cluster.up()
+    cluster("settings", "--grace-s", 1)
+    wait_until(lambda: total_bytes(cluster) < 1.1 * one_version, what="the sweep")
+    assert exported(cluster, "a") == noise(16).tobytes()
 
 
 def test_the_log_tells_who_opened_ingested_and_deleted_what(start_cluster):

@@ -73,6 +73,12 @@ def test_bad_token_requests_are_refused(cluster, arguments):
     assert len(cluster("token", *arguments, status=2).stderr.splitlines()) == 1
 
 
+def test_a_refusal_names_the_role_that_is_needed(cluster, tmp_path):
+    reader = holder(cluster, tmp_path, "reader-of-refusals")
+    assert "role ingest, and this token has the role read" in reader("rm", "a", status=None).stderr
+    assert "role admin" in reader("rebuild", status=None).stderr
+
+
 def test_revocation_needs_no_quorum_and_outlasts_restarts(start_cluster, tmp_path):
     cluster = start_cluster(nodes=5)
     holder(cluster, tmp_path, "ann")("ls")

@@ -53,7 +53,10 @@ void World::start(NodeId node) {
                                         .address = std::to_string(node),
                                         .dir = dir(node),
                                         .known = first_nodes(founders),
-                                        .runtime = &run.process});
+                                        .runtime = &run.process,
+                                        .catalog_run = [this, node, start = scheduler.random()] {
+                                          return node < 3 ? start + catalog_life : 0;
+                                        }});
   MT_CHECK(agent.has_value());
   run.agent = *std::move(agent);
   run.agent->start();
