@@ -146,6 +146,19 @@ Result<> try_commit(const Context& context, const Row<Pending>& pending, ScanRow
   return {};
 }
 
+// Whether its data was freed while another catalog stood in this one's place. Every node was told.
+bool was_swept(const Context& context, const catalog::ScanRecord& record) {
+  const auto view = context.view.get();
+  auto calls = context.calls();
+  for (const NodeId node : view->keepers(record.info.name, kKeepers, context.view.verdict().down))
+    calls.start(view->peer(node), "marker.swept", {{"id", record.id()}}, kSilence);
+  for (int answers = 0; const auto answer = answers < 2 ? calls.next() : std::nullopt;) {
+    if (answer->fields && answer->fields->value("swept", false)) return true;
+    answers += answer->fields ? 1 : 0;
+  }
+  return false;
+}
+
 // It answers only from what it reads back, so a repeat, or a write that timed out, is settled by the nonce.
 Result<Json> commit(const Context& context, const wire::Principal& who, const Json& in) {
   catalog::ScanRecord record = MT_TRY(proposed_record(in));
@@ -162,6 +175,9 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
       if (record.info.version == 0) return abandoned(name);
     } else if (current && !pending.value.replace) {
       if (MT_TRY(abandon(context, pending, Change().require(row)))) return name_taken(name);
+      continue;
+    } else if (was_swept(context, record)) {
+      std::ignore = MT_TRY(abandon(context, pending, {}));
       continue;
     } else {
       MT_TRY(try_commit(context, pending, row, record, Change().require(MT_TRY(read_sound_meta(context)))));

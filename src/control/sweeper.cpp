@@ -51,8 +51,9 @@ Result<std::size_t> sweep_unmarked(const Context& context, Sweep sweep) {
   if (sweep == Sweep::dead && sealed + 1 < std::ssize(nodes)) return 0;
   const auto unmarked = MT_TRY(find_unmarked(context, held));
   if (sweep == Sweep::none || unmarked.empty()) return unmarked.size();
-  const auto fenced =
-      context.ask(nodes, "marker.fence", {{"stamp_ms", context.runtime.unix_ms()}}, kCallTime);
+  Fence fence{context.runtime.unix_ms()};
+  for (const auto& [id, holders] : unmarked) fence.swept.push_back(id);
+  const auto fenced = context.ask(nodes, "marker.fence", fence, kCallTime);
   const RebuildReport again = MT_TRY(rebuild(context, false));
   const bool unheard = sweep == Sweep::dead
                            ? std::min(fenced.size(), again.nodes) < context.view.get()->nodes().size()

@@ -219,6 +219,20 @@ TEST(DeadVersions, AreNotRevivedByAMarkerThatArrivesLate) {
   });
 }
 
+TEST(DeadVersions, CannotBeCommittedWhenAnOldCatalogShowsThemPending) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    const auto pending = stage.directory().begin_ingest("a", true).value();
+    EXPECT_TRUE(stage.world.upload(pending, small_scan()));
+    const Catalog backup = stage.world.catalog;
+    stage.world.replace_catalog({});
+    stage.clock.sleep(100s);
+    EXPECT_EQ(stage.oracle.orphans(), 0);
+    stage.world.replace_catalog(backup);
+    EXPECT_EQ(code_of(stage.directory().commit_ingest(pending, small_scan())), Code::conflict);
+  });
+}
+
 TEST(DeadVersions, AreFreedFromANodeWithOldDisks) {
   play(5, [](Stage& stage) {
     stage.start_all();
