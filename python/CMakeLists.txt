@@ -14,9 +14,3 @@ file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/microto
 foreach(source ${sources} py.typed)
   configure_file(microtome/${source} ${package}/${source} COPYONLY)
 endforeach()
-
-if(MICROTOME_TESTS)
-  add_executable(slice_loop ${PROJECT_SOURCE_DIR}/benchmarks/python_client/slice_loop.cpp)
-  set_target_properties(slice_loop PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-  target_link_libraries(slice_loop PRIVATE mt_client)
-endif()

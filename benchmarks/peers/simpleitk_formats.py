@@ -1,17 +1,20 @@
 """Ingest rate and peak memory for each file format, against SimpleITK merely reading the same files.
 
-    simpleitk_formats.py make FOLDER [FORMAT...]    writes 2.1 GB of voxels in each format
-    simpleitk_formats.py run FOLDER [FORMAT...]     needs a running cluster in MICROTOME_CLUSTER
+    simpleitk_formats.py make FOLDER [FORMAT...]    writes the same voxels in each format
+    simpleitk_formats.py ingest FOLDER [FORMAT...]  starts a cluster in MICROTOME_CLUSTER for each ingest
+    simpleitk_formats.py peer FOLDER [FORMAT...]    SimpleITK
 
+DIMS=X,Y,Z gives their size, with Z a multiple of 64. RUNS is 3 by default.
 Needs the packages in tests/formats/peers.txt. Files are in the page cache for both sides.
 """
 
 import gzip
 import json
 import os
+import shutil
+import statistics
 import subprocess
 import sys
-import time
 import zlib
 from collections.abc import Callable
 from pathlib import Path
@@ -26,8 +29,9 @@ import zarr
 from numpy.typing import NDArray
 
 MICROTOME = os.environ.get("MICROTOME_BIN", str(Path(__file__).parents[2] / "build/bin/microtome"))
-SIDE, DEPTH, DISTINCT = 512, 4096, 64
-MEGABYTES = 2 * SIDE * SIDE * DEPTH / 1e6
+WIDTH, HEIGHT, DEPTH = map(int, os.environ.get("DIMS", "512,512,4096").split(","))
+DISTINCT = 64
+MEGABYTES = 2 * WIDTH * HEIGHT * DEPTH / 1e6
 
 # Prints the seconds that reading took, without Python's start.
 SIMPLEITK = """
@@ -37,16 +41,16 @@ if "dicom" in os.path.basename(path) and os.path.isdir(path):
     path = itk.ImageSeriesReader.GetGDCMSeriesFileNames(path)
 elif os.path.isdir(path):
     path = sorted(glob.glob(path + "/*"))
-assert itk.ReadImage(path).GetSize() == (512, 512, 4096)
+assert itk.ReadImage(path).GetSize() == tuple(map(int, sys.argv[2:]))
 print(time.monotonic() - began)
 """
 
 
 def make_block() -> NDArray[np.uint16]:
     """The planes that every file repeats: ramps with six bits of noise, as in the phantom."""
-    z, y, x = np.ogrid[:DISTINCT, :SIDE, :SIDE]
-    noise = np.random.default_rng(1).integers(0, 64, (DISTINCT, SIDE, SIDE))
-    return np.array(4 * abs(x - 256) + 3 * abs(y - 256) + 2 * z + noise, dtype=np.uint16)
+    z, y, x = np.ogrid[:DISTINCT, :HEIGHT, :WIDTH]
+    noise = np.random.default_rng(1).integers(0, 64, (DISTINCT, HEIGHT, WIDTH))
+    return np.array(4 * abs(x % 512 - 256) + 3 * abs(y % 512 - 256) + 2 * z + noise, dtype=np.uint16)
 
 
 BLOCK = make_block()
@@ -86,7 +90,7 @@ def write_gzip(path: Path, before: bytes, inside: bytes) -> None:
     packer = zlib.compressobj(6, wbits=-15)
     head = packer.compress(inside) + packer.flush(zlib.Z_FULL_FLUSH)
     body = packer.compress(BLOCK.tobytes()) + packer.flush(zlib.Z_FULL_FLUSH)
-    crc, size = zlib.crc32(volume().data, zlib.crc32(inside)), len(inside) + 2 * SIDE * SIDE * DEPTH
+    crc, size = zlib.crc32(volume().data, zlib.crc32(inside)), len(inside) + 2 * WIDTH * HEIGHT * DEPTH
     with path.open("wb") as file:
         file.writelines(
             [before, gzip.compress(b"")[:10], head, *[body] * (DEPTH // DISTINCT), packer.flush()]
@@ -96,7 +100,7 @@ def write_gzip(path: Path, before: bytes, inside: bytes) -> None:
 
 def nifti_header() -> bytes:
     header = nibabel.Nifti1Header()
-    header.set_data_shape((SIDE, SIDE, DEPTH))
+    header.set_data_shape((WIDTH, HEIGHT, DEPTH))
     header.set_data_dtype("u2")
     header["vox_offset"] = 352
     return bytes(header.binaryblock) + bytes(4)
@@ -109,9 +113,7 @@ def write_zarr(path: Path, version: int, **layout: Any) -> None:
     group.attrs.update(ome if version == 2 else {"ome": ome})
 
 
-NRRD = (
-    f"NRRD0004\ntype: uint16\ndimension: 3\nsizes: {SIDE} {SIDE} {DEPTH}\nendian: little\nencoding: gzip\n\n"
-)
+NRRD = f"NRRD0004\ntype: uint16\ndimension: 3\nsizes: {WIDTH} {HEIGHT} {DEPTH}\nendian: little\nencoding: gzip\n\n"
 WRITERS: dict[str, Callable[[Path], object]] = {
     "dicom": lambda path: write_dicom(path, pydicom.uid.ExplicitVRLittleEndian, None),
     "dicom-jpeg": lambda path: write_dicom(
@@ -139,25 +141,35 @@ def measure(*command: str | Path) -> tuple[str, float, float]:
     return done.stdout, float(seconds), int(kibibytes) * 1024 / 1e6
 
 
-def run(path: Path, crc: int) -> dict[str, object]:
-    for file in path.rglob("*") if path.is_dir() else [path]:
-        if file.is_file():
-            file.read_bytes()
-    name = f"formats-{time.time_ns()}"
-    output, seconds, peak_mb = measure(MICROTOME, "ingest", path, "--name", name, "--json")
-    subprocess.run([MICROTOME, "rm", name], check=True, capture_output=True)
+def ingest(path: Path, crc: int) -> tuple[float, float]:
+    cluster = Path(os.environ["MICROTOME_CLUSTER"])
+    assert not cluster.exists(), "name a new folder for the cluster"
+    try:
+        measure(MICROTOME, "up", "--dir", cluster, "--no-gateway")
+        output, seconds, peak_mb = measure(MICROTOME, "ingest", path, "--name", "scan", "--json")
+    finally:
+        measure(MICROTOME, "down", "--dir", cluster)
+        shutil.rmtree(cluster)
     assert json.loads(output)["voxels_crc32"] == crc
-    row = {
-        "format": path.name,
-        "ingest_mb_per_s": round(MEGABYTES / seconds),
-        "ingest_peak_mb": round(peak_mb),
-    }
-    output, _, _ = measure(Path(MICROTOME).with_name("format_read_bench"), path)
-    row["reader_mb_per_s"] = round(MEGABYTES / float(output))
-    if path.suffix != ".zarr":
-        output, _, peak_mb = measure(sys.executable, "-c", SIMPLEITK, path)
-        row |= {"simpleitk_mb_per_s": round(MEGABYTES / float(output)), "simpleitk_peak_mb": round(peak_mb)}
-    return row
+    return seconds, peak_mb
+
+
+def peer(path: Path, _crc: int) -> tuple[float, float]:
+    output, _, peak_mb = measure(sys.executable, "-c", SIMPLEITK, path, *map(str, (WIDTH, HEIGHT, DEPTH)))
+    return float(output), peak_mb
+
+
+def report(action: str, path: Path, crc: int) -> None:
+    subprocess.run(
+        ["find", path, "-type", "f", "-exec", "cat", "{}", "+"], stdout=subprocess.DEVNULL, check=True
+    )
+    runs = [
+        {"ingest": ingest, "peer": peer}[action](path, crc) for _ in range(int(os.environ.get("RUNS", 3)))
+    ]
+    seconds = statistics.median(run[0] for run in runs)
+    print(
+        f"{path.name}: {seconds:.2f} s, {MEGABYTES / seconds:.0f} MB/s, {max(run[1] for run in runs):.0f} MB"
+    )
 
 
 def main(action: str, folder: str, *formats: str) -> None:
@@ -168,7 +180,7 @@ def main(action: str, folder: str, *formats: str) -> None:
         if action == "make":
             WRITERS[name](Path(folder, name))
         else:
-            print(json.dumps(run(Path(folder, name), crc)), flush=True)
+            report(action, Path(folder, name), crc)
 
 
 if __name__ == "__main__":

@@ -128,7 +128,9 @@ Result<Bytes> encode_image(const Slice& slice, ImageFormat format, std::optional
 }
 
 Result<> write_image(const Path& path, const Slice& slice, std::optional<DisplayWindow> window) {
-  return write_output(path, MT_TRY(encode_image(slice, MT_TRY(image_format(path)), window)).view());
+  const ImageFormat format = MT_TRY(image_format(path));
+  if (format == ImageFormat::raw) return write_output(path, slice.pixels);  // With no copy.
+  return write_output(path, MT_TRY(encode_image(slice, format, window)).view());
 }
 
 Result<> write_output(const Path& path, ByteView content) {

@@ -141,6 +141,16 @@ TEST_F(NrrdTest, ASpaceThatIsNotThePatientsGivesOnlySpacing) {
   EXPECT_TRUE(mentions(describe(loaded(path).volume), {"0.002 x 0.003 x 0.004 mm", "orientation  unknown"}));
 }
 
+TEST_F(NrrdTest, RefusesDecimalCommas) {
+  for (const char* fields : {"space: LPS\nspace directions: (1,5,0,0) (0,1,5,0) (0,0,2)",
+                             "space: LPS\nspace directions: (1,0,0) (0,1,0) (0,0,2)\nspace origin: (1,5,2,3)",
+                             "spacings: 0,5 0,5 2"}) {
+    const Path path =
+        put("a.nrrd", nrrd_file(fmt::format("dimension: 3\nsizes: 3 2 2\nencoding: raw\n{}\n", fields)));
+    EXPECT_TRUE(refused(path, {"decimals need a point"})) << fields;
+  }
+}
+
 TEST_F(NrrdTest, FindsDetachedData) {
   put("all.bin", "line\nxx" + packed(counting<std::int16_t>(12)));
   put("p09.bin", packed(counting<std::int16_t>(6, 6)));

@@ -114,6 +114,24 @@ def write_tiff():
         expect(path, hyper[1, :, 2], "--time=1", "--channel=2", spacing_mm=[5e-4, 2.5e-4, 3e-3])
 
 
+def write_shuffled_ome():
+    """The pages are in the order of acquisition, and only the TiffData elements say which is which."""
+    voxels = noise("u2", (2, *SHAPE))
+    places = [(c, z) for c, z in random.permutation([(c, z) for c in range(2) for z in range(SHAPE[0])])]
+    elements = [
+        f'<TiffData FirstC="{c}" FirstZ="{z}" IFD="{i}"></TiffData>' for i, (c, z) in enumerate(places)
+    ]
+    sizes = " ".join(f'Size{axis}="{size}"' for axis, size in zip("TCZYX", (1, *voxels.shape)))
+    xml = (
+        '<OME xmlns="http://www.openmicroscopy.org/Schemas/OME/2016-06"><Image ID="Image:0">'
+        f'<Pixels ID="Pixels:0" DimensionOrder="XYZCT" Type="uint16" {sizes}>{"".join(elements)}</Pixels></Image></OME>'
+    )
+    pages = np.array([voxels[place] for place in places])
+    tifffile.imwrite("shuffled.ome.tif", pages, photometric="minisblack", description=xml, metadata=None)
+    assert (tifffile.imread("shuffled.ome.tif") == voxels).all()
+    expect("shuffled.ome.tif", voxels[1], "--channel=1")
+
+
 def write_zarr():
     codecs = zarr.codecs
     layouts = {
@@ -210,6 +228,21 @@ def write_dicom_pair(name, voxels, bits, syntax, encode, photometric="MONOCHROME
         expect(path, voxels if expected is None else expected, affine=DICOM_AFFINE)
 
 
+def write_luts():
+    for name, syntax in ("lut-implicit", uid.ImplicitVRLittleEndian), ("lut", uid.ExplicitVRLittleEndian):
+        voxels, table, real = noise("i2", bits=10), noise("u2", 700), []
+        Path(name).mkdir()
+        for z, plane in enumerate(voxels):
+            image = with_plane(place(dicom_image(voxels, 16, syntax, "MONOCHROME2"), z))
+            image.ModalityLUTSequence = [item()]
+            image.ModalityLUTSequence[0].add_new("LUTDescriptor", "SS", [len(table), -300, 16])
+            image.ModalityLUTSequence[0].add_new("LUTData", "OW", table.tobytes())
+            image.add_new("PixelData", "OW", plane.tobytes())
+            pydicom.dcmwrite(f"{name}/{z}", image, enforce_file_format=True)
+            real.append(pydicom.pixels.apply_modality_lut(plane, image))
+        expect(name, np.array(real))
+
+
 def write_dicom():
     def unsigned(plane, bits):
         return plane.view(f"u{plane.itemsize}") & (1 << bits) - 1
@@ -279,7 +312,15 @@ def read_exports():
 
 if __name__ == "__main__":
     if sys.argv[1] == "write":
-        for write in [write_nifti, write_nrrd, write_tiff, write_zarr, write_dicom]:
+        for write in (
+            write_nifti,
+            write_nrrd,
+            write_tiff,
+            write_shuffled_ome,
+            write_zarr,
+            write_dicom,
+            write_luts,
+        ):
             write()
         Path("cases.json").write_text(json.dumps(cases))
     else:

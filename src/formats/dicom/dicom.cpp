@@ -150,7 +150,7 @@ Result<std::vector<Frame>> choose_moment(const Opening& opening, const Stack& st
   return slices;
 }
 
-// Decides the sample type. Slices that differ in type or scaling are read as real values.
+// Decides the sample type. Slices that have a table, or differ in type or scaling, are read as real values.
 Result<> describe_values(const std::vector<Frame>& slices, Reader& reader) {
   const Frame& first = slices.front();
   Volume& volume = reader.volume;
@@ -158,7 +158,7 @@ Result<> describe_values(const std::vector<Frame>& slices, Reader& reader) {
   std::set<std::string> doubts;
   for (const Frame& slice : slices) {
     reader.computed |= MT_TRY(stored_sample(*slice.image)) != sample || slice.slope != first.slope ||
-                       slice.intercept != first.intercept;
+                       slice.intercept != first.intercept || slice.image->lut.has_value();
     doubts.insert(slice.image->doubts.begin(), slice.image->doubts.end());
     if (is_lossy(*slice.image)) doubts.emplace("the transfer syntax allows lossy compression");
     if ((slice.image->photometric == "MONOCHROME1") != (first.image->photometric == "MONOCHROME1")) {
@@ -172,7 +172,9 @@ Result<> describe_values(const std::vector<Frame>& slices, Reader& reader) {
   volume.inverted = first.image->photometric == "MONOCHROME1";
   volume.window = slices[slices.size() / 2].window;
   if (reader.computed) {
-    volume.doubts.emplace_back("the slices have different scalings, so real values are stored");
+    volume.doubts.emplace_back(first.image->lut
+                                   ? "the Modality LUT was applied, so real values are stored"
+                                   : "the slices have different scalings, so real values are stored");
   } else {
     volume.slope = first.slope;
     volume.intercept = first.intercept;
@@ -183,11 +185,13 @@ Result<> describe_values(const std::vector<Frame>& slices, Reader& reader) {
 Result<> decode_real(const Frame& frame, std::span<std::byte> out) {
   const Sample sample = MT_TRY(stored_sample(*frame.image));
   const std::size_t count = out.size() / sizeof(double);
+  const std::optional<dicom::ModalityLut>& lut = frame.image->lut;
   Bytes stored(count * sample_bytes(sample));
   MT_TRY(decode_frame(frame, stored.span()));
   visit(sample, [&]<class T>(T) {
     for (std::size_t i = 0; i < count; ++i) {
-      store(out.data(), i, static_cast<double>(load<T>(stored.data(), i)) * frame.slope + frame.intercept);
+      const auto value = static_cast<double>(load<T>(stored.data(), i));
+      store(out.data(), i, lut ? (*lut)(value) : value * frame.slope + frame.intercept);
     }
   });
   return {};

@@ -12,6 +12,7 @@ namespace {
 constexpr std::uint32_t kItem = 0xFFFE'E000;
 constexpr std::uint32_t kItemEnd = 0xFFFE'E00D;
 constexpr std::uint32_t kSequenceEnd = 0xFFFE'E0DD;
+constexpr std::uint32_t kModalityLut = 0x0028'3000;
 constexpr std::uint32_t kSharedGroups = 0x5200'9229;
 constexpr std::uint32_t kPerFrameGroups = 0x5200'9230;
 constexpr std::uint32_t kPixels = 0x7FE0'0010;
@@ -24,7 +25,7 @@ constexpr std::size_t kMaxValueBytes = 4 * kMiB;
 constexpr std::size_t kMaxItems = 1 << 18;
 constexpr int kMaxDepth = 32;
 
-enum class Kind : std::uint8_t { unwanted, text, binary, presence, uint16, uint32, float64 };
+enum class Kind : std::uint8_t { unwanted, text, binary, words, uint16, uint32, float64 };
 
 Kind kind_of(Tag tag) {
   using enum Tag;
@@ -36,7 +37,7 @@ Kind kind_of(Tag tag) {
     case temporal_index: return Kind::uint32;
     case effective_echo_time: case b_value: case trigger_delay: return Kind::float64;
     case siemens_csa: return Kind::binary;
-    case modality_lut: return Kind::presence;
+    case lut_descriptor: case lut_data: return Kind::words;
     case media_class: case transfer_syntax: case image_type: case instance_uid: case acquisition_date:
     case acquisition_time: case modality: case frame_type: case complex_component: case slice_thickness:
     case echo_time: case inversion_time: case echo_number: case slice_spacing: case trigger_time:
@@ -140,6 +141,8 @@ class Parser {
       previous = element.tag | 1;
       if (element.tag == kSharedGroups || element.tag == kPerFrameGroups) {
         MT_TRY(read_groups(element, syntax));
+      } else if (element.tag == kModalityLut) {
+        MT_TRY(read_group(element, syntax, out_.modality_lut));
       } else {
         MT_TRY(read_value(element, syntax, &out_.top, 0));
       }
@@ -196,7 +199,6 @@ class Parser {
   Result<> read_value(const Element& element, Syntax syntax, Attributes* into, int depth) {
     const auto tag = static_cast<Tag>(element.tag);
     const Kind kind = into == nullptr || element.length == 0 ? Kind::unwanted : kind_of(tag);
-    if (kind == Kind::presence) into->try_emplace(tag);
     syntax = inside(element, syntax);
     if (element.length == kUndefinedLength) {
       if (depth > kMaxDepth) return damaged();
@@ -204,11 +206,12 @@ class Parser {
         return read_value(child, syntax, nullptr, depth + 1);
       });
     }
-    if (kind == Kind::unwanted || kind == Kind::presence) return in_.skip(element.length);
+    if (kind == Kind::unwanted) return in_.skip(element.length);
     if (element.length > kMaxValueBytes) return kind == Kind::binary ? in_.skip(element.length) : damaged();
     const std::string_view bytes = MT_TRY(in_.take(element.length));
     std::string value;
-    if (kind == Kind::binary) value = bytes;
+    if (kind == Kind::binary || kind == Kind::words) value = bytes;
+    if (kind == Kind::words && syntax.big_endian) swap_bytes(std::as_writable_bytes(std::span(value)), 2);
     if (kind == Kind::text) value = trim(bytes);
     if (kind == Kind::uint16 && bytes.size() >= 2)
       value = std::to_string(syntax.number<std::uint16_t>(bytes));

@@ -59,7 +59,8 @@ enum class Tag : std::uint32_t {
   window_width = 0x0028'1051,
   intercept = 0x0028'1052,
   slope = 0x0028'1053,
-  modality_lut = 0x0028'3000,  // Kept as empty text.
+  lut_descriptor = 0x0028'3002,
+  lut_data = 0x0028'3006,
   siemens_csa = 0x0029'1010,
   time_slices = 0x0054'0101,
   segment_number = 0x0062'000B,
@@ -67,7 +68,7 @@ enum class Tag : std::uint32_t {
   dose_scaling = 0x3004'000E,
 };
 
-// Binary numbers are turned into text, as DICOM writes the others.
+// Binary numbers are turned into text, as DICOM writes the others. A table's are little-endian words.
 using Attributes = std::map<Tag, std::string>;
 
 // A range in the data set, counted after any inflating.
@@ -91,6 +92,7 @@ struct Storage {
 struct Elements {
   Storage storage;
   Attributes top;
+  Attributes modality_lut;
   Attributes shared;                  // The functional groups of enhanced files, flattened.
   std::vector<Attributes> per_frame;  // Likewise.
   std::vector<Fragment> pixels;       // Empty if the file holds no image.

@@ -52,6 +52,21 @@ class Lookup {
   const Path& path_;
 };
 
+Result<ModalityLut> lut_of(Attributes attributes, const Image& image) {
+  ByteReader descriptor(bytes_of(attributes[Tag::lut_descriptor]));
+  const auto [stated, first, bits] = descriptor.get<std::array<std::uint16_t, 3>>();
+  const std::size_t count = stated == 0 ? 65536 : stated;
+  const ByteView data = bytes_of(attributes[Tag::lut_data]);
+  // Entries of eight bits are packed, or else each padded to a word.
+  const bool packed = bits == 8 && data.size() != 2 * count && data.size() == count + (count % 2);
+  if (!descriptor.ok() || image.storage.float_pixels || (!packed && data.size() != 2 * count))
+    return refuse(image.storage.path, "its Modality LUT does not match its descriptor or its pixels");
+  ModalityLut lut{image.is_signed ? static_cast<double>(static_cast<std::int16_t>(first)) : first};
+  for (std::size_t i = 0; i < count; ++i)
+    lut.entries.push_back(packed ? load<std::uint8_t>(data.data(), i) : load<std::uint16_t>(data.data(), i));
+  return lut;
+}
+
 Result<Image> image_of(const Elements& elements) {
   const Lookup file(elements, 0);
   const auto whole = [&](Tag tag, std::uint32_t otherwise) {
@@ -87,7 +102,8 @@ Result<Image> image_of(const Elements& elements) {
   if (std::ranges::count(split("CR CT DX MG MR NM OCT OPT OT PT RF RTDOSE SEG SM US XA"), modality) > 0) {
     image.modality = modality;
   }
-  if (elements.top.contains(Tag::modality_lut)) image.doubts.emplace_back("the Modality LUT was not applied");
+  if (!elements.modality_lut.empty() && image.raster.samples == 1)
+    image.lut = MT_TRY(lut_of(elements.modality_lut, image));
   if (image.photometric == "PALETTE COLOR")
     image.doubts.emplace_back("the values are indices into a palette");
   if (image.high_bit >= image.bits_stored && !image.storage.float_pixels) {

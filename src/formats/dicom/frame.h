@@ -9,6 +9,17 @@
 
 namespace microtome::formats::dicom {
 
+// Real values by table, in place of a slope and an intercept (PS3.3, C.11.1).
+struct ModalityLut {
+  double first = 0;  // The stored value of the first entry. Values beyond the table take its ends.
+  std::vector<std::uint16_t> entries;
+
+  [[nodiscard]] double operator()(double stored) const {
+    const auto last = static_cast<double>(entries.size() - 1);
+    return entries[static_cast<std::size_t>(std::clamp(stored - first, 0.0, last))];
+  }
+};
+
 // What the frames of one file share.
 struct Image {
   Storage storage;
@@ -19,6 +30,7 @@ struct Image {
   std::uint32_t high_bit = 0;
   bool is_signed = false;
   bool planar = false;
+  std::optional<ModalityLut> lut;
 
   std::string series_uid;
   std::string instance_uid;

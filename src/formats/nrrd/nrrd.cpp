@@ -31,6 +31,12 @@ Result<Sample> number_type(const Header& header) {
   return refuse(header.path, "its type \"{:.30}\" is not one of NRRD's numbers", header["type"]);
 }
 
+std::optional<std::size_t> space_axes(const Header& header) {
+  const std::string name = lower(header["space"]);
+  if (name.empty()) return parse_number<std::size_t>(header["spacedimension"]);
+  return name.ends_with("time") || is_one_of(name, "rast|last|lpst") ? 4 : 3;
+}
+
 // Reads "none (1,0,0) (0, 1, 0)" as an empty list and two of three numbers.
 Result<std::vector<std::vector<double>>> vectors_of(const Header& header, std::string_view field) {
   std::vector<std::vector<double>> vectors;
@@ -40,6 +46,11 @@ Result<std::vector<std::vector<double>>> vectors_of(const Header& header, std::s
     vectors.push_back(none ? std::vector<double>() : parse_numbers(rest.substr(1, close - 1), ","));
     if (!none && (rest[0] != '(' || close == std::string_view::npos || vectors.back().empty())) {
       return refuse(header.path, "its space directions or origin are not vectors like (1,0,0)");
+    }
+    // Decimal commas would otherwise pass for further numbers.
+    if (!none && vectors.back().size() != space_axes(header).value_or(vectors.back().size())) {
+      return refuse(header.path, "{:.60} is not one number for each axis of its space; decimals need a point",
+                    rest.substr(0, close + 1));
     }
     if (!none && std::isnan(vectors.back()[0])) vectors.back().clear();
     rest.remove_prefix(close + 1);
@@ -156,6 +167,9 @@ Result<> read_geometry(const Header& header, const std::vector<Axis>& space, Vol
   if (!mm) return {};
   Lattice lattice;
   const std::vector<double> spacings = parse_numbers(header["spacings"]);
+  if (!directed && spacings.empty() && !header["spacings"].empty())
+    return refuse(header.path, "its spacings, {:.60}, are not numbers; decimals need a point",
+                  header["spacings"]);
   for (std::size_t i = 0; i < 3; ++i) {
     const Axis& axis = space[i];
     if (directed ? axis.direction.size() < 3 : axis.number >= spacings.size()) return {};

@@ -83,16 +83,60 @@ Result<Arrangement> read_imagej(const Path& path, const Contents& contents, Volu
   return pages;
 }
 
+// The value of one of an XML element's attributes.
+std::string_view attribute(std::string_view attributes, std::string_view key) {
+  for (const std::string_view blank : {" ", "\n", "\t", ""}) {
+    for (const std::string_view quote : {"\"", "'"}) {
+      const std::string opening = fmt::format("{}{}={}", blank, key, quote);
+      if (blank.empty() ? attributes.starts_with(opening) : attributes.contains(opening))
+        return between(attributes, opening, quote);
+    }
+  }
+  return {};
+}
+
+// OME's TiffData elements say which page holds which plane, and they overrule the DimensionOrder.
+Result<> follow_tiff_data(const Path& path, std::string_view xml, std::string_view order,
+                          Arrangement& pages) {
+  std::vector<std::pair<std::int64_t, std::int64_t>> runs;  // A place, and its page.
+  xml = xml.substr(0, xml.find("Pixels>"));
+  const auto damaged = [&] {
+    return refuse(path, "its OME description does not give one page to each plane");
+  };
+  for (std::size_t at = xml.find("TiffData"); at != std::string_view::npos;
+       at = xml.find("TiffData", at + 1)) {
+    if (xml[xml.find_last_of('<', at) + 1] == '/') continue;
+    const std::string_view element = between(xml.substr(at), "TiffData", ">");
+    const auto number = [&](std::string_view key, std::int64_t otherwise) {
+      return std::clamp<std::int64_t>(count_in(attribute(element, key), otherwise), 0, pages.pages);
+    };
+    std::int64_t place = 0;
+    std::int64_t stride = 1;
+    for (const char letter : order) {
+      if (letter == 'X' || letter == 'Y') continue;
+      place += number(fmt::format("First{}", letter), 0) * stride;
+      stride *= (letter == 'T' ? pages.time : letter == 'C' ? pages.channel : pages.z).size;
+    }
+    const std::int64_t count =
+        number("PlaneCount", number("NumPlanes", attribute(element, "IFD").empty() ? pages.pages : 1));
+    if (std::ssize(runs) + count > pages.pages) return damaged();
+    for (std::int64_t i = 0, page = number("IFD", 0); i < count; ++i) runs.emplace_back(place + i, page + i);
+  }
+  if (runs.empty()) return {};
+  // By rank, because some writers count planes from 1.
+  std::ranges::sort(runs);
+  std::vector<bool> used(pages.pages);
+  for (const auto& [place, page] : runs) {
+    if (page >= pages.pages || used[page]) return damaged();
+    used[page] = true;
+    pages.moved.push_back(page);
+  }
+  return std::ssize(runs) == pages.pages ? Result<>() : damaged();
+}
+
 Result<Arrangement> read_ome(const Path& path, const Contents& contents, Volume& volume) {
   const std::string_view pixels = between(contents.description, "Pixels ", ">");
-  const auto text = [&](std::string_view key) {
-    for (const std::string_view blank : {" ", "\n", "\t", ""}) {
-      const std::string opening = fmt::format("{}{}=\"", blank, key);
-      if (blank.empty() ? pixels.starts_with(opening) : pixels.contains(opening))
-        return between(pixels, opening, "\"");
-    }
-    return std::string_view();
-  };
+  const auto text = [&](std::string_view key) { return attribute(pixels, key); };
   const auto mm = [&](char axis) {
     std::string_view unit_name = text(fmt::format("PhysicalSize{}Unit", axis));
     if (unit_name.empty() || unit_name == "&#181;m" || unit_name == "&#xB5;m")
@@ -110,7 +154,10 @@ Result<Arrangement> read_ome(const Path& path, const Contents& contents, Volume&
                        letter == 'C' ? std::max<std::int64_t>(size / contents.format.samples, 1) : size);
   }
   if (sizes.size() != 3) return refuse(path, "its OME description is damaged, or is kept in another file");
-  return arrange(path, sizes);
+  Arrangement pages = MT_TRY(arrange(path, sizes));
+  if (pages.pages > 1 && pages.pages == std::ssize(contents.pages))
+    MT_TRY(follow_tiff_data(path, contents.description, text("DimensionOrder"), pages));
+  return pages;
 }
 
 // tifffile's {"shape": [...], "axes": "..."}. The last axes, as many as fill a page, are the page's own.

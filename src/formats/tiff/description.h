@@ -15,7 +15,12 @@ struct Arrangement {
   PageAxis z;
   PageAxis time;
   PageAxis channel;
-  std::int64_t pages = 1;  // As claimed. The file may have fewer.
+  std::int64_t pages = 1;           // As claimed. The file may have fewer.
+  std::vector<std::int64_t> moved;  // If not empty, the page that holds each of the places above.
+
+  [[nodiscard]] std::int64_t page_at(std::int64_t place) const {
+    return moved.empty() ? place : moved[place];
+  }
 };
 
 // Also fills in the volume's source, spacing and scaling. Without a known description, pages are depth.

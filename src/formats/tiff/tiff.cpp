@@ -96,7 +96,7 @@ Result<Reader> open_file(const Opening& opening, const Path& path, Reader reader
     flat_offsets = MT_TRY(undescribed_pages(path, contents, pages, selection));
   } else if (pages.pages == std::ssize(contents.pages)) {
     for (std::int64_t z = 0; z < pages.z.size; ++z) {
-      const tiff::Place& place = contents.pages[selection.first_page + z * pages.z.stride];
+      const tiff::Place& place = contents.pages[pages.page_at(selection.first_page + z * pages.z.stride)];
       planes.push_back({path, place.directory});
       if (place.flat_offset) flat_offsets.push_back(*place.flat_offset);
     }
