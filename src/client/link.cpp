@@ -36,7 +36,8 @@ void Link::mark_asked(flow::JobId job) {
 }
 
 void Link::on_heard(std::size_t bytes) {
-  if (greeted_) context_.gather.on_heard(peer_.id, Clock::now());
+  flow::Gather& gather = context_.gather;
+  greeted_ ? gather.on_heard(peer_.id, Clock::now()) : gather.on_handshake(peer_.id, Clock::now());
   context_.on_activity(bytes);
 }
 

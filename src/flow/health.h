@@ -58,6 +58,11 @@ class Health {
 
   // Bytes came from the node. True if that brings it back.
   bool heard(Node& node, Time now);
+  // Bytes of a handshake came. They do not bring the node back, but the connection is worth waiting for.
+  static void stirred(Node& node, Time now) {
+    node.silence = {};
+    node.probed_at = now;
+  }
   static void ponged(Node& node) { node.pinged = false; }
   void lost(Node& node, Time now);
   // Pings the node, so that its silence goes on counting if others answer in its place.
