@@ -37,7 +37,7 @@ NodeConfig NodeConfig::under(const Charter& charter) {
 wire::Credentials NodeConfig::credentials() const {
   std::string token = sign_token(new_grant("node " + address, "node"), token_key);
   if (!tls) return {.token = std::move(token)};
-  return {std::move(token), ca_pem, identity.cert_pem, identity.key_pem};
+  return {std::move(token), ca_pem, identity.cert_pem, identity.key_pem, token_key};
 }
 
 Result<> save_client_file(const Path& path, const ClientConfig& config) {

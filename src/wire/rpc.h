@@ -48,6 +48,7 @@ struct Credentials {
   std::string ca_pem;
   std::string cert_pem;
   std::string key_pem;
+  std::string ticket_secret;  // Servers that share one resume each other's TLS sessions.
 };
 
 // The calling side. Thread-safe. Keeps one connection to each peer while it is in use. A refused or

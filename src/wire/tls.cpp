@@ -4,6 +4,10 @@
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
 
+#include <array>
+#include <map>
+#include <mutex>
+
 namespace microtome::wire {
 namespace {
 
@@ -47,30 +51,97 @@ std::unique_ptr<T, void (*)(T*)> from_pem(const std::string& pem,
   return {read(text.get(), nullptr, nullptr, nullptr), free};
 }
 
-}  // namespace
-
-Result<TlsContext> make_tls_context(const Credentials& credentials, Side side) {
-  if (credentials.ca_pem.empty()) return nullptr;
-  TlsContext context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-  SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
-  SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
-  SSL_CTX_set_num_tickets(context.get(), 0);
-  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
-  if (side == Side::client) {
-    const auto authority = from_pem(credentials.ca_pem, PEM_read_bio_X509, X509_free);
-    if (!authority || X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), authority.get()) != 1) {
-      return fail(Code::invalid, "the cluster's certificate is not valid PEM");
-    }
-    SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
-    return context;
+// The session that a client context's connections resume. Thread-safe. OpenSSL spoils a session that it
+// has used, so each connection gets a copy.
+class Ticket {
+ public:
+  static Ticket& of(const SSL* ssl) {
+    return *static_cast<Ticket*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
   }
+
+  void keep(const SSL_SESSION* session) {
+    const std::scoped_lock lock(mutex_);
+    session_.reset(SSL_SESSION_dup(session));
+  }
+  void offer(SSL* ssl) {
+    const std::scoped_lock lock(mutex_);
+    if (session_) SSL_set_session(ssl, Session(SSL_SESSION_dup(session_.get())).get());
+  }
+
+ private:
+  using Session =
+      std::unique_ptr<SSL_SESSION, decltype([](SSL_SESSION* session) { SSL_SESSION_free(session); })>;
+
+  std::mutex mutex_;
+  Session session_;
+};
+
+SSL_CTX* new_context() {
+  SSL_CTX* context = SSL_CTX_new(TLS_method());
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  return context;
+}
+
+Result<TlsContext> client_context(const std::string& ca_pem) {
+  static std::mutex mutex;
+  static std::map<std::string, TlsContext::weak_type> in_use;
+  const std::scoped_lock lock(mutex);
+  std::erase_if(in_use, [](const auto& entry) { return entry.second.expired(); });
+  if (TlsContext shared = in_use[ca_pem].lock()) return shared;
+
+  const auto ticket = std::make_shared<Ticket>();
+  TlsContext context(new_context(), [ticket](SSL_CTX* ended) { SSL_CTX_free(ended); });
+  const auto authority = from_pem(ca_pem, PEM_read_bio_X509, X509_free);
+  if (!authority || X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), authority.get()) != 1) {
+    return fail(Code::invalid, "the cluster's certificate is not valid PEM");
+  }
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set_app_data(context.get(), ticket.get());
+  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_CLIENT | SSL_SESS_CACHE_NO_INTERNAL);
+  SSL_CTX_sess_set_new_cb(context.get(), [](SSL* ssl, SSL_SESSION* session) {
+    Ticket::of(ssl).keep(session);
+    return 0;
+  });
+  in_use[ca_pem] = context;
+  return context;
+}
+
+// A ticket is not renewed, so a client sees a certificate again when it expires.
+SSL_TICKET_RETURN judge_ticket(SSL* /*ssl*/, SSL_SESSION* /*session*/, const unsigned char* /*name*/,
+                               std::size_t /*length*/, SSL_TICKET_STATUS status, void* /*argument*/) {
+  const bool ours = status == SSL_TICKET_SUCCESS || status == SSL_TICKET_SUCCESS_RENEW;
+  return ours ? SSL_TICKET_RETURN_USE : SSL_TICKET_RETURN_IGNORE_RENEW;
+}
+
+Result<TlsContext> server_context(const Credentials& credentials) {
+  TlsContext context(new_context(), SSL_CTX_free);
   const auto certificate = from_pem(credentials.cert_pem, PEM_read_bio_X509, X509_free);
   const auto key = from_pem(credentials.key_pem, PEM_read_bio_PrivateKey, EVP_PKEY_free);
   if (!certificate || !key ||
       SSL_CTX_use_cert_and_key(context.get(), certificate.get(), key.get(), nullptr, 1) != 1) {
     return fail(Code::invalid, "the node's certificate and key are not a valid pair");
   }
+  const std::string& secret = credentials.ticket_secret;
+  SSL_CTX_set_num_tickets(context.get(), secret.empty() ? 0 : 1);
+  if (secret.empty()) return context;
+  constexpr std::array<unsigned char, 12> kSalt{"TLS tickets"};
+  std::array<unsigned char, 80> keys{};
+  if (PKCS5_PBKDF2_HMAC(secret.data(), static_cast<int>(secret.size()), kSalt.data(), kSalt.size(), 1,
+                        EVP_sha256(), keys.size(), keys.data()) != 1 ||
+      SSL_CTX_set_tlsext_ticket_keys(context.get(), keys.data(), keys.size()) != 1) {
+    return fail(Code::internal, "cannot make the keys for TLS tickets");
+  }
+  SSL_CTX_set_session_ticket_cb(context.get(), nullptr, judge_ticket, nullptr);
   return context;
+}
+
+}  // namespace
+
+Result<TlsContext> make_tls_context(const Credentials& credentials, Side side) {
+  if (credentials.ca_pem.empty()) return nullptr;
+  return side == Side::client ? client_context(credentials.ca_pem) : server_context(credentials);
 }
 
 Tls::Tls(const TlsContext& context, Side side) : ssl_(SSL_new(context.get())) {
@@ -78,10 +149,13 @@ Tls::Tls(const TlsContext& context, Side side) : ssl_(SSL_new(context.get())) {
   BIO_set_data(bio, &pipes_);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_, bio, bio);
+  if (side == Side::client) Ticket::of(ssl_).offer(ssl_);
   side == Side::client ? SSL_set_connect_state(ssl_) : SSL_set_accept_state(ssl_);
 }
 
 Tls::~Tls() { SSL_free(ssl_); }
+
+bool Tls::resumed() const { return SSL_session_reused(ssl_) == 1; }
 
 Result<> Tls::check(int status) const {
   if (status > 0 || SSL_want_read(ssl_)) return {};

@@ -15,7 +15,9 @@ using TlsContext = std::shared_ptr<ssl_ctx_st>;
 
 enum class Side : std::uint8_t { client, server };
 
-// Null if the credentials have no authority, which means plain connections.
+// Null if the credentials have no authority, which means plain connections. A process's clients of one
+// authority share a context. They resume its latest session with every node, which spares them the
+// certificates and keeps the key exchange.
 Result<TlsContext> make_tls_context(const Credentials& credentials, Side side);
 
 class Tls {
@@ -30,6 +32,8 @@ class Tls {
   Result<> encrypt(ByteView plain, Bytes& to_peer);
   // Consumes `from_peer`, appending its content to `plain`, and anything due to the peer to `to_peer`.
   Result<> decrypt(ByteView from_peer, Bytes& plain, Bytes& to_peer);
+
+  [[nodiscard]] bool resumed() const;
 
   struct Pipes {
     ByteView in;

@@ -1,1 +1,1 @@
-microtome_tests(wire mt_wire)
+microtome_tests(wire mt_wire mt_cluster)
