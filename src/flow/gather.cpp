@@ -332,7 +332,9 @@ void Gather::hedge(JobId id, Run& run) {
       const Holders holders = run.holders(token);
       if (token.insist || !usable(token, holders, 1 - token.side)) continue;
       token.twin = true;
-      twins.emplace_back(token, holders[1 - token.side]).first.side ^= 1;
+      Token& twin = twins.emplace_back(token, holders[1 - token.side]).first;
+      twin.side ^= 1;
+      twin.insist = true;  // Declined, it would leave the extent with the straggler.
     }
     if (!lane.empty()) health_.doubt(*lane.node, ticked_at_);
   }
