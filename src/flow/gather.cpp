@@ -197,7 +197,7 @@ void Gather::leave(const Health::Node& node) {
 }
 
 bool Gather::usable(const Token& token, const Holders& holders, int side) {
-  return health_.node(holders[side]).state == State::up && (token.lacks & (1 << side)) == 0;
+  return answers(holders[side]) && (token.lacks & (1 << side)) == 0;
 }
 
 // Of two usable holders. An extent stays with the preferred one, so that it is cached once, unless there
@@ -205,7 +205,7 @@ bool Gather::usable(const Token& token, const Holders& holders, int side) {
 int Gather::prefer(const Run& run, const Token& token, const Holders& holders) {
   if (token.late != 0) return token.late & 1;
   const std::uint64_t key = run.key(token.extent);
-  const std::uint32_t share = health_.node(holders[0]).share;
+  const std::uint32_t share = health_.any_warming() ? health_.node(holders[0]).share : Health::kWholeShare;
   if (share < Health::kWholeShare && share < health_.node(holders[1]).share &&
       mix64(key) % Health::kWholeShare >= share)
     return 1;

@@ -82,7 +82,9 @@ class Gather {
   void pump(Time now, bool listening = true);
 
   [[nodiscard]] bool idle() const { return runs_.empty(); }
-  [[nodiscard]] bool answers(NodeId node) { return health_.node(node).state == Health::State::up; }
+  [[nodiscard]] bool answers(NodeId node) {
+    return health_.absent() == 0 || health_.node(node).state == Health::State::up;
+  }
   // Null once the job has ended.
   [[nodiscard]] Job* find(JobId job) const;
 

@@ -38,6 +38,7 @@ bool Health::heard(Node& node, Time now) {
   const Duration away = now - node.changed_at;
   node.warm_up = node.state == State::down ? kLongestWarmUp : std::min(away, kLongestWarmUp);
   node.share = 0;
+  any_warming_ = true;
   set_state(node, State::up, now);
   return true;
 }
@@ -77,6 +78,7 @@ void Health::hurry(Duration patience) {
 std::vector<Health::Node*> Health::advance(Time now, Duration passed, Duration listened, bool waiting) {
   std::vector<Node*> given_up;
   int samples = 0;
+  any_warming_ = false;
   for (const auto& [id, entry] : nodes_) {
     Node& node = *entry;
     if (node.state != State::up) {
@@ -86,6 +88,7 @@ std::vector<Health::Node*> Health::advance(Time now, Duration passed, Duration l
     if (node.share < kWholeShare)
       node.share =
           std::min<std::int64_t>(kWholeShare, kWholeShare * (now - node.changed_at) / (node.warm_up + 1ms));
+    any_warming_ = any_warming_ || node.share < kWholeShare;
     node.silence = node.owed > 0 || node.pinged ? node.silence + listened : Duration{};
     node.unpinged_for = node.owed > 0 && !node.pinged ? node.unpinged_for + passed : Duration{};
     if (node.silence >= patience(node)) {

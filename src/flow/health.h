@@ -72,6 +72,8 @@ class Health {
   [[nodiscard]] bool can_hear(Time now) const { return now >= crowded_until_; }
   // How many nodes are not up.
   [[nodiscard]] std::size_t absent() const { return absent_count_; }
+  // False if every node that is up has its whole share.
+  [[nodiscard]] bool any_warming() const { return any_warming_; }
   [[nodiscard]] bool any_silent() const { return silent_count_ > 0; }
 
   // Caps the patience with silence, though not below the least, for a request that is short of time.
@@ -91,6 +93,7 @@ class Health {
   boost::unordered_flat_map<NodeId, std::unique_ptr<Node>> nodes_;
   std::size_t silent_count_ = 0;
   std::size_t absent_count_ = 0;
+  bool any_warming_ = false;
   Duration most_patience_ = kMostPatience;
   double usual_silence_ms_ = 10;  // Tracks about the 98th percentile.
   NodeId last_lagging_ = kAnyNode;
