@@ -87,7 +87,17 @@ def main() -> None:
         print(f"{what}: {time.monotonic() - start:.2f} s", flush=True)
         return output
 
-    up = ("up", "--dir", str(options.dir), "--nodes", options.nodes, "--disks", options.disks, "--no-gateway", "--tls")
+    up = (
+        "up",
+        "--dir",
+        str(options.dir),
+        "--nodes",
+        options.nodes,
+        "--disks",
+        options.disks,
+        "--no-gateway",
+        "--tls",
+    )
     options.dir.mkdir()
     try:
         timed("first start", *up)

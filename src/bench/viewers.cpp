@@ -12,6 +12,8 @@ constexpr Duration kPatience = 30s;
 constexpr std::size_t kConnectsAtOnce = 16;
 constexpr std::size_t kQueuedChecksums = 32;  // Past this, a client's own thread does the work.
 
+const SliceRequest kFirstFace{.u = {2, 0, 0}, .v = {0, 2, 0}, .width = 1024, .height = 1024};
+
 std::size_t checksum_threads() { return (std::thread::hardware_concurrency() / 4) + 1; }
 
 }  // namespace
@@ -31,9 +33,12 @@ Result<> Viewers::connect(const ClientConfig& config, const ClientOptions& optio
     viewer.client = MT_TRY(Client::connect(config, options));
     std::set<std::string> wanted;
     for (const std::size_t index : viewer.records) wanted.insert(scenario_.trace[records_[index].line].scan);
-    for (const Phantom& scan : scenario_.scans) {
-      if (wanted.contains(scan.name)) MT_TRY(viewer.client->open(scan.name));
-    }
+    std::erase_if(wanted, [&](const std::string& name) {
+      return std::ranges::count(scenario_.scans, name, &Phantom::name) == 0;
+    });
+    for (const std::string& name : wanted) MT_TRY(viewer.client->open(name));
+    // Opening only starts the handshakes. A slice from outside the trace waits for them.
+    if (!wanted.empty()) (void)viewer.client->slice(*wanted.begin(), kFirstFace);
     return {};
   };
   std::vector<Result<>> results(viewers_.size());

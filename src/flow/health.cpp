@@ -77,7 +77,7 @@ void Health::hurry(Duration patience) {
 
 std::vector<Health::Node*> Health::advance(Time now, Duration passed, Duration listened, bool waiting) {
   std::vector<Node*> given_up;
-  int samples = 0;
+  auto take_sample = [left = kSamplesPerTick]() mutable { return left-- > 0; };
   any_warming_ = false;
   for (const auto& [id, entry] : nodes_) {
     Node& node = *entry;
@@ -95,9 +95,7 @@ std::vector<Health::Node*> Health::advance(Time now, Duration passed, Duration l
       set_state(node, State::silent, now);
       node.probed_at = now;
       given_up.push_back(&node);
-    } else if (node.silence >= patience(node) / 2) {
-      doubt(node, now);
-    } else if (node.unpinged_for >= kPingInterval && samples++ < kSamplesPerTick) {
+    } else if (node.silence >= patience(node) / 2 || (node.unpinged_for >= kPingInterval && take_sample())) {
       doubt(node, now);
     }
   }
