@@ -73,6 +73,8 @@ void add_span(Bytes& out, std::uint32_t job, const wire::Span& span) {
 
 }  // namespace
 
+std::int64_t tiles_cut() { return meters().tiles; }
+
 TileSession::TileSession(wire::Connection& connection, wire::Principal principal, ExtentCache& cache,
                          store::Store& store)
     : connection_(connection),

@@ -14,6 +14,9 @@
 
 namespace microtome::node {
 
+// By all of this process's sessions, so far.
+std::int64_t tiles_cut();
+
 class TileSession : public wire::Session {
  public:
   TileSession(wire::Connection& connection, wire::Principal principal, ExtentCache& cache,
