@@ -25,6 +25,8 @@ class Cutter {
     const auto tile_of = [&](std::size_t turn) -> Tile& { return tiles_[turns_[turn] & 0xFFFFFFFF]; };
     const auto look_ahead = [&](std::size_t turn) -> Prefetches {
       if (!dense || turn >= turns_.size()) return {};
+      // In a long batch, what was fetched at its start has left the CPU's cache again.
+      if (turn + 2 < turns_.size()) prefetch_ends(plane.type, tile_of(turn + 2).extent.voxels);
       const Tile& tile = tile_of(turn);
       footprints_[turn % 2].find(plane.type, depths, tile.reach, tile.extent.voxels);
       return {tile.extent.voxels, footprints_[turn % 2].lines()};
