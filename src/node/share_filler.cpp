@@ -5,16 +5,12 @@
 
 #include "client/blob_batch.h"
 #include "node/ingest_writers.h"
-#include "node/tile_session.h"
 
 namespace microtome::node {
 namespace {
 
 constexpr Duration kFillTime = 2s;
 constexpr std::size_t kChunkBytes = 8 * kMiB;
-// All of a group's nodes copy at once, and at full speed they take the processors that viewers need. So a
-// node that is cutting tiles rests for this many times as long as each chunk took.
-constexpr int kRestPerWork = 3;
 
 }  // namespace
 
@@ -82,14 +78,13 @@ Result<ShareFiller::Progress> ShareFiller::fill(const Share& share) {
     rest = rest.subspan(chunk.size());
     batch.clear();
     const Time start = Clock::now();
-    const std::int64_t tiles = tiles_cut();
     if (const Result<> fetched = puller.fetch(share.record, {chunk.begin(), chunk.end()}, keep); !fetched) {
       progress.stuck = fetched.error();
     }
     MT_TRY(append_batch(*writer, batch.view()));
     const Time end = Clock::now();
-    if (!rest.empty() && tiles_cut() != tiles)
-      std::this_thread::sleep_until(std::min(deadline, end + (kRestPerWork * (end - start))));
+    if (!rest.empty())
+      std::this_thread::sleep_until(std::min(deadline, end + courtesy_.after_repair(end - start, end)));
   } while (!rest.empty() && Clock::now() < deadline);
 
   if (progress.copied > 0) MT_TRY(writer->seal());

@@ -11,6 +11,7 @@
 #include "client/directory.h"
 #include "client/engine.h"
 #include "flow/window.h"
+#include "node/courtesy.h"
 #include "store/store.h"
 
 namespace microtome::node {
@@ -34,8 +35,13 @@ class ShareFiller {
     std::optional<Error> stuck;  // Set if all that is missing is out of reach.
   };
 
-  ShareFiller(store::Store& store, NodeId self, wire::Credentials credentials, client::Directory& directory)
-      : store_(store), self_(self), credentials_(std::move(credentials)), directory_(directory) {}
+  ShareFiller(store::Store& store, NodeId self, wire::Credentials credentials, client::Directory& directory,
+              Courtesy& courtesy)
+      : store_(store),
+        self_(self),
+        credentials_(std::move(credentials)),
+        directory_(directory),
+        courtesy_(courtesy) {}
 
   // Copies and seals missing extents for about two seconds.
   Result<Progress> fill(const Share& share);
@@ -48,6 +54,7 @@ class ShareFiller {
   const NodeId self_;
   const wire::Credentials credentials_;
   client::Directory& directory_;
+  Courtesy& courtesy_;
   flow::Window fills_{4};  // Each holds one chunk of blobs.
   std::mutex mutex_;
   std::unique_ptr<client::Engine> engine_;  // Started by the first fill that needs it.

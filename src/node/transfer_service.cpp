@@ -1,5 +1,7 @@
 #include "node/transfer_service.h"
 
+#include <thread>
+
 #include "base/checksum.h"
 #include "base/metrics.h"
 #include "node/ingest_writers.h"
@@ -22,7 +24,7 @@ class Service final : public TransferService {
  public:
   Service(wire::Router& router, store::Store& store, NodeId self, const wire::Credentials& credentials,
           client::Directory& directory)
-      : writers_(store, directory), filler_(store, self, credentials, directory) {
+      : writers_(store, directory), filler_(store, self, credentials, directory, courtesy_) {
     const auto serve = [&](const char* method, Role role, auto handler) {
       router.on(method, role, wire::Lane::bulk, std::bind_front(handler, this));
     };
@@ -45,6 +47,7 @@ class Service final : public TransferService {
     if (request.fields.at("crc32") != crc32(request.data.view())) {
       return fail(Code::damaged, "a batch of extents was damaged on its way");
     }
+    std::this_thread::sleep_for(courtesy_.before_ingest(request.data.size(), Clock::now()));
     MT_TRY(writers_.put(ingest, request.data.view()));
     ingested_bytes_ += std::ssize(request.data);
     return Message{};
@@ -79,6 +82,7 @@ class Service final : public TransferService {
   }
 
   IngestWriters writers_;
+  Courtesy courtesy_;
   ShareFiller filler_;
   metrics::Number& ingested_bytes_ = metrics::number("ingested_bytes_total");
   metrics::Number& filled_extents_ = metrics::number("filled_extents_total");

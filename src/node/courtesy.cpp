@@ -1,0 +1,60 @@
+#include "node/courtesy.h"
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+#include <numeric>
+
+#include "node/tile_session.h"
+
+namespace microtome::node {
+namespace {
+
+constexpr Duration kSamplePeriod = 100ms;
+// Shares of the machine's processor time. Past a half, hardware threads slow each other.
+constexpr double kRoomy = 0.3;
+constexpr double kCrowded = 0.6;
+constexpr double kLeastIngestBytesASecond = 8e6;
+constexpr Duration kLongestWait = 500ms;  // So that many ingests at once do not time out behind each other.
+constexpr double kMostRestPerWork = 3;
+
+}  // namespace
+
+Courtesy::Load Courtesy::measure() {
+  std::string label;
+  std::array<std::int64_t, 8>
+      ticks{};  // User, nice, system, idle, waiting for I/O, interrupts (two), stolen.
+  std::ifstream stat("/proc/stat");
+  stat >> label;
+  for (std::int64_t& count : ticks) stat >> count;
+  return {tiles_cut(), std::reduce(ticks.begin(), ticks.end()), ticks[3] + ticks[4]};
+}
+
+void Courtesy::update(Time now) {
+  if (now - measured_at_ < kSamplePeriod) return;
+  measured_at_ = now;
+  const Load before = std::exchange(load_, gauge_());
+  pressure_ = 0;
+  if (load_.tiles == before.tiles || load_.ticks == before.ticks) return;
+  const double idle = static_cast<double>(load_.idle_ticks - before.idle_ticks) /
+                      static_cast<double>(load_.ticks - before.ticks);
+  pressure_ = std::clamp((1 - idle - kRoomy) / (kCrowded - kRoomy), 0.0, 1.0);
+}
+
+Duration Courtesy::before_ingest(std::size_t bytes, Time now) {
+  const std::scoped_lock lock(mutex_);
+  update(now);
+  if (pressure_ == 0) return {};
+  const Time start = std::clamp(next_batch_at_, now, now + kLongestWait);
+  next_batch_at_ =
+      start + std::chrono::duration_cast<Duration>(1.0s * pressure_ * bytes / kLeastIngestBytesASecond);
+  return start - now;
+}
+
+Duration Courtesy::after_repair(Duration work, Time now) {
+  const std::scoped_lock lock(mutex_);
+  update(now);
+  return std::chrono::duration_cast<Duration>(work * pressure_ * kMostRestPerWork);
+}
+
+}  // namespace microtome::node
