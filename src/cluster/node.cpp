@@ -30,6 +30,10 @@ constexpr std::size_t kOldLogFiles = 8;
 constexpr std::uint64_t kHeapPeriodS = 10;
 constexpr Duration kPortPatience = 3s;  // A killed process drops its lock a little before its sockets.
 
+unsigned network_threads(const NodeConfig& config) {
+  return config.threads != 0 ? config.threads : usable_cores();
+}
+
 // Each part uses only those above it, and they are destroyed in the reverse order.
 class Node {
  public:
@@ -79,7 +83,7 @@ class Node {
         .id = config_.id,
         .listen = listen.text(),
         .credentials = config_.credentials(),
-        .threads = config_.threads != 0 ? config_.threads : usable_cores(),
+        .threads = network_threads(config_),
         .authenticate = [this](const std::string& token) { return book_.authenticate(token); }};
     Result<std::unique_ptr<wire::Server>> server;
     wait_until([&] { return (server = wire::Server::bind(options)).has_value(); }, kPortPatience, 50ms);
@@ -154,7 +158,7 @@ bool still_in_place(const Fd& lock, const Path& path) {
   return ::fstat(lock.get(), &held) != 0 || (held.st_dev == named.st_dev && held.st_ino == named.st_ino);
 }
 
-// Each thread's arena would otherwise keep the most that it ever held, and so the sum would creep up.
+// An arena keeps the most that it ever held, so their sum would creep up if they were many or never trimmed.
 void tidy_heap() {
   static auto& in_use = metrics::number("heap_bytes");
   ::malloc_trim(0);
@@ -168,6 +172,8 @@ Result<> serve(const Path& dir, const NodeConfig& config, const Fd& lock) {
   ::sigaddset(&stops, SIGTERM);
   ::sigaddset(&stops, SIGINT);
   ::pthread_sigmask(SIG_BLOCK, &stops, nullptr);
+
+  ::mallopt(M_ARENA_MAX, static_cast<int>(std::max(2U, network_threads(config))));
 
   const Path etcd = MT_TRY(find_etcd());
   MT_TRY(write_certificates(dir, config));
