@@ -51,7 +51,7 @@ class Placement {
   using Row = std::array<std::uint16_t, 2>;  // Indexes into the layout's members.
 
   [[nodiscard]] const Row& row(VersionId version, ExtentId extent) const {
-    return rows_[mix64(version + (extent / 4)) % kRows];
+    return rows_[mix64(version + extent) % kRows];
   }
 
   Layout layout_;
