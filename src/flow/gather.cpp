@@ -209,9 +209,9 @@ int Gather::prefer(const Run& run, const Token& token, const Holders& holders) {
   if (share < Health::kWholeShare && share < health_.node(holders[1]).share &&
       mix64(key) % Health::kWholeShare >= share)
     return 1;
-  if (std::ranges::any_of(moved_, [&](const auto& moved) { return !moved.empty() && moved.contains(key); }))
-    return 1;
-  return health_.node(holders[1]).owed < health_.node(holders[0]).owed ? 1 : 0;
+  return std::ranges::any_of(moved_, [&](const auto& moved) { return !moved.empty() && moved.contains(key); })
+             ? 1
+             : 0;
 }
 
 // The side to ask, if either holder is usable.
