@@ -26,6 +26,8 @@ from its peers, left it the rolled-back catalog, and it served version 1 after v
 call or be known to be down; silence is not enough. Another schedule showed that the keepers named in an old entry can both
 have missed the newer marker, so today's keepers must answer too.
 
+That still trusted the catalog when two keepers were down. [Doubting the catalog](doubting-the-catalog.md) closes that gap.
+
 ## Ordering markers: a wrong turn
 
 A marker can reach one node just before the catalog forgets its change. If that node is away during the rebuild, the ingest

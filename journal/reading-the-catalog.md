@@ -27,6 +27,11 @@ etcd already batches its syncs, and the second HTTP request costs more than the 
 the same. It adds about 1.2 ms to an open, and in return viewers cannot grow the database, a long listing does
 not run inside etcd's apply loop, and a barrier may be sent twice, which the fail-over below relies on.
 
+Later, a read of one key became one transaction that holds the barrier and the range, while at most four are in flight. It
+still makes no revision and may be sent twice. We expected the 1.2 ms back, and got 0.3: an open's median went from 4.9 to
+4.6 ms on four nodes, in one run each. Where the rest goes has not been profiled. Answering from the keepers alone would
+avoid etcd, but then one witness would stand in for two.
+
 ## Fail-over
 
 A timeout for each member has no good value. A frozen member should cost a fraction of a second, but a sync on a

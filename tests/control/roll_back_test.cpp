@@ -208,7 +208,7 @@ TEST(DeadVersions, AreNotRevivedByAMarkerThatArrivesLate) {
     EXPECT_TRUE(stage.world.upload(pending, small_scan()));
     control::Marker late =
         stage.world.entry("a").value().marker;  // Of a commit that the catalog takes with it.
-    late = {.name = "a", .stamp_ms = late.stamp_ms + 1, .version = 2, .record = late.record.value()};
+    late = {.name = "a", .stamp_ms = late.stamp_ms + 1, .version = 2, .record = late.record};
     late.record.value().nonce = pending.nonce;
     stage.world.replace_catalog({});
     stage.clock.sleep(100s);

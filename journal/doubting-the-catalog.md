@@ -1,0 +1,57 @@
+# Doubting the catalog when its witnesses are away
+
+## The problem
+
+With two of a name's three keepers down, a reader trusted the catalog. If that had been rolled back, a new client got the
+older version, and a replacement then lost the newer one. Writing the story showed three more ways to the same end, each
+now a test in `tests/control/roll_back_test.cpp` that failed on the release:
+
+- A listing asked only about the names that it had found, so it could lack a new one.
+- One keeper down and one on old disks left a stale third to decide.
+- An old catalog called nodes lost that had since returned and taken the newest marker.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse whenever two keepers are silent | On paper. Exact, but a rack's loss would close scans whose data is all there |
+| Let the controller vouch, for one term and one etcd election (7dcf6dc) | Built. Three tests of ingest under faults failed: they freeze the controller while two nodes are dead, and its successor could never prove anything again |
+| Hand the proof on in heartbeats | On paper. It leaves out the seconds without a controller, in which changes are still acknowledged |
+| **The proof holds while two of etcd's processes run on** (da8ccf5) | Chosen. Nobody can put a copy under a running process. It costs one key and one number in each heartbeat |
+
+Within a term the check is cheaper. A copy from before the last pulse lacks that pulse, and a later one must hold an
+election before it serves, which changes raft's term.
+
+Our first version of the key held only the runs that the new controller could see. That dropped a frozen member, and
+freezing the next one then closed the names. The key now keeps one run for each node.
+
+## A node with old disks
+
+We wanted such a node to stay out of the vote until it had caught up. But it cannot tell an old disk from a restart, so
+every restarted node would have to wait, and a full restart with one node dead would close the cluster. So a marker is synced
+on three nodes and not two, and a reader who misses one keeper also asks the node that would have stood in for it. One silent
+and one forgetful node then leave one that knows. etcd's members, which do vote, [already stay out](catalog-members.md).
+
+The price is availability in one case: a full restart with two nodes missing. Nothing that runs can then tell it from a
+roll-back, and only an operator can say that the nodes are gone.
+
+## Freeing what nothing mentions
+
+A segment's name has a hash and not its scan's name, so no marker can say that it is dead. Keeping a list of dead ids in each
+marker would grow for ever, and miss ingests that never committed. We use the negative proof: every node answers, and no
+marker names it. That would wipe the disks if the notes were lost with the catalog, so a note of its own, the seal, must
+have survived too.
+
+## What the simulation found
+
+Schedules that lose the catalog used to disturb only one node. With that limit lifted, and no operator to discard data, the
+new code broke three times in the first 4,500 or so schedules.
+
+| Bug | Fix |
+|---|---|
+| A wiped node started first, beside an empty catalog, and took the cluster for new. The release has this too | It needs a second node, and asks two for their rosters |
+| A commit's marker arrived after the catalog was lost and its data swept, and revived a version with no data | A sweep leaves a time on every node. An older change must pass through the catalog again |
+| The catalog was lost, swept and then put back from a copy, and a slow client committed the swept ingest | The sweep leaves the ids too |
+
+One old story was wrong. It killed a node and at once counted the orders that it was owed, but a controller that has not
+yet noticed may announce a move to it. The story now waits 2 s, and its count is still exact.
