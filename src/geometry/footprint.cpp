@@ -80,13 +80,21 @@ HWY_INLINE BrickSet within(const std::int16_t* depths, BrickDepths::Reach reach)
   return set;
 }
 
-// Returns the count of bricks and of lines.
-std::pair<std::size_t, std::size_t> list_lines(VoxelType type, const BrickSet& set, const std::byte* extent,
-                                               std::uint16_t* const start) {
+// Fetching neighbouring lines in turn sets the CPU's own prefetchers fetching more that no one wants.
+HWY_INLINE std::size_t scatter(std::span<std::uint16_t> lines, std::uint16_t* out) {
+  alignas(16) static constexpr Block kApart{0, 1, 8, 9, 4, 5, 12, 13, 2, 3, 10, 11, 6, 7, 14, 15};
+  hn::StoreU(hn::Set(kU16, kBricks), kU16, lines.data() + lines.size());
+  for (std::size_t at = 0; at < lines.size(); at += kWordLanes)
+    hn::StoreU(shuffle(hn::LoadU(kU8, as_u8(&lines[at])), kApart), kU8, as_u8(out + at));
+  return (lines.size() + 7) / 8 * 8;
+}
+
+void list_lines(VoxelType type, const BrickSet& set, const std::byte* extent, Footprint::Lists& lists) {
+  std::uint16_t* const start = lists.rising.data();
   std::uint16_t* out = start;
   for (std::size_t channel = 0; channel < channel_count(type); ++channel)
     out = append_bricks(set, channel * kChannelLines, out);
-  const std::size_t bricks = (out - start) / channel_count(type);
+  lists.bricks = (out - start) / channel_count(type);
   std::size_t high_line = channel_count(type) * kChannelLines;
   for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
     HWY_UNROLL(8)
@@ -101,13 +109,12 @@ std::pair<std::size_t, std::size_t> list_lines(VoxelType type, const BrickSet& s
       high_line += std::popcount(wide);
     }
   }
-  return {bricks, out - start};
+  lists.lines = scatter({start, out}, lists.scattered.data());
 }
 
-std::pair<std::size_t, std::size_t> list_within(VoxelType type, const std::int16_t* depths,
-                                                BrickDepths::Reach reach, const std::byte* extent,
-                                                std::uint16_t* out) {
-  return list_lines(type, within(depths, reach), extent, out);
+void list_within(VoxelType type, const std::int16_t* depths, BrickDepths::Reach reach,
+                 const std::byte* extent, Footprint::Lists& lists) {
+  list_lines(type, within(depths, reach), extent, lists);
 }
 
 }  // namespace microtome::geometry::HWY_NAMESPACE
@@ -155,8 +162,7 @@ BrickDepths::Reach BrickDepths::reach(const Plane& plane, const Dims& cell) cons
 
 void Footprint::find(VoxelType type, const BrickDepths& depths, BrickDepths::Reach reach,
                      const std::byte* extent) {
-  std::tie(bricks_, lines_) =
-      HWY_DYNAMIC_DISPATCH(list_within)(type, depths.data(), reach, extent, numbers_.data());
+  HWY_DYNAMIC_DISPATCH(list_within)(type, depths.data(), reach, extent, lists_);
 }
 
 void Footprint::find(const Plane& plane, const Dims& cell, std::int32_t k,
@@ -177,7 +183,7 @@ void Footprint::find(const Plane& plane, const Dims& cell, std::int32_t k,
       marks[brick / 64] |= std::uint64_t{1} << (brick % 64);
     }
   }
-  std::tie(bricks_, lines_) = HWY_DYNAMIC_DISPATCH(list_lines)(plane.type, marks, extent, numbers_.data());
+  HWY_DYNAMIC_DISPATCH(list_lines)(plane.type, marks, extent, lists_);
 }
 
 }  // namespace microtome::geometry

@@ -44,19 +44,27 @@ class Footprint {
             const std::byte* extent);
 
   // In rising order.
-  [[nodiscard]] std::span<const std::uint16_t> bricks() const { return {numbers_.data(), bricks_}; }
-  [[nodiscard]] std::span<const std::uint16_t> lines() const { return {numbers_.data(), lines_}; }
+  [[nodiscard]] std::span<const std::uint16_t> bricks() const {
+    return {lists_.rising.data(), lists_.bricks};
+  }
+  // In the order to fetch them.
+  [[nodiscard]] std::span<const std::uint16_t> lines() const {
+    return {lists_.scattered.data(), lists_.lines};
+  }
+
+  // Numbers of lines. A brick's number is also that of its line in the first channel.
+  struct Lists {
+    std::array<std::uint16_t, kMaxPackedLines + 64> rising;
+    std::array<std::uint16_t, kMaxPackedLines + 64> scattered;
+    std::size_t bricks = 0;
+    std::size_t lines = 0;
+  };
 
  private:
-  // A brick's number is also that of its line in the first channel.
-  std::array<std::uint16_t, kMaxPackedLines + 64> numbers_;
-  std::size_t bricks_ = 0;
-  std::size_t lines_ = 0;
+  Lists lists_;
 };
 
-// Lines of a later tile, which the kernel prefetches a few at a time between its own steps. They go all the
-// way to the first-level cache: a miss there would set the CPU's own prefetchers fetching lines that no one
-// wants.
+// Lines of a later tile, which the kernel prefetches a few at a time between its own steps.
 struct Prefetches {
   const std::byte* extent = nullptr;
   std::span<const std::uint16_t> lines;
