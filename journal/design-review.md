@@ -46,3 +46,39 @@ Still open: after a rebuild of the catalog or a node's roll-back, dead versions 
 
 Can one loss refuse an open for lack of marker keepers? No: an open needs all of them but one. On five nodes, 30 opens
 made straight after freezing or killing each node in turn all succeeded at the first try, the slowest in 0.6 s.
+
+## A second reading
+
+By a reader who had not seen the code, starting from the README, with the ingest, export and format code read line by line.
+
+| Question | Finding | Done |
+|---|---|---|
+| Where is the slice graph? | Found from the architecture page at once. Its header lists the four operations, and says where the leaf is | |
+| A file format in one place? | Nearly: one new file, two declarations and a row. The order of the rows matters, so a table beats self-registration | The page now names all three |
+| An operation in one place? | On the client, yes. On the nodes, still the three places above | |
+| Is each file one job? | `export.cpp` held both the graph and its leaf | The leaf is `client/box_reader` |
+| Written twice? | None of the 15 matches by shape is real. Reading found two: TIFF had its own loop for strided reads, and `formats` and `bench` each have a `parallel_for` | The first now uses `formats/dense` |
+| Dead? | The benchmarks of the readers alone, of transfers and of Python overlapped | One benchmark of [every feature](../docs/feature-performance.md) |
+
+### As a new user
+
+`./run demo` and `./run package` worked in a bare Debian 12 root. The `.deb` was then installed in three `systemd-nspawn`
+containers on a private network. A cluster made there outlasted an upgrade in place, a killed etcd, a killed node and a reboot of all
+three, and one node was then moved to the archive.
+
+| Tripped over | Done |
+|---|---|
+| The documented `sudo -u microtome microtome join` could neither read the join file nor make the disks' folders | `join --user` |
+| No page said how to start the gateway's service, and its folder did not exist | [Packages](../docs/packages.md), and the `.deb` makes it |
+| That service could read a node's keys | Its unit hides them |
+
+### What the readers assumed
+
+131 variants of NRRD headers, Zarr metadata and a client file, as editors and other systems might save them, each gave the right
+scan or a refusal. Reading the code found three wrong results that they did not.
+
+| Assumption | Checked against | Done |
+|---|---|---|
+| An OME-TIFF's pages follow its `DimensionOrder` | tifffile, which obeys `TiffData` | So do we. Such a file used to give shuffled planes, with no doubt |
+| A Modality LUT needs only a doubt | DICOM PS3.3's LUT Descriptor, and pydicom | It is applied. Real values used to be wrong |
+| A NRRD vector may have any length | Its space's number of axes | `(0,5,0,0)`, with a decimal comma, used to be read as (0, 5, 0). It is refused |

@@ -30,10 +30,13 @@ while seven slices wait.
 ## Speed
 
 Slices use `slice_async` and wait on a future, so Ctrl-C needs no extra thread. Other calls block in C++, and run on
-a thread of their own while the caller polls for signals. The figures are in `docs/python.md`.
+a thread of their own while the caller polls for signals. The figures are in `docs/feature-performance.md`.
 
 The first comparison had Python 14 to 24% behind C++, a whole millisecond on a peak slice, though the calling
 thread spends only 23 µs on a slice. Our guess was that a `for` loop holds the last image, so the next one merges
 into a colder buffer. That was wrong: dropping each image first gave −2 to +12%, but the unchanged loop then gave
 −4 to +9%. C++ itself moved from 5.5 to 7.5 ms between the runs. The differences between runs are larger than the
 binding's cost, and we did not find their cause; where the kernel puts the two clients' threads is the next suspect.
+
+That suspect fits what came next. With new clients for each of 16 pairs of turns, single pairs still differ by a quarter either
+way, but the medians are within 10%. One long-lived pair of clients had measured one draw of that lottery.

@@ -1,7 +1,7 @@
 # Reading files on all cores within a budget
 
 **Problem.** Ingest should run at twice the rate at which SimpleITK only reads a DICOM or TIFF series, and no slower
-for one gzip stream, in 1 GB whatever the depth. The figures are in `docs/file-formats.md`.
+for one gzip stream, in 1 GB whatever the depth. The figures are in `docs/feature-performance.md`.
 
 **Choices.** The alternatives here were reasoned about, not built.
 
@@ -19,10 +19,10 @@ for one gzip stream, in 1 GB whatever the depth. The figures are in `docs/file-f
 
 **A wrong guess.** We expected decoding to be the limit, and SimpleITK to be easy to beat on every series. It reads
 uncompressed TIFF at 0.9 to 1.4 GB/s, and our ingest of it came to 1.2 and 0.9 times that: a miss. A benchmark of the
-readers alone (`benchmarks/formats/read_bench.cpp`) showed that they deliver over 5 GB/s there, 4 to 6 times SimpleITK.
-Even a plain NIfTI, whose reader costs nothing, ingests at 1.5 GB/s. The limit is what SimpleITK does not do: building
-levels, encoding, and storing two copies on the same 32 cores. More work on the readers cannot close that gap.
+readers alone (`benchmarks/formats/read_bench.cpp` in c6fdf5a) showed that they deliver over 5 GB/s there, 4 to 6 times SimpleITK.
+Even a plain NIfTI, whose reader costs nothing, ingests at 1.5 GB/s. We concluded that the limit was what SimpleITK does not do: building
+levels, encoding, and storing two copies. That was wrong too, and [a profile](ingest-speed.md) doubled the rate.
 
-**Noise.** With other work on the machine the same TIFF ingest ran at 0.3 GB/s. The published rows come from a quiet
+**Noise.** With other work on the machine the same TIFF ingest ran at 0.3 GB/s. The first published rows came from a quiet
 machine, but from one run each: LZW ingesting faster than plain TIFF, and the gzip NIfTI's reader below its own ingest,
 show that differences of a third between rows mean little.

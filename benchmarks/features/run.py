@@ -5,6 +5,7 @@ usage: run.py CLUSTER_DIR FILES_DIR small|deep|wide ingest|export|cut
        run.py CLUSTER_DIR FILES_DIR python
 """
 
+import os
 import shutil
 import statistics
 import sys
@@ -25,6 +26,7 @@ import numpy_model
 from conftest import Cluster
 
 Voxels = NDArray[np.uint16]
+TRANSFER_RUNS = int(os.environ.get("RUNS", 3))  # Of an ingest, an export or a box.
 
 # The scan; a slice; a slab's size and samples; a box.
 SIZES: dict[str, tuple[Triple, tuple[int, int], tuple[int, int], int, Triple]] = {
@@ -100,7 +102,7 @@ def time_ingest(raw: Path, dims: Triple) -> None:
         with new_cluster() as cluster, ExitStack() as stack:
             return kind(cluster, stack).ingest(raw, dims)
 
-    row("Ingest", WAYS, "ingest", ingest, file_crc(raw), 3)
+    row("Ingest", WAYS, "ingest", ingest, file_crc(raw), TRANSFER_RUNS)
 
 
 def time_export(ways: list[Any], raw: Path, volume: Voxels, box: Triple) -> None:
@@ -116,11 +118,11 @@ def time_export(ways: list[Any], raw: Path, volume: Voxels, box: Triple) -> None
         "export",
         lambda way: (fresh(lambda: way.export(out))[0], file_crc(out)),
         file_crc(raw),
-        3,
+        TRANSFER_RUNS,
     )
     start = (7, 11, 13)
     right = zlib.crc32(np.ascontiguousarray(volume[as_index(start, box)]).data)
-    row("Box", ways, "box", lambda way: fresh(lambda: way.box(start, box, out)), right, 3)
+    row("Box", ways, "box", lambda way: fresh(lambda: way.box(start, box, out)), right, TRANSFER_RUNS)
     out.unlink(missing_ok=True)
 
 

@@ -14,9 +14,6 @@ using dicom::Stack;
 
 constexpr std::string_view kIndexClass = "1.2.840.10008.1.3.10";
 
-// A frame's working memory, as a multiple of its pixels: OpenJPEG holds them twice, as 32-bit numbers.
-constexpr std::size_t kCompressedScratchPerSample = 10;
-
 bool named_as_dicom(const Path& path) { return has_extension(path, ".dcm") || has_extension(path, ".ima"); }
 
 Result<std::vector<Path>> files_in(const Path& path) {
@@ -210,9 +207,8 @@ Result<> read_planes(const Opening& opening, std::vector<Frame> slices, std::vec
                      Reader& reader) {
   const dicom::Image& image = *slices.front().image;
   const std::size_t samples = image.raster.pixels() * image.raster.samples;
-  const std::size_t scratch_bytes = image.raster.bytes() +
-                                    (image.storage.encapsulated ? samples * kCompressedScratchPerSample : 0) +
-                                    (opening.options.resample ? samples * sample_bytes(reader.sample) : 0);
+  const std::size_t scratch_bytes =
+      decoding_bytes(image) + (opening.options.resample ? samples * sample_bytes(reader.sample) : 0);
   return read_by_planes(opening, reader, scratch_bytes,
                         [slices = std::move(slices), planes = std::move(planes), sample = reader.sample,
                          decode = reader.computed ? decode_real : dicom::decode_frame](

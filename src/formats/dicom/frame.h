@@ -78,6 +78,8 @@ Result<std::vector<Frame>> unpack_mosaic(const Frame& whole, const Attributes& a
 // The type that `decode_frame` gives. Fails if the encoding cannot be read.
 Result<Sample> stored_sample(const Image& image);
 bool is_lossy(const Image& image);
+// The working memory of `decode_frame`.
+std::size_t decoding_bytes(const Image& image);
 // Whether two frames can be read and have the same bytes.
 bool same_pixels(const Frame& a, const Frame& b);
 

@@ -169,6 +169,13 @@ Result<> decode_whole(const Frame& frame, std::span<std::byte> out) {
 
 bool is_lossy(const Image& image) { return syntax_of(image) != nullptr && syntax_of(image)->lossy; }
 
+// OpenJPEG holds the samples twice, as 32-bit numbers. The other decoders hold at most 16-bit coefficients.
+std::size_t decoding_bytes(const Image& image) {
+  Decoder* const decode = syntax_of(image) != nullptr ? syntax_of(image)->decode : nullptr;
+  const std::size_t per_sample = decode == nullptr ? 0 : decode == decode_jpeg_2000 ? 10 : 2;
+  return image.raster.bytes() + (image.raster.pixels() * image.raster.samples * per_sample);
+}
+
 bool same_pixels(const Frame& a, const Frame& b) {
   const Result<Bytes> first = read_fragments(a.image->storage, a.fragments);
   const Result<Bytes> second = read_fragments(b.image->storage, b.fragments);

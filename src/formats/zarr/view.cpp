@@ -13,6 +13,7 @@ namespace {
 // Ingest asks for boxes this deep. Thinner chunks would be decoded again for every box, so they are
 // read as whole planes instead.
 constexpr std::uint64_t kBoxDepth = 32;
+constexpr std::size_t kThreadsPerBox = 4;
 
 // Thread-safe. Half of the memory is for chunks that are kept, and half for those in use.
 class ChunkReader {
@@ -29,8 +30,8 @@ class ChunkReader {
     std::size_t count = 1;
     for (std::size_t axis = 0; axis < first.size(); ++axis) count *= last[axis] - first[axis] + 1;
     // Boxes that share chunks start at different ones, and so decode them in parallel.
-    const std::size_t turn = threads == 1 ? turn_++ : 0;
-    return parallel_for(count, threads, [&](std::size_t number) -> Result<> {
+    const std::size_t turn = threads == kThreadsPerBox ? turn_++ : 0;
+    return parallel_for(pool_, count, threads, [&](std::size_t number) -> Result<> {
       Shape position = first;
       for (std::size_t axis = first.size(), rest = (number + turn) % count; axis-- > 0;) {
         position[axis] += rest % (last[axis] - first[axis] + 1);
@@ -111,6 +112,7 @@ class ChunkReader {
   std::mutex mutex_;
   std::map<Shape, std::shared_ptr<Entry>> kept_;
   std::deque<Shape> oldest_first_;
+  Pool pool_{all_cores()};
 };
 
 }  // namespace
@@ -144,9 +146,10 @@ Result<> read_view(const Opening& opening, View view, Reader& reader) {
   reader.access = thin ? Access::planes_in_order : Access::any_box;
   reader.read = [chunks = std::make_shared<ChunkReader>(std::move(view), budget), thin,
                  dims = reader.volume.dims](const Box& box, std::span<std::byte> voxels) {
-    // Smaller boxes come from many threads already.
+    // Smaller boxes come from several threads already.
     const bool whole_planes = box.size[0] == dims[0] && box.size[1] == dims[1];
-    return chunks->read(box, voxels, thin || (whole_planes && voxels.size() > 16 * kMiB) ? all_cores() : 1);
+    return chunks->read(box, voxels,
+                        thin || (whole_planes && voxels.size() > 16 * kMiB) ? all_cores() : kThreadsPerBox);
   };
   return {};
 }
