@@ -39,7 +39,8 @@ Result<Json> read_metadata(const Path& file);
 Result<Array> read_array(const Path& folder);
 
 // The chunk with these grid coordinates, decoded and little-endian. Empty if it is absent. Thread-safe.
-Result<Bytes> read_chunk(const Array& array, const Shape& position);
+// It uses the memory of `room`, if it can.
+Result<Bytes> read_chunk(const Array& array, const Shape& position, Bytes room);
 
 // How many chunks exist with grid coordinates from `first` to `last`. Takes time only for those that do.
 Result<std::uint64_t> count_chunks(const Array& array, const Shape& first, const Shape& last);

@@ -56,16 +56,21 @@ std::int64_t decompress(Codec codec, std::span<std::byte> in, std::span<std::byt
   return ok ? std::int64_t{state->total_out} : -1;
 }
 
-Result<Bytes> decode_chunk(const Array& array, const InputFile& file, const Range& range) {
+Result<Bytes> decode_chunk(const Array& array, const InputFile& file, const Range& range, Bytes room) {
   const std::size_t size = array.chunk_bytes();
   if (range.bytes > size + size / 8 + 4096) return refuse(file.path(), "is too large for one chunk");
-  Bytes bytes = MT_TRY(file.read(range.offset, range.bytes));
+  const bool compressed =
+      std::ranges::any_of(array.codecs, [](Codec codec) { return codec != Codec::crc32c; });
+  Bytes bytes = compressed ? Bytes() : std::exchange(room, {});
+  bytes.resize(range.bytes);
+  MT_TRY(file.read(range.offset, bytes.span()));
   for (auto codec = array.codecs.rbegin(); codec != array.codecs.rend(); ++codec) {
     if (*codec == Codec::crc32c) {
       if (!strip_checksum(bytes)) return refuse(file.path(), "is damaged: a chunk fails its checksum");
       continue;
     }
-    Bytes decoded(size + 64);
+    Bytes decoded = std::exchange(room, {});
+    decoded.resize(size + 64);
     const std::int64_t count = decompress(*codec, bytes.span(), decoded.span());
     if (count < 0) return refuse(file.path(), "is damaged or truncated: a chunk does not decompress");
     decoded.resize(count);
@@ -128,7 +133,7 @@ std::string key_text(const Array& array, const Shape& key) {
 
 }  // namespace
 
-Result<Bytes> read_chunk(const Array& array, const Shape& position) {
+Result<Bytes> read_chunk(const Array& array, const Shape& position, Bytes room) {
   Shape key(position.size());
   std::uint64_t slot = 0;
   for (std::size_t axis = 0; axis < key.size(); ++axis) {
@@ -143,7 +148,7 @@ Result<Bytes> read_chunk(const Array& array, const Shape& position) {
     MT_TRY(file.read(MT_TRY(index_offset(array, file)) + slot * sizeof range,
                      std::as_writable_bytes(std::span(&range, 1))));
   }
-  return range.absent() ? Bytes() : decode_chunk(array, file, range);
+  return range.absent() ? Bytes() : decode_chunk(array, file, range, std::move(room));
 }
 
 Result<std::uint64_t> count_chunks(const Array& array, const Shape& first, const Shape& last) try {

@@ -39,7 +39,7 @@ class ChunkReader {
       }
       const flow::Window::Credit credit = in_use_.take(2 * view_.array.chunk_bytes());
       const std::shared_ptr<Entry> entry = find(position);
-      std::call_once(entry->once, [&] { entry->chunk = read_chunk(view_.array, position); });
+      std::call_once(entry->once, [&] { entry->chunk = read_chunk(view_.array, position, take_spare()); });
       if (!entry->chunk) return std::unexpected(entry->chunk.error());
       copy(position, entry->chunk->view(), box, voxels);
       return {};
@@ -48,9 +48,25 @@ class ChunkReader {
 
  private:
   struct Entry {
+    explicit Entry(ChunkReader& reader) : owner(reader) {}
+    ~Entry() {
+      const std::scoped_lock lock(owner.spare_mutex_);
+      if (chunk && !chunk->empty()) owner.spare_.push_back(std::move(*chunk));
+    }
+
+    ChunkReader& owner;
     std::once_flag once;
     Result<Bytes> chunk;
   };
+
+  Bytes take_spare() {
+    const std::scoped_lock lock(spare_mutex_);
+    if (spare_.empty()) return {};
+    Bytes spare = std::move(spare_.back());
+    spare_.pop_back();
+    spare.clear();
+    return spare;
+  }
 
   std::shared_ptr<Entry> find(const Shape& position) {
     const std::scoped_lock lock(mutex_);
@@ -60,7 +76,7 @@ class ChunkReader {
       oldest_first_.pop_front();
     }
     oldest_first_.push_back(position);
-    return kept_[position] = std::make_shared<Entry>();
+    return kept_[position] = std::make_shared<Entry>(*this);
   }
 
   // Copies what the chunk and the box share. An absent chunk is the fill value with strides of zero.
@@ -109,6 +125,10 @@ class ChunkReader {
   Bytes fill_;
   flow::Window in_use_;
   std::atomic<std::size_t> turn_ = 0;
+  // The memory of dropped chunks. If it were freed, each thread's heap would keep its own peak, and
+  // together they would pass the budget.
+  std::mutex spare_mutex_;
+  std::vector<Bytes> spare_;
   std::mutex mutex_;
   std::map<Shape, std::shared_ptr<Entry>> kept_;
   std::deque<Shape> oldest_first_;
