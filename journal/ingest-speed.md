@@ -37,6 +37,14 @@ Nobody had tried a scan 8,000 voxels wide. Export cut its rows in two to keep bl
 of a row, under the file's lock: 5.1 s for 3.5 GB. Blocks of whole rows take 1.5 to 1.9 s. Reserving the file's space first
 took only the first figure to 4.3 s, and was dropped. Smaller blocks did nothing for small scans.
 
+## Large planes
+
+| Input | Found | Done |
+|---|---|---|
+| Lossless JPEG, 1531 × 1187 | 670 MB/s on 10 threads, because each was charged the memory of JPEG 2000 | 1,335 MB/s |
+| Sharded zstd Zarr | 619 MB/s. A layer of chunks outgrows the cache, so each is decoded about three times, and ingest now has only 8 threads | Four threads decode each box: 1,416 MB/s. The repeated decoding remains |
+| Blosc Zarr | That took the peak to 1,100 MB, past the budget. We blamed the raised threshold, but an eighth of it still gave 992 MB: each thread's heap kept its own peak of chunks | Dropped chunks are reused: 768 MB |
+
 ## An export's 2 s
 
 An export failed only when it came to an extent with no holder. In a group of 256 nodes, two lost nodes share one extent in
