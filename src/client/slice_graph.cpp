@@ -11,7 +11,8 @@ SliceJob::SliceJob(std::shared_ptr<const OpenVersion> version, const SliceReques
   order = order_for(version_->record, wire::Leaf::cut);
   order.request = request;
   order.trace = traced;
-  answer_bytes = cut_.tile_samples() * voxel_bytes(order.shape.type);
+  answer_bytes =
+      std::min(cut_.tile_samples() * voxel_bytes(order.shape.type), geometry::extent_bytes(order.shape.type));
 }
 
 std::vector<ExtentId> SliceJob::split() {

@@ -131,7 +131,8 @@ std::uint32_t Cut::tile_samples() const {
   const double side = std::sqrt(pixels);
   const double samples =
       std::min<double>(side, plane_.width) * std::min<double>(side, plane_.height) * plane_.planes;
-  return static_cast<std::uint32_t>(std::clamp<double>(samples, 1, kExtentVoxels));
+  return static_cast<std::uint32_t>(
+      std::clamp<double>(samples, 1, plane_.planes > 1 ? kMaxSlabTileSamples : kExtentVoxels));
 }
 
 void Cut::cut_tiles(std::span<const ExtentView> extents, Bytes& out) const {

@@ -41,7 +41,7 @@ class Cut {
   [[nodiscard]] std::vector<ExtentId> plan() const;
   // Whether the extent owns a sample. Exact, and safe for any number.
   [[nodiscard]] bool needs(ExtentId extent) const;
-  // Samples in a typical tile: the unit of credit and of fair scheduling. Between 1 and 32^3.
+  // Samples that a node takes for a typical tile: the unit of fair scheduling. At least 1.
   [[nodiscard]] std::uint32_t tile_samples() const;
 
   // Appends a TileHeader and a coded tile for each extent, in their order. Safe for any extent number.

@@ -1,4 +1,4 @@
-// The kernel: the values of a list of pixels, from one decoded extent.
+// The kernel: the values of a list of pixels, from one packed extent.
 #pragma once
 
 #include <cstddef>

@@ -8,7 +8,6 @@
 namespace microtome::geometry {
 namespace {
 
-constexpr std::size_t kMaxSlabTileSamples = 8 * kExtentVoxels;
 constexpr std::int32_t kMaxLayerRows = 256;
 
 }  // namespace

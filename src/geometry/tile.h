@@ -9,6 +9,8 @@
 
 namespace microtome::geometry {
 
+inline constexpr std::size_t kMaxSlabTileSamples = 8 * kExtentVoxels;
+
 enum class TileForm : std::uint8_t {
   empty,     // No bytes: the extent owns no sample.
   values,    // A slice's pixels: the code of each channel.

@@ -141,6 +141,15 @@ TEST(Cut, IsExactAtTheLimitsOfItsInputs) {
   }
 }
 
+TEST(Cut, ChargesAZoomedSlabForEverySample) {
+  SliceRequest slab{.u = {0.4, 0, 0}, .v = {0, 0.4, 0}, .width = 900, .height = 900};
+  const std::uint32_t one_plane = Cut::make(kSmall, slab).value().tile_samples();
+  slab.slab = SlabMode::max;
+  slab.samples = 32;
+  slab.w = {0, 0, 1};
+  EXPECT_GT(Cut::make(kSmall, slab).value().tile_samples(), 15 * one_plane);
+}
+
 TEST(Cut, GivesAnEmptyTileForAnyOtherExtent) {
   const Cut cut = Cut::make(kSmall, kOblique).value();
   Bytes blob;
