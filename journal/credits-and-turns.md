@@ -30,3 +30,12 @@ Cutting happens on the connection's own network thread, with no hand-off.
 A request on 24 nodes misses about 19 extents on each. Sending each tile as its read ended would be 450 more system calls
 a slice at both ends. Finished reads wait until the session's others end, or 96 are ready, or 4 ms pass. That was reasoned
 from the cost of a send, not compared.
+
+## One reply for a short ask
+
+With 240 nodes an ask is 33 extents and 18 KB, and usually one or two of them are not cached. The node sent the cached tiles at once and
+the rest in a second message, which made 4.9 TCP segments for each node and slice, where 3 is the least. A reply under 48 KiB now waits
+up to 4 ms for its reads (a35c3c4). The slice needs those reads anyway, so only the overlap of a few microseconds of merging is lost. We did not
+count the segments again.
+
+A zoomed slab's tile may hold eight times an extent's samples, but was charged for one, so its turns were up to eight times too long. It is now charged in full.

@@ -1,5 +1,7 @@
 # The kernel
 
+This is the kernel up to commit c6fdf5a, which read beams in place. [bricks.md](bricks.md) continues from it.
+
 ## The aim
 
 2 ns a pixel to plan, cut and code, and 0.5 to merge, with all cores busy; and at worst 4 to extract. We reached the first

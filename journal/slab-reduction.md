@@ -39,3 +39,5 @@ against 1.28), so it is used only from 14 samples a line.
 
 Walking each pixel's samples in a register was estimated and not built. It would save the lists and the accumulators, but
 waste about 30% of its lanes, because neighbouring pixels cross an extent by different lengths.
+
+Quads were removed in a35c3c4. Every tile is now unpacked once into a sheet, which makes slabs faster still: see [bricks.md](bricks.md).

@@ -1,5 +1,7 @@
 # The order of voxels in memory
 
+Extents were in this order up to commit c6fdf5a. [bricks.md](bricks.md) tells what replaced it, and why.
+
 ## The problem
 
 A peak slice reads a thin sheet from each of 8,300 extents, and none of them is in the CPU's cache. An early probe took
