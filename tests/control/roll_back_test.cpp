@@ -152,6 +152,19 @@ TEST(SoundCatalog, IsStillKnownToBeSoundWhenTheControllerDiesWithOthers) {
   });
 }
 
+TEST(SoundCatalog, AcknowledgesNothingThatOnlyOneNodeHasMarked) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    const auto pending = stage.directory().begin_ingest("a", false).value();
+    EXPECT_TRUE(stage.world.upload(pending, small_scan()));
+    const NodeId last = controller(stage);
+    for (NodeId node = 0; node < 4; ++node) {
+      if (node != last) stage.world.kill(node);
+    }
+    EXPECT_EQ(code_of(stage.directory().commit_ingest(pending, small_scan())), Code::unavailable);
+  });
+}
+
 TEST(SoundCatalog, ServesEveryNameAtOnceAsControllersAreLostOneAfterAnother) {
   play(6, [](Stage& stage) {
     stage.start_all();
