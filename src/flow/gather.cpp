@@ -400,7 +400,8 @@ void Gather::tick(Time now, bool listening) {
     // Nodes serve a client's jobs in order, so one is not stalled while it, or an older one, is answered.
     if (id >= oldest_answered_) run->stalled_for = {};
     if (run->outcome) continue;
-    watch_tail(id, *run, listened);
+    watch_tail(id, *run,
+               listening ? passed : Duration{});  // Nodes that lag together look like a crowded link.
     watch_stalled(*run, listened);
   }
   oldest_answered_ = std::numeric_limits<JobId>::max();

@@ -12,25 +12,25 @@ namespace microtome::flow {
 // One job's watch on its last nodes.
 class Tail {
  public:
-  // `waited` has passed, and `owing` of the `asked` nodes have not finished. True once, when the
-  // last few have lagged for longer than a queue on the client's own link could explain.
+  // `waited` has passed, and `owing` of the `asked` nodes have not finished. True once, when most have
+  // finished and then none has for longer than a queue on the client's own link could explain.
   bool lags(Duration waited, std::size_t owing, std::size_t asked) {
-    if (owing == 0 || owing > asked / kNodesPerStraggler) {
+    if (std::exchange(owing_, owing) != owing) {
       head_ += waited + std::exchange(tail_, {});
       return false;
     }
-    // The time since the last look may have gone on the others.
-    (std::exchange(seen_, true) ? tail_ : head_) += waited;
-    return tail_ >= std::max(kLeastLag, head_ / 4) && !std::exchange(reported_, true);
+    tail_ += waited;
+    const bool few = asked >= kLeastAsked && owing > 0 && owing <= asked / 4;
+    return few && tail_ >= std::max(kLeastLag, head_ / 4) && !std::exchange(reported_, true);
   }
 
  private:
-  static constexpr std::size_t kNodesPerStraggler = 16;
+  static constexpr std::size_t kLeastAsked = 16;
   static constexpr Duration kLeastLag = 10ms;
 
-  Duration head_{};
+  Duration head_{};  // Until a node last finished.
   Duration tail_{};
-  bool seen_ = false;
+  std::size_t owing_ = 0;
   bool reported_ = false;
 };
 
@@ -46,7 +46,7 @@ class HedgeRation {
 
  private:
   static constexpr std::size_t kAnswersPerExtent = 64;
-  static constexpr std::size_t kMostSaved = 2048 * kAnswersPerExtent;
+  static constexpr std::size_t kMostSaved = 4096 * kAnswersPerExtent;
 
   std::size_t saved_ = kMostSaved;
 };

@@ -51,6 +51,19 @@ TEST(Gather, AStragglerIsCoveredBeforeItCountsAsSilentAndThenLeft) {
   EXPECT_EQ(cluster->nodes[3].asked, 0);
 }
 
+TEST(Gather, ARackThatLagsIsCovered) {
+  const auto cluster = warm_cluster(240, 24 * kMiB);
+  std::set<NodeId> rack;
+  for (NodeId id = 0; id < 30; ++id) rack.insert(id);
+  for (const NodeId id : rack) cluster->nodes[id].frozen = true;
+  const auto record = cluster->start(0, 8000).second;
+  cluster->run_for(50ms);
+  const auto elsewhere = std::ranges::count_if(record->extents, [&](ExtentId extent) {
+    return !std::ranges::all_of(cluster->holders(extent), [&](NodeId id) { return rack.contains(id); });
+  });
+  EXPECT_EQ(record->merges.size(), elsewhere);
+}
+
 TEST(Gather, NodesThatAreAlwaysSlowAreCoveredWithinARation) {
   const auto cluster = warm_cluster(240, 24 * kMiB);
   for (NodeId id = 0; id < 12; ++id) cluster->nodes[id].read_time = 2ms;
@@ -62,7 +75,7 @@ TEST(Gather, NodesThatAreAlwaysSlowAreCoveredWithinARation) {
     repeated += record->stats.moved_extents;
   }
   EXPECT_GT(repeated, 4000);
-  EXPECT_LE(repeated, 2048 + (60 * 8000 / 64));
+  EXPECT_LE(repeated, 4096 + (60 * 8000 / 64));
 }
 
 TEST(Gather, BusyDisksAreOverloadedAndNotUnavailable) {
