@@ -1,16 +1,19 @@
-"""Times VTK's vtkImageReslice beside Microtome's kernel, on one thread, with the volume in RAM.
+"""Times VTK's vtkImageReslice beside Microtome's kernel, with the volume in RAM.
 
     micromamba create -y -p peers-vtk -c conda-forge vtk-base numpy
-    peers-vtk/bin/python benchmarks/peers/vtk.py build/benchmarks/kernel_bench
+    peers-vtk/bin/python benchmarks/peers/vtk.py build/benchmarks/kernel_bench [--cores N]
 
 Both cut 1024 x 1024 trilinear slices and 32-sample maximum slabs of 16-bit voxels, one voxel a pixel,
-in random orientations, wholly inside the volume. It needs 7 GB of memory.
+in random orientations, wholly inside the volume. Each core cuts slices of its own. It needs 7 GB of memory.
 """
 
 import argparse
+import multiprocessing
 import statistics
 import subprocess
 import time
+from concurrent.futures import ProcessPoolExecutor
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
@@ -24,17 +27,19 @@ PIXELS = 1024
 SLAB_SAMPLES = 32
 
 
-def make_volume(random: np.random.Generator) -> Any:
-    sheet = random.integers(1, 4096, SIDE * SIDE, dtype=np.uint16)
+@cache
+def shared_volume() -> Any:
+    sheet = np.random.default_rng(1).integers(1, 4096, SIDE * SIDE, dtype=np.uint16)
     volume = vtkImageData()
     volume.SetDimensions(SIDE, SIDE, SIDE)
     volume.GetPointData().SetScalars(numpy_to_vtk(np.tile(sheet, SIDE)))
     return volume
 
 
-def vtk_cpu_ms(volume: Any, samples: int, turns: int, random: np.random.Generator) -> float:
+def vtk_cpu_ms(samples: int, turns: int, seed: int) -> float:
+    random = np.random.default_rng(seed)
     reslice = vtkImageReslice()
-    reslice.SetInputData(volume)
+    reslice.SetInputData(shared_volume())
     reslice.SetEnableSMP(False)
     reslice.SetNumberOfThreads(1)
     reslice.SetInterpolationModeToLinear()
@@ -56,9 +61,9 @@ def vtk_cpu_ms(volume: Any, samples: int, turns: int, random: np.random.Generato
     return 1000 * statistics.mean(times)
 
 
-def microtome_cpu_ms(kernel_bench: str, case: str) -> tuple[float, float]:
+def microtome_cpu_ms(kernel_bench: str, case: str, cores: int) -> tuple[float, float]:
     """The time to plan, cut and code; and the time with the client's merge too."""
-    command = [kernel_bench, case, "--seconds", "2", "--pool-mib", "2048"]
+    command = [kernel_bench, case, "--seconds", "2", "--pool-mib", "2048", "--threads", str(cores)]
     row = subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines()[-1]
     plan, cut, _, total = (float(cell) for cell in row.split()[2:6])
     return plan + cut, total
@@ -67,13 +72,14 @@ def microtome_cpu_ms(kernel_bench: str, case: str) -> tuple[float, float]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("kernel_bench", help="the path of the built kernel_bench")
+    parser.add_argument("--cores", type=int, default=1, help="how many to keep busy")
     arguments = parser.parse_args()
     vtkSMPTools.SetBackend("Sequential")
-    random = np.random.default_rng(1)
-    volume = make_volume(random)
+    shared_volume()  # Before the workers fork, so that there is one copy.
     for name, case, samples, turns in (("slice", "1024", 1, 40), ("slab", "slab-max", SLAB_SAMPLES, 6)):
-        theirs = vtk_cpu_ms(volume, samples, turns, random)
-        cut, total = microtome_cpu_ms(arguments.kernel_bench, case)
+        with ProcessPoolExecutor(arguments.cores, multiprocessing.get_context("fork")) as pool:
+            theirs = statistics.mean(pool.map(partial(vtk_cpu_ms, samples, turns), range(arguments.cores)))
+        cut, total = microtome_cpu_ms(arguments.kernel_bench, case, arguments.cores)
         print(
             f"{name}: VTK {vtkVersion.GetVTKVersion()} {theirs:.1f} ms; "
             f"Microtome {cut:.2f} ms ({theirs / cut:.1f} times less), "
