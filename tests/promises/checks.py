@@ -2,12 +2,13 @@
 
 import collections
 import math
+import re
 
 import model
 
 FOLLOW_S = 2  # "About a second", doubled.
 SETTLE_S = 1  # For clients to notice that a fault has ended.
-READS = ("slice", "box", "export", "open")
+READS = ("slice", "box", "export", "open", "ls")
 
 
 class Record:
@@ -105,14 +106,16 @@ def version_numbers_rise_and_never_repeat(record):
 
 
 def unavailable_comes_within_2_s(record):
-    return (op for op in record.reads("unavailable") if op["op"] != "export" and op["end"] - op["start"] > 2)
+    """Listing has no stated limit."""
+    late = (op for op in record.reads("unavailable") if op["end"] - op["start"] > 2)
+    return (op for op in late if op["op"] != "ls")
 
 
 def unavailable_is_justified(record):
-    """Missing extents take two impaired nodes. The catalog's election takes one."""
+    """Missing extents and silent keepers take two impaired nodes. The catalog's election takes one."""
     for op in record.ended:
         if op["status"] == "unavailable":
-            needed = 2 if "extents of" in op["message"] else 1
+            needed = 2 if re.search("extents of|are silent", op["message"]) else 1
             if len(record.impaired(op["start"], op["end"])) < needed:
                 yield op
 

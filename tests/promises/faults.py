@@ -4,9 +4,12 @@ import contextlib
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import network
 import stalled
 from conftest import wait_until
+from workload import NAMES
 
 EVERY_EXTENT = {"origin": [0, 0, 50], "u": [9, 0, 0], "v": [0, 9, 0], "size": [15, 15], "interp": "linear"}
 EVERY_EXTENT |= {"fill": 0, "slab": "mean", "samples": 9, "w": [0, 0, 12]}
@@ -23,7 +26,9 @@ class Faults:
         """Deals from a shuffled deck, so that a long enough run has every kind."""
         kinds = [self.kill_one, self.freeze_one, self.kill_two, self.freeze_two, self.kill_and_freeze]
         kinds += [self.wipe, self.roll_back, self.flip_bits, self.crash_after_ack, self.restart_all]
-        kinds += [self.lose_catalog, self.roll_back_catalog, self.stall_clients]
+        kinds += [self.lose_catalog, self.roll_back_catalog, self.stall_clients, self.stutter]
+        kinds += [self.cut_off_one, self.cut_off_two, self.deafen_one, self.rebuild]
+        kinds += [self.roll_back_catalog_and_a_node, self.roll_back_catalog_behind_silent_nodes]
         deck, deadline = [], time.monotonic() + seconds
         while time.monotonic() < deadline:
             deck = deck or self.rng.sample(kinds, len(kinds))
@@ -49,15 +54,19 @@ class Faults:
     def pick(self, count):
         return self.rng.sample(self.everyone, count)
 
+    def last(self, seconds):
+        end = time.monotonic() + seconds
+        if seconds > 2:  # An open is slow only for the names whose markers the silent nodes keep.
+            with ThreadPoolExecutor(len(NAMES)) as pool:
+                list(pool.map(lambda name: self.workload.slice_command("probe", name, EVERY_EXTENT), NAMES))
+        time.sleep(max(end - time.monotonic(), 0))
+
     def outage(self, kind, killed, frozen):
         """Some outlast the delay after which a node's data is moved."""
         with self.fault(kind, self.pick(killed + frozen)) as nodes:
             self.cluster.pause(*nodes[killed:])
             self.cluster.kill(*nodes[:killed])
-            end = time.monotonic() + self.rng.choice([0.5, 3, 3, 6])
-            if end > time.monotonic() + 2:
-                self.workload.slice_command("probe", "uint16", EVERY_EXTENT)
-            time.sleep(max(end - time.monotonic(), 0))
+            self.last(self.rng.choice([0.5, 3, 3, 6]))
             self.cluster.resume(*nodes[killed:])
 
     def kill_one(self):
@@ -109,17 +118,74 @@ class Faults:
             self.cluster.wipe(*victim)
         self.workload.export(name)
 
-    def lose_catalog(self, old=None):
-        with self.fault("roll back the catalog" if old else "lose the catalog", self.everyone):
-            self.cluster.kill_all()
-            for node in self.everyone:
-                folder = self.cluster.node_dir(node) / "catalog"
-                shutil.rmtree(folder, ignore_errors=True)
-                if old and (old[node] / "catalog").exists():
-                    subprocess.run(["cp", "-a", "--sparse=always", old[node] / "catalog", folder], check=True)
+    def replace_catalog(self, old):
+        self.cluster.kill_all()
+        for node in self.everyone:
+            folder = self.cluster.node_dir(node) / "catalog"
+            shutil.rmtree(folder, ignore_errors=True)
+            if old and (old[node] / "catalog").exists():
+                subprocess.run(["cp", "-a", "--sparse=always", old[node] / "catalog", folder], check=True)
+
+    def lose_catalog(self):
+        with self.fault("lose the catalog", self.everyone):
+            self.replace_catalog(None)
 
     def roll_back_catalog(self):
-        self.lose_catalog(self.old)
+        with self.fault("roll back the catalog", self.everyone):
+            self.replace_catalog(self.old)
+
+    def roll_back_catalog_and_a_node(self):
+        (node,) = self.pick(1)
+        with self.fault(f"roll back the catalog and node {node}", self.everyone):
+            older, newer = self.old[node], self.cluster.snapshot(node)
+            self.replace_catalog(self.old)
+            self.cluster.roll_back(node, older)
+            self.old[node] = newer
+
+    def roll_back_catalog_behind_silent_nodes(self):
+        """The old catalog has a quorum, while up to half of the nodes cannot contradict it."""
+        others = [node for node in self.everyone if not (self.old[node] / "catalog").exists()]
+        silent = self.rng.sample(others, min(len(others), self.rng.randint(2, len(self.everyone) // 2)))
+        with self.fault(f"roll back the catalog without {silent}", self.everyone):
+            self.replace_catalog(self.old)
+            for node in set(self.everyone) - set(silent):
+                network.start(self.cluster, node)
+            time.sleep(12)  # Past the delays for giving up on nodes, and for freeing data.
+
+    def rebuild(self):
+        """It is said to be safe at any time. Requests may be refused meanwhile."""
+        with self.fault("rebuild", self.everyone):
+            self.cluster.run("rebuild", "--discard-unmarked")
+
+    def cut_off(self, count, both_ways=True):
+        nodes = self.pick(count)
+        for node in nodes:
+            with self.fault("restart", [node]):
+                self.cluster.kill(node)
+                network.start(self.cluster, node)
+        with (
+            self.fault("cut off" if both_ways else "deafen", nodes),
+            network.cut(self.cluster, nodes, both_ways),
+        ):
+            self.last(self.rng.choice([3, 6, 9]))
+
+    def cut_off_one(self):
+        self.cut_off(1)
+
+    def cut_off_two(self):
+        self.cut_off(2)
+
+    def deafen_one(self):
+        self.cut_off(1, both_ways=False)
+
+    def stutter(self):
+        """Pauses too short to count as silence. With 16 nodes or more, slices then ask both holders."""
+        with self.fault("stutter", self.pick(1)) as nodes:
+            for _ in range(60):
+                self.cluster.pause(*nodes)
+                time.sleep(self.rng.uniform(0.008, 0.04))
+                self.cluster.resume(*nodes)
+                time.sleep(0.03)
 
     def stall_clients(self):
         with self.fault("stall clients", []), self.staller.stalling(10, stalled.CUT, self.everyone):

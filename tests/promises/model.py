@@ -9,21 +9,46 @@ import numpy as np
 TYPES = {"uint8": "u1", "int16": "<i2", "uint16": "<u2", "float32": "<f4", "rgb8": "u1"}
 NAN = np.uint32(0x7FC00000).view(np.float32)
 ONE = 1 << 24
+TEXTURES = ("noise", "smooth", "edges", "near zero", "near a byte")
 
 
 @functools.lru_cache(maxsize=48)
-def voxels(seed, kind, dims, level=0):
-    """A content, as [z, y, x, channel]. Floats span 60 binary orders, and a few are NaN or infinite."""
+def voxels(seed, kind, dims, texture, level=0):
+    """A content, as [z, y, x, channel]. Float noise spans 60 binary orders, with a few NaN and infinities."""
     if level > 0:
-        return halve(voxels(seed, kind, dims, level - 1))
+        return halve(voxels(seed, kind, dims, texture, level - 1))
     rng = np.random.default_rng(seed)
     shape = (*reversed(dims), 3 if kind == "rgb8" else 1)
+    if texture != "noise":
+        values = textured(rng, shape, texture)
+        if kind != "float32":
+            return values.astype(TYPES[kind])  # Wraps, so the type's limits lie side by side.
+        if texture == "near a byte":  # Both halves of the bits are then near one.
+            return ((0x4000 + values[::-1] % 4096) << 16 | values % 65536).astype("<u4").view("<f4")
+        return values.astype("<f4") / 4
     if kind != "float32":
         limits = np.iinfo(TYPES[kind])
         return rng.integers(limits.min, limits.max, shape, np.dtype(TYPES[kind]), endpoint=True)
     data = np.ldexp(rng.standard_normal(shape, np.float32), rng.integers(-30, 30, shape, np.int8))
     data.flat[rng.integers(0, data.size, 400)] = np.tile(np.float32([NAN, np.inf, -np.inf, 0]), 100)
     return data
+
+
+def textured(rng, shape, texture):
+    """Integers whose neighbours differ by less than a byte's range, by just that, or by more."""
+    z, y, x, channel = np.ogrid[tuple(map(slice, shape))]
+    if texture == "near zero":
+        return rng.integers(-130, 131, shape) >> (x // 20 % 4)
+    if texture == "near a byte":
+        patch = (z // 9 * 77 + y // 11 * 13 + x // 13 + channel) % 256
+        base = rng.choice([0, 1, 255, 256, 32512, 32513, 32640, 32767, 65279, 65280, 65281, 65400], 256)
+        return base[patch] + rng.integers(0, 2, shape) * rng.integers(253, 258, 256)[patch]
+    slopes = rng.uniform(-30, 30, 3)
+    ramp = (slopes[0] * x + slopes[1] * y + slopes[2] * z + 40 * channel).astype(int)
+    smooth = ramp + rng.choice([0, 2000, 32768]) + rng.integers(0, 20, shape)
+    if texture == "smooth":
+        return smooth
+    return smooth + 3001 * ((x + y + z) % 37 < 5) + 20000 * (rng.random(shape) < 0.002)
 
 
 def tidy(values):
@@ -109,6 +134,13 @@ def expected_crc(content, asked):
 
 def crc(data):
     return zlib.crc32(data if isinstance(data, bytes) else data.tobytes())
+
+
+def wide_plane(rng):
+    """A coarse slab through nearly every extent, so that it asks nearly every node."""
+    plane = {"origin": [rng.uniform(0, 9), rng.uniform(0, 9), 50], "u": [20, 0, 0], "v": [0, 20, 0]}
+    plane |= {"size": [7, 7], "interp": "linear", "fill": 0, "w": [0, 0, 24], "samples": 5}
+    return plane | {"slab": rng.choice(["max", "mean", "mean"])}
 
 
 def random_plane(rng):

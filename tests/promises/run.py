@@ -2,6 +2,7 @@
 """Checks the promises from outside, on a real local cluster that fails under load. Run `./run build` first.
 
 The seed fixes the faults, contents and requests, but not their timing. A failed run keeps its folder.
+It runs in a network namespace of its own, so it needs root, `ip` and `nft`.
 """
 
 import argparse
@@ -20,7 +21,11 @@ ROOT = Path(__file__).resolve().parents[2]
 sys.path += [str(ROOT / "tests/system"), str(ROOT / "build/python")]
 
 import checks  # noqa: E402
+import exact  # noqa: E402
+import network  # noqa: E402
 import stalled  # noqa: E402
+import tokens  # noqa: E402
+import upgrade  # noqa: E402
 from conftest import Cluster, wait_until  # noqa: E402
 from faults import Faults  # noqa: E402
 from workload import Workload  # noqa: E402
@@ -43,10 +48,10 @@ def stalled_clients_do_not_slow_others(staller):
         yield f"{beside / alone:.2f} times"
 
 
-def cluster_heals_after_every_fault(faults, seconds):
+def cluster_heals_after_every_fault(faults, story):
     faults.workload.start()
     try:
-        faults.run(seconds)
+        story()
     except AssertionError as error:
         yield str(error)
     finally:
@@ -68,7 +73,7 @@ def scans_survive_a_restart_with_a_node_lost_for_good(faults):
 
 
 def space_is_reclaimed(faults):
-    """A rebuild forgets orders to free data, which is why the operator's command is needed."""
+    """Unaided, whatever orders to free data the faults made the catalog forget."""
     cluster = faults.cluster
     try:
         with faults.fault("none", []):
@@ -76,8 +81,7 @@ def space_is_reclaimed(faults):
         for scan in cluster.json("ls")["scans"]:
             cluster.run("rm", scan["name"])
         wait_until(lambda: cluster.status()["pending_ingests"] == 0, what="abandoning killed ingests")
-        cluster.run("rebuild", "--discard-unmarked")
-        wait_until(lambda: not list(cluster.dir.glob("node-*/disk-*/segments/*")), what="freeing all data")
+        wait_until(lambda: not any(cluster.dir.glob("node-*/disk-*/segments/*")), 60, "freeing all data")
     except AssertionError as error:
         yield str(error)
 
@@ -91,15 +95,27 @@ def judge(check, *args):
 
 
 def check_all(cluster, options):
-    cluster.up("--nodes", 6, "--cache-mb", CACHE_MB, "--threads", 2)
+    if options.upgrade_from:
+        cluster.binary = options.upgrade_from
+    cluster.up("--nodes", options.nodes, "--cache-mb", CACHE_MB, "--threads", 2, *["--tls"] * options.tls)
     cluster.run("settings", "--lost-after-s", 4, "--grace-s", 3, "--abandon-after-s", 8)
     staller = stalled.Staller(cluster)
     passed = [judge(stalled_clients_fit_in_memory, staller)]
+    if options.textures:
+        passed.append(judge(exact.every_texture_is_cut_exactly, cluster, random.Random(options.seed)))
+    if options.tls:
+        passed += [judge(check, cluster) for check in tokens.ALL]
     if options.quiet_machine:
         passed.append(judge(stalled_clients_do_not_slow_others, staller))
     workload = Workload(cluster, options.seed)
     faults = Faults(cluster, workload, staller, random.Random(options.seed))
-    passed.append(judge(cluster_heals_after_every_fault, faults, options.seconds))
+
+    def story():
+        if options.upgrade_from:
+            upgrade.roll(faults, options.all_at_once)
+        faults.run(options.seconds)
+
+    passed.append(judge(cluster_heals_after_every_fault, faults, story))
     if passed[-1]:
         passed.append(judge(scans_survive_a_restart_with_a_node_lost_for_good, faults))
         passed.append(judge(space_is_reclaimed, faults))
@@ -118,7 +134,13 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=90, help="how long the faults go on")
     parser.add_argument("--quiet-machine", action="store_true", help="also judge p99 beside stalled clients")
+    parser.add_argument("--nodes", type=int, default=6, help="slices ask both holders only from 16 up")
+    parser.add_argument("--tls", action="store_true", help="use TLS, and also check tokens and authorities")
+    parser.add_argument("--textures", action="store_true", help="first cut every type and texture of scan")
+    parser.add_argument("--upgrade-from", type=Path, metavar="PROGRAM", help="start with an older release")
+    parser.add_argument("--all-at-once", action="store_true", help="upgrade with a full restart")
     options = parser.parse_args()
+    network.enter_own()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     folder = Path(tempfile.mkdtemp(prefix=f"promises-{options.seed}-"))
     cluster = Cluster(folder / "cluster")

@@ -4,6 +4,7 @@ real client cannot be frozen at the worst moment."""
 import contextlib
 import json
 import socket
+import ssl
 import struct
 import time
 from pathlib import Path
@@ -29,6 +30,10 @@ def connect(cluster, node):
     config = json.loads((cluster.dir / "client.json").read_text())
     host, port = config["seeds"][node].split(":")
     link = socket.create_connection((host, int(port)), timeout=10)
+    if config["ca_pem"]:
+        context = ssl.create_default_context(cadata=config["ca_pem"])
+        context.check_hostname = False
+        link = context.wrap_socket(link)
     link.sendall(frame(HELLO, struct.pack("<II", 1, ANY_NODE) + counted(config["token"])))
     return link
 
@@ -51,7 +56,7 @@ class Staller:
     def __init__(self, cluster):
         self.cluster = cluster
         self.scan = microtome.connect(cluster.dir).ingest(
-            self.NAME, model.voxels(1, "float32", self.DIMS)[..., 0]
+            self.NAME, model.voxels(1, "float32", self.DIMS, "noise")[..., 0]
         )
         self.nonce = nonce_of(cluster, self.NAME)
 
@@ -77,7 +82,7 @@ class Staller:
         """Node 0's peak memory so far, after 400 clients have stalled on it."""
         with self.stalling(400, leaf, [0]) as links:
             deadline = time.monotonic() + 60
-            while any(len(link.recv(32768, socket.MSG_PEEK)) < 32768 for link in links):
+            while any(len(socket.socket.recv(link, 32768, socket.MSG_PEEK)) < 32768 for link in links):
                 assert time.monotonic() < deadline, "the node did not fill every stalled client's socket"
                 time.sleep(0.2)
             time.sleep(3)

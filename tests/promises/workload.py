@@ -35,6 +35,7 @@ class Workload:
     def __init__(self, cluster, seed):
         self.cluster, self.seed = cluster, seed
         self.gateway = Gateway.of(cluster)
+        self.programs = [cluster]  # Each command is run by one of these.
         self.ops, self.crashes, self.threads = [], [], []
         self.stopping = threading.Event()
         self.serial = itertools.count()
@@ -59,7 +60,8 @@ class Workload:
         return self.ending(self.begin(*args, **fields))
 
     def command(self, *args, kill_after=None):
-        process = self.cluster.popen(*args, "--json", stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        program = random.choice(self.programs)
+        process = program.popen(*args, "--json", stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         try:
             answer = json.loads(process.communicate(timeout=kill_after or 90)[0] or "{}")
         except subprocess.TimeoutExpired:
@@ -92,11 +94,20 @@ class Workload:
             self.to_file(entry, "export", name)
         return entry
 
+    def list_names(self):
+        """One listing is recorded as an operation on each name."""
+        with self.ending({"start": time.monotonic()}) as outcome:
+            versions = {scan["name"]: scan["version"] for scan in self.command("ls")["scans"]}
+        for name in {op["name"] for op in list(self.ops)}:
+            entry = self.begin("lister", "ls", name, fresh=True, **outcome)
+            if outcome["status"] == "ok":
+                entry |= {"version": versions[name]} if name in versions else {"status": "not_found"}
+
     def ingest(self, name, rng, replace=True, kill_after=None, client=None):
         usual = name in NAMES and rng.random() < 0.8  # Then only the voxels tell versions apart.
         kind = name if usual else rng.choice(NAMES)
         dims = (125, 94, 99) if usual else tuple(rng.randint(65, 130) for _ in range(3))
-        content = (rng.getrandbits(48), kind, dims)
+        content = (rng.getrandbits(48), kind, dims, rng.choice(model.TEXTURES))
         data, path = model.voxels(*content), self.scratch()
         data.tofile(path)
         with self.record("writer", "ingest", name, content=content, replace=replace) as entry:
@@ -126,7 +137,12 @@ class Workload:
             self.ingest(name, rng, replace=luck > 0.45, client=rng.choice([client, None]))
             yield rng.uniform(0, 1.5)
 
-    def python_viewer(self, me, rng):
+    def lister(self, *_):
+        while True:
+            self.list_names()
+            yield 0.2
+
+    def python_viewer(self, me, rng, new_plane=model.random_plane):
         client, scans = microtome.connect(self.cluster.dir), {}
         while True:
             name = rng.choice(NAMES)
@@ -135,7 +151,7 @@ class Workload:
                     scans[name] = client.open(name)
                     entry["version"] = scans[name].version
             if name in scans:
-                self.scrub(me, scans[name], [model.random_plane(rng) for _ in range(rng.choice([1, 4]))])
+                self.scrub(me, scans[name], [new_plane(rng) for _ in range(rng.choice([1, 4]))])
             yield 0.04
 
     def scrub(self, me, scan, planes):
@@ -209,6 +225,8 @@ class Workload:
         clients = {f"python-{k}": self.python_viewer for k in range(3)}
         clients |= {"writer-0": self.writer, "writer-1": self.writer, "reader": self.python_reader}
         clients |= {"cli": self.command_line, "http": self.http_viewer, "socket": self.socket_viewer}
+        clients |= {"wide": functools.partial(self.python_viewer, new_plane=model.wide_plane)}
+        clients |= {"lister": self.lister}
         self.threads = [threading.Thread(target=self.run, args=c, daemon=True) for c in clients.items()]
         for thread in self.threads:
             thread.start()

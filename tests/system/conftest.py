@@ -21,13 +21,15 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 class Program:
     """Runs `microtome`. A call asserts its exit status, unless `status` is None."""
 
+    binary = BINARY
+
     def __init__(self, cluster=None):
         self.env = {key: value for key, value in os.environ.items() if key != "MICROTOME_CLUSTER"}
         if cluster:
             self.env["MICROTOME_CLUSTER"] = str(cluster)
 
     def run(self, *args, status=0, timeout=120, **options):
-        command = [BINARY, *map(str, args)]
+        command = [self.binary, *map(str, args)]
         done = subprocess.run(
             command, env=self.env, capture_output=True, text=True, timeout=timeout, check=False, **options
         )
@@ -41,7 +43,7 @@ class Program:
 
     def popen(self, *args, **options):
         """Starts a command in the background. The caller ends it."""
-        return subprocess.Popen([BINARY, *map(str, args)], env=self.env, text=True, **options)
+        return subprocess.Popen([self.binary, *map(str, args)], env=self.env, text=True, **options)
 
 
 def wait_until(condition, timeout=30, what="the condition"):

@@ -1,0 +1,47 @@
+"""Cuts nodes off, inside a network namespace of the run's own. All nodes share one address, so a node's
+packets are known by the group that its process runs in."""
+
+import contextlib
+import ctypes
+import json
+import subprocess
+
+from conftest import wait_until
+
+CLONE_NEWNET = 0x40000000
+FIRST_GROUP = 40000
+
+
+def enter_own():
+    """For this thread, and the threads and processes that it starts."""
+    assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0, "a network namespace needs root"
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def start(cluster, node):
+    """Starts one node that is not running. `down` ends it."""
+    options = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL, "group": FIRST_GROUP + node}
+    cluster.popen("node", "--dir", cluster.node_dir(node), **options)
+    wait_until(lambda: cluster.pid(node), what=f"the start of node {node}")
+
+
+@contextlib.contextmanager
+def cut(cluster, nodes, both_ways):
+    """The nodes are from `start`. Cut one way, they can still call others, but cannot be called."""
+    seeds = json.loads((cluster.dir / "client.json").read_text())["seeds"]
+    rules = ["add table cut", "add chain cut sent { type filter hook output priority 0; }"]
+    rules += ["add chain cut received { type filter hook input priority 0; }"]
+    for node in nodes:
+        port, group = int(seeds[node].split(":")[1]), FIRST_GROUP + node
+        ports = f"{port}-{port + 3}"
+        # A node still reaches itself and its catalog member.
+        rules += [f"add rule cut sent meta skgid {group} tcp dport {ports} accept"]
+        rules += [f"add rule cut sent tcp dport {ports} meta mark set 1"]
+        if both_ways:
+            rules += [f"add rule cut sent meta skgid {group} tcp sport != {ports} meta mark set 1"]
+    rules += ["add rule cut received meta mark 1 drop"]
+    subprocess.run(["nft", "; ".join(rules)], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete table cut"], check=True)
