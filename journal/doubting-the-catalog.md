@@ -54,7 +54,8 @@ new code broke three times in the first 4,500 or so schedules.
 | The catalog was lost, swept and then put back from a copy, and a slow client committed the swept ingest | The sweep leaves the ids too |
 
 Of 4,000 schedules after those fixes, one failed (11826, at 703c19f). Of four nodes one was draining and one dead, so a marker
-had two copies. Then one holder froze, the other got old disks, and the catalog went back.
+had two copies. Then one holder froze, the other got old disks, and the catalog went back. A draining node now takes
+the third copy if no other can.
 
 One old story was wrong. It killed a node and at once counted the orders that it was owed, but a controller that has not
 yet noticed may announce a move to it. The story now waits 2 s, and its count is still exact.

@@ -66,7 +66,12 @@ Synced sync_marker(const Context& context, const ScanEntry& entry) {
   };
   for (std::size_t k = 0; k < kKeepers; ++k) choose_another();
   // The last keepers are told too: they are the ones that a catalog which falls back would name.
-  for (const NodeId node : entry.keepers) {
+  // So is a draining node if there is no other spare, though it does not become a keeper.
+  NodeSet others = entry.keepers;
+  for (const NodeId node : view->witnesses(entry.marker.name, kKeepers + 1)) {
+    if (view->members.at(node).duty == Duty::draining) others.insert(node);
+  }
+  for (const NodeId node : others) {
     if (!chosen.contains(node) && !down.contains(node))
       calls.start(view->peer(node), "marker.put", request, kSyncTime);
   }

@@ -63,8 +63,15 @@ std::vector<NodeId> View::keepers(const std::string& name, std::size_t count, co
 }
 
 std::vector<NodeId> View::witnesses(const std::string& name, std::size_t count) const {
-  return first_for(*this, name, count,
-                   [](const Member& member) { return member.duty <= Duty::active && member.witnesses(); });
+  auto order = first_for(*this, name, count, [](const Member& member) {
+    return member.duty <= Duty::active && member.witnesses();
+  });
+  if (order.size() == count) return order;
+  const auto draining = [](const Member& member) {
+    return member.duty == Duty::draining && member.witnesses();
+  };
+  std::ranges::copy(first_for(*this, name, count - order.size(), draining), std::back_inserter(order));
+  return order;
 }
 
 NodeSet View::witnesses() const {

@@ -40,7 +40,7 @@ struct View {
   // The first `count` serving nodes outside `skip`, in an order that the name picks.
   [[nodiscard]] std::vector<NodeId> keepers(const std::string& name, std::size_t count,
                                             const NodeSet& skip = {}) const;
-  // The same order, with the lost nodes that are still awaited in their places.
+  // The same order, with the lost nodes that are still awaited in their places, and draining nodes last.
   [[nodiscard]] std::vector<NodeId> witnesses(const std::string& name, std::size_t count) const;
   // The registered nodes whose silence could hide a marker.
   [[nodiscard]] NodeSet witnesses() const;

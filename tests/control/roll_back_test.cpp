@@ -99,6 +99,26 @@ TEST(RollBack, OneKeeperDownAndOneWithOldDisksAreOutvoted) {
   });
 }
 
+TEST(RollBack, ADrainingNodeKeepsTheThirdMarkerIfNoOtherCan) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", 1}, {"duty", "draining"}}));
+    stage.clock.sleep(5s);
+    const Catalog backup = stage.world.catalog;
+    const Disks old = stage.world.machines[2].disks;
+    stage.world.kill(0);
+    stage.ingest("a");
+    stage.world.kill(3);
+    stage.oracle.damaged.insert(2);
+    stage.world.replace_disks(2, old);
+    stage.world.replace_catalog(backup);
+    for (const NodeId node : {0, 2}) stage.world.start(node);
+    stage.clock.sleep(15s);
+    EXPECT_EQ(stage.directory().open("a").value().info.version, 2);
+  });
+}
+
 TEST(RollBack, AWipedNodeThatStartsFirstDoesNotTakeTheClusterForNew) {
   play(5, [](Stage& stage) {
     stage.start_all();
