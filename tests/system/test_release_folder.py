@@ -58,3 +58,10 @@ def test_its_markers_rebuild_the_catalog_and_its_dead_versions_are_counted(relea
     wait_until(lambda: released.status()["catalog"] == "ok")
     assert_scans_are_whole(released)
     assert released.json("rebuild")["unmarked_versions"] == 2
+    released("settings", "--grace-s", 1)
+    released("rebuild", "--discard-unmarked")
+    wait_until(lambda: released.status()["garbage_versions"] == 0)
+    assert released.json("rebuild")["unmarked_versions"] == 0
+    for name, volume in VOLUMES.items():
+        assert exported(released, name) == volume.tobytes()
+    assert released.status()["under_replicated"] == 0
