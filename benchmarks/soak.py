@@ -80,16 +80,22 @@ class Soak:
         options = ("--name", name, "--dims", "320,320,128", "--replace")
         self.run("ingest", f"phantom:{seed}", *options, timeout_s=timeout_s)
 
+    def get(self, url: str) -> bytes:
+        headers = {"Authorization": "Bearer " + self.url.geturl().split("token=")[1]}
+        with urllib.request.urlopen(urllib.request.Request(url, headers=headers), timeout=60) as answer:
+            return bytes(answer.read())
+
+    def heap_mb(self, address: str) -> float:
+        """What a node has allocated and not freed. Its private memory also counts the allocator's slack."""
+        host, port = address.split(":")
+        lines = self.get(f"http://{host}:{int(port) + 3}/metrics").decode().splitlines()
+        return sum(float(line.split()[1]) for line in lines if line.startswith("microtome_heap_bytes")) / 2**20
+
     def view(self, dice: random.Random) -> None:
         normal = ",".join(f"{dice.uniform(0.1, 1):.3f}" for _ in range(3))
         query = f"normal={normal}&centre=160,160,{dice.uniform(20, 100):.2f}&viewport=320,256"
-        request = urllib.request.Request(
-            f"http://{self.url.netloc}/v1/scans/{dice.choice(SCANS)}/slice?{query}",
-            headers={"Authorization": "Bearer " + self.url.geturl().split("token=")[1]},
-        )
         try:
-            with urllib.request.urlopen(request, timeout=60) as answer:
-                answer.read()
+            self.get(f"http://{self.url.netloc}/v1/scans/{dice.choice(SCANS)}/slice?{query}")
             self.counts["slice ok"] += 1
         except urllib.error.HTTPError as error:
             self.counts[f"slice {error.code}"] += 1
@@ -130,6 +136,8 @@ class Soak:
         for node in status["nodes"]:
             name = f"node {node['id']}"
             sample[f"{name} disks MB"] = allocated_mb(self.dir, f"node-{node['id']}/disk-*/**/*")
+            if node["id"] not in MORTAL:
+                sample[f"{name} heap MB"] = self.heap_mb(node["address"])
             if node["state"] == "up":
                 try:
                     sample |= process_figures(name, node["pid"])

@@ -66,9 +66,9 @@ Synced sync_marker(const Context& context, const ScanEntry& entry) {
   };
   for (std::size_t k = 0; k < kKeepers; ++k) choose_another();
   // The last keepers are told too: they are the ones that a catalog which falls back would name.
-  // So is a draining node if there is no other spare, though it does not become a keeper.
+  // So is any draining node that a reader would ask. It is not counted as a keeper, so that it can leave.
   NodeSet others = entry.keepers;
-  for (const NodeId node : view->witnesses(entry.marker.name, kKeepers + 1)) {
+  for (const NodeId node : view->witnesses(entry.marker.name, kAskedWitnesses)) {
     if (view->members.at(node).duty == Duty::draining) others.insert(node);
   }
   for (const NodeId node : others) {

@@ -17,6 +17,8 @@ inline NodeId group_of(NodeId node) { return node / kGroupNodes; }
 
 // A marker is synced on this many nodes, or on two if no more are up.
 inline constexpr std::size_t kKeepers = 3;
+// A reader asks this many, to reach the nodes that stood in for any keepers which have only just come back.
+inline constexpr std::size_t kAskedWitnesses = 2 * kKeepers;
 
 // The controller's word, repeated in each heartbeat.
 struct Verdict {

@@ -81,9 +81,8 @@ std::optional<Assurance> seek_assurance(const Context& context, const std::vecto
   return replies.empty() ? std::nullopt : std::optional(std::move(replies.begin()->second));
 }
 
-// Twice the keepers are asked, to reach the nodes that stood in for any which have only just come back.
 void inquire(const Context& context, std::span<Inquiry> inquiries) {
-  ask_keepers(context, inquiries, 2 * kKeepers);
+  ask_keepers(context, inquiries, kAskedWitnesses);
   std::vector<std::string> in_doubt;
   for (const Inquiry& inquiry : inquiries) {
     if (!inquiry.conclusive()) in_doubt.push_back(inquiry.name);

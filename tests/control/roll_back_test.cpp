@@ -119,6 +119,28 @@ TEST(RollBack, ADrainingNodeKeepsTheThirdMarkerIfNoOtherCan) {
   });
 }
 
+TEST(RollBack, ADrainingNodeKeepsTheThirdMarkerIfTheSpareIsDown) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    const auto order = order_of(stage, "a");
+    stage.ingest("a");
+    EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", order[4]}, {"duty", "draining"}}));
+    stage.clock.sleep(5s);
+    for (const NodeId node : {order[1], order[2]}) stage.world.kill(node);
+    stage.clock.sleep(10s);
+    const Catalog backup = stage.world.catalog;
+    const Disks old = stage.world.machines[order[3]].disks;
+    stage.ingest("a");
+    stage.world.kill(order[0]);
+    stage.oracle.damaged.insert(order[3]);
+    stage.world.replace_disks(order[3], old);
+    stage.world.replace_catalog(backup);
+    for (const NodeId node : {order[1], order[2], order[3]}) stage.world.start(node);
+    stage.clock.sleep(15s);
+    EXPECT_EQ(stage.directory().open("a").value().info.version, 2);
+  });
+}
+
 TEST(RollBack, AWipedNodeThatStartsFirstDoesNotTakeTheClusterForNew) {
   play(5, [](Stage& stage) {
     stage.start_all();
