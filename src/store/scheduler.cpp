@@ -9,6 +9,8 @@ namespace {
 constexpr double kBulkShare = 0.125;
 constexpr double kSlowRatio = 2.5;  // A slow disk takes this many times as long as the node's others,
 constexpr double kSlowMs = 0.25;    // and this much more.
+constexpr double kLagRatio = 1.5;
+constexpr double kStaysSlowMs = 200;
 constexpr Duration kSampleEvery = 100ms;
 constexpr Duration kSlicesLinger = 200ms;  // After a slice's read, more are likely.
 
@@ -116,12 +118,17 @@ void Scheduler::hurry(Job& job) {
 void Scheduler::finished(const Job& job, Time when) {
   Disk& disk = disks_.at(job.disk);
   when = std::max(when, disk.progress);
-  disk.busy_s += to_ms(when - disk.progress) / 1000;
+  const double busy_ms = to_ms(when - disk.progress);
+  const double took_ms = to_ms(when - job.started);
+  const bool kept_up =
+      took_ms / (job.work_ahead + work_of(job)) <= std::max(kSlowMs, kLagRatio * disk.usual_ms);
+  disk.behind_ms = kept_up ? 0 : disk.behind_ms + busy_ms;
+  disk.busy_s += busy_ms / 1000;
   disk.progress = when;
   disk.running_work -= work_of(job);
   --disk.running;
   if (job.priority == Priority::bulk) --disk.running_bulk;
-  disk.learn(job, to_ms(when - job.started));
+  disk.learn(job, took_ms);
 }
 
 void Scheduler::Disk::learn(const Job& job, double took_ms) {
@@ -184,11 +191,12 @@ void Scheduler::decide(Time now, Actions& actions) {
     disk.expected_ms = disk.service_ms;
     if (disk.service_ms <= kSlowMs) continue;
     const auto usual_ms = median_of_others(disk, [](const Disk& other) { return other.service_ms; });
-    if (!usual_ms || disk.service_ms <= *usual_ms * 1.5) continue;
+    disk.usual_ms = usual_ms.value_or(0);
+    if (!usual_ms || disk.service_ms <= *usual_ms * kLagRatio) continue;
     // Where latencies overlap, a disk that has had little to do has a long service time without being slow.
     const auto response_ms = median_of_others(disk, [](const Disk& other) { return other.response_ms; });
     if (disk.response_ms <= 1.25 * response_ms.value_or(0)) disk.expected_ms = *usual_ms;
-    disk.lagging = disk.expected_ms > *usual_ms * 1.5;
+    disk.lagging = disk.expected_ms > *usual_ms * kLagRatio;
     disk.slow = disk.expected_ms > *usual_ms * kSlowRatio + kSlowMs;
   }
   for (Disk& disk : disks_) {
@@ -217,7 +225,8 @@ DiskLoad Scheduler::load(std::size_t disk) const {
   const Disk& state = disks_.at(disk);
   std::size_t queued = state.running;
   for (const Lane& lane : state.lanes) queued += lane.size();
-  return {state.service_ms, state.busy_s, static_cast<std::uint32_t>(queued), state.slow};
+  return {state.service_ms, state.busy_s, static_cast<std::uint32_t>(queued), state.slow,
+          state.slow && state.behind_ms >= kStaysSlowMs};
 }
 
 }  // namespace microtome::store

@@ -39,6 +39,7 @@ struct DiskLoad {
   double busy_s = 0;
   std::uint32_t queued = 0;
   bool slow = false;
+  bool stays_slow = false;  // For longer than a wait for a processor would explain.
 };
 
 class Scheduler {
@@ -100,6 +101,8 @@ class Scheduler {
     double expected_ms = 0;  // The same, judged beside the other disks.
     double latency_ms = 0;   // Time from start to finish with no queue.
     double response_ms = 0;  // The same with the device's recent queue.
+    double usual_ms = 0;     // The other disks' service time, when this was last compared with them.
+    double behind_ms = 0;    // Time spent working since a job last kept up with that.
     double busy_s = 0;
     Time progress{};  // The last completion, or the start that ended an idle spell.
     Time last_slice{};

@@ -114,7 +114,7 @@ class DiskStore final : public Store {
     std::vector<DiskStatus> all;
     for (const Disk& disk : disks_) {
       const DiskActivity activity = context_.io.activity(disk.number());
-      all.push_back({disk.root(), state_name(disk.state(), activity.slow),
+      all.push_back({disk.root(), state_name(disk.state(), activity.stays_slow),
                      context_.inventory.used_bytes(disk.number()), disk.free_bytes(), activity.reads,
                      activity.read_bytes, activity.busy_s, activity.service_ms, activity.queued});
     }

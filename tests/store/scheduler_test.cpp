@@ -121,7 +121,7 @@ TEST(Scheduler, ASlowDiskGivesUpReadsUntilItRecovers) {
       node.devices[3].set(at_speed(kSsd, speed));
       EXPECT_LT(wait_ms(node.play(300ms, 7ms, 75), 1), 150);
       const auto reads = node.play(2s, 7ms, 75);
-      EXPECT_TRUE(node.scheduler.load(3).slow);
+      EXPECT_TRUE(node.scheduler.load(3).slow && node.scheduler.load(3).stays_slow);
       EXPECT_LT(wait_ms(reads, 0.99), 1.25 * healthy_ms);
       EXPECT_GT(late_share(reads, slow_disk), 0.4);
       EXPECT_LT(late_share(reads, std::not_fn(slow_disk)), 0.002);
@@ -132,6 +132,15 @@ TEST(Scheduler, ASlowDiskGivesUpReadsUntilItRecovers) {
       EXPECT_LT(late_share(node.play(1s, 7ms, 75), slow_disk), 0.02);
     }
   }
+}
+
+TEST(Scheduler, AShortDelayMovesReadsButDoesNotGiveADiskABadName) {
+  Simulation node(8, kSsd);
+  node.play(1s, 7ms, 75);
+  node.devices[3].set(at_speed(kSsd, 0.05));
+  node.play(70ms, 7ms, 75);
+  EXPECT_TRUE(node.scheduler.load(3).slow);
+  EXPECT_FALSE(node.scheduler.load(3).stays_slow);
 }
 
 TEST(Scheduler, ReadsQueuedBeforeADiskHangsAreMovedAndTheRestWait) {
