@@ -82,7 +82,8 @@ void plant(const Path& cluster, NodeId nodes, std::uint32_t scans, NodeId node) 
   for (const std::string disk : config.at("disks")) options.disks.push_back(dir / disk);
   const auto store = must(store::Store::open(options));
   NoRouter router;
-  control::MarkerShelf shelf(router, *store);
+  const control::SharedView nobody({}, {});
+  control::MarkerShelf shelf(router, *store, nobody);
   for (std::uint32_t number = 0; number < scans; ++number) {
     const catalog::ScanRecord record{{scan_name(number), 1, {.dims = {8, 8, 8}}}, number, layout};
     if (std::ranges::count(view.keepers(record.info.name, control::kKeepers), node) > 0) {

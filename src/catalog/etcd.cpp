@@ -48,11 +48,14 @@ Json barrier_body() { return {{"key", to_base64("barrier")}}; }
 EtcdHttp::Request transaction_request(const Transaction& transaction) {
   Json guards = Json::array();
   Json changes = Json::array();
-  for (const auto& [key, modified] : transaction.guards) {
+  for (const auto& [key, modified, value] : transaction.guards) {
     guards.push_back({{"key", to_base64(key)},
                       {"target", "MOD"},
                       {"result", "EQUAL"},
                       {"mod_revision", std::to_string(modified)}});
+    if (value.empty()) continue;
+    guards.push_back(
+        {{"key", to_base64(key)}, {"target", "VALUE"}, {"result", "EQUAL"}, {"value", to_base64(value)}});
   }
   for (const auto& [key, value] : transaction.puts) {
     changes.push_back({{"request_put", {{"key", to_base64(key)}, {"value", to_base64(value)}}}});

@@ -37,6 +37,7 @@ struct Transaction {
   struct Guard {
     std::string key;
     Revision modified = 0;  // 0 requires that the key is absent.
+    std::string value{};    // Required too, unless it is empty.
   };
   std::vector<Guard> guards;
   std::vector<std::pair<std::string, std::string>> puts;

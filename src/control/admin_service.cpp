@@ -105,6 +105,14 @@ Result<> check_may_leave(const Context& context, NodeId node, Duty duty) {
   return {};
 }
 
+// A rebuild takes the members and settings from the nodes, so they store a change before it is answered.
+void teach_nodes(const Context& context, const std::vector<Member>& members,
+                 const std::optional<Settings>& settings) {
+  context.view.merge(members, settings);
+  (void)context.ask(context.view.get()->nodes(), "node.learn",
+                    {{"members", members}, {"settings", settings}, {"save", true}}, 1s);
+}
+
 Result<Json> drain(const Context& context, const wire::Principal& who, const Json& in) {
   const NodeId node = in.at("node");
   const Duty duty = in.at("duty");
@@ -118,7 +126,7 @@ Result<Json> drain(const Context& context, const wire::Principal& who, const Jso
     if (duty != Duty::active) MT_TRY(check_may_leave(context, node, duty));
     row.value.duty = duty;
     if (!MT_TRY(Change().put(row).attempt(context.kv))) continue;
-    context.view.merge({row.value});
+    teach_nodes(context, {row.value}, std::nullopt);
     spdlog::info("audit: {} made node {} {}", dump(who.name), node, dump(duty));
     return Json{{"node", node}, {"duty", duty}};
   }
@@ -140,10 +148,7 @@ Result<Json> settings(const Context& context, const wire::Principal& who, const 
     }
     meta.value.settings = fields;
     if (!MT_TRY(Change().put(meta).attempt(context.kv))) continue;
-    context.view.merge({}, meta.value.settings);
-    // A rebuild takes the settings from the nodes, so they store them before the answer.
-    (void)context.ask(context.view.get()->nodes(), "node.learn",
-                      {{"members", Json::array()}, {"settings", meta.value.settings}, {"save", true}}, 1s);
+    teach_nodes(context, {}, meta.value.settings);
     spdlog::info("audit: {} set {}", dump(who.name), dump(in));
     return fields;
   }

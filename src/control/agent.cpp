@@ -33,7 +33,7 @@ class NodeAgent final : public Agent {
         catalog_run_(std::move(options.catalog_run)),
         view_(options.dir, with_self(options)),
         context_{options.id, options.runtime != nullptr ? *options.runtime : Runtime::real(), kv, rpc, view_},
-        shelf_(router, store),
+        shelf_(router, store, view_),
         holdings_(router, context_, store, shelf_),
         election_(context_, {options.id, options.address, options.rack}) {
     examine_disks();

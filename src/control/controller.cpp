@@ -56,7 +56,8 @@ Result<> Controller::confirm_term() {
   if (!loaded_) return fail(Code::unavailable, "the controller is starting");
   std::ignore = MT_TRY(census_.follow(Freshness::linearizable));
   // A successor drops changes that this mirror has not seen.
-  if (MT_TRY(read_row<NodeId>(context_.kv, term_.key)).modified != term_.modified) {
+  const auto term = MT_TRY(read_row<NodeId>(context_.kv, term_.key));
+  if (term.modified != term_.modified || term.value != term_.value) {
     return fail(Code::unavailable, "this node is no longer the controller");
   }
   if (!census_.with(std::mem_fn(&Mirror::sound)))
@@ -171,7 +172,7 @@ Result<> Controller::load() {
 // One that has changed again stays for the next tick, and so do its neighbours.
 Result<> Controller::drop_changes(const std::vector<catalog::Entry>& changes) {
   for (std::size_t first = 0; first < changes.size() && !stopping_; first += kDropsPerTransaction) {
-    catalog::Transaction drop{{{term_.key, term_.modified}}};
+    catalog::Transaction drop{{term_guard(term_)}};
     for (std::size_t k = first; k < std::min(changes.size(), first + kDropsPerTransaction); ++k) {
       drop.guards.push_back({changes[k].key, changes[k].modified});
       drop.deletes.push_back(changes[k].key);
@@ -266,7 +267,7 @@ Result<> Controller::record_runs(const LiveNodes& live) {
   if (std::ranges::includes(recorded_runs_, runs)) return {};
   std::ignore = MT_TRY(vouch({}));
   runs.merge(MT_TRY(read_row<Runs>(context_.kv, key::kRuns)).value);  // A silent member may still run.
-  std::ignore = MT_TRY(context_.kv.commit({{{term_.key, term_.modified}}, {{key::kRuns, dump(runs)}}}));
+  std::ignore = MT_TRY(context_.kv.commit({{term_guard(term_)}, {{key::kRuns, dump(runs)}}}));
   recorded_runs_ = std::move(runs);
   return {};
 }

@@ -101,7 +101,7 @@ Result<> Election::beat() {
   last_followed_ = followed;
   next_beat_ = context_.runtime.now() + kPulse;
   pulse_.modified = MT_TRY(context_.kv.commit(
-      {{{term_.key, term_.modified}, {pulse_.key, pulse_.modified}}, {{key::kPulse, dump(self_.id)}}}));
+      {{term_guard(term_), {pulse_.key, pulse_.modified}}, {{key::kPulse, dump(self_.id)}}}));
   controller()->note_pulse(pulse_.modified);
   if (pulse_.modified <= followed || controller()->outdated())
     return fail(Code::conflict, "the catalog has fallen back");

@@ -33,7 +33,7 @@ class Jobs {
 
   catalog::Layout wanted(const catalog::Layout& layout);
   NodeSet live(NodeSet nodes);
-  [[nodiscard]] Change fenced() const { return Change().require(term_); }
+  [[nodiscard]] Change fenced() const { return Change().require(term_guard(term_)); }
 
   const Context& context_;
   Census& census_;

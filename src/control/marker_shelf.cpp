@@ -21,7 +21,7 @@ std::string note_key(const std::string& name) {
 
 }  // namespace
 
-MarkerShelf::MarkerShelf(wire::Router& router, store::Store& store) : store_(store) {
+MarkerShelf::MarkerShelf(wire::Router& router, store::Store& store, const SharedView& view) : store_(store) {
   for (auto& [key, text] : store_.notes()) {
     if (key == kSealKey) sealed_ = true;
     if (key == kFenceKey) {
@@ -52,8 +52,14 @@ MarkerShelf::MarkerShelf(wire::Router& router, store::Store& store) : store_(sto
     const std::scoped_lock lock(mutex_);
     return Json{{"swept", std::ranges::count(fence_.swept, in.at("id").get<VersionId>()) > 0}};
   });
-  serve(router, "marker.ranks", role, Lane::quick,
-        [this](const auto&, const Json& in) { return Json(ranks(in.at("names"))); });
+  serve(router, "marker.ranks", role, Lane::quick, [this, &view](const auto&, const Json& in) {
+    Json reply = ranks(in.at("names"));
+    // An asker that knows of fewer nodes may be asking the wrong ones.
+    const auto known = view.get();
+    if (in.value("nodes", known->members.size()) < known->members.size())
+      reply["members"] = describe(*known)["members"];
+    return reply;
+  });
   serve(router, "marker.list", role, Lane::bulk,
         [this](const auto&, const Json& in) { return Json(list(in.value("prefix", ""), in.at("after"))); });
   serve(router, "marker.get", role, Lane::bulk,

@@ -5,7 +5,7 @@
 #include <map>
 #include <mutex>
 
-#include "control/schema.h"
+#include "control/view.h"
 #include "store/store.h"
 #include "wire/rpc.h"
 
@@ -33,7 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fence, stamp_ms, swept)
 // without it may have lost its notes and kept its segments.
 class MarkerShelf {
  public:
-  MarkerShelf(wire::Router& router, store::Store& store);
+  MarkerShelf(wire::Router& router, store::Store& store, const SharedView& view);
 
   // Returns the rank now held.
   Result<Rank> put(const Marker& marker);

@@ -52,8 +52,9 @@ Synced sync_marker(const Context& context, const ScanEntry& entry) {
   const auto view = context.view.get();
   const NodeSet down = context.view.verdict().down;
   auto order = view->keepers(entry.marker.name, kMaxCandidates, down);
-  for (const NodeId node : view->keepers(entry.marker.name, kKeepers)) {
-    if (down.contains(node)) order.push_back(node);  // It may be back.
+  const bool scarce = order.size() < kKeepers;
+  for (const NodeId node : view->keepers(entry.marker.name, scarce ? kAskedWitnesses : kKeepers)) {
+    if (down.contains(node)) order.push_back(node);  // It may be back, or cut off from the controller alone.
   }
   auto calls = context.calls();
   const Json request{{"marker", entry.marker}, {"first", !entry.marked}};
@@ -72,7 +73,7 @@ Synced sync_marker(const Context& context, const ScanEntry& entry) {
     if (view->members.at(node).duty == Duty::draining) others.insert(node);
   }
   for (const NodeId node : others) {
-    if (!chosen.contains(node) && !down.contains(node))
+    if (!chosen.contains(node) && (scarce || !down.contains(node)))
       calls.start(view->peer(node), "marker.put", request, kSyncTime);
   }
   NodeSet synced;

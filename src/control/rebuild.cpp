@@ -120,14 +120,8 @@ void recall_members(const Context& context, const Survey& survey) {
   }
   const Json request{{"members", Json::array()}, {"settings", nullptr}};
   for (const auto& [node, reply] : context.ask(others, "node.learn", request, kCallTime)) {
-    auto members =
-        decode<std::vector<Member>>(reply.value("members", Json())).value_or(std::vector<Member>());
-    const auto view = context.view.get();
-    std::erase_if(members, [&](const Member& member) {
-      const auto known = view->members.find(member.id);
-      return known != view->members.end() && known->second.duty != Duty::unregistered;
-    });
-    context.view.merge(members);
+    if (auto members = decode<std::vector<Member>>(reply.value("members", Json())))
+      context.view.merge_unknown(*std::move(members));
   }
 }
 

@@ -56,14 +56,22 @@ Result<std::vector<Row<T>>> read_rows(catalog::Kv& kv, const char* prefix,
   return rows;
 }
 
+// Requires a controller's term. A catalog that starts afresh repeats revisions, so the holder must match too.
+inline catalog::Transaction::Guard term_guard(const Row<NodeId>& term) {
+  return {term.key, term.modified, dump(term.value)};
+}
+
 // A transaction that takes effect only if the rows it names are as they were read. Each write is also
 // copied under change/, so that the controller can follow the catalog without scanning it.
 class Change {
  public:
+  Change& require(catalog::Transaction::Guard guard) {
+    transaction_.guards.push_back(std::move(guard));
+    return *this;
+  }
   template <class T>
   Change& require(const Row<T>& row) {
-    transaction_.guards.push_back({row.key, row.modified});
-    return *this;
+    return require({row.key, row.modified});
   }
   template <class T>
   Change& put(const Row<T>& row) {

@@ -123,6 +123,15 @@ void SharedView::merge(const std::vector<Member>& members, const std::optional<S
   }
 }
 
+void SharedView::merge_unknown(std::vector<Member> members) {
+  const auto view = get();
+  std::erase_if(members, [&](const Member& member) {
+    const auto known = view->members.find(member.id);
+    return known != view->members.end() && known->second.duty != Duty::unregistered;
+  });
+  merge(members);
+}
+
 Result<> SharedView::save() {
   const std::scoped_lock lock(save_mutex_);
   auto view = get();

@@ -47,7 +47,8 @@ void ask_keepers(const Context& context, std::span<Inquiry> inquiries, std::size
   for (const auto& [node, about] : asked) {
     std::vector<std::string> names;
     for (const Inquiry* inquiry : about) names.push_back(inquiry->name);
-    calls.start(view->peer(node), "marker.ranks", {{"names", names}}, 2 * kAskTime);
+    calls.start(view->peer(node), "marker.ranks", {{"names", names}, {"nodes", view->members.size()}},
+                2 * kAskTime);
     if (!down.contains(node) || down.size() * 2 > view->members.size()) expected.insert(node);
   }
   Time until = context.runtime.now() + kAskTime;
@@ -57,6 +58,10 @@ void ask_keepers(const Context& context, std::span<Inquiry> inquiries, std::size
       for (Inquiry* inquiry : asked[answer->peer.id]) {
         take(page->ranks, *inquiry);
         inquiry->answered.insert(answer->peer.id);
+      }
+      if (answer->fields->contains("members")) {
+        if (auto members = decode<std::vector<Member>>(answer->fields->at("members")))
+          context.view.merge_unknown(*std::move(members));
       }
     }
     const bool enough = std::ranges::all_of(inquiries, &Inquiry::conclusive);
@@ -82,7 +87,10 @@ std::optional<Assurance> seek_assurance(const Context& context, const std::vecto
 }
 
 void inquire(const Context& context, std::span<Inquiry> inquiries) {
+  const std::size_t known = context.view.get()->members.size();
   ask_keepers(context, inquiries, kAskedWitnesses);
+  // The nodes that it has just learnt of may be keepers.
+  if (context.view.get()->members.size() > known) ask_keepers(context, inquiries, kAskedWitnesses);
   std::vector<std::string> in_doubt;
   for (const Inquiry& inquiry : inquiries) {
     if (!inquiry.conclusive()) in_doubt.push_back(inquiry.name);

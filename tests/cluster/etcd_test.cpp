@@ -85,6 +85,8 @@ TEST_F(Etcd, KeepsAnyBytesAndHonoursGuardsAndRanges) {
   EXPECT_EQ(kv_->commit({.guards = {{"k/a", 0}}, .deletes = {"k/a"}}).error().code, Code::conflict);
   EXPECT_EQ(kv_->commit({.guards = {{"k/a", *first + 1}}, .deletes = {"k/a"}}).error().code, Code::conflict);
   ASSERT_TRUE(kv_->commit({.guards = {{"k/a", *first}}, .puts = {{"k/b", "xy"}, {"l", "z"}}}));
+  EXPECT_EQ(kv_->commit({.guards = {{"k/" + bytes, *first, "other"}}}).error().code, Code::conflict);
+  EXPECT_TRUE(kv_->commit({.guards = {{"k/" + bytes, *first, bytes}}}));
 
   Range range = Range::under("k/");
   const auto all = kv_->read(range).value();

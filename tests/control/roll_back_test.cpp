@@ -8,10 +8,19 @@ namespace {
 NodeId controller(Stage& stage) { return stage.status().at("controller"); }
 
 // The nodes in the order in which they would keep the name's marker.
-std::vector<NodeId> order_of(const Stage& stage, const std::string& name) {
+std::vector<NodeId> order_among(NodeId nodes, const std::string& name) {
   control::View view;
-  for (NodeId node = 0; node < stage.world.founders; ++node) view.members[node] = {node};
-  return view.keepers(name, stage.world.founders);
+  for (NodeId node = 0; node < nodes; ++node) view.members[node] = {node};
+  return view.keepers(name, nodes);
+}
+
+std::vector<NodeId> order_of(const Stage& stage, const std::string& name) {
+  return order_among(stage.world.founders, name);
+}
+
+// Asks one node, where a directory would choose.
+Json ask(Stage& stage, NodeId node, const std::string& method, const Json& fields) {
+  return stage.admin.rpc->call({node, std::to_string(node)}, method, {fields}, 10s).value().fields;
 }
 
 // A name whose first four keepers do not include the controller.
@@ -138,6 +147,72 @@ TEST(RollBack, ADrainingNodeKeepsTheThirdMarkerIfTheSpareIsDown) {
     for (const NodeId node : {order[1], order[2], order[3]}) stage.world.start(node);
     stage.clock.sleep(15s);
     EXPECT_EQ(stage.directory().open("a").value().info.version, 2);
+  });
+}
+
+TEST(RollBack, ASpareThatOnlyTheControllerCannotReachKeepsTheThirdMarker) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    const NodeId chief = controller(stage);
+    std::string name = "a";
+    while (order_of(stage, name)[0] != chief) name += "a";
+    const auto order = order_of(stage, name);
+    stage.world.kill(order[1]);
+    stage.world.weather.cuts.insert({chief, order[3]});
+    stage.clock.sleep(5s);
+    const Json ingest =
+        ask(stage, order[2], "ingest.begin", {{"name", name}, {"replace", true}}).at("ingest");
+    EXPECT_TRUE(stage.world.upload(ingest, small_scan()));
+    ask(stage, order[2], "ingest.commit", {{"ingest", ingest}, {"info", small_scan()}});
+    EXPECT_EQ(stage.world.entry(name).value().keepers, (NodeSet{order[0], order[2], order[3]}));
+  });
+}
+
+TEST(RollBack, ANodeWithAnOldRosterLearnsOfNewKeepersFromThoseThatItAsks) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    std::string name = "a";
+    while (!std::ranges::is_permutation(std::span<const NodeId>(order_among(6, name)).first(3),
+                                        NodeSet{0, 4, 5}))
+      name += "a";
+    stage.ingest(name);
+    const Catalog backup = stage.world.catalog;
+    const Disks old = stage.world.machines[0].disks;
+    for (const NodeId node : {4, 5}) stage.world.start(node);
+    stage.clock.sleep(10s);
+    stage.ingest(name);
+    for (NodeId node = 0; node < 6; ++node) stage.world.kill(node);
+    stage.oracle.damaged.insert(0);
+    stage.world.replace_disks(0, old);
+    stage.world.replace_catalog(backup);
+    stage.world.catalog.entries.at(control::key::kPulse).value = "9";  // No controller teaches it first.
+    for (NodeId node = 0; node < 6; ++node) stage.world.start(node);
+    EXPECT_TRUE(ask(stage, 0, "scan.open", {{"name", name}}).contains("catalog_unavailable"));
+    stage.clock.sleep(15s);
+    EXPECT_EQ(stage.directory().open(name).value().info.version, 2);
+  });
+}
+
+TEST(RollBack, ATermEndsIfAnotherNodeHoldsTheSameRevision) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    stage.world.catalog.entries.at(control::key::kController).value = dump((controller(stage) + 1) % 4);
+    EXPECT_EQ(stage.calls_during(3s)["election"], 1);
+  });
+}
+
+TEST(RollBack, ANodeStaysForgottenIfTheCatalogIsLostAtOnce) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    stage.world.kill(3);
+    EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", 3}, {"duty", "forgotten"}}));
+    for (NodeId node = 0; node < 3; ++node) stage.world.kill(node);
+    stage.world.replace_catalog({});
+    for (NodeId node = 0; node < 3; ++node) stage.world.start(node);
+    stage.clock.sleep(10s);
+    EXPECT_EQ(Json::parse(stage.world.catalog.entries.at(control::key::member(3)).value).at("duty"),
+              "forgotten");
   });
 }
 

@@ -26,7 +26,8 @@ Result<Revision> apply(World& world, const Transaction& transaction) {
   auto& entries = world.catalog.entries;
   for (const auto& guard : transaction.guards) {
     const auto found = entries.find(guard.key);
-    if ((found == entries.end() ? 0 : found->second.modified) != guard.modified) {
+    const Entry entry = found == entries.end() ? Entry{} : found->second;
+    if (entry.modified != guard.modified || (!guard.value.empty() && entry.value != guard.value)) {
       return fail(Code::conflict, "{} has changed", guard.key);
     }
   }

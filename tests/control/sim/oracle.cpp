@@ -120,7 +120,9 @@ std::set<Oracle::Gap> Oracle::gaps() const {
 
 std::optional<std::string> Oracle::unrest(const NodeSet& serving) const {
   for (const char* prefix : {key::kPending, key::kGarbage, key::kChanges}) {
-    if (world_.count_keys(prefix) > 0) return fmt::format("the catalog has keys under {}", prefix);
+    if (world_.count_keys(prefix) == 0) continue;
+    const catalog::Entry& first = world_.catalog.entries.lower_bound(prefix)->second;
+    return fmt::format("the catalog still has {} = {}", first.key, first.value);
   }
   for (const auto& [text, name] : names_) {
     const auto entry = world_.entry(text).value_or(control::ScanEntry{.marked = true});
