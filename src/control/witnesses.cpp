@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kAskTime = 1s;          // For keepers to tell their ranks.
 constexpr Duration kStragglerTime = 30ms;  // For the last keeper, once the others have answered.
+constexpr Duration kVouchAfter = 250ms;    // Of the keepers' silence, before the controller is asked too.
 constexpr Duration kVouchTime = 500ms;
 
 // Fills in the inquiry's keepers and spare, and returns them with the rest of the name's first `depth`.
@@ -35,7 +36,26 @@ void take(const std::map<std::string, Rank>& ranks, Inquiry& inquiry) {
     inquiry.newest = std::max(inquiry.newest, found->second);
 }
 
-void ask_keepers(const Context& context, std::span<Inquiry> inquiries, std::size_t depth) {
+// Asks the controller about the names that are still in doubt. Returns whether it gave its word.
+bool ask_controller(const Context& context, std::span<Inquiry> inquiries) {
+  std::vector<std::string> in_doubt;
+  for (const Inquiry& inquiry : inquiries) {
+    if (!inquiry.conclusive()) in_doubt.push_back(inquiry.name);
+  }
+  const auto assurance = in_doubt.empty() ? std::nullopt : seek_assurance(context, in_doubt);
+  if (!assurance) return false;
+  for (Inquiry& inquiry : inquiries) {
+    take(assurance->ranks, inquiry);
+    inquiry.vouched = true;
+  }
+  return true;
+}
+
+// A hint never uses the controller, and so never the catalog.
+enum class Purpose : std::uint8_t { hint, proof };
+
+void ask_keepers(const Context& context, std::span<Inquiry> inquiries, Purpose purpose) {
+  const std::size_t depth = purpose == Purpose::proof ? kAskedWitnesses : kKeepers;
   const auto view = context.view.get();
   const NodeSet down = context.view.verdict().down;
   std::map<NodeId, std::vector<Inquiry*>> asked;
@@ -52,7 +72,13 @@ void ask_keepers(const Context& context, std::span<Inquiry> inquiries, std::size
     if (!down.contains(node) || down.size() * 2 > view->members.size()) expected.insert(node);
   }
   Time until = context.runtime.now() + kAskTime;
-  while (const auto answer = calls.next(until)) {
+  Time vouch_at = purpose == Purpose::proof ? context.runtime.now() + kVouchAfter : Time::max();
+  while (true) {
+    const auto answer = calls.next(std::min(until, vouch_at));
+    if (!answer) {
+      if (std::exchange(vouch_at, Time::max()) >= until || ask_controller(context, inquiries)) break;
+      continue;
+    }
     expected.erase(answer->peer.id);
     if (const auto page = Context::reply_as<RankPage>(*answer)) {
       for (Inquiry* inquiry : asked[answer->peer.id]) {
@@ -88,26 +114,17 @@ std::optional<Assurance> seek_assurance(const Context& context, const std::vecto
 
 void inquire(const Context& context, std::span<Inquiry> inquiries) {
   const std::size_t known = context.view.get()->members.size();
-  ask_keepers(context, inquiries, kAskedWitnesses);
+  ask_keepers(context, inquiries, Purpose::proof);
   // The nodes that it has just learnt of may be keepers.
-  if (context.view.get()->members.size() > known) ask_keepers(context, inquiries, kAskedWitnesses);
-  std::vector<std::string> in_doubt;
-  for (const Inquiry& inquiry : inquiries) {
-    if (!inquiry.conclusive()) in_doubt.push_back(inquiry.name);
-  }
-  const auto assurance = in_doubt.empty() ? std::nullopt : seek_assurance(context, in_doubt);
-  if (!assurance) return;
-  for (Inquiry& inquiry : inquiries) {
-    take(assurance->ranks, inquiry);
-    inquiry.vouched = true;
-  }
+  if (context.view.get()->members.size() > known) ask_keepers(context, inquiries, Purpose::proof);
+  ask_controller(context, inquiries);
 }
 
 std::vector<Rank> hint_ranks(const Context& context, const std::vector<std::string>& names) {
   std::vector<Inquiry> inquiries;
   inquiries.reserve(names.size());
   for (const auto& name : names) inquiries.push_back({name});
-  ask_keepers(context, inquiries, kKeepers);
+  ask_keepers(context, inquiries, Purpose::hint);
   std::vector<Rank> ranks(names.size());
   std::ranges::transform(inquiries, ranks.begin(), &Inquiry::newest);
   return ranks;

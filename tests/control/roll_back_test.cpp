@@ -297,6 +297,19 @@ TEST(SoundCatalog, ServesEveryNameAtOnceAsControllersAreLostOneAfterAnother) {
   });
 }
 
+TEST(SoundCatalog, TwoFrozenKeepersDelayAnOpenByAQuarterOfASecond) {
+  play(8, [](Stage& stage) {
+    stage.start_all();
+    const std::string name = name_away_from_controller(stage);
+    const auto order = order_of(stage, name);
+    stage.ingest(name);
+    for (const NodeId node : {order[0], order[1]}) stage.world.machines[node].running->process.pause(10s);
+    const Time start = stage.clock.now();
+    EXPECT_TRUE(ask(stage, order[2], "scan.open", {{"name", name}}).contains("record"));
+    EXPECT_LT(stage.clock.now() - start, 350ms);
+  });
+}
+
 TEST(SoundCatalog, ForgettingTheSilentNodesOpensTheirNames) {
   play(8, [](Stage& stage) {
     stage.start_all();
