@@ -112,6 +112,9 @@ Result<> confirm_names(const Context& context, std::span<ScanRow> rows) {
   std::vector<Inquiry> inquiries;
   for (const ScanRow& row : rows) inquiries.push_back({row.value.marker.name, row.value.keepers});
   inquire(context, inquiries);
+  // A node that is silent now may have shown another reader that the catalog is behind.
+  const auto partial = [](const Inquiry& one) { return !std::ranges::includes(one.answered, one.asked); };
+  if (std::ranges::any_of(inquiries, partial)) MT_TRY(read_sound_meta(context));
   for (std::size_t k = 0; k < rows.size(); ++k) MT_TRY(settle(context, rows[k], inquiries[k]));
   return {};
 }

@@ -60,7 +60,8 @@ void ask_keepers(const Context& context, std::span<Inquiry> inquiries, Purpose p
   const NodeSet down = context.view.verdict().down;
   std::map<NodeId, std::vector<Inquiry*>> asked;
   for (Inquiry& inquiry : inquiries) {
-    for (const NodeId node : nodes_to_ask(*view, down, depth, inquiry)) asked[node].push_back(&inquiry);
+    inquiry.asked = nodes_to_ask(*view, down, depth, inquiry);
+    for (const NodeId node : inquiry.asked) asked[node].push_back(&inquiry);
   }
   auto calls = context.calls();
   NodeSet expected;

@@ -21,6 +21,7 @@ struct Inquiry {
   std::string name;
   NodeSet keepers;              // Give those that the catalog names. Today's are added.
   std::optional<NodeId> spare;  // The next in line, which takes the marker when a keeper cannot.
+  NodeSet asked;
   NodeSet answered;
   Rank newest{};
   bool vouched = false;
