@@ -132,6 +132,8 @@ def nginx(work: Path) -> Iterator[tuple[int, int]]:
     with subprocess.Popen(["nginx", "-e", work / "nginx.log", "-c", work / "nginx.conf"]) as server:
         try:
             time.sleep(0.5)
+            if server.poll() is not None:
+                raise SystemExit("nginx did not start")
             yield port, server.pid
         finally:
             server.terminate()
