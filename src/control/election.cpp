@@ -81,6 +81,7 @@ Result<> Election::campaign() {
       context_.kv.commit({{{pulse.key, pulse.modified}}, {{key::kPulse, self}, {key::kController, self}}}));
   term_ = {key::kController, self_.id, revision};
   pulse_ = {key::kPulse, self_.id, revision};
+  epoch_ = context_.kv.epoch();
   spdlog::info("elected controller at revision {}", revision);
   auto controller = std::make_shared<Controller>(context_, term_);
   const std::scoped_lock lock(mutex_);
@@ -100,9 +101,14 @@ Result<> Election::beat() {
   if (followed == last_followed_ && context_.runtime.now() < next_beat_) return {};
   last_followed_ = followed;
   next_beat_ = context_.runtime.now() + kPulse;
+  const catalog::Revision last_pulse = pulse_.modified;
   pulse_.modified = MT_TRY(context_.kv.commit(
       {{term_guard(term_), {pulse_.key, pulse_.modified}}, {{key::kPulse, dump(self_.id)}}}));
   controller()->note_pulse(pulse_.modified);
+  // A copy from after the last pulse passes the guard, and may still lack what the mirror has taken in since.
+  const std::uint64_t epoch = context_.kv.epoch();
+  const bool doubtful = std::exchange(epoch_, epoch) != epoch && controller()->followed() > last_pulse;
+  if (doubtful) return fail(Code::conflict, "the catalog held an election amid changes");
   if (pulse_.modified <= followed || controller()->outdated())
     return fail(Code::conflict, "the catalog has fallen back");
   return {};

@@ -37,6 +37,7 @@ class Election {
   Time next_campaign_;
   Time next_beat_;
   catalog::Revision last_followed_ = 0;
+  std::uint64_t epoch_ = 0;  // At the last pulse. See Kv::epoch.
   Row<NodeId> term_;
   Row<NodeId> pulse_;
   std::optional<Time> pulse_seen_;  // When it was first seen at its revision.

@@ -1,4 +1,5 @@
 // Stories in which the catalog or a node's disks go back in time.
+#include "control/table.h"
 #include "control/view.h"
 #include "sim/stage.h"
 
@@ -198,6 +199,30 @@ TEST(RollBack, ATermEndsIfAnotherNodeHoldsTheSameRevision) {
     stage.start_all();
     stage.world.catalog.entries.at(control::key::kController).value = dump((controller(stage) + 1) % 4);
     EXPECT_EQ(stage.calls_during(3s)["election"], 1);
+  });
+}
+
+TEST(RollBack, AControllerSeesChangesWhoseRevisionsACopyRepeats) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    const NodeId chief = controller(stage);
+    const auto pulse = [&] { return stage.world.catalog.entries.at(control::key::kPulse).modified; };
+    Process process(stage.clock);
+    const auto kv = make_kv(stage.world, process, chief);
+    const auto order_free = [&](VersionId id) {
+      EXPECT_TRUE(
+          control::Change().put(control::key::garbage(id), control::Garbage{id, "", 0, {0}}).commit(*kv));
+    };
+    const auto last_pulse = pulse();
+    while (pulse() == last_pulse) stage.clock.sleep(1ms);
+    const Catalog backup = stage.world.catalog;
+    order_free(1);
+    while (stage.world.count_keys(control::key::kChanges) > 0) stage.clock.sleep(100us);
+    ASSERT_EQ(pulse(), backup.revision) << "the copy must come back before the next pulse";
+    stage.world.replace_catalog(backup);
+    order_free(2);
+    stage.clock.sleep(100s);
+    EXPECT_EQ(stage.world.count_keys(control::key::kGarbage), 0);
   });
 }
 
