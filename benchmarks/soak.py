@@ -89,7 +89,8 @@ class Soak:
         """What a node has allocated and not freed. Its private memory also counts the allocator's slack."""
         host, port = address.split(":")
         lines = self.get(f"http://{host}:{int(port) + 3}/metrics").decode().splitlines()
-        return sum(float(line.split()[1]) for line in lines if line.startswith("microtome_heap_bytes")) / 2**20
+        values = [line.split()[1] for line in lines if line.startswith("microtome_heap_bytes")]
+        return sum(map(float, values)) / 2**20
 
     def view(self, dice: random.Random) -> None:
         normal = ",".join(f"{dice.uniform(0.1, 1):.3f}" for _ in range(3))
