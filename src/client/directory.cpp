@@ -1,6 +1,7 @@
 #include "client/directory.h"
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 #include <random>
 
@@ -104,6 +105,8 @@ class AnyNodeDirectory final : public Directory {
     return write(method, fields, kWriteTime);
   }
 
+  void close() override { closed_ = true; }
+
  private:
   // Keeps the node in use first. The others are shuffled, so that clients spread out when it fails.
   void learn(const catalog::Roster& roster) {
@@ -143,6 +146,7 @@ class AnyNodeDirectory final : public Directory {
     std::optional<Error> excuse;
     std::string failure = untried.empty() ? "it has no addresses" : "the nodes are silent";
     while (runtime_.now() < deadline && (!untried.empty() || calls.in_flight() > 0)) {
+      if (closed_) return fail(Code::superseded, "the client is closing");
       if (!untried.empty() && calls.in_flight() < kMaxHedged) {
         calls.start({kAnyNode, untried.front()}, method, fields, 2 * kReadTime);
         untried.pop_front();
@@ -195,6 +199,7 @@ class AnyNodeDirectory final : public Directory {
   wire::Rpc& rpc_;
   Runtime& runtime_;
   const std::vector<std::string> seeds_;
+  std::atomic<bool> closed_ = false;
   std::mutex mutex_;
   std::vector<std::string> addresses_;  // In the order in which to ask them.
 };

@@ -57,6 +57,9 @@ class Directory {
 
   // Any other method, on any node that answers.
   virtual Result<Json> call(const std::string& method, const Json& fields) = 0;
+
+  // Makes reads give up within a moment, now and from now on.
+  virtual void close() = 0;
 };
 
 }  // namespace microtome::client

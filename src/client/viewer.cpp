@@ -71,6 +71,7 @@ Viewer::Viewer(Engine& engine, Directory& directory, std::uint32_t prefetch_step
 void Viewer::stop() {
   engine_.loop().run([this] {
     stopped_ = true;
+    directory_.close();
     while (!requests_.empty())
       abort(std::shared_ptr(requests_.begin()->second), {Code::superseded, "the client is closing"});
   });
