@@ -17,6 +17,7 @@ constexpr Duration kStuckLimit = 1s;
 constexpr Duration kLeastStuck = 50ms;     // Time for a probe's answer, however late the request is.
 constexpr Duration kVerdictTime = 1800ms;  // From a request's start, silence must be judged by then.
 constexpr Duration kStuckRetry = 300ms;
+constexpr std::size_t kStuckSample = 64;
 // A node can answer pings while a disk of its own hangs.
 constexpr Duration kStallHedge = 1s;
 constexpr Duration kStallLimit = 20s;
@@ -307,6 +308,15 @@ void Gather::read_ahead(Run& run) {
   for (const auto& [node, batch] : batches) port_.ask(node, 0, false, order, batch);
 }
 
+// Whether the job is stuck for a reason that a crowded link cannot explain.
+bool Gather::refused(const Run& run) {
+  const auto silent = [&](NodeId node) { return health_.node(node).state == State::silent; };
+  return !health_.any_silent() ||
+         std::ranges::any_of(run.stuck | std::views::take(kStuckSample), [&](const Token& token) {
+           return std::ranges::none_of(run.holders(token), silent);
+         });
+}
+
 void Gather::watch_stuck(Run& run, Duration waited, bool behind_stuck) {
   if (!run.begun) {
     if (behind_stuck) run.overdue += waited;
@@ -396,12 +406,12 @@ void Gather::tick(Time now, bool listening) {
   health_.hurry(time_left / 2);  // An extent's holders are tried one after the other.
   for (const Health::Node* node : health_.advance(now, passed, listened, waiting)) leave(*node);
   for (const auto& [id, run] : runs_) {
-    watch_stuck(*run, health_.any_silent() ? listened : passed, waiting);
+    watch_stuck(*run, listened == passed || refused(*run) ? passed : listened, waiting);
     // Nodes serve a client's jobs in order, so one is not stalled while it, or an older one, is answered.
     if (id >= oldest_answered_) run->stalled_for = {};
     if (run->outcome) continue;
-    watch_tail(id, *run,
-               listening ? passed : Duration{});  // Nodes that lag together look like a crowded link.
+    // Nodes that lag together look like a crowded link.
+    watch_tail(id, *run, listening ? passed : Duration{});
     watch_stalled(*run, listened);
   }
   oldest_answered_ = std::numeric_limits<JobId>::max();

@@ -108,6 +108,7 @@ class Gather {
   void recall(Run& run, Lane& lane, bool avoid);
   void leave(const Health::Node& node);
   void tick(Time now, bool listening);
+  [[nodiscard]] bool refused(const Run& run);
   void watch_stuck(Run& run, Duration waited, bool behind_stuck);
   void watch_tail(JobId id, Run& run, Duration listened);
   void watch_stalled(Run& run, Duration listened);

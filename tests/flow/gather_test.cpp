@@ -141,6 +141,22 @@ TEST(Gather, TwoLostHoldersFailOnlyTheJobsThatNeedThemAndAreNamed) {
   }
 }
 
+TEST(Gather, ACrowdedLinkDoesNotDelayTheVerdictOnDeadHolders) {
+  const auto cluster = warm_cluster(24, 24 * kMiB);
+  cluster->nodes[0].frozen = true;
+  cluster->start(0, 2000);
+  cluster->run_for(500ms);
+  cluster->link_bytes_per_s = 1.25e5;
+  cluster->start(0, 4000);
+  cluster->run_for(1s);
+  ExtentId extent = 0;
+  while (std::ranges::min(cluster->holders(extent)) == 0) ++extent;
+  for (const NodeId id : cluster->holders(extent)) cluster->kill(id);
+  const auto doomed = cluster->start(extent, 1).second;
+  cluster->run_for(1900ms);
+  EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
+}
+
 TEST(Gather, QueuedJobsDoNotEachWaitTheirOwnSecond) {
   const auto cluster = warm_cluster(6);
   for (const NodeId id : cluster->holders(0)) cluster->nodes[id].frozen = true;

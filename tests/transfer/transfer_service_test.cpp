@@ -13,6 +13,7 @@ namespace {
 
 // A catalog that knows only whether the ingest is pending.
 struct FakeDirectory final : client::Directory {
+  void close() override {}
   bool pending = true;
 
   static auto unused() { return fail(Code::internal, "unused"); }
