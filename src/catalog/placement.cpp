@@ -81,10 +81,8 @@ Placement::Placement(Layout layout) : layout_(std::move(layout)), rows_(kRows) {
       }
     }
     for (std::uint32_t k = 0; k < kBlockRows; ++k) {
-      constexpr std::array<std::uint32_t, 4> kSteps{1, 5, 11, 17};
-      const std::uint32_t step = 1 + ((kSteps[mix64(row + k) % kSteps.size()] - 1) % (members.size() - 1));
       rows_[row + k] = {static_cast<std::uint16_t>(ranks[1].member[k]),
-                        static_cast<std::uint16_t>((ranks[1].member[k] + step) % members.size())};
+                        static_cast<std::uint16_t>(ranks[2].member[k])};
     }
   }
 }
