@@ -206,8 +206,8 @@ bool Gather::usable(const Token& token, const Holders& holders, int side) {
 int Gather::prefer(const Run& run, const Token& token, const Holders& holders) {
   if (token.late != 0) return token.late & 1;
   const std::uint64_t key = run.key(token.extent);
-  const std::uint32_t share = health_.any_warming() ? health_.node(holders[0]).share : Health::kWholeShare;
-  if (share < Health::kWholeShare && share < health_.node(holders[1]).share &&
+  const std::uint32_t share = health_.any_spared() ? health_.node(holders[0]).share() : Health::kWholeShare;
+  if (share < Health::kWholeShare && share < health_.node(holders[1]).share() &&
       mix64(key) % Health::kWholeShare >= share)
     return 1;
   return std::ranges::any_of(moved_, [&](const auto& moved) { return !moved.empty() && moved.contains(key); })
@@ -358,8 +358,11 @@ void Gather::watch_tail(JobId id, Run& run, Duration listened) {
   const bool all_asked = run.in_flight >= run.remaining;
   const std::size_t owing =
       std::ranges::count_if(run.lanes, [](const auto& entry) { return !entry.second.empty(); });
-  if (run.tail.lags(listened, all_asked ? owing : 0, run.lanes.size()) && ration_.spend(run.in_flight))
-    hedge(id, run);
+  if (!run.tail.lags(listened, all_asked ? owing : 0, run.lanes.size()) || !shift_replicas_) return;
+  for (auto& [node, lane] : run.lanes) {
+    if (!lane.empty()) health_.lagged(*lane.node, id);
+  }
+  if (ration_.spend(run.in_flight)) hedge(id, run);
 }
 
 void Gather::watch_stalled(Run& run, Duration listened) {

@@ -64,7 +64,51 @@ TEST(Gather, ARackThatLagsIsCovered) {
   EXPECT_EQ(record->merges.size(), elsewhere);
 }
 
-TEST(Gather, NodesThatAreAlwaysSlowAreCoveredWithinARation) {
+TEST(Gather, NodesThatAreSlowInTurnAreCoveredWithinARation) {
+  const auto cluster = warm_cluster(240, 24 * kMiB);
+  std::size_t repeated = 0;
+  for (NodeId slice = 0; slice < 60; ++slice) {
+    for (NodeId id = 0; id < 240; ++id) cluster->nodes[id].read_time = id / 12 == slice % 20 ? 2ms : 0ms;
+    const auto record = cluster->start(0, 8000).second;
+    cluster->run_for(200ms);
+    expect_whole(*record);
+    repeated += record->stats.moved_extents;
+  }
+  EXPECT_GT(repeated, 4000);
+  EXPECT_LE(repeated, 4096 + (60 * 8000 / 64));
+}
+
+// Scrubs at 15 slices a second, and returns the longest wait.
+Duration scrub(SimCluster& cluster, int slices) {
+  std::vector<std::shared_ptr<Record>> records(slices);
+  for (auto& record : records) {
+    record = cluster.start(0, 4000).second;
+    cluster.run_for(66ms);
+  }
+  cluster.run_for(5s);
+  Duration longest{};
+  for (const auto& record : records) {
+    expect_whole(*record);
+    longest = std::max(longest, record->ended - record->started);
+  }
+  return longest;
+}
+
+TEST(Gather, AWeakNodeIsSparedWhatItCannotDoAndGetsItBack) {
+  const auto cluster = warm_cluster(24, 24 * kMiB);
+  cluster->nodes[3].read_time = 800us;  // Half of the speed that its share needs.
+  scrub(*cluster, 30);
+  EXPECT_LT(scrub(*cluster, 150), 70ms);
+  cluster->nodes[3].read_time = {};
+  scrub(*cluster, 30);
+  cluster->run_for(20s);
+  for (auto& node : cluster->nodes) node.asked = 0;
+  scrub(*cluster, 1);
+  const auto preferred = [&](ExtentId extent) { return cluster->holders(extent)[0] == 3; };
+  EXPECT_EQ(cluster->nodes[3].asked, std::ranges::count_if(std::views::iota(0U, 4000U), preferred));
+}
+
+TEST(Gather, NodesThatAreAlwaysSlowAreSparedAndSoNeedFewRepeats) {
   const auto cluster = warm_cluster(240, 24 * kMiB);
   for (NodeId id = 0; id < 12; ++id) cluster->nodes[id].read_time = 2ms;
   std::size_t repeated = 0;
@@ -74,8 +118,8 @@ TEST(Gather, NodesThatAreAlwaysSlowAreCoveredWithinARation) {
     expect_whole(*record);
     repeated += record->stats.moved_extents;
   }
-  EXPECT_GT(repeated, 4000);
-  EXPECT_LE(repeated, 4096 + (60 * 8000 / 64));
+  EXPECT_GT(repeated, 0);
+  EXPECT_LT(repeated, 4000);
 }
 
 TEST(Gather, BusyDisksAreOverloadedAndNotUnavailable) {
