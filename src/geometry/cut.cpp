@@ -35,6 +35,8 @@ class Cutter {
     codes_.clear();
     for (std::size_t turn = 0; turn < turns_.size(); ++turn) {
       Tile& tile = tile_of(turn);
+      // A busy CPU drops some prefetches, so they are repeated.
+      if (dense) Prefetches{tile.extent.voxels, footprints_[turn % 2].lines()}.issue_all();
       Prefetches next = look_ahead(turn + 1);
       tile.start = codes_.size();
       cut_tile(plane, tile.extent, dense ? &footprints_[turn % 2] : nullptr, next, codes_);

@@ -64,6 +64,9 @@ class Footprint {
   Lists lists_;
 };
 
+// Into the second-level cache, which can wait for more lines at once than the first.
+[[gnu::always_inline]] inline void fetch_line(const void* address) { __builtin_prefetch(address, 0, 2); }
+
 // Lines of a later tile, which the kernel prefetches a few at a time between its own steps.
 struct Prefetches {
   const std::byte* extent = nullptr;
@@ -72,7 +75,7 @@ struct Prefetches {
   template <std::size_t kCount>
   [[gnu::always_inline]] void issue() {
     if (lines.size() < kCount) return;
-    for (const std::uint16_t line : lines.first<kCount>()) __builtin_prefetch(extent + (line * kLineBytes));
+    for (const std::uint16_t line : lines.first<kCount>()) fetch_line(extent + (line * kLineBytes));
     lines = lines.subspan(kCount);
   }
   void issue_all() {
@@ -83,9 +86,9 @@ struct Prefetches {
 // Fetches what Footprint::find reads, and the extent's first line. Doing so for a whole batch at once
 // overlaps the walks of the page tables.
 inline void prefetch_ends(VoxelType type, const std::byte* extent) {
-  __builtin_prefetch(extent, 0, 2);
+  fetch_line(extent);
   for (std::size_t channel = 0; channel < channel_count(type); ++channel)
-    __builtin_prefetch(&Bricks(extent, channel).wide(), 0, 2);
+    fetch_line(&Bricks(extent, channel).wide());
 }
 
 }  // namespace microtome::geometry

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "geometry/footprint.h"
 #include "geometry/targets.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -233,8 +234,8 @@ const std::uint32_t* Spans::list(Order order, Scratch<std::uint32_t>& out) const
 void Image::prefetch(const Spans& spans) const {
   const std::byte* row = at(0, spans.top);
   for (std::int32_t r = 0; r < spans.rows; ++r, row += row_bytes) {
-    __builtin_prefetch(row + (spans.begin[r] * pixel_bytes), 1);
-    __builtin_prefetch(row + (spans.end[r] * pixel_bytes), 1);
+    fetch_line(row + (spans.begin[r] * pixel_bytes));
+    fetch_line(row + (spans.end[r] * pixel_bytes));
   }
 }
 
