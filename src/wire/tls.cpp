@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <array>
 #include <map>
@@ -84,6 +85,15 @@ SSL_CTX* new_context() {
   return context;
 }
 
+// The authority also signs gateways' certificates, which must not pass for a node and be sent tokens. Only
+// a node's is fit for a TLS client too.
+int verify_node(int sound, X509_STORE_CTX* chain) {
+  if (sound == 0 || X509_STORE_CTX_get_error_depth(chain) > 0) return sound;
+  if ((X509_get_extended_key_usage(X509_STORE_CTX_get_current_cert(chain)) & XKU_SSL_CLIENT) != 0) return 1;
+  X509_STORE_CTX_set_error(chain, X509_V_ERR_INVALID_PURPOSE);
+  return 0;
+}
+
 Result<TlsContext> client_context(const std::string& ca_pem) {
   static std::mutex mutex;
   static std::map<std::string, TlsContext::weak_type> in_use;
@@ -97,7 +107,7 @@ Result<TlsContext> client_context(const std::string& ca_pem) {
   if (!authority || X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), authority.get()) != 1) {
     return fail(Code::invalid, "the cluster's certificate is not valid PEM");
   }
-  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, verify_node);
   SSL_CTX_set_app_data(context.get(), ticket.get());
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_CLIENT | SSL_SESS_CACHE_NO_INTERNAL);
   SSL_CTX_sess_set_new_cb(context.get(), [](SSL* ssl, SSL_SESSION* session) {

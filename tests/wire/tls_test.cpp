@@ -41,5 +41,18 @@ TEST(Tls, OneSessionIsResumedWithEveryNodeOfItsClusterAndNoOther) {
   EXPECT_EQ(greet(first, node_of(authority, "secret")).value(), true);
 }
 
+TEST(Tls, AGatewaysCertificateDoesNotPassForANode) {
+  const cluster::Identity authority = cluster::make_authority("ours").value();
+  const cluster::Identity gateway = cluster::issue_server_certificate(authority, {{"127.0.0.1"}}).value();
+  const TlsContext impostor =
+      make_tls_context(
+          {.ca_pem = authority.cert_pem, .cert_pem = gateway.cert_pem, .key_pem = gateway.key_pem},
+          Side::server)
+          .value();
+  const TlsContext client = make_tls_context({.ca_pem = authority.cert_pem}, Side::client).value();
+  EXPECT_FALSE(greet(client, impostor).has_value());
+  EXPECT_TRUE(greet(client, node_of(authority, "secret")).has_value());
+}
+
 }  // namespace
 }  // namespace microtome::wire
