@@ -1,5 +1,8 @@
 #include "formats/dicom/frame.h"
 
+#include <deque>
+#include <mutex>
+
 #include "formats/space.h"
 #include "formats/text.h"
 
@@ -7,6 +10,7 @@ namespace microtome::formats::dicom {
 namespace {
 
 constexpr std::int64_t kMaxFrames = 1 << 18;
+constexpr std::size_t kRecentTables = 64;
 
 // A frame's attributes: its own, or else the shared ones, or else the file's.
 class Lookup {
@@ -52,6 +56,20 @@ class Lookup {
   const Path& path_;
 };
 
+// Every file of a series repeats its table, of up to 128 KiB. Thread-safe.
+std::shared_ptr<const std::vector<std::uint16_t>> shared_table(std::vector<std::uint16_t> entries) {
+  static std::mutex mutex;
+  static std::deque<std::weak_ptr<const std::vector<std::uint16_t>>> recent;
+  const std::scoped_lock lock(mutex);
+  for (const auto& known : recent) {
+    if (auto table = known.lock(); table && *table == entries) return table;
+  }
+  auto table = std::make_shared<const std::vector<std::uint16_t>>(std::move(entries));
+  recent.push_front(table);
+  if (recent.size() > kRecentTables) recent.pop_back();
+  return table;
+}
+
 Result<ModalityLut> lut_of(Attributes attributes, const Image& image) {
   ByteReader descriptor(bytes_of(attributes[Tag::lut_descriptor]));
   const auto [stated, first, bits] = descriptor.get<std::array<std::uint16_t, 3>>();
@@ -61,10 +79,11 @@ Result<ModalityLut> lut_of(Attributes attributes, const Image& image) {
   const bool packed = bits == 8 && data.size() != 2 * count && data.size() == count + (count % 2);
   if (!descriptor.ok() || image.storage.float_pixels || (!packed && data.size() != 2 * count))
     return refuse(image.storage.path, "its Modality LUT does not match its descriptor or its pixels");
-  ModalityLut lut{image.is_signed ? static_cast<double>(static_cast<std::int16_t>(first)) : first};
+  std::vector<std::uint16_t> entries(count);
   for (std::size_t i = 0; i < count; ++i)
-    lut.entries.push_back(packed ? load<std::uint8_t>(data.data(), i) : load<std::uint16_t>(data.data(), i));
-  return lut;
+    entries[i] = packed ? load<std::uint8_t>(data.data(), i) : load<std::uint16_t>(data.data(), i);
+  return ModalityLut{image.is_signed ? static_cast<double>(static_cast<std::int16_t>(first)) : first,
+                     shared_table(std::move(entries))};
 }
 
 Result<Image> image_of(const Elements& elements) {

@@ -12,11 +12,11 @@ namespace microtome::formats::dicom {
 // Real values by table, in place of a slope and an intercept (PS3.3, C.11.1).
 struct ModalityLut {
   double first = 0;  // The stored value of the first entry. Values beyond the table take its ends.
-  std::vector<std::uint16_t> entries;
+  std::shared_ptr<const std::vector<std::uint16_t>> entries;  // Shared by the files that have the same.
 
   [[nodiscard]] double operator()(double stored) const {
-    const auto last = static_cast<double>(entries.size() - 1);
-    return entries[static_cast<std::size_t>(std::clamp(stored - first, 0.0, last))];
+    const auto last = static_cast<double>(entries->size() - 1);
+    return (*entries)[static_cast<std::size_t>(std::clamp(stored - first, 0.0, last))];
   }
 };
 
