@@ -4,8 +4,10 @@
 //   catalog_bench CLUSTER plant SCANS NODE  writes scans and markers straight to a stopped local node's
 //                                           disks, so that its next start rebuilds the catalog from them
 //   catalog_bench CLUSTER time SCANS        times open, list and status, and the nodes' CPU at rest
+//   catalog_bench CLUSTER rush SCANS        400 new clients, which know three seeds, each open ten scans
 #include <algorithm>
 #include <atomic>
+#include <latch>
 #include <thread>
 
 #include "client/directory.h"
@@ -19,6 +21,7 @@ namespace {
 constexpr int kIngesters = 16;
 constexpr int kOpens = 1000;
 constexpr int kCrowd = 400;
+constexpr int kRushOpens = 10;
 constexpr Duration kRestTime = 10s;
 
 std::string scan_name(std::uint64_t number) { return fmt::format("scan-{:06}", number); }
@@ -143,6 +146,30 @@ void time_all(const ClientConfig& config, std::uint32_t scans) {
              }));
 }
 
+void rush(ClientConfig config, std::uint32_t scans) {
+  config.seeds.resize(3);
+  std::latch ready(kCrowd);
+  std::vector<Result<>> outcomes(kCrowd);
+  std::vector<double> times_ms(kCrowd);
+  in_parallel(kCrowd, [&](int k) {
+    const auto rpc = must(wire::Rpc::start({config.token, config.ca_pem}));
+    const auto directory = client::Directory::make(*rpc, config.seeds);
+    ready.arrive_and_wait();
+    times_ms[k] = time_ms([&] {
+      outcomes[k] = [&]() -> Result<> {
+        MT_TRY(directory->roster());
+        for (int open = 0; open < kRushOpens; ++open)
+          MT_TRY(directory->open(scan_name(mix64((k * kRushOpens) + open) % scans)));
+        return {};
+      }();
+    });
+  });
+  std::map<std::string, int> counts;
+  for (const auto& outcome : outcomes)
+    ++counts[outcome ? "succeeded" : outcome.error().message.substr(0, 48)];
+  print_spread(dump(counts).c_str(), times_ms);
+}
+
 }  // namespace
 }  // namespace microtome
 
@@ -153,6 +180,8 @@ int main(int argc, char** argv) try {
     microtome::fill(config, std::stoul(words.at(2)), std::stoul(words.at(3)));
   } else if (words.at(1) == "plant") {
     microtome::plant(words.at(0), config.seeds.size(), std::stoul(words.at(2)), std::stoul(words.at(3)));
+  } else if (words.at(1) == "rush") {
+    microtome::rush(config, std::stoul(words.at(2)));
   } else {
     microtome::time_all(config, std::stoul(words.at(2)));
   }

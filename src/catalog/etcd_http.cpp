@@ -4,18 +4,23 @@
 
 #include <charconv>
 #include <list>
+#include <set>
 
 namespace microtome::catalog {
 namespace {
 
 constexpr std::size_t kMaxIdleLanes = 64;
+constexpr std::size_t kFreeLanes = 8;  // Past this many in use, a caller waits for one.
+constexpr Duration kLanePatience = 100ms;
 constexpr Duration kAfterSilence = 200ms;  // How long a race waits before its next attempt.
 constexpr Duration kAfterRefusal = 15ms;   // Times the rounds so far.
 constexpr std::chrono::milliseconds kCancelLatency = 100ms;
+constexpr long kLongestAttemptS = 10;
 constexpr int kGrpcInvalidArgument = 3;
 
 struct Attempt {
   std::string endpoint;
+  bool wanted = true;  // False once its caller has gone.
   std::string received;
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers{curl_slist_append(nullptr, "Expect:"),
                                                                       curl_slist_free_all};
@@ -30,6 +35,12 @@ std::size_t receive(char* bytes, std::size_t /*one*/, std::size_t count, void* a
 void set_pem(CURL* handle, CURLoption option, const std::string& pem) {
   curl_blob blob{const_cast<char*>(pem.data()), pem.size(), CURL_BLOB_COPY};
   curl_easy_setopt(handle, option, &blob);
+}
+
+bool sent(const Attempt& attempt) {
+  long bytes = 0;
+  curl_easy_getinfo(attempt.handle.get(), CURLINFO_REQUEST_SIZE, &bytes);
+  return bytes > 0;
 }
 
 Result<EtcdHttp::Answer> interpret(const Attempt& attempt, CURLcode outcome) {
@@ -56,7 +67,8 @@ class EtcdHttp::Lane {
   Lane(const Lane&) = delete;
   Lane& operator=(const Lane&) = delete;
   ~Lane() {
-    abandon();
+    for (const Attempt& attempt : attempts_) curl_multi_remove_handle(multi_, attempt.handle.get());
+    attempts_.clear();
     curl_multi_cleanup(multi_);
   }
 
@@ -70,6 +82,7 @@ class EtcdHttp::Lane {
     curl_easy_setopt(handle, CURLOPT_URL, ("https://" + endpoint + request.path).c_str());
     curl_easy_setopt(handle, CURLOPT_PROXY, "");
     curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(handle, CURLOPT_TIMEOUT, kLongestAttemptS);
     curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
     curl_easy_setopt(handle, CURLOPT_HTTPHEADER, attempt.headers.get());
     curl_easy_setopt(handle, CURLOPT_COPYPOSTFIELDS, dump(request.body).c_str());
@@ -88,7 +101,9 @@ class EtcdHttp::Lane {
     while (!cancelled) {
       int count = 0;
       curl_multi_perform(multi_, &count);
-      if (const CURLMsg* done = curl_multi_info_read(multi_, &count)) return finish(*done);
+      while (const CURLMsg* done = curl_multi_info_read(multi_, &count)) {
+        if (auto outcome = finish(*done)) return outcome;
+      }
       const auto left = std::chrono::ceil<std::chrono::milliseconds>(until - Clock::now());
       if (left <= 0ms) return std::nullopt;
       curl_multi_poll(multi_, nullptr, 0, static_cast<int>(std::min(left, kCancelLatency).count()), nullptr);
@@ -96,16 +111,33 @@ class EtcdHttp::Lane {
     return fail(Code::unavailable, "this node is stopping");
   }
 
-  void abandon() {
-    for (const Attempt& attempt : attempts_) curl_multi_remove_handle(multi_, attempt.handle.get());
-    attempts_.clear();
+  // Whether an attempt on the endpoint has yet to end its handshake. Another would only delay that.
+  [[nodiscard]] bool connecting(const std::string& endpoint) const {
+    return std::ranges::any_of(
+        attempts_, [&](const Attempt& attempt) { return attempt.endpoint == endpoint && !sent(attempt); });
+  }
+
+  // Ending an attempt closes its connection, and a busy member that loses every handshake never recovers.
+  // So with `harmless` requests, one that has reached each member runs on under the next caller.
+  void leave(bool harmless) {
+    std::set<std::string> kept;
+    std::erase_if(attempts_, [&](Attempt& attempt) {
+      curl_off_t connected_us = 0;
+      curl_easy_getinfo(attempt.handle.get(), CURLINFO_CONNECT_TIME_T, &connected_us);
+      const bool may_run_on = !std::exchange(attempt.wanted, false) || harmless;
+      if (may_run_on && (connected_us > 0 || sent(attempt)) && kept.insert(attempt.endpoint).second)
+        return false;
+      curl_multi_remove_handle(multi_, attempt.handle.get());
+      return true;
+    });
   }
 
  private:
-  Result<Answer> finish(const CURLMsg& done) {
+  std::optional<Result<Answer>> finish(const CURLMsg& done) {
     const auto attempt =
         std::ranges::find(attempts_, done.easy_handle, [](const Attempt& each) { return each.handle.get(); });
-    Result<Answer> answer = interpret(*attempt, done.data.result);
+    std::optional<Result<Answer>> answer;
+    if (attempt->wanted) answer = interpret(*attempt, done.data.result);
     curl_multi_remove_handle(multi_, attempt->handle.get());
     attempts_.erase(attempt);
     return answer;
@@ -128,6 +160,7 @@ Result<Json> EtcdHttp::post(const std::string& endpoint, const Request& request,
   auto lane = borrow();
   lane->begin(endpoint, request);
   auto outcome = lane->next(Clock::now() + timeout, cancelled_);
+  lane->leave(false);
   give_back(std::move(lane));
   if (!outcome) return fail(Code::unavailable, "{}: no answer", endpoint);
   return MT_TRY(*std::move(outcome)).body;
@@ -142,7 +175,8 @@ Result<EtcdHttp::Answer> EtcdHttp::race(const std::vector<std::string>& endpoint
   Result<Answer> answer = fail(Code::unavailable, "no member answered");
   const auto undecided = [&] { return !cancelled_ && !answer && answer.error().code == Code::unavailable; };
   for (std::size_t turn = 0; undecided() && Clock::now() < deadline; ++turn) {
-    lane->begin(endpoints[turn % endpoints.size()], request);
+    const std::string& endpoint = endpoints[turn % endpoints.size()];
+    if (!lane->connecting(endpoint)) lane->begin(endpoint, request);
     Time next_turn = std::min(deadline, Clock::now() + kAfterSilence);
     while (undecided()) {
       auto outcome = lane->next(next_turn, cancelled_);
@@ -152,22 +186,36 @@ Result<EtcdHttp::Answer> EtcdHttp::race(const std::vector<std::string>& endpoint
           std::min(next_turn, Clock::now() + kAfterRefusal * static_cast<int>(turn / endpoints.size()));
     }
   }
+  lane->leave(true);
   give_back(std::move(lane));
   return answer;
 }
 
+// A handshake costs both ends as much as a dozen requests, so a crowd takes turns on a few connections.
+// Whoever is first in line opens another if none comes back, as a frozen member may be holding them.
 std::unique_ptr<EtcdHttp::Lane> EtcdHttp::borrow() {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
+  std::condition_variable turn;
+  line_.push_back(&turn);
+  turn.wait(lock, [&] { return line_.front() == &turn; });
+  turn.wait_for(lock, kLanePatience, [&] { return !idle_.empty() || lent_ < kFreeLanes || cancelled_; });
+  line_.pop_front();
+  if (!line_.empty()) line_.front()->notify_one();
+  ++lent_;
   if (idle_.empty()) return std::make_unique<Lane>(credentials_);
   auto lane = std::move(idle_.back());
   idle_.pop_back();
+  lock.unlock();
+  // This frees the connections of attempts that have since ended.
+  std::ignore = lane->next(Clock::now(), cancelled_);
   return lane;
 }
 
 void EtcdHttp::give_back(std::unique_ptr<Lane> lane) {
-  lane->abandon();
   const std::scoped_lock lock(mutex_);
   if (idle_.size() < kMaxIdleLanes) idle_.push_back(std::move(lane));
+  --lent_;
+  if (!line_.empty()) line_.front()->notify_one();
 }
 
 std::uint64_t etcd_number(const Json& object, const char* field) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -55,6 +57,8 @@ class EtcdHttp {
   std::atomic<bool> cancelled_ = false;
   std::mutex mutex_;
   std::vector<std::unique_ptr<Lane>> idle_;
+  std::size_t lent_ = 0;
+  std::deque<std::condition_variable*> line_;  // Of the callers who wait for a lane.
 };
 
 // The gateway quotes 64-bit integers and leaves out those that are zero.

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <random>
+#include <ranges>
 
 #include "wire/calls.h"
 
@@ -11,11 +13,13 @@ namespace microtome::client {
 namespace {
 
 constexpr Duration kHedgeDelay = 100ms;
+constexpr Duration kBusyDelay = 400ms;  // In its place, for a node that answers a hello meanwhile.
 constexpr Duration kReadTime = 1700ms;  // Leaves a slice of an unopened scan time to fail within 2 s.
 constexpr Duration kWriteTime = 10s;    // Outlasts an election in the catalog.
 constexpr Duration kCommitTime = 30s;   // Much work is lost if a commit gives up.
 constexpr Duration kLongCall = 10min;
 constexpr std::size_t kMaxHedged = 12;
+constexpr std::ptrdiff_t kMaxBusy = 3;  // Of those, known to be alive.
 
 // A node that is up and cannot use the catalog says so in a reply, to tell it from one that is down.
 std::optional<Error> excuse_in(const Json& reply) {
@@ -37,6 +41,67 @@ Result<T> field(const Result<Json>& reply, const char* name) {
   return value;
 }
 
+// One request, as put to several nodes. It tells a node that is silent from one that is alive and slow. The
+// second is most likely waiting for a busy catalog, and each further node that is asked adds to that load.
+class Attempts {
+ public:
+  Attempts(wire::Rpc& rpc, Runtime& runtime)
+      : runtime_(runtime), calls_(rpc, runtime), probes_(rpc, runtime) {}
+
+  [[nodiscard]] bool any() const { return !asked_.empty(); }
+  [[nodiscard]] bool room() const {
+    return runtime_.now() >= patient_until_ && asked_.size() < kMaxHedged &&
+           std::ranges::count(asked_ | std::views::values, Sign::alive) < kMaxBusy;
+  }
+
+  void start(const std::string& address, const std::string& method, const Json& fields) {
+    calls_.start({kAnyNode, address}, method, fields, 2 * kReadTime);
+    asked_[address] = Sign::none;
+  }
+
+  // The next answer, if it comes within the hedge's delay.
+  std::optional<wire::Calls::Answer> await(Time deadline) {
+    const Time start = runtime_.now();
+    const auto within = [&](Duration delay) {
+      auto answer = calls_.next(std::min(deadline, start + delay));
+      if (!answer) return answer;
+      asked_.erase(answer->peer.address);
+      patient_until_ = {};
+      return answer;
+    };
+    if (auto answer = within(kHedgeDelay / 2)) return answer;
+    for (auto& [address, sign] : asked_) {
+      if (sign != Sign::none) continue;
+      probes_.start({kAnyNode, address}, "cluster.hello", Json::object(), kReadTime);
+      sign = Sign::probed;
+    }
+    if (auto answer = within(kHedgeDelay)) return answer;
+    if (hear_probes()) patient_until_ = start + kBusyDelay;
+    return std::nullopt;
+  }
+
+ private:
+  enum class Sign : std::uint8_t { none, probed, alive };
+
+  // Whether one more node has turned out to be alive.
+  bool hear_probes() {
+    bool heard = false;
+    while (const auto probe = probes_.next(runtime_.now())) {
+      const auto found = asked_.find(probe->peer.address);
+      if (!probe->fields || found == asked_.end()) continue;
+      found->second = Sign::alive;
+      heard = true;
+    }
+    return heard;
+  }
+
+  Runtime& runtime_;
+  wire::Calls calls_;
+  wire::Calls probes_;
+  std::map<std::string, Sign> asked_;  // Those that have yet to answer, by address.
+  Time patient_until_;
+};
+
 class AnyNodeDirectory final : public Directory {
  public:
   AnyNodeDirectory(wire::Rpc& rpc, std::vector<std::string> seeds, Runtime& runtime)
@@ -44,8 +109,10 @@ class AnyNodeDirectory final : public Directory {
     learn({});
   }
 
-  Result<catalog::Roster> roster() override {
-    auto nodes = MT_TRY(field<catalog::Roster>(read("cluster.roster", Json::object()), "nodes"));
+  Result<catalog::Roster> roster_for(const catalog::Layout& layout) override {
+    std::vector<NodeId> needs(layout.members.size());
+    std::ranges::transform(layout.members, needs.begin(), &catalog::Layout::Member::node);
+    auto nodes = MT_TRY(field<catalog::Roster>(read("cluster.roster", {{"needs", needs}}), "nodes"));
     learn(nodes);
     return nodes;
   }
@@ -108,17 +175,21 @@ class AnyNodeDirectory final : public Directory {
   void close() override { closed_ = true; }
 
  private:
-  // Keeps the node in use first. The others are shuffled, so that clients spread out when it fails.
+  // Keeps the node in use first. The others are shuffled, so that clients spread out when it fails. Seeds
+  // come before the rest, since a node that no client uses must first connect to the catalog and to the
+  // keepers.
   void learn(const catalog::Roster& roster) {
     std::vector<std::string> addresses = seeds_;
     for (const auto& node : roster) addresses.push_back(node.address);
     std::ranges::sort(addresses);
     addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
     std::ranges::shuffle(addresses, std::mt19937_64(runtime_.random()));
+    std::ranges::partition(addresses,
+                           [&](const auto& address) { return std::ranges::count(seeds_, address) > 0; });
     const std::scoped_lock lock(mutex_);
-    if (!addresses_.empty()) {
-      std::ranges::partition(addresses, [&](const auto& address) { return address == addresses_.front(); });
-    }
+    const auto in_use =
+        addresses_.empty() ? addresses.end() : std::ranges::find(addresses, addresses_.front());
+    if (in_use != addresses.end()) std::rotate(addresses.begin(), in_use, in_use + 1);
     addresses_ = std::move(addresses);
   }
 
@@ -142,16 +213,16 @@ class AnyNodeDirectory final : public Directory {
   Result<wire::Calls::Answer> hedge(const std::string& method, const Json& fields) {
     const Time deadline = runtime_.now() + kReadTime;
     std::deque<std::string> untried = in_order();
-    wire::Calls calls(rpc_, runtime_);
+    Attempts attempts(rpc_, runtime_);
     std::optional<Error> excuse;
     std::string failure = untried.empty() ? "it has no addresses" : "the nodes are silent";
-    while (runtime_.now() < deadline && (!untried.empty() || calls.in_flight() > 0)) {
+    while (runtime_.now() < deadline && (!untried.empty() || attempts.any())) {
       if (closed_) return fail(Code::superseded, "the client is closing");
-      if (!untried.empty() && calls.in_flight() < kMaxHedged) {
-        calls.start({kAnyNode, untried.front()}, method, fields, 2 * kReadTime);
+      if (!untried.empty() && attempts.room()) {
+        attempts.start(untried.front(), method, fields);
         untried.pop_front();
       }
-      auto answer = calls.next(std::min(deadline, runtime_.now() + kHedgeDelay));
+      auto answer = attempts.await(deadline);
       if (!answer) continue;
       if (!answer->fields && another_node_may_help(answer->fields.error())) {
         failure = answer->fields.error().message;
@@ -164,8 +235,10 @@ class AnyNodeDirectory final : public Directory {
         return *std::move(answer);
       }
     }
+    // The next request starts elsewhere, in case these nodes are cut off from the catalog together.
+    if (const auto order = in_order(); !order.empty()) move_to(order.front(), false);
     if (excuse) return std::unexpected(*excuse);
-    if (calls.in_flight() > 0) {
+    if (attempts.any()) {
       return fail(Code::unavailable,
                   "no node answered within {} ms: the nodes are silent, or the catalog has no quorum",
                   kReadTime / 1ms);

@@ -38,7 +38,9 @@ class Directory {
   virtual ~Directory() = default;
 
   // Needs no quorum. Afterwards the directory uses all of these nodes, not just the seeds.
-  virtual Result<catalog::Roster> roster() = 0;
+  Result<catalog::Roster> roster() { return roster_for({}); }
+  // The same, from a node that has heard of every node of the layout. New nodes take seconds to be known.
+  virtual Result<catalog::Roster> roster_for(const catalog::Layout& layout) = 0;
   // Linearizable. A silent node costs a read only a short delay before another is asked.
   virtual Result<catalog::ScanRecord> open(const std::string& name) = 0;
   // Cheap enough for every client to ask twice a second. One for each name.

@@ -49,7 +49,7 @@ void renew(client::Directory& directory, const client::PendingIngest& ingest, cl
 // Afterwards `ingest.layout` names the nodes that hold the scan.
 Result<ScanInfo> store(Client::Parts& parts, client::PendingIngest& ingest, Source& source,
                        const ScanInfo& blank, TransferOptions options) {
-  const catalog::Roster roster = MT_TRY(parts.directory->roster());
+  const catalog::Roster roster = MT_TRY(parts.directory->roster_for(ingest.layout));
   // One thread cannot write both copies to the sockets as fast as the others encode them.
   std::vector<std::unique_ptr<wire::Rpc>> senders(std::min(ingest.layout.members.size(), kMostSenders));
   for (auto& sender : senders) sender = MT_TRY(wire::Rpc::start(parts.credentials));

@@ -86,7 +86,7 @@ Result<Viewer::Version> Viewer::look_up(const std::string& name) {
   const bool knows_all = std::ranges::all_of(record.layout.members,
                                              [&](auto member) { return known_nodes_.contains(member.node); });
   if (!knows_all || Clock::now() - roster_at_ > kRosterLife) {
-    if (const auto roster = directory_.roster()) {
+    if (const auto roster = directory_.roster_for(record.layout)) {
       for (const auto& node : *roster) known_nodes_.insert(node.id);
       engine_.set_roster(*roster);
       roster_at_ = Clock::now();

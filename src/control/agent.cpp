@@ -46,7 +46,7 @@ class NodeAgent final : public Agent {
     serve(router, "cluster.hello", Role::read, Lane::quick,
           [](const auto&, const auto&) { return Json::object(); });
     serve(router, "cluster.roster", Role::read, Lane::quick,
-          [this](const auto&, const auto&) { return Json{{"nodes", roster()}}; });
+          [this](const auto&, const Json& in) { return roster_with(in.value("needs", NodeSet())); });
     serve(router, "node.ping", Role::node, Lane::quick,
           [this](const auto&, const Json& in) { return ping(in); });
     serve(router, "node.learn", Role::node, Lane::control,
@@ -63,6 +63,15 @@ class NodeAgent final : public Agent {
   [[nodiscard]] catalog::Roster roster() const override { return view_.get()->roster(); }
 
  private:
+  [[nodiscard]] Result<Json> roster_with(const NodeSet& needs) const {
+    const auto view = view_.get();
+    for (const NodeId node : needs) {
+      if (!view->members.contains(node))
+        return fail(Code::unavailable, "node {} is too new to be known", node);
+    }
+    return Json{{"nodes", view->roster()}};
+  }
+
   Json ping(const Json& in) {
     if (in.contains("verdict")) view_.hear(in.at("verdict"), context_.runtime.now());
     return vitals();

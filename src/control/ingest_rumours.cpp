@@ -3,7 +3,9 @@
 namespace microtome::control {
 namespace {
 
-constexpr Duration kCallTime = 100ms;
+constexpr Duration kTellTime = 100ms;
+constexpr Duration kAskTime =
+    1500ms;  // Every node may be connecting to the teller. Each that gives up loads etcd.
 constexpr Duration kLifetime = 2s;  // Clients renew each second.
 constexpr std::size_t kMaxRumours = 1024;
 
@@ -15,7 +17,8 @@ struct Rumours {
 bool call_teller(const Context& context, const std::string& name, std::uint64_t nonce, bool tell) {
   const auto teller = context.view.get()->keepers(name, 1, context.view.verdict().down);
   const Json request{{"id", catalog::version_id(name, nonce)}, {"tell", tell}};
-  const auto replies = context.ask({teller.begin(), teller.end()}, "ingest.rumour", request, kCallTime);
+  const auto replies =
+      context.ask({teller.begin(), teller.end()}, "ingest.rumour", request, tell ? kTellTime : kAskTime);
   return !replies.empty() && replies.begin()->second.value("pending", false);
 }
 

@@ -143,6 +143,27 @@ TEST_F(Etcd, OnlyPeekWorksWithoutAQuorum) {
   EXPECT_EQ(kv_->peek({"key"}).value().at(0).value, "value");
 }
 
+TEST_F(Etcd, ACrowdSharesAFewConnectionsAndOutlastsAFrozenMember) {
+  const auto descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  const auto crowd_reads = [&] {
+    std::list<std::jthread> readers;
+    for (int reader = 0; reader < 64; ++reader) {
+      readers.emplace_back(
+          [&] { EXPECT_TRUE(wait_until([&] { return kv_->read({"key"}).has_value(); }, 30s)); });
+    }
+  };
+  const auto before = descriptors();
+  for (int round = 0; round < 5; ++round) crowd_reads();
+  EXPECT_LT(descriptors() - before, 128) << "a lane has two descriptors, and one for each connection";
+  for (std::size_t member = 0; member < 3; ++member) {
+    signal(member, SIGSTOP);
+    crowd_reads();
+    signal(member, SIGCONT);
+  }
+}
+
 TEST_F(Etcd, AdmitsOnlyNodesOfItsCluster) {
   const Identity foreign = issue_certificate(make_authority("other").value(), {"127.0.0.1"}).value();
   const Identity gateway = issue_server_certificate(authority_, {{"127.0.0.1"}}).value();

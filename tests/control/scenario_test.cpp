@@ -32,6 +32,46 @@ TEST(Directory, AFrozenNodeCostsAnOpenOneHedge) {
   });
 }
 
+TEST(Directory, ASlowCatalogIsAskedThroughThreeNodesAtMost) {
+  play(12, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    for (const auto& [delay, asked] : {std::pair(300ms, 1), std::pair(1500ms, 3)}) {
+      stage.world.weather.read_delay = delay;
+      stage.world.counts.clear();
+      EXPECT_TRUE(stage.directory().open("a"));
+      EXPECT_EQ(stage.world.counts["scan.open"], asked);
+    }
+  });
+}
+
+TEST(Directory, NodesThatAreCutOffFromTheCatalogArePassedOver) {
+  play(8, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    for (NodeId node = 0; node < 7; ++node) {
+      stage.world.weather.without_quorum = {node, node + 1};
+      EXPECT_TRUE(stage.directory().open("a"));
+    }
+  });
+}
+
+TEST(Directory, ARosterCoversALayoutThatOnlyOneNodeKnowsYet) {
+  play(6, [](Stage& stage) {
+    stage.start_all();
+    const Json news{{"members", {control::Member{9, "9"}}}, {"settings", nullptr}};
+    Client node(stage.world, {"node", wire::Role::node});
+    for (NodeId from = 0; from < 6; ++from) {
+      for (NodeId to = 0; to < 6; ++to) stage.world.weather.cuts.insert({from, to});
+    }
+    EXPECT_TRUE(node.rpc->call({5, "5"}, "node.learn", {news}, 1s));
+    for (int client = 0; client < 5; ++client) {
+      const Client fresh(stage.world, {"user", wire::Role::read});
+      EXPECT_EQ(fresh.directory->roster_for({{{0}, {9}}}).value().back().address, "9");
+    }
+  });
+}
+
 TEST(Directory, HintsAreCurrentAndCostTheCatalogNothing) {
   play(6, [](Stage& stage) {
     stage.start_all();

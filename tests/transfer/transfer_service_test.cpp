@@ -20,7 +20,7 @@ struct FakeDirectory final : client::Directory {
   Result<> renew_ingest(const client::PendingIngest&) override {
     return pending ? Result<>() : fail(Code::conflict, "ended");
   }
-  Result<catalog::Roster> roster() override { return unused(); }
+  Result<catalog::Roster> roster_for(const catalog::Layout& /*layout*/) override { return unused(); }
   Result<catalog::ScanRecord> open(const std::string&) override { return unused(); }
   Result<std::vector<client::ScanHint>> hints(const std::vector<std::string>&) override { return unused(); }
   Result<ScanPage> list(const ListOptions&) override { return unused(); }

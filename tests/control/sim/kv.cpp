@@ -46,6 +46,7 @@ class Kv final : public catalog::Kv {
   Kv(World& world, Process& process, NodeId node) : world_(world), process_(process), node_(node) {}
 
   Result<std::vector<Entry>> read(const Range& range) override {
+    if (world_.weather.read_delay > 0s) world_.scheduler.sleep(world_.weather.read_delay);
     MT_TRY(travel("kv.read"));
     return back(counted(select(world_.catalog, range)));
   }

@@ -34,6 +34,7 @@ struct Weather {
   double slow_free = 0;                      // A trim or a discard is held up, on the way or on the disk.
   std::set<std::pair<NodeId, NodeId>> cuts;  // From, to. Clients are kAnyNode.
   NodeSet without_quorum;
+  Duration read_delay{};
 };
 
 // Sees every durable step, to check it.
