@@ -57,5 +57,27 @@ Of 4,000 schedules after those fixes, one failed (11826, at 703c19f). Of four no
 had two copies. Then one holder froze, the other got old disks, and the catalog went back. A draining node now takes
 the third copy if no other can.
 
+We then ran 12,000 schedules after each round of fixes. Five failed, then three, then one. After the last fix, 20,000 new ones passed.
+All nine lost or rolled back the catalog.
+
+| Bug | Fix |
+|---|---|
+| A controller of one catalog held the same term's revision as the controller of the next, and dropped its changes (two schedules) | A write requires the term's holder too |
+| `drain --forget` was undone by a loss of the catalog a second later | Nodes store it before the answer |
+| A marker got two copies because a controller that was cut off called a good node down | With fewer than three up, the others are offered it too |
+| A node with an old roster asked the old keepers, and not two nodes that had just joined | A witness that knows of more nodes says so |
+| A reader answered from stale keepers though the catalog was already flagged as behind (three) | It reads the flag whenever a witness is silent |
+| A copy from after the last pulse repeated revisions, so the controller missed that flag and never rebuilt | An election of etcd amid changes ends the term |
+
+The fifth narrows a gap and does not close it. In two of its schedules all three keepers were away for a change, the catalog
+went back, and the stand-ins were then away in their turn. To close it, a reader would have to hear five of its six witnesses, or
+the controller. Then any two failures that include the controller would close every name of a six-node cluster, where now they close
+two in five. We kept the availability, since the gap needs someone to put an old catalog back.
+
+## Waiting for frozen keepers
+
+A reader waited 1 s for the keepers before it asked the controller. With two of them frozen, a `slice` command opened twice and
+failed after 2.5 s. It now asks after 250 ms, and the command fails after 1.4 s.
+
 One old story was wrong. It killed a node and at once counted the orders that it was owed, but a controller that has not
 yet noticed may announce a move to it. The story now waits 2 s, and its count is still exact.

@@ -2,39 +2,36 @@
 
     python3 benchmarks/soak.py build/bin/microtome DIR --minutes 30 >samples.jsonl
 
-Six nodes and a gateway serve four HTTP viewers while one of three 26 MB scans is replaced every 2.5 s. One node at a
+Six nodes and a gateway serve four HTTP viewers while one of three 26 MB scans is replaced every 3 s. One node at a
 time is killed, frozen or wiped. Nodes 0 and 3 and the gateway never are, because a restart would hide a leak.
-It counts failures and does not check pixels; the `chaos` benchmark does.
-
-## Thirty minutes
-
-This ran at f89b682, on a 32-core AMD EPYC guest that was busy with other work. There were 72 kills, 74 freezes and 13
-wipes, and 156 ingests were killed. All 98,375 slices and all 731 other ingests succeeded. Figures are medians.
-
-| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
-|---|---|---|---|---|---|---|
-| Node 0, private MB | 47.2 | 48.4 | 52.7 | 52.7 | 55.2 | 53.1 |
-| Node 3, private MB | 46.6 | 47.7 | 48.7 | 48.8 | 49.2 | 51.3 |
-| Node 0, descriptors | 134 | 135 | 147 | 148 | 150 | 153 |
-| Node 3, descriptors | 124 | 126 | 141 | 140 | 140 | 141 |
-| Node 0, disks' MB | 156 | 154 | 187 | 193 | 190 | 210 |
-| Versions waiting to be freed | 28 | 28 | 32 | 32 | 33 | 36 |
-| Gateway, private MB | 11.2 | 11.5 | 11.5 | 11.6 | 11.6 | 11.6 |
-| Gateway, descriptors | 119 | 117 | 120 | 119 | 118 | 116 |
-| etcd, private MB | 46.0 | 53.7 | 55.4 | 56.3 | 57.5 | 57.6 |
-| etcd's database, MB | 0.4 | 1.0 | 1.4 | 1.6 | 1.7 | 1.7 |
-
-etcd's log files stayed at 128 MB. Node 0's own log reached 2.7 MB, and is rotated.
+It counts failures and does not check pixels; the `chaos` benchmark does. The current figures are in
+[operations.md](../docs/operations.md#over-a-long-run). Every run here was on a 32-core guest that was busy with other work.
 
 ## The disks did not look flat
 
-Disk use rose by a third, and descriptors with it. Nearly all of that space is old versions in their 60 s of grace, so
-it follows the rate of ingests and the length of outages, and a loaded cluster cannot tell that from a leak. The script
-should have ended at rest, and now does.
+In the first run (f89b682), disk use rose by a third, and descriptors with it. Nearly all of that space is old versions in
+their 60 s of grace, so it follows the rate of ingests and the length of outages, and a loaded cluster cannot tell that
+from a leak. The script now ends at rest. Both later runs then came back to within 0.1 MB of their start.
 
-A second run, of 4.5 minutes and after the work on hung disks, reached 197 MB a node within that time. Once the load
-stopped, no order was left and the cluster's disks held 99.1 MB, against 99.0 at the start. It also showed that a
-killed ingest sometimes commits first, which adds a fourth scan.
+## Nor did the memory
 
-So the rise is most likely the backlog. That is an inference: the long run had no rest, and the short one drew no wipe.
-A node's memory rose by 10 to 12% over the half hour, which this run cannot tell from a slow leak.
+A node's private memory rose by 10 to 12% in the first run, and by 18 to 20% in the second, where its heap in use rose by
+1.2 to 1.4 MB. We took that for a leak of about 2 kB a version, and tried each suspect alone and faster. glibc counts a
+block in a thread's cache as in use, and a node has 30 to 50 threads, so most trials ran with
+`GLIBC_TUNABLES=glibc.malloc.tcache_count=0`. The figures are node 3's heap in use, in MiB.
+
+| Trial | Threads' caches | Early | Middle | End |
+|---|---|---|---|---|
+| 4,200 small versions and 12,600 slices, sampled at rest after 600, 1,800 and all | On | 4.25 | 4.43 | 4.54 |
+| The same | Off | 3.49 | 3.70 | 3.71 |
+| 42 losses and returns of a node, 14 of them wiped, at rest after 6, 24 and all | Off | 5.67 | 5.67 | 5.67 |
+| The soak for 26 minutes: medians of its first, third and last sixths | Off | 7.3 | 7.8 | 7.8 |
+
+So nothing is left behind by a version, a slice or a repair. What rises is bounded: the threads' caches, pools that start
+threads as they need them, and buffers that keep their largest size. The controller's heap took one step of 1.1 MiB in
+the third trial, which we did not trace.
+
+Private memory still rose by 5 and 11% in the last trial, with the heap in use flat. The difference is free space that the
+allocator holds between trims and in partly used pages. Half an hour does not show where that levels off.
+
+etcd's database grows for five minutes at a time, until a compaction: to 14 MB at ten ingests a second, and then no further.

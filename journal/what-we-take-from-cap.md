@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief asks for a pipelined split-merge design, and for a look at CAP before fixing it. One slice
+Microtome has a pipelined split-merge design, and we studied CAP before fixing it. One slice
 is 8,000 reads, 8,000 cuts and 8,000 merges over 240 nodes, and no stage may wait for another.
 
 ## What we read
@@ -24,7 +24,7 @@ state the flow between them, and a map from threads to processes.
 ## Left
 
 - **The precompiler.** Virtual functions and lambdas do that job today.
-- **A message for each token.** The brief's peak is 48 million tokens a second. Tokens stay per extent
+- **A message for each token.** The design's peak is 48 million tokens a second. Tokens stay per extent
   inside each process, and travel as one batch for each node.
 - **Checkpoints and backup threads** (DPS). A tile of an immutable version can simply be cut again, so the
   only recovery state is one small token for each extent at the client.
