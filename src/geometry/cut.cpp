@@ -77,7 +77,7 @@ class Cutter {
     shape_.find(plane, extent.id);
     if (shape_.form == TileForm::empty) return;
     if (shape_.form == TileForm::extent) {
-      encode_decoded_extent(plane.type, extent.voxels, plane.grid.box(shape_.cell).size[2], out);
+      encode_packed_extent(plane.type, extent.voxels, plane.grid.box(shape_.cell).size[2], out);
       return;
     }
     sampler_.open(plane, shape_.cell, extent.voxels, footprint, next);

@@ -134,7 +134,7 @@ void encode_extent(VoxelType type, ByteView voxels, const Box& voxels_box, const
   encode_flat(type, flat, extent_box.size[2], out);
 }
 
-void encode_decoded_extent(VoxelType type, const std::byte* extent, std::uint32_t depth, Bytes& out) {
+void encode_packed_extent(VoxelType type, const std::byte* extent, std::uint32_t depth, Bytes& out) {
   const Channels& flat = flat_extent(type);
   unpack_extent(type, extent, flat);
   encode_flat(type, flat, depth, out);

@@ -18,7 +18,7 @@ inline constexpr std::size_t kMaxBlobBytes = extent_bytes(VoxelType::float32) + 
 void encode_extent(VoxelType type, ByteView voxels, const Box& voxels_box, const Box& extent_box, Bytes& out);
 
 // Appends the blob of the first `depth` z planes of an extent that decode_extent made.
-void encode_decoded_extent(VoxelType type, const std::byte* extent, std::uint32_t depth, Bytes& out);
+void encode_packed_extent(VoxelType type, const std::byte* extent, std::uint32_t depth, Bytes& out);
 
 // Decodes a blob for the kernels. The result is aligned to a line, and lasts until this thread's next call.
 // A blob that is malformed or of another type fails as `damaged`.

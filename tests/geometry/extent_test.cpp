@@ -93,7 +93,7 @@ TEST_P(Blobs, ComeBackFromMemoryAndTakeLessOfItWhenSmooth) {
         EXPECT_EQ(packed.size() - kLineBytes, wraps || range + (least & 1) > 255 ? 65 * kKiB : 33 * kKiB)
             << least << " " << range;
         Bytes again;
-        encode_decoded_extent(type, packed.data(), 32, again);
+        encode_packed_extent(type, packed.data(), 32, again);
         EXPECT_TRUE(std::ranges::equal(again.view(), blob.view())) << least << " " << range;
       }
     }
