@@ -13,7 +13,7 @@ enum class Code : std::uint8_t {
   not_found,    // No such scan, or the node lacks the extent.
   conflict,     // The name exists, or a rival change won.
   denied,       // The token is missing, expired, revoked or too weak.
-  overloaded,   // A bounded queue is full. Try again later.
+  overloaded,   // A bounded queue is full, or nodes are too busy to answer. Try again later.
   superseded,   // Cancelled by the caller, or by the caller's newer request.
   damaged,      // Stored or received bytes failed a check.
   internal,     // Anything else, such as a failed system call.

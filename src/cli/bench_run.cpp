@@ -58,7 +58,7 @@ Action with_scenario(CLI::App& app, const std::shared_ptr<Arguments>& arguments,
 }
 
 void add_client_options(CLI::App& app, ClientOptions& client) {
-  app.add_flag("!--no-shift", client.shift_replicas, "Never move reads away from slow disks");
+  app.add_flag("!--no-shift", client.shift_replicas, "Never move reads away from slow disks or nodes");
   app.add_option("--prefetch", client.prefetch_steps, "Steps to read ahead")->capture_default_str();
   app.add_option_function<std::size_t>(
          "--window-mb", [&client](std::size_t mb) { client.window_bytes = mb * kMiB; },

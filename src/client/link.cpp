@@ -55,7 +55,7 @@ Result<> Link::on_frame(Kind kind, ByteView body) {
       return {};
     case Kind::failure: {
       const wire::Failure failure = MT_TRY(wire::Failure::parse(body));
-      gather.cancel(failure.id, failure.error);
+      gather.on_failure(peer_.id, failure.id, failure.error);
       return {};
     }
     case Kind::spans:

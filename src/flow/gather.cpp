@@ -112,6 +112,17 @@ void Gather::on_lost(NodeId node, const Error& reason, Time now) {
   leave(health_.node(node));
 }
 
+void Gather::on_failure(NodeId node, JobId job, const Error& reason) {
+  Run* run = running(job);
+  if (run == nullptr) return;
+  // A busy node costs nothing if the other holders have been asked for all that it owes.
+  Lane* lane = run->lane(node);
+  if (reason.code == Code::overloaded && lane != nullptr &&
+      std::ranges::all_of(lane->open(), [](const Token& token) { return token.twin; }))
+    return recall(*run, *lane, false);
+  run->fail(reason);
+}
+
 void Gather::on_declined(NodeId node, const wire::Declined& declined) {
   Run* run = running(declined.job);
   Lane* lane = run != nullptr ? run->lane(node) : nullptr;
@@ -201,15 +212,21 @@ bool Gather::usable(const Token& token, const Holders& holders, int side) {
   return answers(holders[side]) && (token.lacks & (1 << side)) == 0;
 }
 
+// Of the extents that prefer the node, how many in kWholeShare it gets.
+std::uint32_t Gather::share(NodeId node) {
+  return std::min(health_.node(node).share,
+                  static_cast<std::uint32_t>((1 - relief_.spared(node)) * Health::kWholeShare));
+}
+
 // Of two usable holders. An extent stays with the preferred one, so that it is cached once, unless there
 // is a reason to move it.
 int Gather::prefer(const Run& run, const Token& token, const Holders& holders) {
   if (token.late != 0) return token.late & 1;
   const std::uint64_t key = run.key(token.extent);
-  const std::uint32_t share = health_.any_spared() ? health_.node(holders[0]).share() : Health::kWholeShare;
-  if (share < Health::kWholeShare && share < health_.node(holders[1]).share() &&
-      mix64(key) % Health::kWholeShare >= share)
-    return 1;
+  if (health_.any_warming() || !relief_.empty()) {
+    const std::uint32_t first = share(holders[0]);
+    if (mix64(key) % Health::kWholeShare >= first && first < share(holders[1])) return 1;
+  }
   return std::ranges::any_of(moved_, [&](const auto& moved) { return !moved.empty() && moved.contains(key); })
              ? 1
              : 0;
@@ -360,7 +377,7 @@ void Gather::watch_tail(JobId id, Run& run, Duration listened) {
       std::ranges::count_if(run.lanes, [](const auto& entry) { return !entry.second.empty(); });
   if (!run.tail.lags(listened, all_asked ? owing : 0, run.lanes.size()) || !shift_replicas_) return;
   for (auto& [node, lane] : run.lanes) {
-    if (!lane.empty()) health_.lagged(*lane.node, id);
+    lane.empty() ? relief_.kept_up(node) : relief_.lagged(node, run.lanes.size(), ticked_at_);
   }
   if (ration_.spend(run.in_flight)) hedge(id, run);
 }
@@ -388,7 +405,9 @@ Error Gather::unavailable(const Run& run) {
 }
 
 void Gather::end(JobId id, std::unique_ptr<Run> run) {
+  const bool prompt = !run->outcome && run->tail.was_prompt(run->lanes.size());
   for (auto& [node, lane] : run->lanes) {
+    if (prompt) relief_.kept_up(node);
     if (run->in_flight > 0) recall(*run, lane, false);
     if (lane.abandoned) port_.withdraw(node, id);
   }
@@ -406,6 +425,7 @@ void Gather::tick(Time now, bool listening) {
     if (run->overdue > 0s && run->job->spent < 2s)
       time_left = std::min(time_left, kVerdictTime - run->job->spent);
   }
+  relief_.fade(now);
   health_.hurry(time_left / 2);  // An extent's holders are tried one after the other.
   for (const Health::Node* node : health_.advance(now, passed, listened, waiting)) leave(*node);
   for (const auto& [id, run] : runs_) {

@@ -18,6 +18,7 @@
 #include "flow/health.h"
 #include "flow/hedge.h"
 #include "flow/lane.h"
+#include "flow/relief.h"
 #include "wire/frames.h"
 
 namespace microtome::flow {
@@ -73,6 +74,7 @@ class Gather {
   void on_handshake(NodeId node, Time now) { Health::stirred(health_.node(node), now); }
   void on_pong(NodeId node);
   void on_lost(NodeId node, const Error& reason, Time now);
+  void on_failure(NodeId node, JobId job, const Error& reason);
   void on_declined(NodeId node, const wire::Declined& declined);
   // The body of a `tiles` frame, after the job's number. An error means that the node misbehaves.
   Result<> on_answers(NodeId node, JobId job, ByteView answers);
@@ -96,6 +98,7 @@ class Gather {
   void release(JobId id, Run& run);
   void route(Run& run, Token token, const Holders& holders);
   [[nodiscard]] bool usable(const Token& token, const Holders& holders, int side);
+  [[nodiscard]] std::uint32_t share(NodeId node);
   [[nodiscard]] int prefer(const Run& run, const Token& token, const Holders& holders);
   [[nodiscard]] std::optional<int> choose(const Run& run, const Token& token, const Holders& holders);
   void assign(Run& run, const Token& token, NodeId node);
@@ -123,6 +126,7 @@ class Gather {
   JobId next_id_ = 1;
   std::map<JobId, std::unique_ptr<Run>> runs_;
   HedgeRation ration_;
+  Relief relief_;
   Time ticked_at_;
   JobId oldest_answered_ = std::numeric_limits<JobId>::max();  // Since the last tick.
   // Extents that a slow disk turned away. They stay with their other holder, which now has them cached.

@@ -12,11 +12,6 @@ constexpr Duration kCrowded = 250ms;      // How long such evidence counts.
 constexpr Duration kPingInterval = 60ms;  // While a node owes answers.
 constexpr int kSamplesPerTick = 4;        // Pings to talking nodes. All of them would add to a backlog.
 constexpr Duration kLongestWarmUp = 3s;
-constexpr std::uint32_t kLagStreak = 4;  // Jobs in a row, which one pause or lost packet does not explain.
-constexpr double kReliefStep = 0.125;
-constexpr Duration kReliefFades = 20s;  // From the whole load to none.
-// Relief is for a few weak nodes. In a crowded cluster, it would only have extents cached twice.
-constexpr double kNodesPerRelief = 12;
 
 }  // namespace
 
@@ -42,8 +37,8 @@ bool Health::heard(Node& node, Time now) {
   // The longer it was away, the less of what viewers now look at is in its cache.
   const Duration away = now - node.changed_at;
   node.warm_up = node.state == State::down ? kLongestWarmUp : std::min(away, kLongestWarmUp);
-  node.warmth = 0;
-  any_spared_ = true;
+  node.share = 0;
+  any_warming_ = true;
   set_state(node, State::up, now);
   return true;
 }
@@ -58,16 +53,6 @@ void Health::doubt(Node& node, Time now) {
   if (std::exchange(node.pinged, true)) return;
   node.pinged_at = now;
   port_.ping(node.id);
-}
-
-void Health::lagged(Node& node, std::uint32_t job) {
-  node.lag_streak = job - std::exchange(node.lagged_in, job) == 1 ? node.lag_streak + 1 : 1;
-  if (node.lag_streak < kLagStreak && node.relief < 2 * kReliefStep) return;
-  const double room = (static_cast<double>(nodes_.size()) / kNodesPerRelief) - total_relief_;
-  const double more = std::max(0.0, std::min({kReliefStep, 1 - node.relief, room}));
-  node.relief += more;
-  total_relief_ += more;
-  any_spared_ = true;
 }
 
 void Health::set_state(Node& node, State state, Time now) {
@@ -93,20 +78,17 @@ void Health::hurry(Duration patience) {
 std::vector<Health::Node*> Health::advance(Time now, Duration passed, Duration listened, bool waiting) {
   std::vector<Node*> given_up;
   auto take_sample = [left = kSamplesPerTick]() mutable { return left-- > 0; };
-  any_spared_ = false;
-  total_relief_ = 0;
+  any_warming_ = false;
   for (const auto& [id, entry] : nodes_) {
     Node& node = *entry;
-    node.relief = std::max(0.0, node.relief - (to_ms(passed) / to_ms(kReliefFades)));
-    total_relief_ += node.relief;
     if (node.state != State::up) {
       probe(node, now, waiting);
       continue;
     }
-    if (node.warmth < kWholeShare)
-      node.warmth =
+    if (node.share < kWholeShare)
+      node.share =
           std::min<std::int64_t>(kWholeShare, kWholeShare * (now - node.changed_at) / (node.warm_up + 1ms));
-    any_spared_ = any_spared_ || node.share() < kWholeShare;
+    any_warming_ = any_warming_ || node.share < kWholeShare;
     node.silence = node.owed > 0 || node.pinged ? node.silence + listened : Duration{};
     node.unpinged_for = node.owed > 0 && !node.pinged ? node.unpinged_for + passed : Duration{};
     if (node.silence >= patience(node)) {

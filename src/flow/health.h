@@ -1,7 +1,6 @@
 // One client's view of which nodes answer. It has no sockets and no clock of its own.
 #pragma once
 
-#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <memory>
@@ -26,15 +25,8 @@ class Health {
     NodeId id = 0;
     State state = State::up;
     std::uint32_t owed = 0;  // Extents that it has been asked for and that are still wanted from it.
-    // Of the extents that prefer it, how many in kWholeShare it gets.
-    [[nodiscard]] std::uint32_t share() const {
-      return std::min(warmth, static_cast<std::uint32_t>((1 - relief) * kWholeShare));
-    }
-
-    std::uint32_t warmth = kWholeShare;  // Its share while it warms its cache.
-    double relief = 0;                   // The part of its load that it is spared, because it lags.
-    std::uint32_t lagged_in = 0;         // The last job that it held up.
-    std::uint32_t lag_streak = 0;
+    // Of the extents that prefer it, how many in kWholeShare it gets. Less while it warms its cache.
+    std::uint32_t share = kWholeShare;
 
     bool greeted = false;
     bool pinged = false;
@@ -75,15 +67,13 @@ class Health {
   void lost(Node& node, Time now);
   // Pings the node, so that its silence goes on counting if others answer in its place.
   void doubt(Node& node, Time now);
-  // The node held up a job that most others had finished. If it keeps doing so, its share shrinks.
-  void lagged(Node& node, std::uint32_t job);
 
   // Whether silence means anything now. It does not while replies queue on this client's own link.
   [[nodiscard]] bool can_hear(Time now) const { return now >= crowded_until_; }
   // How many nodes are not up.
   [[nodiscard]] std::size_t absent() const { return absent_count_; }
   // False if every node that is up has its whole share.
-  [[nodiscard]] bool any_spared() const { return any_spared_; }
+  [[nodiscard]] bool any_warming() const { return any_warming_; }
   [[nodiscard]] bool any_silent() const { return silent_count_ > 0; }
 
   // Caps the patience with silence, though not below the least, for a request that is short of time.
@@ -103,8 +93,7 @@ class Health {
   boost::unordered_flat_map<NodeId, std::unique_ptr<Node>> nodes_;
   std::size_t silent_count_ = 0;
   std::size_t absent_count_ = 0;
-  bool any_spared_ = false;
-  double total_relief_ = 0;
+  bool any_warming_ = false;
   Duration most_patience_ = kMostPatience;
   double usual_silence_ms_ = 10;  // Tracks about the 98th percentile.
   NodeId last_lagging_ = kAnyNode;

@@ -23,6 +23,8 @@ class Tail {
     const bool few = asked >= kLeastAsked && owing > 0 && owing <= asked / 4;
     return few && tail_ >= std::max(kLeastLag, head_ / 4) && !std::exchange(reported_, true);
   }
+  // Of a job that has ended: whether a lag would have shown, and none did.
+  [[nodiscard]] bool was_prompt(std::size_t asked) const { return asked >= kLeastAsked && !reported_; }
 
  private:
   static constexpr std::size_t kLeastAsked = 16;

@@ -1,5 +1,5 @@
-// Makes a node's bulk writes give way to viewers. A scan that arrives at full speed lasts under a second, but
-// on a busy machine the slices of that second are the whole tail.
+// Makes a node's bulk writes give way to viewers. On a busy machine, the slices cut while a scan arrives at
+// full speed would be the whole tail.
 #pragma once
 
 #include <cstddef>

@@ -79,10 +79,10 @@ TEST(Gather, NodesThatAreSlowInTurnAreCoveredWithinARation) {
 }
 
 // Scrubs at 15 slices a second, and returns the longest wait.
-Duration scrub(SimCluster& cluster, int slices) {
+Duration scrub(SimCluster& cluster, int slices, std::size_t extents = 4000) {
   std::vector<std::shared_ptr<Record>> records(slices);
   for (auto& record : records) {
-    record = cluster.start(0, 4000).second;
+    record = cluster.start(0, extents).second;
     cluster.run_for(66ms);
   }
   cluster.run_for(5s);
@@ -100,12 +100,49 @@ TEST(Gather, AWeakNodeIsSparedWhatItCannotDoAndGetsItBack) {
   scrub(*cluster, 30);
   EXPECT_LT(scrub(*cluster, 150), 70ms);
   cluster->nodes[3].read_time = {};
-  scrub(*cluster, 30);
-  cluster->run_for(20s);
+  for (int second = 0; second < 25; ++second) {  // It still lags now and then.
+    cluster->nodes[3].read_time = 200us;
+    cluster->start(0, 4000);
+    cluster->run_for(66ms);
+    cluster->nodes[3].read_time = {};
+    for (int slice = 0; slice < 14; ++slice) {
+      cluster->start(0, 4000);
+      cluster->run_for(66ms);
+    }
+  }
   for (auto& node : cluster->nodes) node.asked = 0;
   scrub(*cluster, 1);
   const auto preferred = [&](ExtentId extent) { return cluster->holders(extent)[0] == 3; };
   EXPECT_EQ(cluster->nodes[3].asked, std::ranges::count_if(std::views::iota(0U, 4000U), preferred));
+}
+
+TEST(Gather, OnePauseUnderManyJobsMovesNoLoad) {
+  const auto cluster = warm_cluster(24, 24 * kMiB);
+  cluster->nodes[3].frozen = true;
+  for (int job = 0; job < 12; ++job) cluster->start(0, 1000);
+  cluster->run_for(50ms);
+  cluster->thaw(3);
+  cluster->run_for(200ms);
+  const std::size_t usual = std::exchange(cluster->nodes[3].asked, 0) / 12;
+  scrub(*cluster, 1, 1000);
+  EXPECT_EQ(cluster->nodes[3].asked, usual);
+}
+
+TEST(Gather, ABusyOtherHolderDoesNotFailAHedgedJob) {
+  const auto cluster = warm_cluster(24);
+  cluster->nodes[3].frozen = true;
+  const auto [job, record] = cluster->start(0, 2000);
+  cluster->run_for(9ms);
+  for (NodeId id = 0; id < 24; ++id) cluster->nodes[id].hung_disk = id != 3;
+  cluster->run_for(31ms);
+  ASSERT_GT(record->merges.size(), 1500);
+  for (NodeId id = 0; id < 24; ++id) {
+    if (id != 3) cluster->gather.on_failure(id, job, {Code::overloaded, "too many reads"});
+  }
+  cluster->thaw(3);
+  cluster->run_for(20ms);
+  expect_whole(*record);
+  EXPECT_GT(record->stats.moved_extents, 0);
 }
 
 TEST(Gather, NodesThatAreAlwaysSlowAreSparedAndSoNeedFewRepeats) {
