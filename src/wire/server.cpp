@@ -38,8 +38,14 @@ struct Shared {
   Server::SessionMaker make_session;
   Pool control{64, 4096};
   Pool bulk{24, 4096};
+  Pool paced{24, 4096};
   std::atomic<std::size_t> call_bytes = 0;
   metrics::Number& connections = metrics::number("connections");
+
+  Pool& pool(Lane lane) {
+    if (lane == Lane::paced) return paced;
+    return lane == Lane::bulk ? bulk : control;
+  }
 };
 
 Bytes answer(std::uint32_t id, Result<Message> reply) {
@@ -155,7 +161,7 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
     ++calls_;
     call_bytes_ += bytes;
     shared_.call_bytes += bytes;
-    const bool queued = (route.lane == Lane::bulk ? shared_.bulk : shared_.control)
+    const bool queued = shared_.pool(route.lane)
                             .submit([&shared = shared_, &loop = connection_.loop(), &route, id, bytes,
                                      self = weak_from_this(), principal = *principal_,
                                      request = std::move(call.message)]() mutable {
@@ -276,6 +282,7 @@ class SocketServer : public Server {
     listener_ = Fd();
     shared_.control.stop();
     shared_.bulk.stop();
+    shared_.paced.stop();
   }
   [[nodiscard]] std::uint16_t port() const override { return local_port(listener_); }
 
