@@ -91,7 +91,10 @@ Result<Json> MarkerShelf::offer(const Marker& marker, bool first) {
   const std::scoped_lock writing(writing_);
   const auto kept = kept_.find(marker.name);
   const bool news = kept == kept_.end() || kept->second.rank < marker.rank();
-  if (first && news && marker.stamp_ms <= fence_.stamp_ms) return Json{{"fence_ms", fence_.stamp_ms}};
+  if (first && news && marker.stamp_ms <= fence_.stamp_ms) {
+    const bool swept = marker.record && std::ranges::count(fence_.swept, marker.record->id()) > 0;
+    return Json{{"fence_ms", fence_.stamp_ms}, {"swept", swept}};
+  }
   return Json{{"rank", MT_TRY(put_locked(marker))}};
 }
 

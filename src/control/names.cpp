@@ -45,6 +45,7 @@ struct Synced {
   NodeSet nodes;
   Rank newest{};              // That any of them holds.
   std::int64_t fence_ms = 0;  // Set if one turned the marker away. See MarkerShelf.
+  bool swept = false;         // And its version may have been freed.
 };
 
 // Sends the marker to the first nodes in the name's order, and to spares if those fail.
@@ -79,6 +80,7 @@ Synced sync_marker(const Context& context, const ScanEntry& entry) {
   NodeSet synced;
   Rank newest;
   std::int64_t fence_ms = 0;
+  bool swept = false;
   // A third copy outlasts one silent node together with one that has lost its disks.
   const auto enough = [&] {
     return synced.size() >= kKeepers ||
@@ -87,7 +89,10 @@ Synced sync_marker(const Context& context, const ScanEntry& entry) {
   for (bool overdue = false; calls.in_flight() > 0 && !(overdue && enough());) {
     const auto answer = calls.next(context.runtime.now() + kSpareDelay);
     overdue |= !answer;
-    if (answer && answer->fields) fence_ms = std::max(fence_ms, answer->fields->value("fence_ms", fence_ms));
+    if (answer && answer->fields) {
+      fence_ms = std::max(fence_ms, answer->fields->value("fence_ms", fence_ms));
+      swept |= answer->fields->value("swept", false);
+    }
     const auto rank = answer && answer->fields ? decode<Rank>(answer->fields->value("rank", Json()))
                                                : std::unexpected(Error{});
     const bool wanted = !answer || chosen.contains(answer->peer.id);
@@ -95,7 +100,17 @@ Synced sync_marker(const Context& context, const ScanEntry& entry) {
     if (rank && wanted) synced.insert(answer->peer.id);
     if (!rank && wanted && fence_ms == 0 && synced.size() < kKeepers) choose_another();
   }
-  return {synced, newest, fence_ms};
+  return {synced, newest, fence_ms, swept};
+}
+
+// Takes back a change that nobody has been shown. The rebuild that follows restores the name from its
+// markers.
+Result<> withdraw(const Context& context, const ScanRow& row) {
+  auto meta = MT_TRY(read_sound_meta(context));
+  meta.value.behind = true;
+  const ScanRow blank{row.key, {.marker = {.name = row.value.marker.name}}, row.modified};
+  std::ignore = MT_TRY(Change().put(meta).put(blank).attempt(context.kv));
+  return {};
 }
 
 }  // namespace
@@ -120,11 +135,15 @@ Result<> confirm_names(const Context& context, std::span<ScanRow> rows) {
 }
 
 Result<bool> mark(const Context& context, ScanRow& row) {
-  const auto [keepers, newest, fence_ms] = sync_marker(context, row.value);
+  const auto [keepers, newest, fence_ms, swept] = sync_marker(context, row.value);
   if (newest > row.value.marker.rank()) {
     const std::string& name = row.value.marker.name;
     if (MT_TRY(read_entry(context, name)).value.marker.rank() < newest) return raise_behind(context, name);
     return false;
+  }
+  if (swept) {
+    MT_TRY(withdraw(context, row));
+    return behind_error();
   }
   ScanRow next = row;
   if (fence_ms != 0) {  // The swap fails unless the change is in today's catalog.

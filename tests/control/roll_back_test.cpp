@@ -401,6 +401,36 @@ TEST(DeadVersions, CannotBeCommittedWhenAnOldCatalogShowsThemPending) {
   });
 }
 
+TEST(DeadVersions, DoNotReplaceAScanWhenAnOldCatalogShowsThemCommitted) {
+  for (const bool existed : {true, false}) {
+    play(4, [&](Stage& stage) {
+      stage.start_all();
+      const auto kept = existed ? stage.ingest("a") : catalog::ScanRecord{};
+      const auto pending = stage.directory().begin_ingest("a", true).value();
+      EXPECT_TRUE(stage.world.upload(pending, small_scan()));
+      control::ScanEntry entry;  // As a commit leaves it, before its marker is sent.
+      entry.marker = {
+          .name = "a", .stamp_ms = stage.admin.process.unix_ms() + 1000, .version = kept.info.version + 1};
+      entry.marker.record = {small_scan(), pending.nonce, pending.layout};
+      entry.marker.record->info.name = "a";
+      entry.marker.record->info.version = entry.marker.version;
+      Catalog backup = stage.world.catalog;
+      backup.entries["scan/a"] = {"scan/a", dump(entry), ++backup.revision};
+      backup.entries.erase(control::key::pending(entry.marker.record->id()));
+      stage.clock.sleep(2s);
+      stage.world.replace_catalog({});
+      stage.clock.sleep(100s);
+      EXPECT_EQ(stage.oracle.orphans(), 0);
+      stage.world.replace_catalog(backup);
+      stage.clock.sleep(100s);
+      const auto opened = stage.directory().open("a");
+      EXPECT_EQ(code_of(opened), existed ? std::nullopt : std::optional(Code::not_found));
+      EXPECT_EQ(opened.value_or(catalog::ScanRecord{}).nonce, kept.nonce);
+      EXPECT_TRUE(stage.oracle.gaps().empty());
+    });
+  }
+}
+
 TEST(DeadVersions, AreFreedFromANodeWithOldDisks) {
   play(5, [](Stage& stage) {
     stage.start_all();
