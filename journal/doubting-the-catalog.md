@@ -70,7 +70,7 @@ All nine lost or rolled back the catalog.
 | A copy from after the last pulse repeated revisions, so the controller missed that flag and never rebuilt | An election of etcd amid changes ends the term |
 
 One of 6,000 after that failed (53417). A commit that was not yet marked was lost with the catalog, swept, and then put back with a
-copy, so it replaced a scan with no data. A keeper now turns its marker away for good, and the name is rebuilt.
+copy, so it replaced a scan with no data. A keeper now turns its marker away for good, and the name is rebuilt. Then 12,000 passed.
 
 The table's fifth fix narrows a gap and does not close it. In two of its schedules all three keepers were away for a change, the catalog
 went back, and the stand-ins were then away in their turn. To close it, a reader would have to hear five of its six witnesses, or

@@ -1,0 +1,40 @@
+# A rush of opens
+
+## The problem
+
+On 240 machines, 400 clients opened about ten scans each in the same second, and 274 failed as `unavailable`. etcd's log was full of
+connections that ended during their handshake. `benchmarks/control/rush.sh` shows the same on one machine: with four cores
+for each catalog member, 277, 396 and 400 clients failed in three rushes.
+
+A client asked one more node after each 100 ms, up to twelve. Most of those nodes had no connection to etcd. Each began a new one
+every 200 ms, and closed all but the winner. So the slower etcd was, the more handshakes it got and the fewer it finished.
+
+## What we tried
+
+The first three rows ran beside other work, so they show only the direction.
+
+| Change | Clients that failed |
+|---|---|
+| Wait 400 ms for a node that answers a hello | 110 to 214, with no core limit |
+| Also ask the seeds before other nodes | None with no core limit, and nearly all with four shared cores |
+| Also share eight connections to etcd, and wait for three live nodes at most | 42 in a first rush on four cores, of names that did not exist |
+| **Also let a losing attempt run on, so that its connection is kept** | None in three rushes on four cores. On two, 318 in the first and then none |
+
+| Not built | Why |
+|---|---|
+| Let an open go on past 1.7 s | A slow catalog cannot be told from a frozen one in time, and that case must fail within 2 s |
+| Relay every catalog request through the members' own nodes | It would end all cold handshakes with etcd, and is the next step. It adds a hop to each failover |
+
+## Wrong guesses
+
+We first skipped a member whose handshake was under way, and went straight on to the next. That sent the other members
+their repeats three times as often, so the skip now waits out its turn.
+
+Ingests did the same harm by another road. Each of an ingest's 240 nodes asks one node whether it is pending, and went to etcd if that took
+100 ms, which a first handshake in a crowd does. Sixteen first ingests at once then failed in several trials on a busy machine. A node now
+waits 1.5 s for that answer. On a quiet machine they ran at 7 a second with all of these changes, and at 3 with none.
+
+## Ten times the scans
+
+Release 0.1.0 was also timed with 60,000 scans, by `catalog.sh` on a busy machine. Against 6,000, an open's p99 went from 9 to 12 ms, a search
+from 0.2 to 2.3 s, a full list from 0.5 to 6.0 s, a restart from 4 to 35 s, a rebuild from 6 to 58 s, and the controller's memory from 41 to 134 MB.
