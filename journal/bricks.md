@@ -91,6 +91,26 @@ Worked out on paper and not built: permuting voxels in registers along sheared r
 unshearing, the same as this design), and blending in 16-bit lanes (8% of the kernel, but it needs a second kernel for voxels
 that differ by more than 2¹⁵).
 
+## Prefetching on a third CPU
+
+On a Zen 4 guest the same cut took 30 ms, and 42% of the unpacking was spent waiting for the very lines that had been
+prefetched a tile earlier. Milliseconds for the cut on 32 threads, two runs each:
+
+| Prefetch | Cut |
+|---|---|
+| Into the first-level cache, once (as it was) | 31.8, 30.4 |
+| The same, and again just before the tile's turn | 30.5, 28.0 |
+| Into the second-level cache, once | 27.4, 27.4 |
+| Second level, and again just before the turn. **Kept** (cd711c9) | 25.4, 24.8 |
+| Real loads in place of prefetches | 61, 59 |
+
+In another sitting, against 23.4 and 24.2 for the kept one: two or three tiles ahead 23.0 to 24.7, a second pass into the first level 24.2 to
+25.4, and touching every page early 23.6 to 25.4. With AVX2 it went from 27 to 30 ms down to 23 to 26, and on four threads from 20 to 14 or 15.
+Fetching the image's lines the same way took about 0.5 ms from the merge.
+
+That a second prefetch of the same line helps suggests that the CPU drops some. We had tried the second level on the Zen 5, alone, and
+written it off. One machine's verdict on prefetching does not carry to the next. The kept form has not been timed on the Zen 5.
+
 ## What is left
 
 The profile is flat, and on a busy host it is bound by memory: about 50 MB of bricks and 50 MB of image traffic a slice. The

@@ -25,18 +25,36 @@ We had an answer for a slow disk, a dead node and a frozen one, but none for a n
 A returning node already had a *share*: a hash of the extent decides which of its extents go to their other holders. All
 clients use the same hash, so they move the same extents, and those are cached once in their new place.
 
-A node that holds up four slices in a row loses an eighth of its share, and another for each further slice. The share
+A node that holds up four slices running loses an eighth of its share, and another for each further one. The share
 returns over 20 s. Four in a row is more than one pause or lost packet explains, because those end in silence first. A client
 spares at most a twelfth of the cluster's load, so that a crowded cluster, where someone is always last, is not reshuffled.
 
 ## Figures
 
-`tenth --seed 74 --viewers 30 --seconds 20` on a 32-vCPU Zen 4 guest. From about 6 s, one node of 24 is pinned to one CPU and stopped for
-4.5 ms in every 6. The runs alternate on one cluster. Waits are in ms.
+`tenth --seed 74 --viewers 30 --seconds 20` on a 32-vCPU Zen 4 guest. A node needs about half a core. A few seconds in, one or two
+of the 24 are each pinned to one CPU, and stopped for most of every 6 ms. The clients are 10d6d7e and f4ab2de, in turn on
+one cluster. Waits are in ms, and no slice failed or was wrong.
 
-FIGURES
+| Weak nodes | Before: p50, p99 | With relief |
+|---|---|---|
+| One, with a quarter of a core | 14, 41; and 17, 41 | 12, 40; and 13, 40 |
+| One, with a tenth | 39, **5,804** | 15, 42 |
+| Two, with a quarter each | 38, **8,782** | 17, **727** |
+| One, with a quarter, on a machine that had other work. The relief was 11800a5's | 31, 4,365 | 14, 41 |
+
+With two, the tail is from the first 3 s, and later seconds have a p99 of 36 to 148 ms. The extents that the two share
+have nowhere to go: see [partners.md](partners.md).
+
+We measured the last row first, and took it for the usual gain. On a quiet machine the hedge alone copes with that
+case, because it withdraws what the other holder has answered. It took a weaker node to show the difference again.
 
 It has not been run on 240 machines.
+
+## What a review found
+
+The first version (11800a5) counted slices in a row. One pause holds up all the slices in flight, so with four pipelined it
+moved load, and any other job in between broke a true streak. Once a quarter had moved, any single lag moved more, so cold
+reads could have kept it up for ever. Lags now count only 40 ms apart, and it always takes at least two.
 
 ## A test that it changed
 

@@ -1,4 +1,6 @@
-# A straggler hedge that we did not keep
+# Hedging against stragglers
+
+We built this twice. The first time it was for the wrong problem.
 
 ## The problem
 
@@ -26,5 +28,25 @@ The bursts came at 5.6, 9.5, 13.6, 17.5 and 21.6 s in both runs, each on the nex
 schedule of arriving scans. It dealt them out among the viewers' machines, and an ingest fills its machine's link. No choice
 of replica can help with that. `bench replay --scanners` now keeps them apart.
 
-Looking at *when* the slow slices happened took one minute, and should have come before the design. A node on a
-congested path remains a case that the client handles only after a second without progress.
+Looking at *when* the slow slices happened took one minute, and should have come before the design.
+
+## The second time
+
+With 240 nodes, one that is descheduled for 50 ms sets a slice's wait, and is never silent for long enough to be left. So
+the hedge came back (89720a1), with three differences from the first:
+
+- It asks the other holders *too*, and the first answer counts. Nothing is moved or rested, so a slow link loses nothing.
+- It needs at least 16 nodes, and is rationed to one extent in 64, so it cannot feed an overload.
+- It fires when no node has finished for a while (2a4d70e). "All but one in 16" missed a whole rack that lags.
+
+On 240 local nodes that lose one packet in 2,000, 19% of slices were hedged and the p99 was 36 ms, against a median of 17. We have no
+run of that without the hedge. On 240 machines 29% were hedged, and most of those took about 30 ms longer than the rest. The hedge fires
+10 to 20 ms after the last answer, because it is checked on a 10 ms tick. We left that: the p99 there is set by what it cannot cover.
+
+| It cannot cover | Answer |
+|---|---|
+| A node that is always behind | [sparing-a-weak-node.md](sparing-a-weak-node.md) |
+| Both holders lagging at once | [partners.md](partners.md) |
+
+A review found that the other holder could refuse as `overloaded`, and so fail a slice whose first ask was still out. That
+refusal is now ignored.
