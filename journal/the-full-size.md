@@ -14,7 +14,7 @@ held for under 20 minutes, of which loading took four.
 | Seen | Cause | Outcome |
 |---|---|---|
 | One of 32 ingests failed at once, with an address that "has no port" | Its roster and its layout came from different nodes, seconds after 240 had joined | Fixed |
-| 274 of 400 clients failed to open scans in the same second. Spread over 18 s, all did | Each hedged open made another node shake hands with etcd | Fixed as far as one machine can show; see [deployment.md](../docs/deployment.md#a-rush-of-clients) |
+| 274 of 400 clients failed to open scans in the same second. Spread over 18 s, all did | Each hedged open made another node shake hands with etcd | Fixed as far as one machine can show; see [a-rush-of-opens.md](a-rush-of-opens.md) |
 | With viewers on storage machines too, every viewer waited a second or more, though the median machine was 70% busy | A few saturated nodes gated all slices | [sparing-a-weak-node.md](sparing-a-weak-node.md) |
 | At 126 viewers, p99 was four times the median in every single second | Probably two stalled connections at once | [partners.md](partners.md) |
 | With 4 or 5 viewers on a 3-core machine, most such machines fell behind | Each slice is 240 requests and 240 replies through a tunnel on the same cores | More client machines |
