@@ -111,6 +111,10 @@ Fetching the image's lines the same way took about 0.5 ms from the merge.
 That a second prefetch of the same line helps suggests that the CPU drops some. We had tried the second level on the Zen 5, alone, and
 written it off. One machine's verdict on prefetching does not carry to the next. The kept form has not been timed on the Zen 5.
 
+On a noisy Zen 3, in five alternating runs, the cut took 30 to 38 ms before and 28 to 37 after, and `tenth` at 20 viewers 56 to 70 ms of CPU before and 52 to
+59 after. Scaled by steps that did not change, that is a gain of 4 or 5%. On the Zen 4 we did not alternate whole runs: the nodes took 31 to 35 ms a slice
+before and 29 to 34 after, which is less than the kernel's gain and within that guest's drift.
+
 ## What is left
 
 The profile is flat, and on a busy host it is bound by memory: about 50 MB of bricks and 50 MB of image traffic a slice. The

@@ -10,7 +10,7 @@ constexpr double kQuietMs = 5000;  // After the warm-up, to compare the variants
 constexpr double kUndoBeforeNextMs = 2000;
 constexpr double kSlowViewerMbPerS = 1.25;
 constexpr double kGigabitMbPerS = 125;
-constexpr double kReingestMbPerS = 100;  // Only to guess how long the trace must be.
+constexpr double kReingestMbPerS = 85;  // Only to guess how long the trace must be.
 
 // One variant's turn, from `start_ms`.
 struct Turn {
