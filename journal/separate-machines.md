@@ -1,8 +1,8 @@
 # What separate machines showed
 
 Loopback has no shared link, no loss and no power switch. We ran `tenth` on 23 storage and 10 client virtual
-machines to see what it had hidden. The figures are in
-[performance-separate-machines.md](../docs/performance-separate-machines.md).
+machines to see what it had hidden. This is the first visit, with release 0.1.0's code, whose
+`docs/performance-separate-machines.md` (c6fdf5a) has the figures. The page now has the second visit's.
 
 ## The scarce thing is the client machine's link
 
@@ -59,9 +59,15 @@ depend on exit codes, since all 61 of its scans compared equal.
 
 We expected ingests in flight to fail when every node lost power. Three of them waited 8 s and finished whole.
 
-## The full size
+## The second visit
 
-Four requests for 16 to 34 machines were refused before we got 11 and added 22. One request for 240 storage and 100
-client machines was then refused too. So `full` has never run, and we do not extrapolate to it. The probe gives a reason
-for care: a slice spread over more nodes comes in smaller replies, and this network carries under half as much in
-5 KB replies as in 19 KB ones.
+With the bricks and the paced ingest (f4ab2de), the p99 went from 59 to 125 ms down to 47 to 52. Disk reads fell from 118 a slice
+to 12, because what `tenth` views now fits the caches, and that may be most of the gain.
+
+The fix for late failures held: with two nodes cut off for 14 s, the slowest of 7,909 took 1.2 s, where it had been 8.5.
+
+Two of 21,876 failures were still late, at 2.3 and 2.8 s. Both were asked for as two killed nodes started again, and named those two as
+silent. Our reading is that 40 viewers' backlogs met two cold nodes, which answered and then fell silent, and that neither that interval nor a crowded link
+counts against a slice's second. We have not reproduced it, and so have not changed it.
+
+[the-full-size.md](the-full-size.md) has the run on 240 machines.
