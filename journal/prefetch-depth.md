@@ -34,6 +34,6 @@ Before the kernel's own prefetching, the smaller window and the backing of the c
 | 530fa53 | 72.9, 76.5, 96.7 |
 | f2a9e2a | 64.8, 69.1, 71.5 |
 
-The medians' ratio was 0.90, and both were overloaded, with p99s of 5.7 to 16 s. [The later comparison](../docs/performance-one-machine.md#beside-the-baseline)
-has a better ratio, on another guest and seed, and is still overloaded at 40 viewers. The baseline's own median moved from 76.5 to 92.4 ms
+The medians' ratio was 0.90, and both were overloaded, with p99s of 5.7 to 16 s. A later comparison, with 387a931,
+has a ratio of 0.78, on another guest and seed, and is still overloaded at 40 viewers. The baseline's own median moved from 76.5 to 92.4 ms
 between the two, so only runs that take turns on one guest can be compared.
