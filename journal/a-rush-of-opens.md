@@ -38,3 +38,10 @@ waits 1.5 s for that answer. On a quiet machine they ran at 7 a second with all 
 
 Release 0.1.0 was also timed with 60,000 scans, by `catalog.sh` on a busy machine. Against 6,000, an open's p99 went from 9 to 12 ms, a search
 from 0.2 to 2.3 s, a full list from 0.5 to 6.0 s, a restart from 4 to 35 s, a rebuild from 6 to 58 s, and the controller's memory from 41 to 134 MB.
+
+## A rush of nodes
+
+A first start of 1,000 local nodes with TLS had not finished after 170 s, where release 0.1.0 took 30 s. Three fifths of the machine was in
+handshakes between nodes. A node that heard from no catalog member in 500 ms asked eight others, drawn anew each time, and since the
+release a node that has reached no one retries sooner. So it began handshakes faster than it ended them. It now keeps the same
+eight for 20 s, and two starts took 21 and 14 s. Without TLS a start takes 4 s.

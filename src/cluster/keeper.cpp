@@ -16,6 +16,7 @@ constexpr Duration kInviteTimeout = 5s;
 constexpr Duration kWitnessPatience = 3s;
 constexpr Duration kHasteLimit = 15s;
 constexpr std::size_t kSampleNodes = 8;
+constexpr Duration kSampleLife = 20s;
 
 std::set<std::string> joined(std::set<std::string> some, const auto& others) {
   some.insert(others.begin(), others.end());
@@ -35,7 +36,7 @@ Keeper::Keeper(const Path& dir, const NodeConfig& config, const Path& etcd, wire
       steward_(etcd_, std::chrono::seconds(config.replace_after_s),
                {.find_host =
                     [this](const View& view) {
-                      const Cards cards = meet(joined(joined(some_nodes(), config_.founders), view.voters));
+                      const Cards cards = meet(joined(joined(draw_nodes(), config_.founders), view.voters));
                       return choose_host(view, cards, config_.founders);
                     },
                 .invite = [this](const View& view, const Seat& seat) { return invite(view, seat); },
@@ -205,8 +206,8 @@ Result<> Keeper::found(const View& last, const Cards& cards) {
 }
 
 Result<> Keeper::reset() {
-  meet(joined(hubs(), some_nodes()));
-  const Cards cards = meet(joined(joined(hubs(), some_nodes()), config_.founders));
+  meet(joined(hubs(), draw_nodes()));
+  const Cards cards = meet(joined(joined(hubs(), draw_nodes()), config_.founders));
   const View last = view();
   const auto runs = [&](const std::string& voter) {
     return cards.contains(voter) && cards.at(voter).running && !cards.at(voter).failing;
@@ -302,7 +303,17 @@ std::vector<std::string> Keeper::endpoints() {
   return endpoints;
 }
 
+// A crowded node that called new ones at each try would add handshakes faster than it could end them.
 std::set<std::string> Keeper::some_nodes() {
+  const std::scoped_lock lock(sample_mutex_);
+  if (sample_.size() < kSampleNodes || Clock::now() - sampled_at_ > kSampleLife) {
+    sample_ = draw_nodes();
+    sampled_at_ = Clock::now();
+  }
+  return sample_;
+}
+
+std::set<std::string> Keeper::draw_nodes() {
   std::unique_lock lock(view_mutex_);
   const auto source = roster_;
   std::minstd_rand random(random_());

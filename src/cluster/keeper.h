@@ -28,12 +28,13 @@ class Keeper {
   std::vector<std::string> endpoints();
   // The members' nodes, or the founders until a catalog is known.
   std::set<std::string> hubs();
-  // A few nodes drawn from the roster.
+  // A few nodes drawn from the roster, and the same ones for a while.
   std::set<std::string> some_nodes();
   // See Member::run.
   [[nodiscard]] std::uint64_t run() const { return member_.run(); }
 
  private:
+  std::set<std::string> draw_nodes();
   Duration step();
   Duration step_seated();
   Duration step_running(const Cards& cards);
@@ -59,6 +60,10 @@ class Keeper {
   View view_;
   std::function<catalog::Roster()> roster_;
   std::minstd_rand random_{std::random_device()()};
+
+  std::mutex sample_mutex_;
+  std::set<std::string> sample_;
+  Time sampled_at_;
 
   std::mutex member_mutex_;  // Held while files are synced, but never during a call.
   Member member_;
