@@ -38,6 +38,7 @@ class Workload:
         self.programs = [cluster]  # Each command is run by one of these.
         self.ops, self.crashes, self.threads = [], [], []
         self.stopping = threading.Event()
+        self.connected = threading.Semaphore(0)
         self.serial = itertools.count()
 
     def begin(self, client, op, name, **fields):
@@ -230,10 +231,14 @@ class Workload:
         self.threads = [threading.Thread(target=self.run, args=c, daemon=True) for c in clients.items()]
         for thread in self.threads:
             thread.start()
+        for _ in self.threads:  # A client's first step connects it, which a fault would make fail.
+            assert self.connected.acquire(timeout=60), self.crashes
 
     def run(self, me, client):
         try:
             with contextlib.closing(client(me, random.Random(f"{self.seed} {me}"))) as steps:
+                next(steps)
+                self.connected.release()
                 any(self.stopping.wait(rest) for rest in steps)
         except Exception as error:
             self.crashes.append(f"{me}: {error!r}")
