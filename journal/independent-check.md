@@ -1,9 +1,11 @@
 # An independent check of the promises
 
-Written by an AI model that had written none of the product. It read the documents as a user would, wrote its own
+Written by AI models that had written none of the product. They read the documents as a user would, wrote their own
 harness, and then read the slice, commit and reclaim paths looking for ways to break them.
 
     tests/promises/run.py --seed 1 --seconds 90        # Add --quiet-machine to judge p99 too
+    tests/promises/run.py --seed 2 --nodes 24 --tls --textures
+    tests/promises/run.py --seed 3 --upgrade-from OLD/build/bin/microtome
 
 ## The promises
 
@@ -19,25 +21,30 @@ harness, and then read the slice, commit and reclaim paths looking for ways to b
 | Every request ends, with a documented code | `client.h`, cpp | `every_request_ends_with_a_documented_answer` |
 | A failed command leaves no file | commands | `failed_commands_leave_no_file` |
 | Empty, old and damaged folders, and catalog members, catch up unaided | operations, deployment, disks | `cluster_heals_after_every_fault` |
-| Removed and abandoned data is freed | guarantees | `space_is_reclaimed` |
+| Removed, abandoned and forgotten data is freed unaided | guarantees, operations | `space_is_reclaimed` |
+| Every voxel type is cut exactly, however its bricks are packed | slice-definition | `every_texture_is_cut_exactly` |
+| A rolled-back catalog shows no older version or short list | guarantees | The checks of versions, which include `ls` |
+| What 0.1.0 stored opens whole, also one node at a time | deployment, stored-formats | Every check, after `--upgrade-from` |
+| Revoked, expired and foreign credentials fail, with a TLS session to resume | security | `tokens.py` |
 | A stalled client holds a bounded amount | protocol | `stalled_clients_fit_in_memory`: the cache plus 256 MB, with 400 |
 | A stalled client raises others' p99 by at most 20% | guarantees | `stalled_clients_do_not_slow_others` |
 
-Not checked here: tokens, revocation, TLS and the audit log; the gateway's limits; the 200 ms target at scale; network
-cuts; and power loss. SIGKILL keeps unsynced writes, so this harness cannot tell whether a sync is missing.
+Not checked here: roles, prefixes and the audit log; the gateway's limits; the 200 ms target at full size; and kernels for
+other CPUs than the machine's. SIGKILL keeps unsynced writes, so on one machine the harness cannot tell whether a sync is missing.
 
 ## Method
 
-Six real nodes with 16 MB caches hold five scans, one of each voxel type. Every version has new full-range random voxels,
-with NaN and infinities among the floats. Nine clients record each request, answer and time: Python, the command line, HTTP
+Six real nodes with 16 MB caches hold five scans, one of each voxel type. Every version has new random voxels:
+full-range noise with NaN and infinities, smooth ramps, edges, or ranges of just about a byte. Eleven clients record each request, answer and time: Python, the command line, HTTP
 and a WebSocket. Two of them race to replace and remove the same names, and some of their ingests are killed. Afterwards every
 answer is compared with `model.py`, which was written from the slice definition alone.
 
-Faults are dealt from a deck of 13: one or two nodes killed or frozen, a folder wiped, rolled back or strewn with flipped
+Faults are dealt from a deck of 20: one or two nodes killed, frozen or cut off, one stuttering, a folder wiped, rolled back or strewn with flipped
 bits, a full restart, a crash of all nodes straight after an acknowledgement with one wiped, all catalog members wiped or
-rolled back, and stalled clients. The delays for repair and reclaiming are cut to seconds, so layouts move under the readers.
+rolled back (also while up to half of the nodes stay away), a rebuild that discards, and stalled clients.
+The delays for repair and reclaiming are cut to seconds, so layouts move under the readers.
 
-## Findings
+## Findings before 0.1.0
 
 No run gave a wrong, mixed or older answer, or lost a scan. After the fixes, six runs (seeds 1 and 4 to 8, on a busy 32-core
 AMD EPYC guest) passed every check through 239 faults and 128,007 slices. Each check of the record was also shown to fail when
@@ -74,8 +81,36 @@ so blobs that wait 250 ms are dropped and read again. An 800 MB export takes 0.7
 The commit, trim and reclaim paths gave no fault on reading. One failed run was the harness's own: it did not reconnect a
 WebSocket that was refused during a full restart.
 
-**Still open.** A slice is still given
-up after 20 s with no answer to it or to an older one, even if its nodes are only busy.
+## Findings since 0.1.0
+
+Fifteen runs on one 32-core AMD EPYC guest (seeds 101 to 113, commits ae2c600 to 68309ea, 6 to 24 nodes) dealt 861 faults and
+checked 643,016 slices. Five of them upgraded from c6fdf5a under load, four of those one node at a time. None gave a wrong, mixed or
+older answer, or lost a scan. Four runs broke the 2 s limit, all before the fixes below. The last two runs, on 68309ea, passed
+every check. The machine was busy throughout, so p99 beside stalled clients was not judged again.
+
+| Fault | Before | After |
+|---|---|---|
+| `microtome slice` when the two silent holders also keep the name's marker. The open took 1 s, and a closing client waited for a second one. New since 0.1.0; fixed in 3164091 and c3cc5bb | 2.4 to 2.6 s | 1.4 s |
+| Both holders dead while other nodes start slowly. Their late handshakes looked like a crowded link, which stopped the clock. Fixed in 8f4f37d | Up to 3.2 s | Under 1.5 s |
+
+**On separate machines** f4ab2de ran on 24 storage machines, under 40 peak viewers and the same recording clients, through kills,
+pauses, partitions and a power cut of one node. Power cuts of all nodes and a re-ingest in view were run apart.
+[The figures](../docs/performance-separate-machines.md) are in the docs. No slice was wrong or older, and all 409 acknowledged scans
+survived the power cuts. The benchmark's reference checked every peak slice, and `model.py` agreed with it on a sample of 61.
+The re-ingest committed only 0.8 s before its trace ended, so just 111 peak slices showed the new version.
+
+**Still open.**
+
+- Of 21,876 slices that failed there with two nodes out, two took 2.3 and 2.8 s. Both were asked as the killed pair came back cold,
+  under every viewer's backlog. The backlog itself made successes take up to 3.7 s.
+- A command that finds no quorum takes 1.7 s plus its own start-up. At load averages of 50 and more that reached 2.1 s.
+- While two nodes have folders from 0.1.0 that hold dead versions, nothing that the catalog forgot is freed unaided, new versions
+  included. `rebuild --discard-unmarked` ends that.
+
+**Two failed runs were the harness's own,** and their seeds passed once it was mended. In seed 109 the first fault came before four
+clients had connected; it now waits for them. In seed 111 two nodes were rolled back to folders from 0.1.0, and the check expected
+space to be freed unaided, which [operations.md](../docs/operations.md#dead-versions) does not promise. After an upgrade the check now
+runs the documented command, as it did before 0.1.0. Every other run must still free its space unaided.
 
 ## Tests that were changed
 
@@ -87,3 +122,20 @@ Every removed line in the history of `tests/`, up to daf8dc4, was read.
 | 41a7be5 | `assert_two_copies` retries an export | As strict: only catalog errors are retried, and a missing extent still fails |
 | 41a7be5 | An ingest that loses both copies now succeeds | The product changed. The old assertions remain, for a source that cannot be read again |
 | 0a92656 | Stalled HTTP readers lost their tiny receive buffer | As strict: the test still requires that one was cut off |
+
+So was every change to a test between c6fdf5a and 68309ea.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 7dcf6dc | Simulated dead data must go by itself within 12 minutes, and not by `rebuild --discard-unmarked` | Stricter, but it left that command with no test. 18a53a9 adds one |
+| 7dcf6dc, da8ccf5 | Any node may fail while the simulated catalog is lost, and an empty listing is judged | Stricter. Each seed now draws another schedule |
+| The same | The oracle reads only notes named `marker-` as markers | As strict: skipping a note can only lower its count of markers |
+| The same | Two planted bugs were reworded with the code, and six added | Stricter |
+| 89720a1 | `SurvivesRandomSchedules` adds 750 schedules of 20 to 48 nodes | Stricter; the first 3,000 are unchanged. Its floor of 100 endings of each kind now counts both sets |
+| 2a4d70e | The bound on repeated asks rose from 2,048 to 4,096, plus one in 64 | Looser, because the product's allowance was doubled. It is still exactly that allowance, and no promise names it |
+| a35c3c4 | Pinned extents are compared whole, at many sizes, and not by two bytes | Stricter |
+| a35c3c4 | An extent outside the slice is given voxels, and not a null pointer | The assertions are the same. It no longer shows that such voxels go unread, which nothing needs |
+| a3faad3, a9a31f9 | The `disk-bound` benchmark's caches fell from 900 to 570 MB. Viewers cut one slice before the clock starts | The first keeps its disk reads. The second is easier: a first slice no longer waits for handshakes |
+| 11800a5 | The test of that bound now slows nodes in turn. Its old workload moved to a new test, which wants under 4,000 repeats and not over | As strict: both bounds remain, and fewer repeats were the change's aim |
+| b63a03a | The simulated catalog's guards can also compare a value | It mirrors the real one, which `etcd_test.cpp` tests |
+| 07dd37e | A slow disk must also be reported as staying slow | Stricter |
