@@ -107,10 +107,11 @@ The re-ingest committed only 0.8 s before its trace ended, so just 111 peak slic
 - While two nodes have folders from 0.1.0 that hold dead versions, nothing that the catalog forgot is freed unaided, new versions
   included. `rebuild --discard-unmarked` ends that.
 
-**Two failed runs were the harness's own,** and their seeds passed once it was mended. In seed 109 the first fault came before four
-clients had connected; it now waits for them. In seed 111 two nodes were rolled back to folders from 0.1.0, and the check expected
-space to be freed unaided, which [operations.md](../docs/operations.md#dead-versions) does not promise. After an upgrade the check now
-runs the documented command, as it did before 0.1.0. Every other run must still free its space unaided.
+**One failed run was the harness's own.** In seed 109 the first fault came before four clients had connected. It now waits for them.
+
+**Seed 111 with `--upgrade-from` fails, and is left failing.** Two nodes were rolled back to folders from 0.1.0, and space was then not freed
+unaided: the last item above. We had the check run `rebuild --discard-unmarked` after an upgrade (0865bbe), and it passed, but that is a looser
+check, so we took it back.
 
 ## Tests that were changed
 

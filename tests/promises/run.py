@@ -72,8 +72,8 @@ def scans_survive_a_restart_with_a_node_lost_for_good(faults):
     faults.cluster.node_dir(*entry["nodes"]).unlink()
 
 
-def space_is_reclaimed(faults, upgraded):
-    """Unaided, unless the faults may have brought back folders of release 0.1.0, which have no seal."""
+def space_is_reclaimed(faults):
+    """Unaided, whatever orders to free data the faults made the catalog forget."""
     cluster = faults.cluster
     try:
         with faults.fault("none", []):
@@ -81,8 +81,6 @@ def space_is_reclaimed(faults, upgraded):
         for scan in cluster.json("ls")["scans"]:
             cluster.run("rm", scan["name"])
         wait_until(lambda: cluster.status()["pending_ingests"] == 0, what="abandoning killed ingests")
-        if upgraded:
-            cluster.run("rebuild", "--discard-unmarked")
         wait_until(lambda: not any(cluster.dir.glob("node-*/disk-*/segments/*")), 60, "freeing all data")
     except AssertionError as error:
         yield str(error)
@@ -120,7 +118,7 @@ def check_all(cluster, options):
     passed.append(judge(cluster_heals_after_every_fault, faults, story))
     if passed[-1]:
         passed.append(judge(scans_survive_a_restart_with_a_node_lost_for_good, faults))
-        passed.append(judge(space_is_reclaimed, faults, options.upgrade_from))
+        passed.append(judge(space_is_reclaimed, faults))
     cluster.down()
     lines = sorted(workload.ops + faults.log, key=lambda entry: entry["start"])
     cluster.dir.with_name("history.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
