@@ -155,8 +155,8 @@ class IngestGraph {
     Box part = block.own;
     for (std::size_t axis = 0; axis < 3; ++axis) part.start[axis] -= block.box.start[axis];
     block.halved.resize(box_bytes(shape_.type, half));
-    geometry::halve_part(shape_.type, info_.volume.labels, block.voxels.view(), block.box.size, part,
-                         block.halved.span());
+    geometry::halve(shape_.type, info_.volume.labels, block.voxels.view(), block.box.size, part,
+                    block.halved.span());
     return ring.write(half, block.halved.view(), group_.stop());
   }
 

@@ -82,12 +82,8 @@ constexpr std::array kLabelRows{kLabelRow<std::uint8_t>, kLabelRow<std::uint16_t
 
 }  // namespace
 
-void halve(VoxelType type, bool labels, ByteView voxels, const Dims& size, std::span<std::byte> out) {
-  halve_part(type, labels, voxels, size, {.size = size}, out);
-}
-
-void halve_part(VoxelType type, bool labels, ByteView voxels, const Dims& size, const Box& part,
-                std::span<std::byte> out) {
+void halve(VoxelType type, bool labels, ByteView voxels, const Dims& size, const Box& part,
+           std::span<std::byte> out) {
   const Dims half = halved(part.size);
   const std::size_t bytes = voxel_bytes(type);
   MT_CHECK(voxels.size() >= Box{.size = size}.voxels() * bytes);

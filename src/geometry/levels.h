@@ -10,11 +10,10 @@ namespace microtome::geometry {
 
 constexpr Dims halved(const Dims& dims) { return {(dims[0] + 1) / 2, (dims[1] + 1) / 2, (dims[2] + 1) / 2}; }
 
-// Reduces the dense `voxels` of `size` to the dense `out` of halved(size). To halve a level in parts,
-// start each part on even coordinates, and give it an odd size only at the level's far edge.
-void halve(VoxelType type, bool labels, ByteView voxels, const Dims& size, std::span<std::byte> out);
-// The same for a `part` of the voxels, in their own coordinates.
-void halve_part(VoxelType type, bool labels, ByteView voxels, const Dims& size, const Box& part,
-                std::span<std::byte> out);
+// Reduces a `part` of the dense `voxels` of `size`, in their own coordinates, to the dense `out` of
+// halved(part.size). To halve a level in parts, start each part on even coordinates of the level, and give it
+// an odd size only at the level's far edge.
+void halve(VoxelType type, bool labels, ByteView voxels, const Dims& size, const Box& part,
+           std::span<std::byte> out);
 
 }  // namespace microtome::geometry

@@ -72,7 +72,7 @@ void expect_model(const Volume& volume, Access access, std::size_t memory_bytes)
       ASSERT_TRUE(blobs[grid.id(cell)] == text_of(blob.view())) << "extent " << grid.id(cell);
     });
     Bytes half(box_bytes(volume.type, {{}, geometry::halved(grid.dims)}));
-    geometry::halve(volume.type, volume.labels, voxels.view(), grid.dims, half.span());
+    geometry::halve(volume.type, volume.labels, voxels.view(), grid.dims, {.size = grid.dims}, half.span());
     voxels = std::move(half);
   }
 }
