@@ -65,6 +65,7 @@ struct Gather::Run {
     return found == lanes.end() ? nullptr : &found->second;
   }
   [[nodiscard]] Holders holders(const Token& token) const { return job->route({&token.extent, 1}).front(); }
+  [[nodiscard]] Lane& twin_lane(const Token& token) { return *lane(holders(token)[1 - token.side]); }
   [[nodiscard]] std::uint64_t key(ExtentId extent) const { return job->order.nonce + extent; }
 };
 
@@ -175,7 +176,7 @@ void Gather::refund(Run& run, Lane& lane, std::size_t tokens) {
 
 // The other holder's answer is no longer wanted.
 void Gather::drop_twin(Run& run, const Token& token) {
-  Lane& lane = *run.lane(run.holders(token)[1 - token.side]);
+  Lane& lane = run.twin_lane(token);
   MT_CHECK(lane.take(token.extent));
   refund(run, lane, 1);
   lane.abandoned = true;
@@ -184,7 +185,7 @@ void Gather::drop_twin(Run& run, const Token& token) {
 // A token that has left its lane unanswered is routed again, unless its twin is still out.
 void Gather::take_back(Run& run, const Token& token) {
   if (!token.twin) return run.again.push_back(token);
-  for (Token& twin : run.lane(run.holders(token)[1 - token.side])->open()) {
+  for (Token& twin : run.twin_lane(token).open()) {
     if (twin.extent != token.extent) continue;
     twin.twin = false;
     twin.lacks |= token.lacks;
