@@ -12,12 +12,12 @@ Action declare(CLI::App& app) {
     actions[command] = declare_one(*command);
   };
   app.require_subcommand(1);
-  add("generate", "Write a scenario and its trace", declare_bench_generate);
-  add("run", "Run a scenario on a new local cluster", declare_bench_run);
-  add("load", "Ingest a scenario's scans into an existing cluster", declare_bench_load);
-  add("replay", "Replay a share of the viewers against an existing cluster", declare_bench_replay);
-  add("merge", "Join the shares' histories and score them", declare_bench_merge);
-  add("check", "Check a recorded history against the five promises", declare_bench_check);
+  add("generate", "Write a scenario and its trace", declare_generate);
+  add("run", "Run a scenario on a new local cluster", declare_run);
+  add("load", "Ingest a scenario's scans into an existing cluster", declare_load);
+  add("replay", "Replay a share of the viewers against an existing cluster", declare_replay);
+  add("merge", "Join the shares' histories and score them", declare_merge);
+  add("check", "Check a recorded history against the five promises", declare_check);
   return
       [&app, actions](const Globals& globals) { return actions.at(app.get_subcommands().front())(globals); };
 }

@@ -6,12 +6,12 @@
 
 namespace microtome::cli {
 
-Action declare_bench_generate(CLI::App& app);
-Action declare_bench_run(CLI::App& app);
-Action declare_bench_load(CLI::App& app);
-Action declare_bench_replay(CLI::App& app);
-Action declare_bench_merge(CLI::App& app);
-Action declare_bench_check(CLI::App& app);
+Action declare_generate(CLI::App& app);
+Action declare_run(CLI::App& app);
+Action declare_load(CLI::App& app);
+Action declare_replay(CLI::App& app);
+Action declare_merge(CLI::App& app);
+Action declare_check(CLI::App& app);
 
 // Writes a whole run's verified history and its summary, and prints the summary. Fails if a slice was
 // wrong, a version went back or a scan was lost.

@@ -34,7 +34,7 @@ Result<> generate(const Globals& globals, const bench::Recipe& recipe, const Pat
 
 }  // namespace
 
-Action declare_bench_generate(CLI::App& app) {
+Action declare_generate(CLI::App& app) {
   const auto recipe = std::make_shared<bench::Recipe>();
   const auto out = std::make_shared<std::string>();
   app.add_option("scenario", recipe->scenario)->required()->check(CLI::IsMember(bench::scenario_names()));

@@ -110,7 +110,7 @@ Result<> report_run(const Globals& globals, const bench::Scenario& scenario, con
   return {};
 }
 
-Action declare_bench_merge(CLI::App& app) {
+Action declare_merge(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   app.add_option("dir", arguments->dir, "The scenario's folder")->required();
   app.add_option("parts", arguments->parts, "The shares' files, or folders to search for them")->required();
@@ -118,7 +118,7 @@ Action declare_bench_merge(CLI::App& app) {
   return [=](const Globals& globals) { return merge(globals, *arguments); };
 }
 
-Action declare_bench_check(CLI::App& app) {
+Action declare_check(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   app.add_option("dir", arguments->dir, "The scenario's folder")->required();
   app.add_option("out", arguments->out, "The folder of a run's results")->required();

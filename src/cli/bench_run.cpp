@@ -109,7 +109,7 @@ Result<> replay(const Globals& globals, const bench::Scenario& scenario, const A
 
 }  // namespace
 
-Action declare_bench_run(CLI::App& app) {
+Action declare_run(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   app.add_option("--work", arguments->local.work, "Where to put the cluster while it runs")->required();
   app.add_flag("--tls", arguments->local.tls, "Encrypt the nodes' connections, as off loopback");
@@ -118,13 +118,13 @@ Action declare_bench_run(CLI::App& app) {
   return with_scenario(app, arguments, run);
 }
 
-Action declare_bench_load(CLI::App& app) {
+Action declare_load(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   app.add_option("--share", arguments->share, "K/N: every Nth scan, from scan K")->capture_default_str();
   return with_scenario(app, arguments, load);
 }
 
-Action declare_bench_replay(CLI::App& app) {
+Action declare_replay(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   app.add_option("--share", arguments->share, "K/N: every Nth viewer, from viewer K")->capture_default_str();
   app.add_option("--scanners", arguments->scanners, "So many of the last shares only ingest");

@@ -146,7 +146,7 @@ class Cluster(Program):
         snapshot.rename(self.node_dir(node))
 
 
-def _cluster_starter(tmp_path_factory):
+def _managed_clusters(tmp_path_factory):
     clusters = []
 
     def start(*args, nodes=4, disks=2, cache_mb=64, gateway=False):
@@ -173,13 +173,13 @@ def microtome():
 @pytest.fixture
 def start_cluster(tmp_path_factory):
     """start_cluster(*up_options, nodes=4, disks=2, cache_mb=64, gateway=False): a test's own Cluster."""
-    yield from _cluster_starter(tmp_path_factory)
+    yield from _managed_clusters(tmp_path_factory)
 
 
 @pytest.fixture(scope="module")
 def start_module_cluster(tmp_path_factory):
     """Like start_cluster, for clusters that last until the end of the file."""
-    yield from _cluster_starter(tmp_path_factory)
+    yield from _managed_clusters(tmp_path_factory)
 
 
 @pytest.fixture(scope="module")
