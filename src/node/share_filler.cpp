@@ -45,8 +45,8 @@ std::vector<ExtentId> ShareFiller::missing(const Share& share) {
   return missing;
 }
 
-Result<client::Engine*> ShareFiller::engine() {
-  const catalog::Roster roster = MT_TRY(directory_.roster());
+Result<client::Engine*> ShareFiller::engine(const catalog::Layout& sources) {
+  const catalog::Roster roster = MT_TRY(directory_.roster_for(sources));
   const std::scoped_lock lock(mutex_);
   if (!engine_) engine_ = MT_TRY(client::Engine::start(credentials_, {.window_bytes = kChunkBytes}));
   engine_->set_roster(roster);
@@ -62,7 +62,7 @@ Result<ShareFiller::Progress> ShareFiller::fill(const Share& share) {
                       wanted.begin() + static_cast<std::ptrdiff_t>(std::random_device()() % wanted.size()));
 
   const auto turn = fills_.take(1);
-  client::Engine& puller = *MT_TRY(engine());
+  client::Engine& puller = *MT_TRY(engine(share.record.layout));
   const std::unique_ptr<store::Writer> writer = MT_TRY(store_.write(share.record.id()));
   Progress progress;
   Bytes batch;

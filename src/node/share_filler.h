@@ -48,7 +48,7 @@ class ShareFiller {
 
  private:
   std::vector<ExtentId> missing(const Share& share);
-  Result<client::Engine*> engine();
+  Result<client::Engine*> engine(const catalog::Layout& sources);
 
   store::Store& store_;
   const NodeId self_;

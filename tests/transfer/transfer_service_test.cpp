@@ -11,16 +11,20 @@
 namespace microtome::node {
 namespace {
 
-// A catalog that knows only whether the ingest is pending.
+// A catalog that knows only whether the ingest is pending, and no node's address.
 struct FakeDirectory final : client::Directory {
   void close() override {}
   bool pending = true;
+  catalog::Layout needed;  // By the last request for a roster.
 
   static auto unused() { return fail(Code::internal, "unused"); }
   Result<> renew_ingest(const client::PendingIngest&) override {
     return pending ? Result<>() : fail(Code::conflict, "ended");
   }
-  Result<catalog::Roster> roster_for(const catalog::Layout& /*layout*/) override { return unused(); }
+  Result<catalog::Roster> roster_for(const catalog::Layout& layout) override {
+    needed = layout;
+    return fail(Code::unavailable, "a node is too new to be known");
+  }
   Result<catalog::ScanRecord> open(const std::string&) override { return unused(); }
   Result<std::vector<client::ScanHint>> hints(const std::vector<std::string>&) override { return unused(); }
   Result<ScanPage> list(const ListOptions&) override { return unused(); }
@@ -114,6 +118,13 @@ TEST_F(Transfer, ADamagedBatchIsRefusedWhole) {
   EXPECT_EQ(call("ingest.put", std::move(ragged)), "damaged");
   ASSERT_EQ(call("ingest.seal"), "ok");
   EXPECT_TRUE(sealed().empty());
+}
+
+TEST_F(Transfer, AFillWantsARosterThatKnowsItsSources) {
+  const catalog::ScanRecord record{{"ct-1", 1, {.dims = {8, 8, 8}}}, nonce_, {.members = {{1}, {7}}}};
+  const catalog::Layout target{.members = {{0}, {1}}};
+  EXPECT_EQ(call("version.fill", {{{"record", record}, {"target", target}}}), "unavailable");
+  EXPECT_EQ(directory_.needed, record.layout);
 }
 
 TEST_F(Transfer, OpenWritersAreBounded) {
