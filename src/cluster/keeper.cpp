@@ -26,12 +26,15 @@ std::set<std::string> joined(std::set<std::string> some, const auto& others) {
 }  // namespace
 
 Keeper::Keeper(const Path& dir, const NodeConfig& config, const Path& etcd, wire::Rpc& rpc,
-               catalog::EtcdHttp& http)
+               catalog::EtcdHttp& http, TokenBook& book)
     : view_file_(dir / fmt::format("members-{}.json", config.cluster_id)),
+      lone_reset_file_(dir / "lone-reset.json"),
       config_(config),
       rpc_(rpc),
+      book_(book),
       view_(load_json<View>(view_file_).value_or(View())),
       member_(dir, config, etcd),
+      reset_alone_(load_json<LoneReset>(lone_reset_file_).has_value()),
       etcd_(http, member_.endpoint()),
       steward_(etcd_, std::chrono::seconds(config.replace_after_s),
                {.find_host =
@@ -49,9 +52,11 @@ Keeper::Keeper(const Path& dir, const NodeConfig& config, const Path& etcd, wire
 void Keeper::install(wire::Router& router) {
   using wire::Lane, wire::Message, wire::Principal, wire::Role;
   // On the bulk lane, so that they are answered while the control lane waits for the catalog.
-  router.on("catalog.meet", Role::node, Lane::bulk, [this](const Principal&, const Message& request) {
-    return Message{receive(request.fields.get<Card>())};
-  });
+  router.on("catalog.meet", Role::node, Lane::bulk,
+            [this](const Principal&, const Message& request) -> Result<Message> {
+              if (reset_alone_) return wire::token_in_doubt();
+              return Message{receive(request.fields.get<Card>())};
+            });
   router.on("catalog.card", Role::admin, Lane::bulk,
             [this](const Principal&, const Message&) { return Message{card()}; });
   router.on("catalog.invite", Role::node, Lane::bulk,
@@ -63,7 +68,7 @@ void Keeper::install(wire::Router& router) {
             [this](const Principal& who, const Message&) -> Result<Message> {
               MT_TRY(require_no_prefix(who));
               spdlog::warn("audit: {} asked for an empty catalog", dump(who.name));
-              MT_TRY(reset());
+              MT_TRY(reset(who));
               return Message{view()};
             });
 }
@@ -83,6 +88,8 @@ void Keeper::start(std::function<catalog::Roster()> roster) {
 void Keeper::stop() { ticker_.stop(); }
 
 Duration Keeper::step() {
+  if (const auto settled = settle_lone_reset(); !settled)
+    spdlog::error("catalog: {}", settled.error().message);
   {
     const std::scoped_lock lock(member_mutex_);
     member_.supervise();
@@ -205,7 +212,8 @@ Result<> Keeper::found(const View& last, const Cards& cards) {
   return outcome;
 }
 
-Result<> Keeper::reset() {
+Result<> Keeper::reset(const wire::Principal& who) {
+  const std::scoped_lock resetting(reset_mutex_);
   meet(joined(hubs(), draw_nodes()));
   const Cards cards = meet(joined(joined(hubs(), draw_nodes()), config_.founders));
   const View last = view();
@@ -215,10 +223,37 @@ Result<> Keeper::reset() {
   if (std::cmp_greater_equal(std::ranges::count_if(last.voters, runs), last.quorum())) {
     return fail(Code::conflict, "the catalog has a quorum of running members, so it was not reset");
   }
+  if (cards.size() > 1 && who.doubted()) return wire::token_in_doubt();
+  if (cards.size() == 1 && who.role != wire::Role::node) {
+    book_.set_doubtful(true);
+    const View before = load_json<LoneReset>(lone_reset_file_).value_or(LoneReset{"", last}).before;
+    MT_TRY(save_json(lone_reset_file_, LoneReset{who.token_id, before}));
+    reset_alone_ = true;
+  }
   return found(last, cards);
 }
 
+Result<> Keeper::settle_lone_reset() {
+  if (!reset_alone_) return {};
+  const std::scoped_lock resetting(reset_mutex_);
+  if (book_.doubtful()) return {};
+  const auto [token_id, before] = MT_TRY(load_json<LoneReset>(lone_reset_file_));
+  if (book_.revoked(token_id)) {
+    const std::scoped_lock lock(member_mutex_);
+    if (member_.seat()) member_.give_up_seat("a revoked token founded its catalog");
+    MT_TRY(save_json(view_file_, before));
+    const std::scoped_lock viewing(view_mutex_);
+    view_ = before;
+  }
+  std::error_code error;
+  std::filesystem::remove(lone_reset_file_, error);
+  if (error) return fail(Code::internal, "{}: {}", lone_reset_file_.string(), error.message());
+  reset_alone_ = false;
+  return sync_folder(lone_reset_file_.parent_path());
+}
+
 Cards Keeper::meet(std::set<std::string> addresses) {
+  if (reset_alone_) addresses.clear();
   addresses.erase(config_.address);
   Cards cards;
   for (const auto& [address, answer] : call_all(rpc_, addresses, "catalog.meet", card(), kMeetTimeout)) {

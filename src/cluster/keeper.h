@@ -9,6 +9,7 @@
 #include "cluster/member.h"
 #include "cluster/steward.h"
 #include "cluster/ticker.h"
+#include "cluster/token_book.h"
 
 namespace microtome::cluster {
 
@@ -16,8 +17,8 @@ namespace microtome::cluster {
 // Thread-safe. Every argument must outlive it.
 class Keeper {
  public:
-  Keeper(const Path& dir, const NodeConfig& config, const Path& etcd, wire::Rpc& rpc,
-         catalog::EtcdHttp& http);
+  Keeper(const Path& dir, const NodeConfig& config, const Path& etcd, wire::Rpc& rpc, catalog::EtcdHttp& http,
+         TokenBook& book);
 
   void install(wire::Router& router);
   // `roster` must not block, and is not called after `stop`.
@@ -34,6 +35,13 @@ class Keeper {
   [[nodiscard]] std::uint64_t run() const { return member_.run(); }
 
  private:
+  // A reset that no other node saw. It is kept from them until its token is known not to have been revoked.
+  struct LoneReset {
+    std::string token_id;
+    View before;
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(LoneReset, token_id, before)
+  };
+
   std::set<std::string> draw_nodes();
   Duration step();
   Duration step_seated();
@@ -42,7 +50,8 @@ class Keeper {
   void start_member(const Cards& cards);
   bool must_found(const Cards& cards);
   Result<> found(const View& last, const Cards& cards);
-  Result<> reset();
+  Result<> reset(const wire::Principal& who);
+  Result<> settle_lone_reset();
 
   Cards meet(std::set<std::string> addresses);
   Card receive(const Card& card);
@@ -53,8 +62,10 @@ class Keeper {
   View view();
 
   const Path view_file_;
+  const Path lone_reset_file_;
   const NodeConfig& config_;
   wire::Rpc& rpc_;
+  TokenBook& book_;
 
   std::mutex view_mutex_;  // Never held for long, and no other is taken under it.
   View view_;
@@ -69,6 +80,9 @@ class Keeper {
   Member member_;
 
   std::mutex founding_mutex_;
+
+  std::mutex reset_mutex_;         // Taken before the others.
+  std::atomic<bool> reset_alone_;  // The file of a LoneReset exists.
 
   // Used by the ticker's thread alone.
   catalog::EtcdAdmin etcd_;

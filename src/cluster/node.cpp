@@ -43,7 +43,7 @@ class Node {
         rpc_(std::move(rpc)),
         http_({config.ca_pem, config.identity.cert_pem, config.identity.key_pem}),
         book_(dir / "tokens.json", config.token_key, config.grants),
-        keeper_(dir, config, etcd, *rpc_, http_),
+        keeper_(dir, config, etcd, *rpc_, http_, book_),
         tokens_(book_, config, keeper_, *rpc_),
         kv_(catalog::make_etcd_kv(http_, [this] { return keeper_.endpoints(); })),
         enrolment_(*kv_, [this] { return everyone(); }) {}

@@ -8,6 +8,10 @@ namespace microtome::cluster {
 // A node whose clock is behind still accepts an expired token, so its revocation is kept for a while.
 constexpr std::int64_t kKeepExpiredS = 7LL * 24 * 3600;
 
+// None shows a scan or its name, or makes a change that outlasts the news that the token was revoked.
+constexpr std::array<std::string_view, 5> kRecoveryMethods{
+    "cluster.hello", "cluster.status", "cluster.rebuild", "catalog.card", "catalog.reset"};
+
 TokenBook::TokenBook(Path file, std::string key, const std::vector<Grant>& first)
     : file_(std::move(file)), key_(std::move(key)) {
   absorb(first);
@@ -22,13 +26,19 @@ Result<wire::Principal> TokenBook::authenticate(const std::string& token) const 
   const auto role = parse_role(grant.role);
   if (!role) return fail(Code::denied, "the token has an unknown role");
   if (grant.expired(unix_seconds())) return fail(Code::denied, "the token has expired");
+  const bool doubted =
+      doubtful_ && *role < wire::Role::node;  // Read first: a merge comes before the doubt's end.
+  if (revoked(grant.id)) return fail(Code::denied, "the token has been revoked");
+  if (doubted && *role < wire::Role::admin) return wire::token_in_doubt();
+  wire::Principal who{grant.name, *role, grant.prefix, grant.id};
+  if (doubted) who.only_methods = kRecoveryMethods;
+  return who;
+}
+
+bool TokenBook::revoked(const std::string& id) const {
   const std::scoped_lock lock(mutex_);
-  if (const auto known = grants_.find(grant.id); known != grants_.end() && known->second.revoked) {
-    return fail(Code::denied, "the token has been revoked");
-  }
-  if (doubtful_ && *role < wire::Role::admin)
-    return fail(Code::unavailable, "this node has reached no other yet, to learn which tokens are revoked");
-  return wire::Principal{grant.name, *role, grant.prefix};
+  const auto known = grants_.find(id);
+  return known != grants_.end() && known->second.revoked;
 }
 
 Result<> TokenBook::merge(const std::vector<Grant>& grants) {

@@ -21,12 +21,15 @@ class TokenBook {
   // An unreadable file counts as empty: the other nodes have the same book.
   TokenBook(Path file, std::string key, const std::vector<Grant>& first);
 
-  // A book that has met no other may lack revocations. Until it has, only admins and nodes are admitted.
+  // A book that has met no other may lack revocations. Until it has, nodes are admitted, and admins
+  // only to look at the cluster and to bring back its catalog.
   void set_doubtful(bool doubtful) { doubtful_ = doubtful; }
   [[nodiscard]] bool doubtful() const { return doubtful_; }
 
   // Never waits for the disk. Fails as `denied`, or as `unavailable` while the book is doubtful.
   Result<wire::Principal> authenticate(const std::string& token) const;
+
+  [[nodiscard]] bool revoked(const std::string& id) const;
 
   // Takes effect at once, even if it then fails to save the book.
   Result<> merge(const std::vector<Grant>& grants);

@@ -27,19 +27,19 @@ void TokenService::install(wire::Router& router) {
   using wire::Lane, wire::Message, wire::Principal, wire::Role;
   const auto for_admins = [&](const char* method, auto handle) {
     router.on(method, Role::admin, Lane::control,
-              [handle](const Principal& who, const Message& request) -> Result<Message> {
+              [this, handle](const Principal& who, const Message& request) -> Result<Message> {
                 MT_TRY(require_no_prefix(who));
+                // A node that is cut off would carry a revoked admin's changes back to the others.
+                if (!catch_up()) return fail(Code::unavailable, "no second node answers");
+                if (book_.revoked(who.token_id)) return fail(Code::denied, "the token has been revoked");
                 return Message{MT_TRY(handle(who, request.fields))};
               });
   };
   for_admins("token.create",
              [this](const Principal& who, const Json& fields) { return create(who, fields); });
-  for_admins("token.revoke", [this](const Principal& who, const Json& fields) {
-    compare(keeper_.hubs());
-    return revoke(who, fields.at("token"));
-  });
+  for_admins("token.revoke",
+             [this](const Principal& who, const Json& fields) { return revoke(who, fields.at("token")); });
   for_admins("token.list", [this](const Principal&, const Json&) -> Result<Json> {
-    compare(keeper_.hubs());
     return Json{{"tokens", book_.grants()}};
   });
   router.on("token.sync", Role::node, Lane::bulk,
@@ -116,9 +116,7 @@ bool TokenService::compare(std::set<std::string> addresses) {
   return !answers.empty();
 }
 
-void TokenService::catch_up() {
-  if (!compare(keeper_.hubs())) compare(keeper_.some_nodes());
-}
+bool TokenService::catch_up() { return compare(keeper_.hubs()) || compare(keeper_.some_nodes()); }
 
 void TokenService::step() {
   std::set<std::string> hubs = keeper_.hubs();

@@ -17,7 +17,8 @@ class TokenService {
   }
 
   // Call it before listening, so that a node whose book is old or empty admits no revoked token.
-  void catch_up();
+  // Returns whether any node answered.
+  bool catch_up();
   void install(wire::Router& router);
   void start();
   void stop() { ticker_.stop(); }

@@ -156,10 +156,11 @@ Result<Json> settings(const Context& context, const wire::Principal& who, const 
 }
 
 Result<Json> rebuild_now(const Context& context, const wire::Principal& who, const Json& in) {
+  const bool discard = in.value("discard_unmarked", false);
+  if (discard && who.doubted()) return wire::token_in_doubt();
   spdlog::info("audit: {} asked for a rebuild with {}", dump(who.name), dump(in));
   Json out = MT_TRY(rebuild(context, in.value("force", false)));
-  out["unmarked_versions"] =
-      MT_TRY(sweep_unmarked(context, in.value("discard_unmarked", false) ? Sweep::all : Sweep::none));
+  out["unmarked_versions"] = MT_TRY(sweep_unmarked(context, discard ? Sweep::all : Sweep::none));
   return out;
 }
 

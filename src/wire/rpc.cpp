@@ -161,6 +161,10 @@ Result<> Principal::may_touch(std::string_view scan) const {
   return fail(Code::denied, "this token is limited to scans whose names start with {}", dump(prefix));
 }
 
+std::unexpected<Error> token_in_doubt() {
+  return fail(Code::unavailable, "this node has reached no other yet, to learn which tokens are revoked");
+}
+
 Result<std::unique_ptr<Rpc>> Rpc::start(const Credentials& credentials) {
   TlsContext tls = MT_TRY(make_tls_context(credentials, Side::client));
   auto loop = MT_TRY(Loop::start("mt-rpc"));

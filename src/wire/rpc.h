@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "base/bytes.h"
@@ -36,10 +37,19 @@ struct Principal {
   std::string name;
   Role role = Role::read;
   std::string prefix;  // Of the scan names that it may touch.
+  std::string token_id{};
+  // Set while the node cannot tell whether the token is revoked. It then takes no other call, and serves no
+  // tiles.
+  std::span<const std::string_view> only_methods{};
+
+  [[nodiscard]] bool doubted() const { return !only_methods.empty(); }
 
   // Fails as `denied` if the name is outside the prefix.
   [[nodiscard]] Result<> may_touch(std::string_view scan) const;
 };
+
+// What a node says to a caller whose token it cannot vouch for.
+std::unexpected<Error> token_in_doubt();
 
 // With a `ca_pem`, connections are TLS 1.3 and the server's certificate must come from that authority.
 // Without one they are plain, and only loopback addresses are allowed. Only servers need a certificate.

@@ -89,7 +89,7 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
       return;
     }
     if (ticks_ % kRecheckTicks == 0) {
-      if (const auto checked = shared_.options.authenticate(token_); !checked) refuse(checked.error());
+      if (const Result<> checked = recheck(); !checked) refuse(checked.error());
     }
     // A caller waits for as long as it hears these: while its call runs, or is still arriving.
     if ((std::exchange(mid_frame_, false) || calls_ > 0) && connection_.backlog() == 0)
@@ -111,6 +111,10 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
       dispatch(MT_TRY(Call::parse(body)), body.size());
     } else {
       if (!shared_.make_session) return fail(Code::invalid, "no tiles are served here");
+      if (const Result<> trusted = check_doubt(""); !trusted) {
+        refuse(trusted.error());
+        return {};
+      }
       if (!session_) session_ = shared_.make_session(connection_, *principal_);
       MT_TRY(session_->on_frame(kind, body));
       pace();
@@ -138,6 +142,18 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
     return {};
   }
 
+  Result<> recheck() {
+    principal_->only_methods = MT_TRY(shared_.options.authenticate(token_)).only_methods;
+    return {};
+  }
+
+  Result<> check_doubt(std::string_view method) {
+    if (principal_->doubted()) MT_TRY(recheck());
+    if (principal_->doubted() && std::ranges::count(principal_->only_methods, method) == 0)
+      return token_in_doubt();
+    return {};
+  }
+
   void refuse(const Error& reason) {
     Bytes frame;
     Failure{0, reason}.append_to(frame, Kind::refused);
@@ -156,6 +172,8 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
           answer(id, fail(Code::denied, "this needs a token with the role {}, and this token has the role {}",
                           name_of(route.least_role), name_of(principal_->role))));
     }
+    if (const Result<> trusted = check_doubt(call.method); !trusted)
+      return send(answer(id, std::unexpected(trusted.error())));
     if (route.lane == Lane::quick) return send(answer(id, run(route, *principal_, std::move(call.message))));
 
     ++calls_;

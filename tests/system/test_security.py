@@ -115,6 +115,53 @@ def test_a_node_with_an_old_folder_admits_no_reader_until_it_has_reached_another
     assert alone.wait() == 0
 
 
+def test_a_revoked_admin_can_do_no_harm_through_a_lone_node_with_an_old_folder(start_cluster, tmp_path):
+    cluster = start_cluster()
+    cluster("ingest", "phantom:1", "--name", "secret", *SMALL)
+    holder(cluster, tmp_path, "ann", "--role", "admin")
+    holder(cluster, tmp_path, "bo", "--role", "admin")
+    ann = through(tmp_path / "ann.json", 3)
+    wait_until(lambda: "bo" in {token["name"] for token in ann.json("token", "list")["tokens"]})
+    generation = cluster.json("catalog")["generation"]
+    old = cluster.snapshot(3)
+    cluster("token", "revoke", "ann")
+    cluster.kill_all()
+    cluster.roll_back(3, old)
+    alone = cluster.popen("node", "--dir", cluster.node_dir(3))
+    wait_until(lambda: ann("catalog", status=None).returncode == 0)
+
+    assert ann.json("status")["catalog"] == "no quorum"
+    ann("catalog", "reset")
+    ann("rebuild", "--force")
+    harms = (["token", "revoke", "bo"], ["token", "list"], ["ls"], ["info", "secret"], ["rm", "secret"])
+    harms += (
+        ["settings", "--grace-s", 1],
+        ["drain", 0, "--forget"],
+        ["rebuild", "--force", "--discard-unmarked"],
+    )
+    with ThreadPoolExecutor(len(harms)) as pool:
+        for done in pool.map(lambda command: ann(*command, status=3), harms):
+            assert "which tokens are revoked" in done.stderr
+
+    cluster.up()
+    wait_until(lambda: is_refused(ann, "has been revoked"), timeout=10)
+    wait_until(lambda: cluster.etcd_pid(3) is None, what="the end of the revoked admin's catalog")
+    assert cluster.json("catalog")["generation"] == generation
+    assert Program(tmp_path / "bo.json").json("info", "secret")["version"] == 1
+    cluster.down()
+    assert alone.wait() == 0
+
+
+def test_a_node_that_is_left_alone_changes_no_token(start_cluster, tmp_path):
+    cluster = start_cluster()
+    bo = holder(cluster, tmp_path, "bo")
+    cluster.kill(1, 2, 3)
+    cluster("token", "revoke", "bo", status=3)
+    cluster.up()
+    assert not any(token["revoked"] for token in cluster.json("token", "list")["tokens"])
+    bo("ls")
+
+
 def reserve_ports():
     """Four ports in a row, free on every address. Servers can use them, but no other test will."""
     while True:
@@ -224,6 +271,24 @@ def test_a_catalog_grows_from_one_seed_and_outlasts_it(deployment):
     deployment.await_health(4)
     assert deployment.json("catalog")["generation"] == founded
     assert deployment.json("info", "a")["version"] == 1
+
+
+def test_an_admin_mends_a_cluster_from_its_last_node(deployment):
+    deployment.init(founders=2)
+    assert [deployment.join(machine) for machine in range(2)] == [0, 1]
+    wait_until(lambda: deployment("ls", status=None).returncode == 0)
+    deployment("ingest", "phantom:3", "--name", "a", *SMALL)
+    deployment.processes[1].kill()
+    deployment.processes[1].wait()
+    deployment.lose(0)
+    deployment.processes[1] = deployment.popen("node", "--dir", deployment.folder / "machine-1/node")
+    wait_until(lambda: deployment("status", status=None).returncode == 0)
+    deployment("catalog", "reset")
+    founded = deployment.json("catalog")["generation"]
+    deployment("rebuild")
+    assert deployment.join(2) == 2
+    wait_until(lambda: deployment("info", "a", status=None).returncode == 0)
+    assert deployment.json("catalog")["generation"] == founded
 
 
 def test_set_up_refuses_mistakes(deployment, tmp_path):
