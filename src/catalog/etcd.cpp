@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kReadBarrierTimeout = 1600ms;
 constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kPeekTimeout = 1s;
-constexpr int kMaxLoggedReads = 4;  // In flight. More share barriers, which keeps etcd's log short.
+constexpr std::size_t kMaxRoundKeys = 64;  // A transaction has at most 128 steps.
 
 std::string to_base64(const std::string& bytes) {
   std::string text((bytes.size() + 2) / 3 * 4, '\0');
@@ -43,7 +43,11 @@ EtcdHttp::Request range_request(const Range& range) {
 }
 
 // Deleting an absent key goes through the log and stores nothing.
-Json barrier_body() { return {{"key", to_base64("barrier")}}; }
+EtcdHttp::Request barrier_request(const std::vector<std::string>& keys) {
+  Json steps = Json::array({{{"request_delete_range", {{"key", to_base64("barrier")}}}}});
+  for (const std::string& key : keys) steps.push_back({{"request_range", range_request({key}).body}});
+  return {"/v3/kv/txn", {{"success", std::move(steps)}}, true};
+}
 
 EtcdHttp::Request transaction_request(const Transaction& transaction) {
   Json guards = Json::array();
@@ -95,10 +99,8 @@ class EtcdKv final : public Kv {
       : http_(http), endpoints_(std::move(endpoints)) {}
 
   Result<std::vector<Entry>> read(const Range& range) override {
-    const bool few = ++readers_ <= kMaxLoggedReads;
-    auto entries = few && range.to.empty() ? read_with_barrier(range) : read_after_barrier(range);
-    --readers_;
-    return entries;
+    const bool one_key = range.to.empty() && range.modified_after == 0;
+    return one_key ? read_with_barrier(range.from) : read_after_barrier(range);
   }
 
   Result<std::vector<Entry>> peek(const Range& range) override {
@@ -112,7 +114,8 @@ class EtcdKv final : public Kv {
   Result<Revision> commit(const Transaction& transaction) override {
     const auto passed = barrier(Clock::now() + kRequestTimeout);
     if (!passed) return catalog_failed(passed.error());
-    const auto answer = http_.post(passed->endpoint, transaction_request(transaction), kRequestTimeout);
+    const auto answer =
+        http_.post(passed->answer->endpoint, transaction_request(transaction), kRequestTimeout);
     if (!answer) return catalog_failed(answer.error());
     if (!answer->value("succeeded", false)) return fail(Code::conflict, "a rival change to the catalog won");
     return revision_of(*answer);
@@ -122,56 +125,71 @@ class EtcdKv final : public Kv {
   [[nodiscard]] std::uint64_t epoch() const override { return epoch_; }
 
  private:
-  // One request in place of two. etcd runs it in its apply loop, so it is only for single keys.
-  Result<std::vector<Entry>> read_with_barrier(const Range& range) {
-    const Json steps = Json::array(
-        {{{"request_delete_range", barrier_body()}}, {{"request_range", range_request(range).body}}});
-    const auto answer = race({"/v3/kv/txn", {{"success", steps}}, true}, kReadBarrierTimeout);
-    if (!answer) return catalog_failed(answer.error());
-    const Json::json_pointer found("/responses/1/response_range");
-    if (!answer->body.contains(found)) return fail(Code::damaged, "the catalog left a read unanswered");
-    return entries_of(answer->body.at(found));
+  // One barrier, and the keys that are read with it.
+  struct Round {
+    std::vector<std::string> keys;
+    bool ended = false;
+    std::shared_ptr<const EtcdHttp::Answer> answer;  // Null if it failed.
+  };
+
+  struct Passed {
+    std::shared_ptr<const EtcdHttp::Answer> answer;
+    std::size_t step = 0;  // Of the transaction, that read the caller's key.
+  };
+
+  // etcd runs the read in its apply loop, so it is only for single keys.
+  Result<std::vector<Entry>> read_with_barrier(const std::string& key) {
+    const auto passed = barrier(Clock::now() + kReadBarrierTimeout, key);
+    if (!passed) return catalog_failed(passed.error());
+    const Json& body = passed->answer->body;
+    const Json::json_pointer found(fmt::format("/responses/{}/response_range", passed->step));
+    if (!body.contains(found)) return fail(Code::damaged, "the catalog left a read unanswered");
+    return entries_of(body.at(found));
   }
 
   Result<std::vector<Entry>> read_after_barrier(const Range& range) {
     const auto passed = barrier(Clock::now() + kReadBarrierTimeout);
     if (!passed) return catalog_failed(passed.error());
     const auto request = range_request(range);
-    auto answer = http_.post(passed->endpoint, request, kRequestTimeout);
+    auto answer = http_.post(passed->answer->endpoint, request, kRequestTimeout);
     if (!answer && answer.error().code == Code::unavailable) {  // The member failed after the barrier.
       const auto again = barrier(Clock::now() + kReadBarrierTimeout);
-      if (again) answer = http_.post(again->endpoint, request, kRequestTimeout);
+      if (again) answer = http_.post(again->answer->endpoint, request, kRequestTimeout);
     }
     if (!answer) return catalog_failed(answer.error());
-    if (revision_of(*answer) < revision_of(passed->body)) {
+    if (revision_of(*answer) < revision_of(passed->answer->body)) {
       return catalog_failed({Code::unavailable, "a member went back during a read"});
     }
     return entries_of(*answer);
   }
 
   // Waits for a barrier that began after this call. One is in flight at a time, and all who arrive
-  // meanwhile share the next.
-  Result<EtcdHttp::Answer> barrier(Time deadline) {
+  // meanwhile share the next, so a crowd costs etcd one connection and few requests.
+  Result<Passed> barrier(Time deadline, const std::optional<std::string>& key = std::nullopt) {
     std::unique_lock lock(mutex_);
-    const std::uint64_t needed = begun_ + 1;
-    while (passed_ < needed) {
-      if (Clock::now() >= deadline) return fail(Code::unavailable, "no quorum answered");
-      if (in_flight_) {
-        finished_.wait_until(lock, deadline);
-        continue;
-      }
-      in_flight_ = true;
-      const std::uint64_t round = ++begun_;
-      lock.unlock();
-      auto answer = race({"/v3/kv/deleterange", barrier_body(), true}, deadline - Clock::now());
-      lock.lock();
-      in_flight_ = false;
-      finished_.notify_all();
-      if (!answer) return answer;
-      passed_ = round;
-      latest_ = *std::move(answer);
+    while (Clock::now() < deadline) {
+      if (!open_round_ || open_round_->keys.size() == kMaxRoundKeys) open_round_ = std::make_shared<Round>();
+      const auto round = open_round_;
+      const std::size_t place = key ? std::ranges::find(round->keys, *key) - round->keys.begin() : 0;
+      if (key && place == round->keys.size()) round->keys.push_back(*key);
+      if (!finished_.wait_until(lock, deadline, [&] { return round->ended || !in_flight_; })) break;
+      if (!round->ended) MT_TRY(send(*round, deadline, lock));
+      if (round->answer) return Passed{round->answer, place + 1};
     }
-    return latest_;
+    return fail(Code::unavailable, "no quorum answered");
+  }
+
+  Result<> send(Round& round, Time deadline, std::unique_lock<std::mutex>& lock) {
+    if (open_round_.get() == &round) open_round_.reset();
+    in_flight_ = true;
+    lock.unlock();
+    auto answer = race(barrier_request(round.keys), deadline - Clock::now());
+    lock.lock();
+    in_flight_ = false;
+    round.ended = true;
+    finished_.notify_all();
+    round.answer = std::make_shared<const EtcdHttp::Answer>(MT_TRY(std::move(answer)));
+    return {};
   }
 
   // Starts with the member that last answered.
@@ -193,10 +211,7 @@ class EtcdKv final : public Kv {
   std::condition_variable finished_;
   std::string preferred_;
   bool in_flight_ = false;
-  std::uint64_t begun_ = 0;  // Barriers are numbered from 1.
-  std::uint64_t passed_ = 0;
-  EtcdHttp::Answer latest_;
-  std::atomic<int> readers_ = 0;
+  std::shared_ptr<Round> open_round_;  // Not yet sent.
   std::atomic<std::uint64_t> epoch_ = 0;
 };
 

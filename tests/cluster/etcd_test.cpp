@@ -19,6 +19,8 @@ namespace {
 
 using catalog::Range;
 
+auto descriptors() { return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")); }
+
 class Etcd : public testing::Test {
  protected:
   void SetUp() override {
@@ -144,9 +146,6 @@ TEST_F(Etcd, OnlyPeekWorksWithoutAQuorum) {
 }
 
 TEST_F(Etcd, ACrowdSharesAFewConnectionsAndOutlastsAFrozenMember) {
-  const auto descriptors = [] {
-    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
-  };
   const auto crowd_reads = [&] {
     std::list<std::jthread> readers;
     for (int reader = 0; reader < 64; ++reader) {
@@ -162,6 +161,29 @@ TEST_F(Etcd, ACrowdSharesAFewConnectionsAndOutlastsAFrozenMember) {
     crowd_reads();
     signal(member, SIGCONT);
   }
+}
+
+TEST_F(Etcd, ACrowdOfReadersSharesOneConnectionAndEachGetsItsOwnKey) {
+  constexpr int kKeys = 100;  // More than one request holds. One more is absent.
+  catalog::Transaction fill;
+  for (int key = 0; key < kKeys; ++key) fill.puts.emplace_back(fmt::format("k{}", key), std::to_string(key));
+  ASSERT_TRUE(kv_->commit(fill));
+  catalog::EtcdHttp cold({authority_.cert_pem, identity_.cert_pem, identity_.key_pem});
+  const auto kv = catalog::make_etcd_kv(cold, [this] { return std::vector{endpoints_[0]}; });
+  const auto before = descriptors();
+  {
+    std::list<std::jthread> readers;
+    for (int reader = 0; reader < 3 * kKeys; ++reader) {
+      readers.emplace_back([&, key = reader % (kKeys + 1)] {
+        Result<std::vector<catalog::Entry>> seen;
+        ASSERT_TRUE(
+            wait_until([&] { return (seen = kv->read({fmt::format("k{}", key)})).has_value(); }, 30s));
+        ASSERT_EQ(seen->size(), key < kKeys ? 1U : 0U);
+        if (key < kKeys) EXPECT_EQ(seen->front().value, std::to_string(key));
+      });
+    }
+  }
+  EXPECT_LE(descriptors() - before, 2 + 4) << "one lane, which keeps at most four connections";
 }
 
 TEST_F(Etcd, AdmitsOnlyNodesOfItsCluster) {
