@@ -87,10 +87,15 @@ Placement::Placement(Layout layout) : layout_(std::move(layout)), rows_(kRows) {
   }
 }
 
-std::vector<Holders> Placement::holders(VersionId version, std::span<const ExtentId> extents) const {
+std::vector<Holders> Placement::holders(VersionId version, std::span<const ExtentId> extents,
+                                        std::uint32_t first) const {
   for (const ExtentId extent : extents) __builtin_prefetch(&row(version, extent));
   std::vector<Holders> all(extents.size());
-  std::ranges::transform(extents, all.begin(), [&](ExtentId extent) { return holders(version, extent); });
+  std::ranges::transform(extents, all.begin(), [&](ExtentId extent) {
+    const Row& pair = row(version, extent);
+    const std::size_t lead = first != 0 && layout_.members[pair[1]].rack == first ? 1 : 0;
+    return Holders{layout_.members[pair[lead]].node, layout_.members[pair[1 - lead]].node};
+  });
   return all;
 }
 

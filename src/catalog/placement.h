@@ -17,9 +17,9 @@ namespace microtome::catalog {
 struct Layout {
   struct Member {
     NodeId node = 0;
-    std::uint32_t rack =
-        0;  // 0 is unknown. An extent's two holders are never in one known rack, given a choice.
-    bool operator==(const Member&) const = default;
+    // 0 is unknown. An extent's two holders are never in one known rack, given a choice. See also sides.h.
+    std::uint32_t rack = 0;
+    auto operator<=>(const Member&) const = default;
   };
   std::vector<Member> members;  // At least two, in rising order of node.
 
@@ -41,8 +41,9 @@ class Placement {
     const auto [first, second] = row(version, extent);
     return {layout_.members[first].node, layout_.members[second].node};
   }
-  // The same for many, with their cache misses overlapped.
-  [[nodiscard]] std::vector<Holders> holders(VersionId version, std::span<const ExtentId> extents) const;
+  // The same for many, with their cache misses overlapped. A holder in the known rack `first` is put first.
+  [[nodiscard]] std::vector<Holders> holders(VersionId version, std::span<const ExtentId> extents,
+                                             std::uint32_t first = 0) const;
   [[nodiscard]] const Layout& layout() const { return layout_; }
 
   explicit Placement(Layout layout);

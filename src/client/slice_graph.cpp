@@ -38,7 +38,7 @@ std::vector<ExtentId> SliceJob::foresee(std::span<const ExtentId> listed) {
 }
 
 std::vector<Holders> SliceJob::route(std::span<const ExtentId> extents) const {
-  return version_->placement->holders(version_->id, extents);
+  return version_->placement->holders(version_->id, extents, version_->side);
 }
 
 Result<> SliceJob::merge(ExtentId extent, ByteView answer) { return MT_TRY(canvas())->merge(extent, answer); }

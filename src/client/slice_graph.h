@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "catalog/record.h"
+#include "catalog/sides.h"
 #include "client/image_pool.h"
 #include "flow/gather.h"
 #include "geometry/cut.h"
@@ -19,12 +20,17 @@ namespace microtome::client {
 
 // A version, ready for slicing. Immutable.
 struct OpenVersion {
-  explicit OpenVersion(const catalog::ScanRecord& opened)
-      : record(opened), id(record.id()), placement(catalog::Placement::of(record.layout)) {}
+  // `lot` is the client's own random number.
+  OpenVersion(const catalog::ScanRecord& opened, std::uint16_t lot)
+      : record(opened),
+        id(record.id()),
+        placement(catalog::Placement::of(record.layout)),
+        side(catalog::side_to_read(record.layout, lot)) {}
 
   catalog::ScanRecord record;
   VersionId id;
   std::shared_ptr<const catalog::Placement> placement;
+  std::uint32_t side;
 };
 
 // One attempt at one slice of one version.

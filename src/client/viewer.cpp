@@ -92,7 +92,7 @@ Result<Viewer::Version> Viewer::look_up(const std::string& name) {
       roster_at_ = Clock::now();
     }
   }
-  return std::make_shared<const OpenVersion>(record);
+  return std::make_shared<const OpenVersion>(record, lot_);
 }
 
 void Viewer::slice(const std::string& name, const SliceRequest& request, const SliceOptions& options,

@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 
+#include "base/runtime.h"
 #include "client/directory.h"
 #include "client/engine.h"
 #include "client/motion.h"
@@ -63,6 +64,7 @@ class Viewer {
   Engine& engine_;
   Directory& directory_;
   const std::uint32_t prefetch_steps_;
+  const std::uint16_t lot_ = Runtime::real().random();  // Picks the side of a wide layout.
   std::shared_ptr<ImagePool> images_ = ImagePool::join();
   std::map<std::string, Scan> scans_;
   std::map<std::string, std::uint64_t> floors_;  // Never forgotten.

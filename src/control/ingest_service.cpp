@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "catalog/sides.h"
 #include "client/directory.h"
 #include "control/ingest_rumours.h"
 #include "control/names.h"
@@ -40,7 +41,7 @@ catalog::Layout live_nodes(const Context& context, const View& view, const NodeS
     const Member& member = view.members.at(node);
     if (vitals.writable && member.duty == Duty::active) layout.members.push_back({node, member.rack});
   }
-  return layout;
+  return catalog::with_sides(layout);
 }
 
 Result<catalog::Layout> choose_layout(const Context& context) {

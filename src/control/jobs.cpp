@@ -116,8 +116,8 @@ Result<> Jobs::switch_to(const catalog::ScanRecord& record, const catalog::Layou
   ScanEntry& entry = row.value;
   auto& current = entry.marker.record;
   if (!current || current->nonce != record.nonce || entry.target != target) return overtaken();
-  // Dropping nodes leaves the others with nothing spare. Adding one takes a little from each.
-  const bool adds = !std::ranges::includes(nodes_of(current->layout), nodes_of(target));
+  // Dropping nodes leaves the others with nothing spare. Any other change takes some from each.
+  const bool adds = !std::ranges::includes(current->layout.members, target.members);
   for (const auto& member : current->layout.members) {
     if (adds || !names_node(target, member.node)) entry.strays.insert(member.node);
   }

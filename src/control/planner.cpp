@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/sides.h"
+
 namespace microtome::control {
 namespace {
 
@@ -51,7 +53,16 @@ catalog::Layout Planner::wanted(const catalog::Layout& layout) const {
         std::ranges::max_element(open_, {}, [](const auto& group) { return group.second.size(); })->second;
   }
   std::ranges::sort(wanted.members, {}, &catalog::Layout::Member::node);
-  return wanted.members.size() < 2 ? layout : wanted;
+  if (wanted.members.size() < 2) return layout;
+  const auto rack_of = [&](const auto& placed) {
+    const auto member = view_.members.find(placed.node);
+    const bool known = member != view_.members.end() && member->second.duty != Duty::unregistered;
+    return known ? member->second.rack : placed.rack;
+  };
+  const auto sided = [&](const auto& placed) { return catalog::shows_side(placed, rack_of(placed)); };
+  if (std::ranges::none_of(layout.members, sided)) return wanted;
+  for (auto& member : wanted.members) member.rack = rack_of(member);
+  return catalog::keeping_sides(wanted);
 }
 
 // Keepers that are only down stay keepers, so that a reboot rewrites nothing.

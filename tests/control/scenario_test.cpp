@@ -1,4 +1,5 @@
 // Single stories on the simulated cluster, where times and counts are exact.
+#include "catalog/sides.h"
 #include "sim/stage.h"
 
 namespace microtome::sim {
@@ -275,6 +276,33 @@ TEST(Rebuild, KeepsAnEmptyCatalogClosedWhileAllOfANamesKeepersAreAway) {
     stage.clock.sleep(5s);
     EXPECT_EQ(stage.ingest("a").info.version, 2);
     EXPECT_EQ(stage.world.counts["freed"], 0);
+  });
+}
+
+TEST(Controller, AWideVersionKeepsItsSidesUntilTheyAreLopsided) {
+  play(70, [](Stage& stage) {
+    const auto layout = [&] { return stage.directory().open("a").value().layout; };
+    stage.start_all();
+    stage.world.kill(9);
+    const catalog::Layout first = stage.ingest("a").layout;
+    EXPECT_NE(catalog::side_to_read(first, 0), 0);
+    stage.world.start(9);
+    stage.clock.sleep(10s);
+    EXPECT_TRUE(std::ranges::includes(layout().members, first.members));
+    EXPECT_EQ(layout(), stage.ingest("b").layout);
+
+    for (NodeId even = 4; even < 34; even += 2) {
+      EXPECT_NE(catalog::side_to_read(layout(), 0), 0) << even;
+      stage.world.kill(even);
+      stage.clock.sleep(40s);
+    }
+    EXPECT_EQ(catalog::side_to_read(layout(), 0), 0);
+    stage.clock.sleep(70s);
+    const catalog::ScanRecord last = stage.directory().open("a").value();
+    for (const auto& [node, rack] : last.layout.members) {
+      EXPECT_TRUE(std::ranges::equal(stage.world.machines[node].disks.extents[last.id()],
+                                     share_of(last, last.layout, node)));
+    }
   });
 }
 

@@ -1,0 +1,80 @@
+#include "catalog/sides.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <numeric>
+#include <set>
+
+namespace microtome::catalog {
+namespace {
+
+// With no racks, every node's is unknown.
+Layout racked(NodeId nodes, std::uint32_t racks) {
+  Layout layout;
+  for (NodeId node = 0; node < nodes; ++node)
+    layout.members.push_back({node, racks == 0 ? 0 : 1 + (node * racks / nodes)});
+  return layout;
+}
+
+std::vector<Holders> route(const Layout& layout, std::uint16_t lot) {
+  std::vector<ExtentId> extents(48'000);
+  std::iota(extents.begin(), extents.end(), 0);
+  return Placement::of(layout)->holders(7, extents, side_to_read(layout, lot));
+}
+
+TEST(Sides, AReaderAsksHalfOfTheNodesEvenly) {
+  const Layout layout = with_sides(racked(240, 0));
+  std::set<NodeId> all;
+  for (const std::uint16_t lot : {0, 65535}) {
+    std::map<NodeId, int> asked;
+    for (const Holders& holders : route(layout, lot)) ++asked[holders[0]];
+    EXPECT_EQ(asked.size(), 120);
+    for (const auto& [node, extents] : asked) {
+      EXPECT_NEAR(extents, 400, 100);
+      all.insert(node);
+    }
+  }
+  EXPECT_EQ(all.size(), 240);
+}
+
+TEST(Sides, BothReadersKnowTheSameTwoHolders) {
+  const Layout layout = with_sides(racked(240, 0));
+  std::vector<Holders> swapped = route(layout, 65535);
+  for (Holders& holders : swapped) std::swap(holders[0], holders[1]);
+  EXPECT_EQ(route(layout, 0), swapped);
+}
+
+TEST(Sides, NoRackHoldsBothCopies) {
+  for (std::uint32_t racks = 2; racks <= 12; ++racks) {
+    const Layout real = racked(240, racks);
+    const Layout layout = with_sides(real);
+    EXPECT_EQ(side_to_read(layout, 0) != 0, racks % 2 == 0 || racks >= 9) << racks;
+    for (const auto [first, second] : route(layout, 0))
+      ASSERT_NE(real.members[first].rack, real.members[second].rack) << racks;
+  }
+}
+
+TEST(Sides, NarrowLayoutsAndSingleRacksHaveNone) {
+  for (const Layout& real : {racked(63, 0), racked(24, 2), racked(240, 1)}) {
+    EXPECT_EQ(with_sides(real), real);
+    EXPECT_EQ(side_to_read(real, 0), 0);
+  }
+}
+
+TEST(Sides, ReadersFollowTheSidesSizesAndFewChangeWhenANodeGoes) {
+  const Layout layout = with_sides(racked(220, 11));
+  Layout smaller = layout;
+  smaller.members.pop_back();
+  int first = 0;
+  int changed = 0;
+  for (int lot = 0; lot < 65536; lot += 64) {
+    first += side_to_read(layout, lot) == 1 ? 1 : 0;
+    changed += side_to_read(layout, lot) != side_to_read(smaller, lot) ? 1 : 0;
+  }
+  EXPECT_NEAR(first, 1024 * 6 / 11.0, 1);
+  EXPECT_LE(changed, 3);
+}
+
+}  // namespace
+}  // namespace microtome::catalog
