@@ -36,29 +36,72 @@ MT_VECTORISE void compete(std::uint32_t first_row, std::uint64_t seed, std::uint
   }
 }
 
-}  // namespace
+// Two members with one seed score alike, so that they win the same rows. From block to block, each seat of
+// the second side takes the seed of another seat on its bench.
+std::uint64_t seed_of(const Layout::Member& member, std::uint32_t block) {
+  if (!member.seat) return mix64(member.node + 1ULL);
+  return mix64((*member.seat ^ (member.rack == 2 ? block % Layout::kBench : 0)) + 1ULL);
+}
 
-// A flat list of nodes, with a parallel list of racks if any is known.
-void to_json(Json& out, const Layout& layout) {
+using Sides = std::array<std::vector<std::optional<NodeId>>, 2>;  // By seat.
+
+Json describe_sides(const Layout& layout) {
+  Sides sides;
+  for (const auto& member : layout.members) {
+    auto& side = sides.at(member.rack - 1);
+    side.resize(std::max<std::size_t>(side.size(), member.seat.value() + 1));
+    side[member.seat.value()] = member.node;
+  }
+  return {{"sides", sides}};
+}
+
+Json describe_racks(const Layout& layout) {
   std::vector<NodeId> nodes;
   std::vector<std::uint32_t> racks;
   for (const auto& member : layout.members) {
     nodes.push_back(member.node);
     racks.push_back(member.rack);
   }
-  out = {{"nodes", nodes}};
+  Json out = {{"nodes", nodes}};
   if (std::ranges::any_of(racks, std::identity())) out["racks"] = racks;
+  return out;
+}
+
+// These two give no members if the lists are malformed.
+std::vector<Layout::Member> parse_sides(const Sides& sides) {
+  std::vector<Layout::Member> members;
+  for (const std::uint32_t side : {1, 2}) {
+    const auto& seats = sides.at(side - 1);
+    if (seats.size() > kMaxMembers) return {};
+    for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+      if (const auto node = seats[seat]) members.push_back({*node, side, seat});
+    }
+  }
+  std::ranges::sort(members);
+  return members;
+}
+
+std::vector<Layout::Member> parse_racks(const Json& in) {
+  const auto nodes = in.at("nodes").get<std::vector<NodeId>>();
+  const auto racks = in.value("racks", std::vector<std::uint32_t>(nodes.size()));
+  if (racks.size() != nodes.size()) return {};
+  std::vector<Layout::Member> members(nodes.size());
+  for (std::size_t k = 0; k < nodes.size(); ++k) members[k] = {nodes[k], racks[k]};
+  return members;
+}
+
+}  // namespace
+
+void to_json(Json& out, const Layout& layout) {
+  out = layout.has_sides() ? describe_sides(layout) : describe_racks(layout);
 }
 
 void from_json(const Json& in, Layout& layout) {
-  const auto nodes = in.at("nodes").get<std::vector<NodeId>>();
-  const auto racks = in.value("racks", std::vector<std::uint32_t>(nodes.size()));
-  if (nodes.size() < 2 || nodes.size() > kMaxMembers || racks.size() != nodes.size() ||
-      std::ranges::adjacent_find(nodes, std::greater_equal()) != nodes.end()) {
+  const auto& members = layout.members = in.contains("sides") ? parse_sides(in.at("sides")) : parse_racks(in);
+  if (members.size() < 2 || members.size() > kMaxMembers ||
+      std::ranges::adjacent_find(members, std::greater_equal(), &Layout::Member::node) != members.end()) {
     throw Json::other_error::create(501, "a layout needs at least two nodes, in rising order", &in);
   }
-  layout.members.clear();
-  for (std::size_t k = 0; k < nodes.size(); ++k) layout.members.push_back({nodes[k], racks[k]});
 }
 
 Placement::Placement(Layout layout) : layout_(std::move(layout)), rows_(kRows) {
@@ -77,12 +120,14 @@ Placement::Placement(Layout layout) : layout_(std::move(layout)), rows_(kRows) {
     std::array<Ranking, 3> ranks{};  // Nobody, the first holder, the second.
     for (std::size_t rank = 1; rank < ranks.size(); ++rank) {
       for (std::uint32_t k = 0; k < members.size(); ++k) {
-        compete(row, mix64(members[k].node + 1ULL), k, domains[k], ranks[rank - 1], ranks[rank]);
+        compete(row, seed_of(members[k], row / kBlockRows), k, domains[k], ranks[rank - 1], ranks[rank]);
       }
     }
     for (std::uint32_t k = 0; k < kBlockRows; ++k) {
       rows_[row + k] = {static_cast<std::uint16_t>(ranks[1].member[k]),
                         static_cast<std::uint16_t>(ranks[2].member[k])};
+      // Partners tie, which would always put the lower id first.
+      if (layout_.has_sides() && k % 2 == 1) std::swap(rows_[row + k][0], rows_[row + k][1]);
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -15,14 +16,20 @@ namespace microtome::catalog {
 // The nodes that one version is striped over. Adding or dropping a node moves only that node's share,
 // and an extent's surviving holder stays a holder.
 struct Layout {
+  static constexpr std::uint32_t kFormat = 2;  // Format 1 has no sides.
+  static constexpr std::uint16_t kBench = 16;  // So many consecutive seats of each side share their extents.
+
   struct Member {
     NodeId node = 0;
-    // 0 is unknown. An extent's two holders are never in one known rack, given a choice. See also sides.h.
+    // 0 is unknown. An extent's two holders are never in one known rack, given a choice.
     std::uint32_t rack = 0;
+    // Every member has one, or none has. With one, `rack` is the node's side, 1 or 2. See sides.h.
+    std::optional<std::uint16_t> seat;
     auto operator<=>(const Member&) const = default;
   };
   std::vector<Member> members;  // At least two, in rising order of node.
 
+  [[nodiscard]] bool has_sides() const { return !members.empty() && members.front().seat; }
   bool operator==(const Layout&) const = default;
 };
 
@@ -41,7 +48,7 @@ class Placement {
     const auto [first, second] = row(version, extent);
     return {layout_.members[first].node, layout_.members[second].node};
   }
-  // The same for many, with their cache misses overlapped. A holder in the known rack `first` is put first.
+  // The same for many, with their cache misses overlapped. The holder on side `first`, if any, is put first.
   [[nodiscard]] std::vector<Holders> holders(VersionId version, std::span<const ExtentId> extents,
                                              std::uint32_t first = 0) const;
   [[nodiscard]] const Layout& layout() const { return layout_; }

@@ -35,7 +35,10 @@ class NodeAgent final : public Agent {
         context_{options.id, options.runtime != nullptr ? *options.runtime : Runtime::real(), kv, rpc, view_},
         shelf_(router, store, view_),
         holdings_(router, context_, store, shelf_),
-        election_(context_, {options.id, options.address, options.rack}) {
+        election_(context_, {.id = options.id,
+                             .address = options.address,
+                             .rack = options.rack,
+                             .layout_format = catalog::Layout::kFormat}) {
     examine_disks();
     mended_stamp_ = vitals().loss_stamp;
     serve_scans(router, context_);

@@ -7,7 +7,10 @@ namespace {
 
 std::uint64_t hash_layout(const catalog::Layout& layout) {
   std::uint64_t hash = 0;
-  for (const auto& member : layout.members) hash = mix64(mix64(hash + member.node + 1) + member.rack);
+  for (const auto& member : layout.members) {
+    for (const std::uint32_t field : {member.node, member.rack, member.seat ? *member.seat + 1U : 0})
+      hash = mix64(hash + field + 1);
+  }
   return hash;
 }
 

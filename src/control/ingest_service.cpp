@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 
 #include "catalog/sides.h"
 #include "client/directory.h"
@@ -34,14 +35,27 @@ std::vector<NodeSet> groups_to_try(const Context& context, const View& view) {
   return groups;
 }
 
+// Nodes that are down get seats too, so that all versions come to the same layout.
+catalog::Layout whole_group(const View& view, const NodeSet& group) {
+  catalog::Layout layout;
+  for (const NodeId node : group) layout.members.push_back({node, view.members.at(node).rack});
+  const bool upgraded = std::ranges::all_of(view.members | std::views::values, [](const Member& member) {
+    return member.duty == Duty::unregistered || member.duty == Duty::forgotten ||
+           member.layout_format >= catalog::Layout::kFormat;
+  });
+  return upgraded ? catalog::with_sides(layout) : layout;
+}
+
 // Asks the nodes themselves, since the controller's word may be a second old or not yet given.
 catalog::Layout live_nodes(const Context& context, const View& view, const NodeSet& group) {
-  catalog::Layout layout;
-  for (const auto& [node, vitals] : context.probe<Vitals>(group, "node.ping")) {
-    const Member& member = view.members.at(node);
-    if (vitals.writable && member.duty == Duty::active) layout.members.push_back({node, member.rack});
-  }
-  return catalog::with_sides(layout);
+  const auto answers = context.probe<Vitals>(group, "node.ping");
+  catalog::Layout layout = whole_group(view, group);
+  std::erase_if(layout.members, [&](const auto& member) {
+    const auto answer = answers.find(member.node);
+    return answer == answers.end() || !answer->second.writable ||
+           view.members.at(member.node).duty != Duty::active;
+  });
+  return catalog::keeping_sides(std::move(layout), [&](NodeId node) { return view.members.at(node).rack; });
 }
 
 Result<catalog::Layout> choose_layout(const Context& context) {

@@ -54,15 +54,10 @@ catalog::Layout Planner::wanted(const catalog::Layout& layout) const {
   }
   std::ranges::sort(wanted.members, {}, &catalog::Layout::Member::node);
   if (wanted.members.size() < 2) return layout;
-  const auto rack_of = [&](const auto& placed) {
-    const auto member = view_.members.find(placed.node);
-    const bool known = member != view_.members.end() && member->second.duty != Duty::unregistered;
-    return known ? member->second.rack : placed.rack;
-  };
-  const auto sided = [&](const auto& placed) { return catalog::shows_side(placed, rack_of(placed)); };
-  if (std::ranges::none_of(layout.members, sided)) return wanted;
-  for (auto& member : wanted.members) member.rack = rack_of(member);
-  return catalog::keeping_sides(wanted);
+  return catalog::keeping_sides(std::move(wanted), [&](NodeId node) {
+    const auto member = view_.members.find(node);
+    return member == view_.members.end() ? 0 : member->second.rack;
+  });
 }
 
 // Keepers that are only down stay keepers, so that a reboot rewrites nothing.

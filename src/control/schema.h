@@ -85,9 +85,10 @@ struct Member {
   std::string address;
   std::uint32_t rack = 0;
   Duty duty = Duty::unregistered;
-  bool lost = false;          // Away for so long that its data is copied elsewhere.
-  bool awaited = false;       // Lost, and it may hold a marker that the serving nodes lack.
-  std::uint32_t returns = 0;  // From being lost. It shows that an old catalog's `lost` is out of date.
+  bool lost = false;                // Away for so long that its data is copied elsewhere.
+  bool awaited = false;             // Lost, and it may hold a marker that the serving nodes lack.
+  std::uint32_t returns = 0;        // From being lost. It shows that an old catalog's `lost` is out of date.
+  std::uint32_t layout_format = 1;  // The latest that it can read.
 
   [[nodiscard]] bool serves() const { return duty <= Duty::active && !lost; }
   // Its silence could hide a marker.
@@ -99,7 +100,8 @@ struct Member {
   }
   bool operator==(const Member&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, id, address, rack, duty, lost, awaited, returns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, id, address, rack, duty, lost, awaited, returns,
+                                                layout_format)
 
 struct Settings {
   std::uint32_t lost_after_s = 30;     // A node's silence before it is lost.

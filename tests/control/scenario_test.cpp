@@ -1,5 +1,5 @@
 // Single stories on the simulated cluster, where times and counts are exact.
-#include "catalog/sides.h"
+#include "control/table.h"
 #include "sim/stage.h"
 
 namespace microtome::sim {
@@ -285,24 +285,42 @@ TEST(Controller, AWideVersionKeepsItsSidesUntilTheyAreLopsided) {
     stage.start_all();
     stage.world.kill(9);
     const catalog::Layout first = stage.ingest("a").layout;
-    EXPECT_NE(catalog::side_to_read(first, 0), 0);
+    EXPECT_TRUE(first.has_sides());
     stage.world.start(9);
     stage.clock.sleep(10s);
     EXPECT_TRUE(std::ranges::includes(layout().members, first.members));
     EXPECT_EQ(layout(), stage.ingest("b").layout);
 
     for (NodeId even = 4; even < 34; even += 2) {
-      EXPECT_NE(catalog::side_to_read(layout(), 0), 0) << even;
+      EXPECT_TRUE(layout().has_sides()) << even;
       stage.world.kill(even);
       stage.clock.sleep(40s);
     }
-    EXPECT_EQ(catalog::side_to_read(layout(), 0), 0);
+    EXPECT_FALSE(layout().has_sides());
     stage.clock.sleep(70s);
     const catalog::ScanRecord last = stage.directory().open("a").value();
-    for (const auto& [node, rack] : last.layout.members) {
+    for (const NodeId node : control::nodes_of(last.layout)) {
       EXPECT_TRUE(std::ranges::equal(stage.world.machines[node].disks.extents[last.id()],
                                      share_of(last, last.layout, node)));
     }
+  });
+}
+
+TEST(Ingest, GivesNoSidesWhileANodeMayBeTooOldToReadThem) {
+  play(70, [](Stage& stage) {
+    stage.start_all();
+    stage.world.kill(9);
+    auto& kv = *stage.world.machines[0].running->kv;
+    auto row = control::read_row<control::Member>(kv, control::key::member(9)).value();
+    row.value.layout_format = 1;
+    ASSERT_TRUE(control::Change().put(row).commit(kv));
+    stage.clock.sleep(3s);
+    const catalog::Layout plain = stage.ingest("a").layout;
+    EXPECT_FALSE(plain.has_sides());
+    stage.world.start(9);
+    stage.clock.sleep(10s);
+    EXPECT_TRUE(stage.ingest("b").layout.has_sides());
+    EXPECT_TRUE(std::ranges::includes(stage.directory().open("a").value().layout.members, plain.members));
   });
 }
 

@@ -55,6 +55,54 @@ TEST(Sides, NoRackHoldsBothCopies) {
   }
 }
 
+TEST(Sides, ANodeSharesNearlyAllOfItsExtentsWithItsBench) {
+  for (const std::uint32_t racks : {0, 12}) {
+    const Layout layout = with_sides(racked(240, racks));
+    int shared = 0;
+    std::set<NodeId> partners_of_a_rack;
+    for (const auto [first, second] : route(layout, 0)) {
+      const auto bench = [&](NodeId node) { return layout.members[node].seat.value() / Layout::kBench; };
+      if (bench(first) != bench(second)) continue;
+      ++shared;
+      if (first < 20) partners_of_a_rack.insert(second);
+    }
+    EXPECT_GT(shared, 48'000 * 0.93);
+    EXPECT_EQ(partners_of_a_rack.size(), 112);
+  }
+}
+
+TEST(Sides, OnlyTheShareOfANodeThatGoesMovesAndItsSeatWaitsForIt) {
+  const Layout layout = with_sides(racked(240, 0));
+  Layout smaller = layout;
+  smaller.members.erase(smaller.members.begin() + 77);
+  smaller = keeping_sides(smaller, {});
+  const auto before = route(layout, 0);
+  const auto after = route(smaller, 0);
+  for (std::size_t k = 0; k < before.size(); ++k) {
+    ASSERT_EQ(after[k][0] == before[k][0], before[k][0] != 77);
+    ASSERT_EQ(after[k][1], before[k][1]);
+  }
+  EXPECT_EQ(Json(smaller).get<Layout>(), smaller);
+  smaller.members.insert(smaller.members.begin() + 77, {77});
+  EXPECT_EQ(keeping_sides(smaller, {}), layout);
+}
+
+// Stored data was placed by these tables.
+TEST(Sides, TheTablesAreFixed) {
+  const auto digest = [](const Layout& layout) {
+    std::uint64_t hash = 0;
+    for (const auto [first, second] : route(layout, 0)) hash = mix64(mix64(hash + first) + second);
+    return hash;
+  };
+  EXPECT_EQ(digest(racked(240, 12)), 17208649614292427373U);
+  EXPECT_EQ(digest(with_sides(racked(240, 12))), 10635115203770199010U);
+}
+
+TEST(Sides, MalformedOnesAreRefused) {
+  for (const char* sides : {"[[1],[1]]", "[[1],[null]]", "[[1,2]]", "[[1],[\"2\"]]"})
+    EXPECT_THROW((void)Json({{"sides", Json::parse(sides)}}).get<Layout>(), Json::exception) << sides;
+}
+
 TEST(Sides, NarrowLayoutsAndSingleRacksHaveNone) {
   for (const Layout& real : {racked(63, 0), racked(24, 2), racked(240, 1)}) {
     EXPECT_EQ(with_sides(real), real);
