@@ -62,16 +62,23 @@ Result<> check_lines(const bench::Scenario& scenario, const bench::History& hist
 Result<> merge(const Globals& globals, const Arguments& arguments) {
   const bench::Scenario scenario = MT_TRY(bench::load_scenario(arguments.dir));
   bench::History history;
+  const auto add = [&](const Path& file) -> Result<> {
+    bench::History part = MT_TRY(bench::load_part(file));
+    MT_TRY(check_lines(scenario, part));
+    const auto unchecked = [](const auto& slice) { return slice.ok() && !slice.reference_crc32; };
+    if (std::ranges::any_of(part.slices, unchecked)) bench::verify(scenario, part);
+    history.add(std::move(part));
+    return {};
+  };
   for (const std::string& part : arguments.parts) {
     if (!std::filesystem::is_directory(part)) {
-      history.add(MT_TRY(bench::load_part(part)));
+      MT_TRY(add(part));
       continue;
     }
     for (const auto& entry : std::filesystem::recursive_directory_iterator(part)) {
-      if (entry.path().string().ends_with(".jsonl.zst")) history.add(MT_TRY(bench::load_part(entry)));
+      if (entry.path().string().ends_with(".jsonl.zst")) MT_TRY(add(entry));
     }
   }
-  MT_TRY(check_lines(scenario, history));
   std::filesystem::create_directories(arguments.out);
   return report_run(globals, scenario, history, arguments.out);
 }

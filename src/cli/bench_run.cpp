@@ -96,14 +96,19 @@ Result<> replay(const Globals& globals, const bench::Scenario& scenario, const A
     return fail(Code::invalid, "--scanners must leave a share for the viewers");
   bench::History history =
       MT_TRY(bench::replay_share(scenario, globals.cluster, share, arguments.start_unix_s, arguments.run));
+  const bench::Latency latency = bench::latency_of(scenario, history, [](const auto&) { return true; });
+  const std::string waits = fmt::format("{} slices, p50 {} ms, p99 {} ms, {} errors", latency.slices,
+                                        latency.p50_ms, latency.p99_ms, latency.errors);
+  arguments.run.say(waits);
+  // The check takes long, and `merge` makes up for one that is cut short.
+  const Path part = Path(arguments.out) / fmt::format("replay-{}.jsonl.zst", share.index);
+  MT_TRY(bench::save_part(history, part));
   MT_TRY(verify(scenario, history, arguments.run));
-  MT_TRY(bench::save_part(history, Path(arguments.out) / fmt::format("replay-{}.jsonl.zst", share.index)));
+  MT_TRY(bench::save_part(history, part));
   const auto wrong =
       std::ranges::count_if(history.slices, [](const auto& slice) { return slice.ok() && !slice.exact(); });
   if (wrong > 0) return fail(Code::damaged, "{} slices differ from the reference", wrong);
-  const bench::Latency latency = bench::latency_of(scenario, history, [](const auto&) { return true; });
-  globals.print(latency, fmt::format("{} slices, p50 {} ms, p99 {} ms, {} errors, none wrong", latency.slices,
-                                     latency.p50_ms, latency.p99_ms, latency.errors));
+  globals.print(latency, waits + ", none wrong");
   return {};
 }
 
