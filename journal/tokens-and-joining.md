@@ -14,6 +14,19 @@ Opaque tokens, looked up in that file, would have needed no signing key. But a n
 first seconds, and a wiped node would refuse everyone. With signed tokens only revocation is delayed. The key is
 symmetric because every node can read every scan anyway, so keeping the signing key from nodes would protect little.
 
+## An admin on a lone node
+
+A node that had reached no other admitted any admin token, so that a cluster could be mended from its last node. With an old folder, a revoked admin
+could read that node's extents, and revoke the real admins: the revocation took effect locally, and spread when the node was back.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse admins too, and mend with the token key | Sound, but `catalog reset` with `admin.json` is documented, and would stop working |
+| Allow only the recovery commands | Not enough. A reset founds a later generation, which displaces the healthy catalog when the node returns |
+| **Also keep a lone reset from the others until its token is checked** | Chosen. It costs one small file. A lone node opens nothing in any case, so the operator loses nothing |
+
+We did not make a running node doubt its book when it loses touch. The survivor of two nodes would stop serving open scans.
+
 ## The join file holds the authority's key
 
 The alternative was a signing service, to which a joiner shows a one-time secret. The first three nodes would have
