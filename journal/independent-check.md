@@ -103,7 +103,6 @@ The re-ingest committed only 0.8 s before its trace ended, so just 111 peak slic
 
 - Of 21,876 slices that failed there with two nodes out, two took 2.3 and 2.8 s. Both were asked as the killed pair came back cold,
   under every viewer's backlog. The backlog itself made successes take up to 3.7 s.
-- A command that finds no quorum takes 1.7 s plus its own start-up. At load averages of 50 and more that reached 2.1 s.
 - While two nodes have folders from 0.1.0 that hold dead versions, nothing that the catalog forgot is freed unaided, new versions
   included. `rebuild --discard-unmarked` ends that.
 

@@ -34,7 +34,8 @@ Result<std::unique_ptr<Client>> Client::connect(const ClientConfig& config, cons
   auto parts = std::make_unique<Parts>();
   parts->credentials = credentials;
   parts->rpc = MT_TRY(wire::Rpc::start(credentials));
-  parts->directory = client::Directory::make(*parts->rpc, config.seeds);
+  parts->directory =
+      client::Directory::make(*parts->rpc, config.seeds, Runtime::real(), options.open_patience);
   const catalog::Roster roster = MT_TRY(parts->directory->roster());
   parts->engine = MT_TRY(client::Engine::start(credentials, options));
   parts->engine->set_roster(roster);

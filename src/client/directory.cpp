@@ -14,9 +14,9 @@ namespace {
 
 constexpr Duration kHedgeDelay = 100ms;
 constexpr Duration kBusyDelay = 400ms;  // In its place, for a node that answers a hello meanwhile.
-constexpr Duration kReadTime = 1700ms;  // Leaves a slice of an unopened scan time to fail within 2 s.
-constexpr Duration kWriteTime = 10s;    // Outlasts an election in the catalog.
-constexpr Duration kCommitTime = 30s;   // Much work is lost if a commit gives up.
+constexpr Duration kBriefCall = 1700ms;
+constexpr Duration kWriteTime = 10s;   // Outlasts an election in the catalog.
+constexpr Duration kCommitTime = 30s;  // Much work is lost if a commit gives up.
 constexpr Duration kLongCall = 10min;
 constexpr std::size_t kMaxHedged = 12;
 constexpr std::ptrdiff_t kMaxBusy = 3;  // Of those, known to be alive.
@@ -54,8 +54,8 @@ class Attempts {
            std::ranges::count(asked_ | std::views::values, Sign::alive) < kMaxBusy;
   }
 
-  void start(const std::string& address, const std::string& method, const Json& fields) {
-    calls_.start({kAnyNode, address}, method, fields, 2 * kReadTime);
+  void start(const std::string& address, const std::string& method, const Json& fields, Duration timeout) {
+    calls_.start({kAnyNode, address}, method, fields, timeout);
     asked_[address] = Sign::none;
   }
 
@@ -72,7 +72,7 @@ class Attempts {
     if (auto answer = within(kHedgeDelay / 2)) return answer;
     for (auto& [address, sign] : asked_) {
       if (sign != Sign::none) continue;
-      probes_.start({kAnyNode, address}, "cluster.hello", Json::object(), kReadTime);
+      probes_.start({kAnyNode, address}, "cluster.hello", Json::object(), kBriefCall);
       sign = Sign::probed;
     }
     if (auto answer = within(kHedgeDelay)) return answer;
@@ -104,8 +104,8 @@ class Attempts {
 
 class AnyNodeDirectory final : public Directory {
  public:
-  AnyNodeDirectory(wire::Rpc& rpc, std::vector<std::string> seeds, Runtime& runtime)
-      : rpc_(rpc), runtime_(runtime), seeds_(std::move(seeds)) {
+  AnyNodeDirectory(wire::Rpc& rpc, std::vector<std::string> seeds, Runtime& runtime, Duration patience)
+      : rpc_(rpc), runtime_(runtime), seeds_(std::move(seeds)), patience_(patience) {
     learn({});
   }
 
@@ -164,7 +164,7 @@ class AnyNodeDirectory final : public Directory {
   }
 
   Result<> abandon_ingest(const PendingIngest& ingest) override {
-    MT_TRY(write("ingest.abandon", {{"ingest", ingest}}, kReadTime));
+    MT_TRY(write("ingest.abandon", {{"ingest", ingest}}, kBriefCall));
     return {};
   }
 
@@ -211,7 +211,7 @@ class AnyNodeDirectory final : public Directory {
 
   // Asks one more node at each failure, and after each short silence. The first real answer wins.
   Result<wire::Calls::Answer> hedge(const std::string& method, const Json& fields) {
-    const Time deadline = runtime_.now() + kReadTime;
+    const Time deadline = runtime_.now() + patience_;
     std::deque<std::string> untried = in_order();
     Attempts attempts(rpc_, runtime_);
     std::optional<Error> excuse;
@@ -219,7 +219,7 @@ class AnyNodeDirectory final : public Directory {
     while (runtime_.now() < deadline && (!untried.empty() || attempts.any())) {
       if (closed_) return fail(Code::superseded, "the client is closing");
       if (!untried.empty() && attempts.room()) {
-        attempts.start(untried.front(), method, fields);
+        attempts.start(untried.front(), method, fields, 2 * patience_);
         untried.pop_front();
       }
       auto answer = attempts.await(deadline);
@@ -229,7 +229,7 @@ class AnyNodeDirectory final : public Directory {
       } else if (auto error = answer->fields ? excuse_in(*answer->fields) : std::nullopt) {
         excuse = std::move(error);
         untried.push_back(answer->peer.address);
-        runtime_.sleep(kHedgeDelay / 2);
+        runtime_.sleep(std::clamp<Duration>(deadline - runtime_.now(), 0s, kHedgeDelay / 2));
       } else {
         move_to(answer->peer.address, true);
         return *std::move(answer);
@@ -241,7 +241,7 @@ class AnyNodeDirectory final : public Directory {
     if (attempts.any()) {
       return fail(Code::unavailable,
                   "no node answered within {} ms: the nodes are silent, or the catalog has no quorum",
-                  kReadTime / 1ms);
+                  patience_ / 1ms);
     }
     return fail(Code::unavailable, "cannot reach the cluster: {}", failure);
   }
@@ -272,6 +272,7 @@ class AnyNodeDirectory final : public Directory {
   wire::Rpc& rpc_;
   Runtime& runtime_;
   const std::vector<std::string> seeds_;
+  const Duration patience_;
   std::atomic<bool> closed_ = false;
   std::mutex mutex_;
   std::vector<std::string> addresses_;  // In the order in which to ask them.
@@ -279,8 +280,9 @@ class AnyNodeDirectory final : public Directory {
 
 }  // namespace
 
-std::unique_ptr<Directory> Directory::make(wire::Rpc& rpc, std::vector<std::string> seeds, Runtime& runtime) {
-  return std::make_unique<AnyNodeDirectory>(rpc, std::move(seeds), runtime);
+std::unique_ptr<Directory> Directory::make(wire::Rpc& rpc, std::vector<std::string> seeds, Runtime& runtime,
+                                           Duration patience) {
+  return std::make_unique<AnyNodeDirectory>(rpc, std::move(seeds), runtime, patience);
 }
 
 }  // namespace microtome::client

@@ -32,9 +32,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScanHint, version, layout_epoch, removed)
 
 class Directory {
  public:
-  // `rpc` must outlive it.
+  // `rpc` must outlive it. A read gives up after `patience`.
   static std::unique_ptr<Directory> make(wire::Rpc& rpc, std::vector<std::string> seeds,
-                                         Runtime& runtime = Runtime::real());
+                                         Runtime& runtime = Runtime::real(),
+                                         Duration patience = ClientOptions().open_patience);
   virtual ~Directory() = default;
 
   // Needs no quorum. Afterwards the directory uses all of these nodes, not just the seeds.

@@ -20,3 +20,12 @@ def test_slices_in_flight_all_learn_of_a_removal(cluster):
                 assert isinstance(future.exception(timeout=10), mt.NotFoundError | None)
         finally:
             client.ingest("brief", np.zeros((8, 64, 64), np.uint8))  # Ends any that hang.
+
+
+def test_a_command_without_a_quorum_gives_up_early_enough_to_end_in_time(start_cluster):
+    cluster = start_cluster()
+    cluster.pause(0, 1)
+    try:
+        assert "within 1450 ms" in cluster("info", "a", status=3).stderr
+    finally:
+        cluster.resume(0, 1)
