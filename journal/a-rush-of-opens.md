@@ -23,7 +23,31 @@ The first three rows ran beside other work, so they show only the direction.
 | Not built | Why |
 |---|---|
 | Let an open go on past 1.7 s | A slow catalog cannot be told from a frozen one in time, and that case must fail within 2 s |
-| Relay every catalog request through the members' own nodes | It would end all cold handshakes with etcd, and is the next step. It adds a hop to each failover |
+| Name cheaper groups for the key exchange | This host prefers P-384, and [that is the host's to decide](a-rush-of-clients.md) |
+
+## Two cores
+
+These ran alone on a 32-vCPU AMD EPYC (Zen 5) guest. Each triple is one cluster's three rushes.
+
+| Change | Clients of 400 that failed |
+|---|---|
+| None (7c4d9c4) | 295, 228, 6 |
+| A node's waiting reads share one transaction (0050cd2) | 63, 0, 0; then 0, 0, 0; then 306 in a first rush under `perf` |
+| Other nodes also relay those reads through one member's node, and another each 200 ms | None in six rushes, with opens limited to 1.5 s |
+| **They ask two members' nodes at once** | None in six rushes |
+
+We guessed that requests were the cost, and the first change halved only those. A profile of the members' cores then had 41% in etcd, 34% in libcrypto
+and 2% in our own code. Once clients spill over to cold nodes, each of those repeats its read every 200 ms, and over HTTP/1.1 each repeat
+is a new handshake. Between nodes one connection carries every call, so the handshakes are bounded.
+
+Asking one node at a time gave a slowest 1% of 1.5 to 2.5 s for all ten opens, and two at once 1.9 to 3.3 s. We pay that, since a frozen member
+otherwise adds 200 ms to an open. Only clients' `scan.*` calls are relayed. The controller must not wait in the same queue as the opens that wait for it.
+
+## Slack for a command
+
+A command without a quorum took 1.7 s and its own start and end, up to 2.1 s on a crowded machine. Cutting every client's limit would fail opens that a slow
+catalog answers in 1.5 s, and a program that is already running has no start to pay for. So only commands give up sooner, at 1.45 s.
+With one member frozen, fifteen `info` commands took at most 1.09 s, elections included.
 
 ## Wrong guesses
 

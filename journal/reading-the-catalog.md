@@ -29,7 +29,7 @@ not run inside etcd's apply loop, and a barrier may be sent twice, which the fai
 
 Later, a read of one key became one transaction that holds the barrier and the range, while at most four are in flight. It
 still makes no revision and may be sent twice. We expected the 1.2 ms back, and got 0.3: an open's median went from 4.9 to
-4.6 ms on four nodes, in one run each. Where the rest goes has not been profiled. Answering from the keepers alone would
+4.6 ms on four nodes, in one run each. Where the rest goes has not been profiled. [A rush](a-rush-of-opens.md) then had all waiting keys share that transaction. Answering from the keepers alone would
 avoid etcd, but then one witness would stand in for two.
 
 ## Fail-over

@@ -325,17 +325,29 @@ std::set<std::string> Keeper::hubs() {
   return known.generation == 0 ? joined({}, config_.founders) : joined(known.voters, known.learners);
 }
 
-std::vector<std::string> Keeper::endpoints() {
+// This node comes first if it is one of them.
+std::vector<std::string> Keeper::voters() {
   const View known = view();
-  const std::set<std::string> voters = known.generation == 0 ? hubs() : known.voters;
+  const std::set<std::string> all = known.generation == 0 ? hubs() : known.voters;
+  std::vector<std::string> order(all.begin(), all.end());
+  const auto own = all.find(config_.address);
+  const auto first = own == all.end() ? config_.id : std::distance(all.begin(), own);
+  if (!order.empty()) std::ranges::rotate(order, order.begin() + first % std::ssize(order));
+  return order;
+}
+
+std::vector<std::string> Keeper::endpoints() {
   std::vector<std::string> endpoints;
-  for (const std::string& voter : voters) {
+  for (const std::string& voter : voters()) {
     if (const auto address = Address::parse(voter)) endpoints.push_back(address->text(Service::catalog));
   }
-  const auto own = voters.find(config_.address);
-  const auto first = own == voters.end() ? config_.id : std::distance(voters.begin(), own);
-  if (!endpoints.empty()) std::ranges::rotate(endpoints, endpoints.begin() + first % std::ssize(endpoints));
   return endpoints;
+}
+
+std::vector<std::string> Keeper::hosts() {
+  auto order = voters();
+  if (std::ranges::count(order, config_.address) > 0) order.clear();
+  return order;
 }
 
 // A crowded node that called new ones at each try would add handshakes faster than it could end them.

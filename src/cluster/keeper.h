@@ -27,6 +27,8 @@ class Keeper {
 
   // The voters' etcd endpoints, in an order that spreads the nodes over them. Never blocks for long.
   std::vector<std::string> endpoints();
+  // The voters' nodes in the same order, or none if this node is one of them.
+  std::vector<std::string> hosts();
   // The members' nodes, or the founders until a catalog is known.
   std::set<std::string> hubs();
   // A few nodes drawn from the roster, and the same ones for a while.
@@ -42,6 +44,7 @@ class Keeper {
     NLOHMANN_DEFINE_TYPE_INTRUSIVE(LoneReset, token_id, before)
   };
 
+  std::vector<std::string> voters();
   std::set<std::string> draw_nodes();
   Duration step();
   Duration step_seated();

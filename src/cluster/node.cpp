@@ -103,6 +103,7 @@ class Node {
     control::AgentOptions options{config_.id, config_.address, config_.rack, config_.cluster_id,
                                   dir_,       config_.known};
     options.catalog_run = [this] { return keeper_.run(); };
+    options.catalog_hosts = [this] { return keeper_.hosts(); };
     if (config_.local) options.local = {{"pid", ::getpid()}, {"dir", dir_.string()}};
     agent_ = MT_TRY(control::Agent::install(*server_, *store_, *kv_, *rpc_, std::move(options)));
     return {};

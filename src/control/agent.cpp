@@ -6,6 +6,7 @@
 
 #include "control/admin_service.h"
 #include "control/marker_shelf.h"
+#include "control/relay.h"
 #include "control/scan_service.h"
 
 namespace microtome::control {
@@ -33,6 +34,8 @@ class NodeAgent final : public Agent {
         catalog_run_(std::move(options.catalog_run)),
         view_(options.dir, with_self(options)),
         context_{options.id, options.runtime != nullptr ? *options.runtime : Runtime::real(), kv, rpc, view_},
+        relayed_kv_(context_, std::move(options.catalog_hosts)),
+        relayed_{options.id, context_.runtime, relayed_kv_, rpc, view_},
         shelf_(router, store, view_),
         holdings_(router, context_, store, shelf_),
         election_(context_, {.id = options.id,
@@ -41,7 +44,8 @@ class NodeAgent final : public Agent {
                              .layout_format = catalog::Layout::kFormat}) {
     examine_disks();
     mended_stamp_ = vitals().loss_stamp;
-    serve_scans(router, context_);
+    serve_relay(router, context_);
+    serve_scans(router, relayed_);
     serve_ingests(router, context_);
     serve_admin(router, context_, election_);
     using wire::Lane;
@@ -135,6 +139,8 @@ class NodeAgent final : public Agent {
   const std::function<std::uint64_t()> catalog_run_;
   SharedView view_;
   const Context context_;
+  RelayedKv relayed_kv_;
+  const Context relayed_;  // For what clients ask in crowds.
   MarkerShelf shelf_;
   Holdings holdings_;
   Election election_;

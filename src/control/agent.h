@@ -26,6 +26,8 @@ struct AgentOptions {
   Runtime* runtime = nullptr;   // The real clock and threads if null.
   // Tells apart the runs of this node's catalog member, and gives 0 while it has none. It must not block.
   std::function<std::uint64_t()> catalog_run = [] { return 0; };
+  // See CatalogHosts.
+  std::function<std::vector<std::string>()> catalog_hosts = [] { return std::vector<std::string>(); };
 };
 
 class Agent {

@@ -19,6 +19,46 @@ TEST(Directory, FailsAtOnceWhenNothingRunsAndWithinTwoSecondsWhenNothingAnswers)
   });
 }
 
+TEST(Directory, GivesUpAnOpenWhenItsPatienceEnds) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    stage.world.weather.without_quorum = {0, 1, 2, 3, 4};
+    const auto hasty =
+        client::Directory::make(*stage.admin.rpc, {"0", "1", "2"}, stage.admin.process, 1500ms);
+    for (int open = 0; open < 50; ++open) {
+      const Time start = stage.clock.now();
+      EXPECT_EQ(code_of(hasty->open("a")), Code::unavailable);
+      EXPECT_LT(stage.clock.now() - start, 1501ms);
+    }
+  });
+}
+
+TEST(Relay, ANodeOpensThroughAnyOfTheMembersNodesAndNotAtTheCatalog) {
+  play(8, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    stage.world.weather.without_quorum = {7};
+    const auto opens = [&] {
+      return stage.admin.rpc->call({7, "7"}, "scan.open", {{{"name", "a"}}}, 10s)
+          .value()
+          .fields.contains("record");
+    };
+    EXPECT_TRUE(opens());
+    stage.world.machines[0].running->process.pause(10s);
+    const Time start = stage.clock.now();
+    EXPECT_TRUE(opens());
+    EXPECT_LT(stage.clock.now() - start, 60ms);
+    stage.world.weather.without_quorum.clear();
+    stage.clock.sleep(1s);  // Until no handler runs.
+    for (const NodeId node : {1, 2}) {
+      stage.world.machines[node].running->methods.at("catalog.read").handler = [](const auto&, const auto&) {
+        return fail(Code::invalid, "unknown method");
+      };
+    }
+    EXPECT_TRUE(opens()) << "beside members of an earlier release";
+  });
+}
+
 TEST(Directory, AFrozenNodeCostsAnOpenOneHedge) {
   play(5, [](Stage& stage) {
     stage.start_all();

@@ -48,15 +48,19 @@ void World::start(NodeId node) {
   run.rpc = make_rpc(*this, run.process, node);
   run.kv = make_kv(*this, run.process, node);
   run.store = make_store(*this, run.process, node, run);
-  auto agent = control::Agent::install(run, *run.store, *run.kv, *run.rpc,
-                                       {.id = node,
-                                        .address = std::to_string(node),
-                                        .dir = dir(node),
-                                        .known = first_nodes(founders),
-                                        .runtime = &run.process,
-                                        .catalog_run = [this, node, start = scheduler.random()] {
-                                          return node < 3 ? start + catalog_life : 0;
-                                        }});
+  auto agent = control::Agent::install(
+      run, *run.store, *run.kv, *run.rpc,
+      {.id = node,
+       .address = std::to_string(node),
+       .dir = dir(node),
+       .known = first_nodes(founders),
+       .runtime = &run.process,
+       .catalog_run = [this, node,
+                       start = scheduler.random()] { return node < 3 ? start + catalog_life : 0; },
+       .catalog_hosts =
+           [node] {
+             return node < 3 ? std::vector<std::string>() : std::vector<std::string>{"0", "1", "2"};
+           }});
   MT_CHECK(agent.has_value());
   run.agent = *std::move(agent);
   run.agent->start();
