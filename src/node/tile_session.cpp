@@ -121,7 +121,10 @@ Result<> TileSession::admit(wire::Ask ask) {
     return {};
   }
   std::size_t queued = ask.extents.size();
-  for (const auto& [id, task] : tasks_) queued += task.todo.capacity();
+  for (auto& [id, task] : tasks_) {
+    if (task.todo.capacity() > 2 * task.todo.size()) task.todo.shrink_to_fit();
+    queued += task.todo.size();
+  }
   if (tasks_.size() >= kMaxTasks || queued > kMaxQueuedExtents) {
     return fail(Code::overloaded, "a node has too much work queued for this client");
   }
