@@ -5,6 +5,8 @@
 namespace microtome::client {
 namespace {
 
+constexpr Duration kCatchUp = 20ms;  // After a pause in reading, until silence means something again.
+
 // The fetch graph: the caller's list is the split, and its callback is the merge.
 class FetchJob : public flow::Job {
  public:
@@ -103,7 +105,7 @@ void Engine::connect(const catalog::Layout& layout) {
 
 void Engine::pump() {
   const Time now = Clock::now();
-  gather_.pump(now, now - read_from_ > 2 * flow::Gather::kTick && bytes_per_s_ > 0);
+  gather_.pump(now, now - read_from_ > kCatchUp && bytes_per_s_ > 0);
   for (Link* link : std::exchange(unflushed_, {})) link->flush();
   if (gather_.idle()) {
     tick_.enable(false);

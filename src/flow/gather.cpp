@@ -13,6 +13,8 @@ constexpr std::size_t kMaxRunning = 64;
 constexpr std::size_t kRouteBatch = 1024;
 constexpr std::size_t kMaxMoved = 32768;
 constexpr std::size_t kLeastAnswerBytes = 1024;  // Bounds the extents that a window can put on one node.
+constexpr Duration kLongestTick = 30ms;          // A longer gap means that this process was not running.
+constexpr Duration kPromise = 2s;
 constexpr Duration kStuckLimit = 1s;
 constexpr Duration kLeastStuck = 50ms;     // Time for a probe's answer, however late the request is.
 constexpr Duration kVerdictTime = 1800ms;  // From a request's start, silence must be judged by then.
@@ -48,6 +50,7 @@ struct Gather::Run {
   // Time lost before it began, which counts as stuck. It is forgiven once the job has got going.
   Duration overdue{};
   Duration going_for{};
+  Duration age{};
   Duration stalled_for{};
   Tail tail;
 
@@ -77,8 +80,9 @@ Gather::~Gather() = default;
 JobId Gather::start(std::unique_ptr<Job> job) {
   job->answer_bytes = std::max(job->answer_bytes, kLeastAnswerBytes);
   auto run = std::make_unique<Run>(std::move(job));
+  run->age = run->job->spent;
   // A request that is already past its time gains nothing by haste.
-  if (run->job->spent < 2s) run->overdue = std::min(run->job->spent, kStuckLimit - kLeastStuck);
+  if (run->job->spent < kPromise) run->overdue = std::min(run->job->spent, kStuckLimit - kLeastStuck);
   if (runs_.size() >= kMaxJobs)
     run->fail({Code::overloaded, fmt::format("this client has {} requests unfinished", kMaxJobs)});
   runs_[next_id_] = std::move(run);
@@ -416,20 +420,22 @@ void Gather::end(JobId id, std::unique_ptr<Run> run) {
 }
 
 void Gather::tick(Time now, bool listening) {
-  // A long gap means that this process was not running, so it heard nothing.
-  const Duration passed = std::min(now - std::exchange(ticked_at_, now), 3 * kTick);
+  const Duration passed = std::min(now - std::exchange(ticked_at_, now), kLongestTick);
   const Duration listened = listening && health_.can_hear(now) ? passed : Duration{};
   bool waiting = false;
   Duration time_left = kVerdictTime;
   for (const auto& [id, run] : runs_) {
     waiting = waiting || !run->stuck.empty();
-    if (run->overdue > 0s && run->job->spent < 2s)
+    if (run->overdue > 0s && run->job->spent < kPromise)
       time_left = std::min(time_left, kVerdictTime - run->job->spent);
   }
   relief_.fade(now);
   health_.hurry(time_left / 2);  // An extent's holders are tried one after the other.
   for (const Health::Node* node : health_.advance(now, passed, listened, waiting)) leave(*node);
   for (const auto& [id, run] : runs_) {
+    // It has outlived its time with a holder for every extent, so they are not given up again in haste.
+    if (run->age < kPromise && (run->age += passed) >= kPromise && run->stuck.empty())
+      run->stuck_for = run->overdue = {};
     watch_stuck(*run, listened == passed || refused(*run) ? passed : listened, waiting);
     // Nodes serve a client's jobs in order, so one is not stalled while it, or an older one, is answered.
     if (id >= oldest_answered_) run->stalled_for = {};

@@ -61,7 +61,7 @@ class Gather {
   };
 
   static constexpr std::size_t kMaxJobs = 1024;  // Waiting and running. More fail as `overloaded`.
-  static constexpr Duration kTick = 10ms;
+  static constexpr Duration kTick = 4ms;
 
   Gather(Port& port, std::size_t window_bytes, bool shift_replicas);
   ~Gather();

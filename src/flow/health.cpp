@@ -10,7 +10,7 @@ constexpr Duration kLeastPatience = 60ms;
 constexpr Duration kLag = 100ms;          // Bytes that come this long after an unanswered ping have queued.
 constexpr Duration kCrowded = 250ms;      // How long such evidence counts.
 constexpr Duration kPingInterval = 60ms;  // While a node owes answers.
-constexpr int kSamplesPerTick = 4;        // Pings to talking nodes. All of them would add to a backlog.
+constexpr int kSamplesPerTick = 2;        // Pings to talking nodes. All of them would add to a backlog.
 constexpr Duration kLongestWarmUp = 3s;
 
 }  // namespace

@@ -272,6 +272,24 @@ TEST(Gather, AHolderThatReturnsDoesNotExtendTheWaitForOthers) {
   EXPECT_EQ(error_of(*record).code, Code::unavailable);
 }
 
+TEST(Gather, HoldersThatReturnAndThenHesitateDoNotFailAJobLate) {
+  const auto cluster = warm_cluster(2);
+  for (const NodeId id : {0, 1}) cluster->kill(id);
+  const auto record = cluster->start(0, 400).second;
+  cluster->run_for(850ms);
+  for (auto& node : cluster->nodes) {
+    node.dead = false;
+    node.read_time = 10ms;
+  }
+  cluster->run_for(1300ms);
+  ASSERT_FALSE(record->outcome);
+  for (auto& node : cluster->nodes) node.frozen = true;
+  cluster->run_for(900ms);
+  for (const NodeId id : {0, 1}) cluster->thaw(id);
+  cluster->run_for(10s);
+  expect_whole(*record);
+}
+
 TEST(Gather, JobsBehindOthersOnBusyDisksNeitherFailNorReadTwice) {
   const auto cluster = warm_cluster(6);
   for (auto& node : cluster->nodes) node.read_time = 50ms;
