@@ -1,6 +1,7 @@
 // Threads for work that blocks.
 #pragma once
 
+#include <algorithm>
 #include <condition_variable>
 #include <cstddef>
 #include <cstdint>
@@ -11,16 +12,20 @@
 #include <utility>
 #include <vector>
 
+#include "base/types.h"
+
 namespace microtome {
 
 using Task = std::move_only_function<void()>;
 
-// Starts threads only when all that it has are busy, so an idle node has few. Thread-safe.
+// Starts a thread only when all that it has are busy. One that has served its term ends as soon as it is
+// idle, and with it go its stack, its buffers and its cache of freed memory. So a burst leaves nothing.
+// Thread-safe.
 class Pool {
  public:
   // Without `max_queued`, the callers must bound the number of tasks.
-  explicit Pool(std::size_t max_threads, std::size_t max_queued = SIZE_MAX)
-      : max_threads_(max_threads), max_queued_(max_queued) {}
+  explicit Pool(std::size_t max_threads, std::size_t max_queued = SIZE_MAX, Duration term = 10s)
+      : max_threads_(max_threads), max_queued_(max_queued), term_(term) {}
   ~Pool() { stop(); }
 
   // False, and the task is dropped, if the queue is full or the pool has stopped.
@@ -47,14 +52,17 @@ class Pool {
     }
     wake_.notify_all();
     threads_.clear();
+    retired_ = {};
   }
 
   void work() {
+    const Time term_ends = Clock::now() + term_;
     std::unique_lock lock(mutex_);
     while (true) {
       ++idle_;
-      wake_.wait(lock, [this] { return stopped_ || !queue_.empty(); });
+      const bool wanted = wake_.wait_until(lock, term_ends, [this] { return stopped_ || !queue_.empty(); });
       --idle_;
+      if (!wanted) return retire(lock);
       if (stopped_ && (!draining_ || queue_.empty())) return;
       Task task = std::move(queue_.front());
       queue_.pop_front();
@@ -64,8 +72,17 @@ class Pool {
     }
   }
 
+  // A thread cannot join itself, so each joins the one that retired before it.
+  void retire(std::unique_lock<std::mutex>& lock) {
+    const auto self = std::ranges::find(threads_, std::this_thread::get_id(), &std::jthread::get_id);
+    const std::jthread previous = std::exchange(retired_, std::move(*self));
+    threads_.erase(self);
+    lock.unlock();
+  }
+
   const std::size_t max_threads_;
   const std::size_t max_queued_;
+  const Duration term_;
   std::mutex mutex_;
   std::condition_variable wake_;
   std::deque<Task> queue_;
@@ -73,6 +90,7 @@ class Pool {
   bool stopped_ = false;
   bool draining_ = false;
   std::vector<std::jthread> threads_;
+  std::jthread retired_;
 };
 
 }  // namespace microtome

@@ -124,7 +124,7 @@ std::vector<std::string> Member::etcd_arguments(const Seat& seat) const {
       fmt::format("--initial-cluster-state={}", seat.member_id == 0 ? "new" : "existing"),
       "--heartbeat-interval=50", "--election-timeout=500", "--pre-vote=true",
       "--strict-reconfig-check=false",  // It delays each change by 5 s. The steward makes the same check.
-      "--auto-compaction-mode=revision", "--auto-compaction-retention=1000", "--snapshot-count=10000",
+      "--auto-compaction-mode=revision", "--auto-compaction-retention=1000", "--snapshot-count=1000",
       "--quota-backend-bytes=8589934592",  // Past its quota etcd takes no writes until an operator clears it.
       "--logger=zap", "--log-outputs=stderr", "--log-level=warn",
       // A certificate from the cluster's authority is enough; reverse DNS often does not match.

@@ -1,13 +1,12 @@
 #include "cluster/node.h"
 
-#include <malloc.h>
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <csignal>
 
-#include "base/metrics.h"
+#include "base/heap.h"
 #include "catalog/etcd.h"
 #include "client/directory.h"
 #include "cluster/admin.h"
@@ -27,7 +26,6 @@ namespace {
 
 constexpr std::size_t kLogFileBytes = 32 * kMiB;
 constexpr std::size_t kOldLogFiles = 8;
-constexpr std::uint64_t kHeapPeriodS = 10;
 constexpr Duration kPortPatience = 3s;  // A killed process drops its lock a little before its sockets.
 
 unsigned network_threads(const NodeConfig& config) {
@@ -159,14 +157,6 @@ bool still_in_place(const Fd& lock, const Path& path) {
   return ::fstat(lock.get(), &held) != 0 || (held.st_dev == named.st_dev && held.st_ino == named.st_ino);
 }
 
-// An arena keeps the most that it ever held, so their sum would creep up if they were many or never trimmed.
-void tidy_heap() {
-  static auto& in_use = metrics::number("heap_bytes");
-  ::malloc_trim(0);
-  const struct mallinfo2 heap = ::mallinfo2();
-  in_use = static_cast<std::int64_t>(heap.uordblks + heap.hblkhd);
-}
-
 Result<> serve(const Path& dir, const NodeConfig& config, const Fd& lock) {
   sigset_t stops;
   ::sigemptyset(&stops);
@@ -174,7 +164,8 @@ Result<> serve(const Path& dir, const NodeConfig& config, const Fd& lock) {
   ::sigaddset(&stops, SIGINT);
   ::pthread_sigmask(SIG_BLOCK, &stops, nullptr);
 
-  ::mallopt(M_ARENA_MAX, static_cast<int>(std::max(2U, network_threads(config))));
+  limit_arenas(network_threads(config));
+  limit_arena_slack();
 
   const Path etcd = MT_TRY(find_etcd());
   MT_TRY(write_certificates(dir, config));
@@ -182,8 +173,8 @@ Result<> serve(const Path& dir, const NodeConfig& config, const Fd& lock) {
   MT_TRY(node.start());
   spdlog::info("node {} serves on {} as process {}", config.id, config.address, ::getpid());
   const timespec period{.tv_sec = 1};
-  for (std::uint64_t seconds = 1; ::sigtimedwait(&stops, nullptr, &period) < 0; ++seconds) {
-    if (seconds % kHeapPeriodS == 0) tidy_heap();
+  for (Time tidy_at; ::sigtimedwait(&stops, nullptr, &period) < 0;) {
+    if (const Time now = Clock::now(); now >= tidy_at) tidy_at = now + tidy_heap();
     if (!still_in_place(lock, dir / kNodeLock)) return fail(Code::internal, "{} was removed", dir.string());
   }
   spdlog::info("stopping");

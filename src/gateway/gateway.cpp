@@ -8,6 +8,7 @@
 #include <deque>
 #include <thread>
 
+#include "base/heap.h"
 #include "gateway/http.h"
 #include "wire/socket.h"
 
@@ -17,7 +18,7 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::tcp;
 
-constexpr unsigned kMaxNetworkThreads = 16;
+unsigned network_threads() { return std::clamp(std::thread::hardware_concurrency(), 1U, 16U); }
 
 Result<asio::ssl::context> load_certificate(const GatewayOptions& options) {
   asio::ssl::context tls(asio::ssl::context::tlsv13_server);
@@ -35,7 +36,7 @@ Result<asio::ssl::context> load_certificate(const GatewayOptions& options) {
 
 // Each connection stays on one thread, so its state needs no lock. The threads never end.
 void start_network_threads(std::deque<asio::io_context>& loops) {
-  while (loops.size() < std::clamp(std::thread::hardware_concurrency(), 1U, kMaxNetworkThreads)) {
+  while (loops.size() < network_threads()) {
     std::thread([&loop = loops.emplace_back(1)] {
       const auto work = asio::make_work_guard(loop);
       loop.run();
@@ -47,7 +48,7 @@ void start_network_threads(std::deque<asio::io_context>& loops) {
   std::deque<asio::io_context> loops;
   start_network_threads(loops);
   std::thread([&commons] {
-    for (;; std::this_thread::sleep_for(10s)) commons.clients.trim();
+    for (;; std::this_thread::sleep_for(tidy_heap())) commons.clients.trim();
   }).detach();
   for (std::size_t turn = 0;; ++turn) {
     boost::system::error_code error;
@@ -64,6 +65,7 @@ void start_network_threads(std::deque<asio::io_context>& loops) {
 }  // namespace
 
 Result<> serve(GatewayOptions options, const std::function<void(const std::string&)>& listening) {
+  limit_arenas(network_threads());
   std::optional<asio::ssl::context> tls;
   if (!options.cert_pem.empty() || !options.key_pem.empty()) tls = MT_TRY(load_certificate(options));
   const auto listener = wire::listen_on(options.listen, tls.has_value());

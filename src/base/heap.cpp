@@ -1,0 +1,42 @@
+#include "base/heap.h"
+
+#include <malloc.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "base/metrics.h"
+
+namespace microtome {
+namespace {
+
+constexpr int kSlackBytes = kMiB;
+constexpr int kRestPerWork = 500;  // Tidying holds each arena's lock in turn.
+
+Duration thread_cpu() {
+  timespec used{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return (used.tv_sec * 1s) + (used.tv_nsec * 1ns);
+}
+
+}  // namespace
+
+void limit_arenas(unsigned busy_threads) {
+  ::mallopt(M_ARENA_MAX, static_cast<int>(std::max(2U, busy_threads)));
+}
+
+void limit_arena_slack() {
+  ::mallopt(M_MMAP_THRESHOLD, kSlackBytes);
+  ::mallopt(M_TRIM_THRESHOLD, kSlackBytes);
+}
+
+Duration tidy_heap() {
+  static auto& in_use = metrics::number("heap_bytes");
+  const Duration before = thread_cpu();
+  ::malloc_trim(0);
+  const struct mallinfo2 heap = ::mallinfo2();
+  in_use = static_cast<std::int64_t>(heap.uordblks + heap.hblkhd);
+  return std::clamp<Duration>(kRestPerWork * (thread_cpu() - before), 1s, 10s);
+}
+
+}  // namespace microtome
