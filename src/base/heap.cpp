@@ -10,7 +10,6 @@
 namespace microtome {
 namespace {
 
-constexpr int kSlackBytes = kMiB;
 constexpr int kRestPerWork = 500;  // Tidying holds each arena's lock in turn.
 
 Duration thread_cpu() {
@@ -23,11 +22,6 @@ Duration thread_cpu() {
 
 void limit_arenas(unsigned busy_threads) {
   ::mallopt(M_ARENA_MAX, static_cast<int>(std::max(2U, busy_threads)));
-}
-
-void limit_arena_slack() {
-  ::mallopt(M_MMAP_THRESHOLD, kSlackBytes);
-  ::mallopt(M_TRIM_THRESHOLD, kSlackBytes);
 }
 
 Duration tidy_heap() {
