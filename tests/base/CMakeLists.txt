@@ -1,0 +1,1 @@
+microtome_tests(base mt_base)
