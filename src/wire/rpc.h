@@ -78,6 +78,9 @@ class Rpc {
                           Done done) = 0;
   virtual Result<Message> call(const Peer& peer, const std::string& method, Message request,
                                Duration timeout);
+  // Waits for the Rpc's thread to get through the work that it has, and returns how long that took. It is
+  // next to nothing unless the thread is short of CPU.
+  virtual Duration catch_up() { return {}; }
 };
 
 // Where a handler runs. Each pool grows on demand to a bound, and refuses as `overloaded` past its queue's.

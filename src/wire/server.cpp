@@ -12,11 +12,13 @@ namespace microtome::wire {
 namespace {
 
 constexpr Duration kTick = 500ms;
-constexpr int kHelloTicks = 20;                        // Time allowed to authenticate.
-constexpr int kRecheckTicks = 6;                       // Between checks of a connection's token.
-constexpr std::size_t kHelloBytes = 8 * kKiB;          // The longest frame before authentication.
-constexpr std::size_t kStrangerBytes = 32 * kKiB;      // All that is read before it.
-constexpr std::size_t kMaxStrangers = 1024;            // Past this, the oldest is closed.
+constexpr int kHelloTicks = 20;                    // Time allowed to authenticate.
+constexpr int kLateHelloTicks = 4;                 // A good token that comes later than this shows a rush.
+constexpr int kRushHelloTicks = 120;               // Time allowed to authenticate during one.
+constexpr int kRecheckTicks = 6;                   // Between checks of a connection's token.
+constexpr std::size_t kHelloBytes = 8 * kKiB;      // The longest frame before authentication.
+constexpr std::size_t kStrangerBytes = 32 * kKiB;  // All that is read before it.
+constexpr std::size_t kMaxStrangers = 1024;        // Past this, the oldest is closed.
 constexpr std::size_t kReaderFrameBytes = 512 * kKiB;  // The longest frame with a read-only token.
 // Past any of these a connection is not read, until its calls or its backlog have gone.
 constexpr std::size_t kMaxCalls = 128;
@@ -40,6 +42,7 @@ struct Shared {
   Pool bulk{24, 4096};
   Pool paced{24, 4096};
   std::atomic<std::size_t> call_bytes = 0;
+  std::atomic<Time> rush_until{};
   metrics::Number& connections = metrics::number("connections");
 
   Pool& pool(Lane lane) {
@@ -85,7 +88,8 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   void tick() {
     ++ticks_;
     if (!principal_) {
-      if (ticks_ > kHelloTicks) connection_.close({Code::denied, "no hello"});
+      const int allowed = Clock::now() < shared_.rush_until.load() ? kRushHelloTicks : kHelloTicks;
+      if (ticks_ > allowed) connection_.close({Code::denied, "no hello"});
       return;
     }
     if (ticks_ % kRecheckTicks == 0) {
@@ -137,6 +141,8 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
       return fail(Code::unavailable, "another node has this address");
     principal_ = MT_TRY(shared_.options.authenticate(hello.token));
     token_ = hello.token;
+    // Closing slow handshakes would only have them made again. No stranger can cause this patience.
+    if (ticks_ > kLateHelloTicks) shared_.rush_until = Clock::now() + (kHelloTicks * kTick);
     connection_.limit_frames(principal_->role == Role::read ? kReaderFrameBytes : Connection::kMaxFrameBytes);
     send(number_frame(Kind::pong));
     return {};

@@ -83,6 +83,10 @@ Result<Fd> listen_on(const std::string& address, bool tls) {
   return socket;
 }
 
+bool is_named(const std::string& address) {
+  return !address.starts_with('[') && address.find_first_not_of("0123456789.:") != std::string::npos;
+}
+
 Fd accept_from(const Fd& listener) {
   return Fd(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
 }

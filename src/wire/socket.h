@@ -11,6 +11,8 @@ namespace microtome::wire {
 // Addresses are host:port, or [host]:port for IPv6. Without `tls`, only loopback is allowed.
 Result<Fd> dial(const std::string& address, bool tls);
 Result<Fd> listen_on(const std::string& address, bool tls);
+// Whether the host is a name, so that dialling it may wait for a name server.
+bool is_named(const std::string& address);
 
 // The next waiting connection. If there is none, the result is empty and errno says why.
 Fd accept_from(const Fd& listener);

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <atomic>
+#include <future>
 #include <random>
 #include <thread>
 
@@ -39,6 +40,28 @@ class RpcTest : public testing::Test {
     const auto reply = rpc->call(peer, method, {std::move(fields)}, timeout);
     EXPECT_FALSE(reply);
     return reply ? Code::internal : reply.error().code;
+  }
+
+  // Whether the server answers this token with a pong, on a connection that has said nothing yet.
+  static bool welcomes(const Fd& socket, const std::string& token) {
+    Bytes frame;
+    Hello{7, token}.append_to(frame);
+    pollfd ready{socket.get(), POLLIN, 0};
+    std::uint32_t header = 0;
+    return ::send(socket.get(), frame.data(), frame.size(), MSG_NOSIGNAL) > 0 &&
+           ::poll(&ready, 1, 30'000) == 1 && ::recv(socket.get(), &header, sizeof header, 0) > 0 &&
+           static_cast<Kind>(header >> 24) == Kind::pong;
+  }
+
+  // Whether a client that is silent for too long is let in, if another gave this token late meanwhile.
+  bool patient_after(const std::string& token) {
+    const Fd late = dial(peer.address, false).value();
+    const Fd later = dial(peer.address, false).value();
+    std::this_thread::sleep_for(6s);
+    EXPECT_EQ(welcomes(late, token), token == "good");
+    pollfd closed{later.get(), POLLRDHUP, 0};
+    ::poll(&closed, 1, token == "good" ? 6'000 : 40'000);
+    return welcomes(later, "good");
   }
 
   std::atomic<bool> revoked = false;
@@ -103,6 +126,23 @@ TEST_F(RpcTest, AMalformedFrameClosesOnlyItsConnection) {
     EXPECT_EQ(::poll(&ready, 1, 30'000), 1);
   }
   EXPECT_TRUE(rpc->call(peer, "echo", {}, 30s));
+}
+
+TEST_F(RpcTest, ALateGoodTokenEarnsOthersMoreTime) { EXPECT_TRUE(patient_after("good")); }
+
+TEST_F(RpcTest, AStrangerCannotEarnMoreTime) { EXPECT_FALSE(patient_after("bad")); }
+
+TEST_F(RpcTest, CatchingUpCountsTheTimeThatItsThreadIsHeldUp) {
+  std::promise<void> held;
+  std::atomic<bool> released = false;
+  rpc->call_async(peer, "echo", {}, 30s, [&](const Result<Message>&) {
+    held.set_value();
+    std::this_thread::sleep_for(100ms);
+    released = true;
+  });
+  held.get_future().wait();
+  EXPECT_GT(rpc->catch_up(), 0s);
+  EXPECT_TRUE(released);
 }
 
 TEST(Server, RefusesPlainConnectionsOffLoopback) {
