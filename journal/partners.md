@@ -1,11 +1,12 @@
-# How many partners a node has
+# Sides and partners
 
-**Open.** Eight partners halve the p99 when connections stall. The product still has 239, because the change is to a stored format.
+A layout of 64 or more nodes has two sides, each with a whole copy. A viewer reads from one side, and a node shares nearly all of its
+extents with 16 nodes of the other.
 
 ## The problem
 
 On 240 machines with 126 viewers the median was 31 ms and the p99 120, in every second alike. We split the 47,333 slices by
-how many extents had been asked of a second holder. A node's share of a slice is 33.
+how many extents had been asked of a second holder. A node's share of a slice was 33.
 
 | Extents asked twice | Slices | Over 70 ms |
 |---|---|---|
@@ -13,7 +14,11 @@ how many extents had been asked of a second holder. A node's share of a slice is
 | 1 to 50: one node lagged | 10,913 | 20% |
 | Over 50: two or more did | 2,967 | 44% |
 
-So the tail was the slices that the hedge had tried to save, and failed to.
+So the tail was the slices that the hedge had tried to save, and failed to. A node's second copies were spread over all 239 others.
+A hedge therefore asked about 30 more nodes, any of which could stall too. And any two stalled nodes shared an extent one time in four.
+
+There was a second cost. A slice was 240 requests and 240 replies of 18 KB. By the network probe's figures, half of what a client
+machine spent on receiving went on the number of messages and not on their bytes.
 
 ## Wrong guesses
 
@@ -22,45 +27,58 @@ So the tail was the slices that the hedge had tried to save, and failed to.
 | A node pauses now and then | All viewers would lag together. Every 25 ms had about the same share of hedged slices |
 | The other holder's cold read is slow | Jumps, which make many cold reads, were only 5 ms slower than scrubs |
 | Lost packets, and TCP's timeout | Locally, with one packet in 2,000 dropped, as many slices were hedged and none took over 41 ms. We think the hedge's ping prompts the retransmission |
+| Two sides are enough, since two stalled nodes of one side share nothing | The hedge then asks 50 nodes and not 30, and one of those stalls. See a1426ea below |
 
-## The cause
-
-A node's second copies are spread over all 239 others. Any two nodes then share 2 × 33 / 239 = 0.28 of a slice's extents, so
-when two connections are stalled at once, one time in four some extent has no holder to ask. With three it is over half. And a
-client whose stalls last 100 ms, a few a second, often has two.
-
-With 8 partners, two given nodes share anything at all only one time in 30.
-
-## The experiment
+## The designs
 
 `benchmarks/with_stalls.sh 50 60` blocks one direction of a connection for 60 ms, at one packet in 2,000. That gives the same share of
-hedged slices as the real machines did. 86c3310 puts the second copy 1, 5, 11 or 17 nodes after the first, and 10d6d7e is its parent. They
-ran in turn, three times each, on a 32-vCPU Zen 3 guest. No slice failed or was wrong.
+hedged slices as the real machines did.
 
-| | 239 partners | 8 partners |
-|---|---|---|
-| 240 nodes, 5 viewers, stalls: p50 in ms | 18.9, 18.4, 18.7 | 18.2, 16.5, 18.3 |
-| p99 | 90, 101, 94 | **50, 42, 51** |
-| p99.9 | 112, 122, 117 | 66, 91, 109 |
-| Slices over 60 ms, of 3,025 | 61, 83, 67 | 4, 7, 16 |
-| 24 nodes, 18 viewers, no stalls: p99 in the 5 s after a kill | 40, 40, 28 | 57, 55, 50 |
+| Commit | Design |
+|---|---|
+| 7c4d9c4 | Any two nodes |
+| 86c3310 | An experiment: the second copy is 1, 5, 11 or 17 nodes after the first. It ignores racks, and a change of layout moves most second copies |
+| a1426ea | Two sides, written as racks 1 and 2. It needs no new format |
+| 134e311 | Two sides, and seats that give each node 16 partners. **Chosen** |
 
-The price is that a dead node's reads fall on four nodes. We did not measure a kill with busy disks, or repair. By
-calculation, the odds that a second dead disk loses data would also fall about thirtyfold, and each loss would be as much larger.
+The experiment ran three times in turn with its parent on a Zen 3 guest, with 5 viewers on 240 nodes. The p99 was 90, 101 and 94
+before, and 50, 42 and 51 after. On 24 nodes without stalls, the p99 after a kill rose from 28-40 to 50-57, since a dead node's reads fell on four nodes.
 
-## Why it is not in
+The others ran once each on a Zen 5 guest, with 6 viewers on 240 nodes, 128 MB caches and TLS (`tenth --seed 412`). Waits and CPU are in ms.
 
-The experiment is not a product. It ignores racks, and a change of layout moves most second copies. Ingest through a failure
-relies on a surviving holder staying a holder. And a node or client of 0.1.0 would ignore a new field in a layout, and look for
-second copies in the wrong place, so a rolling upgrade needs every node to have said that it knows the scheme before any scan uses it. We
-would not rush that.
+| | 7c4d9c4 | a1426ea | 134e311 |
+|---|---|---|---|
+| p50 | 17.8 | 16.7 | 13.2 |
+| p99 | 99 | 92 | **55** |
+| p99.9 | 133 | 155 | 104 |
+| The client's CPU for a slice | 17.2 | 15.5 | 13.0 |
+| Disk reads for a slice | 115 | 410 | 408 |
 
-## The design that we would build
+[the-full-size.md](the-full-size.md) has what it did on real machines.
 
-Keep rendezvous hashing, whose scores for a row and a node are fixed, since that gives least movement. Score *edges* and not nodes: each id has
-eight edges to fixed other ids, a row draws a number for each edge, and a node's score is the best of its edges, the edge's owner
-first. The best edge then names both holders. If one end is absent or in the same rack, the next best node stands in, so repair still spreads
-over the whole group. The layout must record the highest id whose edges count. Eight edges out, and not four, would halve the cost of a kill.
+## How seats work
 
-We also considered fixed pods of eight nodes. A pod that is new or has lost members carries a whole pod's load, unless weights change, and that
-moves both copies.
+Ingest through a failure needs a surviving holder to stay a holder, and growth should move only the newcomer's share. Rendezvous hashing
+gives both, as long as the score of a row and a node is fixed. So we kept it, and made scores *agree*: a node's score comes from its seat and
+not its id, and in each block of rows a seat of the second side borrows the seed of one of 16 seats of the first. The two sides hold
+their own contests, each perfectly even, and the same seed usually wins both. If it has no node on one side, that side's next best wins, so
+nothing is special about a missing node, and a dead node's share is still rewritten over its whole side.
+
+| Rejected on paper | Why |
+|---|---|
+| Score edges between fixed ids | It needs a highest id in the layout, and racks make the load uneven |
+| Fixed pods of nodes | A pod that is new or has lost members carries a whole pod's load |
+| Seats by id alone | A rack's partners would be one rack, which its failure would load twice over. Neighbours are dealt to different benches instead |
+| Narrower stripes | 300 viewers of one scan would fall on a quarter of the nodes |
+| A second connection to the stalled node | It helps only if the stall is in that one connection |
+
+Sixteen partners and not eight, because a dead node's viewers go cold on its partners' disks all at once.
+
+## The price
+
+- An extent that viewers of both sides look at is read and cached twice. The benchmark's viewers share most extents by chance, so its disk reads
+  more than triple. Viewers of different scans lose nothing. That is why narrow layouts, whose replies are long anyway, have no sides.
+- Repair reads from 16 nodes and not 239.
+- It is a second format of layout. Its JSON has no `nodes`, so an older program fails to read it and cannot look in the wrong place. No
+  version gets it until every member has registered that it can read it.
+- A version that was stored without sides keeps its layout, since seats would move every copy.
