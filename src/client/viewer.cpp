@@ -1,9 +1,13 @@
 #include "client/viewer.h"
 
+#include "client/read_ahead.h"
+
 namespace microtome::client {
 namespace {
 
 constexpr Duration kPollInterval = 400ms;
+constexpr Duration kWarmingTime = 300ms;  // The last of a successor's extents are asked for by then.
+constexpr Duration kInMotion = 200ms;     // Since the scan's last request.
 constexpr Duration kRosterLife = 10s;
 constexpr std::size_t kMaxOpenScans = 64;
 
@@ -24,11 +28,13 @@ class Viewer::Request : public SliceJob::Listener, public std::enable_shared_fro
 
   std::optional<SliceRequest> on_begin(const SliceRequest& request) override {
     begun = true;
+    viewer.warm_successor(name, request);
     return viewer.scans_[name].motion.predict(request, viewer.prefetch_steps_);
   }
   // The version may have moved to other nodes, or been replaced and reclaimed.
   void on_stuck() override {
     stuck = true;
+    viewer.scans_[name].hand_over();
     viewer.refresh(name);
   }
   void on_end(Result<Slice> slice) override {
@@ -119,8 +125,9 @@ void Viewer::dispatch(const std::shared_ptr<Request>& request) {
   if (!request->done) return;
   Scan& scan = scans_[request->name];
   scan.used_at = Clock::now();
-  if (!scan.version ||
-      scan.version->record.info.version < std::max(floor(request->name), request->options.min_version)) {
+  const std::uint64_t needed = std::max(floor(request->name), request->options.min_version);
+  if (scan.successor && scan.version->record.info.version < needed) scan.hand_over();
+  if (!scan.version || scan.version->record.info.version < needed) {
     request->opens_before = scan.opens;
     refresh(request->name);
     return;
@@ -159,13 +166,34 @@ Viewer::Version Viewer::newest(const std::string& name) const {
 }
 
 void Viewer::forget(const std::string& name) {
-  if (const auto found = scans_.find(name); found != scans_.end()) found->second.version.reset();
+  if (const auto found = scans_.find(name); found != scans_.end())
+    found->second.version = found->second.successor = nullptr;
+}
+
+// All who view a scan learn of its new version together, and no cache holds any of it. So each spreads its
+// reads over a few slices of the old version.
+void Viewer::warm_successor(const std::string& name, const SliceRequest& request) {
+  const Scan& scan = scans_[name];
+  if (!scan.successor || requests_.size() > flow::Gather::kMaxJobs / 2) return;
+  const double share = to_ms(Clock::now() - scan.successor_since) / to_ms(kWarmingTime);
+  engine_.run(std::make_unique<ReadAheadJob>(scan.successor, request, share));
+}
+
+// Whether the version replaces one that is in motion, and that still serves every request.
+bool Viewer::can_wait(const OpenVersion& version) const {
+  const ScanInfo& info = version.record.info;
+  const Scan& scan = scans_.at(info.name);
+  return prefetch_steps_ > 0 && scan.version && !scan.successor &&
+         scan.version->record.info.version < info.version && Clock::now() - scan.used_at < kInMotion &&
+         std::ranges::all_of(
+             requests_for(info.name), [](const auto& request) { return request->job && !request->stuck; });
 }
 
 void Viewer::learn(const Version& version) {
   Scan& scan = scans_[version->record.info.name];
   if (!scan.version) scan.used_at = Clock::now();
   if (!scan.version || rank(*version) > rank(*scan.version)) scan.version = version;
+  if (scan.successor && rank(*scan.successor) <= rank(*scan.version)) scan.successor.reset();
   if (scans_.size() > kMaxOpenScans) {
     const auto oldest =
         std::ranges::min_element(scans_, {}, [](const auto& entry) { return entry.second.used_at; });
@@ -210,10 +238,15 @@ void Viewer::refresh(const std::string& name) {
 }
 
 void Viewer::on_refreshed(const std::string& name, const Result<Version>& found) {
-  if (found) learn(*found);
+  Scan& scan = scans_[name];
+  if (found && can_wait(**found)) {
+    scan.successor = *found;
+    scan.successor_since = Clock::now();
+  } else if (found) {
+    learn(*found);
+  }
   const bool gone = !found && found.error().code == Code::not_found;
   if (gone) forget(name);
-  Scan& scan = scans_[name];
   const std::uint64_t opens = scan.opens;
   scan.opening = false;
   if (scan.open_again) refresh(name);
@@ -237,7 +270,8 @@ void Viewer::on_refreshed(const std::string& name, const Result<Version>& found)
 // Hints only prompt a catalog read, so a wrong or stale one does no harm.
 void Viewer::poll() {
   std::vector<std::string> names;
-  for (const auto& [name, scan] : scans_) {
+  for (auto& [name, scan] : scans_) {
+    scan.hand_over();
     if (scan.version) names.push_back(name);
   }
   lookups_.submit([this, names] {

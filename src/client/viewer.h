@@ -44,16 +44,25 @@ class Viewer {
 
   struct Scan {
     Version version;  // Null until it is opened.
+    // A newer version that the nodes are reading ahead. It takes over at the next poll, or once it is needed.
+    Version successor;
+    Time successor_since;
     Motion motion;
     Time used_at;
     std::uint64_t opens = 0;  // Catalog reads that have been started.
     bool opening = false;
     bool open_again = false;
+
+    void hand_over() {
+      if (successor) version = std::exchange(successor, nullptr);
+    }
   };
 
   void dispatch(const std::shared_ptr<Request>& request);
   void deliver(const std::shared_ptr<Request>& request, Result<Slice> slice);
   void abort(const std::shared_ptr<Request>& request, const Error& reason);
+  void warm_successor(const std::string& name, const SliceRequest& request);
+  [[nodiscard]] bool can_wait(const OpenVersion& version) const;
   void learn(const Version& version);
   void refresh(const std::string& name);
   void on_refreshed(const std::string& name, const Result<Version>& found);
