@@ -11,18 +11,23 @@
 
 namespace microtome {
 
+inline constexpr std::size_t kHugePage = 2 * kMiB;  // The kernel aligns a mapping that is a multiple of this.
+
+// An unused gap follows each mapping. Without it the kernel joins neighbours under one lock, and a thread
+// that maps memory waits for all who are touching theirs, and then they for it.
+inline constexpr std::size_t kGapBytes = kHugePage;
+
 struct Unmap {
   std::size_t bytes = 0;
-  void operator()(std::byte* start) const { ::munmap(start, bytes); }
+  void operator()(std::byte* start) const { ::munmap(start, bytes + kGapBytes); }
 };
 using Pages = std::unique_ptr<std::byte, Unmap>;
 
 // Memory is taken only as it is first touched.
 inline Result<Pages> map_pages(std::size_t bytes) {
-  constexpr std::size_t kHugePage = 2 * kMiB;  // The kernel aligns a mapping that is a multiple of this.
   if (bytes > kHugePage) bytes = (bytes + kHugePage - 1) / kHugePage * kHugePage;
-  void* start =
-      ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  void* start = ::mmap(nullptr, bytes + kGapBytes, PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (start == MAP_FAILED)
     return fail_errno(Code::overloaded, fmt::format("cannot get {} MiB of memory", bytes / kMiB));
   ::madvise(start, bytes, MADV_HUGEPAGE);
