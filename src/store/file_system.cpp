@@ -29,7 +29,12 @@ class RealFile final : public File {
     return count_or_error(::pread(fd_.get(), into.data(), into.size(), static_cast<off_t>(offset)));
   }
   std::int64_t write(std::uint64_t offset, ByteView bytes) override {
-    return count_or_error(::pwrite(fd_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+    const std::int64_t written =
+        count_or_error(::pwrite(fd_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+    // The first read of a tmpfs page takes a lock that the whole machine shares, and costs ten later ones.
+    // A slice should not be what pays for that.
+    if (in_memory_ && written > 0) read(offset, Bytes(written).span());
+    return written;
   }
   Result<> sync() override { return check(::fdatasync(fd_.get()), "syncing a file"); }
   [[nodiscard]] std::uint64_t size_when_opened() const override { return size_; }
@@ -58,7 +63,7 @@ class RealFileSystem final : public FileSystem {
  public:
   Result<std::shared_ptr<File>> open(const Path& path) override { return open_file(path, O_RDONLY); }
   Result<std::shared_ptr<File>> create(const Path& path) override {
-    return open_file(path, O_WRONLY | O_CREAT | O_EXCL);
+    return open_file(path, O_RDWR | O_CREAT | O_EXCL);
   }
   Result<> rename(const Path& from, const Path& to) override {
     return check(::rename(from.c_str(), to.c_str()), from);
