@@ -29,3 +29,16 @@ def test_a_command_without_a_quorum_gives_up_early_enough_to_end_in_time(start_c
         assert "within 1450 ms" in cluster("info", "a", status=3).stderr
     finally:
         cluster.resume(0, 1)
+
+
+def test_slices_that_wait_for_a_few_reads_do_not_fill_a_nodes_queue(start_cluster):
+    cluster = start_cluster("--disk-latency-ms", 500, nodes=2, cache_mb=256)
+    scan = mt.connect(cluster.dir).ingest("sheet", np.full((2, 1737, 1737), 7, np.uint8))
+
+    def plane(rows):
+        """One pixel for each extent of so many rows of 56."""
+        return {"origin": (9, 9, 0), "u": (31, 0, 0), "v": (0, 31, 0), "size": (56, rows), "level": 0}
+
+    scan.slice(**plane(55))
+    images = list(scan.slices([plane(56)] * 64, ahead=64))
+    assert np.array_equal(images, np.full((64, 56, 56), 7))
