@@ -1,5 +1,6 @@
 #!/bin/bash
-# Times a 24-node local cluster whose catalog holds SCANS scans. Usage: catalog.sh NEW_FOLDER SCANS
+# Times a 24-node local cluster whose catalog holds SCANS scans. Usage: catalog.sh NEW_FOLDER SCANS [spread]
+# With `spread` there are two nodes, and each scan has a segment on nearly all of their disks.
 set -euo pipefail
 build=$(dirname "$0")/../../build
 export MICROTOME_CLUSTER=$1
@@ -17,10 +18,17 @@ until_whole() {
 
 mkdir "$1"
 trap '"$microtome" down --dir "$1" >/dev/null; rm -r "$1"' EXIT
-"$microtome" up --dir "$1" --nodes 24 --disks 8 --cache-mb 16 --no-gateway >/dev/null
-"$microtome" down --dir "$1" >/dev/null
-seq 0 23 | xargs -P 24 -n 1 "$bench" "$1" plant "$2"
-until_whole "start and rebuild" "$microtome" up --dir "$1"
+up=("$microtome" up --dir "$1" --disks 8 --cache-mb 16 --no-gateway)
+if [[ ${3:-} == spread ]]; then
+  "${up[@]}" --nodes 2 >/dev/null
+  "$bench" "$1" spread "$2"
+else
+  "${up[@]}" --nodes 24 >/dev/null
+  "$microtome" down --dir "$1" >/dev/null
+  seq 0 23 | xargs -P 24 -n 1 "$bench" "$1" plant "$2"
+  until_whole "start and rebuild" "$microtome" up --dir "$1"
+fi
+echo "segments on node 0's disks: $(for disk in "$1"/node-0/disk-*; do find "$disk/segments" -type f | wc -l; done | xargs)"
 "$microtome" status | grep -E '^(scans|copies)'
 "$microtome" down --dir "$1" >/dev/null
 until_whole restart "$microtome" up --dir "$1"

@@ -1,6 +1,7 @@
 // Fills a running cluster with tiny scans, and times the catalog's operations.
 //
 //   catalog_bench CLUSTER fill FIRST END    ingests the scans numbered from FIRST up to END
+//   catalog_bench CLUSTER spread SCANS      the same from 0, with enough extents for a segment on every disk
 //   catalog_bench CLUSTER plant SCANS NODE  writes scans and markers straight to a stopped local node's
 //                                           disks, so that its next start rebuilds the catalog from them
 //   catalog_bench CLUSTER time SCANS        times open, list and status, and the nodes' CPU at rest
@@ -50,13 +51,13 @@ void in_parallel(int threads, const std::function<void(int)>& work) {
   for (int k = 0; k < threads; ++k) all.emplace_back(work, k);
 }
 
-void fill(const ClientConfig& config, std::uint32_t first, std::uint32_t end) {
+void fill(const ClientConfig& config, std::uint32_t first, std::uint32_t end, std::uint32_t depth = 8) {
   std::atomic<std::uint32_t> next = first;
   const double ms = time_ms([&] {
     in_parallel(kIngesters, [&](int /*thread*/) {
       const auto client = must(Client::connect(config));
       for (std::uint32_t number = next++; number < end; number = next++) {
-        must(client->ingest(scan_name(number), *formats::phantom_source(number, {8, 8, 8}),
+        must(client->ingest(scan_name(number), *formats::phantom_source(number, {8, 8, depth}),
                             {.replace = true}));
       }
     });
@@ -178,6 +179,8 @@ int main(int argc, char** argv) try {
   const auto config = microtome::must(microtome::ClientConfig::load(words.at(0)));
   if (words.at(1) == "fill") {
     microtome::fill(config, std::stoul(words.at(2)), std::stoul(words.at(3)));
+  } else if (words.at(1) == "spread") {
+    microtome::fill(config, 0, std::stoul(words.at(2)), 1024);
   } else if (words.at(1) == "plant") {
     microtome::plant(words.at(0), config.seeds.size(), std::stoul(words.at(2)), std::stoul(words.at(3)));
   } else if (words.at(1) == "rush") {
