@@ -33,5 +33,25 @@ profile then showed three quarters of the rest in `EC_POINT_mul`: this host's Op
 hidden that, but would also override an operator's policy, and rule out post-quantum groups in a later OpenSSL. We left
 it to the host.
 
-The failures that remain are `unavailable`. Each node has about a twentieth of a core here, and our reading is that some
-handshakes outlast the 10 s that a node allows a stranger.
+## Slow, and not failed
+
+The cluster was healthy throughout, so each failure was a timeout that mistook a queue for an outage. We counted them by their
+message. Each row adds to the one above, and each figure is one rush of 400, on a Zen 5 guest. The last client took 21 to 27 s in all of them.
+
+| Change | A holder "is down" | Holders "do not answer" | The open timed out |
+|---|---|---|---|
+| None (7c4d9c4) | 35 | 3 | 5 |
+| The client waits while many nodes are late with handshakes | 32 | 2 | 6 |
+| Nodes allow a hello 60 s, not 10, while good tokens are arriving late | 0, 0, 0, 0 | 0, 0, 2, 1 | 15, 9, 13, 12 |
+| An open does not count the time that its own thread waited for a core | 0, 0 | 0, 0 | 0, 0 |
+
+- "Down" was a node closing a handshake at 10 s. A longer limit for everyone would have given strangers the same. Only a valid token
+  that came late extends it, and the bound on the number of strangers still holds.
+- Without the client's change, but with the nodes' and the slow accepting below, 9 were "do not answer". Sixteen late steps are needed, so that a few nodes that
+  thaw do not delay the verdict on others.
+- We took the opens for a slow catalog. But none of those clients had heard from any of the 12 nodes that it asked, and the kernel's
+  `schedstat` showed that its network thread had waited 1.7 to 4.7 s for a core. Discounting the caller's own late wake-ups did not
+  help (the third row includes it): that thread mostly sleeps, so it is scheduled promptly. The caller now waits for the network thread itself.
+
+Accepting only two connections a turn, so that handshakes would not hold up the clients already served, changed nothing that we could
+measure here: 13 and 14 failures. We dropped it.
