@@ -71,7 +71,7 @@ class Gather {
   void cancel(JobId job, const Error& reason);
   void cancel_all(const Error& reason);
   void on_heard(NodeId node, Time now);
-  void on_handshake(NodeId node, Time now) { Health::stirred(health_.node(node), now); }
+  void on_handshake(NodeId node, Time now) { health_.stirred(health_.node(node), now); }
   void on_pong(NodeId node);
   void on_lost(NodeId node, const Error& reason, Time now);
   void on_failure(NodeId node, JobId job, const Error& reason);

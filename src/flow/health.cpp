@@ -12,6 +12,8 @@ constexpr Duration kCrowded = 250ms;      // How long such evidence counts.
 constexpr Duration kPingInterval = 60ms;  // While a node owes answers.
 constexpr int kSamplesPerTick = 2;        // Pings to talking nodes. All of them would add to a backlog.
 constexpr Duration kLongestWarmUp = 3s;
+constexpr std::size_t kRush = 16;  // Late steps of handshakes. A few nodes that thaw do not make so many.
+constexpr Duration kLongestRush = 10s;
 
 }  // namespace
 
@@ -21,7 +23,7 @@ bool Health::heard(Node& node, Time now) {
   if (node.pinged && now - node.pinged_at > kLag && node.greeted) {
     // A lagging node has a problem of its own only if it is alone, and others answer promptly.
     const bool alone = node.id == last_lagging_ || now - lagged_at_ > kCrowded;
-    if (!alone || now - prompt_at_ > kLag) crowded_until_ = now + kCrowded;
+    if (!alone || now - prompt_at_ > kLag) crowded_until_ = std::max(crowded_until_, now + kCrowded);
     last_lagging_ = node.id;
     lagged_at_ = now;
   } else if (node.owed > 0 && !node.pinged && node.unpinged_for < kPingInterval / 2) {
@@ -41,6 +43,17 @@ bool Health::heard(Node& node, Time now) {
   any_warming_ = true;
   set_state(node, State::up, now);
   return true;
+}
+
+// When many nodes took long over a handshake and were alive, the rest may take as long again.
+void Health::stirred(Node& node, Time now) {
+  node.silence = {};
+  node.probed_at = now;
+  const Duration took = now - node.pinged_at;
+  if (!node.pinged || took < kMostPatience) return;
+  late_handshakes_ = now < rush_until_ ? late_handshakes_ + 1 : 1;
+  rush_until_ = std::max(rush_until_, now + std::min(took, kLongestRush));
+  if (late_handshakes_ >= kRush) crowded_until_ = std::max(crowded_until_, rush_until_);
 }
 
 void Health::lost(Node& node, Time now) {

@@ -59,16 +59,14 @@ class Health {
   // Bytes came from the node. True if that brings it back.
   bool heard(Node& node, Time now);
   // Bytes of a handshake came. They do not bring the node back, but the connection is worth waiting for.
-  static void stirred(Node& node, Time now) {
-    node.silence = {};
-    node.probed_at = now;
-  }
+  void stirred(Node& node, Time now);
   static void ponged(Node& node) { node.pinged = false; }
   void lost(Node& node, Time now);
   // Pings the node, so that its silence goes on counting if others answer in its place.
   void doubt(Node& node, Time now);
 
-  // Whether silence means anything now. It does not while replies queue on this client's own link.
+  // Whether silence means anything now. It does not while replies queue on this client's own link, or in a
+  // rush of new clients.
   [[nodiscard]] bool can_hear(Time now) const { return now >= crowded_until_; }
   // How many nodes are not up.
   [[nodiscard]] std::size_t absent() const { return absent_count_; }
@@ -100,6 +98,8 @@ class Health {
   Time lagged_at_;
   Time prompt_at_;
   Time crowded_until_;
+  std::size_t late_handshakes_ = 0;  // Each before the last one's `rush_until_`.
+  Time rush_until_;
 };
 
 }  // namespace microtome::flow

@@ -238,6 +238,35 @@ TEST(Gather, ACrowdedLinkDoesNotDelayTheVerdictOnDeadHolders) {
   EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
 }
 
+// Starts a job on nodes that are all too busy for a handshake. The first `alive` then make theirs, in turn.
+std::shared_ptr<Record> start_in_a_rush(SimCluster& cluster, NodeId alive) {
+  for (auto& node : cluster.nodes) node.frozen = true;
+  auto record = cluster.start(0, 2000).second;
+  cluster.run_for(600ms);
+  for (NodeId id = 0; id < alive; ++id) {
+    cluster.run_for(id < 20 ? 10ms : 100ms);
+    cluster.gather.on_handshake(id, cluster.now);
+    cluster.thaw(id);
+  }
+  return record;
+}
+
+TEST(Gather, ARushOfSlowHandshakesIsWaitedOut) {
+  SimCluster cluster(1, 64);
+  const auto record = start_in_a_rush(cluster, 64);
+  cluster.run_for(1s);
+  expect_whole(*record);
+}
+
+TEST(Gather, AFewSlowHandshakesDoNotDelayTheVerdictAndManyOnlyDelayIt) {
+  for (const auto& [alive, limit] : {std::pair(8, 2s), std::pair(30, 6s)}) {
+    SimCluster cluster(1, 64);
+    const auto record = start_in_a_rush(cluster, alive);
+    cluster.run_for(record->started + limit - cluster.now);
+    EXPECT_EQ(error_of(*record).code, Code::unavailable) << alive;
+  }
+}
+
 TEST(Gather, QueuedJobsDoNotEachWaitTheirOwnSecond) {
   const auto cluster = warm_cluster(6);
   for (const NodeId id : cluster->holders(0)) cluster->nodes[id].frozen = true;
