@@ -75,7 +75,33 @@ copy, so it replaced a scan with no data. A keeper now turns its marker away for
 The table's fifth fix narrows a gap and does not close it. In two of its schedules all three keepers were away for a change, the catalog
 went back, and the stand-ins were then away in their turn. To close it, a reader would have to hear five of its six witnesses, or
 the controller. Then any two failures that include the controller would close every name of a six-node cluster, where now they close
-two in five. We kept the availability, since the gap needs someone to put an old catalog back.
+two in five. We kept the availability at first.
+
+## Closing that gap
+
+The price went away once we saw that the proof by etcd's processes needs no controller. A reader that misses two witnesses reads `runs`,
+reads the name again and pings the members' nodes. So it now wants five of six, and failures that include the controller close no name at all.
+
+| Gap | Options | Choice |
+|---|---|---|
+| The stand-ins were beyond the sixth node | Let none stand in there: with a fifth of the nodes down, 1.7% of names could not be marked. Ask every node while the catalog is in doubt: two dead nodes of 240 would close every name after a restart. Ping the members at each open: exact, and more load where a rush has least room | Stand-ins come from the first 16, and a reader asks those unless a fresh heartbeat vouches for this Raft term |
+| A marker on two nodes | No reader can tell, so only the writer can refuse | It refuses if four or more nodes serve. With three, one failure must not stop ingests |
+| Two nodes lose a marker and the third is silent | An emptied node could abstain, but one with old disks does not know it | Left, as outside the promises' assumptions |
+
+A restart with two nodes missing now closes every name of a small cluster, where it closed two in five of six nodes. That showed that `rebuild --force`
+had never opened the names that the silent nodes kept: its test had a lucky name. It now declares those nodes lost.
+
+## Seals that come back
+
+A node got its seal only when it held nothing unaccounted for, and a sweep needed all seals but one. So two nodes that were put back to 0.1.0 folders
+within about 15 s, or before either was swept, blocked each other for ever.
+
+| Option | Why not, or why |
+|---|---|
+| Take a folder that has markers for sealed | A node that lost some of its notes has markers too |
+| Spare only the versions on the unsealed nodes | It frees new versions whose keepers all went back, and still leaks the old ones |
+| **Seal a node as soon as a sweep would be allowed** | Chosen. The sweep would have led to the same seal later, so nothing new is risked |
+| **Also while the catalog has run on since then** | Chosen. Such a catalog names every live version, whatever the nodes have lost |
 
 ## Waiting for frozen keepers
 

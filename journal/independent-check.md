@@ -103,14 +103,12 @@ The re-ingest committed only 0.8 s before its trace ended, so just 111 peak slic
 
 - Of 21,876 slices that failed there with two nodes out, two took 2.3 and 2.8 s. Both were asked as the killed pair came back cold,
   under every viewer's backlog. The backlog itself made successes take up to 3.7 s.
-- While two nodes have folders from 0.1.0 that hold dead versions, nothing that the catalog forgot is freed unaided, new versions
-  included. `rebuild --discard-unmarked` ends that.
 
 **One failed run was the harness's own.** In seed 109 the first fault came before four clients had connected. It now waits for them.
 
-**Seed 111 with `--upgrade-from` fails, and is left failing.** Two nodes were rolled back to folders from 0.1.0, and space was then not freed
-unaided: the last item above. We had the check run `rebuild --discard-unmarked` after an upgrade (0865bbe), and it passed, but that is a looser
-check, so we took it back.
+**Seed 111 with `--upgrade-from` failed.** Two nodes were rolled back to folders from 0.1.0, and space was then not freed
+unaided. We had the check run `rebuild --discard-unmarked` after an upgrade (0865bbe), and it passed, but that is a looser
+check, so we took it back. [Seals now come back](doubting-the-catalog.md#seals-that-come-back).
 
 ## Tests that were changed
 

@@ -155,11 +155,36 @@ Result<Json> settings(const Context& context, const wire::Principal& who, const 
   return contended(key::kMeta);
 }
 
+// Makes the nodes lost and not awaited, so that no reader waits for their markers until they are back.
+Result<> give_up_markers(const Context& context, const NodeSet& nodes) {
+  std::vector<Member> members;
+  for (const NodeId node : nodes) {
+    for (int attempt = 0;; ++attempt) {
+      if (attempt == kSwapAttempts) return contended(key::member(node));
+      auto row = MT_TRY(read_row<Member>(context.kv, key::member(node)));
+      const Member known = context.view.get()->members.at(node);
+      if (!row.exists()) row.value = known;
+      row.value.catch_up(known);
+      row.value.duty = std::max(row.value.duty, Duty::active);
+      row.value.lost = true;
+      row.value.awaited = false;
+      if (!MT_TRY(Change().put(row).attempt(context.kv))) continue;
+      members.push_back(row.value);
+      break;
+    }
+  }
+  teach_nodes(context, members, std::nullopt);
+  return {};
+}
+
 Result<Json> rebuild_now(const Context& context, const wire::Principal& who, const Json& in) {
   const bool discard = in.value("discard_unmarked", false);
   if (discard && who.doubted()) return wire::token_in_doubt();
   spdlog::info("audit: {} asked for a rebuild with {}", dump(who.name), dump(in));
-  Json out = MT_TRY(rebuild(context, in.value("force", false)));
+  const bool force = in.value("force", false);
+  const RebuildReport report = MT_TRY(rebuild(context, force));
+  if (force && report.silent.size() > 1 && !who.doubted()) MT_TRY(give_up_markers(context, report.silent));
+  Json out = report;
   out["unmarked_versions"] = MT_TRY(sweep_unmarked(context, discard ? Sweep::all : Sweep::none));
   return out;
 }

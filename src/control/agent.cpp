@@ -123,6 +123,7 @@ class NodeAgent final : public Agent {
     const std::scoped_lock lock(mutex_);
     vitals_.view_digest = view_.get()->digest;
     vitals_.catalog_run = catalog_run_();
+    vitals_.sealed = shelf_.sealed();
     return vitals_;
   }
 

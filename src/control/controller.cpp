@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/continuity.h"
 #include "control/rebuild.h"
 
 namespace microtome::control {
@@ -104,7 +105,8 @@ Duration Controller::heartbeat() {
     const Planner planner(mirror, *view, start);
     NodeSet down = planner.down();
     std::erase_if(down, [&](NodeId node) { return !mirror.node(node).since; });
-    return Verdict{context_.self, down, loaded_ && planner.verified(), loaded_ && !mirror.sound()};
+    return Verdict{context_.self, down, loaded_ && planner.verified(), loaded_ && !mirror.sound(),
+                   mirror.proven && mirror.sound() ? std::optional(mirror.epoch) : std::nullopt};
   });
   const auto answered = context_.ask<Vitals>(view->nodes(), "node.ping", {{"verdict", verdict}}, kSilence);
   note_liveness(view->nodes(), answered);
@@ -224,7 +226,8 @@ Duration Controller::inspect() {
   });
   (void)compare_markers(live);  // Nodes that were not compared are tried on the next tick.
   prove();
-  (void)record_runs(live);
+  (void)record_runs(key::kRuns, live);
+  (void)renew_seals(live);  // Before the audit, so that a node is sealed by the time that it is repaired.
   census_.audit(live, kAuditTime);
   sweeper_.step(live);
   return kTick;
@@ -245,11 +248,7 @@ void Controller::prove() {
   });
   if (proven) return;
   const auto then = read_row<Runs>(context_.kv, key::kRuns);
-  if (!then) return;
-  const Runs now = runs_of(context_.probe<Vitals>(view->nodes(), "node.ping"));
-  if (std::ranges::count_if(now, [&](const auto& run) { return std::ranges::count(then->value, run) > 0; }) >=
-      2)
-    note_proof(epoch);
+  if (then && go_on(context_, then->value, kSilence)) note_proof(epoch);
 }
 
 // `epoch` is from before the evidence was gathered.
@@ -261,15 +260,51 @@ void Controller::note_proof(std::uint64_t epoch) {
   });
 }
 
+bool Controller::recorded(const char* key, const LiveNodes& live) {
+  return std::ranges::includes(recorded_runs_[key], runs_of(live));
+}
+
 // The runs were seen before the catalog is confirmed, so a copy that is put back afterwards has ended them.
-Result<> Controller::record_runs(const LiveNodes& live) {
-  Runs runs = runs_of(live);
-  if (std::ranges::includes(recorded_runs_, runs)) return {};
+Result<> Controller::record_runs(const char* key, const LiveNodes& live) {
+  if (recorded(key, live)) return {};
   std::ignore = MT_TRY(vouch({}));
-  runs.merge(MT_TRY(read_row<Runs>(context_.kv, key::kRuns)).value);  // A silent member may still run.
-  std::ignore = MT_TRY(context_.kv.commit({{term_guard(term_)}, {{key::kRuns, dump(runs)}}}));
-  recorded_runs_ = std::move(runs);
+  Runs runs = runs_of(live);
+  runs.merge(MT_TRY(read_row<Runs>(context_.kv, key)).value);  // A silent member may still run.
+  std::ignore = MT_TRY(context_.kv.commit({{term_guard(term_)}, {{key, dump(runs)}}}));
+  recorded_runs_[key] = std::move(runs);
   return {};
+}
+
+// Every node is up and has had its markers compared with the catalog, and at most one may have lost some.
+bool Controller::all_but_one_sealed(const LiveNodes& live) {
+  const NodeSet nodes = context_.view.get()->nodes();
+  return census_.with([&](const Mirror& mirror) {
+    const auto compared = [&](NodeId node) {
+      return live.contains(node) && mirror.node(node).survey_stamp == live.at(node).loss_stamp;
+    };
+    return std::ranges::all_of(nodes, compared) &&
+           std::ranges::count_if(nodes, [&](NodeId node) { return !live.at(node).sealed; }) <= 1;
+  });
+}
+
+// A catalog that agrees with the sealed nodes mentions all that is live, and still does while it runs on.
+// What else an unsealed node holds is then dead, so that node need not hold up the sweeps.
+Result<> Controller::renew_seals(const LiveNodes& live) {
+  NodeSet unsealed;
+  for (const auto& [node, vitals] : live) {
+    if (!vitals.sealed) unsealed.insert(node);
+  }
+  const bool agrees = all_but_one_sealed(live);
+  if (unsealed.empty() && (!agrees || recorded(key::kSealedRuns, live))) return {};
+  const std::uint64_t epoch = context_.kv.epoch();
+  if (!agrees && !go_on(context_, MT_TRY(read_row<Runs>(context_.kv, key::kSealedRuns)).value, kSilence))
+    return {};
+  if (MT_TRY(vouch({})).epoch != epoch) return {};
+  // A node may have restarted without its notes between the heartbeat and the comparison.
+  if (agrees && !all_but_one_sealed(context_.probe<Vitals>(context_.view.get()->nodes(), "node.ping")))
+    return {};
+  (void)context_.ask(unsealed, "marker.seal", Json::object(), kSilence);
+  return record_runs(key::kSealedRuns, live);
 }
 
 // Looks both ways, once for each loss stamp: for markers that the catalog lacks, and that the node does.

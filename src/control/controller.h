@@ -45,7 +45,10 @@ class Controller {
   Result<> compare_markers(const LiveNodes& live);
   void prove();
   void note_proof(std::uint64_t epoch);
-  Result<> record_runs(const LiveNodes& live);
+  [[nodiscard]] bool recorded(const char* key, const LiveNodes& live);
+  Result<> record_runs(const char* key, const LiveNodes& live);
+  Result<> renew_seals(const LiveNodes& live);
+  bool all_but_one_sealed(const LiveNodes& live);
   Duration work(JobQueue::Crew crew);
 
   const Context& context_;
@@ -60,9 +63,9 @@ class Controller {
   Jobs jobs_;
   Sweeper sweeper_;  // The inspector's own.
   JobQueue queue_;
-  Time last_company_;         // The heartbeat's own.
-  Runs recorded_runs_;        // The inspector's own.
-  std::string last_refusal_;  // The inspector's own.
+  Time last_company_;                          // The heartbeat's own.
+  std::map<std::string, Runs> recorded_runs_;  // By key. The inspector's own.
+  std::string last_refusal_;                   // The inspector's own.
   std::list<Loop> workers_;
   std::list<Loop> loops_;  // Last, so that they end first.
 };

@@ -29,8 +29,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fence, stamp_ms, swept)
 // Serves marker.put, marker.ranks, marker.list, marker.get, marker.seal, marker.fence and marker.swept. A
 // marker is only ever replaced by a newer one. Thread-safe.
 //
-// The seal is a note that is written when the node holds no data that the catalog does not mention. A node
-// without it may have lost its notes and kept its segments.
+// The seal is a note that is written when the node holds no data that the catalog does not mention, or the
+// catalog is known to mention all that is live. A node without it may have lost its notes and kept its
+// segments.
 class MarkerShelf {
  public:
   MarkerShelf(wire::Router& router, store::Store& store, const SharedView& view);

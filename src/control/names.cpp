@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kMetaTime = 1s;       // For a new cluster to get its catalog.
 constexpr Duration kSyncTime = 5s;       // For keepers to sync a marker.
 constexpr Duration kSpareDelay = 250ms;  // Before another node is asked to stand in for a slow keeper.
-constexpr std::size_t kMaxCandidates = 16;
 
 std::unexpected<Error> behind_error() {
   return fail(Code::unavailable,
@@ -48,11 +47,20 @@ struct Synced {
   bool swept = false;         // And its version may have been freed.
 };
 
+// A third copy outlasts one silent node together with one that has lost its disks. Two must do where one
+// node's failure leaves no more.
+std::size_t least_copies(const View& view) {
+  const auto serves = [](const auto& member) { return member.second.serves(); };
+  return std::cmp_greater(std::ranges::count_if(view.members, serves), kKeepers) ? kKeepers : 2;
+}
+
 // Sends the marker to the first nodes in the name's order, and to spares if those fail.
 Synced sync_marker(const Context& context, const ScanEntry& entry) {
   const auto view = context.view.get();
   const NodeSet down = context.view.verdict().down;
-  auto order = view->keepers(entry.marker.name, kMaxCandidates, down);
+  auto order = view->keepers(entry.marker.name, kAllWitnesses, down);
+  const auto witnesses = view->witnesses(entry.marker.name, kAllWitnesses);
+  std::erase_if(order, [&](NodeId node) { return std::ranges::count(witnesses, node) == 0; });
   const bool scarce = order.size() < kKeepers;
   for (const NodeId node : view->keepers(entry.marker.name, scarce ? kAskedWitnesses : kKeepers)) {
     if (down.contains(node)) order.push_back(node);  // It may be back, or cut off from the controller alone.
@@ -81,10 +89,9 @@ Synced sync_marker(const Context& context, const ScanEntry& entry) {
   Rank newest;
   std::int64_t fence_ms = 0;
   bool swept = false;
-  // A third copy outlasts one silent node together with one that has lost its disks.
   const auto enough = [&] {
     return synced.size() >= kKeepers ||
-           (synced.size() == 2 && chosen.size() == order.size() && calls.in_flight() == 1);
+           (synced.size() == least_copies(*view) && chosen.size() == order.size() && calls.in_flight() == 1);
   };
   for (bool overdue = false; calls.in_flight() > 0 && !(overdue && enough());) {
     const auto answer = calls.next(context.runtime.now() + kSpareDelay);
@@ -152,8 +159,9 @@ Result<bool> mark(const Context& context, ScanRow& row) {
     std::ignore = MT_TRY(Change().put(next).attempt(context.kv));
     return false;
   }
-  if (keepers.size() < 2) {
-    return fail(Code::unavailable, "cannot sync the marker of {} on two nodes", dump(row.value.marker.name));
+  if (const std::size_t least = least_copies(*context.view.get()); keepers.size() < least) {
+    return fail(Code::unavailable, "cannot sync the marker of {} on {} nodes", dump(row.value.marker.name),
+                least);
   }
   next.value.keepers = keepers;
   next.value.marked = true;

@@ -130,6 +130,7 @@ inline constexpr const char* kMeta = "meta";
 inline constexpr const char* kController = "controller";
 inline constexpr const char* kPulse = "pulse";
 inline constexpr const char* kRuns = "runs";
+inline constexpr const char* kSealedRuns = "sealed-runs";
 inline constexpr const char* kScans = "scan/";
 inline constexpr const char* kPending = "pending/";
 inline constexpr const char* kGarbage = "garbage/";

@@ -65,6 +65,11 @@ Result<std::size_t> sweep_unmarked(const Context& context, Sweep sweep) {
   for (const auto& [id, holders] : unmarked) {
     MT_TRY(Change().require(meta).put(key::garbage(id), Garbage{id, "", 0, holders}).commit(context.kv));
   }
+  NodeSet unsealed;  // All that they hold is now accounted for.
+  for (const auto& [node, versions] : held) {
+    if (!versions.sealed) unsealed.insert(node);
+  }
+  (void)context.ask(unsealed, "marker.seal", Json::object(), kCallTime);
   return unmarked.size();
 }
 

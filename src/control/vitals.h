@@ -13,8 +13,9 @@ struct Vitals {
   bool readable = false;          // It has a disk that works.
   bool writable = false;          // It has one with room.
   std::uint64_t catalog_run = 0;  // See AgentOptions.
+  bool sealed = false;            // See MarkerShelf.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Vitals, loss_stamp, view_digest, readable, writable,
-                                                catalog_run)
+                                                catalog_run, sealed)
 
 }  // namespace microtome::control

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/continuity.h"
 #include "control/marker_shelf.h"
 
 namespace microtome::control {
@@ -11,13 +12,16 @@ namespace {
 
 constexpr Duration kAskTime = 1s;          // For keepers to tell their ranks.
 constexpr Duration kStragglerTime = 30ms;  // For the last keeper, once the others have answered.
-constexpr Duration kVouchAfter = 250ms;    // Of the keepers' silence, before the controller is asked too.
+constexpr Duration kVouchAfter = 250ms;    // Of the keepers' silence, before assurance is sought too.
 constexpr Duration kVouchTime = 500ms;
+constexpr Duration kRunsTime = 200ms;
+constexpr Duration kVerdictLife = 3s;
 
-// Fills in the inquiry's keepers and spare, and returns them with the rest of the name's first `depth`.
+// Fills in the inquiry's keepers to the name's first `depth`, and returns them with any that stand in just
+// now.
 NodeSet nodes_to_ask(const View& view, const NodeSet& down, std::size_t depth, Inquiry& inquiry) {
   const auto order = view.witnesses(inquiry.name, depth);
-  NodeSet nodes(order.begin(), order.end());
+  NodeSet nodes;
   if (!down.empty()) {
     for (const NodeId node : view.keepers(inquiry.name, kKeepers, down)) nodes.insert(node);
   }
@@ -25,8 +29,7 @@ NodeSet nodes_to_ask(const View& view, const NodeSet& down, std::size_t depth, I
     const auto member = view.members.find(node);
     return member != view.members.end() && !member->second.witnesses();
   });
-  for (std::size_t k = 0; k < std::min(kKeepers, order.size()); ++k) inquiry.keepers.insert(order[k]);
-  if (order.size() > kKeepers) inquiry.spare = order[kKeepers];
+  inquiry.keepers.insert(order.begin(), order.end());
   nodes.insert(inquiry.keepers.begin(), inquiry.keepers.end());
   return nodes;
 }
@@ -36,13 +39,23 @@ void take(const std::map<std::string, Rank>& ranks, Inquiry& inquiry) {
     inquiry.newest = std::max(inquiry.newest, found->second);
 }
 
-// Asks the controller about the names that are still in doubt. Returns whether it gave its word.
-bool ask_controller(const Context& context, std::span<Inquiry> inquiries) {
+// What the controller would say of one name, without it.
+std::optional<Assurance> assure_alone(const Context& context, const std::string& name) {
+  const auto runs = read_row<Runs>(context.kv, key::kRuns);
+  if (!runs || !runs->exists()) return std::nullopt;
+  const auto row = read_row<ScanEntry>(context.kv, key::scan(name));
+  if (!row || !go_on(context, runs->value, kRunsTime)) return std::nullopt;
+  return Assurance{context.kv.epoch(), {{name, row->value.marker.rank()}}};
+}
+
+// Seeks assurance about the names that are still in doubt. Returns whether it got it.
+bool assure(const Context& context, std::span<Inquiry> inquiries) {
   std::vector<std::string> in_doubt;
   for (const Inquiry& inquiry : inquiries) {
     if (!inquiry.conclusive()) in_doubt.push_back(inquiry.name);
   }
-  const auto assurance = in_doubt.empty() ? std::nullopt : seek_assurance(context, in_doubt);
+  auto assurance = in_doubt.size() == 1 ? assure_alone(context, in_doubt.front()) : std::nullopt;
+  if (!assurance && !in_doubt.empty()) assurance = seek_assurance(context, in_doubt);
   if (!assurance) return false;
   for (Inquiry& inquiry : inquiries) {
     take(assurance->ranks, inquiry);
@@ -54,8 +67,15 @@ bool ask_controller(const Context& context, std::span<Inquiry> inquiries) {
 // A hint never uses the controller, and so never the catalog.
 enum class Purpose : std::uint8_t { hint, proof };
 
+std::size_t depth_of_proof(const Context& context) {
+  const auto heard = context.view.last_heard();
+  const bool trusted = heard && context.runtime.now() - *heard < kVerdictLife &&
+                       context.view.verdict().proven_epoch == context.kv.epoch();
+  return trusted ? kAskedWitnesses : kAllWitnesses;
+}
+
 void ask_keepers(const Context& context, std::span<Inquiry> inquiries, Purpose purpose) {
-  const std::size_t depth = purpose == Purpose::proof ? kAskedWitnesses : kKeepers;
+  const std::size_t depth = purpose == Purpose::proof ? depth_of_proof(context) : kKeepers;
   const auto view = context.view.get();
   const NodeSet down = context.view.verdict().down;
   std::map<NodeId, std::vector<Inquiry*>> asked;
@@ -77,7 +97,7 @@ void ask_keepers(const Context& context, std::span<Inquiry> inquiries, Purpose p
   while (true) {
     const auto answer = calls.next(std::min(until, vouch_at));
     if (!answer) {
-      if (std::exchange(vouch_at, Time::max()) >= until || ask_controller(context, inquiries)) break;
+      if (std::exchange(vouch_at, Time::max()) >= until || assure(context, inquiries)) break;
       continue;
     }
     expected.erase(answer->peer.id);
@@ -102,7 +122,6 @@ void ask_keepers(const Context& context, std::span<Inquiry> inquiries, Purpose p
 NodeSet Inquiry::silent() const {
   NodeSet nodes;
   std::ranges::set_difference(keepers, answered, std::inserter(nodes, nodes.end()));
-  if (!nodes.empty() && spare && !answered.contains(*spare)) nodes.insert(*spare);
   return nodes;
 }
 
@@ -118,7 +137,7 @@ void inquire(const Context& context, std::span<Inquiry> inquiries) {
   ask_keepers(context, inquiries, Purpose::proof);
   // The nodes that it has just learnt of may be keepers.
   if (context.view.get()->members.size() > known) ask_keepers(context, inquiries, Purpose::proof);
-  ask_controller(context, inquiries);
+  assure(context, inquiries);
 }
 
 std::vector<Rank> hint_ranks(const Context& context, const std::vector<std::string>& names) {

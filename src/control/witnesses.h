@@ -19,20 +19,20 @@ std::optional<Assurance> seek_assurance(const Context& context, const std::vecto
 
 struct Inquiry {
   std::string name;
-  NodeSet keepers;              // Give those that the catalog names. Today's are added.
-  std::optional<NodeId> spare;  // The next in line, which takes the marker when a keeper cannot.
+  NodeSet
+      keepers;  // Give those that the catalog names. Today's are added, and the nodes that stand in for them.
   NodeSet asked;
   NodeSet answered;
   Rank newest{};
   bool vouched = false;
 
-  // The keepers that did not answer, and the spare too if one did not.
+  // Those of `keepers` that did not answer.
   [[nodiscard]] NodeSet silent() const;
   // No acknowledged marker is newer than `newest`, even if one of the nodes has lost its own.
   [[nodiscard]] bool conclusive() const { return vouched || silent().size() <= 1; }
 };
 
-// Asks the keepers, and then the controller about the names that they leave in doubt.
+// Asks the keepers, and then seeks assurance about the names that they leave in doubt.
 void inquire(const Context& context, std::span<Inquiry> inquiries);
 
 // The newest markers that the names' keepers hold. It does not use the catalog.

@@ -17,11 +17,11 @@ BATCH = 25
 # What the bug is, its file under src/control, the text to find, and what to put there.
 BUGS = [
     ("show a version before it is marked", "names.cpp", "row.value.marked ||", "true ||"),
-    ("accept a marker on one node", "names.cpp", "keepers.size() < 2", "keepers.empty()"),
+    ("accept a marker on one node", "names.cpp", "keepers.size() < least", "keepers.empty()"),
     ("never ask the keepers", "names.cpp", "row.value.marker.rank() < inquiry.newest", "false"),
     ("trust the catalog when keepers are silent", "names.cpp", "!inquiry.conclusive()", "false"),
     ("vouch across an epoch", "mirror.cpp", "  proven = false;", ""),
-    ("trust runs that have ended", "controller.cpp", "count(then->value, run) > 0", "count(now, run) > 0"),
+    ("trust runs that have ended", "continuity.cpp", "== runs.at(answer->peer.id)", "!= 0"),
     ("list without asking", "scan_service.cpp", "!assurance || assurance->epoch != epoch", "false"),
     ("believe an old catalog's lost nodes", "schema.h", "other.returns > returns", "false"),
     ("take a marker from before a sweep", "marker_shelf.cpp", "first && news", "!first && first && news"),

@@ -109,6 +109,45 @@ TEST(RollBack, OneKeeperDownAndOneWithOldDisksAreOutvoted) {
   });
 }
 
+TEST(RollBack, ANameStaysClosedWhileTheStandInsThatTookItsMarkerAreAway) {
+  for (const std::size_t keepers_away : {3, 6}) {
+    play(16, [&](Stage& stage) {
+      stage.start_all();
+      const std::string name = name_away_from_controller(stage);
+      const auto order = order_of(stage, name);
+      stage.ingest(name);
+      const Catalog backup = stage.world.catalog;
+      for (std::size_t k = 0; k < keepers_away; ++k) stage.world.kill(order[k]);
+      stage.clock.sleep(12s);
+      const auto newest = stage.ingest(name);
+      const NodeSet stand_ins = stage.world.entry(name).value().keepers;
+      for (NodeId node = 0; node < 16; ++node) stage.world.kill(node);
+      stage.world.replace_catalog(backup);
+      for (NodeId node = 0; node < 16; ++node) {
+        if (!stand_ins.contains(node)) stage.world.start(node);
+      }
+      expect_closed(stage, name);
+      stage.start_all();
+      stage.clock.sleep(10s);
+      EXPECT_EQ(stage.directory().open(name).value().nonce, newest.nonce);
+    });
+  }
+}
+
+TEST(RollBack, AMarkerWaitsForAThirdNodeWhileTwoOfFourAreAway) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    const Json ingest = ask(stage, 0, "ingest.begin", {{"name", "a"}, {"replace", true}}).at("ingest");
+    EXPECT_TRUE(stage.world.upload(ingest, small_scan()));
+    for (const NodeId node : {2, 3}) stage.world.kill(node);
+    const Json commit{{"ingest", ingest}, {"info", small_scan()}};
+    EXPECT_TRUE(ask(stage, 0, "ingest.commit", commit).contains("catalog_unavailable"));
+    stage.world.start(2);
+    EXPECT_TRUE(ask(stage, 0, "ingest.commit", commit).contains("record"));
+    EXPECT_EQ(stage.world.entry("a").value().keepers.size(), 3);
+  });
+}
+
 TEST(RollBack, ADrainingNodeKeepsTheThirdMarkerIfNoOtherCan) {
   play(4, [](Stage& stage) {
     stage.start_all();
@@ -294,6 +333,17 @@ TEST(SoundCatalog, IsStillKnownToBeSoundWhenTheControllerDiesWithOthers) {
   });
 }
 
+TEST(SoundCatalog, OpensEveryNameBeforeTheNextElectionWhenTheControllerDiesWithOthers) {
+  play(6, [](Stage& stage) {
+    stage.start_all();
+    for (int scan = 0; scan < 20; ++scan) stage.ingest(std::to_string(scan));
+    for (const NodeId node : {controller(stage), 3U, 4U}) stage.world.kill(node);
+    const Time start = stage.clock.now();
+    for (int scan = 0; scan < 20; ++scan) EXPECT_TRUE(stage.directory().open(std::to_string(scan)));
+    EXPECT_LT(stage.clock.now() - start, 2s);
+  });
+}
+
 TEST(SoundCatalog, AcknowledgesNothingThatOnlyOneNodeHasMarked) {
   play(4, [](Stage& stage) {
     stage.start_all();
@@ -349,6 +399,18 @@ TEST(SoundCatalog, ForgettingTheSilentNodesOpensTheirNames) {
       EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", node}, {"duty", "forgotten"}}));
     stage.clock.sleep(3s);
     EXPECT_EQ(stage.ingest("a").info.version, 2);
+  });
+}
+
+TEST(RollBack, AForcedRebuildOpensEveryName) {
+  play(6, [](Stage& stage) {
+    stage.start_all();
+    for (int scan = 0; scan < 20; ++scan) stage.ingest(std::to_string(scan));
+    for (const NodeId node : {4, 5}) stage.world.kill(node);
+    stage.world.replace_catalog({});
+    stage.clock.sleep(10s);
+    EXPECT_TRUE(stage.directory().call("cluster.rebuild", {{"force", true}}));
+    for (int scan = 0; scan < 20; ++scan) EXPECT_TRUE(stage.directory().open(std::to_string(scan)));
   });
 }
 
@@ -442,6 +504,64 @@ TEST(DeadVersions, AreFreedFromANodeWithOldDisks) {
     stage.world.start(3);
     stage.clock.sleep(100s);
     EXPECT_EQ(stage.oracle.orphans(), 0);
+  });
+}
+
+// As 0.1.0 left them: with their markers, and no seal.
+Disks unsealed(Disks disks) {
+  disks.notes.erase("seal");
+  return disks;
+}
+
+TEST(DeadVersions, AreFreedFromNodesThatGoBackToUnsealedDisksOneAfterAnother) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    const auto old =
+        std::array{unsealed(stage.world.machines[3].disks), unsealed(stage.world.machines[4].disks)};
+    stage.ingest("a");
+    stage.clock.sleep(70s);
+    for (const NodeId node : {3, 4}) {
+      stage.world.replace_disks(node, old.at(node - 3));
+      stage.world.replace_catalog({});
+      stage.world.start(node);
+      stage.clock.sleep(5s);
+    }
+    stage.clock.sleep(100s);
+    EXPECT_EQ(stage.oracle.orphans(), 0);
+    EXPECT_TRUE(stage.oracle.gaps().empty());
+  });
+}
+
+TEST(DeadVersions, AreFreedFromManyUnsealedNodesOnlyIfTheCatalogRanOn) {
+  for (const bool ran_on : {true, false}) {
+    play(6, [&](Stage& stage) {
+      stage.start_all();
+      stage.ingest("a");
+      std::map<NodeId, Disks> old;
+      for (const NodeId node : {3, 4, 5}) old[node] = unsealed(stage.world.machines[node].disks);
+      EXPECT_TRUE(stage.directory().remove("a"));
+      stage.clock.sleep(70s);
+      const Catalog latest = stage.world.catalog;
+      for (const auto& [node, disks] : old) stage.world.replace_disks(node, disks);
+      if (!ran_on) stage.world.replace_catalog(latest);
+      stage.start_all();
+      stage.clock.sleep(100s);
+      EXPECT_EQ(stage.oracle.orphans(), ran_on ? 0 : 1);
+    });
+  }
+}
+
+TEST(DeadVersions, AreNotGuessedAtWhenTheMarkersWereLostAndTheCatalogWentBack) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    const Catalog backup = stage.world.catalog;
+    stage.ingest("a");
+    for (auto& [node, machine] : stage.world.machines)
+      stage.world.replace_disks(node, {machine.disks.extents});
+    stage.world.replace_catalog(backup);
+    stage.start_all();
+    EXPECT_EQ(stage.calls_during(1500s)["freed"], 0);
   });
 }
 

@@ -1,0 +1,19 @@
+#include "control/continuity.h"
+
+#include "control/vitals.h"
+
+namespace microtome::control {
+
+bool go_on(const Context& context, const Runs& runs, Duration timeout) {
+  const auto view = context.view.get();
+  auto calls = context.calls();
+  for (const auto& [node, run] : runs) calls.start(view->peer(node), "node.ping", Json::object(), timeout);
+  int unbroken = 0;
+  while (const auto answer = calls.next()) {
+    const auto vitals = Context::reply_as<Vitals>(*answer);
+    if (vitals && vitals->catalog_run == runs.at(answer->peer.id) && ++unbroken == 2) return true;
+  }
+  return false;
+}
+
+}  // namespace microtome::control

@@ -1,0 +1,12 @@
+// Shows that the catalog has run without a break since a set of Runs was written in it.
+#pragma once
+
+#include "control/context.h"
+
+namespace microtome::control {
+
+// Whether two of these runs still go on. Then nothing that was read from the catalog between the reading of
+// `runs` and this call came from a copy.
+bool go_on(const Context& context, const Runs& runs, Duration timeout);
+
+}  // namespace microtome::control
