@@ -211,7 +211,7 @@ class AnyNodeDirectory final : public Directory {
 
   // Asks one more node at each failure, and after each short silence. The first real answer wins.
   Result<wire::Calls::Answer> hedge(const std::string& method, const Json& fields) {
-    const Time deadline = runtime_.now() + patience_;
+    Time deadline = runtime_.now() + patience_;
     std::deque<std::string> untried = in_order();
     Attempts attempts(rpc_, runtime_);
     std::optional<Error> excuse;
@@ -223,7 +223,11 @@ class AnyNodeDirectory final : public Directory {
         untried.pop_front();
       }
       auto answer = attempts.await(deadline);
-      if (!answer) continue;
+      if (!answer) {
+        // Silence means nothing while this process is too starved to listen.
+        if (const Duration deaf = rpc_.catch_up(); deaf > kHedgeDelay / 2) deadline += deaf;
+        continue;
+      }
       if (!answer->fields && another_node_may_help(answer->fields.error())) {
         failure = answer->fields.error().message;
       } else if (auto error = answer->fields ? excuse_in(*answer->fields) : std::nullopt) {
