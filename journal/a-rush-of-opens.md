@@ -69,3 +69,6 @@ A first start of 1,000 local nodes with TLS had not finished after 170 s, where 
 handshakes between nodes. A node that heard from no catalog member in 500 ms asked eight others, drawn anew each time, and since the
 release a node that has reached no one retries sooner. So it began handshakes faster than it ended them. It now keeps the same
 eight for 20 s, and two starts took 21 and 14 s. Without TLS a start takes 4 s.
+
+With two members frozen and 96 or 320 spinning processes on 32 cores, twenty `info` commands took at most 2.13 and 2.01 s before, and 1.72 and 1.86 s
+after. Leaving out the time that the client's own thread waits for a core, which a rush needs, gave 1.74 and 1.85 s.
