@@ -10,6 +10,8 @@
 namespace microtome {
 namespace {
 
+constexpr int kMappedBytes = kMiB;
+constexpr int kSlackBytes = 2 * kMiB;  // With half of this, an ingest faults its batches in again and again.
 constexpr int kRestPerWork = 500;  // Tidying holds each arena's lock in turn.
 
 Duration thread_cpu() {
@@ -22,6 +24,11 @@ Duration thread_cpu() {
 
 void limit_arenas(unsigned busy_threads) {
   ::mallopt(M_ARENA_MAX, static_cast<int>(std::max(2U, busy_threads)));
+}
+
+void limit_arena_slack() {
+  ::mallopt(M_MMAP_THRESHOLD, kMappedBytes);
+  ::mallopt(M_TRIM_THRESHOLD, kSlackBytes);
 }
 
 Duration tidy_heap() {

@@ -9,6 +9,10 @@ namespace microtome {
 // eight for each core.
 void limit_arenas(unsigned busy_threads);
 
+// By default, freeing one large block raises for good the slack that every arena may keep, up to 64 MiB.
+// After this, a block of over 1 MiB is mapped afresh each time.
+void limit_arena_slack();
+
 // Gives free pages back to the kernel, and sets the metric `heap_bytes`. Returns how long to wait before
 // the next call, which is longer for a heap that takes long.
 Duration tidy_heap();

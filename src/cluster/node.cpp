@@ -165,6 +165,7 @@ Result<> serve(const Path& dir, const NodeConfig& config, const Fd& lock) {
   ::pthread_sigmask(SIG_BLOCK, &stops, nullptr);
 
   limit_arenas(network_threads(config));
+  limit_arena_slack();
 
   const Path etcd = MT_TRY(find_etcd());
   MT_TRY(write_certificates(dir, config));
