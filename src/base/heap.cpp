@@ -12,7 +12,7 @@ namespace {
 
 constexpr int kMappedBytes = kMiB;
 constexpr int kSlackBytes = 2 * kMiB;  // With half of this, an ingest faults its batches in again and again.
-constexpr int kRestPerWork = 500;  // Tidying holds each arena's lock in turn.
+constexpr int kRestPerWork = 500;      // Tidying holds each arena's lock in turn.
 
 Duration thread_cpu() {
   timespec used{};

@@ -6,6 +6,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <memory>
 
+#include "base/pool.h"
 #include "gateway/budget.h"
 #include "gateway/client_pool.h"
 
@@ -36,7 +37,7 @@ struct Commons {
   Seats requests{1024};  // HTTP requests that are running or waiting for a worker.
   // Network threads never block. HTTP requests run on `workers`. Streams connect and close their clients on
   // `porters`, so that a queue of slow requests keeps no viewer out; each has one such job at a time.
-  boost::asio::thread_pool workers{64};
+  Pool workers{64};
   boost::asio::thread_pool porters{8};
 };
 

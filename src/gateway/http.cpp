@@ -1,6 +1,7 @@
 #include "gateway/http.h"
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/asio/append.hpp>
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -54,12 +55,21 @@ Reply refusal(unsigned status, std::string reason) {
   return reply;
 }
 
-awaitable<Reply> work(Request request, Commons* commons) {
+Reply work(Request request, Commons* commons) {
   try {
-    co_return answer_from_cluster(std::move(request), commons->clients, commons->budget);
+    return answer_from_cluster(std::move(request), commons->clients, commons->budget);
   } catch (const std::exception& error) {
-    co_return error_reply({Code::internal, error.what()});
+    return error_reply({Code::internal, error.what()});
   }
+}
+
+awaitable<Reply> on_a_worker(Request request, Commons* commons) {
+  const auto start = [commons](auto resume, Request asked) {
+    commons->workers.submit([commons, resume = std::move(resume), asked = std::move(asked)]() mutable {
+      asio::post(asio::append(std::move(resume), work(std::move(asked), commons)));
+    });
+  };
+  return asio::async_initiate<decltype(use_awaitable), void(Reply)>(start, use_awaitable, std::move(request));
 }
 
 awaitable<Reply> answer(const HttpRequest* message, Commons* commons) {
@@ -78,7 +88,7 @@ awaitable<Reply> answer(const HttpRequest* message, Commons* commons) {
   if (auto reply = answer_locally(*request)) co_return *std::move(reply);
   const Seats::Seat seat = commons->requests.take();
   if (!seat) co_return error_reply({Code::overloaded, "the gateway has too many requests waiting"});
-  co_return co_await asio::co_spawn(commons->workers, work(*std::move(request), commons), use_awaitable);
+  co_return co_await on_a_worker(*std::move(request), commons);
 }
 
 // A failed read or write throws, which ends the coroutine and so closes the connection.
