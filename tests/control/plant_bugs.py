@@ -63,6 +63,8 @@ def failing_story(program):
         [program, "--gtest_filter=-Simulation.*"], capture_output=True, text=True, check=False
     )
     found = re.search(r"FAILED  \] (\w+\.\w+)", output.stdout)
+    if not found and output.returncode:  # A story that has gone wrong may end the program.
+        found = re.search(r"(?s).*RUN      \] (\w+\.\w+)", output.stdout)
     return found and f"{found[1]} fails"
 
 
