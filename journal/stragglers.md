@@ -40,8 +40,9 @@ the hedge came back (89720a1), with three differences from the first:
 - It fires when no node has finished for a while (2a4d70e). "All but one in 16" missed a whole rack that lags.
 
 On 240 local nodes that lose one packet in 2,000, 19% of slices were hedged and the p99 was 36 ms, against a median of 17. We have no
-run of that without the hedge. On 240 machines 29% were hedged, and most of those took about 30 ms longer than the rest. The hedge fires
-10 to 20 ms after the last answer, because it is checked on a 10 ms tick. We left that: the p99 there is set by what it cannot cover.
+run of that without the hedge. On 240 machines 29% were hedged, and most of those took about 30 ms longer than the rest. The hedge fired
+10 to 20 ms after the last answer, because it was checked on a 10 ms tick. We left that while the p99 was set by what it cannot cover, and made
+the tick 4 ms once nodes had few partners. We did not time that change alone.
 
 | It cannot cover | Answer |
 |---|---|
