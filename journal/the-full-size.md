@@ -50,9 +50,9 @@ was loaded while the cluster was still small and cheap, and the controller sprea
 | All 400 clients connected and opened their scans, in each of six replays, and no slice failed | The rush of opens is mended |
 | No storage machine gated the viewers, even at 89% busy | [Sparing a weak node](sparing-a-weak-node.md) holds, though no node was as weak as in the first run |
 | A client machine holds two viewers and not three. The probe's median was 162 MB/s, where 24 machines had given 577 to 608 | The tunnels slow down as peers multiply |
-| The bare probe's median round is 51 ms, and our median slice 47 | The median is the network's. Nothing in a node or the merge can lower it there |
+| The bare probe, flat out, carries only 30% more than the viewers need. Its median round is then 51 ms, and our median slice 47 | Most of the median is the network's: it was 20 ms on 24 machines |
 | 23% of slices are still hedged, and take 27 ms longer | The median storage machine loses 4% of its time to its host and the worst 19%, so among 120 some node is often paused |
-| One to four client machines of 200 fall seconds behind, different ones in each replay | Each is 0.5% of the slices, so two of them set the p99. An open loop never forgives a backlog; the browser viewer drops stale requests |
+| One to four client machines of 200 fall seconds behind, mostly the same ones | Each is 0.5% of the slices, so two of them set the p99. An open loop never forgives a backlog; the browser viewer drops stale requests |
 
 ### Wrong guesses
 
@@ -61,7 +61,7 @@ was loaded while the cluster was still small and cheap, and the controller sprea
 - We expected sides to make a slice cheaper on the nodes. It cost 50 ms, against 37 to 39 in the first run. That run delivered fewer slices, with
   a third as many disk reads, on other hosts, so we cannot tell which of those it is. Slices with a quarter of the pixels cost 42 ms, so most of it
   is not cutting.
-- We took the first run's stalls for lost packets. Under 1 packet in 5,000 was resent on nine machines in ten. Stolen time fits better.
+- We took the first run's stalls for lost packets. At most about 1 packet in 3,000 was resent on nine machines in ten. Stolen time fits better.
 - We allowed 60 s for a re-ingest that had taken 31 s. Beside 400 viewers and other arrivals it took 71, and its commit missed the trace.
 - A rehearsal on three machines was meant only to try the scripts. It found slices failing as `overloaded`, because a node counted extents that it had
   already cut against the client's limit.
