@@ -79,7 +79,8 @@ def test_clusters_start_at_once(start_cluster):
 def test_a_node_ends_when_its_folder_is_removed(start_cluster):
     cluster = start_cluster()
     pid = cluster.pid(3)
-    shutil.rmtree(cluster.node_dir(3))
+    # In place, the removal would race with the node, which labels an emptied disk again.
+    shutil.rmtree(Path(cluster.node_dir(3)).rename(Path(cluster.dir) / "removed"))
     cluster.up()
     assert cluster.pid(3) not in (None, pid)
     status = Path(f"/proc/{pid}/status")
