@@ -111,6 +111,7 @@ def main() -> None:
         timed("clearing up after SIGKILL", "down", "--dir", str(options.dir))
         timed("restart", *up)
         timed("open", "info", "scan")
+        timed("list", "ls")
     finally:
         timed("stop", "down", "--dir", str(options.dir))
         shutil.rmtree(options.dir)
