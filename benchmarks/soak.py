@@ -3,17 +3,20 @@
 python3 benchmarks/soak.py build/bin/microtome DIR --minutes 30 >samples.jsonl
 
 Nodes 0 and 3 and the gateway are never restarted, so their figures can only fall if they free what they took.
-Node 0 runs a catalog member. The summary on standard error gives medians for each sixth of the run.
+Node 0 runs a catalog member. The summary on standard error gives each figure before the load, its median in
+each sixth of the run, and its value at rest afterwards.
 """
 
 import argparse
 import collections
 import concurrent.futures
 import json
+import math
 import os
 import random
 import shutil
 import signal
+import ssl
 import statistics
 import subprocess
 import sys
@@ -31,6 +34,7 @@ NODES = 6
 MORTAL = (1, 2, 4, 5)
 SCANS = ("a", "b", "c")
 VIEWERS = 4
+WAITING = ("garbage_versions", "pending_ingests", "moving_scans")
 
 
 def allocated_mb(folder: Path, pattern: str) -> float:
@@ -56,14 +60,16 @@ class Soak:
         self.program, self.dir = program, folder
         self.counts: collections.Counter[str] = collections.Counter()
         self.samples: list[dict[str, float]] = []
+        self.before: dict[str, float] = {}
+        self.after: dict[str, float] = {}
         self.began = time.monotonic()
 
     def start(self) -> None:
         self.up()
         for name in SCANS:
             self.ingest(name, 0)
-        self.first_mb = self.disks_mb()
         self.url = urllib.parse.urlsplit(self.run("status")["gateway"])
+        self.before = self.figures()
 
     def run(self, *words: object, timeout_s: float = 120) -> Any:
         command = [self.program, "--cluster", str(self.dir), "--json", *map(str, words)]
@@ -91,6 +97,16 @@ class Soak:
         lines = self.get(f"http://{host}:{int(port) + 3}/metrics").decode().splitlines()
         values = [line.split()[1] for line in lines if line.startswith("microtome_heap_bytes")]
         return sum(map(float, values)) / 2**20
+
+    def catalog_keys(self, address: str) -> int:
+        """Asks node 0's own member. Its database's file only shows the most that it ever held."""
+        folder, (host, port) = self.dir / "node-0", address.split(":")
+        tls = ssl.create_default_context(cafile=folder / "ca.pem")
+        tls.load_cert_chain(folder / "cert.pem", folder / "key.pem")
+        every_key = {"key": "AA==", "range_end": "AA==", "count_only": True, "serializable": True}
+        url = f"https://{host}:{int(port) + 1}/v3/kv/range"
+        with urllib.request.urlopen(url, json.dumps(every_key).encode(), timeout=60, context=tls) as answer:
+            return int(json.load(answer)["count"])
 
     def view(self, dice: random.Random) -> None:
         normal = ",".join(f"{dice.uniform(0.1, 1):.3f}" for _ in range(3))
@@ -131,7 +147,7 @@ class Soak:
             shutil.rmtree(self.dir / f"node-{node}")
         self.up()
 
-    def sample(self, _: random.Random) -> None:
+    def figures(self) -> dict[str, float]:
         status = self.run("status")
         sample = {"s": time.monotonic() - self.began}
         for node in status["nodes"]:
@@ -149,12 +165,16 @@ class Soak:
         locks = Path("/proc/locks").read_text().splitlines()
         inode = f":{(self.dir / 'gateway.lock').stat().st_ino} "
         sample |= process_figures("gateway", next(int(line.split()[4]) for line in locks if inode in line))
+        sample["all disks MB"] = allocated_mb(self.dir, "node-*/disk-*/**/*")
+        sample["catalog keys"] = self.catalog_keys(status["nodes"][0]["address"])
         sample["catalog database MB"] = allocated_mb(self.dir, "node-0/**/snap/db")
         sample["catalog log MB"] = allocated_mb(self.dir, "node-0/**/wal/*")
         sample["node 0 log MB"] = allocated_mb(self.dir, "node-0/*.log*")
-        sample |= {key: status[key] for key in ("garbage_versions", "pending_ingests")}
-        self.samples.append(sample)
-        print(json.dumps(sample), flush=True)
+        return sample | {key: status[key] for key in WAITING}
+
+    def sample(self, _: random.Random) -> None:
+        self.samples.append(self.figures())
+        print(json.dumps(self.samples[-1]), flush=True)
 
     def settle(self) -> None:
         """Without load, the disks must come back to what they held at the start: the same three scans."""
@@ -162,20 +182,17 @@ class Soak:
         deadline = time.monotonic() + 180
         while time.monotonic() < deadline:
             status = self.run("status")
-            waiting = {key: status[key] for key in ("garbage_versions", "pending_ingests", "moving_scans")}
-            if not any(waiting.values()):
+            if not any(status[key] for key in WAITING):
                 break
             time.sleep(1)
-        print(f"At rest: {self.disks_mb():.1f} MB, from {self.first_mb:.1f}; {waiting}", file=sys.stderr)
-
-    def disks_mb(self) -> float:
-        return allocated_mb(self.dir, "node-*/disk-*/**/*")
+        self.after = self.figures()
 
     def summarise(self) -> None:
         size = max(1, len(self.samples) // 6)
         parts = [self.samples[at : at + size] for at in range(0, 6 * size, size)]
+        parts = [[self.before], *parts, [self.after]]
         for key in sorted({key for sample in self.samples for key in sample}):
-            medians = (statistics.median([s[key] for s in part if key in s] or [0]) for part in parts)
+            medians = (statistics.median([s[key] for s in part if key in s] or [math.nan]) for part in parts)
             print(f"{key:24}", *(f"{median:8.1f}" for median in medians), file=sys.stderr)
         print(dict(sorted(self.counts.items())), file=sys.stderr)
 
