@@ -46,7 +46,7 @@ class NodeAgent final : public Agent {
     mended_stamp_ = vitals().loss_stamp;
     serve_relay(router, context_);
     serve_scans(router, relayed_);
-    serve_ingests(router, context_);
+    serve_ingests(router, relayed_);
     serve_admin(router, context_, election_);
     using wire::Lane;
     using wire::Role;

@@ -3,7 +3,6 @@
 
 #include "catalog/sides.h"
 #include "client/directory.h"
-#include "control/ingest_rumours.h"
 #include "control/names.h"
 #include "control/scan_service.h"
 #include "control/vitals.h"
@@ -97,7 +96,6 @@ Result<Json> begin(const Context& context, const wire::Principal& who, const Jso
   const Row<Pending> pending{key::pending(catalog::version_id(name, ingest.nonce)),
                              {name, ingest.nonce, replace, nodes_of(ingest.layout)}};
   MT_TRY(Change().put(pending).commit(context.kv));
-  spread_rumour(context, pending.value);
   return Json{{"ingest", ingest}};
 }
 
@@ -110,16 +108,10 @@ Result<Row<Pending>> read_pending(const Context& context, const wire::Principal&
 // The controller watches the row's revision. Every node of an ingest asks this too, only to learn whether it
 // is still pending, so a node's call writes nothing.
 Result<Json> renew(const Context& context, const wire::Principal& who, const Json& in) {
-  const bool only_asks = who.role == wire::Role::node;
-  const Json& ingest = in.at("ingest");
-  if (only_asks && is_rumoured(context, ingest.at("name"), ingest.at("nonce"))) return Json::object();
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     const auto pending = MT_TRY(read_pending(context, who, in));
-    if (!pending.exists()) return abandoned(ingest.at("name"));
-    if (only_asks) break;
-    if (!MT_TRY(Change().put(pending).attempt(context.kv))) continue;
-    spread_rumour(context, pending.value);
-    break;
+    if (!pending.exists()) return abandoned(in.at("ingest").at("name"));
+    if (who.role == wire::Role::node || MT_TRY(Change().put(pending).attempt(context.kv))) break;
   }
   return Json::object();
 }
@@ -223,7 +215,6 @@ void serve_ingests(wire::Router& router, const Context& context) {
   const auto add = [&](const char* name, auto method) {
     serve(router, name, wire::Role::ingest, wire::Lane::control, std::bind_front(method, std::cref(context)));
   };
-  serve_rumours(router, context);
   add("ingest.begin", begin);
   add("ingest.renew", renew);
   add("ingest.commit", commit);

@@ -208,18 +208,22 @@ TEST(Ingest, OneThatWakesLateCannotCommitAndLeavesNoData) {
   });
 }
 
-TEST(Ingest, ItsNodesLearnThatItIsPendingWithoutTheCatalog) {
-  play(6, [](Stage& stage) {
+TEST(Ingest, ItsNodesCheckThatItIsPendingThroughTheMembersNodes) {
+  play(8, [](Stage& stage) {
     stage.start_all();
-    const Client node(stage.world, {"node", wire::Role::node});
+    const Client caller(stage.world, {"node", wire::Role::node});
     const auto pending = stage.directory().begin_ingest("a", false).value();
-    stage.world.counts.clear();
-    for (int check = 0; check < 50; ++check) EXPECT_TRUE(node.directory->renew_ingest(pending));
-    EXPECT_EQ(stage.world.counts["kv.read"], 0);
-    stage.clock.sleep(5s);
-    EXPECT_TRUE(node.directory->renew_ingest(pending));
+    const auto check = [&](NodeId node) {
+      return caller.rpc->call({node, std::to_string(node)}, "ingest.renew", {{{"ingest", pending}}}, 1s);
+    };
+    const std::string row = control::key::pending(catalog::version_id("a", pending.nonce));
+    const auto revision = stage.world.catalog.entries.at(row).modified;
+    stage.world.weather.without_quorum = {3, 4, 5, 6, 7};  // They cannot call the catalog themselves.
+    for (NodeId node = 0; node < 8; ++node) EXPECT_TRUE(check(node));
+    EXPECT_EQ(stage.world.catalog.entries.at(row).modified, revision);
+    stage.world.weather.without_quorum.clear();
     EXPECT_TRUE(stage.directory().abandon_ingest(pending));
-    EXPECT_EQ(code_of(node.directory->renew_ingest(pending)), Code::conflict);
+    for (NodeId node = 0; node < 8; ++node) EXPECT_EQ(code_of(check(node)), Code::conflict);
   });
 }
 
