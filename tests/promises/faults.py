@@ -29,6 +29,7 @@ class Faults:
         kinds += [self.lose_catalog, self.roll_back_catalog, self.stall_clients, self.stutter]
         kinds += [self.cut_off_one, self.cut_off_two, self.deafen_one, self.rebuild]
         kinds += [self.roll_back_catalog_and_a_node, self.roll_back_catalog_behind_silent_nodes]
+        kinds += [self.grow, self.drain, self.kill_many, self.freeze_many]
         deck, deadline = [], time.monotonic() + seconds
         while time.monotonic() < deadline:
             deck = deck or self.rng.sample(kinds, len(kinds))
@@ -38,7 +39,7 @@ class Faults:
     @contextlib.contextmanager
     def fault(self, kind, nodes):
         """It lasts until every node is up again and every extent has two copies."""
-        entry = {"fault": kind, "nodes": nodes, "start": time.monotonic()}
+        entry = {"fault": kind, "nodes": list(nodes), "start": time.monotonic()}
         self.log.append(entry)
         yield nodes
         self.cluster.up()
@@ -57,8 +58,11 @@ class Faults:
     def last(self, seconds):
         end = time.monotonic() + seconds
         if seconds > 2:  # An open is slow only for the names whose markers the silent nodes keep.
-            with ThreadPoolExecutor(len(NAMES)) as pool:
-                list(pool.map(lambda name: self.workload.slice_command("probe", name, EVERY_EXTENT), NAMES))
+            with ThreadPoolExecutor(2 * len(NAMES)) as pool:
+                probes = [pool.submit(self.workload.slice_command, "probe", n, EVERY_EXTENT) for n in NAMES]
+                probes += [pool.submit(self.workload.export, name, "exporter") for name in NAMES]
+            for probe in probes:
+                probe.result()
         time.sleep(max(end - time.monotonic(), 0))
 
     def outage(self, kind, killed, frozen):
@@ -83,6 +87,27 @@ class Faults:
 
     def kill_and_freeze(self):
         self.outage("kill and freeze", 1, 1)
+
+    def kill_many(self):
+        """In a large cluster, two nodes seldom share an extent."""
+        self.outage("kill", self.rng.randint(2, len(self.everyone) // 2), 0)
+
+    def freeze_many(self):
+        self.outage("freeze", 0, self.rng.randint(2, len(self.everyone) // 2))
+
+    def grow(self):
+        with self.fault("grow", []):
+            self.cluster.up("--add-nodes", self.rng.randint(1, 3))
+        for node in range(len(self.everyone), self.cluster.nodes):
+            self.everyone.append(node)
+            self.old[node] = self.cluster.snapshot(node)
+
+    def drain(self):
+        with self.fault("drain", []):
+            (node,) = self.pick(1)
+            self.cluster.run("drain", node)
+            time.sleep(self.rng.choice([0, 4]))  # Before or after its copies are freed.
+            self.cluster.run("drain", node, "--undo")
 
     def wipe(self):
         with self.fault("wipe", self.pick(1)) as nodes:

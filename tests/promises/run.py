@@ -23,6 +23,7 @@ sys.path += [str(ROOT / "tests/system"), str(ROOT / "build/python")]
 import checks  # noqa: E402
 import exact  # noqa: E402
 import network  # noqa: E402
+import sides  # noqa: E402
 import stalled  # noqa: E402
 import tokens  # noqa: E402
 import upgrade  # noqa: E402
@@ -107,12 +108,20 @@ def check_all(cluster, options):
         passed += [judge(check, cluster) for check in tokens.ALL]
     if options.quiet_machine:
         passed.append(judge(stalled_clients_do_not_slow_others, staller))
+    if options.upgrade_from and options.nodes >= sides.LEAST_NODES:
+        upgrade.renew_gateway(cluster)
     workload = Workload(cluster, options.seed)
     faults = Faults(cluster, workload, staller, random.Random(options.seed))
+
+    if options.nodes >= sides.LEAST_NODES and not options.upgrade_from:
+        passed.append(judge(sides.either_side_holds_a_whole_copy, faults))
 
     def story():
         if options.upgrade_from:
             upgrade.roll(faults, options.all_at_once)
+        if options.cross_sides:
+            sides.grow_into_sides(faults)
+            sides.give_up_sides(faults)
         faults.run(options.seconds)
 
     passed.append(judge(cluster_heals_after_every_fault, faults, story))
@@ -134,7 +143,8 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=90, help="how long the faults go on")
     parser.add_argument("--quiet-machine", action="store_true", help="also judge p99 beside stalled clients")
-    parser.add_argument("--nodes", type=int, default=6, help="slices ask both holders only from 16 up")
+    parser.add_argument("--nodes", type=int, default=6, help="slices ask both holders from 16; sides need 64")
+    parser.add_argument("--cross-sides", action="store_true", help="first gain sides, and lose them")
     parser.add_argument("--tls", action="store_true", help="use TLS, and also check tokens and authorities")
     parser.add_argument("--textures", action="store_true", help="first cut every type and texture of scan")
     parser.add_argument("--upgrade-from", type=Path, metavar="PROGRAM", help="start with an older release")

@@ -38,14 +38,14 @@ def connect(cluster, node):
     return link
 
 
-def nonce_of(cluster, name):
+def record_of(cluster, name):
     with connect(cluster, 0) as link, link.makefile("rb") as stream:
         link.sendall(frame(CALL, bytes(4) + counted("scan.open") + counted(json.dumps({"name": name}))))
         while True:
             (header,) = struct.unpack("<I", stream.read(4))
             body = stream.read(header & 0xFFFFFF)
             if header >> 24 == REPLY:
-                return json.loads(body[12:])["record"]["nonce"]
+                return json.loads(body[12:])["record"]
 
 
 class Staller:
@@ -58,7 +58,7 @@ class Staller:
         self.scan = microtome.connect(cluster.dir).ingest(
             self.NAME, model.voxels(1, "float32", self.DIMS, "noise")[..., 0]
         )
-        self.nonce = nonce_of(cluster, self.NAME)
+        self.nonce = record_of(cluster, self.NAME)["nonce"]
 
     def asks(self, leaf):
         order = struct.pack("<BQ3IBI", leaf, self.nonce, *self.DIMS, 3, self.scan.info.levels)

@@ -90,8 +90,8 @@ class Workload:
         with self.record(me, "slice", name, plane=plane, fresh=True) as entry:
             self.to_file(entry, "slice", name, *(f"--{k}={text(v)}" for k, v in options.items()))
 
-    def export(self, name):
-        with self.record("cli", "export", name, fresh=True) as entry:
+    def export(self, name, me="cli"):
+        with self.record(me, "export", name, fresh=True) as entry:
             self.to_file(entry, "export", name)
         return entry
 
