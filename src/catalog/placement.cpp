@@ -144,6 +144,15 @@ std::vector<Holders> Placement::holders(VersionId version, std::span<const Exten
   return all;
 }
 
+std::array<double, 3> Placement::shares_among(std::span<const NodeId> nodes) const {
+  const auto among = [&](std::uint16_t member) {
+    return std::ranges::binary_search(nodes, layout_.members[member].node);
+  };
+  std::array<double, 3> shares{};
+  for (const Row& pair : rows_) shares.at(std::ranges::count_if(pair, among)) += 1.0 / kRows;
+  return shares;
+}
+
 std::shared_ptr<const Placement> Placement::of(const Layout& layout) {
   static std::mutex mutex;
   static std::deque<std::shared_ptr<const Placement>> recent;

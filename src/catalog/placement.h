@@ -51,6 +51,8 @@ class Placement {
   // The same for many, with their cache misses overlapped. The holder on side `first`, if any, is put first.
   [[nodiscard]] std::vector<Holders> holders(VersionId version, std::span<const ExtentId> extents,
                                              std::uint32_t first = 0) const;
+  // The shares of all extents that have no holder, one and both among `nodes`, which are in rising order.
+  [[nodiscard]] std::array<double, 3> shares_among(std::span<const NodeId> nodes) const;
   [[nodiscard]] const Layout& layout() const { return layout_; }
 
   explicit Placement(Layout layout);

@@ -21,22 +21,30 @@ struct Share {
 };
 
 // The extents with at least one holder among the absent nodes, and those with both.
-std::pair<std::uint64_t, std::uint64_t> count_absent(const catalog::Layout& layout, const Share& share,
-                                                     const std::vector<NodeId>& absent, bool exactly) {
-  if (absent.empty()) return {0, 0};
-  if (!exactly) {
-    const auto nodes = static_cast<double>(layout.members.size());
-    const auto gone = static_cast<double>(absent.size());
-    const double both = share.extents * gone * (gone - 1) / (nodes * (nodes - 1));
-    return {std::ceil((2 * share.extents * gone / nodes) - both), std::ceil(both)};
-  }
-  const auto placement = catalog::Placement::of(layout);
+using Shortfall = std::pair<std::uint64_t, std::uint64_t>;
+
+Shortfall count_absent(const catalog::Placement& placement, const Share& share,
+                       const std::vector<NodeId>& absent) {
   std::array<std::uint64_t, 3> by_absent_holders{};
   for (ExtentId extent = 0; extent < share.extents; ++extent) {
     const auto is_absent = [&](NodeId node) { return std::ranges::binary_search(absent, node); };
-    ++by_absent_holders.at(std::ranges::count_if(placement->holders(share.id, extent), is_absent));
+    ++by_absent_holders.at(std::ranges::count_if(placement.holders(share.id, extent), is_absent));
   }
   return {by_absent_holders[1] + by_absent_holders[2], by_absent_holders[2]};
+}
+
+// One for each of a layout's versions.
+std::vector<Shortfall> shortfalls(const catalog::Layout& layout, const std::vector<Share>& shares,
+                                  const std::vector<NodeId>& absent, bool exactly) {
+  std::vector<Shortfall> all(shares.size());
+  if (absent.empty()) return all;
+  const auto placement = catalog::Placement::of(layout);
+  const auto odds = placement->shares_among(absent);
+  std::ranges::transform(shares, all.begin(), [&](const Share& share) {
+    if (exactly) return count_absent(*placement, share, absent);
+    return Shortfall(std::ceil(share.extents * (odds[1] + odds[2])), std::ceil(share.extents * odds[2]));
+  });
+  return all;
 }
 
 }  // namespace
@@ -173,9 +181,10 @@ Tally Census::tally(const LiveNodes& live) {
       tally.in_use.insert(member.node);
       if (!counts(member.node)) absent.push_back(member.node);
     }
-    for (const Share& share : of_layout) {
-      const auto [short_of_one, short_of_both] =
-          count_absent(*layout, share, absent, tally.extents <= kMaxCountedExtents);
+    const auto lacks = shortfalls(*layout, of_layout, absent, tally.extents <= kMaxCountedExtents);
+    for (std::size_t k = 0; k < of_layout.size(); ++k) {
+      const Share& share = of_layout[k];
+      const auto [short_of_one, short_of_both] = lacks[k];
       const std::uint64_t under = std::min<std::uint64_t>(share.extents, short_of_one + share.missing);
       tally.under_replicated += under;
       tally.unreachable += short_of_both;

@@ -87,6 +87,17 @@ TEST(Sides, OnlyTheShareOfANodeThatGoesMovesAndItsSeatWaitsForIt) {
   EXPECT_EQ(keeping_sides(smaller, {}), layout);
 }
 
+TEST(Sides, NodesOfOneSideShareNothingAndPartnersShareMuch) {
+  const Layout layout = with_sides(racked(240, 12));
+  const auto placement = Placement::of(layout);
+  std::vector<NodeId> rack(20);
+  std::iota(rack.begin(), rack.end(), 0);
+  EXPECT_NEAR(placement->shares_among(rack)[1], 20.0 / 120, 0.01);
+  EXPECT_EQ(placement->shares_among(rack)[2], 0);
+  ASSERT_EQ(layout.members[0].seat, layout.members[20].seat);
+  EXPECT_NEAR(placement->shares_among(std::array<NodeId, 2>{0, 20})[2], 1.0 / 120 / 16, 0.0002);
+}
+
 // Stored data was placed by these tables.
 TEST(Sides, TheTablesAreFixed) {
   const auto digest = [](const Layout& layout) {
