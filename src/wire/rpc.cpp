@@ -172,7 +172,7 @@ Result<> Principal::may_touch(std::string_view scan) const {
 }
 
 std::unexpected<Error> token_in_doubt() {
-  return fail(Code::unavailable, "this node has reached no other yet, to learn which tokens are revoked");
+  return fail(Code::unavailable, "this node reaches no other, to learn which tokens are revoked");
 }
 
 Result<std::unique_ptr<Rpc>> Rpc::start(const Credentials& credentials) {
