@@ -68,7 +68,8 @@ struct IngestOptions : TransferOptions {
 };
 
 struct ExportOptions : TransferOptions {
-  std::optional<Box> box;  // The whole scan if absent.
+  std::optional<Box> box;                                           // The whole scan if absent.
+  std::optional<std::chrono::steady_clock::time_point> asked_at{};  // As in SliceOptions.
 };
 
 // One viewer: its own connections, credits, thread and version floor. Every method is thread-safe.

@@ -7,8 +7,10 @@ namespace microtome::client {
 namespace {
 
 constexpr std::size_t kMostThreads = 12;
-// Of Group::wait, 100 ms each. Ticks, not time, so that a pause of this process condemns no node.
-constexpr int kMostAbsentTicks = 8;
+constexpr Duration kTick = 100ms;  // Of Group::wait.
+// Ticks, not time, so that a pause of this process condemns no node.
+constexpr std::int64_t kMostAbsentTicks = 8;
+constexpr std::int64_t kLeastAbsentTicks = 2;  // Time for a probe's answer, however late the read is.
 
 struct Block {
   Bytes blobs;
@@ -17,8 +19,14 @@ struct Block {
 
 }  // namespace
 
-BoxReader::BoxReader(Client::Parts& parts, catalog::ScanRecord record)
-    : parts_(parts), shape_(geometry::shape_of(record.info)), record_(std::move(record)) {}
+BoxReader::BoxReader(Client::Parts& parts, catalog::ScanRecord record, Time asked_at)
+    : parts_(parts),
+      shape_(geometry::shape_of(record.info)),
+      asked_at_(asked_at),
+      record_(std::move(record)) {}
+
+// To the open. Once the read has outlived its 2 s, it gains nothing by haste.
+Duration BoxReader::time_lost() const { return Clock::now() - asked_at_ < 2s ? opened_at_ - asked_at_ : 0s; }
 
 BoxReader::Pass& BoxReader::plan(std::uint32_t level, const Blocks& blocks) {
   return passes_.emplace_back(level, blocks, std::vector<std::atomic<bool>>(blocks.size()));
@@ -80,7 +88,7 @@ Result<> BoxReader::fetch(const std::vector<ExtentId>& extents, Bytes& blobs, co
   for (;;) {
     const catalog::ScanRecord used = record();
     blobs.clear();
-    Result<> fetched = parts_.engine->fetch(used, extents, keep, stop);
+    Result<> fetched = parts_.engine->fetch(used, extents, keep, stop, time_lost());
     if (fetched || fetched.error().code != Code::unavailable) return fetched;
     MT_TRY(follow(used, fetched.error()));
   }
@@ -101,6 +109,7 @@ Result<> BoxReader::follow(const catalog::ScanRecord& used, const Error& unavail
 
 Result<> BoxReader::watch() {
   const catalog::ScanRecord used = record();
+  const std::int64_t patience = std::max(kLeastAbsentTicks, kMostAbsentTicks - (time_lost() / kTick));
   std::vector<NodeId> gone;
   parts_.engine->loop().run([&] {
     catalog::Layout absent;
@@ -108,7 +117,7 @@ Result<> BoxReader::watch() {
       int& ticks = absent_ticks_[member.node];
       ticks = parts_.engine->answers(member.node) ? 0 : ticks + 1;
       if (ticks > 0) absent.members.push_back(member);
-      if (ticks >= kMostAbsentTicks) gone.push_back(member.node);
+      if (ticks >= patience) gone.push_back(member.node);
     }
     // While a slow sink holds everything up, nothing else would find that a node is back.
     if (absent.members.size() >= 2) parts_.engine->connect(absent);

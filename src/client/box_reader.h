@@ -23,7 +23,8 @@ class BoxReader {
   };
   using Deliver = std::function<Result<>(const Box&, ByteView voxels)>;
 
-  BoxReader(Client::Parts& parts, catalog::ScanRecord record);
+  // The time since `asked_at` counts towards the 2 s in which it must fail as `unavailable`.
+  BoxReader(Client::Parts& parts, catalog::ScanRecord record, Time asked_at);
 
   [[nodiscard]] const geometry::Shape& shape() const { return shape_; }
 
@@ -36,6 +37,7 @@ class BoxReader {
   Result<> wait(flow::Group& group, const std::function<void()>& tick = {});
 
  private:
+  [[nodiscard]] Duration time_lost() const;
   [[nodiscard]] catalog::ScanRecord record();
   [[nodiscard]] std::vector<ExtentId> extents_of(std::uint32_t level, const Box& box) const;
   Result<> fetch(const std::vector<ExtentId>& extents, Bytes& blobs, const std::stop_token& stop);
@@ -46,6 +48,8 @@ class BoxReader {
 
   Client::Parts& parts_;
   const geometry::Shape shape_;
+  const Time asked_at_;
+  const Time opened_at_ = Clock::now();
   std::deque<Pass> passes_;
   std::map<NodeId, int> absent_ticks_;  // For how long each node of the layout has not answered.
   std::vector<NodeId> harmless_;        // Nodes that were found to share no wanted extent.

@@ -77,8 +77,9 @@ void Engine::set_roster(const catalog::Roster& roster) {
 }
 
 Result<> Engine::fetch(const catalog::ScanRecord& record, std::vector<ExtentId> extents,
-                       const OnBlob& on_blob, const std::stop_token& stop) {
+                       const OnBlob& on_blob, const std::stop_token& stop, Duration spent) {
   auto job = std::make_unique<FetchJob>(record, std::move(extents), on_blob);
+  job->spent = spent;
   auto outcome = job->outcome.get_future();
   const flow::JobId id = loop_->run([&] { return run(std::move(job)); });
   const std::stop_callback on_stop(

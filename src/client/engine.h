@@ -36,7 +36,7 @@ class Engine : private flow::Gather::Port {
   // holders that `record` names, at bulk priority. Blocks until the end. If some extents are on neither,
   // it delivers the rest and then fails as `unavailable`.
   Result<> fetch(const catalog::ScanRecord& record, std::vector<ExtentId> extents, const OnBlob& on_blob,
-                 const std::stop_token& stop = {});
+                 const std::stop_token& stop = {}, Duration spent = {});
 
   [[nodiscard]] wire::Loop& loop() const { return *loop_; }
 

@@ -112,13 +112,14 @@ class ExportGraph {
 
 Result<ScanInfo> Client::export_scan(const std::string& name, const SinkMaker& make_sink,
                                      const ExportOptions& options) {
+  const Time asked_at = options.asked_at.value_or(Clock::now());
   const catalog::ScanRecord record = MT_TRY(parts_->open(name));
   const Dims& dims = record.info.volume.dims;
   std::vector<Box> levels{options.box.value_or(Box{{}, dims})};
   MT_TRY(check_box(levels[0], dims));
   const std::unique_ptr<Sink> sink = MT_TRY(make_sink(record.info));
 
-  BoxReader reader(*parts_, record);
+  BoxReader reader(*parts_, record, asked_at);
   const bool whole = levels[0].size == dims;  // The stored levels are not aligned with a smaller box.
   while (whole && levels.size() < std::min(sink->levels(), record.info.levels)) {
     levels.push_back({{}, geometry::grid_of(reader.shape(), levels.size()).dims});
@@ -140,7 +141,8 @@ Result<> Client::read_box(const ScanInfo& scan, std::uint32_t level, const Box& 
     return fail(Code::conflict, "{} is now at version {}, not {}; open it again", scan.name,
                 record.info.version, scan.version);
   };
-  BoxReader reader(*parts_, MT_TRY(same_version()));
+  const Time asked_at = Clock::now();
+  BoxReader reader(*parts_, MT_TRY(same_version()), asked_at);
   const VoxelType type = reader.shape().type;
   if (level >= reader.shape().levels) {
     return fail(Code::invalid, "{} has levels 0 to {}", scan.name, reader.shape().levels - 1);
