@@ -82,3 +82,41 @@ scan or a refusal. Reading the code found three wrong results that they did not.
 | An OME-TIFF's pages follow its `DimensionOrder` | tifffile, which obeys `TiffData` | So do we. Such a file used to give shuffled planes, with no doubt |
 | A Modality LUT needs only a doubt | DICOM PS3.3's LUT Descriptor, and pydicom | It is applied. Real values used to be wrong |
 | A NRRD vector may have any length | Its space's number of axes | `(0,5,0,0)`, with a decimal comma, used to be read as (0, 5, 0). It is refused |
+
+## A third reading: 7c4d9c4 to 0.2.0
+
+By a reader who wrote none of it. The whole diff of `src/` was read, with the code that uses layouts.
+
+| Fault | Shown by | Done |
+|---|---|---|
+| The gap after each image's mapping cost two of the kernel's 65,530 mappings. A Python list of slices ended at 33,130 with "cannot get 0 MiB" | `tests/base/pages_test.cpp` | Only 4,096 mappings at a time get a gap |
+| Past 50 million extents, which 45 TB is, `status` took any two nodes to share extents alike. With that limit at 0, 13 simulated nodes of one side down gave "1 unreachable" | `Sides.NodesOfOneSideShareNothingAndPartnersShareMuch` covers the new count, but no test is past the limit | It counts the rows of the layout's table |
+| An export's 2 s left out its open, so it failed after 2.2 s when etcd's leader was one of two frozen holders. The [outside check](independent-check.md) found it | `test_an_exports_two_seconds_include_a_slow_open`, which caught it in one run of two | It counts, as for a slice. 48 exports then failed within 1.52 s |
+| `ClientOptions` grew while the library's name stayed `libmicrotome.so.0.1`, and three releases all called themselves 0.1.0 | Reading | 0.2.0 |
+
+These were tried on real processes, and every export and slice was exact:
+
+- Rolling upgrades of six nodes from 0.1.0 and from 7c4d9c4, members first and members last, with old and new commands at each step.
+- 64 nodes with sides that grew by five, drained one, wiped one, lost their catalog, lost all but one node of a side, and got them back.
+- A whole side killed halfway through an ingest, and then one more node.
+- All 64 nodes put back to 7c4d9c4 with a scan that had sides. Its sweeps refuse the unreadable entry, so the scan was whole afterwards.
+- Six viewers over 68 replacements of changing size and type, with removals. None went back, and none lagged by over 0.8 s.
+
+Left as they are:
+
+| Finding | Why |
+|---|---|
+| A version that loses its sides rewrites nearly every copy, just when copies are short, and never gets them back. With two or four racks, one that is off for 30 s does it | The other choice overloads the smaller side. The architecture page says so |
+| Seats are dealt afresh when a node is removed, so versions no longer converge on one layout. 20 removals gave 20 layouts, and a process keeps 16 tables | 256 look-ups among them took 0.8 s, and an audit's batch of 256 has 10 s |
+| An older node that joins is added to layouts with sides, which it cannot fill, and that holds up their repair. Read, not run | The upgrade steps forbid it |
+| `flow/gather.cpp` has 475 lines, and `cluster/keeper.cpp` has taken on lone resets | Each is still one state machine |
+
+No match by shape is new, and a count of names found nothing unused. The answers about the slice graph, formats and operations stand.
+`./run demo` from a fresh clone, the archive, and a three-node deployment from the `.deb`'s files on loopback worked as written. The
+services were not run again.
+
+| Changed test | Judgement |
+|---|---|
+| A node's folder is renamed before it is removed | Its assertions are the same. It no longer covers `rm -r` in place, which can fail because the node labels an emptied disk again |
+| A story that ends the program has caught a planted bug | Fair, since the suite then fails. Nothing first shows that the unplanted program passes, which was so before too |
+| An ingest's nodes check through the relay, not a rumour | Stricter on answers: every node, no write, and refusal at once. It no longer bounds the catalog's reads, which the design gave up |
