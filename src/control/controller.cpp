@@ -105,8 +105,7 @@ Duration Controller::heartbeat() {
     const Planner planner(mirror, *view, start);
     NodeSet down = planner.down();
     std::erase_if(down, [&](NodeId node) { return !mirror.node(node).since; });
-    return Verdict{context_.self, down, loaded_ && planner.verified(), loaded_ && !mirror.sound(),
-                   mirror.proven && mirror.sound() ? std::optional(mirror.epoch) : std::nullopt};
+    return Verdict{context_.self, down, loaded_ && planner.verified(), loaded_ && !mirror.sound()};
   });
   const auto answered = context_.ask<Vitals>(view->nodes(), "node.ping", {{"verdict", verdict}}, kSilence);
   note_liveness(view->nodes(), answered);

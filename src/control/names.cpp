@@ -13,6 +13,9 @@ constexpr Duration kMetaTime = 1s;       // For a new cluster to get its catalog
 constexpr Duration kSyncTime = 5s;       // For keepers to sync a marker.
 constexpr Duration kSpareDelay = 250ms;  // Before another node is asked to stand in for a slow keeper.
 
+// So far down a name's order, a node that is draining or believed down may be offered the marker too.
+constexpr std::size_t kNearWitnesses = 2 * kKeepers;
+
 std::unexpected<Error> behind_error() {
   return fail(Code::unavailable,
               "the catalog is empty or older than the nodes' markers; it is rebuilt once the nodes are up, "
@@ -62,7 +65,7 @@ Synced sync_marker(const Context& context, const ScanEntry& entry) {
   const auto witnesses = view->witnesses(entry.marker.name, kAllWitnesses);
   std::erase_if(order, [&](NodeId node) { return std::ranges::count(witnesses, node) == 0; });
   const bool scarce = order.size() < kKeepers;
-  for (const NodeId node : view->keepers(entry.marker.name, scarce ? kAskedWitnesses : kKeepers)) {
+  for (const NodeId node : view->keepers(entry.marker.name, scarce ? kNearWitnesses : kKeepers)) {
     if (down.contains(node)) order.push_back(node);  // It may be back, or cut off from the controller alone.
   }
   auto calls = context.calls();
@@ -76,9 +79,9 @@ Synced sync_marker(const Context& context, const ScanEntry& entry) {
   };
   for (std::size_t k = 0; k < kKeepers; ++k) choose_another();
   // The last keepers are told too: they are the ones that a catalog which falls back would name.
-  // So is any draining node that a reader would ask. It is not counted as a keeper, so that it can leave.
+  // So is any draining node among the near witnesses. It is not counted as a keeper, so that it can leave.
   NodeSet others = entry.keepers;
-  for (const NodeId node : view->witnesses(entry.marker.name, kAskedWitnesses)) {
+  for (const NodeId node : view->witnesses(entry.marker.name, kNearWitnesses)) {
     if (view->members.at(node).duty == Duty::draining) others.insert(node);
   }
   for (const NodeId node : others) {

@@ -17,20 +17,17 @@ inline NodeId group_of(NodeId node) { return node / kGroupNodes; }
 
 // A marker is synced on this many nodes, or on two if no more are up in a small cluster.
 inline constexpr std::size_t kKeepers = 3;
-// A reader asks this many, to reach the nodes that stood in for any keepers which have only just come back.
-inline constexpr std::size_t kAskedWitnesses = 2 * kKeepers;
-// No node further down a name's order stands in. A reader asks them all while the catalog is in doubt.
+// No node further down a name's order stands in for a keeper. A reader asks them all.
 inline constexpr std::size_t kAllWitnesses = 16;
 
 // The controller's word, repeated in each heartbeat.
 struct Verdict {
   NodeId controller = kAnyNode;
   NodeSet down;
-  bool verified = false;                        // The catalog agrees with the markers.
-  bool behind = false;                          // It does not.
-  std::optional<std::uint64_t> proven_epoch{};  // One in which it had forgotten nothing. See Kv::epoch.
+  bool verified = false;  // The catalog agrees with the markers.
+  bool behind = false;    // It does not.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Verdict, controller, down, verified, behind, proven_epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Verdict, controller, down, verified, behind)
 
 struct View {
   std::map<NodeId, Member> members;

@@ -15,7 +15,6 @@ constexpr Duration kStragglerTime = 30ms;  // For the last keeper, once the othe
 constexpr Duration kVouchAfter = 250ms;    // Of the keepers' silence, before assurance is sought too.
 constexpr Duration kVouchTime = 500ms;
 constexpr Duration kRunsTime = 200ms;
-constexpr Duration kVerdictLife = 3s;
 
 // Fills in the inquiry's keepers to the name's first `depth`, and returns them with any that stand in just
 // now.
@@ -67,15 +66,8 @@ bool assure(const Context& context, std::span<Inquiry> inquiries) {
 // A hint never uses the controller, and so never the catalog.
 enum class Purpose : std::uint8_t { hint, proof };
 
-std::size_t depth_of_proof(const Context& context) {
-  const auto heard = context.view.last_heard();
-  const bool trusted = heard && context.runtime.now() - *heard < kVerdictLife &&
-                       context.view.verdict().proven_epoch == context.kv.epoch();
-  return trusted ? kAskedWitnesses : kAllWitnesses;
-}
-
 void ask_keepers(const Context& context, std::span<Inquiry> inquiries, Purpose purpose) {
-  const std::size_t depth = purpose == Purpose::proof ? depth_of_proof(context) : kKeepers;
+  const std::size_t depth = purpose == Purpose::proof ? kAllWitnesses : kKeepers;
   const auto view = context.view.get();
   const NodeSet down = context.view.verdict().down;
   std::map<NodeId, std::vector<Inquiry*>> asked;

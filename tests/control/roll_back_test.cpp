@@ -134,6 +134,37 @@ TEST(RollBack, ANameStaysClosedWhileTheStandInsThatTookItsMarkerAreAway) {
   }
 }
 
+TEST(RollBack, ACopyInTheSameTermDoesNotHideAMarkerBeyondTheSixthNode) {
+  for (const bool stand_ins_answer : {true, false}) {
+    play(16, [&](Stage& stage) {
+      stage.start_all();
+      const auto is_member = [](NodeId node) { return node < 3; };
+      std::string name = "a";
+      while (std::ranges::any_of(std::span<const NodeId>(order_of(stage, name)).first(9), is_member))
+        name += "a";
+      const auto order = order_of(stage, name);
+      stage.ingest(name);
+      const Catalog backup = stage.world.catalog;
+      const auto pending = stage.directory().begin_ingest(name, true).value();
+      EXPECT_TRUE(stage.world.upload(pending, small_scan()));
+      for (std::size_t k = 0; k < 6; ++k) stage.world.kill(order[k]);
+      EXPECT_TRUE(stage.directory().commit_ingest(pending, small_scan()));
+      const NodeSet stand_ins = stage.world.entry(name).value().keepers;
+      ASSERT_EQ(stand_ins, (NodeSet{order[6], order[7], order[8]}));
+      const std::uint64_t term = stage.world.catalog_term;
+      stage.world.replace_catalog(backup);
+      stage.world.catalog_term = term;
+      for (std::size_t k = 0; k < 6; ++k) stage.world.start(order[k]);
+      for (const NodeId node : stand_ins_answer ? NodeSet() : stand_ins) stage.world.kill(node);
+      EXPECT_TRUE(ask(stage, order[15], "scan.open", {{"name", name}}).contains("catalog_unavailable"));
+      if (!stand_ins_answer) expect_closed(stage, name);
+      stage.start_all();
+      stage.clock.sleep(10s);
+      EXPECT_EQ(stage.directory().open(name).value().nonce, pending.nonce);
+    });
+  }
+}
+
 TEST(RollBack, AMarkerWaitsForAThirdNodeWhileTwoOfFourAreAway) {
   play(4, [](Stage& stage) {
     stage.start_all();

@@ -83,7 +83,7 @@ class Kv final : public catalog::Kv {
     if (process_.dead) return no_quorum();
     ++world_.counts[what];
     if (!world_.weather.without_quorum.contains(node_)) {
-      epoch_ = world_.catalog_life;
+      epoch_ = world_.catalog_term;
       return {};
     }
     world_.scheduler.sleep(world_.scheduler.between(0s, 2s));

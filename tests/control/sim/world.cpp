@@ -88,6 +88,7 @@ void World::replace_catalog(Catalog next) {
   stale_catalog = next;
   catalog = std::move(next);
   ++catalog_life;
+  ++catalog_term;
 }
 
 bool World::reaches(NodeId from, NodeId to) const {

@@ -119,7 +119,8 @@ class World {
   std::map<NodeId, Machine> machines;
   Catalog catalog;
   std::uint64_t catalog_life = 0;
-  Catalog stale_catalog;  // What a member that lags would answer.
+  std::uint64_t catalog_term = 0;  // Raft's. A copy from an earlier term can reach the same one again.
+  Catalog stale_catalog;           // What a member that lags would answer.
   Weather weather;
   Witness nobody;
   Witness* witness = &nobody;
