@@ -61,17 +61,18 @@ Result<catalog::Layout> choose_layout(const Context& context) {
   while (true) {
     MT_TRY(context.read_members());
     const auto view = context.view.get();
-    const bool starting = context.uptime() < kStartTime && !context.view.ever_verified();
+    const bool early = context.uptime() < kStartTime;
+    const bool starting = early && !context.view.ever_verified();
     for (const NodeSet& group : groups_to_try(context, *view)) {
       catalog::Layout layout = live_nodes(context, *view, group);
       const auto unregistered = [&](NodeId node) {
         return view->members.at(node).duty == Duty::unregistered;
       };
-      const bool joining = context.uptime() < kStartTime && std::ranges::any_of(group, unregistered);
+      const bool joining = early && std::ranges::any_of(group, unregistered);
       if ((starting || joining) && layout.members.size() < group.size()) break;
       if (layout.members.size() >= 2) return layout;
     }
-    if (context.uptime() >= kStartTime) {
+    if (!early) {
       return fail(Code::unavailable, "an ingest needs two live nodes with free space in one stripe group");
     }
     context.runtime.sleep(100ms);
