@@ -238,6 +238,80 @@ TEST(Gather, ACrowdedLinkDoesNotDelayTheVerdictOnDeadHolders) {
   EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
 }
 
+enum class Outage : std::uint8_t { cut_off, restarting, back_for_a_while };
+
+// A viewer asks for 14 slices a second that need two nodes which are out. Its link looks crowded, because it
+// is, or because other nodes pause. Returns the slowest failure, from the request or a later start of
+// silence.
+Duration slowest_failure(std::uint64_t seed, Outage outage, bool others_pause) {
+  SimCluster cluster(seed, 24, 24 * kMiB);
+  cluster.start(0, 2000);
+  cluster.run_for(1s);
+  if (!others_pause) cluster.link_bytes_per_s = 1.4e7;
+  const Holders pair = cluster.holders(0);
+  const int back_at = 300 + static_cast<int>(cluster.random() % 100);
+  const int gone_at = back_at + (outage == Outage::restarting ? 0 : static_cast<int>(cluster.random() % 120));
+  Time last_answer = cluster.now + 1s;
+  std::vector<std::shared_ptr<Record>> records;
+  std::map<NodeId, int> paused_until;
+  for (int step = 0; step < 2000; ++step, cluster.run_for(10ms)) {
+    for (const NodeId id : pair) {
+      auto& node = cluster.nodes[id];
+      if (step == 100) outage == Outage::cut_off ? void(node.frozen = true) : cluster.kill(id);
+      if (step == back_at) node.dead = false;
+      if (step == gone_at) node.frozen = true;
+    }
+    if (step == gone_at && outage == Outage::back_for_a_while) last_answer = cluster.now;
+    if (step % 7 == 0 && step < 700) records.push_back(cluster.start(0, 1000).second);
+    for (NodeId id = 0; id < 24 && others_pause; ++id) {
+      if (std::ranges::count(pair, id) > 0 || step < paused_until[id]) continue;
+      cluster.thaw(id);
+      cluster.nodes[id].frozen = cluster.random() % 200 == 0;
+      if (cluster.nodes[id].frozen) paused_until[id] = step + 10 + static_cast<int>(cluster.random() % 20);
+    }
+  }
+  Duration slowest{};
+  for (const auto& record : records) {
+    if (succeeded(*record)) continue;
+    EXPECT_EQ(error_of(*record).code, Code::unavailable);
+    const Time from = record->ended > last_answer ? std::max(record->started, last_answer) : record->started;
+    slowest = std::max(slowest, record->ended - from);
+  }
+  return slowest;
+}
+
+TEST(Gather, OtherNodesThatLagDoNotDelayTheVerdictOnSilentHolders) {
+  for (const Outage outage : {Outage::cut_off, Outage::restarting, Outage::back_for_a_while}) {
+    for (const bool others_pause : {true, false}) {
+      Duration slowest{};
+      for (std::uint64_t seed = 0; seed < 8; ++seed)
+        slowest = std::max(slowest, slowest_failure(seed, outage, others_pause));
+      EXPECT_GT(to_ms(slowest), 900);
+      // A second's worth of held slices is released at once, and the evidence queues behind it on a full
+      // link.
+      const int queue_ms = outage == Outage::back_for_a_while && !others_pause ? 1000 : 0;
+      EXPECT_LT(to_ms(slowest), 2000 + queue_ms)
+          << "outage " << static_cast<int>(outage) << ", " << others_pause;
+    }
+  }
+}
+
+TEST(Gather, KilledHoldersThatListenAgainButDoNotAnswerAreNotWaitedForOnACrowdedLink) {
+  const auto cluster = warm_cluster(24, 24 * kMiB);
+  for (const NodeId id : cluster->holders(0)) cluster->kill(id);
+  cluster->link_bytes_per_s = 1.25e5;
+  for (ExtentId first = 1; first < 2000; first += 50) cluster->start(first, 50);
+  cluster->run_for(2s);
+  for (const NodeId id : cluster->holders(0)) {
+    cluster->nodes[id].dead = false;
+    cluster->nodes[id].frozen = true;
+  }
+  cluster->run_for(2s);
+  const auto doomed = cluster->start(0, 1).second;
+  cluster->run_for(1900ms);
+  EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
+}
+
 // Starts a job on nodes that are all too busy for a handshake. The first `alive` then make theirs, in turn.
 std::shared_ptr<Record> start_in_a_rush(SimCluster& cluster, NodeId alive) {
   for (auto& node : cluster.nodes) node.frozen = true;
