@@ -6,6 +6,7 @@
 
 #include "cluster/json_file.h"
 #include "cluster/process.h"
+#include "control/newcomer.h"
 
 namespace microtome::cluster {
 namespace {
@@ -114,20 +115,23 @@ Result<NodeConfig> join_cluster(const JoinOptions& options) {
   NodeConfig config = MT_TRY(describe_node(charter, options));
   const Path dir = options.dir;
   const auto founder = std::ranges::find(config.founders, config.address);
-  if (const auto before = load_json<NodeConfig>(dir / kNodeFile)) {
+  const auto before = load_json<NodeConfig>(dir / kNodeFile);
+  const bool enrols = !before && founder == config.founders.end();
+  if (before) {
     if (before->cluster_id != config.cluster_id || before->address != config.address) {
       return fail(Code::conflict, "{} belongs to the node at {} in the cluster {}", options.dir,
                   before->address, before->cluster_id);
     }
     config.id = before->id;
     config.known = before->known;
-  } else if (founder != config.founders.end()) {
+  } else if (!enrols) {
     config.id = founder - config.founders.begin();
   } else {
     MT_TRY(enrol(config, MT_TRY(parse_seeds(options.seeds)), std::chrono::seconds(options.wait_s)));
   }
   for (const std::string& disk : config.disks) MT_TRY(make_private_folder(disk));
   MT_TRY(make_private_folder(dir));
+  if (enrols) MT_TRY(control::flag_newcomer(dir));
   MT_TRY(save_json(dir / kNodeFile, config));
   return config;
 }

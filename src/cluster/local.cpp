@@ -11,6 +11,7 @@
 #include "cluster/member.h"
 #include "cluster/ports.h"
 #include "cluster/process.h"
+#include "control/newcomer.h"
 
 namespace microtome::cluster {
 namespace {
@@ -93,9 +94,14 @@ Result<LocalCluster> LocalCluster::open(const Path& dir) {
 Result<> LocalCluster::add_nodes(std::uint32_t count) {
   const Fd lock = MT_TRY(lock_folder(dir_));
   LocalPlan plan = MT_TRY(LocalPlan::load(dir_));
+  const NodeId first = plan.settings.nodes;
   plan.settings.nodes = std::max(count, plan.settings.nodes + count);  // The sum may wrap.
   MT_TRY(check_settings(plan.settings));
   plan.ports.resize(plan.settings.nodes);
+  for (NodeId node = first; node < plan.settings.nodes; ++node) {
+    MT_TRY(make_private_folder(node_dir(node)));
+    MT_TRY(control::flag_newcomer(node_dir(node)));
+  }
   MT_TRY(plan.save(dir_));
   settings_ = plan.settings;
   return {};

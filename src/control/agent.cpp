@@ -6,6 +6,7 @@
 
 #include "control/admin_service.h"
 #include "control/marker_shelf.h"
+#include "control/newcomer.h"
 #include "control/relay.h"
 #include "control/scan_service.h"
 
@@ -13,6 +14,7 @@ namespace microtome::control {
 namespace {
 
 constexpr Duration kUpkeepInterval = 1s;
+constexpr Duration kRegistrationPoll = 20ms;
 
 catalog::Roster with_self(const AgentOptions& options) {
   catalog::Roster known = options.known;
@@ -37,6 +39,7 @@ class NodeAgent final : public Agent {
         relayed_kv_(context_, std::move(options.catalog_hosts)),
         relayed_{options.id, context_.runtime, relayed_kv_, rpc, view_},
         shelf_(router, store, view_),
+        newcomer_(context_, options.dir, shelf_),
         holdings_(router, context_, store, shelf_),
         election_(context_, {.id = options.id,
                              .address = options.address,
@@ -65,9 +68,13 @@ class NodeAgent final : public Agent {
   void start() override {
     loops_.emplace_back(context_.runtime, [this] { return election_.step(); });
     loops_.emplace_back(context_.runtime, [this] { return upkeep(); });
+    if (shelf_.standing() == Standing::settled) return;
+    loops_.emplace_back(context_.runtime,
+                        [this] { return election_.registered() ? newcomer_.step() : kRegistrationPoll; });
   }
 
   [[nodiscard]] catalog::Roster roster() const override { return view_.get()->roster(); }
+  [[nodiscard]] std::size_t present_nodes() const override { return view_.get()->present().size(); }
 
  private:
   [[nodiscard]] Result<Json> roster_with(const NodeSet& needs) const {
@@ -85,11 +92,11 @@ class NodeAgent final : public Agent {
   }
 
   // Answers with what the controller lacks: members, and the settings if its catalog has none.
-  Json learn(const Json& in) {
+  Result<Json> learn(const Json& in) {
     const std::vector<Member> told = in.at("members");
     const auto settings = in.at("settings").get<std::optional<Settings>>();
     view_.merge(told, settings);
-    if (in.value("save", false)) (void)view_.save();
+    if (in.value("save", false)) MT_TRY(view_.save());
     View extra = *view_.get();
     for (const Member& member : told) {
       if (extra.members[member.id] == member) extra.members.erase(member.id);
@@ -124,6 +131,7 @@ class NodeAgent final : public Agent {
     vitals_.view_digest = view_.get()->digest;
     vitals_.catalog_run = catalog_run_();
     vitals_.sealed = shelf_.sealed();
+    vitals_.newcomer = shelf_.standing() != Standing::settled;
     return vitals_;
   }
 
@@ -143,6 +151,7 @@ class NodeAgent final : public Agent {
   RelayedKv relayed_kv_;
   const Context relayed_;  // For what clients ask in crowds.
   MarkerShelf shelf_;
+  Newcomer newcomer_;
   Holdings holdings_;
   Election election_;
   std::mutex mutex_;

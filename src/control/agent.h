@@ -41,6 +41,8 @@ class Agent {
   virtual void start() = 0;
   // The nodes as last heard. Never blocks.
   [[nodiscard]] virtual catalog::Roster roster() const = 0;
+  // How many of them have registered and are not lost. Never blocks.
+  [[nodiscard]] virtual std::size_t present_nodes() const = 0;
 };
 
 }  // namespace microtome::control

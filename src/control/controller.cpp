@@ -105,7 +105,11 @@ Duration Controller::heartbeat() {
     const Planner planner(mirror, *view, start);
     NodeSet down = planner.down();
     std::erase_if(down, [&](NodeId node) { return !mirror.node(node).since; });
-    return Verdict{context_.self, down, loaded_ && planner.verified(), loaded_ && !mirror.sound()};
+    Verdict word{context_.self, down, loaded_ && planner.verified(), loaded_ && !mirror.sound()};
+    for (const auto& [id, node] : mirror.nodes) {
+      if (node.settled) word.settled.insert(id);
+    }
+    return word;
   });
   const auto answered = context_.ask<Vitals>(view->nodes(), "node.ping", {{"verdict", verdict}}, kSilence);
   note_liveness(view->nodes(), answered);

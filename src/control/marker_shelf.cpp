@@ -19,7 +19,20 @@ std::string note_key(const std::string& name) {
   return fmt::format("{}{:016x}", kNotePrefix, catalog::version_id(name, 0));
 }
 
+// An asker that knows of fewer nodes may be asking the wrong ones.
+Json with_members(Json reply, const View& view, const Json& request) {
+  if (request.value("nodes", view.members.size()) < view.members.size())
+    reply["members"] = describe(view)["members"];
+  return reply;
+}
+
 }  // namespace
+
+void learn_members(SharedView& view, const Json& reply) {
+  if (!reply.contains("members")) return;
+  if (auto members = decode<std::vector<Member>>(reply.at("members")))
+    view.merge_unknown(*std::move(members));
+}
 
 MarkerShelf::MarkerShelf(wire::Router& router, store::Store& store, const SharedView& view) : store_(store) {
   for (auto& [key, text] : store_.notes()) {
@@ -42,6 +55,8 @@ MarkerShelf::MarkerShelf(wire::Router& router, store::Store& store, const Shared
   using wire::Lane;
   const auto role = wire::Role::node;
   serve(router, "marker.put", role, Lane::bulk, [this](const auto&, const Json& in) -> Result<Json> {
+    if (standing_ == Standing::stranger)
+      return fail(Code::unavailable, "the other nodes have not heard of this one");
     return offer(in.at("marker"), in.value("first", false));
   });
   serve(router, "marker.fence", role, Lane::bulk, [this](const auto&, const Json& in) -> Result<Json> {
@@ -53,15 +68,13 @@ MarkerShelf::MarkerShelf(wire::Router& router, store::Store& store, const Shared
     return Json{{"swept", std::ranges::count(fence_.swept, in.at("id").get<VersionId>()) > 0}};
   });
   serve(router, "marker.ranks", role, Lane::quick, [this, &view](const auto&, const Json& in) {
-    Json reply = ranks(in.at("names"));
-    // An asker that knows of fewer nodes may be asking the wrong ones.
-    const auto known = view.get();
-    if (in.value("nodes", known->members.size()) < known->members.size())
-      reply["members"] = describe(*known)["members"];
+    Json reply = with_members(ranks(in.at("names")), *view.get(), in);
+    if (standing_ != Standing::settled) reply["newcomer"] = true;
     return reply;
   });
-  serve(router, "marker.list", role, Lane::bulk,
-        [this](const auto&, const Json& in) { return Json(list(in.value("prefix", ""), in.at("after"))); });
+  serve(router, "marker.list", role, Lane::bulk, [this, &view](const auto&, const Json& in) {
+    return with_members(list(in.value("prefix", ""), in.at("after")), *view.get(), in);
+  });
   serve(router, "marker.get", role, Lane::bulk,
         [this](const auto&, const Json& in) { return get(in.at("names")); });
   serve(router, "marker.seal", role, Lane::bulk, [this](const auto&, const Json&) -> Result<Json> {

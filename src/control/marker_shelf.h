@@ -18,6 +18,9 @@ struct RankPage {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RankPage, ranks, more)
 
+// Takes in the members that a reply of marker.ranks or marker.list adds for an asker that knows of fewer.
+void learn_members(SharedView& view, const Json& reply);
+
 // What a sweep leaves on every node, against changes from a catalog that has been lost.
 struct Fence {
   // A change stamped before this is not taken for the first time. If it is real, it is stamped again.
@@ -25,6 +28,9 @@ struct Fence {
   std::vector<VersionId> swept;  // The latest. They may not commit, though an old catalog shows them pending.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fence, stamp_ms, swept)
+
+// How far a node that has joined has got. See Newcomer.
+enum class Standing : std::uint8_t { stranger, introduced, settled };
 
 // Serves marker.put, marker.ranks, marker.list, marker.get, marker.seal, marker.fence and marker.swept. A
 // marker is only ever replaced by a newer one. Thread-safe.
@@ -41,6 +47,8 @@ class MarkerShelf {
   // Writes again the markers that the disks have lost.
   void mend();
   [[nodiscard]] bool sealed() const { return sealed_; }
+  [[nodiscard]] Standing standing() const { return standing_; }
+  void set_standing(Standing standing) { standing_ = standing; }
 
  private:
   struct Kept {
@@ -58,6 +66,7 @@ class MarkerShelf {
 
   store::Store& store_;
   std::atomic<bool> sealed_ = false;
+  std::atomic<Standing> standing_ = Standing::settled;
   std::mutex writing_;  // Held while a note is written. Taken before `mutex_`.
   std::mutex mutex_;    // `kept_` and `fence_` change only under both.
   std::map<std::string, Kept> kept_;

@@ -167,6 +167,8 @@ std::vector<Job> Planner::jobs() {
   if (verified_) plan_garbage(jobs);
   std::erase_if(mirror_.attention,
                 [&](const std::string& name) { return !plan_scan(name, mirror_.scans.at(name), jobs); });
+  const bool marked = mirror_.proven && std::ranges::count(jobs, Job::Kind::mark, &Job::kind) == 0;
+  for (auto& [id, node] : mirror_.nodes) node.settled = marked && node.up && node.vitals.newcomer;
   std::ranges::sort(jobs, std::greater(), &Job::danger);
   return jobs;
 }

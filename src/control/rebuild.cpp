@@ -172,7 +172,8 @@ Survey survey_markers(const Context& context, const NodeSet& nodes, const std::s
   const auto view = context.view.get();
   auto calls = context.calls();
   const auto ask = [&](NodeId node, const std::string& last) {
-    calls.start(view->peer(node), "marker.list", {{"prefix", prefix}, {"after", last}}, kCallTime);
+    calls.start(view->peer(node), "marker.list",
+                {{"prefix", prefix}, {"after", last}, {"nodes", view->members.size()}}, kCallTime);
   };
   for (const NodeId node : nodes) ask(node, after);
   Survey survey;
@@ -182,6 +183,7 @@ Survey survey_markers(const Context& context, const NodeSet& nodes, const std::s
       survey.erase(answer->peer.id);
       continue;
     }
+    learn_members(context.view, *answer->fields);
     if (page->more && !page->ranks.empty()) ask(answer->peer.id, page->ranks.rbegin()->first);
     survey[answer->peer.id].merge(page->ranks);
   }
@@ -215,13 +217,13 @@ Result<RebuildReport> rebuild(const Context& context, bool force) {
 
 Result<> check_names(const Context& context, const std::string& prefix, const std::string& after) {
   MT_TRY(context.read_members());
-  const auto view = context.view.get();
   NodeSet live;  // A frozen node is passed over sooner than a survey would give up on it.
-  for (const auto& [node, vitals] : context.probe(view->nodes(), "node.ping")) live.insert(node);
+  for (const auto& [node, vitals] : context.probe(context.view.get()->nodes(), "node.ping"))
+    live.insert(node);
   const Survey survey = survey_markers(context, live, prefix, after);
   if (const auto stale = MT_TRY(find_stale(context, survey)); !stale.empty())
     return raise_behind(context, stale.begin()->first);
-  if (const NodeSet silent = silent_nodes(*view, survey, false); silent.size() > 1)
+  if (const NodeSet silent = silent_nodes(*context.view.get(), survey, false); silent.size() > 1)
     return unwitnessed("the list of scans", silent);
   return {};
 }

@@ -82,6 +82,12 @@ NodeSet View::witnesses() const {
   return all;
 }
 
+NodeSet View::present() const {
+  NodeSet all = witnesses();
+  std::erase_if(all, [&](NodeId node) { return members.at(node).lost; });
+  return all;
+}
+
 Json describe(const View& view) {
   Json members = Json::array();
   for (const auto& [id, member] : view.members) members.push_back(member);
@@ -136,8 +142,9 @@ Result<> SharedView::save() {
   const std::scoped_lock lock(save_mutex_);
   auto view = get();
   if (file_.empty() || view == saved_) return {};
+  MT_TRY(write_file_durably(file_, dump(describe(*view))));
   saved_ = std::move(view);
-  return write_file_durably(file_, dump(describe(*saved_)));
+  return {};
 }
 
 void SharedView::hear(Verdict verdict, Time now) {

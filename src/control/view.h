@@ -26,8 +26,9 @@ struct Verdict {
   NodeSet down;
   bool verified = false;  // The catalog agrees with the markers.
   bool behind = false;    // It does not.
+  NodeSet settled{};      // Newcomers that have been given the markers which they should keep.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Verdict, controller, down, verified, behind)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Verdict, controller, down, verified, behind, settled)
 
 struct View {
   std::map<NodeId, Member> members;
@@ -46,6 +47,8 @@ struct View {
   [[nodiscard]] std::vector<NodeId> witnesses(const std::string& name, std::size_t count) const;
   // The registered nodes whose silence could hide a marker.
   [[nodiscard]] NodeSet witnesses() const;
+  // Those of them that are not lost.
+  [[nodiscard]] NodeSet present() const;
 };
 
 // Thread-safe. Only the constructor and `save` touch the disk.

@@ -66,8 +66,7 @@ bool assure(const Context& context, std::span<Inquiry> inquiries) {
 // A hint never uses the controller, and so never the catalog.
 enum class Purpose : std::uint8_t { hint, proof };
 
-void ask_keepers(const Context& context, std::span<Inquiry> inquiries, Purpose purpose) {
-  const std::size_t depth = purpose == Purpose::proof ? kAllWitnesses : kKeepers;
+void ask_keepers(const Context& context, std::span<Inquiry> inquiries, Purpose purpose, std::size_t depth) {
   const auto view = context.view.get();
   const NodeSet down = context.view.verdict().down;
   std::map<NodeId, std::vector<Inquiry*>> asked;
@@ -97,11 +96,9 @@ void ask_keepers(const Context& context, std::span<Inquiry> inquiries, Purpose p
       for (Inquiry* inquiry : asked[answer->peer.id]) {
         take(page->ranks, *inquiry);
         inquiry->answered.insert(answer->peer.id);
+        if (answer->fields->contains("newcomer")) inquiry->newcomers.insert(answer->peer.id);
       }
-      if (answer->fields->contains("members")) {
-        if (auto members = decode<std::vector<Member>>(answer->fields->at("members")))
-          context.view.merge_unknown(*std::move(members));
-      }
+      learn_members(context.view, *answer->fields);
     }
     const bool enough = std::ranges::all_of(inquiries, &Inquiry::conclusive);
     if (enough && expected.empty()) break;
@@ -125,10 +122,17 @@ std::optional<Assurance> seek_assurance(const Context& context, const std::vecto
 }
 
 void inquire(const Context& context, std::span<Inquiry> inquiries) {
-  const std::size_t known = context.view.get()->members.size();
-  ask_keepers(context, inquiries, Purpose::proof);
-  // The nodes that it has just learnt of may be keepers.
-  if (context.view.get()->members.size() > known) ask_keepers(context, inquiries, Purpose::proof);
+  for (std::size_t depth = kAllWitnesses;;) {
+    const std::size_t known = context.view.get()->members.size();
+    ask_keepers(context, inquiries, Purpose::proof, depth);
+    std::size_t newcomers = 0;
+    for (const Inquiry& inquiry : inquiries) newcomers = std::max(newcomers, inquiry.newcomers.size());
+    // The nodes that it has just learnt of may be keepers, and newcomers push keepers down the order.
+    const bool complete =
+        context.view.get()->members.size() == known && depth >= std::min(known, kAllWitnesses + newcomers);
+    if (complete || std::ranges::all_of(inquiries, &Inquiry::vouched)) break;
+    depth = kAllWitnesses + (2 * newcomers);
+  }
   assure(context, inquiries);
 }
 
@@ -136,7 +140,7 @@ std::vector<Rank> hint_ranks(const Context& context, const std::vector<std::stri
   std::vector<Inquiry> inquiries;
   inquiries.reserve(names.size());
   for (const auto& name : names) inquiries.push_back({name});
-  ask_keepers(context, inquiries, Purpose::hint);
+  ask_keepers(context, inquiries, Purpose::hint, kKeepers);
   std::vector<Rank> ranks(names.size());
   std::ranges::transform(inquiries, ranks.begin(), &Inquiry::newest);
   return ranks;

@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "control/newcomer.h"
 #include "control/table.h"
 #include "geometry/grid.h"
 
@@ -41,7 +42,8 @@ void World::start(NodeId node) {
   Machine& machine = machines[node];
   if (machine.running) return;
   machine.loss_stamp = scheduler.random();
-  std::filesystem::create_directory(dir(node));
+  if (std::filesystem::create_directory(dir(node)) && node >= founders)
+    MT_CHECK(control::flag_newcomer(dir(node)));
   machine.running = std::make_shared<Incarnation>(scheduler);
   Incarnation& run = *machine.running;
   principals.erase(&run.process);
