@@ -70,7 +70,7 @@ class Node {
 
     server_->start();
     keeper_.start([this] { return agent_->roster(); });
-    tokens_.start();
+    tokens_.start([this] { return agent_->present_nodes(); });
     agent_->start();
     return {};
   }

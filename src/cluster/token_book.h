@@ -21,8 +21,8 @@ class TokenBook {
   // An unreadable file counts as empty: the other nodes have the same book.
   TokenBook(Path file, std::string key, const std::vector<Grant>& first);
 
-  // A book that has met no other may lack revocations. Until it has, nodes are admitted, and admins
-  // only to look at the cluster and to bring back its catalog.
+  // A book that has met no other lately may lack revocations. Until it has, nodes are admitted, and
+  // admins only to look at the cluster and to bring back its catalog.
   void set_doubtful(bool doubtful) { doubtful_ = doubtful; }
   [[nodiscard]] bool doubtful() const { return doubtful_; }
 

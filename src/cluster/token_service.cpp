@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kComparePeriod = 2s;
 constexpr Duration kDoubtfulPeriod = 100ms;
+constexpr Duration kLongestAlone = 30s;
 constexpr Duration kCompareTimeout = 500ms;
 constexpr Duration kRecordTimeout = 2s;
 constexpr std::size_t kMaxTextBytes = 255;
@@ -46,7 +47,7 @@ void TokenService::install(wire::Router& router) {
             [this](const Principal&, const Message& request) -> Result<Message> {
               if (request.fields.contains("grants")) MT_TRY(book_.merge(request.fields.at("grants")));
               const bool differs = request.fields.value("digest", book_.digest()) != book_.digest();
-              if (!differs) book_.set_doubtful(false);
+              if (!differs) note_company();
               return differs ? Message{{{"grants", book_.grants()}}} : Message{};
             });
 }
@@ -112,8 +113,13 @@ bool TokenService::compare(std::set<std::string> addresses) {
       call_all(rpc_, {address}, "token.sync", {{"grants", ours}}, kCompareTimeout);
     }
   }
-  if (!answers.empty()) book_.set_doubtful(false);
+  if (!answers.empty()) note_company();
   return !answers.empty();
+}
+
+void TokenService::note_company() {
+  last_company_ = Clock::now();
+  book_.set_doubtful(false);
 }
 
 bool TokenService::catch_up() { return compare(keeper_.hubs()) || compare(keeper_.some_nodes()); }
@@ -128,9 +134,15 @@ void TokenService::step() {
   catch_up();
 }
 
-void TokenService::start() {
+void TokenService::start(const std::function<std::size_t()>& present_nodes) {
+  present_nodes_ = present_nodes;
   ticker_.start([this] {
     step();
+    // A revocation takes two nodes, so the survivor of two has missed none.
+    if (!book_.doubtful() && Clock::now() - last_company_.load() > kLongestAlone && present_nodes_() > 2) {
+      spdlog::warn("no other node answers, so tokens are refused until one does");
+      book_.set_doubtful(true);
+    }
     return book_.doubtful() ? kDoubtfulPeriod : kComparePeriod;
   });
 }

@@ -20,7 +20,8 @@ class TokenService {
   // Returns whether any node answered.
   bool catch_up();
   void install(wire::Router& router);
-  void start();
+  // `present_nodes` counts those that are not lost, with this one. It must not block.
+  void start(const std::function<std::size_t()>& present_nodes);
   void stop() { ticker_.stop(); }
 
  private:
@@ -29,12 +30,15 @@ class TokenService {
   Result<> record(const std::vector<Grant>& grants);
   void step();
   bool compare(std::set<std::string> addresses);
+  void note_company();
 
   TokenBook& book_;
   const NodeConfig& config_;
   Keeper& keeper_;
   wire::Rpc& rpc_;
   std::size_t turn_;
+  std::function<std::size_t()> present_nodes_;
+  std::atomic<Time> last_company_{};
   Ticker ticker_;
 };
 

@@ -9,8 +9,10 @@ import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 from conftest import Program, wait_until
+from test_python import mt
 
 SMALL = ("--dims", "40,40,40")
 
@@ -160,6 +162,33 @@ def test_a_node_that_is_left_alone_changes_no_token(start_cluster, tmp_path):
     cluster.up()
     assert not any(token["revoked"] for token in cluster.json("token", "list")["tokens"])
     bo("ls")
+
+
+def is_served(scan):
+    try:
+        return scan.slice(origin=(0, 0, 0), u=(1, 0, 0), v=(0, 1, 0), size=(4, 4)).all()
+    except mt.UnavailableError:
+        return False
+
+
+def test_a_node_that_is_left_alone_stops_serving_unless_it_is_one_of_two(start_cluster):
+    """It cannot tell the others' death from a cut, behind which they may be revoking tokens."""
+    pair, trio = start_cluster(nodes=2), start_cluster(nodes=3)
+    volume = np.ones((8, 8, 8), np.uint8)  # One extent, so two scans in three are whole on any one node.
+    with mt.connect(pair.dir) as pairs, mt.connect(trio.dir) as trios:
+        of_two = pairs.ingest("a", volume)
+        scans = [trios.ingest(str(number), volume) for number in range(16)]
+        assert all(map(is_served, [of_two, *scans]))
+        pair.kill(0)
+        trio.kill(0, 1)
+        of_three = next(filter(is_served, scans))
+        wait_until(lambda: not is_served(of_three), timeout=60, what="the lone node's refusal")
+        assert trio.status()["catalog"] == "no quorum"
+        assert is_served(of_two)
+
+        trio.up()
+        wait_until(lambda: is_served(of_three))
+        assert is_served(of_two)
 
 
 def reserve_ports():
