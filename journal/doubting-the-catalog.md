@@ -91,6 +91,28 @@ reads the name again and pings the members' nodes. So it now wants five of six, 
 A restart with two nodes missing now closes every name of a small cluster, where it closed two in five of six nodes. That showed that `rebuild --force`
 had never opened the names that the silent nodes kept: its test had a lucky name. It now declares those nodes lost.
 
+## The last gaps
+
+**Six witnesses while a heartbeat vouched.** A copy can reach the same Raft term again, so the shortcut was not exact. A reader now always asks 16.
+In `rush.sh` (240 nodes, 400 clients, ten opens each, six rushes of each build, alternately) no client failed, and the slowest 1% went from 0.84–1.24 s to 1.43–2.18 s.
+Pinging etcd's members at each open would also be exact, but on paper saves only a quarter of the calls that the seeds handle, and adds a round trip.
+If rushes need the time back, batch the questions of concurrent opens for each witness.
+
+**Nodes that have just joined.** The story found three ways, each now a test: the marker was only on nodes that the reader did not know; a listing never learnt
+of new nodes; and 36 nodes joining four pushed the old keepers out of a name's first 16.
+
+| Option | Why not, or why |
+|---|---|
+| A node registers only once the others know it | Nodes could not be added beside two dead ones |
+| Each writer spreads its roster first | 240 broadcasts for each join, and a quorum to judge for each name |
+| A flag in the member's record | Older nodes drop it, and every order needs two forms |
+| **The new node refuses markers until it has told the others, and says that it is new until the controller has moved them** | Chosen. Writers already pass over a keeper that refuses, and a settled cluster pays nothing |
+
+Lost nodes are not waited for, even awaited ones. With two of four lost, they would stay awaited until their markers were on three nodes, and the new nodes would wait for them.
+
+**Two forgetful nodes and a silent one** stays. Take two histories: in one a commit is marked on A, B and C, then A, B and the catalog go back and C dies; in the other
+the commit never happens and C dies. Every running process has the same state in both, and the second must serve. More copies only move the count.
+
 ## Seals that come back
 
 A node got its seal only when it held nothing unaccounted for, and a sweep needed all seals but one. So two nodes that were put back to 0.1.0 folders

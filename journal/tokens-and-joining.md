@@ -25,7 +25,20 @@ could read that node's extents, and revoke the real admins: the revocation took 
 | Allow only the recovery commands | Not enough. A reset founds a later generation, which displaces the healthy catalog when the node returns |
 | **Also keep a lone reset from the others until its token is checked** | Chosen. It costs one small file. A lone node opens nothing in any case, so the operator loses nothing |
 
-We did not make a running node doubt its book when it loses touch. The survivor of two nodes would stop serving open scans.
+## A running node that is cut off
+
+At first a running node never doubted its book, since the survivor of two nodes would stop serving open scans. But a revocation needs two nodes, so that
+survivor has missed none. Only a node with two or more peers that are not lost need doubt.
+
+| Option | Why not, or why |
+|---|---|
+| Doubt without word from a majority, or from the controller | It bounds every cut, and ends slicing without a quorum |
+| Let `revoke` wait for every node | It then fails whenever a node is down, and the cut-off node still serves |
+| Have clients carry the news | The revoked client would not |
+| **Doubt after 30 s without any peer** | Chosen. By then the others call the node lost, or they are all dead and few slices are whole. Connections close at their next check, within 3 s |
+
+The delay is fixed and not `--lost-after-s`, so that a long maintenance window does not stretch it. Two or more nodes that are cut off together
+remain: to them it looks like the loss of the rest. The price is that a cluster whose nodes all lose one another, while clients reach them, stops slicing after 30 s.
 
 ## The join file holds the authority's key
 
