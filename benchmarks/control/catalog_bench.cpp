@@ -95,7 +95,7 @@ void plant(const Path& cluster, NodeId nodes, std::uint32_t scans, NodeId node) 
     }
     if (std::ranges::count(placement->holders(record.id(), 0), node) == 0) continue;
     if (!store->extents(record.id()).empty()) continue;
-    const auto writer = must(store->write(record.id()));
+    const auto writer = must(store->write(record.id(), record.layout.members.size()));
     must(writer->append(std::array{store::Blob{0, bytes_of("voxels")}}));
     must(writer->seal());
   }

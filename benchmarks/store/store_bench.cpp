@@ -39,7 +39,7 @@ double resident_mb() {
 
 void fill(Store& store, VersionId version, ExtentId extents, std::size_t blob_bytes) {
   const std::string bytes(blob_bytes, 'x');
-  const auto writer = store.write(version).value();
+  const auto writer = store.write(version, 2).value();
   for (ExtentId extent = 0; extent < extents; ++extent) {
     MT_CHECK(writer->append(std::array{Blob{extent, bytes_of(bytes)}}).has_value());
   }

@@ -53,7 +53,7 @@ Result<> IngestWriters::check_pending(const client::PendingIngest& ingest) {
 Result<> IngestWriters::open(const client::PendingIngest& ingest) {
   MT_TRY(check_pending(ingest));
   const auto entry = std::make_shared<Entry>();
-  entry->writer = MT_TRY(store_.write(id_of(ingest)));
+  entry->writer = MT_TRY(store_.write(id_of(ingest), ingest.layout.members.size()));
   const std::scoped_lock lock(mutex_);
   if (entries_.size() >= kMostWriters)
     return fail(Code::overloaded, "{} ingests are already running", kMostWriters);

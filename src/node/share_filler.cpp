@@ -63,7 +63,8 @@ Result<ShareFiller::Progress> ShareFiller::fill(const Share& share) {
 
   const auto turn = fills_.take(1);
   client::Engine& puller = *MT_TRY(engine(share.record.layout));
-  const std::unique_ptr<store::Writer> writer = MT_TRY(store_.write(share.record.id()));
+  const std::unique_ptr<store::Writer> writer =
+      MT_TRY(store_.write(share.record.id(), share.target.members.size()));
   Progress progress;
   Bytes batch;
   const auto keep = [&](ExtentId extent, ByteView blob) {

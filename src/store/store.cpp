@@ -22,10 +22,15 @@ std::string state_name(Disk::State state, bool slow) {
   return state == Disk::State::ok && slow ? "slow" : kNames.at(static_cast<std::size_t>(state));
 }
 
+// An extent's two copies are on disks of the same number, so that few pairs of disks can lose data together.
+// With this few nodes, that would leave too few disks to cover for a slow one, so each deals its own way.
+constexpr std::size_t kFewNodes = 16;
+
 class DiskStore final : public Store {
  public:
   explicit DiskStore(const StoreOptions& options)
-      : context_{options.cluster_id, options.files ? options.files : FileSystem::real(),
+      : node_(options.node),
+        context_{options.cluster_id, options.files ? options.files : FileSystem::real(),
                  Inventory(options.disks.size()),
                  IoThread(options.disks.size(), options.throttle, options.use_io_uring, options.hung_after)},
         disks_(make_disks(context_, options)),
@@ -47,9 +52,9 @@ class DiskStore final : public Store {
   void read(std::vector<Read> reads) override { reader_.read(std::move(reads)); }
   void hurry(VersionId version, ExtentId extent) override { reader_.hurry(version, extent); }
 
-  Result<std::unique_ptr<Writer>> write(VersionId version) override {
+  Result<std::unique_ptr<Writer>> write(VersionId version, std::size_t nodes) override {
     refresh(Disk::Look::glance);
-    return make_writer(context_, disks_, version);
+    return make_writer(context_, disks_, version, nodes <= kFewNodes ? node_ : 0);
   }
 
   std::vector<VersionId> versions() override {
@@ -152,7 +157,7 @@ class DiskStore final : public Store {
   }
 
   Result<> copy(VersionId version, const Index& index, std::span<const Index::Entry> entries) {
-    const auto writer = MT_TRY(make_writer(context_, disks_, version));
+    const auto writer = MT_TRY(make_writer(context_, disks_, version, 0));
     MT_TRY(for_each_blob(context_, disks_, index, entries,
                          [&](std::span<const Blob> blobs) { return writer->append(blobs); }));
     return writer->seal();
@@ -173,6 +178,7 @@ class DiskStore final : public Store {
     return version_mutexes_.at(mix64(version) % version_mutexes_.size());
   }
 
+  const NodeId node_;
   Context context_;
   Disks disks_;
   Reader reader_;

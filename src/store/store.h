@@ -96,7 +96,9 @@ class Store {
   virtual void hurry(VersionId version, ExtentId extent) = 0;
 
   // The methods below may block on the disks.
-  virtual Result<std::unique_ptr<Writer>> write(VersionId version) = 0;
+
+  // `nodes` is how many share the version.
+  virtual Result<std::unique_ptr<Writer>> write(VersionId version, std::size_t nodes) = 0;
   virtual std::vector<VersionId> versions() = 0;
   // The sealed extents that are not known to be damaged, in rising order.
   virtual std::vector<ExtentId> extents(VersionId version) = 0;

@@ -126,7 +126,8 @@ class Stream {
 
 class SegmentWriter final : public Writer {
  public:
-  SegmentWriter(Context& context, Disks& disks, VersionId version) : version_(version) {
+  SegmentWriter(Context& context, Disks& disks, VersionId version, std::uint64_t salt)
+      : version_(version), seed_(mix64(version + salt)) {
     for (Disk& disk : disks) streams_.emplace_back(context, disk, version);
   }
 
@@ -163,7 +164,7 @@ class SegmentWriter final : public Writer {
   // Rehashing spreads an unusable disk's share evenly. The last tries take any disk that works.
   Result<> add(const Blob& blob, std::uint32_t checksum) {
     const std::size_t disks = streams_.size();
-    std::uint64_t hash = mix64(version_) ^ blob.extent;
+    std::uint64_t hash = seed_ ^ blob.extent;
     for (std::size_t attempt = 0; attempt < 4 * disks; ++attempt) {
       const bool choosy = attempt < 3 * disks;
       hash = choosy ? mix64(hash + attempt) : attempt;
@@ -174,6 +175,7 @@ class SegmentWriter final : public Writer {
   }
 
   const VersionId version_;
+  const std::uint64_t seed_;
   std::mutex mutex_;
   std::deque<Stream> streams_;
   Result<> health_;
@@ -182,11 +184,12 @@ class SegmentWriter final : public Writer {
 
 }  // namespace
 
-Result<std::unique_ptr<Writer>> make_writer(Context& context, Disks& disks, VersionId version) {
+Result<std::unique_ptr<Writer>> make_writer(Context& context, Disks& disks, VersionId version,
+                                            std::uint64_t salt) {
   if (std::ranges::none_of(disks, [](const Disk& disk) { return disk.state() == Disk::State::ok; })) {
     return fail(Code::unavailable, "every disk of the node is full or has failed");
   }
-  return std::make_unique<SegmentWriter>(context, disks, version);
+  return std::make_unique<SegmentWriter>(context, disks, version, salt);
 }
 
 }  // namespace microtome::store

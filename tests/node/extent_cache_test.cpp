@@ -30,7 +30,9 @@ ByteView blob_of(VoxelType type, ExtentId extent) {
 struct HeldStore : store::Store {
   void read(std::vector<store::Read> reads) override { std::ranges::move(reads, std::back_inserter(held)); }
   void hurry(VersionId /*version*/, ExtentId extent) override { hurried.push_back(extent); }
-  Result<std::unique_ptr<store::Writer>> write(VersionId /*version*/) override { return nullptr; }
+  Result<std::unique_ptr<store::Writer>> write(VersionId /*version*/, std::size_t /*nodes*/) override {
+    return nullptr;
+  }
   std::vector<VersionId> versions() override { return {}; }
   std::vector<ExtentId> extents(VersionId /*version*/) override { return {}; }
   Result<> trim(VersionId /*version*/, const std::function<bool(ExtentId)>& /*keep*/) override { return {}; }

@@ -104,7 +104,7 @@ TEST_F(FaultTest, PowerLossAtEveryStepKeepsWhatWasAcknowledged) {
 
 TEST_F(FaultTest, AWriteErrorFailsTheSealAndTheNextWriterAvoidsTheDisk) {
   restart();
-  const auto writer = store->write(1).value();
+  const auto writer = store->write(1, 2).value();
   ASSERT_TRUE(append(*writer, 1, all));
   files->fail_io("b", EIO);
   EXPECT_FALSE(writer->seal());
@@ -176,12 +176,12 @@ TEST_F(FaultTest, RunningOutOfSpaceFailsTheWriterAndKeepsOlderData) {
   restart();
   ASSERT_TRUE(put(*store, 1, all));
   const auto stamp = store->loss_stamp();
-  auto writer = store->write(2).value();
+  auto writer = store->write(2, 2).value();
   for (const char* disk : {"a", "b", "c"}) files->set_capacity(disk, kKiB);
   EXPECT_FALSE(append(*writer, 2, all) && writer->seal());
   EXPECT_FALSE(writer->seal());
   writer.reset();
-  EXPECT_EQ(store->write(2).error().code, Code::unavailable);
+  EXPECT_EQ(store->write(2, 2).error().code, Code::unavailable);
   EXPECT_FALSE(store->put_note("k", "v"));
   EXPECT_EQ(readable(*store, 1, all), all);
   EXPECT_EQ(store->loss_stamp(), stamp);

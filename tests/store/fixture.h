@@ -34,8 +34,9 @@ inline Result<> append(Writer& writer, VersionId version, std::span<const Extent
   return {};
 }
 
-inline Result<> put(Store& store, VersionId version, std::span<const ExtentId> extents) {
-  const auto writer = MT_TRY(store.write(version));
+inline Result<> put(Store& store, VersionId version, std::span<const ExtentId> extents,
+                    std::size_t nodes = 2) {
+  const auto writer = MT_TRY(store.write(version, nodes));
   MT_TRY(append(*writer, version, extents));
   return writer->seal();
 }

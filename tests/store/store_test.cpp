@@ -1,5 +1,6 @@
 // The store on real files.
 #include <fstream>
+#include <ranges>
 #include <thread>
 
 #include "base/metrics.h"
@@ -82,8 +83,31 @@ TEST_P(StoreTest, SealedBlobsSurviveARestartAndAreSpreadOverTheDisks) {
   for (const DiskStatus& disk : store->status()) EXPECT_GT(disk.used_bytes, 400 * kKiB);
 }
 
+TEST_P(StoreTest, OnlyAmongFewNodesAreADisksOtherCopiesSpreadOverAllDisks) {
+  // Of the extents on one node's first disk, the share that another has on its own first.
+  const auto overlap = [&](std::size_t nodes) {
+    std::array<std::vector<ExtentId>, 2> firsts;
+    for (const NodeId node : {0, 1}) {
+      options.node = node + 1;
+      restart();
+      EXPECT_TRUE(put(*store, 7, all, nodes));
+      store.reset();
+      for (const Path& disk : options.disks | std::views::drop(1)) fs::remove_all(disk);
+      restart();
+      firsts.at(node) = store->extents(7);
+      store.reset();
+      fs::remove_all(options.disks[0]);
+    }
+    std::vector<ExtentId> both;
+    std::ranges::set_intersection(firsts[0], firsts[1], std::back_inserter(both));
+    return static_cast<double>(both.size()) / static_cast<double>(firsts[0].size());
+  };
+  EXPECT_NEAR(overlap(6), 0.25, 0.2);
+  EXPECT_EQ(overlap(240), 1);
+}
+
 TEST_P(StoreTest, AnUnsealedWriterShowsAndLeavesNothing) {
-  auto writer = store->write(7).value();
+  auto writer = store->write(7, 2).value();
   ASSERT_TRUE(append(*writer, 7, all));
   EXPECT_TRUE(readable(*store, 7, all).empty());
   writer.reset();
@@ -93,7 +117,7 @@ TEST_P(StoreTest, AnUnsealedWriterShowsAndLeavesNothing) {
 
 TEST_P(StoreTest, ThreadsAppendWhileOthersReadAndTrim) {
   ASSERT_TRUE(put(*store, 7, range(0, 100)));
-  const auto writer = store->write(7).value();
+  const auto writer = store->write(7, 2).value();
   {
     const std::jthread first([&] { EXPECT_TRUE(append(*writer, 7, range(40, 130))); });
     const std::jthread second([&] { EXPECT_TRUE(append(*writer, 7, range(130, 200))); });
@@ -183,7 +207,7 @@ TEST_P(StoreTest, ADiskWipedWhileRunningIsNoticedAndUsedAgain) {
 }
 
 TEST_P(StoreTest, ADiskWipedUnderAWriterFailsTheSeal) {
-  const auto writer = store->write(7).value();
+  const auto writer = store->write(7, 2).value();
   ASSERT_TRUE(append(*writer, 7, all));
   fs::remove_all(options.disks[1]);
   store->loss_stamp();

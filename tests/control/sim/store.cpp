@@ -18,7 +18,9 @@ class Store final : public store::Store {
 
   void read(std::vector<store::Read> /*reads*/) override { MT_CHECK(false); }
   void hurry(VersionId /*version*/, ExtentId /*extent*/) override { MT_CHECK(false); }
-  Result<std::unique_ptr<store::Writer>> write(VersionId /*version*/) override { return unused(); }
+  Result<std::unique_ptr<store::Writer>> write(VersionId /*version*/, std::size_t /*nodes*/) override {
+    return unused();
+  }
   Result<> remove_note(const std::string& /*key*/) override { return unused(); }
   Result<> set_throttle(std::size_t /*disk*/, const store::Throttle& /*throttle*/) override {
     return unused();
