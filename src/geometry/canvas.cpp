@@ -12,40 +12,10 @@
 
 namespace microtome::geometry {
 
-namespace {
-
-// Coded tiles that wait for the whole slice, by their top rows. It is recycled, as it is megabytes long.
-struct Shelf {
-  static constexpr std::int32_t kBandRows = 8;
-
-  struct Tile {
-    Region region;
-    Range rows;
-    std::uint32_t start = 0;
-    std::uint32_t bytes = 0;
-  };
-
-  Bytes codes;
-  std::vector<std::vector<Tile>> bands;
-};
-thread_local std::vector<std::unique_ptr<Shelf>> idle_shelves;
-const int X = getenv("X") ? atoi(getenv("X")) : 0;
-
-}  // namespace
-
 class Canvas::Painter {
  public:
   Painter(const Plane& plane, std::span<std::byte> image)
       : plane_(plane), image_{image, voxel_bytes(plane.type), voxel_bytes(plane.type) * plane.width} {
-    if (X > 0 && plane.slab == SlabMode::none && image_.pixel_bytes == 2 && plane.width % 32 == 0 &&
-        plane.pixel_area > 0.7 && plane.height > 1024) {
-      if (idle_shelves.empty()) idle_shelves.push_back(std::make_unique<Shelf>());
-      shelf_ = std::move(idle_shelves.back());
-      idle_shelves.pop_back();
-      shelf_->codes.clear();
-      shelf_->bands.resize((plane.height + Shelf::kBandRows - 1) / Shelf::kBandRows);
-      for (auto& band : shelf_->bands) band.clear();
-    }
     if (plane.slab == SlabMode::none) return;
     spans_.rows = plane.height;
     std::fill_n(spans_.begin.reserve(plane.height), plane.height, 0);
@@ -54,18 +24,6 @@ class Canvas::Painter {
   }
 
   Result<> merge(ExtentId extent, ByteView tile) {
-    if (shelf_) {
-      const Region region = plane_.owned_region(plane_.grid.cell(extent));
-      const Range rows = plane_.rows_in(region, 0);
-      if (rows.empty()) return {};
-      shelf_->bands[rows.begin / Shelf::kBandRows].push_back(
-          {region, rows, static_cast<std::uint32_t>(shelf_->codes.size()),
-           static_cast<std::uint32_t>(tile.size())});
-      std::byte* const end = shelf_->codes.spare(4096);
-      for (std::size_t at = 0; at < tile.size(); at += 64) __builtin_prefetch(end + 2048 + at, 1, 3);
-      shelf_->codes.append(tile);
-      return {};
-    }
     auto& [shape, words] = *arriving_;
     shape.find(plane_, extent);
     if (shape.form == TileForm::extent) return merge_extent(shape, tile);
@@ -89,7 +47,6 @@ class Canvas::Painter {
     for (std::size_t done = image_.pixel_bytes; done < fill_row_.size(); done *= 2) {
       std::memcpy(fill_row_.data() + done, fill_row_.data(), std::min(done, fill_row_.size() - done));
     }
-    if (shelf_) return finish_bands();
     const std::uint64_t expected = plane_.slab == SlabMode::none ? finish_slice() : finish_slab();
     if (samples_ != expected)
       return fail(Code::damaged, "the tiles held {} samples, but the slice has {}", samples_, expected);
@@ -103,68 +60,6 @@ class Canvas::Painter {
     TileShape shape;
     Channels words;
   };
-
-  Result<> finish_bands() {
-    constexpr std::int32_t kRing = 128;
-    thread_local Scratch<std::byte> memory;
-    const std::size_t pitch = image_.row_bytes + 64;
-    const std::int32_t ring_rows = X == 3 ? kRing : 72;
-    Image ring{{memory.reserve(kRing * pitch), ring_rows * pitch}, 2, pitch};
-    Spans inside;
-    inside.find(plane_, plane_.scan_region(), 0, {0, plane_.height});
-    shelf_->codes.spare(64);
-    const auto& bands = shelf_->bands;
-    std::int32_t done = 0;
-    for (std::size_t b = 0; b < bands.size(); ++b) {
-      const std::int32_t ready = b * Shelf::kBandRows;
-      const auto flush = [&] {
-        const std::int32_t j = done++;
-        if (X == 1) {
-          fill(j, 0, inside.begin[j]);
-          return fill(j, inside.end[j], plane_.width);
-        }
-        std::byte* const row = ring.at(0, j % ring_rows);
-        std::memcpy(row, fill_row_.data(), inside.begin[j] * 2);
-        std::memcpy(row + (inside.end[j] * 2), fill_row_.data(), (plane_.width - inside.end[j]) * 2);
-        store_extent({row, image_.row_bytes}, image_.at(0, j));
-      };
-      while (done < ready) flush();
-      for (std::size_t t = 0; t < bands[b].size(); ++t) {
-        const Shelf::Tile& tile = bands[b][t];
-        const std::size_t over = t + 2 - bands[b].size();
-        const Shelf::Tile* ahead = t + 2 < bands[b].size()                              ? &tile + 2
-                                   : b + 1 < bands.size() && over < bands[b + 1].size() ? &bands[b + 1][over]
-                                                                                        : &tile;
-        for (std::size_t at = 0; at < ahead->bytes + 63; at += 64)
-          fetch_line(shelf_->codes.data() + ahead->start + at);
-        Spans& spans = arriving_->shape.spans;
-        spans.find(plane_, tile.region, 0, tile.rows);
-        if (spans.pixels == 0) continue;
-        MT_CHECK(spans.rows + Shelf::kBandRows <= ring_rows);
-        if (X == 1) image_.prefetch(spans);
-        arriving_->words.reserve(plane_.type, spans.pixels);
-        if (decode_words({shelf_->codes.data() + tile.start, tile.bytes + 64}, 0, spans.pixels,
-                         Predictor::left, arriving_->words[0]) != tile.bytes)
-          return fail(Code::damaged, "a tile is malformed");
-        samples_ += spans.pixels;
-        arriving_->shape.form = TileForm::values;
-        if (X == 1) {
-          advance();
-          continue;
-        }
-        spans.top %= ring_rows;
-        ring.paste(spans, Order::snake, arriving_->words[0]);
-      }
-      if (b + 1 == bands.size()) {
-        paste_waiting();
-        while (done < plane_.height) flush();
-      }
-    }
-    idle_shelves.push_back(std::move(shelf_));
-    inside_pixels_ = inside.pixels;
-    if (samples_ != inside_pixels_) return fail(Code::damaged, "tiles are missing");
-    return {};
-  }
 
   // Each returns how many bytes it needed, as decode_words does.
   std::size_t decode_values(const Spans& spans, ByteView code, Channels& words) const {
@@ -272,7 +167,6 @@ class Canvas::Painter {
     }
   }
 
-  std::unique_ptr<Shelf> shelf_;
   const Plane plane_;
   const Image image_;
   std::uint64_t samples_ = 0;

@@ -144,7 +144,6 @@ void paste_rows_in(const Image& image, const Spans& spans, const std::uint8_t* v
     paste_row<kBackwards>(values, bytes, row + (begins[r] * pixel_bytes), limit);
     values += bytes;
     row += row_bytes;
-    if (row == limit) row = image.bytes.data();
   };
   const std::size_t rows = spans.rows;
   for (std::size_t r = 0; r < rows; r += 2) {
