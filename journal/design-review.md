@@ -91,7 +91,7 @@ By a reader who wrote none of it. The whole diff of `src/` was read, with the co
 |---|---|---|
 | The gap after each image's mapping cost two of the kernel's 65,530 mappings. A Python list of slices ended at 33,130 with "cannot get 0 MiB" | `tests/base/pages_test.cpp` | Only 4,096 mappings at a time get a gap |
 | Past 50 million extents, which 45 TB is, `status` took any two nodes to share extents alike. With that limit at 0, 13 simulated nodes of one side down gave "1 unreachable" | `Sides.NodesOfOneSideShareNothingAndPartnersShareMuch` covers the new count, but no test is past the limit | It counts the rows of the layout's table |
-| An export's 2 s left out its open, so it failed after 2.2 s when etcd's leader was one of two frozen holders. The [outside check](independent-check.md) found it | `test_an_exports_two_seconds_include_a_slow_open`, which caught it in one run of two | It counts, as for a slice. 48 exports then failed within 1.52 s |
+| An export's 2 s left out its open, so it failed after 2.2 s when etcd's leader was one of two frozen holders. The [outside check](independent-check.md) found it | `test_an_exports_two_seconds_include_a_slow_open` | It counts, as for a slice. 48 exports then failed within 1.52 s |
 | `ClientOptions` grew while the library's name stayed `libmicrotome.so.0.1`, and three releases all called themselves 0.1.0 | Reading | 0.2.0 |
 
 These were tried on real processes, and every export and slice was exact:

@@ -169,16 +169,18 @@ def test_an_export_fails_at_once_if_it_cannot_be_whole(start_cluster, tmp_path, 
 
 
 def test_an_exports_two_seconds_include_a_slow_open(start_cluster, tmp_path):
-    """One of the frozen holders runs a member of the catalog."""
+    """In one of the turns, a frozen holder runs the catalog's leader."""
     cluster = start_cluster(nodes=6, disks=1)
     cluster("ingest", "phantom:1", "--name", "a", "--dims", "372,310,32")
-    cluster.pause(0, 5)
-    try:
-        started = time.monotonic()
-        cluster("export", "a", "-o", tmp_path / "a.raw", status=3)
-        assert time.monotonic() - started < 2
-    finally:
-        cluster.resume(0, 5)
+    for member in range(3):
+        cluster.pause(member, 5)
+        try:
+            started = time.monotonic()
+            cluster("export", "a", "-o", tmp_path / "a.raw", status=3)
+            assert time.monotonic() - started < 2
+        finally:
+            cluster.resume(member, 5)
+        wait_until(lambda: cluster("export", "a", "-o", tmp_path / "a.raw", status=None).returncode == 0)
 
 
 def test_a_stopped_export_leaves_no_file(start_cluster, tmp_path):
