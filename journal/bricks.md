@@ -115,6 +115,22 @@ On a noisy Zen 3, in five alternating runs, the cut took 30 to 38 ms before and 
 59 after. Scaled by steps that did not change, that is a gain of 4 or 5%. On the Zen 4 we did not alternate whole runs: the nodes took 31 to 35 ms a slice
 before and 29 to 34 after, which is less than the kernel's gain and within that guest's drift.
 
+## Not touching the image twice
+
+Pasting a tile reads the image's lines before it writes them, from memory, and a third of the merge is that wait. A design that avoids it (c08d680): keep the coded tiles until the
+last has come, decode them from top to bottom into a ring of 72 rows that stays in the CPU's cache, and stream whole rows out without reading them. Milliseconds
+for the merge on 32 threads of a Zen 5, three runs each, in turn:
+
+| Merge | ms |
+|---|---|
+| As tiles arrive | 4.5, 4.7, 4.7 |
+| From top to bottom, into the image | 5.3, 5.2, 5.1 |
+| From top to bottom, through the ring | 5.1, 5.0, 4.9 |
+
+It lost, and it would also have put the whole merge after the last tile. Shelving 4 MB of coded tiles and reading them back seems to cost what the image's reads did. It is removed.
+
+ThinLTO was no gain either: 14.6 to 17.3 ms for a slice on four threads, against 14.4 to 15.2, and planning took twice as long.
+
 ## What is left
 
 The profile is flat, and on a busy host it is bound by memory: about 50 MB of bricks and 50 MB of image traffic a slice. The

@@ -21,3 +21,15 @@ back. At 0.37 GB/s an extent's slot takes 180 µs, several times its read and de
 A node that restarts under load still touches its cache while it takes its share back.
 
 Slices' images have the same cost, about 30 ms for a peak slice, so each client recycles them.
+
+## The backlog of a cold start
+
+Forty viewers that start together on empty caches sometimes built a backlog that took ten seconds to drain: 5 runs of 19 on a Zen 4. Three changes followed. We kept no figures for each alone.
+
+| Cause | Change |
+|---|---|
+| The kernel joins neighbouring mappings under one lock. A thread that mapped a new image waited for all who were touching theirs | A gap after each mapping (ee9895f) |
+| The first read of a tmpfs page takes a lock that the whole machine shares | Read it back when it is written (15ff0a7) |
+| At a re-ingest's commit, all of a scan's viewers went cold at once | Moving viewers have the new version read ahead for 0.4 s first (ee2d428) |
+
+The gaps had a price that we missed. Linux allows a process 65,530 mappings, and joined ones count once. A Python list of 33,000 slices then failed. Only 4,096 at a time now get a gap (bdbac50).

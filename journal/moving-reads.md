@@ -37,3 +37,20 @@ So it stays on. Moving three extents of a slice's 7,800 is the difference betwee
 
 Run both rules with the CPU deliberately starved. A node that returns with a cold cache also needs work: in `tenth` it gave the longest
 waits of any fault, 453 ms on the development guest and 1,339 ms on a fresh one. We have not traced those slices.
+
+## Too few disks to move to
+
+With disks 60% busy (`disk-bound --seed 309`), a slow disk tripled the tail, where at 40% it had added a fifth at most. A node chose an extent's disk from a hash that was the same on both holders. So a
+slow disk's reads all went to the disk of the same number on five other nodes, and added a fifth to each. Letting each node hash its own way spreads them over forty.
+
+Two runs each, in turn, on a Zen 5 guest:
+
+| Hash | p99 before | At 20% | At 2% | Busiest disk |
+|---|---|---|---|---|
+| The same on both holders | 25, 25 | 67, 94 | 79, 55 | 70%, 71% |
+| Each node's own (e928c9b) | 26, 26 | 38, 51 | 37, 48 | 65%, 68% |
+
+At 38% busy (`--seed 909`, one run each) it made no difference: 77 and 71.
+
+The shared hash has a use: only one pair of disks in eight shares any extent, so a double failure is less likely to lose data. We keep it above 16 nodes, where a slow disk has at
+least 16 to cover for it and where there are enough disks for the odds to matter.
