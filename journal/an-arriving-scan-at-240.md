@@ -23,7 +23,7 @@ The relay came later than these "rumours", and we had not seen that it made them
 
 ## Result
 
-In the next profile no node's network thread stood out. The longest waits of the first hump were 46, 55 and 46 ms before, and 33, 44 and 27 after, in one run each.
+In a later profile no node's threads took over a third of a core. The longest waits of the first hump were 46, 55 and 46 ms before, and 33, 44 and 27 after, in one run each.
 
 **The run's p99 did not improve: it was 58 before and 93 after**, on a host that was slower by then (52 and 56 ms of CPU a slice). The second hump sets it.
 There all 240 nodes write and seal their 1 MB at once, on 32 cores, and the profile is page faults and scheduling, spread evenly over the processes. We take that for the crowding of one machine,

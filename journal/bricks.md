@@ -117,7 +117,7 @@ before and 29 to 34 after, which is less than the kernel's gain and within that 
 
 ## Not touching the image twice
 
-Pasting a tile reads the image's lines before it writes them, from memory, and a third of the merge is that wait. A design that avoids it (c08d680): keep the coded tiles until the
+Pasting a tile reads the image's lines before it writes them, from memory. A design that avoids that (c08d680): keep the coded tiles until the
 last has come, decode them from top to bottom into a ring of 72 rows that stays in the CPU's cache, and stream whole rows out without reading them. Milliseconds
 for the merge on 32 threads of a Zen 5, three runs each, in turn:
 
