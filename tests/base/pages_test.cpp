@@ -2,17 +2,26 @@
 
 #include <gtest/gtest.h>
 
-#include <algorithm>
+#include <bit>
 #include <fstream>
-#include <iterator>
+#include <set>
+#include <string>
 #include <vector>
 
 namespace microtome {
 namespace {
 
-std::ptrdiff_t kernel_mappings() {
+// The kernel's mappings that hold them. Their gaps take as many again, and a sanitizer has its own.
+int mappings_of(const std::vector<Pages>& kept) {
+  std::set<std::uintptr_t> starts;
+  for (const Pages& pages : kept) starts.insert(std::bit_cast<std::uintptr_t>(pages.get()));
+  int count = 0;
   std::ifstream maps("/proc/self/maps");
-  return std::count(std::istreambuf_iterator<char>(maps), {}, '\n');
+  for (std::string line; std::getline(maps, line);) {
+    const auto next = starts.lower_bound(std::stoull(line, nullptr, 16));
+    if (next != starts.end() && *next < std::stoull(line.substr(line.find('-') + 1), nullptr, 16)) ++count;
+  }
+  return count;
 }
 
 // A caller may keep every slice that it gets, and the kernel allows a process 65,530 mappings by default.
@@ -23,7 +32,7 @@ TEST(Pages, ManyThatAreKeptLeaveMostOfTheKernelsMappings) {
     ASSERT_TRUE(pages) << "after " << k;
     kept.push_back(*std::move(pages));
   }
-  EXPECT_LT(kernel_mappings(), 16'000);
+  EXPECT_LT(mappings_of(kept), 8'000);
   kept.clear();
   EXPECT_EQ(map_pages(kKiB).value().get_deleter().gap_bytes, kHugePage);
 }
