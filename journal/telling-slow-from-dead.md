@@ -49,25 +49,21 @@ fresh images made the client late with its sockets, which looks like a crowded l
 still more images waiting. We did not trace each step. A slice now asks for nothing while any extent has no holder up (30038f8). In
 the same run all 2,246 failures then came within 1.11 s.
 
-## Lagging nodes stopped the clock for silent ones
+## Lagging nodes stop the clock for silent ones
 
 Two failures on separate machines took 2.3 and 2.8 s. We blamed the holders, which had come back and fallen silent. In `tests/flow` that alone never made a failure late.
-What did was any two other nodes lagging by 100 ms, which stopped every clock, with both holders out of reach throughout as well.
+Any two other nodes lagging by 100 ms did, since that stops every clock, and with both holders out of reach throughout as well.
 
-A ping's answer proves that the link has drained up to the time when that ping was sent. So a node is now *overtaken* when another has answered a ping sent 250 ms after its own,
-plus three round trips if it is still shaking hands. Its silence then counts on a crowded link too, as does that of a node whose connection broke and which has not been heard since.
-
+We tried calling a node *overtaken* once another had answered a ping sent 250 ms after its own, and counting its silence from then (fa71ed2).
 The table gives the slowest failure on 24 simulated nodes, over eight seeds, from the request or from the holders' last answer.
 
-| Holders | Crowding | Before | After |
+| Holders | Crowding | Today | With that rule |
 |---|---|---|---|
 | Cut off | Other nodes pause for 100 to 300 ms | 2.6 s | 1.7 s |
 | Cut off | A full link | 6.0 s | 1.5 s |
 | Killed, back for up to 1.2 s, then silent | Pauses | 2.9 s | 1.6 s |
 | The same | A full link | 6.1 s | 2.9 s |
 
-The last row stays late because a second of held slices is released at once, and the evidence queues behind it. Nothing can tell a silent node from a queued one sooner than
-the queue is long. With twice the demand that the link carries, failures came up to 12 s late, behind the requests before them.
-
-Only two nodes and an eighth are given up this way. On a link that drops packets, or in an overloaded cluster, many are overtaken and all are alive. The simulated link drops none,
-so that limit is reasoned and not measured.
+**We took it back.** It holds only for one first-in, first-out queue, which is all that the simulation has. Real connections queue and stall one by one.
+In the `stalled-viewers` benchmark, viewers that read at 10 Mbit/s failed every slice on a healthy cluster. Behind `tc tbf` at 3 Mbit/s, with 24 nodes and about a tenth of packets dropped,
+none of 10 slices succeeded, where 5 of 10 did without the rule. A false `unavailable` is worse than a late one. Another attempt needs a simulated link with a queue for each connection first.

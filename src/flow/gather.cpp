@@ -109,7 +109,7 @@ void Gather::on_heard(NodeId node, Time now) {
   for (const auto& [id, run] : runs_) run->wake();
 }
 
-void Gather::on_pong(NodeId node) { health_.ponged(health_.node(node)); }
+void Gather::on_pong(NodeId node) { Health::ponged(health_.node(node)); }
 
 void Gather::on_lost(NodeId node, const Error& reason, Time now) {
   if (reason.code == Code::denied) cancel_all(reason);
@@ -332,13 +332,10 @@ void Gather::read_ahead(Run& run) {
 
 // Whether the job is stuck for a reason that a crowded link cannot explain.
 bool Gather::refused(const Run& run) {
-  const auto maybe_queued = [&](NodeId id) {
-    const Health::Node& node = health_.node(id);
-    return node.state == State::silent && !node.missing;
-  };
+  const auto silent = [&](NodeId node) { return health_.node(node).state == State::silent; };
   return !health_.any_silent() ||
          std::ranges::any_of(run.stuck | std::views::take(kStuckSample), [&](const Token& token) {
-           return std::ranges::none_of(run.holders(token), maybe_queued);
+           return std::ranges::none_of(run.holders(token), silent);
          });
 }
 

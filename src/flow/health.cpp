@@ -10,9 +10,7 @@ constexpr Duration kLeastPatience = 60ms;
 constexpr Duration kLag = 100ms;          // Bytes that come this long after an unanswered ping have queued.
 constexpr Duration kCrowded = 250ms;      // How long such evidence counts.
 constexpr Duration kPingInterval = 60ms;  // While a node owes answers.
-constexpr Duration kOvertaken = 250ms;    // Longer than TCP takes to send a lost packet again.
-constexpr int kHandshakeTrips = 3;
-constexpr int kSamplesPerTick = 2;  // Pings to talking nodes. All of them would add to a backlog.
+constexpr int kSamplesPerTick = 2;        // Pings to talking nodes. All of them would add to a backlog.
 constexpr Duration kLongestWarmUp = 3s;
 constexpr std::size_t kRush = 16;  // Late steps of handshakes. A few nodes that thaw do not make so many.
 constexpr Duration kLongestRush = 10s;
@@ -36,8 +34,6 @@ bool Health::heard(Node& node, Time now) {
     usual_silence_ms_ = std::clamp(usual_silence_ms_, 1.0, to_ms(kMostPatience));
   }
   node.silence = {};
-  node.heard_at = now;
-  node.missing = false;
   node.greeted = true;
   if (node.state == State::up) return false;
   // The longer it was away, the less of what viewers now look at is in its cache.
@@ -52,8 +48,7 @@ bool Health::heard(Node& node, Time now) {
 // When many nodes took long over a handshake and were alive, the rest may take as long again.
 void Health::stirred(Node& node, Time now) {
   node.silence = {};
-  node.missing = false;
-  node.probed_at = node.heard_at = now;
+  node.probed_at = now;
   const Duration took = now - node.pinged_at;
   if (!node.pinged || took < kMostPatience) return;
   late_handshakes_ = now < rush_until_ ? late_handshakes_ + 1 : 1;
@@ -61,14 +56,7 @@ void Health::stirred(Node& node, Time now) {
   if (late_handshakes_ >= kRush) crowded_until_ = std::max(crowded_until_, rush_until_);
 }
 
-void Health::ponged(Node& node) {
-  if (!std::exchange(node.pinged, false) || node.pinged_at < answered_ping_at_) return;
-  answered_ping_at_ = node.pinged_at;
-  round_trip_ = node.heard_at - node.pinged_at;
-}
-
 void Health::lost(Node& node, Time now) {
-  node.missing = node.missing || node.greeted;
   node.greeted = node.pinged = false;
   node.probed_at = now;
   set_state(node, State::down, now);
@@ -96,13 +84,6 @@ Duration Health::patience(const Node& node) const {
   return std::clamp<Duration>(static_cast<int>(3 * usual_silence_ms_) * 1ms, kLeastPatience, most_patience_);
 }
 
-// Another node has answered a much later ping, so this one's silence is not the queue of a crowded link.
-bool Health::is_overtaken(const Node& node, Time now) const {
-  if (!node.pinged || (late_handshakes_ >= kRush && now < rush_until_)) return false;
-  const Duration handshake = node.greeted ? Duration{} : kHandshakeTrips * round_trip_;
-  return answered_ping_at_ - std::max(node.pinged_at, node.heard_at) >= kOvertaken + handshake;
-}
-
 void Health::hurry(Duration patience) {
   most_patience_ = std::clamp(patience, kLeastPatience, kMostPatience);
 }
@@ -113,7 +94,6 @@ std::vector<Health::Node*> Health::advance(Time now, Duration passed, Duration l
   any_warming_ = false;
   for (const auto& [id, entry] : nodes_) {
     Node& node = *entry;
-    node.missing = node.missing || is_overtaken(node, now);
     if (node.state != State::up) {
       probe(node, now, waiting);
       continue;
@@ -124,9 +104,7 @@ std::vector<Health::Node*> Health::advance(Time now, Duration passed, Duration l
     any_warming_ = any_warming_ || node.share < kWholeShare;
     node.silence = node.owed > 0 || node.pinged ? node.silence + listened : Duration{};
     node.unpinged_for = node.owed > 0 && !node.pinged ? node.unpinged_for + passed : Duration{};
-    // Where many are overtaken, the cause is more likely overload or a link that loses packets.
-    const bool singled_out = node.missing && !can_hear(now) && silent_count_ < 2 + (nodes_.size() / 8);
-    if (node.silence >= patience(node) || singled_out) {
+    if (node.silence >= patience(node)) {
       set_state(node, State::silent, now);
       node.probed_at = now;
       given_up.push_back(&node);
@@ -141,7 +119,7 @@ void Health::probe(Node& node, Time now, bool waiting) {
   Duration interval = waiting ? 100ms : 500ms;
   if (node.state == State::silent) {
     // After a cut, TCP may take minutes to try the old connection again.
-    if (!can_hear(now) && !is_overtaken(node, now)) return;
+    if (!can_hear(now)) return;
     interval = waiting && now - node.changed_at > 2s
                    ? 600ms
                    : std::clamp<Duration>((now - node.changed_at) / 4, 2s, 8s);

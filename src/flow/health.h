@@ -30,11 +30,9 @@ class Health {
 
     bool greeted = false;
     bool pinged = false;
-    bool missing = false;  // Since it was last heard, it has been overtaken or its connection has broken.
     Duration silence{};
     Duration unpinged_for{};
     Time pinged_at;
-    Time heard_at;
     Time changed_at;  // When it last stopped or started answering.
     Time probed_at;
     Duration warm_up{};
@@ -62,7 +60,7 @@ class Health {
   bool heard(Node& node, Time now);
   // Bytes of a handshake came. They do not bring the node back, but the connection is worth waiting for.
   void stirred(Node& node, Time now);
-  void ponged(Node& node);
+  static void ponged(Node& node) { node.pinged = false; }
   void lost(Node& node, Time now);
   // Pings the node, so that its silence goes on counting if others answer in its place.
   void doubt(Node& node, Time now);
@@ -87,7 +85,6 @@ class Health {
   Node& add(NodeId id);
   void set_state(Node& node, State state, Time now);
   [[nodiscard]] Duration patience(const Node& node) const;
-  [[nodiscard]] bool is_overtaken(const Node& node, Time now) const;
   void probe(Node& node, Time now, bool waiting);
 
   Port& port_;
@@ -101,8 +98,6 @@ class Health {
   Time lagged_at_;
   Time prompt_at_;
   Time crowded_until_;
-  Time answered_ping_at_;            // When the latest of the pings that have been answered was sent.
-  Duration round_trip_{};            // Of that ping.
   std::size_t late_handshakes_ = 0;  // Each before the last one's `rush_until_`.
   Time rush_until_;
 };
