@@ -40,6 +40,8 @@ Result<std::unique_ptr<Connection>> Connection::open(Loop& loop, const Peer& pee
                                                      const std::string& token, Owner& owner) {
   Fd socket = MT_TRY(dial(peer.address, tls != nullptr));
   auto connection = std::make_unique<Connection>(loop, std::move(socket), tls, Side::client, owner);
+  connection->dialling_ = tls != nullptr;
+  connection->writable_.enable(connection->dialling_);
   Bytes hello;
   Hello{peer.id, token}.append_to(hello);
   connection->send(hello.view());
@@ -101,6 +103,10 @@ Result<> Connection::deliver(Bytes& plain) {
 
 void Connection::send(ByteView frames) {
   if (closed_) return;
+  if (dialling_) {
+    early_.append(frames);
+    return;
+  }
   if (!tls_) {
     write(frames);
     return;
@@ -126,6 +132,12 @@ std::size_t Connection::write_some(ByteView bytes) {
 }
 
 void Connection::drain() {
+  if (std::exchange(dialling_, false)) {
+    writable_.enable(false);
+    write_some({});  // It closes the connection if that was refused.
+    send(std::exchange(early_, {}).view());
+    return;
+  }
   sent_ += write_some(unsent_.view().subspan(sent_));
   if (backlog() > 0) return;
   unsent_ = {};

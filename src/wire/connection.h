@@ -64,7 +64,9 @@ class Connection {
   Event readable_;
   Event writable_;
   Event closing_;
-  Bytes partial_;  // The start of the next frame.
+  Bytes partial_;          // The start of the next frame.
+  bool dialling_ = false;  // TLS waits for the connection, since its first message costs a key pair.
+  Bytes early_;            // What is sent meanwhile.
   Bytes unsent_;
   std::size_t sent_ = 0;  // Of `unsent_`.
   std::size_t read_limit_ = std::numeric_limits<std::size_t>::max();
