@@ -105,8 +105,7 @@ void Gather::cancel_all(const Error& reason) {
 }
 
 void Gather::on_heard(NodeId node, Time now) {
-  if (!health_.heard(health_.node(node), now)) return;
-  for (const auto& [id, run] : runs_) run->wake();
+  if (health_.heard(health_.node(node), now)) any_returned_ = true;
 }
 
 void Gather::on_pong(NodeId node) { Health::ponged(health_.node(node)); }
@@ -453,6 +452,10 @@ void Gather::tick(Time now, bool listening) {
 
 void Gather::pump(Time now, bool listening) {
   if (now - ticked_at_ >= kTick / 2) tick(now, listening);
+  // After the tick, which would not count time against a job whose stuck tokens had been woken.
+  if (std::exchange(any_returned_, false)) {
+    for (const auto& [id, run] : runs_) run->wake();
+  }
   // Oldest first. A job's `finish` may start or cancel others.
   std::size_t begun = 0;
   for (auto entry = runs_.begin(); entry != runs_.end();) {

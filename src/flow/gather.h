@@ -128,6 +128,7 @@ class Gather {
   HedgeRation ration_;
   Relief relief_;
   Time ticked_at_;
+  bool any_returned_ = false;                                  // A node, since the last pump.
   JobId oldest_answered_ = std::numeric_limits<JobId>::max();  // Since the last tick.
   // Extents that a slow disk turned away. They stay with their other holder, which now has them cached.
   std::array<boost::unordered_flat_set<std::uint64_t>, 2> moved_;

@@ -301,6 +301,22 @@ TEST(Gather, AHolderThatReturnsDoesNotExtendTheWaitForOthers) {
   EXPECT_EQ(error_of(*record).code, Code::unavailable);
 }
 
+TEST(Gather, OtherNodesThatReturnOneByOneDoNotDelayTheVerdict) {
+  SimCluster cluster(1, 240);
+  const Holders pair = cluster.holders(0);
+  for (NodeId id = 0; id < 240; ++id) {
+    cluster.kill(id);
+    cluster.gather.on_lost(id, {Code::unavailable, "refused"}, cluster.now);
+  }
+  const auto doomed = cluster.start(0, 1).second;
+  for (NodeId id = 0; id < 76; ++id) {  // The client is busy with each one's handshake for 25 ms.
+    cluster.now += 25ms;
+    if (std::ranges::count(pair, id) == 0) cluster.gather.on_heard(id, cluster.now);
+    cluster.gather.pump(cluster.now);
+  }
+  EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
+}
+
 TEST(Gather, HoldersThatReturnAndThenHesitateDoNotFailAJobLate) {
   const auto cluster = warm_cluster(2);
   for (const NodeId id : {0, 1}) cluster->kill(id);
