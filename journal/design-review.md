@@ -120,3 +120,4 @@ services were not run again.
 | A node's folder is renamed before it is removed | Its assertions are the same. It no longer covers `rm -r` in place, which can fail because the node labels an emptied disk again |
 | A story that ends the program has caught a planted bug | Fair, since the suite then fails. Nothing first shows that the unplanted program passes, which was so before too |
 | An ingest's nodes check through the relay, not a rumour | Stricter on answers: every node, no write, and refusal at once. It no longer bounds the catalog's reads, which the design gave up |
+| Two tests of the verdict beside lagging nodes were deleted with [the rule that passed them](telling-slow-from-dead.md) | A real loss of cover, back to that of 7c4d9c4. The late failure that they showed is open, and the guarantees say so |
