@@ -56,6 +56,37 @@ The others ran once each on a Zen 5 guest, with 6 viewers on 240 nodes, 128 MB c
 
 [the-full-size.md](the-full-size.md) has what it did on real machines.
 
+## Repeated
+
+7c4d9c4 and 9ce6e75 then took turns on Zen 3 guests, three runs each, with 5 viewers on 240 nodes, 128 MB caches and TLS. Other changes lie between them too.
+[The docs](../docs/performance-baseline.md#240-nodes-on-one-machine) have the commands and more columns. The release's first run on each guest had a busy host.
+
+| Trace | Figure | 7c4d9c4 | 9ce6e75 |
+|---|---|---|---|
+| Stalls, seed 601 | p50 | 34.2, 26.0, 27.6 | 21.8, 21.0, 21.9 |
+| | p99 | 140, 116, 128 | 77, 95, 100 |
+| | p99.9 | 200, 160, 169 | 119, 168, 146 |
+| | CPU for a slice | 202, 173, 181 | 158, 153, 159 |
+| | Disk reads for a slice | 260, 465, 457 | 501, 482, 486 |
+| A kill, seed 602 | p50 | 26.9, 26.5, 27.1 | 23.5, 22.1, 22.7 |
+| | p99 before the kill | 70, 59, 73 | 71, 57, 61 |
+| | p99 of the 5 s after it | 870, 997, 943 | 937, 858, 947 |
+| | CPU for a slice | 202, 198, 201 | 192, 183, 181 |
+| | Disk reads for a slice | 505, 483, 490 | 549, 556, 535 |
+| A kill, seed 605 | p99 before the kill | 148, 76, 84 | 80, 84, 76 |
+| | p99 of the 5 s after it | 1,451, 1,030, 909 | 1,083, 939, 934 |
+| The same, no ingest | p50 | 25.9, 25.4, 21.7 | 19.3, 19.3, 17.4 |
+| | p99 before the kill | 33, 37, 29 | 25, 28, 25 |
+| | p99 of the 5 s after it | 34, 42, 32 | 27, 29, 26 |
+| | CPU for a slice | 132, 133, 121 | 100, 100, 96 |
+| | Disk reads for a slice | 464, 464, 445 | 481, 481, 466 |
+
+The gain under stalls repeats, but it is a quarter of the p99 and not the 44% of the single run. Without stalls or ingest, the median and the CPU fall by a quarter. A dead node's 16
+partners take its reads without a longer tail, though these disks were only 1% busy. The 900 ms after a kill needs [an arriving scan](an-arriving-scan-at-240.md), and is the same with sides and without.
+
+Disk reads rose by 4 to 12%, and did not triple. Five viewers already cause about one read for each extent that is new to a slice, so there was little sharing to lose. We do not know why the release
+read so much less in the single run above, and in two of its runs on a busy host.
+
 ## How seats work
 
 Ingest through a failure needs a surviving holder to stay a holder, and growth should move only the newcomer's share. Rendezvous hashing
