@@ -93,10 +93,11 @@ had never opened the names that the silent nodes kept: its test had a lucky name
 
 ## The last gaps
 
-**Six witnesses while a heartbeat vouched.** A copy can reach the same Raft term again, so the shortcut was not exact. A reader now always asks 16.
+**Six witnesses while a heartbeat vouched.** A copy can reach the same Raft term again, so the shortcut was not exact. We first had a reader always ask 16.
 In `rush.sh` (240 nodes, 400 clients, ten opens each, six rushes of each build, alternately) no client failed, and the slowest 1% went from 0.84–1.24 s to 1.43–2.18 s.
-Pinging etcd's members at each open would also be exact, but on paper saves only a quarter of the calls that the seeds handle, and adds a round trip.
-If rushes need the time back, batch the questions of concurrent opens for each witness.
+We took that for affordable, but an hour later the host was slower, and up to 21 of 400 failed in each cluster's first rush, probably from the handshakes between nodes.
+So a reader in a cluster of over 16 asks six, and pings etcd's members meanwhile. It asks the other ten only if two of the runs that the last heartbeat named do not go on. That is exact, and needs no clock.
+In nine rushes of each build, on three new clusters each, none failed. The slowest 1% took 1.6–2.6 s, both with this and with the old shortcut.
 
 **Nodes that have just joined.** The story found three ways, each now a test: the marker was only on nodes that the reader did not know; a listing never learnt
 of new nodes; and 36 nodes joining four pushed the old keepers out of a name's first 16.

@@ -8,5 +8,8 @@ namespace microtome::control {
 // Whether two of these runs still go on. Then nothing that was read from the catalog between the reading of
 // `runs` and this call came from a copy.
 bool go_on(const Context& context, const Runs& runs, Duration timeout);
+// The same in two steps, for a caller that has other questions to ask meanwhile.
+wire::Calls ask_runs(const Context& context, const Runs& runs, Duration timeout);
+bool go_on(wire::Calls calls, const Runs& runs);
 
 }  // namespace microtome::control

@@ -109,6 +109,7 @@ Duration Controller::heartbeat() {
     for (const auto& [id, node] : mirror.nodes) {
       if (node.settled) word.settled.insert(id);
     }
+    word.runs = mirror.runs;
     return word;
   });
   const auto answered = context_.ask<Vitals>(view->nodes(), "node.ping", {{"verdict", verdict}}, kSilence);
@@ -229,7 +230,8 @@ Duration Controller::inspect() {
   });
   (void)compare_markers(live);  // Nodes that were not compared are tried on the next tick.
   prove();
-  (void)record_runs(key::kRuns, live);
+  if (record_runs(key::kRuns, live))
+    census_.with([&](Mirror& mirror) { mirror.runs = recorded_runs_[key::kRuns]; });
   (void)renew_seals(live);  // Before the audit, so that a node is sealed by the time that it is repaired.
   census_.audit(live, kAuditTime);
   sweeper_.step(live);

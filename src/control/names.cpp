@@ -13,9 +13,6 @@ constexpr Duration kMetaTime = 1s;       // For a new cluster to get its catalog
 constexpr Duration kSyncTime = 5s;       // For keepers to sync a marker.
 constexpr Duration kSpareDelay = 250ms;  // Before another node is asked to stand in for a slow keeper.
 
-// So far down a name's order, a node that is draining or believed down may be offered the marker too.
-constexpr std::size_t kNearWitnesses = 2 * kKeepers;
-
 std::unexpected<Error> behind_error() {
   return fail(Code::unavailable,
               "the catalog is empty or older than the nodes' markers; it is rebuilt once the nodes are up, "

@@ -17,8 +17,11 @@ inline NodeId group_of(NodeId node) { return node / kGroupNodes; }
 
 // A marker is synced on this many nodes, or on two if no more are up in a small cluster.
 inline constexpr std::size_t kKeepers = 3;
-// No node further down a name's order stands in for a keeper. A reader asks them all.
+// No node further down a name's order stands in for a keeper. A reader asks them all, unless
+// it can show that the catalog has run on.
 inline constexpr std::size_t kAllWitnesses = 16;
+// It always asks these. One that is draining or believed down may be offered the marker too.
+inline constexpr std::size_t kNearWitnesses = 2 * kKeepers;
 
 // The controller's word, repeated in each heartbeat.
 struct Verdict {
@@ -27,8 +30,9 @@ struct Verdict {
   bool verified = false;  // The catalog agrees with the markers.
   bool behind = false;    // It does not.
   NodeSet settled{};      // Newcomers that have been given the markers which they should keep.
+  Runs runs{};
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Verdict, controller, down, verified, behind, settled)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Verdict, controller, down, verified, behind, settled, runs)
 
 struct View {
   std::map<NodeId, Member> members;

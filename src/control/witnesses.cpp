@@ -106,6 +106,30 @@ void ask_keepers(const Context& context, std::span<Inquiry> inquiries, Purpose p
   }
 }
 
+// Asks the near witnesses and the catalog's members. Returns whether that was enough. It spares the nodes of
+// a large cluster most of their connections to one another.
+bool ask_near(const Context& context, std::span<Inquiry> inquiries) {
+  const Runs runs = context.view.verdict().runs;
+  if (runs.empty() || context.view.get()->members.size() <= kAllWitnesses) return false;
+  auto pings = ask_runs(context, runs, kAskTime);
+  ask_keepers(context, inquiries, Purpose::proof, kNearWitnesses);
+  return std::ranges::all_of(inquiries, &Inquiry::vouched) || go_on(std::move(pings), runs);
+}
+
+void ask_all(const Context& context, std::span<Inquiry> inquiries) {
+  for (std::size_t depth = kAllWitnesses;;) {
+    const std::size_t known = context.view.get()->members.size();
+    ask_keepers(context, inquiries, Purpose::proof, depth);
+    std::size_t newcomers = 0;
+    for (const Inquiry& inquiry : inquiries) newcomers = std::max(newcomers, inquiry.newcomers.size());
+    // The nodes that it has just learnt of may be keepers, and newcomers push keepers down the order.
+    const bool complete =
+        context.view.get()->members.size() == known && depth >= std::min(known, kAllWitnesses + newcomers);
+    if (complete || std::ranges::all_of(inquiries, &Inquiry::vouched)) break;
+    depth = kAllWitnesses + (2 * newcomers);
+  }
+}
+
 }  // namespace
 
 NodeSet Inquiry::silent() const {
@@ -122,17 +146,7 @@ std::optional<Assurance> seek_assurance(const Context& context, const std::vecto
 }
 
 void inquire(const Context& context, std::span<Inquiry> inquiries) {
-  for (std::size_t depth = kAllWitnesses;;) {
-    const std::size_t known = context.view.get()->members.size();
-    ask_keepers(context, inquiries, Purpose::proof, depth);
-    std::size_t newcomers = 0;
-    for (const Inquiry& inquiry : inquiries) newcomers = std::max(newcomers, inquiry.newcomers.size());
-    // The nodes that it has just learnt of may be keepers, and newcomers push keepers down the order.
-    const bool complete =
-        context.view.get()->members.size() == known && depth >= std::min(known, kAllWitnesses + newcomers);
-    if (complete || std::ranges::all_of(inquiries, &Inquiry::vouched)) break;
-    depth = kAllWitnesses + (2 * newcomers);
-  }
+  if (!ask_near(context, inquiries)) ask_all(context, inquiries);
   assure(context, inquiries);
 }
 

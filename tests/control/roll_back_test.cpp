@@ -136,7 +136,7 @@ TEST(RollBack, ANameStaysClosedWhileTheStandInsThatTookItsMarkerAreAway) {
 
 TEST(RollBack, ACopyInTheSameTermDoesNotHideAMarkerBeyondTheSixthNode) {
   for (const bool stand_ins_answer : {true, false}) {
-    play(16, [&](Stage& stage) {
+    play(24, [&](Stage& stage) {
       stage.start_all();
       const auto is_member = [](NodeId node) { return node < 3; };
       std::string name = "a";
@@ -351,7 +351,10 @@ TEST(RollBack, ACrowdOfNewNodesDoesNotPushAMarkerOutOfSight) {
     stage.clock.sleep(60s);
     stage.world.counts.clear();
     EXPECT_TRUE(ask(stage, 39, "scan.open", {{"name", name}}).contains("record"));
-    EXPECT_EQ(stage.world.counts["marker.ranks"], control::kAllWitnesses);
+    EXPECT_EQ(stage.world.counts["marker.ranks"], control::kNearWitnesses);
+    const Client node(stage.world, {"node", wire::Role::node});
+    const auto ranks = node.rpc->call({39, "39"}, "marker.ranks", {{{"names", {name}}}}, 1s);
+    EXPECT_FALSE(ranks.value().fields.contains("newcomer"));
   });
 }
 
