@@ -32,4 +32,7 @@ Forty viewers that start together on empty caches sometimes built a backlog that
 | The first read of a tmpfs page takes a lock that the whole machine shares | Read it back when it is written (15ff0a7) |
 | At a re-ingest's commit, all of a scan's viewers went cold at once | Moving viewers have the new version read ahead for 0.4 s first (ee2d428) |
 
+Afterwards, on a Zen 5, none of 13 runs with 40 viewers carried a backlog past its warm-up, and the p99 after a re-ingest's commit was 29 ms where the Zen 4 had given 468. The faster processor
+explains some of that. Alternating the commits on a Zen 3 [did not establish a gain](../docs/performance-baseline.md), as the host's noise was larger.
+
 The gaps had a price that we missed. Linux allows a process 65,530 mappings, and joined ones count once. A Python list of 33,000 slices then failed. Only 4,096 at a time now get a gap (bdbac50).
