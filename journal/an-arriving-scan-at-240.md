@@ -29,7 +29,19 @@ In a later profile no node's threads took over a third of a core. The longest wa
 There all 240 nodes write and seal their 1 MB at once, on 32 cores, and the profile is page faults and scheduling, spread evenly over the processes. We take that for the crowding of one machine,
 and left it. The change has not been run on 240 machines.
 
+Then we alternated 9ce6e75 and 47641ef, which has this change among others, on a fresh Zen 3 guest (`tenth --nodes 240 --cache-mb 128 --viewers 5 --seed 605 --seconds 22 --variant kill`, with TLS).
+
+| | Before | After |
+|---|---|---|
+| p99 before the kill, of 362 slices | 125, 63, 64 | 121, 108, 87 |
+| p99 of the 5 s after it | 1,078, 895, 792 | 966, 894, 728 |
+| CPU a slice | 191, 178, 167 | 178, 171, 168 |
+| The catalog's part of that, median | 1.8 | 3.7 |
+
+**So no gain in the wait is shown, and etcd does twice the work.** We keep it because it removes a mechanism, and a hot spot that the profile did show. Only separate machines can settle it.
+
 ## A wrong guess
 
 On a Zen 3 guest, one kill gave 240 local nodes a p99 near 900 ms, and we expected a storm in the control plane. On the Zen 5, with no scans arriving, the p99 is 17 ms before a kill and 19 after.
 With a scan in flight it is 49 and 119, for half a second in which every node works out the new layout and fills its share. No single node stood out there either.
+We suspect the table of the new layout, which each of the 240 nodes computes on the same 32 cores, but have not profiled the Zen 3.
