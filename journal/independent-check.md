@@ -6,6 +6,7 @@ harness, and then read the slice, commit and reclaim paths looking for ways to b
     tests/promises/run.py --seed 1 --seconds 90        # Add --quiet-machine to judge p99 too
     tests/promises/run.py --seed 2 --nodes 24 --tls --textures
     tests/promises/run.py --seed 3 --upgrade-from OLD/build/bin/microtome
+    tests/promises/run.py --seed 4 --nodes 62 --cross-sides
 
 ## The promises
 
@@ -25,6 +26,8 @@ harness, and then read the slice, commit and reclaim paths looking for ways to b
 | Every voxel type is cut exactly, however its bricks are packed | slice-definition | `every_texture_is_cut_exactly` |
 | A rolled-back catalog shows no older version or short list | guarantees | The checks of versions, which include `ls` |
 | What 0.1.0 stored opens whole, also one node at a time | deployment, stored-formats | Every check, after `--upgrade-from` |
+| Either side of a wide layout holds a whole copy | architecture | `either_side_holds_a_whole_copy` |
+| Scans get sides from 64 nodes, but not beside an old node, and give them up when lopsided | architecture, changelog | `--cross-sides`, and `--upgrade-from` with 64 nodes or more |
 | Revoked, expired and foreign credentials fail, with a TLS session to resume | security | `tokens.py` |
 | A stalled client holds a bounded amount | protocol | `stalled_clients_fit_in_memory`: the cache plus 256 MB, with 400 |
 | A stalled client raises others' p99 by at most 20% | guarantees | `stalled_clients_do_not_slow_others` |
@@ -39,7 +42,7 @@ full-range noise with NaN and infinities, smooth ramps, edges, or ranges of just
 and a WebSocket. Two of them race to replace and remove the same names, and some of their ingests are killed. Afterwards every
 answer is compared with `model.py`, which was written from the slice definition alone.
 
-Faults are dealt from a deck of 20: one or two nodes killed, frozen or cut off, one stuttering, a folder wiped, rolled back or strewn with flipped
+Faults are dealt from a deck of 24: one or two nodes killed, frozen or cut off, up to half killed or frozen, nodes added, one drained, one stuttering, a folder wiped, rolled back or strewn with flipped
 bits, a full restart, a crash of all nodes straight after an acknowledgement with one wiped, all catalog members wiped or
 rolled back (also while up to half of the nodes stay away), a rebuild that discards, and stalled clients.
 The delays for repair and reclaiming are cut to seconds, so layouts move under the readers.
@@ -95,11 +98,11 @@ every check. The machine was busy throughout, so p99 beside stalled clients was 
 
 **On separate machines** f4ab2de ran on 24 storage machines, under 40 peak viewers and the same recording clients, through kills,
 pauses, partitions and a power cut of one node. Power cuts of all nodes and a re-ingest in view were run apart.
-[The figures](../docs/performance-separate-machines.md) are in the docs. No slice was wrong or older, and all 409 acknowledged scans
+The figures are in `docs/performance-separate-machines.md` at 7c4d9c4. No slice was wrong or older, and all 409 acknowledged scans
 survived the power cuts. The benchmark's reference checked every peak slice, and `model.py` agreed with it on a sample of 61.
 The re-ingest committed only 0.8 s before its trace ended, so just 111 peak slices showed the new version.
 
-**Still open.**
+**Open at the time.**
 
 - Of 21,876 slices that failed there with two nodes out, two took 2.3 and 2.8 s. Both were asked as the killed pair came back cold,
   under every viewer's backlog. The backlog itself made successes take up to 3.7 s.
@@ -109,6 +112,50 @@ The re-ingest committed only 0.8 s before its trace ended, so just 111 peak slic
 **Seed 111 with `--upgrade-from` failed.** Two nodes were rolled back to folders from 0.1.0, and space was then not freed
 unaided. We had the check run `rebuild --discard-unmarked` after an upgrade (0865bbe), and it passed, but that is a looser
 check, so we took it back. [Seals now come back](doubting-the-catalog.md#seals-that-come-back).
+
+## Findings before 0.2.0
+
+No run gave a wrong, mixed or older answer, or lost a scan. Four runs broke the 2 s limit, for two reasons. All ran on one 32-core AMD EPYC guest, busy
+with other work unless marked. An upgrade is from 7c4d9c4, one node at a time.
+
+| Commit | Seeds and clusters | Result |
+|---|---|---|
+| 9ce6e75 | 301 (70 nodes) | **One late export** |
+| 9ce6e75 | 302 (6, TLS, upgrade), 303 (70, upgrade), 304 (60, crossing sides), 305 (66, TLS), 306 (70) | Passed |
+| 0a46a8e | 307 (20, upgrade, old Python clients), 309 (6, textures) | **Five and six late exports** |
+| 0a46a8e | 308 (62, TLS, crossing sides) | **Seven late slices** |
+| 4f172ff | 310 (62, crossing sides), 312 (24, TLS) | Passed |
+| f892394 | 313 (66, TLS), 315 (6, quiet) | Passed |
+| 47641ef | 331 (24, TLS, upgrade), 332 (24), 333 (70, TLS), 334 (6, textures), 335 (70, upgrade), 336 (62, crossing sides), 337 (32, TLS) | Passed |
+
+The seven runs of 47641ef dealt 382 faults and checked 304,228 slices; the thirteen before, 680 and 534,698.
+
+| Fault | Before | After |
+|---|---|---|
+| An export did not count its open, which takes a second when a silent holder is also a catalog member. Fixed in b06f9e2 | 2.0 to 2.3 s | At most 1.65 s |
+| A client made a TLS key for every refused redial. With many nodes down, that filled its merge thread, whose long ticks count as only 30 ms. Fixed in 3e1b493, and a lost tick at each node's return in 6dfe6c1 | Up to 3.6 s; 2.2 to 2.5 s with all of 240 dead | 1.0 s |
+
+**The first showed by chance, at 2.01 s.** Long outages had probed only with slices, and now probe with exports too. Commands of 7c4d9c4 still have
+that fault, so a run with `--upgrade-from` may show it.
+
+**The second looked like a crowded machine.** A reproduction was late in one round of eight, and starved of cores it took 8 s. But the merge thread
+also *ran* for half a second in each such wait, with nothing to merge. That predicted a late failure with 240 dead nodes and no starvation, with TLS only, and so it was.
+Small clusters hide it, as do runs without TLS.
+
+Other checks:
+
+- `chaos --seed 311 --nodes 70 --faults 60 --cuts` at 9ce6e75 kept its four promises, in 23,843 slices.
+- On 72 joined nodes in eight racks (0a46a8e), all 76 exports were identical with any one rack frozen, also after one and then two racks were lost and repaired. The second
+  loss took the scans' sides away. This script is not kept.
+- With the machine quiet (seed 315), a viewer's p99 was 1.14 ms alone and 1.02 ms beside stalled clients.
+- `small --seed 314 --nodes 24 --viewers 21 --variant stalled-viewers` at f892394 **broke `isolated`**: 2.53 to 3.18 ms. It had no baseline, and seed 313 shared
+  the machine. A quiet repeat was cut short, so we cannot say whether that was noise. On separate machines, with a baseline, p99 did not rise.
+- A client of 7c4d9c4 refuses a scan with sides, but calls it "a malformed reply".
+
+**On separate machines** 47641ef ran under 40 peak viewers and the recording clients, whose 98,069 slices passed every check. All 376,296 peak slices were exact, and
+all 415 acknowledged scans survived the power cuts. [The figures](../docs/performance-separate-machines.md) are in the docs.
+
+**Still open.** Of 24,740 peak slices that failed there with two nodes out, 18 took 2.05 to 2.32 s, again [as a killed pair came back](separate-machines.md#the-third-visit).
 
 ## Tests that were changed
 

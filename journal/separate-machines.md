@@ -2,7 +2,7 @@
 
 Loopback has no shared link, no loss and no power switch. We ran `tenth` on 23 storage and 10 client virtual
 machines to see what it had hidden. This is the first visit, with release 0.1.0's code, whose
-`docs/performance-separate-machines.md` (c6fdf5a) has the figures. The page now has the second visit's.
+`docs/performance-separate-machines.md` (c6fdf5a) has the figures. The page now has the third visit's.
 
 ## The scarce thing is the client machine's link
 
@@ -69,5 +69,33 @@ The fix for late failures held: with two nodes cut off for 14 s, the slowest of 
 Two of 21,876 failures were still late, at 2.3 and 2.8 s. Both were asked for as two killed nodes started again, and named those two as
 silent. Our reading is that 40 viewers' backlogs met two cold nodes, which answered and then fell silent, and that neither that interval nor a crowded link
 counts against a slice's second. We have not reproduced it, and so have not changed it.
+
+## The third visit
+
+At 47641ef the plain p99 is 42 to 43 ms. A kill and a power cut, which had scored 280 and 268, scored 48 and 58. These are other
+hosts and other seeds, so we do not credit the code with that.
+
+**Late failures came back, in the same place.** Of three killed pairs, one gave 18 failures of 2.05 to 2.32 s. One of its nodes took 1.2 s from
+its start to serving. From the moment of the start, failures said "does not answer" and no longer "is down", and no slice succeeded for 1.8 s. The
+client machines that we sampled were 92% busy in that second. Our reading is that a starting node accepts connections before it answers, and that the wait for its
+handshake is not all counted. The two fixes for late slices in [independent-check.md](independent-check.md) were in, so this is a third cause. It is open.
+
+**The second visit's slow client machine probably has its reason.** This time each machine recorded its stolen time every second. Five times a client
+machine's slices went over 200 ms with at most one node out, and each time its host was taking part of its time:
+
+| Run | Machine | Stolen | Its slices |
+|---|---|---|---|
+| Faults | F | 16 to 33% for 3 s | Late for 4 s |
+| Re-ingest | C | 4 to 10% for 80 s | Late in that stretch, and not at 1 to 3% |
+| Re-ingest | I | 0%, then 14 to 33% | Late from the same 10 s on |
+| Restart, drain, add | B | 0 to 1%, then 18 to 28% | Late from the same 10 s on, which began before the node was added |
+| Restart, drain, add | C | 2 to 12% | Mostly late above 7% |
+
+That is a correlation; we did not move viewers to test it. Another machine lost 3 to 7% and kept up. The docs give the figures of all
+machines first, and of the rest beside them.
+
+**What went wrong in the method.** The first long run never started: its start time had passed when the command arrived, and we read no output for
+8 minutes. Its partitions and its power cut hit an idle cluster. After that the machines took the start time from their own clocks. The rolling restart went by
+the clock too, and did not wait for `status`, which is harsher than the docs ask.
 
 [the-full-size.md](the-full-size.md) has the run on 240 machines.
