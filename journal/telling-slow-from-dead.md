@@ -67,3 +67,13 @@ The table gives the slowest failure on 24 simulated nodes, over eight seeds, fro
 **We took it back.** It holds only for one first-in, first-out queue, which is all that the simulation has. Real connections queue and stall one by one.
 In the `stalled-viewers` benchmark, viewers that read at 10 Mbit/s failed every slice on a healthy cluster. Behind `tc tbf` at 3 Mbit/s, with 24 nodes and about a tenth of packets dropped,
 none of 10 slices succeeded, where 5 of 10 did without the rule. A false `unavailable` is worse than a late one. Another attempt needs a simulated link with a queue for each connection first.
+
+## Holders that are restarting
+
+On 24 machines, 18 slices that were asked for while both holders were dead failed after 2.05 to 2.32 s. The nodes had been started meanwhile. A starting node accepts connections before it answers, so it
+is silent and no longer down, and silence does not count while the link is crowded by the backlog. A test in `tests/flow` reproduces that.
+
+A slice that has once been stuck for a reason that no queue explains now fails if it is stuck at 1.8 s. That needs no guess about queues, and cannot touch a healthy cluster, since it takes a refused connection or a missing extent.
+
+The price showed in our first test of it. On a link of 250 kB/s, holders that came back after 0.3 s were still queued behind the slice's own tiles at 1.8 s, so the slice failed where it might have succeeded
+late. The client cannot tell those from holders that never came back, and the promise is 2 s.

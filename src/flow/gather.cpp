@@ -47,6 +47,7 @@ struct Gather::Run {
   std::vector<Token> stuck;                       // With no holder to ask.
   std::size_t troubled = 0;                       // Tokens that have been stuck, and are not yet merged.
   Duration stuck_for{};
+  bool met_outage = false;  // It has been stuck for a reason that a crowded link cannot explain.
   // Time lost before it began, which counts as stuck. It is forgiven once the job has got going.
   Duration overdue{};
   Duration going_for{};
@@ -348,7 +349,12 @@ void Gather::watch_stuck(Run& run, Duration waited, bool behind_stuck) {
   const bool retry_now = crosses(run.stuck_for, waited, kStuckRetry);
   // A fetch saves all that it can before it gives up.
   const bool saving = run.job->order.leaf == wire::Leaf::fetch && run.stuck.size() < run.remaining;
-  if (run.stuck_for + run.overdue >= kStuckLimit && !saving) return run.fail(unavailable(run));
+  // Dead holders that restart look silent, and on a crowded link that would stop the clock.
+  run.met_outage = run.met_outage || refused(run);
+  const bool out_of_time =
+      run.met_outage && run.stuck_for >= kLeastStuck && run.age >= kVerdictTime && run.age < kPromise;
+  if ((run.stuck_for + run.overdue >= kStuckLimit || out_of_time) && !saving)
+    return run.fail(unavailable(run));
   if (retry_now && run.stuck_for < kStuckLimit) {  // Repair may have brought the extents.
     for (Token& token : run.stuck) token.lacks = 0;
     run.wake();

@@ -238,6 +238,36 @@ TEST(Gather, ACrowdedLinkDoesNotDelayTheVerdictOnDeadHolders) {
   EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
 }
 
+TEST(Gather, DeadHoldersThatAreRestartingDoNotDelayTheVerdictOnACrowdedLink) {
+  const auto cluster = warm_cluster(24, 24 * kMiB);
+  for (const NodeId id : cluster->holders(0)) cluster->kill(id);
+  cluster->link_bytes_per_s = 1.25e5;
+  for (ExtentId first = 1; first < 2000; first += 50) cluster->start(first, 50);
+  cluster->run_for(2s);
+  const auto doomed = cluster->start(0, 1).second;
+  cluster->run_for(200ms);
+  for (const NodeId id : cluster->holders(0)) {  // They listen again, and do not answer yet.
+    cluster->nodes[id].dead = false;
+    cluster->nodes[id].frozen = true;
+  }
+  cluster->run_for(1700ms);
+  EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
+}
+
+TEST(Gather, ASlowSliceWhoseDeadHoldersAreBackInTimeIsNotFailed) {
+  const auto cluster = warm_cluster(24, 24 * kMiB);
+  for (const NodeId id : cluster->holders(0)) cluster->kill(id);
+  cluster->start(0, 2000);
+  cluster->run_for(2s);
+  const auto slow = cluster->start(0, 1000).second;
+  cluster->run_for(300ms);
+  for (const NodeId id : cluster->holders(0)) cluster->nodes[id].dead = false;
+  for (auto& node : cluster->nodes) node.read_time = 60ms;
+  cluster->run_for(20s);
+  expect_whole(*slow);
+  EXPECT_GT(slow->ended - slow->started, 2s);
+}
+
 // Starts a job on nodes that are all too busy for a handshake. The first `alive` then make theirs, in turn.
 std::shared_ptr<Record> start_in_a_rush(SimCluster& cluster, NodeId alive) {
   for (auto& node : cluster.nodes) node.frozen = true;
