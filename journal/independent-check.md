@@ -156,6 +156,11 @@ Other checks:
 all 415 acknowledged scans survived the power cuts. [The figures](../docs/performance-separate-machines.md) are in the docs.
 
 **Still open.** Of 24,740 peak slices that failed there with two nodes out, 18 took 2.05 to 2.32 s, again [as a killed pair came back](separate-machines.md#the-third-visit).
+7346705 was meant to end that, and [did not](separate-machines.md#the-fourth-visit): 34 of 21,985 took up to 2.7 s.
+
+On one machine 7346705 passed every check with `--seed 341 --seconds 150` and `--seed 342 --tls --nodes 24 --seconds 150`, in 76 faults and 59,861 slices.
+It adds two tests and changes none. Without its rule the first of them fails. Of the rule's four conditions, three are each caught by a test when removed;
+`stuck_for >= kLeastStuck` is not.
 
 ## Tests that were changed
 

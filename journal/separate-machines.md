@@ -99,3 +99,19 @@ machines first, and of the rest beside them.
 the clock too, and did not wait for `status`, which is harsher than the docs ask.
 
 [the-full-size.md](the-full-size.md) has the run on 240 machines.
+
+## The fourth visit
+
+One run of 7346705, which fails a slice at 1.8 s if it has met dead holders and is still stuck. Eight pairs were killed in turn. **The rule did not
+close the gap:** 34 of 21,985 failures took 2.03 to 2.70 s, in two pairs. Before it, 18 of 9,074 were late, in one pair of three. These are other hosts and
+too few pairs to say that it helped or harmed. We made no second run.
+
+| Seen | Our reading, not tested |
+|---|---|
+| Every late failure names both holders as silent, and ends 1.6 to 2.4 s after their start. The client machines were 58 to 100% busy in that second, and lost up to 10% to their hosts | The rule reads `age`, which gains at most 30 ms a tick. A merge thread that is busy with a backlog falls behind the real clock |
+| One viewer's slices, asked 0.06 s apart, fail at 2.17 s each. Others fail three at once | The first fits a clock that has lost 0.37 s. The second fits holders that were heard and then given up again. The rule does not act on a slice that has a holder from 1.8 to 2 s |
+| The nodes log that they serve 0.2 to 0.5 s after their start, yet no viewer gets a slice for 1.1 to 2.3 s, and 165 slices asked after that log line fail | Something keeps running nodes silent to clients for a second or more. In the two late pairs their processors were at most 40% busy, so we would look here first |
+
+The history does not say which rule failed a slice. `bench merge` finds the same 34, and does not object to the 165.
+
+The backlog had not always gone by the next kill: 15 to 17.5 s after three of the eight kills, p99 was still 175 to 379 ms.
