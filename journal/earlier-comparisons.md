@@ -55,3 +55,24 @@ The runs at 30 viewers were on a second guest. The vCPUs waited 21 s in the rele
 
 Part of the gain comes from [smaller extents in memory](bricks.md), with which these scans nearly fit the caches. An archive
 far larger than its caches will gain less.
+
+## 4f172ff beside the baseline
+
+Seeds 608 and 609, on a Zen 3 guest.
+
+| Viewers | Commit | p50 | p99 | p99.9 | Jumps' p99 | CPU | Nodes | Clients | Reads | Ingest, MB/s | Host |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 15 | 530fa53 | 26.7 | 1,159 | 1,422 | 247 | 88.2 | 58.3 | 22.5 | 74 | 106 | 108 |
+| | 4f172ff | 13.3 | 23.1 | 32 | 24 | 50.6 | 37.3 | 10.1 | 34 | 107 | 4 |
+| | 530fa53 | 22.0 | 47.0 | 59 | 47 | 73.4 | 48.6 | 18.3 | 64 | 106 | 2 |
+| | 4f172ff | 13.7 | 24.2 | 30 | 26 | 52.5 | 38.7 | 10.5 | 34 | 107 | 24 |
+| | 530fa53 | 21.9 | 44.7 | 55 | 54 | 72.2 | 47.8 | 18.1 | 65 | 106 | 5 |
+| | 4f172ff | 13.6 | 22.3 | 28 | 29 | 51.6 | 38.0 | 10.3 | 34 | 107 | 12 |
+| | **Ratio** | **0.62** | **0.49** | **0.51** | **0.48** | **0.70** | **0.78** | **0.56** | **0.52** | **1.00** | |
+| 40 | 530fa53 | 10,428 | 15,995 | 17,114 | 14,796 | 95.9 | 59.8 | 31.7 | 104 | 57 | 108 |
+| | 4f172ff | 1,469 | 5,028 | 6,178 | 4,061 | 61.2 | 44.3 | 14.4 | 59 | 88 | 4 |
+| | 530fa53 | 6,190 | 10,779 | 11,369 | 10,004 | 83.7 | 53.4 | 26.7 | 97 | 69 | 2 |
+| | 4f172ff | 2,713 | 6,356 | 6,840 | 4,810 | 65.8 | 47.2 | 16.0 | 55 | 82 | 24 |
+| | 530fa53 | 6,654 | 10,750 | 11,446 | 10,701 | 84.4 | 53.8 | 27.2 | 100 | 65 | 5 |
+| | 4f172ff | 1,761 | 5,247 | 5,950 | 5,039 | 61.4 | 44.3 | 14.7 | 57 | 88 | 12 |
+| | **Ratio** | **0.26** | **0.49** | **0.54** | **0.45** | **0.73** | **0.82** | **0.54** | **0.56** | **1.35** | |

@@ -71,9 +71,13 @@ none of 10 slices succeeded, where 5 of 10 did without the rule. A false `unavai
 ## Holders that are restarting
 
 On 24 machines, 18 slices that were asked for while both holders were dead failed after 2.05 to 2.32 s. The nodes had been started meanwhile. A starting node accepts connections before it answers, so it
-is silent and no longer down, and silence does not count while the link is crowded by the backlog. A test in `tests/flow` reproduces that.
+is silent and no longer down, and silence does not count while the link is crowded by the backlog. That was our reading, and a test in `tests/flow` shows that it can happen.
 
 A slice that has once been stuck for a reason that no queue explains now fails if it is stuck at 1.8 s. That needs no guess about queues, and cannot touch a healthy cluster, since it takes a refused connection or a missing extent.
 
 The price showed in our first test of it. On a link of 250 kB/s, holders that came back after 0.3 s were still queued behind the slice's own tiles at 1.8 s, so the slice failed where it might have succeeded
 late. The client cannot tell those from holders that never came back, and the promise is 2 s.
+
+**It did not end the late failures on real machines.** With it (7346705), 34 of 21,985 took 2.03 to 2.70 s, in two of eight restarted pairs. That is too few pairs to compare with the one of three before. Two guesses are untested:
+a slice's age gains at most 30 ms a tick, and so falls behind on a busy client; or a holder answers just between 1.8 and 2 s, and is lost again. The restarted nodes served within 0.5 s, yet no slice succeeded for
+1.1 to 2.3 s, so the cause to look for next is why a cold node that meets 40 backlogs stops answering pings. We keep the rule for the case that the test shows.
