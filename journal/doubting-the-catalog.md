@@ -4,7 +4,7 @@
 
 With two of a name's three keepers down, a reader trusted the catalog. If that had been rolled back, a new client got the
 older version, and a replacement then lost the newer one. Writing the story showed three more ways to the same end, each
-now a test in `tests/control/roll_back_test.cpp` that failed on the release:
+now a test in `tests/control` that failed on the release:
 
 - A listing asked only about the names that it had found, so it could lack a new one.
 - One keeper down and one on old disks left a stale third to decide.

@@ -1,0 +1,172 @@
+// Stories of data that nothing names any more: when it is freed, and when it must not be.
+#include "keepers.h"
+
+namespace microtome::sim {
+namespace {
+
+TEST(DeadVersions, AreFreedAfterARebuildButNotWhileANodeIsAway) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    stage.ingest("a");
+    EXPECT_TRUE(stage.world.upload(stage.directory().begin_ingest("b", false).value(), small_scan()));
+    stage.world.kill(4);
+    stage.world.replace_catalog({});
+    EXPECT_EQ(stage.calls_during(200s)["freed"], 0);
+    stage.world.start(4);
+    stage.clock.sleep(100s);
+    EXPECT_EQ(stage.oracle.orphans(), 0);
+    EXPECT_TRUE(stage.oracle.gaps().empty());
+  });
+}
+
+TEST(DeadVersions, AreNotRevivedByAMarkerThatArrivesLate) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    const auto pending = stage.directory().begin_ingest("a", true).value();
+    EXPECT_TRUE(stage.world.upload(pending, small_scan()));
+    control::Marker late =
+        stage.world.entry("a").value().marker;  // Of a commit that the catalog takes with it.
+    late = {.name = "a", .stamp_ms = late.stamp_ms + 1, .version = 2, .record = late.record};
+    late.record.value().nonce = pending.nonce;
+    stage.world.replace_catalog({});
+    stage.clock.sleep(100s);
+    EXPECT_EQ(stage.oracle.orphans(), 0);
+    const Client node(stage.world, {"node", wire::Role::node});
+    EXPECT_TRUE(node.directory->call("marker.put", {{"marker", late}, {"first", true}}));
+    EXPECT_NE(stage.directory().open("a").value().nonce, pending.nonce);
+  });
+}
+
+TEST(DeadVersions, CannotBeCommittedWhenAnOldCatalogShowsThemPending) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    const auto pending = stage.directory().begin_ingest("a", true).value();
+    EXPECT_TRUE(stage.world.upload(pending, small_scan()));
+    const Catalog backup = stage.world.catalog;
+    stage.world.replace_catalog({});
+    stage.clock.sleep(100s);
+    EXPECT_EQ(stage.oracle.orphans(), 0);
+    stage.world.replace_catalog(backup);
+    EXPECT_EQ(code_of(stage.directory().commit_ingest(pending, small_scan())), Code::conflict);
+  });
+}
+
+TEST(DeadVersions, DoNotReplaceAScanWhenAnOldCatalogShowsThemCommitted) {
+  for (const bool existed : {true, false}) {
+    play(4, [&](Stage& stage) {
+      stage.start_all();
+      const auto kept = existed ? stage.ingest("a") : catalog::ScanRecord{};
+      const auto pending = stage.directory().begin_ingest("a", true).value();
+      EXPECT_TRUE(stage.world.upload(pending, small_scan()));
+      control::ScanEntry entry;  // As a commit leaves it, before its marker is sent.
+      entry.marker = {
+          .name = "a", .stamp_ms = stage.admin.process.unix_ms() + 1000, .version = kept.info.version + 1};
+      entry.marker.record = {small_scan(), pending.nonce, pending.layout};
+      entry.marker.record->info.name = "a";
+      entry.marker.record->info.version = entry.marker.version;
+      Catalog backup = stage.world.catalog;
+      backup.entries["scan/a"] = {"scan/a", dump(entry), ++backup.revision};
+      backup.entries.erase(control::key::pending(entry.marker.record->id()));
+      stage.clock.sleep(2s);
+      stage.world.replace_catalog({});
+      stage.clock.sleep(100s);
+      EXPECT_EQ(stage.oracle.orphans(), 0);
+      stage.world.replace_catalog(backup);
+      stage.clock.sleep(100s);
+      const auto opened = stage.directory().open("a");
+      EXPECT_EQ(code_of(opened), existed ? std::nullopt : std::optional(Code::not_found));
+      EXPECT_EQ(opened.value_or(catalog::ScanRecord{}).nonce, kept.nonce);
+      EXPECT_TRUE(stage.oracle.gaps().empty());
+    });
+  }
+}
+
+TEST(DeadVersions, AreFreedFromANodeWithOldDisks) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    const Disks old = stage.world.machines[3].disks;
+    stage.ingest("a");
+    stage.clock.sleep(70s);
+    stage.world.replace_disks(3, old);
+    stage.world.start(3);
+    stage.clock.sleep(100s);
+    EXPECT_EQ(stage.oracle.orphans(), 0);
+  });
+}
+
+// As 0.1.0 left them: with their markers, and no seal.
+Disks unsealed(Disks disks) {
+  disks.notes.erase("seal");
+  return disks;
+}
+
+TEST(DeadVersions, AreFreedFromNodesThatGoBackToUnsealedDisksOneAfterAnother) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    const auto old =
+        std::array{unsealed(stage.world.machines[3].disks), unsealed(stage.world.machines[4].disks)};
+    stage.ingest("a");
+    stage.clock.sleep(70s);
+    for (const NodeId node : {3, 4}) {
+      stage.world.replace_disks(node, old.at(node - 3));
+      stage.world.replace_catalog({});
+      stage.world.start(node);
+      stage.clock.sleep(5s);
+    }
+    stage.clock.sleep(100s);
+    EXPECT_EQ(stage.oracle.orphans(), 0);
+    EXPECT_TRUE(stage.oracle.gaps().empty());
+  });
+}
+
+TEST(DeadVersions, AreFreedFromManyUnsealedNodesOnlyIfTheCatalogRanOn) {
+  for (const bool ran_on : {true, false}) {
+    play(6, [&](Stage& stage) {
+      stage.start_all();
+      stage.ingest("a");
+      std::map<NodeId, Disks> old;
+      for (const NodeId node : {3, 4, 5}) old[node] = unsealed(stage.world.machines[node].disks);
+      EXPECT_TRUE(stage.directory().remove("a"));
+      stage.clock.sleep(70s);
+      const Catalog latest = stage.world.catalog;
+      for (const auto& [node, disks] : old) stage.world.replace_disks(node, disks);
+      if (!ran_on) stage.world.replace_catalog(latest);
+      stage.start_all();
+      stage.clock.sleep(100s);
+      EXPECT_EQ(stage.oracle.orphans(), ran_on ? 0 : 1);
+    });
+  }
+}
+
+TEST(DeadVersions, AreNotGuessedAtWhenTheMarkersWereLostAndTheCatalogWentBack) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    const Catalog backup = stage.world.catalog;
+    stage.ingest("a");
+    for (auto& [node, machine] : stage.world.machines)
+      stage.world.replace_disks(node, {machine.disks.extents});
+    stage.world.replace_catalog(backup);
+    stage.start_all();
+    EXPECT_EQ(stage.calls_during(1500s)["freed"], 0);
+  });
+}
+
+TEST(DeadVersions, AreNotGuessedAtWhenTheMarkersWereLostWithTheCatalog) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    for (auto& [node, machine] : stage.world.machines)
+      stage.world.replace_disks(node, {machine.disks.extents});
+    stage.world.replace_catalog({});
+    stage.start_all();
+    stage.ingest("b");
+    EXPECT_EQ(stage.calls_during(1500s)["freed"], 0);
+  });
+}
+
+}  // namespace
+}  // namespace microtome::sim

@@ -1,0 +1,47 @@
+// What stories about markers share: who keeps a name, and what those nodes answer.
+#pragma once
+
+#include "control/table.h"
+#include "control/view.h"
+#include "sim/stage.h"
+
+namespace microtome::sim {
+
+inline NodeId controller(Stage& stage) { return stage.status().at("controller"); }
+
+// The nodes in the order in which they would keep the name's marker.
+inline std::vector<NodeId> order_among(NodeId nodes, const std::string& name) {
+  control::View view;
+  for (NodeId node = 0; node < nodes; ++node) view.members[node] = {node};
+  return view.keepers(name, nodes);
+}
+
+inline std::vector<NodeId> order_of(const Stage& stage, const std::string& name) {
+  return order_among(stage.world.founders, name);
+}
+
+// Asks one node, where a directory would choose.
+inline Json ask(Stage& stage, NodeId node, const std::string& method, const Json& fields) {
+  return stage.admin.rpc->call({node, std::to_string(node)}, method, {fields}, 10s).value().fields;
+}
+
+// A name whose first four keepers do not include the controller.
+inline std::string name_away_from_controller(Stage& stage) {
+  const NodeId spared = controller(stage);
+  for (std::string name = "a";; name += "a") {
+    const auto order = order_of(stage, name);
+    if (std::ranges::find(order, spared) - order.begin() >= 4) return name;
+  }
+}
+
+inline void expect_closed(Stage& stage, const std::string& name) {
+  for (int round = 0; round < 10; ++round) {  // Well past the delay after which the nodes are lost.
+    EXPECT_EQ(code_of(stage.directory().open(name)), Code::unavailable) << "round " << round;
+    EXPECT_EQ(code_of(stage.directory().begin_ingest(name, true)), Code::unavailable);
+    EXPECT_EQ(code_of(stage.directory().list({})), Code::unavailable);
+  }
+  stage.clock.sleep(100s);
+  EXPECT_EQ(code_of(stage.directory().open(name)), Code::unavailable);
+}
+
+}  // namespace microtome::sim
