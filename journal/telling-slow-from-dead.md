@@ -73,7 +73,7 @@ none of 10 slices succeeded, where 5 of 10 did without the rule. A false `unavai
 On 24 machines, 18 slices that were asked for while both holders were dead failed after 2.05 to 2.32 s. The nodes had been started meanwhile. A starting node accepts connections before it answers, so it
 is silent and no longer down, and silence does not count while the link is crowded by the backlog. That was our reading, and a test in `tests/flow` shows that it can happen.
 
-A slice that has once been stuck for a reason that no queue explains now fails if it is stuck at 1.8 s. That needs no guess about queues, and cannot touch a healthy cluster, since it takes a refused connection or a missing extent.
+A slice that has once been stuck for a reason that no queue explains now fails if it is stuck at 1.8 s. That needs no guess about queues. It is meant to take a refused connection or a missing extent, but by our reading it is also armed when both silent holders answer again within one pump, which a healthy cluster on a very slow link could do.
 
 The price showed in our first test of it. On a link of 250 kB/s, holders that came back after 0.3 s were still queued behind the slice's own tiles at 1.8 s, so the slice failed where it might have succeeded
 late. The client cannot tell those from holders that never came back, and the promise is 2 s.
