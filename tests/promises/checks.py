@@ -6,6 +6,7 @@ import re
 
 import model
 
+REVOKED_WITHIN_S = 7
 FOLLOW_S = 2  # "About a second", doubled.
 SETTLE_S = 1  # For clients to notice that a fault has ended.
 READS = ("slice", "box", "export", "open", "ls")
@@ -33,6 +34,14 @@ class Record:
     def impaired(self, start, end):
         during = [f for f in self.faults if f["start"] < end and start < f.get("end", math.inf) + SETTLE_S]
         return {node for fault in during for node in fault["nodes"]}
+
+    def calm_s(self, start, end):
+        """How much of this time was free of faults."""
+        calm, at = 0, start
+        for fault in (f for f in self.faults if f["nodes"] and f["start"] < end):
+            calm += max(fault["start"] - at, 0)
+            at = max(at, fault.get("end", math.inf))
+        return calm + max(end - at, 0)
 
     def owed_by(self, op):
         """What was known before this time, the operation must know. None if it may lag."""
@@ -122,7 +131,7 @@ def unavailable_is_justified(record):
 
 def every_request_ends_with_a_documented_answer(record):
     special = {"ingest": {"conflict", "killed"}, "box": {"conflict"}, "export": {"conflict"}}
-    special["slice"] = {"dropped"}
+    special |= {"slice": {"dropped"}, "forbidden": {"denied"}, "revoked": {"denied"}}
     for op in record.ops:
         allowed = {"ok", "unavailable", "not_found"} | special.get(op["op"], set())
         if op.get("status") not in allowed or (op["op"] == "slice" and op["end"] - op["start"] > 10):
@@ -131,6 +140,25 @@ def every_request_ends_with_a_documented_answer(record):
 
 def failed_commands_leave_no_file(record):
     return (op for op in record.ops if op.get("left_file"))
+
+
+def roles_and_prefixes_hold(record):
+    """Nor may a refusal tell whether the scan exists."""
+    for op in record.ended:
+        if op.get("strays") or (op["op"] == "forbidden" and op["status"] not in ("denied", "unavailable")):
+            yield op
+
+
+def revocations_hold(record):
+    """A node that was out of reach may not have heard, so only time without faults counts. A slice from all
+    nodes has that excuse only if two were."""
+    for op in record.ended:
+        if op["op"] == "revoked" and op["status"] not in ("denied", "unavailable"):
+            since, excused = op["revoked_at"], True
+            if op["way"] == "open scan" and len(record.impaired(since, op["end"])) < 2:
+                excused = op["start"] - since <= REVOKED_WITHIN_S
+            if not excused or record.calm_s(since, op["start"]) > REVOKED_WITHIN_S:
+                yield op
 
 
 ALL = [
@@ -143,4 +171,6 @@ ALL = [
     unavailable_is_justified,
     every_request_ends_with_a_documented_answer,
     failed_commands_leave_no_file,
+    roles_and_prefixes_hold,
+    revocations_hold,
 ]

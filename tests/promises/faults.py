@@ -182,12 +182,16 @@ class Faults:
         with self.fault("rebuild", self.everyone):
             self.cluster.run("rebuild", "--discard-unmarked")
 
+    def restart_in_groups(self, nodes):
+        with self.fault("restart", nodes):
+            self.cluster.kill(*nodes)
+            for node in nodes:
+                network.start(self.cluster, node)
+
     def cut_off(self, count, both_ways=True):
         nodes = self.pick(count)
         for node in nodes:
-            with self.fault("restart", [node]):
-                self.cluster.kill(node)
-                network.start(self.cluster, node)
+            self.restart_in_groups([node])
         with (
             self.fault("cut off" if both_ways else "deafen", nodes),
             network.cut(self.cluster, nodes, both_ways),

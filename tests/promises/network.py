@@ -26,8 +26,10 @@ def start(cluster, node):
 
 
 @contextlib.contextmanager
-def cut(cluster, nodes, both_ways):
-    """The nodes are from `start`. Cut one way, they can still call others, but cannot be called."""
+def cut(cluster, nodes, both_ways, spare_clients=False):
+    """The nodes are from `start`, as all must be to spare clients. Cut one way, they can still call others,
+    but cannot be called."""
+    callers = f"meta skgid >= {FIRST_GROUP}" if spare_clients else ""
     seeds = json.loads((cluster.dir / "client.json").read_text())["seeds"]
     rules = ["add table cut", "add chain cut sent { type filter hook output priority 0; }"]
     rules += ["add chain cut received { type filter hook input priority 0; }"]
@@ -36,7 +38,7 @@ def cut(cluster, nodes, both_ways):
         ports = f"{port}-{port + 3}"
         # A node still reaches itself and its catalog member.
         rules += [f"add rule cut sent meta skgid {group} tcp dport {ports} accept"]
-        rules += [f"add rule cut sent tcp dport {ports} meta mark set 1"]
+        rules += [f"add rule cut sent {callers} tcp dport {ports} meta mark set 1"]
         if both_ways:
             rules += [f"add rule cut sent meta skgid {group} tcp sport != {ports} meta mark set 1"]
     rules += ["add rule cut received meta mark 1 drop"]

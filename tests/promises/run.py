@@ -20,15 +20,19 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 sys.path += [str(ROOT / "tests/system"), str(ROOT / "build/python")]
 
+import audit  # noqa: E402
 import checks  # noqa: E402
+import crowd  # noqa: E402
 import exact  # noqa: E402
+import lone  # noqa: E402
 import network  # noqa: E402
 import sides  # noqa: E402
 import stalled  # noqa: E402
 import tokens  # noqa: E402
 import upgrade  # noqa: E402
-from conftest import Cluster, wait_until  # noqa: E402
+from conftest import wait_until  # noqa: E402
 from faults import Faults  # noqa: E402
+from holders import Holders  # noqa: E402
 from workload import Workload  # noqa: E402
 
 CACHE_MB = 16  # Far less than the scans, so that most slices read a disk.
@@ -112,6 +116,7 @@ def check_all(cluster, options):
         upgrade.renew_gateway(cluster)
     workload = Workload(cluster, options.seed)
     faults = Faults(cluster, workload, staller, random.Random(options.seed))
+    holders = Holders(workload)
 
     if options.nodes >= sides.LEAST_NODES and not options.upgrade_from:
         passed.append(judge(sides.either_side_holds_a_whole_copy, faults))
@@ -122,10 +127,15 @@ def check_all(cluster, options):
         if options.cross_sides:
             sides.grow_into_sides(faults)
             sides.give_up_sides(faults)
+        if options.lone_node:
+            passed.append(judge(lone.a_node_left_alone_stops_serving, faults, holders))
+        if options.crowd:
+            passed.extend(judge(check, faults) for check in crowd.ALL)
         faults.run(options.seconds)
 
-    passed.append(judge(cluster_heals_after_every_fault, faults, story))
-    if passed[-1]:
+    healed = judge(cluster_heals_after_every_fault, faults, story)
+    passed.append(healed)
+    if healed:
         passed.append(judge(scans_survive_a_restart_with_a_node_lost_for_good, faults))
         passed.append(judge(space_is_reclaimed, faults))
     cluster.down()
@@ -133,6 +143,7 @@ def check_all(cluster, options):
     cluster.dir.with_name("history.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
     record = checks.Record(workload.ops, faults.log)
     passed += [judge(check, record) for check in checks.ALL]
+    passed.append(judge(audit.the_log_names_who_did_what, cluster, record))
     counts = collections.Counter(f"{op['op']} {op.get('status')}" for op in workload.ops)
     print(len(faults.log), "faults;", ", ".join(f"{count} {what}" for what, count in sorted(counts.items())))
     return all(passed)
@@ -146,6 +157,8 @@ def main():
     parser.add_argument("--nodes", type=int, default=6, help="slices ask both holders from 16; sides need 64")
     parser.add_argument("--cross-sides", action="store_true", help="first gain sides, and lose them")
     parser.add_argument("--tls", action="store_true", help="use TLS, and also check tokens and authorities")
+    parser.add_argument("--lone-node", action="store_true", help="first leave a node alone for over 30 s")
+    parser.add_argument("--crowd", action="store_true", help="first take a gateway past each of its limits")
     parser.add_argument("--textures", action="store_true", help="first cut every type and texture of scan")
     parser.add_argument("--upgrade-from", type=Path, metavar="PROGRAM", help="start with an older release")
     parser.add_argument("--all-at-once", action="store_true", help="upgrade with a full restart")
@@ -153,7 +166,7 @@ def main():
     network.enter_own()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     folder = Path(tempfile.mkdtemp(prefix=f"promises-{options.seed}-"))
-    cluster = Cluster(folder / "cluster")
+    cluster = audit.LoggedCluster(folder / "cluster")
     try:
         passed = check_all(cluster, options)
     finally:

@@ -13,7 +13,7 @@ import microtome
 import model
 import numpy as np
 
-HELLO, CALL, REPLY, ASK = 0, 4, 5, 7
+HELLO, PONG, CALL, REPLY, ASK, TILES, DECLINED = 0, 3, 4, 5, 7, 9, 10
 CUT, FETCH = 0, 1
 ANY_NODE = 0xFFFFFFFF
 
@@ -26,7 +26,12 @@ def frame(kind, body):
     return struct.pack("<I", len(body) | kind << 24) + body
 
 
-def connect(cluster, node):
+def read_frame(stream):
+    (header,) = struct.unpack("<I", stream.read(4))
+    return header >> 24, stream.read(header & 0xFFFFFF)
+
+
+def connect(cluster, node, token=None):
     config = json.loads((cluster.dir / "client.json").read_text())
     host, port = config["seeds"][node].split(":")
     link = socket.create_connection((host, int(port)), timeout=10)
@@ -34,7 +39,7 @@ def connect(cluster, node):
         context = ssl.create_default_context(cadata=config["ca_pem"])
         context.check_hostname = False
         link = context.wrap_socket(link)
-    link.sendall(frame(HELLO, struct.pack("<II", 1, ANY_NODE) + counted(config["token"])))
+    link.sendall(frame(HELLO, struct.pack("<II", 1, ANY_NODE) + counted(token or config["token"])))
     return link
 
 
@@ -42,9 +47,8 @@ def record_of(cluster, name):
     with connect(cluster, 0) as link, link.makefile("rb") as stream:
         link.sendall(frame(CALL, bytes(4) + counted("scan.open") + counted(json.dumps({"name": name}))))
         while True:
-            (header,) = struct.unpack("<I", stream.read(4))
-            body = stream.read(header & 0xFFFFFF)
-            if header >> 24 == REPLY:
+            kind, body = read_frame(stream)
+            if kind == REPLY:
                 return json.loads(body[12:])["record"]
 
 
@@ -52,21 +56,20 @@ class Staller:
     """Ingests a float32 scan that does not compress, and stalls on it."""
 
     NAME, DIMS = "stalled", (620, 620, 32)
+    CONTENT = (1, "float32", DIMS, "noise")
 
     def __init__(self, cluster):
         self.cluster = cluster
-        self.scan = microtome.connect(cluster.dir).ingest(
-            self.NAME, model.voxels(1, "float32", self.DIMS, "noise")[..., 0]
-        )
+        self.scan = microtome.connect(cluster.dir).ingest(self.NAME, model.voxels(*self.CONTENT)[..., 0])
         self.nonce = record_of(cluster, self.NAME)["nonce"]
 
-    def asks(self, leaf):
+    def ask(self, leaf, job, extents=400):
         order = struct.pack("<BQ3IBI", leaf, self.nonce, *self.DIMS, 3, self.scan.info.levels)
         order += struct.pack(
             "<9dIIBdiBI3d", 0, 0, 9.5, 0.25, 0, 0, 0, 0.25, 0, 2480, 2480, 0, 0, 0, 0, 1, 0, 0, 0
         )
-        tail = order + counted(self.NAME) + np.arange(400, dtype="<u4").tobytes()
-        return b"".join(frame(ASK, struct.pack("<I??", job, False, False) + tail) for job in range(1, 9))
+        tail = order + counted(self.NAME) + np.arange(extents, dtype="<u4").tobytes()
+        return frame(ASK, struct.pack("<I??", job, False, False) + tail)
 
     @contextlib.contextmanager
     def stalling(self, clients, leaf, nodes):
@@ -75,7 +78,7 @@ class Staller:
                 stack.enter_context(connect(self.cluster, node)) for node in nodes for _ in range(clients)
             ]
             for link in links:
-                link.sendall(self.asks(leaf))
+                link.sendall(b"".join(self.ask(leaf, job) for job in range(1, 9)))
             yield links
 
     def peak_mb(self, leaf):

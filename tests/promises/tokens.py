@@ -6,9 +6,9 @@ import time
 
 import microtome
 import numpy as np
+from checks import REVOKED_WITHIN_S
 from conftest import Cluster
 
-REVOKED_WITHIN_S = 7
 PLANE = {"origin": (0, 0, 0), "u": (1, 0, 0), "v": (0, 1, 0), "size": (200, 200)}
 
 

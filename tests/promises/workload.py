@@ -29,6 +29,10 @@ def text(value):
     return ",".join(map(repr, value)) if isinstance(value, list) else value
 
 
+def for_web(plane):
+    return {"viewport" if key == "size" else key: value for key, value in plane.items()}
+
+
 class Workload:
     """An operation is `fresh` if it reads the catalog, and so must show the newest version."""
 
@@ -40,6 +44,7 @@ class Workload:
         self.stopping = threading.Event()
         self.connected = threading.Semaphore(0)
         self.serial = itertools.count()
+        self.more_clients = {}
 
     def begin(self, client, op, name, **fields):
         entry = {"client": client, "op": op, "name": name, "start": time.monotonic(), **fields}
@@ -60,8 +65,8 @@ class Workload:
     def record(self, *args, **fields):
         return self.ending(self.begin(*args, **fields))
 
-    def command(self, *args, kill_after=None):
-        program = random.choice(self.programs)
+    def command(self, *args, kill_after=None, program=None):
+        program = program or random.choice(self.programs)
         process = program.popen(*args, "--json", stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         try:
             answer = json.loads(process.communicate(timeout=kill_after or 90)[0] or "{}")
@@ -104,14 +109,14 @@ class Workload:
             if outcome["status"] == "ok":
                 entry |= {"version": versions[name]} if name in versions else {"status": "not_found"}
 
-    def ingest(self, name, rng, replace=True, kill_after=None, client=None):
+    def ingest(self, name, rng, replace=True, kill_after=None, client=None, **fields):
         usual = name in NAMES and rng.random() < 0.8  # Then only the voxels tell versions apart.
         kind = name if usual else rng.choice(NAMES)
         dims = (125, 94, 99) if usual else tuple(rng.randint(65, 130) for _ in range(3))
         content = (rng.getrandbits(48), kind, dims, rng.choice(model.TEXTURES))
         data, path = model.voxels(*content), self.scratch()
         data.tofile(path)
-        with self.record("writer", "ingest", name, content=content, replace=replace) as entry:
+        with self.record("writer", "ingest", name, content=content, replace=replace, **fields) as entry:
             if client:
                 array = data if kind == "rgb8" else data[..., 0]
                 entry["version"] = client.ingest(name, array, replace=replace).version
@@ -204,18 +209,17 @@ class Workload:
                     yield 0.05
             yield 0.5
 
-    def web_slice(self, me, rng, seen, send, may_lag):
-        name, plane = rng.choice(NAMES), model.random_plane(rng)
-        asked = {"viewport" if key == "size" else key: value for key, value in plane.items()}
-        with self.record(me, "slice", name, plane=plane, fresh=not may_lag) as entry:
-            answer = send(name, **asked, min_version=seen.get(name, 0) if may_lag else 0)
+    def web_slice(self, me, rng, seen, send, may_lag, names=NAMES, **fields):
+        name, plane = rng.choice(names), model.random_plane(rng)
+        with self.record(me, "slice", name, plane=plane, fresh=not may_lag, **fields) as entry:
+            answer = send(name, **for_web(plane), min_version=seen.get(name, 0) if may_lag else 0)
             if "error" in answer:
                 raise RefusedError(answer["error"], answer["message"])
             seen[name] = answer["version"]
             entry.update(version=answer["version"], crc=model.crc(answer["pixels"]))
 
-    def get(self, name, **asked):
-        answer = self.gateway.slice(name, **asked)
+    def get(self, name, gateway=None, **asked):
+        answer = (gateway or self.gateway).slice(name, **asked)
         if answer.status != 200:
             return json.loads(answer.body)
         return {"version": int(answer.headers["Microtome-Version"]), "pixels": answer.body}
@@ -227,7 +231,7 @@ class Workload:
         clients |= {"writer-0": self.writer, "writer-1": self.writer, "reader": self.python_reader}
         clients |= {"cli": self.command_line, "http": self.http_viewer, "socket": self.socket_viewer}
         clients |= {"wide": functools.partial(self.python_viewer, new_plane=model.wide_plane)}
-        clients |= {"lister": self.lister}
+        clients |= {"lister": self.lister} | self.more_clients
         self.threads = [threading.Thread(target=self.run, args=c, daemon=True) for c in clients.items()]
         for thread in self.threads:
             thread.start()
