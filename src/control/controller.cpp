@@ -109,7 +109,7 @@ Duration Controller::heartbeat() {
     for (const auto& [id, node] : mirror.nodes) {
       if (node.settled) word.settled.insert(id);
     }
-    word.runs = mirror.runs;
+    word.runs = mirror.recorded_runs[key::kRuns];
     return word;
   });
   const auto answered = context_.ask<Vitals>(view->nodes(), "node.ping", {{"verdict", verdict}}, kSilence);
@@ -230,8 +230,7 @@ Duration Controller::inspect() {
   });
   (void)compare_markers(live);  // Nodes that were not compared are tried on the next tick.
   prove();
-  if (record_runs(key::kRuns, live))
-    census_.with([&](Mirror& mirror) { mirror.runs = recorded_runs_[key::kRuns]; });
+  (void)record_runs(key::kRuns, live);
   (void)renew_seals(live);  // Before the audit, so that a node is sealed by the time that it is repaired.
   census_.audit(live, kAuditTime);
   sweeper_.step(live);
@@ -266,7 +265,8 @@ void Controller::note_proof(std::uint64_t epoch) {
 }
 
 bool Controller::recorded(const char* key, const LiveNodes& live) {
-  return std::ranges::includes(recorded_runs_[key], runs_of(live));
+  return census_.with(
+      [&](Mirror& mirror) { return std::ranges::includes(mirror.recorded_runs[key], runs_of(live)); });
 }
 
 // The runs were seen before the catalog is confirmed, so a copy that is put back afterwards has ended them.
@@ -276,7 +276,7 @@ Result<> Controller::record_runs(const char* key, const LiveNodes& live) {
   Runs runs = runs_of(live);
   runs.merge(MT_TRY(read_row<Runs>(context_.kv, key)).value);  // A silent member may still run.
   std::ignore = MT_TRY(context_.kv.commit({{term_guard(term_)}, {{key, dump(runs)}}}));
-  recorded_runs_[key] = std::move(runs);
+  census_.with([&](Mirror& mirror) { mirror.recorded_runs[key] = std::move(runs); });
   return {};
 }
 

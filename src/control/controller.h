@@ -63,9 +63,8 @@ class Controller {
   Jobs jobs_;
   Sweeper sweeper_;  // The inspector's own.
   JobQueue queue_;
-  Time last_company_;                          // The heartbeat's own.
-  std::map<std::string, Runs> recorded_runs_;  // By key. The inspector's own.
-  std::string last_refusal_;                   // The inspector's own.
+  Time last_company_;         // The heartbeat's own.
+  std::string last_refusal_;  // The inspector's own.
   std::list<Loop> workers_;
   std::list<Loop> loops_;  // Last, so that they end first.
 };

@@ -59,7 +59,7 @@ struct Mirror {
   Row<Meta> meta;
   std::uint64_t epoch = 0;  // See Kv::epoch.
   bool proven = false;      // In this epoch, the catalog is known to have forgotten nothing.
-  Runs runs;                // As this controller last recorded them.
+  std::map<std::string, Runs> recorded_runs;  // By key, as this controller last wrote them.
   std::map<NodeId, Row<Member>> members;
   std::map<std::string, ScanState> scans;
   std::map<std::string, Aged<Pending>> pending;  // By key, aged from the last renewal.
