@@ -112,4 +112,19 @@ Sixteen partners and not eight, because a dead node's viewers go cold on its par
 - Repair reads from 16 nodes and not 239.
 - It is a second format of layout. Its JSON has no `nodes`, so an older program fails to read it and cannot look in the wrong place. No
   version gets it until every member has registered that it can read it.
-- A version that was stored without sides keeps its layout, since seats would move every copy.
+- A version that was stored without sides on a wide layout keeps it, since seats would move every copy.
+
+## Getting sides back
+
+At first a version that lost its sides never regained them. So one rack of four that was off for 30 s cost the versions that had moved a
+quarter more CPU and tail for good, as it did every scan that arrived meanwhile or before the cluster grew to 64 nodes.
+
+| Option | Why not, or why |
+|---|---|
+| Give sides to every layout that could have them | An upgrade from 0.1.0 would rewrite the whole archive unasked |
+| Give them at any move | So would the loss of one node, and its repair would take a hundred times as long |
+| Record in the layout that it had sides | A new stored field, and no help to a cluster that grew |
+| **Give them with the move that adds the nodes which first make them possible** | Chosen. It needs no state. A returning rack moves a large part of the copies anyway, and when it is whole the seats are the old ones |
+
+The bounds for losing sides are lower than those for taking them, so a node that comes and goes cannot cause a rewrite each time.
+One case is missed: two racks, one of each side, that were both lost and return within the same two seconds.

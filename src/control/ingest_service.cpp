@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <ranges>
 
 #include "catalog/sides.h"
 #include "client/directory.h"
@@ -38,11 +37,7 @@ std::vector<NodeSet> groups_to_try(const Context& context, const View& view) {
 catalog::Layout whole_group(const View& view, const NodeSet& group) {
   catalog::Layout layout;
   for (const NodeId node : group) layout.members.push_back({node, view.members.at(node).rack});
-  const bool upgraded = std::ranges::all_of(view.members | std::views::values, [](const Member& member) {
-    return member.duty == Duty::unregistered || member.duty == Duty::forgotten ||
-           member.layout_format >= catalog::Layout::kFormat;
-  });
-  return upgraded ? catalog::with_sides(layout) : layout;
+  return view.all_read_sides() ? catalog::with_sides(layout) : layout;
 }
 
 // Asks the nodes themselves, since the controller's word may be a second old or not yet given.

@@ -10,6 +10,13 @@ namespace {
 // A node that has come up is given data only after this long, so that nodes added together move data once.
 constexpr Duration kSettleTime = 2s;
 
+// Taking sides moves nearly every copy. So it waits for the nodes that first make them possible, as when a
+// rack comes back, and a repair or a small change to a layout that is already wide moves only its share.
+bool earns_sides(const catalog::Layout& layout, const catalog::Layout& wanted) {
+  return !layout.has_sides() && wanted.members.size() > layout.members.size() &&
+         !catalog::with_sides(layout).has_sides();
+}
+
 }  // namespace
 
 Planner::Planner(Mirror& mirror, const View& view, Time now)
@@ -54,6 +61,7 @@ catalog::Layout Planner::wanted(const catalog::Layout& layout) const {
   }
   std::ranges::sort(wanted.members, {}, &catalog::Layout::Member::node);
   if (wanted.members.size() < 2) return layout;
+  if (earns_sides(layout, wanted) && view_.all_read_sides()) return catalog::with_sides(wanted);
   return catalog::keeping_sides(std::move(wanted), [&](NodeId node) {
     const auto member = view_.members.find(node);
     return member == view_.members.end() ? 0 : member->second.rack;

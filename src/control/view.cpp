@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace microtome::control {
 namespace {
@@ -47,6 +48,13 @@ NodeSet View::nodes() const {
   NodeSet all;
   for (const auto& node : roster()) all.insert(all.end(), node.id);
   return all;
+}
+
+bool View::all_read_sides() const {
+  return std::ranges::all_of(members | std::views::values, [](const Member& member) {
+    return member.duty == Duty::unregistered || member.duty == Duty::forgotten ||
+           member.layout_format >= catalog::Layout::kFormat;
+  });
 }
 
 catalog::Roster View::roster() const {

@@ -44,6 +44,8 @@ struct View {
   [[nodiscard]] wire::Peer peer(NodeId node) const;
   [[nodiscard]] bool forgotten(NodeId node) const;
   [[nodiscard]] catalog::Roster roster() const;
+  // No member is of a release that cannot read a layout with sides.
+  [[nodiscard]] bool all_read_sides() const;
   // The first `count` serving nodes outside `skip`, in an order that the name picks.
   [[nodiscard]] std::vector<NodeId> keepers(const std::string& name, std::size_t count,
                                             const NodeSet& skip = {}) const;
