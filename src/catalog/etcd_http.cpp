@@ -1,6 +1,8 @@
 #include "catalog/etcd_http.h"
 
 #include <curl/curl.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <charconv>
 #include <list>
@@ -35,6 +37,13 @@ std::size_t receive(char* bytes, std::size_t /*one*/, std::size_t count, void* a
 void set_pem(CURL* handle, CURLoption option, const std::string& pem) {
   curl_blob blob{const_cast<char*>(pem.data()), pem.size(), CURL_BLOB_COPY};
   curl_easy_setopt(handle, option, &blob);
+}
+
+// The authority also signs gateways' certificates. Only a node's is fit for a TLS client too.
+CURLcode require_node(CURL* /*handle*/, void* context, void* /*unused*/) {
+  return SSL_CTX_set_purpose(static_cast<SSL_CTX*>(context), X509_PURPOSE_SSL_CLIENT) == 1
+             ? CURLE_OK
+             : CURLE_SSL_CERTPROBLEM;
 }
 
 bool sent(const Attempt& attempt) {
@@ -90,6 +99,7 @@ class EtcdHttp::Lane {
     curl_easy_setopt(handle, CURLOPT_WRITEDATA, &attempt);
     curl_easy_setopt(handle, CURLOPT_CAINFO, nullptr);  // Trust the cluster's authority alone.
     curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+    curl_easy_setopt(handle, CURLOPT_SSL_CTX_FUNCTION, require_node);
     set_pem(handle, CURLOPT_CAINFO_BLOB, credentials_.ca_pem);
     set_pem(handle, CURLOPT_SSLCERT_BLOB, credentials_.cert_pem);
     set_pem(handle, CURLOPT_SSLKEY_BLOB, credentials_.key_pem);

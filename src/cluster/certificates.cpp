@@ -115,7 +115,7 @@ Result<Identity> make_authority(const std::string& cluster_id) {
 
 Result<Identity> issue_certificate(const Identity& authority, const Address& address) {
   // A node that listens on every interface reaches its own catalog member through loopback.
-  return issue_leaf(authority, "Microtome node", "serverAuth,clientAuth", {address, {"127.0.0.1"}});
+  return issue_leaf(authority, kNodeName, "serverAuth,clientAuth", {address, {"127.0.0.1"}});
 }
 
 Result<Identity> issue_server_certificate(const Identity& authority, const std::vector<Address>& hosts) {

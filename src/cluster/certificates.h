@@ -9,6 +9,9 @@
 
 namespace microtome::cluster {
 
+// The common name in every node's certificate.
+inline constexpr const char* kNodeName = "Microtome node";
+
 struct Identity {
   std::string cert_pem;
   std::string key_pem;

@@ -127,7 +127,8 @@ std::vector<std::string> Member::etcd_arguments(const Seat& seat) const {
       "--auto-compaction-mode=revision", "--auto-compaction-retention=1000", "--snapshot-count=1000",
       "--quota-backend-bytes=8589934592",  // Past its quota etcd takes no writes until an operator clears it.
       "--logger=zap", "--log-outputs=stderr", "--log-level=warn",
-      // A certificate from the cluster's authority is enough; reverse DNS often does not match.
+      fmt::format("--peer-cert-allowed-cn={}", kNodeName),  // etcd also checks the peers that it calls.
+      // A node's certificate is enough; reverse DNS often does not match.
       "--experimental-peer-skip-client-san-verification=true"};
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth=true");

@@ -196,6 +196,19 @@ TEST_F(Etcd, AdmitsOnlyNodesOfItsCluster) {
   EXPECT_TRUE(http_.post(endpoints_[0], {"/v3/maintenance/status"}, 5s));
 }
 
+TEST_F(Etcd, AGatewaysCertificateDoesNotPassForAMember) {
+  const auto answers = [&] {
+    catalog::EtcdHttp caller({authority_.cert_pem, identity_.cert_pem, identity_.key_pem});
+    return caller.post(endpoints_[0], {"/v3/maintenance/status"}, 10s).has_value();
+  };
+  EXPECT_TRUE(answers());
+  // etcd reads these at each handshake.
+  const Identity gateway = issue_server_certificate(authority_, {{"127.0.0.1"}}).value();
+  ASSERT_TRUE(write_file_durably(scratch_.path / "0" / kCertFile, gateway.cert_pem));
+  ASSERT_TRUE(write_file_durably(scratch_.path / "0" / kKeyFile, gateway.key_pem));
+  EXPECT_FALSE(answers());
+}
+
 TEST_F(Etcd, RivalSeedsGiveEachJoinerItsOwnId) {
   constexpr NodeId kJoiners = 60;
   const auto founders = [] { return catalog::Roster{{0, "first"}}; };
