@@ -37,8 +37,37 @@ survivor has missed none. Only a node with two or more peers that are not lost n
 | Have clients carry the news | The revoked client would not |
 | **Doubt after 30 s without any peer** | Chosen. By then the others call the node lost, or they are all dead and few slices are whole. Connections close at their next check, within 3 s |
 
-The delay is fixed and not `--lost-after-s`, so that a long maintenance window does not stretch it. Two or more nodes that are cut off together
-remain: to them it looks like the loss of the rest. The price is that a cluster whose nodes all lose one another, while clients reach them, stops slicing after 30 s.
+The delay is fixed and not `--lost-after-s`, so that a long maintenance window does not stretch it.
+The price is that a cluster whose nodes all lose one another, while clients reach them, stops slicing after 30 s.
+
+## Nodes that are cut off together
+
+Two nodes of five were cut off from the other three, in a network namespace where clients reached all. Eight seconds after `revoke`, 0.2.0's
+two still took the token. (In a first trial, with `revoke` straight after the cut, they did not. We did not trace why.)
+
+No rule inside the nodes can close this. Take two racks, each with a whole copy, and two histories. In one the first rack loses power. In
+the other the link between the racks fails, and a token is revoked in the first. The second rack receives the same messages in both. It must
+keep slicing in the first history, so it serves the token in the second. A cluster of two is the smallest case. Only three things can give:
+
+| Option | Why not, or why |
+|---|---|
+| Serve only in a group of more than half, or on a lease from the catalog | Every viewer stops 30 s after the larger of two racks loses power, though a whole copy is in reach. The groups most worth guarding are those that must keep serving |
+| Serve in a group of half or more, and acknowledge a revocation only from more than half | The same for unequal racks. It also refuses an admin who must mend a cluster from a minority |
+| Fail `revoke` while two nodes are silent | The nodes serve on all the same, and with 240 nodes it would fail often |
+| Without a quorum, serve only the tokens that were already in use | The revoked one usually was, and a viewer that reconnects would be refused |
+| **Make the histories differ: `revoke` tells every node itself** | Chosen. A node that a revoked client can reach is nearly always one that the admin can. No availability is lost |
+
+The node that records a revocation answers with a signed notice, which the command carries to all. A node that is alone or in doubt takes it
+too: a revoked admin cannot make one there, so cannot use it to revoke the others. It is signed with a key of its own, so that it is no token.
+In the same trial all five nodes then refused the token.
+
+What remains is nodes that no message from the admin reaches by any path. By the argument above they must serve, so the command names them.
+
+## A gateway's certificate is not a catalog member's
+
+A gateway on a storage machine has a certificate for that host from the same authority, and could have posed as its etcd while the node was down.
+Nodes now require a member's certificate to be fit for a client too, as they do of each other. Members get `--peer-cert-allowed-cn`. Its help
+speaks only of callers, but in 3.4.23's `pkg/transport/listener.go` the check is in `baseConfig`, which `ClientConfig` uses too. That half is read and not tested.
 
 ## The join file holds the authority's key
 

@@ -21,6 +21,8 @@ class Admin {
     return directory_->call(method, fields);
   }
 
+  wire::Rpc& rpc() { return *rpc_; }
+
  private:
   std::unique_ptr<wire::Rpc> rpc_;
   std::unique_ptr<client::Directory> directory_;

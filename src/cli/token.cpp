@@ -3,10 +3,13 @@
 #include <charconv>
 
 #include "cli/admin.h"
+#include "cluster/call_all.h"
 #include "cluster/config.h"
 
 namespace microtome::cli {
 namespace {
+
+constexpr Duration kNotifyTimeout = 10s;
 
 struct Options {
   std::string name;
@@ -55,9 +58,45 @@ Result<> create(const Options& options, const Globals& globals) {
   return {};
 }
 
-Result<> show(const std::string& method, const Json& fields, const Globals& globals) {
+// Nodes that are cut off from the others may still be in reach of clients, and so of this one.
+// Returns those that did not take the notices.
+std::vector<NodeId> notify(Admin& admin, const catalog::Roster& roster, const Json& notices) {
+  std::set<std::string> addresses;
+  for (const auto& node : roster) addresses.insert(node.address);
+  const auto outcomes =
+      cluster::try_all(admin.rpc(), addresses, "token.notify", {{"notices", notices}}, kNotifyTimeout);
+  std::vector<NodeId> untold;
+  for (const auto& node : roster) {
+    // Our own token may be among the revoked, and a node that refuses it has then heard.
+    const auto& outcome = outcomes.at(node.address);
+    const bool heard =
+        outcome || (outcome.error().code == Code::denied && outcome.error().message.contains("revoked"));
+    if (!heard) untold.push_back(node.id);
+  }
+  return untold;
+}
+
+Result<> revoke(const std::string& id_or_name, const Globals& globals) {
   Admin admin = MT_TRY(Admin::connect(globals));
-  const Json answer = MT_TRY(admin.call(method, fields));
+  const auto roster = MT_TRY(decode<catalog::Roster>(MT_TRY(admin.call("cluster.roster")).at("nodes")));
+  const Json answer = MT_TRY(admin.call("token.revoke", {{"token", id_or_name}}));
+  Json report{{"tokens", answer.at("tokens")}};
+  std::string text = table(answer.at("tokens"));
+  if (answer.contains("notices")) {  // A node of 0.2.0 or earlier gives none.
+    const auto untold = notify(admin, roster, answer.at("notices"));
+    report["untold_nodes"] = untold;
+    if (!untold.empty()) {
+      text += fmt::format("\nNodes not reached, which will hear of it from the others: {}",
+                          fmt::join(untold, ", "));
+    }
+  }
+  globals.print(report, text);
+  return {};
+}
+
+Result<> list(const Globals& globals) {
+  Admin admin = MT_TRY(Admin::connect(globals));
+  const Json answer = MT_TRY(admin.call("token.list"));
   globals.print(answer, table(answer.at("tokens")));
   return {};
 }
@@ -78,8 +117,8 @@ Action declare(CLI::App& app) {
   app.add_subcommand("list", "Show the tokens that have been issued");
   return [=](const Globals& globals) {
     if (creating->parsed()) return create(*options, globals);
-    if (revoking->parsed()) return show("token.revoke", {{"token", options->name}}, globals);
-    return show("token.list", Json::object(), globals);
+    if (revoking->parsed()) return revoke(options->name, globals);
+    return list(globals);
   };
 }
 

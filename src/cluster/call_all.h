@@ -10,9 +10,11 @@
 
 namespace microtome::cluster {
 
-// Makes one call on several nodes at once. Returns the answers of those that succeeded, by address.
-inline std::map<std::string, Json> call_all(wire::Rpc& rpc, const std::set<std::string>& addresses,
-                                            const std::string& method, const Json& fields, Duration timeout) {
+// Makes one call on several nodes at once. Returns each outcome, by address.
+inline std::map<std::string, Result<wire::Message>> try_all(wire::Rpc& rpc,
+                                                            const std::set<std::string>& addresses,
+                                                            const std::string& method, const Json& fields,
+                                                            Duration timeout) {
   std::map<std::string, std::future<Result<wire::Message>>> calls;
   for (const std::string& address : addresses) {
     std::promise<Result<wire::Message>> promise;
@@ -22,9 +24,17 @@ inline std::map<std::string, Json> call_all(wire::Rpc& rpc, const std::set<std::
                      promise.set_value(std::move(answer));
                    });
   }
+  std::map<std::string, Result<wire::Message>> outcomes;
+  for (auto& [address, call] : calls) outcomes.emplace(address, call.get());
+  return outcomes;
+}
+
+// The same, but returns only the answers of those that succeeded.
+inline std::map<std::string, Json> call_all(wire::Rpc& rpc, const std::set<std::string>& addresses,
+                                            const std::string& method, const Json& fields, Duration timeout) {
   std::map<std::string, Json> answers;
-  for (auto& [address, call] : calls) {
-    if (auto answer = call.get()) answers[address] = std::move(answer->fields);
+  for (auto& [address, outcome] : try_all(rpc, addresses, method, fields, timeout)) {
+    if (outcome) answers[address] = std::move(outcome->fields);
   }
   return answers;
 }

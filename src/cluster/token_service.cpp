@@ -43,6 +43,16 @@ void TokenService::install(wire::Router& router) {
   for_admins("token.list", [this](const Principal&, const Json&) -> Result<Json> {
     return Json{{"tokens", book_.grants()}};
   });
+  // A notice shows that two nodes have its revocation, so a node that is cut off may take it.
+  router.on("token.notify", Role::admin, Lane::bulk,
+            [this](const Principal&, const Message& request) -> Result<Message> {
+              std::vector<Grant> grants;
+              for (const Json& notice : request.fields.at("notices")) {
+                grants.push_back(MT_TRY(read_notice(notice, config_.token_key)));
+              }
+              MT_TRY(book_.merge(grants));
+              return Message{};
+            });
   router.on("token.sync", Role::node, Lane::bulk,
             [this](const Principal&, const Message& request) -> Result<Message> {
               if (request.fields.contains("grants")) MT_TRY(book_.merge(request.fields.at("grants")));
@@ -88,7 +98,9 @@ Result<Json> TokenService::revoke(const wire::Principal& who, const std::string&
   for (Grant& grant : grants) grant.revoked = true;
   spdlog::info("audit: {} revoked the tokens {}", dump(who.name), dump(grants));
   MT_TRY(record(grants));
-  return Json{{"tokens", grants}};
+  Json notices = Json::array();
+  for (const Grant& grant : grants) notices.push_back(sign_notice(grant, config_.token_key));
+  return Json{{"tokens", grants}, {"notices", notices}};
 }
 
 // Succeeds once two nodes have synced the change.

@@ -6,8 +6,8 @@
 
 namespace microtome::cluster {
 
-// Serves "token.create", "token.revoke" and "token.list" to admins, and "token.sync" to nodes. The
-// catalog members' nodes compare books with one another, and every other node with one of them.
+// Serves "token.create", "token.revoke", "token.notify" and "token.list" to admins, and "token.sync" to
+// nodes. The catalog members' nodes compare books with one another, and every other node with one of them.
 // Every argument must outlive it.
 class TokenService {
  public:

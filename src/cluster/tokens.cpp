@@ -24,6 +24,8 @@ bool is_signed(const std::string& token, const std::string& key) {
          CRYPTO_memcmp(given.data(), expected.data(), given.size()) == 0;
 }
 
+std::string notice_key(const std::string& key) { return "revoked " + key; }
+
 }  // namespace
 
 Grant new_grant(const std::string& name, const std::string& role) {
@@ -59,6 +61,17 @@ Result<Grant> read_token(const std::string& token, const std::string& key) {
   const Json& claims = decoded.payload().create_json_obj();
   return Grant{claims.value("jti", ""), claims.value("sub", ""), claims.value("role", ""),
                claims.value("prefix", ""), claims.value("exp", std::int64_t{0})};
+}
+
+std::string sign_notice(const Grant& grant, const std::string& key) {
+  return sign_token(grant, notice_key(key));
+}
+
+Result<Grant> read_notice(const std::string& notice, const std::string& key) {
+  auto grant = read_token(notice, notice_key(key));
+  if (!grant) return fail(Code::invalid, "the notice is not from this cluster");
+  grant->revoked = true;
+  return grant;
 }
 
 std::int64_t unix_seconds() {

@@ -38,6 +38,10 @@ std::string sign_token(const Grant& grant, const std::string& key);
 // Checks the signature alone. Fails as `denied`.
 Result<Grant> read_token(const std::string& token, const std::string& key);
 
+// A notice says that a grant is revoked. It is signed, so anyone may carry it to a node, and is no token.
+std::string sign_notice(const Grant& grant, const std::string& key);
+Result<Grant> read_notice(const std::string& notice, const std::string& key);
+
 std::int64_t unix_seconds();
 
 }  // namespace microtome::cluster

@@ -24,6 +24,16 @@ TEST(Tokens, AnyChangeOrCutIsRefused) {
   }
 }
 
+TEST(Tokens, ANoticeIsNoTokenAndATokenNoNotice) {
+  Grant grant{"id", "ann", "admin", "trial-", 4'000'000'000};
+  const std::string notice = sign_notice(grant, kKey);
+  EXPECT_FALSE(read_token(notice, kKey));
+  EXPECT_FALSE(read_notice(sign_token(grant, kKey), kKey));
+  EXPECT_FALSE(read_notice(notice, "another cluster's key"));
+  grant.revoked = true;
+  EXPECT_EQ(read_notice(notice, kKey), grant);
+}
+
 TEST(TokenBook, RefusesExpiredAndRevokedTokensAfterARestart) {
   const Scratch scratch;
   Grant grant = new_grant("ann", "ingest");

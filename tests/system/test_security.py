@@ -101,6 +101,19 @@ def test_revocation_needs_no_quorum_and_outlasts_restarts(start_cluster, tmp_pat
     assert alone.wait() == 0
 
 
+def test_revoke_itself_tells_every_node_and_names_those_that_it_could_not(start_cluster, tmp_path):
+    """So nodes that are cut off from the others, but not from clients, need no word from the others."""
+    cluster = start_cluster(nodes=10)
+    ann = holder(cluster, tmp_path, "ann", "--role", "admin")
+    holder(cluster, tmp_path, "bo")
+    cluster.kill(9)
+    assert cluster.json("token", "revoke", "bo")["untold_nodes"] == [9]
+    cluster.kill(0, 1, 2)
+    for node in range(3, 9):
+        assert is_refused(through(tmp_path / "bo.json", node), "has been revoked")
+    assert ann.json("token", "revoke", "ann")["untold_nodes"] == [0, 1, 2, 9]
+
+
 def test_a_node_with_an_old_folder_admits_no_reader_until_it_has_reached_another(start_cluster, tmp_path):
     cluster = start_cluster()
     holder(cluster, tmp_path, "ann")("ls")
