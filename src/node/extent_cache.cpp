@@ -22,6 +22,16 @@ Counters& counters() {
   return all;
 }
 
+// A write that changes nothing, so it may race with any other.
+#ifdef __clang__
+[[clang::disable_sanitizer_instrumentation]]
+#else
+[[gnu::no_sanitize_thread]]
+#endif
+void touch(std::byte* byte) {
+  __atomic_fetch_or(reinterpret_cast<volatile std::uint8_t*>(byte), 0, __ATOMIC_RELAXED);
+}
+
 }  // namespace
 
 Result<std::shared_ptr<ExtentCache>> ExtentCache::make(store::Store& store, std::size_t bytes) {
@@ -108,9 +118,11 @@ void ExtentCache::unpin(std::span<const geometry::ExtentView> extents) {
   for (const auto& extent : extents) --unit_of(extent).pins;
 }
 
+// MADV_POPULATE_WRITE would hold the lock on all of the process's mappings, and so stop every thread whose
+// heap grows. A fault locks only the arena's.
 std::size_t ExtentCache::back_from(std::size_t offset) const {
-  const std::size_t end = std::min(offset + (2 * kMiB), bytes());
-  ::madvise(arena_.get() + offset, end - offset, MADV_POPULATE_WRITE);
+  const std::size_t end = std::min(offset + kHugePage, bytes());
+  for (; offset < end; offset += kUnitBytes) touch(arena_.get() + offset);
   return end;
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <random>
 
+#include "geometry/bricks.h"
 #include "geometry/extent.h"
 
 namespace microtome::node {
@@ -104,6 +105,21 @@ TEST_F(ExtentCacheTest, ABlobOfAnotherTypeIsMissing) {
   get(lying, 1);
   store.answer();
   EXPECT_EQ(waiter->arrivals.at(0).kind, Kind::missing);
+}
+
+TEST_F(ExtentCacheTest, BackingKeepsWhatIsCachedAndMakesTheRestResident) {
+  cache = ExtentCache::make(store, 2 * kHugePage).value();
+  get(demand(), 1);
+  store.answer();
+  const std::byte* voxels = waiter->arrivals.at(0).extent.voxels;
+  for (std::size_t backed = 0; backed < cache->bytes();) backed = cache->back_from(backed);
+
+  const ByteView packed = geometry::decode_extent(VoxelType::uint16, blob_of(VoxelType::uint16, 1)).value();
+  EXPECT_EQ(std::memcmp(voxels, packed.data(), packed.size()), 0);
+  std::vector<unsigned char> resident(cache->bytes() / ::getpagesize());
+  auto* arena = const_cast<std::byte*>(voxels - geometry::kLineBytes);
+  ASSERT_EQ(::mincore(arena, cache->bytes(), resident.data()), 0);
+  EXPECT_EQ(std::ranges::count(resident, 0), 0);
 }
 
 TEST_F(ExtentCacheTest, PinnedExtentsOfEverySizeStayIntactThroughEviction) {
