@@ -24,5 +24,26 @@ reader can lose its connection this way, but only when the alternative is to ref
 thread, and the demo's link gives everybody the same token. The client goes back to the pool before the answer is
 written, so a stalled reader holds a buffer and a socket, and no thread.
 
-**Left open.** HTTP requests wait in one queue for 64 workers. A caller who keeps 64 heavy slabs running delays other
-HTTP callers, though not WebSockets. The nodes also share fairly by client, not by token.
+**The line gives way in an outage.** Requests waited in one queue for 64 workers, and one whose holders were dead kept its worker for a second.
+So the last of 400 heard `unavailable` after 7 s.
+
+| Option | Why not, or why |
+|---|---|
+| Only count the wait towards the 2 s | Each batch of 64 still takes its 50 ms, or a whole new client's discovery, and past 2 s a full second again |
+| No line | 1,024 healthy peak slices at once would fill the budget, and refuse WebSockets too |
+| A line that nobody waits in for over 0.2 s | The same, whenever the gateway is merely busy |
+| **That, only while no request ends or some end as `unavailable`** | Chosen. A busy, healthy gateway behaves as before. Those let through share their token's clients, which already know who is dead |
+
+Three of eight local nodes were taken out, and then all requests sent at once. These are the last answers' waits in seconds, for single runs.
+The middle row has the line's change alone; the last also gives up an open after 1.45 s, as a command does.
+
+| | Killed: 400 | 1,000 | 400, each with its own token | Frozen: 400 | 1,000 | 400, each with its own token |
+|---|---|---|---|---|---|---|
+| 0.2.0 | 7.0 | | | 7.4 | | |
+| The line gives way | 1.06 | 1.10 | 1.76 | 1.36 | 2.15 | 3.78 |
+| And opens give up sooner | 1.04 | 1.04 | 1.32 | 1.36 | 1.79 | **2.08** |
+
+The last case is a rush of 336 new clients. We think that it waits for opens, each of which holds a node's thread for 250 ms until the controller
+reports the frozen keepers.
+
+**Left open.** A caller who keeps heavy slabs running delays other HTTP callers, though not WebSockets. The nodes also share fairly by client, not by token.

@@ -117,14 +117,13 @@ Result<Reply> cut_slice(const std::string& name, Request& request, Client& clien
   MT_TRY(request.params.finish());
 
   std::unique_ptr<Budget::Lease> lease;
-  const Time asked_at = Clock::now();
   const auto start_slice = [&](const SliceRequest& wanted) {
     auto promise = std::make_shared<std::promise<Result<Slice>>>();
     auto future = promise->get_future();
     lease.reset();
     if (auto room = budget.reserve(most_bytes(wanted) * (format == ImageFormat::raw ? 1 : 2), Clock::now())) {
       lease = *std::move(room);
-      client.slice_async(name, wanted, {.asked_at = asked_at},
+      client.slice_async(name, wanted, {.asked_at = request.arrived_at},
                          [promise](Result<Slice> slice) { promise->set_value(std::move(slice)); });
     } else {
       promise->set_value(std::unexpected(room.error()));
@@ -200,12 +199,14 @@ std::optional<Reply> answer_locally(const Request& request) {
   return error_reply({Code::not_found, "no such path; /openapi.json lists them"});
 }
 
-Reply answer_from_cluster(Request request, ClientPool& clients, Budget& budget) {
-  auto client = clients.take(request.token);
-  if (!client) return refuse_token(client.error());
-  auto reply = route(request, **client, budget);
-  if (reply || reply.error().code != Code::denied) clients.give_back(request.token, *std::move(client));
-  return reply ? *std::move(reply) : error_reply(reply.error());
+Reply answer_from_cluster(Request request, Turns& turns, ClientPool& clients, Budget& budget) {
+  Turns::Turn turn(turns, request.arrived_at);
+  const auto client = clients.borrow(request.token, turn.crowded());
+  auto reply = client ? route(request, **client, budget) : std::unexpected(client.error());
+  if (reply) return *std::move(reply);
+  if (reply.error().code == Code::unavailable) turn.note_outage();
+  if (client && reply.error().code == Code::denied) clients.forget(request.token);
+  return client ? error_reply(reply.error()) : refuse_token(reply.error());
 }
 
 }  // namespace microtome::gateway

@@ -10,6 +10,7 @@
 #include "gateway/budget.h"
 #include "gateway/client_pool.h"
 #include "gateway/params.h"
+#include "gateway/turns.h"
 
 namespace microtome::gateway {
 
@@ -18,6 +19,7 @@ struct Request {
   Params params;
   std::string token;
   std::string accept;
+  Time arrived_at = Clock::now();
 
   static Result<Request> parse(std::string_view target, std::string_view authorization,
                                std::string_view accept);
@@ -39,6 +41,6 @@ Reply error_reply(const Error& error);
 std::optional<Reply> answer_locally(const Request& request);
 
 // The answer to any other request. Blocks.
-Reply answer_from_cluster(Request request, ClientPool& clients, Budget& budget);
+Reply answer_from_cluster(Request request, Turns& turns, ClientPool& clients, Budget& budget);
 
 }  // namespace microtome::gateway

@@ -9,6 +9,7 @@
 #include "base/pool.h"
 #include "gateway/budget.h"
 #include "gateway/client_pool.h"
+#include "gateway/turns.h"
 
 namespace microtome::gateway {
 
@@ -34,10 +35,12 @@ struct Commons {
   ClientPool clients;
   Seats connections{8192};
   Seats streams{1024};
-  Seats requests{1024};  // HTTP requests that are running or waiting for a worker.
+  static constexpr int kMaxRequests = 1024;
+  Seats requests{kMaxRequests};  // HTTP requests that are running or waiting for a turn.
+  Turns turns{64};
   // Network threads never block. HTTP requests run on `workers`. Streams connect and close their clients on
   // `porters`, so that a queue of slow requests keeps no viewer out; each has one such job at a time.
-  Pool workers{64};
+  Pool workers{kMaxRequests};
   boost::asio::thread_pool porters{8};
 };
 

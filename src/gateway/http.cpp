@@ -57,7 +57,7 @@ Reply refusal(unsigned status, std::string reason) {
 
 Reply work(Request request, Commons* commons) {
   try {
-    return answer_from_cluster(std::move(request), commons->clients, commons->budget);
+    return answer_from_cluster(std::move(request), commons->turns, commons->clients, commons->budget);
   } catch (const std::exception& error) {
     return error_reply({Code::internal, error.what()});
   }
