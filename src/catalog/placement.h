@@ -55,11 +55,16 @@ class Placement {
   [[nodiscard]] std::array<double, 3> shares_among(std::span<const NodeId> nodes) const;
   [[nodiscard]] const Layout& layout() const { return layout_; }
 
-  explicit Placement(Layout layout);
+  // `wider` has every member of the layout. The table is the same with it, and only the rows of the members
+  // that have left are worked out again.
+  explicit Placement(Layout layout, const Placement* wider = nullptr);
 
  private:
   using Row = std::array<std::uint16_t, 2>;  // Indexes into the layout's members.
 
+  [[nodiscard]] bool includes(const Layout& layout) const;
+  void inherit(const Placement& wider);
+  void award(std::span<const std::uint32_t> rows, std::uint32_t turn, std::span<const std::uint32_t> domains);
   [[nodiscard]] const Row& row(VersionId version, ExtentId extent) const {
     return rows_[mix64(version + extent) % kRows];
   }

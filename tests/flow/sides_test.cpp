@@ -109,6 +109,25 @@ TEST(Sides, TheTablesAreFixed) {
   EXPECT_EQ(digest(with_sides(racked(240, 12))), 10635115203770199010U);
 }
 
+TEST(Sides, ATableIsTheSameWhetherOrNotItStartsFromAWiderOne) {
+  std::vector<ExtentId> extents(std::size_t{4} * Placement::kRows);
+  std::iota(extents.begin(), extents.end(), 0);
+  Layout partly_racked = racked(9, 2);
+  partly_racked.members[2].rack = partly_racked.members[7].rack = 0;
+  std::uint64_t random = 1;
+  for (Layout layout :
+       {racked(7, 0), racked(8, 1), racked(12, 3), partly_racked, with_sides(racked(70, 0))}) {
+    for (Placement table(layout); layout.members.size() > 2;) {
+      for (std::size_t leaving = 1 + (layout.members.size() / 3); leaving > 0 && layout.members.size() > 2;
+           --leaving)
+        layout.members.erase(layout.members.begin() +
+                             static_cast<int>((random = mix64(random)) % layout.members.size()));
+      table = Placement(layout, &table);
+      ASSERT_EQ(table.holders(7, extents), Placement(layout).holders(7, extents));
+    }
+  }
+}
+
 TEST(Sides, MalformedOnesAreRefused) {
   for (const char* sides : {"[[1],[1]]", "[[1],[null]]", "[[1,2]]", "[[1],[\"2\"]]"})
     EXPECT_THROW((void)Json({{"sides", Json::parse(sides)}}).get<Layout>(), Json::exception) << sides;
