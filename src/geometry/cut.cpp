@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <memory>
 
 #include "base/result.h"
 #include "geometry/extent.h"
@@ -138,8 +139,9 @@ std::uint32_t Cut::tile_samples() const {
 }
 
 void Cut::cut_tiles(std::span<const ExtentView> extents, Bytes& out) const {
-  thread_local Cutter cutter;
-  cutter.cut(plane_, extents, out);
+  // On the heap, or every thread of the process would begin by clearing room for one.
+  thread_local const auto cutter = std::make_unique<Cutter>();
+  cutter->cut(plane_, extents, out);
 }
 
 }  // namespace microtome::geometry
