@@ -10,9 +10,14 @@
 namespace microtome::client {
 namespace {
 
-constexpr std::size_t kCredits = 6;           // Batches in flight to one node.
+// Batches in flight to one node. Where memory is short they are fewer, since each costs the node a call.
+constexpr std::size_t kLeastCredits = 2;
+constexpr std::size_t kMostCredits = 6;
+constexpr std::size_t kGoodBatchBytes = 256 * kKiB;
 constexpr Duration kCallTimeout = 120s;       // For a slow disk. A dead or frozen node is found much sooner.
 constexpr Duration kCourtesyTimeout = 500ms;  // For calls whose outcome changes nothing here.
+// Nodes that share a machine would stop its slices by all sealing together.
+constexpr std::size_t kSealsAtOnce = 16;
 constexpr int kMostFruitlessFills = 3;
 constexpr std::size_t kMostBatchBytes = 512 * kKiB;
 
@@ -29,13 +34,22 @@ bool ends_ingest(const Error& error) {
   return error.code == Code::conflict || error.code == Code::denied || error.code == Code::invalid;
 }
 
+// One node's credits in a call to all. It may outlive the caller, so it keeps their window.
+struct Turn {
+  std::shared_ptr<flow::Window> turns;
+  flow::Window::Credit of_link;
+  flow::Window::Credit of_turns;
+};
+
 }  // namespace
 
 // Shared with the calls in flight, which may outlive the uploader.
 struct Uploader::Link {
+  explicit Link(std::size_t credits) : window(credits) {}
+
   wire::Rpc* sender = nullptr;
   wire::Peer peer;
-  flow::Window window{kCredits};
+  flow::Window window;
   std::mutex batch_mutex;
   Bytes batch;
 
@@ -47,13 +61,15 @@ struct Uploader::Link {
 Uploader::Uploader(std::span<const std::unique_ptr<wire::Rpc>> senders, const PendingIngest& ingest,
                    const ScanInfo& info, const catalog::Roster& roster, std::size_t memory_bytes)
     : id_(catalog::version_id(ingest.name, ingest.nonce)),
-      batch_bytes_(std::min(memory_bytes / (ingest.layout.members.size() * (kCredits + 1)), kMostBatchBytes)),
+      credits_(std::clamp(memory_bytes / ingest.layout.members.size() / kGoodBatchBytes, kLeastCredits,
+                          kMostCredits)),
+      batch_bytes_(std::min(memory_bytes / (ingest.layout.members.size() * (credits_ + 1)), kMostBatchBytes)),
       troubled_(std::make_shared<std::atomic<bool>>(false)),
       record_{info, ingest.nonce, ingest.layout},
       sent_(geometry::extent_count(geometry::shape_of(info))) {
   keep_freed_batches();
   for (const auto& member : ingest.layout.members) {
-    auto& link = links_[member.node] = std::make_shared<Link>();
+    auto& link = links_[member.node] = std::make_shared<Link>(credits_);
     link->sender = senders[links_.size() % senders.size()].get();
     const auto known = std::ranges::find(roster, member.node, &catalog::NodeAddress::id);
     link->peer = {member.node, known == roster.end() ? "" : known->address};
@@ -156,17 +172,21 @@ Result<catalog::Layout> Uploader::finish(const std::stop_token& stop) {
 
 Result<> Uploader::drain(const std::stop_token& stop) {
   for (const auto& [node, link] : links_) {
-    if (!link->failed && !link->window.take(kCredits, stop)) return flow::cancelled();
+    if (!link->failed && !link->window.take(credits_, stop)) return flow::cancelled();
   }
   return {};
 }
 
 // Returns the replies of the nodes that have not failed.
 Result<Uploader::Replies> Uploader::ask_all(const std::string& method, const Json& fields,
-                                            const std::stop_token& stop) {
+                                            std::size_t at_once, const std::stop_token& stop) {
   MT_TRY(drain(stop));
+  const auto turns = std::make_shared<flow::Window>(at_once);
   for (const auto& [node, link] : links_) {
-    if (!link->failed) post(link, method, {fields}, link->window.take(1));
+    if (link->failed) continue;
+    auto turn = turns->take(1, stop);
+    if (!turn) return flow::cancelled();
+    post(link, method, {fields}, std::make_shared<Turn>(turns, link->window.take(1), std::move(turn)));
   }
   MT_TRY(drain(stop));
   Replies replies;
@@ -198,7 +218,7 @@ Result<catalog::Layout> Uploader::survivors() const {
 
 Result<> Uploader::open_writers(const std::stop_token& stop) {
   writing_ = true;
-  MT_TRY(ask_all("ingest.open", request().fields, stop));
+  MT_TRY(ask_all("ingest.open", request().fields, links_.size(), stop));
   return {};
 }
 
@@ -207,7 +227,7 @@ Result<> Uploader::settle(const std::stop_token& stop) {
   for (const auto& [node, link] : links_) {
     if (!link->failed && !link->batch.empty()) MT_TRY(flush(link, stop));
   }
-  MT_TRY(ask_all("ingest.seal", request().fields, stop));
+  MT_TRY(ask_all("ingest.seal", request().fields, kSealsAtOnce, stop));
   writing_ = false;
   return top_up(stop);
 }
@@ -216,8 +236,8 @@ Result<> Uploader::top_up(const std::stop_token& stop) {
   const Json ranges = sent_ranges();
   for (int fruitless = 0; fruitless < kMostFruitlessFills;) {
     const catalog::Layout target = MT_TRY(survivors());
-    const Replies replies =
-        MT_TRY(ask_all("ingest.fill", {{"record", record_}, {"target", target}, {"ranges", ranges}}, stop));
+    const Replies replies = MT_TRY(ask_all(
+        "ingest.fill", {{"record", record_}, {"target", target}, {"ranges", ranges}}, links_.size(), stop));
     if (replies.size() != target.members.size()) continue;  // Another node has failed.
     const auto any = [&](const char* field) {
       return std::ranges::any_of(replies, [&](const Json& reply) { return reply.at(field) != 0; });

@@ -45,7 +45,8 @@ class Uploader {
 
   // These need `layout_mutex_` held alone.
   Result<> drain(const std::stop_token& stop);
-  Result<Replies> ask_all(const std::string& method, const Json& fields, const std::stop_token& stop);
+  Result<Replies> ask_all(const std::string& method, const Json& fields, std::size_t at_once,
+                          const std::stop_token& stop);
   Result<catalog::Layout> survivors() const;
   Result<> open_writers(const std::stop_token& stop);
   Result<> settle(const std::stop_token& stop);
@@ -53,6 +54,7 @@ class Uploader {
   [[nodiscard]] Json sent_ranges() const;
 
   const VersionId id_;
+  const std::size_t credits_;
   const std::size_t batch_bytes_;
   std::map<NodeId, std::shared_ptr<Link>> links_;
   const std::shared_ptr<std::atomic<bool>> troubled_;  // A node of the layout has failed.
