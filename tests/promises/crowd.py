@@ -5,6 +5,8 @@ import collections
 import contextlib
 import http.client
 import json
+import math
+import resource
 import select
 import socket
 import struct
@@ -73,6 +75,13 @@ class Caller:
         status, body = answer(link)
         return status if status != 200 else "exact" if model.crc(body) == self.small_crc else "wrong"
 
+    def stream_outcome(self, link):
+        """The same, over a WebSocket."""
+        if (first := json.loads(receive(link)))["type"] != "scan":
+            return first["error"]
+        pixels = receive(link)[-4 * math.prod(SMALL["size"]) :]
+        return "exact" if model.crc(pixels) == self.small_crc else "wrong"
+
     def private_mb(self):
         status = Path(f"/proc/{self.gateway.pid}/status").read_text()
         return int(status.split("RssAnon:")[1].split()[0]) / 1024
@@ -135,25 +144,25 @@ def connections_are_limited(faults):
 
 
 def websockets_are_limited(faults):
-    """Each of those that got in is then served, with a node frozen."""
+    """Each of those that got in is then served, with a node frozen. A gateway that lacks the descriptors for
+    them all must say that it is overloaded, and serve half as many as fit."""
+    fit = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // (faults.cluster.nodes + 10)
+    least = 1024 if fit >= 1024 else fit // 2
     with new_gateway(faults) as caller:
         streams = [caller.stream() for _ in range(1024 + 20)]
-        if (greetings := collections.Counter(g for _, g in streams)) != {"ready": 1024, "overloaded": 20}:
-            yield greetings
         links = [link for link, greeting in streams if greeting == "ready"]
+        outcomes = collections.Counter(greeting for _, greeting in streams if greeting != "ready")
         with faults.fault("freeze", faults.pick(1)) as nodes:
             faults.cluster.pause(*nodes)
             for link in links:
                 send(link, type="credit", slices=1)
                 send(link, type="slice", id=1, pane=0, scan=caller.scan, **for_web(SMALL))
                 time.sleep(0.005)
-            for link in links:
-                if (first := json.loads(receive(link)))["type"] != "scan":
-                    yield first
-                elif model.crc(receive(link)[-4 * 31 * 31 :]) != caller.small_crc:
-                    yield "a wrong slice"
+            outcomes.update(map(caller.stream_outcome, links))
             faults.cluster.resume(*nodes)
-        print(f"     with 1,024 WebSockets the gateway holds {caller.private_mb():.0f} MB")
+        if len(links) > 1024 or outcomes["exact"] < least or set(outcomes) != {"exact", "overloaded"}:
+            yield str(outcomes)
+        print(f"     WebSockets: {dict(outcomes)}; the gateway holds {caller.private_mb():.0f} MB")
         send(links[0], type="credit", slices=1, padding="x" * 16384)
         wait_until(lambda: not is_open(links[0]), 15, "the refusal of a long message")
 
@@ -183,7 +192,7 @@ def a_rush_of_requests_is_served_or_refused(faults):
         faults.cluster.resume(*nodes)
     print(f"     3,000 requests at once: {dict(outcomes)}")
     if outcomes["exact"] < 1024 or outcomes["exact"] + outcomes[429] != 3000:
-        yield outcomes
+        yield str(outcomes)
 
 
 def waiting_requests_are_told_unavailable_in_time(faults):
@@ -199,7 +208,7 @@ def waiting_requests_are_told_unavailable_in_time(faults):
     if late := [wait for outcome, wait in ended if outcome != "exact" and wait > 2]:
         yield f"{len(late)} failed after over 2 s"
     if not outcomes[503] or set(outcomes) - {503, 429}:
-        yield outcomes
+        yield str(outcomes)
 
 
 def stalled_readers_fit_in_memory(faults):
