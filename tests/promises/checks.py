@@ -7,6 +7,7 @@ import re
 import model
 
 REVOKED_WITHIN_S = 7
+RECHECKED_WITHIN_S = 3.5  # "Every 3 s", by a timer that ticks twice a second.
 FOLLOW_S = 2  # "About a second", doubled.
 SETTLE_S = 1  # For clients to notice that a fault has ended.
 READS = ("slice", "box", "export", "open", "ls")
@@ -150,12 +151,14 @@ def roles_and_prefixes_hold(record):
 
 
 def revocations_hold(record):
-    """A node that was out of reach may not have heard, so only time without faults counts. A slice from all
-    nodes has that excuse only if two were."""
+    """Nodes that were all told refuse a new connection at once. Else one that was out of reach may not have
+    heard, so only time without faults counts. A slice from all nodes has that excuse only if two were."""
     for op in record.ended:
         if op["op"] == "revoked" and op["status"] not in ("denied", "unavailable"):
             since, excused = op["revoked_at"], True
-            if op["way"] == "open scan" and len(record.impaired(since, op["end"])) < 2:
+            if op["all_told"]:
+                excused = op["way"] in ("open scan", "HTTP") and op["start"] - since <= RECHECKED_WITHIN_S
+            elif op["way"] == "open scan" and len(record.impaired(since, op["end"])) < 2:
                 excused = op["start"] - since <= REVOKED_WITHIN_S
             if not excused or record.calm_s(since, op["start"]) > REVOKED_WITHIN_S:
                 yield op

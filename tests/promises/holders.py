@@ -135,9 +135,10 @@ class Holders:
                 yield 0.3
             self.former.append(holder)
 
-    def revoke(self, me, holder):
+    def revoke(self, me, holder, program=None):
         with self.workload.record(me, "token revoke", STEADY, revoked=holder.name) as entry:
-            self.workload.command("token", "revoke", holder.name)
+            answer = self.workload.command("token", "revoke", holder.name, program=program)
+            holder.untold = answer.get("untold_nodes")  # Release 0.2.0 does not say.
         holder.revoked_at = time.monotonic()
         return entry["status"] == "ok"
 
@@ -154,5 +155,6 @@ class Holders:
             if holder.scan is not None:
                 ways["open scan"] = functools.partial(holder.scan.slice, **model.wide_plane(rng))
             way = rng.choice(sorted(ways))
-            with self.workload.record(me, "revoked", STEADY, way=way, revoked_at=holder.revoked_at):
+            revocation = {"revoked_at": holder.revoked_at, "all_told": holder.untold == []}
+            with self.workload.record(me, "revoked", STEADY, way=way, **revocation):
                 ways[way]()

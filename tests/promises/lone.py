@@ -6,10 +6,19 @@ import time
 
 import network
 import stalled
+from checks import RECHECKED_WITHIN_S
+from conftest import Program
 from holders import Holder
 
 SERVES_FOR_S = 27  # The 30 s run from its last comparison, which may be 2 s before the cut.
 STOPS_BY_S = 40  # It notices after a round of calls that time out, and checks a connection every 3 s.
+
+
+class AmongTheNodes(Program):
+    """Its commands cannot reach a node that is cut off from the others."""
+
+    def popen(self, *args, **options):
+        return super().popen(*args, group=network.FIRST_GROUP + 9999, **options)
 
 
 class Line:
@@ -19,41 +28,52 @@ class Line:
         self.socket = stalled.connect(faults.cluster, node, holder.token)
         self.stream = self.socket.makefile("rb")
         self.ask = faults.staller.ask(stalled.CUT, job=1, extents=1)
+        self.refusal = None
 
     def answer(self):
         """`served` if the node sends the tile or says that it lacks it, or else the refusal's code."""
         with contextlib.suppress(OSError):  # It may have been refused already.
             self.socket.sendall(self.ask)
-        while (frame := stalled.read_frame(self.stream))[0] == stalled.PONG:
-            pass
-        kind, body = frame
-        if kind in (stalled.TILES, stalled.DECLINED):
-            return "served"
-        return body[8 : 8 + struct.unpack_from("<I", body, 4)[0]].decode()
+        while not self.refusal:
+            kind, body = stalled.read_frame(self.stream)
+            if kind in (stalled.TILES, stalled.DECLINED):
+                return "served"
+            if kind != stalled.PONG:
+                self.refusal = body[8 : 8 + struct.unpack_from("<I", body, 4)[0]].decode()
+        return self.refusal
 
 
 def a_node_left_alone_stops_serving(faults, holders):
     """Meanwhile the workload must lose no slice to the node's refusals."""
     cluster, (node,) = faults.cluster, faults.pick(1)
-    good, revoked = holders.all["reader"], Holder(faults.workload, "revoked-apart")
+    good = holders.all["reader"]
+    untold, told = (Holder(faults.workload, name) for name in ("revoked-from-afar", "revoked-in-reach"))
     faults.restart_in_groups(faults.everyone)
     time.sleep(3)
-    held = [Line(faults, node, holder) for holder in (good, revoked)]
+    held = {holder: Line(faults, node, holder) for holder in (good, untold, told)}
 
-    def expect(when, lines, *wanted):
-        lines = lines or [Line(faults, node, holder) for holder in (good, revoked)]
-        if (answers := tuple(line.answer() for line in lines))[: len(wanted)] != wanted:
-            yield f"{when}: {answers}, not {wanted}"
+    def expect(when, holder, *wanted):
+        lines = {"new": Line(faults, node, holder)} | ({"open": held[holder]} if held else {})
+        for kind, line in lines.items():
+            if (answer := line.answer()) not in wanted:
+                yield f"{when}, {holder.name}'s {kind} connection: {answer}"
 
     with faults.fault("leave alone", [node]), network.cut(cluster, [node], True, spare_clients=True):
         start = time.monotonic()
-        while not holders.revoke("lone", revoked):
-            assert time.monotonic() < start + SERVES_FOR_S, "no revocation was possible beside a lone node"
+        for holder, program in ((told, None), (untold, AmongTheNodes(cluster.dir))):
+            while not holders.revoke("lone", holder, program):
+                assert time.monotonic() < start + 20, "no revocation was possible beside a lone node"
+        if len(untold.untold) != 1 or told.untold:
+            yield f"the untold nodes are {untold.untold} from afar, and {told.untold} from within reach"
+        time.sleep(RECHECKED_WITHIN_S)
+        yield from expect("once told", told, "denied")
         time.sleep(max(start + SERVES_FOR_S - time.monotonic(), 0))
-        yield from expect("before 30 s", held, "served")
+        yield from expect("before 30 s", good, "served")
         time.sleep(max(start + STOPS_BY_S - time.monotonic(), 0))
-        yield from expect("open connections", held, "unavailable", "unavailable")
-        yield from expect("new connections", None, "unavailable", "unavailable")
+        yield from expect("after 30 s", good, "unavailable")
+        yield from expect("after 30 s", untold, "unavailable", "denied")
         time.sleep(10)
+    held.clear()
     time.sleep(2)
-    yield from expect("after the cut", None, "served", "denied")
+    yield from expect("after the cut", good, "served")
+    yield from expect("after the cut", untold, "denied")

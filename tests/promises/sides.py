@@ -37,17 +37,18 @@ def either_side_holds_a_whole_copy(faults):
 
 
 def grow_into_sides(faults):
-    """Scans from before keep their layouts, and later ones get sides."""
+    """Later scans get sides at once, and those from before are moved into them."""
     cluster, workload = faults.cluster, faults.workload
     workload.ingest("kept-narrow", faults.rng)
     while cluster.nodes < LEAST_NODES:
         faults.grow()
     workload.ingest("kept-wide", faults.rng)
-    assert has_sides(cluster, "kept-wide") and not has_sides(cluster, "kept-narrow")
+    assert has_sides(cluster, "kept-wide")
+    wait_until(lambda: has_sides(cluster, "kept-narrow"), 60, "an older scan's gaining sides")
 
 
 def give_up_sides(faults):
-    """Half of one side is drained, and one more node dies while the data moves."""
+    """Half of one side is drained, and one more node dies while the data moves. Then they all return."""
     cluster, workload = faults.cluster, faults.workload
     name = workload.ingest("kept-lopsided", faults.rng)["name"]
     assert has_sides(cluster, name)
@@ -65,3 +66,4 @@ def give_up_sides(faults):
         time.sleep(5)  # The copies that were left behind are freed.
         for node in leaving:
             cluster.run("drain", node, "--undo")
+        wait_until(lambda: has_sides(cluster, name), 60, "regaining sides")
