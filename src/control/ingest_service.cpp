@@ -11,6 +11,7 @@ namespace microtome::control {
 namespace {
 
 constexpr Duration kStartTime = 4s;  // How long after this node's start the others may still be starting.
+constexpr std::size_t kMostHandshakes = 32;
 constexpr std::size_t kMaxInfoBytes = 64 * kKiB;
 
 // The stripe groups in the order to try them: at random, weighted by size. A group that is much smaller
@@ -40,14 +41,37 @@ catalog::Layout whole_group(const View& view, const NodeSet& group) {
   return view.all_read_sides() ? catalog::with_sides(layout) : layout;
 }
 
+struct Writable {
+  NodeSet nodes;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Writable, nodes)
+
 // Asks the nodes themselves, since the controller's word may be a second old or not yet given.
+NodeSet find_writable(const Context& context, const NodeSet& nodes) {
+  NodeSet writable;
+  for (const auto& [node, vitals] : context.probe<Vitals>(nodes, "node.ping")) {
+    if (vitals.writable) writable.insert(node);
+  }
+  return writable;
+}
+
+// The handshakes with a wide group can outlast the wait for its answers. The controller needs none.
+NodeSet writable_in(const Context& context, const View& view, const NodeSet& group) {
+  const NodeId controller = context.view.verdict().controller;
+  if (group.size() > kMostHandshakes && controller != context.self && view.members.contains(controller)) {
+    auto calls = context.calls();
+    calls.start(view.peer(controller), "nodes.writable", {{"nodes", group}}, kSilence + 500ms);
+    const NodeSet found = Context::gather<Writable>(calls)[controller].nodes;
+    if (found.size() > group.size() / 2) return found;  // With fewer, the controller may be cut off.
+  }
+  return find_writable(context, group);
+}
+
 catalog::Layout live_nodes(const Context& context, const View& view, const NodeSet& group) {
-  const auto answers = context.probe<Vitals>(group, "node.ping");
+  const NodeSet writable = writable_in(context, view, group);
   catalog::Layout layout = whole_group(view, group);
   std::erase_if(layout.members, [&](const auto& member) {
-    const auto answer = answers.find(member.node);
-    return answer == answers.end() || !answer->second.writable ||
-           view.members.at(member.node).duty != Duty::active;
+    return !writable.contains(member.node) || view.members.at(member.node).duty != Duty::active;
   });
   return catalog::keeping_sides(std::move(layout), [&](NodeId node) { return view.members.at(node).rack; });
 }
@@ -215,6 +239,10 @@ void serve_ingests(wire::Router& router, const Context& context) {
   add("ingest.renew", renew);
   add("ingest.commit", commit);
   add("ingest.abandon", give_up);
+  serve(router, "nodes.writable", wire::Role::node, wire::Lane::control,
+        [&context](const wire::Principal&, const Json& in) -> Result<Json> {
+          return Writable{find_writable(context, in.at("nodes"))};
+        });
 }
 
 }  // namespace microtome::control

@@ -393,6 +393,23 @@ TEST(Ingest, GivesNoSidesWhileANodeMayBeTooOldToReadThem) {
   });
 }
 
+TEST(Ingest, HasTheControllerAskAWideGroupAndDoesWithoutIt) {
+  play(70, [](Stage& stage) {
+    stage.start_all();
+    const NodeId controller = stage.status().at("controller");
+    const NodeId entry = controller == 10 ? 11 : 10;
+    const auto directory =
+        client::Directory::make(*stage.admin.rpc, {std::to_string(entry)}, stage.admin.process);
+    const auto width = [&] { return directory->begin_ingest("a", true).value().layout.members.size(); };
+    for (NodeId node = 30; node < 60; ++node) {
+      if (node != controller) stage.world.weather.cuts.emplace(entry, node);
+    }
+    EXPECT_EQ(width(), 70);
+    stage.world.weather.cuts = {{entry, controller}};
+    EXPECT_EQ(width(), 69);
+  });
+}
+
 TEST(Controller, EachVersionStaysWithinOneStripeGroup) {
   play(400, [](Stage& stage) {
     stage.start_all();
