@@ -198,17 +198,20 @@ def a_rush_of_requests_is_served_or_refused(faults):
 def waiting_requests_are_told_unavailable_in_time(faults):
     """The brief's 400 viewers, over HTTP. The catalog's members stay."""
     others = [node for node in faults.everyone if not faults.cluster.etcd_pid(node)]
-    with new_gateway(faults) as caller:
-        rush(caller, 400)
-        with faults.fault("kill", faults.rng.sample(others, max(2, len(others) // 2))) as nodes:
-            faults.cluster.kill(*nodes)
-            ended = rush(caller, 400)
-    outcomes = collections.Counter(outcome for outcome, _ in ended)
-    print(f"     400 requests in an outage: {dict(outcomes)}, the last after {ended[-1][1]:.1f} s")
-    if late := [wait for outcome, wait in ended if outcome != "exact" and wait > 2]:
-        yield f"{len(late)} failed after over 2 s"
-    if not outcomes[503] or set(outcomes) - {503, 429}:
-        yield str(outcomes)
+    for kind, halt in {"kill": faults.cluster.kill, "freeze": faults.cluster.pause}.items():
+        with new_gateway(faults) as caller:
+            rush(caller, 400)
+            with faults.fault(kind, faults.rng.sample(others, max(2, len(others) // 2))) as nodes:
+                halt(*nodes)
+                ended = rush(caller, 400)
+                faults.cluster.resume(*nodes)
+        outcomes = collections.Counter(outcome for outcome, _ in ended)
+        slowest = max(wait for _, wait in ended)
+        print(f"     400 requests after a {kind}: {dict(outcomes)}, the slowest in {slowest:.1f} s")
+        if late := [wait for outcome, wait in ended if outcome != "exact" and wait > 2]:
+            yield f"{kind}: {len(late)} failed after over 2 s"
+        if not outcomes[503] or set(outcomes) - {503, 429}:
+            yield f"{kind}: {outcomes}"
 
 
 def stalled_readers_fit_in_memory(faults):
