@@ -7,6 +7,7 @@
 #include <fstream>
 #include <future>
 
+#include "base/parallel.h"
 #include "bench/child.h"
 #include "bench/random.h"
 #include "bench/timeline.h"
@@ -84,7 +85,7 @@ Result<> Faults::start(NodeId node) const {
 
 Result<> Faults::on_all_but(NodeId spared, const std::function<Result<>(NodeId)>& act) const {
   std::vector<Result<>> results(cluster_.settings().nodes);
-  parallel_for(results.size(), results.size(), [&](std::size_t node) {
+  parallel_each(results.size(), results.size(), [&](std::size_t node) {
     if (node != spared) results[node] = act(static_cast<NodeId>(node));
   });
   for (const Result<>& result : results) MT_TRY(result);

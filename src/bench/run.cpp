@@ -3,6 +3,7 @@
 #include <cstdlib>
 #include <future>
 
+#include "base/parallel.h"
 #include "bench/events.h"
 #include "bench/meter.h"
 #include "bench/scans.h"
@@ -32,7 +33,7 @@ Result<History> load(const Scenario& scenario, const Testbed& testbed, const Sha
   const bool repeats = std::ranges::any_of(scenario.scans, [&](const Phantom& scan) {
     return std::ranges::count(scenario.scans, scan.name, &Phantom::name) > 1;
   });
-  parallel_for(history.events.size(), repeats ? 1 : kIngestsAtOnce, [&](std::size_t i) {
+  parallel_each(history.events.size(), repeats ? 1 : kIngestsAtOnce, [&](std::size_t i) {
     EventRecord& record = history.events[i];
     record.start_ms = timeline.now_ms();
     if (const Result<> done = ingest_phantom(testbed, record, options.stop); !done)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/parallel.h"
 #include "bench/timeline.h"
 
 namespace microtome::bench {
@@ -47,8 +48,8 @@ Result<> Testbed::throttle(NodeId node, std::uint32_t disk, const store::Throttl
 
 Result<> Testbed::reset(const Scenario& scenario) const {
   std::vector<Result<>> results(roster.size());
-  parallel_for(roster.size(), kCallsAtOnce,
-               [&](std::size_t i) { results[i] = reset_node(*this, roster[i].id, scenario); });
+  parallel_each(roster.size(), kCallsAtOnce,
+                [&](std::size_t i) { results[i] = reset_node(*this, roster[i].id, scenario); });
   for (const Result<>& result : results) MT_TRY(result);
   return {};
 }

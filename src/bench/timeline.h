@@ -1,14 +1,12 @@
 // The trace's clock, and small tools for the benchmark's threads.
 #pragma once
 
-#include <atomic>
 #include <cmath>
 #include <condition_variable>
 #include <ctime>
 #include <mutex>
 #include <stop_token>
 #include <thread>
-#include <vector>
 
 #include "base/types.h"
 
@@ -39,18 +37,6 @@ inline double cpu_seconds(clockid_t clock) {
   timespec time{};
   ::clock_gettime(clock, &time);
   return static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_nsec) / 1e9);
-}
-
-// Calls `work` with each number below `count`, on at most `threads` threads.
-template <class Work>
-void parallel_for(std::size_t count, std::size_t threads, Work work) {
-  std::atomic<std::size_t> next = 0;
-  std::vector<std::jthread> workers(std::min(count, threads));
-  for (std::jthread& worker : workers) {
-    worker = std::jthread([&] {
-      for (std::size_t index = next++; index < count; index = next++) work(index);
-    });
-  }
 }
 
 }  // namespace microtome::bench

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/checksum.h"
+#include "base/parallel.h"
 #include "bench/reference/phantom.h"
 #include "bench/reference/reference.h"
 #include "bench/timeline.h"
@@ -76,11 +77,11 @@ std::optional<Phantom> identify(const Scenario& scenario, const History& history
 }  // namespace
 
 void verify(const Scenario& scenario, History& history, const std::stop_token& stop) {
-  const std::size_t cores = std::max(1U, std::thread::hardware_concurrency());
+  const std::size_t cores = usable_cores();
   const auto by_version = claims_of(scenario, history);
   const std::vector<std::pair<Version, std::vector<Claim>>> groups(by_version.begin(), by_version.end());
   std::vector<std::optional<Phantom>> phantoms(groups.size());
-  parallel_for(groups.size(), cores, [&](std::size_t i) {
+  parallel_each(groups.size(), cores, [&](std::size_t i) {
     if (!stop.stop_requested()) phantoms[i] = identify(scenario, history, groups[i].first, groups[i].second);
   });
 
@@ -92,7 +93,7 @@ void verify(const Scenario& scenario, History& history, const std::stop_token& s
       if (phantom) checks.emplace_back(&claim, &*phantom);
     }
   }
-  parallel_for(checks.size(), cores, [&](std::size_t i) {
+  parallel_each(checks.size(), cores, [&](std::size_t i) {
     if (stop.stop_requested()) return;
     const auto [claim, phantom] = checks[i];
     claim->outcome->reference_seed = phantom->seed;

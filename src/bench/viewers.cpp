@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "base/parallel.h"
 
 namespace microtome::bench {
 namespace {
@@ -42,7 +43,7 @@ Result<> Viewers::connect(const ClientConfig& config, const ClientOptions& optio
     return {};
   };
   std::vector<Result<>> results(viewers_.size());
-  parallel_for(viewers_.size(), kConnectsAtOnce, [&](std::size_t i) {
+  parallel_each(viewers_.size(), kConnectsAtOnce, [&](std::size_t i) {
     results[i] = connect_one(std::next(viewers_.begin(), static_cast<std::ptrdiff_t>(i))->second);
   });
   for (const Result<>& result : results) MT_TRY(result);

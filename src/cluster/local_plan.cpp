@@ -1,5 +1,6 @@
 #include "cluster/local_plan.h"
 
+#include "base/parallel.h"
 #include "cluster/json_file.h"
 #include "cluster/process.h"
 

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/heap.h"
+#include "base/parallel.h"
 #include "catalog/etcd.h"
 #include "client/directory.h"
 #include "cluster/admin.h"

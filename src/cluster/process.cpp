@@ -1,7 +1,6 @@
 #include "cluster/process.h"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -172,12 +171,6 @@ Result<Path> own_program() {
   std::string text = program;
   if (text.ends_with(kReplaced)) text.resize(text.size() - kReplaced.size());
   return text;
-}
-
-unsigned usable_cores() {
-  cpu_set_t cores{};
-  if (::sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
-  return std::max(1U, std::thread::hardware_concurrency());
 }
 
 }  // namespace microtome::cluster

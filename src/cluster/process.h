@@ -43,7 +43,4 @@ bool wait_until(const std::function<bool()>& condition, Duration timeout, Durati
 
 Result<Path> own_program();
 
-// The cores that this process may run on.
-unsigned usable_cores();
-
 }  // namespace microtome::cluster

@@ -1,9 +1,9 @@
 #include "formats/export.h"
 
 #include "base/checksum.h"
+#include "base/parallel.h"
 #include "formats/deflate.h"
 #include "formats/draft.h"
-#include "formats/parallel.h"
 #include "formats/reader.h"
 #include "formats/space.h"
 #include "formats/writer.h"
@@ -78,7 +78,7 @@ class GzipSink final : public Sink {
 
   Result<> compress(ByteView bytes) {
     std::vector<Bytes> pieces((bytes.size() + kPieceBytes - 1) / kPieceBytes);
-    MT_TRY(parallel_for(pool_, pieces.size(), all_cores(), [&](std::size_t i) {
+    MT_TRY(parallel_for(pool_, pieces.size(), usable_cores(), [&](std::size_t i) {
       const ByteView rest = bytes.subspan(i * kPieceBytes);
       append_deflated(pieces[i], rest.first(std::min(kPieceBytes, rest.size())), Deflate::open_blocks);
       return Result<>();
@@ -95,7 +95,7 @@ class GzipSink final : public Sink {
   std::uint64_t end_ = 0;
   std::uint32_t crc_ = 0;
   std::uint32_t length_ = 0;  // Modulo 2^32, as gzip has it.
-  Pool pool_{all_cores()};
+  Pool pool_{usable_cores()};
 };
 
 Result<Volume> crop(Volume volume, const Box& box) {

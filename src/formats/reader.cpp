@@ -1,6 +1,6 @@
 #include "formats/reader.h"
 
-#include "formats/parallel.h"
+#include "base/parallel.h"
 
 namespace microtome::formats {
 namespace {

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/heap.h"
+#include "base/parallel.h"
 #include "gateway/http.h"
 #include "wire/socket.h"
 
@@ -18,7 +19,7 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::tcp;
 
-unsigned network_threads() { return std::clamp(std::thread::hardware_concurrency(), 1U, 16U); }
+unsigned network_threads() { return std::min(usable_cores(), 16U); }
 
 Result<asio::ssl::context> load_certificate(const GatewayOptions& options) {
   asio::ssl::context tls(asio::ssl::context::tlsv13_server);

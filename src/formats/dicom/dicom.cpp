@@ -2,8 +2,8 @@
 #include <cmath>
 #include <set>
 
+#include "base/parallel.h"
 #include "formats/dicom/stack.h"
-#include "formats/parallel.h"
 
 namespace microtome::formats {
 namespace {
@@ -42,7 +42,7 @@ Result<Contents> read_headers(const Path& path) {
   std::vector<std::vector<Frame>> frames(paths.size());
   std::vector<std::string> classes(paths.size());
   std::vector<std::optional<std::pair<std::string, Error>>> faults(paths.size());
-  MT_TRY(parallel_for(paths.size(), all_cores(), [&](std::size_t i) -> Result<> {
+  MT_TRY(parallel_for(paths.size(), usable_cores(), [&](std::size_t i) -> Result<> {
     if (!dicom::looks_like_dicom(paths[i])) {
       std::error_code error;
       if (is_regular_file(paths[i], error) || error) MT_TRY(InputFile::open(paths[i]));

@@ -1,6 +1,6 @@
 // A TIFF file of many pages, or a folder with one file for each slice.
+#include "base/parallel.h"
 #include "formats/dense.h"
-#include "formats/parallel.h"
 #include "formats/tiff/description.h"
 #include "formats/tiff/numbering.h"
 
@@ -118,7 +118,7 @@ Result<Reader> open_slices(const Opening& opening, const std::vector<Path>& file
                   "is part of several channels or time points: name one file, or a folder of slices");
   }
   std::vector<Page> planes(files.size());
-  MT_TRY(parallel_for(files.size(), all_cores(), [&](std::size_t i) -> Result<> {
+  MT_TRY(parallel_for(files.size(), usable_cores(), [&](std::size_t i) -> Result<> {
     const Contents contents = MT_TRY(tiff::read_contents(files[i]));
     if (contents.pages.size() > 1) {
       return refuse(files[i], "has {} pages, so it is no slice of a series: name one file",

@@ -3,9 +3,9 @@
 #include <deque>
 #include <map>
 
+#include "base/parallel.h"
 #include "flow/window.h"
 #include "formats/dense.h"
-#include "formats/parallel.h"
 
 namespace microtome::formats::zarr {
 namespace {
@@ -132,7 +132,7 @@ class ChunkReader {
   std::mutex mutex_;
   std::map<Shape, std::shared_ptr<Entry>> kept_;
   std::deque<Shape> oldest_first_;
-  Pool pool_{all_cores()};
+  Pool pool_{usable_cores()};
 };
 
 }  // namespace
@@ -168,8 +168,8 @@ Result<> read_view(const Opening& opening, View view, Reader& reader) {
                  dims = reader.volume.dims](const Box& box, std::span<std::byte> voxels) {
     // Smaller boxes come from several threads already.
     const bool whole_planes = box.size[0] == dims[0] && box.size[1] == dims[1];
-    return chunks->read(box, voxels,
-                        thin || (whole_planes && voxels.size() > 16 * kMiB) ? all_cores() : kThreadsPerBox);
+    return chunks->read(
+        box, voxels, thin || (whole_planes && voxels.size() > 16 * kMiB) ? usable_cores() : kThreadsPerBox);
   };
   return {};
 }

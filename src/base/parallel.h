@@ -1,4 +1,7 @@
+// Loops that use several cores.
 #pragma once
+
+#include <sched.h>
 
 #include <algorithm>
 #include <atomic>
@@ -10,13 +13,18 @@
 #include "base/pool.h"
 #include "base/result.h"
 
-namespace microtome::formats {
+namespace microtome {
 
-inline std::size_t all_cores() { return std::max(1U, std::thread::hardware_concurrency()); }
+// The cores that this process may run on.
+inline unsigned usable_cores() {
+  cpu_set_t cores{};
+  if (::sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
+  return std::max(1U, std::thread::hardware_concurrency());
+}
 
 // As many threads as there are cores and room for, and at least one.
 inline std::size_t threads_within(std::size_t budget_bytes, std::size_t bytes_each) {
-  return std::clamp<std::size_t>(budget_bytes / std::max<std::size_t>(bytes_each, 1), 1, all_cores());
+  return std::clamp<std::size_t>(budget_bytes / std::max<std::size_t>(bytes_each, 1), 1, usable_cores());
 }
 
 // Calls `work(0)` to `work(count - 1)` on up to `threads` of the pool's. A failure stops further calls,
@@ -56,4 +64,13 @@ Result<> parallel_for(std::size_t count, std::size_t threads, const Work& work) 
   return parallel_for(pool, count, threads, work);
 }
 
-}  // namespace microtome::formats
+// The same, for work that cannot fail.
+template <class Work>
+void parallel_each(std::size_t count, std::size_t threads, const Work& work) {
+  std::ignore = parallel_for(count, threads, [&](std::size_t index) -> Result<> {
+    work(index);
+    return {};
+  });
+}
+
+}  // namespace microtome
