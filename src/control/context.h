@@ -14,6 +14,10 @@ namespace microtome::control {
 inline constexpr Duration kSilence = 1500ms;
 
 struct Context {
+  static constexpr Duration kBriefWait = 200ms;
+  static constexpr Duration kLongestProbe = 10s;
+  static constexpr Duration kBusyThread = 10ms;
+
   NodeId self;
   Runtime& runtime;
   catalog::Kv& kv;
@@ -34,21 +38,29 @@ struct Context {
     return gather<T>(all);
   }
 
-  // The same, with a shorter wait for nodes that the controller believes down.
+  // Asks the nodes how they are. The wait is shorter for those that the controller believes down, and longer
+  // while this node is itself behind, as it is when it must first shake hands with hundreds.
   template <class T = Json>
   [[nodiscard]] std::map<NodeId, T> probe(const NodeSet& nodes, const std::string& method) const {
     const auto known = view.get();
     const NodeSet down = view.verdict().down;
     auto all = calls();
     for (const NodeId node : nodes)
-      all.start(known->peer(node), method, Json::object(), down.contains(node) ? 200ms : kSilence);
-    return gather<T>(all);
+      all.start(known->peer(node), method, Json::object(), down.contains(node) ? kBriefWait : kLongestProbe);
+    std::map<NodeId, T> replies = gather<T>(all, runtime.now() + kSilence);
+    for (bool busy = true; busy && all.in_flight() > 0;) {
+      const std::size_t awaited = all.in_flight();
+      busy = rpc.catch_up() > kBusyThread;
+      replies.merge(gather<T>(all, runtime.now() + (busy ? kBriefWait : 0s)));
+      busy = busy || all.in_flight() < awaited;
+    }
+    return replies;
   }
 
   template <class T>
-  static std::map<NodeId, T> gather(wire::Calls& all) {
+  static std::map<NodeId, T> gather(wire::Calls& all, Time until = Time::max()) {
     std::map<NodeId, T> replies;
-    while (auto answer = all.next()) {
+    while (auto answer = all.next(until)) {
       if (auto reply = reply_as<T>(*answer)) replies.emplace(answer->peer.id, *std::move(reply));
     }
     return replies;
