@@ -121,3 +121,24 @@ services were not run again.
 | A story that ends the program has caught a planted bug | Fair, since the suite then fails. Nothing first shows that the unplanted program passes, which was so before too |
 | An ingest's nodes check through the relay, not a rumour | Stricter on answers: every node, no write, and refusal at once. It no longer bounds the catalog's reads, which the design gave up |
 | Two tests of the verdict beside lagging nodes were deleted with [the rule that passed them](telling-slow-from-dead.md) | A real loss of cover, back to that of 7c4d9c4. The late failure that they showed is open, and the guarantees say so |
+
+## A fourth reading
+
+| Question | Finding | Done |
+|---|---|---|
+| Written twice? | None of 17 matches by shape is real. Reading found three: the two `parallel_for`s, two counts of cores of which one ignored the process's affinity, and the controller's recorded runs | One of each |
+| Dead? | A count of each header's names, and of the Python and TypeScript functions, found none | |
+| Can `status` be wrong? | Yes. A node asks all others at once, and its own handshakes counted as their silence. With a quarter of a core it showed 21, 19 and 18 of 240 healthy nodes as down. `drain --forget`, `rebuild` and an ingest's layout rest on the same probe | It waits on while its own thread is behind. Three more runs showed all 240 up, in 3.2 to 4.0 s, and a frozen node still costs 1.6 s |
+
+### Why a node's operation is not one file
+
+It is a job on the client, a value of `wire::Leaf`, and a branch in the tile session. To make that one file, an ask would carry a name and opaque
+parameters, the session would call an interface, and operations would register themselves. We did not build it:
+
+- The two halves are in different programs. The client library does not link the node, so one file would need a third library that both use.
+- There is one leaf that computes. `fetch` and `prefetch` differ from it in how they use the disks and the cache, which no such interface
+  would cover. The registry would have one entry, beside the branches that it was meant to replace.
+- It changes the ask, and so the protocol that older clients speak.
+- Slabs and levels needed no leaf. They are fields of `SliceRequest` that `geometry::Cut` reads, and the session knows only a tile's cost and how to cut it.
+
+The time for that interface is when a second computing leaf exists to shape it.
