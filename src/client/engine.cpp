@@ -89,7 +89,7 @@ Result<> Engine::fetch(const catalog::ScanRecord& record, std::vector<ExtentId> 
 
 flow::JobId Engine::run(std::unique_ptr<flow::Job> job) {
   pump_.after(0s);
-  return gather_.start(std::move(job));
+  return gather_.start(std::move(job), Clock::now());
 }
 
 void Engine::cancel(flow::JobId job, const Error& reason) {

@@ -17,7 +17,6 @@ SliceJob::SliceJob(std::shared_ptr<const OpenVersion> version, const SliceReques
 
 std::vector<ExtentId> SliceJob::split() {
   const double start_us = trace_now_us();
-  next_ = listener_->on_begin(order.request);
   std::vector<ExtentId> extents = cut_.plan();
   if (order.trace)
     trace.push_back({"plan", -1, start_us, trace_now_us(), static_cast<std::uint32_t>(extents.size())});

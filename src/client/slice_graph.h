@@ -49,6 +49,7 @@ class SliceJob : public flow::Job {
            bool traced, ImagePool& images, std::shared_ptr<Listener> listener);
 
   std::vector<ExtentId> split() override;
+  void on_begin() override { next_ = listener_->on_begin(order.request); }
   std::vector<ExtentId> foresee(std::span<const ExtentId> listed) override;
   [[nodiscard]] std::vector<Holders> route(std::span<const ExtentId> extents) const override;
   [[nodiscard]] bool needs(ExtentId extent) const override { return cut_.needs(extent); }

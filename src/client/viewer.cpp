@@ -33,7 +33,7 @@ class Viewer::Request : public SliceJob::Listener, public std::enable_shared_fro
   }
   // The version may have moved to other nodes, or been replaced and reclaimed.
   void on_stuck() override {
-    stuck = true;
+    stuck = begun = true;  // It is not superseded, so a viewer in motion learns of the outage.
     viewer.scans_[name].hand_over();
     viewer.refresh(name);
   }

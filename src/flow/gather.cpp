@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "flow/run.h"
 #include "geometry/cut.h"
 
 namespace microtome::flow {
@@ -11,79 +12,19 @@ namespace {
 
 constexpr std::size_t kMaxRunning = 64;
 constexpr std::size_t kRouteBatch = 1024;
-constexpr std::size_t kMaxMoved = 32768;
 constexpr std::size_t kLeastAnswerBytes = 1024;  // Bounds the extents that a window can put on one node.
-constexpr Duration kLongestTick = 30ms;          // A longer gap means that this process was not running.
-constexpr Duration kPromise = 2s;
-constexpr Duration kStuckLimit = 1s;
-constexpr Duration kLeastStuck = 50ms;     // Time for a probe's answer, however late the request is.
-constexpr Duration kVerdictTime = 1800ms;  // From a request's start, silence must be judged by then.
-constexpr Duration kStuckRetry = 300ms;
-constexpr std::size_t kStuckSample = 64;
-// A node can answer pings while a disk of its own hangs.
-constexpr Duration kStallHedge = 1s;
-constexpr Duration kStallLimit = 20s;
-
-using State = Health::State;
-
-// Advances the clock. True if that passes a multiple of the period.
-bool crosses(Duration& clock, Duration step, Duration period) {
-  clock += step;
-  return clock / period != (clock - step) / period;
-}
 
 }  // namespace
 
-struct Gather::Run {
-  std::unique_ptr<Job> job;
-  std::optional<Result<>> outcome;
-  bool begun = false;
-  std::vector<ExtentId> extents;
-  std::size_t released = 0;   // Extents before this have been through the window.
-  std::size_t remaining = 0;  // Not merged.
-  std::size_t in_flight = 0;
-  boost::unordered_flat_map<NodeId, Lane> lanes;  // Only nodes that are up have tokens.
-  std::vector<Token> again;                       // To be routed again.
-  std::vector<Token> stuck;                       // With no holder to ask.
-  std::size_t troubled = 0;                       // Tokens that have been stuck, and are not yet merged.
-  Duration stuck_for{};
-  bool met_outage = false;  // It has been stuck for a reason that a crowded link cannot explain.
-  // Time lost before it began, which counts as stuck. It is forgiven once the job has got going.
-  Duration overdue{};
-  Duration going_for{};
-  Duration age{};
-  Duration stalled_for{};
-  Tail tail;
-
-  void fail(const Error& error) {
-    if (!outcome) outcome = std::unexpected(error);
-  }
-  // A slice that cannot be whole asks for nothing more. Its tiles would only fill memory and the link.
-  [[nodiscard]] bool held() const { return !stuck.empty() && job->order.leaf == wire::Leaf::cut; }
-  void wake() {
-    again.insert(again.end(), stuck.begin(), stuck.end());
-    stuck.clear();
-  }
-  [[nodiscard]] Lane* lane(NodeId node) {
-    const auto found = lanes.find(node);
-    return found == lanes.end() ? nullptr : &found->second;
-  }
-  [[nodiscard]] Holders holders(const Token& token) const { return job->route({&token.extent, 1}).front(); }
-  [[nodiscard]] Lane& twin_lane(const Token& token) { return *lane(holders(token)[1 - token.side]); }
-  [[nodiscard]] std::uint64_t key(ExtentId extent) const { return job->order.nonce + extent; }
-};
-
 Gather::Gather(Port& port, std::size_t window_bytes, bool shift_replicas)
-    : port_(port), health_(port), window_bytes_(window_bytes), shift_replicas_(shift_replicas) {}
+    : port_(port), health_(port), pace_(window_bytes), shift_replicas_(shift_replicas) {}
 
 Gather::~Gather() = default;
 
-JobId Gather::start(std::unique_ptr<Job> job) {
+JobId Gather::start(std::unique_ptr<Job> job, Time now) {
   job->answer_bytes = std::max(job->answer_bytes, kLeastAnswerBytes);
   auto run = std::make_unique<Run>(std::move(job));
-  run->age = run->job->spent;
-  // A request that is already past its time gains nothing by haste.
-  if (run->job->spent < kPromise) run->overdue = std::min(run->job->spent, kStuckLimit - kLeastStuck);
+  run->asked_at = now - run->job->spent;
   if (runs_.size() >= kMaxJobs)
     run->fail({Code::overloaded, fmt::format("this client has {} requests unfinished", kMaxJobs)});
   runs_[next_id_] = std::move(run);
@@ -109,11 +50,10 @@ void Gather::on_heard(NodeId node, Time now) {
   if (health_.heard(health_.node(node), now)) any_returned_ = true;
 }
 
-void Gather::on_pong(NodeId node) { Health::ponged(health_.node(node)); }
-
 void Gather::on_lost(NodeId node, const Error& reason, Time now) {
   if (reason.code == Code::denied) cancel_all(reason);
   health_.lost(health_.node(node), now);
+  health_.node(node).shortage = reason.code == Code::overloaded ? reason.message : "";
   leave(health_.node(node));
 }
 
@@ -150,7 +90,10 @@ void Gather::on_declined(NodeId node, const wire::Declined& declined) {
 Result<> Gather::on_answers(NodeId node, JobId job, ByteView answers) {
   Run* run = running(job);
   Lane* lane = run != nullptr ? run->lane(node) : nullptr;
-  if (lane == nullptr) return {};
+  if (lane == nullptr) {
+    pace_.received(answers.size(), false);
+    return {};
+  }
   run->job->stats.wire_bytes += answers.size();
   oldest_answered_ = std::min(oldest_answered_, job);
   for (ByteReader in(answers); !in.done() && !run->outcome;) {
@@ -158,14 +101,17 @@ Result<> Gather::on_answers(NodeId node, JobId job, ByteView answers) {
     const ByteView answer = in.take(header.bytes);
     if (!in.ok()) return fail(Code::damaged, "malformed frame");
     const std::optional<Token> token = lane->take(header.extent);
+    pace_.received(sizeof header + answer.size(), token.has_value());
     if (!token) continue;
+    pace_.answered(run->job->answer_bytes, ticked_at_ - run->begun_at);
     refund(*run, *lane, 1);
     if (token->twin) drop_twin(*run, *token);
     ration_.earn();
     --run->remaining;
     // Progress buys a fetch more time. A slice has one deadline for as long as any extent is wanting.
-    if (token->was_stuck && (--run->troubled == 0 || run->job->order.leaf == wire::Leaf::fetch))
-      run->stuck_for = run->overdue = {};
+    const bool fetch = run->job->order.leaf == wire::Leaf::fetch;
+    if (token->was_stuck && (--run->troubled == 0 || fetch)) run->stuck_for = {};
+    if (token->was_stuck && fetch) run->asked_at = ticked_at_;
     if (const Result<> merged = run->job->merge(header.extent, answer); !merged) run->fail(merged.error());
   }
   return {};
@@ -175,7 +121,7 @@ Result<> Gather::on_answers(NodeId node, JobId job, ByteView answers) {
 void Gather::refund(Run& run, Lane& lane, std::size_t tokens) {
   lane.node->owed -= tokens;
   run.in_flight -= tokens;
-  out_bytes_ -= tokens * run.job->answer_bytes;
+  pace_.refund(tokens * run.job->answer_bytes);
 }
 
 // The other holder's answer is no longer wanted.
@@ -246,8 +192,14 @@ std::optional<int> Gather::choose(const Run& run, const Token& token, const Hold
 }
 
 void Gather::route(Run& run, Token token, const Holders& holders) {
-  if (const std::optional<int> side = choose(run, token, holders)) {
+  const std::optional<int> side = choose(run, token, holders);
+  if (side && token.was_stuck &&
+      !token.was_asked) {  // A holder is back, and the extent waits for its turn again.
+    run.extents.push_back(token.extent);
+    --run.troubled;
+  } else if (side) {
     token.side = *side;
+    token.was_asked = true;
     token.insist = token.late != 0 || !shift_replicas_ || !usable(token, holders, 1 - *side);
     assign(run, token, holders[*side]);
   } else if (!run.job->needs(token.extent)) {
@@ -269,39 +221,56 @@ void Gather::assign(Run& run, const Token& token, NodeId node) {
   lane->add(token);
   ++lane->node->owed;
   ++run.in_flight;
-  out_bytes_ += run.job->answer_bytes;
+  pace_.lend(run.job->answer_bytes);
 }
 
-// Splits the job, and first routes the extents that have no holder up, so that it is held from the start.
-void Gather::begin(Run& run) {
+void Gather::list(Run& run) {
+  if (std::exchange(run.listed, true)) return;
   run.extents = run.job->split();
   run.remaining = run.job->stats.extents = run.extents.size();
-  run.begun = true;
-  if (health_.absent() < 2) return;
-  for (std::size_t next = 0; const Holders& holders : run.job->route(run.extents)) {
+}
+
+// Routes the extents that have no holder up ahead of their turn, so that the job is held and fails in time.
+// The holders of the rest become known to `health_`, which watches them.
+void Gather::screen(Run& run) {
+  list(run);
+  run.screened_at = health_.departures();
+  for (std::size_t next = run.released;
+       const Holders& holders : run.job->route(std::span(run.extents).subspan(next))) {
     const Token token{run.extents[next++]};
-    if (usable(token, holders, 0) || usable(token, holders, 1)) continue;
+    const auto up = [&](NodeId node) { return health_.node(node).state == Health::State::up; };
+    if (std::ranges::any_of(holders, up)) continue;
     std::swap(run.extents[next - 1], run.extents[run.released++]);
     route(run, token, holders);
   }
 }
 
+// The window has room for the job.
+void Gather::begin(JobId id, Run& run) {
+  list(run);
+  if (health_.absent() >= 2 && run.screened_at != health_.departures()) screen(run);
+  if (run.held()) return;
+  run.begun = true;
+  run.begun_at = ticked_at_;
+  run.job->on_begin();
+  release(id, run);
+  if (!run.held()) read_ahead(run);
+}
+
 // Routes the tokens that must be asked again, and as many new ones as there is credit for.
 void Gather::release(JobId id, Run& run) {
-  // Waiting for half of the window keeps batches large.
   const auto may_release = [&] {
-    return run.released < run.extents.size() && out_bytes_ <= window_bytes_ / 2 && !run.held();
+    return run.begun && run.released < run.extents.size() && pace_.has_room() && !run.held();
   };
   if (!may_release() && run.again.empty()) return;
   run.job->stats.moved_extents += run.again.size();
   for (const Token& token : std::exchange(run.again, {})) route(run, token, run.holders(token));
-  const bool has_room = may_release();
-  while (has_room && run.released < run.extents.size() && out_bytes_ <= window_bytes_) {
-    const std::size_t room = ((window_bytes_ - out_bytes_) / run.job->answer_bytes) + 1;
-    const auto next =
-        std::span(run.extents)
-            .subspan(run.released, std::min({room, kRouteBatch, run.extents.size() - run.released}));
-    for (const Holders& holders : run.job->route(next)) route(run, {run.extents[run.released++]}, holders);
+  for (const bool has_room = may_release(); has_room;) {
+    const std::size_t count =
+        std::min({pace_.room(run.job->answer_bytes), kRouteBatch, run.extents.size() - run.released});
+    if (count == 0) break;
+    for (const Holders& holders : run.job->route(std::span(run.extents).subspan(run.released, count)))
+      route(run, {run.extents[run.released++]}, holders);
   }
   send(id, run);
 }
@@ -330,90 +299,6 @@ void Gather::read_ahead(Run& run) {
   for (const auto& [node, batch] : batches) port_.ask(node, 0, false, order, batch);
 }
 
-// Whether the job is stuck for a reason that a crowded link cannot explain.
-bool Gather::refused(const Run& run) {
-  const auto silent = [&](NodeId node) { return health_.node(node).state == State::silent; };
-  return !health_.any_silent() ||
-         std::ranges::any_of(run.stuck | std::views::take(kStuckSample), [&](const Token& token) {
-           return std::ranges::none_of(run.holders(token), silent);
-         });
-}
-
-void Gather::watch_stuck(Run& run, Duration waited, bool behind_stuck) {
-  if (!run.begun) {
-    if (behind_stuck) run.overdue += waited;
-    return;
-  }
-  if (run.troubled == 0 && (run.going_for += waited) > kStuckLimit) run.overdue = {};
-  if (run.stuck.empty()) return;
-  const bool retry_now = crosses(run.stuck_for, waited, kStuckRetry);
-  // A fetch saves all that it can before it gives up.
-  const bool saving = run.job->order.leaf == wire::Leaf::fetch && run.stuck.size() < run.remaining;
-  // Dead holders that restart look silent, and on a crowded link that would stop the clock.
-  run.met_outage = run.met_outage || refused(run);
-  const bool out_of_time =
-      run.met_outage && run.stuck_for >= kLeastStuck && run.age >= kVerdictTime && run.age < kPromise;
-  if ((run.stuck_for + run.overdue >= kStuckLimit || out_of_time) && !saving)
-    return run.fail(unavailable(run));
-  if (retry_now && run.stuck_for < kStuckLimit) {  // Repair may have brought the extents.
-    for (Token& token : run.stuck) token.lacks = 0;
-    run.wake();
-  }
-}
-
-// Asks the other holders too for all that is still out. The first answer for an extent counts.
-void Gather::hedge(JobId id, Run& run) {
-  std::vector<std::pair<Token, NodeId>> twins;
-  for (auto& [node, lane] : run.lanes) {
-    for (Token& token : lane.open()) {
-      const Holders holders = run.holders(token);
-      if (token.insist || !usable(token, holders, 1 - token.side)) continue;
-      token.twin = true;
-      Token& twin = twins.emplace_back(token, holders[1 - token.side]).first;
-      twin.side ^= 1;
-      twin.insist = true;  // Declined, it would leave the extent with the straggler.
-    }
-    if (!lane.empty()) health_.doubt(*lane.node, ticked_at_);
-  }
-  for (const auto& [token, node] : twins) assign(run, token, node);
-  run.job->stats.moved_extents += twins.size();
-  send(id, run);
-}
-
-void Gather::watch_tail(JobId id, Run& run, Duration listened) {
-  if (!run.begun || run.job->order.leaf != wire::Leaf::cut) return;
-  const bool all_asked = run.in_flight >= run.remaining;
-  const std::size_t owing =
-      std::ranges::count_if(run.lanes, [](const auto& entry) { return !entry.second.empty(); });
-  if (!run.tail.lags(listened, all_asked ? owing : 0, run.lanes.size()) || !shift_replicas_) return;
-  for (auto& [node, lane] : run.lanes) {
-    lane.empty() ? relief_.kept_up(node) : relief_.lagged(node, run.lanes.size(), ticked_at_);
-  }
-  if (ration_.spend(run.in_flight)) hedge(id, run);
-}
-
-void Gather::watch_stalled(Run& run, Duration listened) {
-  if (run.in_flight == 0) return;
-  const bool was_moving = run.stalled_for < kStallHedge;
-  if (!crosses(run.stalled_for, listened, kStallHedge)) return;
-  if (run.stalled_for >= kStallLimit)
-    return run.fail({Code::overloaded, "the nodes answer, but have sent nothing of this request for 20 s"});
-  if (!was_moving || !shift_replicas_) return;
-  for (auto& [node, lane] : run.lanes) recall(run, lane, true);
-}
-
-Error Gather::unavailable(const Run& run) {
-  const Token& token = run.stuck.front();
-  const auto excuse = [&](int side) {
-    const Health::Node& node = health_.node(run.holders(token)[side]);
-    const char* reason = node.state == State::down ? "is down" : "does not answer";
-    return fmt::format("node {} {}", node.id, (token.lacks & (1 << side)) != 0 ? "lacks it" : reason);
-  };
-  return {Code::unavailable,
-          fmt::format("{} extents of {} are unavailable; for extent {}, {} and {}", run.stuck.size(),
-                      dump(run.job->order.scan), token.extent, excuse(0), excuse(1))};
-}
-
 void Gather::end(JobId id, std::unique_ptr<Run> run) {
   const bool prompt = !run->outcome && run->tail.was_prompt(run->lanes.size());
   for (auto& [node, lane] : run->lanes) {
@@ -422,38 +307,6 @@ void Gather::end(JobId id, std::unique_ptr<Run> run) {
     if (lane.abandoned) port_.withdraw(node, id);
   }
   run->job->finish(run->outcome.value_or(Result<>()));
-}
-
-void Gather::tick(Time now, bool listening) {
-  const Duration passed = std::min(now - std::exchange(ticked_at_, now), kLongestTick);
-  const Duration listened = listening && health_.can_hear(now) ? passed : Duration{};
-  bool waiting = false;
-  Duration time_left = kVerdictTime;
-  for (const auto& [id, run] : runs_) {
-    waiting = waiting || !run->stuck.empty();
-    if (run->overdue > 0s && run->job->spent < kPromise)
-      time_left = std::min(time_left, kVerdictTime - run->job->spent);
-  }
-  relief_.fade(now);
-  health_.hurry(time_left / 2);  // An extent's holders are tried one after the other.
-  for (const Health::Node* node : health_.advance(now, passed, listened, waiting)) leave(*node);
-  for (const auto& [id, run] : runs_) {
-    // It has outlived its time with a holder for every extent, so they are not given up again in haste.
-    if (run->age < kPromise && (run->age += passed) >= kPromise && run->stuck.empty())
-      run->stuck_for = run->overdue = {};
-    watch_stuck(*run, listened == passed || refused(*run) ? passed : listened, waiting);
-    // Nodes serve a client's jobs in order, so one is not stalled while it, or an older one, is answered.
-    if (id >= oldest_answered_) run->stalled_for = {};
-    if (run->outcome) continue;
-    // Nodes that lag together look like a crowded link.
-    watch_tail(id, *run, listening ? passed : Duration{});
-    watch_stalled(*run, listened);
-  }
-  oldest_answered_ = std::numeric_limits<JobId>::max();
-  if (moved_[0].size() > kMaxMoved || now - moved_since_ > 30s) {
-    moved_ = {{{}, std::move(moved_[0])}};
-    moved_since_ = now;
-  }
 }
 
 void Gather::pump(Time now, bool listening) {
@@ -467,10 +320,8 @@ void Gather::pump(Time now, bool listening) {
   for (auto entry = runs_.begin(); entry != runs_.end();) {
     const JobId id = entry->first;
     Run& run = *entry->second;
-    const bool begins = !run.outcome && !run.begun && begun < kMaxRunning && out_bytes_ <= window_bytes_ / 2;
-    if (begins) begin(run);
-    if (!run.outcome && run.begun) release(id, run);
-    if (!run.outcome && begins && !run.held()) read_ahead(run);
+    if (!run.outcome) release(id, run);
+    if (!run.outcome && !run.begun && begun < kMaxRunning && pace_.has_room()) begin(id, run);
     if (run.outcome || (run.begun && run.remaining == 0)) {
       end(id, std::move(runs_.extract(entry).mapped()));
       entry = runs_.upper_bound(id);

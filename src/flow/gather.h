@@ -18,7 +18,9 @@
 #include "flow/health.h"
 #include "flow/hedge.h"
 #include "flow/lane.h"
+#include "flow/pace.h"
 #include "flow/relief.h"
+#include "flow/verdict.h"
 #include "wire/frames.h"
 
 namespace microtome::flow {
@@ -29,8 +31,10 @@ class Job {
  public:
   virtual ~Job() = default;
 
-  // The extents to visit, each once. Called when the window first has room for the job.
+  // The extents to visit, each once. Called once, and early if the job has to wait.
   virtual std::vector<ExtentId> split() = 0;
+  // Nodes are about to be asked for the first time.
+  virtual void on_begin() {}
   // Extents to read ahead for later jobs, given those that `split` listed.
   virtual std::vector<ExtentId> foresee(std::span<const ExtentId> /*listed*/) { return {}; }
   // Each extent's two holders, the preferred one first.
@@ -67,12 +71,12 @@ class Gather {
   ~Gather();
 
   // These only take note. Neither the port nor a job's `finish` is called before `pump`.
-  JobId start(std::unique_ptr<Job> job);
+  JobId start(std::unique_ptr<Job> job, Time now);
   void cancel(JobId job, const Error& reason);
   void cancel_all(const Error& reason);
   void on_heard(NodeId node, Time now);
   void on_handshake(NodeId node, Time now) { health_.stirred(health_.node(node), now); }
-  void on_pong(NodeId node);
+  void on_pong(NodeId node) { Health::ponged(health_.node(node)); }
   void on_lost(NodeId node, const Error& reason, Time now);
   void on_failure(NodeId node, JobId job, const Error& reason);
   void on_declined(NodeId node, const wire::Declined& declined);
@@ -94,7 +98,9 @@ class Gather {
   struct Run;
 
   [[nodiscard]] Run* running(JobId job) const;
-  void begin(Run& run);
+  static void list(Run& run);
+  void screen(Run& run);
+  void begin(JobId id, Run& run);
   void release(JobId id, Run& run);
   void route(Run& run, Token token, const Holders& holders);
   [[nodiscard]] bool usable(const Token& token, const Holders& holders, int side);
@@ -111,18 +117,18 @@ class Gather {
   void recall(Run& run, Lane& lane, bool avoid);
   void leave(const Health::Node& node);
   void tick(Time now, bool listening);
-  [[nodiscard]] bool refused(const Run& run);
-  void watch_stuck(Run& run, Duration waited, bool behind_stuck);
+  [[nodiscard]] bool hopeless(const Run& run, const Token& token);
+  void watch_stuck(Run& run, Duration passed);
   void watch_tail(JobId id, Run& run, Duration listened);
   void watch_stalled(Run& run, Duration listened);
   void end(JobId id, std::unique_ptr<Run> run);
-  [[nodiscard]] Error unavailable(const Run& run);
+  [[nodiscard]] Error unavailable(const Run& run, const Token& token);
 
   Port& port_;
   Health health_;
-  const std::size_t window_bytes_;
+  Pace pace_;
+  Verdict verdict_;
   const bool shift_replicas_;
-  std::size_t out_bytes_ = 0;
   JobId next_id_ = 1;
   std::map<JobId, std::unique_ptr<Run>> runs_;
   HedgeRation ration_;

@@ -7,12 +7,13 @@ namespace microtome::flow {
 namespace {
 
 constexpr Duration kLeastPatience = 60ms;
+constexpr Duration kCrowdedPatience = 600ms;  // Longer than any queue that is no backlog.
+constexpr Duration kWatchInterval = 400ms;    // Between pings to a node that is asked for nothing.
 constexpr Duration kLag = 100ms;          // Bytes that come this long after an unanswered ping have queued.
 constexpr Duration kCrowded = 250ms;      // How long such evidence counts.
 constexpr Duration kPingInterval = 60ms;  // While a node owes answers.
 constexpr int kSamplesPerTick = 2;        // Pings to talking nodes. All of them would add to a backlog.
 constexpr Duration kLongestWarmUp = 3s;
-constexpr std::size_t kRush = 16;  // Late steps of handshakes. A few nodes that thaw do not make so many.
 constexpr Duration kLongestRush = 10s;
 
 }  // namespace
@@ -23,7 +24,7 @@ bool Health::heard(Node& node, Time now) {
   if (node.pinged && now - node.pinged_at > kLag && node.greeted) {
     // A lagging node has a problem of its own only if it is alone, and others answer promptly.
     const bool alone = node.id == last_lagging_ || now - lagged_at_ > kCrowded;
-    if (!alone || now - prompt_at_ > kLag) crowded_until_ = std::max(crowded_until_, now + kCrowded);
+    if (!alone || now - prompt_at_ > kLag) crowded_until_ = now + kCrowded;
     last_lagging_ = node.id;
     lagged_at_ = now;
   } else if (node.owed > 0 && !node.pinged && node.unpinged_for < kPingInterval / 2) {
@@ -34,7 +35,9 @@ bool Health::heard(Node& node, Time now) {
     usual_silence_ms_ = std::clamp(usual_silence_ms_, 1.0, to_ms(kMostPatience));
   }
   node.silence = {};
+  node.heard_at = now;
   node.greeted = true;
+  node.refused = false;
   if (node.state == State::up) return false;
   // The longer it was away, the less of what viewers now look at is in its cache.
   const Duration away = now - node.changed_at;
@@ -47,17 +50,17 @@ bool Health::heard(Node& node, Time now) {
 
 // When many nodes took long over a handshake and were alive, the rest may take as long again.
 void Health::stirred(Node& node, Time now) {
-  node.silence = {};
+  if (node.state == State::up) node.silence = {};
   node.probed_at = now;
   const Duration took = now - node.pinged_at;
   if (!node.pinged || took < kMostPatience) return;
   late_handshakes_ = now < rush_until_ ? late_handshakes_ + 1 : 1;
   rush_until_ = std::max(rush_until_, now + std::min(took, kLongestRush));
-  if (late_handshakes_ >= kRush) crowded_until_ = std::max(crowded_until_, rush_until_);
 }
 
 void Health::lost(Node& node, Time now) {
   node.greeted = node.pinged = false;
+  node.refused = true;
   node.probed_at = now;
   set_state(node, State::down, now);
 }
@@ -73,54 +76,64 @@ void Health::set_state(Node& node, State state, Time now) {
   absent_count_ += state != State::up ? 1 : 0;
   silent_count_ -= node.state == State::silent ? 1 : 0;
   silent_count_ += state == State::silent ? 1 : 0;
+  departures_ += node.state == State::up ? 1 : 0;
   if ((node.state == State::up) != (state == State::up)) node.changed_at = now;
   node.state = state;
-  node.silence = {};
 }
 
 // Only a few nodes may be left in haste, so that an overloaded cluster is not made to read everything twice.
-Duration Health::patience(const Node& node) const {
-  if (!node.greeted || silent_count_ > nodes_.size() / 16) return most_patience_;
+Duration Health::patience(const Node& node, Time now) const {
+  if (crowded(now)) return kCrowdedPatience;
+  if (node.state != State::up || !node.greeted || silent_count_ > nodes_.size() / 16) return most_patience_;
   return std::clamp<Duration>(static_cast<int>(3 * usual_silence_ms_) * 1ms, kLeastPatience, most_patience_);
+}
+
+bool Health::is_mute(const Node& node, Time now) const {
+  return !in_rush(now) && (node.silence >= kCrowdedPatience || !crowded(now));
 }
 
 void Health::hurry(Duration patience) {
   most_patience_ = std::clamp(patience, kLeastPatience, kMostPatience);
 }
 
-std::vector<Health::Node*> Health::advance(Time now, Duration passed, Duration listened, bool waiting) {
+std::vector<Health::Node*> Health::advance(Time now, const Spell& spell) {
+  const bool deaf = in_rush(now) || (crowded(now) && spell.backlogged);
   std::vector<Node*> given_up;
   auto take_sample = [left = kSamplesPerTick]() mutable { return left-- > 0; };
   any_warming_ = false;
   for (const auto& [id, entry] : nodes_) {
     Node& node = *entry;
+    const Duration limit = patience(node, now);
+    // In a long spell this process may not have been running, so no one spell condemns a node.
+    const Duration listened = spell.listening && !deaf ? std::min(spell.length, limit / 2) : Duration{};
+    node.silence = node.owed > 0 || node.pinged ? node.silence + listened : Duration{};
     if (node.state != State::up) {
-      probe(node, now, waiting);
+      probe(node, now, spell.stuck, deaf);
       continue;
     }
     if (node.share < kWholeShare)
       node.share =
           std::min<std::int64_t>(kWholeShare, kWholeShare * (now - node.changed_at) / (node.warm_up + 1ms));
     any_warming_ = any_warming_ || node.share < kWholeShare;
-    node.silence = node.owed > 0 || node.pinged ? node.silence + listened : Duration{};
-    node.unpinged_for = node.owed > 0 && !node.pinged ? node.unpinged_for + passed : Duration{};
-    if (node.silence >= patience(node)) {
+    node.unpinged_for = node.owed > 0 && !node.pinged ? node.unpinged_for + spell.length : Duration{};
+    if (node.silence >= limit) {
       set_state(node, State::silent, now);
       node.probed_at = now;
       given_up.push_back(&node);
-    } else if (node.silence >= patience(node) / 2 || (node.unpinged_for >= kPingInterval && take_sample())) {
+    } else if (node.silence >= limit / 2 || (node.unpinged_for >= kPingInterval && take_sample()) ||
+               (spell.lingering && !deaf && now - node.heard_at >= kWatchInterval)) {
       doubt(node, now);
     }
   }
   return given_up;
 }
 
-void Health::probe(Node& node, Time now, bool waiting) {
-  Duration interval = waiting ? 100ms : 500ms;
+void Health::probe(Node& node, Time now, bool stuck, bool deaf) {
+  Duration interval = stuck ? 100ms : 500ms;
   if (node.state == State::silent) {
     // After a cut, TCP may take minutes to try the old connection again.
-    if (!can_hear(now)) return;
-    interval = waiting && now - node.changed_at > 2s
+    if (deaf) return;
+    interval = stuck && !crowded(now) && now - node.changed_at > 2s
                    ? 600ms
                    : std::clamp<Duration>((now - node.changed_at) / 4, 2s, 8s);
   }

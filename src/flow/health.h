@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "base/types.h"
@@ -28,10 +29,14 @@ class Health {
     // Of the extents that prefer it, how many in kWholeShare it gets. Less while it warms its cache.
     std::uint32_t share = kWholeShare;
 
+    std::string shortage;  // Why it is down, if this process is at fault.
+
     bool greeted = false;
     bool pinged = false;
-    Duration silence{};
+    bool refused = false;  // It has been down, and has not answered since. No queue explains that.
+    Duration silence{};    // The part of the time since `heard_at` in which an answer was due.
     Duration unpinged_for{};
+    Time heard_at;
     Time pinged_at;
     Time changed_at;  // When it last stopped or started answering.
     Time probed_at;
@@ -45,6 +50,15 @@ class Health {
     virtual void ping(NodeId node) = 0;
     // Drops the connection without a report, so that the next ping makes a new one.
     virtual void hang_up(NodeId node) = 0;
+  };
+
+  // What the client has been doing since the last `advance`.
+  struct Spell {
+    Duration length{};
+    bool listening = true;    // It has read its sockets.
+    bool backlogged = false;  // If its link is crowded, the queue may be of any length.
+    bool stuck = false;       // A request waits for a node that is not up.
+    bool lingering = false;   // A request is slow to get through the window, and may yet need any node.
   };
 
   explicit Health(Port& port) : port_(port) {}
@@ -65,32 +79,39 @@ class Health {
   // Pings the node, so that its silence goes on counting if others answer in its place.
   void doubt(Node& node, Time now);
 
-  // Whether silence means anything now. It does not while replies queue on this client's own link, or in a
-  // rush of new clients.
-  [[nodiscard]] bool can_hear(Time now) const { return now >= crowded_until_; }
+  // Whether replies seem to queue on this client's own link. Nodes that lag together look the same.
+  [[nodiscard]] bool crowded(Time now) const { return now < crowded_until_; }
+  // Whether so many nodes are late with their handshakes that silence means nothing.
+  [[nodiscard]] bool in_rush(Time now) const { return late_handshakes_ >= kRush && now < rush_until_; }
+  // Of a silent node: whether no queue that there may be now explains its silence.
+  [[nodiscard]] bool is_mute(const Node& node, Time now) const;
   // How many nodes are not up.
   [[nodiscard]] std::size_t absent() const { return absent_count_; }
   // False if every node that is up has its whole share.
   [[nodiscard]] bool any_warming() const { return any_warming_; }
-  [[nodiscard]] bool any_silent() const { return silent_count_ > 0; }
+  // How many times a node has stopped being up.
+  [[nodiscard]] std::uint64_t departures() const { return departures_; }
 
   // Caps the patience with silence, though not below the least, for a request that is short of time.
   void hurry(Duration patience);
 
-  // Adds `listened` to the silence of the nodes that owe answers, and returns those that it gives
-  // up on. Probes the nodes that are not up, more often if a request is `waiting` for one.
-  std::vector<Node*> advance(Time now, Duration passed, Duration listened, bool waiting);
+  // Adds to the silence of the nodes that owe answers, and returns those that it gives up on. Probes the
+  // nodes that are not up.
+  std::vector<Node*> advance(Time now, const Spell& spell);
 
  private:
+  static constexpr std::size_t kRush = 16;  // Late steps of handshakes. A few nodes that thaw make fewer.
+
   Node& add(NodeId id);
   void set_state(Node& node, State state, Time now);
-  [[nodiscard]] Duration patience(const Node& node) const;
-  void probe(Node& node, Time now, bool waiting);
+  [[nodiscard]] Duration patience(const Node& node, Time now) const;
+  void probe(Node& node, Time now, bool stuck, bool deaf);
 
   Port& port_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<Node>> nodes_;
   std::size_t silent_count_ = 0;
   std::size_t absent_count_ = 0;
+  std::uint64_t departures_ = 0;
   bool any_warming_ = false;
   Duration most_patience_ = kMostPatience;
   double usual_silence_ms_ = 10;  // Tracks about the 98th percentile.

@@ -21,6 +21,7 @@ struct Token {
   std::uint8_t lacks : 2 = 0;  // A bit for each holder.
   std::uint8_t late : 2 = 0;   // Likewise. At most one is set.
   bool insist : 1 = false;
+  bool was_asked : 1 = false;
   bool was_stuck : 1 = false;
   bool gone : 1 = false;
   bool twin : 1 = false;

@@ -81,6 +81,7 @@ Result<> Connection::receive() {
     const Result<> decrypted = tls_->decrypt(raw.view(), plain, buffers.cipher_out);
     write(buffers.cipher_out.view());
     MT_TRY(decrypted);
+    if (!early_.empty() && tls_->ready()) encrypt(std::exchange(early_, {}).view());
   }
   owner_.on_heard(count);
   return deliver(plain);
@@ -103,14 +104,11 @@ Result<> Connection::deliver(Bytes& plain) {
 
 void Connection::send(ByteView frames) {
   if (closed_) return;
-  if (dialling_) {
-    early_.append(frames);
-    return;
-  }
-  if (!tls_) {
-    write(frames);
-    return;
-  }
+  if (!tls_) return write(frames);
+  tls_->ready() ? encrypt(frames) : early_.append(frames);
+}
+
+void Connection::encrypt(ByteView frames) {
   buffers.cipher_out.clear();
   if (const Result<> result = tls_->encrypt(frames, buffers.cipher_out); !result) close(result.error());
   write(buffers.cipher_out.view());
@@ -135,7 +133,7 @@ void Connection::drain() {
   if (std::exchange(dialling_, false)) {
     writable_.enable(false);
     write_some({});  // It closes the connection if that was refused.
-    send(std::exchange(early_, {}).view());
+    if (!closed_) encrypt({});
     return;
   }
   sent_ += write_some(unsent_.view().subspan(sent_));

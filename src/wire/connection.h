@@ -53,6 +53,7 @@ class Connection {
  private:
   Result<> receive();
   Result<> deliver(Bytes& plain);
+  void encrypt(ByteView frames);
   void write(ByteView bytes);
   std::size_t write_some(ByteView bytes);
   void drain();
@@ -66,7 +67,7 @@ class Connection {
   Event closing_;
   Bytes partial_;          // The start of the next frame.
   bool dialling_ = false;  // TLS waits for the connection, since its first message costs a key pair.
-  Bytes early_;            // What is sent meanwhile.
+  Bytes early_;            // What is sent before the handshake ends.
   Bytes unsent_;
   std::size_t sent_ = 0;  // Of `unsent_`.
   std::size_t read_limit_ = std::numeric_limits<std::size_t>::max();

@@ -66,6 +66,8 @@ Fd tuned_socket(const addrinfo& address) {
 Result<Fd> dial(const std::string& address, bool tls) {
   const Addresses found = MT_TRY(resolve(address, tls));
   Fd socket = tuned_socket(*found);
+  if (!socket && (errno == EMFILE || errno == ENFILE))
+    return fail_errno(Code::overloaded, "this process cannot open another connection");
   if (!socket || (::connect(socket.get(), found->ai_addr, found->ai_addrlen) != 0 && errno != EINPROGRESS)) {
     return fail_errno(Code::unavailable, "cannot connect");
   }

@@ -165,6 +165,8 @@ Tls::Tls(const TlsContext& context, Side side) : ssl_(SSL_new(context.get())) {
 
 Tls::~Tls() { SSL_free(ssl_); }
 
+bool Tls::ready() const { return SSL_is_init_finished(ssl_) == 1; }
+
 bool Tls::resumed() const { return SSL_session_reused(ssl_) == 1; }
 
 Result<> Tls::check(int status) const {
@@ -178,11 +180,8 @@ Result<> Tls::check(int status) const {
 
 Result<> Tls::encrypt(ByteView plain, Bytes& to_peer) {
   pipes_.out = &to_peer;
-  if (SSL_is_init_finished(ssl_) == 0) {
-    early_.append(plain);
-    return check(SSL_do_handshake(ssl_));
-  }
-  return plain.empty() ? Result<>() : check(SSL_write(ssl_, plain.data(), static_cast<int>(plain.size())));
+  return check(plain.empty() ? SSL_do_handshake(ssl_)
+                             : SSL_write(ssl_, plain.data(), static_cast<int>(plain.size())));
 }
 
 Result<> Tls::decrypt(ByteView from_peer, Bytes& plain, Bytes& to_peer) {
@@ -193,9 +192,7 @@ Result<> Tls::decrypt(ByteView from_peer, Bytes& plain, Bytes& to_peer) {
     if (status > 0) plain.resize(plain.size() + status);
   }
   pipes_.in = {};
-  MT_TRY(check(status));
-  if (early_.empty() || SSL_is_init_finished(ssl_) == 0) return {};
-  return encrypt(std::exchange(early_, {}).view(), to_peer);
+  return check(status);
 }
 
 }  // namespace microtome::wire

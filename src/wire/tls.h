@@ -27,12 +27,13 @@ class Tls {
   Tls& operator=(const Tls&) = delete;
   ~Tls();
 
-  // Appends the records that carry `plain` to `to_peer`. Before the handshake ends, `plain` is kept for
-  // later.
+  // Appends the records that carry `plain` to `to_peer`. Until `ready` it must be empty, which starts the
+  // handshake.
   Result<> encrypt(ByteView plain, Bytes& to_peer);
   // Consumes `from_peer`, appending its content to `plain`, and anything due to the peer to `to_peer`.
   Result<> decrypt(ByteView from_peer, Bytes& plain, Bytes& to_peer);
 
+  [[nodiscard]] bool ready() const;
   [[nodiscard]] bool resumed() const;
 
   struct Pipes {
@@ -45,7 +46,6 @@ class Tls {
 
   ssl_st* ssl_;
   Pipes pipes_;
-  Bytes early_;
 };
 
 }  // namespace microtome::wire

@@ -192,6 +192,21 @@ TEST(Gather, TheWindowBoundsWhatIsAsked) {
   expect_whole(*record);
 }
 
+TEST(Gather, ASlowOrDistantLinkIsKeptFull) {
+  for (const auto& [bytes_per_s, one_way] :
+       {std::pair(1.25e6, 0ms), {1.25e6, 100ms}, {1.25e7, 25ms}, {1.25e7, 150ms}}) {
+    SimCluster cluster(1, 24, 24 * kMiB);
+    cluster.link_bytes_per_s = bytes_per_s;
+    cluster.one_way = one_way;
+    const auto record =
+        cluster.start(0, static_cast<std::size_t>(10 * bytes_per_s / SimCluster::kTileBytes)).second;
+    cluster.run_for(60s);
+    expect_whole(*record);
+    EXPECT_LT(to_ms(record->ended - record->started), 13'000)
+        << bytes_per_s << " B/s, " << to_ms(one_way) << " ms";
+  }
+}
+
 TEST(Gather, TooManyJobsAreRefused) {
   const auto cluster = warm_cluster(2);
   for (std::size_t k = 0; k < Gather::kMaxJobs; ++k) cluster->start(0, 1);

@@ -55,7 +55,7 @@ class SimCluster : public Gather::Port {
     for (std::size_t k = 0; k < count; ++k) record->extents.push_back(first + k);
     auto job = std::make_unique<SimJob>(*this, record);
     job->spent = spent;
-    const JobId id = gather.start(std::move(job));
+    const JobId id = gather.start(std::move(job), now);
     pump();
     return {id, record};
   }
@@ -84,6 +84,14 @@ class SimCluster : public Gather::Port {
       now = tick;
       pump();
     }
+  }
+
+  // The client is too busy to look at its sockets until the end of the span.
+  void run_blind(Duration span) {
+    now += span;
+    for (auto due = events_.upper_bound(now); events_.begin() != due; due = events_.upper_bound(now))
+      events_.extract(events_.begin()).mapped()();
+    pump();
   }
 
   void ask(NodeId id, JobId job, bool insist, const wire::Order& /*order*/,
@@ -122,6 +130,7 @@ class SimCluster : public Gather::Port {
   Gather gather;
   Time now = Time(1h);
   double link_bytes_per_s = 1e9;  // Shared by all replies.
+  Duration one_way{};
 
  private:
   class SimJob : public Job {
@@ -152,7 +161,7 @@ class SimCluster : public Gather::Port {
   };
 
   void pump() { gather.pump(now); }
-  Duration delay() { return 100us + random() % 2000 * 1us; }
+  Duration delay() { return one_way + 100us + random() % 2000 * 1us; }
 
   void answer(NodeId id, JobId job, ExtentId extent) {
     Bytes tile;

@@ -68,6 +68,164 @@ TEST(Gather, ASlowSliceWhoseDeadHoldersAreBackInTimeIsNotFailed) {
   EXPECT_GT(slow->ended - slow->started, 2s);
 }
 
+enum class Outage : std::uint8_t { cut_off, restarting, back_for_a_while };
+
+// A viewer asks for 14 slices a second that need two nodes which are out. Its link looks crowded, because it
+// is, or because other nodes pause. Returns the slowest failure, from the request or a later start of
+// silence.
+Duration slowest_failure(std::uint64_t seed, Outage outage, bool others_pause) {
+  SimCluster cluster(seed, 24, 24 * kMiB);
+  cluster.start(0, 2000);
+  cluster.run_for(1s);
+  if (!others_pause) cluster.link_bytes_per_s = 1.4e7;
+  const Holders pair = cluster.holders(0);
+  const int back_at = 300 + static_cast<int>(cluster.random() % 100);
+  const int gone_at = back_at + (outage == Outage::restarting ? 0 : static_cast<int>(cluster.random() % 120));
+  Time last_answer = cluster.now + 1s;
+  std::vector<std::shared_ptr<Record>> records;
+  std::map<NodeId, int> paused_until;
+  for (int step = 0; step < 2000; ++step, cluster.run_for(10ms)) {
+    for (const NodeId id : pair) {
+      auto& node = cluster.nodes[id];
+      if (step == 100) outage == Outage::cut_off ? void(node.frozen = true) : cluster.kill(id);
+      if (step == back_at) node.dead = false;
+      if (step == gone_at) node.frozen = true;
+    }
+    if (step == gone_at && outage == Outage::back_for_a_while) last_answer = cluster.now;
+    if (step % 7 == 0 && step < 700) records.push_back(cluster.start(0, 1000).second);
+    for (NodeId id = 0; id < 24 && others_pause; ++id) {
+      if (std::ranges::count(pair, id) > 0 || step < paused_until[id]) continue;
+      cluster.thaw(id);
+      cluster.nodes[id].frozen = cluster.random() % 200 == 0;
+      if (cluster.nodes[id].frozen) paused_until[id] = step + 10 + static_cast<int>(cluster.random() % 20);
+    }
+  }
+  Duration slowest{};
+  for (const auto& record : records) {
+    if (succeeded(*record)) continue;
+    EXPECT_EQ(error_of(*record).code, Code::unavailable);
+    const Time from = record->ended > last_answer ? std::max(record->started, last_answer) : record->started;
+    slowest = std::max(slowest, record->ended - from);
+  }
+  return slowest;
+}
+
+TEST(Gather, OtherNodesThatLagDoNotDelayTheVerdictOnSilentHolders) {
+  for (const Outage outage : {Outage::cut_off, Outage::restarting, Outage::back_for_a_while}) {
+    for (const bool others_pause : {true, false}) {
+      Duration slowest{};
+      for (std::uint64_t seed = 0; seed < 8; ++seed)
+        slowest = std::max(slowest, slowest_failure(seed, outage, others_pause));
+      EXPECT_GT(to_ms(slowest), 900);
+      EXPECT_LT(to_ms(slowest), 2000) << "outage " << static_cast<int>(outage) << ", " << others_pause;
+    }
+  }
+}
+
+TEST(Gather, KilledHoldersThatListenAgainButDoNotAnswerAreNotWaitedForOnACrowdedLink) {
+  const auto cluster = warm_cluster(24, 24 * kMiB);
+  for (const NodeId id : cluster->holders(0)) cluster->kill(id);
+  cluster->link_bytes_per_s = 1.25e5;
+  for (ExtentId first = 1; first < 2000; first += 50) cluster->start(first, 50);
+  cluster->run_for(2s);
+  for (const NodeId id : cluster->holders(0)) {
+    cluster->nodes[id].dead = false;
+    cluster->nodes[id].frozen = true;
+  }
+  cluster->run_for(2s);
+  const auto doomed = cluster->start(0, 1).second;
+  cluster->run_for(1900ms);
+  EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
+}
+
+TEST(Gather, ABusyClientKeepsTheDeadline) {
+  for (const Duration turn : {40ms, 100ms, 200ms}) {
+    for (const bool by_silence : {false, true}) {
+      const auto cluster = warm_cluster(24);
+      for (const NodeId id : cluster->holders(0))
+        by_silence ? void(cluster->nodes[id].frozen = true) : cluster->kill(id);
+      const auto doomed = cluster->start(0, 2000).second;
+      while (cluster->now + turn <= doomed->started + 2s) cluster->run_blind(turn);
+      EXPECT_EQ(error_of(*doomed).code, Code::unavailable) << to_ms(turn) << ", " << by_silence;
+    }
+  }
+}
+
+TEST(Gather, AClientThatWasPausedCondemnsNobody) {
+  for (const Duration pause : {900ms, 1750ms, 5000ms}) {
+    const auto cluster = warm_cluster(6);
+    const auto record = cluster->start(0, 600).second;
+    cluster->run_blind(pause);
+    cluster->run_for(100ms);
+    expect_whole(*record);
+    EXPECT_EQ(record->stats.moved_extents, 0);
+  }
+}
+
+TEST(Gather, RestartedHoldersThatAnswerInFitsAreWaitedFor) {
+  const auto cluster = warm_cluster(24);
+  const Holders pair = cluster->holders(0);
+  for (const NodeId id : pair) cluster->kill(id);
+  const auto record = cluster->start(0, 2000).second;
+  cluster->run_for(700ms);
+  for (const NodeId id : pair) {
+    cluster->nodes[id].dead = false;
+    cluster->nodes[id].hung_disk = true;
+  }
+  cluster->run_for(150ms);
+  for (int fit = 0; fit < 5; ++fit) {
+    for (const NodeId id : pair) cluster->nodes[id].frozen = true;
+    cluster->run_for(600ms);
+    for (const NodeId id : pair) {
+      cluster->nodes[id].hung_disk = fit < 4;
+      cluster->thaw(id);
+    }
+    cluster->run_for(10ms);
+  }
+  cluster->run_for(100ms);
+  expect_whole(*record);
+}
+
+TEST(Gather, HoldersThatAnswerAPingAndThenHangUpAreNotWaitedFor) {
+  const auto cluster = warm_cluster(2);
+  for (auto& node : cluster->nodes) node.hung_disk = true;
+  const auto doomed = cluster->start(0, 100).second;
+  while (cluster->now + 130ms < doomed->started + 2s) {
+    for (const NodeId id : {0, 1}) cluster->kill(id);
+    cluster->run_for(20ms);
+    for (auto& node : cluster->nodes) node.dead = false;
+    cluster->run_for(110ms);
+  }
+  EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
+}
+
+// The first job fills a slow link for 16 s, and may not need the holders at all.
+TEST(Gather, ASlowLinkDoesNotDelayTheVerdictOnAJobThatWaitsItsTurn) {
+  for (const std::size_t nodes : {6, 24, 240}) {
+    for (const double bytes_per_s : {2.5e5, 1.25e6}) {
+      SimCluster cluster(1, nodes);
+      cluster.link_bytes_per_s = bytes_per_s;
+      cluster.start(1, static_cast<std::size_t>(16 * bytes_per_s / SimCluster::kTileBytes));
+      cluster.run_for(8s);
+      for (const NodeId id : cluster.holders(0)) cluster.nodes[id].frozen = true;
+      const auto doomed = cluster.start(0, 1).second;
+      cluster.run_for(1900ms);
+      EXPECT_EQ(error_of(*doomed).code, Code::unavailable) << nodes << " nodes, " << bytes_per_s << " B/s";
+    }
+  }
+}
+
+TEST(Gather, WhatCancelledJobsLeaveOnASlowLinkIsNotTakenForSilence) {
+  const auto cluster = warm_cluster(24);
+  cluster->link_bytes_per_s = 1.25e5;
+  const JobId cancelled = cluster->start(0, 2000).first;
+  cluster->run_for(500ms);
+  cluster->gather.cancel(cancelled, {Code::superseded, ""});
+  const auto record = cluster->start(0, 100).second;
+  cluster->run_for(60s);
+  expect_whole(*record);
+}
+
 // Starts a job on nodes that are all too busy for a handshake. The first `alive` then make theirs, in turn.
 std::shared_ptr<Record> start_in_a_rush(SimCluster& cluster, NodeId alive) {
   for (auto& node : cluster.nodes) node.frozen = true;

@@ -1,8 +1,11 @@
 """Every slice ends, in time and for a true reason, however many of its client's are in flight."""
 
+import os
+import resource
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 from test_python import mt
 
 
@@ -20,6 +23,23 @@ def test_slices_in_flight_all_learn_of_a_removal(cluster):
                 assert isinstance(future.exception(timeout=10), mt.NotFoundError | None)
         finally:
             client.ingest("brief", np.zeros((8, 64, 64), np.uint8))  # Ends any that hang.
+
+
+def test_a_client_out_of_descriptors_does_not_blame_the_nodes(cluster):
+    with mt.connect(cluster.dir) as writer:
+        writer.ingest("wide", np.full((8, 248, 248), 3, np.uint8))
+    client = mt.connect(cluster.dir)
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    client.list()
+    lowest_free = os.open(os.devnull, os.O_RDONLY)
+    os.close(lowest_free)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (lowest_free, limits[1]))
+    try:
+        with pytest.raises(mt.OverloadedError, match="Too many open files"):
+            client.open("wide").slice(**layer(0))
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert (client.open("wide").slice(**layer(0)) == 3).all()
 
 
 def test_a_command_without_a_quorum_gives_up_early_enough_to_end_in_time(start_cluster):

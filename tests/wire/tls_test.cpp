@@ -19,11 +19,12 @@ Result<bool> greet(const TlsContext& client_context, const TlsContext& server_co
   Tls server(server_context, Side::server);
   Bytes to_server;
   Bytes heard;
-  MT_TRY(client.encrypt(bytes_of("hello"), to_server));
+  MT_TRY(client.encrypt({}, to_server));
   while (!to_server.empty()) {
     Bytes to_client;
     MT_TRY(server.decrypt(std::exchange(to_server, {}).view(), heard, to_client));
     MT_TRY(client.decrypt(to_client.view(), heard, to_server));
+    if (client.ready() && heard.empty()) MT_TRY(client.encrypt(bytes_of("hello"), to_server));
   }
   EXPECT_EQ(text_of(heard.view()), "hello");
   return client.resumed();
