@@ -30,6 +30,7 @@ class Faults:
         kinds += [self.cut_off_one, self.cut_off_two, self.deafen_one, self.rebuild]
         kinds += [self.roll_back_catalog_and_a_node, self.roll_back_catalog_behind_silent_nodes]
         kinds += [self.grow, self.drain, self.kill_many, self.freeze_many]
+        kinds += [self.replace_disk, self.swap_disks]
         deck, deadline = [], time.monotonic() + seconds
         while time.monotonic() < deadline:
             deck = deck or self.rng.sample(kinds, len(kinds))
@@ -112,6 +113,24 @@ class Faults:
     def wipe(self):
         with self.fault("wipe", self.pick(1)) as nodes:
             self.cluster.wipe(*nodes)
+
+    def replace_disk(self):
+        """While its node runs."""
+        with self.fault("replace a disk", self.pick(1)) as (node,):
+            disk, removed = self.cluster.disk_dir(node, self.rng.randrange(2)), self.workload.scratch()
+            disk.rename(removed)
+            disk.mkdir(exist_ok=True)
+            self.last(self.rng.choice([0, 3]))
+        shutil.rmtree(removed)
+
+    def swap_disks(self):
+        """Between two nodes. An extent whose copies were on just these two disks is still on both nodes."""
+        with self.fault("swap disks", self.pick(2)) as nodes:
+            first, second = (self.cluster.disk_dir(node, 0) for node in nodes)
+            self.cluster.kill(*nodes)
+            spare = first.rename(self.workload.scratch())
+            second.rename(first)
+            spare.rename(second)
 
     def roll_back(self):
         with self.fault("roll back", self.pick(1)) as (node,):
