@@ -30,7 +30,7 @@ struct ClientConfig {
 };
 
 struct ClientOptions {
-  std::size_t window_bytes = std::size_t{24} << 20;  // Credit: tile bytes asked for and not yet merged.
+  std::size_t window_bytes = std::size_t{24} << 20;  // The most tile bytes asked for and not yet merged.
   bool shift_replicas = true;                        // Move reads away from slow disks and nodes.
   std::uint32_t prefetch_steps = 2;                  // How far to read ahead along the viewer's motion.
   std::chrono::milliseconds open_patience{1700};     // Before an open fails as `unavailable`.
