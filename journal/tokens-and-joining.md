@@ -61,6 +61,9 @@ The node that records a revocation answers with a signed notice, which the comma
 too: a revoked admin cannot make one there, so cannot use it to revoke the others. It is signed with a key of its own, so that it is no token.
 In the same trial all five nodes then refused the token.
 
+Its test found another fault, in half of its runs. A new token works everywhere at once, but for 2 s only the catalog members' nodes list it. If they
+died then, it could be used and not revoked. A node now enters any token that it is shown.
+
 What remains is nodes that no message from the admin reaches by any path. By the argument above they must serve, so the command names them.
 
 ## A gateway's certificate is not a catalog member's

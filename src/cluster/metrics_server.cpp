@@ -50,7 +50,7 @@ class EventServer final : public MetricsServer {
   EventServer& operator=(const EventServer&) = delete;
   ~EventServer() override { ::eventfd_write(stop_.get(), 1); }
 
-  Result<> listen(const Address& address, const Path& node_dir, const TokenBook& book) {
+  Result<> listen(const Address& address, const Path& node_dir, TokenBook& book) {
     if (!address.is_loopback()) MT_TRY(use_tls(node_dir));
     evhttp_set_timeout(http_.get(), kTimeoutS);
     evhttp_set_max_headers_size(http_.get(), kMaxHeaderBytes);
@@ -90,7 +90,7 @@ class EventServer final : public MetricsServer {
 }  // namespace
 
 Result<std::unique_ptr<MetricsServer>> MetricsServer::start(const Address& listen, const Path& node_dir,
-                                                            const TokenBook& book) {
+                                                            TokenBook& book) {
   auto server = std::make_unique<EventServer>();
   MT_TRY(server->listen(listen, node_dir, book));
   return server;

@@ -13,7 +13,7 @@ class MetricsServer {
   // On a thread of its own. It speaks HTTP on loopback and HTTPS elsewhere, with the certificate in
   // the node's folder. `book` must outlive it.
   static Result<std::unique_ptr<MetricsServer>> start(const Address& listen, const Path& node_dir,
-                                                      const TokenBook& book);
+                                                      TokenBook& book);
   virtual ~MetricsServer() = default;
 };
 

@@ -21,11 +21,12 @@ TokenBook::TokenBook(Path file, std::string key, const std::vector<Grant>& first
   }
 }
 
-Result<wire::Principal> TokenBook::authenticate(const std::string& token) const {
+Result<wire::Principal> TokenBook::authenticate(const std::string& token) {
   const Grant grant = MT_TRY(read_token(token, key_));
   const auto role = parse_role(grant.role);
   if (!role) return fail(Code::denied, "the token has an unknown role");
   if (grant.expired(unix_seconds())) return fail(Code::denied, "the token has expired");
+  if (*role < wire::Role::node && !lists(grant.id) && absorb({grant})) unsaved_ = true;
   const bool doubted =
       doubtful_ && *role < wire::Role::node;  // Read first: a merge comes before the doubt's end.
   if (revoked(grant.id)) return fail(Code::denied, "the token has been revoked");
@@ -33,6 +34,11 @@ Result<wire::Principal> TokenBook::authenticate(const std::string& token) const 
   wire::Principal who{grant.name, *role, grant.prefix, grant.id};
   if (doubted) who.only_methods = kRecoveryMethods;
   return who;
+}
+
+bool TokenBook::lists(const std::string& id) const {
+  const std::scoped_lock lock(mutex_);
+  return grants_.contains(id);
 }
 
 bool TokenBook::revoked(const std::string& id) const {
@@ -43,10 +49,11 @@ bool TokenBook::revoked(const std::string& id) const {
 
 Result<> TokenBook::merge(const std::vector<Grant>& grants) {
   const std::scoped_lock lock(saving_);
-  unsaved_ |= absorb(grants);
-  if (unsaved_) MT_TRY(save_json(file_, {{"grants", this->grants()}}));
-  unsaved_ = false;
-  return {};
+  const bool changed = absorb(grants);
+  if (!unsaved_.exchange(false) && !changed) return {};
+  Result<> saved = save_json(file_, {{"grants", this->grants()}});
+  if (!saved) unsaved_ = true;
+  return saved;
 }
 
 bool TokenBook::absorb(const std::vector<Grant>& grants) {

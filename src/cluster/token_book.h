@@ -27,7 +27,8 @@ class TokenBook {
   [[nodiscard]] bool doubtful() const { return doubtful_; }
 
   // Never waits for the disk. Fails as `denied`, or as `unavailable` while the book is doubtful.
-  Result<wire::Principal> authenticate(const std::string& token) const;
+  // A token that the book has not heard of is entered, so that one which is in use can always be revoked.
+  Result<wire::Principal> authenticate(const std::string& token);
 
   [[nodiscard]] bool revoked(const std::string& id) const;
 
@@ -39,13 +40,14 @@ class TokenBook {
   [[nodiscard]] std::uint64_t digest() const;
 
  private:
+  [[nodiscard]] bool lists(const std::string& id) const;
   bool absorb(const std::vector<Grant>& grants);
 
   const Path file_;
   const std::string key_;
   std::atomic<bool> doubtful_ = false;
   std::mutex saving_;
-  bool unsaved_ = false;
+  std::atomic<bool> unsaved_ = false;
   mutable std::mutex mutex_;
   std::map<std::string, Grant> grants_;
   std::uint64_t digest_ = 0;

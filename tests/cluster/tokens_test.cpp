@@ -48,6 +48,17 @@ TEST(TokenBook, RefusesExpiredAndRevokedTokensAfterARestart) {
   EXPECT_FALSE(TokenBook(scratch.path / "book", kKey, {before}).authenticate(token));
 }
 
+TEST(TokenBook, LearnsOfAUsersTokenFromItsUse) {
+  const Scratch scratch;
+  const Grant ann = new_grant("ann", "read");
+  TokenBook book(scratch.path / "book", kKey, {});
+  EXPECT_TRUE(book.authenticate(sign_token(new_grant("node 3", "node"), kKey)));
+  EXPECT_TRUE(book.authenticate(sign_token(ann, kKey)));
+  EXPECT_EQ(book.grants(), std::vector{ann});
+  ASSERT_TRUE(book.merge({ann}));
+  EXPECT_EQ(TokenBook(scratch.path / "book", kKey, {}).grants(), std::vector{ann});
+}
+
 TEST(TokenBook, MergesInAnyOrder) {
   const Scratch scratch;
   const Grant ann = new_grant("ann", "read");
