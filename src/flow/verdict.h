@@ -34,7 +34,7 @@ class Verdict {
       if (node->refused) continue;
       likely = likely && health.is_mute(*node, now);
       proven = proven && node->silence >= kGrace;
-      silent_since = std::max(silent_since, node->heard_at);
+      silent_since = std::max(silent_since, node->heard_at - kInTransit);
     }
     if (proven && now - std::max(asked_at, outage_since_.value_or(now)) >= kGrace) return true;
     // A request that is already past its time gains nothing by haste.
@@ -42,6 +42,7 @@ class Verdict {
   }
 
  private:
+  static constexpr Duration kInTransit = 300ms;  // A node's last bytes may have left it this much earlier.
   static constexpr Duration kCalm = 300ms;
 
   std::optional<Time> outage_since_;
