@@ -81,3 +81,38 @@ late. The client cannot tell those from holders that never came back, and the pr
 **It did not end the late failures on real machines.** With it (7346705), 34 of 21,985 took 2.03 to 2.70 s, in two of eight restarted pairs. That is too few pairs to compare with the one of three before. Two guesses are untested:
 a slice's age gains at most 30 ms a tick, and so falls behind on a busy client; or a holder answers just between 1.8 and 2 s, and is lost again. The restarted nodes served within 0.5 s, yet no slice succeeded for
 1.1 to 2.3 s, so the cause to look for next is why a cold node that meets 40 backlogs stops answering pings. We keep the rule for the case that the test shows.
+
+## What the late failures really were
+
+Both guesses were partly right, and neither was the cause. The records of that run show each restarted node spending exactly one core in the kernel until the viewers got slices. It was backing its cache with
+`MADV_POPULATE_WRITE`, which holds the lock on all mappings, so each `mprotect` of a growing heap on a network thread waited 13 to 15 ms. The nodes answered in fits for one to two seconds (fac5f8a).
+The client then did two wrong things. It added the fits up into its second of grace, and so failed slices whose holders were alive. And its `age` lost 0.2 to 0.4 s, because it was busy with the backlog.
+
+## Keeping the queue short
+
+Every rule above tries to read silence through a queue of unknown length. But the client makes that queue itself: a window of 24 MiB is several seconds of a 10 Mbit/s link. With a real link (`benchmarks/slow_link.py`),
+the release took 8 to 10 s to report two frozen holders at 10 Mbit/s, and 28 to 31 s at 3 Mbit/s.
+
+| Option | Why not, or why |
+|---|---|
+| Drop the exemption, and fail after 1.7 s of silence | Not built. A link that slows under a full window would fail healthy slices |
+| Probe by UDP, or ask other nodes | Not built. One needs another open port, and the other cannot see a cut between the client and the holders |
+| Hang up on everyone when in doubt, to empty the link | Not built. A slow viewer might never finish a slice |
+| **Shrink the window to what a crowded link has just delivered** (c15aa35) | Chosen. The queue stays near 150 ms, so 600 ms of silence means something. The exemption remains only for what was asked before the link proved slow |
+
+With it went `met_outage`, `overdue` and `age`. A verdict now has two clocks with separate jobs. *Evidence* is a node's unbroken silence, counted in spells of at most half its patience, so that a paused client condemns nobody.
+The *deadline* is on the real clock. A request that waits behind others is planned after 300 ms and looked over for missing holders, since a small window would otherwise reach the doomed extent seconds later.
+
+What went wrong on the way:
+
+- **The round trip from pings.** A fast link is never pinged, so the first sample came from behind the queue and the window stayed large. It is now the quickest first answer of any job.
+- **Extents set aside in an outage came back outside the window**, all at once, and made a new backlog. Those that were never asked now wait their turn.
+- **A window of one round trip plus 150 ms** used 61% of a simulated 100 Mbit/s link with a 300 ms round trip. Asks go out when half of the window is free, so it needs one and a half.
+- **Cancelled slices leave their bytes on the link** though their credit is back. While most of what arrives is unwanted, the link counts as backlogged.
+- **The 1.7 s first ran from a holder's last byte**, which had been in the queue. One failure of 15 at 30 Mbit/s came 2.12 s after the freeze. With 300 ms allowed for that, the slowest of 237 was 1.86 s.
+- **Our first real link lost nothing.** A `tbf` on the senders' own device holds them back, and queues of 50 and 1,000 ms gave the same times. Behind an `ifb` device it drops 2 to 28% of packets, as a router would.
+
+The two tests that were reverted above are back, without the extra second that one of them allowed. On 24 machines the same eight killed pairs gave 18,939 failures, the slowest in 1.72 s, and none that was asked for after a restart.
+
+What remains cannot be told apart by the client: a link that has just slowed under a full window, and a rush in which 16 or more live nodes are late with their handshakes. In both we wait, because a false `unavailable` is worse than a late one.
+Dead holders are reported in time in both.
