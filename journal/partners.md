@@ -117,14 +117,14 @@ Sixteen partners and not eight, because a dead node's viewers go cold on its par
 ## Getting sides back
 
 At first a version that lost its sides never regained them. So one rack of four that was off for 30 s cost the versions that had moved a
-quarter more CPU and tail for good, as it did every scan that arrived meanwhile or before the cluster grew to 64 nodes.
+quarter more CPU and tail for good.
 
 | Option | Why not, or why |
 |---|---|
 | Give sides to every layout that could have them | An upgrade from 0.1.0 would rewrite the whole archive unasked |
 | Give them at any move | So would the loss of one node, and its repair would take a hundred times as long |
-| Record in the layout that it had sides | A new stored field, and no help to a cluster that grew |
-| **Give them with the move that adds the nodes which first make them possible** | Chosen. It needs no state. A returning rack moves a large part of the copies anyway, and when it is whole the seats are the old ones |
+| Give them with the move that adds the nodes which first make them possible | Built, and withdrawn. It needs no state, but the 64th node would rewrite the archive and shut out older clients, where adding a node should move only its share |
+| **Note in the entry that the version lost them, and give them back with a move that adds nodes** | Chosen. A returning rack moves a large part of the copies anyway, and when it is whole the seats are the old ones |
 
-The bounds for losing sides are lower than those for taking them, so a node that comes and goes cannot cause a rewrite each time.
-One case is missed: two racks, one of each side, that were both lost and return within the same two seconds.
+The note is an optional field. 0.2.0 ignores it, and drops it if it rewrites the entry, as a rebuild does; the version then just stays as it is. So does
+one that arrived while the rack was off. The bounds for losing sides are lower than those for taking them, so a node that comes and goes cannot cause a rewrite each time.

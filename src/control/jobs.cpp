@@ -41,10 +41,13 @@ Result<> Jobs::run(const Job& job) {
   std::unreachable();
 }
 
-catalog::Layout Jobs::wanted(const catalog::Layout& layout) {
+catalog::Layout Jobs::wanted(const catalog::ScanRecord& record) {
   const auto view = context_.view.get();
-  return census_.with(
-      [&](Mirror& mirror) { return Planner(mirror, *view, context_.runtime.now()).wanted(layout); });
+  return census_.with([&](Mirror& mirror) {
+    const ScanState& scan = mirror.scans.at(record.info.name);
+    const bool sides_back = scan.id == record.id() && scan.wants_sides_back && !record.layout.has_sides();
+    return Planner(mirror, *view, context_.runtime.now()).wanted(record.layout, sides_back);
+  });
 }
 
 NodeSet Jobs::live(NodeSet nodes) {
@@ -59,7 +62,7 @@ Result<> Jobs::place(const std::string& name) {
   ScanRow row = MT_TRY(read_name(context_, name));
   if (!row.value.marker.record) return {};
   const catalog::ScanRecord record = *row.value.marker.record;
-  const catalog::Layout target = wanted(record.layout);
+  const catalog::Layout target = wanted(record);
   const NodeSet nodes = nodes_of(target);
   if (target == record.layout) {
     const NodeSet reachable = live(nodes);
@@ -103,7 +106,7 @@ Result<> Jobs::fill(const catalog::ScanRecord& record, const catalog::Layout& ta
     check = context_.runtime.now() + kCheckInterval;
     const bool current = census_.with(
         [&](const Mirror& mirror) { return mirror.scans.at(record.info.name).id == record.id(); });
-    const catalog::Layout now_wanted = wanted(record.layout);
+    const catalog::Layout now_wanted = wanted(record);
     // A node that is only down leaves the layout wanted as it is. The copying goes on meanwhile.
     const bool waiting = now_wanted == record.layout && live(nodes) != nodes;
     if (stopping_ || !current || (now_wanted != target && !waiting)) return overtaken();
@@ -121,6 +124,8 @@ Result<> Jobs::switch_to(const catalog::ScanRecord& record, const catalog::Layou
   for (const auto& member : current->layout.members) {
     if (adds || !names_node(target, member.node)) entry.strays.insert(member.node);
   }
+  if (current->layout.has_sides() != target.has_sides())
+    entry.lost_sides = target.has_sides() ? 0 : current->info.version;
   current->layout = target;
   ++current->layout_epoch;
   entry.target.reset();

@@ -31,7 +31,7 @@ class Jobs {
   Result<> abandon_silent(const Job& job);
   Result<> enrol(const Job& job);
 
-  catalog::Layout wanted(const catalog::Layout& layout);
+  catalog::Layout wanted(const catalog::ScanRecord& record);
   NodeSet live(NodeSet nodes);
   [[nodiscard]] Change fenced() const { return Change().require(term_guard(term_)); }
 

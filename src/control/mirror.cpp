@@ -59,6 +59,7 @@ void Mirror::apply_scan(const ScanEntry& entry, Time now) {
   scan.id = id;
   scan.extents = record ? geometry::extent_count(geometry::shape_of(record->info)) : 0;
   scan.moving = entry.target.has_value();
+  scan.wants_sides_back = entry.wants_sides_back();
   scan.strays.assign(entry.strays.begin(), entry.strays.end());
   if (placed_anew) {
     scan.missing.clear();

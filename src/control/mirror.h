@@ -20,6 +20,7 @@ struct ScanState {
   VersionId id = 0;
   std::uint32_t extents = 0;
   bool moving = false;
+  bool wants_sides_back = false;
   std::vector<NodeId> strays;
   Time placed;                              // When the layout or the move last changed.
   std::uint64_t serial = 0;                 // Its place in the order of audits.

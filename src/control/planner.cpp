@@ -10,13 +10,6 @@ namespace {
 // A node that has come up is given data only after this long, so that nodes added together move data once.
 constexpr Duration kSettleTime = 2s;
 
-// Taking sides moves nearly every copy. So it waits for the nodes that first make them possible, as when a
-// rack comes back, and a repair or a small change to a layout that is already wide moves only its share.
-bool earns_sides(const catalog::Layout& layout, const catalog::Layout& wanted) {
-  return !layout.has_sides() && wanted.members.size() > layout.members.size() &&
-         !catalog::with_sides(layout).has_sides();
-}
-
 }  // namespace
 
 Planner::Planner(Mirror& mirror, const View& view, Time now)
@@ -41,7 +34,7 @@ bool Planner::verified() const {
   return mirror_.sound() && std::ranges::count_if(view_.members, unseen) <= 1;
 }
 
-catalog::Layout Planner::wanted(const catalog::Layout& layout) const {
+catalog::Layout Planner::wanted(const catalog::Layout& layout, bool sides_back) const {
   catalog::Layout wanted;
   for (const auto& placed : layout.members) {
     const auto member = view_.members.find(placed.node);
@@ -61,7 +54,9 @@ catalog::Layout Planner::wanted(const catalog::Layout& layout) const {
   }
   std::ranges::sort(wanted.members, {}, &catalog::Layout::Member::node);
   if (wanted.members.size() < 2) return layout;
-  if (earns_sides(layout, wanted) && view_.all_read_sides()) return catalog::with_sides(wanted);
+  // Taking sides moves nearly every copy, so it waits for nodes to come, and never slows a repair.
+  if (sides_back && wanted.members.size() > layout.members.size() && view_.all_read_sides())
+    return catalog::with_sides(wanted);
   return catalog::keeping_sides(std::move(wanted), [&](NodeId node) {
     const auto member = view_.members.find(node);
     return member == view_.members.end() ? 0 : member->second.rack;
@@ -97,8 +92,8 @@ bool Planner::plan_scan(const std::string& name, const ScanState& scan, std::vec
   const bool marking = needs_marking(name, scan);
   if (marking) jobs.push_back({Job::Kind::mark, name, scan.marked ? 1.0 : 2.0});
   if (!scan.layout) return marking;
-  const auto [moves, first] = moves_.try_emplace(scan.layout.get());
-  if (first) moves->second = wanted(*scan.layout) != *scan.layout;
+  const auto [moves, first] = moves_.try_emplace({scan.layout.get(), scan.wants_sides_back});
+  if (first) moves->second = wanted(*scan.layout, scan.wants_sides_back) != *scan.layout;
   const auto refillable = [&](const auto& missing) { return mirror_.node(missing.first).up; };
   const auto up = [&](const auto& member) { return mirror_.node(member.node).up; };
   const bool cancels = scan.moving && std::ranges::all_of(scan.layout->members, up);

@@ -36,8 +36,8 @@ class Planner {
   std::vector<Job> jobs();
 
   // The layout without the nodes that no longer serve, and with those of its group that could.
-  // The layout itself while such a move could not finish.
-  [[nodiscard]] catalog::Layout wanted(const catalog::Layout& layout) const;
+  // The layout itself while such a move could not finish. `sides_back` is for a version that has lost them.
+  [[nodiscard]] catalog::Layout wanted(const catalog::Layout& layout, bool sides_back) const;
 
   // The markers of all nodes but one, and but those that are lost, have been compared with the catalog.
   // Nothing is freed or abandoned before then.
@@ -62,8 +62,8 @@ class Planner {
   const Time now_;
   std::uint64_t outlook_;
   NodeSet down_;
-  std::map<NodeId, std::vector<catalog::Layout::Member>> open_;  // By group: nodes that can take more data.
-  std::map<const catalog::Layout*, bool> moves_;                 // Whether `wanted` differs.
+  std::map<NodeId, std::vector<catalog::Layout::Member>> open_;    // By group: nodes that can take more data.
+  std::map<std::pair<const catalog::Layout*, bool>, bool> moves_;  // Whether `wanted` differs.
   bool verified_ = false;
 };
 

@@ -14,6 +14,24 @@ void to_json(Json& out, const Rank& rank) {
 
 void from_json(const Json& in, Rank& rank) { rank = {in.at(0), in.at(1), in.at(2), in.at(3)}; }
 
+void to_json(Json& out, const ScanEntry& entry) {
+  out = {{"marker", entry.marker},
+         {"marked", entry.marked},
+         {"keepers", entry.keepers},
+         {"target", entry.target},
+         {"strays", entry.strays}};
+  if (entry.wants_sides_back()) out["lost_sides"] = entry.lost_sides;
+}
+
+void from_json(const Json& in, ScanEntry& entry) {
+  in.at("marker").get_to(entry.marker);
+  in.at("marked").get_to(entry.marked);
+  in.at("keepers").get_to(entry.keepers);
+  in.at("target").get_to(entry.target);
+  in.at("strays").get_to(entry.strays);
+  entry.lost_sides = in.value("lost_sides", std::uint64_t{0});
+}
+
 NodeSet ScanEntry::nodes() const {
   NodeSet all = strays;
   if (marker.record) all.merge(nodes_of(marker.record->layout));

@@ -51,11 +51,16 @@ struct ScanEntry {
   NodeSet keepers;
   std::optional<catalog::Layout> target;  // An announced move.
   NodeSet strays;                         // Nodes that may hold copies which the layout does not need.
+  std::uint64_t lost_sides = 0;           // The last version that gave up its sides.
 
+  [[nodiscard]] bool wants_sides_back() const {
+    return marker.record && marker.record->info.version == lost_sides;
+  }
   // Every node that may hold extents of the current version.
   [[nodiscard]] NodeSet nodes() const;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScanEntry, marker, marked, keepers, target, strays)
+void to_json(Json& out, const ScanEntry& entry);
+void from_json(const Json& in, ScanEntry& entry);
 
 struct Pending {
   std::string name;

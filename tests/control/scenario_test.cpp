@@ -350,7 +350,7 @@ TEST(Controller, AWideVersionKeepsItsSidesUntilTheyAreLopsided) {
   });
 }
 
-TEST(Controller, VersionsGetSidesWhenALostRackComesBack) {
+TEST(Controller, AVersionRegainsItsSidesWhenALostRackComesBackAndNoOtherGainsThem) {
   play(70, [](Stage& stage) {
     const auto record = [&](const char* name) { return stage.directory().open(name).value(); };
     stage.start_all();
@@ -359,18 +359,19 @@ TEST(Controller, VersionsGetSidesWhenALostRackComesBack) {
     for (NodeId even = 4; even < 40; even += 2) stage.world.kill(even);
     stage.clock.sleep(110s);
     ASSERT_FALSE(record("before").layout.has_sides());
-    ASSERT_FALSE(stage.ingest("during").layout.has_sides());
+    const catalog::Layout narrow = stage.ingest("during").layout;
+    ASSERT_FALSE(narrow.has_sides());
 
     for (NodeId even = 4; even < 40; even += 2) stage.world.start(even);
     stage.clock.sleep(90s);
-    for (const char* name : {"before", "during"}) {
-      const catalog::ScanRecord last = record(name);
-      EXPECT_EQ(last.layout, whole) << name;
-      for (const NodeId node : control::nodes_of(whole)) {
-        EXPECT_TRUE(std::ranges::equal(stage.world.machines[node].disks.extents[last.id()],
-                                       share_of(last, whole, node)));
-      }
+    const catalog::ScanRecord last = record("before");
+    EXPECT_EQ(last.layout, whole);
+    for (const NodeId node : control::nodes_of(whole)) {
+      EXPECT_TRUE(std::ranges::equal(stage.world.machines[node].disks.extents[last.id()],
+                                     share_of(last, whole, node)));
     }
+    EXPECT_EQ(record("during").layout.members.size(), 70U);
+    EXPECT_TRUE(std::ranges::includes(record("during").layout.members, narrow.members));
     EXPECT_EQ(stage.calls_during(5s)["version.fill"], 0);
   });
 }
