@@ -47,6 +47,10 @@ def allocated_mb(folder: Path, pattern: str) -> float:
     return blocks * 512 / 1e6
 
 
+def metric_mb(page: bytes, name: str) -> float:
+    return sum(float(line.split()[1]) for line in page.decode().splitlines() if line.startswith(name)) / 2**20
+
+
 def process_figures(name: str, pid: int) -> dict[str, float]:
     return {
         f"{name} private MB": field(f"/proc/{pid}/status", "RssAnon") / 1024,
@@ -94,19 +98,29 @@ class Soak:
     def heap_mb(self, address: str) -> float:
         """What a node has allocated and not freed. Its private memory also counts the allocator's slack."""
         host, port = address.split(":")
-        lines = self.get(f"http://{host}:{int(port) + 3}/metrics").decode().splitlines()
-        values = [line.split()[1] for line in lines if line.startswith("microtome_heap_bytes")]
-        return sum(map(float, values)) / 2**20
+        return metric_mb(self.get(f"http://{host}:{int(port) + 3}/metrics"), "microtome_heap_bytes")
 
-    def catalog_keys(self, address: str) -> int:
-        """Asks node 0's own member. Its database's file only shows the most that it ever held."""
+    def catalog_figures(self, address: str) -> dict[str, float]:
+        """Asks node 0's own member. Its database's file only shows the most that it ever held, and its
+        private memory only the part of its heap that it has touched so far."""
         folder, (host, port) = self.dir / "node-0", address.split(":")
         tls = ssl.create_default_context(cafile=folder / "ca.pem")
         tls.load_cert_chain(folder / "cert.pem", folder / "key.pem")
+
+        def ask(path: str, body: bytes | None = None) -> bytes:
+            with urllib.request.urlopen(
+                f"https://{host}:{int(port) + 1}{path}", body, 60, context=tls
+            ) as answer:
+                return bytes(answer.read())
+
         every_key = {"key": "AA==", "range_end": "AA==", "count_only": True, "serializable": True}
-        url = f"https://{host}:{int(port) + 1}/v3/kv/range"
-        with urllib.request.urlopen(url, json.dumps(every_key).encode(), timeout=60, context=tls) as answer:
-            return int(json.load(answer)["count"])
+        page = ask("/metrics")
+        return {
+            "catalog keys": int(json.loads(ask("/v3/kv/range", json.dumps(every_key).encode()))["count"]),
+            "etcd heap MB": metric_mb(page, "go_memstats_heap_sys_bytes")
+            - metric_mb(page, "go_memstats_heap_released_bytes"),
+            "etcd heap goal MB": metric_mb(page, "go_memstats_next_gc_bytes"),
+        }
 
     def view(self, dice: random.Random) -> None:
         normal = ",".join(f"{dice.uniform(0.1, 1):.3f}" for _ in range(3))
@@ -166,7 +180,7 @@ class Soak:
         inode = f":{(self.dir / 'gateway.lock').stat().st_ino} "
         sample |= process_figures("gateway", next(int(line.split()[4]) for line in locks if inode in line))
         sample["all disks MB"] = allocated_mb(self.dir, "node-*/disk-*/**/*")
-        sample["catalog keys"] = self.catalog_keys(status["nodes"][0]["address"])
+        sample |= self.catalog_figures(status["nodes"][0]["address"])
         sample["catalog database MB"] = allocated_mb(self.dir, "node-0/**/snap/db")
         sample["catalog log MB"] = allocated_mb(self.dir, "node-0/**/wal/*")
         sample["node 0 log MB"] = allocated_mb(self.dir, "node-0/*.log*")
