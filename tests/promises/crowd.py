@@ -30,6 +30,7 @@ SMALL = {
     "fill": 0,
 }
 ESTABLISHED = 1
+PING_FRAME = 0x89
 CLOSE_FRAME = b"\x88\x02"  # Its code follows.
 
 
@@ -99,13 +100,13 @@ def send(link, **message):
 
 
 def receive(link):
-    size = link.recv(2, socket.MSG_WAITALL)[1]
+    kind, size = link.recv(2, socket.MSG_WAITALL)
     if size >= 126:
         size = int.from_bytes(link.recv(2 if size == 126 else 8, socket.MSG_WAITALL))
     data = b""
     while len(data) < size:
         data += link.recv(size - len(data))
-    return data
+    return receive(link) if kind == PING_FRAME else data
 
 
 def is_open(link):

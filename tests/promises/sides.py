@@ -37,14 +37,13 @@ def either_side_holds_a_whole_copy(faults):
 
 
 def grow_into_sides(faults):
-    """Later scans get sides at once, and those from before are moved into them."""
+    """Scans from before keep their layouts, and later ones get sides."""
     cluster, workload = faults.cluster, faults.workload
     workload.ingest("kept-narrow", faults.rng)
     while cluster.nodes < LEAST_NODES:
         faults.grow()
     workload.ingest("kept-wide", faults.rng)
-    assert has_sides(cluster, "kept-wide")
-    wait_until(lambda: has_sides(cluster, "kept-narrow"), 60, "an older scan's gaining sides")
+    assert has_sides(cluster, "kept-wide") and not has_sides(cluster, "kept-narrow")
 
 
 def give_up_sides(faults):
