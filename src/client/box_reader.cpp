@@ -7,10 +7,7 @@ namespace microtome::client {
 namespace {
 
 constexpr std::size_t kMostThreads = 12;
-constexpr Duration kTick = 100ms;  // Of Group::wait.
-// Ticks, not time, so that a pause of this process condemns no node.
-constexpr std::int64_t kMostAbsentTicks = 8;
-constexpr std::int64_t kLeastAbsentTicks = 2;  // Time for a probe's answer, however late the read is.
+constexpr Duration kPause = 300ms;  // Three ticks of Group::wait.
 
 struct Block {
   Bytes blobs;
@@ -88,7 +85,7 @@ Result<> BoxReader::fetch(const std::vector<ExtentId>& extents, Bytes& blobs, co
   for (;;) {
     const catalog::ScanRecord used = record();
     blobs.clear();
-    Result<> fetched = parts_.engine->fetch(used, extents, keep, stop, time_lost());
+    Result<> fetched = parts_.engine->fetch(used, extents, keep, {.stop = stop, .spent = time_lost()});
     if (fetched || fetched.error().code != Code::unavailable) return fetched;
     MT_TRY(follow(used, fetched.error()));
   }
@@ -109,15 +106,15 @@ Result<> BoxReader::follow(const catalog::ScanRecord& used, const Error& unavail
 
 Result<> BoxReader::watch() {
   const catalog::ScanRecord used = record();
-  const std::int64_t patience = std::max(kLeastAbsentTicks, kMostAbsentTicks - (time_lost() / kTick));
+  // After a pause of this process, the nodes are first asked again.
+  const Time now = Clock::now();
+  const bool paused = now - std::exchange(watched_at_, now) > kPause;
   std::vector<NodeId> gone;
   parts_.engine->loop().run([&] {
     catalog::Layout absent;
     for (const auto& member : used.layout.members) {
-      int& ticks = absent_ticks_[member.node];
-      ticks = parts_.engine->answers(member.node) ? 0 : ticks + 1;
-      if (ticks > 0) absent.members.push_back(member);
-      if (ticks >= patience) gone.push_back(member.node);
+      if (!parts_.engine->answers(member.node)) absent.members.push_back(member);
+      if (!paused && parts_.engine->gave_up(member.node, asked_at_)) gone.push_back(member.node);
     }
     // While a slow sink holds everything up, nothing else would find that a node is back.
     if (absent.members.size() >= 2) parts_.engine->connect(absent);

@@ -3,7 +3,6 @@
 
 #include <atomic>
 #include <deque>
-#include <map>
 #include <mutex>
 
 #include "client/blocks.h"
@@ -51,8 +50,8 @@ class BoxReader {
   const Time asked_at_;
   const Time opened_at_ = Clock::now();
   std::deque<Pass> passes_;
-  std::map<NodeId, int> absent_ticks_;  // For how long each node of the layout has not answered.
-  std::vector<NodeId> harmless_;        // Nodes that were found to share no wanted extent.
+  Time watched_at_ = opened_at_;
+  std::vector<NodeId> harmless_;  // Nodes that were found to share no wanted extent.
 
   std::mutex mutex_;  // The group's threads share the record.
   catalog::ScanRecord record_;

@@ -77,13 +77,14 @@ void Engine::set_roster(const catalog::Roster& roster) {
 }
 
 Result<> Engine::fetch(const catalog::ScanRecord& record, std::vector<ExtentId> extents,
-                       const OnBlob& on_blob, const std::stop_token& stop, Duration spent) {
+                       const OnBlob& on_blob, const FetchOptions& options) {
   auto job = std::make_unique<FetchJob>(record, std::move(extents), on_blob);
-  job->spent = spent;
+  job->spent = options.spent;
+  job->salvages = options.salvage;
   auto outcome = job->outcome.get_future();
   const flow::JobId id = loop_->run([&] { return run(std::move(job)); });
   const std::stop_callback on_stop(
-      stop, [&] { loop_->post([this, id] { cancel(id, {Code::superseded, "cancelled"}); }); });
+      options.stop, [&] { loop_->post([this, id] { cancel(id, {Code::superseded, "cancelled"}); }); });
   return outcome.get();
 }
 

@@ -32,11 +32,17 @@ class Engine : private flow::Gather::Port {
   // Runs on the engine's thread. At least 64 readable bytes follow the blob. An error ends the fetch.
   using OnBlob = std::function<Result<>(ExtentId, ByteView blob)>;
 
+  struct FetchOptions {
+    bool salvage = false;  // Deliver all the other extents before failing.
+    std::stop_token stop;
+    Duration spent{};  // Of the request's 2 s.
+  };
+
   // The graph under export and repair: hands over each extent's stored blob once, from either of the
   // holders that `record` names, at bulk priority. Blocks until the end. If some extents are on neither,
-  // it delivers the rest and then fails as `unavailable`.
+  // it fails as `unavailable`.
   Result<> fetch(const catalog::ScanRecord& record, std::vector<ExtentId> extents, const OnBlob& on_blob,
-                 const std::stop_token& stop = {}, Duration spent = {});
+                 const FetchOptions& options);
 
   [[nodiscard]] wire::Loop& loop() const { return *loop_; }
 
@@ -46,6 +52,7 @@ class Engine : private flow::Gather::Port {
   void cancel(flow::JobId job, const Error& reason);
   // False while the node is known to be down or silent.
   [[nodiscard]] bool answers(NodeId node) { return gather_.answers(node); }
+  [[nodiscard]] bool gave_up(NodeId node, Time asked_at) { return gather_.gave_up(node, asked_at); }
   // Connects to the nodes ahead of the first job.
   void connect(const catalog::Layout& layout);
 

@@ -15,6 +15,7 @@ void Link::flush() {
       return;
     }
     connection_ = std::move(*opened);
+    dialled_at_ = Clock::now();
     apply_read_limit();
   }
   connection_->send(outbox_.view());
@@ -37,7 +38,8 @@ void Link::mark_asked(flow::JobId job) {
 
 void Link::on_heard(std::size_t bytes) {
   flow::Gather& gather = context_.gather;
-  greeted_ ? gather.on_heard(peer_.id, Clock::now()) : gather.on_handshake(peer_.id, Clock::now());
+  const Time now = Clock::now();
+  greeted_ ? gather.on_heard(peer_.id, now) : gather.on_handshake(peer_.id, now - dialled_at_, now);
   context_.on_activity(bytes);
 }
 

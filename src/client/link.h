@@ -34,6 +34,7 @@ class Link : public wire::Connection::Owner {
   // The node's spans for a traced job count from now.
   void mark_asked(flow::JobId job);
 
+  void on_dialled() override { context_.gather.on_dialled(Clock::now() - dialled_at_, Clock::now()); }
   void on_heard(std::size_t bytes) override;
   Result<> on_frame(wire::Kind kind, ByteView body) override;
   void on_closed(const Error& reason) override;
@@ -46,6 +47,7 @@ class Link : public wire::Connection::Owner {
   wire::Peer peer_;
   std::unique_ptr<wire::Connection> connection_;
   Bytes outbox_;
+  Time dialled_at_;
   bool greeted_ = false;
   flow::JobId traced_job_ = 0;
   double asked_us_ = 0;

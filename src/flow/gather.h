@@ -51,6 +51,7 @@ class Job {
   wire::Order order;             // What each node is to do.
   std::size_t answer_bytes = 0;  // The credit that one extent takes.
   Duration spent{};              // What the request has already used of its 2 s, as in opening the scan.
+  bool salvages = false;         // If it cannot be whole, it still wants all that can be had.
   SliceStats stats;              // The runtime counts extents, moves and bytes here.
   std::vector<TraceSpan> trace;
 };
@@ -75,7 +76,9 @@ class Gather {
   void cancel(JobId job, const Error& reason);
   void cancel_all(const Error& reason);
   void on_heard(NodeId node, Time now);
-  void on_handshake(NodeId node, Time now) { health_.stirred(health_.node(node), now); }
+  // Steps of a new connection, `took` after it was begun.
+  void on_dialled(Duration took, Time now) { health_.dialled(took, now); }
+  void on_handshake(NodeId node, Duration took, Time now) { health_.stirred(health_.node(node), took, now); }
   void on_pong(NodeId node) { Health::ponged(health_.node(node)); }
   void on_lost(NodeId node, const Error& reason, Time now);
   void on_failure(NodeId node, JobId job, const Error& reason);
@@ -91,6 +94,8 @@ class Gather {
   [[nodiscard]] bool answers(NodeId node) {
     return health_.absent() == 0 || health_.node(node).state == Health::State::up;
   }
+  // Whether a request of that time must no longer wait for the node. For those that are not yet jobs.
+  [[nodiscard]] bool gave_up(NodeId node, Time asked_at);
   // Null once the job has ended.
   [[nodiscard]] Job* find(JobId job) const;
 

@@ -32,14 +32,19 @@ bool Gather::hopeless(const Run& run, const Token& token) {
   for (int side = 0; const NodeId node : run.holders(token)) {
     if ((token.lacks & (1 << side++)) == 0) away.push_back(&health_.node(node));
   }
-  return verdict_.due(health_, away, run.asked_at, ticked_at_);
+  return Verdict::due(health_, away, run.asked_at, verdict_.outage_since().value_or(ticked_at_), ticked_at_);
+}
+
+bool Gather::gave_up(NodeId node, Time asked_at) {
+  if (answers(node)) return false;
+  const Health::Node* away = &health_.node(node);
+  return Verdict::due(health_, {&away, 1}, asked_at, away->changed_at, ticked_at_);
 }
 
 void Gather::watch_stuck(Run& run, Duration passed) {
   if (run.stuck.empty()) return;
   const bool retry_now = crosses(run.stuck_for, passed, kStuckRetry);
-  // A fetch saves all that it can before it gives up.
-  const bool saving = run.job->order.leaf == wire::Leaf::fetch && run.stuck.size() < run.remaining;
+  const bool saving = run.job->salvages && run.stuck.size() < run.remaining;
   if (!saving && run.stuck_for >= kLeastStuck && ticked_at_ - run.asked_at >= Verdict::kGrace) {
     for (const Token& token : run.stuck | std::views::take(kStuckSample)) {
       if (hopeless(run, token)) return run.fail(unavailable(run, token));

@@ -14,6 +14,8 @@ constexpr Duration kCrowded = 250ms;      // How long such evidence counts.
 constexpr Duration kPingInterval = 60ms;  // While a node owes answers.
 constexpr int kSamplesPerTick = 2;        // Pings to talking nodes. All of them would add to a backlog.
 constexpr Duration kLongestWarmUp = 3s;
+constexpr std::size_t kRush = 16;  // Late steps of handshakes. A few nodes that thaw do not make so many.
+constexpr Duration kLateHandshake = 250ms;
 constexpr Duration kLongestRush = 10s;
 
 }  // namespace
@@ -36,8 +38,8 @@ bool Health::heard(Node& node, Time now) {
   }
   node.silence = {};
   node.heard_at = now;
-  node.greeted = true;
-  node.refused = false;
+  node.greeted = any_heard_ = true;
+  node.refused = node.stirred = false;
   if (node.state == State::up) return false;
   // The longer it was away, the less of what viewers now look at is in its cache.
   const Duration away = now - node.changed_at;
@@ -48,14 +50,21 @@ bool Health::heard(Node& node, Time now) {
   return true;
 }
 
-// When many nodes took long over a handshake and were alive, the rest may take as long again.
-void Health::stirred(Node& node, Time now) {
-  if (node.state == State::up) node.silence = {};
+// When many nodes took long over a step of a handshake, the rest may take as long again.
+void Health::dialled(Duration took, Time now) {
+  if (took < kLateHandshake) return;
+  late_handshakes_ = now < next_late_by_ ? late_handshakes_ + 1 : 1;
+  next_late_by_ = std::max(next_late_by_, now + std::min(took, kLongestRush) + kLag);
+  // One is enough for a new client, until some node has been prompt.
+  if (late_handshakes_ >= kRush || prompt_at_ == Time()) rush_until_ = next_late_by_;
+}
+
+// Only once does this excuse a node, or one that never gets further would be waited for without end.
+void Health::stirred(Node& node, Duration took, Time now) {
+  if (node.state == State::up || !std::exchange(node.stirred, true)) node.silence = {};
   node.probed_at = now;
-  const Duration took = now - node.pinged_at;
-  if (!node.pinged || took < kMostPatience) return;
-  late_handshakes_ = now < rush_until_ ? late_handshakes_ + 1 : 1;
-  rush_until_ = std::max(rush_until_, now + std::min(took, kLongestRush));
+  if (took < kLateHandshake) prompt_at_ = now;
+  dialled(took, now);
 }
 
 void Health::lost(Node& node, Time now) {
@@ -89,6 +98,8 @@ Duration Health::patience(const Node& node, Time now) const {
 }
 
 bool Health::is_mute(const Node& node, Time now) const {
+  // If none of several nodes has answered yet, the link is the likelier cause.
+  if (!any_heard_ && size() > 2) return false;
   return !in_rush(now) && (node.silence >= kCrowdedPatience || !crowded(now));
 }
 

@@ -33,6 +33,7 @@ class Health {
 
     bool greeted = false;
     bool pinged = false;
+    bool stirred = false;  // A handshake has cleared its silence since it was last heard.
     bool refused = false;  // It has been down, and has not answered since. No queue explains that.
     Duration silence{};    // The part of the time since `heard_at` in which an answer was due.
     Duration unpinged_for{};
@@ -72,8 +73,10 @@ class Health {
 
   // Bytes came from the node. True if that brings it back.
   bool heard(Node& node, Time now);
+  // A node's machine accepted a connection, as a frozen node's does too.
+  void dialled(Duration took, Time now);
   // Bytes of a handshake came. They do not bring the node back, but the connection is worth waiting for.
-  void stirred(Node& node, Time now);
+  void stirred(Node& node, Duration took, Time now);
   static void ponged(Node& node) { node.pinged = false; }
   void lost(Node& node, Time now);
   // Pings the node, so that its silence goes on counting if others answer in its place.
@@ -81,8 +84,9 @@ class Health {
 
   // Whether replies seem to queue on this client's own link. Nodes that lag together look the same.
   [[nodiscard]] bool crowded(Time now) const { return now < crowded_until_; }
-  // Whether so many nodes are late with their handshakes that silence means nothing.
-  [[nodiscard]] bool in_rush(Time now) const { return late_handshakes_ >= kRush && now < rush_until_; }
+  // Whether so many nodes are late with their handshakes that silence means nothing. They are in a rush of
+  // new clients, or behind a link that others fill.
+  [[nodiscard]] bool in_rush(Time now) const { return now < rush_until_; }
   // Of a silent node: whether no queue that there may be now explains its silence.
   [[nodiscard]] bool is_mute(const Node& node, Time now) const;
   // How many nodes are not up.
@@ -100,8 +104,6 @@ class Health {
   std::vector<Node*> advance(Time now, const Spell& spell);
 
  private:
-  static constexpr std::size_t kRush = 16;  // Late steps of handshakes. A few nodes that thaw make fewer.
-
   Node& add(NodeId id);
   void set_state(Node& node, State state, Time now);
   [[nodiscard]] Duration patience(const Node& node, Time now) const;
@@ -113,13 +115,15 @@ class Health {
   std::size_t absent_count_ = 0;
   std::uint64_t departures_ = 0;
   bool any_warming_ = false;
+  bool any_heard_ = false;
   Duration most_patience_ = kMostPatience;
   double usual_silence_ms_ = 10;  // Tracks about the 98th percentile.
   NodeId last_lagging_ = kAnyNode;
   Time lagged_at_;
   Time prompt_at_;
   Time crowded_until_;
-  std::size_t late_handshakes_ = 0;  // Each before the last one's `rush_until_`.
+  std::size_t late_handshakes_ = 0;  // Each before the last one's `next_late_by_`.
+  Time next_late_by_;
   Time rush_until_;
 };
 

@@ -32,20 +32,24 @@ class Pace {
     if (!has_room()) window_ = std::min(most_, window_ + bytes);
   }
   // Any answer, by its real size. One that is not `wanted` was asked for by a job that has moved on.
-  void received(std::size_t bytes, bool wanted) { waste_ += static_cast<double>(bytes) * (wanted ? -1 : 1); }
+  void received(std::size_t bytes, bool wanted) {
+    waste_ += static_cast<double>(bytes) * (wanted ? -1 : 1);
+    dry_for_ = {};
+  }
 
   // While replies queue, the window is what the link has just delivered.
   void advance(Duration passed, bool crowded) {
     const double kept = std::exp(-to_ms(passed) / to_ms(horizon()));
     recent_ *= kept;
     waste_ *= kept;
+    dry_for_ += passed;
     if (crowded) window_ = std::min(most_, static_cast<std::size_t>(std::max(recent_, kLeastWindow)));
   }
 
   // Whether a crowded link may still hold much that was asked for before it proved slow.
   [[nodiscard]] bool backlogged() const {
     const double rounds = static_cast<double>(out_) / std::max(recent_, kLeastWindow);
-    return rounds * horizon() > kLongQueue || waste_ > 0;
+    return dry_for_ < kQueue && (rounds * horizon() > kLongQueue || waste_ > 0);
   }
 
  private:
@@ -60,6 +64,7 @@ class Pace {
   const std::size_t most_;
   std::size_t window_;
   std::size_t out_ = 0;
+  Duration dry_for_{};           // Since an answer came. While none does, they are not what fills the link.
   Duration round_trip_ = 500ms;  // The quickest answer so far.
   double recent_ = 0;            // Answered in about the last `horizon`.
   double waste_ = 0;             // Likewise, how much more was unwanted than wanted.

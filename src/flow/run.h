@@ -28,8 +28,8 @@ struct Gather::Run {
   void fail(const Error& error) {
     if (!outcome) outcome = std::unexpected(error);
   }
-  // A slice that cannot be whole asks for nothing more. Its tiles would only fill memory and the link.
-  [[nodiscard]] bool held() const { return !stuck.empty() && job->order.leaf == wire::Leaf::cut; }
+  // A job that cannot be whole asks for nothing more. Its tiles would only fill memory and the link.
+  [[nodiscard]] bool held() const { return !stuck.empty() && !job->salvages; }
   void wake() {
     again.insert(again.end(), stuck.begin(), stuck.end());
     stuck.clear();

@@ -23,10 +23,12 @@ class Verdict {
     if (any_stuck && !outage_since_) outage_since_ = now;
   }
 
+  [[nodiscard]] std::optional<Time> outage_since() const { return outage_since_; }
+
   // Of an extent whose holders lack it, but for those that are `away`. Only unbroken silence counts against a
   // node, so one that answers in fits is waited for.
-  [[nodiscard]] bool due(const Health& health, std::span<const Health::Node* const> away, Time asked_at,
-                         Time now) const {
+  static bool due(const Health& health, std::span<const Health::Node* const> away, Time asked_at,
+                  Time stuck_since, Time now) {
     bool proven = true;
     bool likely = true;
     Time silent_since = asked_at;
@@ -36,7 +38,7 @@ class Verdict {
       proven = proven && node->silence >= kGrace;
       silent_since = std::max(silent_since, node->heard_at - kInTransit);
     }
-    if (proven && now - std::max(asked_at, outage_since_.value_or(now)) >= kGrace) return true;
+    if (proven && now - std::max(asked_at, stuck_since) >= kGrace) return true;
     // A request that is already past its time gains nothing by haste.
     return likely && now - silent_since >= kLatest && now - silent_since < kPromise;
   }

@@ -79,7 +79,9 @@ Result<ShareFiller::Progress> ShareFiller::fill(const Share& share) {
     rest = rest.subspan(chunk.size());
     batch.clear();
     const Time start = Clock::now();
-    if (const Result<> fetched = puller.fetch(share.record, {chunk.begin(), chunk.end()}, keep); !fetched) {
+    if (const Result<> fetched =
+            puller.fetch(share.record, {chunk.begin(), chunk.end()}, keep, {.salvage = true});
+        !fetched) {
       progress.stuck = fetched.error();
     }
     MT_TRY(append_batch(*writer, batch.view()));

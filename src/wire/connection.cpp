@@ -133,7 +133,9 @@ void Connection::drain() {
   if (std::exchange(dialling_, false)) {
     writable_.enable(false);
     write_some({});  // It closes the connection if that was refused.
-    if (!closed_) encrypt({});
+    if (closed_) return;
+    owner_.on_dialled();
+    encrypt({});
     return;
   }
   sent_ += write_some(unsent_.view().subspan(sent_));

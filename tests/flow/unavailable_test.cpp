@@ -233,7 +233,7 @@ std::shared_ptr<Record> start_in_a_rush(SimCluster& cluster, NodeId alive) {
   cluster.run_for(600ms);
   for (NodeId id = 0; id < alive; ++id) {
     cluster.run_for(id < 20 ? 10ms : 100ms);
-    cluster.gather.on_handshake(id, cluster.now);
+    cluster.gather.on_handshake(id, cluster.now - record->started, cluster.now);
     cluster.thaw(id);
   }
   return record;
@@ -253,6 +253,44 @@ TEST(Gather, AFewSlowHandshakesDoNotDelayTheVerdictAndManyOnlyDelayIt) {
     cluster.run_for(record->started + limit - cluster.now);
     EXPECT_EQ(error_of(*record).code, Code::unavailable) << alive;
   }
+}
+
+TEST(Gather, ANewClientBehindOthersTrafficFinishesItsHandshakes) {
+  for (const std::size_t count : {3, 24}) {
+    SimCluster cluster(1, count);
+    for (auto& node : cluster.nodes) node.frozen = true;
+    const auto record = cluster.start(0, 600, 1400ms).second;
+    for (int trip = 1; trip <= 3; ++trip) {
+      cluster.run_for(400ms);
+      for (NodeId id = 0; id < count; ++id) {
+        trip == 1 ? cluster.gather.on_dialled(400ms, cluster.now)
+                  : cluster.gather.on_handshake(id, trip * 400ms, cluster.now);
+      }
+    }
+    for (NodeId id = 0; id < count; ++id) cluster.thaw(id);
+    cluster.run_for(1s);
+    expect_whole(*record);
+  }
+}
+
+TEST(Gather, NodesThatThawAreNoRush) {
+  const auto cluster = warm_cluster(3);
+  for (const NodeId id : {0, 0, 1, 1, 2, 2}) cluster->gather.on_handshake(id, 8s, cluster->now);
+  cluster->nodes[0].frozen = true;
+  const auto record = cluster->start(0, 600).second;
+  cluster->run_for(200ms);
+  expect_whole(*record);
+}
+
+TEST(Gather, HandshakesThatLeadNowhereAreNotWaitedForTwice) {
+  const auto cluster = warm_cluster(6);
+  for (const NodeId id : cluster->holders(0)) cluster->nodes[id].frozen = true;
+  const auto doomed = cluster->start(0, 600).second;
+  for (int probe = 0; probe < 3; ++probe) {
+    cluster->run_for(600ms);
+    for (const NodeId id : cluster->holders(0)) cluster->gather.on_handshake(id, 1ms, cluster->now);
+  }
+  EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
 }
 
 TEST(Gather, QueuedJobsDoNotEachWaitTheirOwnSecond) {
