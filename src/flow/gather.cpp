@@ -95,7 +95,6 @@ Result<> Gather::on_answers(NodeId node, JobId job, ByteView answers) {
     return {};
   }
   run->job->stats.wire_bytes += answers.size();
-  oldest_answered_ = std::min(oldest_answered_, job);
   for (ByteReader in(answers); !in.done() && !run->outcome;) {
     const auto header = in.get<geometry::TileHeader>();
     const ByteView answer = in.take(header.bytes);
@@ -103,6 +102,7 @@ Result<> Gather::on_answers(NodeId node, JobId job, ByteView answers) {
     const std::optional<Token> token = lane->take(header.extent);
     pace_.received(sizeof header + answer.size(), token.has_value());
     if (!token) continue;
+    oldest_answered_ = std::min(oldest_answered_, job);
     pace_.answered(run->job->answer_bytes, ticked_at_ - run->begun_at);
     refund(*run, *lane, 1);
     if (token->twin) drop_twin(*run, *token);
@@ -196,7 +196,7 @@ void Gather::route(Run& run, Token token, const Holders& holders) {
   if (side && token.was_stuck &&
       !token.was_asked) {  // A holder is back, and the extent waits for its turn again.
     run.extents.push_back(token.extent);
-    --run.troubled;
+    if (--run.troubled == 0) run.stuck_for = {};
   } else if (side) {
     token.side = *side;
     token.was_asked = true;
@@ -265,10 +265,10 @@ void Gather::release(JobId id, Run& run) {
   if (!may_release() && run.again.empty()) return;
   run.job->stats.moved_extents += run.again.size();
   for (const Token& token : std::exchange(run.again, {})) route(run, token, run.holders(token));
-  for (const bool has_room = may_release(); has_room;) {
-    const std::size_t count =
-        std::min({pace_.room(run.job->answer_bytes), kRouteBatch, run.extents.size() - run.released});
-    if (count == 0) break;
+  const auto batch = [&] {
+    return std::min({pace_.room(run.job->answer_bytes), kRouteBatch, run.extents.size() - run.released});
+  };
+  for (std::size_t count = may_release() ? batch() : 0; count > 0; count = batch()) {
     for (const Holders& holders : run.job->route(std::span(run.extents).subspan(run.released, count)))
       route(run, {run.extents[run.released++]}, holders);
   }

@@ -11,6 +11,7 @@ constexpr Duration kLongestTick = 30ms;  // A longer gap means that this process
 constexpr Duration kLingering = 300ms;   // A job that is not yet all asked for is screened from then on.
 constexpr int kScreensPerTick = 2;
 constexpr Duration kLeastStuck = 50ms;  // Time for a probe's answer, however late the request is.
+constexpr Duration kProbeTime = 250ms;  // Likewise for a new connection, unless the request's time is up.
 constexpr Duration kStuckRetry = 300ms;
 constexpr std::size_t kStuckSample = 64;
 // A node can answer pings while a disk of its own hangs.
@@ -32,7 +33,8 @@ bool Gather::hopeless(const Run& run, const Token& token) {
   for (int side = 0; const NodeId node : run.holders(token)) {
     if ((token.lacks & (1 << side++)) == 0) away.push_back(&health_.node(node));
   }
-  return Verdict::due(health_, away, run.asked_at, verdict_.outage_since().value_or(ticked_at_), ticked_at_);
+  const Time since = run.stuck_for < kProbeTime ? ticked_at_ : verdict_.outage_since().value_or(ticked_at_);
+  return Verdict::due(health_, away, run.asked_at, since, ticked_at_);
 }
 
 bool Gather::gave_up(NodeId node, Time asked_at) {
@@ -128,8 +130,10 @@ void Gather::tick(Time now, bool listening) {
   }
   relief_.fade(now);
   pace_.advance(passed, health_.crowded(now));
+  spell.round_trip = pace_.round_trip();
   spell.backlogged = pace_.backlogged();
-  verdict_.advance(now, passed, spell.stuck);
+  spell.wasteful = pace_.wasteful();
+  verdict_.advance(now, spell.length, spell.stuck);
   health_.hurry(time_left / 2);  // An extent's holders are tried one after the other.
   for (const Health::Node* node : health_.advance(now, spell)) leave(*node);
   const bool prompt = listening && !health_.crowded(now) && !health_.in_rush(now);

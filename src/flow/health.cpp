@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "flow/pace.h"
+
 namespace microtome::flow {
 namespace {
 
@@ -27,6 +29,7 @@ bool Health::heard(Node& node, Time now) {
     // A lagging node has a problem of its own only if it is alone, and others answer promptly.
     const bool alone = node.id == last_lagging_ || now - lagged_at_ > kCrowded;
     if (!alone || now - prompt_at_ > kLag) crowded_until_ = now + kCrowded;
+    if (now - node.pinged_at > Pace::kLongQueue) long_lag_until_ = now + kCrowded;
     last_lagging_ = node.id;
     lagged_at_ = now;
   } else if (node.owed > 0 && !node.pinged && node.unpinged_for < kPingInterval / 2) {
@@ -36,6 +39,9 @@ bool Health::heard(Node& node, Time now) {
     usual_silence_ms_ *= to_ms(node.silence) > usual_silence_ms_ ? 1.1 : 0.998;
     usual_silence_ms_ = std::clamp(usual_silence_ms_, 1.0, to_ms(kMostPatience));
   }
+  // It was given up too soon. Without more patience its extents could go to and fro for ever.
+  if (node.state == State::silent && node.greeted && node.silence < kMostPatience)
+    usual_silence_ms_ = std::max(usual_silence_ms_, to_ms(node.silence) / 2);
   node.silence = {};
   node.heard_at = now;
   node.greeted = any_heard_ = true;
@@ -94,7 +100,8 @@ void Health::set_state(Node& node, State state, Time now) {
 Duration Health::patience(const Node& node, Time now) const {
   if (crowded(now)) return kCrowdedPatience;
   if (node.state != State::up || !node.greeted || silent_count_ > nodes_.size() / 16) return most_patience_;
-  return std::clamp<Duration>(static_cast<int>(3 * usual_silence_ms_) * 1ms, kLeastPatience, most_patience_);
+  const Duration usual = std::max<Duration>(static_cast<int>(3 * usual_silence_ms_) * 1ms, 2 * round_trip_);
+  return std::clamp(usual, kLeastPatience, most_patience_);
 }
 
 bool Health::is_mute(const Node& node, Time now) const {
@@ -108,7 +115,9 @@ void Health::hurry(Duration patience) {
 }
 
 std::vector<Health::Node*> Health::advance(Time now, const Spell& spell) {
-  const bool deaf = in_rush(now) || (crowded(now) && spell.backlogged);
+  round_trip_ = spell.round_trip;
+  const bool backlog = spell.backlogged || (spell.wasteful && now < long_lag_until_);
+  const bool deaf = in_rush(now) || (crowded(now) && backlog);
   std::vector<Node*> given_up;
   auto take_sample = [left = kSamplesPerTick]() mutable { return left-- > 0; };
   any_warming_ = false;
@@ -132,7 +141,7 @@ std::vector<Health::Node*> Health::advance(Time now, const Spell& spell) {
       node.probed_at = now;
       given_up.push_back(&node);
     } else if (node.silence >= limit / 2 || (node.unpinged_for >= kPingInterval && take_sample()) ||
-               (spell.lingering && !deaf && now - node.heard_at >= kWatchInterval)) {
+               (spell.lingering && !in_rush(now) && now - node.heard_at >= kWatchInterval)) {
       doubt(node, now);
     }
   }

@@ -56,8 +56,10 @@ class Health {
   // What the client has been doing since the last `advance`.
   struct Spell {
     Duration length{};
+    Duration round_trip{};    // The quickest so far.
     bool listening = true;    // It has read its sockets.
     bool backlogged = false;  // If its link is crowded, the queue may be of any length.
+    bool wasteful = false;    // Likewise, but only pings can tell, since the queue holds no credit.
     bool stuck = false;       // A request waits for a node that is not up.
     bool lingering = false;   // A request is slow to get through the window, and may yet need any node.
   };
@@ -117,11 +119,13 @@ class Health {
   bool any_warming_ = false;
   bool any_heard_ = false;
   Duration most_patience_ = kMostPatience;
+  Duration round_trip_{};
   double usual_silence_ms_ = 10;  // Tracks about the 98th percentile.
   NodeId last_lagging_ = kAnyNode;
   Time lagged_at_;
   Time prompt_at_;
   Time crowded_until_;
+  Time long_lag_until_;
   std::size_t late_handshakes_ = 0;  // Each before the last one's `next_late_by_`.
   Time next_late_by_;
   Time rush_until_;

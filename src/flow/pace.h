@@ -13,6 +13,8 @@ namespace microtome::flow {
 // Amounts are bytes of credit.
 class Pace {
  public:
+  static constexpr Duration kLongQueue = 450ms;
+
   explicit Pace(std::size_t most) : most_(most), window_(std::min(most, kFirstWindow)) {}
 
   // Waiting for half of the window keeps batches large.
@@ -21,6 +23,8 @@ class Pace {
   [[nodiscard]] std::size_t room(std::size_t each) const {
     return out_ <= window_ ? ((window_ - out_) / each) + 1 : 0;
   }
+
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
   void lend(std::size_t bytes) { out_ += bytes; }
   void refund(std::size_t bytes) { out_ -= bytes; }
@@ -37,24 +41,27 @@ class Pace {
     dry_for_ = {};
   }
 
-  // While replies queue, the window is what the link has just delivered.
+  // While replies queue, the window is what the link has just delivered. A link that delivers nothing, or is
+  // asked for little, shows nothing of its speed.
   void advance(Duration passed, bool crowded) {
-    const double kept = std::exp(-to_ms(passed) / to_ms(horizon()));
+    const double kept = dry_for_ < kQueue ? std::exp(-to_ms(passed) / to_ms(horizon())) : 1;
     recent_ *= kept;
     waste_ *= kept;
     dry_for_ += passed;
-    if (crowded) window_ = std::min(most_, static_cast<std::size_t>(std::max(recent_, kLeastWindow)));
+    const auto delivered = static_cast<std::size_t>(std::max(recent_, kLeastWindow));
+    if (crowded && out_ > delivered / 2) window_ = std::min(most_, delivered);
   }
 
   // Whether a crowded link may still hold much that was asked for before it proved slow.
   [[nodiscard]] bool backlogged() const {
     const double rounds = static_cast<double>(out_) / std::max(recent_, kLeastWindow);
-    return dry_for_ < kQueue && (rounds * horizon() > kLongQueue || waste_ > 0);
+    return dry_for_ < kQueue && rounds * horizon() > kLongQueue;
   }
+  // Whether most of what arrives is not wanted.
+  [[nodiscard]] bool wasteful() const { return dry_for_ < kQueue && waste_ > 0; }
 
  private:
   static constexpr Duration kQueue = 150ms;
-  static constexpr Duration kLongQueue = 450ms;
   static constexpr std::size_t kFirstWindow = kMiB;
   static constexpr double kLeastWindow = 16 * kKiB;
 

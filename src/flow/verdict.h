@@ -18,6 +18,7 @@ class Verdict {
 
   // An outage lasts for as long as requests are stuck, so that those in a queue share one grace.
   void advance(Time now, Duration passed, bool any_stuck) {
+    if (passed > kGrace) outage_since_.reset();  // The client was idle.
     calm_for_ = any_stuck ? Duration{} : calm_for_ + passed;
     if (calm_for_ > kCalm) outage_since_.reset();
     if (any_stuck && !outage_since_) outage_since_ = now;

@@ -207,6 +207,31 @@ TEST(Gather, ASlowOrDistantLinkIsKeptFull) {
   }
 }
 
+TEST(Gather, ARoundTripJustOverTheLeastPatienceDoesNotPassExtentsToAndFro) {
+  for (const std::size_t nodes : {2, 6, 24}) {
+    for (const Duration one_way : {30ms, 35ms, 40ms, 45ms, 55ms}) {
+      SimCluster cluster(1, nodes, 24 * kMiB);
+      cluster.one_way = one_way;
+      for (const std::size_t extents : {1, 50, 3000, 3000, 1, 3000}) {
+        SCOPED_TRACE(fmt::format("{} nodes, {} ms, {} extents", nodes, to_ms(one_way), extents));
+        const auto record = cluster.start(0, extents).second;
+        cluster.run_for(1s);
+        expect_whole(*record);
+      }
+    }
+  }
+}
+
+TEST(Gather, TheWindowSurvivesARoundTripThatGrows) {
+  const auto cluster = warm_cluster(24, 24 * kMiB);
+  cluster->one_way = 150ms;
+  for (int slice = 0; slice < 6; ++slice) {
+    const auto record = cluster->start(0, 4000).second;
+    cluster->run_for(1500ms);
+    expect_whole(*record);
+  }
+}
+
 TEST(Gather, TooManyJobsAreRefused) {
   const auto cluster = warm_cluster(2);
   for (std::size_t k = 0; k < Gather::kMaxJobs; ++k) cluster->start(0, 1);

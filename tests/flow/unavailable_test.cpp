@@ -226,6 +226,37 @@ TEST(Gather, WhatCancelledJobsLeaveOnASlowLinkIsNotTakenForSilence) {
   expect_whole(*record);
 }
 
+TEST(Gather, AViewerThatKeepsCancellingOnAFullLinkDoesNotDelayTheVerdict) {
+  SimCluster cluster(1, 240, 24 * kMiB);
+  cluster.link_bytes_per_s = 2e6;
+  cluster.one_way = 10ms;
+  std::shared_ptr<Record> doomed;
+  for (int step = 0; step < 128; ++step) {
+    if (step == 100) {
+      for (const NodeId id : cluster.holders(0)) cluster.nodes[id].frozen = true;
+      doomed = cluster.start(0, 1).second;
+    }
+    const JobId job = cluster.start(1, 150).first;
+    cluster.run_for(66ms);
+    cluster.gather.cancel(job, {Code::superseded, ""});
+  }
+  EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
+}
+
+TEST(Gather, AnOutageThatEndedWhileTheClientWasIdleFailsNoLaterJob) {
+  for (const Duration spent : {0s, 1s, 3s}) {
+    const auto cluster = warm_cluster(6);
+    cluster->one_way = 30ms;
+    for (const NodeId id : cluster->holders(0)) cluster->kill(id);
+    for (const auto doomed = cluster->start(0, 1).second; !doomed->outcome;) cluster->run_for(4ms);
+    for (auto& node : cluster->nodes) node.dead = false;
+    cluster->now += 1h;
+    const auto record = cluster->start(0, 1, spent).second;
+    cluster->run_for(1s);
+    expect_whole(*record);
+  }
+}
+
 // Starts a job on nodes that are all too busy for a handshake. The first `alive` then make theirs, in turn.
 std::shared_ptr<Record> start_in_a_rush(SimCluster& cluster, NodeId alive) {
   for (auto& node : cluster.nodes) node.frozen = true;
