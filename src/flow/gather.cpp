@@ -47,7 +47,14 @@ void Gather::cancel_all(const Error& reason) {
 }
 
 void Gather::on_heard(NodeId node, Time now) {
-  if (health_.heard(health_.node(node), now)) any_returned_ = true;
+  Health::Node& heard = health_.node(node);
+  if (heard.owed > 0) pace_.stirred();
+  if (health_.heard(heard, now)) any_returned_ = true;
+}
+
+void Gather::on_dialled(Duration took, Time now) {
+  pace_.stirred();
+  health_.dialled(took, now);
 }
 
 void Gather::on_lost(NodeId node, const Error& reason, Time now) {
@@ -103,7 +110,7 @@ Result<> Gather::on_answers(NodeId node, JobId job, ByteView answers) {
     pace_.received(sizeof header + answer.size(), token.has_value());
     if (!token) continue;
     oldest_answered_ = std::min(oldest_answered_, job);
-    pace_.answered(run->job->answer_bytes, ticked_at_ - run->begun_at);
+    pace_.answered(run->job->answer_bytes);
     refund(*run, *lane, 1);
     if (token->twin) drop_twin(*run, *token);
     ration_.earn();

@@ -77,7 +77,7 @@ class Gather {
   void cancel_all(const Error& reason);
   void on_heard(NodeId node, Time now);
   // Steps of a new connection, `took` after it was begun.
-  void on_dialled(Duration took, Time now) { health_.dialled(took, now); }
+  void on_dialled(Duration took, Time now);
   void on_handshake(NodeId node, Duration took, Time now) { health_.stirred(health_.node(node), took, now); }
   void on_pong(NodeId node) { Health::ponged(health_.node(node)); }
   void on_lost(NodeId node, const Error& reason, Time now);

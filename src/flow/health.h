@@ -56,7 +56,7 @@ class Health {
   // What the client has been doing since the last `advance`.
   struct Spell {
     Duration length{};
-    Duration round_trip{};    // The quickest so far.
+    Duration round_trip{};
     bool listening = true;    // It has read its sockets.
     bool backlogged = false;  // If its link is crowded, the queue may be of any length.
     bool wasteful = false;    // Likewise, but only pings can tell, since the queue holds no credit.

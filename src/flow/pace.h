@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstddef>
+#include <utility>
 
 #include "base/types.h"
 
@@ -17,6 +18,7 @@ class Pace {
 
   explicit Pace(std::size_t most) : most_(most), window_(std::min(most, kFirstWindow)) {}
 
+  [[nodiscard]] std::size_t most() const { return most_; }
   // Waiting for half of the window keeps batches large.
   [[nodiscard]] bool has_room() const { return out_ <= window_ / 2; }
   // How many more answers of this size may be asked for. The last may overshoot, so that any size fits.
@@ -26,19 +28,29 @@ class Pace {
 
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
-  void lend(std::size_t bytes) { out_ += bytes; }
+  void lend(std::size_t bytes) {
+    if (out_ == 0) {
+      timing_ = true;
+      dry_for_ = {};
+    }
+    out_ += bytes;
+  }
   void refund(std::size_t bytes) { out_ -= bytes; }
-  // Before the refund, `since_begun` after the job began. A window that is in use doubles with each round
-  // trip.
-  void answered(std::size_t bytes, Duration since_begun) {
-    round_trip_ = std::min(round_trip_, since_begun);
-    recent_ += static_cast<double>(bytes);
-    if (!has_room()) window_ = std::min(most_, window_ + bytes);
+
+  // Something came from a node that was asked. After a start on an empty link, that took a round trip.
+  void stirred() {
+    if (std::exchange(timing_, false)) round_trip_ = std::min(dry_for_, kLongestRoundTrip);
+    dry_for_ = {};
   }
   // Any answer, by its real size. One that is not `wanted` was asked for by a job that has moved on.
   void received(std::size_t bytes, bool wanted) {
     waste_ += static_cast<double>(bytes) * (wanted ? -1 : 1);
-    dry_for_ = {};
+    stirred();
+  }
+  // Before the refund. A window that is in use grows with each round trip.
+  void answered(std::size_t bytes) {
+    recent_ += static_cast<double>(bytes);
+    if (!has_room()) window_ = std::min(most_, window_ + (growth_ * bytes));
   }
 
   // While replies queue, the window is what the link has just delivered. A link that delivers nothing, or is
@@ -49,7 +61,9 @@ class Pace {
     waste_ *= kept;
     dry_for_ += passed;
     const auto delivered = static_cast<std::size_t>(std::max(recent_, kLeastWindow));
-    if (crowded && out_ > delivered / 2) window_ = std::min(most_, delivered);
+    if (!crowded || out_ <= delivered / 2) return;
+    window_ = std::min(most_, delivered);
+    growth_ = 1;
   }
 
   // Whether a crowded link may still hold much that was asked for before it proved slow.
@@ -62,6 +76,7 @@ class Pace {
 
  private:
   static constexpr Duration kQueue = 150ms;
+  static constexpr Duration kLongestRoundTrip = 500ms;
   static constexpr std::size_t kFirstWindow = kMiB;
   static constexpr double kLeastWindow = 16 * kKiB;
 
@@ -70,11 +85,13 @@ class Pace {
 
   const std::size_t most_;
   std::size_t window_;
+  std::size_t growth_ = 3;  // For each byte answered. Less once the link has proved slow.
   std::size_t out_ = 0;
-  Duration dry_for_{};           // Since an answer came. While none does, they are not what fills the link.
-  Duration round_trip_ = 500ms;  // The quickest answer so far.
-  double recent_ = 0;            // Answered in about the last `horizon`.
-  double waste_ = 0;             // Likewise, how much more was unwanted than wanted.
+  Duration dry_for_{};  // Since something came. While nothing does, answers are not what fills the link.
+  bool timing_ = false;
+  Duration round_trip_{};
+  double recent_ = 0;  // Answered in about the last `horizon`.
+  double waste_ = 0;   // Likewise, how much more was unwanted than wanted.
 };
 
 }  // namespace microtome::flow
