@@ -215,6 +215,7 @@ class AnyNodeDirectory final : public Directory {
     std::deque<std::string> untried = in_order();
     Attempts attempts(rpc_, runtime_);
     std::optional<Error> excuse;
+    std::optional<Error> shortage;
     std::string failure = untried.empty() ? "it has no addresses" : "the nodes are silent";
     while (runtime_.now() < deadline && (!untried.empty() || attempts.any())) {
       if (closed_) return fail(Code::superseded, "the client is closing");
@@ -230,6 +231,7 @@ class AnyNodeDirectory final : public Directory {
       }
       if (!answer->fields && another_node_may_help(answer->fields.error())) {
         failure = answer->fields.error().message;
+        if (answer->fields.error().code == Code::overloaded) shortage = answer->fields.error();
       } else if (auto error = answer->fields ? excuse_in(*answer->fields) : std::nullopt) {
         excuse = std::move(error);
         untried.push_back(answer->peer.address);
@@ -242,6 +244,7 @@ class AnyNodeDirectory final : public Directory {
     // The next request starts elsewhere, in case these nodes are cut off from the catalog together.
     if (const auto order = in_order(); !order.empty()) move_to(order.front(), false);
     if (excuse) return std::unexpected(*excuse);
+    if (shortage) return std::unexpected(*shortage);
     if (attempts.any()) {
       return fail(Code::unavailable,
                   "no node answered within {} ms: the nodes are silent, or the catalog has no quorum",

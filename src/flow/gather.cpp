@@ -10,7 +10,9 @@
 namespace microtome::flow {
 namespace {
 
+constexpr std::size_t kLeastRunning = 3;
 constexpr std::size_t kMaxRunning = 64;
+constexpr Duration kOvertaken = 150ms;  // A slice that has stalled this long holds up no others.
 constexpr std::size_t kRouteBatch = 1024;
 constexpr std::size_t kLeastAnswerBytes = 1024;  // Bounds the extents that a window can put on one node.
 
@@ -324,16 +326,22 @@ void Gather::pump(Time now, bool listening) {
   }
   // Oldest first. A job's `finish` may start or cancel others.
   std::size_t begun = 0;
+  std::size_t image_bytes = 0;
   for (auto entry = runs_.begin(); entry != runs_.end();) {
     const JobId id = entry->first;
     Run& run = *entry->second;
     if (!run.outcome) release(id, run);
-    if (!run.outcome && !run.begun && begun < kMaxRunning && pace_.has_room()) begin(id, run);
+    // A slice holds its image until its last node answers. Running far ahead of that node gains nothing.
+    const bool may_run = begun < kLeastRunning || (begun < kMaxRunning && image_bytes <= pace_.most());
+    if (!run.outcome && !run.begun && may_run && pace_.has_room()) begin(id, run);
     if (run.outcome || (run.begun && run.remaining == 0)) {
       end(id, std::move(runs_.extract(entry).mapped()));
       entry = runs_.upper_bound(id);
     } else {
       begun += run.begun ? 1 : 0;
+      const bool moving = run.begun && !run.held() && run.stalled_for < kOvertaken;
+      if (moving && run.job->order.leaf == wire::Leaf::cut)
+        image_bytes += run.extents.size() * run.job->answer_bytes;
       ++entry;
     }
   }

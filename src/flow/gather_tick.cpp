@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kMaxMoved = 32768;
 constexpr Duration kLongestTick = 30ms;  // A longer gap means that this process was not running.
 constexpr Duration kLingering = 300ms;   // A job that is not yet all asked for is screened from then on.
+constexpr Duration kQueued = 50ms;
 constexpr int kScreensPerTick = 2;
 constexpr Duration kLeastStuck = 50ms;  // Time for a probe's answer, however late the request is.
 constexpr Duration kProbeTime = 250ms;  // Likewise for a new connection, unless the request's time is up.
@@ -86,7 +87,9 @@ void Gather::watch_tail(JobId id, Run& run, Duration listened) {
   for (auto& [node, lane] : run.lanes) {
     lane.empty() ? relief_.kept_up(node) : relief_.lagged(node, run.lanes.size(), ticked_at_);
   }
-  if (ration_.spend(run.in_flight)) hedge(id, run);
+  // A slice that had to queue is late for want of capacity, and a repeat would cost a read and a place in a
+  // cache.
+  if (run.begun_at - run.asked_at < kQueued && ration_.spend(run.in_flight)) hedge(id, run);
 }
 
 void Gather::watch_stalled(Run& run, Duration listened) {

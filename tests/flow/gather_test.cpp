@@ -192,6 +192,39 @@ TEST(Gather, TheWindowBoundsWhatIsAsked) {
   expect_whole(*record);
 }
 
+TEST(Gather, FewSlicesRunAheadOfTheirSlowestNode) {
+  const auto cluster = warm_cluster(12);
+  cluster->nodes[3].read_time = 1ms;
+  std::vector<std::shared_ptr<Record>> records(20);
+  for (auto& record : records) record = cluster->start(0, 2000).second;
+  for (int step = 0; step < 100; ++step) {
+    cluster->run_for(50ms);
+    const auto partial = [](const auto& record) { return !record->outcome && !record->merges.empty(); };
+    EXPECT_LE(std::ranges::count_if(records, partial), 3);
+  }
+  for (const auto& record : records) expect_whole(*record);
+}
+
+TEST(Gather, SlicesThatWaitForAHungDiskAreOvertaken) {
+  const auto cluster = warm_cluster(12);
+  cluster->nodes[3].hung_disk = true;
+  std::vector<std::shared_ptr<Record>> records(9);
+  for (auto& record : records) record = cluster->start(0, 2000).second;
+  cluster->run_for(500ms);
+  for (const auto& record : records) EXPECT_GT(record->merges.size(), 1700);
+}
+
+TEST(Gather, SlicesThatHaveQueuedAreNotHedged) {
+  for (const Duration queued : {0ms, 100ms}) {
+    const auto cluster = warm_cluster(24);
+    cluster->nodes[3].read_time = 1ms;
+    const auto record = cluster->start(0, 1200, queued).second;
+    cluster->run_for(200ms);
+    expect_whole(*record);
+    EXPECT_EQ(record->stats.moved_extents == 0, queued > 0ms);
+  }
+}
+
 TEST(Gather, ASlowOrDistantLinkIsKeptFull) {
   for (const auto& [bytes_per_s, one_way] :
        {std::pair(1.25e6, 0ms), {1.25e6, 100ms}, {1.25e7, 25ms}, {1.25e7, 150ms}}) {
