@@ -33,6 +33,20 @@ Forty viewers that start together on empty caches sometimes built a backlog that
 | At a re-ingest's commit, all of a scan's viewers went cold at once | Moving viewers have the new version read ahead for 0.4 s first (ee2d428) |
 
 Afterwards, on a Zen 5, none of 13 runs with 40 viewers carried a backlog past its warm-up, and the p99 after a re-ingest's commit was 29 ms where the Zen 4 had given 468. The faster processor
-explains some of that. Alternating the commits on a Zen 3 [did not establish a gain](../docs/performance-baseline.md), as the host's noise was larger.
+explains some of that. Alternating the commits on a Zen 3 did not establish a gain: the newer had the lower p99 in 11 of 12 pairs, but also waited less for the host in every pair.
 
 The gaps had a price that we missed. Linux allows a process 65,530 mappings, and joined ones count once. A Python list of 33,000 slices then failed. Only 4,096 at a time now get a gap (bdbac50).
+
+## Backing the cache held a lock
+
+`MADV_POPULATE_WRITE` holds the lock on all of a process's mappings while the host supplies each huge page, which took 13 to 15 ms. glibc grows a thread's heap by `mprotect`, which needs that lock.
+So a restarted node that had many connections to set up was nearly mute until its cache was backed. A write that changes nothing faults the page under the arena's own lock (fac5f8a).
+
+Three nodes with TLS and 1,024 MB of cache were stopped for 7 s and started, and then got 12 `slice` commands at once. The builds took turns.
+
+| | All 12 had ended, ms | Failed as `unavailable` |
+|---|---|---|
+| 1a434d0 | 2,997, 2,714, 2,423 | 23 of 36 |
+| With the writes | 543, 257, 538 | None |
+
+It shows only once the host has taken the freed pages back, which is why a quick restart had never shown it.

@@ -59,7 +59,7 @@ The others ran once each on a Zen 5 guest, with 6 viewers on 240 nodes, 128 MB c
 ## Repeated
 
 7c4d9c4 and 9ce6e75 then took turns on Zen 3 guests, three runs each, with 5 viewers on 240 nodes, 128 MB caches and TLS. Other changes lie between them too.
-[The docs](../docs/performance-baseline.md#240-nodes-on-one-machine) have the commands and more columns. The release's first run on each guest had a busy host.
+The traces are `tenth --nodes 240 --cache-mb 128 --viewers 5`, of 25 s under stalls and 22 s with `--variant kill`. The release's first run on each guest had a busy host.
 
 | Trace | Figure | 7c4d9c4 | 9ce6e75 |
 |---|---|---|---|
