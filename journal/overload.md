@@ -42,3 +42,7 @@ Those two refinements were not timed in this way. Sparing a weak node goes on du
 
 The cost of a slice did not change. We read the profile for a design that avoids some of it, and found none that [bricks.md](bricks.md) had not tried. The largest untried items, sorting a batch
 and copying its codes, are about 1% each.
+
+Only one run with 40 viewers and one with 80 were made on c36c56c, both while the host kept 7% of the Zen 5's time and a slice cost 47 ms or more. Both collapsed, to a p99 of 6 and 22 s, with no slice wrong
+or failed. The second counted 2,319 moved extents a slice, more the longer a slice had queued, though its bytes and rate stayed flat. We think that waiting slices are screened again whenever a node is wrongly
+given up, and counted each time. We have not traced it.
