@@ -2,7 +2,7 @@
 
 Loopback has no shared link, no loss and no power switch. We ran `tenth` on 23 storage and 10 client virtual
 machines to see what it had hidden. This is the first visit, with release 0.1.0's code, whose
-`docs/performance-separate-machines.md` (c6fdf5a) has the figures. The page now has the third visit's.
+`docs/performance-separate-machines.md` (c6fdf5a) has the figures. The page now has the sixth visit's.
 
 ## The scarce thing is the client machine's link
 
@@ -115,3 +115,38 @@ too few pairs to say that it helped or harmed. We made no second run.
 The history does not say which rule failed a slice. `bench merge` finds the same 34, and does not object to the 165.
 
 The backlog had not always gone by the next kill: 15 to 17.5 s after three of the eight kills, p99 was still 175 to 379 ms.
+
+## Why a restarted node was silent
+
+The fourth visit's records already held the cause. We had looked at how busy the restarted nodes were, and at 40% had cleared them. Split into user and system time, each burned
+exactly one core in the kernel until viewers got slices, and one spent 2% of a core in user code in that second. Then all nine client machines got their first slice within half a second.
+
+That core was touching the cache's 640 MB with `MADV_POPULATE_WRITE`, which holds the address space's lock. A small program showed the rest, on one guest:
+
+| The cache is touched by | Takes | An `mprotect` in another thread, mean and worst |
+|---|---|---|
+| `MADV_POPULATE_WRITE` | 2.3 and 2.6 s | 13 to 15 ms, and 30 |
+| Plain writes | 2.7 s | 0.006 ms, and 0.3 |
+
+A new node grows its heap by many such calls. Pairs that had been dead for 3 s recovered sooner than most of those dead for 4 to 6 s, which fits a host that takes freed pages back.
+We first wrote that one machine could not show this, which was wrong: it only needs the pages to have been free for some seconds.
+
+## The fifth and sixth visits
+
+The same eight pairs were killed, once for each commit. Both commits have that fix (fac5f8a) and deadlines on the real clock, so the runs do not say which did more.
+
+| Commit | Seed | Failures | Over 2 s | The slowest | From the start to the first slice | Between outages, p50 and each client machine's p99 |
+|---|---|---|---|---|---|---|
+| 7346705 | 6201 | 21,985 | 34 | 2.70 s | 1.1 to 2.3 s | 22; 42 to 304 |
+| c15aa35 | 6401 | 18,939 | 0 | 1.72 s | 0.1 to 0.2 s | 27; 50 to 64, and 2,070 on one that lost only 1% to its host |
+| c36c56c | 6402 | 19,145 | 0 | 1.40 s | 0.2 to 0.3 s | 36; 59 to 93 on six, and 189 to 479 |
+
+The sixth visit's hosts were the slowest so far, and its first run without faults had a p99 of 6 s. To tell hosts from code we played the same trace with the
+older client and then the new one again, on the same nodes. The medians were 28 and 26 ms, so we blame the hosts for that. The comparison has no faults in it and no older nodes.
+
+| Open | Our reading, not tested |
+|---|---|
+| After a node is killed or cut off, 50 to 80 slices on all client machines take 200 to 500 ms. At the third visit none took over 160 | A node is given longer when replies seem to queue, and a storage machine that loses 59% of its time makes them seem to |
+| 17 wrong refusals on the link that dropped to 100 Mbit/s. The third visit had none | The 1.7 s deadline met a queue that was filled while the link was fast |
+
+The run with 5 ms of delay, the re-ingest in view, the rolling restart, the drain and the added node were not repeated. The two visits took 55 core-hours.
