@@ -105,7 +105,7 @@ The *deadline* is on the real clock. A request that waits behind others is plann
 
 What went wrong on the way:
 
-- **The round trip from pings.** A fast link is never pinged, so the first sample came from behind the queue and the window stayed large. It is now the quickest first answer of any job.
+- **The round trip from pings.** A fast link is never pinged, so the first sample came from behind the queue and the window stayed large. The quickest first answer of any job was wrong too: see below.
 - **Extents set aside in an outage came back outside the window**, all at once, and made a new backlog. Those that were never asked now wait their turn.
 - **A window of one round trip plus 150 ms** used 61% of a simulated 100 Mbit/s link with a 300 ms round trip. Asks go out when half of the window is free, so it needs one and a half.
 - **Cancelled slices leave their bytes on the link** though their credit is back. While most of what arrives is unwanted, the link counts as backlogged.
@@ -114,5 +114,29 @@ What went wrong on the way:
 
 The two tests that were reverted above are back, without the extra second that one of them allowed. On 24 machines the same eight killed pairs gave 18,939 failures, the slowest in 1.72 s, and none that was asked for after a restart.
 
-What remains cannot be told apart by the client: a link that has just slowed under a full window, and a rush in which 16 or more live nodes are late with their handshakes. In both we wait, because a false `unavailable` is worse than a late one.
-Dead holders are reported in time in both.
+## What two outside readers then found
+
+One attacked it with several clients on one real link (`tests/promises/shared_link.py`), and one with the simulator.
+
+| Fault | Cause | Change |
+|---|---|---|
+| 24 of 128 new clients hung at round trips of 60 to 90 ms, and 22 in the release | Each holder was given up just before it answered, and patience learned only from nodes that still owed something | A node that returns early raises the patience, which is also at least two round trips |
+| A slice took 25 s once the round trip rose to 300 ms | The round trip was a minimum over the client's life, so the window fell to its floor | It is timed afresh whenever the link starts empty, and a dry link does not shrink the window |
+| Up to 7 of 7 exports failed on a healthy shared link | The export's watcher had its own count of ticks | It asks `Verdict` |
+| Boxes failed after 7 s | They saved all that they could first, which only repair wants | `Job::salvages` |
+| New clients failed on a link that others filled | No handshake had ended by 1.7 s, and the link counted as crowded only after one had | A late connect is evidence, and no haste applies until some node has answered |
+| Late for as long as a viewer cancelled slices | Waste alone stopped the clocks | It also needs a ping that took 450 ms |
+
+Three of our mends were wrong at first:
+
+- Calling the link dry after 50 ms made clients on a shared link overrate it, and brought false failures back. It is 150 ms.
+- Judging dryness by whole frames failed 2 of 3 healthy slices at 3 Mbit/s, where 24 interleaved frames seldom end. It now goes by bytes.
+- Pinging the nodes of a cancelled job, to measure what it left behind, changed nothing in 150 simulated schedules, and was dropped. Two of those still fail falsely behind a queue of many seconds, and three did in the release.
+
+## What remains
+
+The client cannot tell a frozen holder from a live one behind a link that has just slowed under a full window, or behind handshakes that all take long. There we wait, and are late. Dead holders are reported in time.
+
+The opposite error remains too, and may have grown. When a client machine's link fell to 100 Mbit/s under four viewers, 17 slices failed on a healthy cluster, where 47641ef had none (one run each). We think that
+connections were still backing off when the backlog had drained, and that the 1.7 s deadline then needs only 600 ms of counted silence. The next thing to try is to withhold that deadline for a second after a backlog, or to
+dial a silent holder afresh before the verdict.
