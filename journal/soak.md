@@ -58,9 +58,41 @@ But single samples swung between 138 and 237 MB, and the six nodes came back fro
 database file crept from 1.4 to 1.6 MB, and a file cannot tell a leaked key from a busy stretch. So the script now counts keys, and gives every
 figure at rest. The second run ended with 16 keys; a run of six seconds ends with 15.
 
-etcd's private memory is the one figure that still drifts. We guessed that its log in memory, of 5,000 entries, was slowly filling. It is
-not that: the soak makes 140 entries a second, so the log is full within a minute. Its `go_memstats_next_gc_bytes`, which follows the live
-heap, stayed between 41 and 47 MiB, with 95 to 129 goroutines. So the rise is not in live objects. We did not trace it further.
+## etcd's memory
+
+It was the one figure that still drifted. We guessed that its log in memory, of 5,000 entries, was slowly filling. It is not that: the soak
+makes 140 entries a second, so the log is full within a minute. Two longer runs of 1a434d0, with two viewers, also sampled its `/metrics` and
+`smaps_rollup`. *Heap* is `heap_sys` less `heap_released`, and *goal* is `next_gc`, about twice what is live. Figures are medians in MiB.
+
+| 39 minutes with no wipes, in sixths | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Private | 43.2 | 50.0 | 50.4 | 53.7 | 53.2 | 53.1 |
+| Heap | 45.2 | 45.7 | 46.1 | 47.0 | 46.3 | 46.5 |
+| Goal | 44.0 | 44.5 | 44.7 | 44.9 | 45.0 | 45.1 |
+
+| 84 minutes with 84 wipes, in sixths | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Private | 48.6 | 53.2 | 53.5 | 54.6 | 55.4 | 57.4 |
+| Heap | 45.7 | 46.6 | 46.7 | 47.7 | 48.4 | 49.3 |
+| Goal | 44.5 | 45.0 | 45.3 | 45.7 | 46.0 | 47.0 |
+
+There are two effects.
+
+**The rise of the first half hour is not growth of the heap.** The heap is nearly its full size within a minute, and larger than the private
+memory, so much of it has never been touched. Go's runtime holds it to about a tenth above the goal (`runtime/mgcscavenge.go`). By reading, the untouched part is
+etcd's queues of 4,096 messages and its buffers of 1 MiB, several for each peer (`rafthttp/peer.go`, `stream.go`). A peer that reconnects gets new
+ones, from pages that have been used. The runtime's own tables also took one step of 2 MiB. Huge pages and lazily freed pages were both nil at the start.
+
+**Each replaced member leaves about 40 KiB.** A wiped member comes back under a new id, and etcd 3.4.23 never deletes a peer's metrics. After 50 minutes
+it listed 34 ids, in 1,243 of its 2,757 lines. On three nodes with no other load, we wiped one again and again:
+
+| Ids listed | 20 | 36 | 49 | 56 | 63 |
+|---|---|---|---|---|---|
+| Goal, MiB | 43.4 | 44.0 | 44.5 | 45.0 | 45.0 |
+
+That rate gives about 2.2 MiB for the roughly 60 members replaced in the long run, whose goal rose by 2.5. Without wipes it still rose by 0.4 over the last four sixths, ever more slowly; we did
+not trace that. We left it all: a cluster that replaced a member every week would gain 2 MiB a year, until that etcd restarts.
+`GOMEMLIMIT` would not help, since the heap is level, and would make a large catalog collect without pause.
 
 ## etcd's file
 
