@@ -90,7 +90,7 @@ it listed 34 ids, in 1,243 of its 2,757 lines. On three nodes with no other load
 |---|---|---|---|---|---|
 | Goal, MiB | 43.4 | 44.0 | 44.5 | 45.0 | 45.0 |
 
-That rate gives about 2.2 MiB for the roughly 60 members replaced in the long run, whose goal rose by 2.5. Without wipes it still rose by 0.4 over the last four sixths, ever more slowly; we did
+If ids kept coming as in its first 50 minutes, that explains about 1.8 MiB of the 2.5 by which the long run's goal rose. Without wipes it still rose by 0.4 over the last four sixths, ever more slowly; we did
 not trace that. We left it all: a cluster that replaced a member every week would gain 2 MiB a year, until that etcd restarts.
 `GOMEMLIMIT` would not help, since the heap is level, and would make a large catalog collect without pause.
 
