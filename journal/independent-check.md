@@ -7,6 +7,8 @@ harness, and then read the slice, commit and reclaim paths looking for ways to b
     tests/promises/run.py --seed 2 --nodes 24 --tls --textures
     tests/promises/run.py --seed 3 --upgrade-from OLD/build/bin/microtome
     tests/promises/run.py --seed 4 --nodes 62 --cross-sides
+    tests/promises/run.py --seed 5 --tls --lone-node --crowd
+    tests/promises/shared_link.py --mbit 20 --queue-ms 500
 
 ## The promises
 
@@ -27,23 +29,29 @@ harness, and then read the slice, commit and reclaim paths looking for ways to b
 | A rolled-back catalog shows no older version or short list | guarantees | The checks of versions, which include `ls` |
 | What 0.1.0 stored opens whole, also one node at a time | deployment, stored-formats | Every check, after `--upgrade-from` |
 | Either side of a wide layout holds a whole copy | architecture | `either_side_holds_a_whole_copy` |
-| Scans get sides from 64 nodes, but not beside an old node, and give them up when lopsided | architecture, changelog | `--cross-sides`, and `--upgrade-from` with 64 nodes or more |
+| Scans get sides from 64 nodes, but not beside an old node, give them up when lopsided, and regain them | architecture, changelog | `--cross-sides`, and `--upgrade-from` with 64 nodes or more |
 | Revoked, expired and foreign credentials fail, with a TLS session to resume | security | `tokens.py` |
+| A token does only what its role and prefix allow, by every interface, and a refusal does not tell whether a scan exists | security, http-api | `roles_and_prefixes_hold` |
+| A revocation holds at once on the nodes that it reached, soon on the rest, and through restarts, wipes and lost catalogs | security | `revocations_hold` |
+| A node that reaches no other serves for 30 s and then refuses, and `revoke` names it if it could not tell it | security | `--lone-node` |
+| Each open, ingest, removal, drain, rebuild and change of a token has an audit line that names the token | security | `the_log_names_who_did_what` |
+| The gateway's limits on connections, WebSockets, requests, sizes, idle callers and memory | http-api | `--crowd` |
+| `unavailable` is in time and justified on a shared slow link | guarantees | `shared_link.py` |
 | A stalled client holds a bounded amount | protocol | `stalled_clients_fit_in_memory`: the cache plus 256 MB, with 400 |
 | A stalled client raises others' p99 by at most 20% | guarantees | `stalled_clients_do_not_slow_others` |
 
-Not checked here: roles, prefixes and the audit log; the gateway's limits; the 200 ms target at full size; and kernels for
+Not checked here: a cluster of two; full, slow and hung disks; the browser viewer; one WebSocket's bound of 8 slices; the 200 ms target at full size; and kernels for
 other CPUs than the machine's. SIGKILL keeps unsynced writes, so on one machine the harness cannot tell whether a sync is missing.
 
 ## Method
 
 Six real nodes with 16 MB caches hold five scans, one of each voxel type. Every version has new random voxels:
 full-range noise with NaN and infinities, smooth ramps, edges, or ranges of just about a byte. Eleven clients record each request, answer and time: Python, the command line, HTTP
-and a WebSocket. Two of them race to replace and remove the same names, and some of their ingests are killed. Afterwards every
+and a WebSocket. Two of them race to replace and remove the same names, and some of their ingests are killed. Seven more hold limited tokens, revoke tokens, or use revoked ones. Afterwards every
 answer is compared with `model.py`, which was written from the slice definition alone.
 
-Faults are dealt from a deck of 24: one or two nodes killed, frozen or cut off, up to half killed or frozen, nodes added, one drained, one stuttering, a folder wiped, rolled back or strewn with flipped
-bits, a full restart, a crash of all nodes straight after an acknowledgement with one wiped, all catalog members wiped or
+Faults are dealt from a deck of 26: one or two nodes killed, frozen or cut off, up to half killed or frozen, nodes added, one drained, one stuttering, a folder wiped, rolled back or strewn with flipped
+bits, a disk replaced, two swapped, a full restart, a crash of all nodes straight after an acknowledgement with one wiped, all catalog members wiped or
 rolled back (also while up to half of the nodes stay away), a rebuild that discards, and stalled clients.
 The delays for repair and reclaiming are cut to seconds, so layouts move under the readers.
 
@@ -155,12 +163,47 @@ Other checks:
 **On separate machines** 47641ef ran under 40 peak viewers and the recording clients, whose 98,069 slices passed every check. All 376,296 peak slices were exact, and
 all 415 acknowledged scans survived the power cuts. [The figures](../docs/performance-separate-machines.md) are in the docs.
 
-**Still open.** Of 24,740 peak slices that failed there with two nodes out, 18 took 2.05 to 2.32 s, again [as a killed pair came back](separate-machines.md#the-third-visit).
+**Open at the time.** Of 24,740 peak slices that failed there with two nodes out, 18 took 2.05 to 2.32 s, again [as a killed pair came back](separate-machines.md#the-third-visit).
 7346705 was meant to end that, and [did not](separate-machines.md#the-fourth-visit): 34 of 21,985 took up to 2.7 s.
 
 On one machine 7346705 passed every check with `--seed 341 --seconds 150` and `--seed 342 --tls --nodes 24 --seconds 150`, in 76 faults and 59,861 slices.
 It adds two tests and changes none. Without its rule the first of them fails. Of the rule's four conditions, three are each caught by a test when removed;
 `stuck_for >= kLeastStuck` is not.
+
+## Findings since 0.2.0
+
+No run gave a wrong, mixed or older answer, or lost a scan. All ran on one 32-core AMD EPYC guest, busy with other work. The final code, c36c56c, passed every
+check of `run.py` in nine runs, each made once. They dealt 241 faults, and checked 251,893 slices, 1,954 ingests, 10,533 forbidden requests, 477 revocations and 84,246 audit lines.
+
+| Seed | Cluster and options | Seed | Cluster and options |
+|---|---|---|---|
+| 501 | 24, TLS | 506 | 6, TLS, crowd |
+| 502 | 6, textures | 507 | 70, TLS |
+| 503 | 62, crossing sides | 508 | 24, upgraded from 0.2.0 all at once |
+| 504 | 6, TLS, upgraded from 0.2.0 node by node | 509 | 24, TLS, crowd |
+| 505 | 6, TLS, lone node | | |
+
+The new checks and the old records found these:
+
+| Fault | Before | After |
+|---|---|---|
+| A restarted node [stalled while it touched its cache](separate-machines.md#why-a-restarted-node-was-silent) | First slice after 1.1 to 2.3 s | 0.2 to 0.3 s |
+| 400 HTTP requests in an outage each held one of 64 workers for a second | The last 503 after 6.8 to 7.0 s | 1.0 s, and 1.5 to 1.7 s with frozen holders |
+| A gateway out of descriptors said that healthy nodes were down, and its unit allowed too few | 662 of 1,024 WebSockets got `unavailable` | They get `overloaded` |
+| On a shared slow link, new clients and exports gave up on healthy nodes | At c15aa35, up to 7 of 7 exports in 25 s | [Rare, but not gone](../docs/performance-slow-links.md#several-clients-on-one-link) |
+
+**Still open.** On a full link `unavailable` can be late or wrong, as that page and [the separate machines](../docs/performance-separate-machines.md) show.
+
+**Two runs of earlier commits broke limits on a saturated machine.** In seed 406 (be412e6, 62 nodes, load over 120) two opens failed with no node impaired, one after 2.2 s, while etcd logged
+late heartbeats. In a rehearsal of 8adaeb9 with two nodes frozen, 23 failures took up to 5 s, while the machine's cores were all in the kernel and a sleep of 1 s took 4.8. We did not pursue either.
+
+**The new checks were shown to fail.** With every refusal of a revoked token turned into a success, the first version of that check caught 522 of 1,381, since it excuses time under faults. It has
+since been made stricter. One altered refusal and one stray name were each caught, and so was the loss of the wiped nodes' logs.
+
+**Five failures were the harness's own.** It used a keyword that `list` lacks, wrote to a reader that had rightly been cut off, took a WebSocket's close frame for no close,
+took a ping for a message, and read a refusal twice.
+
+**`tests/flow` lost nothing.** Between 1a434d0 and c36c56c, one call gained an argument and two lines of the simulated cluster changed. No assertion was removed.
 
 ## Tests that were changed
 
