@@ -127,6 +127,8 @@ One attacked it with several clients on one real link (`tests/promises/shared_li
 | New clients failed on a link that others filled | No handshake had ended by 1.7 s, and the link counted as crowded only after one had | A late connect is evidence, and no haste applies until some node has answered |
 | Late for as long as a viewer cancelled slices | Waste alone stopped the clocks | It also needs a ping that took 450 ms |
 
+A first window of 1 MiB that doubled each round trip took a newcomer's first slice from 44 to 59 ms. Growing fourfold until the link is first crowded brought it back to 45 (one run each).
+
 Three of our mends were wrong at first:
 
 - Calling the link dry after 50 ms made clients on a shared link overrate it, and brought false failures back. It is 150 ms.
