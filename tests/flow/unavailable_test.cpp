@@ -38,18 +38,29 @@ TEST(Gather, ACrowdedLinkDoesNotDelayTheVerdictOnDeadHolders) {
   EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
 }
 
-TEST(Gather, DeadHoldersThatAreRestartingDoNotDelayTheVerdictOnACrowdedLink) {
-  const auto cluster = warm_cluster(24, 24 * kMiB);
+// The holders of extent 0 are dead, and other jobs fill a slow link.
+std::unique_ptr<SimCluster> crowded_with_dead_holders() {
+  auto cluster = warm_cluster(24, 24 * kMiB);
   for (const NodeId id : cluster->holders(0)) cluster->kill(id);
   cluster->link_bytes_per_s = 1.25e5;
   for (ExtentId first = 1; first < 2000; first += 50) cluster->start(first, 50);
   cluster->run_for(2s);
+  return cluster;
+}
+
+// They accept connections again, and do not answer yet.
+void let_holders_listen(SimCluster& cluster) {
+  for (const NodeId id : cluster.holders(0)) {
+    cluster.nodes[id].dead = false;
+    cluster.nodes[id].frozen = true;
+  }
+}
+
+TEST(Gather, DeadHoldersThatAreRestartingDoNotDelayTheVerdictOnACrowdedLink) {
+  const auto cluster = crowded_with_dead_holders();
   const auto doomed = cluster->start(0, 1).second;
   cluster->run_for(200ms);
-  for (const NodeId id : cluster->holders(0)) {  // They listen again, and do not answer yet.
-    cluster->nodes[id].dead = false;
-    cluster->nodes[id].frozen = true;
-  }
+  let_holders_listen(*cluster);
   cluster->run_for(1700ms);
   EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
 }
@@ -123,15 +134,8 @@ TEST(Gather, OtherNodesThatLagDoNotDelayTheVerdictOnSilentHolders) {
 }
 
 TEST(Gather, KilledHoldersThatListenAgainButDoNotAnswerAreNotWaitedForOnACrowdedLink) {
-  const auto cluster = warm_cluster(24, 24 * kMiB);
-  for (const NodeId id : cluster->holders(0)) cluster->kill(id);
-  cluster->link_bytes_per_s = 1.25e5;
-  for (ExtentId first = 1; first < 2000; first += 50) cluster->start(first, 50);
-  cluster->run_for(2s);
-  for (const NodeId id : cluster->holders(0)) {
-    cluster->nodes[id].dead = false;
-    cluster->nodes[id].frozen = true;
-  }
+  const auto cluster = crowded_with_dead_holders();
+  let_holders_listen(*cluster);
   cluster->run_for(2s);
   const auto doomed = cluster->start(0, 1).second;
   cluster->run_for(1900ms);
