@@ -26,6 +26,10 @@ constexpr Duration kAfterFailedAccept = 100ms;
 constexpr std::size_t kMaxHeaderBytes = 8192;
 constexpr int kMaxConnections = 256;  // Strangers must not use up the node's descriptors.
 
+Result<> admit_scraper(TokenBook& book, const std::string& token) {
+  return MT_TRY(book.authenticate(token)).may_call("token.scrape", wire::Role::metrics);
+}
+
 http::response<http::string_body> answer(const http::request<http::empty_body>& request, TokenBook& book) {
   constexpr std::string_view kScheme = "Bearer ";
   const std::string_view target = request.target();
@@ -36,7 +40,7 @@ http::response<http::string_body> answer(const http::request<http::empty_body>& 
   } else if (request.method() != http::verb::get) {
     response.result(http::status::method_not_allowed);
     response.set(http::field::allow, "GET");
-  } else if (!given.starts_with(kScheme) || !book.admit_scraper(given.substr(kScheme.size()))) {
+  } else if (!given.starts_with(kScheme) || !admit_scraper(book, given.substr(kScheme.size()))) {
     response.result(http::status::unauthorized);
     response.set(http::field::www_authenticate, "Bearer");
   } else {

@@ -52,31 +52,22 @@ Result<> TokenBook::keep_on(store::Store& store) {
   return merge({});
 }
 
-Result<TokenBook::Checked> TokenBook::check(const std::string& token) {
-  Grant grant = MT_TRY(read_token(token, key_));
-  if (grant.role != kMetricsRole && !parse_role(grant.role)) return refused(grant, "has an unknown role");
+Result<wire::Principal> TokenBook::authenticate(const std::string& token) {
+  const Grant grant = MT_TRY(read_token(token, key_));
+  if (!parse_role(grant.role)) return refused(grant, "has an unknown role");
   if (grant.expired(unix_seconds())) return refused(grant, "has expired");
   const bool of_node = grant.role == name_of(wire::Role::node);
-  if (!of_node && !lists(grant.id)) absorb({grant});
+  if (!of_node && grant.linked_version == 0 && !lists(grant.id)) absorb({grant});
   const bool doubted = doubtful_ && !of_node;  // Read first: a merge comes before the doubt's end.
   if (revoked(grant.id)) return refused(grant, "has been revoked");
   if (doubted && grant.role != name_of(wire::Role::admin)) return wire::token_in_doubt();
-  return Checked{std::move(grant), doubted};
-}
-
-Result<wire::Principal> TokenBook::authenticate(const std::string& token) {
-  const auto [grant, doubted] = MT_TRY(check(token));
-  if (grant.role == kMetricsRole) return refused(grant, "has the role metrics, and reads only /metrics");
   wire::Principal who{grant.name, MT_TRY(parse_role(grant.role)), grant.prefix, grant.id};
+  who.expires_unix_s = grant.expires_unix_s;
+  who.linked_version = grant.linked_version;
   if (doubted) who.only_methods = kRecoveryMethods;
   if (doubted && !first_ids_.contains(grant.id))
     who.only_methods = who.only_methods.first(kRecoveryMethods.size() - 1);
   return who;
-}
-
-Result<> TokenBook::admit_scraper(const std::string& token) {
-  MT_TRY(check(token));
-  return {};
 }
 
 bool TokenBook::lists(const std::string& id) const {

@@ -36,9 +36,6 @@ class TokenBook {
   // A token that the book has not heard of is entered, so that one which is in use can always be revoked.
   Result<wire::Principal> authenticate(const std::string& token);
 
-  // The same checks for /metrics, which admits every role.
-  Result<> admit_scraper(const std::string& token);
-
   [[nodiscard]] bool revoked(const std::string& id) const;
 
   // Never waits for the disk. The next merge saves them.
@@ -56,12 +53,6 @@ class TokenBook {
   [[nodiscard]] std::uint64_t digest() const;
 
  private:
-  struct Checked {
-    Grant grant;
-    bool doubted = false;  // Only an admin gets this far while the book is doubtful.
-  };
-
-  Result<Checked> check(const std::string& token);
   [[nodiscard]] bool lists(const std::string& id) const;
   void forget_expired();  // With `mutex_` held.
   void recall(const std::string& text);

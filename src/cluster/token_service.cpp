@@ -14,6 +14,7 @@ constexpr Duration kLongestAlone = 30s;
 constexpr Duration kCompareTimeout = 500ms;
 constexpr Duration kRecordTimeout = 2s;
 constexpr std::size_t kMaxTextBytes = 255;
+constexpr std::int64_t kMaxLinkLifeS = 30LL * 24 * 3600;
 constexpr std::int64_t kMaxLifeS = 100LL * 365 * 24 * 3600;
 
 Result<> check_text(const char* what, const std::string& text) {
@@ -21,6 +22,30 @@ Result<> check_text(const char* what, const std::string& text) {
   if (text.size() <= kMaxTextBytes && std::ranges::none_of(text, is_control)) return {};
   return fail(Code::invalid, "a token's {} has at most {} bytes and no control characters", what,
               kMaxTextBytes);
+}
+
+// A link is only signed, and not recorded, so it needs no second node. It never outlasts the token that asks.
+Result<Json> make_link(const wire::Principal& who, const Json& fields, const std::string& key) {
+  const std::string name = fields.at("name");
+  const std::uint64_t version = fields.at("version");
+  const std::int64_t life_s = fields.at("life_s");
+  MT_TRY(check_scan_name(name));
+  MT_TRY(who.may_touch(name));
+  if (version == 0 || (who.linked_version != 0 && version != who.linked_version))
+    return fail(Code::denied, "this token cannot link to version {}", version);
+  if (life_s <= 0 || life_s > kMaxLinkLifeS)
+    return fail(Code::invalid, "a link lasts from a second to 30 days");
+  const std::int64_t expires =
+      std::min(unix_seconds() + life_s, who.expires_unix_s == 0 ? INT64_MAX : who.expires_unix_s);
+  const Grant link{.id = who.token_id,
+                   .name = who.name,
+                   .role = std::string(name_of(wire::Role::read)),
+                   .prefix = name,
+                   .expires_unix_s = expires,
+                   .linked_version = version};
+  wire::audit_reading(who, fmt::format("made a link to {} version {} for {} s", dump(name), version, life_s));
+  return Json{
+      {"name", name}, {"version", version}, {"expires_unix_s", expires}, {"token", sign_token(link, key)}};
 }
 
 }  // namespace
@@ -43,6 +68,13 @@ void TokenService::install(wire::Router& router) {
   for_admins("token.list", [this](const Principal&, const Json&) -> Result<Json> {
     return Json{{"tokens", book_.grants()}};
   });
+  router.on("token.link", Role::read, Lane::control,
+            [this](const Principal& who, const Message& request) -> Result<Message> {
+              return Message{MT_TRY(make_link(who, request.fields, config_.token_key))};
+            });
+  // A gateway asks this before it shows its own metrics.
+  router.on("token.scrape", Role::metrics, Lane::quick,
+            [](const Principal&, const Message&) -> Result<Message> { return Message{}; });
   // A notice shows that two nodes have its revocation, so a node that is cut off may take it.
   router.on("token.notify", Role::admin, Lane::bulk,
             [this](const Principal&, const Message& request) -> Result<Message> {
@@ -77,7 +109,7 @@ Result<Json> TokenService::create(const wire::Principal& who, const Json& fields
   if (life_s < 0 || life_s > kMaxLifeS)
     return fail(Code::invalid, "a token lasts at most 100 years, or for ever");
   if (life_s != 0) grant.expires_unix_s = unix_seconds() + life_s;
-  if (grant.role != kMetricsRole && MT_TRY(parse_role(grant.role)) > wire::Role::admin)
+  if (MT_TRY(parse_role(grant.role)) > wire::Role::admin)
     return fail(Code::invalid, "only nodes have that role");
   if (grant.name.empty()) return fail(Code::invalid, "a token needs a name");
   MT_TRY(check_text("name", grant.name));

@@ -43,6 +43,7 @@ std::string sign_token(const Grant& grant, const std::string& key) {
   token.add_claim("jti", grant.id).add_claim("sub", grant.name).add_claim("role", grant.role);
   if (!grant.prefix.empty()) token.add_claim("prefix", grant.prefix);
   if (grant.expires_unix_s != 0) token.add_claim("exp", grant.expires_unix_s);
+  if (grant.linked_version != 0) token.add_claim("link", grant.linked_version);
   return token.signature();
 }
 
@@ -54,8 +55,12 @@ Result<Grant> read_token(const std::string& token, const std::string& key) {
                                    jwt::params::verify(false));
   if (error) return fail(Code::denied, "the token is malformed");
   const Json& claims = decoded.payload().create_json_obj();
-  return Grant{claims.value("jti", ""), claims.value("sub", ""), claims.value("role", ""),
-               claims.value("prefix", ""), claims.value("exp", std::int64_t{0})};
+  return Grant{.id = claims.value("jti", ""),
+               .name = claims.value("sub", ""),
+               .role = claims.value("role", ""),
+               .prefix = claims.value("prefix", ""),
+               .expires_unix_s = claims.value("exp", std::int64_t{0}),
+               .linked_version = claims.value("link", std::uint64_t{0})};
 }
 
 std::string sign_notice(const Grant& grant, const std::string& key) {

@@ -17,6 +17,9 @@ struct Grant {
   std::string prefix;
   std::int64_t expires_unix_s = 0;  // 0 is never.
   bool revoked = false;
+  // As in wire::Principal. A link has the id of the token that made it, so it is revoked with that token, and
+  // no book lists it.
+  std::uint64_t linked_version = 0;
 
   bool operator==(const Grant&) const = default;
   [[nodiscard]] bool manages() const { return role == "admin" && prefix.empty(); }
@@ -25,9 +28,6 @@ struct Grant {
   }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Grant, id, name, role, prefix, expires_unix_s, revoked)
-
-// A token of this role reads /metrics, and is refused everywhere else.
-inline constexpr std::string_view kMetricsRole = "metrics";
 
 // With a fresh id, and no prefix or expiry.
 Grant new_grant(const std::string& name, const std::string& role);

@@ -43,6 +43,9 @@ Result<Json> open(const std::shared_ptr<Records>& records, const Context& contex
                   const Json& in) {
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
   const auto record = MT_TRY(records->get(name));
+  if (who.linked_version != 0 && who.linked_version != record.info.version)
+    return fail(Code::not_found, "the link is to version {} of {}, which is gone", who.linked_version,
+                dump(name));
   // The client asks this node for the roster next.
   const auto view = context.view.get();
   const auto known = [&](const auto& member) { return view->members.contains(member.node); };

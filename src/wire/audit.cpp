@@ -13,6 +13,7 @@ constexpr std::size_t kMaxAttemptBytes = 512;
 std::string line_of(const Principal& who, std::string_view deed) {
   std::string line = fmt::format("audit: {} {}; token {} from {}", dump(who.name), deed, dump(who.token_id),
                                  dump(who.address));
+  if (who.linked_version != 0) line += " by a link";
   if (!who.origin.empty()) line += " for " + dump(who.origin);
   return printable(line);
 }

@@ -184,7 +184,7 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   void admit(Principal principal, const std::string& token) {
     // Closing slow handshakes would only have them made again. No stranger can cause this patience.
     if (ticks_ > kLateHelloTicks && !callers_) shared_.rush_until = Clock::now() + (kHelloTicks * kTick);
-    connection_.limit_frames(principal.role == Role::read ? kReaderFrameBytes : Connection::kMaxFrameBytes);
+    connection_.limit_frames(principal.role <= Role::read ? kReaderFrameBytes : Connection::kMaxFrameBytes);
     principal_ = std::move(principal);
     token_ = token;
   }
@@ -221,7 +221,8 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
 
   Result<> stream(const Principal& principal, std::unique_ptr<Session>& session, Kind kind, ByteView body) {
     if (!shared_.make_session) return fail(Code::invalid, "no tiles are served here");
-    if (const Result<> trusted = check_doubt(principal, ""); !trusted) {
+    const Result<> allowed = principal.may_read();
+    if (const Result<> trusted = allowed ? check_doubt(principal, "") : allowed; !trusted) {
       refuse(trusted.error());
       return {};
     }
@@ -266,7 +267,7 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
     if (found == shared_.routes.end())
       return send(answer(id, fail(Code::invalid, "unknown method {}", dump(call.method))));
     const Route& route = found->second;
-    if (const Result<> allowed = principal.may_call(route.least_role); !allowed) {
+    if (const Result<> allowed = principal.may_call(call.method, route.least_role); !allowed) {
       audit_refusal(principal, attempt_of(call), allowed.error());
       return send(answer(id, std::unexpected(allowed.error())));
     }

@@ -59,6 +59,34 @@ TEST(TokenBook, LearnsOfAUsersTokenFromItsUse) {
   EXPECT_EQ(TokenBook(scratch.path / "book", kKey, {}).grants(), std::vector{ann});
 }
 
+TEST(TokenBook, ALinkReadsOneScanAndEndsWithTheTokenThatMadeIt) {
+  const Scratch scratch;
+  Grant ann = new_grant("ann", "admin");
+  const std::string link =
+      sign_token({.id = ann.id, .name = "ann", .role = "read", .prefix = "ct-1", .linked_version = 3}, kKey);
+  TokenBook book(scratch.path / "book", kKey, {});
+  const wire::Principal who = book.authenticate(link).value();
+  EXPECT_TRUE(book.grants().empty());  // Or the book would list Ann's token as a reader's.
+  EXPECT_EQ(who.linked_version, 3);
+  EXPECT_TRUE(who.may_touch("ct-1"));
+  EXPECT_FALSE(who.may_touch("ct-10"));
+  EXPECT_TRUE(who.may_call("scan.open", wire::Role::read));
+  EXPECT_FALSE(who.may_call("scan.list", wire::Role::read));
+  EXPECT_FALSE(who.may_call("token.scrape", wire::Role::metrics));
+  ann.revoked = true;
+  book.absorb({ann});
+  EXPECT_FALSE(book.authenticate(link));
+}
+
+TEST(TokenBook, AMetricsTokenOnlyScrapes) {
+  const Scratch scratch;
+  TokenBook book(scratch.path / "book", kKey, {});
+  const wire::Principal who = book.authenticate(sign_token(new_grant("scraper", "metrics"), kKey)).value();
+  EXPECT_TRUE(who.may_call("token.scrape", wire::Role::metrics));
+  EXPECT_FALSE(who.may_call("cluster.hello", wire::Role::read));
+  EXPECT_FALSE(who.may_read());
+}
+
 TEST(TokenBook, KeepsOneOfTwoAdminsThatRevokeEachOther) {
   const Scratch scratch;
   std::vector admins{new_grant("ann", "admin"), new_grant("bo", "admin")};

@@ -34,7 +34,7 @@ void break_off(World& world, const std::shared_ptr<Call>& call) {
 
 Result<wire::Message> handle(Incarnation& run, Call& call) {
   const auto& method = run.methods.at(call.method);
-  MT_TRY(call.who.may_call(method.role));
+  MT_TRY(call.who.may_call(call.method, method.role));
   try {
     return method.handler(call.who, std::move(call.request));
   } catch (const Json::exception& error) {
