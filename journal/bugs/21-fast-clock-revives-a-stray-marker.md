@@ -23,5 +23,17 @@ remain, nor a running one unless it is drained, and `GivenUpNodes.LoseNoVersionT
 the controller tells the others how far off they are, and they stamp drains and settings with the agreed time. They keep it by the monotonic clock, so setting the clock does not correct it twice. Where clocks agree, nothing changes.
 The tests are `Clocks.*`. A model, as tester, showed that a skew is one heartbeat old, so a slow clock that had just been set stamped changes in the future. A node now ignores the first skew after its clock has jumped.
 
-**Still open.** A node that has not run beside most others since its start has only its own clock (`KnownIssues.AFastClockThatHasNotMetMostNodesUndoesNoLaterChange`, expected to fail). A stored skew would be wrong
-once the clock is set, as it often is at a start, and the argument above then holds again.
+**The third attempt, which was kept too.** A node that has not run beside most others since its start has only its own clock, and a stored skew would be wrong once the clock is set. But the argument above
+has a premise that the failing story lacks: that the catalog is lost *again*. A value that the catalog lacks was set before the catalog went back, and so before any change that has been made in it since. So the catalog now notes
+its own changes under `decision/`, each value lists the stamps of the eight before it, and the controller stamps a decision anew when a value that did not follow it outranks it (`src/control/decisions.h`).
+No job is planned in between. The tests are `Clocks.AFastOneThatHasNotMetMostNodesUndoesNoLaterChange` and `Clocks.ARestoredCatalogUndoesNoChangeThatFollowedItsOwn`.
+
+Three simpler rules were reasoned through, and not built:
+
+| Rule | Why not |
+|---|---|
+| A clock that has not been compared stamps with the last stamp plus one | With right clocks, its change would lose to an earlier one that it had not heard of, which works today |
+| The catalog's value always wins against one that did not follow it | A rebuilt catalog has its values from whichever nodes were up. Only a change that an operator made in it is known to be later |
+| A decision wins even where both clocks were compared | Two restores in a row can put back a decision that is the earlier, and there the agreed time is right |
+
+**What cannot be mended.** If the catalog goes back a second time before the two sides meet, the argument above holds in full. `docs/guarantees.md` states that as an assumption.

@@ -14,10 +14,14 @@ The next tester showed that the repeated removal lost the tombstone's number, so
 **Option not taken.** A move could raise the stamp by one, and ignore the clock. Two histories could then give one rank to different layouts.
 
 **A late node with no extent.** It had the tombstone only as a marker, which may be a stray of a removal that never took effect. Acting on that would delete on a guess. A record is written only once a change is marked,
-so a removal now gives the name's keepers a record too (`LateWitness.BringsBackARemovalWithItsNumber`). That costs up to three more small files for each removal, which stay. A full keeper takes none, since its spare room is for markers.
+so a removal now gives the name's keepers a record too (`LateWitness.BringsBackARemovalWithItsNumber`). That costs up to three more small files for each removal, which stay. At first a full keeper took none, to spare its room for markers. It now uses the margin that a full disk keeps free, and leaves the reserve of files to the markers (`LateWitness.BringsBackARemovalThoughItIsFullAndHeldNoExtent`).
 
 **A name taken back.** A model, as tester, let the cut-off side replace a name that the other had ingested above the floor. Its later stamp won, and the number fell for good. A marker from below a floor that the name has passed
 is now void, and of two rivals with a floor between them the higher has the name (`GivenUpNodes.TakeNoNameFromAVersionThatWasIngestedSince`). Putting the floor into the rank was not tried: a void marker could then not be outranked by a new stamp.
 
-**What is left.** The scan is shown until a holder or keeper is back, and for about a second more. A removal made by an earlier release is still outranked (`KnownIssues.ALateNodeBringsBackARemovalOfAnEarlierRelease`, expected to fail).
-No fix is left to try. Its tombstone lists removed versions and abandoned ingests alike, with no numbers, and an ingest that a restored catalog abandoned may have been acknowledged. So the list cannot justify a deletion.
+**A tombstone of 0.3.0.** It lists removed versions and abandoned ingests alike, with no numbers, and an ingest that a restored catalog abandoned may have been acknowledged. We first concluded that such a list can never justify a deletion.
+That overlooked its length. Each number up to the tombstone's was committed and has ended, so a list with exactly that many ids holds no abandoned ingest, and an id's place is its number. Such markers now get their numbers when they are read
+(`LateWitness.BringsBackARemovalOfAnEarlierReleaseUnlessThatIsAGuess`). Counting back from the end of a longer list would cover more names, but two racing ingests can make that wrong, so we did not.
+
+**What cannot be mended.** The scan is shown until a holder or keeper is back, and for about a second more. And take a tombstone of 0.3.0 with version 1 and the list `[X, Z]`, beside a catalog that shows X. Either X was removed and Z abandoned,
+or a restored catalog abandoned X, and Z was stored and removed. The bytes are the same, and in the second case X is an acknowledged scan that nobody removed. So X is kept.

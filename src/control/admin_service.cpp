@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "control/decisions.h"
 #include "control/names.h"
 #include "control/rebuild.h"
+#include "control/settings_service.h"
 #include "control/stocktake.h"
 #include "control/witnesses.h"
 #include "wire/audit.h"
@@ -12,10 +14,7 @@ namespace microtome::control {
 namespace {
 
 constexpr Duration kReportTime = 15s;
-constexpr Duration kTeachTime = 1s;
-constexpr Duration kLongestSave = 5s;
 constexpr std::uint64_t kRetrySpreadMs = 100;
-constexpr std::uint32_t kMaxSettingS = 30 * 24 * 3600;
 
 // Without a controller this node reads what it can: the catalog, a stale copy of it, or the markers.
 Result<Json> own_report(const Context& context, const LiveNodes& live) {
@@ -115,37 +114,6 @@ Result<Json> status(const Context& context, const wire::Principal& who, const Js
   return out;
 }
 
-// The deed is logged first, since a write that this node does not outlive may still take effect.
-Result<bool> make(const Context& context, const wire::Principal& who, const std::string& deed,
-                  const Change& change) {
-  wire::audit_change(who, deed);
-  const bool made = MT_TRY(change.attempt(context.kv));
-  if (!made) wire::audit_change(who, "lost a race, so has not yet " + deed);
-  return made;
-}
-
-// A rebuild takes the members and settings from the nodes, so they store a change before it is answered.
-// It fails unless two have, since one may be lost with the catalog.
-Result<> teach_nodes(const Context& context, const std::vector<Member>& members,
-                     const std::optional<Settings>& settings) {
-  context.view.merge(members, settings);
-  const auto view = context.view.get();
-  const NodeSet nodes = view->nodes();
-  const Json request{{"members", members}, {"settings", settings}, {"save", true}};
-  auto calls = context.calls();
-  for (const NodeId node : nodes) calls.start(view->peer(node), "node.learn", request, kLongestSave);
-  std::size_t stored = Context::gather<Json>(calls, context.runtime.now() + kTeachTime).size();
-  while (stored < std::min<std::size_t>(2, nodes.size())) {
-    const auto answer = calls.next();
-    if (!answer) {
-      return fail(Code::unavailable,
-                  "the change is made, but fewer than two nodes have stored it; start another and repeat it");
-    }
-    stored += answer->fields ? 1 : 0;
-  }
-  return {};
-}
-
 // Call it before giving up silent nodes that may know more than the catalog. A commit takes over a
 // millisecond, so the time is above any number that they can have seen. The step covers a clock that is
 // behind.
@@ -189,19 +157,6 @@ Result<Row<Member>> read_member(const Context& context, const View& view, NodeId
   return row;
 }
 
-// The catalog's row, with the nodes' settings if those are later, as they are just after a restore.
-Result<Row<Meta>> read_settings(const Context& context) {
-  auto meta = MT_TRY(read_sound_meta(context));
-  MT_TRY(context.meet_members());
-  context.view.heed_catalog(meta.value.settings, false);
-  const Json request{{"members", Json::array()}, {"settings", context.view.get()->settings}};
-  for (const auto& [node, reply] :
-       context.ask(context.view.get()->nodes(), "node.learn", request, kTeachTime))
-    context.view.learn_settings(reply);
-  meta.value.settings.catch_up(context.view.get()->settings);
-  return meta;
-}
-
 // The stamp of a node's duty, or without `node` that of the settings. A command passes it back as `after`, so
 // that a request which a paused node takes up late cannot undo what was confirmed meanwhile.
 Result<Json> stamp(const Context& context, const wire::Principal&, const Json& in) {
@@ -210,12 +165,6 @@ Result<Json> stamp(const Context& context, const wire::Principal&, const Json& i
   const View view = MT_TRY(context.current_view());
   return Json{{"after", MT_TRY(read_member(context, view, in.at("node"))).value.duty_stamp_ms}};
 }
-
-std::int64_t stamp_after(const Context& context, std::int64_t last) {
-  return std::max(last + 1, context.view.clock().unix_ms(context.runtime));
-}
-
-std::unexpected<Error> overtaken() { return fail(Code::conflict, "a later change overtook this one"); }
 
 // Every change of duty rewrites the membership row. It, an ingest that begins and a move that takes in a node
 // each read that row first and require it unchanged, so none of them is decided on members that have changed.
@@ -231,7 +180,7 @@ Result<Json> drain(const Context& context, const wire::Principal& who, const Jso
     const auto& members = view.members;
     auto row = MT_TRY(read_member(context, view, node));
     if (!after) after = row.value.duty_stamp_ms;
-    if (row.value.duty_stamp_ms > *after && row.value.duty != duty) return overtaken();
+    if (row.value.duty_stamp_ms > *after && row.value.duty != duty) return overtaken_change();
     if (row.value.duty == Duty::forgotten && duty == Duty::draining)
       return fail(Code::invalid, "node {0} has been forgotten; `microtome drain {0} --undo` takes it back",
                   node);
@@ -242,11 +191,11 @@ Result<Json> drain(const Context& context, const wire::Principal& who, const Jso
       return fail(Code::invalid, "node {} cannot leave: two other nodes must remain", node);
     const std::uint64_t needed_by =
         duty == Duty::forgotten ? MT_TRY(check_may_forget(context, row.value)) : 0;
-    row.value.duty_stamp_ms = stamp_after(context, row.value.duty_stamp_ms);
-    row.value.duty = duty;
+    const Decision decision = decide(context, std::to_underlying(duty), row.value.duty_stamp_ms);
+    row.value.apply(decision);
     membership.value = node;
-    if (!MT_TRY(make(context, who, fmt::format("made node {} {}", node, dump(duty)),
-                     Change().put(membership).put(row))))
+    if (!MT_TRY(make_change(context, who, fmt::format("made node {} {}", node, dump(duty)),
+                            Change().put(membership).put(row).put(key::decision(node), decision))))
       continue;
     MT_TRY(teach_nodes(context, {row.value}, std::nullopt));
     return Json{{"node", node}, {"duty", duty}, {"needed_by", needed_by}};
@@ -265,42 +214,12 @@ Result<Json> rebalance(const Context& context, const wire::Principal& who, const
     const bool done = record->layout.fresh();
     if (done || row.value.wants_rebalance()) return Json{{"done", done}};
     row.value.rebalance = record->info.version;
-    if (!MT_TRY(make(context, who, fmt::format("asked to rebalance {}", dump(name)), Change().put(row))))
+    if (!MT_TRY(
+            make_change(context, who, fmt::format("asked to rebalance {}", dump(name)), Change().put(row))))
       continue;
     return Json{{"done", false}};
   }
   return contended(name);
-}
-
-// Sets the fields that are given, and returns them all.
-Result<Json> settings(const Context& context, const wire::Principal& who, Json in) {
-  auto after = in.value("after", std::optional<std::int64_t>());
-  in.erase("after");
-  for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
-    auto meta = MT_TRY(read_settings(context));
-    const Settings before = meta.value.settings;
-    Json fields = before.shown();
-    if (in.empty()) return fields;
-    for (const auto& [name, value] : in.items()) {
-      if (!fields.contains(name) || !value.is_number_integer() || value < 1 || value > kMaxSettingS) {
-        return fail(Code::invalid, "{} must be a known setting, from 1 to {} seconds", dump(name),
-                    kMaxSettingS);
-      }
-      fields[name] = value;
-    }
-    if (!after) after = before.last_change_ms();
-    if (before.last_change_ms() > *after && fields != before.shown()) return overtaken();
-    meta.value.settings = fields;
-    meta.value.settings.stamp_ms = before.stamp_ms;
-    for (const auto& field : in.items())
-      meta.value.settings.changed_ms[field.key()] = stamp_after(context, before.last_change_ms());
-    meta.value.settings.catch_up(before);
-    if (!MT_TRY(make(context, who, fmt::format("set {}", dump(in)), Change().put(meta)))) continue;
-    context.view.heed_catalog(meta.value.settings, false);
-    MT_TRY(teach_nodes(context, {}, context.view.get()->settings));
-    return fields;
-  }
-  return contended(key::kMeta);
 }
 
 // Makes the nodes lost and not awaited, so that no reader waits for their markers until they are back.
@@ -356,8 +275,8 @@ void serve_admin(wire::Router& router, const Context& context, const Election& e
   add("cluster.stamp", stamp);
   add("cluster.drain", drain);
   add("cluster.rebalance", rebalance);
-  add("cluster.settings", settings);
   add("cluster.rebuild", rebuild_now);
+  serve_settings(router, context);
   const auto add_for_nodes = [&](const char* name, auto method) {
     serve(router, name, wire::Role::node, wire::Lane::control,
           [&election, method](const wire::Principal&, const Json& in) -> Result<Json> {

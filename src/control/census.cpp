@@ -34,7 +34,7 @@ Result<> Census::load(catalog::Revision revision) {
     return true;
   };
   MT_TRY(scan_range(context_.kv, {key::kMeta}, Freshness::linearizable, apply));
-  for (const char* prefix : {key::kMembers, key::kPending, key::kScans, key::kGarbage}) {
+  for (const char* prefix : {key::kMembers, key::kDecisions, key::kPending, key::kScans, key::kGarbage}) {
     MT_TRY(scan_range(context_.kv, catalog::Range::under(prefix), Freshness::linearizable, apply));
   }
   return {};

@@ -23,11 +23,14 @@ class AgreedClock {
   // since.
   void correct(Runtime& runtime, NodeId self, const std::optional<Skews>& skews);
   [[nodiscard]] std::int64_t unix_ms(Runtime& runtime) const;
+  // The same, but absent if the clock has not been compared with most others since it started or was set.
+  [[nodiscard]] std::optional<std::int64_t> agreed_ms(Runtime& runtime) const;
 
  private:
   mutable std::mutex mutex_;
   // The agreed time at one moment. Unlike the skew, it still holds once the clock has been set.
   std::optional<std::pair<Time, std::int64_t>> reading_;
+  std::optional<std::int64_t> compared_offset_ms_;  // As `offset_ms_`, at the last comparison.
   std::optional<std::int64_t> offset_ms_;  // Of this clock from the monotonic one, at the last heartbeat.
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/continuity.h"
+#include "control/decisions.h"
 #include "control/rebuild.h"
 
 namespace microtome::control {
@@ -231,6 +232,11 @@ Duration Controller::plan() {
   });
   if (!heard_nodes_) return kStartTick;
   const auto view = context_.view.get();
+  // No job is planned on a duty or a setting that is about to be put right.
+  if (auto change = census_.with([&](const Mirror& mirror) { return restate_decision(mirror, *view); })) {
+    (void)change->require(term_guard(term_)).commit(context_.kv);
+    return kTick;
+  }
   const Time now = context_.runtime.now();
   std::vector<Job> jobs = census_.with([&](Mirror& mirror) { return Planner(mirror, *view, now).jobs(); });
   const bool idle = jobs.empty();
@@ -314,7 +320,7 @@ Result<> Controller::record_stamps() {
   std::optional<Change> change;
   const auto put = [&](const auto& row) { (change ? *change : change.emplace()).put(row); };
   census_.with([&](const Mirror& mirror) {
-    if (!mirror.sound()) return;
+    if (!mirror.sound() || restate_decision(mirror, *view)) return;
     Row<Meta> meta = mirror.meta;
     Settings& settings = meta.value.settings;
     settings.catch_up(view->settings);

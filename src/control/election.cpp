@@ -68,6 +68,7 @@ Result<> Election::register_self(bool has_disk) {
   member.rack = rack_.value_or(last.rack);
   member.duty = std::max(Duty::active, last.duty);
   member.duty_stamp_ms = last.duty_stamp_ms;
+  member.duty_provenance = last.duty_provenance;
   // An earlier release's drain is stamped at once. The controller does that for nodes that do not run.
   if (row.value.duty > Duty::active && member.duty_stamp_ms == 0) member.duty_stamp_ms = kAdopted;
   member.lost = last.lost;

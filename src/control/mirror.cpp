@@ -57,6 +57,8 @@ Result<> Mirror::apply(const catalog::Entry& entry, Time now) {
   } else if (key.starts_with(key::kMembers)) {
     const auto row = MT_TRY(parse_row<Member>(entry));
     members[row.value.id] = row;
+  } else if (key.starts_with(key::kDecisions)) {
+    decisions[key] = MT_TRY(parse_row<Decision>(entry));
   } else if (key == key::kMeta) {
     meta = MT_TRY(parse_row<Meta>(entry));
   }

@@ -102,6 +102,7 @@ struct Mirror {
   bool proven = false;      // In this epoch, the catalog is known to have forgotten nothing.
   Runs recorded_runs;       // As this controller last wrote them.
   std::map<NodeId, Row<Member>> members;
+  std::map<std::string, Row<Decision>> decisions;  // By key.
   std::map<std::string, ScanState> scans;
   std::map<std::string, Aged<Pending>> pending;  // By key, aged from the last renewal.
   std::map<std::string, Aged<Garbage>> garbage;  // By key, aged from first sight.

@@ -7,6 +7,7 @@ namespace microtome::control {
 
 constexpr std::size_t kMostEnded = 32;
 constexpr std::size_t kMostSkips = 8;
+constexpr std::size_t kMostReplaced = 8;
 constexpr std::array kSettings{std::pair{"lost_after_s", &Settings::lost_after_s},
                                std::pair{"abandon_after_s", &Settings::abandon_after_s},
                                std::pair{"grace_s", &Settings::grace_s}};
@@ -71,6 +72,12 @@ void from_json(const Json& in, Marker& marker) {
   marker.ended_as = in.value("ended_as", std::vector<std::uint64_t>());
   marker.origin_ms = in.value("origin_ms", std::int64_t{0});
   marker.skips = in.value("skips", decltype(marker.skips)());
+  // Release 0.3 stored no numbers. A list with exactly one id for each ended number holds no abandoned
+  // ingest.
+  const std::size_t count = marker.ended.size();
+  if (marker.ended_as.empty() && count < kMostEnded && count + (marker.record ? 1 : 0) == marker.version) {
+    for (std::uint64_t number = 1; number <= count; ++number) marker.ended_as.push_back(number);
+  }
 }
 
 void to_json(Json& out, const ScanEntry& entry) {
@@ -89,6 +96,26 @@ void from_json(const Json& in, ScanEntry& entry) {
   in.at("target").get_to(entry.target);
   in.at("strays").get_to(entry.strays);
   entry.rebalance = in.value("rebalance", std::uint64_t{0});
+}
+
+Provenance Provenance::next(std::int64_t stamp_ms, bool by_own_clock) const {
+  Provenance later{replaced_ms, by_own_clock};
+  if (later.replaced_ms.size() >= kMostReplaced) later.replaced_ms.erase(later.replaced_ms.begin());
+  later.replaced_ms.push_back(stamp_ms);
+  return later;
+}
+
+bool Provenance::follows(std::int64_t stamp_ms) const {
+  return std::ranges::count(replaced_ms, stamp_ms) > 0 ||
+         (replaced_ms.size() >= kMostReplaced && stamp_ms < replaced_ms.front());
+}
+
+void Settings::apply(const std::string& name, const Decision& decision) {
+  for (const auto& [known, field] : kSettings) {
+    if (name == known) this->*field = decision.value;
+  }
+  const std::int64_t last_ms = std::exchange(changed_ms[name], decision.stamp_ms);
+  provenance[name] = provenance[name].next(last_ms, decision.own_clock);
 }
 
 Json Settings::shown() const {
@@ -112,6 +139,7 @@ bool Settings::catch_up(const Settings& other) {
     if (age(other) <= age(before)) continue;
     this->*field = other.*field;
     if (other.changed_ms.contains(name)) changed_ms[name] = other.changed_ms.at(name);
+    if (other.provenance.contains(name)) provenance[name] = other.provenance.at(name);
   }
   stamp_ms = std::max(before.stamp_ms, other.stamp_ms);
   version_floor = std::max(before.version_floor, other.version_floor);
@@ -122,6 +150,7 @@ void to_json(Json& out, const Settings& settings) {
   out = settings.shown();
   out["stamp_ms"] = settings.stamp_ms;
   if (!settings.changed_ms.empty()) out["changed_ms"] = settings.changed_ms;
+  if (!settings.provenance.empty()) out["provenance"] = settings.provenance;
   if (settings.version_floor != 0) out["version_floor"] = settings.version_floor;
 }
 
@@ -129,6 +158,7 @@ void from_json(const Json& in, Settings& settings) {
   for (const auto& [name, field] : kSettings) in.at(name).get_to(settings.*field);
   settings.stamp_ms = in.value("stamp_ms", kUnstamped);
   settings.changed_ms = in.value("changed_ms", decltype(settings.changed_ms)());
+  settings.provenance = in.value("provenance", decltype(settings.provenance)());
   settings.version_floor = in.value("version_floor", std::uint64_t{0});
 }
 

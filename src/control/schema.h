@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "catalog/record.h"
@@ -105,6 +106,27 @@ struct Garbage {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Garbage, id, name, version, nodes)
 
+// How a duty or a setting came by its stamp. See decisions.h.
+struct Provenance {
+  std::vector<std::int64_t> replaced_ms;  // The stamps of the last few values before it, the oldest first.
+  bool own_clock = false;                 // The stamp is from a clock that was not compared with the others.
+
+  // That of the next value, given this one's stamp.
+  [[nodiscard]] Provenance next(std::int64_t stamp_ms, bool by_own_clock) const;
+  // Whether the value with that stamp is, or may be, among those before it.
+  [[nodiscard]] bool follows(std::int64_t stamp_ms) const;
+  bool operator==(const Provenance&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Provenance, replaced_ms, own_clock)
+
+// The last value that an operator gave a duty or a setting in this very catalog. Nodes keep no copy.
+struct Decision {
+  std::uint32_t value = 0;  // The setting, or the number of the Duty.
+  std::int64_t stamp_ms = 0;
+  bool own_clock = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Decision, value, stamp_ms, own_clock)
+
 enum class Duty : std::uint8_t { unregistered, active, draining, forgotten };
 NLOHMANN_JSON_SERIALIZE_ENUM(Duty, {{Duty::unregistered, "unregistered"},
                                     {Duty::active, "active"},
@@ -121,6 +143,7 @@ struct Member {
   std::uint32_t returns = 0;  // From being lost. It shows that an old catalog's `lost` is out of date.
   // When an operator last set the duty, and always past the time before, whatever the clocks say.
   std::int64_t duty_stamp_ms = 0;
+  Provenance duty_provenance{};
 
   [[nodiscard]] bool serves() const { return duty <= Duty::active && !lost; }
   // Its silence could hide a marker.
@@ -129,13 +152,19 @@ struct Member {
   void catch_up(const Member& other) {
     if (other.returns > returns)
       std::tie(lost, awaited, returns) = std::tie(other.lost, other.awaited, other.returns);
-    if (other.duty_stamp_ms > duty_stamp_ms)
-      std::tie(duty, duty_stamp_ms) = std::tie(other.duty, other.duty_stamp_ms);
+    if (other.duty_stamp_ms <= duty_stamp_ms) return;
+    std::tie(duty, duty_stamp_ms) = std::tie(other.duty, other.duty_stamp_ms);
+    duty_provenance = other.duty_provenance;
+  }
+  void apply(const Decision& decision) {
+    duty = static_cast<Duty>(decision.value);
+    duty_provenance =
+        duty_provenance.next(std::exchange(duty_stamp_ms, decision.stamp_ms), decision.own_clock);
   }
   bool operator==(const Member&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, id, address, rack, duty, lost, awaited, returns,
-                                                duty_stamp_ms)
+                                                duty_stamp_ms, duty_provenance)
 
 struct Settings {
   std::uint32_t lost_after_s = 30;     // A node's silence before it is lost.
@@ -147,6 +176,7 @@ struct Settings {
   // When an operator last set each, by name. They are ordered one by one, so that a change which is made
   // beside old values does not pass those off as new.
   std::map<std::string, std::int64_t> changed_ms{};
+  std::map<std::string, Provenance> provenance{};
   // New versions get numbers above this, since nodes that were given up may have known of any below it.
   std::uint64_t version_floor = 0;
 
@@ -155,6 +185,7 @@ struct Settings {
   [[nodiscard]] std::int64_t last_change_ms() const;
   // Takes over whatever `other` has that is later, and returns whether there was any.
   bool catch_up(const Settings& other);
+  void apply(const std::string& name, const Decision& decision);
   bool operator==(const Settings&) const = default;
 };
 void to_json(Json& out, const Settings& settings);
@@ -204,6 +235,7 @@ inline constexpr const char* kScans = "scan/";
 inline constexpr const char* kPending = "pending/";
 inline constexpr const char* kGarbage = "garbage/";
 inline constexpr const char* kMembers = "member/";
+inline constexpr const char* kDecisions = "decision/";
 inline constexpr const char* kChanges = "change/";
 
 inline std::string scan(const std::string& name) { return kScans + name; }
@@ -211,5 +243,7 @@ inline std::string pending(VersionId id) { return fmt::format("{}{:016x}", kPend
 inline std::string garbage(VersionId id) { return fmt::format("{}{:016x}", kGarbage, id); }
 inline std::string member(NodeId id) { return fmt::format("{}{:010}", kMembers, id); }
 
+inline std::string decision(const std::string& setting) { return kDecisions + setting; }
+inline std::string decision(NodeId id) { return kDecisions + member(id); }
 }  // namespace key
 }  // namespace microtome::control

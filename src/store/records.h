@@ -25,7 +25,7 @@ class Records {
   // Syncs the record on up to two of the disks that hold the version's segments. Fails as `not_found` if
   // there are none.
   virtual Result<> put(const Name& name, const std::string& text) = 0;
-  // The same, but on any disks that have room if there are none.
+  // The same, but on any disks, even full ones, if there are none.
   virtual Result<> put_anywhere(const Name& name, const std::string& text) = 0;
   virtual Result<std::string> read(const Name& name) = 0;
   virtual Result<> remove(const Name& name) = 0;

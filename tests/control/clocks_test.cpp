@@ -1,8 +1,6 @@
 // The order of an operator's changes, when clocks differ.
 #include "control/clocks.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "keepers.h"
 
 namespace microtome::sim {
@@ -89,14 +87,35 @@ TEST(Clocks, ASkewFromBeforeAClockWasSetIsNotApplied) {
   });
 }
 
-// It is expected to fail.
-TEST(KnownIssues, AFastClockThatHasNotMetMostNodesUndoesNoLaterChange) {
-  EXPECT_EQ(last_duty(0s, Then::restart), "active");
-  EXPECT_EQ(last_grace_s(0s, Then::restart), 900);
-  const std::string duty = last_duty(1h, Then::restart);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(duty, "active"), "draining");
-  const int grace_s = last_grace_s(1h, Then::restart);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(grace_s, 900), "Which is: 5");
+TEST(Clocks, AFastOneThatHasNotMetMostNodesUndoesNoLaterChange) {
+  for (const Duration ahead : {0h, 1h}) {
+    EXPECT_EQ(last_duty(ahead, Then::restart), "active");
+    EXPECT_EQ(last_grace_s(ahead, Then::restart), 900);
+  }
+}
+
+// Twelve changes are more than a value remembers of those before it.
+TEST(Clocks, ARestoredCatalogUndoesNoChangeThatFollowedItsOwn) {
+  for (const int changes : {1, 12}) {
+    play(5, [&](Stage& stage) {
+      stage.start_all();
+      EXPECT_TRUE(stage.directory().call("cluster.settings", {{"grace_s", 900}}));
+      EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", 2}, {"duty", "draining"}}));
+      const Catalog backup = stage.world.catalog;
+      for (NodeId node = 0; node < 5; ++node) stage.world.kill(node);
+      for (const NodeId node : {3, 4}) stage.world.start(node);
+      for (int count = 1; count <= changes; ++count) {
+        EXPECT_TRUE(stage.directory().call("cluster.settings", {{"grace_s", count}}));
+        EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", 2}, {"duty", "active"}}));
+      }
+      stage.world.replace_catalog(backup);
+      stage.start_all();
+      stage.clock.sleep(20s);
+      const Json status = stage.status();
+      EXPECT_EQ(status.at("settings").at("grace_s"), changes);
+      EXPECT_EQ(status.at("nodes").at(2).at("duty"), "active");
+    });
+  }
 }
 
 }  // namespace

@@ -427,14 +427,14 @@ TEST(LateWitness, LosesNoVersionOfANameWithALongHistory) {
 
 // The name gets two more versions and is removed. Two of three machines go back to a snapshot and stamp it
 // anew. The third is still down.
-void remove_and_go_back(Stage& stage, bool late_node_has_extents) {
+void remove_and_go_back(Stage& stage, bool late_node_has_extents, bool stays_full = false) {
   stage.world.witness = &stage.world.nobody;
   stage.world.machines[2].ailments.full = !late_node_has_extents;
   stage.start_all();
   stage.ingest("a");
   const Snapshot snapshot(stage);
   for (int count = 0; count < 2; ++count) stage.ingest("a");
-  stage.world.machines[2].ailments.full = false;
+  stage.world.machines[2].ailments.full = stays_full;
   EXPECT_TRUE(stage.directory().remove("a"));
   for (NodeId node = 0; node < kSeeds; ++node) stage.world.kill(node);
   stage.world.replace_catalog(snapshot.catalog);
@@ -459,20 +459,31 @@ TEST(LateWitness, BringsBackARemovalWithItsNumber) {
   }
 }
 
-// Its tombstone has no numbers. The last expectation is expected to fail.
-TEST(KnownIssues, ALateNodeBringsBackARemovalOfAnEarlierRelease) {
+TEST(LateWitness, BringsBackARemovalThoughItIsFullAndHeldNoExtent) {
   play(kSeeds, [](Stage& stage) {
-    remove_and_go_back(stage, true);
-    for (auto& [name, text] : stage.world.machines[2].disks.records) {
-      control::Marker marker = Json::parse(text);
-      marker.ended_as.clear();
-      text = dump(marker);
-    }
+    remove_and_go_back(stage, false, true);
     stage.world.start(2);
     stage.clock.sleep(15s);
-    const bool shown = stage.directory().open("a").has_value();
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(shown), "shown");
+    EXPECT_EQ(code_of(stage.directory().open("a")), Code::not_found);
   });
+}
+
+// Its tombstone has no numbers. If it lists more ids than versions, the scan's may be of an abandoned ingest.
+TEST(LateWitness, BringsBackARemovalOfAnEarlierReleaseUnlessThatIsAGuess) {
+  for (const bool ambiguous : {false, true}) {
+    play(kSeeds, [&](Stage& stage) {
+      remove_and_go_back(stage, true);
+      for (auto& [name, text] : stage.world.machines[2].disks.records) {
+        control::Marker marker = Json::parse(text);
+        marker.ended_as.clear();
+        if (ambiguous) marker.ended.push_back(7);
+        text = dump(marker);
+      }
+      stage.world.start(2);
+      stage.clock.sleep(15s);
+      EXPECT_EQ(stage.directory().open("a").has_value(), ambiguous);
+    });
+  }
 }
 
 // A move or an abandoned ingest stamps a marker anew, so the nodes that missed a removal can outrank it.

@@ -14,7 +14,7 @@ class Records final : public store::Records {
 
   Result<> put(const Name& name, const std::string& text) override { return put(name, text, false); }
   Result<> put_anywhere(const Name& name, const std::string& text) override {
-    return put(name, text, !ailments_.full && !ailments_.read_only && !ailments_.unmounted);
+    return put(name, text, !ailments_.read_only && !ailments_.unmounted);
   }
   Result<std::string> read(const Name& name) override {
     const auto found = disks_.records.find({name.version, name.tag});
