@@ -14,5 +14,15 @@
 
 **Cost.** The segment that was being rewritten is begun again later. A node of 0.4.0 ignores the mark, and holds up the move as before. So does a trim of another version in the same one of 256 slots.
 
-**Open.** A second model as tester failed a disk of the new node, whose other disk then filled. That move is away from a node that is up, so it stops no trim, and the trim meanwhile frees the old copies of what the disk held. Extents had one copy for 201 s, beside 184 s on 8973bd1 and 24 s with no trim.
-`Repair.NorDoesThatOfALostDiskOnANodeThatIsThenFull` is expected to fail. It ends before the trim does. If that is let finish, the simulator reports `copy_outlives_its_replacement`, since the holders' confirmations are as old as the trim. No fix was built. The claim could be urgent whenever copies are missing, but full nodes need their trims to make room for just such a repair, so each trim could then be stopped for ever. Stopping one only for a loss that came after it began is left to try.
+**That fix was too narrow.** A second model as tester failed a disk of the new node, whose other disk then filled. That move is away from a node that is up, so it stopped no trim, and the trim meanwhile freed the old copies of what the disk held. Extents had one copy for 201 s, beside 184 s on 8973bd1 and 24 s with no trim.
+
+**The general rule** replaced urgent claims. A trim rests on what the holders confirmed at its start, so it must stop when that is no longer so. Every repair first sends the trimming nodes a hash of the extents that are short of copies now. A node stops its trim if that differs from the set that the trim was given.
+
+| Option | Outcome |
+|---|---|
+| Stop a trim whenever copies are missing | Not built. Full nodes need their trims to make room for that very repair, so each would be stopped for ever |
+| Stop it if more extents are short than before | Not built. Ten mended and five newly lost would pass for progress |
+| Stop it if the set differs | Kept. Each stop needs a new loss or real progress, so they end |
+
+In the simulator the repair now ends within 40 s, where it had not after 5 minutes (`Repair.NorDoesThatOfALostDiskOnANodeThatIsThenFull`). With every node full, the old copies stay (`Repair.ATrimKeepsTheOldCopiesOfWhatIsLostWhileItRuns`).
+A repair of a version with spare copies pays one more survey. A segment that is freed between the loss and the controller's noticing it is still gone; the extent then has its other holder, as after any single loss.

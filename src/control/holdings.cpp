@@ -22,6 +22,12 @@ bool holds(const catalog::Placement& placement, NodeId node, ExtentId extent) {
 
 }  // namespace
 
+std::uint64_t hash_shortfall(const catalog::ExtentList& unconfirmed) {
+  std::uint64_t hash = 0;
+  for (const ExtentId extent : unconfirmed.ids) hash = mix64(hash + extent + 1);
+  return hash;
+}
+
 std::map<NodeId, Holding> locate(const Context& context, LocateRequest request,
                                  const std::map<NodeId, Duration>& waits) {
   const auto view = context.view.get();
@@ -68,8 +74,11 @@ Holdings::Holdings(wire::Router& router, const Context& context, store::Store& s
     for (const store::DiskStatus& disk : store_.status()) room.room_bytes += disk.room_bytes;
     return room;
   });
-  add("holdings.claim", wire::Lane::quick, [this](const Json& in) -> Result<Json> {
-    return Json{{"ticket", MT_TRY(claim(in.at("id"), in.value("urgent", false)))}};
+  add("holdings.claim", wire::Lane::quick,
+      [this](const Json& in) -> Result<Json> { return Json{{"ticket", MT_TRY(claim(in.at("id")))}}; });
+  add("holdings.shortfall", wire::Lane::quick, [this](const Json& in) -> Result<Json> {
+    stop_outdated_trim(in.at("id"), in.at("shortfall"));
+    return Json::object();
   });
   add("holdings.trim", wire::Lane::bulk, [this](const Json& in) -> Result<Json> {
     MT_TRY(trim(in));
@@ -144,12 +153,17 @@ LocateReply Holdings::compare(const LocateRequest& request) {
   return reply;
 }
 
-Result<std::uint64_t> Holdings::claim(VersionId id, bool urgent) {
+Result<std::uint64_t> Holdings::claim(VersionId id) {
   const std::scoped_lock lock(mutex_);
   Slot& slot = slots_.at(id % slots_.size());
-  if (urgent && slot.trimming == id) slot.stop.request_stop();
   if (slot.trimming) return fail(Code::overloaded, "node {} is still trimming", context_.self);
   return slot.ticket = context_.runtime.random() | 1;
+}
+
+void Holdings::stop_outdated_trim(VersionId id, std::uint64_t shortfall) {
+  const std::scoped_lock lock(mutex_);
+  const Slot& slot = slots_.at(id % slots_.size());
+  if (slot.trimming == id && slot.shortfall != shortfall) slot.stop.request_stop();
 }
 
 Result<> Holdings::trim(const TrimRequest& request) {
@@ -157,11 +171,12 @@ Result<> Holdings::trim(const TrimRequest& request) {
   const std::uint64_t ticket = request.ticket;
   Slot& slot = slots_.at(id % slots_.size());
   const std::stop_source stop;
+  const std::uint64_t shortfall = hash_shortfall(request.unconfirmed);
   {
     const std::scoped_lock lock(mutex_);
     if (ticket == 0 || slot.ticket != ticket)
       return fail(Code::conflict, "a later claim has voided this trim");
-    slot = {0, id, stop};
+    slot = {0, id, stop, shortfall};
   }
   const auto placement = request.version.placement();
   const auto unconfirmed = [&](ExtentId extent) { return request.unconfirmed.contains(extent); };

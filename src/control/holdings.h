@@ -47,6 +47,9 @@ struct LocateReply {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocateReply, holding, end, duplicates)
 
+// Stands for the set of a version's extents that are not on both of their holders.
+std::uint64_t hash_shortfall(const catalog::ExtentList& unconfirmed);
+
 // Asks the nodes at once, waiting as long as `waits` says for each. Returns the answers that are complete.
 std::map<NodeId, Holding> locate(const Context& context, LocateRequest request,
                                  const std::map<NodeId, Duration>& waits);
@@ -73,7 +76,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TrimRequest, version, unconfirmed, ticket)
 // catalog that no move is announced, and then trims. A move is announced, then claims, and then copies. So a
 // trim that was decided before a move either ends before the move's claim or is refused, however late it is.
 // In the same way, a trim may count on a spare only if it has claimed that spare's node.
-// No claim is granted while a trim runs. An `urgent` one stops that version's trim, so that the next is.
+// No claim is granted while a trim runs. A trim can take minutes, and relies on what the holders had at its
+// start. So a repair tells the nodes which extents are short of copies now, and a trim stops if that has
+// changed.
 class Holdings {
  public:
   Holdings(wire::Router& router, const Context& context, store::Store& store, RecordShelf& records);
@@ -84,11 +89,13 @@ class Holdings {
     std::uint64_t ticket = 0;
     std::optional<VersionId> trimming{};
     std::stop_source stop{std::nostopstate};  // Of that trim.
+    std::uint64_t shortfall = 0;              // When that trim began.
   };
 
   Result<AuditReply> audit(const AuditRequest& request);
   LocateReply compare(const LocateRequest& request);
-  Result<std::uint64_t> claim(VersionId id, bool urgent);
+  Result<std::uint64_t> claim(VersionId id);
+  void stop_outdated_trim(VersionId id, std::uint64_t shortfall);
   Result<> trim(const TrimRequest& request);
   void forget(VersionId id);
 

@@ -85,6 +85,7 @@ Result<> Jobs::place(const Job& job) {
   const bool repairs =
       live(nodes_of(record.layout)) != nodes_of(record.layout) ||
       census_.with([&](const Mirror& mirror) { return mirror.scans.at(job.subject).may_be_mended(); });
+  if (repairs) stop_outdated_trims(record, row.value.strays, filler);
   std::optional<Booking> booking;
   if (target = wanted(record, unfit); !repairs && target != record.layout) {
     NodeSet involved = nodes_of(target);
@@ -125,6 +126,14 @@ Result<> Jobs::place(const Job& job) {
   stall->circumstances = job.circumstances;
   census_.with([&](Mirror& mirror) { mirror.scans.at(job.subject).stall = stall; });
   return {};
+}
+
+// A trim that began after the loss goes on, since a full node may need it to make room for this repair.
+void Jobs::stop_outdated_trims(const catalog::ScanRecord& record, const NodeSet& strays, Filler& filler) {
+  const NodeSet nodes = live(strays);
+  if (nodes.empty()) return;
+  const Json news{{"id", record.id()}, {"shortfall", hash_shortfall(filler.survey({}).unconfirmed())}};
+  std::ignore = context_.ask(nodes, "holdings.shortfall", news, kClaimTime);
 }
 
 std::optional<Stall> Jobs::find_room(const catalog::ScanRecord& record, Filler& filler, Booking& booking,
@@ -186,9 +195,7 @@ Result<Jobs::Obstacle> Jobs::move(ScanRow& row, const catalog::Layout& target, F
   const NodeSet nodes = sharers(record, target);
   const NodeSet up = live(nodes);
   NodeSet claimed;
-  // No trim of the version starts while one of its nodes is down, so this cannot stop them again and again.
-  const Json claim{{"id", record.id()}, {"urgent", live(nodes_of(record.layout)) != nodes_of(record.layout)}};
-  for (const auto& [node, ticket] : context_.ask(up, "holdings.claim", claim, kClaimTime))
+  for (const auto& [node, ticket] : context_.ask(up, "holdings.claim", {{"id", record.id()}}, kClaimTime))
     claimed.insert(node);
   NodeSet involved = sharers(record, record.layout);
   involved.insert(nodes.begin(), nodes.end());
@@ -399,6 +406,8 @@ Result<> Jobs::trim(const Job& job) {
 // A trim can take many minutes, and no other job of its version runs meanwhile.
 Result<NodeSet> Jobs::await_trims(wire::Calls& calls, const catalog::ScanRecord& record,
                                   bool short_of_copies) {
+  const auto missing =
+      census_.with([&](const Mirror& mirror) { return mirror.scans.at(record.info.name).missing; });
   const auto needs_repair = [&] {
     const auto view = context_.view.get();
     return census_.with([&](const Mirror& mirror) {
@@ -406,8 +415,9 @@ Result<NodeSet> Jobs::await_trims(wire::Calls& calls, const catalog::ScanRecord&
         const auto member = view->members.find(placed.node);
         return !mirror.node(placed.node).up && member != view->members.end() && !member->second.serves();
       };
+      const ScanState& scan = mirror.scans.at(record.info.name);
       return std::ranges::any_of(record.layout.members, gone) ||
-             (!short_of_copies && mirror.scans.at(record.info.name).may_be_mended());
+             (scan.may_be_mended() && (!short_of_copies || scan.missing != missing));
     });
   };
   NodeSet trimmed;

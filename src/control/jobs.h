@@ -27,6 +27,7 @@ class Jobs {
   using Obstacle = std::optional<std::string>;
 
   Result<> place(const Job& job);
+  void stop_outdated_trims(const catalog::ScanRecord& record, const NodeSet& strays, Filler& filler);
   // For a move that is no repair. Adds to `unfit` the nodes that have no room for it and can expect none, and
   // books room on the rest. If the version has to stay where it is, it says why.
   std::optional<Stall> find_room(const catalog::ScanRecord& record, Filler& filler, Booking& booking,
@@ -42,8 +43,8 @@ class Jobs {
   Result<> switch_to(const catalog::ScanRecord& record, const catalog::Layout& target, const Copies& copies);
   Result<> remark(const std::string& name);
   Result<> trim(const Job& job);
-  // Returns the nodes whose trim has succeeded. Fails as `superseded` once a holder is lost, or, unless some
-  // were `short_of_copies` already, lacks an extent.
+  // Returns the nodes whose trim has succeeded. Fails as `superseded` once a holder is lost or lacks
+  // extents. If some were `short_of_copies` at the start, only a change in those counts.
   Result<NodeSet> await_trims(wire::Calls& calls, const catalog::ScanRecord& record, bool short_of_copies);
   Result<> reclaim(const std::string& key);
   Result<> undo_abandonment(const Row<Garbage>& order);

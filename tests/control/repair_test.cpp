@@ -372,16 +372,27 @@ TEST(Repair, NorDoesThatOfALostDisk) {
   });
 }
 
-// Expected to fail: only a move away from a node that is down stops a trim.
 TEST(Repair, NorDoesThatOfALostDiskOnANodeThatIsThenFull) {
+  for (const Duration ago : {1s, 300s}) {
+    play(4, [&](Stage& stage) {
+      start_long_trims(stage, ago);
+      stage.world.machines[4].ailments.full = true;
+      harm(stage, 4).disks.extents.clear();
+      stage.clock.sleep(40s);
+      EXPECT_EQ(truth_of(stage, {"a"}).undone, 0);
+      EXPECT_EQ(stage.status().at("one_copy"), 0);
+    });
+  }
+}
+
+TEST(Repair, ATrimKeepsTheOldCopiesOfWhatIsLostWhileItRuns) {
   play(4, [](Stage& stage) {
-    start_long_trims(stage, 1s);
-    stage.world.machines[4].ailments.full = true;
+    start_long_trims(stage, 58min);
+    for (auto& [node, machine] : stage.world.machines) machine.ailments.full = true;
     harm(stage, 4).disks.extents.clear();
     stage.clock.sleep(5min);
-    const std::size_t undone = truth_of(stage, {"a"}).undone;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(undone, 0), "undone");
-    EXPECT_EQ(stage.status().at("one_copy"), undone);
+    for (ExtentId extent = 0; extent < kExtents; ++extent)
+      EXPECT_GE(running_copies(stage, record_of(stage, "a"), extent), 2) << extent;
   });
 }
 
