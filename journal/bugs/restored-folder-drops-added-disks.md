@@ -38,7 +38,12 @@ The first form counted any disk, and a model as tester hid a missing one from `s
 
 **Options not taken.** A note is on only two disks, which may both be new ones. A file that `join` writes would be missing from a disk that was replaced since.
 
-**Still open, with no fix left to try on the node.** None of the disks that the folder names may have the later list: the folder was restored before this release first ran, or all of them have been left out or are blank.
-The folder and those disks are then, byte for byte, those of a node that never had more, so nothing that it can read tells the two apart. Searching the machine for labels would take back disks that were dropped on purpose.
+**When none of the folder's own disks has the later list,** because all are blank or were left out, this entry once said that no fix was left: a search for labels would take back disks that were dropped on purpose.
+That was wrong. It is the list that should be searched for, not the disks. A dropped disk's list is older than the folder's and loses, and an added disk's is newer and wins, by the rule that was already there.
+So a starting node also reads its labels in the folders beside its own (`RealDisks.AFolderWhoseOwnDisksAreBlankFindsTheLaterListBesideThem` and the two tests after it).
+It does not search every mount: that would wake automounts, and would find the disks of a restore drill on the same machine.
+
+**Still open** in two cases. The added disks may lie under another parent folder. Or no label has a list, because the folder was restored before 0.4.0 or a later release first ran.
+In the second, an added disk is byte for byte what a dropped disk or a backup of one would be, and adopting a backup would write to it.
 To the cluster it is a node that has lost those disks. One such node costs nothing, and several are [forgetful nodes](21-forgetful-nodes.md).
-The other nodes could remember each member's list, as a further help, but not when all folders go back together, which is the case that was found. `RealDisks.AFolderWhoseDisksWereNeverToldOfAnotherFindsThatDisk` is expected to fail.
+The other nodes could remember each member's list, but not when all folders go back together, which is the case that was found. `RealDisks.AFolderWhoseDisksWereNeverToldOfAnotherFindsThatDisk` is expected to fail.

@@ -140,7 +140,8 @@ Result<> Disk::mount() {
 
   Result<> prepared;
   if (!writing_.fault() || writing_.trial_due(Clock::now()) || another_folder || !label) {
-    prepared = prepare(label.has_value(), later || (mine && listed_disks == context_.disks));
+    prepared =
+        prepare(label.has_value(), later || (mine && !label->outdated && listed_disks == context_.disks));
     if (prepared && !label && (mounted_ || use_.fault()))
       spdlog::warn("disk {} had no label, and is taken into use as a new disk", root_.string());
     if (prepared) {

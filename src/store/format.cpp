@@ -8,7 +8,7 @@ namespace microtome::store {
 namespace {
 
 constexpr std::uint32_t kFormat = 1;
-constexpr std::uint32_t kLabelFormat = 2;
+constexpr std::uint32_t kLabelFormat = 3;
 constexpr std::string_view kSegmentMagic = "MTSG";
 constexpr std::string_view kNoteMagic = "MTNT";
 constexpr std::size_t kFooterBytes = 4 + 4 + sizeof(SegmentName) + 4;
@@ -170,6 +170,7 @@ Bytes encode_label(const std::string& cluster_id, NodeId node, std::uint64_t dis
 Result<Label> parse_label(ByteView bytes) {
   const Note note = MT_TRY(parse_up_to_format(kLabelFormat, bytes));
   Label label{note.cluster_id};
+  label.outdated = ByteReader(bytes.subspan(kNoteMagic.size())).get<std::uint32_t>() < kLabelFormat;
   const char* const end = note.value.data() + note.value.size();
   NodeId node = 0;
   const auto [next, error] = std::from_chars(note.value.data(), end, node);

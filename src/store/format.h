@@ -68,11 +68,12 @@ struct Label {
   std::optional<NodeId> node;  // The last that wrote to the disk. Releases up to 0.2 did not say.
   std::uint64_t disk_id = 0;   // Random. 0 in format 1.
   DiskList disks{};            // Of that node.
+  bool outdated = false;       // Its format is an earlier one.
 };
 
-// In format 2, which earlier releases refuse. So they leave alone what they would not understand.
+// In format 3, which earlier releases refuse. So they leave alone what they would not understand.
 Bytes encode_label(const std::string& cluster_id, NodeId node, std::uint64_t disk_id, const DiskList& disks);
-// Reads both formats, and fails as `parse_note` does.
+// Reads every format, and fails as `parse_note` does.
 Result<Label> parse_label(ByteView bytes);
 
 }  // namespace microtome::store

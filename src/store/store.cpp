@@ -35,6 +35,7 @@ constexpr std::size_t kFewNodes = 16;
 
 constexpr std::size_t kRetriesAtOnce = 256;
 constexpr Duration kLockPatience = 1s;
+constexpr Duration kNeighbourPatience = 5s;
 
 DiskList list_of(const StoreOptions& options) {
   if (!options.disks_stamp_ms) return {};
@@ -130,6 +131,12 @@ class DiskStore final : public Store {
       if (auto disk = read.get()) found.push_back(*std::move(disk));
     }
     return found;
+  }
+  std::vector<LabelledDisk> identify_neighbours(const StoreOptions& options) {
+    const auto look = [options] {
+      return labelled_neighbours(options.disks, options.cluster_id, options.node);
+    };
+    return try_at_once(context_.file_calls, look, kNeighbourPatience).value_or(std::vector<LabelledDisk>());
   }
   // Destroys it in the background, since that waits for any disk that hangs.
   void retire(std::unique_ptr<DiskStore> other) {
@@ -351,6 +358,8 @@ Result<std::unique_ptr<DiskStore>> open_store(const StoreOptions& options, const
   auto labelled = options.disks_stamp_ms ? store->identify_disks() : std::vector<LabelledDisk>();
   const DiskList given = list_of(options);
   DiskList later = latest_list(given, labelled);
+  if (options.disks_stamp_ms && !options.files)
+    later = latest_list(later, store->identify_neighbours(options));
   if (later.paths == given.paths) {
     MT_TRY(store->start(options, joined != nullptr && later == given ? *joined : later));
     return store;

@@ -17,10 +17,11 @@ namespace microtome::store {
 // any disks, for that price once. If it gives nothing, make them again through WatchedFiles, which finds the
 // disk at fault. `calls` may outlive its caller.
 template <class Calls>
-std::optional<std::invoke_result_t<Calls>> try_at_once(Pool& workers, Calls calls) {
+std::optional<std::invoke_result_t<Calls>> try_at_once(Pool& workers, Calls calls,
+                                                       Duration patience = 250ms) {
   std::packaged_task<std::invoke_result_t<Calls>()> task(std::move(calls));
   auto outcome = task.get_future();
-  if (!workers.submit(std::move(task)) || outcome.wait_for(250ms) != std::future_status::ready)
+  if (!workers.submit(std::move(task)) || outcome.wait_for(patience) != std::future_status::ready)
     return std::nullopt;
   return outcome.get();
 }

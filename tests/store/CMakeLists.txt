@@ -1,4 +1,4 @@
-microtome_tests(store mt_store)
+microtome_tests(store mt_store SHARDS 4)
 
 add_executable(store_bench ${PROJECT_SOURCE_DIR}/benchmarks/store/store_bench.cpp)
 set_target_properties(store_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks)

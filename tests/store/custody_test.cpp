@@ -1,6 +1,7 @@
 // A disk is what the operator meant, and a failure costs no more than it must.
 #include <fcntl.h>
 #include <gtest/gtest-spi.h>
+#include <isa-l/crc.h>
 #include <spdlog/spdlog.h>
 
 #include <fstream>
@@ -150,6 +151,21 @@ TEST_F(RealDisks, ALabelOfFormat1GainsAnIdInAFormatThatEarlierReleasesRefuse) {
   EXPECT_EQ(id("a"), first);
 }
 
+TEST_F(RealDisks, ALabelOfFormat2KeepsItsIdInAFormatThatRelease04Refuses) {
+  ASSERT_TRUE(put(*open(1, {"a"}), 7, all));
+  const std::string current = read_file(root / "a/label").value();
+  ASSERT_EQ(current[4], 3);
+  std::string earlier = current.substr(0, current.find('}') + 1);
+  earlier[4] = 2;
+  Bytes label(bytes_of(earlier));
+  label.put(
+      ~crc32_iscsi(reinterpret_cast<unsigned char*>(earlier.data()), static_cast<int>(earlier.size()), ~0U));
+  ASSERT_TRUE(parse_label(label.view()));
+  ASSERT_TRUE(write_file_durably(root / "a/label", text_of(label.view())));
+  EXPECT_EQ(readable(*open(1, {"a"}), 7, all), all);
+  EXPECT_EQ(read_file(root / "a/label").value(), current);
+}
+
 TEST_F(RealDisks, TheLatestListOfANodesDisksCounts) {
   open(1, {"a"}, 1);
   ASSERT_TRUE(put(*open(1, {"a", "b"}, 2), 7, all));
@@ -208,7 +224,34 @@ TEST_F(RealDisks, OfTwoListsWithoutStampsNeitherDropsADiskOfTheOther) {
   }
 }
 
-// It is expected to fail. Nothing that the node can read names the disk.
+TEST_F(RealDisks, AFolderWhoseOwnDisksAreBlankFindsTheLaterListBesideThem) {
+  ASSERT_TRUE(put(*open(1, {"b"}, 1), 7, all));
+  open(1, {"a", "b"}, 3);
+  for (const auto& entry : fs::directory_iterator(root / "a")) fs::remove_all(entry);
+  const auto store = open(1, {"a"}, 2);
+  EXPECT_EQ(states(*store), "ok ok");
+  EXPECT_EQ(readable(*store, 7, all), all);
+}
+
+TEST_F(RealDisks, SoDoesOneWhoseOwnDisksWereLeftOut) {
+  open(1, {"a"}, 1);
+  ASSERT_TRUE(put(*open(1, {"b"}, 2), 7, all));
+  const auto store = open(1, {"a"}, 1);
+  EXPECT_EQ(states(*store), "ok");
+  EXPECT_EQ(readable(*store, 7, all), all);
+}
+
+TEST_F(RealDisks, ANeighbourThatWasDroppedOrIsAnotherNodesIsLeftAlone) {
+  fs::create_directory(root / "c");
+  open(1, {"a", "b"}, 1);
+  open(2, {"c"}, 5);
+  write("d/label");
+  const auto disks = open(1, {"a"}, 2)->status();
+  ASSERT_EQ(disks.size(), 1);
+  EXPECT_EQ(disks[0].path, root / "a");
+}
+
+// It is expected to fail. No label has a list, so "b" may as well be a disk that was dropped, or a backup.
 TEST_F(RealDisks, AFolderWhoseDisksWereNeverToldOfAnotherFindsThatDisk) {
   ASSERT_TRUE(put(*open(1, {"a", "b"}), 7, all));
   for (const char* disk : {"a", "b"}) label_as_an_earlier_release(disk);
@@ -339,9 +382,10 @@ TEST_F(RealDisks, DisksThatKeepNoListLeadToNoOthers) {
 
 TEST_F(RealDisks, ADiskThatComesLateWithALaterListWaitsForARestart) {
   ASSERT_TRUE(put(*open(1, {"a", "b"}, 2), 7, all));
-  fs::rename(root / "a", root / "away");
+  fs::create_directory(root / "away");
+  for (const char* disk : {"a", "b"}) fs::rename(root / disk, root / "away" / disk);
   auto store = open(1, {"a"}, 1);
-  fs::rename(root / "away", root / "a");
+  for (const char* disk : {"a", "b"}) fs::rename(root / "away" / disk, root / disk);
   EXPECT_EQ(states(*store), "failed");
   EXPECT_TRUE(store->status().front().problem.contains("Restart the node"));
   store.reset();
@@ -386,7 +430,7 @@ TEST_F(RealDisks, FilesAreMovedOntoADiskThatIsInUse) {
     ASSERT_TRUE(before->records().put({7, "tag"}, "text"));
     for (const char* key : {"k", "l"}) ASSERT_TRUE(before->put_note(key, "old"));
   }
-  const auto store = open(1, {"a"});
+  const auto store = open(1, {"a"}, 2);
   ASSERT_TRUE(store->put_note("k", "new"));
   ASSERT_TRUE(move_files(root / "b", root / "a", {}));
   EXPECT_EQ(store->versions(), std::vector<VersionId>{7});

@@ -1,4 +1,4 @@
-"""A stopped cluster of six nodes, with cubes, records and mounts.json, opens whole as 0.3.0 and 0.4.0 left it.
+"""A stopped cluster of six nodes, with cubes, records and mounts.json, opens whole as 0.3.0 to 0.4.1 left it.
 
 Each node has two disks, and node 5 is drained.
 """
@@ -20,7 +20,7 @@ VOLUMES = {
 }
 
 
-@pytest.fixture(params=["683bf72", "8973bd1"])
+@pytest.fixture(params=["683bf72", "8973bd1", "bd74e83"])
 def released(request, tmp_path):
     yield from unpacked(request.param, tmp_path)
 
