@@ -1,6 +1,8 @@
 """Fixtures that run the program, and that start, fault and always stop local clusters."""
 
+import collections
 import contextlib
+import ctypes
 import fcntl
 import json
 import os
@@ -209,9 +211,33 @@ def _managed_clusters(tmp_path_factory):
         shutil.rmtree(cluster.dir.parent, ignore_errors=True)
 
 
+def _enter_own_network():
+    """Gives this worker a loopback of its own, so that no other takes a stopped node's port. It needs root."""
+    clone_newnet, set_flags, up = 0x40000000, 0x8914, 1
+    if ctypes.CDLL(None).unshare(clone_newnet) != 0:
+        return False
+    with socket.socket() as handle:
+        fcntl.ioctl(handle, set_flags, struct.pack("16sH22x", b"lo", up))
+    return True
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Keeps the tests that share a file's fixtures on one worker, and starts the largest such groups first."""
+
+    def group(item):
+        fixtures = item._fixtureinfo.name2fixturedefs.values()
+        return item.path.stem if any(found[-1].scope == "module" for found in fixtures) else None
+
+    sizes = collections.Counter(filter(None, map(group, items)))
+    items.sort(key=lambda item: -sizes[group(item)])
+    for item in filter(group, items):
+        item.add_marker(pytest.mark.xdist_group(group(item)))
+
+
 def pytest_configure(config):
     """Holds the ports of the archived clusters, so that no other test's cluster chooses them."""
-    if hasattr(config, "workerinput"):
+    if hasattr(config, "workerinput") and not _enter_own_network():
         return
     for path in (Path(__file__).parent / "data").glob("release-*.tar.xz"):
         with tarfile.open(path) as archive:

@@ -7,6 +7,8 @@ import subprocess
 import pytest
 from test_bench import lines, run, write_scenario
 
+pytestmark = pytest.mark.timed
+
 
 def can_cut_the_network():
     tools = all(map(shutil.which, ("unshare", "ip", "nft")))

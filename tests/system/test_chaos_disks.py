@@ -2,9 +2,11 @@
 
 import json
 
+import pytest
 from test_bench import run, write_scenario
 
 
+@pytest.mark.timed
 def test_repair_does_what_can_be_done_and_keeps_every_good_copy_in_reach(microtome, tmp_path):
     scenario, out = tmp_path / "chaos", tmp_path / "out"
     options = ["--seed", 1, "--faults", 8, "--disk-faults", "--viewers", 2, "--seconds", 60]

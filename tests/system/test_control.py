@@ -108,6 +108,7 @@ def test_lost_data_is_refilled_in_place(start_cluster, loss):
     assert_survives_each_loss(cluster, "a", volume, [0, 1])
 
 
+@pytest.mark.timed
 def test_status_counts_without_a_quorum(start_cluster):
     cluster = start_cluster(nodes=5)
     ingest_array(cluster, "a", noise(4))

@@ -61,6 +61,7 @@ def far_from(port, delay_s):
         loop.close()
 
 
+@pytest.mark.timed
 def test_resting_websockets_far_from_the_nodes_delay_no_token_check(cluster, tmp_path):
     token, doomed = (cluster.json("token", "create", name)["token"] for name in ("resting", "doomed"))
     with contextlib.ExitStack() as stack:

@@ -182,6 +182,7 @@ def test_the_audit_log_says_who_saw_took_and_was_refused(cluster, gateway, tmp_p
     } <= {(deed.split(": ")[0], *rest) for log in logs for deed, *rest in entries(log)}
 
 
+@pytest.mark.timed
 def test_every_waiting_request_hears_of_an_outage_in_time(start_cluster):
     """No request waits out the outage afresh after the one before it has."""
     cluster = start_cluster(gateway=True)

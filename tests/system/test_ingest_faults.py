@@ -154,6 +154,7 @@ def test_a_stopped_ingest_leaves_no_version_and_later_no_data(start_cluster, how
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.timed
 def test_an_export_fails_at_once_if_it_cannot_be_whole(start_cluster, tmp_path, fault):
     """The disks are so slow that the first block alone would take longer than the promise allows."""
     cluster = start_cluster("--disk-mb-per-s", 0.5, nodes=6, disks=1)
@@ -169,6 +170,7 @@ def test_an_export_fails_at_once_if_it_cannot_be_whole(start_cluster, tmp_path, 
     assert not any(tmp_path.iterdir())
 
 
+@pytest.mark.timed
 def test_an_exports_two_seconds_include_a_slow_open(start_cluster, tmp_path):
     """In one of the turns, a frozen holder runs the catalog's leader."""
     cluster = start_cluster(nodes=6, disks=1)

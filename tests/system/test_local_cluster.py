@@ -150,6 +150,7 @@ def test_a_missing_cluster_is_named(microtome, tmp_path):
         assert str(tmp_path) in microtome(*command, status=2).stderr
 
 
+@pytest.mark.timed
 def test_up_does_not_wait_out_its_patience_for_a_forgotten_voter(start_cluster):
     cluster = start_cluster(nodes=3)
     cluster("drain", 0)

@@ -25,5 +25,6 @@ def check_promises(tmp_path, *options):
 
 
 @pytest.mark.skipif(not can_cut_the_network(), reason="it needs root, ip and nft")
+@pytest.mark.timed
 def test_the_promises_hold_from_outside(tmp_path):
     check_promises(tmp_path)

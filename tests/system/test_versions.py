@@ -106,6 +106,7 @@ def test_a_plane_is_placed_by_the_newest_geometry(client, writer):
     assert wait_until(view, 10) == 2
 
 
+@pytest.mark.timed
 def test_a_slice_that_starts_again_keeps_its_deadline(cluster, client, writer):
     """The second slice is whole, and waits for its turn, when the client is shown a newer version."""
     writer.ingest("overtaken", voxels(1))
@@ -121,6 +122,7 @@ def test_a_slice_that_starts_again_keeps_its_deadline(cluster, client, writer):
         assert time.monotonic() - start < 1.45, "it was given a new 1.5 s"
 
 
+@pytest.mark.timed
 def test_requests_that_queue_on_a_websocket_hear_of_an_outage_in_time(cluster, writer):
     writer.ingest("queued", voxels(1))
     gateway = Gateway.of(cluster)
@@ -138,6 +140,7 @@ def test_requests_that_queue_on_a_websocket_hear_of_an_outage_in_time(cluster, w
         assert time.monotonic() - start < 0.05 + 2
 
 
+@pytest.mark.timed
 def test_time_held_back_counts_only_while_the_nodes_were_silent(cluster, writer):
     writer.ingest("held", voxels(1))
     with Gateway.of(cluster).stream() as stream:
@@ -240,6 +243,7 @@ def test_an_interrupted_ingest_tells_the_truth(cluster, client, delay_ms):
         assert said.split()[0] == ("stored" if client.list(name) else "nothing")
 
 
+@pytest.mark.timed
 def test_ctrl_c_is_prompt_without_a_catalog(cluster, client):
     calls = [lambda: client.ingest("never", voxels(1)), client.list, lambda: client.remove("never")]
     with frozen(cluster, catalog_only=True):
