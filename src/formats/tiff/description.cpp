@@ -122,6 +122,8 @@ Result<Arrangement> read_shape(const Contents& contents, const Json& description
     letters.insert(0, shape.size() - letters.size(), 'Q');
   }
   Sizes sizes;
+  Sizes all;
+  bool planes = true;
   double values = 1;
   bool has_depth = letters.contains('Z');
   for (std::size_t i = shape.size(); i-- > 0;) {
@@ -129,12 +131,12 @@ Result<Arrangement> read_shape(const Contents& contents, const Json& description
     if (shape[i] == 1) continue;
     char letter = letters[i];
     const bool in_page = values <= 1.0 * page.width * page.height * page.samples;
-    if (in_page ? letter == 'Z' || letter == 'T' ||
-                      (letter == 'X' && (shape[i] != page.width ||
-                                         (page.height > 1 && letters.find('Y', i) != std::string::npos)))
-                : letter == 'X' || letter == 'Y') {
-      return refuse(path, "its pages are not planes of Y and X: save it with those axes last");
-    }
+    planes &=
+        !(in_page ? letter == 'Z' || letter == 'T' ||
+                        (letter == 'X' && (shape[i] != page.width ||
+                                           (page.height > 1 && letters.find('Y', i) != std::string::npos)))
+                  : letter == 'X' || letter == 'Y');
+    all.emplace_back(std::string_view("XYZT").contains(letter) ? letter : 'C', shape[i]);
     if (in_page) continue;
     // Q and I stand for an unknown axis. The other letters are wavelengths, angles, lifetimes and the like.
     if (letter == 'Q' || letter == 'I') {
@@ -143,9 +145,15 @@ Result<Arrangement> read_shape(const Contents& contents, const Json& description
     }
     sizes.emplace_back(letter == 'Z' || letter == 'T' ? letter : 'C', shape[i]);
   }
-  // Pages appended one by one each describe only themselves.
+  if (!planes) return Arrangement{.pages = std::ssize(contents.pages), .array = all};
+  // Pages that were appended, one by one or in blocks, describe only their own block.
   if (sizes.empty()) return pages_as_depth(contents);
   Arrangement pages = MT_TRY(arrange(path, sizes));
+  if (pages.z.size == pages.pages && pages.pages < std::ssize(contents.pages)) {
+    volume.doubts.push_back(fmt::format(
+        "the pages after the first {} were appended, and were taken for further slices", pages.pages));
+    return pages_as_depth(contents);
+  }
   pages.contiguous = description.value("truncated", Json()) == true;
   return pages;
 }

@@ -15,6 +15,8 @@ struct PageAxis {
   std::int64_t stride = 1;
 };
 
+using Sizes = std::vector<std::pair<char, std::int64_t>>;  // Axes' letters with their sizes, fastest first.
+
 struct Arrangement {
   struct Page {
     std::string file;  // Another file in the same folder, or empty.
@@ -31,6 +33,7 @@ struct Arrangement {
   bool contiguous = false;   // The other pages may follow the first one's pixels, with no directories.
   std::vector<Page> listed;  // If not empty, the page that holds each of the places above.
   std::map<std::string, std::string> uuids;  // Those that the other files must have.
+  Sizes array;  // If not empty, the pages are not planes, and these are all the axes of the file.
 
   [[nodiscard]] Page page_at(std::int64_t place) const {
     return listed.empty() ? Page{"", place} : listed[place];
@@ -48,7 +51,7 @@ bool answers_to(const Contents& contents, std::string_view uuid);
 Result<Arrangement> read_ome(const Opening* opening, const Contents& contents, Volume& volume);
 Result<std::optional<Arrangement>> read_microscope(const Contents& contents, Volume& volume);
 
-using Sizes = std::vector<std::pair<char, std::int64_t>>;  // Z, T or C with its size, fastest first.
+// For the axes Z, T and C.
 Result<Arrangement> arrange(const Path& path, const Sizes& sizes);
 // Takes zero or NaN for unknown.
 void set_known_spacing(const Vec3& spacing_mm, Volume& volume);

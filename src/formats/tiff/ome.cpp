@@ -141,6 +141,19 @@ const PageFormat& first_format(const Contents& contents, const Document& documen
   return contents.format;
 }
 
+// A set of files may keep its description in a file of XML, or in one of its TIFFs.
+Result<std::string> read_companion(const Opening* opening, const Path& path, std::string_view pointer) {
+  constexpr std::size_t kMaxBytes = 256 * kMiB;
+  const std::string_view name = attribute(pointer, "MetadataFile");
+  const Path companion = path.parent_path() / name;
+  if (name.contains('/') || !InputFile::open(companion))
+    return refuse(path, "its OME description is kept in {:.200}, which is not in the same folder", name);
+  if (opening != nullptr) opening->watch.add(companion);
+  if (has_extension(companion, ".ome") || has_extension(companion, ".xml"))
+    return first_bytes(companion, kMaxBytes);
+  return MT_TRY(read_contents(companion)).description;
+}
+
 }  // namespace
 
 // A file that does not say which it is must at least belong to the same set.
@@ -156,11 +169,11 @@ bool answers_to(const Contents& contents, std::string_view uuid) {
 
 Result<Arrangement> read_ome(const Opening* opening, const Contents& contents, Volume& volume) {
   const Path& path = contents.path;
-  const std::string_view xml = contents.description;
-  const auto damaged = [&] {
-    return refuse(path, "its OME description is damaged, or is kept in another file");
-  };
-  const std::vector<std::string_view> roots = elements(xml, "OME");
+  const std::vector<std::string_view> roots = elements(contents.description, "OME");
+  const std::vector<std::string_view> pointers = elements(contents.description, "BinaryOnly");
+  const std::string elsewhere = pointers.empty() ? "" : MT_TRY(read_companion(opening, path, pointers[0]));
+  const std::string_view xml = pointers.empty() ? contents.description : elsewhere;
+  const auto damaged = [&] { return refuse(path, "its OME description is damaged"); };
   const std::vector<std::string_view> images = elements(xml, "Pixels");
   if (roots.empty() || images.empty() || !xml.contains("OME>")) return damaged();
   if (!elements(xml, "ModuloAlongZ").empty())

@@ -6,6 +6,7 @@
 
 #include "base/json.h"
 #include "base/types.h"
+#include "formats/codecs/codecs.h"
 #include "formats/decompress.h"
 #include "formats/dense.h"
 #include "formats/text.h"
@@ -15,6 +16,10 @@ namespace microtome::formats::tiff {
 namespace {
 
 constexpr tmsize_t kMaxAllocationBytes = 1024 * kMiB;
+
+// The numbers under which Bio-Formats, tifffile and scanners' makers store JPEG 2000, which libtiff lacks.
+constexpr std::array<std::uint16_t, 4> kJpeg2000{33003, 33004, 33005, 34712};
+bool is_jpeg_2000(std::uint16_t compression) { return std::ranges::count(kJpeg2000, compression) > 0; }
 
 // An open file, and the first thing that libtiff complained of.
 class Handle {
@@ -91,7 +96,12 @@ Result<PageFormat> format_of(const Handle& file) {
   if (photometric > PHOTOMETRIC_PALETTE && !jpeg_colour) {
     return refuse(file.path(), "its photometric interpretation, {}, is not grey or RGB", photometric);
   }
-  if (TIFFIsCODECConfigured(compression) == 0) {
+  // Under this number, Aperio's slides hold luminance and chroma, and do not say so.
+  const bool aperio =
+      compression == kJpeg2000[0] &&
+      std::string_view(file.field<const char*>(TIFFTAG_IMAGEDESCRIPTION, "")).starts_with("Aperio");
+  if (TIFFIsCODECConfigured(compression) == 0 &&
+      (!is_jpeg_2000(compression) || aperio || format.bits % 8 != 0)) {
     return refuse(file.path(), "its compression, number {}, is not supported", compression);
   }
   if (file.field<std::uint32_t>(TIFFTAG_IMAGEDEPTH, 1) > 1) {
@@ -238,6 +248,7 @@ class BlockReader {
     TIFF* tiff = file_.get();
     const std::uint32_t block =
         blocks_.tiled ? TIFFComputeTile(tiff, x, y, 0, plane) : TIFFComputeStrip(tiff, y, plane);
+    if (is_jpeg_2000(blocks_.compression)) return decode_wavelets(block, out);
     const std::optional<Compression> method = checked_compression(blocks_.compression);
     MT_TRY(method ? decompress_block(*method, block, out) : decode_block(block, out));
     if (blocks_.compression == COMPRESSION_LZW) return check_lzw(block);  // libtiff has done the rest.
@@ -271,6 +282,14 @@ class BlockReader {
     const auto read = blocks_.tiled ? TIFFReadEncodedTile : TIFFReadEncodedStrip;
     const tmsize_t count = read(file_.get(), block, out.data(), std::ssize(out));
     return count == std::ssize(out) && !file_.complained() ? Result<>() : file_.damaged();
+  }
+
+  Result<> decode_wavelets(std::uint32_t block, std::span<std::byte> out) const {
+    const auto count = [](std::size_t number) { return static_cast<std::uint32_t>(number); };
+    const Raster raster{count(blocks_.width), count(out.size() / blocks_.row_bytes), count(blocks_.samples),
+                        page_.format.bits / 8U};
+    MT_TRY(naming(file_.path(), decode_jpeg_2000(MT_TRY(stored(block)).view(), raster, out)));
+    return {};
   }
 
   Result<> decompress_block(Compression method, std::uint32_t block, std::span<std::byte> out) const {

@@ -3,16 +3,16 @@
 
 #include "base/parallel.h"
 #include "formats/dense.h"
-#include "formats/tiff/description.h"
-#include "formats/tiff/numbering.h"
+#include "formats/numbering.h"
+#include "formats/tiff/array.h"
 
 namespace microtome::formats {
 namespace {
 
 using tiff::Arrangement;
 using tiff::Contents;
-using tiff::named_as_tiff;
 
+constexpr std::string_view kCompanion = ".companion.ome";
 constexpr std::size_t kLongDescription = 16 * kKiB;
 
 struct Page {
@@ -27,13 +27,12 @@ struct Selection {
   std::uint32_t samples = 1;
 };
 
-std::vector<Path> files_in(const Path& folder) {
-  return list_files(folder, Depth::folder_only).value_or(std::vector<Path>());
-}
+bool named_as_tiff(const Path& path) { return has_extension(path, ".tif") || has_extension(path, ".tiff"); }
 
-std::vector<Path> tiffs_among(std::vector<Path> files) {
-  std::erase_if(files, std::not_fn(named_as_tiff));
-  return files;
+bool is_stack(const Path& file) {
+  const Result<Contents> contents = tiff::read_contents(file);
+  Volume unused;
+  return !contents || tiff::read_description(nullptr, *contents, unused).value_or(Arrangement{}).pages > 1;
 }
 
 // Channels may be pages, or the samples of each pixel, or both.
@@ -44,7 +43,7 @@ Result<Selection> select(const Opening& opening, const Contents& contents, const
   volume.dims = MT_TRY(check_dims(opening.path, format.width, format.height, pages.z.size));
   volume.inverted = format.inverted;
   volume.doubts.insert(volume.doubts.end(), contents.doubts.begin(), contents.doubts.end());
-  if (first.palette) volume.doubts.emplace_back("the values are indices into a palette");
+  if (first.palette) volume.doubts.emplace_back(kPaletteIndices);
   const bool colour = format.rgb && format.samples >= 3 && format.sample == Sample::uint8 &&
                       format.bits == 8 && (!opening.options.channel || pages.channel.size > 1);
   if (colour && format.samples > 3) volume.doubts.emplace_back(kAlphaWasDropped);
@@ -143,6 +142,10 @@ Result<Reader> open_file(const Opening& opening, Contents contents, Reader reade
     return refuse(path, "page {} begins a stack of its own: save each series in its own file, or as OME-TIFF",
                   *contents.later_stack + 1);
   }
+  if (!pages.array.empty()) {
+    MT_TRY(tiff::read_array(opening, std::move(contents), pages.array, reader));
+    return reader;
+  }
   // The images of an OME-TIFF may differ in size and type.
   const auto [first_file, first_number] = pages.page_at(0);
   const tiff::Place* own = tiff::find_page(contents.pages, first_number, counts_thumbnails(contents, pages));
@@ -187,7 +190,9 @@ bool lists_every_file(const Opening& opening, const Contents& first, const std::
 
 Result<Reader> open_slices(const Opening& opening, const Contents& first, const std::vector<Path>& files,
                            Reader reader) {
+  const std::string choices = reader.volume.source;
   const Arrangement described = MT_TRY(tiff::read_description(nullptr, first, reader.volume));
+  if (!described.array.empty()) return refuse(files[0], "is not a plane of Y and X: name one file");
   if (described.time.size > 1 || described.channel.size > 1) {
     return refuse(files[0],
                   "is part of several channels or time points: name one file, or a folder of slices");
@@ -220,7 +225,7 @@ Result<Reader> open_slices(const Opening& opening, const Contents& first, const 
     return refuse(files[0], "describes {} slices, but the folder has {} files", described.z.size,
                   files.size());
   }
-  reader.volume.source += fmt::format(", {} files", files.size());
+  reader.volume.source += fmt::format(", {} files{}", files.size(), choices);
   const Selection selection =
       MT_TRY(select(opening, first, first.pages[0], {.z = {std::ssize(files)}}, reader));
   MT_TRY(read_pages(opening, first, selection, std::move(planes), reader));
@@ -231,35 +236,40 @@ Result<Reader> open_slices(const Opening& opening, const Contents& first, const 
 
 bool is_tiff(const Path& path) {
   std::error_code ignored;
-  if (is_directory(path, ignored)) return !tiffs_among(files_in(path)).empty();
+  if (is_directory(path, ignored)) {
+    // Beside numbered pictures, a lone TIFF of one page is a preview.
+    const std::vector<Path> files = files_named(path, named_as_tiff);
+    return !files.empty() &&
+           (has_numbered_series(files) || !is_pictures(path) || std::ranges::any_of(files, is_stack));
+  }
   const std::string magic = first_bytes(path, 4);
-  return named_as_tiff(path) || magic.starts_with("II*") || magic.starts_with("II+") ||
-         magic == std::string_view("MM\0*", 4) || magic == std::string_view("MM\0+", 4);
+  return named_as_tiff(path) || has_extension(path, kCompanion) || magic.starts_with("II*") ||
+         magic.starts_with("II+") || magic == std::string_view("MM\0*", 4) ||
+         magic == std::string_view("MM\0+", 4);
+}
+
+bool is_tiff_stack(const Path& file) {
+  const Result<Contents> contents = tiff::read_contents(file);
+  if (!contents) return false;
+  Volume unused;
+  const Arrangement pages = tiff::read_description(nullptr, *contents, unused).value_or(Arrangement{});
+  return contents->pages.size() > 1 ||
+         (has_undescribed_pages(*contents, pages) && undescribed_pages(file, *contents, pages, {}));
 }
 
 Result<Reader> open_tiff(const Opening& opening) {
   std::error_code ignored;
-  if (!is_directory(opening.path, ignored))
-    return open_file(opening, MT_TRY(tiff::read_contents(opening.path)), {});
-  const auto is_stack = [](const Path& file) {
-    const Result<Contents> contents = tiff::read_contents(file);
-    Volume unused;
-    return !contents || tiff::read_description(nullptr, *contents, unused).value_or(Arrangement{}).pages > 1;
-  };
+  const auto& [path, options, series, watch] = opening;
+  if (has_extension(path, kCompanion)) return open_tiff({path.parent_path() / ".", options, series, watch});
+  if (!is_directory(path, ignored)) return open_file(opening, MT_TRY(tiff::read_contents(path)), {});
   Reader reader;
-  std::vector<Path> listed = files_in(opening.path);
-  const std::vector<Path> all = tiffs_among(listed);
-  std::vector<Path> files = MT_TRY(tiff::choose_named_alike(opening, all, is_stack, reader.volume));
-  for (const Path& file : files) opening.watch.add(file);
-  const Stamp unfinished = tiff::stamp_of_newcomers(all, files[0], std::exchange(listed, {}));
-  reader.finish = [folder = opening.path, all, slice = files[0], unfinished](Volume& /*volume*/) {
-    return tiff::stamp_of_newcomers(all, slice, files_in(folder)) == unfinished ? Result<>()
-                                                                                : refuse_changed(folder);
-  };
+  std::vector<Path> files = MT_TRY(choose_named_alike(opening, named_as_tiff, is_stack, reader));
   Contents first = MT_TRY(tiff::read_contents(files[0]));
   if (lists_every_file(opening, first, files)) return open_file(opening, std::move(first), std::move(reader));
-  files = MT_TRY(tiff::in_order_of_number(opening.path, files, reader.volume));
-  return open_slices(opening, MT_TRY(tiff::read_contents(files[0])), files, std::move(reader));
+  OpenOptions remaining = options;
+  files = MT_TRY(in_order_of_number(opening, files, remaining, reader.volume));
+  return open_slices({path, remaining, series, watch}, MT_TRY(tiff::read_contents(files[0])), files,
+                     std::move(reader));
 }
 
 }  // namespace microtome::formats

@@ -1,4 +1,4 @@
-#include "formats/tiff/numbering.h"
+#include "formats/numbering.h"
 
 #include <map>
 #include <set>
@@ -7,8 +7,10 @@
 #include "formats/text.h"
 #include "formats/tiff/description.h"
 
-namespace microtome::formats::tiff {
+namespace microtome::formats {
 namespace {
+
+using tiff::kMostCredibleChannels;
 
 constexpr std::string_view kDigits = "0123456789";
 // What microscopes put before a channel's number, and what may stand before that or a time point's.
@@ -83,6 +85,8 @@ Name parse_name(const Path& file) {
     name.pattern += '/';
     at += text.size();
   }
+  // A folder often has its slices twice, as PNG and as JPEG.
+  if (named_as_picture(file)) name.pattern.insert(0, lower(file.extension().native()).substr(0, 4) + ' ');
   return name;
 }
 
@@ -488,47 +492,20 @@ Result<> sort_names(const Path& folder, std::vector<Name>& names, Volume& volume
 }
 
 // Copying tools write s3.tif as s3.tif.part or .s3.tif.Xq81zA, and then rename it. Nothing if it is no TIFF.
-std::optional<Path> final_name(const Path& file) {
+std::optional<Path> final_name(const Path& file, bool (*named)(const Path&)) {
   for (Path name = file.filename(); name.has_extension(); name = name.stem()) {
-    if (!named_as_tiff(name)) continue;
+    if (!named(name)) continue;
     return name == file.filename() ? file : Path(file).replace_filename(trim(name.native(), "."));
   }
   return std::nullopt;
 }
 
-}  // namespace
-
-bool named_as_tiff(const Path& path) { return has_extension(path, ".tif") || has_extension(path, ".tiff"); }
-
-Result<std::vector<Path>> choose_named_alike(const Opening& opening, const std::vector<Path>& files,
-                                             bool (*is_stack)(const Path&), Volume& volume) {
-  std::vector<std::vector<Name>> groups = group_names(files);
-  if (std::ranges::any_of(groups, [](const std::vector<Name>& names) { return names.size() > 1; })) {
-    const std::size_t strays = std::erase_if(groups, [&](const std::vector<Name>& names) {
-      return names.size() == 1 && !is_stack(names[0].path);
-    });
-    if (strays > 0)
-      volume.doubts.push_back(fmt::format("TIFF files outside the numbering were skipped: {}", strays));
-  }
-  for (const std::vector<Name>& names : groups) {
-    opening.series.push_back({names[0].path.filename(), fmt::format("TIFF, {} named like it", names.size())});
-  }
-  return paths_of(groups[MT_TRY(choose_series(opening))]);
-}
-
-Result<std::vector<Path>> in_order_of_number(const Path& folder, const std::vector<Path>& series,
-                                             Volume& volume) {
-  std::vector<Name> names = group_names(series).front();
-  if (names.size() != series.size()) return refuse(folder, "the names of its slices follow no one pattern");
-  MT_TRY(sort_names(folder, names, volume));
-  return paths_of(names);
-}
-
-Stamp stamp_of_newcomers(const std::vector<Path>& known, const Path& slice, const std::vector<Path>& now) {
+Stamp stamp_of_newcomers(const std::vector<Path>& known, const Path& slice, const std::vector<Path>& now,
+                         bool (*named)(const Path&)) {
   std::set<Path> names(known.begin(), known.end());
   std::multimap<Path, Path> newcomers;  // By the name that each will have.
   for (const Path& file : now) {
-    if (const std::optional<Path> name = final_name(file);
+    if (const std::optional<Path> name = final_name(file, named);
         name && !names.contains(file) && !names.contains(*name))
       newcomers.emplace(*name, file);
   }
@@ -546,4 +523,99 @@ Stamp stamp_of_newcomers(const std::vector<Path>& known, const Path& slice, cons
   return sum;
 }
 
-}  // namespace microtome::formats::tiff
+std::vector<Path> files_in(const Path& folder) {
+  return list_files(folder, Depth::folder_only).value_or(std::vector<Path>());
+}
+
+bool is_series(const std::vector<Name>& names) { return names.size() > 1; }
+
+// The values of the last number after one of `words` that varies.
+struct Variants {
+  std::size_t field = 0;
+  std::vector<std::int64_t> values;
+
+  Variants(const std::vector<Name>& names, std::string_view words) {
+    for (field = names[0].numbers.size(); field-- > 0;) {
+      if (!follows(words, names.back().pattern, field)) continue;
+      std::set<std::int64_t> found;
+      for (const Name& name : names) found.insert(name.numbers[field]);
+      if (found.size() == 1) continue;
+      values.assign(found.begin(), found.end());
+      return;
+    }
+  }
+
+  [[nodiscard]] std::int64_t count() const { return std::max<std::int64_t>(std::ssize(values), 1); }
+  [[nodiscard]] bool excludes(const Name& name, std::uint32_t chosen) const {
+    return !values.empty() && name.numbers[field] != values[chosen];
+  }
+};
+
+// For names such as brain_C01_Z0004.
+Result<> keep_one_volume(const Opening& opening, std::vector<Name>& names, OpenOptions& options,
+                         Volume& volume) {
+  const Variants times(names, "t tp tm time");
+  const Variants channels(names, "c ch chn chan channel w");
+  OpenOptions named;
+  if (times.count() > 1) std::swap(named.time, options.time);
+  if (channels.count() > 1) std::swap(named.channel, options.channel);
+  const Choice choice = MT_TRY(
+      choose({opening.path, named, opening.series, opening.watch}, times.count(), channels.count(), volume));
+  const auto all = std::ssize(names);
+  std::erase_if(names, [&](const Name& name) {
+    return times.excludes(name, choice.time) || channels.excludes(name, choice.channel);
+  });
+  if (names.empty()) return refuse(opening.path, "has no slice of that channel at that time point");
+  if (std::ssize(names) * times.count() * channels.count() < all)
+    volume.doubts.emplace_back("other channels or time points have more slices, so some may be missing");
+  return {};
+}
+
+}  // namespace
+
+bool has_numbered_series(const std::vector<Path>& files) {
+  return std::ranges::any_of(group_names(files), is_series);
+}
+
+Result<std::vector<Path>> choose_named_alike(const Opening& opening, bool (*named)(const Path&),
+                                             bool (*is_stack)(const Path&), Reader& reader) {
+  const std::vector<Path> listed = files_in(opening.path);
+  std::vector<Path> all;
+  std::ranges::copy_if(listed, std::back_inserter(all), named);
+  std::vector<std::vector<Name>> groups =
+      group_names(opening.options.files.empty() ? all : opening.options.files);
+  if (groups.empty()) return refuse(opening.path, "holds no slices");
+  const std::string_view kind = named == named_as_picture ? "pictures" : "TIFF";
+  if (std::ranges::any_of(groups, is_series)) {
+    const std::size_t strays = std::erase_if(groups, [&](const std::vector<Name>& names) {
+      return !is_series(names) && !is_stack(names[0].path);
+    });
+    if (strays > 0)
+      reader.volume.doubts.push_back(
+          fmt::format("{} files outside the numbering were skipped: {}", kind, strays));
+  }
+  for (const std::vector<Name>& names : groups) {
+    opening.series.push_back(
+        {names[0].path.filename(), fmt::format("{}, {} named like it", kind, names.size())});
+  }
+  std::vector<Path> files = paths_of(groups[MT_TRY(choose_series(opening))]);
+  for (const Path& file : files) opening.watch.add(file);
+  const Stamp unfinished = stamp_of_newcomers(all, files[0], listed, named);
+  reader.finish = [folder = opening.path, all, slice = files[0], unfinished, named](Volume& /*volume*/) {
+    return stamp_of_newcomers(all, slice, files_in(folder), named) == unfinished ? Result<>()
+                                                                                 : refuse_changed(folder);
+  };
+  return files;
+}
+
+Result<std::vector<Path>> in_order_of_number(const Opening& opening, const std::vector<Path>& series,
+                                             OpenOptions& options, Volume& volume) {
+  std::vector<Name> names = group_names(series).front();
+  if (names.size() != series.size())
+    return refuse(opening.path, "the names of its slices follow no one pattern");
+  if (options.time || options.channel) MT_TRY(keep_one_volume(opening, names, options, volume));
+  MT_TRY(sort_names(opening.path, names, volume));
+  return paths_of(names);
+}
+
+}  // namespace microtome::formats

@@ -1,0 +1,28 @@
+// One PNG, BMP, JPEG or JPEG 2000 file. The calls are thread-safe, and their errors do not name the file.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "formats/codecs/codecs.h"
+
+namespace microtome::formats {
+
+struct Picture {
+  using Colour = std::array<std::uint8_t, 3>;
+
+  Raster raster;  // Grey or an index, or RGB. Either may be followed by alpha.
+  bool is_signed = false;
+  bool lossy = false;
+  std::vector<Colour> palette;
+
+  bool operator==(const Picture&) const = default;
+};
+
+// Each describes the picture from the start of its file. Given the whole file and a `pixels`, it also decodes
+// the raster into that. No gamma or colour profile is applied.
+using PictureReader = Result<Picture>(ByteView file, Bytes* pixels);
+
+PictureReader read_png, read_bmp;
+
+}  // namespace microtome::formats

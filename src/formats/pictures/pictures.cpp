@@ -1,0 +1,160 @@
+// A folder with a numbered PNG, BMP, JPEG or JPEG 2000 file for each slice.
+#include "base/parallel.h"
+#include "formats/dense.h"
+#include "formats/numbering.h"
+#include "formats/pictures/picture.h"
+#include "formats/text.h"
+
+namespace microtome::formats {
+namespace {
+
+constexpr std::size_t kUsualHeaderBytes = 16 * kKiB;
+
+template <auto Describe, Decoder Decode, bool Lossy>
+Result<Picture> read_coded(ByteView file, Bytes* pixels) {
+  const auto [raster, is_signed] = MT_TRY(Describe(file));
+  if (pixels != nullptr) {
+    pixels->resize(raster.bytes());
+    const bool ybr = MT_TRY(Decode(file, raster, pixels->span())).ybr.value_or(Lossy);
+    if (ybr && raster.samples == 3 && raster.sample_bytes == 1) ybr_to_rgb(pixels->span());
+  }
+  if (Lossy && raster.samples == 4) return fail(Code::invalid, "is a CMYK JPEG, which is not read");
+  return Picture{raster, is_signed, Lossy};
+}
+
+struct Kind {
+  std::string_view name;
+  std::string_view magic;
+  PictureReader* read;
+};
+
+constexpr std::array kKinds{
+    Kind{"PNG", "\x89PNG", read_png},
+    Kind{"BMP", "BM", read_bmp},
+    Kind{"JPEG", "\xFF\xD8", read_coded<describe_jpeg, decode_jpeg, true>},
+    Kind{"JPEG 2000", {"\0\0\0\x0CjP", 6}, read_coded<describe_jpeg_2000, decode_jpeg_2000, false>},
+    Kind{"JPEG 2000", "\xFF\x4F", read_coded<describe_jpeg_2000, decode_jpeg_2000, false>},
+};
+
+struct File {
+  Path path;
+  const Kind* kind = nullptr;
+  Picture picture;
+  std::uint64_t bytes = 0;
+};
+
+Result<File> describe_file(const Path& path) {
+  const InputFile input = MT_TRY(InputFile::open(path));
+  const std::string start = first_bytes(path, kUsualHeaderBytes);
+  const auto* kind = std::ranges::find_if(kKinds, [&](const Kind& k) { return start.starts_with(k.magic); });
+  if (kind == kKinds.end()) return refuse(path, "is empty or damaged, or is not PNG, BMP, JPEG or JPEG 2000");
+  Result<Picture> picture = kind->read(bytes_of(start), nullptr);
+  if (!picture) picture = kind->read(bytes_of(first_bytes(path, 1024 * kUsualHeaderBytes)), nullptr);
+  return File{path, kind, MT_TRY(naming(path, std::move(picture))), input.size()};
+}
+
+bool is_grey(const File& file) {
+  const auto grey = [](const Picture::Colour& c) { return c[0] == c[1] && c[1] == c[2]; };
+  return file.picture.raster.samples < 3 && std::ranges::all_of(file.picture.palette, grey);
+}
+
+// What is taken from each pixel, after its palette if it has one.
+struct Selection {
+  bool indices = false;
+  std::size_t first_sample = 0;
+  std::size_t samples = 1;
+};
+
+Result<> read_plane(const File& file, const Selection& wanted, std::span<std::byte> plane) {
+  const Bytes coded = MT_TRY(MT_TRY(InputFile::open(file.path)).read(0, file.bytes));
+  if (file.kind->read(coded.view(), nullptr) != file.picture) return refuse_changed(file.path);
+  Bytes pixels;
+  MT_TRY(naming(file.path, file.kind->read(coded.view(), &pixels)));
+  const auto& [raster, is_signed, lossy, palette] = file.picture;
+  const std::size_t width = raster.sample_bytes;
+  const std::size_t stride = raster.samples * width;
+  if (!palette.empty() && !wanted.indices) {
+    for (std::size_t i = 0; i < raster.pixels(); ++i) {
+      const std::size_t index = load<std::uint8_t>(pixels.data(), i);
+      if (index >= palette.size()) return refuse(file.path, "is damaged: a pixel is outside its palette");
+      for (std::size_t c = 0; c < wanted.samples; ++c)
+        plane[i * wanted.samples + c] = std::byte{palette[index][wanted.first_sample + c]};
+    }
+  } else if (raster.samples >= 3) {
+    gather(pixels.data() + wanted.first_sample * width, stride, wanted.samples * width, plane);
+  } else if (wanted.samples == 1) {
+    gather(pixels.data(), stride, width, plane);
+  } else {
+    for (std::size_t i = 0; i < plane.size(); ++i) plane[i] = pixels.view()[i / 3 * stride];
+  }
+  return {};
+}
+
+// Optimisers save each slice in whichever form is smallest, so grey, palette and RGB files may be mixed.
+Result<Selection> select(const Opening& opening, const std::vector<File>& files, Reader& reader) {
+  const Picture& first = files[0].picture;
+  Volume& volume = reader.volume;
+  const auto any = [&](const auto& test) { return std::ranges::any_of(files, test, &File::picture); };
+  if (any([](const Picture& p) { return p.raster.samples % 2 == 0; }))
+    volume.doubts.emplace_back(kAlphaWasDropped);
+  if (any(&Picture::lossy)) volume.doubts.emplace_back("JPEG compression may have altered the values");
+  const std::optional<Sample> sample = find_sample(first.is_signed ? 'i' : 'u', first.raster.sample_bytes);
+  if (!sample || any([](const Picture& p) { return p.raster.samples > 4; }))
+    return refuse(files[0].path, "its pixels are not grey or RGB");
+  reader.sample = *sample;
+  const bool grey = std::ranges::all_of(files, is_grey);
+  const bool indices =
+      !grey && !first.palette.empty() && !any([&](const Picture& p) { return p.palette != first.palette; });
+  if (indices) volume.doubts.emplace_back(kPaletteIndices);
+  const bool colour = !grey && !indices && *sample == Sample::uint8 && !opening.options.channel;
+  if (colour) reader.sample = Sample::rgb8;
+  const Choice choice = MT_TRY(choose(opening, 1, grey || indices || colour ? 1 : 3, volume));
+  return Selection{indices, choice.channel, colour ? 3U : 1U};
+}
+
+}  // namespace
+
+bool named_as_picture(const Path& path) {
+  return std::ranges::any_of(split(".png .bmp .jpg .jpeg .jp2 .j2k .j2c .jpx .jpf"),
+                             std::bind_front(has_extension, path));
+}
+
+bool is_pictures(const Path& path) { return has_numbered_series(files_named(path, named_as_picture)); }
+
+Result<Reader> open_pictures(const Opening& opening) {
+  Reader reader;
+  Volume& volume = reader.volume;
+  const auto never = [](const Path& /*file*/) { return false; };
+  const std::vector<Path> series = MT_TRY(choose_named_alike(opening, named_as_picture, never, reader));
+  OpenOptions options = opening.options;
+  const std::vector<Path> paths = MT_TRY(in_order_of_number(opening, series, options, volume));
+  std::vector<File> files(paths.size());
+  MT_TRY(parallel_for(paths.size(), usable_cores(), [&](std::size_t i) -> Result<> {
+    files[i] = MT_TRY(describe_file(paths[i]));
+    return {};
+  }));
+  const auto shape = [](const Picture& p) {
+    return std::tuple(p.raster.columns, p.raster.rows, p.raster.sample_bytes, p.is_signed);
+  };
+  const Raster raster = files[0].picture.raster;
+  volume.dims = MT_TRY(check_dims(opening.path, raster.columns, raster.rows, std::ssize(files)));
+  std::size_t scratch_bytes = 0;
+  for (const File& file : files) {
+    if (shape(file.picture) != shape(files[0].picture))
+      return refuse(file.path, "differs from {} in size or type", paths[0].filename().string());
+    // OpenJPEG works on two 32-bit numbers for each sample.
+    const Raster& own = file.picture.raster;
+    const std::size_t working = file.kind->name == "JPEG 2000" ? 8 * own.pixels() * own.samples : 0;
+    scratch_bytes = std::max(scratch_bytes, file.bytes + own.bytes() + working);
+  }
+  volume.source = fmt::format("{}, {} files{}", files[0].kind->name, files.size(), volume.source);
+  const Selection wanted =
+      MT_TRY(select({opening.path, options, opening.series, opening.watch}, files, reader));
+  MT_TRY(read_by_planes(opening, reader, scratch_bytes,
+                        [files = std::move(files), wanted](std::uint32_t z, std::span<std::byte> plane) {
+                          return read_plane(files[z], wanted, plane);
+                        }));
+  return reader;
+}
+
+}  // namespace microtome::formats

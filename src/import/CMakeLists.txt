@@ -1,0 +1,1 @@
+microtome_module(import mt_client mt_formats)

@@ -1,0 +1,58 @@
+// Sorting the files below a folder into the things that can be opened as scans.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <stop_token>
+
+#include "formats/identify.h"
+#include "formats/watch.h"
+
+namespace microtome::import {
+
+// Of a text, and the same in every release.
+std::uint64_t digest_of(std::string_view text, std::uint64_t seed = 0);
+
+// One state of a file. An archive may have millions, so it keeps digests in place of UIDs.
+struct File {
+  std::string path;
+  formats::Stamp stamp = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t series = 0;  // Of the study's and the series' UIDs, or 0.
+  std::uint64_t image = 0;   // Of those and the instance's UID, or else of the path.
+  formats::FileKind kind = formats::FileKind::other;
+  bool several_frames = false;
+  bool no_image = false;
+};
+
+// What is opened as one: a DICOM series, a folder's slices, a Zarr, or a file. It may hold several volumes.
+struct Item {
+  std::string path;  // The file, or the folder of the first file.
+  formats::FileKind kind = formats::FileKind::volume;
+  std::vector<std::shared_ptr<const File>> files;  // In order of path. Empty for a `volume`.
+  formats::Stamp stamp = 0;                        // It changes if a file comes, goes or changes.
+  std::uint64_t bytes = 0;
+
+  [[nodiscard]] const File* find(const Path& file) const;
+};
+
+struct Contents {
+  std::map<std::string, Item> items;        // By a key that lasts as an item grows.
+  std::vector<std::string> strays;          // Files that belong to no item.
+  std::map<std::string, Error> unreadable;  // Folders.
+};
+
+// Names that start with a dot are passed over, since copying programs give those to unfinished files.
+class Archive {
+ public:
+  explicit Archive(Path root) : root_(std::move(root)) {}
+
+  // Reads the headers only of the files that are new or have changed since the last call.
+  Result<Contents> survey(const std::stop_token& stop);
+
+ private:
+  const Path root_;
+  std::vector<std::shared_ptr<const File>> known_;  // In order of path.
+};
+
+}  // namespace microtome::import

@@ -1,0 +1,285 @@
+#include "import/importer.h"
+
+#include <set>
+
+#include "base/checksum.h"
+#include "base/json.h"
+#include "base/sleep.h"
+#include "formats/archive.h"
+#include "import/naming.h"
+#include "import/origin.h"
+
+namespace microtome::import {
+namespace {
+
+using Kind = Outcome::Kind;
+
+constexpr int kAttempts = 4;
+constexpr Duration kFirstPause = 250ms;
+constexpr std::size_t kUsualRunning = 8;  // Of the jobs, since memory holds the others back.
+constexpr int kMostSuffixes = 100;
+constexpr std::size_t kPlanesInFlight = 224;  // What an ingest needs so as to keep its planes in memory.
+
+std::size_t plane_bytes(const Volume& volume) {
+  return std::size_t{volume.dims[0]} * volume.dims[1] * voxel_bytes(volume.type);
+}
+
+// As ScanInfo::voxels_crc32. It uses the source up.
+Result<std::uint32_t> checksum_of(Source& source, const std::stop_token& stop) {
+  const Dims dims = source.volume().dims;
+  Bytes plane(plane_bytes(source.volume()));
+  std::uint32_t crc = 0;
+  for (std::uint32_t z = 0; z < dims[2]; ++z) {
+    if (stop.stop_requested()) return fail(Code::superseded, "interrupted");
+    MT_TRY(source.read({{0, 0, z}, {dims[0], dims[1], 1}}, plane.span()));
+    crc = crc32(plane.view(), crc);
+  }
+  MT_TRY(source.finish());
+  return crc;
+}
+
+bool same_attribute(const Attributes& a, const Attributes& b, const std::string& key) {
+  return a.contains(key) == b.contains(key) && (!a.contains(key) || a.at(key) == b.at(key));
+}
+
+// A rival may have taken the name, or a commit may have landed unseen. Looking again settles both.
+bool worth_repeating(const Error& error) {
+  return error.code == Code::conflict || error.code == Code::unavailable || error.code == Code::overloaded;
+}
+
+}  // namespace
+
+// A part of the memory budget, which returns itself.
+class Importer::Credit {
+ public:
+  Credit(Importer& owner, std::size_t bytes) : owner_(owner), bytes_(bytes) {
+    const std::scoped_lock turn(owner.turn_);
+    std::unique_lock lock(owner.mutex_);
+    owner.returned_.wait(lock, [&] { return owner.free_bytes_ >= bytes; });
+    owner.free_bytes_ -= bytes;
+  }
+  Credit(const Credit&) = delete;
+  Credit& operator=(const Credit&) = delete;
+  ~Credit() {
+    const std::scoped_lock lock(owner_.mutex_);
+    owner_.free_bytes_ += bytes_;
+    owner_.returned_.notify_one();
+  }
+
+ private:
+  Importer& owner_;
+  const std::size_t bytes_;
+};
+
+// The work on one item, a volume at a time.
+class Importer::Job {
+ public:
+  // `path` is the item's, as the user knows it.
+  Job(Importer& importer, std::string path, const Item& item, bool patient,
+      const std::function<void(double)>& progress)
+      : importer_(importer),
+        settings_(importer.settings_),
+        path_(std::move(path)),
+        item_(item),
+        patient_(patient),
+        progress_(progress),
+        options_(settings_.open) {
+    options_.memory_bytes = settings_.memory_bytes / 4;
+    options_.threads = std::max<std::size_t>(options_.threads / std::min(settings_.jobs, kUsualRunning), 2);
+    for (const auto& file : item.files) options_.files.emplace_back(file->path);
+    // The first file tells the format.
+    const auto first = std::ranges::find(item.files, item.kind, &File::kind);
+    if (first != item.files.end()) std::swap(options_.files[0], options_.files[first - item.files.begin()]);
+  }
+
+  std::vector<Outcome> run() {
+    open();
+    const std::vector<formats::Series> series = opened_.series;
+    volumes_ = std::max<std::size_t>(series.size(), 1);
+    std::vector<Outcome> outcomes;
+    for (; done_ < volumes_; ++done_) {
+      if (series.size() > 1) {
+        options_.series = series[done_].id;
+        open();
+      }
+      outcomes.push_back(store_volume());
+      if (!series.empty()) outcomes.back().series = series[done_].id;
+      taken_.insert(outcomes.back().name);
+      if (settings_.stop.stop_requested()) break;
+    }
+    return outcomes;
+  }
+
+ private:
+  void open() {
+    opened_.source = nullptr;
+    opened_ = formats::open_volume(item_.path, options_);
+    checksum_.reset();
+  }
+
+  Outcome store_volume() {
+    for (int attempt = 1;; ++attempt) {
+      Result<Outcome> outcome = try_volume();
+      if (!outcome && worth_repeating(outcome.error()) && attempt < kAttempts &&
+          sleep_for(attempt * attempt * kFirstPause, settings_.stop)) {
+        open();
+        continue;
+      }
+      if (!outcome) outcome = failure(path_, outcome.error());
+      outcome->path = path_;
+      outcome->files = std::move(opened_.files);
+      return *std::move(outcome);
+    }
+  }
+
+  [[nodiscard]] Source& source() const { return **opened_.source; }
+
+  static Outcome held_by(const ScanInfo& scan, Kind kind) {
+    return {.kind = kind, .name = scan.name, .version = scan.version, .doubts = scan.volume.doubts};
+  }
+
+  Result<Outcome> try_volume() {
+    if (!opened_.source) return std::unexpected(opened_.source.error());
+    const Volume volume = source().volume();
+    if (!item_.files.empty() && volume.dims[2] == 1)
+      return Outcome{.kind = Kind::ignored, .reason = {Code::invalid, "it is a single image"}};
+    const auto doubt = std::ranges::find_if(volume.doubts, formats::says_incomplete);
+    if (patient_ && doubt != volume.doubts.end())
+      return Outcome{.kind = Kind::waiting, .reason = {Code::invalid, *doubt}};
+
+    const Origin origin(path_, item_, opened_, options_);
+    const Attributes attributes = MT_TRY(with_tags(source().attributes(), settings_.tags));
+    std::vector<ScanInfo> kin = MT_TRY(importer_.client_.list({.where = {origin.filter(attributes)}})).scans;
+    std::erase_if(kin, [&](const ScanInfo& scan) { return taken_.contains(scan.name); });
+    for (const ScanInfo& scan : kin) {
+      if (origin.unchanged_since(scan)) return held_by(scan, Kind::skipped);
+    }
+    const Credit credit(importer_, memory_for(volume));
+    for (const ScanInfo& scan : kin) {
+      if (MT_TRY(is_copy(origin, attributes, scan))) return held_by(scan, Kind::skipped);
+    }
+    const std::string other = kin.empty() || !attributes.contains("series_uid") ? "" : kin[0].name;
+    std::erase_if(kin, [&](const ScanInfo& scan) { return origin.overlap(scan) == Origin::Overlap::none; });
+    if (kin.size() != 1) {
+      Outcome outcome = MT_TRY(store_anew(origin, attributes));
+      if (!other.empty())
+        outcome.doubts.push_back(fmt::format("{} holds other images of this series", dump(other)));
+      return outcome;
+    }
+    if (origin.overlap(kin[0]) == Origin::Overlap::all) return ingest(kin[0].name, origin, &kin[0]);
+    return formats::refuse(item_.path,
+                           "lacks slices that {} version {} has, so it does not replace it; add them, or "
+                           "use ingest --replace",
+                           dump(kin[0].name), kin[0].version);
+  }
+
+  // Whether the scan has the same voxels, as when an archive has been moved or a series is sent again.
+  Result<bool> is_copy(const Origin& origin, const Attributes& attributes, const ScanInfo& scan) {
+    if (taken_.contains(scan.name) || !origin.described_like(scan)) return false;
+    for (const char* key : {"study_uid", "series_uid"}) {
+      if (!same_attribute(attributes, scan.attributes, key)) return false;
+    }
+    if (!checksum_) checksum_ = MT_TRY(checksum_of(source(), settings_.stop));
+    return checksum_ == scan.voxels_crc32;
+  }
+
+  // It never replaces a scan that came from elsewhere. If the name is taken, it adds a suffix.
+  Result<Outcome> store_anew(const Origin& origin, const Attributes& attributes) {
+    const Path within = Path(path_).lexically_relative(settings_.root);
+    std::string_view text = settings_.name_template;
+    if (text.empty()) text = source().attributes().empty() ? kOtherNames : kDicomNames;
+    const std::string plain = fill_template(
+        text, name_fields(attributes, within == "." ? settings_.root.filename() : within, origin.id()));
+    for (int suffix = 0; suffix < kMostSuffixes; ++suffix) {
+      const std::string name =
+          plain + (suffix > 0 ? '-' + origin.id() : "") + (suffix > 1 ? fmt::format("-{}", suffix) : "");
+      const ScanPage page = MT_TRY(importer_.client_.list({.prefix = name, .limit = 1}));
+      if (page.scans.empty() || page.scans[0].name != name) return ingest(name, origin, nullptr);
+      if (MT_TRY(is_copy(origin, attributes, page.scans[0]))) return held_by(page.scans[0], Kind::skipped);
+    }
+    return formats::refuse(item_.path, "the name {} is taken, with every suffix", dump(plain));
+  }
+
+  Result<Outcome> ingest(const std::string& name, const Origin& origin, const ScanInfo* earlier) {
+    if (const std::uint64_t stamp = opened_.stamp; checksum_) {
+      open();
+      if (!opened_.source || opened_.stamp != stamp) return formats::refuse_changed(item_.path);
+    }
+    IngestOptions options{{.memory_bytes = memory_for(source().volume()), .stop = settings_.stop},
+                          earlier != nullptr,
+                          origin.tags()};
+    options.progress = [&](std::uint64_t done, std::uint64_t total) {
+      progress_((static_cast<double>(done_) + static_cast<double>(done) / static_cast<double>(total)) /
+                static_cast<double>(volumes_));
+    };
+    // Of two values for a key the first stays. So a new version keeps the tags that users gave the last.
+    options.tags.merge(Attributes(settings_.tags));
+    options.tags.merge(source().attributes());
+    if (earlier != nullptr) options.tags.merge(Attributes(earlier->attributes));
+    return held_by(MT_TRY(importer_.client_.ingest(name, source(), options)), Kind::imported);
+  }
+
+  // A reader of slices holds a few of them. Any other may fill its quarter of the budget with a cache.
+  [[nodiscard]] std::size_t memory_for(const Volume& volume) const {
+    const std::size_t plane = plane_bytes(volume);
+    const std::size_t cache =
+        item_.files.empty() ? std::min(plane * volume.dims[2], options_.memory_bytes) : 0;
+    const std::size_t wanted =
+        std::max(std::min<std::size_t>(kPlanesInFlight, 4 * std::size_t{volume.dims[2]}) * plane + cache,
+                 kLeastJobBytes);
+    return std::clamp(wanted, settings_.memory_bytes / settings_.jobs, settings_.memory_bytes);
+  }
+
+  static constexpr std::size_t kLeastJobBytes = 32 * kMiB;
+
+  Importer& importer_;
+  const Settings& settings_;
+  const std::string path_;
+  const Item& item_;
+  const bool patient_;
+  const std::function<void(double)>& progress_;
+  formats::OpenOptions options_;
+  formats::Opened opened_;
+  std::optional<std::uint32_t> checksum_;  // Of the source, which is then used up.
+  std::size_t volumes_ = 1;
+  std::size_t done_ = 0;
+  std::set<std::string> taken_;  // The scans that hold the item's earlier volumes.
+};
+
+std::vector<Outcome> Importer::store(const Item& item, bool patient,
+                                     const std::function<void(double)>& progress) {
+  if (!item.files.empty() || !formats::enclosing_zip(item.path))
+    return Job(*this, item.path, item, patient, progress).run();
+  Result<std::vector<Outcome>> outcomes = store_zip(item, patient, progress);
+  return outcomes ? *std::move(outcomes) : std::vector{failure(item.path, outcomes.error())};
+}
+
+// A zip file is an archive of its own.
+Result<std::vector<Outcome>> Importer::store_zip(const Item& zip, bool patient,
+                                                 const std::function<void(double)>& progress) {
+  const std::shared_ptr<const formats::Unpacked> unpacked = MT_TRY(formats::unpack(zip.path));
+  const Contents contents = MT_TRY(Archive(unpacked->folder()).survey(settings_.stop));
+  std::vector<Outcome> outcomes;
+  double done = 0;
+  for (const auto& [key, item] : contents.items) {
+    const std::string path = zip.path + item.path.substr(unpacked->folder().native().size());
+    const std::function<void(double)> advance = [&](double fraction) {
+      progress((done + fraction) / static_cast<double>(contents.items.size()));
+    };
+    for (Outcome& outcome : Job(*this, path, item, patient, advance).run()) {
+      outcome.reason = unpacked->restate(outcome.reason);
+      outcomes.push_back(std::move(outcome));
+    }
+    ++done;
+  }
+  if (outcomes.empty())
+    outcomes.push_back(
+        {.kind = Kind::ignored, .path = zip.path, .reason = {Code::invalid, "it holds no scan"}});
+  return outcomes;
+}
+
+Outcome failure(const std::string& path, const Error& error) {
+  return {.kind = Kind::failed, .path = path, .reason = error};
+}
+
+}  // namespace microtome::import

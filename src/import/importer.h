@@ -1,0 +1,64 @@
+// Storing the volumes of one item of an archive, unless the cluster has them.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "formats/open.h"
+#include "import/archive.h"
+#include "microtome/client.h"
+
+namespace microtome::import {
+
+struct Settings {
+  Path root;
+  std::string name_template;  // Empty for the usual names.
+  Attributes tags;
+  formats::OpenOptions open;
+  std::size_t jobs = 1;
+  std::size_t memory_bytes = 0;  // For all jobs together.
+  std::stop_token stop;
+};
+
+// What became of one volume.
+struct Outcome {
+  enum class Kind : std::uint8_t { imported, skipped, failed, ignored, waiting };
+
+  Kind kind = Kind::failed;
+  std::string path;
+  std::string series{};  // The id that `ingest --series` takes, if it has one.
+  std::string name{};    // These two are of the scan that holds it, if one does.
+  std::uint64_t version = 0;
+  Error reason{};  // Unless a scan holds it.
+  std::vector<std::string> doubts{};
+  std::vector<Path> files{};  // That the volume rests on.
+};
+
+Outcome failure(const std::string& path, const Error& error);
+
+// Thread-safe.
+class Importer {
+ public:
+  Importer(Client& client, const Settings& settings)
+      : client_(client), settings_(settings), free_bytes_(settings.memory_bytes) {}
+
+  // With `patient`, a volume that says that it is incomplete is left `waiting`. `progress` is given the
+  // fraction of the item that is done.
+  std::vector<Outcome> store(const Item& item, bool patient, const std::function<void(double)>& progress);
+
+ private:
+  class Job;
+  class Credit;
+
+  Result<std::vector<Outcome>> store_zip(const Item& zip, bool patient,
+                                         const std::function<void(double)>& progress);
+
+  Client& client_;
+  const Settings& settings_;
+  std::mutex turn_;  // Held while waiting for memory, so that small scans do not starve a large one.
+  std::mutex mutex_;
+  std::condition_variable returned_;
+  std::size_t free_bytes_;
+};
+
+}  // namespace microtome::import

@@ -1,0 +1,83 @@
+#include "import/origin.h"
+
+#include "base/json.h"
+#include "formats/text.h"
+
+namespace microtome::import {
+namespace {
+
+constexpr const char* kSource = "import_source";  // PLACE.FIRST.LAST
+constexpr const char* kStamp = "import_stamp";    // FILES.DESCRIPTION
+
+std::string mark_of(std::string_view text, std::uint64_t seed = 0) {
+  return fmt::format("{:016x}", digest_of(text, seed));
+}
+
+std::string description_of(const Volume& volume) {
+  return mark_of(dump(Json::array({volume.dims, volume.type, volume.slope, volume.intercept, volume.affine,
+                                   volume.spacing_mm, volume.labels, volume.inverted})));
+}
+
+// Empty if the scan has no such part.
+std::string_view part_of(const ScanInfo& scan, const char* key, std::size_t index) {
+  const auto found = scan.attributes.find(key);
+  if (found == scan.attributes.end()) return {};
+  const std::vector<std::string_view> parts = formats::split(found->second, ".");
+  return index < parts.size() ? parts[index] : std::string_view();
+}
+
+}  // namespace
+
+Origin::Origin(const std::string& path, const Item& item, const formats::Opened& opened,
+               const formats::OpenOptions& options) {
+  const Volume& volume = (*opened.source)->volume();
+  const auto chosen = std::ranges::find_if(opened.series, &formats::Series::chosen);
+  const std::string choice = fmt::format("/{}/{}", options.time.value_or(0), options.channel.value_or(0));
+  const std::string volume_id = (chosen == opened.series.end() ? "" : chosen->id) + choice;
+  // The ids of a folder's slices and images change as it grows, and those within one file do not.
+  place_ = mark_of(path + '\0' + (item.files.empty() ? volume_id : choice));
+  stamp_ = mark_of(volume_id, opened.stamp);
+  description_ = description_of(volume);
+  if (item.files.empty()) {
+    marks_ = {place_};
+    return;
+  }
+  depth_ = volume.dims[2];
+  for (const Path& slice : opened.files) {
+    if (const File* file = item.find(slice))
+      marks_.push_back(mark_of(file->several_frames ? volume_id : choice, file->image));
+  }
+  if (marks_.empty()) marks_ = {place_};
+}
+
+std::string Origin::id() const { return marks_.front().substr(0, 8); }
+
+Attributes Origin::tags() const {
+  return {{kSource, fmt::format("{}.{}.{}", place_, marks_.front(), marks_.back())},
+          {kStamp, fmt::format("{}.{}", stamp_, description_)}};
+}
+
+std::string Origin::filter(const Attributes& attributes) const {
+  const auto series = attributes.find("series_uid");
+  return series == attributes.end() ? fmt::format("{}={}.*", kSource, place_)
+                                    : "series_uid=" + series->second;
+}
+
+bool Origin::unchanged_since(const ScanInfo& scan) const {
+  return part_of(scan, kStamp, 0) == stamp_ && described_like(scan);
+}
+
+// The stored description may have been corrected since, so the one from the time of the import counts too.
+bool Origin::described_like(const ScanInfo& scan) const {
+  return part_of(scan, kStamp, 1) == description_ || description_of(scan.volume) == description_;
+}
+
+Origin::Overlap Origin::overlap(const ScanInfo& scan) const {
+  const auto here = [&](std::size_t end) {
+    return std::ranges::count(marks_, part_of(scan, kSource, end)) > 0;
+  };
+  if (here(1) && here(2) && scan.volume.dims[2] <= depth_) return Overlap::all;
+  return here(1) || here(2) ? Overlap::part : Overlap::none;
+}
+
+}  // namespace microtome::import

@@ -1,0 +1,175 @@
+#include "import/run.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <set>
+
+#include "base/parallel.h"
+#include "base/sleep.h"
+
+namespace microtome::import {
+namespace {
+
+using Kind = Outcome::Kind;
+
+constexpr Duration kShortestPoll = 250ms;
+constexpr int kPollsShare = 10;  // Looking at the files takes at most one part in this many of the time.
+constexpr Duration kFirstRetry = 5s;
+constexpr Duration kLongestRetry = 10min;
+
+bool is_unchanged(const File& file) {
+  return file.kind == formats::FileKind::other || formats::stamp_of(file.path) == file.stamp;
+}
+
+// The receiver holds a folder's lock while it puts a file in place, so no resent image is deleted unread.
+Result<> remove_unchanged(const File& file, const Path& root) {
+  const Path folder = Path(file.path).parent_path();
+  const Fd lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock || ::flock(lock.get(), LOCK_EX) != 0 || (is_unchanged(file) && ::unlink(file.path.c_str()) != 0))
+    return fail_errno(Code::internal, "cannot delete " + file.path);
+  if (folder != root) ::rmdir(folder.c_str());  // Only the last file's succeeds.
+  return {};
+}
+
+// Deletes the files whose every frame is in a scan. They go in the order of the slices, so that what an
+// interruption leaves still has the last slice, and is known as part of the scan.
+Result<> remove_stored(const Item& item, const std::vector<Outcome>& outcomes, const Path& root) {
+  std::set<Path> spared;
+  for (const Outcome& outcome : outcomes) {
+    if (outcome.kind == Kind::failed || outcome.kind == Kind::waiting) return {};
+    if (outcome.kind == Kind::ignored) spared.insert(outcome.files.begin(), outcome.files.end());
+  }
+  if (!std::ranges::all_of(item.files, [](const auto& file) { return is_unchanged(*file); })) return {};
+  for (const Outcome& outcome : outcomes) {
+    for (const Path& path : outcome.files) {
+      const File* file = item.find(path);
+      if (file != nullptr && spared.insert(path).second) MT_TRY(remove_unchanged(*file, root));
+    }
+  }
+  return {};
+}
+
+class Watcher {
+ public:
+  Watcher(Client& client, const Settings& settings, const Waits& waits, const Listener& listener)
+      : settings_(settings), waits_(waits), listener_(listener), importer_(client, settings) {}
+
+  void run() {
+    Archive archive(settings_.root);
+    Duration pause{};
+    while (sleep_for(pause, settings_.stop)) {
+      const Time start = Clock::now();
+      if (Result<Contents> contents = archive.survey(settings_.stop)) take_in(*std::move(contents), start);
+      pause = std::clamp<Duration>(kPollsShare * (Clock::now() - start), kShortestPoll, 1min);
+    }
+  }
+
+ private:
+  struct State {
+    formats::Stamp stamp = 0;
+    Time since;  // When that stamp was first seen.
+    Time due;    // When to look at the item next.
+    bool busy = false;
+    std::set<std::string> told{};  // What has been reported of it, so that nothing is twice.
+  };
+
+  // The files are as they were at some time after `start`.
+  void take_in(Contents contents, Time start) {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [path, error] : contents.unreadable) {
+      if (!unreadable_.contains(path)) listener_.outcome(failure(path, error));
+    }
+    unreadable_ = std::move(contents.unreadable);
+    std::erase_if(states_,
+                  [&](const auto& one) { return !one.second.busy && !contents.items.contains(one.first); });
+    for (auto& [key, item] : contents.items) {
+      State& state = states_[key];
+      if (state.busy) continue;
+      if (state.since == Time() || state.stamp != item.stamp)
+        state = {item.stamp, Clock::now(), Clock::now() + waits_.quiet};
+      if (start < state.due) continue;
+      state.busy = true;
+      pool_.submit(
+          [this, &state, age = start - state.since, item = std::move(item)] { work(item, age, state); });
+    }
+  }
+
+  // Files are deleted only right after the catalog has shown their scan.
+  void work(const Item& item, Duration age, State& state) {
+    std::vector<Outcome> outcomes = importer_.store(item, age < waits_.incomplete, [](double) {});
+    if (settings_.stop.stop_requested())
+      std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.kind != Kind::imported; });
+    const bool removable = waits_.remove_after && item.kind == formats::FileKind::dicom;
+    if (removable && age >= waits_.remove_after && !settings_.stop.stop_requested()) {
+      const Result<> removed = remove_stored(item, outcomes, settings_.root);
+      if (!removed) outcomes.push_back(failure(item.path, removed.error()));
+    }
+    const std::scoped_lock lock(mutex_);
+    state.busy = false;
+    state.due =
+        removable && age < waits_.remove_after ? state.since + waits_.remove_after.value_or(0s) : Time::max();
+    for (const Outcome& outcome : outcomes) {
+      if (state.told.insert(outcome.series + outcome.name + outcome.reason.message).second)
+        listener_.outcome(outcome);
+      if (outcome.kind == Kind::waiting) state.due = std::min(state.due, state.since + waits_.incomplete);
+      // The cause may lie outside the item, as with the cluster or a file that a header names.
+      if (outcome.kind == Kind::failed)
+        state.due = std::min(state.due, Clock::now() + std::clamp(age / 4, kFirstRetry, kLongestRetry));
+    }
+  }
+
+  const Settings& settings_;
+  const Waits& waits_;
+  const Listener& listener_;
+  Importer importer_;
+  std::mutex mutex_;  // Guards the states and the listener.
+  std::map<std::string, State> states_;
+  std::map<std::string, Error> unreadable_;
+  Pool pool_{settings_.jobs};  // Last, so that its tasks end first.
+};
+
+}  // namespace
+
+Result<> import_once(Client& client, const Settings& settings, const Listener& listener) {
+  const Contents contents = MT_TRY(Archive(settings.root).survey(settings.stop));
+  for (const auto& [path, error] : contents.unreadable) listener.outcome(failure(path, error));
+  for (const std::string& path : contents.strays)
+    listener.outcome({.kind = Kind::ignored, .path = path, .reason = {Code::invalid, "it is no scan"}});
+  std::vector<const Item*> items;
+  std::uint64_t total_bytes = 1;
+  for (const auto& [key, item] : contents.items) {
+    items.push_back(&item);
+    total_bytes += item.bytes;
+  }
+  std::ranges::sort(items, {}, &Item::path);
+
+  Importer importer(client, settings);
+  std::mutex mutex;
+  std::uint64_t done_bytes = 1;
+  return parallel_for(items.size(), settings.jobs, [&](std::size_t i) -> Result<> {
+    std::uint64_t counted = 0;
+    const auto advance = [&](double fraction) {
+      const auto bytes = static_cast<std::uint64_t>(fraction * static_cast<double>(items[i]->bytes));
+      const std::scoped_lock lock(mutex);
+      done_bytes += bytes - std::exchange(counted, bytes);
+      listener.progress(done_bytes, total_bytes);
+    };
+    Result<> ending;
+    for (const Outcome& outcome : importer.store(*items[i], false, advance)) {
+      const Code code = outcome.reason.code;
+      if (code == Code::unavailable || code == Code::superseded) ending = std::unexpected(outcome.reason);
+      const std::scoped_lock lock(mutex);
+      if (code != Code::superseded) listener.outcome(outcome);
+    }
+    if (settings.stop.stop_requested()) return fail(Code::superseded, "interrupted");
+    advance(1);
+    return ending;
+  });
+}
+
+void watch(Client& client, const Settings& settings, const Waits& waits, const Listener& listener) {
+  Watcher(client, settings, waits, listener).run();
+}
+
+}  // namespace microtome::import

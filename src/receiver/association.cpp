@@ -1,0 +1,154 @@
+#include "receiver/association.h"
+
+#include <dcmtk/dcmdata/dcdict.h>
+#include <dcmtk/dcmdata/dcostrmf.h>
+#include <dcmtk/dcmdata/dcuid.h>
+#include <dcmtk/dcmnet/dimse.h>
+#include <dcmtk/oflog/oflog.h>
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+
+#include "base/json.h"
+#include "formats/text.h"
+
+namespace microtome::receiver {
+namespace {
+
+constexpr int kSilenceSeconds = 60;  // Within a request.
+constexpr int kIdleSeconds = 600;    // Between two, as while a scanner reconstructs.
+
+// Those that the readers decode. A sender that offers several gets the first here, so lossy ones are last.
+constexpr std::array kSyntaxes{
+    UID_LittleEndianExplicitTransferSyntax, UID_LittleEndianImplicitTransferSyntax,
+    UID_JPEGLSLosslessTransferSyntax,       UID_JPEGProcess14SV1TransferSyntax,
+    UID_JPEGProcess14TransferSyntax,        UID_JPEG2000LosslessOnlyTransferSyntax,
+    UID_RLELosslessTransferSyntax,          UID_DeflatedExplicitVRLittleEndianTransferSyntax,
+    UID_BigEndianExplicitTransferSyntax,    UID_JPEG2000TransferSyntax,
+    UID_JPEGLSLossyTransferSyntax,          UID_JPEGProcess2_4TransferSyntax,
+    UID_JPEGProcess1TransferSyntax};
+
+Result<> check(const OFCondition& condition) {
+  if (condition.good()) return {};
+  return fail(Code::unavailable, "{}", dump(std::string(condition.text())));
+}
+
+class Association {
+ public:
+  Association(int socket, const Inbox& inbox) : socket_(socket), inbox_(inbox) {}
+  Association(const Association&) = delete;
+  Association& operator=(const Association&) = delete;
+  ~Association() {
+    ::unlink(inbox_.draft().c_str());
+    if (association_ != nullptr) ASC_dropSCPAssociation(association_, 1);
+    ASC_destroyAssociation(&association_);
+    ASC_dropNetwork(&network_);
+  }
+
+  Result<> run(const std::string& title) {
+    dcmExternalSocketHandle.set(socket_);
+    MT_TRY(check(ASC_initializeNetwork(NET_ACCEPTOR, 0, kSilenceSeconds, &network_)));
+    MT_TRY(check(ASC_receiveAssociation(network_, &association_, ASC_MAXIMUMPDUSIZE)));
+    MT_TRY(negotiate(title));
+    while (true) {
+      T_ASC_PresentationContextID context = 0;
+      T_DIMSE_Message message{};
+      acknowledge_at_once();
+      const OFCondition heard =
+          DIMSE_receiveCommand(association_, DIMSE_NONBLOCKING, kIdleSeconds, &context, &message, nullptr);
+      if (heard == DUL_PEERREQUESTEDRELEASE) return check(ASC_acknowledgeRelease(association_));
+      MT_TRY(check(heard));
+      if (message.CommandField == DIMSE_C_ECHO_RQ) {
+        MT_TRY(check(
+            DIMSE_sendEchoResponse(association_, context, &message.msg.CEchoRQ, STATUS_Success, nullptr)));
+      } else if (message.CommandField == DIMSE_C_STORE_RQ) {
+        MT_TRY(store(context, message.msg.CStoreRQ));
+      } else {
+        return fail(Code::invalid, "only C-ECHO and C-STORE are served");
+      }
+    }
+  }
+
+  std::string caller;
+  std::size_t stored = 0;
+
+ private:
+  Result<> negotiate(const std::string& title) {
+    T_ASC_Parameters* parameters = association_->params;
+    caller = formats::trim(parameters->DULparams.callingAPTitle);
+    if (const auto called = formats::trim(parameters->DULparams.calledAPTitle);
+        !title.empty() && called != title) {
+      const T_ASC_RejectParameters why{ASC_RESULT_REJECTEDPERMANENT, ASC_SOURCE_SERVICEUSER,
+                                       ASC_REASON_SU_CALLEDAETITLENOTRECOGNIZED};
+      ASC_rejectAssociation(association_, &why);
+      return fail(Code::denied, "it called {}, and not {}", dump(called), dump(title));
+    }
+    std::vector<const char*> classes(dcmAllStorageSOPClassUIDs,
+                                     dcmAllStorageSOPClassUIDs + numberOfDcmAllStorageSOPClassUIDs);
+    classes.push_back(UID_VerificationSOPClass);
+    std::array syntaxes = kSyntaxes;
+    MT_TRY(check(ASC_acceptContextsWithPreferredTransferSyntaxes(
+        parameters, classes.data(), static_cast<int>(classes.size()), syntaxes.data(), syntaxes.size())));
+    return check(ASC_acknowledgeAssociation(association_));
+  }
+
+  // Most senders hold a request's second packet until the first is acknowledged, which Linux puts off by 40
+  // ms.
+  void acknowledge_at_once() const {
+    const int on = 1;
+    ::setsockopt(socket_, IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
+  }
+
+  // The bytes go to the disk as they come, so an image of any size takes little memory.
+  Result<> store(T_ASC_PresentationContextID context, const T_DIMSE_C_StoreRQ& request) {
+    DcmOutputFileStream* opened = nullptr;
+    MT_TRY(
+        check(DIMSE_createFilestream(inbox_.draft().c_str(), &request, association_, context, 1, &opened)));
+    std::unique_ptr<DcmOutputFileStream> draft(opened);
+    T_ASC_PresentationContextID of_data = 0;
+    const OFCondition received = DIMSE_receiveDataSetInFile(association_, DIMSE_NONBLOCKING, kSilenceSeconds,
+                                                            &of_data, draft.get(), nullptr, nullptr);
+    if (received != DIMSE_OUTOFRESOURCES) MT_TRY(check(received));
+    if (of_data != context && received.good())
+      return fail(Code::invalid, "an image changed its presentation context");
+    const auto bytes = static_cast<std::uint64_t>(draft->tell());
+    draft.reset();
+    const Result<> kept =
+        received.good() ? inbox_.keep(request.AffectedSOPInstanceUID, bytes) : check(received);
+    if (!kept) spdlog::error("refused an image from {}: {}", dump(caller), kept.error().message);
+    stored += kept ? 1 : 0;
+    T_DIMSE_C_StoreRSP response{};
+    response.DimseStatus = kept ? STATUS_Success : STATUS_STORE_Refused_OutOfResources;
+    return check(DIMSE_sendStoreResponse(association_, context, &request, &response, nullptr));
+  }
+
+  const int socket_;  // DCMTK closes it.
+  const Inbox& inbox_;
+  T_ASC_Network* network_ = nullptr;
+  T_ASC_Association* association_ = nullptr;
+};
+
+}  // namespace
+
+Result<> prepare_dcmtk() {
+  OFLog::configure(OFLogger::OFF_LOG_LEVEL);  // Its messages may quote an image's attributes.
+  dcmDisableGethostbyaddr.set(OFTrue);
+  // The relocatable package has a dictionary of its own.
+  std::error_code ignored;
+  const Path own =
+      std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path() / "../share/dicom.dic";
+  if (exists(own, ignored)) ::setenv("DCMDICTPATH", own.c_str(), 0);  // NOLINT(concurrency-mt-unsafe)
+  if (dcmDataDict.isDictionaryLoaded()) return {};
+  return fail(Code::internal, "cannot load DCMTK's dictionary; set DCMDICTPATH to its dicom.dic");
+}
+
+void serve(Fd socket, const std::string& address, const std::string& title, const Inbox& inbox) {
+  const int on = 1;
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  Association association(socket.release(), inbox);
+  const Result<> ended = association.run(title);
+  spdlog::log(ended ? spdlog::level::info : spdlog::level::warn, "kept {} images from {} at {}{}",
+              association.stored, dump(association.caller), address,
+              ended ? "" : ", which ended early: " + ended.error().message);
+}
+
+}  // namespace microtome::receiver

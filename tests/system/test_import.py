@@ -1,0 +1,217 @@
+"""`microtome import`: whole archives, second runs, and watched folders."""
+
+import shutil
+import signal
+import subprocess
+import zipfile
+from contextlib import contextmanager
+
+import numpy as np
+from conftest import wait_until
+from dicoms import element, file_start, volume_of, write_series
+from PIL import Image
+from scans import exported
+
+
+def names(report, kind):
+    return sorted(entry["name"] for entry in report[kind])
+
+
+def stored(cluster, series):
+    return cluster.json("ls", "--where", f"series_uid=2.25.7.{series}")["scans"]
+
+
+def depths(cluster, series):
+    return [(scan["version"], scan["dims"][2]) for scan in stored(cluster, series)]
+
+
+def write_nrrd(path, volume):
+    sizes = " ".join(map(str, volume.shape[::-1]))
+    header = f"NRRD0004\ntype: short\ndimension: 3\nsizes: {sizes}\nendian: little\nencoding: raw\n\n"
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(header.encode() + volume.tobytes())
+
+
+@contextmanager
+def watching(cluster, folder, *options):
+    """Yields a function that gives what it has printed."""
+    log = folder.with_name(folder.name + ".log")
+    with log.open("a") as out:
+        process = cluster.popen("import", folder, "--watch", *options, stdout=out, stderr=out)
+    try:
+        yield log.read_text
+        process.terminate()
+        assert process.wait(30) == 0
+    finally:
+        process.kill()
+
+
+def test_an_archive_of_every_format_is_stored_once(cluster, tmp_path):
+    volumes = {f"ct-{n}": write_series(tmp_path / "flat", n) for n in (1, 2)}
+    volumes["ct-3"] = write_series(tmp_path / "split/a", 3, planes=range(4))
+    write_series(tmp_path / "split/b", 3, planes=range(4, 8))
+    write_series(tmp_path / "flat", 4, planes=[0])
+    first = cluster.json("import", tmp_path, "--name", "ct-{series_number}", "--tag", "site=north")
+    assert (names(first, "imported"), first["skipped"], first["failed"]) == (sorted(volumes), [], [])
+    assert [entry["series"] for entry in first["ignored"]] == ["2.25.7.4"]
+
+    grey = volumes["split_png"] = volumes["split"] = volumes["stack"] = volume_of(5).astype(np.uint8)
+    (tmp_path / "split/png").mkdir()
+    planes = list(map(Image.fromarray, grey))
+    for z, plane in enumerate(planes):
+        plane.save(tmp_path / f"split/png/{z}.png")
+        plane.save(tmp_path / f"split/{z}.tif")
+    planes[0].save(tmp_path / "stack.tif", save_all=True, append_images=planes[1:])
+    for name in ("one.nii.gz", "two.zarr"):
+        cluster("export", "ct-1", "-o", tmp_path / name)
+    volumes["one"] = volumes["two"] = volumes["ct-1"]
+    volumes["pack.zip_x"] = volume_of(6)
+    write_nrrd(tmp_path / "x.nrrd", volumes["pack.zip_x"])
+    with zipfile.ZipFile(tmp_path / "pack.zip", "w") as pack:
+        pack.write(tmp_path / "x.nrrd", "x.nrrd")
+        for path in (tmp_path / "flat").glob("2-*"):
+            pack.write(path, path.name)
+    (tmp_path / "x.nrrd").unlink()
+    (tmp_path / "README").write_text("notes")
+    (tmp_path / "loop").symlink_to(tmp_path)
+
+    second = cluster.json("import", tmp_path)
+    assert names(second, "skipped") == ["ct-1", "ct-2", "ct-2", "ct-3"]
+    assert sorted({*names(second, "imported"), *names(second, "skipped")}) == sorted(volumes)
+    for name, volume in volumes.items():
+        assert exported(cluster, name) == volume.tobytes(), name
+    assert cluster.json("import", tmp_path)["imported"] == []
+    moved = shutil.copytree(tmp_path, tmp_path.with_name("moved"), symlinks=True, ignore=lambda *_: ["loop"])
+    assert cluster.json("import", moved)["imported"] == []
+    assert cluster.json("info", "ct-3")["attributes"]["site"] == "north"
+
+
+def test_it_goes_on_past_bad_series(cluster, tmp_path):
+    for series in (10, 11):
+        write_series(tmp_path / "flat", series)
+    write_series(tmp_path / "flat", 12, planes=[0, 1, 2, 5, 6])
+    write_series(tmp_path / "own", 13)
+    cut = tmp_path / "flat/11-7.dcm"
+    whole = cut.read_bytes()
+    cut.write_bytes(whole[:-9])
+    (tmp_path / "own/13-7.dcm").write_bytes(b"")
+    (tmp_path / "bad.nii").write_bytes(b"nonsense")
+    report = cluster.json("import", tmp_path, status=2)
+    assert [entry["series"] for entry in report["imported"]] == ["2.25.7.10"]
+    messages = "\n".join(entry["message"] for entry in report["failed"])
+    assert len(report["failed"]) == 4
+    assert all(name in messages for name in ("11-7.dcm", "12-5.dcm", "13-7.dcm", "bad.nii"))
+    cut.write_bytes(whole)
+    assert [entry["series"] for entry in cluster.json("import", tmp_path, status=2)["imported"]] == [
+        "2.25.7.11"
+    ]
+
+
+def test_what_is_no_scan_is_no_failure(cluster, tmp_path):
+    (tmp_path / "index.dcm").write_bytes(file_start("2.25.9") + element(0x00080060, "CS", "SR"))
+    Image.new("L", (4, 4)).save(tmp_path / "logo.png")
+    with zipfile.ZipFile(tmp_path / "papers.zip", "w") as pack:
+        pack.writestr("a.txt", "text")
+    report = cluster.json("import", tmp_path)
+    assert (report["imported"], report["failed"], len(report["ignored"])) == ([], [], 3)
+
+
+def test_usual_names_and_lines_hold_no_patient(cluster, tmp_path):
+    write_series(tmp_path / "Quillfeather", 20)
+    done = cluster("import", tmp_path)
+    assert stored(cluster, 20)[0]["name"].startswith("CT-2024-03-01-20-")
+    assert "Quill" not in done.stdout + done.stderr + str(stored(cluster, 20))
+    for template in ("{patient_id}", "{modallity}", "{id", "a/{id}"):
+        cluster("import", tmp_path, "--name", template, status=2)
+
+
+def test_a_scan_from_elsewhere_is_never_replaced(cluster, tmp_path):
+    for seed in (1, 2):
+        write_nrrd(tmp_path / f"{seed}/t1.nrrd", volume_of(seed))
+        cluster("import", tmp_path / str(seed))
+    scans = cluster.json("ls", "t1")["scans"]
+    assert [exported(cluster, scan["name"]) for scan in scans] == [volume_of(n).tobytes() for n in (1, 2)]
+    write_nrrd(tmp_path / "2/t1.nrrd", volume_of(3))
+    (entry,) = cluster.json("import", tmp_path / "2")["imported"]
+    assert (entry["name"], entry["version"]) == (scans[1]["name"], 2)
+
+    for series in range(30, 36):
+        write_series(tmp_path / "alike", series, volume_of(0))
+    assert len(set(names(cluster.json("import", tmp_path / "alike", "--name", "same"), "imported"))) == 6
+
+
+def test_a_series_never_shrinks(cluster, tmp_path):
+    write_series(tmp_path / "a", 40, planes=range(4))
+    cluster("import", tmp_path / "a")
+    write_series(tmp_path / "b", 40, planes=range(2, 8))
+    assert "lacks slices" in cluster.json("import", tmp_path / "b", status=2)["failed"][0]["message"]
+    assert depths(cluster, 40) == [(1, 4)]
+    write_series(tmp_path / "c", 40, planes=range(4, 8))
+    assert "other images of this series" in cluster("import", tmp_path / "c").stdout
+    assert depths(cluster, 40) == [(1, 4), (1, 4)]
+
+
+def test_each_echo_is_a_scan_and_stays_itself(cluster, tmp_path):
+    def write(planes):
+        for echo in (1, 2):
+            for z in planes:
+                more = {0x00080018: ("UI", f"2.25.8.{echo}.{z}"), 0x00180086: ("IS", str(echo))}
+                write_series(tmp_path / str(echo), 50, volume_of(echo), [z], more)
+
+    write(range(2, 6))
+    before = [entry["name"] for entry in cluster.json("import", tmp_path)["imported"]]
+    write([0, 1, 6, 7])
+    cluster("import", tmp_path)
+    assert depths(cluster, 50) == [(2, 8), (2, 8)]
+    assert [exported(cluster, name) for name in before] == [volume_of(n).tobytes() for n in (1, 2)]
+
+
+def test_an_interrupted_run_is_finished_by_the_next(cluster, tmp_path):
+    for series in range(100, 130):
+        write_series(tmp_path, series)
+    for ending in (signal.SIGINT, signal.SIGKILL):
+        with cluster.popen(
+            "import", tmp_path, "--name", "run-{id}", "--jobs", 2, stdout=subprocess.PIPE
+        ) as run:
+            next(line for line in run.stdout if line.startswith("imported"))
+            run.send_signal(ending)
+            assert run.wait() != 0
+    report = cluster.json("import", tmp_path, "--name", "run-{id}")
+    assert len(report["skipped"]) >= 2
+    assert [scan["version"] for scan in cluster.json("ls", "run-")["scans"]] == [1] * 30
+
+
+def test_a_watch_waits_for_a_whole_series_and_follows_its_growth(cluster, tmp_path):
+    folder = tmp_path / "inbox"
+    counted = {0x00201002: ("IS", "6")}
+    volume = write_series(folder, 60, planes=range(4), more=counted)
+    with watching(cluster, folder, "--quiet-s", 0.5) as printed:
+        wait_until(lambda: "waiting" in printed())
+        assert stored(cluster, 60) == []
+        write_series(folder, 60, planes=[4, 5], more=counted)
+        wait_until(lambda: depths(cluster, 60) == [(1, 6)])
+        write_series(folder, 60, planes=[7], more=counted)
+        wait_until(lambda: "failed" in printed())
+        write_series(folder, 60, planes=[6], more=counted)
+        wait_until(lambda: depths(cluster, 60) == [(2, 8)])
+    assert exported(cluster, stored(cluster, 60)[0]["name"]) == volume.tobytes()
+    assert len(list(folder.iterdir())) == 8
+
+
+def test_a_watch_deletes_only_what_is_committed(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3)
+    folder = tmp_path / "inbox"
+    write_series(folder / "gap", 1, planes=[0, 1, 2, 5])
+    write_series(folder / "single", 2, planes=[0])
+    write_nrrd(folder / "other.nrrd", volume_of(0))
+    kept = set(folder.rglob("*"))
+    with watching(cluster, folder, "--quiet-s", 0.2, "--remove-after-s", 0) as printed:
+        wait_until(lambda: "imported" in printed())
+        cluster.kill_all()
+        volume = write_series(folder / "late", 3)
+        wait_until(lambda: "late" in printed())
+        assert len(list((folder / "late").iterdir())) == 8
+        cluster.up()
+        wait_until(lambda: not (folder / "late").exists())
+    assert set(folder.rglob("*")) == kept
+    assert exported(cluster, stored(cluster, 3)[0]["name"]) == volume.tobytes()

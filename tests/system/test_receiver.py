@@ -1,0 +1,228 @@
+"""`microtome-receive`, with DCMTK's storescu as the scanner."""
+
+import fcntl
+import os
+import re
+import resource
+import shutil
+import socket
+import struct
+import subprocess
+import threading
+from pathlib import Path
+
+import pytest
+from conftest import BINARY, wait_until
+from dicoms import PATIENT, volume_of, write_series
+from scans import exported
+from test_import import depths, stored, watching
+
+PROGRAM = BINARY.with_name("microtome-receive")
+SHAPE = (40, 128, 128)
+
+
+class Receiver:
+    def __init__(self, folder, log, *options, **how):
+        self.folder, self.log = folder, log
+        with log.open("w") as out:
+            command = [PROGRAM, folder, "--listen", "127.0.0.1:0", *options]
+            self.process = subprocess.Popen(command, stderr=out, **how)
+        self.port = wait_until(lambda: re.search(r"receiving on [\d.]+:(\d+)", log.read_text()))[1]
+
+    def send(self, folder, *options, port=None):
+        files = sorted(folder.iterdir(), key=lambda path: int(path.stem.split("-")[1]))
+        command = ["storescu", "-v", *options, "127.0.0.1", port or self.port, *files]
+        return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+
+@pytest.fixture
+def start_receiver(tmp_path):
+    started = []
+
+    def start(*options, folder=tmp_path / "inbox", **how):
+        started.append(Receiver(folder, tmp_path / f"receiver-{len(started)}.log", *options, **how))
+        return started[-1]
+
+    yield start
+    for receiver in started:
+        receiver.kill()
+
+
+def confirmed(sender, after=None, then=None):
+    """How many images were confirmed. Calls `then` once `after` have been."""
+    count = 0
+    with sender:
+        for line in sender.stdout:
+            if "Received Store Response (Success)" in line:
+                count += 1
+                if count == after:
+                    then()
+    return count
+
+
+def assert_holds(folder, series, volume, count):
+    """The first images are there, and every file that has a name is whole."""
+    paths = (folder / f"2.25.7.{series}").iterdir()
+    files = {int(path.stem.rpartition(".")[2]): path.read_bytes() for path in paths}
+    assert set(range(count)) <= set(files)
+    assert all(content.endswith(volume[z].tobytes()) for z, content in files.items())
+
+
+def test_several_series_at_once_become_scans(cluster, start_receiver, tmp_path):
+    volumes = {n: write_series(tmp_path / str(n), n, volume_of(n, SHAPE)) for n in range(1, 5)}
+    for path in (tmp_path / "4").iterdir():
+        subprocess.run(["dcmcrle", path, path], check=True)
+    receiver = start_receiver()
+    subprocess.run(["echoscu", "127.0.0.1", receiver.port], check=True)
+    with watching(cluster, receiver.folder, "--quiet-s", 0.5) as printed:
+        syntaxes = {1: "-xe", 2: "-xi", 3: "-xb", 4: "-xr"}
+        senders = [receiver.send(tmp_path / str(n), syntaxes[n]) for n in volumes]
+        assert list(map(confirmed, senders)) == [SHAPE[0]] * 4
+        wait_until(lambda: all([depth for _, depth in depths(cluster, n)] == [SHAPE[0]] for n in volumes))
+    for n, volume in volumes.items():
+        assert exported(cluster, stored(cluster, n)[0]["name"]) == volume.tobytes()
+    assert not any(secret[:9] in printed() + receiver.log.read_text() for secret in PATIENT)
+    assert not any(path.stat().st_mode & 0o007 for path in receiver.folder.rglob("*"))
+
+
+def breaking_link(port, after_bytes):
+    """The port of a relay that passes on so many of a sender's bytes, and then hangs up."""
+    server = socket.create_server(("127.0.0.1", 0))
+
+    def relay():
+        with server, server.accept()[0] as near, socket.create_connection(("127.0.0.1", port)) as far:
+            far.sendall(header := near.recv(6, socket.MSG_WAITALL))
+            far.sendall(near.recv(int.from_bytes(header[2:]), socket.MSG_WAITALL))
+            near.sendall(header := far.recv(6, socket.MSG_WAITALL))
+            near.sendall(far.recv(int.from_bytes(header[2:]), socket.MSG_WAITALL))
+            far.sendall(near.recv(after_bytes, socket.MSG_WAITALL))
+
+    threading.Thread(target=relay, daemon=True).start()
+    return str(server.getsockname()[1])
+
+
+def test_a_resend_loses_no_confirmed_image(start_receiver, tmp_path):
+    volume = write_series(tmp_path / "a", 1, volume_of(1, (2, 512, 512)))
+    receiver = start_receiver()
+    assert confirmed(receiver.send(tmp_path / "a")) == 2
+    assert confirmed(receiver.send(tmp_path / "a", port=breaking_link(receiver.port, 300_000))) == 0
+    wait_until(lambda: "ended early" in receiver.log.read_text())
+    assert_holds(receiver.folder, 1, volume, 2)
+    assert confirmed(receiver.send(tmp_path / "a")) == 2
+    assert not (receiver.folder / ".replaced").exists()
+
+    corrected = write_series(tmp_path / "a", 1, volume + 1)
+    assert confirmed(receiver.send(tmp_path / "a")) == 2
+    assert_holds(receiver.folder, 1, corrected, 2)
+    earlier = sorted((receiver.folder / ".replaced").iterdir())
+    assert [path.read_bytes()[-volume[0].nbytes :] for path in earlier] == [one.tobytes() for one in volume]
+
+
+def test_either_process_may_be_killed(cluster, start_receiver, tmp_path):
+    volume = write_series(tmp_path / "a", 10, volume_of(10, SHAPE))
+    receiver = start_receiver()
+    count = confirmed(receiver.send(tmp_path / "a"), 5, receiver.kill)
+    assert_holds(receiver.folder, 10, volume, count)
+
+    receiver = start_receiver()
+    assert confirmed(receiver.send(tmp_path / "a")) == SHAPE[0]
+    options = ("--quiet-s", 0, "--remove-after-s", 0)
+    segments = len(list(cluster.dir.glob("node-*/disk-*/**/*")))
+    with cluster.popen("import", receiver.folder, "--watch", *options) as importer:
+        wait_until(lambda: len(list(cluster.dir.glob("node-*/disk-*/**/*"))) != segments)
+        importer.kill()
+    if not stored(cluster, 10):
+        assert_holds(receiver.folder, 10, volume, SHAPE[0])
+    assert confirmed(receiver.send(tmp_path / "a")) == SHAPE[0]
+    with watching(cluster, receiver.folder, *options):
+        wait_until(lambda: not (receiver.folder / "2.25.7.10").exists())
+    assert depths(cluster, 10) == [(1, SHAPE[0])]
+    assert exported(cluster, stored(cluster, 10)[0]["name"]) == volume.tobytes()
+
+
+class Disk:
+    """An ext4 file system in a file. Its `cut` stops it dead, so that all that was not synced is lost."""
+
+    def __init__(self, folder):
+        self.image, self.path = folder / "disk.img", folder / "disk"
+        self.path.mkdir()
+
+    def mount(self):
+        return (
+            subprocess.run(["mount", "-o", "loop,commit=600", self.image, self.path], check=False).returncode
+            == 0
+        )
+
+    def unmount(self):
+        wait_until(lambda: subprocess.run(["umount", self.path], check=False).returncode == 0)
+        # A mount namespace that was made meanwhile keeps the stopped file system, and mounting the same file
+        # would give that back. A copy is always read afresh.
+        self.image = shutil.copy(self.image, f"{self.image}.next")
+
+    def cut(self):
+        shutdown, without_flushing_the_journal = 0x8004587D, 2
+        folder = os.open(self.path, os.O_RDONLY)
+        fcntl.ioctl(folder, shutdown, struct.pack("I", without_flushing_the_journal))
+        os.close(folder)
+
+
+@pytest.mark.parametrize("after", [1, 17, SHAPE[0]])
+def test_confirmed_images_survive_a_power_cut(start_receiver, tmp_path, after):
+    disk = Disk(tmp_path)
+    if os.geteuid() != 0 or not Path("/dev/loop-control").exists():
+        pytest.skip("needs root and loop devices")
+    subprocess.run(["mkfs.ext4", "-q", disk.image, "32M"], check=True, stdout=subprocess.DEVNULL)
+    if not disk.mount():
+        pytest.skip("cannot mount a file system here")
+    volume = write_series(tmp_path / "a", 1, volume_of(1, SHAPE))
+    receiver = start_receiver(folder=disk.path / "new/inbox")
+    try:
+        count = confirmed(receiver.send(tmp_path / "a"), after, disk.cut)
+    finally:
+        receiver.kill()
+        disk.unmount()
+    assert count >= after
+    assert disk.mount()
+    try:
+        assert_holds(receiver.folder, 1, volume, count)
+    finally:
+        disk.unmount()
+
+
+@pytest.mark.parametrize("spare_bytes", [-200_000, 100])
+def test_an_image_that_cannot_be_written_whole_is_refused(start_receiver, tmp_path, spare_bytes):
+    volume = write_series(tmp_path / "a", 1, volume_of(1, (1, 512, 512)))
+    limit = (volume.nbytes + spare_bytes,) * 2
+    receiver = start_receiver(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, limit))
+    assert "Refused: OutOfResources" in receiver.send(tmp_path / "a").communicate()[0]
+    assert list(receiver.folder.rglob("*.dcm")) == []
+
+
+def test_a_senders_uids_cannot_name_another_folder(start_receiver, tmp_path):
+    write_series(
+        tmp_path / "a", 1, planes=[0], more={0x0020000E: ("UI", ".."), 0x00080018: ("UI", "../../x")}
+    )
+    receiver = start_receiver()
+    assert confirmed(receiver.send(tmp_path / "a")) == 1
+    assert len(list(receiver.folder.glob("x*/x*.dcm"))) == 1
+
+
+def test_only_named_senders_are_served(start_receiver, tmp_path):
+    write_series(tmp_path / "a", 1, planes=[0])
+    receiver = start_receiver("--allow", "127.0.0.0/30", "--title", "ARCHIVE")
+    assert confirmed(receiver.send(tmp_path / "a")) == 0
+    with socket.create_connection(("127.0.0.1", receiver.port)):  # A silent sender holds up no other.
+        assert confirmed(receiver.send(tmp_path / "a", "-aec", "ARCHIVE")) == 1
+    other = start_receiver("--allow", "127.0.0.9", folder=tmp_path / "other")
+    assert confirmed(other.send(tmp_path / "a")) == 0
+    refusals = {
+        "--allow": [tmp_path / "x", "--listen", "0.0.0.0:0"],
+        "another": [other.folder, "--listen", "127.0.0.1:0"],
+    }
+    for word, arguments in refusals.items():
+        done = subprocess.run([PROGRAM, *arguments], capture_output=True, text=True, timeout=30, check=False)
+        assert (done.returncode, word in done.stderr) == (2, True)
