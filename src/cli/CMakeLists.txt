@@ -5,6 +5,6 @@ target_compile_definitions(microtome PRIVATE MICROTOME_VERSION="${PROJECT_VERSIO
 target_link_libraries(microtome PRIVATE CLI11::CLI11)
 # A command's 2 s include loading it, and Abseil alone names thirty libraries that are not used.
 target_link_options(microtome PRIVATE LINKER:--as-needed)
-foreach(module base geometry wire flow store catalog client control node cluster formats gateway bench)
+foreach(module base geometry wire flow store catalog client control node cluster formats import backup gateway bench)
   target_link_libraries(microtome PRIVATE $<TARGET_NAME_IF_EXISTS:mt_${module}>)
 endforeach()

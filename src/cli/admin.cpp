@@ -76,6 +76,15 @@ Result<Json> Admin::change(const std::string& method, Json fields) {
   }
 }
 
+Result<std::set<std::string>> Admin::damaged_scans() {
+  const Json status = MT_TRY(call("cluster.status"));
+  if (status.at("unassessed_scans") != 0) {
+    return fail(Code::unavailable, "{} scans have not been examined yet; try again",
+                dump(status.at("unassessed_scans")));
+  }
+  return status.at("damaged_scans").get<std::set<std::string>>();
+}
+
 Result<ClientConfig> Admin::current_config() {
   ClientConfig config = config_;
   const catalog::Roster roster = MT_TRY(directory_->roster());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 
 #include "cli/command.h"
 #include "client/status.h"
@@ -30,7 +31,11 @@ class Admin {
   // This client's configuration, with the nodes that the cluster has now as its seeds.
   Result<ClientConfig> current_config();
 
+  // The names of the scans with an extent that has no good copy.
+  Result<std::set<std::string>> damaged_scans();
+
   wire::Rpc& rpc() { return *rpc_; }
+  client::Directory& directory() { return *directory_; }
 
  private:
   void remember_nodes();

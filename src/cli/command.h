@@ -36,6 +36,12 @@ struct Globals {
   void print(const Json& object, const std::string& text) const;
 };
 
+// Adds --expect-version. `version` must outlive the parsing.
+inline void add_expected_version(CLI::App& app, std::uint64_t& version) {
+  app.add_option("--expect-version", version, "Fail unless this is the scan's current version")
+      ->check(CLI::Range(std::uint64_t{1}, std::uint64_t{INT64_MAX}).description(""));
+}
+
 // Runs after parsing. Its error becomes one line on stderr and the exit status.
 using Action = std::function<Result<>(const Globals&)>;
 

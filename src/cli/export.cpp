@@ -1,4 +1,4 @@
-#include "formats/export.h"
+#include "microtome/files.h"
 
 #include "cli/long_job.h"
 #include "cli/numbers.h"
@@ -9,9 +9,11 @@ namespace {
 
 struct Arguments {
   std::string name;
+  std::uint64_t expected_version = 0;
   std::string output;
   std::optional<Dims> start;
   std::optional<Dims> size;
+  std::uint32_t level = 0;
   std::size_t memory_mb = 0;
 };
 
@@ -22,11 +24,10 @@ Result<> export_scan(const Arguments& arguments, const Globals& globals) {
   const auto client = MT_TRY(globals.connect());
 
   std::optional<LongJob> job("export");
-  const auto make_sink = [&](const ScanInfo& scan) {
-    return formats::create_sink(arguments.output, scan, box);
-  };
-  const ScanInfo scan = MT_TRY(client->export_scan(
-      arguments.name, make_sink, {job->options(arguments.memory_mb * 1'000'000), box, globals.started_at}));
+  const ScanInfo scan =
+      MT_TRY(export_file(*client, arguments.name, arguments.output,
+                         {job->options(arguments.memory_mb * 1'000'000), box, globals.started_at,
+                          arguments.level, arguments.expected_version}));
   const std::string summary = job->summary();
   job.reset();
 
@@ -38,7 +39,8 @@ Result<> export_scan(const Arguments& arguments, const Globals& globals) {
   globals.print({{"name", scan.name},
                  {"version", scan.version},
                  {"output", arguments.output},
-                 {"dims", arguments.size.value_or(scan.volume.dims)},
+                 {"level", arguments.level},
+                 {"dims", arguments.size.value_or(level_volume(scan, arguments.level).dims)},
                  {"type", scan.volume.type}},
                 fmt::format("{}: {} version {}, {}", arguments.output, scan.name, scan.version, summary));
   return {};
@@ -47,17 +49,19 @@ Result<> export_scan(const Arguments& arguments, const Globals& globals) {
 Action declare(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   app.add_option("name", arguments->name, "The scan")->required();
-  app.add_option("-o,--output", arguments->output, "A .raw, .nii or .nii.gz file, or a .zarr folder")
+  add_expected_version(app, arguments->expected_version);
+  app.add_option("-o,--output", arguments->output, "A .nii, .nii.gz, .nrrd or .raw file, or a .zarr folder")
       ->required();
   CLI::Option* size =
       add_numbers(app, "--size", "X,Y,Z", arguments->size, "Export only a box of this many voxels");
   add_numbers(app, "--start", "X,Y,Z", arguments->start, "The box's first voxel; 0,0,0 by default")
       ->needs(size);
+  app.add_option("--level", arguments->level, "The resolution level, in whose voxels the box is; 0 is full");
   add_memory_option(app, arguments->memory_mb);
   return [arguments](const Globals& globals) { return export_scan(*arguments, globals); };
 }
 
-const Command kExport("export", "Write a scan, or a box of it, to a file", declare);
+const Command kExport("export", "Write a scan, or a level or a box of it, to a file", declare);
 
 }  // namespace
 }  // namespace microtome::cli

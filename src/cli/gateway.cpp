@@ -13,6 +13,7 @@ struct Arguments {
   std::string listen = "127.0.0.1:8470";
   std::string cert;
   std::string key;
+  std::vector<std::string> origins;
   std::size_t memory_mb =
       std::min<std::size_t>(gateway::GatewayOptions().memory_bytes, usable_memory_bytes() / 2) / kMiB;
 };
@@ -22,7 +23,8 @@ Result<> run(const Arguments& arguments, const Globals& globals) {
                                         .listen = arguments.listen,
                                         .cert_file = arguments.cert,
                                         .key_file = arguments.key,
-                                        .memory_bytes = arguments.memory_mb * kMiB};
+                                        .memory_bytes = arguments.memory_mb * kMiB,
+                                        .allowed_origins = arguments.origins};
   // Renewal tools send SIGHUP. The gateway needs no signal, since it reads the files for each connection.
   (void)std::signal(SIGHUP, SIG_IGN);
   for (const int signal : {SIGINT, SIGTERM}) (void)std::signal(signal, [](int) { std::_Exit(0); });
@@ -39,6 +41,8 @@ Action declare(CLI::App& app) {
   app.add_option("--memory-mb", arguments->memory_mb, "The most memory for slices being merged or sent")
       ->check(CLI::Range(16, 1 << 20))
       ->capture_default_str();
+  app.add_option("--allow-origin", arguments->origins,
+                 "A site whose pages may read OME-Zarr; may be repeated");
   return [arguments](const Globals& globals) { return run(*arguments, globals); };
 }
 

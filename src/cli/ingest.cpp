@@ -1,9 +1,12 @@
+#include "base/attributes.h"
 #include "base/printable.h"
 #include "cli/long_job.h"
 #include "cli/numbers.h"
+#include "cli/reading_options.h"
 #include "formats/input.h"
 #include "formats/phantom_source.h"
 #include "geometry/grid.h"
+#include "geometry/pyramid.h"
 
 namespace microtome::cli {
 namespace {
@@ -12,6 +15,7 @@ struct Arguments {
   std::string input;
   std::optional<std::string> name;
   std::optional<std::string> type;
+  std::vector<std::string> tags;
   bool replace = false;
   bool dry_run = false;
   std::size_t memory_mb = 0;
@@ -44,10 +48,12 @@ Result<> dry_run(const Arguments& arguments, const Globals& globals) {
   }
   const Volume volume = MT_TRY(found.volume);
   MT_TRY(geometry::check_shape({volume.dims, volume.type}));
+  const Attributes attributes = MT_TRY(with_tags(found.attributes, MT_TRY(parse_tags(arguments.tags))));
   Json object = volume;
+  object["attributes"] = attributes;
   object["series"] = series;
-  object["levels"] = geometry::level_count(volume.dims);
-  globals.print(object, formats::describe(volume));
+  object["levels"] = geometry::with_levels(volume).levels;
+  globals.print(object, formats::describe(volume, attributes));
   return {};
 }
 
@@ -55,15 +61,16 @@ Result<> ingest(Arguments arguments, const Globals& globals) {
   const std::size_t memory_bytes = arguments.memory_mb * 1'000'000;
   arguments.open.memory_bytes = memory_bytes / 4;  // The part of the budget that Client::ingest leaves.
   if (arguments.type) arguments.open.type = MT_TRY(parse_type(*arguments.type));
-  if (arguments.name) MT_TRY(check_scan_name(*arguments.name));
+  if (arguments.name) MT_TRY(check_new_name(*arguments.name));
   if (arguments.dry_run) return dry_run(arguments, globals);
   if (!arguments.name) return fail(Code::invalid, "--name is required");
 
+  const Attributes tags = MT_TRY(parse_tags(arguments.tags));
   const auto source = MT_TRY(formats::open_input(arguments.input, arguments.open));
   const auto client = MT_TRY(globals.connect());
   std::optional<LongJob> job("ingest");
   const ScanInfo scan = MT_TRY(client->ingest(
-      *arguments.name, *source, {job->options(memory_bytes), arguments.replace, /*background=*/true}));
+      *arguments.name, *source, {job->options(memory_bytes), arguments.replace, /*background=*/true, tags}));
   const std::string summary = job->summary();
   job.reset();
 
@@ -78,7 +85,9 @@ Result<> ingest(Arguments arguments, const Globals& globals) {
 Action declare(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   formats::OpenOptions& open = arguments->open;
-  app.add_option("path", arguments->input, "DICOM, NIfTI, NRRD, TIFF, OME-Zarr, a .raw file, or phantom:SEED")
+  app.add_option("path", arguments->input,
+                 "DICOM, NIfTI, NRRD, MetaImage, TIFF, OME-Zarr, a folder of pictures, a .raw file, a zip of "
+                 "any of them, or phantom:SEED")
       ->required();
   app.add_option("--name", arguments->name, "The scan's name");
   app.add_flag("--replace", arguments->replace, "If the name exists, store a new version of it");
@@ -87,14 +96,10 @@ Action declare(CLI::App& app) {
   app.add_option("--type", arguments->type,
                  "A raw file's voxels: uint8, int16, uint16, uint32, float32 or rgb8");
   add_numbers(app, "--spacing", "X,Y,Z", open.spacing_mm,
-              "Millimetres between voxels, if the file states none");
+              "Millimetres between voxels, in place of what the file states");
   app.add_option("--series", open.series,
                  "Which volume of several: an id from --dry-run, or a Series Instance UID");
-  app.add_option("--time", open.time, "Which time point, from 0");
-  app.add_option("--channel", open.channel, "Which channel, from 0");
-  app.add_flag("--resample", open.resample, "Put unevenly spaced slices on an even grid");
-  app.add_flag("--round", open.round, "Store as float32 values that no voxel type holds exactly");
-  app.add_flag("--labels", open.labels, "The values are labels: never average them in the levels");
+  add_reading_options(app, open, arguments->tags);
   add_memory_option(app, arguments->memory_mb);
   return [arguments](const Globals& globals) { return ingest(*arguments, globals); };
 }

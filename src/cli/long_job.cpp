@@ -40,6 +40,15 @@ LongJob::LongJob(std::string verb) : verb_(std::move(verb)) {
 
 LongJob::~LongJob() {
   ::sem_post(&wake_watcher);
+  restart();
+}
+
+void LongJob::restart() {
+  started_ = Clock::now();
+  erase_bar();
+}
+
+void LongJob::erase_bar() {
   if (on_terminal()) show_line("");
 }
 

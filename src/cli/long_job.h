@@ -18,8 +18,12 @@ class LongJob {
   explicit LongJob(std::string verb);
   ~LongJob();  // Erases the bar.
 
+  static void erase_bar();  // So that a line can be printed. The next progress draws it again.
+
   // The bar is drawn on standard error, if that is a terminal.
   [[nodiscard]] TransferOptions options(std::size_t memory_bytes);
+  // Erases the bar, and starts the clock again for the next transfer.
+  void restart();
   // Such as "1.2 GB in 0.9 s (1333 MB/s)".
   [[nodiscard]] std::string summary() const;
   [[nodiscard]] double seconds() const { return to_ms(Clock::now() - started_) / 1000; }
@@ -28,7 +32,7 @@ class LongJob {
   void draw(std::uint64_t done_bytes, std::uint64_t total_bytes);
 
   const std::string verb_;
-  const Time started_ = Clock::now();
+  Time started_ = Clock::now();
   std::uint64_t total_bytes_ = 0;
   std::stop_source stop_;
   std::jthread watcher_;

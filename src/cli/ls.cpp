@@ -17,21 +17,13 @@ struct Arguments {
 
 using Names = std::set<std::string>;
 
-Result<Names> damaged_scans(const Globals& globals) {
-  const Json status = MT_TRY(MT_TRY(Admin::connect(globals)).call("cluster.status"));
-  if (status.at("unassessed_scans") != 0) {
-    return fail(Code::unavailable, "{} scans have not been examined yet; try again",
-                dump(status.at("unassessed_scans")));
-  }
-  return status.at("damaged_scans").get<Names>();
-}
-
 // With `only`, other names are left out.
 Result<ScanPage> read_pages(Client& client, ListOptions options, std::size_t limit,
                             const std::optional<Names>& only) {
   ScanPage all{.more = true};
   while (all.more && all.scans.size() < limit) {
-    if (!only) options.limit = std::min<std::size_t>(options.limit, limit - all.scans.size());
+    if (!only && !options.deleted)
+      options.limit = std::min<std::size_t>(options.limit, limit - all.scans.size());
     ScanPage page = MT_TRY(client.list(options));
     all.more = page.more;
     if (page.scans.empty()) break;
@@ -39,23 +31,30 @@ Result<ScanPage> read_pages(Client& client, ListOptions options, std::size_t lim
     if (only) std::erase_if(page.scans, [&](const ScanInfo& scan) { return !only->contains(scan.name); });
     std::ranges::move(page.scans, std::back_inserter(all.scans));
   }
+  // A name's deleted versions stay together, since the next page starts after the name.
+  while (limit < all.scans.size() && all.scans[limit].name == all.scans[limit - 1].name) ++limit;
   all.more |= all.scans.size() > limit;
   all.scans.resize(std::min(all.scans.size(), limit));
   return all;
 }
 
-std::string table(const std::vector<ScanInfo>& scans) {
+std::string minute(std::int64_t unix_ms) { return fmt::format("{:%F %R}", fmt::gmtime(unix_ms / 1000)); }
+
+std::string table(const std::vector<ScanInfo>& scans, bool deleted) {
   constexpr std::string_view kRow = "{:<{}}  {:>7}  {:<20}  {:<7}  {:>8}  {}";
   std::size_t width = 4;
   for (const ScanInfo& scan : scans) width = std::max(width, printable(scan.name).size());
   std::string text = fmt::format(kRow, "NAME", width, "VERSION", "VOXELS", "TYPE", "SIZE", "INGESTED (UTC)");
+  if (deleted) text += "    DELETED           KEPT UNTIL";
   for (const ScanInfo& scan : scans) {
     const Volume& volume = scan.volume;
     const auto bytes = static_cast<double>(Box{{}, volume.dims}.voxels() * voxel_bytes(volume.type));
     text += '\n' + fmt::format(kRow, printable(scan.name), width, scan.version,
                                fmt::format("{}", fmt::join(volume.dims, " x ")), type_name(volume.type),
-                               format_bytes(bytes),
-                               fmt::format("{:%F %R}", fmt::gmtime(scan.created_unix_ms / 1000)));
+                               format_bytes(bytes), minute(scan.created_unix_ms));
+    if (deleted)
+      text += fmt::format("  {}  {}", minute(scan.deleted_unix_ms.value_or(0)),
+                          minute(scan.kept_until_unix_ms.value_or(0)));
   }
   return text;
 }
@@ -63,10 +62,10 @@ std::string table(const std::vector<ScanInfo>& scans) {
 Result<> list(const Arguments& arguments, const Globals& globals) {
   const auto client = MT_TRY(globals.connect());
   std::optional<Names> only;
-  if (arguments.damaged) only = MT_TRY(damaged_scans(globals));
+  if (arguments.damaged) only = MT_TRY(MT_TRY(Admin::connect(globals)).damaged_scans());
   const ScanPage page =
       MT_TRY(read_pages(*client, arguments.list, arguments.limit.value_or(UINT32_MAX), only));
-  globals.print({{"scans", page.scans}, {"more", page.more}}, table(page.scans));
+  globals.print({{"scans", page.scans}, {"more", page.more}}, table(page.scans, arguments.list.deleted));
   if (page.more && !page.scans.empty() && !globals.json) {
     remark("There are more. For the next page, add --after {}\n", printable(dump(page.scans.back().name)));
   }
@@ -77,10 +76,18 @@ Action declare(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   app.add_option("--prefix,prefix", arguments->list.prefix, "Only names that start with this");
   app.add_option("--contains", arguments->list.contains, "Only names that contain this, in either case");
+  app.add_option("--where", arguments->list.where,
+                 "Only scans with this attribute, such as modality=CT, series_description='*head*' or "
+                 "study_date=2024-03..2025; may be repeated")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
   app.add_option("--limit", arguments->limit, "List at most this many")->check(CLI::Range(1, INT32_MAX));
   app.add_option("--after", arguments->list.after, "Only names after this one, such as a page's last");
-  app.add_flag("--damaged", arguments->damaged,
-               "Only scans with an extent that has no good copy; for admins");
+  auto* damaged = app.add_flag("--damaged", arguments->damaged,
+                               "Only scans with an extent that has no good copy; for admins");
+  app.add_flag("--deleted", arguments->list.deleted,
+               "The removed and replaced versions that `undelete` can bring back")
+      ->excludes(damaged);
   return [arguments](const Globals& globals) { return list(*arguments, globals); };
 }
 

@@ -1,21 +1,26 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "base/files.h"
 #include "base/types.h"
 #include "cli/numbers.h"
 #include "cluster/config.h"
 #include "formats/draft.h"
 #include "formats/image.h"
-#include "formats/plane_spec.h"
+#include "microtome/files.h"
+#include "microtome/plane.h"
 
 namespace microtome::cli {
 namespace {
 
 struct Arguments {
   std::string name;
+  std::uint64_t expected_version = 0;
   std::string output;
   std::string trace;
-  formats::PlaneSpec plane;
+  std::optional<std::string> like;
+  std::optional<std::string> path;
+  PlaneSpec plane;
   std::optional<std::array<double, 2>> window;
 };
 
@@ -60,24 +65,38 @@ Result<> write_outputs(const Arguments& arguments, const Slice& slice) {
   std::optional<DisplayWindow> window;
   if (arguments.window) window = {(*arguments.window)[0], (*arguments.window)[1]};
   const bool black_outside = !arguments.plane.fill;
-  if (arguments.trace.empty()) return formats::write_image(arguments.output, slice, window, black_outside);
+  if (arguments.trace.empty()) return save_slice(arguments.output, slice, window, black_outside);
   formats::Draft trace = MT_TRY(formats::Draft::file(arguments.trace));
   MT_TRY(trace.write_at(0, bytes_of(dump(chrome_trace(slice.trace)))));
-  MT_TRY(formats::write_image(arguments.output, slice, window, black_outside));
+  MT_TRY(save_slice(arguments.output, slice, window, black_outside));
   return trace.publish();
 }
 
 Result<Slice> cut_plane(Client& client, const Arguments& arguments, Time asked_at) {
-  formats::PlaneSpec plane = arguments.plane;
+  PlaneSpec plane = arguments.plane;
   plane.for_display = formats::image_format(arguments.output) == formats::ImageFormat::png;
-  MT_TRY(client.open(arguments.name, {.asked_at = asked_at}));
+  MT_TRY(client.open(arguments.name, arguments.expected_version, {.asked_at = asked_at}));
+  std::optional<Volume> other;
+  if (arguments.like) other = MT_TRY(client.open(*arguments.like, {.asked_at = asked_at})).volume;
+  const auto place = [plane, other,
+                      expected = arguments.expected_version](const ScanInfo& scan) -> Result<SliceRequest> {
+    MT_TRY(check_version(scan, expected));
+    return (other ? MT_TRY(plane.on_grid_of(*other, scan.volume)) : plane).resolve(scan.volume);
+  };
   return client.slice(arguments.name, {},
-                      {.trace = !arguments.trace.empty(),
-                       .asked_at = asked_at,
-                       .place = [plane](const ScanInfo& scan) { return plane.resolve(scan.volume); }});
+                      {.trace = !arguments.trace.empty(), .asked_at = asked_at, .place = place});
 }
 
-Result<> cut_slice(const Arguments& arguments, const Globals& globals) {
+// Text with a separator in it is the points themselves, unless a file has that name.
+Result<std::vector<Vec3>> read_path(const std::string& text) {
+  std::error_code ignored;
+  const bool points =
+      text.find_first_of(",; ") != std::string::npos && !std::filesystem::exists(text, ignored);
+  return parse_path(points ? text : MT_TRY(read_file(text)));
+}
+
+Result<> cut_slice(Arguments arguments, const Globals& globals) {
+  if (arguments.path) arguments.plane.path = MT_TRY(read_path(*arguments.path));
   MT_TRY(check_scan_name(arguments.name));
   (void)MT_TRY(formats::image_format(arguments.output));
   MT_TRY(cluster::check_replaceable(arguments.trace));
@@ -91,39 +110,46 @@ Result<> cut_slice(const Arguments& arguments, const Globals& globals) {
 
   const ScanInfo& scan = *slice.scan;
   const SliceRequest& request = slice.request;
-  globals.print(
-      {{"name", scan.name},
-       {"version", scan.version},
-       {"output", arguments.output},
-       {"type", scan.volume.type},
-       {"size", {slice.width, slice.height}},
-       {"level", slice.level},
-       {"origin", request.origin},
-       {"u", request.u},
-       {"v", request.v},
-       {"w", request.w},
-       {"samples", request.samples},
-       {"shift", request.shift},
-       {"with_centre", request.with_centre},
-       {"coarse", slice.coarse},
-       {"slope", scan.volume.slope},
-       {"intercept", scan.volume.intercept},
-       {"pixel_affine", pixel_affine(slice)},
-       {"crc32", crc32(slice.pixels)},
-       {"extents", slice.stats.extents},
-       {"inside_pixels", slice.stats.inside_pixels},
-       {"wire_bytes", slice.stats.wire_bytes}},
-      fmt::format("{}: {} version {}, {} x {} pixels from {} extents of level {}", arguments.output,
-                  scan.name, scan.version, slice.width, slice.height, slice.stats.extents, slice.level));
+  Json fields({{"name", scan.name},
+               {"version", scan.version},
+               {"output", arguments.output},
+               {"type", scan.volume.type},
+               {"size", {slice.width, slice.height}},
+               {"level", slice.level},
+               {"origin", request.origin},
+               {"u", request.u},
+               {"v", request.v},
+               {"w", request.w},
+               {"samples", request.samples},
+               {"shift", request.shift},
+               {"with_centre", request.with_centre},
+               {"coarse", slice.coarse},
+               {"slope", scan.volume.slope},
+               {"intercept", scan.volume.intercept},
+               {"pixel_affine", pixel_affine(slice)},
+               {"pixel_grid", pixel_grid(slice)},
+               {"coordinates", coordinates_of(scan.volume)},
+               {"crc32", crc32(slice.pixels)},
+               {"extents", slice.stats.extents},
+               {"inside_pixels", slice.stats.inside_pixels},
+               {"wire_bytes", slice.stats.wire_bytes}});
+  if (request.curve) {
+    for (const char* of_planes : {"origin", "u", "v"}) fields[of_planes] = nullptr;
+    fields["pixel"] = request.curve->pixel;
+  }
+  globals.print(fields, fmt::format("{}: {} version {}, {} x {} pixels from {} extents of level {}",
+                                    arguments.output, scan.name, scan.version, slice.width, slice.height,
+                                    slice.stats.extents, slice.level));
   if (slice.coarse) {
     remark("note: the slab is coarse: its {} samples of level {} do not take in every stored layer\n",
            request.samples, slice.level);
   }
-  if (slice.stats.inside_pixels == 0) remark("note: the plane lies wholly outside the scan\n");
+  if (slice.stats.inside_pixels == 0)
+    remark("note: the {} lies wholly outside the scan\n", request.curve ? "reformat" : "plane");
   return {};
 }
 
-void declare_plane(CLI::App& app, formats::PlaneSpec& plane) {
+void declare_plane(CLI::App& app, PlaneSpec& plane) {
   add_numbers(app, "--origin", "X,Y,Z", plane.origin,
               "The first pixel's position; needs --u, --v and --size");
   add_numbers(app, "--u", "X,Y,Z", plane.u, "The step to the next pixel in a row");
@@ -132,13 +158,23 @@ void declare_plane(CLI::App& app, formats::PlaneSpec& plane) {
   add_numbers(app, "--centre,--center", "X,Y,Z", plane.centre, "The image's middle; the scan's by default");
   app.add_option("--view", plane.view, "Or: axial, coronal or sagittal");
   app.add_option("--position", plane.position, "The view's place along its axis, in LPS millimetres");
-  app.add_flag("--mm", plane.mm, "Points and vectors are in LPS millimetres, not voxels");
+  app.add_flag("--mm", plane.mm, "Points and vectors are in millimetres: LPS, if the orientation is known");
   add_numbers(app, "--size", "WxH", plane.size, "In pixels; by default a normal or a view covers the scan");
   app.add_option("--pixel", plane.pixel,
                  "A pixel's side, in millimetres; in voxels if the spacing is unknown");
 }
 
-void declare_sampling(CLI::App& app, formats::PlaneSpec& plane) {
+void declare_curve(CLI::App& app, Arguments& arguments) {
+  PlaneSpec& plane = arguments.plane;
+  app.add_option("--path", arguments.path, "Or: points along a curve to straighten, or a file of them")
+      ->type_name("X,Y,Z,X,Y,Z...|FILE");
+  app.add_option("--width", plane.width, "How much to show across the path, in the unit of --pixel");
+  app.add_option("--angle", plane.angle, "Turns the image round the path, in degrees");
+  app.add_option("--start", plane.start, "How far along the path the first row is");
+  app.add_option("--offset", plane.offset, "How far to the right of the path the image's middle is");
+}
+
+void declare_sampling(CLI::App& app, PlaneSpec& plane) {
   app.add_option("--interp", plane.interp,
                  "linear, nearest, or auto: nearest for labels, and otherwise linear")
       ->capture_default_str();
@@ -150,7 +186,8 @@ void declare_sampling(CLI::App& app, formats::PlaneSpec& plane) {
   app.add_option_function<std::string>("--level", set_level,
                                        "The resolution level: 0 is full, and auto suits the step")
       ->type_name("N|auto");
-  app.add_option("--slab", plane.slab, "Reduce several planes: max, min or mean");
+  app.add_option("--slab", plane.slab,
+                 "Reduce several planes: max, min or mean; by default through the whole scan");
   app.add_option("--samples", plane.samples, "The slab's planes, centred on the plane; needs --w");
   add_numbers(app, "--w", "X,Y,Z", plane.w, "The step between the slab's planes");
   app.add_option("--thickness", plane.thickness, "Or: the slab's full thickness, in millimetres");
@@ -160,8 +197,12 @@ void declare_sampling(CLI::App& app, formats::PlaneSpec& plane) {
 Action declare(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   app.add_option("name", arguments->name, "The scan")->required();
-  app.add_option("-o,--output", arguments->output, "A .png, .npy or .raw file")->required();
+  add_expected_version(app, arguments->expected_version);
+  app.add_option("-o,--output", arguments->output, "A .png, .tif, .nii, .nii.gz, .nrrd, .npy or .raw file")
+      ->required();
   declare_plane(app, arguments->plane);
+  app.add_option("--like", arguments->like, "Use the grid that these options give in that other scan");
+  declare_curve(app, *arguments);
   declare_sampling(app, arguments->plane);
   app.add_option("--fill", arguments->plane.fill,
                  "The stored value outside the scan; by default 0, or black in a PNG");
@@ -171,7 +212,7 @@ Action declare(CLI::App& app) {
   return [arguments](const Globals& globals) { return cut_slice(*arguments, globals); };
 }
 
-const Command kSlice("slice", "Cut a plane or a slab from a scan", declare);
+const Command kSlice("slice", "Cut a plane, a slab or a curved reformat from a scan", declare);
 
 }  // namespace
 }  // namespace microtome::cli

@@ -1,8 +1,7 @@
 #include <fmt/chrono.h>
 
-#include <charconv>
-
 #include "cli/admin.h"
+#include "cli/life.h"
 #include "cluster/address.h"
 #include "cluster/call_all.h"
 #include "cluster/json_file.h"
@@ -31,19 +30,6 @@ Result<Admin> connect(const Globals& globals) {
   for (const std::string& seed : globals.seeds)
     config.seeds.insert(config.seeds.begin(), MT_TRY(cluster::Address::parse(seed)).text());
   return Admin::connect(std::move(config));
-}
-
-// 0 is for ever.
-Result<std::int64_t> parse_life_s(const std::string& text) {
-  if (text == "never") return 0;
-  static const std::map<std::string, std::int64_t> kUnits{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
-  std::int32_t count = 0;
-  const char* end = std::from_chars(text.data(), text.data() + text.size(), count).ptr;
-  const auto unit = kUnits.find(end);
-  if (count <= 0 || unit == kUnits.end()) {
-    return fail(Code::invalid, "--expires takes a time such as 30s, 15m, 12h or 90d, or never");
-  }
-  return count * unit->second;
 }
 
 std::string table(const std::vector<cluster::Grant>& grants) {

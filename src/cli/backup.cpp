@@ -1,0 +1,98 @@
+// The commands `backup` and `restore`.
+#include "backup/job.h"
+#include "cli/admin.h"
+#include "cli/long_job.h"
+#include "formats/input.h"
+
+namespace microtome::cli {
+namespace {
+
+using backup::Outcome;
+
+struct Arguments {
+  std::string dir;
+  std::size_t memory_mb = 0;
+  backup::BackupOptions backup;
+  backup::RestoreOptions restore;
+};
+
+// Runs a job, and prints what became of each name. It fails if any name did.
+Result<> run(const Arguments& arguments, const Globals& globals, const backup::Folder& folder,
+             const std::string& verb, const std::string& done,
+             const std::function<Result<>(const backup::Job&, Admin&)>& work) {
+  const auto client = MT_TRY(globals.connect());
+  Admin admin = MT_TRY(Admin::connect(globals));
+  backup::Throttle throttle(admin.rpc(), MT_TRY(admin.directory().roster()));
+  std::optional<LongJob> bar(verb);
+  const std::array<std::string, 3> words{done, "skipped", "failed"};
+  Json lists;
+  for (const std::string& word : words) lists[word] = Json::array();
+  std::optional<Error> first_failure;
+  const auto report = [&](const Outcome& outcome) {
+    const std::string& word = words.at(std::to_underlying(outcome.kind));
+    lists[word].push_back({{"name", outcome.name}, {"version", outcome.version}, {"reason", outcome.reason}});
+    bar->restart();
+    if (outcome.kind == Outcome::Kind::failed && !first_failure)
+      first_failure = {outcome.code, fmt::format("{}: {}", dump(outcome.name), outcome.reason)};
+    if (globals.json || (outcome.kind == Outcome::Kind::skipped && outcome.reason.empty())) return;
+    globals.print(
+        {}, printable(fmt::format("{} {}{}{}{}", word, outcome.name,
+                                  outcome.version > 0 ? fmt::format(" version {}", outcome.version) : "",
+                                  outcome.reason.empty() ? "" : ": ", outcome.reason)));
+  };
+  const Result<> ended = work(
+      {*client, admin.directory(), throttle, folder, bar->options(arguments.memory_mb * 1'000'000), report},
+      admin);
+  bar.reset();
+  MT_TRY(ended);
+  globals.print(lists, fmt::format("{} {}, {} skipped, {} failed", lists[done].size(), done,
+                                   lists["skipped"].size(), lists["failed"].size()));
+  if (!first_failure) return {};
+  return fail(first_failure->code, "the {} is incomplete: {}", verb, first_failure->message);
+}
+
+Result<> back_up(const Arguments& arguments, const Globals& globals) {
+  MT_TRY(globals.config());  // No folder is made for a cluster that is not there.
+  return run(arguments, globals, MT_TRY(backup::Folder::for_writing(arguments.dir)), "backup", "copied",
+             [&](const backup::Job& job, Admin&) { return backup::back_up(job, arguments.backup); });
+}
+
+Result<> restore(Arguments arguments, const Globals& globals) {
+  for (const std::string& name : arguments.restore.names) MT_TRY(check_scan_name(name));
+  return run(arguments, globals, MT_TRY(backup::Folder::for_reading(arguments.dir)), "restore", "restored",
+             [&](const backup::Job& job, Admin& admin) -> Result<> {
+               arguments.restore.damaged = MT_TRY(admin.damaged_scans());
+               return backup::restore(job, arguments.restore);
+             });
+}
+
+std::shared_ptr<Arguments> declare_both(CLI::App& app) {
+  auto arguments = std::make_shared<Arguments>();
+  app.add_option("dir", arguments->dir, "The backup's folder")->required();
+  add_memory_option(app, arguments->memory_mb);
+  return arguments;
+}
+
+Action declare_backup(CLI::App& app) {
+  const auto arguments = declare_both(app);
+  app.add_flag("--verify", arguments->backup.verify,
+               "Also read the existing copies, and replace damaged ones");
+  app.add_flag("--prune", arguments->backup.prune,
+               "Delete the copies of replaced versions and removed scans");
+  return [arguments](const Globals& globals) { return back_up(*arguments, globals); };
+}
+
+Action declare_restore(CLI::App& app) {
+  const auto arguments = declare_both(app);
+  CLI::Option* names =
+      app.add_option("names", arguments->restore.names, "Only these scans, even if they have been removed");
+  app.add_flag("--replace", arguments->restore.replace, "Restore them whatever the cluster holds now")
+      ->needs(names);
+  return [arguments](const Globals& globals) { return restore(*arguments, globals); };
+}
+
+const Command kBackup("backup", "Copy new and changed scans to a folder", declare_backup);
+const Command kRestore("restore", "Bring back missing and damaged scans from a backup", declare_restore);
+
+}  // namespace
+}  // namespace microtome::cli

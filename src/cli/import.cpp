@@ -1,0 +1,157 @@
+#include "base/attributes.h"
+#include "base/heap.h"
+#include "base/limits.h"
+#include "cli/long_job.h"
+#include "cli/reading_options.h"
+#include "import/naming.h"
+#include "import/run.h"
+
+namespace microtome::cli {
+namespace {
+
+using import::Outcome;
+
+struct Arguments {
+  import::Settings settings;
+  std::vector<std::string> tags;
+  std::size_t memory_mb = 0;
+  bool watch = false;
+  double quiet_s = 10;
+  double incomplete_s = 600;
+  std::optional<double> remove_after_s;
+};
+
+// Prints each outcome as it comes, or with --json all of them at the end.
+class Report {
+ public:
+  explicit Report(const Globals& globals) : globals_(globals) {}
+
+  void add(const Outcome& outcome) {
+    const char* word = kWords.at(std::to_underlying(outcome.kind));
+    ++counts_[outcome.kind];
+    const bool held = !outcome.name.empty();
+    if (outcome.kind == Outcome::Kind::failed) code_ = outcome.reason.code;
+    if (globals_.json) {
+      Json entry{{"path", outcome.path}, {"series", outcome.series.empty() ? Json() : Json(outcome.series)}};
+      entry.update(
+          held ? Json{{"name", outcome.name}, {"version", outcome.version}, {"doubts", outcome.doubts}}
+               : Json{{"error", code_name(outcome.reason.code)}, {"message", outcome.reason.message}});
+      if (lists_.contains(word)) lists_[word].push_back(std::move(entry));
+      return;
+    }
+    // A folder may be named after a patient, so a path is printed only where the user has to go and look.
+    std::string text = fmt::format("{} version {}", outcome.name, outcome.version);
+    if (!held) text = outcome.reason.message;
+    if (!held && !text.contains(outcome.path)) text = fmt::format("{}: {}", outcome.path, text);
+    if (!held && outcome.kind != Outcome::Kind::failed)
+      text =
+          outcome.series.empty() ? "" : fmt::format("series {}: {}", outcome.series, outcome.reason.message);
+    if (text.empty()) return;
+    LongJob::erase_bar();
+    fmt::print("{:<10}{}\n", word, printable(text));
+    for (const std::string& doubt : outcome.doubts) {
+      if (outcome.kind == Outcome::Kind::imported) fmt::print("  note: {}\n", doubt);
+    }
+    (void)std::fflush(stdout);
+  }
+
+  void print(double seconds) {
+    using enum Outcome::Kind;
+    globals_.print(
+        lists_,
+        fmt::format(
+            "{} imported, {} skipped as stored already, {} failed and {} ignored as no 3-D scan, in {:.1f} s",
+            counts_[imported], counts_[skipped], counts_[failed], counts_[ignored], seconds));
+  }
+
+  [[nodiscard]] Result<> verdict() {
+    if (!code_) return {};
+    return fail(*code_, "{} could not be imported", counts_[Outcome::Kind::failed]);
+  }
+
+ private:
+  static constexpr std::array kWords{"imported", "skipped", "failed", "ignored", "waiting"};
+
+  const Globals& globals_;
+  std::map<Outcome::Kind, std::size_t> counts_;
+  std::optional<Code> code_;  // Of the last failure.
+  Json lists_{{"imported", Json::array()},
+              {"skipped", Json::array()},
+              {"failed", Json::array()},
+              {"ignored", Json::array()}};
+};
+
+Duration seconds(double count) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(count));
+}
+
+Result<> run(const Arguments& arguments, const Globals& globals) {
+  import::Settings settings = arguments.settings;
+  std::error_code error;
+  settings.root = std::filesystem::canonical(settings.root, error);
+  if (error) return formats::refusal(arguments.settings.root, error.message());
+  settings.tags = MT_TRY(parse_tags(arguments.tags));
+  settings.memory_bytes = arguments.memory_mb * 1'000'000;
+  if (!settings.name_template.empty())
+    MT_TRY(import::check_template(settings.name_template, settings.tags, settings.open.keep_patient));
+
+  limit_arenas(2);  // Each scan has new threads, and each further arena would keep a scan's freed buffers.
+  const auto client = MT_TRY(globals.connect());
+  std::optional<LongJob> job("import");
+  const TransferOptions bar = job->options(settings.memory_bytes);
+  settings.stop = bar.stop;
+  Report report(globals);
+  const import::Listener listener{std::bind_front(&Report::add, &report), bar.progress};
+  Result<> ending;
+  if (arguments.watch) {
+    const import::Waits waits{
+        seconds(arguments.quiet_s), seconds(arguments.incomplete_s),
+        arguments.remove_after_s ? std::optional(seconds(*arguments.remove_after_s)) : std::nullopt};
+    import::watch(*client, settings, waits, listener);
+  } else {
+    ending = import::import_once(*client, settings, listener);
+  }
+  const double elapsed = job->seconds();
+  job.reset();
+  report.print(elapsed);
+  if (!ending) return fail(ending.error().code, "{}; run it again to go on", ending.error().message);
+  return arguments.watch ? Result<>() : report.verdict();
+}
+
+Action declare(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  import::Settings& settings = arguments->settings;
+  settings.jobs =
+      std::clamp<std::size_t>(2 * usable_cores(), 4, 32);  // A small scan mostly waits for the catalog.
+  app.add_option("folder", settings.root, "An archive of scans in any format that ingest reads")->required();
+  app.add_option("--name", settings.name_template,
+                 fmt::format("A template for new scans' names, from their attributes and {{id}}, {{path}}, "
+                             "{{folder}} and {{file}}. The default is {} for DICOM, and else {}",
+                             import::kDicomNames, import::kOtherNames));
+  add_reading_options(app, settings.open, arguments->tags);
+  app.add_option("--jobs", settings.jobs, "Scans to store at a time")
+      ->check(CLI::Range(1, 64))
+      ->capture_default_str();
+  add_memory_option(app, arguments->memory_mb);
+  CLI::Option* watch = app.add_flag("--watch", arguments->watch, "Keep running, and store what arrives");
+  const auto add_wait = [&](const char* name, auto& value, const char* summary) {
+    return app.add_option(name, value, summary)
+        ->check(CLI::Range(0.0, 1e9))
+        ->type_name("SECONDS")
+        ->needs(watch);
+  };
+  add_wait("--quiet-s", arguments->quiet_s, "Store a series once its files have not changed for this long")
+      ->capture_default_str();
+  add_wait("--incomplete-s", arguments->incomplete_s,
+           "The same, for one whose files say that some are missing")
+      ->capture_default_str();
+  add_wait("--remove-after-s", arguments->remove_after_s,
+           "Delete a stored DICOM series' files once they have not changed for this long")
+      ->excludes("--time", "--channel");
+  return [arguments](const Globals& globals) { return run(*arguments, globals); };
+}
+
+const Command kImport("import", "Store every scan in a folder that the cluster lacks", declare);
+
+}  // namespace
+}  // namespace microtome::cli
