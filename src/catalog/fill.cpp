@@ -5,10 +5,10 @@
 
 namespace microtome::geometry {
 
-void to_json(Json& out, const Shape& shape) { out = {shape.dims, shape.levels}; }
+void to_json(Json& out, const Shape& shape) { out = {shape.dims, shape.levels, shape.kept}; }
 
 void from_json(const Json& in, Shape& shape) {
-  shape = {.dims = in.at(0), .levels = in.at(1)};
+  shape = {.dims = in.at(0), .levels = in.at(1), .kept = in.at(2)};
   if (const auto sound = check_shape(shape); !sound)
     throw Json::other_error::create(501, sound.error().message, &in);
 }
