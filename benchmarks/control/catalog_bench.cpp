@@ -27,6 +27,28 @@ constexpr Duration kRestTime = 10s;
 
 std::string scan_name(std::uint64_t number) { return fmt::format("scan-{:06}", number); }
 
+// As an imported DICOM series has them. A study has five series.
+Attributes attributes_of(std::uint64_t number) {
+  const auto uid = [](int kind, std::uint64_t serial) {
+    return fmt::format("1.2.840.113619.2.55.3.604688119.971.{}.{}", kind, mix64(serial));
+  };
+  constexpr std::array kParts{"HEAD", "CHEST", "ABDOMEN", "KNEE", "SPINE", "PELVIS", "HEART"};
+  const char* part = kParts.at(number % kParts.size());
+  const std::string date = fmt::format("{}-{:02}-15", 2010 + (number / 5 % 17), 1 + (number / 85 % 12));
+  return {{"modality", number % 3 == 0 ? "MR" : "CT"},
+          {"body_part", part},
+          {"study_date", date},
+          {"series_date", date},
+          {"study_description", fmt::format("{} without contrast", part)},
+          {"series_description", fmt::format("Axial 1.25 mm, protocol {}", number % 1000)},
+          {"series_number", std::to_string(number % 5)},
+          {"study_uid", uid(1, number / 5)},
+          {"series_uid", uid(2, number)},
+          {"frame_of_reference_uid", uid(3, number / 5)},
+          {"import_source", fmt::format("{0:016x}.{0:016x}.{0:016x}", mix64(number))},
+          {"import_stamp", fmt::format("{0:016x}.{0:016x}", mix64(~number))}};
+}
+
 template <class T>
 T must(Result<T> result) {
   if (!result) throw std::runtime_error(result.error().message);
@@ -89,7 +111,12 @@ void plant(const Path& cluster, NodeId nodes, std::uint32_t scans, NodeId node) 
   control::RecordShelf records(router, *store);
   control::MarkerShelf shelf(router, *store, records, nobody);
   for (std::uint32_t number = 0; number < scans; ++number) {
-    const catalog::ScanRecord record{{scan_name(number), 1, {.dims = {8, 8, 8}}}, number, layout};
+    const catalog::ScanRecord record{{.name = scan_name(number),
+                                      .version = 1,
+                                      .volume = {.dims = {8, 8, 8}},
+                                      .attributes = attributes_of(number)},
+                                     number,
+                                     layout};
     if (std::ranges::count(view.keepers(record.info.name, control::kKeepers), node) > 0) {
       must(shelf.offer({.name = record.info.name, .stamp_ms = 1, .version = 1, .record = record}, false));
     }
@@ -120,6 +147,26 @@ void time_rest(wire::Rpc& rpc, const catalog::Roster& roster, NodeId controller)
              others_s * percent / static_cast<double>(roster.size() - 1));
 }
 
+void time_searches(client::Directory& directory, std::uint32_t scans) {
+  constexpr int kSearches = 15;
+  const std::vector<ListOptions> searches{
+      {.contains = "absent"},
+      {.where = {"study_uid=" + attributes_of(scans - 1).at("study_uid")}},
+      {.where = {"modality=MR", "body_part=knee", "study_date=2020..2020-06"}},
+      {.where = {"*=*protocol 999*"}},
+      {.limit = 100, .where = {"modality=MR"}},
+      {.where = {"body_part=knee", "modality=MR"}},
+      {}};
+  for (const ListOptions& options : searches) {
+    std::vector<double> times_ms(kSearches);
+    std::size_t found = 0;
+    for (double& ms : times_ms) ms = time_ms([&] { found = must(directory.list(options)).scans.size(); });
+    print_spread(
+        fmt::format("search {} {}, {} found", dump(options.contains), dump(options.where), found).c_str(),
+        times_ms);
+  }
+}
+
 void time_all(const ClientConfig& config, std::uint32_t scans) {
   const auto rpc = must(wire::Rpc::start({config.token, config.ca_pem}));
   const auto directory = client::Directory::make(*rpc, config.seeds);
@@ -138,8 +185,7 @@ void time_all(const ClientConfig& config, std::uint32_t scans) {
   });
   print_spread("400 opens at once", times_ms);
   fmt::print("first 100 names: {:.0f} ms\n", time_ms([&] { must(directory->list({.limit = 100})); }));
-  fmt::print("search of every name: {:.0f} ms\n",
-             time_ms([&] { must(directory->list({.contains = "absent"})); }));
+  time_searches(*directory, scans);
   fmt::print("list of all: {:.0f} ms\n", time_ms([&] {
                for (ScanPage page{.more = true}; page.more;) {
                  page = must(directory->list({.after = page.scans.empty() ? "" : page.scans.back().name}));

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "catalog/placement.h"
+#include "geometry/pyramid.h"
 
 namespace microtome {
 namespace {
@@ -25,7 +26,7 @@ geometry::Shape draw_scan(std::mt19937_64& random) {
   const auto depth = static_cast<std::uint32_t>(std::cbrt(voxels / flatness / flatness));
   const auto width = static_cast<std::uint32_t>(depth * flatness);
   const Dims dims{width, width, depth};
-  return {.dims = dims, .levels = geometry::level_count(dims)};
+  return geometry::shape_of(geometry::with_levels({.dims = dims}));
 }
 
 void describe(const char* what, const std::vector<double>& values, double scale) {

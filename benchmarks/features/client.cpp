@@ -7,10 +7,10 @@
 #include "base/checksum.h"
 #include "base/json.h"
 #include "base/types.h"
-#include "formats/export.h"
 #include "formats/open.h"
-#include "formats/plane_spec.h"
 #include "microtome/client.h"
+#include "microtome/files.h"
+#include "microtome/plane.h"
 
 namespace microtome {
 namespace {
@@ -18,11 +18,11 @@ namespace {
 double seconds_since(Time start) { return to_ms(Clock::now() - start) / 1000; }
 
 Result<SliceRequest> request_of(const Json& plane) {
-  formats::PlaneSpec spec{.origin = plane.at("origin").get<Vec3>(),
-                          .u = plane.at("u").get<Vec3>(),
-                          .v = plane.at("v").get<Vec3>(),
-                          .size = plane.at("size").get<std::array<std::uint32_t, 2>>(),
-                          .level = plane.value("level", 0)};
+  PlaneSpec spec{.origin = plane.at("origin").get<Vec3>(),
+                 .u = plane.at("u").get<Vec3>(),
+                 .v = plane.at("v").get<Vec3>(),
+                 .size = plane.at("size").get<std::array<std::uint32_t, 2>>(),
+                 .level = plane.value("level", 0)};
   if (plane.contains("slab")) {
     spec.slab = plane.at("slab").get<std::string>();
     spec.samples = plane.at("samples").get<std::uint32_t>();
@@ -75,7 +75,7 @@ Result<Json> run(Client& client, const Json& job) {
   const std::string path = job.at("path");
   const Time start = Clock::now();
   if (job.at("do") == "export") {
-    MT_TRY(client.export_scan(name, [&](const ScanInfo& scan) { return formats::create_sink(path, scan); }));
+    MT_TRY(client.export_scan(name, [&](const ScanInfo& scan) { return create_sink(path, scan); }));
     return Json{seconds_since(start), nullptr};
   }
   const auto source =

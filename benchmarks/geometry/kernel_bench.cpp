@@ -1,5 +1,7 @@
 // The CPU time to plan, cut and merge slices of many shapes, from extents in RAM and with no sockets.
-// docs/kernel-performance.md has the method and the results.
+// journal/runs/kernels.md has the method and the results.
+#include <malloc.h>
+
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <latch>
@@ -10,6 +12,8 @@
 #include "geometry/bricks.h"
 #include "geometry/cut.h"
 #include "geometry/extent.h"
+#include "geometry/lattice.h"
+#include "geometry/reformat.h"
 
 namespace microtome::benchmarks {
 namespace {
@@ -28,7 +32,8 @@ struct Case {
   bool noise = false;   // In place of the phantom. Types other than uint16 always have it.
   bool oblique = true;  // If not, the request's u and v stand.
   double step = 1;
-  double offset = 0.37;  // Of the centre from an extent's corner, in voxels.
+  double offset = 0.37;      // Of the centre from an extent's corner, in voxels.
+  std::uint32_t points = 0;  // If not 0, it is a curved reformat along a path of so many.
 };
 
 std::vector<Case> all_cases() {
@@ -51,6 +56,13 @@ std::vector<Case> all_cases() {
           {.name = "float32", .type = VoxelType::float32},
           {.name = "512", .request = {.width = 512, .height = 512}},
           {.name = "1024", .request = {.width = 1024, .height = 1024}},
+          {.name = "curve-512", .request = {.width = 512, .height = 512}, .points = 12},
+          {.name = "curve-1024", .request = {.width = 1024, .height = 1024}, .points = 12},
+          {.name = "curve-peak", .points = 12},
+          {.name = "strip", .request = {.width = 128, .height = 2048}},
+          {.name = "curve-strip", .request = {.width = 128, .height = 2048}, .points = 12},
+          {.name = "curve-dense", .request = {.width = 128, .height = 2048}, .points = 1000},
+          {.name = "curve-zoom-4", .step = 0.25, .points = 12},
           {.name = "4k", .request = {.width = 3840, .height = 2160}},
           {.name = "zoom-4", .step = 0.25},
           {.name = "zoom-100", .step = 0.01},
@@ -106,21 +118,36 @@ SliceRequest draw_request(const Case& test, std::mt19937& random) {
   }
   const double centre = (74 * kExtentStep) + test.offset;
   centre_on(request, {centre, centre, centre});
+  if (test.points == 0) return request;
+  // A helix round the plane's middle column, with one turn for each 1,000 rows or so.
+  request.curve = Curve{.pixel = test.step, .angle = static_cast<double>(random() % 360)};
+  for (std::uint32_t point = 0; point < test.points; ++point) {
+    const double row = point * (request.height - 1.0) / (test.points - 1);
+    request.curve->path.push_back(request.origin + request.v * row + request.w * (60 * std::sin(row / 160)) +
+                                  request.u * ((request.width / 2.0) + (60 * std::cos(row / 160))));
+  }
   return request;
 }
 
+template <class AnyCut>
+AnyCut make_cut(const Shape& shape, const SliceRequest& request) {
+  if constexpr (std::is_same_v<AnyCut, Cut>) {
+    return Cut::make(shape, request).value();
+  } else {
+    return Reformat::decode(Reformat::encode({.volume = {shape.dims, shape.type}}, request).view()).value();
+  }
+}
+
 // Deals cubes of extents among nodes, cuts a batch for each node in turn, and merges each batch as it is cut.
+template <class AnyCut>
 void run_slice(const Case& test, const Pool& pool, std::span<std::byte> image, std::mt19937& random,
                Totals& totals) {
   const Shape shape{{kSide, kSide, kSide}, test.type};
   const SliceRequest request = draw_request(test, random);
-  std::vector<Cut> cuts;  // Each node's, and the client's.
-  cuts.reserve(kNodes + 1);
+  std::array<std::optional<AnyCut>, kNodes> cuts;  // Of the nodes that are asked.
+  std::optional<AnyCut> own;
   std::vector<ExtentId> plan;
-  add_time(totals.plan_ns, [&] {
-    for (std::size_t node = 0; node <= kNodes; ++node) cuts.push_back(Cut::make(shape, request).value());
-    plan = cuts.back().plan();
-  });
+  add_time(totals.plan_ns, [&] { plan = own.emplace(make_cut<AnyCut>(shape, request)).plan(); });
   std::array<std::vector<ExtentView>, kNodes> shares;
   const Grid grid = grid_of(shape, 0);
   for (const ExtentId extent : plan) {
@@ -129,8 +156,8 @@ void run_slice(const Case& test, const Pool& pool, std::span<std::byte> image, s
     shares[mix64(grid.id(cube)) % kNodes].push_back({extent, pool[random() % pool.size()]});
   }
 
-  std::optional<Canvas> canvas;
-  add_time(totals.merge_ns, [&] { canvas.emplace(cuts.back(), image.first(cuts.back().image_bytes())); });
+  std::optional<typename AnyCut::Canvas> canvas;
+  add_time(totals.merge_ns, [&] { canvas.emplace(*own, image.first(own->image_bytes())); });
   thread_local Bytes tiles;
   for (std::size_t first = 0, left = plan.size(); left > 0; first += kBatch) {
     for (std::size_t node = 0; node < kNodes; ++node) {
@@ -139,15 +166,11 @@ void run_slice(const Case& test, const Pool& pool, std::span<std::byte> image, s
           std::span(shares[node]).subspan(first, std::min(kBatch, shares[node].size() - first));
       left -= batch.size();
       tiles.clear();
-      add_time(totals.cut_ns, [&] { cuts[node].cut_tiles(batch, tiles); });
+      if (first == 0) add_time(totals.plan_ns, [&] { cuts[node] = make_cut<AnyCut>(shape, request); });
+      add_time(totals.cut_ns, [&] { cuts[node]->cut_tiles(batch, tiles); });
       tiles.spare(64);
       totals.tile_bytes += static_cast<double>(tiles.size());
-      add_time(totals.merge_ns, [&] {
-        for (ByteReader reader(tiles.view()); !reader.done();) {
-          const auto header = reader.get<TileHeader>();
-          MT_CHECK(canvas->merge(header.extent, reader.take(header.bytes)));
-        }
-      });
+      add_time(totals.merge_ns, [&] { MT_CHECK(merge_tiles(*canvas, tiles.view()).has_value()); });
     }
   }
   add_time(totals.merge_ns, [&] {
@@ -171,12 +194,13 @@ void run_case(const Case& test, const Pool& pool, std::size_t threads, std::chro
       const HugePages images(kImages * bytes);
       std::ranges::fill(images.span(), std::byte{1});
       Totals totals;
-      run_slice(test, pool, images.span(), random, totals);
+      const auto run_one = test.points > 0 ? run_slice<Reformat> : run_slice<Cut>;
+      run_one(test, pool, images.span(), random, totals);
       totals = {};
       ready.arrive_and_wait();
       std::size_t turn = 0;
       for (const auto end = Clock::now() + time; Clock::now() < end;) {
-        run_slice(test, pool, images.span().subspan(++turn % kImages * bytes), random, totals);
+        run_one(test, pool, images.span().subspan(++turn % kImages * bytes), random, totals);
       }
       results[thread] = totals;
     });
@@ -213,6 +237,9 @@ int run(int argc, char** argv) {
   app.add_option("--target", target, "best, avx2 or sse4")->transform(CLI::CheckedTransformer(kTargets));
   CLI11_PARSE(app, argc, argv);
   hwy::SetSupportedTargetsForTest(target);
+  // One heap stands in for every node's, and would otherwise shrink and grow again with each slice.
+  mallopt(M_TRIM_THRESHOLD, 1 << 30);
+  mallopt(M_MMAP_THRESHOLD, 1 << 24);
 
   const HugePages memory(pool_mib * kMiB);
   Pool pool;

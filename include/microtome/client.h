@@ -59,13 +59,22 @@ struct SliceOptions {
   // For a plane that depends on the scan's geometry. It takes the request's place, and is called on the
   // client's thread with the version of each attempt. It must not block. An error ends the request.
   std::function<Result<SliceRequest>(const ScanInfo&)> place{};
+  // If not 0, the slice fails as `conflict` unless it is of this version. `slice` asks the catalog first, and
+  // `slice_async` goes by the newest version that the client has heard of.
+  std::uint64_t expected_version = 0;
 };
 
 struct ListOptions {
   std::string prefix;
-  std::string contains;  // Matched without regard to ASCII case.
+  std::string contains;  // Matched without regard to case, in any script.
   std::string after;     // The last name of the page before.
   std::uint32_t limit = 1000;
+  // Conditions on attributes, each KEY=VALUE, which must all hold. Case is ignored. In a value, *
+  // stands for any text, and a date may be a range such as 2024-03..2025. An empty value asks that the key is
+  // absent. The key * stands for the name or any attribute.
+  std::vector<std::string> where{};
+  // List the removed and replaced versions that are still kept. `limit` then counts names.
+  bool deleted = false;
 };
 
 struct ScanPage {
@@ -79,16 +88,39 @@ struct TransferOptions {
   std::stop_token stop;  // Ends the transfer as `superseded`, changing nothing.
 };
 
+// What an ingest does with the scaling, geometry and labels flag of the version that it replaces, where its
+// source states none. With `refuse_loss` it fails as `invalid`. Attributes stay, except with `drop`.
+enum class Metadata : std::uint8_t { refuse_loss, keep, drop };
+
+// Marks a slope of 1, an intercept of 0 or `labels = false` as meant. Otherwise they count as not stated.
+struct StatedDefaults {
+  bool slope = false;
+  bool intercept = false;
+  bool labels = false;
+};
+
 struct IngestOptions : TransferOptions {
   bool replace = false;
   // Its threads, which also call the source, yield the processor to all others. On a busy machine they may
   // then keep a lock for seconds, so it is only for a program that does nothing else meanwhile.
   bool background = false;
+  Attributes tags{};  // Laid over the source's attributes. An empty value removes one.
+  // If not 0, the ingest fails as `conflict` unless this is still the current version when it commits.
+  std::uint64_t only_replace_version = 0;
+  // For restoring a stored scan. The new version gets its levels, and the ingest fails as `damaged`, storing
+  // nothing, unless the voxels have its checksums.
+  std::optional<ScanInfo> copy_of{};
+  // Use `drop` for a source that describes itself wholly, as a DICOM series does.
+  Metadata metadata = Metadata::refuse_loss;
+  StatedDefaults stated{};
+  bool protect = false;  // The commit itself protects the scan, so it is never stored unprotected.
 };
 
 struct ExportOptions : TransferOptions {
   std::optional<Box> box;                                           // The whole scan if absent.
   std::optional<std::chrono::steady_clock::time_point> asked_at{};  // As in SliceOptions.
+  std::uint32_t level = 0;             // `box` is in its voxels, and the sink gets it as level 0.
+  std::uint64_t expected_version = 0;  // As in `open`.
 };
 
 // One viewer: its own connections, credits, thread and version floor. Every method is thread-safe.
@@ -105,8 +137,26 @@ class Client {
   // The newest committed version, and connections to its nodes. Slices open a scan by themselves;
   // an open scan follows new versions within about a second.
   Result<ScanInfo> open(const std::string& name, const CallOptions& call = {});
+  // The same, but it fails as `conflict` unless `expected_version` is 0 or the current version.
+  Result<ScanInfo> open(const std::string& name, std::uint64_t expected_version,
+                        const CallOptions& call = {});
   Result<ScanPage> list(const ListOptions& options = {}, const CallOptions& call = {});
+
+  // The version is kept for a day, or as the cluster's settings say, unless the cluster needs the room.
   Result<> remove(const std::string& name, const CallOptions& call = {});
+  // Removes the scan, and its deleted versions, for good.
+  Result<> purge(const std::string& name, const CallOptions& call = {});
+  // Brings a deleted version back under a new number: by default the latest. It replaces the current version.
+  Result<ScanInfo> undelete(const std::string& name, std::uint64_t version = 0, const CallOptions& call = {});
+  // Only an admin may lift the protection. With `expected_version`, as in `open`.
+  Result<ScanInfo> protect(const std::string& name, bool on = true, std::uint64_t expected_version = 0,
+                           const CallOptions& call = {});
+  // Fails as `conflict` if `new_name` is in use. The scan's deleted versions stay under the old name.
+  Result<ScanInfo> rename(const std::string& name, const std::string& new_name, const CallOptions& call = {});
+  // A change to anything but the tags makes a new version, which shares the old one's voxels.
+  Result<ScanInfo> correct(const std::string& name, const ScanChanges& changes,
+                           std::uint64_t expected_version = 0, const CallOptions& call = {});
+
   // Fails as `denied` once the token has expired or been revoked. It asks one node, and needs no quorum.
   Result<> check_token();
 
@@ -126,9 +176,10 @@ class Client {
                                const ExportOptions& options = {});
 
   // Copies a box of `scan`'s version, in the level's own voxels. Fails as `conflict` if this client
-  // has since seen a newer version, so that boxes of two versions are never mixed.
+  // has since seen a newer version, so that boxes of two versions are never mixed. With a `step`, the
+  // `box.size` voxels are that far apart, and only the extents that hold them are read.
   Result<> read_box(const ScanInfo& scan, std::uint32_t level, const Box& box, std::span<std::byte> voxels,
-                    const std::stop_token& stop = {});
+                    const std::stop_token& stop = {}, const Dims& step = {1, 1, 1});
 
   // Reads the slice connections no faster than this, as a slow viewer would. 0 stops reading.
   void limit_reading(double bytes_per_s = std::numeric_limits<double>::infinity());

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "microtome/attributes.h"
 #include "microtome/error.h"
 
 namespace microtome {
@@ -39,6 +40,9 @@ struct DisplayWindow {
   double width = 1;
 };
 
+// The values of Volume::space. NIfTI's codes for them count from 2.
+inline constexpr std::array<std::string_view, 4> kSpaces{"aligned", "talairach", "mni", "template"};
+
 // Everything about a volume except its voxels. It holds no patient identifiers.
 struct Volume {
   Dims dims{};
@@ -57,8 +61,13 @@ struct Volume {
   std::optional<Vec3> origin_mm;
   // What the affine leads to, if not the scanner: NIfTI's "aligned", "talairach", "mni" or "template".
   std::optional<std::string> space;
+  // The axes that resolution levels 1, 2 and so on halve, such as "xy". A level that is not listed halves all
+  // three. Ingest chooses them, and ignores those of its source.
+  std::vector<std::string> halved_axes{};
 };
 
+// How many full-resolution voxels one voxel of a level spans on each axis.
+Vec3 level_factors(const Volume& volume, std::uint32_t level);
 // The volume that a resolution level is: its own dims, spacing and place, with the same scaling.
 Volume level_volume(const Volume& volume, std::uint32_t level);
 
@@ -70,9 +79,41 @@ struct ScanInfo {
   std::uint32_t levels = 1;        // Resolution levels, counting the full one.
   std::uint32_t voxels_crc32 = 0;  // zlib's CRC-32 of the voxels in raw order.
   std::int64_t created_unix_ms = 0;
+  Attributes attributes{};
+  bool is_protected = false;  // It cannot be removed, replaced, renamed or corrected.
+  std::string voxels_hash{};  // 128 bits in hex, taken at ingest. Empty if stored before release 0.5.
+  // In a listing of deleted versions: when it was removed or replaced, and when it will expire.
+  std::optional<std::int64_t> deleted_unix_ms{};
+  std::optional<std::int64_t> kept_until_unix_ms{};
 };
+
+// Stands for the voxels, shape, type, scaling, geometry and labels flag together. It does not depend on the
+// name, the version, the tags, the file format or the cluster.
+std::string scan_digest(const ScanInfo& scan);
+
+// Fails as `conflict` unless the scan has the `expected` version. Any will do for 0.
+Result<> check_version(const ScanInfo& scan, std::uint64_t expected);
+
+// What to correct in a scan's description. What is absent stays.
+struct ScanChanges {
+  std::optional<Affine> affine{};
+  std::optional<std::string> space{};  // With `affine`, which otherwise leads to the scanner. See Volume.
+  std::optional<Vec3> spacing_mm{};    // Scales the affine's axes if there is one. Not with `affine`.
+  std::optional<bool> labels{};
+  Attributes tags{};  // An empty value removes one.
+};
+
+inline Vec3 level_factors(const ScanInfo& scan, std::uint32_t level) {
+  return level_factors(scan.volume, level);
+}
+inline Volume level_volume(const ScanInfo& scan, std::uint32_t level) {
+  return level_volume(scan.volume, level);
+}
 
 // A name is 1 to 200 bytes of UTF-8 with no slashes or control characters, and is not "." or "..".
 Result<> check_scan_name(std::string_view name);
+// For a name that is about to be given. It also refuses Unicode's own controls, line breaks and changes of
+// direction, which the name of a scan that an earlier release stored may have.
+Result<> check_new_name(std::string_view name);
 
 }  // namespace microtome

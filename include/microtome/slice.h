@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,6 +19,16 @@ enum class SlabMode : std::uint8_t { none, max, min, mean };  // Of real values,
 enum class LengthUnit : std::uint8_t { millimetres, voxels };
 
 inline constexpr std::int32_t kAutoLevel = -1;  // The level that suits the pixels' size.
+
+// A curved reformat: the image is straightened along a smooth line through the path's points, which runs
+// down its middle. Lengths are in millimetres, or in voxels if the scan's spacing is unknown.
+struct Curve {
+  std::vector<Vec3> path;  // 2 to 2,048 points, in full-resolution voxels.
+  double pixel = 0;        // A pixel's side. 0 is the scan's finest spacing.
+  double angle = 0;        // Turns the image round the path, in degrees.
+  double start = 0;        // How far along the line the first row is. Past its ends, it goes straight on.
+  double offset = 0;       // How far to the right of the line the image's middle is.
+};
 
 // A plane to cut, as docs/slice-definition.md defines it. Vectors are in full-resolution voxels
 // whatever the level. Pixel (i, j) samples origin + i * u + j * v.
@@ -36,8 +47,11 @@ struct SliceRequest {
   double shift = 0;          // Moves those planes by this many `w`.
   bool with_centre = false;  // The slab takes in the plane itself too.
   // If not 0, the slab's full thickness, from which `samples`, `w` and `shift` are worked out.
+  // Infinity goes through the whole scan.
   double thickness = 0;
   LengthUnit thickness_unit = LengthUnit::millimetres;
+  // Takes the place of `origin`, `u` and `v`. A `height` of 0 then reaches to the path's end.
+  std::optional<Curve> curve;
 };
 
 // One step in the life of a slice, on the client's clock, from the start of the request.
@@ -75,7 +89,21 @@ struct Slice {
 };
 
 // Maps (column, row, 0) of a slice to LPS millimetres, if its version has an affine. The third column is
-// one millimetre along the plane's normal.
+// one millimetre along the plane's normal. A curved reformat has none.
 std::optional<Affine> pixel_affine(const Slice& slice);
+// The same for any plane of any scan, in the coordinates that `coordinates_of` names.
+std::optional<Affine> pixel_grid(const Slice& slice);
+// "lps_mm" with an affine, "scan_mm" with only a spacing, and otherwise "voxels". The last two run along the
+// scan's own axes.
+std::string_view coordinates_of(const Volume& volume);
+
+// Pixel i of a row samples origin + i * u, in full-resolution voxels.
+struct Row {
+  Vec3 origin{};
+  Vec3 u{};
+};
+
+// Where each row of a curved reformat lies. Empty for a plane.
+std::vector<Row> reformat_rows(const Slice& slice);
 
 }  // namespace microtome

@@ -20,6 +20,7 @@ class Source {
  public:
   virtual ~Source() = default;
   [[nodiscard]] virtual const Volume& volume() const = 0;
+  [[nodiscard]] virtual Attributes attributes() const { return {}; }
   [[nodiscard]] virtual Access access() const = 0;
   virtual Result<> read(const Box& box, std::span<std::byte> voxels) = 0;
   // Called after the last read. If it fails, as when a file has changed meanwhile, nothing is stored.

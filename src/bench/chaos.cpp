@@ -291,6 +291,7 @@ Result<double> add_chaos(Scenario& scenario, const Recipe& recipe, std::uint32_t
   if (recipe.disk_faults) {
     if (scenario.nodes < 6) return fail(Code::invalid, "disk faults need at least 6 nodes");
     scenario.settings = {{"lost_after_s", 3},
+                         {"keep_deleted_s", 3},
                          {"grace_s", 3}};  // So that data moves, and is freed, within an episode.
   }
   return Script(scenario, recipe, viewers, random).write();

@@ -17,8 +17,8 @@ SliceRequest pixel_in(const geometry::Shape& shape, ExtentId extent) {
   const Box box = grid.box(grid.cell(extent));
   SliceRequest request{
       .width = 1, .height = 1, .interp = Interp::nearest, .level = static_cast<std::int32_t>(level)};
-  const double factor = 1U << level;
   for (std::size_t axis = 0; axis < 3; ++axis) {
+    const double factor = 1U << shape.halvings(level).at(axis);
     const std::uint32_t middle = box.start.at(axis) + (box.size.at(axis) / 2);
     request.origin.at(axis) = std::min((middle * factor) + ((factor - 1) / 2), shape.dims.at(axis) - 1.0);
   }
@@ -62,7 +62,7 @@ Result<> Copies::check_repaired() const {
   const auto records = MT_TRY(current_versions());
   std::map<Key, Found> disks = read_disks();
   for (const catalog::ScanRecord& record : records) {
-    const ExtentId count = geometry::extent_count(geometry::shape_of(record.info));
+    const ExtentId count = geometry::extent_count(record.shape());
     for (ExtentId extent = 0; extent < count; ++extent) {
       const Found& found = disks[{record.id(), extent}];
       if (!found.good_and_live || found.live.size() >= 2) continue;
@@ -78,7 +78,7 @@ Result<> Copies::check_reachable() const {
   std::map<Key, Found> disks = read_disks();
   std::vector<std::pair<const ScanInfo*, ExtentId>> owed;
   for (const catalog::ScanRecord& record : records) {
-    const ExtentId count = geometry::extent_count(geometry::shape_of(record.info));
+    const ExtentId count = geometry::extent_count(record.shape());
     for (ExtentId extent = 0; extent < count; ++extent) {
       const Key key{record.id(), extent};
       if (survivors_.contains(key) && !disks[key].good) {

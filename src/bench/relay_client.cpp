@@ -74,12 +74,8 @@ struct Pending {
       canvas.emplace(made, slice.pixels);
     }
     if (!canvas) return fail(Code::damaged, "tiles came before their cut");
-    for (slice.stats.wire_bytes += payload.size(); !in.done(); ++slice.stats.extents) {
-      const auto header = in.get<geometry::TileHeader>();
-      const ByteView tile = in.take(header.bytes);
-      if (!in.ok()) return fail(Code::damaged, "a message ends inside a tile");
-      MT_TRY(canvas->merge(header.extent, tile));
-    }
+    slice.stats.wire_bytes += payload.size();
+    slice.stats.extents += MT_TRY(geometry::merge_tiles(*canvas, in.rest()));
     if (!fields.at("last").get<bool>()) return {};
     MT_TRY(canvas->finish());
     slice.stats.inside_pixels = canvas->inside_pixels();

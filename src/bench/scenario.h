@@ -1,5 +1,5 @@
 // A benchmark's input: the cluster, its scans, the events and the viewers' requests.
-// docs/benchmark.md describes the files.
+// benchmarks/README.md describes the files.
 #pragma once
 
 #include <cstdint>

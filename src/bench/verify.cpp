@@ -8,6 +8,7 @@
 #include "bench/reference/phantom.h"
 #include "bench/reference/reference.h"
 #include "bench/timeline.h"
+#include "geometry/pyramid.h"
 
 namespace microtome::bench {
 namespace {
@@ -24,7 +25,10 @@ struct Claim {
 };
 
 std::uint32_t reference_crc32(const Claim& claim, const Phantom& phantom) {
-  if (claim.plane) return reference::phantom_slice_crc32(phantom.seed, phantom.dims, *claim.plane);
+  if (claim.plane) {
+    return reference::phantom_slice_crc32(phantom.seed, phantom.dims, *claim.plane,
+                                          geometry::with_levels({.dims = phantom.dims}).volume.halved_axes);
+  }
   Box plane{.size = {phantom.dims[0], phantom.dims[1], 1}};
   Bytes voxels(plane.voxels() * 2);
   std::uint32_t crc = 0;

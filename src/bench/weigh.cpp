@@ -3,6 +3,7 @@
 
 #include "bench/generate.h"
 #include "geometry/cut.h"
+#include "geometry/pyramid.h"
 #include "geometry/resolve.h"
 
 namespace microtome::bench {
@@ -12,7 +13,7 @@ constexpr std::size_t kSampledSlices = 3000;
 
 // In rising order. Empty for an invalid request.
 std::vector<ExtentId> extents_of(const Request& request, const Dims& dims) {
-  const ScanInfo scan{.volume = {.dims = dims}, .levels = geometry::level_count(dims)};
+  const ScanInfo scan = geometry::with_levels({.dims = dims});
   const auto resolved = geometry::resolve(scan, request.plane);
   if (!resolved) return {};
   const auto cut = geometry::Cut::make(geometry::shape_of(scan), resolved->order());

@@ -94,13 +94,14 @@ Result<> BoxReader::rebuild(std::uint32_t level, const Box& box, Bytes& voxels, 
   Bytes part;
   if (parts.size() == 1) {
     const Dims dims = geometry::grid_of(shape_, level - 1).dims;
+    const geometry::Halvings step = shape_.step_to(level);
     Box finer;
     for (std::size_t axis = 0; axis < 3; ++axis) {
-      finer.start[axis] = 2 * box.start[axis];
-      finer.size[axis] = std::min(2 * end_of(box, axis), dims[axis]) - finer.start[axis];
+      finer.start[axis] = box.start[axis] << step[axis];
+      finer.size[axis] = std::min(end_of(box, axis) << step[axis], dims[axis]) - finer.start[axis];
     }
     MT_TRY(read(level - 1, finer, true, blobs, part, stop));
-    geometry::halve(shape_.type, record().info.volume.labels, part.view(), finer, finer, voxels.span());
+    geometry::halve(shape_.type, record().info.volume.labels, part.view(), finer, finer, voxels.span(), step);
     return {};
   }
   for (std::size_t number = 0; number < parts.size(); ++number) {

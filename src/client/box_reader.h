@@ -11,6 +11,23 @@
 
 namespace microtome::client {
 
+// Keeps the client following a scan, from which a read learns whether it has moved or been removed.
+class Hold {
+ public:
+  Hold(Client::Parts& parts, std::string name) : parts_(parts), name_(std::move(name)) {
+    parts_.engine->loop().post([&viewer = *parts_.viewer, name = name_] { viewer.hold(name); });
+  }
+  Hold(const Hold&) = delete;
+  Hold& operator=(const Hold&) = delete;
+  ~Hold() {
+    parts_.engine->loop().post([&viewer = *parts_.viewer, name = std::move(name_)] { viewer.release(name); });
+  }
+
+ private:
+  Client::Parts& parts_;
+  std::string name_;
+};
+
 // Reads one version, following it from layout to layout. One thread calls its methods.
 class BoxReader {
  public:

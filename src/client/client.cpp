@@ -66,7 +66,13 @@ Client::Client(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Client::~Client() { parts_->host->stop(); }
 
 Result<ScanInfo> Client::open(const std::string& name, const CallOptions& call) {
+  return open(name, 0, call);
+}
+
+Result<ScanInfo> Client::open(const std::string& name, std::uint64_t expected_version,
+                              const CallOptions& call) {
   const catalog::ScanRecord record = MT_TRY(parts_->open(name, call));
+  MT_TRY(check_version(record.info, expected_version));
   parts_->engine->loop().post([&parts = *parts_, name] {
     if (const auto version = parts.viewer->newest(name)) parts.engine->connect(version->nodes);
   });
@@ -75,6 +81,7 @@ Result<ScanInfo> Client::open(const std::string& name, const CallOptions& call) 
 
 Result<ScanPage> Client::list(const ListOptions& options, const CallOptions& call) {
   ScanPage page = MT_TRY(parts_->directory->within(call)->list(options));
+  if (options.deleted) return page;
   std::vector<std::size_t> stale;
   parts_->engine->loop().run([&] {
     for (std::size_t row = 0; row < page.scans.size(); ++row) {
@@ -108,16 +115,22 @@ Result<> Client::check_token() {
 void Client::slice_async(const std::string& name, const SliceRequest& request, const SliceOptions& options,
                          std::function<void(Result<Slice>)> done) {
   parts_->engine->loop().post(
-      [&viewer = *parts_->viewer, name, request, options, done = std::move(done)]() mutable {
+      [&viewer = *parts_->viewer, name, request, options = options, done = std::move(done)]() mutable {
+        options.min_version = std::max(options.min_version, options.expected_version);
         viewer.slice(name, request, options, std::move(done));
       });
 }
 
 Result<Slice> Client::slice(const std::string& name, const SliceRequest& request,
                             const SliceOptions& options) {
+  SliceOptions timed = options;
+  if (options.expected_version != 0) {
+    timed.asked_at = options.asked_at.value_or(Clock::now());
+    MT_TRY(open(name, options.expected_version, {timed.stop, timed.asked_at}));
+  }
   const auto promise = std::make_shared<std::promise<Result<Slice>>>();
   auto slice = promise->get_future();
-  slice_async(name, request, options,
+  slice_async(name, request, timed,
               [promise](Result<Slice> result) { promise->set_value(std::move(result)); });
   return slice.get();
 }

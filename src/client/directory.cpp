@@ -256,6 +256,8 @@ class AnyNodeDirectory final : public Directory {
   Result<ScanPage> list(const ListOptions& options) override {
     const auto reply = call("scan.list", {{"prefix", options.prefix},
                                           {"contains", options.contains},
+                                          {"where", options.where},
+                                          {"deleted", options.deleted},
                                           {"after", options.after},
                                           {"limit", options.limit}});
     return ScanPage{MT_TRY(field<std::vector<ScanInfo>>(reply, "scans")), MT_TRY(field<bool>(reply, "more"))};
@@ -269,10 +271,11 @@ class AnyNodeDirectory final : public Directory {
     return {};
   }
 
-  Result<PendingIngest> begin_ingest(const std::string& name, bool replace) override {
+  Result<PendingIngest> begin_ingest(const std::string& name, bool replace, const IngestPlan& plan) override {
     MT_TRY(check_scan_name(name));
     return field<PendingIngest>(
-        write("ingest.begin", {{"name", name}, {"replace", replace}}, kIngestPatience), "ingest");
+        write("ingest.begin", {{"name", name}, {"replace", replace}, {"plan", plan}}, kIngestPatience),
+        "ingest");
   }
 
   Result<> renew_ingest(const PendingIngest& ingest) override {

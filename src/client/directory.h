@@ -11,7 +11,7 @@
 #include "catalog/record.h"
 #include "flow/deadline.h"
 #include "microtome/client.h"
-#include "wire/rpc.h"
+#include "wire/request.h"
 
 namespace microtome::client {
 
@@ -32,8 +32,18 @@ struct PendingIngest {
   std::uint64_t nonce = 0;
   catalog::Layout layout;  // The live nodes of one stripe group.
   bool surplus = false;    // At the commit: they may also hold extents that are not their share.
+  // At the commit: the version that must be current, or 0 if none may be. If another is, the commit fails as
+  // `conflict` and the ingest stays pending.
+  std::optional<std::uint64_t> replaces{};
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PendingIngest, name, nonce, layout, surplus)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PendingIngest, name, nonce, layout, surplus, replaces)
+
+// What is known of an ingest before it begins.
+struct IngestPlan {
+  std::uint64_t bytes = 0;  // Of its voxels. Deleted versions are freed to make room for them.
+  bool mends = false;  // It may repeat the current version, so a protection is checked only at the commit.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IngestPlan, bytes, mends)
 
 // What a name's keepers say of it.
 struct ScanHint {
@@ -72,7 +82,8 @@ class Directory {
   virtual Result<> remove(const std::string& name) = 0;
 
   // Fails as `conflict` if the name exists and `replace` is false.
-  virtual Result<PendingIngest> begin_ingest(const std::string& name, bool replace) = 0;
+  virtual Result<PendingIngest> begin_ingest(const std::string& name, bool replace,
+                                             const IngestPlan& plan = {}) = 0;
   // Fails as `conflict` once the ingest has been abandoned.
   virtual Result<> renew_ingest(const PendingIngest& ingest) = 0;
   // Every node of `ingest.layout` has sealed its share. The catalog sets the version and the time.
@@ -82,6 +93,10 @@ class Directory {
 
   // Any other method, on any node that answers.
   virtual Result<Json> call(const std::string& method, const Json& fields) = 0;
+  template <wire::Request R>
+  Result<typename R::Reply> call(const R& request) {
+    return wire::reply_to<R>(call(R::kMethod, request.to_fields()));
+  }
 
   // Makes calls give up within a moment, now and from now on, also in the directories made from this one.
   virtual void close() = 0;

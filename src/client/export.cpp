@@ -28,23 +28,6 @@ Result<> check_box(const Box& box, const Dims& dims) {
   return {};
 }
 
-// Keeps the client following a scan, from which a read learns whether it has moved or been removed.
-class Hold {
- public:
-  Hold(Client::Parts& parts, std::string name) : parts_(parts), name_(std::move(name)) {
-    parts_.engine->loop().post([&viewer = *parts_.viewer, name = name_] { viewer.hold(name); });
-  }
-  Hold(const Hold&) = delete;
-  Hold& operator=(const Hold&) = delete;
-  ~Hold() {
-    parts_.engine->loop().post([&viewer = *parts_.viewer, name = std::move(name_)] { viewer.release(name); });
-  }
-
- private:
-  Client::Parts& parts_;
-  std::string name_;
-};
-
 class ExportGraph {
  public:
   ExportGraph(BoxReader& reader, Sink& sink, const Volume& volume, const ExportOptions& options)
@@ -56,16 +39,16 @@ class ExportGraph {
     std::vector<BoxReader::Pass*> passes;
     for (const Box& box : levels) {
       total_bytes_ += box_bytes(type_, box);
-      passes.push_back(&reader_.plan(passes.size(), blocks_of(box)));
-      passes.back()->rebuilds = passes.size() > 1;
+      passes.push_back(&reader_.plan(options_.level + passes.size(), blocks_of(box)));
+      passes.back()->rebuilds = passes.back()->level > 0;
     }
-    for (BoxReader::Pass* pass : passes) MT_TRY(write_level(*pass, levels[pass->level]));
+    for (BoxReader::Pass* pass : passes) MT_TRY(write_level(*pass, levels[pass->level - options_.level]));
     return crc_.value();
   }
 
  private:
   Result<> write_level(BoxReader::Pass& pass, const Box& whole) {
-    const std::uint32_t level = pass.level;
+    const std::uint32_t level = pass.level - options_.level;
     std::vector<std::unique_ptr<client::PlaneRing>> rings;
     flow::Group group(options_.stop);
     const std::stop_callback on_failure(group.stop(), [this] { sink_.interrupt(); });
@@ -83,7 +66,7 @@ class ExportGraph {
     }
     reader_.start(group, pass, options_.memory_bytes / 3, [&](Box box, ByteView voxels) {
       for (std::size_t axis = 0; axis < 3; ++axis) box.start[axis] -= whole.start[axis];
-      if (level == 0) crc_.add(voxels, box, box);
+      if (pass.level == 0) crc_.add(voxels, box, box);
       return rings.empty() ? write(level, box, voxels) : rings[0]->write(box, voxels, group.stop());
     });
     return reader_.wait(group, [this] {
@@ -141,15 +124,19 @@ Result<ScanInfo> Client::export_scan(const std::string& name, const SinkMaker& m
                                      const ExportOptions& options) {
   const DefaultFloatingPoint modes;  // A lost extent is made again with float arithmetic.
   const Time asked_at = options.asked_at.value_or(Clock::now());
-  const Hold hold(*parts_, name);
+  const client::Hold hold(*parts_, name);
   const catalog::ScanRecord record = MT_TRY(parts_->open(name, {options.stop, asked_at}));
-  const Dims& dims = record.info.volume.dims;
+  MT_TRY(check_version(record.info, options.expected_version));
+  if (options.level >= record.info.levels)
+    return fail(Code::invalid, "{} has levels 0 to {}", name, record.info.levels - 1);
+  const Dims dims = level_volume(record.info, options.level).dims;
   std::vector<Box> levels{options.box.value_or(Box{{}, dims})};
   MT_TRY(check_box(levels[0], dims));
   const std::unique_ptr<Sink> sink = MT_TRY(make_sink(record.info));
 
   BoxReader reader(*parts_, record, asked_at);
-  const bool whole = levels[0].size == dims;  // The stored levels are not aligned with a smaller box.
+  // The stored levels are not aligned with a smaller box.
+  const bool whole = options.level == 0 && levels[0].size == dims;
   while (whole && levels.size() < std::min(sink->levels(), record.info.levels)) {
     levels.push_back({{}, geometry::grid_of(reader.shape(), levels.size()).dims});
   }
@@ -160,33 +147,6 @@ Result<ScanInfo> Client::export_scan(const std::string& name, const SinkMaker& m
   MT_TRY(parts_->check_floor(record.info));
   MT_TRY(sink->finish());
   return record.info;
-}
-
-Result<> Client::read_box(const ScanInfo& scan, std::uint32_t level, const Box& box,
-                          std::span<std::byte> voxels, const std::stop_token& stop) {
-  const Time asked_at = Clock::now();
-  const Hold hold(*parts_, scan.name);
-  BoxReader reader(*parts_, MT_TRY(parts_->find(scan, {stop, asked_at})), asked_at);
-  const VoxelType type = reader.shape().type;
-  if (level >= reader.shape().levels) {
-    return fail(Code::invalid, "{} has levels 0 to {}", scan.name, reader.shape().levels - 1);
-  }
-  MT_TRY(check_box(box, geometry::grid_of(reader.shape(), level).dims));
-  if (voxels.size() != box_bytes(type, box)) {
-    return fail(Code::invalid, "the box needs {} bytes, not {}", box_bytes(type, box), voxels.size());
-  }
-
-  flow::Group group(stop);
-  const Blocks blocks(box, {}, kExtentUnit, kMostBlockBytes / 2 / voxel_bytes(type));
-  reader.start(group, reader.plan(level, blocks), 128 * kMiB, [&](const Box& block, ByteView from) {
-    client::for_each_stretch(type, box, block,
-                             [&](std::size_t in_box, std::size_t in_block, std::size_t length) {
-                               std::memcpy(&voxels[in_box], &from[in_block], length);
-                             });
-    return Result<>();
-  });
-  MT_TRY(reader.wait(group));
-  return parts_->check_floor(scan);
 }
 
 }  // namespace microtome

@@ -5,11 +5,14 @@
 #include "base/floating_point.h"
 #include "base/shared_state.h"
 #include "base/sleep.h"
+#include "client/blocks.h"
 #include "client/ingest_graph.h"
 #include "client/parts.h"
 #include "client/uploader.h"
+#include "client/voxel_summary.h"
 #include "flow/group.h"
 #include "geometry/grid.h"
+#include "geometry/pyramid.h"
 
 namespace microtome {
 namespace {
@@ -34,23 +37,6 @@ class TimeLimit {
   std::stop_source source_;
   std::jthread timer_;
 };
-
-// JSON has no form for a number that is not finite, so the record could not be read back.
-Result<> check_numbers(const Volume& volume) {
-  std::vector<double> numbers{volume.slope, volume.intercept};
-  for (const auto& row : volume.affine.value_or(Affine{}))
-    numbers.insert(numbers.end(), row.begin(), row.end());
-  for (const double spacing : volume.spacing_mm.value_or(Vec3{})) numbers.push_back(spacing);
-  for (const double place : volume.origin_mm.value_or(Vec3{})) numbers.push_back(place);
-  if (volume.window) numbers.insert(numbers.end(), {volume.window->centre, volume.window->width});
-  if (volume.slope == 0 ||
-      !std::ranges::all_of(numbers, [](double number) { return std::isfinite(number); })) {
-    return fail(Code::invalid, "the scan's scaling, geometry and window must be finite, and its slope not 0");
-  }
-  if (volume.spacing_mm && std::ranges::min(*volume.spacing_mm) <= 0)
-    return fail(Code::invalid, "the spacing must be above 0");
-  return {};
-}
 
 // Keeps the ingest pending until `done`. If the catalog has abandoned it, stops the work early.
 void renew(client::Directory& directory, const client::PendingIngest& ingest, client::Uploader& uploader,
@@ -82,7 +68,11 @@ Result<ScanInfo> store(Client::Parts& parts, client::PendingIngest& ingest, Sour
     ScanInfo info = MT_TRY(
         client::encode_scan(source, blank, std::bind_front(&client::Uploader::send, &uploader), options));
     MT_TRY(source.finish());
+    if (options.copy_of && !client::same_voxels(*options.copy_of, info))
+      return fail(Code::damaged, "the source is damaged: its voxels do not have the expected checksum");
+    if (options.only_replace_version) ingest.replaces = options.only_replace_version;
     info.volume.doubts = source.volume().doubts;
+    info.is_protected = options.protect;
     ingest.layout = MT_TRY(uploader.finish(options.stop));
     ingest.surplus = uploader.left_surplus();
     return info;
@@ -115,21 +105,46 @@ Result<catalog::ScanRecord> commit(client::Directory& directory, const client::P
 
 }  // namespace
 
+Result<> client::check_numbers(const Volume& volume) {
+  std::vector<double> numbers{volume.slope, volume.intercept};
+  for (const auto& row : volume.affine.value_or(Affine{}))
+    numbers.insert(numbers.end(), row.begin(), row.end());
+  for (const double spacing : volume.spacing_mm.value_or(Vec3{})) numbers.push_back(spacing);
+  for (const double place : volume.origin_mm.value_or(Vec3{})) numbers.push_back(place);
+  if (volume.window) numbers.insert(numbers.end(), {volume.window->centre, volume.window->width});
+  if (volume.slope == 0 ||
+      !std::ranges::all_of(numbers, [](double number) { return std::isfinite(number); })) {
+    return fail(Code::invalid, "the scan's scaling, geometry and window must be finite, and its slope not 0");
+  }
+  if (volume.spacing_mm && std::ranges::min(*volume.spacing_mm) <= 0)
+    return fail(Code::invalid, "the spacing must be above 0");
+  return {};
+}
+
 Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const IngestOptions& options) {
   const DefaultFloatingPoint exact;
   ScanInfo blank{.name = name, .volume = source.volume()};
-  MT_TRY(check_scan_name(name));
+  // A stored scan may have a name that only an earlier release accepted.
+  MT_TRY(options.copy_of ? check_scan_name(name) : check_new_name(name));
   MT_TRY(geometry::check_shape(geometry::shape_of(blank)));
-  blank.levels = geometry::level_count(blank.volume.dims);
+  MT_TRY(client::check_numbers(blank.volume));
+  blank = geometry::with_levels(blank.volume);
+  blank.name = name;
+  if (options.copy_of) {
+    blank.levels = options.copy_of->levels;
+    blank.volume.halved_axes = options.copy_of->volume.halved_axes;
+  }
   MT_TRY(geometry::check_shape(geometry::shape_of(blank)));
-  MT_TRY(check_numbers(blank.volume));
+  blank.attributes = MT_TRY(with_tags(source.attributes(), options.tags));
   if (options.memory_bytes < kLeastMemoryBytes) {
     return fail(Code::invalid, "the memory budget must be at least {} MiB", kLeastMemoryBytes / kMiB);
   }
 
+  const client::IngestPlan plan{client::box_bytes(blank.volume.type, {{}, blank.volume.dims}),
+                                options.only_replace_version != 0};
   for (int attempt = 1;; ++attempt) {
     client::PendingIngest ingest =
-        MT_TRY(parts_->directory->within({options.stop})->begin_ingest(name, options.replace));
+        MT_TRY(parts_->directory->within({options.stop})->begin_ingest(name, options.replace, plan));
     const Result<ScanInfo> stored = store(*parts_, ingest, source, blank, options);
     const Result<catalog::ScanRecord> record =
         stored ? commit(*parts_->directory, ingest, *stored, options.stop) : std::unexpected(stored.error());

@@ -53,6 +53,7 @@ class IngestGraph {
         route_(route),
         options_(options),
         crc_(info_.volume),
+        hash_(info_.volume),
         window_(info_.volume),
         group_(options.stop, options.background) {}
 
@@ -64,6 +65,7 @@ class IngestGraph {
       if (options_.progress) options_.progress(done_bytes_, box_bytes(shape_.type, {{}, shape_.dims}));
     }));
     info_.voxels_crc32 = crc_.value();
+    info_.voxels_hash = hash_.value();
     if (!info_.volume.window) info_.volume.window = window_.value();
     return info_;
   }
@@ -86,8 +88,9 @@ class IngestGraph {
       plans.push_back({shape_.dims, shape_.type, kExtentSide + planes_per_read_ - 1});
     }
     for (std::uint32_t level = 1; level < shape_.levels; ++level) {
-      plans.push_back(
-          {geometry::grid_of(shape_, level).dims, shape_.type, kExtentSide + (kExtentSide / 2) - 1});
+      const std::uint32_t written =
+          kExtentSide >> shape_.step_to(level)[2];  // By one layer of the level before.
+      plans.push_back({geometry::grid_of(shape_, level).dims, shape_.type, kExtentSide + written - 1});
     }
     rings_ = MT_TRY(PlaneRing::make(plans, memory_bytes));
     if (rings_.size() < shape_.levels) rings_.insert(rings_.begin(), nullptr);
@@ -127,8 +130,8 @@ class IngestGraph {
         .leaf = [=, this](std::size_t number, Block& block) -> Result<> {
           place(block, grid, blocks[number]);
           MT_TRY(read(level, block));
-          if (level == 0) summarise(block);
-          if (level + 1 < shape_.levels) MT_TRY(halve_into(*rings_[level + 1], block));
+          if (level == 0) summarise(grid, block);
+          if (level + 1 < shape_.levels) MT_TRY(halve_into(level + 1, block));
           return encode(grid, block);
         }};
   }
@@ -144,18 +147,22 @@ class IngestGraph {
     return {};
   }
 
-  void summarise(const Block& block) {
+  void summarise(const geometry::Grid& grid, Block& block) {
+    for_each_point(block.cells, [&](const Dims& cell) {
+      hash_.add(block.voxels.view(), block.box, grid.box(cell), grid.id(cell), block.scratch);
+    });
     crc_.add(block.voxels.view(), block.box, block.own);
     if (!info_.volume.window) window_.add(block.voxels.view(), block.box, block.own);
     done_bytes_ += box_bytes(shape_.type, block.own);
   }
 
-  Result<> halve_into(PlaneRing& ring, Block& block) {
-    const Box half{geometry::halved(block.own.start), geometry::halved(block.own.size)};
+  Result<> halve_into(std::uint32_t level, Block& block) {
+    const geometry::Halvings step = shape_.step_to(level);
+    const Box half{geometry::halved(block.own.start, step), geometry::halved(block.own.size, step)};
     block.halved.resize(box_bytes(shape_.type, half));
     geometry::halve(shape_.type, info_.volume.labels, block.voxels.view(), block.box, block.own,
-                    block.halved.span());
-    return ring.write(half, block.halved.view(), group_.stop());
+                    block.halved.span(), step);
+    return rings_[level]->write(half, block.halved.view(), group_.stop());
   }
 
   Result<> encode(const geometry::Grid& grid, Block& block) {
@@ -179,6 +186,7 @@ class IngestGraph {
   std::size_t reads_in_flight_ = 1;
   std::vector<std::unique_ptr<PlaneRing>> rings_;  // What each level reads. Null where it reads the source.
   VolumeCrc crc_;
+  VolumeHash hash_;
   WindowFinder window_;
   std::atomic<std::uint64_t> done_bytes_ = 0;
   flow::Group group_;

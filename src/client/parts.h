@@ -27,4 +27,9 @@ struct Client::Parts {
   Result<> check_floor(const ScanInfo& scan) const;
 };
 
+namespace client {
+// JSON has no form for a number that is not finite, so a record with one could not be read back.
+Result<> check_numbers(const Volume& volume);
+}  // namespace client
+
 }  // namespace microtome

@@ -2,6 +2,8 @@
 
 #include "flow/gather.h"
 #include "geometry/resolve.h"
+#include "ops/reformat.h"
+#include "ops/slice.h"
 
 namespace microtome::client {
 namespace {
@@ -26,16 +28,37 @@ Error went_back(const std::string& name, std::uint64_t floor) {
   return {Code::unavailable, fmt::format("the catalog has no version of {} as new as {}", dump(name), floor)};
 }
 
+template <class Job>
+Result<std::unique_ptr<flow::Job>> image_job(const ops::ImageOrder& order, const SliceOptions& options,
+                                             const std::shared_ptr<ops::Tiles>& tiles) {
+  const Bytes parameters = Job::parameters_of(order.version, order.request);
+  const auto cut = MT_TRY(Job::cut_of(parameters.view()));
+  if (options.admit) MT_TRY(options.admit(cut.image_bytes(), tiles ? 0 : cut.partial_bytes()));
+  if (tiles) return std::make_unique<ops::RelayJob<Job>>(parameters.view(), cut, order, tiles);
+  return std::make_unique<Job>(parameters.view(), cut, order);
+}
+
 }  // namespace
 
-class Viewer::Request : public ops::SliceJob::Listener, public std::enable_shared_from_this<Request> {
+class Viewer::Request : public ops::ImageListener, public std::enable_shared_from_this<Request> {
  public:
   Request(Viewer& owner, std::string scan, const std::optional<SliceRequest>& asked, SliceOptions how,
           Done then)
       : viewer(owner), name(std::move(scan)), plane(asked), options(std::move(how)), done(std::move(then)) {}
 
+  // For one attempt, with `version`.
+  Result<std::unique_ptr<flow::Job>> make_job() {
+    if (box) return ops::BoxJob::make(version, *box, *viewer.images_, shared_from_this(), options.admit);
+    const ScanInfo& info = version->record.info;
+    resolved = MT_TRY(geometry::resolve(info, MT_TRY(options.place ? options.place(info) : plane.value())));
+    const ops::ImageOrder order{version, resolved.order(), *viewer.images_, shared_from_this()};
+    return order.request.curve ? image_job<ops::ReformatJob>(order, options, tiles)
+                               : image_job<ops::SliceJob>(order, options, tiles);
+  }
+
   std::optional<SliceRequest> on_begin(const SliceRequest& request) override {
     begun = true;
+    if (request.curve) return std::nullopt;
     viewer.warm_successor(name, request);
     return viewer.scans_[name].motion.predict(request, viewer.prefetch_steps_);
   }
@@ -47,7 +70,7 @@ class Viewer::Request : public ops::SliceJob::Listener, public std::enable_share
   }
   void on_end(Result<Slice> slice) override {
     job.reset();
-    if (slice) resolved.describe(*slice);
+    if (slice && plane) resolved.describe(*slice);
     const bool overtaken = slice && slice->scan->version < viewer.floor(name);
     const Version newest = viewer.newest(name);
     const bool outdated = !slice && slice.error().code == Code::unavailable && newest && newest != version;
@@ -61,7 +84,8 @@ class Viewer::Request : public ops::SliceJob::Listener, public std::enable_share
   Viewer& viewer;
   const std::uint64_t id = viewer.next_request_++;
   const std::string name;
-  const std::optional<SliceRequest> plane;  // Absent if only the version is wanted.
+  const std::optional<SliceRequest> plane;
+  std::optional<ops::BoxOrder> box;  // With neither, only the version is wanted.
   const SliceOptions options;
   const flow::Deadline deadline{options.asked_at.value_or(viewer.host_.now())};
   Time checked_by = viewer.host_.now() + kCheckTime;  // Its wait in a queue does not count.
@@ -97,6 +121,14 @@ void Viewer::slice(const std::string& name, const SliceRequest& request, const S
   }
   const auto added = std::make_shared<Request>(*this, name, request, options, std::move(done));
   added->tiles = std::move(tiles);
+  start(added);
+}
+
+void Viewer::read(const std::string& name, const ops::BoxOrder& box, SliceOptions options, Done done) {
+  options.min_version = std::max(options.min_version, box.version);
+  const auto added =
+      std::make_shared<Request>(*this, name, std::nullopt, std::move(options), std::move(done));
+  added->box = box;
   start(added);
 }
 
@@ -195,23 +227,13 @@ void Viewer::dispatch(const std::shared_ptr<Request>& request) {
 void Viewer::cut(const std::shared_ptr<Request>& request, const Version& version) {
   const ScanInfo& info = version->record.info;
   request->version = version;
-  if (!request->plane) return settle(request, Slice{.scan = {version, &info}});
-  const auto plane = request->options.place ? request->options.place(info) : *request->plane;
-  if (!plane) return settle(request, std::unexpected(plane.error()));
-  const auto resolved = geometry::resolve(info, *plane);
-  if (!resolved) return settle(request, std::unexpected(resolved.error()));
-  request->resolved = *resolved;
-  auto cut = geometry::Cut::make(geometry::shape_of(info), resolved->order());
-  if (!cut) return settle(request, std::unexpected(cut.error()));
-  if (const auto& admit = request->options.admit) {
-    if (auto room = admit(cut->image_bytes(), request->tiles ? 0 : cut->partial_bytes()); !room)
-      return deliver(request, std::unexpected(room.error()));
-  }
+  if (const Result<> expected = check_version(info, request->options.expected_version); !expected)
+    return settle(request, std::unexpected(expected.error()));
+  if (!request->plane && !request->box) return settle(request, Slice{.scan = {version, &info}});
+  auto made = request->make_job();
+  if (!made) return settle(request, std::unexpected(made.error()));
+  std::unique_ptr<flow::Job> job = *std::move(made);
   request->stuck = false;
-  auto job = request->tiles
-                 ? std::make_unique<ops::RelayJob>(version, resolved->order(), *cut, *images_, request,
-                                                   request->tiles)
-                 : std::make_unique<ops::SliceJob>(version, resolved->order(), *cut, *images_, request);
   job->deadline = request->deadline;
   job->traced = request->options.trace;
   request->job = host_.run(std::move(job));

@@ -11,6 +11,7 @@
 #include "base/pool.h"
 #include "client/directory.h"
 #include "client/motion.h"
+#include "ops/box.h"
 #include "ops/relay.h"
 
 namespace microtome::client {
@@ -56,6 +57,8 @@ class Viewer {
   // With `tiles`, the slice is not merged: it has no pixels, and its coded tiles are left there.
   void slice(const std::string& name, const SliceRequest& request, const SliceOptions& options, Done done,
              std::shared_ptr<ops::Tiles> tiles = nullptr);
+  // The voxels of a box come as a slice's `pixels`. A newer slice never supersedes it.
+  void read(const std::string& name, const ops::BoxOrder& box, SliceOptions options, Done done);
 
   // The version that a slice would be cut from, which it counts as shown.
   void find(const std::string& name, const SliceOptions& options, std::function<void(Result<Version>)> done);

@@ -1,5 +1,8 @@
 #include "client/voxel_summary.h"
 
+#define XXH_INLINE_ALL
+#include <fmt/format.h>
+#include <xxhash.h>
 #include <zlib.h>
 
 #include <bit>
@@ -100,6 +103,23 @@ void VolumeCrc::add(ByteView voxels, const Box& box, const Box& part) {
   }
 }
 
+bool same_voxels(const ScanInfo& a, const ScanInfo& b) {
+  if (!a.voxels_hash.empty() && !b.voxels_hash.empty() && a.voxels_hash != b.voxels_hash) return false;
+  return a.voxels_crc32 == b.voxels_crc32 && a.volume.dims == b.volume.dims && a.volume.type == b.volume.type;
+}
+
+void VolumeHash::add(ByteView voxels, const Box& box, const Box& part, std::uint64_t extent, Bytes& scratch) {
+  scratch.resize(box_bytes(type_, part));
+  for_each_stretch(type_, box, part, [&](std::size_t in_box, std::size_t in_part, std::size_t length) {
+    std::memcpy(scratch.data() + in_part, &voxels[in_box], length);
+  });
+  const XXH128_hash_t hash = XXH3_128bits_withSeed(scratch.data(), scratch.size(), extent);
+  high_ += hash.high64;
+  low_ += hash.low64;
+}
+
+std::string VolumeHash::value() const { return fmt::format("{:016x}{:016x}", high_.load(), low_.load()); }
+
 WindowFinder::WindowFinder(const Volume& volume) : volume_(volume) {
   for (std::size_t axis = 0; axis < 3; ++axis)
     stride_[axis] = ((volume.dims[axis] - 1) / kSamplesPerAxis) + 1;
@@ -128,11 +148,17 @@ void WindowFinder::add(ByteView voxels, const Box& box, const Box& part) {
 DisplayWindow WindowFinder::value() {
   if (volume_.type == VoxelType::rgb8) return {127.5, 255};
   if (least_ > greatest_) return {};
-  std::ranges::sort(samples_);
   const std::size_t skip = volume_.labels ? 0 : samples_.size() / 200;
+  if (volume_.labels) std::ranges::sort(samples_);
   ValueRange shown{least_, volume_.labels ? greatest_usual_label(samples_, greatest_) : greatest_};
-  if (skip > 0 && samples_[skip] < samples_[samples_.size() - 1 - skip])
-    shown = {samples_[skip], samples_[samples_.size() - 1 - skip]};
+  if (skip > 0) {
+    const auto ranked = [&](std::size_t rank) {
+      std::ranges::nth_element(samples_, samples_.begin() + static_cast<std::ptrdiff_t>(rank));
+      return samples_[rank];
+    };
+    const ValueRange inner{ranked(skip), ranked(samples_.size() - 1 - skip)};
+    if (inner.least < inner.greatest) shown = inner;
+  }
   const double low = (shown.least * volume_.slope) + volume_.intercept;
   const double high = (shown.greatest * volume_.slope) + volume_.intercept;
   return {(low + high) / 2, low == high ? 1 : std::abs(high - low)};

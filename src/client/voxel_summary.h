@@ -10,7 +10,10 @@
 
 namespace microtome::client {
 
-// Each voxel must be added exactly once. In both classes `add` is thread-safe, and takes the `part` of the
+// Compares shapes, types and checksums. Scans stored before release 0.5 have only the CRC.
+bool same_voxels(const ScanInfo& a, const ScanInfo& b);
+
+// Each voxel must be added exactly once. In each class `add` is thread-safe, and takes the `part` of the
 // dense `voxels` of `box`.
 
 // zlib's CRC-32 of the voxels in raw order.
@@ -25,6 +28,22 @@ class VolumeCrc {
   const Dims dims_;
   const VoxelType type_;
   std::atomic<std::uint32_t> crc_ = 0;
+};
+
+// The sum of the 128-bit XXH3 of each full-resolution extent's voxels, seeded with the extent's number.
+// Unlike a CRC it is not linear in the voxels, so no regular pattern of changes cancels out.
+class VolumeHash {
+ public:
+  explicit VolumeHash(const Volume& volume) : type_(volume.type) {}
+
+  // Here each extent is added once, and `part` is its box.
+  void add(ByteView voxels, const Box& box, const Box& part, std::uint64_t extent, Bytes& scratch);
+  [[nodiscard]] std::string value() const;
+
+ private:
+  const VoxelType type_;
+  std::atomic<std::uint64_t> high_ = 0;  // Each half is summed alone.
+  std::atomic<std::uint64_t> low_ = 0;
 };
 
 // A display window that leaves out the darkest and the brightest 0.5% of a lattice of samples. If that

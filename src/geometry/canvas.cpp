@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <cstring>
 #include <deque>
 #include <numeric>
 
@@ -9,15 +8,8 @@
 #include "geometry/partials.h"
 #include "geometry/sample.h"
 #include "geometry/tile.h"
-#include "geometry/words.h"
 
 namespace microtome::geometry {
-
-namespace {
-
-constexpr std::size_t kSlack = 64;  // The decoder is quicker if it may read the bytes that follow.
-
-}  // namespace
 
 class Canvas::Painter {
  public:
@@ -35,9 +27,12 @@ class Canvas::Painter {
     shape.find(plane_, extent);
     work_ += shape.work;
     if (shape.form == TileForm::extent) return begin_extent(shape, tile);
-    const ByteView code(tile.data(), tile.size() + kSlack);
+    const ByteView code(tile.data(), tile.size() + kTileSlackBytes);
     std::size_t used = 0;
-    if (shape.form == TileForm::values) used = decode_values(shape.spans, code, words);
+    if (shape.form == TileForm::values) {
+      image_.prefetch(shape.spans);
+      used = decode_values(plane_.type, code, shape.samples, words);
+    }
     if (shape.form == TileForm::partials) used = slab_.add_code(shape.spans, code, tile.size());
     if (used != tile.size()) return fail(Code::damaged, "the tile of extent {} is malformed", extent);
     samples_ += shape.samples;
@@ -55,7 +50,7 @@ class Canvas::Painter {
         put_off_.pop_front();
       return false;
     }
-    if (finished_rows_ == 0) begin_finishing();
+    paste_waiting();
     for (const Work until = work_ + kStepWork; finished_rows_ < plane_.height && work_ < until;) {
       constexpr std::int32_t kBand = 32;
       const Range band{finished_rows_, std::min(finished_rows_ + kBand, plane_.height)};
@@ -89,22 +84,10 @@ class Canvas::Painter {
     Bytes blob{};
   };
 
-  // Each returns how many bytes it needed, as decode_words does.
-  std::size_t decode_values(const Spans& spans, ByteView code, Channels& words) const {
-    image_.prefetch(spans);
-    words.reserve(plane_.type, spans.pixels);
-    std::size_t used = 0;
-    for (std::size_t channel = 0; channel < channel_count(plane_.type); ++channel) {
-      used = decode_words(code, used, spans.pixels, Predictor::left, words[channel]);
-    }
-    return used;
-  }
-
   Result<> begin_extent(const TileShape& shape, ByteView blob) {
     Whole whole{shape.cell, plane_.planes_in(shape.region)};
     if (cut_whole(whole, MT_TRY(decode_extent(plane_.type, blob)).data())) return {};
-    whole.blob.spare(blob.size() + kSlack);
-    whole.blob.append(blob);
+    whole.blob = copy_tile(blob);
     put_off_.push_back(std::move(whole));
     return {};
   }
@@ -146,9 +129,7 @@ class Canvas::Painter {
   }
 
   void paste(const Spans& spans, const Channels& values) {
-    if (tile_order(plane_.type) == Order::snake) return image_.paste(spans, Order::snake, values[0]);
-    join_voxels(plane_.type, values, spans.pixels, packed_.reserve(spans.pixels * image_.pixel_bytes));
-    image_.paste(spans, Order::raster, packed_.data());
+    paste_values(plane_.type, values, {&spans, 1}, packed_, image_);
   }
 
   void paste_waiting() {
@@ -161,25 +142,9 @@ class Canvas::Painter {
     std::swap(arriving_, waiting_);
   }
 
-  void fill(std::size_t j, std::size_t begin, std::size_t end) {
-    if (begin < end) std::memcpy(image_.at(begin, j), fill_row_.data(), (end - begin) * image_.pixel_bytes);
-  }
-
-  void begin_finishing() {
-    paste_waiting();
-    fill_row_.resize(image_.row_bytes);
-    std::memcpy(fill_row_.data(), &plane_.fill, image_.pixel_bytes);
-    for (std::size_t done = image_.pixel_bytes; done < fill_row_.size(); done *= 2) {
-      std::memcpy(fill_row_.data() + done, fill_row_.data(), std::min(done, fill_row_.size() - done));
-    }
-  }
-
   void finish_slice(Range band) {
     spans_.find(plane_, plane_.scan_region(), 0, band);
-    for (std::int32_t r = 0; r < spans_.rows; ++r) {
-      fill(band.begin + r, 0, spans_.begin[r]);
-      fill(band.begin + r, spans_.end[r], plane_.width);
-    }
+    filler_.outside(spans_);
     inside_pixels_ = inside_samples_ += spans_.pixels;
     work_ += rows_work(plane_, band) + (band.size() * plane_.width) - spans_.pixels;
   }
@@ -209,13 +174,14 @@ class Canvas::Painter {
     for (auto end = counts.begin(); end != counts.end();) {
       const auto begin = std::find(end, counts.end(), 0);
       end = std::find_if(begin, counts.end(), [](std::int32_t count) { return count != 0; });
-      fill(j, begin - counts.begin(), end - counts.begin());
+      filler_.run(j, begin - counts.begin(), end - counts.begin());
       inside_pixels_ -= end - begin;
     }
   }
 
   const Plane plane_;
   const Image image_;
+  const Filler filler_{image_, plane_.fill};
   std::uint64_t samples_ = 0;
   std::uint64_t inside_samples_ = 0;  // These two are of the rows that are finished.
   std::uint64_t inside_pixels_ = 0;
@@ -237,7 +203,6 @@ class Canvas::Painter {
 
   Scratch<std::byte> packed_;
   Sampler sampler_;
-  Bytes fill_row_;
 };
 
 std::size_t Cut::partial_bytes() const {
@@ -247,7 +212,7 @@ std::size_t Cut::partial_bytes() const {
 
 Canvas::Canvas(const Cut& cut, std::span<std::byte> image) {
   MT_CHECK(image.size() == cut.image_bytes());
-  painter_ = std::make_unique<Painter>(cut.plane_, image);
+  painter_ = std::make_unique<Painter>(cut.plane(), image);
 }
 
 Canvas::Canvas(Canvas&&) noexcept = default;

@@ -11,7 +11,6 @@
 #include "geometry/plan.h"
 #include "geometry/sample.h"
 #include "geometry/tile.h"
-#include "geometry/words.h"
 
 namespace microtome::geometry {
 namespace {
@@ -107,9 +106,7 @@ class Cutter {
     if (shape_.form == TileForm::partials) return shape_.work + cut_slab(plane, next, out);
     const Channels& values = sampler_.sample(0, shape_.spans, tile_order(plane.type), next);
     next.issue_all();
-    for (std::size_t channel = 0; channel < channel_count(plane.type); ++channel) {
-      encode_words(values[channel], shape_.samples, Predictor::left, is_narrow(plane.type), out);
-    }
+    encode_values(plane.type, values, shape_.samples, out);
     return shape_.work + shape_.samples;
   }
 
@@ -157,7 +154,7 @@ Result<Cut> Cut::make(const Shape& shape, const SliceRequest& request) {
 
 std::uint32_t Cut::level() const { return plane_.level; }
 
-std::size_t Cut::image_bytes() const { return voxel_bytes(plane_.type) * plane_.width * plane_.height; }
+std::size_t Cut::image_bytes() const { return plane_.image_bytes(); }
 
 bool Cut::needs(ExtentId extent) const {
   Work work = 0;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/result.h"
 #include "geometry/grid.h"
 #include "geometry/plan.h"
 #include "geometry/plane.h"
@@ -40,12 +41,18 @@ struct Progress {
   Work work = 0;
 };
 
+class Canvas;
+
 // A checked request, fixed to one level of one shape. Immutable and cheap to make.
 class Cut {
  public:
+  using Canvas = geometry::Canvas;
+  using Planner = geometry::Planner;
+
   // Both arguments may be untrusted. Fails as `invalid`, with the reason.
   static Result<Cut> make(const Shape& shape, const SliceRequest& request);
 
+  [[nodiscard]] const Plane& plane() const { return plane_; }
   [[nodiscard]] VoxelType type() const { return plane_.type; }
   [[nodiscard]] std::uint32_t level() const;
   [[nodiscard]] std::size_t image_bytes() const;
@@ -74,7 +81,6 @@ class Cut {
   Progress cut_tiles(std::span<ExtentView> extents, Allowance allowance, Bytes& out) const;
 
  private:
-  friend class Canvas;
   explicit Cut(const Plane& plane) : plane_(plane) {}
 
   Plane plane_;
@@ -110,5 +116,17 @@ class Canvas {
   class Painter;
   std::unique_ptr<Painter> painter_;
 };
+
+// Merges whole tiles, each after its TileHeader, into a canvas of any kind. Returns how many there were.
+Result<std::uint32_t> merge_tiles(auto& canvas, ByteView tiles) {
+  std::uint32_t count = 0;
+  for (ByteReader reader(tiles); !reader.done(); ++count) {
+    const auto header = reader.get<TileHeader>();
+    const ByteView tile = reader.take(header.bytes);
+    if (!reader.ok()) return fail(Code::damaged, "a tile is cut short");
+    MT_TRY(canvas.merge(header.extent, tile));
+  }
+  return count;
+}
 
 }  // namespace microtome::geometry

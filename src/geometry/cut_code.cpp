@@ -16,9 +16,15 @@ void each_field(auto& shape, auto& request, auto visit) {
 
 }  // namespace
 
+Result<> check_all_read(const ByteReader& in) {
+  if (in.done()) return {};
+  return fail(Code::invalid, "the request has parameters that this release does not know");
+}
+
 Bytes encode_cut(const Shape& shape, const SliceRequest& request) {
   Bytes out;
   each_field(shape, request, [&](const auto& field) { out.put(field); });
+  if (shape.kept != Shape().kept) out.put(shape.kept);
   return out;
 }
 
@@ -29,9 +35,11 @@ Result<Cut> decode_cut(ByteView code) {
   each_field(shape, request, [&]<class T>(T& field) {
     field = static_cast<T>(in.get<std::conditional_t<std::is_same_v<T, bool>, std::uint8_t, T>>());
   });
+  if (!in.done()) shape.kept = in.get<decltype(shape.kept)>();
   if (!in.ok() || shape.type > VoxelType::uint32 || request.interp > Interp::automatic ||
       request.slab > SlabMode::mean)
     return fail(Code::invalid, "the slice's parameters are malformed");
+  MT_TRY(check_all_read(in));
   return Cut::make(shape, request);
 }
 

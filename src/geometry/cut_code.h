@@ -6,7 +6,11 @@
 namespace microtome::geometry {
 
 // Raise it when these bytes or those of a tile change meaning. A browser names it when it asks for tiles.
-inline constexpr std::uint32_t kTileFormat = 1;
+inline constexpr std::uint32_t kTileFormat = 2;
+
+// An operation's parameters grow only at their end, and a new field is left out while it has its default. So
+// bytes that are left over ask for something that this release cannot do, and fail as `invalid`.
+Result<> check_all_read(const ByteReader& in);
 
 // Takes a request as `Resolved::order` gives it.
 Bytes encode_cut(const Shape& shape, const SliceRequest& request);

@@ -1,4 +1,4 @@
-// docs/blob-format.md describes the bytes.
+// docs/stored-formats.md describes the bytes.
 #include "geometry/extent.h"
 
 #include <algorithm>
@@ -119,6 +119,27 @@ Result<> decode_flat(VoxelType type, ByteView blob, const Channels& flat) {
   return {};
 }
 
+constexpr std::size_t word_at(std::size_t x, std::size_t y, std::size_t z) {
+  return x + (y * kExtentSide) + (z * kSheetVoxels);
+}
+
+// With steps, the wanted words first move together at the front. None lands on one that has yet to move.
+void sift(VoxelType type, const Channels& flat, const Sieve& sieve, const Stack& to, std::byte* voxels) {
+  const auto& [first, step] = sieve;
+  const std::size_t first_word = word_at(first[0], first[1], first[2]);
+  if (step == Dims{1, 1, 1}) return join_stack(type, flat, first_word, to, voxels);
+  for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
+    std::uint16_t* const words = flat[channel];
+    for (std::size_t z = 0; z < to.size[2]; ++z) {
+      for (std::size_t y = 0; y < to.size[1]; ++y) {
+        for (std::size_t x = 0; x < to.size[0]; ++x)
+          words[word_at(x, y, z)] = words[first_word + word_at(x * step[0], y * step[1], z * step[2])];
+      }
+    }
+  }
+  join_stack(type, flat, 0, to, voxels);
+}
+
 }  // namespace
 
 void encode_extent(VoxelType type, ByteView voxels, const Box& voxels_box, const Box& extent_box,
@@ -157,6 +178,20 @@ Result<> copy_extent(VoxelType type, ByteView blob, const Box& extent_box, std::
   const Overlap shared = overlap(type, extent_box, voxels_box);
   join_stack(type, flat, shared.first_word, shared.stack, voxels.data() + shared.first_byte);
   return {};
+}
+
+Result<> sift_blob(VoxelType type, ByteView blob, const Sieve& sieve, const Stack& to, std::byte* voxels) {
+  const Channels& flat = flat_extent(type);
+  MT_TRY(decode_flat(type, blob, flat));
+  sift(type, flat, sieve, to, voxels);
+  return {};
+}
+
+void sift_extent(VoxelType type, const std::byte* extent, const Sieve& sieve, const Stack& to,
+                 std::byte* voxels) {
+  const Channels& flat = flat_extent(type);
+  unpack_extent(type, extent, flat);
+  sift(type, flat, sieve, to, voxels);
 }
 
 }  // namespace microtome::geometry

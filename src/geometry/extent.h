@@ -6,7 +6,7 @@
 #include <span>
 
 #include "base/bytes.h"
-#include "geometry/grid.h"
+#include "geometry/channels.h"
 
 namespace microtome::geometry {
 
@@ -27,5 +27,17 @@ Result<ByteView> decode_extent(VoxelType type, ByteView blob);
 // Copies the part of the blob's `extent_box` that lies in `voxels_box` into the dense `voxels`.
 Result<> copy_extent(VoxelType type, ByteView blob, const Box& extent_box, std::span<std::byte> voxels,
                      const Box& voxels_box);
+
+// Some of an extent's voxels: from `first`, `step` apart.
+struct Sieve {
+  Dims first{};
+  Dims step{};
+};
+
+// These copy `to.size` of those voxels, which the extent must have, from a blob or from what decode_extent
+// made.
+Result<> sift_blob(VoxelType type, ByteView blob, const Sieve& sieve, const Stack& to, std::byte* voxels);
+void sift_extent(VoxelType type, const std::byte* extent, const Sieve& sieve, const Stack& to,
+                 std::byte* voxels);
 
 }  // namespace microtome::geometry

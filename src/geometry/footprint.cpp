@@ -162,25 +162,24 @@ constexpr double kRounding = 14;  // Each of three slopes is out by at most a ha
 
 }  // namespace
 
-BrickDepths::BrickDepths(const Plane& plane) {
+BrickDepths::BrickDepths(const Fixed& origin, const Gauge& depth, Gauge::Reading sweep, Interp interp)
+    : origin_(origin), depth_(depth), sweep_(sweep) {
   std::array<std::int16_t, 3> slope{};
   double spread = 0;
   for (std::size_t axis = 0; axis < 3; ++axis) {
-    slope[axis] =
-        static_cast<std::int16_t>(std::lrint(plane.depth.slope[axis] * kDepthsAVoxel * kBrickSide / 2));
-    spread += std::abs(plane.depth.slope[axis]);
+    slope[axis] = static_cast<std::int16_t>(std::lrint(depth.slope[axis] * kDepthsAVoxel * kBrickSide / 2));
+    spread += std::abs(depth.slope[axis]);
   }
   HWY_DYNAMIC_DISPATCH(gauge_bricks)(slope, depths_.data());
-  support_voxels_ = spread * (plane.interp == Interp::nearest ? 2 : 2.5);
+  support_voxels_ = spread * (interp == Interp::nearest ? 2 : 2.5);
   clamp_voxels_ = spread / 2;
-  sweep_ = plane.sweep(plane.depth);
 }
 
 BrickDepths::Reach BrickDepths::reach(const Plane& plane, const Dims& cell) const {
-  Fixed from_centre = plane.origin;
+  Fixed from_centre = origin_;
   for (std::size_t axis = 0; axis < 3; ++axis)
     from_centre[axis] -= ((2 * cell[axis]) + 1) * kHalf * kExtentStep;
-  const double first = plane.depth.at(from_centre);
+  const double first = depth_.at(from_centre);
   const double margin =
       support_voxels_ + (plane.on_rim(cell) ? clamp_voxels_ : 0) + (kRounding / kDepthsAVoxel);
   const auto depth = [](double voxels) {

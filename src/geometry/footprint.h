@@ -14,7 +14,10 @@ namespace microtome::geometry {
 // The depth of each brick along a plane's normal, which is the same in every extent.
 class BrickDepths {
  public:
-  explicit BrickDepths(const Plane& plane);
+  explicit BrickDepths(const Plane& plane)
+      : BrickDepths(plane.origin, plane.depth, plane.sweep(plane.depth), plane.interp) {}
+  // For samples whose depths, measured from `origin`, are within `sweep`.
+  BrickDepths(const Fixed& origin, const Gauge& depth, Gauge::Reading sweep, Interp interp);
 
   // A range of depths. A brick outside it holds no voxel that the request reads.
   struct Reach {
@@ -26,6 +29,8 @@ class BrickDepths {
 
  private:
   alignas(kLineBytes) std::array<std::int16_t, kBricks> depths_;
+  Fixed origin_;
+  Gauge depth_;
   double support_voxels_;  // The furthest that a brick's centre can be from a sample that reads it.
   double clamp_voxels_;    // The furthest that clamping to the scan moves a sample.
   Gauge::Reading sweep_;   // The depths of a slab's outermost planes.

@@ -1,14 +1,13 @@
 #include "geometry/grid.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/result.h"
 #include "geometry/levels.h"
 
 namespace microtome::geometry {
 namespace {
-
-constexpr std::uint32_t kCoarsestSide = 64;
 
 // The last extent on an axis owns its far face too, so a side of 32 needs only one.
 Dims extent_counts(const Dims& dims) {
@@ -19,13 +18,31 @@ Dims extent_counts(const Dims& dims) {
 std::uint64_t total_extents(const Shape& shape) {
   std::uint64_t total = 0;
   Dims dims = shape.dims;
-  for (std::uint32_t level = 0; level < shape.levels; ++level, dims = halved(dims)) {
+  for (std::uint32_t level = 0; level < shape.levels; ++level) {
+    if (level > 0) dims = halved(dims, shape.step_to(level));
     total += Box{.size = extent_counts(dims)}.voxels();
   }
   return total;
 }
 
 }  // namespace
+
+Halvings Shape::halvings(std::uint32_t level) const {
+  const auto count = [&](std::size_t axis) {
+    return level - std::popcount(kept[axis] & ((2U << level) - 2));
+  };
+  return {count(0), count(1), count(2)};
+}
+
+Shape shape_of(const ScanInfo& scan) {
+  Shape shape{scan.volume.dims, scan.volume.type, scan.levels};
+  for (std::size_t level = 1; level <= scan.volume.halved_axes.size() && level < kMaxLevels; ++level) {
+    for (std::size_t axis = 0; axis < 3; ++axis) {
+      if (!scan.volume.halved_axes[level - 1].contains("xyz"[axis])) shape.kept[axis] |= 1U << level;
+    }
+  }
+  return shape;
+}
 
 Result<> check_shape(const Shape& shape) {
   const auto [x, y, z] = shape.dims;
@@ -44,12 +61,6 @@ Result<> check_shape(const Shape& shape) {
   return {};
 }
 
-std::uint32_t level_count(const Dims& dims) {
-  std::uint32_t levels = 1;
-  for (Dims level = dims; std::ranges::max(level) > kCoarsestSide; level = halved(level)) ++levels;
-  return levels;
-}
-
 Box Grid::box(const Dims& cell) const {
   Box box;
   for (std::size_t axis = 0; axis < 3; ++axis) {
@@ -62,7 +73,8 @@ Box Grid::box(const Dims& cell) const {
 Grid grid_of(const Shape& shape, std::uint32_t level) {
   Grid grid{shape.dims, extent_counts(shape.dims), 0};
   for (std::uint32_t done = 0; done < level; ++done) {
-    grid = {halved(grid.dims), extent_counts(halved(grid.dims)), grid.first + grid.size()};
+    const Dims dims = halved(grid.dims, shape.step_to(done + 1));
+    grid = {dims, extent_counts(dims), grid.first + grid.size()};
   }
   return grid;
 }

@@ -1,6 +1,7 @@
 // How a scan and its halved levels are divided into extents.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -21,20 +22,29 @@ constexpr std::size_t extent_bytes(VoxelType type) {
   return std::size_t{kExtentSide} * kExtentSide * kExtentSide * voxel_bytes(type);
 }
 
+// How many times each axis is halved.
+using Halvings = std::array<std::uint32_t, 3>;
+
 // All that cutting needs to know about a version.
 struct Shape {
   Dims dims{};
   VoxelType type = VoxelType::uint16;
   std::uint32_t levels = 1;
+  std::array<std::uint16_t, 3> kept{};  // For each axis, bit L is set if level L does not halve it.
+
+  // From the level before to `level`: 0 or 1 on each axis.
+  [[nodiscard]] Halvings step_to(std::uint32_t level) const {
+    const auto step = [&](std::size_t axis) { return ~(std::uint32_t{kept[axis]} >> level) & 1U; };
+    return {step(0), step(1), step(2)};
+  }
+  // From level 0 to `level`.
+  [[nodiscard]] Halvings halvings(std::uint32_t level) const;
 };
 
-inline Shape shape_of(const ScanInfo& scan) { return {scan.volume.dims, scan.volume.type, scan.levels}; }
+Shape shape_of(const ScanInfo& scan);
 
 // Refuses an empty shape, an unknown type, a side above 2^20, too many levels, or too many extents.
 Result<> check_shape(const Shape& shape);
-
-// How many levels ingest builds, counting the full one: it halves until no side is above 64.
-std::uint32_t level_count(const Dims& dims);
 
 // One level's extents. They are numbered from `first`, x fastest.
 struct Grid {

@@ -13,6 +13,7 @@
 
 #include "geometry/blocks-inl.h"
 #include "geometry/footprint.h"
+#include "geometry/sample.h"
 #include "geometry/sheet.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -109,15 +110,17 @@ struct alignas(64) Ring {
   std::array<std::uint32_t, kRing> offsets;                 // In a channel of the sheet.
 };
 
-// One call's pixels. Their list is in a Scratch, so the first stage may run past its end.
+// One call's pixels. Their list is in a Scratch, so the first stage may run past its end. With `points`,
+// they lie there and not on the plane. Clamping keeps what follows those inside the extent.
 class Job {
  public:
   Job(const Plane& plane, const Dims& cell, std::int32_t k, std::span<const std::uint32_t> pixels,
-      Prefetches& prefetches)
+      const Points* points, Prefetches& prefetches)
       : axes_{Axis(plane, cell, k, 0), Axis(plane, cell, k, 1), Axis(plane, cell, k, 2)},
         pixels_(pixels),
+        points_(points),
         prefetches_(&prefetches),
-        clamped_(plane.on_rim(cell)) {}
+        clamped_(points != nullptr || plane.on_rim(cell)) {}
 
   // For each step, calls first(coordinates, place in the ring), and later second(place in the
   // ring, place in the list).
@@ -134,14 +137,30 @@ class Job {
     const std::array<Axis, 3> axes = axes_;
     const std::span pixels = pixels_;
     Prefetches prefetches = *prefetches_;
-    const auto point = [&](U32 ij) HWY_ATTR __attribute__((always_inline)) {
-      const Point p{axes[0].at(ij), axes[1].at(ij), axes[2].at(ij)};
-      return kClamped ? Point{axes[0].clamp(p[0]), axes[1].clamp(p[1]), axes[2].clamp(p[2])} : p;
-    };
+    const Points* const listed = kClamped ? points_ : nullptr;
     const auto prepare = [&](std::size_t index) HWY_ATTR __attribute__((always_inline)) {
-      const U32 low = hn::Load(kU32, pixels.data() + index);
-      const U32 high = hn::Load(kU32, pixels.data() + index + kIntLanes);
-      first({point(hn::ConcatEven(kU32, high, low)), point(hn::ConcatOdd(kU32, high, low))}, index % kRing);
+      const auto even_and_odd = [&](const std::uint32_t* list) HWY_ATTR __attribute__((always_inline)) {
+        const U32 low = hn::Load(kU32, list + index);
+        const U32 high = hn::Load(kU32, list + index + kIntLanes);
+        return std::array{hn::ConcatEven(kU32, high, low), hn::ConcatOdd(kU32, high, low)};
+      };
+      std::array<Point, 2> points;
+      if (listed != nullptr) {
+        HWY_UNROLL(3)
+        for (std::size_t axis = 0; axis < 3; ++axis) {
+          const auto [even, odd] = even_and_odd(listed->axes[axis].data());
+          points[0][axis] = even;
+          points[1][axis] = odd;
+        }
+      } else {
+        const auto [even, odd] = even_and_odd(pixels.data());
+        points = {Point{axes[0].at(even), axes[1].at(even), axes[2].at(even)},
+                  Point{axes[0].at(odd), axes[1].at(odd), axes[2].at(odd)}};
+      }
+      const auto clamped = [&](const Point& p) HWY_ATTR __attribute__((always_inline)) {
+        return kClamped ? Point{axes[0].clamp(p[0]), axes[1].clamp(p[1]), axes[2].clamp(p[2])} : p;
+      };
+      first({clamped(points[0]), clamped(points[1])}, index % kRing);
     };
     prepare(0);
     for (std::size_t index = 0; index < pixels.size(); index += kStep) {
@@ -154,6 +173,7 @@ class Job {
 
   std::array<Axis, 3> axes_;
   std::span<const std::uint32_t> pixels_;
+  const Points* points_;
   Prefetches* prefetches_;
   bool clamped_;
 };

@@ -56,10 +56,17 @@ Lattice Lattice::scaled(const Vec3& factors) const {
 
 namespace microtome {
 
+std::string_view coordinates_of(const Volume& volume) {
+  return volume.affine ? "lps_mm" : volume.spacing_mm ? "scan_mm" : "voxels";
+}
+
 std::optional<Affine> pixel_affine(const Slice& slice) {
-  const std::optional<Affine>& affine = slice.scan->volume.affine;
-  if (!affine) return std::nullopt;
-  const auto voxels = geometry::Lattice::of(*affine);
+  return slice.scan->volume.affine ? pixel_grid(slice) : std::nullopt;
+}
+
+std::optional<Affine> pixel_grid(const Slice& slice) {
+  if (slice.request.curve) return std::nullopt;
+  const auto voxels = geometry::Lattice::of(slice.scan->volume);
   const Vec3 right = voxels.step_mm(slice.request.u);
   const Vec3 down = voxels.step_mm(slice.request.v);
   const Vec3 normal = geometry::unit(geometry::cross(right, down));

@@ -16,6 +16,7 @@ inline Vec3 cross(const Vec3& a, const Vec3& b) {
   return {a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]};
 }
 inline double length(const Vec3& a) { return std::hypot(a[0], a[1], a[2]); }
+inline Vec3 divided(const Vec3& a, const Vec3& by) { return {a[0] / by[0], a[1] / by[1], a[2] / by[2]}; }
 inline Vec3 unit(const Vec3& a) { return {a[0] / length(a), a[1] / length(a), a[2] / length(a)}; }
 // The length alone would not do: std::hypot of zeros and a NaN can be zero.
 inline bool finite(const Vec3& a) { return std::isfinite(length(a)) && !std::isnan(a[0] + a[1] + a[2]); }

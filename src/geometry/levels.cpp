@@ -5,6 +5,7 @@
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <vector>
 
 #include "base/result.h"
 #include "base/vectorise.h"
@@ -108,11 +109,23 @@ constexpr std::array<HalveRow, 6> kLabelRows{label_row<std::uint8_t>,
                                              label_row<std::array<std::uint8_t, 3>>,
                                              label_row<std::uint32_t>};
 
+// Copies each voxel of the rows twice into `room`, so that halving them leaves x as it was.
+Rows doubled(const Rows& rows, std::size_t width, std::size_t bytes, std::span<std::byte> room) {
+  Rows copies{};
+  std::byte* next = room.data();
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    copies[row] = next;
+    for (std::size_t x = 0; x < 2 * width; ++x, next += bytes)
+      std::memcpy(next, rows[row] + (x / 2 * bytes), bytes);
+  }
+  return copies;
+}
+
 }  // namespace
 
 void halve(VoxelType type, bool labels, ByteView voxels, const Box& box, const Box& part,
-           std::span<std::byte> out) {
-  const Dims half = halved(part.size);
+           std::span<std::byte> out, const Halvings& step) {
+  const Dims half = halved(part.size, step);
   const std::size_t bytes = voxel_bytes(type);
   MT_CHECK(voxels.size() >= box.voxels() * bytes);
   MT_CHECK(out.size() >= Box{.size = half}.voxels() * bytes);
@@ -127,12 +140,15 @@ void halve(VoxelType type, bool labels, ByteView voxels, const Box& box, const B
     z = offset[2] + std::min<std::size_t>(z, part.size[2] - 1);
     return voxels.data() + (((((z * box.size[1]) + y) * box.size[0]) + offset[0]) * bytes);
   };
+  const std::size_t width = std::size_t{part.size[0]} * (2 - step[0]);
+  std::vector<std::byte> room(step[0] == 0 ? 4 * width * bytes : 0);
   std::byte* next = out.data();
-  for (std::uint32_t z = 0; z < part.size[2]; z += 2) {
-    for (std::uint32_t y = 0; y < part.size[1]; y += 2, next += half[0] * bytes) {
-      const Rows rows{row(y, z), row(y + 1, z), row(y, z + 1), row(y + 1, z + 1)};
-      const Dims first = halved({part.start[0], part.start[1] + y, part.start[2] + z});
-      labels ? vote_row(rows, part.size[0], first, next) : mean_row(type, rows, part.size[0], next);
+  for (std::uint32_t z = 0; z < part.size[2]; z += 1 + step[2]) {
+    for (std::uint32_t y = 0; y < part.size[1]; y += 1 + step[1], next += half[0] * bytes) {
+      Rows rows{row(y, z), row(y + step[1], z), row(y, z + step[2]), row(y + step[1], z + step[2])};
+      if (step[0] == 0) rows = doubled(rows, part.size[0], bytes, room);
+      const Dims first = halved({part.start[0], part.start[1] + y, part.start[2] + z}, step);
+      labels ? vote_row(rows, width, first, next) : mean_row(type, rows, width, next);
     }
   }
 }

@@ -26,7 +26,7 @@ Vec3 cross(const Vec3& a, const Fixed& b) {
   return {term(1, 2), term(2, 0), term(0, 1)};
 }
 
-Result<Fixed> fix(std::string_view name, const Vec3& vector, int limit_bits, std::uint32_t level) {
+Result<Fixed> fix(std::string_view name, const Vec3& vector, int limit_bits, const Halvings& halvings) {
   Fixed fixed{};
   for (std::size_t axis = 0; axis < 3; ++axis) {
     if (!std::isfinite(vector[axis]))
@@ -34,7 +34,7 @@ Result<Fixed> fix(std::string_view name, const Vec3& vector, int limit_bits, std
     if (std::abs(vector[axis]) > 1 << limit_bits) {
       return fail(Code::invalid, "{} has a component beyond the limit of {} voxels", name, 1 << limit_bits);
     }
-    fixed[axis] = std::llrint(vector[axis] * static_cast<double>(kOne >> level));
+    fixed[axis] = std::llrint(vector[axis] * static_cast<double>(kOne >> halvings[axis]));
   }
   return fixed;
 }
@@ -144,14 +144,15 @@ Result<Plane> Plane::make(const Shape& shape, const SliceRequest& request) {
               .width = static_cast<std::int32_t>(request.width),
               .height = static_cast<std::int32_t>(request.height),
               .planes = static_cast<std::int32_t>(request.samples)};
+  const Halvings halvings = plane.halvings = shape.halvings(level);
   plane.fill = MT_TRY(fill_bytes(shape.type, request.fill));
-  plane.origin = MT_TRY(fix("origin", request.origin, 24, level));
-  plane.u = MT_TRY(fix("u", request.u, 16, level));
-  plane.v = MT_TRY(fix("v", request.v, 16, level));
-  if (request.slab != SlabMode::none) plane.w = MT_TRY(fix("w", request.w, kSlabReachBits + 1, level));
+  plane.origin = MT_TRY(fix("origin", request.origin, 24, halvings));
+  plane.u = MT_TRY(fix("u", request.u, 16, halvings));
+  plane.v = MT_TRY(fix("v", request.v, 16, halvings));
+  if (request.slab != SlabMode::none) plane.w = MT_TRY(fix("w", request.w, kSlabReachBits + 1, halvings));
   if (plane.planes > 1 && plane.w == Fixed{})
     return fail(Code::invalid, "w, the step between a slab's planes, is zero");
-  for (std::int64_t& coordinate : plane.origin) coordinate += (kHalf >> level) - kHalf;
+  for (std::size_t axis = 0; axis < 3; ++axis) plane.origin[axis] += (kHalf >> halvings[axis]) - kHalf;
   if (request.slab != SlabMode::none) MT_TRY(spread_planes(plane, request));
   const Vec3 normal = cross(plane.u, plane.v);
   if (normal == Vec3{}) return fail(Code::invalid, "u and v are parallel or zero, so they span no plane");

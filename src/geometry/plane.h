@@ -76,6 +76,7 @@ struct Plane {
   [[nodiscard]] std::int32_t even_planes() const { return extra == kNoExtra ? planes : planes - 1; }
   // The least and the greatest reading at the planes' origins, measured from `origin`.
   [[nodiscard]] Gauge::Reading sweep(const Gauge& gauge) const;
+  [[nodiscard]] std::size_t image_bytes() const { return voxel_bytes(type) * width * height; }
   // The points inside the scan.
   [[nodiscard]] Region scan_region() const;
   // The points that an extent owns. These regions divide the scan's exactly.
@@ -92,6 +93,7 @@ struct Plane {
   Grid grid;
   VoxelType type = VoxelType::uint16;
   std::uint32_t level = 0;
+  Halvings halvings{};  // Of that level.
   Interp interp = Interp::linear;
   SlabMode slab = SlabMode::none;
   std::uint32_t fill = 0;  // The pixel's bytes, from the low end.

@@ -1,10 +1,10 @@
 #include "geometry/resolve.h"
 
-#include <numbers>
-
 #include "base/result.h"
+#include "geometry/centreline.h"
 #include "geometry/lattice.h"
 #include "geometry/plane.h"
+#include "geometry/pyramid.h"
 
 namespace microtome::geometry {
 namespace {
@@ -12,33 +12,6 @@ namespace {
 constexpr double kHair = 1e-4;          // Of a step. A length that misses a whole number by less is one.
 constexpr double kMostTilt = 0.5;       // In layers, across an image that still counts as lying along them.
 constexpr double kMostSteps = 1 << 26;  // No request that is within the limits reaches a scan from further.
-constexpr double kFewestStackSlices = 256;
-
-// Whether people look at the slices across this axis one by one, because they are thick or few.
-bool is_stack(const Dims& dims, const Vec3& spacing, std::size_t axis) {
-  return spacing[axis] > std::numbers::sqrt2 * std::ranges::min(spacing) ||
-         std::uint64_t{dims[axis]} * 8 <= std::ranges::max(dims);
-}
-
-std::int32_t automatic_level(const ScanInfo& scan, const SliceRequest& request) {
-  const Dims& dims = scan.volume.dims;
-  const Lattice lattice = Lattice::of(scan.volume);
-  const Vec3 spacing = lattice.spacing();
-  const auto shorter_squared = [](const Vec3& a, const Vec3& b) { return std::min(dot(a, a), dot(b, b)); };
-  // The square of the greatest factor by which a level may reduce the scan.
-  double most = 2 * shorter_squared(request.u, request.v);
-  const double pixel_squared = shorter_squared(lattice.step_mm(request.u), lattice.step_mm(request.v));
-  const std::size_t facing = main_axis(cross(request.u, request.v));
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    if (dims[axis] == 1) continue;
-    most = std::min(most, 2 * pixel_squared / (spacing[axis] * spacing[axis]) * (1 + 1e-9));
-    if (axis == facing && is_stack(dims, spacing, axis))
-      most = std::min(most, std::pow(dims[axis] / kFewestStackSlices, 2));
-  }
-  std::int32_t level = 0;
-  while (std::cmp_less(level + 1, scan.levels) && std::exp2(2 * (level + 1)) <= most) ++level;
-  return level;
-}
 
 // A slab's planes lie at `phase + k` steps from the request's own, for each whole k from `first` to `last`.
 struct Ladder {
@@ -51,14 +24,15 @@ struct Ladder {
 };
 
 // The middles of equal layers that fill the thickness, each at most one of the level's voxels deep.
-Ladder equal_layers(const Vec3& through, double voxel) {
-  const double count = std::max(1.0, std::ceil((length(through) / voxel) - kHair));
+Ladder equal_layers(const Vec3& through, const Vec3& factors) {
+  const double count = std::max(1.0, std::ceil(length(divided(through, factors)) - kHair));
   return {through * (1 / count), (1 - count) / 2, 0, count - 1};
 }
 
 // The level's own layers within the thickness, if the image lies along them.
-std::optional<Ladder> stored_layers(const SliceRequest& request, const Vec3& through, double voxel) {
+std::optional<Ladder> stored_layers(const SliceRequest& request, const Vec3& through, const Vec3& factors) {
   const std::size_t axis = main_axis(cross(request.u, request.v));
+  const double voxel = factors[axis];
   const double across = request.u[axis] * (request.width - 1.0);
   const double down = request.v[axis] * (request.height - 1.0);
   if (std::abs(across) + std::abs(down) > kMostTilt * voxel || through[axis] == 0) return std::nullopt;
@@ -72,19 +46,19 @@ std::optional<Ladder> stored_layers(const SliceRequest& request, const Vec3& thr
 }
 
 // The request's own plane and as many on each side, out to the slab's faces, at most one voxel apart.
-Ladder face_to_face(const Vec3& through, double voxel) {
-  const double each_side = std::max(1.0, std::ceil((length(through) / voxel / 2) - kHair));
+Ladder face_to_face(const Vec3& through, const Vec3& factors) {
+  const double each_side = std::max(1.0, std::ceil((length(divided(through, factors)) / 2) - kHair));
   return {through * (0.5 / each_side), 0, -each_side, each_side};
 }
 
 // Leaves out the planes that cannot meet the scan.
-void clip_to_scan(Ladder& ladder, const Dims& dims, const SliceRequest& request, double voxel) {
+void clip_to_scan(Ladder& ladder, const Dims& dims, const SliceRequest& request, const Vec3& factors) {
   const Vec3 normal = cross(request.u, request.v);
   const Vec3 slope = normal * (1 / dot(normal, ladder.step));
   const double middle = dot(slope, ((to_vec(dims) - Vec3{1, 1, 1}) * 0.5) - request.origin) - ladder.phase;
   double reach = kHair;
   for (std::size_t axis = 0; axis < 3; ++axis)
-    reach += std::abs(slope[axis]) * ((dims[axis] / 2.0) + voxel - 1);
+    reach += std::abs(slope[axis]) * ((dims[axis] / 2.0) + factors[axis] - 1);
   ladder.first = std::max(ladder.first, std::ceil(middle - reach));
   ladder.last = std::min(ladder.last, std::floor(middle + reach));
 }
@@ -111,14 +85,13 @@ void thin_out(Ladder& ladder, double most) {
 
 // From one face of the slab to the other, at right angles to it, in voxels.
 Result<Vec3> through_slab(const Volume& volume, const SliceRequest& request) {
-  if (!std::isfinite(request.thickness) || request.thickness <= 0)
-    return fail(Code::invalid, "a slab's thickness must be a positive number");
+  if (!(request.thickness > 0)) return fail(Code::invalid, "a slab's thickness must be a positive number");
   if (request.slab == SlabMode::none)
     return fail(Code::invalid, "a thickness needs a slab mode: max, min or mean");
   if (request.samples != 1 || request.w != Vec3{} || request.shift != 0 || request.with_centre)
     return fail(Code::invalid, "a slab needs either samples and w, or a thickness");
   const bool in_voxels = request.thickness_unit == LengthUnit::voxels;
-  if (!in_voxels && !volume.affine && !volume.spacing_mm)
+  if (!in_voxels && std::isfinite(request.thickness) && !volume.affine && !volume.spacing_mm)
     return fail(Code::invalid, "the scan's spacing is unknown: give the slab's thickness in voxels");
   const Lattice lattice = in_voxels ? Lattice{} : Lattice::of(volume);
   const Vec3 normal =
@@ -127,30 +100,56 @@ Result<Vec3> through_slab(const Volume& volume, const SliceRequest& request) {
   return normal * std::min(request.thickness, 2 * kMostSteps / length(normal));
 }
 
-Result<> sample_thickness(const ScanInfo& scan, Resolved& resolved) {
+// Returns whether it had to skip some of the level's layers.
+Result<bool> sample_thickness(const ScanInfo& scan, Resolved& resolved) {
   SliceRequest& request = resolved.request;
+  const bool whole = std::isinf(request.thickness);
   const Vec3 through = MT_TRY(through_slab(scan.volume, request));
   request.thickness = 0;
   request.thickness_unit = {};
   MT_TRY(Plane::make(shape_of(scan), request));  // From here on, its numbers are within the limits.
 
-  const double voxel = std::exp2(request.level);
-  Ladder ladder = request.slab == SlabMode::mean
-                      ? equal_layers(through, voxel)
-                      : stored_layers(request, through, voxel).value_or(face_to_face(through, voxel));
+  const Vec3 factors = level_factors(scan, request.level);
+  Ladder ladder = request.slab == SlabMode::mean && !whole
+                      ? equal_layers(through, factors)
+                      : stored_layers(request, through, factors).value_or(face_to_face(through, factors));
   keep_within_reach(ladder);
   const std::uint64_t pixels = std::uint64_t{request.width} * request.height;
   const auto most = static_cast<double>(std::min<std::uint64_t>(kMaxSlabPlanes, kMaxSlabSamples / pixels));
-  if (ladder.count() > most) clip_to_scan(ladder, scan.volume.dims, request, voxel);
-  resolved.coarse = request.level > 0 || ladder.count() > most;
-  if (ladder.count() > most) thin_out(ladder, most);
+  if (ladder.count() > most) clip_to_scan(ladder, scan.volume.dims, request, factors);
+  const bool skips = ladder.count() > most;
+  resolved.coarse = request.level > 0 || skips;
+  if (skips) thin_out(ladder, most);
   // With no plane to add, or a step too short to tell from none, the slab is the request's own plane.
-  if (ladder.count() < 1 || length(ladder.step) < kHair * voxel) return {};
+  if (ladder.count() < 1 || length(divided(ladder.step, factors)) < kHair) return skips;
   request.samples = static_cast<std::uint32_t>(ladder.count());
   request.w = ladder.step;
   request.shift = ladder.phase + ((ladder.first + ladder.last) / 2);
   request.with_centre = request.slab != SlabMode::mean && (request.shift != 0 || request.samples % 2 == 0);
-  return {};
+  return skips;
+}
+
+// A skipped layer is lost, while a reduced one is only blurred. So a slab whose level is ours to choose takes
+// the first at which it skips none.
+Result<Resolved> resolve_slab(const ScanInfo& scan, const Resolved& unsampled, bool any_level) {
+  Resolved finest = unsampled;
+  if (!MT_TRY(sample_thickness(scan, finest)) || !any_level) return finest;
+  for (std::int32_t level = finest.request.level + 1; std::cmp_less(level, scan.levels); ++level) {
+    Resolved coarser = unsampled;
+    coarser.request.level = level;
+    if (!MT_TRY(sample_thickness(scan, coarser))) return coarser;
+  }
+  return finest;
+}
+
+// A reformat may face any way, so its level must suit planes along each pair of the scan's axes.
+std::int32_t reformat_level(const ScanInfo& scan, double pixel) {
+  const Vec3 spacing = Lattice::of(scan.volume).spacing();
+  const Vec3 x{pixel / spacing[0], 0, 0};
+  const Vec3 y{0, pixel / spacing[1], 0};
+  const Vec3 z{0, 0, pixel / spacing[2]};
+  return std::min({automatic_level(scan, {.u = x, .v = y}), automatic_level(scan, {.u = x, .v = z}),
+                   automatic_level(scan, {.u = y, .v = z})});
 }
 
 // Plane::make refuses what is not finite.
@@ -175,8 +174,11 @@ SliceRequest Resolved::order() const {
 Result<Resolved> resolve(const ScanInfo& scan, const SliceRequest& request) {
   Resolved resolved{.request = request, .reversed = scan.volume.slope < 0};
   if (request.interp == Interp::automatic && scan.volume.labels) resolved.request.interp = Interp::nearest;
-  if (request.level == kAutoLevel) resolved.request.level = automatic_level(scan, request);
-  MT_TRY(request.thickness != 0 ? sample_thickness(scan, resolved) : check_given_planes(resolved.request));
+  MT_TRY(settle_curve(scan.volume, resolved.request));
+  if (const auto& curve = resolved.request.curve; request.level == kAutoLevel)
+    resolved.request.level = curve ? reformat_level(scan, curve->pixel) : automatic_level(scan, request);
+  if (request.thickness != 0) return resolve_slab(scan, resolved, request.level == kAutoLevel);
+  MT_TRY(check_given_planes(resolved.request));
   return resolved;
 }
 

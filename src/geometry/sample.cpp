@@ -193,8 +193,8 @@ void nearest(const Job& job, const std::byte* sheet, const Channels& values) {
 }
 
 void sample_pixels(const Plane& plane, const Dims& cell, std::int32_t k,
-                   std::span<const std::uint32_t> pixels, const Sheet& sheet, Prefetches& prefetches,
-                   const Channels& values) {
+                   std::span<const std::uint32_t> pixels, const Points* points, const Sheet& sheet,
+                   Prefetches& prefetches, const Channels& values) {
   using enum VoxelType;
   // Types share a kernel where they can.
   static constexpr std::array kLinear{linear<uint16>,  linear<uint16>, linear<uint16>,
@@ -205,7 +205,7 @@ void sample_pixels(const Plane& plane, const Dims& cell, std::int32_t k,
   if (plane.interp == Interp::automatic && plane.type == float32) kernel = linear<float32, true>;
   if (kernel == linear<uint16> && sheet.steep())
     kernel = plane.type == int16 ? linear<int16, true> : linear<uint16, true>;
-  kernel(Job(plane, cell, k, pixels, prefetches), sheet.data(), values);
+  kernel(Job(plane, cell, k, pixels, points, prefetches), sheet.data(), values);
 }
 
 }  // namespace microtome::geometry::HWY_NAMESPACE
@@ -232,7 +232,14 @@ const Channels& Sampler::sample(std::int32_t k, const Spans& spans, Order order,
     sheet_.unpack(plane_->type, packed_, round_pixels_.bricks(), prefetches);
   }
   values_.reserve(plane_->type, spans.pixels);
-  HWY_DYNAMIC_DISPATCH(sample_pixels)(*plane_, cell_, k, pixels, sheet_, prefetches, values_);
+  HWY_DYNAMIC_DISPATCH(sample_pixels)(*plane_, cell_, k, pixels, nullptr, sheet_, prefetches, values_);
+  return values_;
+}
+
+const Channels& Sampler::sample(const Points& points, Prefetches& prefetches) {
+  values_.reserve(plane_->type, points.count);
+  HWY_DYNAMIC_DISPATCH(sample_pixels)(*plane_, cell_, 0, {points.axes[0].data(), points.count}, &points,
+                                      sheet_, prefetches, values_);
   return values_;
 }
 

@@ -11,6 +11,12 @@
 
 namespace microtome::geometry {
 
+// Samples that lie on no one plane, by their fixed-point coordinates within an extent.
+struct Points {
+  std::array<Scratch<std::uint32_t>, 3> axes;
+  std::size_t count = 0;
+};
+
 // Working memory for the kernel. Not thread-safe.
 class Sampler {
  public:
@@ -22,6 +28,8 @@ class Sampler {
   // The values of plane k at the spans' pixels, which the extent owns. There is at least one. They last until
   // the next call. Meanwhile it takes some lines from `prefetches`, at an even pace.
   const Channels& sample(std::int32_t k, const Spans& spans, Order order, Prefetches& prefetches);
+  // The same at any points that the footprint covers. Of the plane, only the grid and the options count.
+  const Channels& sample(const Points& points, Prefetches& prefetches);
 
  private:
   const Plane* plane_ = nullptr;

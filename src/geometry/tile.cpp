@@ -1,9 +1,11 @@
 #include "geometry/tile.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "geometry/partials.h"
 #include "geometry/plan.h"
+#include "geometry/words.h"
 
 namespace microtome::geometry {
 
@@ -21,7 +23,7 @@ void TileShape::find(const Plane& plane, ExtentId extent) {
   spans.find(plane, region, 0);
   work += spans.rows * row_work(plane);
   samples = spans.pixels;
-  if (samples > 0) form = samples > kExtentVoxels ? TileForm::extent : TileForm::values;
+  form = form_of_samples(samples);
 }
 
 TileForm TileShape::find_layers(const Plane& plane) {
@@ -47,6 +49,60 @@ TileForm TileShape::find_layers(const Plane& plane) {
   spans.cover(std::span(layers).first(planes.end - planes.begin), rows);
   return spans.pixels * Partials::bytes_each(plane) > extent_bytes(plane.type) ? TileForm::extent
                                                                                : TileForm::partials;
+}
+
+Bytes copy_tile(ByteView tile) {
+  Bytes copy;
+  copy.spare(tile.size() + kTileSlackBytes);
+  copy.append(tile);
+  return copy;
+}
+
+void encode_values(VoxelType type, const Channels& values, std::size_t count, Bytes& out) {
+  for (std::size_t channel = 0; channel < channel_count(type); ++channel)
+    encode_words(values[channel], count, Predictor::left, is_narrow(type), out);
+}
+
+std::size_t decode_values(VoxelType type, ByteView code, std::size_t count, Channels& values) {
+  values.reserve(type, count);
+  std::size_t used = 0;
+  for (std::size_t channel = 0; channel < channel_count(type); ++channel)
+    used = decode_words(code, used, count, Predictor::left, values[channel]);
+  return used;
+}
+
+std::size_t paste_values(VoxelType type, const Channels& values, std::span<const Spans> pieces,
+                         Scratch<std::byte>& packed, const Image& image) {
+  std::size_t count = 0;
+  for (const Spans& spans : pieces) count += spans.pixels;
+  const auto* pixels = reinterpret_cast<const std::byte*>(values[0]);
+  if (tile_order(type) == Order::raster) {
+    join_voxels(type, values, count, packed.reserve(count * image.pixel_bytes));
+    pixels = packed.data();
+  }
+  for (const Spans& spans : pieces) {
+    image.paste(spans, tile_order(type), pixels);
+    pixels += spans.pixels * image.pixel_bytes;
+  }
+  return count;
+}
+
+Filler::Filler(const Image& image, std::uint32_t value) : image_(image), row_(image.row_bytes) {
+  std::memcpy(row_.data(), &value, image.pixel_bytes);
+  for (std::size_t done = image.pixel_bytes; done < row_.size(); done *= 2)
+    std::memcpy(row_.data() + done, row_.data(), std::min(done, row_.size() - done));
+}
+
+void Filler::run(std::size_t j, std::size_t begin, std::size_t end) const {
+  if (begin < end) std::memcpy(image_.at(begin, j), row_.data(), (end - begin) * image_.pixel_bytes);
+}
+
+void Filler::outside(const Spans& inside) const {
+  const std::size_t width = image_.row_bytes / image_.pixel_bytes;
+  for (std::int32_t r = 0; r < inside.rows; ++r) {
+    run(inside.top + r, 0, inside.begin[r]);
+    run(inside.top + r, inside.end[r], width);
+  }
 }
 
 }  // namespace microtome::geometry

@@ -20,6 +20,12 @@ enum class TileForm : std::uint8_t {
   extent,    // The extent's blob, which the client cuts. This bounds a tile's size, and a node's work on it.
 };
 
+// Of a slice's or a reformat's tile.
+constexpr TileForm form_of_samples(std::size_t samples) {
+  if (samples == 0) return TileForm::empty;
+  return samples > kExtentVoxels ? TileForm::extent : TileForm::values;
+}
+
 class TileShape {
  public:
   // Becomes the shape of the extent's tile. Safe for any number.
@@ -43,5 +49,33 @@ class TileShape {
 };
 
 constexpr Order tile_order(VoxelType type) { return voxel_bytes(type) == 2 ? Order::snake : Order::raster; }
+
+// The decoder is quicker if it may read this many bytes past a tile.
+inline constexpr std::size_t kTileSlackBytes = 64;
+
+// A copy that has that slack.
+Bytes copy_tile(ByteView tile);
+
+// A `values` tile. Decoding returns how many bytes it needed, as decode_words does.
+void encode_values(VoxelType type, const Channels& values, std::size_t count, Bytes& out);
+std::size_t decode_values(VoxelType type, ByteView code, std::size_t count, Channels& values);
+
+// Pastes the values of each piece in turn, and returns how many there were. `packed` is working memory.
+std::size_t paste_values(VoxelType type, const Channels& values, std::span<const Spans> pieces,
+                         Scratch<std::byte>& packed, const Image& image);
+
+// Writes one value to the pixels that no tile has.
+class Filler {
+ public:
+  Filler(const Image& image, std::uint32_t value);
+
+  void run(std::size_t j, std::size_t begin, std::size_t end) const;
+  // In the rows that `inside` has.
+  void outside(const Spans& inside) const;
+
+ private:
+  Image image_;
+  Bytes row_;
+};
 
 }  // namespace microtome::geometry

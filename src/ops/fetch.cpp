@@ -1,8 +1,11 @@
 #include "ops/fetch.h"
 
+#include "geometry/cut_code.h"
+
 namespace microtome::ops {
 
-Result<Leaf> FetchJob::leaf(ByteView /*parameters*/) {
+Result<Leaf> FetchJob::leaf(ByteView parameters) {
+  MT_TRY(geometry::check_all_read(ByteReader(parameters)));
   return Leaf{.on_blob = [](ExtentId extent, ByteView blob, Bytes& out) {
     out.put(wire::Answer{extent, static_cast<std::uint32_t>(blob.size())});
     out.append(blob);

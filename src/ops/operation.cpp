@@ -1,12 +1,17 @@
 #include "ops/operation.h"
 
+#include "ops/box.h"
 #include "ops/fetch.h"
+#include "ops/reformat.h"
 #include "ops/slice.h"
 
 namespace microtome::ops {
 
 const Operations& all_operations() {
-  static const Operations all{{SliceJob::kName, SliceJob::leaf}, {FetchJob::kName, FetchJob::leaf}};
+  static const Operations all{{SliceJob::kName, SliceJob::leaf},
+                              {ReformatJob::kName, ReformatJob::leaf},
+                              {BoxJob::kName, BoxJob::leaf},
+                              {FetchJob::kName, FetchJob::leaf}};
   return all;
 }
 

@@ -2,21 +2,21 @@
 
 namespace microtome::ops {
 
-RelayJob::RelayJob(const Version& version, const SliceRequest& request, const geometry::Cut& cut,
-                   ImagePool& images, std::shared_ptr<Listener> listener, std::shared_ptr<Tiles> tiles)
-    : SliceJob(version, request, cut, images, std::move(listener)), tiles_(std::move(tiles)) {
-  tiles_->cut = order.parameters;
+TileKeeper::TileKeeper(std::shared_ptr<Tiles> tiles, std::string cut, ImagePool& images,
+                       std::size_t image_bytes)
+    : tiles_(std::move(tiles)), images_(images), image_bytes_(image_bytes) {
+  tiles_->cut = std::move(cut);
   tiles_->parts.clear();
   tiles_->blocks.clear();
 }
 
 // A slice's tiles are seldom larger than its image, so one block holds them. A thick slab's take more.
-Result<> RelayJob::merge(ExtentId extent, ByteView answer) {
+Result<> TileKeeper::keep(ExtentId extent, ByteView answer) {
   const geometry::TileHeader header{extent, static_cast<std::uint32_t>(answer.size())};
   const std::size_t bytes = sizeof header + answer.size();
   std::vector<ByteView>& parts = tiles_->parts;
   if (bytes > room_.size()) {
-    const std::size_t least = held_bytes_ == 0 ? cut_.image_bytes() : std::max(held_bytes_ / 2, 256 * kKiB);
+    const std::size_t least = held_bytes_ == 0 ? image_bytes_ : std::max(held_bytes_ / 2, 256 * kKiB);
     const std::size_t block_bytes = mapped_bytes(std::max(least, bytes));
     held_bytes_ += block_bytes;
     if (tiles_->admit) MT_TRY(tiles_->admit(held_bytes_));

@@ -1,6 +1,6 @@
-// The slice graph for a gateway, whose reader does the merging:
+// An image's graph for a gateway, whose reader does the merging:
 //
-//   split   the extents that the plane crosses
+//   split   the extents that the image crosses
 //   leaf    on a holder: cut the extent's tile
 //   merge   keep the coded tile as it is
 #pragma once
@@ -8,7 +8,7 @@
 #include <functional>
 #include <vector>
 
-#include "ops/slice.h"
+#include "ops/image.h"
 
 namespace microtome::ops {
 
@@ -19,26 +19,41 @@ struct Tiles {
   // Called before each block is taken, with the bytes of all of them. An error ends the job.
   std::function<Result<>(std::size_t bytes)> admit;
 
-  std::string cut;              // For geometry::decode_cut.
+  std::string cut;              // The job's parameters.
   std::vector<ByteView> parts;  // Each is some whole tiles, with their headers.
   std::vector<std::shared_ptr<std::byte>> blocks;
 };
 
-// It starts `tiles` afresh. Its slice has no pixels.
-class RelayJob : public SliceJob {
+// Starts `tiles` afresh, and adds to them.
+class TileKeeper {
  public:
-  RelayJob(const Version& version, const SliceRequest& request, const geometry::Cut& cut, ImagePool& images,
-           std::shared_ptr<Listener> listener, std::shared_ptr<Tiles> tiles);
+  TileKeeper(std::shared_ptr<Tiles> tiles, std::string cut, ImagePool& images, std::size_t image_bytes);
 
-  Result<> merge(ExtentId extent, ByteView answer) override;
+  Result<> keep(ExtentId extent, ByteView answer);
+
+ private:
+  std::shared_ptr<Tiles> tiles_;
+  ImagePool& images_;
+  std::size_t image_bytes_;
+  std::span<std::byte> room_;  // In the last block.
+  std::size_t held_bytes_ = 0;
+};
+
+// `Job` is an ImageJob. Its slice has no pixels.
+template <class Job>
+class RelayJob : public Job {
+ public:
+  RelayJob(ByteView parameters, const auto& cut, const ImageOrder& wanted, std::shared_ptr<Tiles> tiles)
+      : Job(parameters, cut, wanted),
+        keeper_(std::move(tiles), this->order.parameters, wanted.images, cut.image_bytes()) {}
+
+  Result<> merge(ExtentId extent, ByteView answer) override { return keeper_.keep(extent, answer); }
   bool complete() override { return true; }
 
  private:
-  Result<Slice> whole_slice() override { return bare_slice(); }
+  Result<Slice> whole_slice() override { return this->bare_slice(); }
 
-  std::shared_ptr<Tiles> tiles_;
-  std::span<std::byte> room_;  // In the last block.
-  std::size_t held_bytes_ = 0;
+  TileKeeper keeper_;
 };
 
 }  // namespace microtome::ops

@@ -5,6 +5,7 @@
 #include "bench/reference/phantom.h"
 #include "bench/reference/reference.h"
 #include "geometry/levels.h"
+#include "geometry/pyramid.h"
 #include "geometry/resolve.h"
 #include "geometry/support.h"
 
@@ -29,7 +30,7 @@ SliceRequest slab(SliceRequest request, SlabMode mode, std::uint32_t samples, co
 }
 
 TEST(Grid, NumbersEveryLevelWithNoGaps) {
-  const Shape shape{{125, 63, 1}, VoxelType::uint8, level_count({125, 63, 1})};
+  const Shape shape = shape_of(with_levels({.dims = {125, 63, 1}}));
   ASSERT_EQ(shape.levels, 2U);
   EXPECT_EQ(grid_of(shape, 0).counts, (Dims{4, 2, 1}));
   EXPECT_EQ(grid_of(shape, 1).first, 8U);
@@ -38,7 +39,7 @@ TEST(Grid, NumbersEveryLevelWithNoGaps) {
 }
 
 TEST(Grid, RefusesAbsurdShapes) {
-  EXPECT_TRUE(check_shape({{kMaxSide, 1, 1}, VoxelType::rgb8, level_count({kMaxSide, 1, 1})}));
+  EXPECT_TRUE(check_shape(shape_of(with_levels({.dims = {kMaxSide, 1, 1}, .type = VoxelType::rgb8}))));
   for (const Shape& shape :
        {Shape{{0, 1, 1}}, Shape{{kMaxSide + 1, 1, 1}}, Shape{{kMaxSide, kMaxSide, kMaxSide}},
         Shape{{1, 1, 1}, VoxelType::uint8, 0}, Shape{{1, 1, 1}, VoxelType::uint8, 17}}) {
@@ -100,7 +101,7 @@ TEST(Cut, AnOverviewOfAnyScanReadsAboutAsMuchAsASlice) {
     const double step = side / 1024.0;
     const SliceRequest overview{
         .u = {step, 0, 0}, .v = {0, step, 0}, .width = 1024, .height = 1024, .level = kAutoLevel};
-    const ScanInfo scan{.volume = {.dims = dims}, .levels = level_count(dims)};
+    const ScanInfo scan = with_levels({.dims = dims});
     EXPECT_LE(Cut::make(shape_of(scan), resolve(scan, overview)->order())->plan().size(), 2 * slice);
   }
 }

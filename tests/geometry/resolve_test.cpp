@@ -1,5 +1,6 @@
 // What people see by default: slabs by thickness, interpolation, and levels.
 #include "geometry/resolve.h"
+#include "geometry/pyramid.h"
 
 #include <cmath>
 
@@ -14,8 +15,7 @@ namespace {
 template <class T>
 struct Scan {
   explicit Scan(const Volume& volume, T value = {})
-      : info{.volume = volume, .levels = level_count(volume.dims)},
-        voxels(Box{.size = volume.dims}.voxels(), value) {}
+      : info(with_levels(volume)), voxels(Box{.size = volume.dims}.voxels(), value) {}
 
   T& at(const Dims& p) {
     return voxels[(((p[2] * info.volume.dims[1]) + p[1]) * info.volume.dims[0]) + p[0]];
@@ -27,7 +27,8 @@ struct Scan {
     const SliceRequest order = resolve(info, request).value().order();
     const Cut cut = Cut::make(shape_of(info), order).value();
     const Bytes level = reference::level_voxels(
-        {volume.type, volume.dims, std::as_bytes(std::span(voxels)), volume.labels}, cut.level());
+        {volume.type, volume.dims, std::as_bytes(std::span(voxels)), volume.labels, info.volume.halved_axes},
+        cut.level());
     const auto image = merge_all(
         cut, cut_all(shape_of(info), cut,
                      dense_blobs(volume.type, grid_of(shape_of(info), cut.level()).dims, level.view())));
@@ -172,7 +173,7 @@ TEST(Thickness, IsRefusedWhenItMeansNothing) {
   EXPECT_TRUE(
       resolve(scan, thickened(plane, SlabMode::max, 5)).error().message.contains("spacing is unknown"));
   scan.volume.spacing_mm = Vec3{1, 1, 1};
-  for (const double thickness : {-1.0, double{NAN}, double{INFINITY}})
+  for (const double thickness : {-1.0, double{NAN}, -double{INFINITY}})
     EXPECT_FALSE(resolve(scan, thickened(plane, SlabMode::max, thickness)));
   EXPECT_FALSE(resolve(scan, thickened(plane, SlabMode::none, 5)));
   for (const SliceRequest& bad : {SliceRequest{},
@@ -234,7 +235,9 @@ TEST(Defaults, AVoxelAmongNanSurvivesInLevels) {
 
 TEST(Defaults, TheAutomaticLevelKeepsSlicesApart) {
   const auto level = [](const Dims& dims, std::optional<Vec3> spacing, const Vec3& u, const Vec3& v) {
-    const ScanInfo scan{.volume = {.dims = dims, .spacing_mm = spacing}, .levels = level_count(dims)};
+    // Every level halves all three axes, as in the scans of earlier releases.
+    const ScanInfo scan{.volume = {.dims = dims, .spacing_mm = spacing},
+                        .levels = with_levels({.dims = {std::ranges::max(dims), 1, 1}}).levels};
     return resolve(scan, {.u = u, .v = v, .level = kAutoLevel})->request.level;
   };
   for (const double step : {2, 6, 16, 100}) {
@@ -247,6 +250,22 @@ TEST(Defaults, TheAutomaticLevelKeepsSlicesApart) {
   EXPECT_EQ(level({9000, 9000, 3000}, Vec3{1, 1, 4}, {16, 0, 0}, {0, 16, 0}), 2);
   EXPECT_EQ(level({3000, 3000, 600}, Vec3{0.3, 0.3, 0.3}, {4, 4, 0}, {-4, 4, 0}), 3);
   EXPECT_EQ(level({9000, 9000, 1}, Vec3{1, 1, 50}, {8, 0, 0}, {0, 8, 0}), 3);
+}
+
+TEST(Defaults, ASlabOfALevelTakesInTheLayersThatTheLevelKeeps) {
+  Scan<std::int16_t> scan({.dims = {300, 4, 12}, .type = VoxelType::int16, .spacing_mm = Vec3{1, 1, 5}});
+  for (std::uint32_t z = 0; z < 12; ++z) {
+    for (std::uint32_t at = 0; at < 16; ++at) scan.at({(4 * z) + (at % 4), at / 4, z}) = 1000;
+  }
+  const SliceRequest slab{.origin = {1.5, 1.5, 5},
+                          .u = {4, 0, 0},
+                          .v = {0, 4, 0},
+                          .width = 10,
+                          .height = 1,
+                          .level = 2,
+                          .slab = SlabMode::max,
+                          .thickness = 20};
+  EXPECT_EQ(scan.cut(slab), (std::vector<double>{0, 0, 0, 1000, 1000, 1000, 1000, 1000, 0, 0}));
 }
 
 TEST(LabelLevels, BoundariesMoveNeitherWayOnAverage) {
@@ -274,13 +293,13 @@ TEST(LabelLevels, BoundariesMoveNeitherWayOnAverage) {
 
 TEST(Geometry, ALevelsVoxelIsAtTheMiddleOfItsBlock) {
   const Lattice lattice{{Vec3{0, -0.7, 0.1}, {0.5, 0, 0}, {0, 0.3, 2.5}}, {10, -20, 30}};
-  const Volume placed =
-      level_volume({.dims = {9, 8, 1}, .affine = lattice.affine(), .spacing_mm = lattice.spacing()}, 2);
+  const Volume placed = level_volume(
+      {.volume = {.dims = {9, 8, 1}, .affine = lattice.affine(), .spacing_mm = lattice.spacing()}}, 2);
   EXPECT_EQ(placed.dims, (Dims{3, 2, 1}));
   EXPECT_LT(length(Lattice::of(placed).point_mm({2, 1, 0}) - lattice.point_mm({9.5, 5.5, 1.5})), 1e-9);
   EXPECT_EQ(placed.spacing_mm, lattice.spacing() * 4);
-  const Volume loose =
-      level_volume({.dims = {9, 8, 1}, .spacing_mm = Vec3{1, 2, 4}, .origin_mm = Vec3{10, 0, 0}}, 1);
+  const Volume loose = level_volume(
+      {.volume = {.dims = {9, 8, 1}, .spacing_mm = Vec3{1, 2, 4}, .origin_mm = Vec3{10, 0, 0}}}, 1);
   EXPECT_EQ(loose.origin_mm, (Vec3{10.5, 1, 2}));
 }
 

@@ -52,7 +52,8 @@ struct Tile {
   [[nodiscard]] ByteView bytes() const { return ByteView(padded).first(padded.size() - 64); }
 };
 
-inline std::vector<Tile> cut_all(const Shape& shape, const Cut& cut, const BlobSource& blobs) {
+// `cut` is a Cut or a Reformat.
+std::vector<Tile> cut_all(const Shape& shape, const auto& cut, const BlobSource& blobs) {
   constexpr std::size_t kBatch = 5;
   const Grid grid = grid_of(shape, cut.level());
   const std::vector<ExtentId> plan = cut.plan();
@@ -80,10 +81,11 @@ inline std::vector<Tile> cut_all(const Shape& shape, const Cut& cut, const BlobS
 }
 
 // Merges in a shuffled order, into an image that starts as rubbish.
-inline std::vector<std::byte> merge_all(const Cut& cut, std::vector<Tile> tiles) {
+template <class AnyCut>
+std::vector<std::byte> merge_all(const AnyCut& cut, std::vector<Tile> tiles) {
   std::ranges::shuffle(tiles, std::mt19937(tiles.size()));
   std::vector<std::byte> image(cut.image_bytes(), std::byte{0xA5});
-  Canvas canvas(cut, image);
+  typename AnyCut::Canvas canvas(cut, image);
   for (const Tile& tile : tiles) EXPECT_TRUE(canvas.merge(tile.extent, tile.bytes()));
   const Result<> finished = canvas.finish();
   EXPECT_TRUE(finished) << finished.error().message;

@@ -1,5 +1,6 @@
 // The streaming graph against a trivial model: the whole volume in memory, halved whole.
 #include "client/ingest_graph.h"
+#include "geometry/pyramid.h"
 
 #include <gtest/gtest.h>
 
@@ -41,9 +42,7 @@ class NoiseSource final : public Source {
   std::uint32_t next_plane_ = 0;
 };
 
-ScanInfo blank(const Volume& volume) {
-  return {.volume = volume, .levels = geometry::level_count(volume.dims)};
-}
+ScanInfo blank(const Volume& volume) { return geometry::with_levels(volume); }
 
 void expect_model(const Volume& volume, Access access, std::size_t memory_bytes) {
   SCOPED_TRACE(fmt::format("{} x {} x {} {}, access {}, {} bytes", volume.dims[0], volume.dims[1],
@@ -71,9 +70,10 @@ void expect_model(const Volume& volume, Access access, std::size_t memory_bytes)
       geometry::encode_extent(volume.type, voxels.view(), {{}, grid.dims}, grid.box(cell), blob);
       ASSERT_TRUE(blobs[grid.id(cell)] == text_of(blob.view())) << "extent " << grid.id(cell);
     });
-    Bytes half(box_bytes(volume.type, {{}, geometry::halved(grid.dims)}));
+    const geometry::Halvings step = shape.step_to(level + 1);
+    Bytes half(box_bytes(volume.type, {{}, geometry::halved(grid.dims, step)}));
     geometry::halve(volume.type, volume.labels, voxels.view(), {.size = grid.dims}, {.size = grid.dims},
-                    half.span());
+                    half.span(), step);
     voxels = std::move(half);
   }
 }
@@ -95,6 +95,16 @@ TEST(IngestGraph, RingsWrapInMemoryAndInFiles) {
   for (const Access access : {Access::any_box, Access::planes_in_order}) {
     for (const std::size_t memory_bytes : {64 * kKiB, 2 * kMiB, 1024 * kMiB}) {
       expect_model({.dims = {97, 70, 701}}, access, memory_bytes);
+    }
+  }
+}
+
+TEST(IngestGraph, LevelsThatKeepAnAxis) {
+  for (const Vec3& spacing : {Vec3{1, 1, 5}, Vec3{1, 5, 1}, Vec3{5, 1, 1}, Vec3{1, 3, 3}}) {
+    for (const std::size_t memory_bytes : {64 * kKiB, 1024 * kMiB}) {
+      const Volume volume{.dims = {131, 67, 283}, .spacing_mm = spacing, .labels = memory_bytes < kMiB};
+      ASSERT_FALSE(blank(volume).volume.halved_axes.empty());
+      expect_model(volume, volume.labels ? Access::any_box : Access::planes_in_order, memory_bytes);
     }
   }
 }

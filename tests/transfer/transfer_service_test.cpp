@@ -32,7 +32,9 @@ struct FakeDirectory final : client::Directory {
   Result<std::vector<client::ScanHint>> hints(const std::vector<std::string>&) override { return unused(); }
   Result<ScanPage> list(const ListOptions&) override { return unused(); }
   Result<> remove(const std::string&) override { return unused(); }
-  Result<client::PendingIngest> begin_ingest(const std::string&, bool) override { return unused(); }
+  Result<client::PendingIngest> begin_ingest(const std::string&, bool, const client::IngestPlan&) override {
+    return unused();
+  }
   Result<catalog::ScanRecord> commit_ingest(const client::PendingIngest&, const ScanInfo&) override {
     return unused();
   }

@@ -126,12 +126,14 @@ Voxel reduce_block(VoxelType type, bool labels, std::array<Voxel, 8> block) {
 
 }  // namespace
 
-FixedPlane fix_plane(const SliceRequest& request) {
+FixedPlane fix_plane(const SliceRequest& request, const Dims& halvings) {
   MT_CHECK(request.level >= 0);
-  const auto fix = [&](double value) { return std::llrint(std::ldexp(value, 24 - request.level)); };
   FixedPlane plane;
   for (std::size_t axis = 0; axis < 3; ++axis) {
-    plane.origin[axis] = fix(request.origin[axis]) + (kHalf >> request.level) - kHalf;
+    const auto fix = [&](double value) {
+      return std::llrint(std::ldexp(value, 24 - static_cast<int>(halvings[axis])));
+    };
+    plane.origin[axis] = fix(request.origin[axis]) + (kHalf >> halvings[axis]) - kHalf;
     plane.u[axis] = fix(request.u[axis]);
     plane.v[axis] = fix(request.v[axis]);
     plane.own_origin[axis] = plane.origin[axis];
@@ -143,23 +145,31 @@ FixedPlane fix_plane(const SliceRequest& request) {
   return plane;
 }
 
-Source halved_source(const Source& source, bool labels) {
-  const Dims& n = source.dims;
-  return {source.type, {(n[0] + 1) / 2, (n[1] + 1) / 2, (n[2] + 1) / 2}, [source, labels](const Dims& at) {
-            std::array<Voxel, 8> block{};
-            for (std::uint32_t corner = 0; corner < 8; ++corner) {
-              const auto index = [&](std::size_t axis) {
-                const std::uint32_t mirror = labels && at[axis] % 2 == 0 ? 1 : 0;
-                return std::min((2 * at[axis]) + (((corner >> axis) & 1) ^ mirror), source.dims[axis] - 1);
-              };
-              block[corner] = source.voxel({index(0), index(1), index(2)});
-            }
-            return reduce_block(source.type, labels, block);
-          }};
+Source halved_source(const Source& source, bool labels, std::string_view axes) {
+  const std::array halves{axes.contains('x'), axes.contains('y'), axes.contains('z')};
+  Source next = source;
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    if (!halves[axis]) continue;
+    next.dims[axis] = (source.dims[axis] + 1) / 2;
+    ++next.halvings[axis];
+  }
+  next.voxel = [source, labels, halves](const Dims& at) {
+    std::array<Voxel, 8> block{};
+    for (std::uint32_t corner = 0; corner < 8; ++corner) {
+      const auto index = [&](std::size_t axis) {
+        if (!halves[axis]) return at[axis];
+        const std::uint32_t mirror = labels && at[axis] % 2 == 0 ? 1 : 0;
+        return std::min((2 * at[axis]) + (((corner >> axis) & 1) ^ mirror), source.dims[axis] - 1);
+      };
+      block[corner] = source.voxel({index(0), index(1), index(2)});
+    }
+    return reduce_block(source.type, labels, block);
+  };
+  return next;
 }
 
 void extract(const Source& level, const SliceRequest& request, Bytes& out) {
-  const FixedPlane plane = fix_plane(request);
+  const FixedPlane plane = fix_plane(request, level.halvings);
   std::vector<Point> origins;
   for (std::int64_t k = 0; k < (request.slab == SlabMode::none ? 1 : request.samples); ++k) {
     const auto at = [&](std::size_t a) { return plane.origin[a] + (k * plane.w[a]); };

@@ -23,17 +23,18 @@ struct FixedPlane {
   Point w{};
   Point own_origin{};  // The request's. In a slab, `origin` is that of the first plane.
 };
-FixedPlane fix_plane(const SliceRequest& request);
+FixedPlane fix_plane(const SliceRequest& request, const Dims& halvings = {});
 
 // A volume. A voxel is its bytes, in the low end of a word.
 struct Source {
   VoxelType type = VoxelType::uint16;
   Dims dims{};
   std::function<std::uint32_t(const Dims&)> voxel;
+  Dims halvings{};  // How many times each axis of the scan was halved to make it.
 };
 
-// The next level, computed on demand.
-Source halved_source(const Source& source, bool labels);
+// The next level, which halves `axes`, computed on demand.
+Source halved_source(const Source& source, bool labels, std::string_view axes);
 
 // Cuts `level`, which is the source of the level that the request names.
 void extract(const Source& level, const SliceRequest& request, Bytes& out);

@@ -22,8 +22,9 @@ Source dense_source(VoxelType type, const Dims& dims, ByteView voxels) {
           }};
 }
 
-Source level_source(Source source, bool labels, std::uint32_t level) {
-  for (std::uint32_t done = 0; done < level; ++done) source = halved_source(source, labels);
+Source level_source(Source source, bool labels, const HalvedAxes& axes, std::uint32_t level) {
+  for (std::uint32_t done = 0; done < level; ++done)
+    source = halved_source(source, labels, done < axes.size() ? axes[done] : "xyz");
   return source;
 }
 
@@ -70,12 +71,13 @@ MT_VECTORISE void blend_phantom(std::uint32_t seed, const std::array<AxisRun, 3>
 
 // Passes the phantom's pixels to `take`, in order and in pieces.
 template <class Take>
-void cut_phantom(std::uint32_t seed, const Dims& dims, const SliceRequest& request, Take take) {
+void cut_phantom(std::uint32_t seed, const Dims& dims, const SliceRequest& request, const HalvedAxes& axes,
+                 Take take) {
   if (request.level != 0 || request.slab != SlabMode::none) {
     const Source full{VoxelType::uint16, dims,
                       [seed](const Dims& at) { return phantom_voxel(at[0], at[1], at[2], seed); }};
     Bytes pixels;
-    extract(level_source(full, false, request.level), request, pixels);
+    extract(level_source(full, false, axes, request.level), request, pixels);
     take(pixels.view());
     return;
   }
@@ -97,7 +99,8 @@ void cut_phantom(std::uint32_t seed, const Dims& dims, const SliceRequest& reque
 }  // namespace
 
 Bytes level_voxels(const DenseScan& scan, std::uint32_t level) {
-  const Source source = level_source(dense_source(scan.type, scan.dims, scan.voxels), scan.labels, level);
+  const Source source =
+      level_source(dense_source(scan.type, scan.dims, scan.voxels), scan.labels, scan.halved_axes, level);
   Bytes voxels;
   for (std::uint32_t z = 0; z < source.dims[2]; ++z) {
     for (std::uint32_t y = 0; y < source.dims[1]; ++y) {
@@ -115,21 +118,24 @@ Bytes slice(const DenseScan& scan, const SliceRequest& request) {
   Bytes halved;
   if (request.level > 0) {
     halved = level_voxels(scan, request.level);
-    source = dense_source(scan.type, level_source(source, scan.labels, request.level).dims, halved.view());
+    source = level_source(source, scan.labels, scan.halved_axes, request.level);
+    source.voxel = dense_source(scan.type, source.dims, halved.view()).voxel;
   }
   Bytes pixels;
   extract(source, request, pixels);
   return pixels;
 }
 
-void phantom_slice(std::uint32_t seed, const Dims& dims, const SliceRequest& request, Bytes& out) {
+void phantom_slice(std::uint32_t seed, const Dims& dims, const SliceRequest& request, Bytes& out,
+                   const HalvedAxes& axes) {
   out.clear();
-  cut_phantom(seed, dims, request, [&](ByteView pixels) { out.append(pixels); });
+  cut_phantom(seed, dims, request, axes, [&](ByteView pixels) { out.append(pixels); });
 }
 
-std::uint32_t phantom_slice_crc32(std::uint32_t seed, const Dims& dims, const SliceRequest& request) {
+std::uint32_t phantom_slice_crc32(std::uint32_t seed, const Dims& dims, const SliceRequest& request,
+                                  const HalvedAxes& axes) {
   std::uint32_t crc = 0;
-  cut_phantom(seed, dims, request, [&](ByteView pixels) { crc = crc32(pixels, crc); });
+  cut_phantom(seed, dims, request, axes, [&](ByteView pixels) { crc = crc32(pixels, crc); });
   return crc;
 }
 

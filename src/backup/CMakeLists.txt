@@ -1,0 +1,1 @@
+microtome_module(backup mt_client mt_formats)

@@ -1,0 +1,158 @@
+#include "backup/copy.h"
+
+#include "client/voxel_summary.h"
+#include "flow/pipeline.h"
+#include "formats/writer.h"
+#include "formats/zarr/view.h"
+
+namespace microtome::backup {
+namespace {
+
+constexpr Dims kCheckUnit{64, 64, 64};  // A chunk.
+constexpr std::size_t kCheckBytes = 2 * kMiB;
+constexpr std::size_t kMostCheckers = 8;
+// What a byte costs the viewers, beside one that is backed up. A restore codes it again and stores it twice.
+// A check costs the nodes nothing, but may share a machine with one.
+constexpr double kRestoreCost = 3;
+constexpr double kCheckCost = 0.25;
+
+std::unexpected<Error> damaged(const Path& copy, std::string_view why) {
+  return fail(Code::damaged, "the copy {} is damaged: {}", copy.string(), why);
+}
+
+// Takes the planes from `first_plane` on, and notes in a file how many planes are whole.
+class ResumingSink final : public Sink {
+ public:
+  ResumingSink(const Job& job, std::unique_ptr<Sink> image, const Dims& dims, std::uint32_t first_plane,
+               Path note)
+      : job_(job),
+        image_(std::move(image)),
+        plane_voxels_(std::uint64_t{dims[0]} * dims[1]),
+        first_plane_(first_plane),
+        whole_planes_(first_plane),
+        written_(dims[2]),
+        note_(std::move(note)) {}
+
+  [[nodiscard]] Access access() const override { return Access::any_box; }
+  [[nodiscard]] Dims alignment() const override { return image_->alignment(); }
+  Result<> finish() override { return image_->finish(); }
+
+  Result<> write(std::uint32_t level, const Box& part, ByteView voxels) override {
+    Box box = part;
+    box.start[2] += first_plane_;
+    MT_TRY(job_.throttle.wait(static_cast<double>(voxels.size()), job_.transfer.stop));
+    MT_TRY(image_->write(level, box, voxels));
+
+    const std::scoped_lock lock(mutex_);
+    for (std::uint32_t z = box.start[2]; z < client::end_of(box, 2); ++z)
+      written_[z] += box.voxels() / box.size[2];
+    const std::uint32_t before = whole_planes_;
+    while (whole_planes_ < written_.size() && written_[whole_planes_] == plane_voxels_) ++whole_planes_;
+    if (whole_planes_ == before || whole_planes_ == written_.size()) return {};
+    return write_file_durably(note_, std::to_string(whole_planes_));
+  }
+
+ private:
+  const Job& job_;
+  const std::unique_ptr<Sink> image_;
+  const std::uint64_t plane_voxels_;
+  const std::uint32_t first_plane_;
+  std::mutex mutex_;
+  std::uint32_t whole_planes_;
+  std::vector<std::uint64_t> written_;  // The voxels of each plane.
+  const Path note_;
+};
+
+class CopySource final : public Source {
+ public:
+  CopySource(const Job& job, formats::Reader reader, Path copy, double cost)
+      : job_(job), reader_(std::move(reader)), copy_(std::move(copy)), cost_(cost) {}
+
+  [[nodiscard]] const Volume& volume() const override { return reader_.volume; }
+  [[nodiscard]] Access access() const override { return Access::any_box; }
+
+  Result<> read(const Box& box, std::span<std::byte> voxels) override {
+    MT_TRY(job_.throttle.wait(cost_ * static_cast<double>(voxels.size()), job_.transfer.stop));
+    const Result<> read = reader_.read(box, voxels);
+    return read ? read : damaged(copy_, read.error().message);
+  }
+
+ private:
+  const Job& job_;
+  const formats::Reader reader_;
+  const Path copy_;
+  const double cost_;
+};
+
+Result<formats::Reader> open_array(const Job& job, const Volume& volume, const Path& copy) {
+  Result<formats::zarr::Array> array = formats::zarr::read_array(copy / "0");
+  if (!array) return damaged(copy, array.error().message);
+  const bool colour = volume.type == VoxelType::rgb8;
+  formats::zarr::Shape shape(volume.dims.rbegin(), volume.dims.rend());
+  if (colour) shape.insert(shape.begin(), 3);
+  if (array->shape != shape || array->sample != formats::sample_of(colour ? VoxelType::uint8 : volume.type))
+    return damaged(copy, "its array has the wrong shape or type");
+
+  formats::zarr::View view{*std::move(array), {2, 1, 0}, formats::zarr::Shape(shape.size())};
+  if (colour) view.axes = {3, 2, 1, 0};
+  formats::Reader reader{volume};
+  const formats::OpenOptions options{.memory_bytes = job.transfer.memory_bytes / 4};
+  std::vector<formats::Series> series;
+  formats::Watch watch;
+  MT_TRY(formats::zarr::read_view({copy, options, series, watch}, std::move(view), reader));
+  return reader;
+}
+
+Result<> write_copy(const Job& job, const ScanInfo& scan, const Path& copy, std::uint32_t first_plane,
+                    const Path& note) {
+  const Dims& dims = scan.volume.dims;
+  const auto make_sink = [&](const ScanInfo& current) -> Result<std::unique_ptr<Sink>> {
+    if (current.version != scan.version) return fail(Code::conflict, "{} was replaced", dump(scan.name));
+    auto image = formats::create_zarr_as_stored(MT_TRY(formats::Draft::lasting_folder(copy)), scan);
+    return std::make_unique<ResumingSink>(job, std::move(image), dims, first_plane, note);
+  };
+  const Box rest{{0, 0, first_plane}, {dims[0], dims[1], dims[2] - first_plane}};
+  MT_TRY(job.client.export_scan(scan.name, make_sink, {job.transfer, rest}));
+  if (std::error_code ignored; std::filesystem::remove(note, ignored))
+    MT_TRY(sync_folder(copy.parent_path()));
+  return check_copy(job, scan, copy);
+}
+
+}  // namespace
+
+// The note may be ahead of the chunks after a power cut. The check finds that, and the copy starts afresh.
+Result<> make_copy(const Job& job, const ScanInfo& scan, const Path& copy) {
+  const Path note = Path(copy) += ".planes";
+  const std::uint32_t done =
+      decode<std::uint32_t>(parse_json(read_file(note).value_or("")).value_or(0)).value_or(0);
+  if (done > 0 && done < scan.volume.dims[2] && done % kCheckUnit[2] == 0) {
+    Result<> resumed = write_copy(job, scan, copy, done, note);
+    if (resumed || resumed.error().code != Code::damaged) return resumed;
+  }
+  return write_copy(job, scan, copy, 0, note);
+}
+
+Result<> check_copy(const Job& job, const ScanInfo& scan, const Path& copy) {
+  const Volume& volume = scan.volume;
+  CopySource source(job, MT_TRY(open_array(job, volume, copy)), copy, kCheckCost);
+  const client::Blocks blocks({{}, volume.dims}, {}, kCheckUnit, kCheckBytes / voxel_bytes(volume.type));
+  client::VolumeCrc crc(volume);
+  const auto check = [&](std::size_t number, Bytes& voxels) -> Result<> {
+    const Box box = blocks[number];
+    voxels.resize(client::box_bytes(volume.type, box));
+    MT_TRY(source.read(box, voxels.span()));
+    crc.add(voxels.view(), box, box);
+    return {};
+  };
+  flow::Group group(job.transfer.stop);
+  flow::start<Bytes>(group, {.count = blocks.size(), .window = kMostCheckers, .leaf = check});
+  MT_TRY(group.wait());
+  if (crc.value() == scan.voxels_crc32) return {};
+  return damaged(copy, "its voxels do not match the checksum taken at ingest");
+}
+
+Result<std::unique_ptr<Source>> open_copy(const Job& job, const Volume& volume, const Path& copy) {
+  return std::make_unique<CopySource>(job, MT_TRY(open_array(job, volume, copy)), copy, kRestoreCost);
+}
+
+}  // namespace microtome::backup

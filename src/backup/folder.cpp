@@ -1,0 +1,115 @@
+#include "backup/folder.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <regex>
+
+#include "base/checksum.h"
+#include "catalog/record.h"
+
+namespace microtome::backup {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kFormat = 1;
+constexpr const char* kLabel = "microtome-backup.json";
+constexpr const char* kRecord = "scan.json";
+constexpr std::size_t kReadableBytes = 64;
+
+Result<std::vector<Path>> entries_like(const Path& folder, const std::regex& pattern) try {
+  std::vector<Path> found;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    if (std::regex_match(entry.path().filename().native(), pattern)) found.push_back(entry);
+  }
+  std::ranges::sort(found);
+  return found;
+} catch (const fs::filesystem_error& error) {
+  return fail(Code::invalid, "{}: {}", folder.string(), error.code().message());
+}
+
+// The new folder's name is synced, since all that is put in it later relies on that.
+Result<> make_folder(const Path& path, mode_t mode) {
+  if (::mkdir(path.c_str(), mode) == 0) return sync_folder(path / "..");
+  return errno == EEXIST ? Result<>() : fail_errno(Code::invalid, path.string());
+}
+
+std::uint32_t checksum(const Json& record) { return crc32(bytes_of(dump(record))); }
+
+}  // namespace
+
+Result<Folder> Folder::for_writing(const Path& path) {
+  MT_TRY(make_folder(path, 0700));
+  if (std::error_code ignored; !exists(path / kLabel, ignored)) {
+    const std::regex strange(R"((?!\.|lost\+found$|microtome-backup\.json).*)");
+    if (!MT_TRY(entries_like(path, strange)).empty())
+      return fail(Code::invalid, "{}: holds other files and is not a backup; name a new folder",
+                  path.string());
+    MT_TRY(write_file_durably(path / kLabel, dump({{"format", kFormat}})));
+  }
+  return open(path, true);
+}
+
+Result<Folder> Folder::for_reading(const Path& path) { return open(path, false); }
+
+Result<Folder> Folder::open(const Path& path, bool writing) {
+  const Path label = path / kLabel;
+  Fd lock(::open(label.c_str(), (writing ? O_RDWR : O_RDONLY) | O_CLOEXEC));
+  if (!lock) return fail_errno(Code::invalid, fmt::format("{} is not a backup: {}", path.string(), kLabel));
+  if (::flock(lock.get(), (writing ? LOCK_EX : LOCK_SH) | LOCK_NB) != 0 && errno == EWOULDBLOCK)
+    return fail(Code::conflict, "{}: another backup or restore is using it", path.string());
+  // Each record has its own checksum, so a label that has rotted does not stand in the way.
+  const Json stated = parse_json(read_file(label).value_or("")).value_or(Json());
+  if (stated.contains("format") && stated["format"] != kFormat) {
+    return fail(Code::invalid, "{}: has format {}, and this release knows format {}", label.string(),
+                dump(stated["format"]), kFormat);
+  }
+  return Folder(path, std::move(lock));
+}
+
+Result<std::vector<Path>> Folder::homes() const { return entries_like(path_, std::regex(".*-[0-9a-f]{16}")); }
+
+// The hash tells names apart, on file systems that ignore case or forbid some characters too.
+Path Folder::home_of(const std::string& name) const {
+  std::string readable = name.substr(0, kReadableBytes);
+  std::ranges::replace_if(readable, [](unsigned char c) { return std::isalnum(c) == 0 && c != '-'; }, '_');
+  return path_ / fmt::format("{}-{:016x}", readable, catalog::version_id(name, 0));
+}
+
+Path Folder::copy_of(const ScanInfo& scan) const {
+  const Json voxels{scan.volume.dims, scan.volume.type, scan.voxels_crc32};
+  return home_of(scan.name) / fmt::format("v{}-{:08x}.zarr", scan.version, checksum(voxels));
+}
+
+Result<Record> Folder::read(const Path& home) {
+  Json stored = parse_json(MT_TRY(read_file(home / kRecord))).value_or(Json());
+  const Json stated = stored.contains("crc32") ? stored["crc32"] : Json();
+  if (stored.is_object()) stored.erase("crc32");
+  Result<Record> record = decode<Record>(stored);
+  if (record && stated == checksum(stored)) return record;
+  return fail(Code::damaged, "{}: is damaged: it fails its checksum", (home / kRecord).string());
+}
+
+Result<> Folder::write(const Record& record) const {
+  const Path home = home_of(record.name);
+  Json stored = record;
+  stored["crc32"] = checksum(stored);
+  const std::string text = stored.dump(1) + '\n';
+  if (read_file(home / kRecord).value_or("") == text) return {};
+  MT_TRY(make_folder(home, 0777));
+  return write_file_durably(home / kRecord, text);
+}
+
+Result<> delete_copies(const Path& home, const std::function<bool(const Path&)>& doomed) {
+  static const std::regex kCopy(R"(v[0-9]+-[0-9a-f]{8}\.zarr(\.part|\.planes.*)?)");
+  for (const Path& copy : MT_TRY(entries_like(home, kCopy))) {
+    std::error_code error;
+    if (doomed(copy)) fs::remove_all(copy, error);
+    if (error) return fail(Code::internal, "{}: {}", copy.string(), error.message());
+  }
+  return {};
+}
+
+}  // namespace microtome::backup

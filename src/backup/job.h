@@ -1,0 +1,53 @@
+// Backing a cluster up to a folder, and restoring it from one.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "backup/folder.h"
+#include "backup/throttle.h"
+#include "client/directory.h"
+
+namespace microtome::backup {
+
+// What became of one name.
+struct Outcome {
+  enum class Kind : std::uint8_t { copied, skipped, failed };
+
+  std::string name;
+  Kind kind = Kind::skipped;
+  std::uint64_t version = 0;   // In the cluster, or 0 if it has none.
+  std::string reason{};        // Empty if it was skipped because both sides agree.
+  Code code = Code::internal;  // Of a failure.
+};
+
+struct Job {
+  Client& client;
+  client::Directory& directory;
+  Throttle& throttle;
+  const Folder& folder;
+  TransferOptions transfer;  // Its progress is of one scan at a time.
+  std::function<void(const Outcome&)> report;
+
+  // Every scan that the token may read, by name.
+  [[nodiscard]] Result<std::map<std::string, ScanInfo>> list() const;
+  // Reports one name's outcome. A failure ends the job only if it was told to stop, or the cluster is gone.
+  [[nodiscard]] Result<> settle(const std::string& name, const Result<Outcome>& outcome) const;
+};
+
+struct BackupOptions {
+  bool verify = false;  // Read the existing copies too, and replace those that are damaged.
+  bool prune = false;   // Delete the copies of replaced versions and of removed scans.
+};
+
+Result<> back_up(const Job& job, const BackupOptions& options);
+
+struct RestoreOptions {
+  std::set<std::string> names;    // If there are any: only these, even if they were removed.
+  std::set<std::string> damaged;  // The cluster's damaged scans.
+  bool replace = false;           // Restore the names whatever the cluster holds under them.
+};
+
+Result<> restore(const Job& job, const RestoreOptions& options);
+
+}  // namespace microtome::backup

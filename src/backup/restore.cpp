@@ -1,0 +1,85 @@
+#include "backup/copy.h"
+#include "client/voxel_summary.h"
+
+namespace microtome::backup {
+namespace {
+
+using Kind = Outcome::Kind;
+
+// Stores the voxels of `copied` with the description of `described`. Nothing is committed unless they pass
+// the checksum, and `replaces` is still the current version.
+Result<Outcome> ingest(const Job& job, const ScanInfo& copied, const ScanInfo& described,
+                       std::uint64_t replaces, std::string reason) {
+  const auto source = MT_TRY(open_copy(job, described.volume, job.folder.copy_of(copied)));
+  IngestOptions options{job.transfer};
+  options.replace = replaces != 0;
+  options.only_replace_version = replaces;
+  options.copy_of = described;
+  options.metadata = Metadata::drop;
+  options.tags = described.attributes;
+  options.protect = described.is_protected;
+  const ScanInfo stored = MT_TRY(job.client.ingest(copied.name, *source, options));
+  return Outcome{stored.name, Kind::copied, stored.version, std::move(reason)};
+}
+
+std::unexpected<Error> no_copy() { return fail(Code::not_found, "the backup holds no copy of it"); }
+
+// A copy of the name's last version keeps its number. Any other gets the next.
+Result<Outcome> restore_absent(const Job& job, const Record& record, bool named) {
+  const bool last = !record.removed && record.scan && record.scan->version == record.last_version;
+  const std::uint64_t before = record.last_version - (last ? 1 : 0);
+  const std::uint64_t used = MT_TRY(decode<std::uint64_t>(
+      MT_TRY(job.directory.call("scan.reserve", {{"name", record.name}, {"up_to", before}}))["version"]));
+  if (!named && record.removed) return Outcome{record.name};
+  if (!named && used > before)
+    return Outcome{record.name, Kind::skipped, 0, "it was removed after the backup; name it to restore it"};
+  if (!record.scan) return no_copy();
+  const std::string older = fmt::format("these are the voxels of version {}, and the last was {}",
+                                        record.scan->version, record.last_version);
+  return ingest(job, *record.scan, *record.scan, 0, record.scan->version < record.last_version ? older : "");
+}
+
+// A mended scan keeps the cluster's description, which may have been corrected since the backup.
+Result<Outcome> restore_present(const Job& job, const RestoreOptions& options, const Record& record,
+                                const ScanInfo& current) {
+  const bool same = record.scan && client::same_voxels(*record.scan, current);
+  if (!options.replace && !options.damaged.contains(current.name)) {
+    return Outcome{current.name, Kind::skipped, current.version,
+                   same ? "" : "the cluster has other voxels, and they are not damaged"};
+  }
+  if (!record.scan) return no_copy();
+  if (options.replace) return ingest(job, *record.scan, *record.scan, current.version, "");
+  if (same) return ingest(job, *record.scan, current, current.version, "it was damaged");
+  return fail(
+      Code::conflict,
+      "version {} is damaged, and the backup has the other voxels of version {}; to go back to those, "
+      "name it and add --replace",
+      current.version, record.scan->version);
+}
+
+}  // namespace
+
+Result<> restore(const Job& job, const RestoreOptions& options) {
+  const auto present = MT_TRY(job.list());
+  // Each home, with its name if that is known without its record.
+  std::map<Path, std::string> homes;
+  for (const std::string& name : options.names.empty() ? options.damaged : options.names)
+    homes[job.folder.home_of(name)] = name;
+  if (options.names.empty()) {
+    for (const Path& home : MT_TRY(job.folder.homes())) homes.try_emplace(home, home.filename());
+  }
+  for (const auto& [home, name] : homes) {
+    const Result<Record> record = Folder::read(home);
+    const auto restored = [&]() -> Result<Outcome> {
+      if (!record)
+        return record.error().code == Code::not_found ? no_copy() : std::unexpected(record.error());
+      const auto current = present.find(record->name);
+      if (current == present.end()) return restore_absent(job, *record, !options.names.empty());
+      return restore_present(job, options, *record, current->second);
+    };
+    MT_TRY(job.settle(record ? record->name : name, restored()));
+  }
+  return {};
+}
+
+}  // namespace microtome::backup

@@ -1,0 +1,32 @@
+// Slows a backup or a restore while people are viewing scans.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "catalog/record.h"
+#include "wire/rpc.h"
+
+namespace microtome::backup {
+
+// It watches how many tiles the nodes have cut. Thread-safe.
+class Throttle {
+ public:
+  // `rpc` must outlive it.
+  Throttle(wire::Rpc& rpc, catalog::Roster nodes);
+
+  // Returns when so many bytes of voxels may be backed up. Fails as `superseded` once told to stop.
+  Result<> wait(double bytes, const std::stop_token& stop);
+
+ private:
+  void watch(wire::Rpc& rpc, const std::stop_token& done);
+
+  const catalog::Roster nodes_;
+  std::mutex mutex_;
+  Time viewed_until_;
+  Time next_turn_;
+  std::jthread watcher_;
+};
+
+}  // namespace microtome::backup

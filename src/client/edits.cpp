@@ -1,0 +1,63 @@
+#include "client/edits.h"
+
+#include "client/parts.h"
+
+namespace microtome {
+namespace {
+
+using client::Edit;
+
+constexpr int kMostAttempts = 32;
+
+Result<ScanInfo> apply(Client::Parts& parts, const std::string& name, const Edit& edit,
+                       const CallOptions& call) {
+  const auto directory = parts.directory->within({call.stop, call.asked_at.value_or(Clock::now())});
+  const auto record = MT_TRY(client::edit_scan(*directory, name, edit));
+  parts.engine->loop().run([&] {
+    parts.viewer->forget(name);
+    // Only the floor is raised, since the engine may not know the record's nodes yet.
+    if (ScanInfo info = record ? record->info : ScanInfo(); record) parts.viewer->show(info);
+  });
+  return record ? record->info : ScanInfo();
+}
+
+}  // namespace
+
+Result<std::optional<catalog::ScanRecord>> client::edit_scan(Directory& directory, const std::string& name,
+                                                             const Edit& edit) {
+  MT_TRY(check_scan_name(name));
+  for (int attempt = 0; attempt < kMostAttempts; ++attempt) {
+    auto reply = directory.call(EditScan(name, MT_TRY(directory.call(BeginEdit(name))), edit));
+    if (reply || reply.error().code != Code::superseded) return MT_TRY(std::move(reply)).record;
+  }
+  return fail(Code::overloaded, "{} is changing too fast; try again", dump(name));
+}
+
+Result<> Client::purge(const std::string& name, const CallOptions& call) {
+  MT_TRY(apply(*parts_, name, {Edit::Kind::purge}, call));
+  return {};
+}
+
+Result<ScanInfo> Client::undelete(const std::string& name, std::uint64_t version, const CallOptions& call) {
+  return apply(*parts_, name, {Edit::Kind::undelete, version}, call);
+}
+
+Result<ScanInfo> Client::protect(const std::string& name, bool on, std::uint64_t expected_version,
+                                 const CallOptions& call) {
+  return apply(*parts_, name, {on ? Edit::Kind::protect : Edit::Kind::unprotect, expected_version}, call);
+}
+
+Result<ScanInfo> Client::rename(const std::string& name, const std::string& new_name,
+                                const CallOptions& call) {
+  MT_TRY(check_new_name(new_name));
+  return apply(*parts_, name, {.kind = Edit::Kind::rename, .new_name = new_name}, call);
+}
+
+Result<ScanInfo> Client::correct(const std::string& name, const ScanChanges& changes,
+                                 std::uint64_t expected_version, const CallOptions& call) {
+  MT_TRY(client::check_numbers({.affine = changes.affine, .spacing_mm = changes.spacing_mm}));
+  MT_TRY(with_tags({}, changes.tags));
+  return apply(*parts_, name, {.version = expected_version, .changes = changes}, call);
+}
+
+}  // namespace microtome
