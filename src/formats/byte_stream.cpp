@@ -18,6 +18,7 @@ class PlainStream final : public ByteStream {
       : ByteStream(file.path()), file_(std::move(file)), offset_(offset) {}
 
   Result<std::size_t> read_some(std::span<std::byte> out) override {
+    if (offset_ >= file_.size()) return 0;
     out = out.first(std::min<std::uint64_t>(out.size(), file_.size() - offset_));
     MT_TRY(file_.read(std::exchange(offset_, offset_ + out.size()), out));
     return out.size();
@@ -36,8 +37,7 @@ class PlainStream final : public ByteStream {
 // One or more compressed members, end to end, as pigz, bgzip and pbzip2 write them.
 class MemberStream : public ByteStream {
  public:
-  MemberStream(InputFile file, std::uint64_t offset)
-      : ByteStream(file.path()), file_(std::move(file)), offset_(offset) {}
+  explicit MemberStream(std::unique_ptr<ByteStream> in) : ByteStream(in->path()), in_(std::move(in)) {}
 
   Result<std::size_t> read_some(std::span<std::byte> out) final {
     std::size_t count = 0;
@@ -68,9 +68,8 @@ class MemberStream : public ByteStream {
 
  private:
   Result<> refill() {
-    if (!unread_.empty() || offset_ >= file_.size()) return {};
-    unread_ = block_.span().first(std::min<std::uint64_t>(kBlockBytes, file_.size() - offset_));
-    return file_.read(std::exchange(offset_, offset_ + unread_.size()), unread_);
+    if (unread_.empty()) unread_ = block_.span().first(MT_TRY(in_->read_some(block_.span())));
+    return {};
   }
 
   // Padding or a newline may follow the last member.
@@ -85,17 +84,16 @@ class MemberStream : public ByteStream {
     MT_TRY(refill());
     const Step step = decode(unread_, out);
     // After an error, ISA-L may claim to have consumed more than there was.
-    if (step.damaged) return refuse(file_.path(), "its compressed data is damaged");
+    if (step.damaged) return refuse(path(), "its compressed data is damaged");
     unread_ = unread_.subspan(step.consumed);
     member_ended_ = step.ended;
     if (step.consumed + step.produced == 0 && !step.ended) {
-      return refuse(file_.path(), "is truncated: its compressed data ends early");
+      return refuse(path(), "is truncated: its compressed data ends early");
     }
     return step.produced;
   }
 
-  InputFile file_;
-  std::uint64_t offset_;
+  std::unique_ptr<ByteStream> in_;
   Bytes block_{kBlockBytes};
   std::span<std::byte> unread_;
   bool started_ = false;
@@ -104,14 +102,16 @@ class MemberStream : public ByteStream {
 
 class InflateStream final : public MemberStream {
  public:
-  InflateStream(InputFile file, std::uint64_t offset, bool gzip)
-      : MemberStream(std::move(file), offset), gzip_(gzip) {}
+  InflateStream(std::unique_ptr<ByteStream> in, Encoding encoding)
+      : MemberStream(std::move(in)), encoding_(encoding) {}
 
  private:
   bool start_member() override {
-    if (!gzip_ && state_.block_state == ISAL_BLOCK_FINISH) return false;
+    if (encoding_ != Encoding::gzip && state_.block_state == ISAL_BLOCK_FINISH) return false;
     isal_inflate_init(&state_);
-    state_.crc_flag = gzip_ ? ISAL_GZIP : ISAL_DEFLATE;
+    state_.crc_flag = encoding_ == Encoding::gzip   ? ISAL_GZIP
+                      : encoding_ == Encoding::zlib ? ISAL_ZLIB
+                                                    : ISAL_DEFLATE;
     return true;
   }
   Step decode(std::span<std::byte> in, std::span<std::byte> out) override {
@@ -124,7 +124,7 @@ class InflateStream final : public MemberStream {
             state_.block_state == ISAL_BLOCK_FINISH, damaged};
   }
 
-  bool gzip_;
+  Encoding encoding_;
   inflate_state state_{};
 };
 
@@ -170,6 +170,11 @@ Result<> ByteStream::skip(std::uint64_t count) {
   return {};
 }
 
+std::unique_ptr<ByteStream> decoded(std::unique_ptr<ByteStream> compressed, Encoding encoding) {
+  if (encoding == Encoding::bzip2) return std::make_unique<Bzip2Stream>(std::move(compressed));
+  return std::make_unique<InflateStream>(std::move(compressed), encoding);
+}
+
 Result<std::unique_ptr<ByteStream>> open_stream(const Path& path, std::uint64_t offset, Encoding encoding,
                                                 std::uint64_t expected_bytes) {
   Result<InputFile> opened = InputFile::open(path);
@@ -185,8 +190,7 @@ Result<std::unique_ptr<ByteStream>> open_stream(const Path& path, std::uint64_t 
     return refuse(path, "is truncated or its header is wrong: {} bytes cannot expand to {}", file.size(),
                   expected_bytes);
   }
-  if (encoding == Encoding::bzip2) return std::make_unique<Bzip2Stream>(std::move(file), offset);
-  return std::make_unique<InflateStream>(std::move(file), offset, encoding == Encoding::gzip);
+  return decoded(std::make_unique<PlainStream>(std::move(file), offset), encoding);
 }
 
 }  // namespace microtome::formats

@@ -26,9 +26,12 @@ class ByteStream {
   Path path_;
 };
 
-enum class Encoding : std::uint8_t { plain, gzip, deflate, bzip2 };
+enum class Encoding : std::uint8_t { plain, gzip, zlib, deflate, bzip2 };
 
 inline bool is_gzip(std::string_view first_bytes) { return first_bytes.starts_with("\x1F\x8B"); }
+
+// What the rest of a compressed stream decodes to.
+std::unique_ptr<ByteStream> decoded(std::unique_ptr<ByteStream> compressed, Encoding encoding);
 
 // Decodes the file from `offset` on. Refuses at once a file too small to decode to `expected_bytes`.
 Result<std::unique_ptr<ByteStream>> open_stream(const Path& path, std::uint64_t offset, Encoding encoding,

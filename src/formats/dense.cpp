@@ -5,22 +5,38 @@ namespace {
 
 constexpr std::size_t kGatherBytes = kMiB;
 
-// Fills `out` with the samples from voxel `first` on, through `read_at(offset, bytes)` at rising offsets.
 template <class ReadAt>
-Result<> read_run(const DenseLayout& layout, std::size_t width, std::uint64_t first, std::span<std::byte> out,
-                  const ReadAt& read_at) {
-  const std::uint64_t stride = layout.voxel_stride_bytes;
+Result<> read_evenly(std::uint64_t offset, std::uint64_t stride, std::size_t width, std::span<std::byte> out,
+                     const ReadAt& read_at) {
   if (stride == width) {
-    MT_TRY(read_at(layout.offset_bytes + first * stride, out));
+    MT_TRY(read_at(offset, out));
   } else {
     const std::size_t batch = std::max<std::size_t>(kGatherBytes / stride, 1);
     Bytes mixed;
     for (std::size_t done = 0; done < out.size() / width; done += batch) {
       const std::size_t count = std::min(batch, out.size() / width - done);
       mixed.resize((count - 1) * stride + width);
-      MT_TRY(read_at(layout.offset_bytes + (first + done) * stride, mixed.span()));
+      MT_TRY(read_at(offset + done * stride, mixed.span()));
       gather(mixed.data(), stride, width, out.subspan(done * width, count * width));
     }
+  }
+  return {};
+}
+
+// Fills `out` with the samples from voxel `first` on, through `read_at(offset, bytes)` at rising offsets.
+template <class ReadAt>
+Result<> read_run(const DenseLayout& layout, std::size_t width, std::uint64_t first, std::span<std::byte> out,
+                  const ReadAt& read_at) {
+  for (std::span<std::byte> rest = out; !rest.empty();) {
+    std::uint64_t offset = layout.offset_bytes + first * layout.voxel_stride_bytes;
+    std::uint64_t count = rest.size() / width;
+    for (const auto& [after_voxels, bytes] : layout.gaps) {
+      offset += first / after_voxels * bytes;
+      if (bytes > 0) count = std::min(count, after_voxels - first % after_voxels);
+    }
+    MT_TRY(read_evenly(offset, layout.voxel_stride_bytes, width, rest.first(count * width), read_at));
+    rest = rest.subspan(count * width);
+    first += count;
   }
   if (layout.big_endian) swap_bytes(out, width);
   return {};

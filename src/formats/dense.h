@@ -12,6 +12,12 @@ struct DenseLayout {
   std::uint64_t voxel_stride_bytes = 0;
   bool big_endian = false;
   std::uint64_t most_bytes = UINT64_MAX;  // Longer data is refused.
+  // Other volumes' samples that lie between this one's rows, and between its planes.
+  struct Gap {
+    std::uint64_t after_voxels = UINT64_MAX;
+    std::uint64_t bytes = 0;
+  };
+  std::array<Gap, 2> gaps;
 };
 
 using StreamOpener = std::function<Result<std::unique_ptr<ByteStream>>()>;

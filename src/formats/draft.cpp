@@ -51,6 +51,7 @@ Draft::Draft(const Path& destination)
 Draft::Draft(Draft&& other) noexcept
     : destination_(std::move(other.destination_)),
       path_(std::exchange(other.path_, {})),
+      lasting_(other.lasting_),
       file_(std::move(other.file_)),
       watched_(other.watched_),
       of_files_(std::move(other.of_files_)),
@@ -60,7 +61,7 @@ Draft::Draft(Draft&& other) noexcept
 Draft::~Draft() {
   unsynced_.clear();  // Removing a folder takes descriptors, and the export may have failed for lack of them.
   std::error_code ignored;
-  if (!path_.empty()) fs::remove_all(path_, ignored);
+  if (!path_.empty() && !lasting_) fs::remove_all(path_, ignored);
 }
 
 Result<Draft> Draft::file(const Path& destination) {
@@ -88,6 +89,16 @@ Result<Draft> Draft::folder(const Path& destination) {
   return fail_errno(Code::invalid, destination.string());
 }
 
+Result<Draft> Draft::lasting_folder(const Path& destination) {
+  Draft draft(destination);
+  draft.path_ = Path(draft.destination_) += ".part";
+  draft.lasting_ = true;
+  if (::mkdir(draft.path_.c_str(), 0777) == 0) return draft;
+  // The run that began it may have been killed before it had synced its last files.
+  if (errno == EEXIST && ::syncfs(open_folder(draft.path_).get()) == 0) return draft;
+  return fail_errno(Code::internal, draft.path_.string());
+}
+
 Result<> Draft::write(const Fd& file, std::uint64_t offset, ByteView bytes) const {
   while (!bytes.empty()) {
     if (interrupted_) return fail(Code::superseded, "cancelled");
@@ -112,6 +123,7 @@ Result<> Draft::sync_and_close(Fd file) const {
 Result<> Draft::put(const Path& key, ByteView content) {
   std::error_code ignored;  // Making the file reports it.
   create_directories((path_ / key).parent_path(), ignored);
+  if (lasting_) ::unlink((path_ / key).c_str());
   Fd file(::open((path_ / key).c_str(), kNewFile, 0666));
   if (!file) return fail_errno(Code::internal, (destination_ / key).string());
   MT_TRY(write(file, 0, content));
@@ -204,6 +216,7 @@ Result<> Draft::publish() {
                 "{}: was changed at the moment when it was replaced; the changed one is now {}",
                 destination_.string(), (moved ? aside : hidden).string());
   }
+  lasting_ = false;
   // A drop folder may be written and not read, and then cannot be synced.
   if (const Fd parent = open_folder(destination_.parent_path()); parent && !synced(parent)) {
     path_.clear();  // The old folder may be the one that a power cut leaves under the name.

@@ -20,6 +20,8 @@ class Draft {
  public:
   static Result<Draft> file(const Path& destination);
   static Result<Draft> folder(const Path& destination);
+  // A folder named DESTINATION.part, which stays until it is published, so that a later run can add to it.
+  static Result<Draft> lasting_folder(const Path& destination);
 
   Draft(Draft&& other) noexcept;
   Draft& operator=(Draft&&) = delete;
@@ -52,6 +54,7 @@ class Draft {
 
   Path destination_;
   Path path_;  // Empty once there is nothing to remove.
+  bool lasting_ = false;
   Fd file_;
   std::optional<Stamp> watched_;
   std::optional<Permissions> of_files_;

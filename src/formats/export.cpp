@@ -1,11 +1,11 @@
-#include "formats/export.h"
+#include "microtome/files.h"
 
 #include "base/checksum.h"
 #include "base/parallel.h"
 #include "formats/deflate.h"
 #include "formats/draft.h"
+#include "formats/flat_file.h"
 #include "formats/reader.h"
-#include "formats/space.h"
 #include "formats/writer.h"
 
 namespace microtome::formats {
@@ -17,34 +17,34 @@ constexpr std::size_t kMaxPieces = 16;
 // A header, and then the voxels.
 class PlainSink final : public Sink {
  public:
-  PlainSink(Draft draft, const Volume& volume, Bytes header)
-      : draft_(std::move(draft)),
-        dims_(volume.dims),
-        width_(voxel_bytes(volume.type)),
-        header_(std::move(header)) {}
+  PlainSink(Draft draft, const Volume& volume, FlatFormat format)
+      : draft_(std::move(draft)), dims_(volume.dims), file_(format, volume) {}
 
   [[nodiscard]] Access access() const override { return Access::any_box; }
 
-  Result<> write(std::uint32_t level, const Box& box, ByteView voxels) override {
-    MT_CHECK(level == 0 && within(box, dims_) && voxels.size() == box.voxels() * width_);
+  Result<> write(std::uint32_t level, const Box& box, ByteView stored) override {
+    Bytes room;
+    const ByteView voxels = file_.convert(stored, room);
+    const std::size_t width = file_.bytes_per_voxel();
+    MT_CHECK(level == 0 && within(box, dims_) && voxels.size() == box.voxels() * width);
     const std::scoped_lock lock(mutex_);
     return for_each_run(dims_, box, [&](std::uint64_t first, std::uint64_t at, std::uint64_t count) {
-      return draft_.write_at(header_.size() + first * width_, voxels.subspan(at * width_, count * width_));
+      return draft_.write_at(file_.header().size() + first * width,
+                             voxels.subspan(at * width, count * width));
     });
   }
 
   void interrupt() override { draft_.interrupt(); }
 
   Result<> finish() override {
-    MT_TRY(draft_.write_at(0, header_.view()));
+    MT_TRY(draft_.write_at(0, file_.header()));
     return draft_.publish();
   }
 
  private:
   Draft draft_;
   Dims dims_;
-  std::size_t width_;
-  Bytes header_;
+  FlatFile file_;
   std::mutex mutex_;  // The kernel takes writes to one file in turn anyway, and spins while they wait.
 };
 
@@ -102,40 +102,29 @@ class GzipSink final : public Sink {
   Pool pool_{usable_cores()};
 };
 
-Result<Volume> crop(Volume volume, const Box& box) {
-  if (std::ranges::min(box.size) == 0 || !within(box, volume.dims)) {
-    return fail(Code::invalid, "the box is empty or reaches outside the scan's {} x {} x {} voxels",
-                volume.dims[0], volume.dims[1], volume.dims[2]);
-  }
-  if (box.size == volume.dims) return volume;
-  volume.dims = box.size;
-  Lattice lattice = Lattice::of(volume);
-  lattice.origin = lattice.point_mm(to_vec(box.start));
-  if (volume.affine) {
-    volume.affine = lattice.affine();
-  } else {
-    volume.origin_mm = lattice.origin;  // In voxels if the spacing is unknown, and then written with no unit.
-  }
-  return volume;
-}
-
 }  // namespace
+}  // namespace microtome::formats
+
+namespace microtome {
 
 Result<std::unique_ptr<Sink>> create_sink(const Path& path, const ScanInfo& scan,
-                                          const std::optional<Box>& box) {
-  const Box part = box.value_or(Box{{}, scan.volume.dims});
-  const Volume volume = MT_TRY(crop(scan.volume, part));
+                                          const std::optional<Box>& box, std::uint32_t level) {
+  using namespace formats;
+  const Volume volume = MT_TRY(part_of(scan, level, box));
   if (const Path folder = path.has_filename() ? path : path.parent_path(); has_extension(folder, ".zarr")) {
-    return create_zarr(folder, volume, part.size == scan.volume.dims ? scan.levels : 1);
+    const bool whole = level == 0 && volume.dims == scan.volume.dims;
+    return create_zarr(folder, {.volume = volume, .levels = whole ? scan.levels : 1});
   }
-  const bool raw = has_extension(path, ".raw");
   const bool gzip = has_extension(path, ".nii.gz");
-  if (!raw && !gzip && !has_extension(path, ".nii"))
-    return refuse(path, "a scan is exported as .nii, .nii.gz, .zarr or .raw");
-  Draft draft = MT_TRY(Draft::file(path));
-  draft.watch_destination();
-  if (gzip) return std::make_unique<GzipSink>(std::move(draft), nifti_header(volume));
-  return std::make_unique<PlainSink>(std::move(draft), volume, raw ? Bytes() : nifti_header(volume));
+  for (const auto& [extension, format] :
+       {std::pair(".raw", FlatFormat::raw), {".nii", FlatFormat::nifti}, {".nrrd", FlatFormat::nrrd}}) {
+    if (!has_extension(gzip ? path.stem() : path, extension)) continue;
+    Draft draft = MT_TRY(Draft::file(path));
+    draft.watch_destination();
+    if (gzip) return std::make_unique<GzipSink>(std::move(draft), Bytes(FlatFile(format, volume).header()));
+    return std::make_unique<PlainSink>(std::move(draft), volume, format);
+  }
+  return refuse(path, "a scan is exported as .nii, .nii.gz, .nrrd, .zarr or .raw");
 }
 
-}  // namespace microtome::formats
+}  // namespace microtome

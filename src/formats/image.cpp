@@ -6,9 +6,12 @@
 #include "base/checksum.h"
 #include "formats/deflate.h"
 #include "formats/draft.h"
+#include "formats/flat_file.h"
 #include "formats/input.h"
 #include "formats/sample.h"
+#include "formats/space.h"
 #include "geometry/spans.h"
+#include "microtome/files.h"
 
 namespace microtome::formats {
 namespace {
@@ -128,13 +131,42 @@ Bytes encode_png(ByteView pixels, std::uint32_t width, std::uint32_t height, boo
   return out;
 }
 
+// A curved reformat lies in no plane, so it has only a spacing.
+Bytes encode_flat(const Slice& slice, FlatFormat format) {
+  Volume volume = slice.scan->volume;
+  volume.dims = {slice.width, slice.height, 1};
+  Lattice lattice;
+  if (const std::optional<Affine> grid = pixel_grid(slice)) {
+    lattice = Lattice::of(*grid);
+    volume.origin_mm = lattice.origin;
+  } else if (const auto& curve = slice.request.curve) {
+    lattice = lattice.scaled({curve->pixel, curve->pixel, curve->pixel});
+    if (volume.affine) volume.spacing_mm = lattice.spacing();
+    volume.affine.reset();
+    volume.origin_mm.reset();
+  }
+  const FlatFile file(format, volume, lattice);
+  Bytes room;
+  Bytes out(file.header());
+  out.append(file.convert(slice.pixels, room));
+  return out;
+}
+
 }  // namespace
 
 Result<ImageFormat> image_format(const Path& path) {
-  if (has_extension(path, ".raw")) return ImageFormat::raw;
-  if (has_extension(path, ".npy")) return ImageFormat::npy;
-  if (has_extension(path, ".png")) return ImageFormat::png;
-  return refuse(path, "a slice is written as .png, .npy or .raw");
+  using enum ImageFormat;
+  for (const auto& [extension, format] : {std::pair(".raw", raw),
+                                          {".npy", npy},
+                                          {".png", png},
+                                          {".nii", nifti},
+                                          {".nii.gz", nifti_gzip},
+                                          {".nrrd", nrrd},
+                                          {".tif", tiff},
+                                          {".tiff", tiff}}) {
+    if (has_extension(path, extension)) return format;
+  }
+  return refuse(path, "a slice is written as .png, .tif, .nii, .nii.gz, .nrrd, .npy or .raw");
 }
 
 Result<Bytes> encode_image(const Slice& slice, ImageFormat format, std::optional<DisplayWindow> window,
@@ -147,6 +179,14 @@ Result<Bytes> encode_image(const Slice& slice, ImageFormat format, std::optional
   }
   if (format == ImageFormat::raw) return Bytes(ByteView(slice.pixels));
   if (format == ImageFormat::npy) return encode_npy(slice);
+  if (format == ImageFormat::nifti) return encode_flat(slice, FlatFormat::nifti);
+  if (format == ImageFormat::nrrd) return encode_flat(slice, FlatFormat::nrrd);
+  if (format == ImageFormat::tiff) return encode_flat(slice, FlatFormat::tiff);
+  if (format == ImageFormat::nifti_gzip) {
+    Bytes packed;
+    append_deflated(packed, encode_flat(slice, FlatFormat::nifti).view(), Deflate::gzip_stream);
+    return packed;
+  }
   if (volume.type == VoxelType::rgb8) return encode_png(slice.pixels, slice.width, slice.height, true);
   if (!window) window = volume.window;
   Bytes greys = visit(sample_of(volume.type), [&]<class T>(T) {
@@ -156,13 +196,6 @@ Result<Bytes> encode_image(const Slice& slice, ImageFormat format, std::optional
   return encode_png(greys.view(), slice.width, slice.height, false);
 }
 
-Result<> write_image(const Path& path, const Slice& slice, std::optional<DisplayWindow> window,
-                     bool black_outside) {
-  const ImageFormat format = MT_TRY(image_format(path));
-  if (format == ImageFormat::raw) return write_output(path, slice.pixels);  // With no copy.
-  return write_output(path, MT_TRY(encode_image(slice, format, window, black_outside)).view());
-}
-
 Result<> write_output(const Path& path, ByteView content) {
   Draft draft = MT_TRY(Draft::file(path));
   MT_TRY(draft.write_at(0, content));
@@ -170,3 +203,15 @@ Result<> write_output(const Path& path, ByteView content) {
 }
 
 }  // namespace microtome::formats
+
+namespace microtome {
+
+Result<> save_slice(const Path& path, const Slice& slice, std::optional<DisplayWindow> window,
+                    bool black_outside) {
+  using namespace formats;
+  const ImageFormat format = MT_TRY(image_format(path));
+  if (format == ImageFormat::raw) return write_output(path, slice.pixels);  // With no copy.
+  return write_output(path, MT_TRY(encode_image(slice, format, window, black_outside)).view());
+}
+
+}  // namespace microtome

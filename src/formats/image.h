@@ -13,6 +13,11 @@ enum class ImageFormat : std::uint8_t {
   raw,  // The bare pixels.
   npy,  // The stored values as a NumPy array of (height, width), or (height, width, 3) for rgb8.
   png,  // 8 bits: real values through a window. NaN is black. rgb8 is written as it is.
+  // These are a volume of one plane, which says where it lies.
+  nifti,
+  nifti_gzip,
+  nrrd,
+  tiff,
 };
 
 // From the extension. Call it before cutting the slice, so that a wrong name is refused at once.
@@ -23,11 +28,7 @@ Result<ImageFormat> image_format(const Path& path);
 Result<Bytes> encode_image(const Slice& slice, ImageFormat format, std::optional<DisplayWindow> window = {},
                            bool black_outside = false);
 
-// Encodes by the extension. The file appears whole or not at all.
-Result<> write_image(const Path& path, const Slice& slice, std::optional<DisplayWindow> window = {},
-                     bool black_outside = false);
-
-// Writes any output file in the same way.
+// The file appears whole or not at all.
 Result<> write_output(const Path& path, ByteView content);
 
 }  // namespace microtome::formats

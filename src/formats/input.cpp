@@ -4,14 +4,13 @@
 #include <sys/stat.h>
 
 #include <cerrno>
+#include <functional>
 
 #include "base/printable.h"
 #include "formats/text.h"
 
 namespace microtome::formats {
 namespace {
-constexpr std::size_t kMaxFiles = 1'000'000;
-
 std::unexpected<Error> refuse_errno(const Path& path) {
   return refusal(path, std::generic_category().message(errno));
 }
@@ -118,6 +117,12 @@ Result<> check_listing_fits(const Path& folder, std::size_t reader_bytes) {
     bytes += kListsAtOnce * bytes_to_list(file);
   }));
   return check_files_fit(folder, files, bytes, reader_bytes);
+}
+
+std::vector<Path> files_named(const Path& folder, bool (*test)(const Path&)) {
+  std::vector<Path> files = list_files(folder, Depth::folder_only).value_or(std::vector<Path>());
+  std::erase_if(files, std::not_fn(test));
+  return files;
 }
 
 }  // namespace microtome::formats

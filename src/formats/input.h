@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/files.h"
+#include "base/printable.h"
 
 namespace microtome::formats {
 
@@ -51,6 +52,8 @@ bool has_extension(const Path& path, std::string_view extension);
 // What macOS leaves in folders and archives.
 bool is_litter(const Path& path);
 
+inline constexpr std::size_t kMaxFiles = 1'000'000;
+
 enum class Depth : std::uint8_t { folder_only, with_subfolders };
 
 // Everything in a folder that is not itself a folder, in order of name. Skips litter.
@@ -62,5 +65,8 @@ std::size_t bytes_to_list(const Path& file);
 Result<> check_files_fit(const Path& folder, std::size_t files, std::size_t bytes, std::size_t reader_bytes);
 // The same for their names alone, without listing them.
 Result<> check_listing_fits(const Path& folder, std::size_t reader_bytes);
+
+// Those of the folder's own files that pass `test`. Empty if it cannot be listed.
+std::vector<Path> files_named(const Path& folder, bool (*test)(const Path&));
 
 }  // namespace microtome::formats

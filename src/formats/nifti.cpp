@@ -90,7 +90,7 @@ void read_geometry(const Header& header, bool analyze, Volume& volume) {
   // Our own export of an unoriented box, unless someone has since turned it or named its space.
   if (!analyze && header.sform_code == NIFTI_XFORM_ALIGNED_ANAT &&
       std::string_view(header.descrip, sizeof header.descrip).starts_with(kOrientationUnknown) &&
-      is_upright(sform)) {
+      (is_upright(sform) || volume.dims[2] == 1)) {
     if (stated_mm) set_unoriented(volume, sform);
     return;
   }
@@ -161,7 +161,7 @@ std::optional<Volume> read_own_extension(ByteStream& stream, double room) {
 template <class Header>
 void restore(const Volume& own, const Header& header, Reader& reader) {
   Volume& volume = reader.volume;
-  const Bytes exported = nifti_header(own);
+  const Bytes exported = nifti_header(own, Lattice::of(own));
   if (own.dims != volume.dims || load<std::int32_t>(exported.data(), 0) != sizeof header) return;
   const auto was = load<Header>(exported.data(), 0);
   if (was.datatype == header.datatype && was.scl_slope == header.scl_slope &&
@@ -241,10 +241,13 @@ Result<Reader> open_as(const Opening& opening, ByteStream& stream, bool big_endi
 }  // namespace
 
 bool is_nifti(const Path& path) {
+  if (has_extension(path, ".nii") || has_extension(path, ".nii.gz")) return true;
   std::error_code ignored;
-  return has_extension(path, ".nii") || has_extension(path, ".nii.gz") || has_extension(path, ".hdr") ||
-         has_extension(path, ".hdr.gz") ||
-         (partner(path, ".hdr") != path && exists(partner(path, ".hdr"), ignored));
+  const Path header = partner(path, ".hdr");
+  if (!has_extension(header, ".hdr") && !has_extension(header, ".hdr.gz")) return false;
+  // ENVI and Interfile have the same extensions, and a header of text.
+  const std::string start = first_bytes(header, 4);
+  return exists(header, ignored) && (start.size() < 4 || printable(start) != start);
 }
 
 Result<Reader> open_nifti(const Opening& opening) {

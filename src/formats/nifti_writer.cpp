@@ -31,9 +31,9 @@ Lattice squared(const Lattice& lattice, const Dims& dims) {
 }
 
 template <class Header>
-void write_geometry(const Volume& volume, Header& header) {
+void write_geometry(const Volume& volume, const Lattice& lps, Header& header) {
   using Real = decltype(header.qoffset_x);
-  const Lattice lattice = Lattice::of(volume).scaled(kSwapRasAndLps);
+  const Lattice lattice = lps.scaled(kSwapRasAndLps);
   for (std::size_t i = 0; i < 8; ++i) header.pixdim[i] = 1;
   for (std::size_t i = 0; i < 3; ++i) header.pixdim[i + 1] = static_cast<Real>(lattice.spacing()[i]);
   if (volume.affine || volume.spacing_mm) header.xyzt_units = NIFTI_UNITS_MM;
@@ -99,7 +99,7 @@ Bytes make_extensions(Volume volume) {
 }
 
 template <class Header>
-Bytes make_header(const Volume& volume, std::string_view magic) {
+Bytes make_header(const Volume& volume, const Lattice& lattice, std::string_view magic) {
   using Real = decltype(Header::scl_slope);
   constexpr std::array<std::int16_t, 6> kCodes{DT_UINT8,   DT_INT16, DT_UINT16,
                                                DT_FLOAT32, DT_RGB24, DT_UINT32};
@@ -119,7 +119,7 @@ Bytes make_header(const Volume& volume, std::string_view magic) {
     header.cal_min = static_cast<Real>(volume.window->centre - volume.window->width / 2);
     header.cal_max = static_cast<Real>(volume.window->centre + volume.window->width / 2);
   }
-  write_geometry(volume, header);
+  write_geometry(volume, lattice, header);
   Bytes out;
   out.put(header);
   out.append(extensions.view());
@@ -129,9 +129,9 @@ Bytes make_header(const Volume& volume, std::string_view magic) {
 }  // namespace
 
 // More tools read NIfTI-1, so NIfTI-2 is only for sizes that need it.
-Bytes nifti_header(const Volume& volume) {
-  if (std::ranges::max(volume.dims) <= INT16_MAX) return make_header<nifti_1_header>(volume, "n+1");
-  return make_header<nifti_2_header>(volume, {"n+2\0\r\n\x1A\n", 8});
+Bytes nifti_header(const Volume& volume, const Lattice& lattice) {
+  if (std::ranges::max(volume.dims) <= INT16_MAX) return make_header<nifti_1_header>(volume, lattice, "n+1");
+  return make_header<nifti_2_header>(volume, lattice, {"n+2\0\r\n\x1A\n", 8});
 }
 
 }  // namespace microtome::formats

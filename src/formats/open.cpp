@@ -1,5 +1,8 @@
 #include "formats/open.h"
 
+#include <fmt/ranges.h>
+
+#include "formats/archive.h"
 #include "formats/reader.h"
 #include "formats/space.h"
 #include "formats/text.h"
@@ -14,8 +17,10 @@ struct Format {
 
 // The first that recognises a path opens it.
 constexpr std::array kFormats{
-    Format{is_raw, open_raw},   Format{is_nifti, open_nifti}, Format{is_nrrd, open_nrrd},
-    Format{is_zarr, open_zarr}, Format{is_dicom, open_dicom}, Format{is_tiff, open_tiff},
+    Format{is_raw, open_raw},   Format{is_nifti, open_nifti},
+    Format{is_nrrd, open_nrrd}, Format{is_metaimage, open_metaimage},
+    Format{is_zarr, open_zarr}, Format{is_dicom, open_dicom},
+    Format{is_tiff, open_tiff}, Format{is_pictures, open_pictures},
 };
 
 class ReaderSource final : public Source {
@@ -23,6 +28,7 @@ class ReaderSource final : public Source {
   ReaderSource(Reader reader, Watch watch) : reader_(std::move(reader)), watch_(std::move(watch)) {}
 
   [[nodiscard]] const Volume& volume() const override { return reader_.volume; }
+  [[nodiscard]] Attributes attributes() const override { return reader_.attributes; }
   [[nodiscard]] Access access() const override { return reader_.access; }
 
   Result<> read(const Box& box, std::span<std::byte> voxels) override {
@@ -58,48 +64,95 @@ std::optional<Path> only_entry(const Path& folder) {
   return error ? std::nullopt : only;
 }
 
-// A folder of pictures that we do not read often has a preview or two that we do. Those are not the scan.
+// A folder of pictures often has a preview or two in another format, or in the folder above. Those are not
+// the scan.
 Result<> check_not_outnumbered(const Opening& opening, const Volume& volume) {
   constexpr std::size_t kManyTimes = 3;
   const auto chosen = std::ranges::find_if(opening.series, &Series::chosen);
   if (!opening.options.series.empty() || chosen == opening.series.end()) return {};
-  const std::vector<Path> files = MT_TRY(list_files(opening.path, Depth::with_subfolders));
-  const std::size_t pictures = std::ranges::count_if(files, [&](const Path& file) {
-    const auto named = [&](std::string_view extension) { return has_extension(file, extension); };
-    return std::ranges::any_of(split(".png .bmp .jpg .jpeg .jp2"), named) ||
-           (volume.dims[2] == 1 && (named(".tif") || named(".tiff")));
+  std::vector<Path> pictures = MT_TRY(list_files(opening.path, Depth::with_subfolders));
+  std::erase_if(pictures, [&](const Path& file) {
+    return !named_as_picture(file) &&
+           !(volume.dims[2] == 1 && (has_extension(file, ".tif") || has_extension(file, ".tiff")));
   });
-  if (pictures < kManyTimes * volume.dims[2]) return {};
+  // The other channels and time points of numbered pictures are no rivals.
+  const auto in_subfolder = [&](const Path& file) {
+    return file.parent_path() != (opening.path / "").parent_path();
+  };
+  if (named_as_picture(chosen->id)) std::erase_if(pictures, std::not_fn(in_subfolder));
+  if (pictures.size() < kManyTimes * volume.dims[2]) return {};
   return refuse(
       opening.path,
-      "holds {} pictures beside or below the {} that can be read here, which may be only a preview. "
-      "Name a folder of TIFF or DICOM slices; PNG, BMP and JPEG slices are not read",
-      pictures, volume.dims[2]);
+      "holds {} pictures beside or below the {} slices of series {}, which may be only a preview. Give "
+      "--series with that id or the name of the first picture, or name the pictures' folder",
+      pictures.size(), volume.dims[2], chosen->id);
 }
 
-Result<Reader> open_any_format(const Opening& opening) {
+std::unexpected<Error> refuse_unknown(const Path& path) {
+  if (const std::optional<Error> named = unread_format(path)) return std::unexpected(*named);
+  if (named_as_picture(path))
+    return refuse(path, "is a single picture; for a stack of numbered slices, name their folder");
+  return refuse(path,
+                "is not DICOM, NIfTI, NRRD, MetaImage or TIFF; for bare voxels, give --dims and --type");
+}
+
+// Suggests a file or a folder inside, which the user cannot see in a zip file.
+std::unexpected<Error> refuse_folder(const Path& path) {
+  const std::vector<Path> files = list_files(path, Depth::with_subfolders).value_or(std::vector<Path>());
+  const auto found = std::ranges::find_if(files, [](const Path& file) {
+    return is_nifti(file) || is_nrrd(file) || is_metaimage(file) || is_tiff(file) || enclosing_zip(file);
+  });
+  return refuse(path,
+                "holds no DICOM images, numbered slices or Zarr; name a file or a folder in it instead{}",
+                found == files.end() ? "" : ", such as " + found->string());
+}
+
+Result<Reader> open_any_format(const Opening& opening, bool zipped = false);
+
+// The reader keeps the unpacked files, and its errors name the zip file.
+Result<Reader> open_zip(const Opening& opening, const Path& zip) {
+  const std::shared_ptr<const Unpacked> unpacked = MT_TRY(unpack(zip));
+  const auto restate = [unpacked]<class T>(Result<T> result) -> Result<T> {
+    if (result) return result;
+    return std::unexpected(unpacked->restate(result.error()));
+  };
+  opening.watch.add(zip);
+  Watch unchanging;
+  Reader reader = MT_TRY(restate(
+      open_any_format({unpacked->find(opening.path), opening.options, opening.series, unchanging}, true)));
+  reader.read = [restate, read = std::move(reader.read)](const Box& box, std::span<std::byte> voxels) {
+    return restate(read(box, voxels));
+  };
+  return reader;
+}
+
+Result<Reader> open_any_format(const Opening& opening, bool zipped) {
   const auto& [path, options, series, watch] = opening;
+  if (const std::optional<Path> zip = enclosing_zip(path))
+    return zipped ? refuse(*zip, "is a zip file inside another: unpack the outer one")
+                  : open_zip(opening, *zip);
   std::error_code error;
   const bool folder = std::filesystem::is_directory(path, error);
   if (!folder) MT_TRY(InputFile::open(path));
   if (!folder) watch.add(path);
+  // An N5 folder is too large to search for DICOM.
+  if (const std::optional<Error> named = folder ? unread_format(path) : std::nullopt)
+    return std::unexpected(*named);
   if (folder && !is_zarr(path)) MT_TRY(check_listing_fits(path, options.memory_bytes));
+  if (folder && named_as_picture(options.series)) return open_pictures(opening);
   const auto* format = std::ranges::find_if(kFormats, [&](const Format& f) { return f.recognises(path); });
+  if (const std::optional<Path> inner = format == kFormats.end() ? only_entry(path) : std::nullopt)
+    return open_any_format({*inner, options, series, watch}, zipped);
   if (options.dims || options.type) {
     if (!folder && (format == kFormats.end() || format->open == open_raw)) return open_raw(opening);
     // Bare voxels may begin like any format, or lie beside a header of some other kind.
     if (Result<Reader> raw = open_raw(opening); raw && !survey(path).volume) return raw;
     return refuse(path, "is not a raw file, so leave out --dims and --type");
   }
-  if (format != kFormats.end()) {
-    Reader reader = MT_TRY(format->open(opening));
-    if (folder && format->open != open_zarr) MT_TRY(check_not_outnumbered(opening, reader.volume));
-    return reader;
-  }
-  if (const std::optional<Path> inner = only_entry(path))
-    return open_any_format({*inner, options, series, watch});
-  if (folder) return refuse(path, "holds no DICOM images, TIFF slices or Zarr; name a file in it instead");
-  return refuse(path, "is not DICOM, NIfTI, NRRD or TIFF; for bare voxels, give --dims and --type");
+  if (format == kFormats.end()) return folder ? refuse_folder(path) : refuse_unknown(path);
+  Reader reader = MT_TRY(format->open(opening));
+  if (folder && format->open != open_zarr) MT_TRY(check_not_outnumbered(opening, reader.volume));
+  return reader;
 }
 
 Result<> apply_spacing(const Opening& opening, const Vec3& spacing_mm, Volume& volume) {
@@ -113,9 +166,15 @@ Result<> apply_spacing(const Opening& opening, const Vec3& spacing_mm, Volume& v
   return {};
 }
 
+// The listed files tell the format, whatever else the folder holds.
+Result<Reader> open_listed(const Opening& opening) {
+  const Path& first = opening.options.files[0];
+  return is_dicom(first) ? open_dicom(opening) : is_tiff(first) ? open_tiff(opening) : open_pictures(opening);
+}
+
 Result<Reader> open_reader(const Opening& opening) {
   const auto& [path, options, series, watch] = opening;
-  Reader reader = MT_TRY(open_any_format(opening));
+  Reader reader = MT_TRY(options.files.empty() ? open_any_format(opening) : open_listed(opening));
   if (series.empty() && !options.series.empty()) return refuse(path, "has no series, so leave out --series");
   if (options.spacing_mm) MT_TRY(apply_spacing(opening, *options.spacing_mm, reader.volume));
   reader.volume.labels |= options.labels;
@@ -141,23 +200,49 @@ std::string describe_orientation(const Lattice& lattice) {
                      shear >= 0.05 ? fmt::format("; sheared by {:.1f} degrees", shear) : "");
 }
 
+template <class Enum>
+Result<Enum> parse_named(std::string_view option, std::span<const std::string_view> names,
+                         std::string_view name) {
+  const auto found = std::ranges::find(names, name);
+  if (found != names.end()) return static_cast<Enum>(found - names.begin());
+  return fail(Code::invalid, "{} must be one of {}", option, fmt::join(names, ", "));
+}
+
 }  // namespace
 
-Result<std::unique_ptr<Source>> open_source(const Path& path, const OpenOptions& options) {
-  std::vector<Series> series;
+Result<DepthAxis> parse_depth(std::string_view name) {
+  return parse_named<DepthAxis>("--depth", kDepthNames, name);
+}
+
+Result<Order> parse_order(std::string_view name) { return parse_named<Order>("--order", kOrderNames, name); }
+
+bool has_format(const Path& path) {
+  return std::ranges::any_of(kFormats, [&](const Format& format) { return format.recognises(path); });
+}
+
+Opened open_volume(const Path& path, const OpenOptions& options) {
+  Opened opened;
   Watch watch;
-  Result<Reader> reader = open_reader({path, options, series, watch});
-  if (reader) return std::make_unique<ReaderSource>(*std::move(reader), std::move(watch));
-  MT_TRY(watch.check());
-  return std::unexpected(reader.error());
+  Result<Reader> reader = open_reader({path, options, opened.series, watch});
+  if (!reader) {
+    const Result<> unchanged = watch.check();
+    opened.source = std::unexpected(unchanged ? reader.error() : unchanged.error());
+    return opened;
+  }
+  opened.files = watch.paths();
+  opened.stamp = watch.stamp();
+  opened.source = std::make_unique<ReaderSource>(*std::move(reader), std::move(watch));
+  return opened;
+}
+
+Result<std::unique_ptr<Source>> open_source(const Path& path, const OpenOptions& options) {
+  return open_volume(path, options).source;
 }
 
 Survey survey(const Path& path, const OpenOptions& options) {
-  Survey found;
-  Watch watch;
-  Result<Reader> reader = open_reader({path, options, found.series, watch});
-  found.volume = reader ? Result<Volume>(std::move(reader->volume)) : std::unexpected(reader.error());
-  return found;
+  Opened opened = open_volume(path, options);
+  if (!opened.source) return {std::move(opened.series), std::unexpected(opened.source.error())};
+  return {std::move(opened.series), (*opened.source)->volume(), (*opened.source)->attributes()};
 }
 
 std::string describe(const Volume& volume) {
@@ -182,6 +267,12 @@ std::string describe(const Volume& volume) {
   }
   if (!volume.source.empty()) line("source", volume.source);
   for (const std::string& doubt : volume.doubts) line("doubt", doubt);
+  return text;
+}
+
+std::string describe(const Volume& volume, const Attributes& attributes) {
+  std::string text = describe(volume);
+  for (const auto& [key, value] : attributes) text += fmt::format("attribute    {}={}\n", key, value);
   return text;
 }
 

@@ -1,30 +1,61 @@
 // Opening a user's file or folder as a volume to ingest.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/files.h"
+#include "base/limits.h"
 #include "base/types.h"
 #include "microtome/stream.h"
 
 namespace microtome::formats {
 
-// Each field is the command-line option of the same name, and messages call it that.
+// What the user says is the depth, whatever the input calls it.
+enum class DepthAxis : std::uint8_t {
+  time,     // Its time points or frames.
+  channel,  // Its channels.
+  files,    // The numbered files of a folder, though their names suggest something else.
+};
+inline constexpr std::array<std::string_view, 3> kDepthNames{"time", "channel", "files"};
+Result<DepthAxis> parse_depth(std::string_view name);
+
+// What the user says puts numbered slices, or DICOM's time points, in order.
+enum class Order : std::uint8_t {
+  rising,   // The numbers in the files' names, where a dash is no minus. For DICOM, Instance Numbers.
+  falling,  // The same, from the highest.
+  minus,    // The numbers in the files' names, rising, where a dash is a minus.
+  trigger,  // DICOM's Trigger Times, however close they are.
+};
+inline constexpr std::array<std::string_view, 4> kOrderNames{"rising", "falling", "signed", "trigger"};
+Result<Order> parse_order(std::string_view name);
+
+// Each field is the command-line option of the same name, and messages call it that. Where a guess could
+// store the wrong voxels, order, size or side, a reader refuses, and names the cause and the option that
+// settles it. What an option states overrules the file.
 struct OpenOptions {
   std::optional<Dims> dims;              // --dims, for raw files
   std::optional<VoxelType> type;         // --type, for raw files
-  std::optional<Vec3> spacing_mm;        // --spacing, for files that state none
+  std::optional<Vec3> spacing_mm;        // --spacing: in place of what the file states
   std::string series;                    // --series: an id from the listing, or a Series Instance UID
   std::optional<std::uint32_t> time;     // --time: which time point, from 0
   std::optional<std::uint32_t> channel;  // --channel: which channel or component, from 0
   bool resample = false;                 // --resample: put unevenly spaced slices on an even grid
   bool round = false;                    // --round: store as float32 what no voxel type holds exactly
   bool labels = false;                   // --labels: the values are labels
+  bool keep_patient = false;             // --keep-patient: put the patient's name and id among the attributes
+  std::optional<DepthAxis> depth{};      // --depth
+  std::optional<Order> order{};          // --order
+  bool absent_is_blank = false;  // --absent-is-blank: chunks or slices that are not there hold nothing
+  // If the path is a folder of DICOM files or slices: the files to read, of one kind, in place of all that it
+  // holds.
+  std::vector<Path> files{};
   // What the reader may hold itself, besides the buffers that the caller passes to Source::read.
   std::size_t memory_bytes = 384 * kMiB;
+  std::size_t threads = usable_cores();
 };
 
 // One of the volumes in a DICOM folder, or in another container of several.
@@ -39,15 +70,30 @@ struct Series {
 struct Survey {
   std::vector<Series> series;  // Empty for formats that hold one volume.
   Result<Volume> volume;       // What would be stored, or why it would be refused.
+  Attributes attributes{};
 };
 
 // Bad input fails as `invalid`, here or later in Source::read or finish, with one line that names the file.
 // Wide types cost an extra pass over the voxels here, to find a type that holds them exactly.
 Result<std::unique_ptr<Source>> open_source(const Path& path, const OpenOptions& options = {});
 
+// The same, with what a caller needs to take each volume of a container, and to know it again.
+struct Opened {
+  std::vector<Series> series;
+  Result<std::unique_ptr<Source>> source;
+  std::vector<Path> files{};  // What the volume rests on. For DICOM, the file of each slice in turn.
+  std::uint64_t stamp = 0;    // It changes if one of them does.
+};
+Opened open_volume(const Path& path, const OpenOptions& options);
+
 Survey survey(const Path& path, const OpenOptions& options = {});
+
+// Whether one of a volume's doubts is that some of its files are missing.
+inline bool says_incomplete(std::string_view doubt) { return doubt.contains("incomplete"); }
 
 // Lines of "label  value" for people: size, type, spacing, orientation, scaling, source and doubts.
 std::string describe(const Volume& volume);
+// The same, with a line for each attribute.
+std::string describe(const Volume& volume, const Attributes& attributes);
 
 }  // namespace microtome::formats

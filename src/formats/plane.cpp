@@ -2,6 +2,7 @@
 
 #include "base/json.h"
 #include "formats/space.h"
+#include "geometry/centreline.h"
 
 namespace microtome::formats {
 namespace {
@@ -20,9 +21,11 @@ constexpr std::array<Bearing, 3> kBearings{
     {{{0, 1, 0}, {0, 0, -1}}, {{1, 0, 0}, {0, 0, -1}}, {{1, 0, 0}, {0, 1, 0}}}};
 
 Result<Lattice> patient_lattice(const Volume& volume) {
-  if (volume.affine) return Lattice::of(*volume.affine);
-  return fail(Code::invalid, "the scan's orientation in the patient is unknown: give the plane in voxels");
+  if (volume.affine || volume.spacing_mm) return Lattice::of(volume);
+  return fail(Code::invalid, "the scan's spacing is unknown: give the plane in voxels");
 }
+
+std::size_t axis_of(View view) { return view == View::axial ? 2 : view == View::coronal ? 1 : 0; }
 
 Vec3 middle_of(const Volume& volume) { return (to_vec(volume.dims) - Vec3{1, 1, 1}) * 0.5; }
 
@@ -97,15 +100,22 @@ Result<SliceRequest> plane_from_normal(const Volume& volume, Space space, const 
 
 Result<SliceRequest> plane_from_view(const Volume& volume, View view, std::optional<double> position_mm,
                                      const Framing& framing) {
-  const Lattice lattice = MT_TRY(patient_lattice(volume));
-  const std::size_t axis = view == View::axial ? 2 : view == View::coronal ? 1 : 0;
+  const Lattice lattice = Lattice::of(volume);
+  const std::size_t axis = axis_of(view);
   const Vec3 middle_voxel = to_vec({volume.dims[0] / 2, volume.dims[1] / 2, volume.dims[2] / 2});
   Vec3 centre_mm = lattice.point_mm(middle_of(volume));
   centre_mm[axis] = position_mm.value_or(lattice.point_mm(middle_voxel)[axis]);
-  return frame(volume, lattice, centre_mm, kBearings.at(axis), framing);
+  return view_through(volume, view, centre_mm, framing);
 }
 
-Result<SliceRequest> plane_from_patient(const Volume& volume, SliceRequest request_mm) {
+Result<SliceRequest> view_through(const Volume& volume, View view, const Vec3& centre_mm,
+                                  const Framing& framing) {
+  if (!volume.affine)
+    return fail(Code::invalid, "the scan's orientation in the patient is unknown: give a normal, not a view");
+  return frame(volume, Lattice::of(volume), centre_mm, kBearings.at(axis_of(view)), framing);
+}
+
+Result<SliceRequest> plane_from_patient(const Volume& volume, const SliceRequest& request_mm) {
   const Lattice lattice = MT_TRY(patient_lattice(volume));
   SliceRequest plane = request_mm;
   plane.origin = lattice.point_voxels(request_mm.origin);
@@ -113,6 +123,19 @@ Result<SliceRequest> plane_from_patient(const Volume& volume, SliceRequest reque
   plane.v = lattice.step_voxels(request_mm.v);
   plane.w = lattice.step_voxels(request_mm.w);
   return plane;
+}
+
+Result<std::vector<Vec3>> path_from_patient(const Volume& volume, std::vector<Vec3> path_mm) {
+  const Lattice lattice = MT_TRY(patient_lattice(volume));
+  for (Vec3& point : path_mm) point = lattice.point_voxels(point);
+  return path_mm;
+}
+
+Result<SliceRequest> reformat_of_width(const Volume& volume, Curve curve, double width) {
+  SliceRequest request{.width = steps_over(width / geometry::pixel_size(volume, curve)),
+                       .curve = std::move(curve)};
+  MT_TRY(geometry::settle_curve(volume, request));
+  return request;
 }
 
 }  // namespace microtome::formats

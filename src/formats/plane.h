@@ -13,7 +13,8 @@ namespace microtome::formats {
 
 enum class Space : std::uint8_t {
   voxels,   // Voxel indices.
-  patient,  // LPS millimetres: x to the patient's left, y to the back, z to the head.
+  patient,  // LPS millimetres: x to the patient's left, y to the back, z to the head. For a scan with only
+  // a spacing, millimetres along its own axes.
 };
 
 // Radiological orientation: the patient's left is on the right of axial and coronal views, and the
@@ -39,7 +40,16 @@ Result<SliceRequest> plane_from_normal(const Volume& volume, Space space, const 
 Result<SliceRequest> plane_from_view(const Volume& volume, View view, std::optional<double> position_mm = {},
                                      const Framing& framing = {});
 
-// Converts a request whose `origin`, `u`, `v` and `w` are in LPS millimetres. Keeps its other fields.
-Result<SliceRequest> plane_from_patient(const Volume& volume, SliceRequest request_mm);
+// The view whose middle is that point in LPS millimetres.
+Result<SliceRequest> view_through(const Volume& volume, View view, const Vec3& centre_mm,
+                                  const Framing& framing = {});
+
+// Converts a request whose `origin`, `u`, `v` and `w` are in millimetres. Keeps its other fields.
+Result<SliceRequest> plane_from_patient(const Volume& volume, const SliceRequest& request_mm);
+
+Result<std::vector<Vec3>> path_from_patient(const Volume& volume, std::vector<Vec3> path_mm);
+
+// The reformat of the whole path that covers `width`, in the unit of its pixel size.
+Result<SliceRequest> reformat_of_width(const Volume& volume, Curve curve, double width);
 
 }  // namespace microtome::formats

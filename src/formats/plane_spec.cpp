@@ -1,12 +1,17 @@
-#include "formats/plane_spec.h"
+#include "microtome/plane.h"
 
 #include <cfloat>
+#include <charconv>
 
 #include "base/json.h"
+#include "formats/levels.h"
 #include "formats/plane.h"
+#include "formats/space.h"
 
-namespace microtome::formats {
+namespace microtome {
 namespace {
+
+using namespace formats;
 
 Result<Interp> interp_named(const std::string& name) {
   if (name == "auto") return Interp::automatic;
@@ -44,13 +49,23 @@ double darkest(const Volume& volume) {
 
 Result<SliceRequest> plane_of(const PlaneSpec& spec, const Volume& volume) {
   const auto [width, height] = spec.size.value_or(std::array<std::uint32_t, 2>{});
+  if (spec.path) {
+    Curve curve{*spec.path, spec.pixel.value_or(0), spec.angle.value_or(0), spec.start.value_or(0),
+                spec.offset.value_or(0)};
+    if (spec.mm) curve.path = MT_TRY(path_from_patient(volume, curve.path));
+    if (spec.width) return reformat_of_width(volume, std::move(curve), *spec.width);
+    return SliceRequest{.width = width, .height = height, .curve = std::move(curve)};
+  }
   if (spec.origin && spec.u && spec.v) {
     const SliceRequest plane{*spec.origin, *spec.u, *spec.v, width, height};
     return spec.mm ? plane_from_patient(volume, plane) : plane;
   }
   const Framing framing{width, height, spec.pixel.value_or(0)};
   if (spec.view || (!spec.normal && volume.affine)) {
-    return plane_from_view(volume, MT_TRY(parse_view(spec.view.value_or("axial"))), spec.position, framing);
+    const View view = MT_TRY(parse_view(spec.view.value_or("axial")));
+    if (!spec.centre) return plane_from_view(volume, view, spec.position, framing);
+    return view_through(volume, view, spec.mm ? *spec.centre : Lattice::of(volume).point_mm(*spec.centre),
+                        framing);
   }
   return plane_from_normal(volume, spec.mm ? Space::patient : Space::voxels, spec.centre,
                            spec.normal.value_or(Vec3{0, 0, 1}), framing);
@@ -64,16 +79,26 @@ Result<> PlaneSpec::check() const {
   const std::initializer_list<std::pair<bool, const char*>> faults{
       {(vectors && (normal || view)) || (normal && view),
        "give a plane in one way: origin, u and v; or normal; or view"},
+      {path && (vectors || normal || view), "a path does not go with origin, u, v, normal or view"},
+      {path && width.has_value() == size.has_value(), "a path needs either a width or a size"},
+      {!path && (width || angle || start || offset), "width, angle, start and offset need a path"},
+      {width && !(*width > 0), "width must be above 0"},
+      {path && in_level > 0, "a path is in full-resolution voxels: cut it from the scan itself, with level"},
+      {path && slab, "a curved reformat cannot be a slab"},
       {vectors && !(origin && u && v && size), "origin, u, v and size go together"},
       {vectors && pixel, "pixel does not go with u and v, which set the pixel's size"},
-      {centre && !normal, "centre needs a normal"},
+      {in_level > 0 && level.value_or(0) != 0 && level != in_level,
+       "level does not go with another in_level"},
+      {centre && (vectors || path || position),
+       "centre goes with a normal or a view, and not with a position"},
       {position && !view, "position needs a view"},
       {size && ((*size)[0] == 0 || (*size)[1] == 0), "a slice's width and height must be at least 1"},
       {pixel && !(*pixel > 0), "pixel must be above 0"},
       {thickness && thickness_voxels, "give a thickness in millimetres or in voxels, not both"},
       {depth && !(*depth > 0), "a slab's thickness must be a positive number"},
       {!slab && (samples || w || depth), "samples, w and thickness need a slab: max, min or mean"},
-      {slab && (depth ? samples || w : !(samples && w)), "a slab needs either samples and w, or a thickness"},
+      {slab && (depth ? samples || w : samples.has_value() != w.has_value()),
+       "a slab takes either samples and w, or a thickness"},
   };
   for (const auto& [found, message] : faults) {
     if (found) return fail(Code::invalid, "{}", message);
@@ -84,14 +109,37 @@ Result<> PlaneSpec::check() const {
   return {};
 }
 
+Result<PlaneSpec> PlaneSpec::on_grid_of(const Volume& other, const Volume& volume) const {
+  if (coordinates_of(other) != coordinates_of(volume) || coordinates_of(other) == "voxels") {
+    return fail(Code::invalid,
+                "to share a grid, two scans must both have an affine, or both have only a spacing");
+  }
+  if (path || thickness_voxels)
+    return fail(Code::invalid, "a grid that two scans share is a plane, and its thickness is in millimetres");
+  const SliceRequest cut = MT_TRY(resolve(other));
+  const Lattice lattice = Lattice::of(other);
+  PlaneSpec shared = *this;
+  shared.centre = shared.normal = std::nullopt;
+  shared.position = shared.pixel = std::nullopt;
+  shared.view.reset();
+  shared.mm = true;
+  shared.origin = lattice.point_mm(cut.origin);
+  shared.u = lattice.step_mm(cut.u);
+  shared.v = lattice.step_mm(cut.v);
+  shared.size = {cut.width, cut.height};
+  if (w) shared.w = lattice.step_mm(cut.w);
+  return shared;
+}
+
 Result<SliceRequest> PlaneSpec::resolve(const Volume& volume) const {
   MT_TRY(check());
   SliceRequest request = MT_TRY(plane_of(*this, volume));
   request.interp = MT_TRY(interp_named(interp));
   request.fill = fill.value_or(for_display ? darkest(volume) : 0);
-  request.level = level;
+  const bool whole = slab && !samples && !thickness && !thickness_voxels;
+  request.level = level.value_or(whole ? kAutoLevel : 0);
   request.slab = MT_TRY(slab_named(slab));
-  request.thickness = thickness.value_or(thickness_voxels.value_or(0));
+  request.thickness = thickness.value_or(thickness_voxels.value_or(whole ? INFINITY : 0));
   if (thickness_voxels) request.thickness_unit = LengthUnit::voxels;
   request.samples = samples.value_or(1);
   request.w = w.value_or(Vec3{});
@@ -99,4 +147,29 @@ Result<SliceRequest> PlaneSpec::resolve(const Volume& volume) const {
   return request;
 }
 
-}  // namespace microtome::formats
+Result<SliceRequest> PlaneSpec::resolve_in(const ScanInfo& scan) const {
+  if (in_level >= scan.levels) return fail(Code::invalid, "the scan has levels 0 to {}", scan.levels - 1);
+  return from_level(MT_TRY(resolve(level_volume(scan, in_level))), scan, in_level);
+}
+
+Result<std::vector<Vec3>> parse_path(std::string_view text) {
+  constexpr std::string_view kSeparators = ",;[] \t\r\n";
+  std::vector<Vec3> path;
+  std::size_t count = 0;
+  for (std::size_t at = 0; (at = text.find_first_not_of(kSeparators, at)) != std::string_view::npos;
+       ++count) {
+    const std::string_view word = text.substr(at, text.find_first_of(kSeparators, at) - at);
+    at += word.size();
+    if (count % 3 == 0) path.emplace_back();
+    const auto [end, error] = std::from_chars(word.begin(), word.end(), path.back()[count % 3]);
+    if (error != std::errc() || end != word.end() || !std::isfinite(path.back()[count % 3])) {
+      return fail(Code::invalid, "the path's point {} has {}, which is not a finite number", path.size(),
+                  dump(std::string(word.substr(0, 40))));
+    }
+  }
+  if (count % 3 != 0)
+    return fail(Code::invalid, "a path needs x, y and z for each point, not {} numbers", count);
+  return path;
+}
+
+}  // namespace microtome

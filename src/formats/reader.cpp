@@ -15,8 +15,9 @@ Result<std::uint32_t> choose_one(const Path& path, std::string_view noun, std::s
   if (count == 1 && wanted.value_or(0) == 0) return 0;
   if (count == 1) return refuse(path, "has only one {}, so leave out {}", noun, option);
   if (!wanted || *wanted >= count) {
-    return refuse(path, "holds several volumes, {} {}s: choose one with {} 0 to {}", count, noun, option,
-                  count - 1);
+    const std::string or_depth = fmt::format("; if they are slices, give --depth {}", option.substr(2));
+    return refuse(path, "holds several volumes, {} {}s: choose one with {} 0 to {}{}", count, noun, option,
+                  count - 1, volume.dims[2] == 1 ? or_depth : "");
   }
   volume.source += fmt::format(", {} {} of 0 to {}", noun, *wanted, count - 1);
   return *wanted;
@@ -68,8 +69,9 @@ Result<> read_by_planes(const Opening& opening, Reader& reader, std::size_t scra
                   "memory budget; raise --memory-mb",
                   x, y, std::max(plane_bytes, scratch_bytes) / kMiB, budget / kMiB);
   }
-  const auto batches = std::make_shared<PlaneBatches>(std::move(decode), plane_bytes, z,
-                                                      threads_within(budget, plane_bytes + scratch_bytes));
+  const auto batches = std::make_shared<PlaneBatches>(
+      std::move(decode), plane_bytes, z,
+      std::min(opening.options.threads, threads_within(budget, plane_bytes + scratch_bytes)));
   reader.access = Access::planes_in_order;
   reader.read = [batches](const Box& box, std::span<std::byte> voxels) {
     return batches->read(box.start[2], voxels);

@@ -24,6 +24,7 @@ struct Reader {
   Dims grain{1, 1, 1};  // With `any_box`, the block that is decoded as one.
   // If set, it is called after the last read. It may refuse the input, or add doubts that decoding raised.
   std::function<Result<>(Volume&)> finish;
+  Attributes attributes{};
 };
 
 struct Opening {
@@ -44,12 +45,27 @@ Result<Reader> open_zarr(const Opening& opening);
 bool is_dicom(const Path& path);
 Result<Reader> open_dicom(const Opening& opening);
 bool is_tiff(const Path& path);
+bool is_tiff_stack(const Path& file);  // It holds several planes itself.
 Result<Reader> open_tiff(const Opening& opening);
+bool is_metaimage(const Path& path);
+Result<Reader> open_metaimage(const Opening& opening);
+bool is_pictures(const Path& path);
+Result<Reader> open_pictures(const Opening& opening);
+
+// Whether it has the extension of a PNG, BMP, JPEG or JPEG 2000 file.
+bool named_as_picture(const Path& path);
+
+// If the path is in a well-known format that we do not read, a refusal that names it and a way to convert it.
+std::optional<Error> unread_format(const Path& path);
+
+// Whether any format recognises it.
+bool has_format(const Path& path);
 
 // Doubts that several formats have.
 inline constexpr std::string_view kUnitWasAssumed =
     "the file names no unit of length; millimetres were assumed";
 inline constexpr std::string_view kAlphaWasDropped = "the alpha channel was left out";
+inline constexpr std::string_view kPaletteIndices = "the values are indices into a palette";
 inline constexpr std::string_view kSingleSlice = "this is a single slice; for a series, name its folder";
 
 // Takes the meaning of the values from an export's description of its scan.
@@ -63,7 +79,15 @@ struct Choice {
   std::uint32_t channel = 0;
 };
 
+// Exchanges `z` with the axis that --depth names. They may be sizes, strides or names.
+template <class Axis>
+void apply_depth(const Opening& opening, Axis& z, Axis& time, Axis& channel) {
+  if (opening.options.depth == DepthAxis::time) std::swap(z, time);
+  if (opening.options.depth == DepthAxis::channel) std::swap(z, channel);
+}
+
 // Which of several time points and channels to take. Refuses to guess, and notes the choice in the source.
+// If `volume` is one plane deep, the refusal names --depth too.
 Result<Choice> choose(const Opening& opening, std::int64_t times, std::int64_t channels, Volume& volume);
 
 // Marks the entry of `opening.series` that the options ask for, or the only one, and returns its index.

@@ -22,9 +22,6 @@ using geometry::unit;
 
 inline constexpr Vec3 kSwapRasAndLps{-1, -1, 1};
 
-// The values of Volume::space. NIfTI's codes for them count from 2.
-inline constexpr std::array<std::string_view, 4> kSpaces{"aligned", "talairach", "mni", "template"};
-
 // Whether each step runs forwards along its own axis, exactly.
 inline bool is_upright(const Lattice& lattice) {
   return lattice.steps == Lattice{}.scaled(lattice.spacing()).steps;

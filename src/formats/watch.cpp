@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include <algorithm>
 #include <chrono>
 #include <csignal>
 #include <thread>
@@ -94,6 +95,18 @@ Result<> Watch::check() const {
     if (stamp != (tree ? stamp_of_tree(path) : stamp_of(path))) return refuse_changed(path);
   }
   return {};
+}
+
+std::vector<Path> Watch::paths() const {
+  std::vector<Path> paths(entries_.size());
+  std::ranges::transform(entries_, paths.begin(), &Entry::path);
+  return paths;
+}
+
+Stamp Watch::stamp() const {
+  Stamp sum = 0;
+  for (const Entry& entry : entries_) sum += entry.stamp;
+  return sum;
 }
 
 std::unexpected<Error> refuse_changed(const Path& path) {

@@ -26,6 +26,9 @@ class Watch {
   void add_tree(const Path& folder);
 
   [[nodiscard]] Result<> check() const;
+  // The files and trees, in the order in which they were added, and the sum of their stamps.
+  [[nodiscard]] std::vector<Path> paths() const;
+  [[nodiscard]] Stamp stamp() const;
 
  private:
   struct Entry {

@@ -3,8 +3,8 @@
 
 #include <random>
 
-#include "formats/export.h"
 #include "formats/files.h"
+#include "microtome/files.h"
 
 namespace microtome::formats {
 namespace {

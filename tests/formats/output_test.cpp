@@ -1,9 +1,9 @@
 #include <png.h>
 
-#include "formats/export.h"
 #include "formats/image.h"
 #include "formats/input.h"
 #include "formats/support.h"
+#include "microtome/files.h"
 
 namespace microtome::formats {
 namespace {

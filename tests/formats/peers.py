@@ -2,10 +2,14 @@
 
 peers.py write    writes files here, each with the voxels it must give, and lists them in cases.json
 peers.py read     reads every export here into NAME.npz
+peers.py place    does so with SimpleITK, for real values and their places
 """
 
+import io
 import json
 import sys
+import zipfile
+from functools import partial
 from pathlib import Path
 
 import imagecodecs
@@ -17,6 +21,7 @@ import pydicom
 import SimpleITK
 import tifffile
 import zarr
+from PIL import Image
 from pydicom import uid
 from pydicom.encaps import encapsulate
 
@@ -308,6 +313,122 @@ def write_dicom():
     cases[-1]["tolerance"] = cases[-2]["tolerance"] = 1
 
 
+def write_pictures():
+    grey, deep, colour = noise("u1"), noise("u2"), noise("u1", (*SHAPE, 3))
+
+    def stack(name, ending, voxels, encode, decode=None, *options):
+        Path(name).mkdir()
+        files = [encode(plane) for plane in voxels]
+        for z, content in enumerate(files):
+            Path(f"{name}/s{z + 8}.{ending}").write_bytes(content)
+        expect(name, np.array([decode(file) for file in files]) if decode else voxels, *options)
+
+    def pillow(mode, kind, **settings):
+        def encode(plane):
+            out = io.BytesIO()
+            Image.fromarray(plane).convert(mode).save(out, kind, **settings)
+            return out.getvalue()
+
+        return encode
+
+    def shown(mode):
+        return lambda file: np.asarray(Image.open(io.BytesIO(file)).convert(mode))
+
+    for kind in ["png", "bmp"]:
+        for mode, voxels, result in [
+            ("1", grey, "L"),
+            ("L", grey, "L"),
+            ("RGB", colour, "RGB"),
+            ("RGBA", colour, "RGB"),
+        ]:
+            stack(f"{kind}-{mode}", kind, voxels, pillow(mode, kind), shown(result))
+    stack("png-LA", "png", grey, pillow("LA", "png"))
+    stack("png-16", "png", deep, imagecodecs.png_encode)
+    wide = noise("u2", (*SHAPE, 3))
+    stack(
+        "png-48",
+        "png",
+        wide,
+        imagecodecs.png_encode,
+        lambda f: imagecodecs.png_decode(f)[..., 1],
+        "--channel=1",
+    )
+    for name, voxels in [("grey", grey), ("deep", deep), ("signed", noise("i2")), ("colour", colour)]:
+        for form in ["jp2", "j2k"]:
+            stack(
+                f"{form}-{name}",
+                form,
+                voxels,
+                partial(imagecodecs.jpeg2k_encode, codecformat=form, reversible=True),
+            )
+    for mode, voxels in [("L", grey), ("RGB", colour)]:
+        for progressive in [False, True]:
+            encode = pillow(mode, "jpeg", progressive=progressive, subsampling=0)
+            stack(f"jpeg-{mode}-{progressive}", "jpg", voxels, encode, shown(mode))
+            cases[-1]["tolerance"] = 1
+    for method in [zipfile.ZIP_DEFLATED, zipfile.ZIP_BZIP2]:
+        with zipfile.ZipFile(f"{method}.zip", "w", method) as archive:
+            for path in Path("png-16").iterdir():
+                archive.write(path)
+        expect(f"{method}.zip", deep)
+
+
+def write_metaimage():
+    turn = np.array([[0.6, -0.8, 0], [0.8, 0.6, 0], [0, 0, 1]])
+    affine = np.eye(4)
+    affine[:3] = np.c_[turn * [0.5, 0.7, 3], [1, 2, 4]]
+    for dtype in "u1 i1 i2 u2 i4 u4 i8 f4 f8 rgb".split():
+        for ending, compress in [("mha", False), ("mha", True), ("mhd", False), ("mhd", True)]:
+            voxels = noise("u1", (*SHAPE, 3)) if dtype == "rgb" else noise(dtype)
+            image, path = SimpleITK.GetImageFromArray(voxels), f"meta-{dtype}-{compress}.{ending}"
+            image.SetSpacing([0.5, 0.7, 3])
+            image.SetOrigin([1, 2, 4])
+            image.SetDirection(turn.ravel())
+            SimpleITK.WriteImage(image, path, compress)
+            expect(path, voxels, affine=affine.tolist())
+    voxels = noise("i2", (3, *SHAPE))
+    SimpleITK.WriteImage(SimpleITK.GetImageFromArray(voxels, isVector=False), "meta-4d.mha")
+    expect("meta-4d.mha", voxels[2], "--time=2")
+
+
+def write_odd_layouts():
+    voxels = noise("u2", (2, *SHAPE))
+    for axes in ["ZYXC", "CXYZ", "YXZC", "XCZY"]:
+        for compression in [None, "zlib"]:
+            path, array = f"{axes}-{compression}.tif", voxels.transpose(["CZYX".index(a) for a in axes])
+            tifffile.imwrite(
+                path,
+                array,
+                photometric="minisblack",
+                compression=compression,
+                byteorder=">",
+                metadata={"axes": axes},
+            )
+            expect(path, voxels[1], "--channel=1")
+    for block in [voxels[0], voxels[1, :2]]:
+        tifffile.imwrite("appended.tif", block, append=True, photometric="minisblack")
+    expect("appended.tif", voxels.reshape(-1, *SHAPE[1:])[:7])
+    for name, layout in [("strips", {"rowsperstrip": 16}), ("tiles", {"tile": (16, 32)})]:
+        tifffile.imwrite(f"j2k-{name}.tif", voxels[0], compression="jpeg2000", **layout)
+        expect(f"j2k-{name}.tif", voxels[0])
+    for axis in [1, 2]:
+        for encoding in ["raw", "gzip"]:
+            kinds = ["list" if i == axis else "space" for i in range(4)]
+            path = f"inner-{axis}-{encoding}.nrrd"
+            nrrd.write(path, np.moveaxis(voxels.T, 3, axis), {"kinds": kinds, "encoding": encoding})
+            expect(path, voxels[1], "--time=1")
+    group = zarr.open_group("named.zarr", mode="w", zarr_format=2)
+    group.create_array(
+        "0", data=voxels[0], chunks=(2, 16, 16), chunk_key_encoding={"name": "v2", "separator": "/"}
+    )
+    axes = [{"name": name, "type": "space"} for name in ["plane", "row", "column"]]
+    group.attrs["multiscales"] = [{"axes": axes, "datasets": [{"path": "0"}]}]
+    metadata = json.loads(Path("named.zarr/0/.zarray").read_text())
+    del metadata["dimension_separator"]
+    Path("named.zarr/0/.zarray").write_text(json.dumps(metadata))
+    expect("named.zarr", voxels[0])
+
+
 def read_exports():
     for path in sorted(Path().glob("*.nii*")):
         image = nibabel.load(path)
@@ -326,6 +447,21 @@ def read_exports():
         np.savez(f"{path}.npz", *[np.moveaxis(v, 0, -1) if v.ndim == 4 else v for v in levels], steps=steps)
 
 
+def place_exports():
+    for path in sorted(Path().glob("out-*")):
+        image = SimpleITK.ReadImage(path)
+        axes = image.GetDimension()
+        affine = np.eye(4)
+        affine[:axes, :axes] = np.reshape(image.GetDirection(), (axes, axes)) * image.GetSpacing()
+        affine[:axes, 3] = image.GetOrigin()
+        if path.suffix == ".tif":
+            with tifffile.TiffFile(path) as file:
+                stated = np.array(json.loads(file.pages[0].description)["pixel_grid"])
+            assert np.allclose(np.linalg.norm(stated[:3, :2], axis=0), image.GetSpacing())
+            affine = stated
+        np.savez(f"placed-{path}.npz", values=SimpleITK.GetArrayFromImage(image), affine=affine)
+
+
 if __name__ == "__main__":
     if sys.argv[1] == "write":
         for write in (
@@ -336,8 +472,13 @@ if __name__ == "__main__":
             write_zarr,
             write_dicom,
             write_luts,
+            write_pictures,
+            write_metaimage,
+            write_odd_layouts,
         ):
             write()
         Path("cases.json").write_text(json.dumps(cases))
+    elif sys.argv[1] == "place":
+        place_exports()
     else:
         read_exports()

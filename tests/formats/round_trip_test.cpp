@@ -2,7 +2,7 @@
 #include <random>
 
 #include "base/json.h"
-#include "formats/export.h"
+#include "microtome/files.h"
 #include "formats/files.h"
 
 namespace microtome::formats {

@@ -54,7 +54,7 @@ class SoundFiles : public FolderTest {
   }
 
   static nifti_1_header exported(const Loaded& scan) {
-    return load<nifti_1_header>(nifti_header(scan.volume).data(), 0);
+    return load<nifti_1_header>(nifti_header(scan.volume, scan.lattice()).data(), 0);
   }
 };
 

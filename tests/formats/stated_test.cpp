@@ -1,7 +1,7 @@
 // What TIFF, NRRD, NIfTI and Zarr files state beyond the plain case.
 #include "base/json.h"
-#include "formats/export.h"
-#include "formats/files.h"
+#include "formats/pictures.h"
+#include "microtome/files.h"
 
 namespace microtome::formats {
 namespace {
@@ -80,7 +80,7 @@ TEST_F(StatedTest, OnlyAxesOfSpaceAreDepth) {
     return put("a.tif", tiff_file(counting_strips(4), {tiff_text(270, json)}));
   };
   EXPECT_TRUE(refused(file(R"({"shape": [4, 2, 3], "axes": "EYX"})"), {"4 channels"}));
-  EXPECT_TRUE(refused(file(R"({"shape": [4, 2, 3], "axes": "XYZ"})"), {"not planes of Y and X"}));
+  EXPECT_EQ(loaded(file(R"({"shape": [4, 2, 3], "axes": "XYZ"})")).volume.dims, (Dims{4, 2, 3}));
 }
 
 TEST_F(StatedTest, NoSliceIsDroppedForItsName) {
@@ -121,8 +121,8 @@ TEST_F(StatedTest, RoundedNrrdDirectionsAreNoShear) {
 
 TEST_F(StatedTest, APreviewIsNotTheScan) {
   put("preview.tif", tiff_file(counting_strips(1)));
-  for (int i = 0; i < 5; ++i) put(fmt::format("slice{}.png", i), "x");
-  EXPECT_TRUE(refused(folder, {"preview", "PNG"}));
+  for (int i = 0; i < 5; ++i) put(fmt::format("slice{}.png", i), grey_png(6 * i));
+  EXPECT_EQ(loaded(folder).real(), counting(30));
   EXPECT_EQ(loaded(folder / "preview.tif").real(), counting(6));
 }
 

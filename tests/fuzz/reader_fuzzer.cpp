@@ -1,12 +1,15 @@
 // Opens any bytes as a scan, and reads it to its end. The first byte picks the file that the rest become.
+#include <boost/algorithm/hex.hpp>
+
 #include "base/json.h"
-#include "formats/files.h"
+#include "formats/pictures.h"
 
 namespace microtome::formats {
 namespace {
 
 constexpr std::uint64_t kMaxVoxels = 1 << 16;
-constexpr std::array kNames{"a.dcm", "a.nii", "a.nrrd", "a.tif", "z/.zattrs", "z/0/.zarray", "z/0/0.0.0"};
+constexpr std::array kNames{"a.dcm", "a.nii",   "a.nrrd",    "a.tif",       "a.mha",
+                            "a.zip", "p/0.png", "z/.zattrs", "z/0/.zarray", "z/0/0.0.0"};
 
 // A fresh folder, in memory if it can be.
 struct Scratch {
@@ -17,6 +20,7 @@ struct Scratch {
     MT_CHECK(::mkdtemp(name.data()) != nullptr);
     folder = name;
     create_directories(folder / "z/0");
+    create_directories(folder / "p");
     create_directories(folder / "seeds");
   }
   ~Scratch() {
@@ -70,12 +74,35 @@ std::vector<std::string> dicom_seeds() {
           .file("1.2", "1.2.840.10008.1.2.5")};
 }
 
+// 3 x 2 pixels of 16 bits that count from zero, as OpenJPEG and libjpeg-turbo code them without loss.
+std::string jpeg_2000() {
+  return boost::algorithm::unhex<std::string>(
+      "ff4fff5100290000000000030000000200000000000000000000000300000002000000000000000000010f0101ff52000c00"
+      "000001000004040001ff5c00044080ff90000a00000000001e0001ff93dff8906007a36c44b7d34ebdddd6056fffd9");
+}
+std::string jpeg() {
+  return boost::algorithm::unhex<std::string>(
+      "ffd8ffe000104a46494600010100000100010000ffc3000b100002000301011100ffc4001600010101000000000000000000"
+      "00000000010210ffda0008010100010000cb6bffd9");
+}
+
+std::vector<std::string> picture_seeds() {
+  return {grey_png(0),
+          png_file("\1\1\1\1\1\1", 3, 8, "abcdef"),
+          png_file(std::string(36, 'x'), 2, 16),
+          bmp_file("12345678"),
+          bmp_file({"\0\3abc.\0\0\3x\0\1", 12}, 2, 1),
+          jpeg_2000(),
+          jpeg()};
+}
+
 std::vector<std::string> tiff_seeds() {
   std::vector<std::string> seeds{
       flat_imagej("ImageJ=1\nimages=2\nslices=2\nunit=mm\n", 2),
       tiff_file({gzipped(counting_strips(1)[0])}, {tiff_number(259, 8), tiff_number(317, 2)})};
   for (const TiffTag& tag :
        {tiff_text(270, R"({"shape": [2, 2, 3], "axes": "ZYX"})"),
+        tiff_text(270, R"({"shape": [2, 2, 3], "axes": "XYZ"})"),
         tiff_text(270,
                   R"(<OME xmlns="openmicroscopy.org/Schemas/OME"><Pixels DimensionOrder="XYZCT" SizeZ="2">
                           <TiffData IFD="0" PlaneCount="2"><UUID FileName="a.tif">x</UUID></TiffData>)"),
@@ -84,6 +111,7 @@ std::vector<std::string> tiff_seeds() {
         TiffTag{34412, 1, 96, packed<std::uint32_t>({0, 0, 3, 2, 2, 1, 1}) + std::string(68, '\0')}}) {
     seeds.push_back(tiff_file(counting_strips(2), {tag}));
   }
+  seeds.push_back(tiff_file({jpeg_2000()}, {tiff_number(259, 34712)}));
   return seeds;
 }
 
@@ -96,6 +124,10 @@ void write_seeds() {
        {nrrd_file(axes + "encoding: raw\nspace: RAS\nspace directions: (1,0,0) (0,1,0) (0,0,1)\n"),
         nrrd_file(axes + "encoding: gzip\nspacings: 1 2 3\nunits: um \"um\" mm\n", chunk)},
        tiff_seeds(),
+       {metaimage_file("ElementSpacing = 1 2 3\nOffset = 4 5 6\nTransformMatrix = 0 1 0 -1 0 0 0 0 1\n"),
+        metaimage_file("CompressedData = True\n", zlib_stream(packed(counting<std::int16_t>(12))))},
+       {zip_file({{"a/0.png", grey_png(0)}, {"a/1.png", grey_png(6)}})},
+       picture_seeds(),
        {attributes},
        {array},
        {chunk}}};
@@ -106,15 +138,19 @@ void write_seeds() {
 }
 
 void try_input(std::uint8_t choice, std::string_view content) {
-  const Path name = kNames[choice % 8 % kNames.size()];
-  // A NRRD header may name its data by any path, and the fuzzer must stay in its own folder.
+  const Path name = kNames[choice % 16 % kNames.size()];
+  // A NRRD or MetaImage header may name its data by any path, and the fuzzer must stay in its own folder.
   if (name == "a.nrrd" && content.substr(0, content.find("\n\n")).contains('/')) return;
-  const bool zarr = name.has_parent_path();
+  if (name == "a.mha" &&
+      content.substr(std::min(content.find("ElementDataFile"), content.size())).contains('/'))
+    return;
+  if (name == "p/0.png") scratch().put("p/1.png", content);
+  const bool zarr = *name.begin() == "z";
   for (std::size_t i = 0; zarr && i < 3; ++i) scratch().put(kNames[kNames.size() - 3 + i], zarr_files()[i]);
   scratch().put(name, content);
-  OpenOptions options{.resample = (choice & 8) != 0, .round = true, .memory_bytes = 4 * kMiB};
+  OpenOptions options{.resample = (choice & 32) != 0, .round = true, .memory_bytes = 4 * kMiB};
   if ((choice & 16) == 0) options.time = options.channel = 0;
-  const Path input = scratch().folder / (zarr ? "z" : name);
+  const Path input = scratch().folder / *name.begin();
   const Result<Volume> volume = survey(input, options).volume;
   if (volume && Box{{}, volume->dims}.voxels() > kMaxVoxels) return;
   const Result<Loaded> result = volume ? try_load(input, options) : std::unexpected(volume.error());

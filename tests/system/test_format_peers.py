@@ -76,10 +76,10 @@ def test_nibabel_and_zarr_read_exports_back_equal(cluster, tmp_path, dtype):
         )
     pyramid = np.load(tmp_path / "all.zarr.npz")
     assert len(pyramid["steps"]) == levels > 1
-    assert pyramid["steps"][1].tolist() == [[4, 2, 1], [1, 0.5, 0.25]]
-    assert pyramid["arr_1"].shape[:3] == (35, 66, 301)
-    means = volume[:, :130, :600].reshape(35, 2, 65, 2, 300, 2, *shape[3:]).mean(axis=(1, 3, 5))
-    assert np.abs(pyramid["arr_1"][:, :65, :300] - means).max() <= 0.5
+    assert pyramid["steps"][1].tolist() == [[2, 1, 1], [0, 0, 0.25]]  # Only x, the finest axis, is halved.
+    assert pyramid["arr_1"].shape[:3] == (70, 131, 301)
+    means = volume[:, :, :600].reshape(70, 131, 300, 2, *shape[3:]).mean(axis=3)
+    assert np.abs(pyramid["arr_1"][:, :, :300] - means).max() <= 0.5
 
 
 def test_nibabel_finds_a_sheared_box_in_its_place(cluster, written, tmp_path):

@@ -5,6 +5,7 @@
 
 #include "base/heap.h"
 #include "base/parallel.h"
+#include "formats/dicom/description.h"
 #include "formats/dicom/inflated.h"
 #include "formats/dicom/series.h"
 
@@ -17,8 +18,6 @@ using dicom::PlaneMix;
 using dicom::Stack;
 using dicom::Tag;
 
-constexpr std::string_view kIndexClass = "1.2.840.10008.1.3.10";
-
 bool named_as_dicom(const Path& path) { return has_extension(path, ".dcm") || has_extension(path, ".ima"); }
 
 Result<std::vector<Path>> files_in(const Path& path) {
@@ -29,8 +28,10 @@ Result<std::vector<Path>> files_in(const Path& path) {
   return std::vector{path};
 }
 
-// What an interrupted copy leaves: nothing, or the start of a preamble.
+// What an interrupted copy leaves: nothing, or the start of a preamble. Programs leave empty markers too.
 bool is_blank_copy(const Path& path) {
+  const auto markers = split("lockfile lock version done complete finished ready success");
+  if (std::ranges::count(markers, lower(trim(path.filename().native(), "_"))) > 0) return false;
   std::error_code ignored;
   return is_regular_file(path, ignored) && !path.filename().native().starts_with('.') &&
          first_bytes(path, 256).find_first_not_of(std::string_view("\0DIC", 4)) == std::string::npos;
@@ -116,11 +117,12 @@ struct Contents {
 // Any damaged file fails the whole: it might be the first or last slice, which no gap would give away.
 Result<Contents> read_headers(const Opening& opening) {
   const Path& path = opening.path;
-  const std::vector<Path> paths = MT_TRY(files_in(path));
+  const OpenOptions& options = opening.options;
+  const std::vector<Path> paths = options.files.empty() ? MT_TRY(files_in(path)) : options.files;
   MT_TRY(check_headers_fit(opening, paths, 0));
   std::atomic<std::size_t> frames = 0;
   std::vector<File> files(paths.size());
-  MT_TRY(parallel_for(paths.size(), usable_cores(), [&](std::size_t i) -> Result<> {
+  MT_TRY(parallel_for(paths.size(), options.threads, [&](std::size_t i) -> Result<> {
     files[i] = MT_TRY(read_header(paths[i]));
     return check_headers_fit(opening, paths, frames += files[i].frames ? files[i].frames->size() : 0);
   }));
@@ -144,7 +146,7 @@ Result<Contents> read_headers(const Opening& opening) {
       return refuse(paths[i], "is truncated: it is an image with no pixels");
     } else if (listing.may_be_blank_image(paths[i])) {
       return refuse(paths[i], "is empty, and may be a slice that was not copied; remove it if it is not");
-    } else if (file.media_class != kIndexClass) {
+    } else if (file.media_class != dicom::kIndexClass) {
       ++contents.other_files;
     }
   }
@@ -310,9 +312,10 @@ Result<> read_planes(const Opening& opening, Listing listing, std::vector<Frame>
       decoding_bytes(image) + (opening.options.resample ? samples * sample_bytes(reader.sample) : 0);
   const auto planes = std::make_shared<Planes>(std::move(slices), std::move(mixes), reader.sample,
                                                reader.computed ? decode_real : dicom::decode_frame);
-  reader.finish = [planes, path = opening.path, listing = std::move(listing)](Volume& volume) {
+  reader.finish = [planes, path = opening.path, listing = std::move(listing),
+                   listed = !opening.options.files.empty()](Volume& volume) {
     for (const std::string& doubt : std::exchange(planes->doubts, {})) volume.doubts.push_back(doubt);
-    return check_nothing_arrived(path, listing, planes->slices);
+    return listed ? Result<>() : check_nothing_arrived(path, listing, planes->slices);
   };
   return read_by_planes(opening, reader, scratch_bytes, std::bind_front(&Planes::read, planes));
 }
@@ -357,6 +360,8 @@ Result<Reader> open_dicom(const Opening& opening) {
   MT_TRY(check_one_study(opening.path, slices, volume));
   if (slices.size() == 1) volume.doubts.emplace_back(kSingleSlice);
   MT_TRY(describe_values(slices, reader));
+  const dicom::Elements first = MT_TRY(dicom::read_elements(slices[0].path()));
+  reader.attributes = MT_TRY(with_tags({}, attributes_of(first, opening.options.keep_patient)));
   std::vector<PlaneMix> planes = MT_TRY(dicom::place_slices(opening, slices, volume));
   volume.dims = MT_TRY(check_dims(opening.path, slices[0].size[0], slices[0].size[1], std::ssize(planes)));
   MT_TRY(read_planes(opening, std::move(contents.listing), std::move(slices), std::move(planes), reader));

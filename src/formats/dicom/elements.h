@@ -12,6 +12,8 @@
 
 namespace microtome::formats::dicom {
 
+inline constexpr std::string_view kIndexClass = "1.2.840.10008.1.3.10";  // Of a DICOMDIR.
+
 // Binary numbers are turned into text, as DICOM writes the others. A table's are little-endian words.
 using Attributes = std::map<Tag, std::string>;
 

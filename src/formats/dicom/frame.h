@@ -5,7 +5,7 @@
 #include <set>
 #include <tuple>
 
-#include "formats/dicom/codecs.h"
+#include "formats/codecs/codecs.h"
 #include "formats/dicom/lookup.h"
 #include "formats/sample.h"
 

@@ -192,21 +192,6 @@ Result<> clean_samples(const Image& image, Precision precision, std::span<std::b
   return {};
 }
 
-// PS3.3, C.7.6.3.1.2.
-void ybr_to_rgb(std::span<std::byte> pixels) {
-  const auto byte = [](float value) {
-    return static_cast<std::byte>(std::clamp(std::lround(value), 0L, 255L));
-  };
-  for (std::size_t i = 0; i < pixels.size(); i += 3) {
-    const auto y = static_cast<float>(std::to_integer<int>(pixels[i]));
-    const auto blue = static_cast<float>(std::to_integer<int>(pixels[i + 1]) - 128);
-    const auto red = static_cast<float>(std::to_integer<int>(pixels[i + 2]) - 128);
-    pixels[i] = byte(y + 1.402F * red);
-    pixels[i + 1] = byte(y - 0.344136F * blue - 0.714136F * red);
-    pixels[i + 2] = byte(y + 1.772F * blue);
-  }
-}
-
 Result<> decode_whole(const Frame& frame, std::span<std::byte> out, Doubts& doubts) {
   const Image& image = *frame.image;
   const Sample sample = MT_TRY(stored_sample(image));

@@ -45,9 +45,10 @@ std::vector<Frames> group_by_shape(Frames frames) {
   });
 }
 
+// An archive may give a slice a new instance UID when it sends it again.
 bool is_copy(const Frame& a, const Frame& b) {
-  return !a.image->instance_uid.empty() && a.image->instance_uid == b.image->instance_uid &&
-         time_of(a) == time_of(b) && a.contrast == b.contrast && a.scaling == b.scaling && same_pixels(a, b);
+  return !a.image->instance_uid.empty() && a.settings == b.settings && time_of(a) == time_of(b) &&
+         a.contrast == b.contrast && a.scaling == b.scaling && same_pixels(a, b);
 }
 
 // Slice Location gives the order and the spacing, but not which way the slices run in the patient.
@@ -171,6 +172,39 @@ void add_stacks(const Frames& frames, std::vector<Stack>& stacks) {
   }
 }
 
+// Some anonymisers give every slice a Series UID of its own. Lone slices that share a patient, a Series
+// Number and a plane, and lie at different depths, are given the lowest of their UIDs.
+void join_lone_slices(Frames& frames) {
+  constexpr std::size_t kLeastSlices = 3;
+  std::map<std::string, std::size_t> counts;
+  for (const Frame& frame : frames) ++counts[frame.image->series_uid];
+  const auto rest = std::ranges::partition(frames, [&](const Frame& frame) {
+    const Image& image = *frame.image;
+    return counts[image.series_uid] > 1 || !is_placed(frame) || image.localiser || !image.series_number;
+  });
+  Frames lone(std::move_iterator(rest.begin()), std::move_iterator(rest.end()));
+  frames.erase(rest.begin(), rest.end());
+  const auto series = [](const Frame& frame) {
+    return std::tuple(frame.image->patient, frame.image->series_number, frame.image->modality);
+  };
+  for (Frames& numbered_alike : group_by(std::move(lone), series)) {
+    for (Frames& slices : group_by_shape(std::move(numbered_alike))) {
+      const auto uid_of = [](const Frame& frame) { return frame.image->series_uid; };
+      const std::string uid = uid_of(std::ranges::min(slices, {}, uid_of));
+      const bool join = slices.size() >= kLeastSlices && !repeats(sort_frames(slices));
+      for (Frame& slice : slices) {
+        if (join) {
+          const auto image = std::make_shared<Image>(*slice.image);
+          image->series_uid = uid;
+          image->doubts.emplace("each slice has its own Series UID; they were joined by their Series Number");
+          slice.image = image;
+        }
+        frames.push_back(std::move(slice));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 double depth_of(const Frame& frame, const Frame& reference) {
@@ -180,6 +214,7 @@ double depth_of(const Frame& frame, const Frame& reference) {
 }
 
 std::vector<Stack> make_stacks(std::vector<Frame> frames) {
+  join_lone_slices(frames);
   const auto series = [](const Frame& frame) { return series_key(*frame.image); };
   // Names come last, so that the listing seldom depends on them.
   std::ranges::sort(frames, {}, [&](const Frame& frame) {

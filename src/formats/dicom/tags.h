@@ -25,19 +25,26 @@ enum class Kind : std::uint8_t {
   X(transfer_syntax, 0x0002'0010, text) \
   X(directory_records, 0x0004'1220, list) \
   X(record_type, 0x0004'1430, text) \
+  X(character_set, 0x0008'0005, text) \
   X(image_type, 0x0008'0008, text) \
   X(sop_class, 0x0008'0016, text) \
   X(instance_uid, 0x0008'0018, text) \
+  X(study_date, 0x0008'0020, text) \
+  X(series_date, 0x0008'0021, text) \
   X(acquisition_date, 0x0008'0022, text) \
   X(acquisition_moment, 0x0008'002A, text) \
   X(acquisition_time, 0x0008'0032, text) \
   X(content_time, 0x0008'0033, text) \
   X(modality, 0x0008'0060, text) \
   X(code_value, 0x0008'0100, text) \
+  X(study_description, 0x0008'1030, text) \
+  X(series_description, 0x0008'103E, text) \
   X(frame_type, 0x0008'9007, text) \
   X(complex_component, 0x0008'9208, text) \
   X(patient_name, 0x0010'0010, text) \
   X(patient_id, 0x0010'0020, text) \
+  X(patient_id_issuer, 0x0010'0021, text) \
+  X(body_part, 0x0018'0015, text) \
   X(scan_options, 0x0018'0022, text) \
   X(slice_thickness, 0x0018'0050, text) \
   X(echo_time, 0x0018'0081, text) \
@@ -72,6 +79,7 @@ enum class Kind : std::uint8_t {
   X(instance_number, 0x0020'0013, text) \
   X(position, 0x0020'0032, text) \
   X(orientation, 0x0020'0037, text) \
+  X(frame_of_reference_uid, 0x0020'0052, text) \
   X(temporal_position, 0x0020'0100, text) \
   X(temporal_positions, 0x0020'0105, text) \
   X(images_in_acquisition, 0x0020'1002, text) \
@@ -166,7 +174,7 @@ enum class Kind : std::uint8_t {
   X(dose_scaling, 0x3004'000E, text)
 // clang-format on
 
-// The patient's name and id serve only to tell patients apart, and are never shown or stored.
+// The patient's name and id tell patients apart. No message shows them, and they are stored only on request.
 enum class Tag : std::uint32_t {
 #define MT_ENUMERATOR(name, number, kind) name = (number),
   MT_DICOM_TAGS(MT_ENUMERATOR)

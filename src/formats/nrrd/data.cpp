@@ -164,6 +164,8 @@ Result<> read_encoding(const Header& header, Sample number, Data& data) {
   const std::string name = lower(header["encoding"]);
   if (name == "gzip" || name == "gz") {
     data.encoding = Encoding::gzip;
+  } else if (name == "zlib") {  // MetaImage's.
+    data.encoding = Encoding::zlib;
   } else if (name == "bzip2" || name == "bz2") {
     data.encoding = Encoding::bzip2;
   } else if (name == "ascii" || name == "text" || name == "txt") {

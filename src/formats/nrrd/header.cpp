@@ -9,7 +9,8 @@ constexpr std::size_t kMaxHeaderBytes = 8 * kMiB;
 bool declares_labels(std::string_view line) {
   const std::string_view key = line.substr(0, line.find(":="));
   return key.size() < line.size() &&
-         ((key.starts_with("Segment") && (key.ends_with("_ID") || key.ends_with("_LabelValue"))) ||
+         (line == kLabelsLine ||
+          (key.starts_with("Segment") && (key.ends_with("_ID") || key.ends_with("_LabelValue"))) ||
           line.ends_with("Representation:=Binary labelmap") || line.contains("org.mitk.image.multilabel") ||
           key.starts_with("org.mitk.multilabel"));
 }

@@ -8,6 +8,9 @@
 
 namespace microtome::formats::nrrd {
 
+// NRRD has no field that says so.
+inline constexpr std::string_view kLabelsLine = "microtome_labels:=true";
+
 struct Header {
   Path path;
   // By name, in lower case and without spaces. Comments and key/value pairs, where names hide, are dropped.

@@ -127,9 +127,6 @@ Result<Axes> read_axes(const Header& header) {
     const Role role = role_of(axis, !directions.empty(), axes);
     std::optional<Axis>& other = role == Role::time ? axes.time : axes.channel;
     if (role == Role::space) {
-      if (!axes.space.empty() && axis.stride != axes.space.back().stride * axes.space.back().size) {
-        return refuse(path, "has another axis between its space axes, which is not supported");
-      }
       axes.space.push_back(axis);
     } else if (axis.size > 1) {
       if (other) return refuse(path, "has more axes than space, time and channel");
@@ -283,8 +280,14 @@ Result<Reader> open_nrrd(const Opening& opening) {
   if (colour && channel.size == 4) reader.volume.doubts.emplace_back(kAlphaWasDropped);
   const Choice choice = MT_TRY(choose(opening, time.size, colour ? 1 : channel.size, reader.volume));
   const std::size_t width = sample_bytes(number);
-  const DenseLayout layout{(choice.time * time.stride + choice.channel * channel.stride) * width,
-                           axes.space[0].stride * width};
+  DenseLayout layout{(choice.time * time.stride + choice.channel * channel.stride) * width,
+                     axes.space[0].stride * width};
+  std::uint64_t voxels = 1;
+  for (std::size_t i = 1; i < axes.space.size(); ++i) {
+    const Axis& inner = axes.space[i - 1];
+    voxels *= inner.size;
+    layout.gaps[i - 1] = {voxels, (axes.space[i].stride - inner.stride * inner.size) * width};
+  }
   MT_TRY(nrrd::read_data(header, number, axes.numbers * width, layout, opening.watch, reader));
   return reader;
 }

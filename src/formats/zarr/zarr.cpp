@@ -49,8 +49,16 @@ Result<std::string> axis_letters(const Path& folder, const Json& axes, const Arr
     letters += name == "x" || name == "y" || name == "z"               ? name[0]
                : type == "time" || name == "t" || name == "time"       ? 't'
                : type == "channel" || name == "c" || name == "channel" ? 'c'
+               : type == "space"                                       ? 's'
                                                                        : '?';
   }
+  // Space axes may have any names, and then the last is x.
+  if (letters.contains('s'))
+    volume.doubts.emplace_back("the space axes have other names, and were taken as z, y and x");
+  for (const char letter : {'x', 'y', 'z'}) {
+    if (!letters.contains(letter) && letters.contains('s')) letters[letters.rfind('s')] = letter;
+  }
+  std::ranges::replace(letters, 's', '?');
   if (axes.empty() && array.shape.size() > 3 && array.shape.back() <= 4) {
     return refuse(folder,
                   "does not say which of its {} axes are space: name them in the attribute _ARRAY_DIMENSIONS",

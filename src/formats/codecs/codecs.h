@@ -1,4 +1,5 @@
-// The compressed forms of a DICOM frame. All are thread-safe, silent, and refuse damaged data.
+// The compressed forms of a DICOM frame, a TIFF tile or a picture. All are thread-safe, silent, and refuse
+// damaged data.
 #pragma once
 
 #include <cstdint>
@@ -7,7 +8,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 
-namespace microtome::formats::dicom {
+namespace microtome::formats {
 
 // A decoded frame: rows of pixels, whose samples are interleaved and little-endian.
 struct Raster {
@@ -18,6 +19,8 @@ struct Raster {
 
   [[nodiscard]] std::size_t pixels() const { return std::size_t{columns} * rows; }
   [[nodiscard]] std::size_t bytes() const { return pixels() * samples * sample_bytes; }
+
+  bool operator==(const Raster&) const = default;
 
   // Fails unless a compressed stream's own header agrees.
   [[nodiscard]] Result<> expect(std::uint32_t width, std::uint32_t height, std::int64_t components,
@@ -42,7 +45,14 @@ using Decoder = Result<Precision>(ByteView in, const Raster& raster, std::span<s
 
 Decoder decode_rle, decode_jpeg, decode_jpeg_ls, decode_jpeg_2000;
 
+// From the start of a stream: what it decodes to, and whether the samples are signed.
+Result<std::pair<Raster, bool>> describe_jpeg(ByteView in);
+Result<std::pair<Raster, bool>> describe_jpeg_2000(ByteView in);
+
+// For pixels of three bytes.
+void ybr_to_rgb(std::span<std::byte> pixels);
+
 // GDCM builds its JPEG library once for each sample size.
 Decoder decode_jpeg_8, decode_jpeg_12, decode_jpeg_16;
 
-}  // namespace microtome::formats::dicom
+}  // namespace microtome::formats

@@ -1,12 +1,14 @@
-#include "formats/dicom/codecs.h"
+#include "formats/codecs/codecs.h"
 
 #include <charls/charls.h>
 #include <openjpeg.h>
 
+#include <cmath>
+
 #include "formats/sample.h"
 #include "formats/text.h"
 
-namespace microtome::formats::dicom {
+namespace microtome::formats {
 namespace {
 
 // PackBits, into every `stride`th byte. Returns false if the data ends early.
@@ -23,18 +25,18 @@ bool unpack_segment(ByteView segment, std::size_t count, std::size_t stride, std
   return true;
 }
 
-// The sample precision in the frame header, or 0.
-int jpeg_precision(ByteView jpeg) {
+// What follows the length of the frame header, or nothing.
+ByteReader jpeg_frame(ByteView jpeg) {
   ByteReader in(jpeg);
   while (in.get<std::uint8_t>() == 0xFF) {
     auto marker = in.get<std::uint8_t>();
     while (marker == 0xFF) marker = in.get<std::uint8_t>();
     if (marker == 0xD8) continue;
     const std::size_t length = std::byteswap(in.get<std::uint16_t>());
-    if (marker >= 0xC0 && marker <= 0xC3) return in.get<std::uint8_t>();
+    if (marker >= 0xC0 && marker <= 0xC3) return in;
     in.take(length - 2);
   }
-  return 0;
+  return ByteReader({});
 }
 
 // The decoders take zeros for data, so only the end marker shows that a stream is all there. Fragments are
@@ -129,6 +131,47 @@ Result<> Raster::expect(std::uint32_t width, std::uint32_t height, std::int64_t 
               height, components, bits);
 }
 
+Result<std::pair<Raster, bool>> describe_jpeg(ByteView in) {
+  ByteReader frame = jpeg_frame(in);
+  const auto bits = frame.get<std::uint8_t>();
+  const std::uint32_t rows = std::byteswap(frame.get<std::uint16_t>());
+  const std::uint32_t columns = std::byteswap(frame.get<std::uint16_t>());
+  const Raster raster{columns, rows, frame.get<std::uint8_t>(), bits <= 8 ? 1U : 2U};
+  if (raster.bytes() == 0) return fail(Code::invalid, "its JPEG header is damaged");
+  return std::pair(raster, false);
+}
+
+// The SIZ segment follows the marker that starts the code stream.
+Result<std::pair<Raster, bool>> describe_jpeg_2000(ByteView in) {
+  ByteReader segment(in);
+  segment.take(text_of(in).find("\xFF\x4F\xFF\x51"));
+  segment.take(8);
+  auto sizes = segment.get<std::array<std::uint32_t, 8>>();  // The far corner, the near one, and the tiles.
+  for (std::uint32_t& size : sizes) size = std::byteswap(size);
+  const std::uint32_t samples = std::byteswap(segment.get<std::uint16_t>());
+  const auto depth = segment.get<std::uint8_t>();
+  if (!segment.ok() || sizes[0] <= sizes[2] || sizes[1] <= sizes[3] || samples == 0)
+    return fail(Code::invalid, "its JPEG 2000 header is damaged");
+  return std::pair(
+      Raster{sizes[0] - sizes[2], sizes[1] - sizes[3], samples, std::bit_ceil((depth & 0x7FU) / 8 + 1)},
+      depth > 0x7F);
+}
+
+// PS3.3, C.7.6.3.1.2.
+void ybr_to_rgb(std::span<std::byte> pixels) {
+  const auto byte = [](float value) {
+    return static_cast<std::byte>(std::clamp(std::lround(value), 0L, 255L));
+  };
+  for (std::size_t i = 0; i < pixels.size(); i += 3) {
+    const auto y = static_cast<float>(std::to_integer<int>(pixels[i]));
+    const auto blue = static_cast<float>(std::to_integer<int>(pixels[i + 1]) - 128);
+    const auto red = static_cast<float>(std::to_integer<int>(pixels[i + 2]) - 128);
+    pixels[i] = byte(y + 1.402F * red);
+    pixels[i + 1] = byte(y - 0.344136F * blue - 0.714136F * red);
+    pixels[i + 2] = byte(y + 1.772F * blue);
+  }
+}
+
 // PS3.5, annex G: a segment for each byte of each sample, most significant first.
 Result<Precision> decode_rle(ByteView in, const Raster& raster, std::span<std::byte> out) {
   const auto header = ByteReader(in).get<std::array<std::uint32_t, 16>>();
@@ -149,7 +192,7 @@ Result<Precision> decode_rle(ByteView in, const Raster& raster, std::span<std::b
 
 Result<Precision> decode_jpeg(ByteView in, const Raster& raster, std::span<std::byte> out) {
   MT_TRY(check_end(in, false));
-  const int bits = jpeg_precision(in);
+  const int bits = jpeg_frame(in).get<std::uint8_t>();
   if (bits < 2 || bits > 16) return fail(Code::invalid, "its JPEG header is damaged");
   return (bits <= 8 ? decode_jpeg_8 : bits <= 12 ? decode_jpeg_12 : decode_jpeg_16)(in, raster, out);
 }
@@ -193,8 +236,10 @@ Result<Precision> decode_jpeg_2000(ByteView in, const Raster& raster, std::span<
     const std::span values(image->comps[c].data, raster.pixels());
     for (std::size_t i = 0; i < values.size(); ++i) raster.put(out, i * raster.samples + c, values[i]);
   }
-  return Precision{image->comps[0].prec, image->comps[0].sgnd != 0,
-                   has_colour_transform(text_of(in)) ? std::optional(false) : std::nullopt};
+  Precision precision{image->comps[0].prec, image->comps[0].sgnd != 0};
+  if (!bare && image->color_space == OPJ_CLRSPC_SYCC) precision.ybr = true;
+  if (has_colour_transform(text_of(in))) precision.ybr = false;
+  return precision;
 }
 
-}  // namespace microtome::formats::dicom
+}  // namespace microtome::formats

@@ -6,12 +6,12 @@ extern "C" {
 #include <gdcmjpeg/8/jerror.h>
 }
 
-#include "formats/dicom/jpeg.h"
+#include "formats/codecs/jpeg.h"
 
-namespace microtome::formats::dicom {
+namespace microtome::formats {
 
 Result<Precision> decode_jpeg_8(ByteView in, const Raster& raster, std::span<std::byte> out) {
   return JpegDecoder<BITS_IN_JSAMPLE>(in).decode(raster, out);
 }
 
-}  // namespace microtome::formats::dicom
+}  // namespace microtome::formats

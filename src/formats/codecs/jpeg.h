@@ -5,9 +5,9 @@
 #include <csetjmp>
 #include <vector>
 
-#include "formats/dicom/codecs.h"
+#include "formats/codecs/codecs.h"
 
-namespace microtome::formats::dicom {
+namespace microtome::formats {
 
 // The parameter is the build's sample size, which keeps the three builds' code apart.
 template <int Bits>
@@ -102,4 +102,4 @@ class JpegDecoder {
   std::array<char, JMSG_LENGTH_MAX> cause_{};
 };
 
-}  // namespace microtome::formats::dicom
+}  // namespace microtome::formats

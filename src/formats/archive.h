@@ -1,0 +1,39 @@
+// Zip files. Readers seek, list folders and open files by name, so an archive is unpacked for them.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "formats/input.h"
+
+namespace microtome::formats {
+
+// The zip file that `path` is, or that it leads into, as in study.zip/series/2.
+std::optional<Path> enclosing_zip(const Path& path);
+
+// A zip file's contents in a private temporary folder, which is removed on destruction. If the process is
+// killed instead, the user's next `unpack` removes it.
+class Unpacked {
+ public:
+  Unpacked(Path zip, Path folder, Fd lock);
+  Unpacked(const Unpacked&) = delete;
+  Unpacked& operator=(const Unpacked&) = delete;
+  ~Unpacked();
+
+  [[nodiscard]] const Path& folder() const { return folder_; }
+  // Where a path that leads into the zip file now is.
+  [[nodiscard]] Path find(const Path& path) const;
+  // The same error, naming the zip file wherever it named the folder.
+  [[nodiscard]] Error restate(Error error) const;
+
+ private:
+  Path zip_;
+  Path folder_;
+  Fd lock_;
+};
+
+// Unpacks under TMPDIR, or else /var/tmp, and checks every member's checksum. Callers share the folder for as
+// long as any holds it and the file is unchanged. Thread-safe.
+Result<std::shared_ptr<const Unpacked>> unpack(const Path& zip);
+
+}  // namespace microtome::formats

@@ -1,0 +1,115 @@
+#include "formats/dicom/description.h"
+
+#include <iconv.h>
+
+#include "base/json.h"
+#include "formats/dicom/lookup.h"
+
+namespace microtome::formats::dicom {
+namespace {
+
+constexpr std::size_t kMaxTextBytes = 256;  // The standard allows 64 characters.
+
+// By the number of the ISO registration, or the name, in Specific Character Set (PS3.3, C.12.1.1.2).
+const char* encoding_of(const Lookup& file) {
+  constexpr auto kEncodings =
+      std::to_array<std::pair<std::string_view, const char*>>({{"192", "UTF-8"},
+                                                               {"GB18030", "GB18030"},
+                                                               {"GBK", "GBK"},
+                                                               {"87", "ISO-2022-JP-3"},
+                                                               {"149", "EUC-KR"},
+                                                               {"58", "GB2312"},
+                                                               {"13", "SHIFT_JIS"},
+                                                               {"101", "ISO-8859-2"},
+                                                               {"109", "ISO-8859-3"},
+                                                               {"110", "ISO-8859-4"},
+                                                               {"144", "ISO-8859-5"},
+                                                               {"127", "ISO-8859-6"},
+                                                               {"126", "ISO-8859-7"},
+                                                               {"138", "ISO-8859-8"},
+                                                               {"148", "ISO-8859-9"},
+                                                               {"166", "TIS-620"},
+                                                               {"203", "ISO-8859-15"},
+                                                               {"100", "ISO-8859-1"}});
+  for (const auto& [term, encoding] : kEncodings) {
+    if (file.has_term(Tag::character_set, term)) return encoding;
+  }
+  return nullptr;
+}
+
+// What cannot be converted becomes a question mark.
+std::string to_utf8(std::string text, const char* encoding) {
+  // Files that name no character set hold UTF-8 or Latin-1 all the same.
+  if (encoding == nullptr) encoding = is_plain_text(text) ? "UTF-8" : "ISO-8859-1";
+  // These announce Korean and Chinese, whose bytes then stand as they do in EUC.
+  for (std::size_t at = 0; (at = text.find("\x1B$)", at)) != std::string::npos;) text.erase(at, 4);
+  std::string out(4 * text.size(), '\0');
+  char* from = text.data();
+  char* to = out.data();
+  std::size_t left = text.size();
+  std::size_t room = out.size();
+  iconv_t converter = ::iconv_open("UTF-8", encoding);
+  if (std::bit_cast<std::intptr_t>(converter) == -1) converter = ::iconv_open("UTF-8", "ASCII");
+  while (::iconv(converter, &from, &left, &to, &room) == SIZE_MAX && left > 0 && room > 0) {
+    *to++ = '?';
+    ++from, --left, --room;
+  }
+  ::iconv_close(converter);
+  out.resize(out.size() - room);
+  return printable(out);
+}
+
+// Replaces each of the `secrets` wherever it stands as a word, in either case.
+std::string masked(std::string text, const std::vector<std::string>& secrets) {
+  const auto is_letter = [&](std::size_t at) { return at < text.size() && std::isalpha(text[at] & 0xFF); };
+  for (const std::string& secret : secrets) {
+    for (std::size_t at = 0; (at = lower(text).find(secret, at)) != std::string::npos; ++at) {
+      const bool number = std::isdigit(secret.back() & 0xFF) != 0;
+      if (number || (!is_letter(at - 1) && !is_letter(at + secret.size())))
+        text.replace(at, secret.size(), "#");
+    }
+  }
+  return text;
+}
+
+// As 2024-03-01, so that dates sort. Old files write 2024.03.01.
+std::string iso_date(std::string_view text) {
+  std::string digits(text);
+  std::erase_if(digits, [](char c) { return c == '.' || c == '-'; });
+  if (digits.size() != 8 || !parse_number<std::uint32_t>(digits)) return {};
+  return digits.insert(6, "-").insert(4, "-");
+}
+
+}  // namespace
+
+microtome::Attributes attributes_of(const Elements& elements, bool keep_patient) {
+  using enum Tag;
+  const Lookup file(elements, elements.top);
+  const char* encoding = encoding_of(file);
+  const auto text = [&](Tag tag) {
+    return to_utf8(std::string(file.text(tag).substr(0, kMaxTextBytes)), encoding);
+  };
+  const std::string name(trim(text(patient_name), "^= "));
+  std::vector<std::string> secrets{lower(text(patient_id))};
+  for (const std::string_view part : split(name, "^= ,_")) secrets.push_back(lower(part));
+  std::erase_if(secrets, [](const std::string& secret) { return secret.size() < 3; });
+  const auto made_of = [&](Tag tag, std::string_view allowed) {
+    const std::string_view value = file.text(tag);
+    return std::string(value.size() <= 64 && trim(value, allowed).empty() ? value : "");
+  };
+  const auto uid = [&](Tag tag) { return made_of(tag, "0123456789."); };
+  return {{"modality", made_of(modality, "ABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_")},
+          {"body_part", text(body_part)},
+          {"study_date", iso_date(file.text(study_date))},
+          {"series_date", iso_date(file.text(series_date))},
+          {"study_description", masked(text(study_description), secrets)},
+          {"series_description", masked(text(series_description), secrets)},
+          {"series_number", made_of(series_number, "0123456789+-")},
+          {"study_uid", uid(study_uid)},
+          {"series_uid", uid(series_uid)},
+          {"frame_of_reference_uid", uid(frame_of_reference_uid)},
+          {"patient_name", keep_patient ? name : ""},
+          {"patient_id", keep_patient ? text(patient_id) : ""}};
+}
+
+}  // namespace microtome::formats::dicom

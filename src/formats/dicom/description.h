@@ -1,0 +1,14 @@
+// What a DICOM file says that it is a scan of.
+#pragma once
+
+#include "formats/dicom/elements.h"
+#include "microtome/attributes.h"
+
+namespace microtome::formats::dicom {
+
+// The modality, dates, descriptions, body part and UIDs, in UTF-8. With `keep_patient` it adds the patient's
+// name and id. Either way they are masked in the descriptions, where operators sometimes type them. What the
+// file lacks has an empty value.
+microtome::Attributes attributes_of(const Elements& elements, bool keep_patient);
+
+}  // namespace microtome::formats::dicom

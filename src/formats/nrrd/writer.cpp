@@ -1,0 +1,36 @@
+#include <fmt/ranges.h>
+
+#include "formats/nrrd/header.h"
+#include "formats/space.h"
+#include "formats/units.h"
+#include "formats/writer.h"
+
+namespace microtome::formats {
+
+Bytes nrrd_header(const Volume& volume, const Lattice& lattice, Sample sample) {
+  const bool colour = sample == Sample::rgb8;
+  const std::string_view type = colour                      ? "uint8"
+                                : sample == Sample::float32 ? "float"
+                                : sample == Sample::float64 ? "double"
+                                                            : sample_name(sample);
+  std::string text = fmt::format(
+      "NRRD0005\ntype: {}\ndimension: {}\nsizes: {}{}\nkinds: {}domain domain domain\nendian: little\n"
+      "encoding: raw\n",
+      type, colour ? 4 : 3, colour ? "3 " : "", fmt::join(volume.dims, " "), colour ? "RGB-color " : "");
+  const bool in_mm = volume.affine || volume.spacing_mm;
+  if (in_mm || volume.origin_mm) {
+    const auto vector = [](const Vec3& a) { return fmt::format("({})", fmt::join(a + Vec3{}, ",")); };
+    const auto& [x, y, z] = lattice.steps;
+    text += fmt::format("{}\nspace directions: {}{} {} {}\nspace origin: {}\n",
+                        volume.affine ? "space: left-posterior-superior" : "space dimension: 3",
+                        colour ? "none " : "", vector(x), vector(y), vector(z), vector(lattice.origin));
+  }
+  if (in_mm) text += "space units: \"mm\" \"mm\" \"mm\"\n";
+  // A unit that a user set could hold anything, even a line's end.
+  if (const auto unit = value_unit(volume.unit.value_or("")))
+    text += fmt::format("sample units: \"{}\"\n", *unit);
+  if (volume.labels) text += fmt::format("{}\n", nrrd::kLabelsLine);
+  return Bytes(bytes_of(text + '\n'));
+}
+
+}  // namespace microtome::formats
