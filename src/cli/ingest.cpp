@@ -17,6 +17,7 @@ struct Arguments {
   std::optional<std::string> type;
   std::vector<std::string> tags;
   bool replace = false;
+  std::string metadata;
   bool dry_run = false;
   std::size_t memory_mb = 0;
   formats::OpenOptions open;
@@ -69,8 +70,11 @@ Result<> ingest(Arguments arguments, const Globals& globals) {
   const auto source = MT_TRY(formats::open_input(arguments.input, arguments.open));
   const auto client = MT_TRY(globals.connect());
   std::optional<LongJob> job("ingest");
-  const ScanInfo scan = MT_TRY(client->ingest(
-      *arguments.name, *source, {job->options(memory_bytes), arguments.replace, /*background=*/true, tags}));
+  IngestOptions options{job->options(memory_bytes), arguments.replace, /*background=*/true, tags};
+  options.stated.labels = arguments.open.labels;
+  if (!arguments.metadata.empty() || !formats::is_bare(arguments.input, arguments.open))
+    options.metadata = arguments.metadata == "keep" ? Metadata::keep : Metadata::drop;
+  const ScanInfo scan = MT_TRY(client->ingest(*arguments.name, *source, options));
   const std::string summary = job->summary();
   job.reset();
 
@@ -91,6 +95,11 @@ Action declare(CLI::App& app) {
       ->required();
   app.add_option("--name", arguments->name, "The scan's name");
   app.add_flag("--replace", arguments->replace, "If the name exists, store a new version of it");
+  app.add_option(
+         "--metadata", arguments->metadata,
+         "What becomes of the replaced version's scaling, geometry, labels flag and attributes, where the "
+         "input has none")
+      ->check(CLI::IsMember({"keep", "drop"}));
   app.add_flag("--dry-run", arguments->dry_run, "Print what would be stored, and store nothing");
   add_numbers(app, "--dims", "X,Y,Z", open.dims, "The size of a raw file or a phantom, in voxels");
   app.add_option("--type", arguments->type,

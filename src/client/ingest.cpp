@@ -8,11 +8,11 @@
 #include "client/blocks.h"
 #include "client/ingest_graph.h"
 #include "client/parts.h"
+#include "client/replacement.h"
 #include "client/uploader.h"
 #include "client/voxel_summary.h"
 #include "flow/group.h"
 #include "geometry/grid.h"
-#include "geometry/pyramid.h"
 
 namespace microtome {
 namespace {
@@ -70,8 +70,9 @@ Result<ScanInfo> store(Client::Parts& parts, client::PendingIngest& ingest, Sour
     MT_TRY(source.finish());
     if (options.copy_of && !client::same_voxels(*options.copy_of, info))
       return fail(Code::damaged, "the source is damaged: its voxels do not have the expected checksum");
-    if (options.only_replace_version) ingest.replaces = options.only_replace_version;
-    info.volume.doubts = source.volume().doubts;
+    for (const std::string& doubt : source.volume().doubts) {
+      if (std::ranges::count(blank.volume.doubts, doubt) == 0) info.volume.doubts.push_back(doubt);
+    }
     info.is_protected = options.protect;
     ingest.layout = MT_TRY(uploader.finish(options.stop));
     ingest.surplus = uploader.left_surplus();
@@ -103,6 +104,18 @@ Result<catalog::ScanRecord> commit(client::Directory& directory, const client::P
               dump(ingest.name));
 }
 
+// A commit that only a rival's has prevented is tried again, if it may replace the rival's version too.
+Result<catalog::ScanRecord> commit_over_rivals(client::Directory& directory, client::PendingIngest& ingest,
+                                               ScanInfo info, client::Replacement& replacement,
+                                               const std::stop_token& stop) {
+  for (;;) {
+    ingest.replaces = replacement.required_version();
+    auto record = commit(directory, ingest, info, stop);
+    if (record || record.error().code != Code::conflict) return record;
+    MT_TRY(replacement.follow_rival(record.error(), info));
+  }
+}
+
 }  // namespace
 
 Result<> client::check_numbers(const Volume& volume) {
@@ -123,31 +136,27 @@ Result<> client::check_numbers(const Volume& volume) {
 
 Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const IngestOptions& options) {
   const DefaultFloatingPoint exact;
-  ScanInfo blank{.name = name, .volume = source.volume()};
+  const ScanInfo given{.name = name, .volume = source.volume(), .attributes = source.attributes()};
   // A stored scan may have a name that only an earlier release accepted.
   MT_TRY(options.copy_of ? check_scan_name(name) : check_new_name(name));
-  MT_TRY(geometry::check_shape(geometry::shape_of(blank)));
-  MT_TRY(client::check_numbers(blank.volume));
-  blank = geometry::with_levels(blank.volume);
-  blank.name = name;
-  if (options.copy_of) {
-    blank.levels = options.copy_of->levels;
-    blank.volume.halved_axes = options.copy_of->volume.halved_axes;
-  }
-  MT_TRY(geometry::check_shape(geometry::shape_of(blank)));
-  blank.attributes = MT_TRY(with_tags(source.attributes(), options.tags));
+  MT_TRY(geometry::check_shape({given.volume.dims, given.volume.type}));
+  MT_TRY(client::check_numbers(given.volume));
+  MT_TRY(with_tags(given.attributes, options.tags));
   if (options.memory_bytes < kLeastMemoryBytes) {
     return fail(Code::invalid, "the memory budget must be at least {} MiB", kLeastMemoryBytes / kMiB);
   }
 
-  const client::IngestPlan plan{client::box_bytes(blank.volume.type, {{}, blank.volume.dims}),
+  const client::IngestPlan plan{client::box_bytes(given.volume.type, {{}, given.volume.dims}),
                                 options.only_replace_version != 0};
   for (int attempt = 1;; ++attempt) {
     client::PendingIngest ingest =
         MT_TRY(parts_->directory->within({options.stop})->begin_ingest(name, options.replace, plan));
-    const Result<ScanInfo> stored = store(*parts_, ingest, source, blank, options);
+    client::Replacement replacement(*parts_->directory, given, options);
+    const Result<ScanInfo> blank = replacement.describe();
+    const Result<ScanInfo> stored = blank ? store(*parts_, ingest, source, *blank, options) : blank;
     const Result<catalog::ScanRecord> record =
-        stored ? commit(*parts_->directory, ingest, *stored, options.stop) : std::unexpected(stored.error());
+        stored ? commit_over_rivals(*parts_->directory, ingest, *stored, replacement, options.stop)
+               : std::unexpected(stored.error());
     if (record) {
       const ops::Version version = parts_->host->version_of(*record);
       parts_->engine->loop().run([&] { std::ignore = parts_->viewer->show(version); });
@@ -156,7 +165,7 @@ Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const I
     // This cannot undo a commit that did land. If it fails, the ingest lapses by itself.
     (void)parts_->directory->within({TimeLimit(kTidyingTime).stop()})->abandon_ingest(ingest);
     // Nodes that fail together take both copies of some extents. Only the source still has those.
-    const bool lost = !stored && stored.error().code == Code::unavailable;
+    const bool lost = blank && !stored && stored.error().code == Code::unavailable;
     if (!lost || source.access() != Access::any_box || attempt == kMostAttempts)
       return std::unexpected(record.error());
   }

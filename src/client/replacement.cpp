@@ -1,0 +1,191 @@
+#include "client/replacement.h"
+
+#include <fmt/ranges.h>
+
+#include <cmath>
+
+#include "base/sleep.h"
+#include "client/parts.h"
+#include "flow/group.h"
+#include "geometry/grid.h"
+#include "geometry/pyramid.h"
+
+namespace microtome::client {
+namespace {
+
+using Losses = std::vector<std::string>;
+
+// Each of these copies from `old` what `volume` does not state, and returns what would otherwise be lost.
+
+Losses keep_scaling(const Volume& old, const StatedDefaults& stated, Volume& volume) {
+  Losses losses;
+  if (!stated.slope && volume.slope == 1 && old.slope != 1) {
+    losses.push_back(fmt::format("slope of {}", old.slope));
+    volume.slope = old.slope;
+  }
+  if (!stated.intercept && volume.intercept == 0 && old.intercept != 0) {
+    losses.push_back(fmt::format("intercept of {}", old.intercept));
+    volume.intercept = old.intercept;
+  }
+  return losses;
+}
+
+Affine with_spacing(Affine affine, const std::optional<Vec3>& old_spacing, const Vec3& spacing) {
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    const double side =
+        old_spacing ? (*old_spacing)[axis] : std::hypot(affine[0][axis], affine[1][axis], affine[2][axis]);
+    for (std::size_t row = 0; row < 3; ++row) affine[row][axis] *= spacing[axis] / side;
+  }
+  return affine;
+}
+
+Losses keep_grid(const Volume& old, Volume& volume) {
+  if (volume.affine) return {};
+  Losses losses;
+  if (old.spacing_mm && !volume.spacing_mm) {
+    losses.emplace_back("spacing");
+    volume.spacing_mm = old.spacing_mm;
+  }
+  if (old.affine) {
+    losses.emplace_back("affine");
+    volume.affine =
+        volume.spacing_mm ? with_spacing(*old.affine, old.spacing_mm, *volume.spacing_mm) : old.affine;
+    volume.origin_mm.reset();
+  } else if (old.origin_mm && !volume.origin_mm) {
+    losses.emplace_back("origin");
+    volume.origin_mm = old.origin_mm;
+  }
+  return losses;
+}
+
+// An affine that is stated again still leads to the same space.
+Losses keep_space(const Volume& old, Volume& volume) {
+  if (!old.space || volume.space) return {};
+  volume.space = old.space;
+  return volume.affine == old.affine ? Losses() : Losses{fmt::format("space \"{}\"", *old.space)};
+}
+
+// A uint32 array is taken for labels without the caller's word, so there the flag can also be gained unasked.
+Losses keep_labels(const Volume& old, const StatedDefaults& stated, Volume& volume) {
+  const bool both_wide = old.type == VoxelType::uint32 && volume.type == VoxelType::uint32;
+  if (stated.labels || volume.labels == old.labels || !(old.labels || both_wide)) return {};
+  volume.labels = old.labels;
+  return {fmt::format("labels flag of {}", old.labels)};
+}
+
+// Editing, cropping or resampling stored values keeps their type or makes floats. Integers of another type,
+// in another shape and with an affine of their own, are a new set of values, to which the old scaling does
+// not apply.
+bool has_other_values(const Volume& old, const Volume& volume) {
+  return volume.type != old.type && volume.type != VoxelType::float32 && volume.dims != old.dims &&
+         volume.affine && volume.affine != old.affine;
+}
+
+// An ingest outlasts an election, so this does too.
+Result<catalog::ScanRecord> read_current(Directory& directory, const std::string& name,
+                                         const std::stop_token& stop) {
+  const Time end = Clock::now() + kIngestPatience;
+  for (;;) {
+    auto record = directory.within({stop})->open(name);
+    const bool passing =
+        !record && (record.error().code == Code::unavailable || record.error().code == Code::overloaded);
+    if (!passing || Clock::now() > end) return record;
+    if (!sleep_for(100ms, stop)) return flow::cancelled();
+  }
+}
+
+}  // namespace
+
+Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const IngestOptions& options) {
+  if (options.metadata == Metadata::drop) return given;
+  const bool keep = options.metadata == Metadata::keep;
+  const Volume& old = current.volume;
+  Volume& volume = given.volume;
+
+  Losses scaling;
+  if (Volume unused = volume; keep || !has_other_values(old, volume)) {
+    scaling = keep_scaling(old, options.stated, volume);
+  } else if (const Losses left = keep_scaling(old, options.stated, unused); !left.empty()) {
+    volume.doubts.push_back(fmt::format(
+        "the replaced version's {} was not kept, since the voxels' type, shape and affine are all new",
+        fmt::join(left, " and ")));
+  }
+  const Losses grid = keep_grid(old, volume);
+  Losses all = scaling;
+  for (const Losses& more : {grid, keep_space(old, volume), keep_labels(old, options.stated, volume)})
+    all.insert(all.end(), more.begin(), more.end());
+
+  if (!keep && !all.empty()) {
+    return fail(Code::invalid, "replacing {} would lose its {}; give --metadata keep or --metadata drop",
+                dump(current.name), fmt::join(all, ", its "));
+  }
+  // They may be real values already, which the old scaling would scale a second time.
+  if (!scaling.empty() && volume.type != old.type) {
+    return fail(Code::invalid,
+                "{} holds {}, so its {} may not suit {}; state the scaling, or give --metadata drop",
+                dump(current.name), type_name(old.type), fmt::join(scaling, " and "), type_name(volume.type));
+  }
+  // A crop moves the origin, and resampling changes the spacing.
+  if (!grid.empty() && volume.dims != old.dims) {
+    return fail(Code::invalid,
+                "{} has {} voxels, so its {} may not suit {}; state the new {}, or give --metadata drop",
+                dump(current.name), fmt::join(old.dims, " x "), fmt::join(grid, " and "),
+                fmt::join(volume.dims, " x "), old.affine || old.origin_mm ? "affine" : "spacing");
+  }
+
+  const bool same_scaling = volume.slope == old.slope && volume.intercept == old.intercept;
+  if (volume.labels == old.labels &&
+      (keep ? volume.type != VoxelType::rgb8 : same_scaling && volume.type == old.type)) {
+    if (!volume.unit) volume.unit = old.unit;
+    volume.inverted |= old.inverted;
+    if (keep && same_scaling && !volume.window) volume.window = old.window;
+  }
+  // With its own attributes, `import` would take the new voxels for those of its files.
+  for (const auto& attribute : current.attributes) {
+    if (!attribute.first.starts_with("import_")) given.attributes.insert(attribute);
+  }
+  return given;
+}
+
+Result<ScanInfo> Replacement::describe() {
+  ScanInfo scan = given_;
+  if (options_.replace && options_.metadata != Metadata::drop) {
+    const auto current = read_current(directory_, given_.name, options_.stop);
+    if (!current && current.error().code != Code::not_found) return std::unexpected(current.error());
+    seen_version_ = current ? current->info.version : 0;
+    if (current) {
+      MT_TRY(check_version(current->info, options_.only_replace_version));
+      scan = MT_TRY(in_place_of(current->info, given_, options_));
+    }
+  }
+  MT_TRY(check_numbers(scan.volume));
+  ScanInfo blank = geometry::with_levels(scan.volume);
+  blank.name = given_.name;
+  if (options_.copy_of) {
+    blank.levels = options_.copy_of->levels;
+    blank.volume.halved_axes = options_.copy_of->volume.halved_axes;
+  }
+  MT_TRY(geometry::check_shape(geometry::shape_of(blank)));
+  blank.attributes = MT_TRY(with_tags(scan.attributes, options_.tags));
+  described_ = blank.volume;
+  return blank;
+}
+
+std::optional<std::uint64_t> Replacement::required_version() const {
+  return options_.only_replace_version != 0 ? options_.only_replace_version : seen_version_;
+}
+
+Result<> Replacement::follow_rival(const Error& conflict, ScanInfo& stored) {
+  if (!seen_version_ || options_.only_replace_version != 0) return std::unexpected(conflict);
+  const auto version_before = seen_version_;
+  const Json volume_before = described_;
+  const ScanInfo now = MT_TRY(describe());
+  if (seen_version_ == version_before) return std::unexpected(conflict);
+  // The levels that are stored depend on the spacing and the labels flag.
+  if (Json(described_) != volume_before)
+    return fail(Code::conflict, "{} got a version with other metadata during the ingest", dump(given_.name));
+  stored.attributes = now.attributes;
+  return {};
+}
+
+}  // namespace microtome::client
