@@ -1,5 +1,10 @@
-"""Builds the Python package's native module with the project's own CMake files."""
+"""Builds the Python package's native module with the project's own CMake files.
 
+Without the project's compiler, or with MICROTOME_NATIVE=0, the package is pure Python and reads through a gateway.
+"""
+
+import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -23,8 +28,13 @@ class BuildWithCMake(build_ext):  # type: ignore[misc, unused-ignore]  # Older s
         self.copy_file(str(folder / "python/microtome" / target.name), str(target))
 
 
+can_build = (
+    sys.platform == "linux" and shutil.which("ninja") and any(map(shutil.which, ["clang++-19", "g++-14"]))
+)
+native = os.environ.get("MICROTOME_NATIVE", "1" if can_build else "0") != "0"
+
 setup(
-    ext_modules=[Extension("microtome._native", sources=[])],
+    ext_modules=[Extension("microtome._native", sources=[])] if native else [],
     cmdclass={"build_ext": BuildWithCMake},
     options={"build": {"build_base": "build/wheel"}},
 )

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from microtome._scan import Scan
-from microtome._types import DTYPES, ArrayOptions, channel_axis, refusing
+from microtome._types import DTYPES, ArrayOptions, channel_axis, display_window, refusing
 from microtome.errors import InvalidError
 
 _WIDENED = {"bool": "uint8", "int8": "int16", "float16": "float32"}
@@ -91,9 +91,7 @@ def _stated(options: ArrayOptions) -> dict[str, Any]:
         if (value := options.get(key)) is not None:
             stated[key] = convert(value)
     if (window := options.get("window")) is not None:
-        centre, width = map(float, window)
-        if width <= 0:
-            raise InvalidError("a window's width must be above 0")
+        centre, width = display_window(window)
         stated["window"] = {"centre": centre, "width": width}
     elif "slope" in stated or "intercept" in stated:
         stated["window"] = None  # A scan's own window is in the real values of its own scaling.

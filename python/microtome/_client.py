@@ -1,32 +1,91 @@
 """A connection to a cluster."""
 
 import builtins
+import contextlib
+import json
 import os
 import warnings
-from collections.abc import Callable
-from typing import Any, Protocol, Self, TypeAlias, Unpack, overload
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, Protocol, Self, TypeAlias, Unpack, get_args, overload
 
-from microtome import _native
+import numpy as np
+from numpy.typing import ArrayLike
+
 from microtome._array_source import ArraySource
-from microtome._connection import Connection
+from microtome._connection import Address, Connection
+from microtome._keywords import with_keywords
 from microtome._scan import Scan
-from microtome._types import ArrayOptions, FileOptions, ScanInfo, filled, path_bytes, refusing, text
-from microtome.errors import DoubtWarning, InvalidError
+from microtome._transport import Part, Progress, Transfer
+from microtome._types import (
+    ArrayOptions,
+    FileOptions,
+    Metadata,
+    ScanInfo,
+    Vector,
+    flag,
+    path_bytes,
+    refusing,
+    text,
+    whole,
+)
+from microtome.errors import ConflictError, DoubtWarning, InvalidError, NotFoundError
 
 Path: TypeAlias = str | os.PathLike[str]
-Progress: TypeAlias = Callable[[int, int], object]  # bytes done, bytes in all
 
 _MB = 1_000_000
 _MOST_MB = 2**24
 
 
-def _transfer(memory_mb: int, progress: Progress | None) -> tuple[int, Progress | None]:
+def _transfer(memory_mb: int, progress: Progress | None) -> Transfer:
     with refusing("memory_mb must be a number"):
         if not 0 < memory_mb <= _MOST_MB:
             raise InvalidError(f"memory_mb must be above 0 and at most {_MOST_MB}, not {memory_mb}")
     if progress is not None and not callable(progress):
         raise InvalidError("progress must be a function")
     return int(memory_mb * _MB), progress
+
+
+def _name(name: str) -> str:
+    return text(name, "a name")
+
+
+def _version(version: int | None) -> int:
+    """The native client takes 0 for no version."""
+    return 0 if version is None else whole(version, "a version", least=1, bits=63)
+
+
+def _numbers(what: str, given: ArrayLike | None, shape: tuple[int, ...]) -> object:
+    if given is None:
+        return None
+    with refusing(f"{what} must be numbers"):
+        numbers = np.asarray(given, float)
+    if numbers.shape != shape or not np.isfinite(numbers).all():
+        raise InvalidError(f"{what} must be finite numbers in the shape {shape}")
+    return numbers.tolist()
+
+
+def _corner(what: str, given: Sequence[int] | None) -> list[int] | None:
+    if given is None:
+        return None
+    with refusing(f"{what} must be three whole numbers"):
+        x, y, z = given
+    return [whole(number, what) for number in (x, y, z)]
+
+
+def _attributes(what: str, given: Mapping[str, object] | None) -> dict[str, str]:
+    """A value of None is the empty one, which stands for an absent key."""
+    with refusing(f"{what} must be a dictionary"):
+        pairs = [] if given is None else given.items()
+        return {text(key, what): text("" if value is None else str(value), what) for key, value in pairs}
+
+
+@contextlib.contextmanager
+def _naming_keywords() -> Iterator[None]:
+    try:
+        yield
+    except (InvalidError, ConflictError) as error:
+        error.args = (with_keywords(str(error)),)
+        raise
 
 
 class Array(Protocol):
@@ -45,31 +104,101 @@ class Client:
     Every call releases the GIL while it waits. Ctrl-C cancels it.
     """
 
-    def __init__(self, cluster: Path | None = None) -> None:
-        with refusing("the path is invalid"):
-            path = path_bytes(cluster or os.environ.get("MICROTOME_CLUSTER", ""))
-        try:
-            path = path and os.path.abspath(path)
-        except OSError as error:
-            raise InvalidError(f"the path is relative, and the working directory is gone: {error}") from None
-        self._connection = Connection(path)
+    def __init__(
+        self, cluster: Path | None = None, *, token: str | None = None, ca_file: Path | None = None
+    ) -> None:
+        self._connection = Connection(Address.of(cluster, token, ca_file))
+        self._connection.transport.check()
 
-    def list(self, prefix: str = "", contains: str = "") -> builtins.list[ScanInfo]:
-        """The scans, in byte order of their names. `contains` ignores ASCII case."""
-        prefix, contains = text(prefix, "prefix"), text(contains, "contains")
+    def list(
+        self,
+        prefix: str = "",
+        contains: str = "",
+        *,
+        where: Mapping[str, object] | None = None,
+        deleted: bool = False,
+    ) -> builtins.list[ScanInfo]:
+        """The scans, in byte order of their names. `contains` ignores case.
+
+        `where` holds conditions on attributes, as `microtome ls --where` takes them. With `deleted`, it lists
+        the removed and replaced versions that are still kept.
+        """
+        conditions = [f"{key}={value}" for key, value in _attributes("where", where).items()]
+        query = {
+            "prefix": text(prefix, "prefix"),
+            "contains": text(contains, "contains"),
+            "deleted": flag(deleted, "deleted"),
+        }
         scans: list[ScanInfo] = []
         more = True
         while more:
-            page, more = self._connection.native.list(prefix, contains, scans[-1].name if scans else "")
-            scans += map(self._connection.saw, page)
-        return scans
+            query["after"] = scans[-1].name if scans else ""
+            page, more = self._connection.transport.page(query, conditions)
+            scans += map(ScanInfo.of, page)
+        return scans if deleted else [*filter(None, map(self._current, scans))]
 
-    def open(self, name: str) -> Scan:
-        """The newest version of a scan."""
-        return Scan(self._connection, self._connection.native.open(text(name, "a name")))
+    def _current(self, listed: ScanInfo) -> ScanInfo | None:
+        """Another thread may have been shown a newer version during the listing."""
+        if self._connection.raise_floor(listed.name, listed.version):
+            return listed
+        try:
+            return self.open(listed.name).info
+        except NotFoundError:
+            return None
 
-    def remove(self, name: str) -> None:
-        self._connection.native.remove(text(name, "a name"))
+    def open(self, name: str, *, version: int | None = None) -> Scan:
+        """The newest version of a scan. With `version`, this and every read raise ConflictError if it is another."""
+        expected = _version(version) or None
+        newest = self._connection.open(_name(name))
+        newest.require(expected)
+        return Scan(self._connection, newest, pinned=expected is not None)
+
+    def remove(self, name: str, *, purge: bool = False) -> None:
+        """`undelete` can bring it back for a day. With `purge`, it and its deleted versions go for good."""
+        native = self._connection.nodes.client
+        (native.purge if flag(purge, "purge") else native.remove)(_name(name))
+
+    def undelete(self, name: str, *, version: int | None = None) -> Scan:
+        """Brings back one of `list(deleted=True)`, by default the latest, under a new number."""
+        return self._edited(self._connection.nodes.client.undelete(_name(name), _version(version)))
+
+    def protect(self, name: str, *, lift: bool = False, version: int | None = None) -> Scan:
+        """Keeps a scan from being removed, replaced, renamed or corrected, until an admin lifts that."""
+        return self._edited(
+            self._connection.nodes.client.protect(_name(name), not flag(lift, "lift"), _version(version))
+        )
+
+    def rename(self, name: str, new_name: str) -> Scan:
+        """Raises ConflictError if `new_name` is in use. It sends no voxels."""
+        return self._edited(self._connection.nodes.client.rename(_name(name), _name(new_name)))
+
+    def correct(
+        self,
+        name: str,
+        *,
+        affine: ArrayLike | None = None,
+        space: str | None = None,
+        spacing: Vector | None = None,
+        labels: bool | None = None,
+        tags: Mapping[str, object] | None = None,
+        version: int | None = None,
+    ) -> Scan:
+        """Changes what is given, and sends no voxels. All but `tags` make a new version.
+
+        An empty tag is removed. With `version`, it raises ConflictError if another is the current one.
+        """
+        changes = {
+            "affine": _numbers("affine", affine, (4, 4)),
+            "spacing_mm": _numbers("spacing", spacing, (3,)),
+            "space": None if space is None else text(space, "space"),
+            "labels": None if labels is None else flag(labels, "labels"),
+            "tags": _attributes("tags", tags),
+        }
+        native = self._connection.nodes.client
+        return self._edited(native.correct(_name(name), json.dumps(changes), _version(version)))
+
+    def _edited(self, native: Any) -> Scan:
+        return Scan(self._connection, self._connection.nodes.describe(native))
 
     @overload
     def ingest(
@@ -78,6 +207,8 @@ class Client:
         data: Path,
         *,
         replace: bool = False,
+        metadata: Metadata | None = None,
+        tags: Mapping[str, object] | None = None,
         memory_mb: int = 1000,
         progress: Progress | None = None,
         **options: Unpack[FileOptions],
@@ -90,6 +221,8 @@ class Client:
         data: Array,
         *,
         replace: bool = False,
+        metadata: Metadata | None = None,
+        tags: Mapping[str, object] | None = None,
         memory_mb: int = 1000,
         progress: Progress | None = None,
         **options: Unpack[ArrayOptions],
@@ -101,6 +234,8 @@ class Client:
         data: Path | Array,
         *,
         replace: bool = False,
+        metadata: Metadata | None = None,
+        tags: Mapping[str, object] | None = None,
         memory_mb: int = 1000,
         progress: Progress | None = None,
         **options: Any,
@@ -108,34 +243,70 @@ class Client:
         """Stores a file, a folder, a Scan, or an array indexed [z, y, x].
 
         Returns once it is durable on two nodes. Each doubt about the input is a DoubtWarning.
+        `tags` are kept as attributes. Those of a Scan are not copied.
+
+        An array or a raw file that would replace a scan and lose its scaling, geometry or labels flag is refused,
+        unless `metadata` says to "keep" or "drop" them.
         """
-        native = self._connection.native
-        with refusing("replace must be true or false"):
-            replace = bool(replace)
-        name, how = text(name, "a name"), (replace, *_transfer(memory_mb, progress))
+        nodes, name, transfer = self._connection.nodes, _name(name), _transfer(memory_mb, progress)
+        if metadata is not None and text(metadata, "metadata") not in get_args(Metadata):
+            raise InvalidError(f'metadata must be "keep" or "drop", not {metadata!r}')
+        how = nodes.ingest_options(
+            {
+                "replace": flag(replace, "replace"),
+                "tags": _attributes("tags", tags),
+                "stated": [options.get(key) is not None for key in ("slope", "intercept", "labels")],
+                "metadata": metadata or ("drop" if isinstance(data, Scan) else None),  # A Scan has its own.
+            }
+        )
         # `_held` keeps back a Ctrl-C that came too late to stop the commit, until this has returned.
         if isinstance(data, str | os.PathLike):
-            stored, _held = native.ingest_path(
-                name, path_bytes(data), filled(_native.OpenOptions(), options), *how
-            )
+            with _naming_keywords():
+                stored, _held = nodes.client.ingest_path(
+                    name, path_bytes(data), nodes.open_options(options), how, *transfer
+                )
         else:
             source = ArraySource(data, options)  # type: ignore[arg-type]
-            with source.raising_its_failure():
-                stored, _held = native.ingest_array(name, source.volume, source.any_box, source.read, *how)
-        scan = Scan(self._connection, stored)
+            with source.raising_its_failure(), _naming_keywords():
+                stored, _held = nodes.client.ingest_array(
+                    name, source.volume, source.any_box, source.read, how, *transfer
+                )
+        scan = Scan(self._connection, nodes.describe(stored))
         for doubt in scan.info.doubts:
             warnings.warn(f"{name}: {doubt}", DoubtWarning, stacklevel=2)
         return scan
 
     def export(
-        self, name: str, path: Path, *, memory_mb: int = 1000, progress: Progress | None = None
+        self,
+        name: str,
+        path: Path,
+        *,
+        level: int = 0,
+        start: Sequence[int] | None = None,
+        size: Sequence[int] | None = None,
+        version: int | None = None,
+        memory_mb: int = 1000,
+        progress: Progress | None = None,
     ) -> ScanInfo:
-        """Writes a scan as .raw, .nii, .nii.gz or .zarr. A failure leaves no output."""
-        return self._connection.saw(
-            self._connection.native.export(
-                text(name, "a name"), path_bytes(path), *_transfer(memory_mb, progress)
-            )
+        """Writes a scan as .nii, .nii.gz, .nrrd, .raw or, except through a gateway, .zarr.
+
+        `start` and `size` pick a box, as x, y, z in the voxels of `level`. `version` is as in `open`.
+        A failure leaves no output.
+        """
+        if start is not None and size is None:
+            raise InvalidError("start needs a size")
+        part = Part(
+            _name(name),
+            whole(level, "level"),
+            _corner("start", start),
+            _corner("size", size),
+            _version(version),
         )
+        connection = self._connection
+        exported = connection.transport.export(
+            part, os.fsdecode(path_bytes(path)), _transfer(memory_mb, progress), connection.require_newest
+        )
+        return connection.saw(exported).info(part.level)
 
     def close(self) -> None:
         """Its scans stop working. Arrays that they returned stay valid."""
@@ -148,6 +319,9 @@ class Client:
         self.close()
 
 
-def connect(cluster: Path | None = None) -> Client:
-    """`cluster` is a local cluster's folder or a client file. By default MICROTOME_CLUSTER names it."""
-    return Client(cluster)
+def connect(cluster: Path | None = None, *, token: str | None = None, ca_file: Path | None = None) -> Client:
+    """`cluster` is a local cluster's folder, a client file or a gateway's URL. By default MICROTOME_CLUSTER names it.
+
+    A gateway takes a `token`, by default MICROTOME_TOKEN, and a `ca_file` if this machine does not trust it.
+    """
+    return Client(cluster, token=token, ca_file=ca_file)

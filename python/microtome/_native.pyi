@@ -1,14 +1,19 @@
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import TypeAlias
 
 _Progress: TypeAlias = Callable[[int, int], object] | None
 _Read: TypeAlias = Callable[[list[int], list[int]], memoryview | None]
 
 class PlaneSpec: ...
+class IngestOptions: ...
 class OpenOptions: ...
+class ListOptions: ...
 
 class ScanInfo:
-    def json(self, level: int, /) -> str: ...
+    name: str
+    version: int
+    def __init__(self, json: str, /) -> None: ...
+    def levels(self) -> list[str]: ...
 
 class Slice:
     width: int
@@ -16,36 +21,57 @@ class Slice:
     level: int
     version: int
     coarse: bool
+    curved: bool
     affine: list[list[float]] | None
+    grid: list[list[float]] | None
+    coordinates: str
+    def rows(self) -> bytes: ...
+    def vectors(self, level: int, /) -> list[list[float]]: ...
+    def encode(self, extension: str, window: tuple[float, float] | None, black_outside: bool, /) -> bytes: ...
     def scan(self) -> ScanInfo: ...
     def __buffer__(self, flags: int, /) -> memoryview: ...
 
 class PendingSlice:
     def __init__(
-        self, client: Client, scan: ScanInfo, level: int, plane: PlaneSpec, asked_s: float, /
+        self,
+        client: Client,
+        name: str,
+        floor: int,
+        plane: PlaneSpec,
+        like: ScanInfo | None,
+        asked_s: float,
+        /,
     ) -> None: ...
     def wait(self) -> Slice: ...
     def ended_s(self) -> float: ...
-    def vectors(self) -> tuple[list[float], list[float], list[float]]: ...
-
-class Stop:
-    def request(self) -> None: ...
 
 class Client:
     def __init__(self, cluster: bytes, /) -> None: ...
     def read_box(
-        self, scan: ScanInfo, level: int, start: list[int], size: list[int], out: memoryview, stop: Stop, /
+        self,
+        scan: ScanInfo,
+        level: int,
+        start: list[int],
+        size: list[int],
+        step: list[int],
+        out: memoryview,
+        /,
     ) -> None: ...
-    def open(self, name: str, /) -> ScanInfo: ...
-    def list(self, prefix: str, contains: str, after: str, /) -> tuple[list[ScanInfo], bool]: ...
+    def open(self, name: str, asked_s: float, /) -> ScanInfo: ...
+    def list(self, options: ListOptions, /) -> tuple[str, bool]: ...
     def remove(self, name: str, /) -> None: ...
+    def purge(self, name: str, /) -> None: ...
+    def undelete(self, name: str, version: int, /) -> ScanInfo: ...
+    def protect(self, name: str, on: bool, version: int, /) -> ScanInfo: ...
+    def rename(self, name: str, new_name: str, /) -> ScanInfo: ...
+    def correct(self, name: str, changes: str, version: int, /) -> ScanInfo: ...
     def ingest_array(
         self,
         name: str,
         volume: str,
         any_box: bool,
         read: _Read,
-        replace: bool,
+        how: IngestOptions,
         memory_bytes: int,
         progress: _Progress,
         /,
@@ -55,9 +81,19 @@ class Client:
         name: str,
         path: bytes,
         options: OpenOptions,
-        replace: bool,
+        how: IngestOptions,
         memory_bytes: int,
         progress: _Progress,
         /,
     ) -> tuple[ScanInfo, object]: ...
-    def export(self, name: str, path: bytes, memory_bytes: int, progress: _Progress, /) -> ScanInfo: ...
+    def export(
+        self,
+        name: str,
+        path: bytes,
+        level: int,
+        box: tuple[Sequence[int], Sequence[int]] | None,
+        version: int,
+        memory_bytes: int,
+        progress: _Progress,
+        /,
+    ) -> ScanInfo: ...

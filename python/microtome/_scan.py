@@ -1,77 +1,80 @@
 """An open scan: slices of it, and its voxels as an array."""
 
-import json
+import contextlib
 import math
+import os
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from multiprocessing.reduction import ForkingPickler
 from typing import Any, Unpack
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from microtome import _indexing, _native
-from microtome._connection import Connection
-from microtome._types import DTYPES, Plane, ScanInfo, Slice, channel_axis, filled, refusing
-from microtome.errors import ConflictError, InvalidError
+from microtome import _indexing
+from microtome._connection import Address, Connection, restore
+from microtome._files import MEDIA_TYPES, Draft, extension_of
+from microtome._gateway import Gateway
+from microtome._transport import Cut, Order, Version, Voxels
+from microtome._types import (
+    DTYPES,
+    Plane,
+    ScanInfo,
+    Slice,
+    channel_axis,
+    display_window,
+    path_bytes,
+    plain_plane,
+    refusing,
+    whole,
+)
+from microtome.errors import DamagedError, InvalidError, UnavailableError
 
-_AUTO_LEVEL = -1
+_MOST_HTTP_SLICES = 32  # Of one iterator at a time, since each has a connection and a thread.
 
 
 class _Request:
-    """One slice, in flight from the moment it is made. `plane` is in the voxels of `level`."""
+    """One slice, in flight from the moment it is made."""
 
-    def __init__(self, connection: Connection, name: str, level: int, plane: Plane) -> None:
-        with refusing("a plane must be a dictionary of options"):
-            options = dict(plane.items())
-        with refusing("level is invalid"):
-            if level > 0 and options.get("level", level) != level:
-                raise InvalidError(
-                    f"level {level} of a scan cuts only that level; slice the scan itself for others"
-                )
-            if options.get("level") == "auto":
-                options["level"] = _AUTO_LEVEL
-        self._asked_at = time.monotonic()
+    def __init__(self, connection: Connection, order: Order) -> None:
         self._connection = connection
-        self._name = name
-        self._level = level
-        self._spec = filled(_native.PlaneSpec(), options)
+        self._order = order
         self._start()
 
     def _start(self) -> None:
-        _, native = self._connection.newest(self._name)
-        self._pending = _native.PendingSlice(
-            self._connection.native, native, self._level, self._spec, self._asked_at
-        )
+        connection, name = self._connection, self._order.name
+        self._transport, self._floor = connection.transport, connection.floor(name)
+        self._pending = self._transport.start_slice(self._order, connection.newest(name).number, self._floor)
+        self._pid = os.getpid()
 
-    def result(self) -> tuple[Slice, _native.ScanInfo]:
+    def result(self) -> tuple[Cut, Version]:
         """Starts again, with the time that is left, if the caller has since seen a newer version."""
-        while True:
-            pixels = self._pending.wait()
-            version = pixels.version
-            if version > self._connection.newest(self._name)[0].version:
-                self._connection.saw(pixels.scan())
-            info, native = self._connection.newest(self._name)
-            if version == info.version:
-                break
+        connection, name = self._connection, self._order.name
+        if self._pid != os.getpid():
+            self._order = replace(self._order, asked_at=time.monotonic())
             self._start()
-        image = Slice(
-            (pixels.height, pixels.width, *channel_axis(info.type)), DTYPES[info.type], memoryview(pixels)
-        )
-        image.info = ScanInfo.of(native, self._level) if self._level else info
-        image.version, image.level = version, pixels.level
-        image.origin, image.u, image.v = self._pending.vectors()
-        image.affine, image.coarse = pixels.affine, pixels.coarse
-        return image, native
+        while True:
+            cut = self._pending.wait()
+            if cut.version > connection.newest(name).number:
+                connection.saw(cut.described or self._transport.open(name, self._order.asked_at))
+            version = connection.newest(name)
+            if cut.version == version.number == connection.floor(name):
+                return cut, version
+            if not self._floor <= cut.version <= version.number:
+                raise UnavailableError(f"the answer about {name} is older than what this client has seen")
+            self._start()
 
 
 @dataclass
-class _Latest:
-    """The newest version that a scan, or any of its levels, has returned pixels of."""
+class _Shared:
+    """What a scan and its levels have in common."""
 
-    version: int
-    native: _native.ScanInfo
+    opened: Version
+    latest: Version  # The newest that any of them has returned pixels of.
+    pinned: bool = False  # Slices do not follow a newer version.
+    unpickled: bool = False
 
 
 class Scan:
@@ -83,14 +86,14 @@ class Scan:
     """
 
     def __init__(
-        self, connection: Connection, native: _native.ScanInfo, level: int = 0, latest: _Latest | None = None
+        self, connection: Connection, version: Version | _Shared, level: int = 0, *, pinned: bool = False
     ) -> None:
-        connection.saw(native)
         self._connection = connection
-        self._native = native
+        if isinstance(version, Version):
+            version = _Shared(connection.saw(version), version, pinned)
+        self._shared = version
         self._level = level
-        self._opened = self._info = ScanInfo.of(native, level)
-        self._latest = latest or _Latest(self._opened.version, native)
+        self._opened = self._shared.opened.info(level)
         self.name = self._opened.name
         self.version = self._opened.version
         self.shape = (*reversed(self._opened.dims), *channel_axis(self._opened.type))  # z, y, x
@@ -101,20 +104,68 @@ class Scan:
     @property
     def info(self) -> ScanInfo:
         """Describes the newest slice that was returned, or before any the version that was opened."""
-        if self._info.version != self._latest.version:
-            self._info = ScanInfo.of(self._latest.native, self._level)
-        return self._info
+        return self._shared.latest.info(self._level)
+
+    def _verify(self) -> None:
+        if self._shared.unpickled:
+            self._connection.verify(self._shared.opened)
+
+    def _request(self, plane: Plane, **how: Any) -> _Request:
+        level = self._level
+        order = Order(self.name, level, plain_plane(plane), time.monotonic(), **how)
+        if level > 0 and order.plane.get("level", level) != level:
+            raise InvalidError(
+                f"level {level} of a scan cuts only that level; slice the scan itself for others"
+            )
+        if level > 0 and "path" in order.plane:
+            raise InvalidError(f"cut a reformat from the scan itself, with level={level}")
+        self._verify()
+        return _Request(self._connection, order)
+
+    def _accept(self, request: _Request) -> tuple[Cut, Version]:
+        cut, version = request.result()
+        if self._shared.pinned:
+            version.require(self.version)
+        with self._connection.lock:
+            if version.number >= self._shared.latest.number:
+                self._shared.latest = version
+        return cut, version
 
     def _finish(self, request: _Request) -> Slice:
-        image, native = request.result()
-        with self._connection.lock:
-            if image.version > self._latest.version:
-                self._latest.native, self._latest.version = native, image.version
+        cut, version = self._accept(request)
+        info = version.info(self._level)
+        shape, dtype = (cut.height, cut.width, *channel_axis(info.type)), DTYPES[info.type]
+        if len(cut.pixels) != math.prod(shape) * dtype.itemsize:
+            raise DamagedError(f"{len(cut.pixels)} bytes came for a slice of {shape} {dtype}")
+        image = Slice(shape, dtype, cut.pixels)
+        vars(image).update(cut.facts, info=info, version=cut.version)
         return image
 
     def slice(self, **plane: Unpack[Plane]) -> Slice:
-        """Cuts one plane or slab."""
-        return self._finish(_Request(self._connection, self.name, self._level, plane))
+        """Cuts one plane, slab or curved reformat."""
+        return self._finish(self._request(plane))
+
+    def save_slice(
+        self,
+        file: str | os.PathLike[str],
+        *,
+        window: tuple[float, float] | None = None,
+        **plane: Unpack[Plane],
+    ) -> None:
+        """Cuts one into a file: .nii, .nii.gz, .nrrd or .tif, which say where it lies, or .png, .npy or .raw.
+
+        `window` is the centre and width of the real values that a PNG shows. A failure leaves no output.
+        """
+        path = os.fsdecode(path_bytes(file))
+        extension = extension_of(path, MEDIA_TYPES, "a slice is written")
+        if window is not None:
+            if extension != ".png":
+                raise InvalidError("only a .png takes a window")
+            window = display_window(window)
+        cut, _ = self._accept(self._request(plane, extension=extension, window=window))
+        with contextlib.closing(Draft(path)) as draft:
+            draft.write([cut.pixels])
+            draft.publish()
 
     def slices(self, planes: Iterable[Plane], ahead: int = 4) -> Iterator[Slice]:
         """Cuts many, in order, with up to `ahead` in flight. Dropping the iterator cancels them."""
@@ -122,8 +173,10 @@ class Scan:
             planes = iter(planes)
         with refusing("ahead must be a number"):
             most = float(ahead)
+        if self._connection.address.url:
+            most = min(_MOST_HTTP_SLICES, most)
         requests: deque[_Request] = deque()
-        started = (_Request(self._connection, self.name, self._level, plane) for plane in planes)
+        started = (self._request(plane, ahead=True) for plane in planes)
         while True:
             try:
                 requests.append(next(started))
@@ -141,30 +194,46 @@ class Scan:
     @property
     def levels(self) -> list["Scan"]:
         """The resolution levels, full first, each with its own voxels and geometry: napari's multiscale image."""
-        return [
-            Scan(self._connection, self._native, level, self._latest) for level in range(self._opened.levels)
-        ]
+        return [Scan(self._connection, self._shared, level) for level in range(self._opened.levels)]
+
+    def link(self, expires_s: int | None = None) -> str:
+        """A URL that lets anyone read this version as OME-Zarr, by default for a day. It needs a gateway."""
+        return str(self._link(expires_s)["url"])
+
+    def neuroglancer_link(self, expires_s: int | None = None, *, site: str | None = None) -> str:
+        """Such a link, opened in the Neuroglancer at `site` with the scan's place, scaling and kind of layer."""
+        return str(self._link(expires_s, neuroglancer=site)["neuroglancer_url"])
+
+    def _link(self, expires_s: int | None, **params: Any) -> dict[str, Any]:
+        connection, gateway = self._connection, self._connection.transport
+        if not isinstance(gateway, Gateway):
+            raise InvalidError("a link leads to a gateway, so connect to that gateway's URL")
+        life_s = None if expires_s is None else whole(expires_s, "expires_s", least=1)
+        self._verify()
+        connection.require_newest(self._shared.opened)
+        return gateway.link(self._shared.opened, expires_s=life_s, gateway=connection.address.url, **params)
 
     def _volume(self) -> dict[str, Any]:
         """All that is known of the voxels that indexing gives."""
-        return dict(json.loads(self._native.json(self._level)))
+        return self._shared.opened.fields(self._level)
 
     def __getitem__(self, key: object) -> Any:
         """Stored values, indexed [z, y, x] by integers, slices, ... and None."""
-        stop = _native.Stop()
+        return _indexing.index(key, self.shape, self.dtype, self._read)
 
-        def read(start: list[int], out: NDArray[Any]) -> None:
-            box = start[::-1], list(out.shape[2::-1])
-            self._connection.native.read_box(self._native, self._level, *box, out.data.cast("B"), stop)
-
-        return _indexing.index(key, self.shape, self.dtype, read, stop.request)
+    def _read(self, ranges: list[range], out: NDArray[Any]) -> None:
+        self._verify()
+        axes = ranges[::-1]
+        steps = [axis.step if len(axis) > 1 else 1 for axis in axes]
+        voxels = Voxels(self._level, [axis.start for axis in axes], list(map(len, axes)), steps)
+        self._connection.require_newest(self._shared.opened)
+        self._connection.transport.read(self._shared.opened, voxels, out.data.cast("B"))
+        self._connection.require_newest(self._shared.opened)
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         if copy is False:
             raise InvalidError("a scan's voxels cannot be had without a copy")
-        with refusing("dtype is invalid"):
-            wanted = None if dtype is None else np.dtype(dtype)
-        return np.asarray(self[...], wanted)
+        return np.asarray(self[...], dtype)
 
     def __len__(self) -> int:
         return self.shape[0]
@@ -176,13 +245,41 @@ class Scan:
         return self._opened
 
     def __reduce__(self) -> tuple[Any, ...]:
-        """A pickle holds the cluster's path and no token. Loading it connects again."""
-        return _reopen, (self._connection.cluster, self.name, self.version, self._level)
+        """A pickle may be saved, so it holds neither the patient's attributes nor the caller's token. For a
+        gateway it holds a link to this version."""
+        address, opened = self._connection.address, self._shared.opened
+        if isinstance(gateway := address.url and self._connection.transport, Gateway) and not address.is_link:
+            self._connection.require_newest(opened)
+            address = replace(address, token=gateway.lasting_link(opened), is_link=True)
+        return _load, (address, opened.without_patient(), *self._state())
+
+    def _state(self) -> tuple[int, int, bool]:
+        return self._connection.floor(self.name), self._level, self._shared.pinned
+
+    def _reduce_for_worker(self) -> tuple[Any, ...]:
+        """What multiprocessing pickles goes only to the caller's own processes, so it takes the token."""
+        return _load, (self._connection.address, self._shared.opened, *self._state())
+
+    def __copy__(self) -> "Scan":
+        return _load(self._connection.address, self._shared.opened, *self._state())
+
+    def __deepcopy__(self, _memo: object) -> "Scan":
+        return self.__copy__()
+
+
+ForkingPickler.register(Scan, Scan._reduce_for_worker)
+
+
+def _load(address: Address, version: Version, floor: int, level: int, pinned: bool) -> Scan:
+    """It asks nothing of the cluster, so a worker can load thousands of scans at once."""
+    connection = restore(address)
+    connection.raise_floor(version.name, floor)
+    return Scan(connection, _Shared(connection.saw(version), version, pinned, unpickled=True), level)
 
 
 def _reopen(cluster: bytes, name: str, version: int, level: int) -> Scan:
-    connection = Connection(cluster)
-    scan = Scan(connection, connection.native.open(name), level)
-    if scan.version != version:
-        raise ConflictError(f"{name} is now at version {scan.version}, not {version}; open it again")
-    return scan
+    """Loads a pickle that release 0.4 saved."""
+    connection = Connection(Address(cluster))
+    opened = connection.open(name)
+    opened.require(version)
+    return Scan(connection, opened, level)

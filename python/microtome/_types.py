@@ -1,20 +1,21 @@
 """The values that cross the package's interface."""
 
-import json
+import math
+import operator
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from typing import Any, Literal, Self, TypeAlias, TypedDict, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from microtome import _native
 from microtome.errors import InvalidError
 
 Vector: TypeAlias = Sequence[float] | NDArray[Any]  # x, y, z
+Metadata: TypeAlias = Literal["keep", "drop"]  # What becomes of the metadata of a scan that is replaced.
 
 DTYPES: dict[str, np.dtype[Any]] = {
     "uint8": np.dtype("u1"),
@@ -32,9 +33,11 @@ def channel_axis(voxel_type: str) -> tuple[int, ...]:
 
 
 class Plane(TypedDict, total=False):
-    """What to cut. Give `origin`, `u`, `v` and `size`; or a `normal`; or a `view`.
+    """What to cut. Give `origin`, `u`, `v` and `size`; or a `normal`; or a `view`; or, for a curved
+    reformat, a `path` and a `width`.
 
-    Points and vectors are (x, y, z) in the scan's voxels, or in LPS millimetres with `mm=True`.
+    Points and vectors are (x, y, z) in the scan's voxels, or in millimetres with `mm=True`: LPS, or along
+    the scan's own axes if it has only a spacing.
     """
 
     origin: Vector
@@ -45,12 +48,20 @@ class Plane(TypedDict, total=False):
     view: Literal["axial", "coronal", "sagittal"]
     position: float  # Of a view along its axis, in millimetres.
     mm: bool
+    like: str  # Another scan's name. This one is cut on the grid that the plane has in that one.
     size: Sequence[int]  # width, height
     pixel: float
+    path: Sequence[Vector] | NDArray[Any]
+    width: float  # Across the path, in the unit of `pixel`.
+    angle: float  # Round the path, in degrees.
+    start: float  # Of the first row, along the path.
+    offset: float  # Of the image's middle, to the right of the path.
     interp: Literal["auto", "linear", "nearest"]  # "auto", the default, never blends labels.
     fill: float
     level: int | Literal["auto"]
-    slab: Literal["max", "min", "mean"]  # With `samples` and `w`, or with a thickness.
+    slab: Literal[
+        "max", "min", "mean"
+    ]  # With `samples` and `w`, with a thickness, or through the whole scan.
     samples: int
     w: Vector
     thickness: float  # In millimetres.
@@ -66,8 +77,12 @@ class FileOptions(TypedDict, total=False):
     series: str
     time: int
     channel: int
+    depth: Literal["time", "channel", "files"]
+    order: Literal["rising", "falling", "signed", "trigger"]
+    absent_is_blank: bool
     resample: bool
     round: bool
+    keep_patient: bool
     labels: bool
 
 
@@ -104,6 +119,49 @@ def text(value: str, what: str) -> str:
     return value
 
 
+def whole(value: Any, what: str, least: int = 0, bits: int = 32) -> int:
+    with refusing(f"{what} must be a whole number"):
+        number = operator.index(value)
+    if not least <= number < 1 << bits:
+        raise InvalidError(f"{what} must be from {least} to {(1 << bits) - 1}")
+    return number
+
+
+def flag(value: object, what: str) -> bool:
+    with refusing(f"{what} must be true or false"):
+        return bool(value)
+
+
+def display_window(window: Any) -> tuple[float, float]:
+    with refusing("a window must be a centre and a width"):
+        centre, width = map(float, window)
+    if not (math.isfinite(centre) and 0 < width < math.inf):
+        raise InvalidError("a window must be finite, and its width must be above 0")
+    return centre, width
+
+
+def plain_plane(plane: Plane) -> dict[str, Any]:
+    """A copy of its options as Python's own numbers and lists, without those that are None."""
+    with refusing("a plane must be a dictionary of options"):
+        given: dict[str, Any] = dict(plane.items())
+    options = {}
+    for key, value in given.items():
+        if key not in Plane.__optional_keys__:
+            raise InvalidError(f"unknown option {key!r}")
+        if isinstance(value, str | int) or type(value) is float:
+            options[key] = value
+        elif value is not None:
+            with refusing(f"{key} is invalid"):
+                options[key] = np.asarray(value).tolist()
+    if "path" in options and np.asarray(options["path"]).shape[1:] != (3,):
+        raise InvalidError("path must be a list of points, each x, y, z")
+    if "like" in options:
+        text(given["like"], "like")
+    if "mm" in options and options["mm"] in (0, 1):
+        options["mm"] = bool(options["mm"])
+    return options
+
+
 def path_bytes(path: str | os.PathLike[str]) -> bytes:
     with refusing("the path is invalid"):
         encoded = os.fsencode(path)
@@ -123,6 +181,10 @@ def filled(native: Native, options: Mapping[str, object]) -> Native:
             with refusing(f"{key} is invalid"):  # An integer may be too long to print.
                 raise InvalidError(f"{key} cannot be {value!r}") from None
     return native
+
+
+def _time(unix_ms: int | None) -> datetime | None:
+    return None if unix_ms is None else datetime.fromtimestamp(unix_ms / 1000, UTC)
 
 
 @dataclass(frozen=True)
@@ -149,16 +211,21 @@ class ScanInfo:
     inverted: bool  # Low values are meant to be shown white.
     origin: tuple[float, ...] | None  # Of the first voxel in millimetres, if known without an affine.
     space: str | None  # What the affine leads to, such as "mni". None is the scanner.
+    attributes: Mapping[str, str] = field(repr=False, hash=False)  # No repr, which may reach a log.
+    digest: str  # Of the full-resolution voxels, shape, scaling and geometry together.
+    protected: bool
+    deleted: datetime | None  # These two are set only in a listing of deleted versions.
+    kept_until: datetime | None
 
     @classmethod
-    def of(cls, native: _native.ScanInfo, level: int = 0) -> Self:
-        fields = json.loads(native.json(level))
+    def of(cls, fields: Mapping[str, Any], level: int = 0) -> Self:
         affine, spacing, window = fields["affine"], fields["spacing_mm"], fields["window"]
         plain = ("name", "version", "type", "levels", "slope", "intercept", "labels", "source")
         return cls(
             **{key: fields[key] for key in plain},
-            **{key: fields[key] for key in ("unit", "inverted", "space")},
+            **{key: fields[key] for key in ("unit", "inverted", "space", "digest", "protected")},
             level=level,
+            attributes=fields["attributes"],
             origin=fields["origin_mm"] and tuple(fields["origin_mm"]),
             dims=tuple(fields["dims"]),
             affine=affine and tuple(map(tuple, affine)),
@@ -166,6 +233,8 @@ class ScanInfo:
             window=window and (window["centre"], window["width"]),
             doubts=tuple(fields["doubts"]),
             crc32=fields["voxels_crc32"],
+            deleted=_time(fields.get("deleted_unix_ms")),
+            kept_until=_time(fields.get("kept_until_unix_ms")),
             created=datetime.fromtimestamp(fields["created_unix_ms"] / 1000, UTC),
         )
 
@@ -182,7 +251,12 @@ class Slice(np.ndarray[Any, np.dtype[Any]]):
     origin: list[float]  # These three are in the voxels that `info` describes.
     u: list[float]
     v: list[float]
+    rows: NDArray[
+        np.float64
+    ]  # A reformat has this in their place: each row's origin and u, as (height, 2, 3).
     affine: list[list[float]] | None  # From (column, row, 0) to LPS millimetres.
+    grid: list[list[float]] | None  # The same for a plane of any scan, to `coordinates`.
+    coordinates: Literal["lps_mm", "scan_mm", "voxels"]  # "voxels" are those of full resolution.
     coarse: bool  # A slab given by thickness does not take in every stored layer.
 
     def __array_wrap__(self, array: Any, context: Any = None, return_scalar: bool = False, /) -> Any:

@@ -8,17 +8,19 @@
 
 #include "base/json.h"
 #include "base/shared_state.h"
-#include "formats/export.h"
+#include "client/edits.h"
+#include "formats/image.h"
+#include "formats/levels.h"
 #include "formats/phantom_source.h"
-#include "formats/plane_spec.h"
 #include "microtome/client.h"
+#include "microtome/files.h"
+#include "microtome/plane.h"
 #include "waiting.h"
 
 namespace microtome::python {
 namespace {
 
 using formats::OpenOptions;
-using formats::PlaneSpec;
 
 // A forked child has none of the client's threads, so it must not wait for them.
 std::shared_ptr<Client> connect(const std::string& cluster) {
@@ -31,60 +33,49 @@ std::shared_ptr<Client> connect(const std::string& cluster) {
           }};
 }
 
-// A request in the voxels of `level`, as one in full-resolution voxels that reads that level.
-SliceRequest at_level(SliceRequest request, std::uint32_t level) {
-  if (level == 0) return request;
-  const double side = 1U << level;
-  for (Vec3* vector : {&request.origin, &request.u, &request.v, &request.w}) {
-    for (double& component : *vector) component *= side;
-  }
-  for (double& component : request.origin) component += (side - 1) / 2;
-  if (request.thickness_unit == LengthUnit::voxels) request.thickness *= side;
-  request.level = static_cast<std::int32_t>(level);
-  return request;
+// From the clock of `time.monotonic`.
+Time time_of(double seconds) {
+  return Time(std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds)));
 }
 
 // A slice in flight. Dropping it cancels the slice.
 class PendingSlice {
  public:
-  // `plane` is in the voxels of `level`. `asked_s` is on the clock of `time.monotonic`.
-  PendingSlice(Client& client, const ScanInfo& scan, std::uint32_t level, const PlaneSpec& plane,
-               double asked_s) {
-    const auto place = [level, plane, placed = placed_](const ScanInfo& version) -> Result<SliceRequest> {
-      *placed = MT_TRY(plane.resolve(level_volume(version.volume, level)));
-      return at_level(*placed, level);
+  // With `like`, the plane is laid out in that scan.
+  PendingSlice(Client& client, const std::string& name, std::uint64_t floor, const PlaneSpec& plane,
+               const std::optional<ScanInfo>& like, double asked_s) {
+    const auto place = [plane, like](const ScanInfo& version) -> Result<SliceRequest> {
+      if (!like) return plane.resolve_in(version);
+      return MT_TRY(plane.on_grid_of(like->volume, version.volume)).resolve_in(version);
     };
     unwrap(plane.check());
     const auto promise = std::make_shared<std::promise<Result<Slice>>>();
     future_ = promise->get_future();
-    const Time asked_at(std::chrono::duration_cast<Duration>(std::chrono::duration<double>(asked_s)));
     const WithoutGil unlocked;
-    client.slice_async(scan.name, {},
-                       {.min_version = scan.version,
-                        .stop = stop_.get_token(),
-                        .asked_at = asked_at,
-                        .in_order = true,
-                        .place = place},
-                       [promise, ended_at = ended_at_](Result<Slice> slice) {
-                         *ended_at = Clock::now();
-                         promise->set_value(std::move(slice));
-                       });
+    client.slice_async(
+        name, {},
+        {.min_version = floor, .stop = stop_.get_token(), .asked_at = time_of(asked_s), .place = place},
+        [promise, ended_at = ended_at_](Result<Slice> slice) {
+          *ended_at = Clock::now();
+          promise->set_value(std::move(slice));
+        });
   }
-  ~PendingSlice() { stop_.request_stop(); }
+  // A stop takes the client's locks, which a forked child may have inherited locked.
+  ~PendingSlice() {
+    if (::getpid() == owner_) stop_.request_stop();
+  }
 
   Slice wait() {
     await(future_);
     return unwrap(future_.get());
   }
-  // Only after `wait`.
-  [[nodiscard]] auto vectors() const { return std::tuple(placed_->origin, placed_->u, placed_->v); }
   // Only after `wait`. When its outcome was ready, on the clock of `asked_s`.
   [[nodiscard]] double ended_s() const {
     return std::chrono::duration<double>(ended_at_->time_since_epoch()).count();
   }
 
  private:
-  std::shared_ptr<SliceRequest> placed_ = std::make_shared<SliceRequest>();
+  pid_t owner_ = ::getpid();
   std::shared_ptr<Time> ended_at_ = std::make_shared<Time>();
   std::stop_source stop_;
   std::future<Result<Slice>> future_;
@@ -169,44 +160,53 @@ Stored settle(Outcome<ScanInfo> outcome) {
 }
 
 Stored ingest_array(Client& client, const std::string& name, const std::string& volume, bool any_box,
-                    const py::function& read, bool replace, std::size_t memory_bytes,
+                    const py::function& read, IngestOptions how, std::size_t memory_bytes,
                     const py::object& progress) {
   CallbackSource source(unwrap(decode<Volume>(unwrap(parse_json(volume)))),
                         any_box ? Access::any_box : Access::planes_in_order, read);
   return settle(transfer(memory_bytes, progress, [&](const TransferOptions& options) {
-    return client.ingest(name, source, {options, replace});
+    static_cast<TransferOptions&>(how) = options;
+    return client.ingest(name, source, how);
   }));
 }
 
 Stored ingest_path(Client& client, const std::string& name, const std::string& path, OpenOptions open,
-                   bool replace, std::size_t memory_bytes, const py::object& progress) {
+                   IngestOptions how, std::size_t memory_bytes, const py::object& progress) {
   open.memory_bytes = memory_bytes / 4;
+  if (how.metadata == Metadata::refuse_loss && !formats::is_bare(path, open)) how.metadata = Metadata::drop;
   return settle(transfer(memory_bytes, progress, [&](const TransferOptions& options) -> Result<ScanInfo> {
-    return client.ingest(name, *MT_TRY(formats::open_input(path, open)), {options, replace});
+    static_cast<TransferOptions&>(how) = options;
+    return client.ingest(name, *MT_TRY(formats::open_input(path, open)), how);
   }));
 }
 
-ScanInfo export_path(Client& client, const std::string& name, const std::string& path,
+ScanInfo export_path(Client& client, const std::string& name, const std::string& path, std::uint32_t level,
+                     const std::optional<std::pair<Dims, Dims>>& corners, std::uint64_t version,
                      std::size_t memory_bytes, const py::object& progress) {
-  return transfer(memory_bytes, progress,
-                  [&](const TransferOptions& options) {
-                    return client.export_scan(
-                        name, [&](const ScanInfo& scan) { return formats::create_sink(path, scan); },
-                        {options});
-                  })
-      .get();
+  const auto box = corners ? std::optional(Box{corners->first, corners->second}) : std::nullopt;
+  const auto work = [&](const TransferOptions& options) {
+    return export_file(client, name, path, {options, box, {}, level, version});
+  };
+  return transfer(memory_bytes, progress, work).get();
 }
 
-// `out` is a one-dimensional buffer of bytes. Other threads can stop the read through `shared`.
+py::bytes encode_slice(const Slice& slice, const std::string& extension,
+                       const std::optional<std::pair<double, double>>& range, bool black_outside) {
+  const auto window = range ? std::optional(DisplayWindow{range->first, range->second}) : std::nullopt;
+  const Bytes file = run_interruptibly([&](const std::stop_token&) -> Result<Bytes> {
+    return formats::encode_image(slice, MT_TRY(formats::image_format("slice" + extension)), window,
+                                 black_outside);
+  });
+  return {reinterpret_cast<const char*>(file.data()), file.size()};
+}
+
+// `out` is a one-dimensional buffer of bytes.
 void read_box(Client& client, const ScanInfo& scan, std::uint32_t level, const Dims& start, const Dims& size,
-              const py::buffer& out, const std::stop_source& shared) {
+              const Dims& step, const py::buffer& out) {
   const py::buffer_info buffer = out.request(true);
   const std::span voxels(static_cast<std::byte*>(buffer.ptr), buffer.size);
-  run_interruptibly([&](const std::stop_token& own) {
-    std::stop_source either;
-    const std::stop_callback on_own(own, [&] { either.request_stop(); });
-    const std::stop_callback on_shared(shared.get_token(), [&] { either.request_stop(); });
-    return client.read_box(scan, level, {start, size}, voxels, either.get_token());
+  run_interruptibly([&](const std::stop_token& stop) {
+    return client.read_box(scan, level, {start, size}, voxels, stop, step);
   });
 }
 
@@ -234,14 +234,39 @@ void bind_options(py::module_& module) {
       .def_readwrite("mm", &PlaneSpec::mm)
       .def_readwrite("size", &PlaneSpec::size)
       .def_readwrite("pixel", &PlaneSpec::pixel)
+      .def_readwrite("path", &PlaneSpec::path)
+      .def_readwrite("width", &PlaneSpec::width)
+      .def_readwrite("angle", &PlaneSpec::angle)
+      .def_readwrite("start", &PlaneSpec::start)
+      .def_readwrite("offset", &PlaneSpec::offset)
       .def_readwrite("interp", &PlaneSpec::interp)
       .def_readwrite("fill", &PlaneSpec::fill)
       .def_readwrite("level", &PlaneSpec::level)
+      .def_readwrite("in_level", &PlaneSpec::in_level)
       .def_readwrite("slab", &PlaneSpec::slab)
       .def_readwrite("samples", &PlaneSpec::samples)
       .def_readwrite("w", &PlaneSpec::w)
       .def_readwrite("thickness", &PlaneSpec::thickness)
-      .def_readwrite("thickness_voxels", &PlaneSpec::thickness_voxels);
+      .def_readwrite("thickness_voxels", &PlaneSpec::thickness_voxels)
+      .def_readwrite("for_display", &PlaneSpec::for_display);
+  py::class_<ListOptions>(module, "ListOptions")
+      .def(py::init())
+      .def_readwrite("prefix", &ListOptions::prefix)
+      .def_readwrite("contains", &ListOptions::contains)
+      .def_readwrite("where", &ListOptions::where)
+      .def_readwrite("deleted", &ListOptions::deleted)
+      .def_readwrite("after", &ListOptions::after);
+  py::class_<IngestOptions>(module, "IngestOptions")
+      .def(py::init())
+      .def_readwrite("replace", &IngestOptions::replace)
+      .def_readwrite("tags", &IngestOptions::tags)
+      .def_property("stated", nullptr,
+                    [](IngestOptions& how, std::array<bool, 3> stated) {
+                      how.stated = {stated[0], stated[1], stated[2]};
+                    })
+      .def_property("metadata", nullptr, [](IngestOptions& how, const std::optional<std::string>& word) {
+        if (word) how.metadata = *word == "keep" ? Metadata::keep : Metadata::drop;
+      });
   py::class_<OpenOptions>(module, "OpenOptions")
       .def(py::init())
       .def_readwrite("dims", &OpenOptions::dims)
@@ -251,16 +276,30 @@ void bind_options(py::module_& module) {
       .def_readwrite("series", &OpenOptions::series)
       .def_readwrite("time", &OpenOptions::time)
       .def_readwrite("channel", &OpenOptions::channel)
+      .def_property(
+          "depth", nullptr,
+          [](OpenOptions& open, const std::string& word) { open.depth = unwrap(formats::parse_depth(word)); })
+      .def_property(
+          "order", nullptr,
+          [](OpenOptions& open, const std::string& word) { open.order = unwrap(formats::parse_order(word)); })
+      .def_readwrite("absent_is_blank", &OpenOptions::absent_is_blank)
       .def_readwrite("resample", &OpenOptions::resample)
+      .def_readwrite("keep_patient", &OpenOptions::keep_patient)
       .def_readwrite("round", &OpenOptions::round)
       .def_readwrite("labels", &OpenOptions::labels);
 }
 
 void bind_results(py::module_& module) {
-  py::class_<ScanInfo>(module, "ScanInfo").def("json", [](ScanInfo scan, std::uint32_t level) {
-    scan.volume = level_volume(scan.volume, level);
-    return dump(scan);
-  });
+  py::class_<ScanInfo>(module, "ScanInfo")
+      .def(py::init(
+          [](const std::string& json) { return unwrap(decode<ScanInfo>(unwrap(parse_json(json)))); }))
+      .def_readonly("name", &ScanInfo::name)
+      .def_readonly("version", &ScanInfo::version)
+      .def("levels", [](const ScanInfo& scan) {
+        std::vector<std::string> levels;
+        for (const ScanInfo& level : formats::levels_of(scan)) levels.push_back(dump(level));
+        return levels;
+      });
   py::class_<Slice>(module, "Slice", py::buffer_protocol())
       .def_buffer([](const Slice& slice) {
         return py::buffer_info(reinterpret_cast<std::uint8_t*>(slice.pixels.data()),
@@ -271,38 +310,64 @@ void bind_results(py::module_& module) {
       .def_readonly("level", &Slice::level)
       .def_readonly("coarse", &Slice::coarse)
       .def_property_readonly("affine", &pixel_affine)
+      .def_property_readonly("grid", &pixel_grid)
+      .def_property_readonly("coordinates",
+                             [](const Slice& slice) { return coordinates_of(slice.scan->volume); })
+      .def("encode", &encode_slice)
       .def_property_readonly("version", [](const Slice& slice) { return slice.scan->version; })
+      .def("rows",
+           [](const Slice& slice) {
+             static_assert(sizeof(Row) == 6 * sizeof(double));
+             const std::vector<Row> rows = reformat_rows(slice);
+             return py::bytes(reinterpret_cast<const char*>(rows.data()), rows.size() * sizeof(Row));
+           })
+      .def_property_readonly("curved", [](const Slice& slice) { return slice.request.curve.has_value(); })
+      .def("vectors",
+           [](const Slice& slice, std::uint32_t level) {
+             return formats::vectors_in_level(slice.request, *slice.scan, level);
+           })
       .def("scan", [](const Slice& slice) { return *slice.scan; });
   py::class_<PendingSlice>(module, "PendingSlice")
-      .def(py::init<Client&, const ScanInfo&, std::uint32_t, const PlaneSpec&, double>(),
+      .def(py::init<Client&, const std::string&, std::uint64_t, const PlaneSpec&,
+                    const std::optional<ScanInfo>&, double>(),
            py::keep_alive<1, 2>())
       .def("wait", &PendingSlice::wait)
-      .def("ended_s", &PendingSlice::ended_s)
-      .def("vectors", &PendingSlice::vectors);
+      .def("ended_s", &PendingSlice::ended_s);
+}
+
+// Binds a method of Client that takes `Arguments`, and then its CallOptions.
+template <class... Arguments>
+auto blocking(auto method) {
+  return [method](Client& client, const Arguments&... arguments) {
+    return run_interruptibly(
+        [&](const std::stop_token& stop) { return (client.*method)(arguments..., {stop}); });
+  };
 }
 
 void bind_client(py::module_& module) {
-  py::class_<std::stop_source>(module, "Stop").def(py::init()).def("request", [](std::stop_source& stop) {
-    without_gil([&] { stop.request_stop(); });
-  });
+  using std::string;
+  using std::uint64_t;
   py::class_<Client, std::shared_ptr<Client>>(module, "Client")
       .def(py::init(&connect))
       .def("open",
-           [](Client& client, const std::string& name) {
-             const Time asked_at = Clock::now();
+           [](Client& client, const string& name, double asked_s) {
              return run_interruptibly(
-                 [&](const std::stop_token& stop) { return client.open(name, {stop, asked_at}); });
+                 [&](const std::stop_token& stop) { return client.open(name, {stop, time_of(asked_s)}); });
            })
       .def("list",
-           [](Client& client, const std::string& prefix, const std::string& contains,
-              const std::string& after) {
-             ScanPage page = run_interruptibly(
-                 [&](const std::stop_token& stop) { return client.list({prefix, contains, after}, {stop}); });
-             return std::pair(std::move(page.scans), page.more);
+           [](Client& client, const ListOptions& options) {
+             const ScanPage page = blocking<ListOptions>(&Client::list)(client, options);
+             return without_gil([&] { return std::pair(dump(page.scans), page.more); });
            })
-      .def("remove",
-           [](Client& client, const std::string& name) {
-             run_interruptibly([&](const std::stop_token& stop) { return client.remove(name, {stop}); });
+      .def("remove", blocking<string>(&Client::remove))
+      .def("purge", blocking<string>(&Client::purge))
+      .def("undelete", blocking<string, uint64_t>(&Client::undelete))
+      .def("protect", blocking<string, bool, uint64_t>(&Client::protect))
+      .def("rename", blocking<string, string>(&Client::rename))
+      .def("correct",
+           [](Client& client, const string& name, const string& changes, uint64_t version) {
+             return blocking<string, ScanChanges, uint64_t>(&Client::correct)(
+                 client, name, unwrap(decode<ScanChanges>(unwrap(parse_json(changes)))), version);
            })
       .def("ingest_array", &ingest_array)
       .def("ingest_path", &ingest_path)

@@ -8,6 +8,14 @@ from conftest import Cluster
 
 SCAN_LINE = re.compile(r'audit: ("[^"]*") (opened|ingested|deleted) ("[^"]*") version (\d+)')
 ACTIONS = {"open": "opened", "ingest": "ingested", "rm": "deleted"}
+EDIT_LINES = {
+    "undelete": r'brought back version \d+ as "{name}" version {version};',
+    "correct": 'corrected "{name}" version {version};',
+    "rename": 'gave the name "{name}" to ',
+    "protect": 'protected "{name}" ',
+    "unprotect": 'lifted the protection of "{name}" ',
+}
+INGESTS = ("ingest", "import", "restore")
 ADMIN_FAULTS = {"drain": ("made node", 2), "rebuild": ("asked for a rebuild", 1)}
 
 
@@ -35,23 +43,26 @@ def the_log_names_who_did_what(cluster, record):
     no line credits a token with what it was refused."""
     cluster.collect(range(cluster.nodes))
     lines = [line for each in cluster.lines.values() for line in each.elements()]
+    whole_log = "\n".join(lines)
     found = filter(None, map(SCAN_LINE.search, lines))
     logged = collections.Counter((json.loads(m[1]), m[2], json.loads(m[3]), int(m[4])) for m in found)
     removed = {(who, name) for who, action, name, _ in logged if action == "deleted"}
     print(f"     {len(lines)} audit lines")
     for op in (op for op in record.ended if op["status"] == "ok"):
         who = op.get("token", "viewer" if op["client"] == "http" else "admin")
-        if op["op"] == "ingest" or (op.get("fresh") and op["op"] != "ls"):
-            key = who, "ingested" if op["op"] == "ingest" else "opened", op["name"], op["version"]
+        if op["op"] in INGESTS or (op.get("fresh") and op["op"] not in ("ls", "backed up")):
+            key = who, "ingested" if op["op"] in INGESTS else "opened", op["name"], op["version"]
             missing = logged[key] < 1
-            logged[key] -= op["op"] == "ingest"
+            logged[key] -= op["op"] in INGESTS
+        elif op["op"] in EDIT_LINES:
+            missing = not re.search('audit: "admin" ' + EDIT_LINES[op["op"]].format(**op), whole_log)
         elif op["op"] in ("token create", "token revoke"):
             verb = "created" if "created" in op else "revoked"
             missing = not any(
                 f'"admin" {verb} the token' in line and f'"{op[verb]}"' in line for line in lines
             )
         else:
-            missing = op["op"] == "rm" and (who, op["name"]) not in removed
+            missing = op["op"] == "rm" and "renamed" not in op and (who, op["name"]) not in removed
         if missing:
             yield op
     for kind, (words, each) in ADMIN_FAULTS.items():

@@ -9,8 +9,11 @@ import model
 REVOKED_WITHIN_S = 7
 RECHECKED_WITHIN_S = 3.5  # "Every 3 s", by a timer that ticks twice a second.
 FOLLOW_S = 2  # "About a second", doubled.
+KEPT_S = 6
 SETTLE_S = 1  # For clients to notice that a fault has ended.
-READS = ("slice", "box", "export", "open", "ls")
+READS = ("slice", "box", "export", "open", "ls", "backed up")
+# Each makes a version with a known content.
+WRITES = ("ingest", "undelete", "correct", "rename", "import", "restore")
 
 
 class Record:
@@ -36,6 +39,12 @@ class Record:
         during = [f for f in self.faults if f["start"] < end and start < f.get("end", math.inf) + SETTLE_S]
         return {node for fault in during for node in fault["nodes"]}
 
+    def mendings(self, before=math.inf):
+        """The restores that may have met a damaged scan, which takes two nodes that have been given up. They
+        store its voxels again, as the next version."""
+        restores = (op for op in self.groups["", "needless restore"] if op["start"] < before)
+        return [op for op in restores if len(self.impaired(op["start"], op["end"])) > 1]
+
     def calm_s(self, start, end):
         """How much of this time was free of faults."""
         calm, at = 0, start
@@ -54,16 +63,19 @@ class Record:
 
 def answers_match_one_committed_version(record):
     """A version that was never acknowledged must be wholly one ingest whose outcome is unknown."""
-    ingests = [op for op in record.ops if op["op"] == "ingest"]
+    ingests = [op for op in record.ops if op["op"] in WRITES]
     known = {(op["name"], op["version"]): [op] for op in ingests if op.get("status") == "ok"}
     doubtful = [op for op in ingests if op.get("status", "killed") == "killed" or "cannot tell" in str(op)]
+    doubtful += [op for op in ingests if op["op"] != "ingest" and op.get("status") in ("unavailable", "sent")]
     for op in sorted((op for op in record.reads("ok") if "crc" in op), key=lambda op: op["version"]):
         key = op["name"], op["version"]
         sources = known.get(key) or [source for source in doubtful if source["name"] == op["name"]]
+        if key not in known and record.mendings(op["end"]):
+            sources = sources + known.get((op["name"], op["version"] - 1), [])
         matches = [
             source
             for source in sources
-            if source["start"] < op["end"] and model.expected_crc(source["content"], op) == op["crc"]
+            if source["start"] < op["end"] and model.expected_crc(source, op) == op["crc"]
         ]
         if matches:
             known[key] = matches
@@ -75,7 +87,7 @@ def acknowledged_scans_are_kept(record):
     """A scan may be missing only if a removal can have come after its newest version's commit."""
     for op in record.reads("not_found"):
         newest = record.shown_before(op["name"], op["start"] - (0 if op.get("fresh") else FOLLOW_S))
-        ingests = [i for i in record.groups[op["name"], "ingest"] if i["status"] == "ok"]
+        ingests = [i for kind in WRITES for i in record.groups[op["name"], kind] if i["status"] == "ok"]
         since = max((i["start"] for i in ingests if newest and i["end"] <= newest["end"]), default=0)
         removals = record.groups[op["name"], "rm"]
         if newest and not any(rm["start"] < op["end"] and rm["end"] > since for rm in removals):
@@ -108,7 +120,7 @@ def new_versions_and_removals_are_seen(record):
 def version_numbers_rise_and_never_repeat(record):
     taken = set()
     for op in record.ended:
-        if op["op"] == "ingest" and op["status"] == "ok":
+        if op["op"] in WRITES and op["status"] == "ok":
             before = record.shown_before(op["name"], op["start"])
             if (op["name"], op["version"]) in taken or (before and op["version"] <= before["version"]):
                 yield op
@@ -127,7 +139,8 @@ def unavailable_comes_within_2_s(record):
     """Listing has no stated limit."""
     connects = [op for op in record.ended if (op["op"], op["status"]) == ("connect", "unavailable")]
     late = (op for op in record.reads("unavailable") + connects if op["end"] - op["start"] > 2)
-    return (op for op in late if op["op"] != "ls" and not held_back(op))
+    yield from (op for op in late if op["op"] != "ls" and not held_back(op))
+    yield from (op for op in record.groups["", "hot slice"] if op["status"] != "ok" and op["wait"] > 2)
 
 
 def no_slice_waits_out_an_outage(record):
@@ -149,10 +162,54 @@ def unavailable_is_justified(record):
 def every_request_ends_with_a_documented_answer(record):
     special = {"ingest": {"conflict", "killed", "interrupted"}, "box": {"conflict"}, "export": {"conflict"}}
     special |= {"slice": {"dropped"}, "forbidden": {"denied"}, "revoked": {"denied"}}
+    special |= {"rm protected": {"conflict"}, "backup": {"killed"}, "restore": {"killed", "skipped"}}
+    special |= {"import": {"killed", "skipped", "sent"}}
     for op in record.ops:
         allowed = {"ok", "unavailable", "not_found"} | special.get(op["op"], set())
         allowed -= {"not_found"} if op["op"] == "connect" else set()
         if op.get("status") not in allowed or (op["op"] == "slice" and op["end"] - op["start"] > 10):
+            yield op
+
+
+def protected_scans_stay(record):
+    return (op for op in record.ended if op["op"] == "rm protected" and op["status"] in ("ok", "not_found"))
+
+
+def deleted_versions_are_kept_for_their_time(record):
+    """None was deleted before the last ingest of its name began."""
+    for op in record.ended:
+        if op["op"] == "undelete" and op["status"] == "not_found":
+            since = record.groups[op["name"], "ingest"][-1]["start"]
+            if op["end"] - since < KEPT_S:
+                yield op
+
+
+def only_replaced_versions_are_gone(record):
+    """A read of one version is refused only if another change to its name can have come after that version."""
+    for op in record.reads("conflict"):
+        changes = [c for kind in (*WRITES, "rm") for c in record.groups[op["name"], kind]]
+        changes += record.mendings()
+        if wanted := op.get("wanted"):
+            since = max((c["start"] for c in changes if c.get("version", math.inf) <= wanted), default=0)
+            later = (c for c in changes if c.get("version", math.inf) > wanted and c["end"] > since)
+            if not any(c["start"] < op["end"] for c in later):
+                yield op
+
+
+def restoring_a_sound_cluster_changes_nothing(record):
+    for op in record.groups["", "needless restore"]:
+        reasons = {"it was damaged"} if op in record.mendings() else set()
+        if any(each["reason"] not in reasons for each in op["restored"]):
+            yield op
+
+
+def a_repeated_import_or_restore_makes_no_version(record):
+    names = {op["name"] for op in record.ops if op["op"] in ("import", "restore")}
+    for op in (op for op in record.ended if op["name"] in names and op.get("version", 1) > 1):
+        mendings = record.mendings(op["end"])
+        told = [each["name"] for restore in mendings for each in restore["restored"]].count(op["name"])
+        untold = sum(restore["status"] != "ok" for restore in mendings)
+        if op["version"] > 1 + told + untold:
             yield op
 
 
@@ -191,6 +248,11 @@ ALL = [
     no_slice_waits_out_an_outage,
     unavailable_is_justified,
     every_request_ends_with_a_documented_answer,
+    protected_scans_stay,
+    deleted_versions_are_kept_for_their_time,
+    only_replaced_versions_are_gone,
+    restoring_a_sound_cluster_changes_nothing,
+    a_repeated_import_or_restore_makes_no_version,
     failed_commands_leave_no_file,
     roles_and_prefixes_hold,
     revocations_hold,

@@ -186,6 +186,18 @@ def rush(caller, count):
     return [(caller.outcome(link), wait) for link, wait in ended]
 
 
+def hot_scan(faults, me, _):
+    """A client of the workload: 300 viewers who all ask for one slice at once, through every fault."""
+    statuses = {"exact": "ok", 503: "unavailable"}
+    while True:
+        with contextlib.ExitStack() as stack:
+            caller, start = Caller(faults, faults.workload.gateway, stack), time.monotonic()
+            for outcome, wait in rush(caller, 300):
+                ending = {"status": statuses.get(outcome, outcome), "message": "", "wait": wait}
+                faults.workload.begin(me, "hot slice", "", start=start, end=time.monotonic(), **ending)
+        yield 0.5
+
+
 def a_rush_of_requests_is_served_or_refused(faults):
     with new_gateway(faults) as caller, faults.fault("freeze", faults.pick(1)) as nodes:
         faults.cluster.pause(*nodes)

@@ -5,6 +5,7 @@ import math
 import zlib
 
 import numpy as np
+import reformat_model
 
 TYPES = {"uint8": "u1", "int16": "<i2", "uint16": "<u2", "float32": "<f4", "rgb8": "u1"}
 NAN = np.uint32(0x7FC00000).view(np.float32)
@@ -117,9 +118,13 @@ def reduce(values, inside, mode):
 
 
 @np.errstate(all="ignore")
-def cut(content, plane):
+def cut(content, plane, spacing=(1, 1, 1)):
     level, count = plane.get("level", 0), plane.get("samples", 1)
     data = voxels(*content, level)
+    if "path" in plane:  # Each row has an origin and a u of its own.
+        shape = {key: plane[key] for key in ("size", "pixel", "angle", "start")}
+        rows = reformat_model.rows(plane["path"], np.diag(spacing), **shape)[0]
+        plane = plane | {"origin": rows[:, :1], "u": rows[:, 1:]}
     origin, u, v, w = (
         np.rint(np.array(plane.get(key, (0, 0, 0)), float) * (ONE >> level)).astype(np.int64)
         for key in ("origin", "u", "v", "w")
@@ -131,10 +136,11 @@ def cut(content, plane):
     return np.where(inside.any(axis=0)[..., None], image, data.dtype.type(plane["fill"]))
 
 
-def expected_crc(content, asked):
+def expected_crc(write, asked):
     """`asked` has a `plane`, a `box` of (start, stop) on z, y and x at a `level`, or neither for all."""
+    content = write["content"]
     if "plane" in asked:
-        return crc(cut(content, asked["plane"]))
+        return crc(cut(content, asked["plane"], write.get("spacing", (1, 1, 1))))
     box = tuple(slice(*span) for span in asked.get("box", ()))
     return crc(voxels(*content, asked.get("level", 0))[box])
 
@@ -151,7 +157,7 @@ def wide_plane(rng):
 
 
 def random_plane(rng):
-    """For scans whose sides are 65 to 130. Most are oblique; some are zoomed, slabs or of level 1."""
+    """For scans whose sides are 65 to 130. Most are oblique; some are zoomed, curved, slabs or of level 1."""
 
     def vector(length):
         direction = np.array([rng.gauss(0, 1) for _ in range(3)])
@@ -165,6 +171,9 @@ def random_plane(rng):
         u, v, centre = np.array([1, 0, 0]), np.array([0, 0.5, 0]), np.round(centre / 15.5) * 15.5
     origin = centre - u * (size[0] // 2) - v * (size[1] // 2)
     plane = {"origin": origin.tolist(), "u": u.tolist(), "v": v.tolist(), "size": size}
+    if not slab and rng.random() < 0.25:
+        plane = {"path": [(centre + vector(50)).tolist() for _ in range(rng.randint(2, 5))], "size": size}
+        plane |= {"pixel": step, "angle": rng.uniform(0, 360), "start": rng.uniform(-9, 40)}
     plane |= {"interp": rng.choice(["linear", "linear", "nearest"]), "fill": rng.randrange(200)}
     plane["level"] = int(rng.random() < 0.2)
     if slab:

@@ -8,6 +8,7 @@ It runs in a network namespace of its own, so it needs root, `ip` and `nft`.
 import argparse
 import collections
 import contextlib
+import functools
 import hashlib
 import json
 import os
@@ -35,10 +36,12 @@ import spawning  # noqa: E402
 import stalled  # noqa: E402
 import tokens  # noqa: E402
 import versions  # noqa: E402
+from archives import Archives  # noqa: E402
 from conftest import wait_until  # noqa: E402
 from faults import Faults  # noqa: E402
 from holders import Holders  # noqa: E402
 from overlaps import Overlaps  # noqa: E402
+from remote import Remote  # noqa: E402
 from workload import Workload  # noqa: E402
 
 CACHE_MB = 16  # Far less than the scans, so that most slices read a disk.
@@ -77,7 +80,7 @@ def scans_survive_a_restart_with_a_node_lost_for_good(faults):
     faults.cluster.kill_all()
     faults.cluster.lose(*entry["nodes"])
     faults.cluster.up()
-    for name in sorted({op["name"] for op in faults.workload.ops}):
+    for name in sorted(faults.workload.names()):
         if (op := faults.workload.export(name))["status"] not in ("ok", "not_found"):
             yield op
     faults.cluster.node_dir(*entry["nodes"]).unlink()
@@ -113,6 +116,7 @@ def space_is_reclaimed(faults):
         removed = set()
         for scan in cluster.json("ls")["scans"]:
             removed.add(version_id(cluster, scan["name"]))
+            cluster.run("protect", scan["name"], "--lift")
             cluster.run("rm", scan["name"])
         wait_until(lambda: cluster.status()["pending_ingests"] == 0, what="abandoning killed ingests")
         if forgot:
@@ -135,7 +139,17 @@ def judge(check, *args):
 
 def check_all(cluster, options):
     cluster.up("--nodes", options.nodes, "--cache-mb", CACHE_MB, "--threads", 2, *["--tls"] * options.tls)
-    cluster.run("settings", "--lost-after-s", 4, "--grace-s", 3, "--abandon-after-s", 8)
+    cluster.run(
+        "settings",
+        "--lost-after-s",
+        4,
+        "--grace-s",
+        3,
+        "--abandon-after-s",
+        8,
+        "--keep-deleted-s",
+        checks.KEPT_S,
+    )
     staller = stalled.Staller(cluster)
     passed = [judge(stalled_clients_fit_in_memory, staller)]
     if options.textures:
@@ -148,6 +162,11 @@ def check_all(cluster, options):
     kind = Overlaps if options.overlaps else versions.Splits if options.splits else Faults
     faults = kind(cluster, workload, staller, random.Random(options.seed))
     holders = Holders(workload)
+    archives = Archives(workload) if options.archives else None
+    if options.hot:
+        workload.more_clients["crowd"] = functools.partial(crowd.hot_scan, faults)
+    if options.remote:
+        Remote(workload)
 
     def story():
         if options.lone_node:
@@ -158,10 +177,14 @@ def check_all(cluster, options):
 
     healed = judge(cluster_heals_after_every_fault, faults, story)
     passed.append(healed)
+    if healed and archives:
+        passed.append(judge(archives.each_series_is_stored_once))
     if healed:
         passed.append(judge(scans_survive_a_restart_with_a_node_lost_for_good, faults))
         passed.append(judge(space_is_reclaimed, faults))
     cluster.down()
+    if archives:
+        passed.append(judge(archives.backups_restore))
     lines = sorted(workload.ops + faults.log, key=lambda entry: entry["start"])
     cluster.dir.with_name("history.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
     record = checks.Record(workload.ops, faults.log)
@@ -191,6 +214,9 @@ def main():
     parser.add_argument("--tls", action="store_true", help="use TLS, and also check tokens and authorities")
     parser.add_argument("--overlaps", action="store_true", help="strike repairs, moves, ingests and disks")
     parser.add_argument("--splits", action="store_true", help="split the nodes; list, queue and interrupt")
+    parser.add_argument("--remote", action="store_true", help="add tiles, Zarr and Python by the gateway")
+    parser.add_argument("--archives", action="store_true", help="add backups, restores and DICOM imports")
+    parser.add_argument("--hot", action="store_true", help="add 300 viewers of one scan")
     parser.add_argument("--lone-node", action="store_true", help="first leave a node alone for over 30 s")
     parser.add_argument("--crowd", action="store_true", help="first take a gateway past each of its limits")
     parser.add_argument("--textures", action="store_true", help="first cut every type and texture of scan")

@@ -15,6 +15,7 @@ import model
 from web import Gateway
 
 NAMES = list(model.TYPES)  # Each scan is named after its usual type.
+CORRECTED = [1, 2, 3]  # A spacing. It changes curved reformats, whose lengths are in millimetres.
 
 
 class RefusedError(Exception):
@@ -41,11 +42,11 @@ def code_of(error):
 
 
 def text(value):
-    return ",".join(map(repr, value)) if isinstance(value, list) else value
+    return ",".join(str(text(each)) for each in value) if isinstance(value, list) else value
 
 
 def for_web(plane):
-    return {"viewport" if key == "size" else key: value for key, value in plane.items()}
+    return {"viewport" if key == "size" else key: text(value) for key, value in plane.items()}
 
 
 class Workload:
@@ -92,6 +93,9 @@ class Workload:
             raise RefusedError(answer.get("error", f"exit {process.returncode}"), answer.get("message"))
         return answer
 
+    def connect(self):
+        return microtome.connect(self.cluster.dir)
+
     def scratch(self):
         return self.cluster.dir.with_name(f"{next(self.serial)}.raw")
 
@@ -114,11 +118,14 @@ class Workload:
             self.to_file(entry, "export", name)
         return entry
 
+    def names(self):
+        return {op["name"] for op in list(self.ops)} - {""}
+
     def list_names(self):
         """One listing is recorded as an operation on each name."""
         with self.ending({"start": time.monotonic()}) as outcome:
             versions = {scan["name"]: scan["version"] for scan in self.command("ls")["scans"]}
-        for name in {op["name"] for op in list(self.ops)}:
+        for name in self.names():
             entry = self.begin("lister", "ls", name, fresh=True, **outcome)
             if outcome["status"] == "ok":
                 entry |= {"version": versions[name]} if name in versions else {"status": "not_found"}
@@ -144,7 +151,7 @@ class Workload:
     # Each of these is one client. It yields the time to rest.
 
     def writer(self, _, rng):
-        client = microtome.connect(self.cluster.dir)
+        client = self.connect()
         while True:
             name, luck = rng.choice(NAMES), rng.random()
             if luck < 0.15:
@@ -157,13 +164,49 @@ class Workload:
             self.ingest(name, rng, replace=luck > 0.45, client=rng.choice([client, None]))
             yield rng.uniform(0, 1.5)
 
+    def curator(self, me, rng):
+        """Edits scans that nobody else writes. Each change is a story's next step, so its outcome is known."""
+        while True:
+            yield 2
+            name = f"study-{next(self.serial)}"
+            first = self.ingest(name, rng)
+            second = self.ingest(name, rng)
+            if first["status"] == second["status"] == "ok":
+                self.curate(me, name, first["content"], second["content"], rng)
+
+    def curate(self, me, name, first, second, rng):
+        """Ends at the first step that fails, since that may or may not have taken effect."""
+        new_name = f"{name}-renamed"
+        steps = [
+            ("undelete", name, first, ["undelete", name]),
+            ("correct", name, first, ["set", name, "--spacing", text(CORRECTED)]),
+            ("rm", name, None, ["rm", name]),
+            ("undelete", name, second, ["undelete", name, "--version", 2]),
+            ("rename", new_name, second, ["rename", name, new_name]),
+            ("protect", new_name, None, ["protect", new_name]),
+            ("rm protected", new_name, None, ["rm", new_name]),
+            ("unprotect", new_name, None, ["protect", new_name, "--lift"]),
+            ("rm", new_name, None, ["rm", new_name]),
+        ]
+        for op, subject, content, args in steps:
+            gone = self.begin(me, "rm", name, renamed=True) if op == "rename" else {}
+            with self.record(me, op, subject, **({"content": content} if content else {})) as entry:
+                entry |= {"spacing": CORRECTED} if op == "correct" else {}
+                answer = self.command(*args)
+                entry |= {"version": answer["version"]} if content else {}
+            gone |= {key: entry[key] for key in ("status", "message", "end") if key in entry}
+            if entry["status"] != ("conflict" if op == "rm protected" else "ok"):
+                break
+            self.slice_command(me, subject, model.random_plane(rng))
+        self.slice_command(me, name, model.random_plane(rng))
+
     def lister(self, *_):
         while True:
             self.list_names()
             yield 0.2
 
-    def python_viewer(self, me, rng, new_plane=model.random_plane):
-        client, scans = microtome.connect(self.cluster.dir), {}
+    def python_viewer(self, me, rng, new_plane=model.random_plane, connect=None):
+        client, scans = (connect or self.connect)(), {}
         while True:
             name = rng.choice(NAMES)
             if name not in scans:
@@ -187,8 +230,8 @@ class Workload:
             while entry["status"] != "ok" and entries:
                 entries.pop().update(status="dropped", end=entry["end"])
 
-    def python_reader(self, me, rng):
-        client = microtome.connect(self.cluster.dir)
+    def python_reader(self, me, rng, connect=None):
+        client = (connect or self.connect)()
         while True:
             name, level = rng.choice(NAMES), rng.randrange(2)
             with self.record(me, "open", name, fresh=True) as opened:
@@ -198,6 +241,7 @@ class Workload:
             if opened["status"] == "ok":
                 box = [sorted(rng.sample(range(side + 1), 2)) for side in scan.shape[:3]]
                 with self.record(me, "box", name, box=box, level=level, pinned=True) as entry:
+                    entry["wanted"] = scan.version
                     entry.update(crc=model.crc(scan[tuple(slice(*s) for s in box)]), version=scan.version)
             yield 0.1
 
@@ -225,8 +269,8 @@ class Workload:
                     yield 0.05
             yield 0.5
 
-    def web_slice(self, me, rng, seen, send, may_lag, names=NAMES, **fields):
-        name, plane = rng.choice(names), model.random_plane(rng)
+    def web_slice(self, me, rng, seen, send, may_lag, names=NAMES, new_plane=model.random_plane, **fields):
+        name, plane = rng.choice(names), new_plane(rng)
         with self.record(me, "slice", name, plane=plane, fresh=not may_lag, **fields) as entry:
             answer = send(name, **for_web(plane), min_version=seen.get(name, 0) if may_lag else 0)
             if "error" in answer:
@@ -247,7 +291,7 @@ class Workload:
         clients |= {"writer-0": self.writer, "writer-1": self.writer, "reader": self.python_reader}
         clients |= {"cli": self.command_line, "http": self.http_viewer, "socket": self.socket_viewer}
         clients |= {"wide": functools.partial(self.python_viewer, new_plane=model.wide_plane)}
-        clients |= {"lister": self.lister} | self.more_clients
+        clients |= {"lister": self.lister, "curator": self.curator} | self.more_clients
         self.threads = [threading.Thread(target=self.run, args=c, daemon=True) for c in clients.items()]
         for thread in self.threads:
             thread.start()

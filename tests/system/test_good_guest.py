@@ -7,7 +7,6 @@ import platform
 import signal
 import subprocess
 import sys
-import threading
 import time
 import types
 from concurrent.futures import ThreadPoolExecutor
@@ -261,61 +260,3 @@ def test_a_uint32_scan_that_is_not_labels_can_be_copied(cluster, client, tmp_pat
     copy = client.ingest("copied counts", scan)
     assert (copy[...] == counts).all()
     assert copy.info.labels == scan.info.labels
-
-
-@pytest.mark.parametrize("step", [7, 40, -62, 150])
-def test_a_strided_index_reads_only_extents_that_hold_its_result(step):
-    def read(start, out):
-        box = tuple(slice(first, first + size) for first, size in zip(start, out.shape, strict=True))
-        out[...], touched[box] = voxels[box], True
-
-    voxels = np.random.default_rng(1).integers(0, 255, (310, 31, 310), "u1")
-    touched, wanted, key = (
-        np.zeros(voxels.shape, bool),
-        np.zeros(voxels.shape, bool),
-        np.s_[::step, :, 3 :: abs(step)],
-    )
-    wanted[key] = True
-    assert (microtome._indexing.index(key, voxels.shape, voxels.dtype, read) == voxels[key]).all()
-    read_extents, needed = (mask.reshape(10, 31 * 31, 10, 31).any(axis=(1, 3)) for mask in (touched, wanted))
-    assert (read_extents == needed).all()
-
-
-def test_ctrl_c_ends_every_part_of_a_strided_index():
-    def read(*_):
-        if threading.current_thread() is threading.main_thread():
-            helped.wait(10)
-            raise KeyboardInterrupt
-        helped.set()
-        waits.append(cancelled.wait(10))
-
-    helped, cancelled, waits = threading.Event(), threading.Event(), []
-    with pytest.raises(KeyboardInterrupt):
-        microtome._indexing.index(np.s_[::64], (9999, 1, 1), np.dtype("u1"), read, cancelled.set)
-    assert set(waits) == {True}
-
-
-@pytest.mark.parametrize(("side", "most"), [(1, 8 + 31 + 8), (1024, 8)])
-def test_strided_indexes_share_their_helpers_and_give_large_parts_none(side, most):
-    def read(*_):
-        threads.append(threading.active_count() - before)
-        time.sleep(0.02)
-
-    def index(_):
-        return microtome._indexing.index(np.s_[::64], (4096, side, side), np.dtype("u1"), read).shape
-
-    threads, before = [], threading.active_count()
-    with ThreadPoolExecutor(8) as pool:
-        assert list(pool.map(index, range(8))) == [(64, side, side)] * 8
-    assert max(threads) <= most
-
-
-def test_the_parts_of_a_strided_index_are_read_at_once():
-    def read(_, out):
-        together.wait(10)
-        out[...] = 1
-
-    together = threading.Barrier(8)
-    assert (
-        microtome._indexing.index(np.s_[::99, ::99, ::99], (100, 100, 100), np.dtype("u1"), read).sum() == 8
-    )

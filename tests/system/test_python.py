@@ -71,7 +71,7 @@ def test_each_type(client, voxel_type):
 def test_arrays_of_any_layout(client, volume):
     mask = volume > 0
     for array in volume.T, volume[::-1, ::2], volume.astype(">i2"), mask, Lazy(mask.shape, mask.__getitem__):
-        assert np.array_equal(client.ingest("layout", array, replace=True), array[:])
+        assert np.array_equal(client.ingest("layout", array, replace=True, metadata="drop"), array[:])
 
 
 def test_ingest_from_a_path_and_export(client, scan, volume, tmp_path):
@@ -97,8 +97,7 @@ def test_millimetres_slabs_and_levels(scan, volume):
     assert type(in_mm.max()) is np.int16
 
 
-def test_indexing_is_numpys(scan, volume, monkeypatch):
-    monkeypatch.setattr("microtome._indexing._MOST_SKIPPED_BYTES", 300_000)
+def test_indexing_is_numpys(scan, volume):
     random = np.random.default_rng(1)
 
     def item(side):

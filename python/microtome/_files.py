@@ -1,0 +1,96 @@
+"""Files that the package writes itself, from bytes that a gateway or the native client has encoded."""
+
+import contextlib
+import errno
+import gzip
+import os
+import secrets
+import shutil
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from microtome._threads import in_order
+from microtome.errors import InternalError, InvalidError
+
+_BLOCKS_IN_FLIGHT = 16
+_CALLERS_MISTAKES = {errno.ENOENT, errno.ENOTDIR, errno.EACCES, errno.EROFS, errno.ENAMETOOLONG, errno.ELOOP}
+
+MEDIA_TYPES = {
+    ".png": "image/png",
+    ".tif": "image/tiff",
+    ".tiff": "image/tiff",
+    ".nii": "application/x-nifti",
+    ".nii.gz": "application/x-nifti-gz",
+    ".nrrd": "application/x-nrrd",
+    ".npy": "application/x-npy",
+    ".raw": "application/octet-stream",
+}
+
+
+def extension_of(path: str, known: Iterable[str], what: str) -> str:
+    for extension in known:
+        if path.lower().endswith(extension):
+            return extension
+    raise InvalidError(f"{path}: {what} as one of {', '.join(known)}")
+
+
+def gzipped(blocks: Iterable[memoryview]) -> Iterator[bytes]:
+    """Each block as a gzip member of its own, so that several cores can share the work."""
+    return in_order(lambda block, _: gzip.compress(block, 1, mtime=0), blocks, _BLOCKS_IN_FLIGHT)
+
+
+@contextlib.contextmanager
+def _writing(path: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        kind = InvalidError if error.errno in _CALLERS_MISTAKES else InternalError
+        raise kind(f"cannot write {path}: {error.strerror}") from None
+
+
+def _sync_folder(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+class Draft:
+    """A file that takes its name only once it is whole and synced, with the mode of the one that it replaces."""
+
+    def __init__(self, path: str) -> None:
+        self._path = path
+        with _writing(path):
+            self._target = Path(os.path.realpath(path))
+            if self._target.exists() and not self._target.is_file():
+                raise InvalidError(f"{path}: exists and is not an ordinary file")
+            self._hidden = self._target.with_name(f".microtome-{secrets.token_hex(4)}.part")
+            self._file = self._hidden.open("xb")
+
+    def write(self, blocks: Iterable[bytes | memoryview]) -> None:
+        """What the iterator raises is passed on as it is."""
+        with _writing(self._path), contextlib.suppress(FileNotFoundError):
+            shutil.copymode(self._target, self._hidden)
+        for block in blocks:
+            with _writing(self._path):
+                self._file.write(block)
+        with _writing(self._path):
+            self._file.flush()
+            os.fsync(self._file.fileno())
+
+    def publish(self) -> None:
+        with _writing(self._path):
+            self._file.close()
+            self._hidden.replace(self._target)
+            with contextlib.suppress(
+                PermissionError
+            ):  # Windows opens no folder, and nor may a drop box's user.
+                _sync_folder(self._target.parent)
+
+    def close(self) -> None:
+        """Deletes it, unless it has been published."""
+        with contextlib.suppress(OSError):
+            self._file.close()
+        with _writing(self._path):
+            self._hidden.unlink(missing_ok=True)

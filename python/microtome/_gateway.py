@@ -1,0 +1,210 @@
+"""The transport that talks to a gateway. It needs only Python's own library."""
+
+import contextlib
+import itertools
+import json
+import math
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping
+from email.message import Message
+from functools import partial
+from typing import Any
+from urllib.parse import quote
+
+import numpy as np
+
+from microtome._files import MEDIA_TYPES, Draft, extension_of, gzipped
+from microtome._http import Http, Repeated, Request, not_a_gateway
+from microtome._threads import Task, in_order
+from microtome._transport import Cut, Fields, Order, Part, Progress, Transfer, Version, Voxels
+from microtome.errors import ConflictError, DamagedError, InvalidError, NotFoundError
+
+_EXTENT_STEP = 31
+_MOST_PIECE_BYTES = 16 << 20
+_MOST_PIECE_EXTENTS = 4096
+_PIECES_IN_FLIGHT = 4
+_ROW_BYTES = 6 * 8  # Of a reformat's row: its origin and u.
+_LINK_REUSE_S = 3600
+_EXPORTS = {".nii": "nii", ".nii.gz": "nii", ".nrrd": "nrrd", ".raw": "raw"}
+
+
+def scan_path(name: str) -> str:
+    if name in ("", ".", "..") or "/" in name:  # A reverse proxy would make another path of these.
+        raise InvalidError("a scan's name cannot be empty, '.' or '..', or hold a slash")
+    return f"/v1/scans/{quote(name, safe='')}"
+
+
+def _numbers(headers: Message, name: str, width: int) -> list[list[float]]:
+    numbers = [float(text) for text in headers[name].split(",")]
+    return [numbers[at : at + width] for at in range(0, len(numbers), width)]
+
+
+def _cut(headers: Message, body: memoryview, with_rows: bool) -> Cut:
+    if "Microtome-Size" not in headers:
+        raise not_a_gateway()
+    width, height = map(int, headers["Microtome-Size"].split(","))
+    facts: dict[str, Any] = {
+        "level": int(headers["Microtome-Level"]),
+        "affine": _numbers(headers, "Microtome-Affine", 4) if "Microtome-Affine" in headers else None,
+        "grid": _numbers(headers, "Microtome-Grid", 4) if "Microtome-Grid" in headers else None,
+        "coordinates": headers["Microtome-Coordinates"],
+        "coarse": headers["Microtome-Coarse"] == "true",
+    }
+    if "Microtome-Plane" in headers:  # A curved reformat has none.
+        facts |= dict(zip(("origin", "u", "v"), _numbers(headers, "Microtome-Plane", 3), strict=True))
+    if with_rows:
+        body, rows = body[: -height * _ROW_BYTES], body[-height * _ROW_BYTES :]
+        facts["rows"] = np.frombuffer(bytearray(rows), "<f8").reshape(-1, 2, 3)
+    return Cut(body, width, height, int(headers["Microtome-Version"]), facts)
+
+
+def _pieces(voxels: Voxels, voxel_bytes: int) -> Iterator[tuple[slice, ...]]:
+    """Parts of a box, in its own x, y and z, that each suit one request. They meet at the extents' edges."""
+    axes = list(zip(voxels.start, voxels.size, voxels.step, strict=True))
+    cells = [
+        (start + (size - 1) * step) // _EXTENT_STEP - start // _EXTENT_STEP + 1 for start, size, step in axes
+    ]
+
+    def too_large() -> bool:
+        counts = [
+            min(size, math.ceil(side * _EXTENT_STEP / step))
+            for side, (_, size, step) in zip(cells, axes, strict=True)
+        ]
+        extents = math.prod(map(min, cells, counts))
+        return math.prod(counts) * voxel_bytes > _MOST_PIECE_BYTES or extents > _MOST_PIECE_EXTENTS
+
+    while too_large():
+        longest = cells.index(max(cells))
+        cells[longest] = math.ceil(cells[longest] / 2)
+
+    def runs(side: int, start: int, size: int, step: int) -> list[slice]:
+        edges = range(start - start % _EXTENT_STEP, start + size * step, side * _EXTENT_STEP)
+        firsts = sorted({min(size, max(0, math.ceil((edge - start) / step))) for edge in edges} | {size})
+        return list(itertools.starmap(slice, itertools.pairwise(firsts)))
+
+    return itertools.product(*(runs(side, *axis) for side, axis in zip(cells, axes, strict=True)))
+
+
+def _waited_ms(asked_at: float) -> int:
+    return min(int(1000 * (time.monotonic() - asked_at)), 60_000)
+
+
+def _reporting(blocks: Iterator[memoryview], total: int, progress: Progress | None) -> Iterator[memoryview]:
+    done = 0
+    for block in blocks:
+        yield block
+        done += len(block)
+        if progress:
+            progress(done, total)
+
+
+class _PendingSlice(Task[Cut]):
+    def wait(self) -> Cut:
+        return self.result()
+
+    def ended_s(self) -> float:
+        return self.outcome.ended_at
+
+
+class Gateway:
+    def __init__(self, http: Http, token: str, *, is_link: bool) -> None:
+        self._http = http
+        self._request = partial(Request.of, token)
+        self._is_link = is_link
+        self._links: dict[tuple[str, int], tuple[float, str]] = {}
+
+    def _get(
+        self, request: Request, cancelled: threading.Event | None = None, room: memoryview | None = None
+    ) -> tuple[Message, memoryview]:
+        try:
+            return self._http.get(request, cancelled, room)
+        except NotFoundError as error:
+            if self._is_link:  # A link is not told whether its version was replaced or removed.
+                raise ConflictError(str(error)) from None
+            raise
+
+    def _json(self, path: str, needed_key: str, **params: Any) -> Fields:
+        _, body = self._get(self._request(path, params))
+        with contextlib.suppress(ValueError):
+            if isinstance(answer := json.loads(bytes(body)), dict) and needed_key in answer:
+                return answer
+        raise not_a_gateway()
+
+    def check(self) -> None:
+        self._json("/v1/token", "ok")
+
+    def open(self, name: str, asked_at: float) -> Version:
+        levels = self._json(f"{scan_path(name)}/levels", "levels", waited_ms=_waited_ms(asked_at))["levels"]
+        return Version(name, levels[0]["version"], list(map(json.dumps, levels)))
+
+    def link(self, version: Version, **params: Any) -> Fields:
+        return self._json(f"{scan_path(version.name)}/link", "token", version=version.number, **params)
+
+    def lasting_link(self, version: Version) -> str:
+        """A link's token with most of its day left. Dask pickles one scan for each of many tasks."""
+        key = version.name, version.number
+        made_at, token = self._links.get(key, (0.0, ""))
+        if time.time() - made_at > _LINK_REUSE_S:
+            made_at, token = self._links[key] = time.time(), self.link(version)["token"]
+        return token
+
+    def page(self, query: Mapping[str, Any], where: list[str]) -> tuple[list[Fields], bool]:
+        answer = self._json("/v1/scans", "scans", **query, where=Repeated(where))
+        return answer["scans"], answer["more"]
+
+    def start_slice(self, order: Order, _known: int, floor: int, /) -> _PendingSlice:
+        params = {"viewport" if key == "size" else key: value for key, value in order.plane.items()}
+        params |= {"min_version": floor, "in_level": order.level, "waited_ms": _waited_ms(order.asked_at)}
+        params |= {"accept": order.extension and MEDIA_TYPES[order.extension], "window": order.window}
+        with_rows = "path" in order.plane and not order.extension
+        request = self._request(f"{scan_path(order.name)}/slice", params | {"rows": with_rows or None})
+        return _PendingSlice(
+            lambda cancelled: _cut(*self._get(request, cancelled), with_rows), background=order.ahead
+        )
+
+    def export(
+        self, part: Part, path: str, transfer: Transfer, confirm: Callable[[Version], None], /
+    ) -> Version:
+        extension = extension_of(path, _EXPORTS, "through a gateway, a scan is exported")
+        asked_at = time.monotonic()
+        version = self.open(part.name, asked_at)
+        version.require(part.version or None)
+        params = {
+            "level": part.level,
+            "start": part.start,
+            "size": part.size,
+            "version": version.number,
+            "format": _EXPORTS[extension],
+            "waited_ms": _waited_ms(asked_at),
+        }
+        request = self._request(f"{scan_path(part.name)}/export", params)
+        with contextlib.closing(Draft(path)) as draft, self._http.download(request) as (total, arriving):
+            blocks = _reporting(arriving, total, transfer[1])
+            draft.write(gzipped(blocks) if extension.endswith(".gz") else blocks)
+            confirm(version)
+            draft.publish()
+        return version
+
+    def read(self, version: Version, voxels: Voxels, out: memoryview) -> None:
+        box = np.frombuffer(out, np.uint8).reshape(*voxels.size[::-1], -1)
+        pieces = list(_pieces(voxels, box.shape[3]))
+
+        def fetch(piece: tuple[slice, ...], cancelled: threading.Event | None = None) -> None:
+            starts = [
+                at + run.start * step for at, run, step in zip(voxels.start, piece, voxels.step, strict=True)
+            ]
+            part = box[piece[::-1]]
+            params = {"version": version.number, "level": voxels.level, "start": starts, "step": voxels.step}
+            params |= {"size": part.shape[2::-1], "bulk": len(pieces) > 1}
+            room = part.data.cast("B") if part.flags.c_contiguous else None
+            _, body = self._get(self._request(f"{scan_path(version.name)}/voxels", params), cancelled, room)
+            if len(body) != part.size:
+                raise DamagedError(f"the gateway sent {len(body)} bytes for a box of {part.size}")
+            if body is not room:
+                part[...] = np.frombuffer(body, np.uint8).reshape(part.shape)
+
+        if len(pieces) == 1:
+            fetch(pieces[0])
+        else:
+            list(in_order(fetch, pieces, _PIECES_IN_FLIGHT))

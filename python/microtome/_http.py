@@ -1,0 +1,241 @@
+"""Requests to one gateway over connections that are kept open, with its errors as exceptions."""
+
+import contextlib
+import http.client
+import json
+import ssl
+import threading
+import time
+import zlib
+from collections import deque
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+from email.message import Message
+from typing import Any, Self
+from urllib.parse import urlencode
+
+from microtome import errors
+from microtome._channel import TICK_S, Channel, Route
+from microtome._threads import Task
+from microtome._types import refusing
+
+# Waits are counted in ticks, so that a pause of this process is not taken for the gateway's silence.
+_PROBE_TICKS = round(0.3 / TICK_S)
+_OUTAGE_TICKS = round(1.7 / TICK_S)
+_LOST_TICKS = round(60 / TICK_S)  # For one connection, while the gateway answers on others.
+_MOST_IDLE_S = 30  # Firewalls forget idle connections without telling either end.
+_OVERLOAD_PATIENCE_S = 20
+_BLOCK_BYTES = 1 << 20
+_MOST_QUERY_BYTES = 4096  # Reverse proxies refuse URLs of 8 KiB.
+
+
+class Repeated(list[str]):
+    """The values of a parameter that is given once for each."""
+
+
+def _text(value: object) -> str:
+    """A parameter as the gateway reads it. A float keeps all of its digits."""
+    if isinstance(value, bool):
+        return str(value).lower()
+    if isinstance(value, list | tuple):
+        return ",".join(map(_text, value))
+    return str(value)
+
+
+@dataclass(frozen=True)
+class Request:
+    path: str
+    query: str = field(default="", repr=False)
+    token: str = field(default="", repr=False)
+    in_body: bool = False  # The query goes by POST.
+
+    @classmethod
+    def of(cls, token: str, path: str, params: Mapping[str, Any]) -> Self:
+        """Parameters that are None are left out. A search may name a patient, so it stays out of the URL,
+        which proxies log."""
+        with refusing("an option is invalid"):
+            given = {
+                key: value if isinstance(value, Repeated) else _text(value)
+                for key, value in params.items()
+                if value is not None
+            }
+            query = urlencode(given, doseq=True, safe=",")
+        searches = bool(given.get("where") or given.get("contains"))
+        return cls(path, query, token, searches or len(query) > _MOST_QUERY_BYTES)
+
+    def send(self, channel: Channel, base: str, headers: dict[str, str]) -> http.client.HTTPResponse:
+        if not self.in_body:
+            return channel.ask("GET", f"{base}{self.path}?{self.query}", headers)
+        form = {"Content-Type": "application/x-www-form-urlencoded", "Content-Length": str(len(self.query))}
+        return channel.ask("POST", base + self.path, headers | form, self.query.encode())
+
+
+def not_a_gateway(status: int = http.HTTPStatus.OK) -> errors.Error:
+    kind = errors.UnavailableError if status >= http.HTTPStatus.BAD_GATEWAY else errors.InvalidError
+    return kind(f"the server answered with status {status:d}, and not as a Microtome gateway does")
+
+
+def _refusal(status: int, body: bytes) -> errors.Error:
+    try:
+        answer = json.loads(body)
+        return errors.from_code(answer["error"], answer["message"].encode())
+    except (ValueError, KeyError, TypeError, AttributeError):
+        return not_a_gateway(status)
+
+
+def _fill(response: http.client.HTTPResponse, room: memoryview) -> memoryview:
+    if response.readinto(room) != len(room):
+        raise ConnectionResetError("its answer broke off, as when the scan is replaced or goes out of reach")
+    return room
+
+
+def _body(response: http.client.HTTPResponse, room: memoryview | None = None) -> memoryview:
+    """It is read straight into `room` if it is of that size."""
+    if response.headers["Content-Encoding"] == "gzip":
+        return memoryview(bytearray(zlib.decompress(response.read(), wbits=zlib.MAX_WBITS + 16)))
+    if not response.length:
+        return memoryview(bytearray(response.read()))
+    if room is None or len(room) != response.length:
+        room = memoryview(bytearray(response.length))
+    return _fill(response, room)
+
+
+class _Watch:
+    """Tells a gateway that is busy or far from one that is out of reach. Only the last is silent on every
+    connection, including one that asks for /healthz."""
+
+    def __init__(self, http: "Http", cancelled: threading.Event | None) -> None:
+        self._http = http
+        self._cancelled = cancelled
+        self._signs = http.signs_of_life
+        self._quiet_ticks = 0
+
+    def _heed_cancel(self) -> None:
+        if self._cancelled and self._cancelled.is_set():
+            raise errors.SupersededError("the request was cancelled")
+
+    def heard(self) -> None:
+        self._http.signs_of_life += 1
+        self._heed_cancel()
+
+    def tick(self, ticks: int) -> None:
+        self._heed_cancel()
+        signs = self._http.signs_of_life
+        self._quiet_ticks = self._quiet_ticks + 1 if ticks > 1 and signs == self._signs else 1
+        self._signs = signs
+        if self._quiet_ticks >= _OUTAGE_TICKS or ticks >= _LOST_TICKS:
+            raise TimeoutError("it does not answer")
+        if self._quiet_ticks >= _PROBE_TICKS:
+            self._http.probe()
+
+
+class Http:
+    """Thread-safe. It follows no redirect, so a token goes only to the host that was named."""
+
+    def __init__(self, url: str, ca_file: str | None) -> None:
+        self._route = Route(url, ca_file)
+        self._idle: deque[tuple[Channel, float]] = deque()  # Each with the time of its last use.
+        self._probing = threading.Lock()
+        self._probe: Task[Any] | None = None
+        self.signs_of_life = 0
+
+    def get(
+        self, request: Request, cancelled: threading.Event | None = None, room: memoryview | None = None
+    ) -> tuple[Message, memoryview]:
+        """The headers, and the body, which may be in `room`."""
+        with self._response(request, cancelled) as response, self._reaching():
+            return response.headers, _body(response, room)
+
+    @contextlib.contextmanager
+    def download(self, request: Request) -> Iterator[tuple[int, Iterator[memoryview]]]:
+        """The length of a body of any size, and its blocks."""
+
+        def blocks(response: http.client.HTTPResponse) -> Iterator[memoryview]:
+            while response.length:
+                with self._reaching():
+                    block = _fill(response, memoryview(bytearray(min(response.length, _BLOCK_BYTES))))
+                yield block
+
+        with self._response(request, None, packed=False) as response:
+            if not response.length:  # A download that broke off could not be told from a whole one.
+                raise not_a_gateway()
+            yield response.length, blocks(response)
+
+    def probe(self) -> None:
+        with self._probing:
+            if not self._probe or self._probe.outcome.done():
+                self._probe = Task(self._ask_health)
+
+    def _ask_health(self, cancelled: threading.Event) -> None:
+        with contextlib.suppress(errors.Error):
+            self.get(Request("/healthz"), cancelled)
+
+    @contextlib.contextmanager
+    def _reaching(self) -> Iterator[None]:
+        try:
+            yield
+        except errors.Error:  # Some are also an OSError.
+            raise
+        except ssl.SSLCertVerificationError as error:
+            raise errors.InvalidError(
+                f"cannot trust {self._route}: {error.verify_message}; give its authority as ca_file"
+            ) from None
+        except (OSError, http.client.HTTPException, zlib.error) as error:
+            raise errors.UnavailableError(f"cannot reach the gateway {self._route}: {error}") from None
+
+    @contextlib.contextmanager
+    def _response(
+        self, request: Request, cancelled: threading.Event | None, *, packed: bool = True
+    ) -> Iterator[http.client.HTTPResponse]:
+        """One with status 200. It waits its turn while the gateway is overloaded."""
+        headers = {"Accept-Encoding": "gzip" if packed and not self._route.near else "identity"}
+        if request.token:
+            headers["Authorization"] = f"Bearer {request.token}"
+        give_up_at = time.monotonic() + _OVERLOAD_PATIENCE_S
+        while True:
+            with self._reaching():
+                channel, response = self._begin(request, headers, _Watch(self, cancelled))
+            try:
+                if response.status == http.HTTPStatus.OK:
+                    yield response
+                    return
+                with self._reaching():
+                    refusal = _refusal(response.status, bytes(_body(response)))
+            finally:
+                self._release(channel, response)
+            if response.status != http.HTTPStatus.TOO_MANY_REQUESTS or time.monotonic() > give_up_at:
+                raise refusal
+            if (cancelled or threading.Event()).wait(1):
+                raise refusal
+
+    def _release(self, channel: Channel, response: http.client.HTTPResponse) -> None:
+        del channel.watch
+        if response.length == 0 and not response.will_close:
+            self._idle.append((channel, time.monotonic()))
+        else:
+            channel.close()
+
+    def _kept_channel(self) -> Channel | None:
+        with contextlib.suppress(IndexError):
+            while True:
+                channel, used_at = self._idle.pop()
+                if time.monotonic() - used_at < _MOST_IDLE_S:
+                    return channel
+        return None
+
+    def _begin(
+        self, request: Request, headers: dict[str, str], watch: _Watch
+    ) -> tuple[Channel, http.client.HTTPResponse]:
+        """A connection that was kept may have been closed meanwhile, so only a new one's failure counts."""
+        while True:
+            kept = self._kept_channel()
+            channel = kept or Channel(self._route, watch)
+            channel.watch = watch
+            try:
+                if not kept:
+                    channel.connect()
+                return channel, request.send(channel, self._route.base, headers)
+            except BaseException as error:
+                channel.close()
+                if not kept or not isinstance(error, ConnectionError | ssl.SSLError):
+                    raise

@@ -1,0 +1,95 @@
+"""The transport that talks to the nodes, through the native client."""
+
+import json
+import os
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import numpy as np
+
+from microtome import _native
+from microtome._transport import Cut, Fields, Order, Part, Transfer, Version, Voxels
+from microtome._types import filled
+
+_AUTO_LEVEL = -1
+
+
+def _native_of(version: Version) -> _native.ScanInfo:
+    native: _native.ScanInfo = version.native or _native.ScanInfo(version.levels[0])
+    version.native = native
+    return native
+
+
+class _PendingSlice:
+    def __init__(self, pending: _native.PendingSlice, order: Order, known: int) -> None:
+        self._pending = pending
+        self._order = order
+        self._known = known
+
+    def wait(self) -> Cut:
+        image, order = self._pending.wait(), self._order
+        facts = {key: getattr(image, key) for key in ("level", "affine", "grid", "coordinates", "coarse")}
+        if image.curved:
+            facts["rows"] = np.frombuffer(bytearray(image.rows())).reshape(-1, 2, 3)
+        else:
+            facts["origin"], facts["u"], facts["v"] = image.vectors(order.level)
+        content = memoryview(image)
+        if order.extension:
+            content = memoryview(image.encode(order.extension, order.window, "fill" not in order.plane))
+        described = None if image.version == self._known else Nodes.describe(image.scan())
+        return Cut(content, image.width, image.height, image.version, facts, described)
+
+    def ended_s(self) -> float:
+        return self._pending.ended_s()
+
+
+class Nodes:
+    def __init__(self, cluster: bytes) -> None:
+        self.client = _native.Client(cluster)
+
+    @staticmethod
+    def describe(native: _native.ScanInfo) -> Version:
+        return Version(native.name, native.version, native.levels(), native)
+
+    @staticmethod
+    def open_options(options: Mapping[str, Any]) -> _native.OpenOptions:
+        return filled(_native.OpenOptions(), options)
+
+    @staticmethod
+    def ingest_options(options: Mapping[str, Any]) -> _native.IngestOptions:
+        return filled(_native.IngestOptions(), options)
+
+    def check(self) -> None:
+        """The native client did so when it connected."""
+
+    def open(self, name: str, asked_at: float) -> Version:
+        return self.describe(self.client.open(name, asked_at))
+
+    def page(self, query: Mapping[str, Any], where: list[str]) -> tuple[list[Fields], bool]:
+        scans, more = self.client.list(filled(_native.ListOptions(), {**query, "where": where}))
+        return json.loads(scans), more
+
+    def start_slice(self, order: Order, known: int, floor: int) -> _PendingSlice:
+        options: dict[str, Any] = {
+            **order.plane,
+            "in_level": order.level,
+            "for_display": order.extension == ".png",
+        }
+        if options.get("level") == "auto":
+            options["level"] = _AUTO_LEVEL
+        like = self.client.open(options.pop("like"), order.asked_at) if "like" in options else None
+        spec = filled(_native.PlaneSpec(), options)
+        pending = _native.PendingSlice(self.client, order.name, floor, spec, like, order.asked_at)
+        return _PendingSlice(pending, order, known)
+
+    def export(
+        self, part: Part, path: str, transfer: Transfer, _confirm: Callable[[Version], None], /
+    ) -> Version:
+        """The native client has seen whatever its caller has, so it confirms the version itself."""
+        box = None if part.size is None else (part.start or (0, 0, 0), part.size)
+        return self.describe(
+            self.client.export(part.name, os.fsencode(path), part.level, box, part.version, *transfer)
+        )
+
+    def read(self, version: Version, voxels: Voxels, out: memoryview) -> None:
+        self.client.read_box(_native_of(version), voxels.level, voxels.start, voxels.size, voxels.step, out)

@@ -1,0 +1,127 @@
+"""The reads that the package needs of a cluster, whether it reaches the nodes or only a gateway."""
+
+import json
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any, Protocol, TypeAlias
+
+from microtome._types import ScanInfo
+from microtome.errors import ConflictError
+
+Progress: TypeAlias = Callable[[int, int], object]  # bytes done, bytes in all
+Transfer: TypeAlias = tuple[
+    int, Progress | None
+]  # The most bytes of memory to use, and who is told of progress.
+Fields: TypeAlias = dict[str, Any]  # A scan as `microtome info --json` describes it.
+
+
+@dataclass
+class Version:
+    """One version of a scan, described at each of its levels."""
+
+    name: str
+    number: int
+    levels: list[str] = field(repr=False)  # JSON, which is parsed only for the levels that are used.
+    native: Any = field(default=None, compare=False)  # The native client's form, once it has been needed.
+    _infos: dict[int, ScanInfo] = field(default_factory=dict, compare=False)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Version, (self.name, self.number, self.levels)
+
+    def without_patient(self) -> "Version":
+        """Leaves out the attributes whose keys start with "patient", as a link or an export does."""
+        kept = {key: value for key, value in self.info(0).attributes.items() if not key.startswith("patient")}
+        levels = [json.dumps(self.fields(level) | {"attributes": kept}) for level in range(len(self.levels))]
+        return Version(self.name, self.number, levels)
+
+    def fields(self, level: int) -> Fields:
+        return dict(json.loads(self.levels[level]))
+
+    def require(self, number: int | None) -> None:
+        if number not in (None, self.number):
+            raise ConflictError(f"{self.name} is at version {self.number}, not {number}")
+
+    def info(self, level: int) -> ScanInfo:
+        if level not in self._infos:
+            self._infos[level] = ScanInfo.of(
+                self.fields(level) | ({"digest": self.info(0).digest} if level else {}), level
+            )
+        return self._infos[level]
+
+
+@dataclass(frozen=True)
+class Voxels:
+    """`size` voxels of a level, from `start` and `step` apart. Each is x, y, z."""
+
+    level: int
+    start: list[int]
+    size: list[int]
+    step: list[int]
+
+
+@dataclass(frozen=True)
+class Part:
+    """What to export: a level, or a box in its voxels as x, y, z."""
+
+    name: str
+    level: int
+    start: Sequence[int] | None
+    size: Sequence[int] | None
+    version: int  # The one that must be current, or 0.
+
+
+@dataclass(frozen=True)
+class Order:
+    """A slice to cut."""
+
+    name: str
+    level: int  # The plane is in this level's voxels.
+    plane: Mapping[str, Any]
+    asked_at: float  # On the clock of `time.monotonic`. Every attempt has the deadline of the first.
+    ahead: bool = False  # The caller does other work before it waits.
+    extension: str | None = None  # If set, the pixels come as a file of that kind.
+    window: tuple[float, float] | None = None  # For a PNG.
+
+
+@dataclass(frozen=True)
+class Cut:
+    """A slice as it arrives."""
+
+    pixels: memoryview
+    width: int
+    height: int
+    version: int
+    facts: Mapping[str, Any]  # The attributes of a Slice other than `info` and `version`.
+    described: Version | None = None  # If its version is not the known one, and the transport has it at hand.
+
+
+class Pending(Protocol):
+    """A slice in flight. Dropping it cancels the slice."""
+
+    def wait(self) -> Cut: ...
+
+    def ended_s(self) -> float:
+        """Only after `wait`. When its outcome was ready, on the clock of `time.monotonic`."""
+
+
+class Transport(Protocol):
+    """Thread-safe, and of use only in the process that made it."""
+
+    def check(self) -> None:
+        """Raises if the cluster is out of reach, or refuses the token."""
+
+    def open(self, name: str, asked_at: float) -> Version: ...
+
+    def page(self, query: Mapping[str, Any], where: list[str]) -> tuple[list[Fields], bool]:
+        """One page of a listing, and whether more follow."""
+
+    def start_slice(self, order: Order, known: int, floor: int, /) -> Pending:
+        """Cuts version `floor` or later. The caller has a description of version `known`."""
+
+    def export(
+        self, part: Part, path: str, transfer: Transfer, confirm: Callable[[Version], None], /
+    ) -> Version:
+        """Writes the newest version to a file. A failure, or an exception from `confirm`, leaves no output."""
+
+    def read(self, version: Version, voxels: Voxels, out: memoryview) -> None:
+        """Fills the bytes of `out`, or raises ConflictError if the version is not the newest."""
