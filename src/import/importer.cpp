@@ -205,9 +205,10 @@ class Importer::Job {
       open();
       if (!opened_.source || opened_.stamp != stamp) return formats::refuse_changed(item_.path);
     }
-    IngestOptions options{{.memory_bytes = memory_for(source().volume()), .stop = settings_.stop},
-                          earlier != nullptr,
-                          origin.tags()};
+    IngestOptions options{{.memory_bytes = memory_for(source().volume()), .stop = settings_.stop}};
+    options.replace = earlier != nullptr;
+    options.metadata = Metadata::drop;  // The files describe themselves.
+    options.tags = origin.tags();
     options.progress = [&](std::uint64_t done, std::uint64_t total) {
       progress_((static_cast<double>(done_) + static_cast<double>(done) / static_cast<double>(total)) /
                 static_cast<double>(volumes_));
