@@ -1,7 +1,7 @@
 # Tiles in the browser
 
 **The problem.** The gateway merged, and sent raw pixels at screen size. At 50 Mbit/s and 30 ms, a 512² CT took 3.4 MB a frame
-and ran at 1.6 frames a second, where the native client moves 153 kB. `docs/viewer-performance.md` has today's figures.
+and ran at 1.6 frames a second, where the native client moves 153 kB. `journal/runs/viewer.md` has today's figures.
 
 ## One decoder
 
@@ -57,3 +57,30 @@ With the machine's load average at 24 to 29, runs gave 13.7 to 15.5 a second; at
 `putImageData` was slow. Alone it draws five million pixels in 16 ms, and `ImageBitmap`, `desynchronized` and
 `willReadFrequently` gave 14 to 16. The page did draw twice for each slice, once for the crosshair, and no longer does.
 Reusing evicted slices' memory could save up to 9 ms a slice. It was not tried, since a pane may still shade an evicted slice again.
+
+## On an idle machine
+
+We had blamed the misses on other work, and an idle 32-core guest with AVX2 bore that out with no change to the viewer. Peak slices gave 15.5 a second
+in three runs, with a p99 of 139, 187 and 154 ms. The slowest of 18 links opened in 0.81 s.
+
+`tenth` with 30 viewers behind three gateways, with TLS, overloaded that guest in four runs of four. We looked for work that only gateways cause on the
+nodes, and found none. These are milliseconds of CPU for a slice:
+
+| Viewers | Nodes | Viewers' own | Gateways | Cores busy | p99, ms |
+|---|---|---|---|---|---|
+| 30, direct | 41.9 | 12.2 | | 25 | 71 |
+| 20, behind gateways | 42.0 | 12.5 | 11.0 | 20 | 46 |
+| 25, behind gateways | 41.7 | 12.8 | 11.3 | 26 | 71 |
+| 30, behind gateways | 47.9 | 14.9 | 11.9 | 30 | 4,072 |
+| The same with no TLS | 41.6 | 9.3 | 8.3 | 28 | 271 |
+
+So 30 viewers need 31 of the 32 cores, and the backlog then costs more reads. A gateway's time is mostly ciphers and copies. The largest cost is the
+nodes' cut, whose AVX-512 kernels this guest could not run.
+
+Eight stalled viewers seemed to raise the others' p99 by 14 to 27%. The benchmark had spaced all its viewers evenly over a period, with the stalled ones last,
+so the others asked within half of it. With the same times on both sides, the p99 was 25.7 ms beside them and 28.3 alone.
+
+## Testing a slow link
+
+The test of coarse previews slowed a proxy, and failed once on two cores: a browser that is kept waiting sees a burst, and measures a faster link. Now
+the worker's clock advances only with the bytes that it receives, and the proxy holds the exact slice back until the preview has been painted.

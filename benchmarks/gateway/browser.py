@@ -36,6 +36,7 @@ QUEUE_S = 0.05
 LARGE = (3000, 3000, 1120)
 CT_DEPTH = 600
 SECONDS = 8
+PLACES = {"origin", "u", "v", "path", "pixel", "angle", "start", "offset"}  # The fields that place a request.
 
 
 class Link(NamedTuple):
@@ -59,12 +60,18 @@ PANE = (2560, 2048)
 PEAK = {"only": "oblique", "plane": [1, 0, 0.25, 0, 1, 0.22], "at": [1500, 1500, 470]}
 PEAK["oblique"] = [1500, 1500, 470, LARGE[0] * 1.14 / PANE[1]]  # The zoom at which a pixel is a voxel.
 CT = {"at": [128, 128, 80]}
+CURVED = CT | {"path": [110, 120, 20, 150, 100, 70, 140, 150, 120, 100, 140, 170, 128, 110, 220]}
 ROWS = {
     "peak": Row(OFFICE, "large", PEAK, "oblique", 15.5, PANE),
     "stored": Row(HOME, "ct", CT | {"only": "axial"}, "axial", 31),
     "stored-dense": Row(HOME, "ct", CT | {"only": "axial"}, "axial", 31, (1728, 1000), 2),
     "four-panes": Row(HOME, "ct", CT, "axial", 15.5),  # The oblique pane moves too.
+    "labels": Row(HOME, "ct", CT | {"labels": "mask"}, "axial", 15.5),
     "oblique": Row(HOME, "ct", CT | {"only": "oblique"}, "oblique", 20),
+    # The wheel turns a reformat by 2 degrees, so a run never repeats an angle.
+    "curved": Row(HOME, "ct", CURVED, "curved", 20),
+    "curved-alone": Row(HOME, "ct", CURVED | {"only": "curved"}, "curved", 20),
+    "curved-labels": Row(HOME, "ct", CURVED | {"labels": "mask"}, "curved", 20),
     "large": Row(HOME, "large", PEAK, "oblique", 15.5, PANE),
     "large-steps": Row(HOME, "large", PEAK, "oblique", 3, PANE),  # Each step interrupts an exact slice.
 }
@@ -107,7 +114,7 @@ def shaped(link: Link) -> Iterator[None]:
         os.close(device)
 
 
-def ingest(cluster: Cluster, ct: Path) -> None:
+def ingest(cluster: Cluster, ct: Path, large: bool) -> None:
     """The CT's images are repeated back and forth, so that a run never scrolls to a slice twice."""
     names = {scan["name"] for scan in cluster.json("ls")["scans"]}
     if "ct" not in names:
@@ -119,7 +126,15 @@ def ingest(cluster: Cluster, ct: Path) -> None:
         shape = {"dims": (512, 512, CT_DEPTH), "type": images.dtype.name, "spacing": (0.5, 0.5, 0.4)}
         cluster("ingest", path, "--name", "ct", *as_options(shape))
         path.unlink()
-    if "large" not in names:
+    if "mask" not in names:  # Blocks of 16 mm, on a grid of its own.
+        z, y, x = np.indices((240, 256, 256), sparse=True)
+        (path := cluster.dir / "mask.raw").write_bytes(
+            ((x // 16 + y // 16 * 5 + z // 16 * 7) % 50).astype("u1")
+        )
+        shape = {"dims": (256, 256, 240), "type": "uint8", "spacing": (1, 1, 1), "labels": True}
+        cluster("ingest", path, "--name", "mask", *as_options(shape))
+        path.unlink()
+    if large and "large" not in names:
         cluster("ingest", "phantom:7", "--name", "large", "--dims", ",".join(map(str, LARGE)), timeout=3600)
 
 
@@ -163,7 +178,7 @@ def check(page: Any, gateway: Gateway, cluster: Cluster, row: Row) -> int:
     page.settle()
     frames = page.execute_script("return painted")
     for frame in frames:
-        plane = {key: frame["request"][key] for key in ("origin", "u", "v")}
+        plane = {key: frame["request"][key] for key in frame["request"].keys() & PLACES}
         plane |= {"size": frame["request"]["viewport"], "level": frame["level"]}
         cluster("slice", row.scan, *as_options(plane), "-o", cluster.dir / "slice.raw")
         if zlib.crc32((cluster.dir / "slice.raw").read_bytes()) != frame["crc32"]:
@@ -221,7 +236,7 @@ def main() -> None:
     try:
         cluster.up(*([] if args.dir.exists() else ["--nodes", 6, "--disks", 2, "--cache-mb", 512, "--tls"]))
         cluster("certificate", "--host", FAR, "--dir", args.dir / "browsers")
-        ingest(cluster, args.ct)
+        ingest(cluster, args.ct, any(ROWS[name].scan == "large" for name in args.rows))
         for name in args.rows:
             measure(cluster, name, ROWS[name])
     finally:

@@ -119,9 +119,9 @@ def stall(cluster: Cluster) -> None:
     with another_gateway(cluster, Gateway.of(cluster).token) as gateway:
         for _ in range(3):
             for stalled, own in times.items():
-                own += load(cluster, gateway, ["websocket"] * 8 + ["stalled"] * stalled, PEAK, 100)[
-                    "websocket"
-                ]
+                # Viewers start evenly spaced in this order, so the eight ask at the same times either way.
+                viewers = (["websocket", "stalled"] if stalled else ["websocket"]) * 8
+                own += load(cluster, gateway, viewers, PEAK, 100)["websocket"]
                 print(f"8 viewers beside {stalled} stalled, this run:", spread(own[-800:]))
         for stalled, own in times.items():
             print(

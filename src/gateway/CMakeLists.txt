@@ -11,3 +11,4 @@ add_custom_command(
   DEPENDS ${assets} embed.cmake
   VERBATIM)
 target_sources(mt_gateway PRIVATE ${out}/assets.cpp)
+target_compile_options(mt_gateway PRIVATE -Wno-deprecated-declarations) # Beast 1.83 uses std::aligned_storage.

@@ -10,10 +10,14 @@
 
 #include "formats/deflate.h"
 #include "formats/image.h"
+#include "formats/levels.h"
 #include "gateway/assets.h"
 #include "gateway/floor.h"
+#include "gateway/links.h"
+#include "gateway/meters.h"
 #include "gateway/negotiation.h"
 #include "gateway/plane_params.h"
+#include "gateway/voxels.h"
 
 namespace microtome::gateway {
 namespace {
@@ -23,7 +27,11 @@ using formats::ImageFormat;
 constexpr std::string_view kRaw = "application/octet-stream";
 constexpr std::string_view kNpy = "application/x-npy";
 constexpr std::string_view kPng = "image/png";
-constexpr std::array kMediaTypes{kRaw, kNpy, kPng};  // By ImageFormat.
+constexpr std::string_view kNifti = "application/x-nifti";
+constexpr std::string_view kNiftiGzip = "application/x-nifti-gz";
+constexpr std::string_view kNrrd = "application/x-nrrd";
+constexpr std::string_view kTiff = "image/tiff";
+constexpr std::array kMediaTypes{kRaw, kNpy, kPng, kNifti, kNiftiGzip, kNrrd, kTiff};  // By ImageFormat.
 constexpr std::array<std::string_view, 2> kEncodings{"identity", "gzip"};
 constexpr std::uint32_t kMaxPage = 1000;
 constexpr Duration kListingPatience = 30s;
@@ -47,11 +55,6 @@ unsigned status_of(Code code) {
   }
 }
 
-Reply json_reply(const Json& json) {
-  auto text = std::make_shared<const std::string>(dump(json) + "\n");
-  return {.content_type = "application/json", .body = bytes_of(*text), .storage = text};
-}
-
 std::string asset_type(std::string_view name) {
   if (name.ends_with(".html")) return "text/html; charset=utf-8";
   if (name.ends_with(".js")) return "text/javascript; charset=utf-8";
@@ -59,8 +62,6 @@ std::string asset_type(std::string_view name) {
   if (name.ends_with(".wasm")) return "application/wasm";
   return name.ends_with(".svg") ? "image/svg+xml" : "application/json";
 }
-
-bool takes_gzip(const Request& request) { return negotiate(request.accept_encoding, kEncodings) == 1; }
 
 std::shared_ptr<const Bytes> gzipped(ByteView bytes) {
   const auto packed = std::make_shared<Bytes>();
@@ -86,12 +87,16 @@ Reply asset_reply(const std::string& name, std::string_view content, bool gzip) 
 }
 
 // A long listing may take longer than an open, and the directory tells a slow node from a silent one.
-Async<Result<Reply>> list_scans(Request& request, std::shared_ptr<User> user) {
+Async<Result<Reply>> list_scans(Call call) {
+  Request& request = call.request;
+  const std::shared_ptr<User> user = call.readers->user();
   Params& params = request.params;
   const ListOptions options{.prefix = params.text("prefix").value_or(""),
                             .contains = params.text("contains").value_or(""),
                             .after = params.text("after").value_or(""),
-                            .limit = params.number<std::uint32_t>("limit").value_or(kMaxPage)};
+                            .limit = params.number<std::uint32_t>("limit").value_or(kMaxPage),
+                            .where = params.texts("where"),
+                            .deleted = params.choice<bool>("deleted", {"false", "true"}).value_or(false)};
   MT_CO_TRY(params.finish());
   if (options.limit == 0 || options.limit > kMaxPage)
     co_return fail(Code::invalid, "limit must be 1 to {}", kMaxPage);
@@ -108,12 +113,38 @@ Async<Result<ops::Version>> open_scan(const std::shared_ptr<User>& user, const s
                  [user, name, asked_at] { return user->open(name, asked_at); });
 }
 
-Async<Result<Reply>> describe_scan(const Request& request, std::shared_ptr<User> user) {
-  MT_CO_TRY(request.params.finish());
-  const ops::Version version = MT_CO_TRY(co_await open_scan(user, request.path[2], request.arrived_at));
+// 0 if the caller expects none.
+std::uint64_t expected_version(Params& params) {
+  const auto version = params.number<std::uint64_t>("version");
+  if (version == 0) params.reject("version numbers start at 1");
+  return version.value_or(0);
+}
+
+Async<Result<Reply>> describe_scan(Call call) {
+  const std::uint64_t expected = expected_version(call.request.params);
+  MT_CO_TRY(call.request.params.finish());
+  const ops::Version version = MT_CO_TRY(co_await call.open());
+  MT_CO_TRY(check_version(version->record.info, expected));
   Reply reply = json_reply(version->record.info);
   reply.headers = {{"Microtome-Version", std::to_string(version->record.info.version)}};
   co_return reply;
+}
+
+Async<Result<Reply>> describe_levels(Call call) {
+  MT_CO_TRY(call.request.params.finish());
+  co_return json_reply({{"levels", formats::levels_of(MT_CO_TRY(co_await call.open())->record.info)}});
+}
+
+Async<Result<Reply>> link_to_scan(Call call) {
+  const std::int64_t life_s = call.request.params.number<std::uint32_t>("expires_s").value_or(kLinkLifeS);
+  MT_CO_TRY(call.request.params.finish());
+  const ScanInfo scan = MT_CO_TRY(co_await call.open())->record.info;
+  const Json link({{"name", scan.name}, {"version", scan.version}, {"life_s", life_s}});
+  co_return co_await on_pool(
+      call.commons.cluster.listings, Cluster::give_up_at(call.request.asked_at()),
+      [user = call.readers->user(), link, asked_at = call.request.asked_at()]() -> Result<Reply> {
+        return json_reply(with_path(MT_TRY(user->call("token.link", link, asked_at))));
+      });
 }
 
 // DICOMweb's window=centre,width,function, of which only the linear functions are offered.
@@ -134,16 +165,18 @@ struct Encoding {
   std::optional<DisplayWindow> window;
   bool gzip = false;
   bool black_outside = false;
+  std::uint32_t in_level = 0;
 };
 
 Result<Reply> slice_reply(const Slice& slice, const Encoding& encoding) {
-  const auto& [format, window, gzip, black_outside] = encoding;
+  const auto& [format, window, gzip, black_outside, in_level] = encoding;
   const Volume& volume = slice.scan->volume;
   Reply reply{.content_type = std::string(kMediaTypes.at(static_cast<std::size_t>(format))),
               .headers = {{"Microtome-Version", std::to_string(slice.scan->version)},
                           {"Microtome-Level", std::to_string(slice.level)},
                           {"Microtome-Size", fmt::format("{},{}", slice.width, slice.height)},
                           {"Microtome-Type", std::string(type_name(volume.type))},
+                          {"Microtome-Coordinates", std::string(coordinates_of(volume))},
                           {"Microtome-Rescale", fmt::format("{},{}", volume.slope, volume.intercept)}},
               .body = slice.pixels,
               .storage = slice.storage};
@@ -151,8 +184,13 @@ Result<Reply> slice_reply(const Slice& slice, const Encoding& encoding) {
   const auto add = [&](const char* name, auto numbers) {
     reply.headers.emplace_back(name, fmt::format("{}", fmt::join(numbers, ",")));
   };
-  add("Microtome-Plane", std::array{cut.origin, cut.u, cut.v} | std::views::join);
+  if (cut.curve) {
+    add("Microtome-Pixel", std::array{cut.curve->pixel});
+  } else {
+    add("Microtome-Plane", formats::vectors_in_level(cut, *slice.scan, in_level) | std::views::join);
+  }
   if (const auto affine = pixel_affine(slice)) add("Microtome-Affine", *affine | std::views::join);
+  if (const auto grid = pixel_grid(slice)) add("Microtome-Grid", *grid | std::views::join);
   if (cut.slab != SlabMode::none)
     reply.headers.emplace_back("Microtome-Coarse", slice.coarse ? "true" : "false");
   if (format != ImageFormat::raw) {
@@ -161,7 +199,7 @@ Result<Reply> slice_reply(const Slice& slice, const Encoding& encoding) {
     reply.body = encoded->view();
     reply.storage = encoded;
   }
-  if (gzip) set_gzipped(reply, gzipped(reply.body));
+  if (gzip) compress(reply);
   return reply;
 }
 
@@ -174,12 +212,14 @@ class RequestedScan : public ScanAccess {
         commons_(commons),
         readers_(std::move(readers)),
         connection_(connection),
-        png_(encoding.format == ImageFormat::png),
         on_leaving_(request.stop, [this] { stop_.request_stop(); }),
-        order_{.scan = request.path[2], .asked_at = request.arrived_at, .stop = stop_.get_token()} {
+        order_{.scan = request.path[2], .asked_at = request.asked_at(), .stop = stop_.get_token()} {
     // NPY and gzip each copy the image. PNG makes 8-bit values, filtered rows and compressed rows, each no
     // larger than the image.
-    order_.copies = png_ ? 2 : (encoding.format == ImageFormat::npy ? 1 : 0) + (encoding.gzip ? 1 : 0);
+    const bool png = encoding.format == ImageFormat::png;
+    order_.copies = png ? 2 : (encoding.format == ImageFormat::npy ? 1 : 0) + (encoding.gzip ? 1 : 0);
+    // The formats after PNG may hold real values, of up to 8 bytes, which are then copied and compressed.
+    bytes_per_pixel_ = png ? 1 : encoding.format > ImageFormat::png ? 3 * sizeof(double) : 0;
   }
   RequestedScan(const RequestedScan&) = delete;
   RequestedScan& operator=(const RequestedScan&) = delete;
@@ -205,7 +245,7 @@ class RequestedScan : public ScanAccess {
   Future<Result<Parcel>> start_slice(const SliceRequest& request) override {
     Future<Result<Parcel>> parcel(executor_);
     order_.request = request;
-    order_.extra_bytes = png_ ? std::size_t{request.width} * request.height : 0;
+    order_.extra_bytes = bytes_per_pixel_ * request.width * request.height;
     boost::asio::co_spawn(executor_, cut_slice(commons_, readers_, connection_, order_),
                           [done = parcel.setter()](const std::exception_ptr& error, Result<Parcel> result) {
                             done(error ? fail(Code::internal, "the slice failed") : std::move(result));
@@ -218,28 +258,39 @@ class RequestedScan : public ScanAccess {
   Commons& commons_;
   std::shared_ptr<Readers> readers_;
   std::uint64_t connection_;
-  bool png_;
+  std::size_t bytes_per_pixel_ = 0;
   std::stop_source stop_;
   std::stop_callback<std::function<void()>> on_leaving_;
   SliceOrder order_;
 };
 
-Async<Result<Reply>> slice_scan(Request& request, std::shared_ptr<Readers> readers, std::uint64_t connection,
-                                Commons& commons) {
-  formats::PlaneSpec plane = read_plane(request.params);
+Async<Result<Reply>> slice_scan(Call call) {
+  Request& request = call.request;
+  Commons& commons = call.commons;
+  PlaneSpec plane = read_plane(request.params);
   const auto floor = request.params.number<std::uint64_t>("min_version").value_or(0);
-  auto format = request.params.choice<ImageFormat>("accept", {kRaw, kNpy, kPng});
+  const std::uint64_t expected = expected_version(request.params);
+  auto format =
+      request.params.choice<ImageFormat>("accept", {kRaw, kNpy, kPng, kNifti, kNiftiGzip, kNrrd, kTiff});
   if (const auto index = negotiate(request.accept, kMediaTypes); index && !format)
     format = static_cast<ImageFormat>(*index);
   if (!format)
     co_return refusal(406, fmt::format("the Accept header refuses {}", fmt::join(kMediaTypes, ", ")));
   plane.for_display = format == ImageFormat::png;
   const Encoding encoding{*format, plane.for_display ? read_window(request.params) : std::nullopt,
-                          !plane.for_display && takes_gzip(request), !plane.fill};
+                          !plane.for_display && takes_gzip(request), !plane.fill, plane.in_level};
+  const auto like = request.params.text("like");
   MT_CO_TRY(request.params.finish());
+  if (like) {
+    MT_CO_TRY(check_scan_name(*like));
+    const ops::Version other = MT_CO_TRY(co_await open_scan(call.readers->user(), *like, request.asked_at()));
+    const ops::Version own = MT_CO_TRY(co_await call.open());
+    plane = MT_CO_TRY(plane.on_grid_of(other->record.info.volume, own->record.info.volume));
+  }
 
-  RequestedScan scan(co_await own_executor(), request, encoding, commons, std::move(readers), connection);
-  Parcel parcel = MT_CO_TRY(co_await cut_above_floor(scan, plane, floor));
+  RequestedScan scan(co_await own_executor(), request, encoding, commons, call.readers, call.connection);
+  Parcel parcel = MT_CO_TRY(co_await cut_above_floor(scan, plane, expected == 0 ? floor : 0));
+  MT_CO_TRY(check_version(*parcel.slice.scan, expected));
   const auto encode = [&] { return slice_reply(parcel.slice, encoding); };
   Result<Reply> reply;
   if (encoding.format == ImageFormat::raw && !encoding.gzip) {
@@ -251,19 +302,26 @@ Async<Result<Reply>> slice_scan(Request& request, std::shared_ptr<Readers> reade
   co_return reply;
 }
 
-// The path is /v1/scans, /v1/scans/NAME or /v1/scans/NAME/slice.
-bool names_scans(const std::vector<std::string>& path) {
-  if (path.size() < 2 || path[0] != "v1" || path[1] != "scans") return false;
-  return path.size() <= 3 || (path.size() == 4 && path[3] == "slice");
+// It is reached only with a good token.
+Async<Result<Reply>> accept_token(Call /*call*/) { co_return json_reply({{"ok", true}}); }
+
+using Route = Async<Result<Reply>> (*)(Call);
+
+// Null if the path is none of those that need a token.
+Route route_of(const std::vector<std::string>& path) {
+  static const std::map<std::string, Route> kOfScan{{"slice", slice_scan},
+                                                    {"levels", describe_levels},
+                                                    {"voxels", read_voxels},
+                                                    {"link", link_to_scan},
+                                                    {"export", export_scan}};
+  if (path == std::vector<std::string>{"v1", "token"}) return accept_token;
+  if (path.size() < 2 || path[0] != "v1" || path[1] != "scans") return nullptr;
+  if (path.size() <= 3) return path.size() == 2 ? list_scans : describe_scan;
+  if (names_zarr(path)) return read_zarr;
+  return path.size() == 4 && kOfScan.contains(path[3]) ? kOfScan.at(path[3]) : nullptr;
 }
 
-Async<Result<Reply>> route(Request& request, std::shared_ptr<Readers> readers, std::uint64_t connection,
-                           Commons& commons) {
-  if (request.path.size() == 2) co_return co_await list_scans(request, readers->user());
-  MT_CO_TRY(check_scan_name(request.path[2]));
-  if (request.path.size() == 3) co_return co_await describe_scan(request, readers->user());
-  co_return co_await slice_scan(request, std::move(readers), connection, commons);
-}
+}  // namespace
 
 Reply refuse_token(const Error& error) {
   Reply reply = error_reply(error);
@@ -272,8 +330,6 @@ Reply refuse_token(const Error& error) {
   reply.headers = {{"WWW-Authenticate", "Bearer"}};
   return reply;
 }
-
-}  // namespace
 
 Result<Request> Request::parse(std::string_view target, std::string_view authorization) {
   const auto url = boost::urls::parse_origin_form(target);
@@ -287,10 +343,30 @@ Result<Request> Request::parse(std::string_view target, std::string_view authori
   constexpr std::string_view kScheme = "Bearer ";
   if (boost::istarts_with(authorization, kScheme))
     request.token = boost::trim_left_copy(std::string(authorization.substr(kScheme.size())));
+  if (auto& path = request.path; path.size() > 3 && path[0] == "v1" && path[1] == "links") {
+    request.token = path[2];
+    path.erase(path.begin() + 1, path.begin() + 3);
+  }
   return request;
 }
 
-Json error_json(const Error& error) { return {{"error", code_name(error.code)}, {"message", error.message}}; }
+Reply json_reply(const Json& json) {
+  auto text = std::make_shared<const std::string>(dump(json) + "\n");
+  return {.content_type = "application/json", .body = bytes_of(*text), .storage = text};
+}
+
+bool takes_gzip(const Request& request) { return negotiate(request.accept_encoding, kEncodings) == 1; }
+
+void compress(Reply& reply) { set_gzipped(reply, gzipped(reply.body)); }
+
+Async<Result<ops::Version>> Call::open() const {
+  return open_scan(readers->user(), request.path[2], request.asked_at());
+}
+
+Json error_json(const Error& error) {
+  meters().count_error(error.code);
+  return {{"error", code_name(error.code)}, {"message", error.message}};
+}
 
 Reply error_reply(const Error& error) {
   Reply reply = json_reply(error_json(error));
@@ -307,7 +383,7 @@ Reply refusal(unsigned status, std::string reason) {
 }
 
 std::optional<Reply> answer_locally(const Request& request) {
-  if (names_scans(request.path)) {
+  if (route_of(request.path) != nullptr) {
     if (!request.token.empty()) return std::nullopt;
     return refuse_token({Code::denied, "send a token in the header 'Authorization: Bearer TOKEN'"});
   }
@@ -322,14 +398,20 @@ std::optional<Reply> answer_locally(const Request& request) {
 Async<Reply> answer_from_cluster(Request request, const Guest& guest, Commons& commons) {
   const Turns::Turn place = commons.requests.take(request.token);
   if (!place) co_return error_reply({Code::overloaded, "the gateway has too many requests waiting"});
-  const auto readers = co_await commons.visitors.admit(guest.caller(request.token), request.arrived_at);
+  if (route_of(request.path) == slice_scan || route_of(request.path) == export_scan)
+    request.waited = request.params.number<std::uint32_t>("waited_ms").value_or(0) * 1ms;
+  const auto readers = co_await commons.visitors.admit(guest.caller(request.token), request.asked_at());
   if (!readers) co_return refuse_token(readers.error());
-  Result<Reply> reply = co_await route(request, *readers, guest.id, commons);
+  const Result<> named = request.path.size() > 2 ? check_scan_name(request.path[2]) : Result<>();
+  Result<Reply> reply = std::unexpected(named ? Error() : named.error());
+  if (named) reply = co_await route_of(request.path)({request, *readers, guest.id, commons});
   if (!reply && reply.error().code != Code::denied) reply = error_reply(reply.error());
   if (reply) {
     reply->token = std::move(request.token);
     co_return *std::move(reply);
   }
+  // Neuroglancer takes a chunk's 403 for zeros.
+  if (names_zarr(request.path)) co_return refuse_token(reply.error());
   // The token may have ended since it was checked, or may only not cover the scan.
   const Result<> checked = co_await (*readers)->user()->check(0s, request.arrived_at);
   co_return checked ? error_reply(reply.error()) : refuse_token(reply.error());

@@ -21,7 +21,11 @@ struct Request {
   std::string accept_encoding;
   Time arrived_at = Clock::now();
   std::stop_token stop;  // Its caller has left.
+  Duration waited{};     // By the caller, before it sent the request.
 
+  [[nodiscard]] Time asked_at() const { return arrived_at - waited; }
+
+  // The path /v1/links/TOKEN/REST is taken as /v1/REST, with that token.
   static Result<Request> parse(std::string_view target, std::string_view authorization);
 };
 
@@ -33,10 +37,32 @@ struct Reply {
   ByteView body;
   std::shared_ptr<const void> storage;  // Keeps `body` alive.
   std::string token;                    // The caller's, if the cluster has accepted it.
+  // The body goes on for this many bytes, which are the bodies of the replies that `more` gives in turn.
+  std::uint64_t more_bytes = 0;
+  std::function<Async<Result<Reply>>()> more{};
 };
 
+// A request whose token the cluster has accepted.
+struct Call {
+  Request& request;
+  std::shared_ptr<Readers> readers;
+  std::uint64_t connection = 0;
+  Commons& commons;
+
+  // The newest version of the scan that the path names.
+  [[nodiscard]] Async<Result<ops::Version>> open() const;
+};
+
+Reply json_reply(const Json& json);
+bool takes_gzip(const Request& request);
+// Replaces the body with its gzip.
+void compress(Reply& reply);
+
+// Every error that a caller is told of passes through here, and is counted.
 Json error_json(const Error& error);
 Reply error_reply(const Error& error);
+// As error_reply, but `denied` asks for another token.
+Reply refuse_token(const Error& error);
 // `invalid`, with a status of its own.
 Reply refusal(unsigned status, std::string reason);
 

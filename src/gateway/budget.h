@@ -56,6 +56,7 @@ class Budget {
   };
 
   explicit Budget(std::size_t bytes) : capacity_(bytes) {}
+  [[nodiscard]] std::size_t capacity() const { return capacity_; }
 
  private:
   struct Account {

@@ -157,6 +157,10 @@ Result<ScanPage> User::list(const ListOptions& options, Time asked_at) {
   return directory_->within({.asked_at = asked_at})->list(options);
 }
 
+Result<Json> User::call(const std::string& method, const Json& fields, Time asked_at) {
+  return directory_->within({.asked_at = asked_at})->call(method, fields);
+}
+
 std::vector<client::ScanHint> User::hints(const std::vector<std::string>& names) {
   return cluster_.opener_.hints(*directory_, names);
 }

@@ -86,6 +86,7 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
   // These block.
   Result<ops::Version> open(const std::string& name, Time asked_at);
   Result<ScanPage> list(const ListOptions& options, Time asked_at);
+  Result<Json> call(const std::string& method, const Json& fields, Time asked_at);
   std::vector<client::ScanHint> hints(const std::vector<std::string>& names);
 
  private:

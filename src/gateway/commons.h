@@ -15,6 +15,7 @@ struct Commons {
 
   Cluster& cluster;
   Budget budget;
+  std::vector<std::string> allowed_origins;
   Visitors visitors{cluster};
   Turns connections{16384, 1};  // Their tokens are not known yet, so together they get half.
   Idlers idlers{};
@@ -22,6 +23,8 @@ struct Commons {
   Turns requests{2048, 1};  // HTTP requests, until their answers are ready.
   // Light slices that are being cut, in bytes. They fit the lanes' windows, so none waits inside a lane.
   Turns cuts{cluster.lanes(Weight::light).size() * Cluster::kWindowBytes, 3};
+  // Bulk boxes and Zarr chunks, until they are coded. They leave most of the heavy lanes to slices.
+  Turns copies{cluster.lanes(Weight::heavy).size() * Cluster::kWindowBytes / 2, 3};
   Pool light_encoders{std::min(usable_cores(), 16U)};
   Pool heavy_encoders{cluster.lanes(Weight::heavy).size()};
   std::atomic<std::uint64_t> next_connection = 0;

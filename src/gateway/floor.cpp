@@ -13,11 +13,11 @@ struct Started {
   std::uint64_t planned_for = 0;  // The version whose geometry placed the plane; 0 if any would do.
 };
 
-Async<Result<Started>> start(ScanAccess& scan, const formats::PlaneSpec& plane) {
+Async<Result<Started>> start(ScanAccess& scan, const PlaneSpec& plane) {
   if (!plane.needs_volume()) co_return Started{scan.start_slice(MT_CO_TRY(plane.resolve({})))};
   auto empty = scan.start_slice(kEmptySlice);
   const auto known = MT_CO_TRY(co_await empty.get()).slice.scan;
-  co_return Started{scan.start_slice(MT_CO_TRY(plane.resolve(known->volume))), known->version};
+  co_return Started{scan.start_slice(MT_CO_TRY(plane.resolve_in(*known))), known->version};
 }
 
 Result<std::uint64_t> at_least(std::uint64_t floor, Result<std::uint64_t> newest) {
@@ -32,7 +32,7 @@ Async<Result<std::uint64_t>> catch_up(ScanAccess& scan, std::uint64_t floor) {
 
 }  // namespace
 
-Async<Result<Parcel>> cut_above_floor(ScanAccess& scan, formats::PlaneSpec plane, std::uint64_t floor) {
+Async<Result<Parcel>> cut_above_floor(ScanAccess& scan, PlaneSpec plane, std::uint64_t floor) {
   // A slice, even the empty one, may wait for its turn until too little time is left for the catalog.
   if (floor > 0) (void)MT_CO_TRY(at_least(floor, co_await scan.reach(floor)));
   bool opened = floor == 0 && plane.needs_volume();

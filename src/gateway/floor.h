@@ -1,8 +1,8 @@
 // Keeps the version promise for callers who move between gateways, none of which remembers them.
 #pragma once
 
-#include "formats/plane_spec.h"
 #include "gateway/slicer.h"
+#include "microtome/plane.h"
 
 namespace microtome::gateway {
 
@@ -20,6 +20,6 @@ class ScanAccess {
 // A slice of version `floor` or later. With a floor of 0, a slice of the newest version that was committed
 // before the call: the catalog is read beside the extraction, and the slice is cut again if it was older.
 // Fails as `conflict` if no version as high as the floor has been committed.
-Async<Result<Parcel>> cut_above_floor(ScanAccess& scan, formats::PlaneSpec plane, std::uint64_t floor);
+Async<Result<Parcel>> cut_above_floor(ScanAccess& scan, PlaneSpec plane, std::uint64_t floor);
 
 }  // namespace microtome::gateway

@@ -12,6 +12,8 @@
 #include "base/parallel.h"
 #include "gateway/certificate.h"
 #include "gateway/http.h"
+#include "gateway/meters.h"
+#include "gateway/origins.h"
 #include "ops/image_pool.h"
 #include "wire/socket.h"
 
@@ -57,6 +59,8 @@ Turns::Turn find_place(Commons& commons) {
       if (const auto fresh = tls ? tls->refresh() : Result<>(); !fresh)
         spdlog::warn("still serving the last certificate: {}", fresh.error().message);
       start_http(std::move(socket), tls ? tls->context() : nullptr, commons, std::move(place));
+    } else {
+      meters().count_error(Code::overloaded);
     }
   }
 }
@@ -66,6 +70,8 @@ Turns::Turn find_place(Commons& commons) {
 Result<> serve(const GatewayOptions& options, const std::function<void(const std::string&)>& listening) {
   limit_arenas(network_threads());
   limit_arena_slack();  // Otherwise the heap keeps the memory of slices that have left the budget.
+  std::vector<std::string> origins;
+  for (const std::string& origin : options.allowed_origins) origins.push_back(MT_TRY(parse_origin(origin)));
   std::optional<Certificate> tls;
   if (!options.cert_file.empty()) MT_TRY(tls.emplace(options.cert_file, options.key_file).refresh());
   const auto listener = wire::listen_on(options.listen, tls.has_value());
@@ -80,7 +86,7 @@ Result<> serve(const GatewayOptions& options, const std::function<void(const std
   const std::size_t spare_bytes = options.memory_bytes / kSpareShare;
   const auto images = ops::ImagePool::join();
   images->limit_spare(spare_bytes);
-  Commons commons{*cluster, Budget(options.memory_bytes - (2 * spare_bytes))};
+  Commons commons{*cluster, Budget(options.memory_bytes - (2 * spare_bytes)), std::move(origins)};
   const std::string host = options.listen.substr(0, options.listen.rfind(':'));
   listening(fmt::format("{}://{}:{}/", tls ? "https" : "http", host, wire::local_port(*listener)));
   accept_forever(acceptor, tls, commons);

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "base/types.h"
 #include "microtome/client.h"
@@ -16,7 +17,8 @@ struct GatewayOptions {
   // Without one it listens only on loopback.
   std::string cert_file;
   std::string key_file;
-  std::size_t memory_bytes = 4096 * kMiB;  // For slices being merged or sent.
+  std::size_t memory_bytes = 4096 * kMiB;    // For slices being merged or sent.
+  std::vector<std::string> allowed_origins;  // Sites whose pages may read OME-Zarr.
 };
 
 // Serves until the process ends, and returns only if it cannot start. A gateway holds nothing worth

@@ -15,6 +15,9 @@
 #include <boost/url/parse.hpp>
 
 #include "gateway/api.h"
+#include "gateway/meters.h"
+#include "gateway/origins.h"
+#include "gateway/voxels.h"
 #include "gateway/websocket.h"
 #include "wire/socket.h"
 
@@ -36,7 +39,8 @@ constexpr Duration kLookInterval = 200ms;  // Between looks at whether a waiting
 constexpr std::string_view kEveryAnswersStart = "HTTP/1.1 ";
 
 // No cache may keep an answer, since the next may be of a newer version. No other site may frame the
-// viewer or read an answer, and the viewer can load nothing from another host.
+// viewer or, unless it is allowed OME-Zarr, read an answer, and the viewer can load nothing from another
+// host.
 constexpr std::array<std::pair<const char*, const char*>, 7> kGuards{{
     {"Cache-Control", "no-store"},
     {"Content-Security-Policy",
@@ -86,8 +90,10 @@ std::string origin_of(const std::string& address, const HttpRequest& request) {
   return origin.substr(0, wire::Caller::kMaxOriginBytes);
 }
 
-awaitable<Reply> answer(const HttpRequest* message, const Guest* guest, Commons* commons,
-                        std::stop_token stop) {
+awaitable<Reply> answer_parsed(const HttpRequest* message, Result<Request> request, const Guest* guest,
+                               Commons* commons) {
+  if (message->method() == http::verb::options && request && names_zarr(request->path))
+    co_return Reply{.content_type = "text/plain"};  // A browser asks whether its page may send a token.
   if (message->method() != http::verb::get && message->method() != http::verb::head) {
     Reply reply = refusal(405, "only GET and HEAD are allowed");
     reply.headers = {{"Allow", "GET, HEAD"}};
@@ -97,13 +103,23 @@ awaitable<Reply> answer(const HttpRequest* message, const Guest* guest, Commons*
     if (is_from_another_site(*message)) co_return error_reply({Code::denied, "the Origin is not this Host"});
     co_return refusal(426, "this path is a WebSocket");
   }
-  auto request = Request::parse(message->target(), (*message)[http::field::authorization]);
   if (!request) co_return error_reply(request.error());
-  request->stop = std::move(stop);
   request->accept = (*message)[http::field::accept];
   request->accept_encoding = (*message)[http::field::accept_encoding];
+  if (request->path == std::vector<std::string>{"metrics"})
+    co_return co_await answer_metrics(*std::move(request), *guest, *commons);
   if (auto reply = answer_locally(*request)) co_return *std::move(reply);
   co_return co_await answer_from_cluster(*std::move(request), *guest, *commons);
+}
+
+awaitable<Reply> answer(const HttpRequest* message, const Guest* guest, Commons* commons,
+                        std::stop_token stop) {
+  auto request = Request::parse(message->target(), (*message)[http::field::authorization]);
+  if (request) request->stop = std::move(stop);
+  const bool shared = request && names_zarr(request->path);
+  Reply reply = co_await answer_parsed(message, std::move(request), guest, commons);
+  if (shared) share_with(commons->allowed_origins, (*message)[http::field::origin], reply);
+  co_return reply;
 }
 
 // A failed read or write throws, which ends the coroutine and so closes the connection.
@@ -203,12 +219,12 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   }
 
   awaitable<void> send(Reply reply, bool with_body, bool keep_alive) {
-    if (reply.lease) reply.lease->await_reader(mapped_bytes(reply.body.size()), Clock::now(), evictor());
+    await_reader(reply);
     http::response<http::empty_body> head;
     head.result(reply.status);
     head.set(http::field::content_type, reply.content_type);
     head.set(http::field::connection, keep_alive ? "keep-alive" : "close");
-    head.content_length(reply.body.size());
+    head.content_length(reply.body.size() + reply.more_bytes);
     for (const auto& [name, value] : kGuards) head.set(name, value);
     for (const auto& [name, value] : reply.headers) head.set(name, value);
     http::response_serializer<http::empty_body> serializer(head);
@@ -218,14 +234,30 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       serializer.consume(kEveryAnswersStart.size());
     }
     co_await http::async_write(stream_, serializer, use_awaitable);
-    // The pixels go from the merge's own buffer to the socket.
-    for (ByteView rest = with_body ? reply.body : ByteView(); !rest.empty();) {
+    if (with_body) co_await send_body(reply.body);
+    reply.storage = nullptr;
+    reply.lease = nullptr;
+    for (std::uint64_t left = with_body ? reply.more_bytes : 0; left > 0;) {
+      const Result<Reply> part = co_await reply.more();
+      // It is too late for a status, so the reader learns of a failure by the body's being short.
+      if (!part) throw std::runtime_error(part.error().message);
+      await_reader(*part);
+      co_await send_body(part->body);
+      left -= part->body.size();
+    }
+    if (!keep_alive) co_await linger();
+  }
+
+  void await_reader(const Reply& reply) {
+    if (reply.lease) reply.lease->await_reader(mapped_bytes(reply.body.size()), Clock::now(), evictor());
+  }
+
+  // The pixels go from the merge's own buffer to the socket.
+  awaitable<void> send_body(ByteView rest) {
+    while (!rest.empty()) {
       rest = rest.subspan(
           co_await stream_.async_write_some(asio::buffer(rest.data(), rest.size()), use_awaitable));
     }
-    reply.storage = nullptr;
-    reply.lease = nullptr;
-    if (!keep_alive) co_await linger();
   }
 
   // Closing with input unread would reset the connection, and could destroy the answer on its way.

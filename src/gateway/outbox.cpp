@@ -33,6 +33,7 @@ std::string first_head(const Wanted& wanted, const Parcel& parcel) {
     MT_CHECK(cut.has_value());
     fields["inside"] = cut->inside_columns();
   }
+  if (slice.request.curve) fields["curved"] = true;
   if (!parcel.tiles) {
     fields["pixel_bytes"] = slice.pixels.size();
     return head_of(fields);

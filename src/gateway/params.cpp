@@ -15,9 +15,7 @@ Params Params::from_json(const Json& object) {
   return params;
 }
 
-void Params::add(const std::string& name, std::string value) {
-  if (!values_.emplace(name, std::move(value)).second) reject(fmt::format("{:.40} is given twice", name));
-}
+void Params::add(const std::string& name, std::string value) { values_.emplace(name, std::move(value)); }
 
 void Params::reject(std::string reason) {
   if (fault_.empty()) fault_ = std::move(reason);
@@ -30,8 +28,15 @@ void Params::reject_numbers(const std::string& name, std::size_t count, bool who
 }
 
 std::optional<std::string> Params::text(const std::string& name) {
-  auto node = values_.extract(name);
-  return node ? std::optional(std::move(node.mapped())) : std::nullopt;
+  std::vector<std::string> values = texts(name);
+  if (values.size() > 1) reject(fmt::format("{:.40} is given twice", name));
+  return values.empty() ? std::nullopt : std::optional(std::move(values.front()));
+}
+
+std::vector<std::string> Params::texts(const std::string& name) {
+  std::vector<std::string> values;
+  while (auto node = values_.extract(name)) values.push_back(std::move(node.mapped()));
+  return values;
 }
 
 std::optional<std::size_t> Params::index_of(const std::string& name,

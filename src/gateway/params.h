@@ -25,6 +25,8 @@ class Params {
   void reject(std::string reason);
 
   std::optional<std::string> text(const std::string& name);
+  // For a parameter that may be repeated.
+  std::vector<std::string> texts(const std::string& name);
 
   // Exactly N numbers, separated by commas.
   template <class T, std::size_t N>
@@ -69,7 +71,7 @@ class Params {
   std::optional<std::size_t> index_of(const std::string& name, std::initializer_list<std::string_view> words);
   void reject_numbers(const std::string& name, std::size_t count, bool whole);
 
-  std::map<std::string, std::string> values_;
+  std::multimap<std::string, std::string> values_;
   std::string fault_;
 };
 

@@ -1,13 +1,13 @@
 // A plane as a caller of the gateway describes it.
 #pragma once
 
-#include "formats/plane_spec.h"
 #include "gateway/params.h"
+#include "microtome/plane.h"
 
 namespace microtome::gateway {
 
 // Faults are left in `params`.
-formats::PlaneSpec read_plane(Params& params);
+PlaneSpec read_plane(Params& params);
 
 // The most memory that a request's pixels can take, whatever the scan's type. An oversized request counts
 // as nothing, since the client refuses it, with the reason, before it allocates.

@@ -39,6 +39,7 @@ class Readers::Reader final : client::Viewer::Host, public std::enable_shared_fr
         --reader.lane.load;
         done(std::move(slice));
       };
+      if (errand.box) return self->viewer_.read(errand.scan, *errand.box, errand.options, finish);
       self->viewer_.slice(errand.scan, errand.request, errand.options, finish, errand.tiles);
     });
   }

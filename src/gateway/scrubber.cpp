@@ -20,14 +20,17 @@ Result<Wanted> Wanted::parse(const Json& message, Time now) {
   wanted.asked_at = now - (params.number<std::uint32_t>("waited_ms").value_or(0) * 1ms);
   const auto format = params.number<std::uint32_t>("tiles");
   wanted.tiles = format.has_value();
-  const formats::PlaneSpec plane = read_plane(params);
+  const PlaneSpec plane = read_plane(params);
   MT_TRY(params.finish());
   if (format && format != geometry::kTileFormat)
     return fail(Code::invalid, "this gateway's tiles have format {}; reload the page", geometry::kTileFormat);
   if (wanted.tiles && wanted.inside) return fail(Code::invalid, "inside is not offered with tiles");
+  if (plane.path && wanted.inside) return fail(Code::invalid, "inside is not offered with a path");
   MT_TRY(check_scan_name(wanted.scan));
   if (wanted.pane >= kMaxPanes) return fail(Code::invalid, "pane must be below {}", kMaxPanes);
-  if (plane.needs_volume()) return fail(Code::invalid, "the stream takes planes as voxel vectors only");
+  if (plane.needs_volume())
+    return fail(Code::invalid,
+                "the stream takes planes as voxel vectors only, and paths in voxels with a viewport");
   wanted.request = MT_TRY(plane.resolve({}));
   return wanted;
 }

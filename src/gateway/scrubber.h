@@ -14,7 +14,7 @@
 
 namespace microtome::gateway {
 
-inline constexpr std::size_t kMaxPanes = 16;
+inline constexpr std::size_t kMaxPanes = 32;
 
 struct Wanted {
   std::uint64_t id = 0;

@@ -16,6 +16,8 @@ struct SliceOrder {
   // Encoding the slice will take this many further images, and so many bytes more.
   std::size_t copies = 0;
   std::size_t extra_bytes = 0;
+  std::optional<ops::BoxOrder> box{};  // In place of `request`, with about so many voxels.
+  std::size_t box_voxels = 0;
 };
 
 // A whole slice in the gateway's memory.
@@ -24,6 +26,7 @@ struct Parcel {
   Slice slice;
   std::shared_ptr<const ops::Tiles> tiles;
   Weight weight = Weight::light;
+  Turns::Turn turn{};  // Of a bulk box.
 };
 
 // Only the scan can tell a thickness's planes and an automatic level. It is null if it has not been opened

@@ -62,8 +62,7 @@ class Floor : public testing::Test, public ScanAccess {
   std::uint64_t version(std::uint64_t floor) { return cut(floor).value().slice.scan->version; }
 
   boost::asio::io_context io;
-  formats::PlaneSpec plane{
-      .origin = Vec3{12, 0, 0}, .u = Vec3{1, 0, 0}, .v = Vec3{0, 1, 0}, .size = {{4, 4}}};
+  PlaneSpec plane{.origin = Vec3{12, 0, 0}, .u = Vec3{1, 0, 0}, .v = Vec3{0, 1, 0}, .size = {{4, 4}}};
   Result<std::uint64_t> committed = 1;
   std::uint64_t known = 1;
   std::uint64_t learns_while_slicing = 0;

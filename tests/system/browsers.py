@@ -97,6 +97,7 @@ class Chromium(Page, webdriver.Chrome):
         options.binary_location = shutil.which("chromium")
         options.accept_insecure_certs = True
         flags = ["headless", "disable-gpu", "disable-quic", "disable-background-networking", "disable-sync"]
+        flags += ["enable-unsafe-swiftshader"]  # Neuroglancer needs WebGL.
         flags += ["disable-component-update", "disable-dev-shm-usage", "no-first-run"]
         for flag in flags + (["no-sandbox"] if os.geteuid() == 0 else []):
             options.add_argument(f"--{flag}")

@@ -14,7 +14,8 @@ from pathlib import Path
 
 import websockets
 from conftest import wait_until
-from web import Gateway
+from web import Gateway, another_gateway
+from websockets.legacy.server import serve  # The one interface that Debian 12 and 13 share.
 
 DOCS = Path(__file__).parents[2] / "docs/viewer.md"
 PROBE_PANE = 4
@@ -45,13 +46,18 @@ def behind_nginx(cluster):
             nginx.kill()
 
 
+def with_own_tls(cluster):
+    made = cluster.json("certificate", "--host", "127.0.0.1", "--dir", cluster.dir.with_name("tls"))
+    options = "--tls-cert", made["cert"], "--tls-key", made["key"]
+    tls = ssl.create_default_context(cafile=made["ca"])
+    return another_gateway(cluster, Gateway.of(cluster).token, *options, tls=tls)
+
+
 def viewers_gateway(cluster):
-    """The body of a fixture: the cluster's gateway, behind nginx if MICROTOME_PROXY says `nginx`."""
-    if os.environ.get("MICROTOME_PROXY") == "nginx":
-        with behind_nginx(cluster) as gateway:
-            yield gateway
-    else:
-        yield Gateway.of(cluster)
+    """The body of a fixture: the cluster's gateway, through the TLS that MICROTOME_PROXY names, if any."""
+    way = {"nginx": behind_nginx, "gateway": with_own_tls}.get(os.environ.get("MICROTOME_PROXY"))
+    with way(cluster) if way else contextlib.nullcontext(Gateway.of(cluster)) as gateway:
+        yield gateway
 
 
 class Line:
@@ -60,6 +66,7 @@ class Line:
     def __init__(self, gateway):
         self.gateway, self.token = gateway, gateway.token
         self.asked = []
+        self.first_floors = []  # The min_version of each worker's first request.
         self.withhold_slices = False
         self.fail = lambda _request: False  # A slice or probe of which it is true is unavailable.
         self.bytes_per_s = float("inf")
@@ -81,11 +88,21 @@ class Line:
 
         for each in list(self.sockets):
             self.loop.call_soon_threadsafe(say_goodbye, each.transport)
+        self.worker_prelude = ""  # A script that the worker runs before its own.
+        self.delayed = None  # If it is a list, requests that are not previews wait in it until `release`.
+
+    def release(self):
+        async def send():
+            delayed, self.delayed = self.delayed, None
+            for gateway, text in delayed:
+                await gateway.send(text)
+
+        asyncio.run_coroutine_threadsafe(send(), self.loop).result()
 
     async def serve(self, started):
         self.loop, self.ended = asyncio.get_running_loop(), asyncio.Event()
         options = {"process_request": self.fetch, "compression": None, "close_timeout": 0.1}
-        async with websockets.serve(self.relay, "127.0.0.1", 0, **options) as server:
+        async with serve(self.relay, "127.0.0.1", 0, **options) as server:
             self.url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/"
             started.set()
             await self.ended.wait()
@@ -98,6 +115,8 @@ class Line:
             self.held.append(path)
         while self.hold(path) and not self.ended.is_set():
             await asyncio.sleep(0.02)
+        if path == "/worker.js":
+            body = self.worker_prelude.encode() + body
         return http.HTTPStatus(status), [("Content-Type", headers["Content-Type"])], body
 
     async def relay(self, viewer):
@@ -126,9 +145,14 @@ class Line:
                         failure = {"type": "error", "error": "unavailable", "message": "no holder answers"}
                         await viewer.send(json.dumps(failure | {key: message[key] for key in ("id", "pane")}))
                         continue
+                    if message["type"] == "slice" and message["id"] == 1:
+                        self.first_floors.append(message["min_version"])
                     if message["type"] == "slice" and message["pane"] != PROBE_PANE:
                         self.asked.append(message)
                         if self.withhold_slices:
+                            continue
+                        if self.delayed is not None and message["pane"] > PROBE_PANE:
+                            self.delayed.append((gateway, text))
                             continue
                     requests.put_nowait((self.loop.time() + self.delay_s, text))
             for task in tasks:

@@ -105,15 +105,18 @@ def test_lists_pages_and_odd_names(cluster, gateway, tmp_path):
     assert gateway.slice(names[0], **LAYER).status == 200
 
 
-def test_the_description_matches_the_api(gateway):
+def test_the_description_matches_the_api(cluster, gateway):
+    cluster("ingest", "phantom:1", "--name", "stack", "--dims", "300,300,4")  # It has `halved_axes`.
     api = json.loads(gateway.get("/openapi.json").body)
     assert set(api["components"]["schemas"]["Scan"]["properties"]) == set(
-        json.loads(gateway.get("/v1/scans/phantom").body)
+        json.loads(gateway.get("/v1/scans/stack").body)
     )
     for path, item in api["paths"].items():
-        assert gateway.get(path.format(name="phantom")).status == (426 if "stream" in path else 200)
+        target = path.format(name="phantom", version=1)
+        required = {"voxels": "?version=1&size=1,1,1", "export": "?format=nii"}.get(path.split("/")[-1], "")
+        assert gateway.get(target + required).status == (426 if "stream" in path else 200)
         for name in (each["name"] for each in item["get"].get("parameters", []) if "name" in each):
-            answer = gateway.get(path.format(name="phantom") + f"?{name}=1", Accept="image/png")
+            answer = gateway.get(target + f"?{name}=1", Accept="image/png")
             assert b"not a parameter" not in answer.body
 
 
@@ -128,7 +131,7 @@ def test_the_description_matches_the_api(gateway):
         ({"viewport": "-1,5"}, "viewport"),
         ({"level": 15}, "level"),
         ({"levle": 1}, "levle"),
-        ({"slab": "max"}, "slab"),
+        ({"slab": "max", "samples": 3}, "slab"),
         ({"mm": "true"}, "voxel"),
         ({"accept": "text/html"}, "accept"),
         ({"accept": "image/png", "window": "1,0"}, "width"),
@@ -187,7 +190,7 @@ def test_the_nodes_judge_each_callers_own_token(cluster, gateway):
 
 
 def test_other_sites_get_nothing(gateway):
-    with pytest.raises(websockets.InvalidStatusCode, match="403"):
+    with pytest.raises(websockets.InvalidHandshake, match="403"):
         gateway.stream(origin="https://elsewhere.example")
     headers = gateway.get("/", Origin="https://elsewhere.example").headers
     assert "frame-ancestors 'none'" in headers["Content-Security-Policy"]

@@ -38,7 +38,7 @@ def new_token(cluster, name, *options):
 
 def test_tiles_come_whole_in_large_messages(gateway):
     with gateway.stream(hello={"part_bytes": 65536}) as stream:
-        parts = [stream.slice("a", id=7, pane=3, tiles=1, **LARGE)]
+        parts = [stream.slice("a", id=7, pane=3, tiles=2, **LARGE)]
         while not parts[-1]["last"]:
             parts.append(stream.receive())
         assert {(part["id"], part["pane"]) for part in parts} == {(7, 3)}
@@ -54,16 +54,16 @@ def test_tiles_come_whole_in_large_messages(gateway):
                 at += 8 + size
             assert at == len(payload)
         assert len(extents) == len(set(extents)) > 100
-        outside = stream.slice("a", tiles=1, **{**PLANE, "origin": [0, 0, -500]})
+        outside = stream.slice("a", tiles=2, **{**PLANE, "origin": [0, 0, -500]})
         assert (outside["last"], outside["tile_bytes"]) == (True, 0)
-        assert "format 1" in stream.slice("a", tiles=2, **PLANE)["message"]
+        assert "format 2" in stream.slice("a", tiles=1, **PLANE)["message"]
 
 
 def test_each_tile_request_ends_once_and_cancelling_returns_its_credit(gateway):
     with gateway.stream() as stream:
         stream.send(type="credit", slices=1)
         for number in range(1, 41):
-            stream.send(type="slice", id=number, pane=number % 2, scan="a", tiles=1, **LARGE)
+            stream.send(type="slice", id=number, pane=number % 2, scan="a", tiles=2, **LARGE)
             time.sleep(number % 5 / 200)
             if number % 3:
                 stream.send(type="cancel", id=number)
@@ -198,3 +198,17 @@ def test_every_waiting_request_hears_of_an_outage_in_time(start_cluster):
         assert {stream.receive()["error"] for _ in range(6)} == {"unavailable"}
         assert {answer.result().status for answer in answers} in ({503}, {429, 503})
         assert time.monotonic() - start < 6  # One after another, the six would take 9 s.
+
+
+def test_an_open_has_only_the_time_that_its_request_has_left(start_cluster):
+    cluster = start_cluster(nodes=3, gateway=True)
+    cluster("ingest", "phantom:7", "--name", "a", "--dims", "420,420,64")
+    gateway = Gateway.of(cluster)
+    assert gateway.slice("a", **PLANE).status == 200  # The token is now trusted for a while.
+    cluster.pause(0, 1, 2)
+    start = time.monotonic()
+    try:
+        assert gateway.slice("a", **PLANE, waited_ms=1000).status == 503
+        assert 1 + time.monotonic() - start < 2
+    finally:
+        cluster.resume(0, 1, 2)

@@ -1,14 +1,17 @@
 """The browser merges tiles into the reference's pixels, asks for no more than it needs, and keeps no stale slice."""
 
+import subprocess
 import zlib
+from pathlib import Path
 
 import numpy as np
 import numpy_model
 import pytest
 from browsers import GECKODRIVER, PANES, SHIFT, Firefox, watched_browser
 from conftest import wait_until
-from proxies import behind_nginx, line_to_gateway, viewers_gateway
+from proxies import behind_nginx, line_to_gateway, viewers_gateway, with_own_tls
 from scans import ingest_array
+from selenium.webdriver import ActionChains
 from test_viewer import numbers
 from test_viewer_pictures import PAGE_UP, UP, centre
 from web import Gateway
@@ -26,6 +29,17 @@ let [pane, count, done] = arguments, last = performance.now(), longest = 0;
   if (--count > 0) requestAnimationFrame(turn); else done(longest);
 })();
 """
+# Time passes in the worker only as messages come, at 1.5 MB/s, so it measures that rate however busy the machine is.
+SLOW_CLOCK = """{
+  let ms = 0;
+  performance.now = () => ms;
+  WebSocket = class extends WebSocket {
+    constructor(url) {
+      super(url);
+      this.addEventListener("message", ({ data }) => (ms += (data.byteLength ?? data.length) / 1500));
+    }
+  };
+}"""
 
 browser = pytest.fixture(scope="module")(watched_browser)
 gateway = pytest.fixture(scope="module")(viewers_gateway)
@@ -74,6 +88,12 @@ def test_every_pane_has_the_references_pixels(cluster, gateway, browser, kind):
     check_every_pane(browser, gateway, kind, volume)
 
 
+def test_uint32_labels_have_the_references_pixels(cluster, gateway, browser):
+    volume = np.random.default_rng(2).integers(2**32, size=DIMS[::-1], dtype="u4")
+    ingest_array(cluster, "uint32", volume, "--labels")
+    check_every_pane(browser, gateway, "uint32", volume, interp="nearest")
+
+
 def test_deep_zooms_nearest_and_slabs_have_the_references_pixels(gateway, browser):
     volume = numpy_model.noise("int16", 1, DIMS)
     close = {"axial": [62.3, 30.6, 35, 9], "oblique": [70, 60, 35, 9]}
@@ -89,8 +109,8 @@ def test_deep_zooms_nearest_and_slabs_have_the_references_pixels(gateway, browse
 
 
 @pytest.mark.skipif(not GECKODRIVER, reason="needs geckodriver")
-def test_firefox_has_the_references_pixels(gateway):
-    with Firefox() as firefox:
+def test_firefox_has_the_references_pixels_through_the_gateways_tls(cluster):
+    with with_own_tls(cluster) as gateway, Firefox() as firefox:
         check_every_pane(firefox, gateway, "noise", numpy_model.noise("int16", 1, DIMS))
 
 
@@ -116,14 +136,18 @@ def test_more_than_one_pixel_a_voxel_is_asked_for_only_at_rest(line, browser):
 def test_a_slow_link_gets_labelled_coarse_previews_and_then_the_exact_slice(cluster, line, browser):
     volume = numpy_model.noise("uint16", 3, (700, 700, 40))
     ingest_array(cluster, "heavy", volume)
-    line.bytes_per_s = 1.5e6
+    line.worker_prelude = SLOW_CLOCK
     browser.record_frames(line)
     browser.show(line, "heavy", only="axial")
     browser.execute_script(
         "addEventListener('frame', ({ target }) => (window.labels ??= []).push(target.firstChild.ariaLabel))"
     )
     browser.watch_frames()
-    browser.press(PAGE_UP)
+    line.delayed = []
+    ActionChains(browser).send_keys(PAGE_UP).perform()
+    wait_until(lambda: browser.execute_script("return seen.length"), what="a preview")
+    line.release()
+    browser.settle()
     first, *_, last = browser.frames()
     labels = browser.execute_script("return labels")
     assert (first["request"]["u"], last["quality"]) == ([4, 0, 0], EXACT)
@@ -172,6 +196,36 @@ def test_scrolling_back_and_a_little_ahead_need_no_gateway(cluster, line, browse
     for key, layer in [(UP, 34), (UP, 35), *((DOWN, layer) for layer in range(34, 29, -1))]:
         browser.press(key)
         assert centre(browser.picture("axial")) == layer
+
+
+def test_the_cache_drops_the_least_recently_used_slices_beyond_its_bound(browser):
+    source = Path(__file__).parents[2] / "viewer/src/worker/cache.ts"
+    module = subprocess.check_output(["esbuild", source, "--bundle", "--global-name=module"], text=True)
+    script = """
+    const [count, bytes] = arguments, cache = new module.Cache(), keys = [...Array(count).keys()];
+    for (const key of [...keys.slice(0, 9), ...keys]) {
+      cache.put(key, { pixels: { byteLength: bytes }, inside: { byteLength: bytes / 4 } });
+      cache.get(0);
+    }
+    return keys.filter((key) => cache.get(key));"""
+    assert browser.execute_script(module + script, 100, 8 << 20) == [0, *range(76, 100)]  # 250 of 256 MiB.
+    assert browser.execute_script(module + script, 1, 300 << 20) == []
+
+
+def test_a_worker_that_crashes_is_replaced_and_keeps_the_version_floor(cluster, line, browser):
+    for first in (0, 100):
+        ingest_array(cluster, "crash", layers(9, first), "--replace")
+    line.worker_prelude = "new BroadcastChannel('crash').onmessage = () => { throw new Error('a trap'); };"
+    browser.show(line, "crash", only="axial", window=[127.5, 255], flags="smooth")
+    browser.execute_script("""window.labels = [];
+      new MutationObserver(([{ target }]) => labels.push(target.ariaLabel))
+        .observe(document.querySelector("#axial canvas"), { attributeFilter: ["aria-label"] });
+      new BroadcastChannel("crash").postMessage(0)""")
+    wait_until(lambda: "a trap" in browser.execute_script("return labels.join()"), what="a warning")
+    browser.settle()
+    browser.press(UP)
+    assert centre(browser.picture("axial")) == 105
+    assert line.first_floors == [0, 2]
 
 
 @pytest.mark.parametrize("change", ["version", "scan", "sign-in"])

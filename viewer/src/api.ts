@@ -27,7 +27,9 @@ export interface Scan {
   labels: boolean;
   source: string;
   doubts: string[];
+  attributes: Record<string, string>;
   levels: number;
+  space: string | null; // What the affine leads to, if not the scanner.
 }
 
 // The limits of docs/slice-definition.md. That on pixels is a slab's.
@@ -36,10 +38,7 @@ export const MAX_PIXELS = 1 << 24;
 export const MAX_SLAB_PLANES = 1 << 10;
 export const MAX_SLAB_SAMPLES = 1 << 30;
 
-export interface SliceRequest {
-  origin: Vec;
-  u: Vec;
-  v: Vec;
+interface Sampling {
   viewport: readonly [number, number];
   interp: "auto" | "nearest";
   level: number | "auto";
@@ -47,6 +46,22 @@ export interface SliceRequest {
   thickness?: number;
   thickness_voxels?: number;
 }
+
+export interface SliceRequest extends Sampling {
+  origin: Vec;
+  u: Vec;
+  v: Vec;
+}
+
+export interface CurveRequest extends Sampling {
+  path: Vec[];
+  pixel: number;
+  angle: number;
+  start: number;
+  offset: number;
+}
+
+export type AnyRequest = SliceRequest | CurveRequest;
 
 export type Pixels = Uint8Array | Int16Array | Uint16Array | Uint32Array | Float32Array;
 
@@ -63,18 +78,22 @@ export interface ScanPage {
   more: boolean;
 }
 
-export async function listScans(
-  token: string,
-  contains: string,
-  after: string,
-  limit: number,
-): Promise<ScanPage> {
-  const query = new URLSearchParams({ contains, after, limit: String(limit) }).toString();
-  const response = await fetch(`v1/scans?${query}`, {
+async function get<T>(token: string, path: string): Promise<T> {
+  const response = await fetch(path, {
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(15_000),
   });
   const body: unknown = await response.json();
   if (!response.ok) throw new Error((body as Failure).message);
-  return body as ScanPage;
+  return body as T;
+}
+
+export function describeScan(token: string, name: string): Promise<Scan> {
+  return get(token, `v1/scans/${encodeURIComponent(name)}`);
+}
+
+export function listScans(token: string, where: string[], after: string, limit: number): Promise<ScanPage> {
+  const query = new URLSearchParams({ after, limit: String(limit) });
+  for (const condition of where) query.append("where", condition);
+  return get(token, `v1/scans?${query.toString()}`);
 }

@@ -3,18 +3,19 @@
 import type { DisplayWindow, SlabMode } from "./api";
 import { find, setText, toast } from "./dom";
 import type { Pane } from "./pane";
-import { TOOLS, type Tool } from "./pointer";
+import { removePoint, stepAlongPath } from "./path";
+import { TOOLS, addPoint, type Tool } from "./pointer";
 import type { Space } from "./space";
 import { shows } from "./shot";
 import { short, windowText } from "./text";
 import {
-  PANES,
   alignWithStack,
   defaultWindow,
   initialView,
   pan,
   scrub,
   slabModes,
+  turnRoundPath,
   zoomAbout,
   type View,
 } from "./view";
@@ -39,6 +40,7 @@ const TOOL_KEYS: Record<string, Tool> = {
   p: "pan",
   z: "zoom",
   m: "ruler",
+  v: "path",
 };
 const BUTTON_KEYS: Record<string, string> = {
   a: "as-stored",
@@ -57,7 +59,16 @@ const PAN_KEYS: Record<string, [number, number]> = {
   ArrowUp: [0, -1],
   ArrowDown: [0, 1],
 };
+const PATH_KEYS: Record<string, Action> = {
+  d: (view) => addPoint(view, view.cursor, Math.min(view.chosen + 1, view.path.length)),
+  g: (view) => view.path.length > 0 && (view.path[view.chosen] = view.cursor),
+  "[": (view) => stepAlongPath(view, -1),
+  "]": (view) => stepAlongPath(view, 1),
+  ",": (view, space) => scrub(view, space, "curved", -1),
+  ".": (view, space) => scrub(view, space, "curved", 1),
+};
 const PAN_PIXELS = 40;
+const OPACITIES = [0.4, 0.8]; // A key goes round these, and none.
 const ZOOM_KEYS: Record<string, number> = { "+": 1.25, "=": 1.25, "-": 0.8 };
 
 /** Preset 0 is the scan's own window. */
@@ -90,32 +101,38 @@ function keyAction(key: string, shifted: boolean, viewer: Viewer): Action | null
   }
   if (turns) {
     return (view, _, pane) => {
-      viewer.active = viewer.panes.at((PANES.indexOf(pane.name) + turns) % PANES.length);
+      const panes = viewer.panes.filter(({ name }) => name !== "curved" || view.path.length > 0);
+      viewer.active = panes.at((panes.indexOf(pane) + turns) % panes.length);
       view.only &&= viewer.active?.name ?? null;
     };
   }
   const [layers, factor] = [SCRUB_KEYS[key], ZOOM_KEYS[key]];
   return (
     (layers !== undefined && ((view, space, pane) => scrub(view, space, pane.name, layers))) ||
-    (factor !== undefined && ((view, _, pane) => zoomAbout(view.cameras[pane.name], view.cursor, factor))) ||
+    (factor !== undefined &&
+      ((view, _, { name, wanted }) =>
+        zoomAbout(view.cameras[name], wanted?.line?.toPlane(view.cursor) ?? view.cursor, factor))) ||
     (/^[0-6]$/.test(key) && ((view, space) => applyPreset(view, space, Number(key)))) ||
     (["Delete", "Backspace"].includes(key) &&
-      ((view, _, pane) => removeRuler(view, [pane, ...viewer.panes]))) ||
-    null
+      ((view, _, pane) =>
+        viewer.tool === "path" ? removePoint(view) : removeRuler(view, [pane, ...viewer.panes]))) ||
+    (key.toLowerCase() === "o" &&
+      ((view) => (view.opacity = OPACITIES.find((each) => each > view.opacity) ?? 0))) ||
+    (PATH_KEYS[key.toLowerCase()] ?? null)
   );
 }
 
 export class Controls {
-  tool: Tool = "navigate";
   private readonly preset = find("preset", HTMLSelectElement);
   private readonly slab = find("slab", HTMLSelectElement);
+  private readonly opacity = find("opacity", HTMLInputElement);
 
   /** `saveLink` puts the view in the address bar. */
   constructor(
     private readonly viewer: Viewer,
     private readonly saveLink: () => void,
   ) {
-    for (const tool of TOOLS) find(`tool-${tool}`, HTMLButtonElement).onclick = () => (this.tool = tool);
+    for (const tool of TOOLS) find(`tool-${tool}`, HTMLButtonElement).onclick = () => this.choose(tool);
     for (const flag of TOGGLES) this.on(flag, "click", (view) => (view[flag] = !view[flag]));
     this.preset.append(
       ...PRESETS.map(({ name }, i) => new Option(`CT ${name.toLowerCase()}`, String(i + 1))),
@@ -125,10 +142,16 @@ export class Controls {
     this.onNumber("width", 0, (view, width) => (view.window.width = width));
     this.onNumber("centre", -Infinity, (view, centre) => (view.window.centre = centre));
     this.onNumber("thickness", 0, (view, thickness) => (view.thickness = thickness));
+    this.onNumber("angle", -Infinity, (view, angle) => turnRoundPath(view, angle - view.angle));
+    this.on("remove-point", "click", removePoint);
+    this.on("clear-path", "click", (view) => Object.assign(view, { path: [], chosen: 0 }));
+    this.on("opacity", "input", (view) => (view.opacity = this.opacity.valueAsNumber));
+    this.on("clear-labels", "click", (view) => (view.labels = null));
     this.on("enlarge", "click", (view, _, pane) => (view.only = view.only ? null : pane.name));
-    this.on("reset", "click", (view, space) =>
-      Object.assign(view, initialView(space), { only: view.only, rulers: view.rulers }),
-    );
+    this.on("reset", "click", (view, space) => {
+      const { only, rulers, path, chosen, labels } = view;
+      Object.assign(view, initialView(space), { only, rulers, path, chosen, labels });
+    });
     this.on("as-stored", "click", (view, space) => {
       alignWithStack(view, space);
       view.only &&= "oblique";
@@ -153,6 +176,7 @@ export class Controls {
         if (!keyed) release();
       });
     }
+    this.opacity.addEventListener("pointerup", release);
     find("tools", HTMLElement).addEventListener("keydown", ({ key, target }) => {
       if (key === "Enter" && target instanceof HTMLInputElement) release();
     });
@@ -164,9 +188,13 @@ export class Controls {
       const button = find(id, HTMLButtonElement);
       if (button.ariaPressed !== String(down)) button.ariaPressed = String(down);
     };
-    for (const tool of TOOLS) press(`tool-${tool}`, tool === this.tool);
-    find("panes", HTMLElement).dataset.tool = this.tool;
+    for (const tool of TOOLS) press(`tool-${tool}`, tool === this.viewer.tool);
+    find("panes", HTMLElement).dataset.tool = this.viewer.tool;
     find("tools", HTMLFieldSetElement).disabled = !this.viewer.open;
+    const { path = [], labels = null } = this.viewer.open?.view ?? {};
+    find("path-tools", HTMLElement).hidden = this.viewer.tool !== "path" && path.length === 0;
+    for (const id of ["labels-tools", "label-reading"]) find(id, HTMLElement).hidden = labels === null;
+    setText("labels-name", labels ?? "");
     if (!this.viewer.open) {
       for (const id of ["width", "centre", "thickness"]) find(id, HTMLInputElement).value = "";
       return;
@@ -178,7 +206,12 @@ export class Controls {
     const preset = [defaultWindow(space.scan), ...PRESETS]
       .map(windowText)
       .findIndex((each) => each.centre === centre && each.width === width);
-    for (const [id, text] of Object.entries({ width, centre, thickness: short(view.thickness) })) {
+    for (const [id, text] of Object.entries({
+      width,
+      centre,
+      thickness: short(view.thickness),
+      angle: short(view.angle),
+    })) {
       const input = find(id, HTMLInputElement);
       // What the reader is typing stays, but only until the view's own number changes.
       if (input.dataset.shown === text && (document.activeElement === input || input.value === text))
@@ -186,6 +219,7 @@ export class Controls {
       input.value = input.dataset.shown = text;
       input.style.minWidth = `${text.length + 3}ch`;
     }
+    if (this.opacity.valueAsNumber !== view.opacity) this.opacity.valueAsNumber = view.opacity;
     if (this.preset.dataset.shown !== String(preset))
       this.preset.value = this.preset.dataset.shown = String(preset);
     if (this.slab.dataset.shown !== view.slab) this.slab.value = this.slab.dataset.shown = view.slab;
@@ -196,6 +230,11 @@ export class Controls {
     setText("thickness-unit", space.unit);
   }
 
+  private choose(tool: Tool): void {
+    this.viewer.tool = tool;
+    this.viewer.changed();
+  }
+
   private act(action: Action, event: Event): void {
     const { open, panes, active } = this.viewer;
     const pane = panes.find(({ name }) => name === open?.view.only) ?? active;
@@ -203,7 +242,7 @@ export class Controls {
     this.viewer.changed(event.timeStamp);
   }
 
-  private on(id: string, type: "click" | "change", action: Action): void {
+  private on(id: string, type: "click" | "change" | "input", action: Action): void {
     find(id, HTMLElement).addEventListener(type, this.act.bind(this, action));
   }
 
@@ -218,7 +257,7 @@ export class Controls {
     const letter = event.key.toLowerCase();
     const [tool, button] = [TOOL_KEYS[letter], BUTTON_KEYS[letter]];
     const action = keyAction(event.key, event.shiftKey, this.viewer);
-    if (tool) this.tool = tool;
+    if (tool) this.choose(tool);
     else if (button) find(button, HTMLButtonElement).click();
     else if (action) this.act(action, event);
     else if (event.key === "/") find("search", HTMLInputElement).focus();

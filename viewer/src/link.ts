@@ -1,17 +1,21 @@
 // A view as the fragment of a link. A fragment never reaches a server, and never holds the token.
 
 import type { Scan } from "./api";
+import { MAX_POINTS } from "./path";
 import type { Space } from "./space";
 import { clamp, length, subtract, type Vec } from "./vector";
 import {
+  ALL_PANES,
   MAX_RULERS,
   MAX_ZOOM,
   MIN_ZOOM,
   PANES,
   carriedOver,
   initialView,
+  marksOf,
   slabModes,
   squared,
+  turnRoundPath,
   type View,
 } from "./view";
 
@@ -29,7 +33,8 @@ export function encodeLink(scan: Scan, view: View): string {
     at: join(...view.cursor),
   });
   link.set("window", join(view.window.centre, view.window.width));
-  for (const pane of PANES) link.set(pane, join(...view.cameras[pane].centre, view.cameras[pane].zoom));
+  for (const pane of view.path.length > 0 ? ALL_PANES : PANES)
+    link.set(pane, join(...view.cameras[pane].centre, view.cameras[pane].zoom));
   link.set("plane", join(...view.cameras.oblique.right, ...view.cameras.oblique.down));
   link.set("flags", FLAGS.filter((flag) => view[flag]).join(","));
   if (view.slab !== "none") {
@@ -38,6 +43,14 @@ export function encodeLink(scan: Scan, view: View): string {
   }
   if (view.only) link.set("only", view.only);
   for (const [from, to] of view.rulers) link.append("ruler", join(...from, ...to));
+  if (view.path.length > 0) {
+    link.set("path", join(...view.path.flat()));
+    link.set("angle", join(view.angle));
+  }
+  if (view.labels !== null) {
+    link.set("labels", view.labels);
+    link.set("opacity", join(view.opacity));
+  }
   return link.toString().replaceAll("%2C", ",");
 }
 
@@ -61,7 +74,7 @@ function applyLink(link: URLSearchParams, view: View, scan: Scan): void {
   if (at) view.cursor = vectorAt(at, 0);
   const [centre = 0, width = 0] = numbers(link.get("window"), 2) ?? [];
   if (width > 0) view.window = { centre, width };
-  for (const pane of PANES) {
+  for (const pane of ALL_PANES) {
     const camera = numbers(link.get(pane), 4);
     if (!camera) continue;
     view.cameras[pane].centre = vectorAt(camera, 0);
@@ -78,11 +91,18 @@ function applyLink(link: URLSearchParams, view: View, scan: Scan): void {
   view.slab = slabModes(scan).find((mode) => mode === link.get("slab")) ?? "none";
   const [thickness = 0] = numbers(link.get("thickness"), 1) ?? [];
   if (thickness > 0) view.thickness = thickness;
-  view.only = PANES.find((pane) => pane === link.get("only")) ?? null;
+  view.only = ALL_PANES.find((pane) => pane === link.get("only")) ?? null;
   for (const text of link.getAll("ruler").slice(0, MAX_RULERS)) {
     const ends = numbers(text, 6);
     if (ends) view.rulers.push([vectorAt(ends, 0), vectorAt(ends, 3)]);
   }
+  const count = Math.floor((link.get("path")?.split(",").length ?? 0) / 3);
+  const path = count <= MAX_POINTS && numbers(link.get("path"), 3 * count);
+  if (path) view.path = Array.from({ length: count }, (_, i) => vectorAt(path, 3 * i));
+  view.chosen = Math.max(0, view.path.length - 1);
+  turnRoundPath(view, numbers(link.get("angle"), 1)?.[0] ?? 0);
+  view.labels = link.get("labels");
+  view.opacity = clamp(numbers(link.get("opacity"), 1)?.[0] ?? view.opacity, 0, 1);
 }
 
 /** The view that a link asks for, and what the reader must be told if it was made for another version. */
@@ -90,16 +110,21 @@ export function followLink(link: URLSearchParams, space: Space): { view: View; n
   const view = initialView(space);
   applyLink(link, view, space.scan);
   const { version } = space.scan;
+  const refused = link.has("path") && view.path.length === 0;
+  const plain = refused
+    ? `The link's path is not drawn: it must be at most ${MAX_POINTS} points, each of three finite numbers.`
+    : "";
   const madeFor = versionOf(link);
   if (madeFor === undefined) {
-    if (version === 1 || view.rulers.length === 0) return { view, notice: "" };
+    if (version === 1 || view.rulers.length === 0) return { view, notice: plain };
     const notice = `This link does not say which version it measured, so its rulers are not drawn on version ${version}.`;
     return { view: { ...view, rulers: [] }, notice };
   }
-  if (madeFor === version) return { view, notice: "" };
-  const rulers = view.rulers.length > 0 ? " Its rulers are not drawn." : "";
+  if (madeFor === version) return { view, notice: plain };
+  const marks = marksOf(view);
+  const left = marks && ` Its ${marks} ${marks === "path" ? "is" : "are"} not drawn.`;
   return {
     view: space.voxelAt(view.cursor) ? carriedOver(view, space) : initialView(space),
-    notice: `This link was made for version ${madeFor}, and this is version ${version}.${rulers}`,
+    notice: `This link was made for version ${madeFor}, and this is version ${version}.${left}`,
   };
 }

@@ -1,7 +1,9 @@
 // The side bar: the searchable list of scans, and the facts about the open one.
 
 import { listScans, type Scan } from "./api";
+import { conditions, description, shownAttributes } from "./attributes";
 import { find, make, setText } from "./dom";
+import { mayHoldLabels } from "./labels";
 import type { Login } from "./login";
 import { dimensions, nameText, sentence, short } from "./text";
 
@@ -13,6 +15,7 @@ const MAX_PAGE = 1000;
 export interface ListEvents {
   leaving(): void; // A row is about to open another scan.
   listed(scan: Scan): void;
+  overlay(name: string): void; // The reader wants this scan drawn over the open one, or taken off it.
 }
 
 export class ScanList {
@@ -81,6 +84,8 @@ export class ScanList {
       make("dt", "", term),
       make("dd", "", fact),
     ]);
+    for (const [key, value] of shownAttributes(scan))
+      rows.push(make("dt", "wide", key), make("dd", "wide", value));
     setText("details-name", nameText(scan.name));
     find("facts", HTMLElement).replaceChildren(...rows);
     find("doubts", HTMLElement).replaceChildren(...scan.doubts.map((doubt) => make("li", "", doubt)));
@@ -102,7 +107,7 @@ export class ScanList {
     try {
       const page = await listScans(
         this.login.token,
-        this.search.value.trim(),
+        conditions(this.search.value),
         before.at(-1)?.name ?? "",
         limit,
       );
@@ -125,7 +130,8 @@ export class ScanList {
 
   private render(): void {
     const row = (scan: Scan): HTMLElement => {
-      const summary = `${dimensions(scan)} · ${scan.type} · v${scan.version}`;
+      const what = description(scan).join(" · ") || `${dimensions(scan)} · ${scan.type}`;
+      const summary = `${what} · v${scan.version}`;
       const link = make("a", "", make("span", "name", nameText(scan.name)), make("span", "summary", summary));
       link.href = `#${new URLSearchParams({ scan: scan.name, opener: this.login.visit }).toString()}`;
       link.title = scan.name;
@@ -134,7 +140,11 @@ export class ScanList {
         if (scan.name === this.selected && !event.ctrlKey && !event.metaKey) event.preventDefault();
         this.events.leaving();
       };
-      return make("li", "", link);
+      if (this.selected === null || !mayHoldLabels(scan)) return make("li", "", link);
+      const button = make("button", scan.labels ? "overlay labels" : "overlay", "Overlay");
+      button.title = button.ariaLabel = `Draw ${scan.name} in colour over the open scan`;
+      button.onclick = () => this.events.overlay(scan.name);
+      return make("li", "", link, button);
     };
     // Rows that stay keep the keyboard's focus.
     const scans = this.scans.map((scan) => this.newest.get(scan.name) ?? scan);

@@ -25,7 +25,11 @@ const login: Login = new Login({
   },
   ended: forget, // A reader who mistypes a token still gets to where the link led.
 });
-const list = new ScanList(login, { leaving: saveLink, listed: (scan) => viewer.saw(scan) });
+const list = new ScanList(login, {
+  leaving: saveLink,
+  listed: (scan) => viewer.saw(scan),
+  overlay: (name) => viewer.toggleLabels(name),
+});
 const controls = new Controls(viewer, saveLink);
 
 /** Takes all that a token has brought off the page. */
@@ -58,7 +62,7 @@ function openAddress(starting: boolean): void {
   else if (starting) login.resume(opener);
 }
 
-listenToPointer(viewer, () => controls.tool);
+listenToPointer(viewer);
 addEventListener("popstate", () => openAddress(false));
 // A browser may keep a page that the reader has left, and show it again before any script can run.
 addEventListener("pagehide", () => forget(true));

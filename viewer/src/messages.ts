@@ -1,13 +1,13 @@
 // What the page and its worker say to each other.
 
-import type { DisplayWindow, Failure, Pixels, Scan, SliceRequest } from "./api";
+import type { AnyRequest, DisplayWindow, Failure, Pixels, Scan, SliceRequest } from "./api";
 import type { Vec } from "./vector";
 
 /**
  * The slices that can stand for one view of a pane, best first: the exact one, a preview with at most one
  * pixel a voxel, and previews of a half and a quarter of that resolution. Neighbours may be equal.
  */
-export type Qualities = readonly [SliceRequest, SliceRequest, SliceRequest, SliceRequest];
+export type Qualities = readonly [AnyRequest, AnyRequest, AnyRequest, AnyRequest];
 export type Quality = 0 | 1 | 2 | 3;
 export const EXACT = 0;
 export const PREVIEW = 1;
@@ -27,6 +27,7 @@ export interface Order extends Plan {
 export interface Greys {
   window: DisplayWindow;
   invert: boolean;
+  opacity: number; // Of the labels.
 }
 
 /** A shaded slice. The worker sends a pane no other until the page has said `drawn`. */
@@ -37,6 +38,7 @@ export interface Picture {
   version: number;
   level: number;
   coarse: boolean; // A slab does not take in every stored layer.
+  labels: { name: string; version: number } | null;
   greys: Greys;
   rgba: ArrayBuffer;
   crc32: number | null; // Of the pixels before shading, if asked for.
@@ -46,6 +48,7 @@ export interface Reading {
   id: number;
   version: number;
   pixels: Pixels;
+  labels: Pixels | null;
 }
 
 /** The versions of a scan up to `version` no longer exist. */
@@ -57,7 +60,7 @@ export interface Removal {
 
 export type ToWorker =
   | { type: "connect"; token: string; floors: Map<string, number> }
-  | { type: "open"; scan: Scan | null } // Forgets every order and slice.
+  | { type: "open"; scan: Scan | null; labels: Scan | null } // Forgets every order and slice.
   | { type: "order"; order: Order }
   | { type: "clear"; pane: number }
   | { type: "greys"; greys: Greys }
@@ -73,9 +76,12 @@ export type FromWorker =
   | { type: "removed"; removal: Removal }
   | { type: "picture"; picture: Picture }
   | { type: "reading"; reading: Reading }
+  | { type: "labelsFailed"; failure: Failure } // Orders so far may get no answer.
   | { type: "failure"; failure: Failure };
 
+// The flat panes are 0 to 3.
 export const PROBE_PANE = 4;
+export const CURVED_PANE = 5;
 
 export const SILENT: Failure = { error: "unavailable", message: "the gateway is not answering" };
 export const SILENT_AFTER_MS = 5000;

@@ -1,13 +1,14 @@
 // Everything drawn over a pane's pixels. It goes on the same canvas, so a saved PNG carries it too.
 
-import type { SliceRequest } from "./api";
+import type { AnyRequest } from "./api";
+import { description } from "./attributes";
 import { EXACT, PREVIEW, type Picture } from "./messages";
-import { lastInPane, shows, toPane, type Point, type Shot } from "./shot";
+import { PATH_COLOUR, drawPath } from "./path_drawing";
+import { stroke, type Pen } from "./pen";
+import { lastInPane, rightOf, shows, toPane, type Point, type Shot } from "./shot";
 import { distance, nameText, short, windowText } from "./text";
 import { AXES, along, clamp, cross, dot, largest, length, scale, subtract, unit, type Vec } from "./vector";
 import { PANES, normalOf, planePoint, type PaneName, type View } from "./view";
-
-type Pen = CanvasRenderingContext2D;
 
 export interface Warning {
   state: "failed" | "stale";
@@ -16,8 +17,14 @@ export interface Warning {
   cause?: string;
 }
 
-const COLOURS = { axial: "#f0705f", coronal: "#62c27e", sagittal: "#e8c94f", oblique: "#5cb3f5" };
-const VOXEL_PLANES = { axial: "XY", coronal: "XZ", sagittal: "YZ", oblique: "OBLIQUE" };
+const COLOURS = {
+  axial: "#f0705f",
+  coronal: "#62c27e",
+  sagittal: "#e8c94f",
+  oblique: "#5cb3f5",
+  curved: PATH_COLOUR,
+};
+const VOXEL_PLANES = { axial: "XY", coronal: "XZ", sagittal: "YZ", oblique: "OBLIQUE", curved: "CURVED" };
 const SLAB_NAMES = { max: "MIP", min: "MinIP", mean: "Mean" };
 const ACROSS = ["sagittal", "coronal", "axial"] as const; // The plane across each world axis.
 const TEXT = "#c9d4df";
@@ -56,14 +63,6 @@ function write(pen: Pen, text: string, at: Point, style: TextStyle = {}): void {
   pen.fillText(shown, x, y);
 }
 
-function stroke(pen: Pen, colour: string, width: number, ...points: Point[]): void {
-  pen.beginPath();
-  for (const point of points) pen.lineTo(...point);
-  pen.strokeStyle = colour;
-  pen.lineWidth = width;
-  pen.stroke();
-}
-
 /** Where each other plane cuts this one, in that plane's colour, with a gap that leaves the point in view. */
 function drawCrosshair(pen: Pen, pane: PaneName, shot: Shot, view: View): void {
   const normal = normalOf(shot);
@@ -86,6 +85,13 @@ function drawCrosshair(pen: Pen, pane: PaneName, shot: Shot, view: View): void {
     for (const side of [-1, 1]) stroke(pen, COLOURS[other], 1, at(side * 16), at(side * reach));
   }
   pen.restore();
+}
+
+/** Marks the row that is nearest to the crosshair, with a gap at the path. */
+function drawLevel(pen: Pen, shot: Shot, place: Vec): void {
+  const [x, y] = toPane(shot, [0, place[1], 0]);
+  for (const edge of [LETTER_ROOM, shot.size[0] - LETTER_ROOM])
+    stroke(pen, `${TEXT}b0`, 1, [x + 24 * Math.sign(edge - x), y], [edge, y]);
 }
 
 function drawRuler(pen: Pen, shot: Shot, ends: [Vec, Vec]): void {
@@ -116,10 +122,15 @@ function drawScaleBar(pen: Pen, shot: Shot): void {
   write(pen, distance(amount, shot.space.unit), [(left + right) / 2, y - 12], { align: "center" });
 }
 
-function drawLetters(pen: Pen, { space, right, down, size: [width, height] }: Shot): void {
+/** A reformat's directions change from row to row, so its letters are those of the row that they stand in. */
+function drawLetters(pen: Pen, shot: Shot): void {
+  const { space, down } = shot;
+  const [width, height] = shot.size;
+  const right = rightOf(shot);
   const style = { colour: "#f2f6fa", size: 15, bold: true };
   write(pen, space.letters(scale(right, -1)), [EDGE, height / 2], style);
   write(pen, space.letters(right), [width - EDGE, height / 2], { ...style, align: "right" });
+  if (shot.line) return;
   write(pen, space.letters(scale(down, -1)), [width / 2, EDGE + 6], { ...style, align: "center" });
   write(pen, space.letters(down), [width / 2, height - EDGE - 6], { ...style, align: "center" });
 }
@@ -140,10 +151,14 @@ function placeOf(shot: Shot): string {
 
 function planeCaptions(pane: PaneName, shot: Shot, { level, greys: { invert } }: Picture): Caption[] {
   const { space, slab } = shot;
-  const lines: Caption[] = [
-    [planeName(shot, pane).toUpperCase(), { colour: COLOURS[pane], bold: true }],
-    [placeOf(shot)],
-  ];
+  const lines: Caption[] = [[planeName(shot, pane).toUpperCase(), { colour: COLOURS[pane], bold: true }]];
+  if (shot.line)
+    return [
+      ...lines,
+      [`Length ${distance(shot.line.length, space.unit)}`],
+      [`Turned ${short(shot.angle, 4)}°`],
+    ];
+  lines.push([placeOf(shot)]);
   const axis = space.layerAxis(normalOf(shot));
   if (axis !== undefined) {
     const layer = Number((space.toVoxel(shot.middle)[axis] + 1).toFixed(1));
@@ -157,14 +172,18 @@ function planeCaptions(pane: PaneName, shot: Shot, { level, greys: { invert } }:
   return lines;
 }
 
-function scanCaptions({ space: { scan, oriented } }: Shot): Caption[] {
+function scanCaptions({ space: { scan, oriented } }: Shot, { labels }: Picture): Caption[] {
   const lines: Caption[] = [[nameText(scan.name), { bold: true }], [`Version ${scan.version}`]];
+  for (const line of description(scan)) lines.push([line]);
+  if (labels) lines.push([`Labels: ${nameText(labels.name)} v${labels.version}`]);
   if (!oriented) lines.push(["Orientation unknown", { colour: AMBER }]);
   return lines;
 }
 
 /** A maximum or minimum is searched for small things, and those can lie between pixels that are far apart. */
-function skipsVoxels({ slab, u, v }: SliceRequest): boolean {
+function skipsVoxels(request: AnyRequest): boolean {
+  if ("path" in request) return false;
+  const { slab, u, v } = request;
   return (slab === "max" || slab === "min") && Math.max(largest(u), largest(v)) > 1;
 }
 
@@ -193,8 +212,10 @@ export function drawAnnotations(
   picture: Picture,
   view: View,
 ): string[] {
-  if (view.crosshair) drawCrosshair(pen, pane, shot, view);
+  if (view.crosshair && shot.line) drawLevel(pen, shot, shot.line.toPlane(view.cursor));
+  else if (view.crosshair) drawCrosshair(pen, pane, shot, view);
   drawLetters(pen, shot);
+  drawPath(pen, shot, view);
   drawScaleBar(pen, shot);
   const [width, height] = shot.size;
   const top = EDGE + 6;
@@ -206,7 +227,7 @@ export function drawAnnotations(
   const display = displayCaptions(shot, picture);
   const written = [
     ...corner(planeCaptions(pane, shot, picture), [EDGE, top]),
-    ...corner(scanCaptions(shot), [width - EDGE, top], { align: "right", maxWidth: width / 2 - 40 }),
+    ...corner(scanCaptions(shot, picture), [width - EDGE, top], { align: "right", maxWidth: width / 2 - 40 }),
     ...corner(display, [EDGE, height - top - LINE * (display.length - 1)]),
   ];
   for (const ruler of view.rulers) if (shows(shot, ruler)) drawRuler(pen, shot, ruler);

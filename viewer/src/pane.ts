@@ -1,14 +1,14 @@
-// One of the four planes. It holds one picture, and knows whether that is still the one wanted.
+// One of the four planes, or the curved reformat. It holds one picture, and knows whether that is still the one wanted.
 
 import type { Failure } from "./api";
 import { context2d, make } from "./dom";
-import { EXACT, type Greys, type Picture } from "./messages";
+import { CURVED_PANE, EXACT, type Greys, type Picture } from "./messages";
 import { drawAnnotations, drawWarning, type Warning } from "./overlay";
-import { planShot, toPane, type Point, type Shot } from "./shot";
+import { canTrace, centreline } from "./path";
+import { placePixels, planCurvedShot, planShot, rightOf, type Point, type Shot } from "./shot";
 import type { Source } from "./source";
 import type { Space } from "./space";
 import { sentence } from "./text";
-import { add, type Vec } from "./vector";
 import { PANES, type PaneName, type View } from "./view";
 
 interface Asked {
@@ -53,6 +53,7 @@ export class Pane {
     onResize: () => void,
   ) {
     this.element.id = name;
+    this.element.hidden = name === "curved";
     this.canvas.role = "img";
     new ResizeObserver(() => {
       this.size = [this.element.clientWidth, this.element.clientHeight];
@@ -60,8 +61,8 @@ export class Pane {
     }).observe(this.element);
   }
 
-  private get number(): number {
-    return PANES.indexOf(this.name);
+  get number(): number {
+    return this.name === "curved" ? CURVED_PANE : PANES.indexOf(this.name);
   }
 
   get visible(): boolean {
@@ -77,7 +78,16 @@ export class Pane {
   /** Orders the slice that the view now needs, unless it has done so already. `next` gives the likely next views. */
   ask(view: View, space: Space, inputMs: number, next: () => View[]): void {
     if (!this.visible) return;
-    const plan = (each: View): Shot => planShot(each, space, this.name, this.size, devicePixelRatio);
+    const line = this.name === "curved" ? centreline(view, space) : null;
+    if (typeof line === "string") {
+      this.explain(line);
+      return;
+    }
+    const plan = (each: View): Shot =>
+      line
+        ? planCurvedShot(each, space, line, this.size, devicePixelRatio)
+        : planShot(each, space, this.name, this.size, devicePixelRatio);
+    if (line && !this.wanted) this.element.dataset.hint = this.element.ariaLabel = "";
     const shot = (this.wanted = plan(view));
     const { qualities, stored } = shot;
     const key = JSON.stringify([qualities, shot.size]);
@@ -143,7 +153,10 @@ export class Pane {
     const state =
       warning?.state ?? (!this.shown || !view ? "empty" : this.isFinal(view) ? "current" : "updating");
     if (this.element.dataset.state !== state) this.element.dataset.state = state;
-    const [key, viewKey] = [JSON.stringify([this.size, devicePixelRatio, warning]), JSON.stringify(view)];
+    const [key, viewKey] = [
+      JSON.stringify([this.size, devicePixelRatio, warning]),
+      JSON.stringify([view, canTrace()]),
+    ];
     // Drawing a large pane takes as long as merging its slice, so the crosshair waits for a picture that is due.
     const viewDrawn = viewKey === this.drawnViewKey || (this.asked.length > 0 && !warning);
     if (key === this.drawnKey && viewDrawn && !this.fresh) return;
@@ -160,6 +173,13 @@ export class Pane {
     if (warning) drawWarning(this.pen, this.size, warning);
     this.describe(captions, warning);
     if (this.fresh) this.announce();
+  }
+
+  /** Says why there is nothing to show, in place of a picture. */
+  private explain(message: string): void {
+    if (this.wanted) this.clear();
+    const hint = sentence({ message });
+    if (this.element.dataset.hint !== hint) this.element.dataset.hint = this.element.ariaLabel = hint;
   }
 
   private isFinal(view: View): boolean {
@@ -201,9 +221,7 @@ export class Pane {
     if (!shown || !request || !image) return;
     resize(this.unscaled.canvas, image.width, image.height);
     this.unscaled.putImageData(image, 0, 0);
-    const place = (step: Vec): Point =>
-      toPane(shown.shot, shown.shot.space.toWorld(add(request.origin, step)));
-    const [[x, y], across, down] = [place([0, 0, 0]), place(request.u), place(request.v)];
+    const [[x, y], across, down] = placePixels(shown.shot, request);
     pen.save();
     pen.transform(across[0] - x, across[1] - y, down[0] - x, down[1] - y, x, y);
     pen.imageSmoothingEnabled = request.interp !== "nearest";
@@ -239,7 +257,8 @@ export class Pane {
     if (this.shown) {
       const { shot, picture } = this.shown;
       parts.push(`version ${picture.version}`, `level ${picture.level}`);
-      parts.push(`right is ${shot.space.letters(shot.right)}`, `down is ${shot.space.letters(shot.down)}`);
+      parts.push(`right is ${shot.space.letters(rightOf(shot))}`);
+      if (!shot.line) parts.push(`down is ${shot.space.letters(shot.down)}`);
     }
     parts.push(...captions);
     if (warning) parts.push(`${warning.title}: ${warning.detail} ${warning.cause ?? ""}`.trimEnd());
@@ -248,7 +267,12 @@ export class Pane {
 }
 
 export function sameGreys(a: Greys, b: Greys): boolean {
-  return a.invert === b.invert && a.window.centre === b.window.centre && a.window.width === b.window.width;
+  return (
+    a.invert === b.invert &&
+    a.opacity === b.opacity &&
+    a.window.centre === b.window.centre &&
+    a.window.width === b.window.width
+  );
 }
 
 function resize(canvas: HTMLCanvasElement, width: number, height: number): void {

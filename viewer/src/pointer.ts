@@ -2,13 +2,15 @@
 
 import { toast } from "./dom";
 import type { Pane } from "./pane";
-import { holds, toWorld, type Point, type Shot } from "./shot";
+import { MAX_POINTS, centreline, insertPoint } from "./path";
+import { handles } from "./path_drawing";
+import { holds, toPane, toPlane, toWorld, type Point, type Shot } from "./shot";
 import type { Space } from "./space";
-import type { Vec } from "./vector";
-import { MAX_RULERS, normalOf, pan, pointAt, scrub, turn, zoomAbout, type View } from "./view";
+import { add, subtract, type Vec } from "./vector";
+import { MAX_RULERS, normalOf, pan, pointAt, scrub, turn, turnRoundPath, zoomAbout, type View } from "./view";
 import type { Viewer } from "./viewer";
 
-export const TOOLS = ["navigate", "scroll", "window", "pan", "zoom", "ruler"] as const;
+export const TOOLS = ["navigate", "scroll", "window", "pan", "zoom", "ruler", "path"] as const;
 export type Tool = (typeof TOOLS)[number];
 
 interface Grip {
@@ -16,7 +18,8 @@ interface Grip {
   space: Space;
   pane: Pane;
   start: Point;
-  anchor: Vec; // The world point that was at `start` when the drag began.
+  shot: Shot; // What was on screen when the drag began.
+  reach: number; // How near to a point of the path counts as on it.
 }
 
 /** Called for each movement of a drag, with the place, the step that led there and what is now on screen. */
@@ -27,7 +30,42 @@ const RADIANS_PER_PIXEL = Math.PI / 600;
 const WHEEL_NOTCH = 40;
 const PIXELS_PER_LAYER = 6;
 
-const DRAGS: Record<Tool | "tilt" | "spin", (grip: Grip) => Drag> = {
+const DEGREES_PER_PIXEL = 0.6;
+const MOUSE_REACH = 8;
+const FINGER_REACH = 22;
+
+export function addPoint(view: View, point: Vec, index?: number): boolean {
+  const added = insertPoint(view, point, index);
+  if (!added) toast(`A path holds ${MAX_POINTS} points. Delete removes one.`);
+  return added;
+}
+
+/** The index of the nearest place, if it is within reach. */
+function nearest(places: Point[], { start: [x, y], reach }: Grip): number {
+  const gaps = places.map((place) => Math.hypot(place[0] - x, place[1] - y));
+  return gaps.indexOf(Math.min(reach, ...gaps));
+}
+
+/** Where in the path a new point goes: between two others if it is on the line, and otherwise at the end. */
+function placeInPath(grip: Grip): { index: number; point: Vec } {
+  const { view, space, shot, start } = grip;
+  const line = shot.line ?? centreline(view, space);
+  const point = toWorld(shot, start);
+  if (typeof line === "string") return { index: view.path.length, point };
+  const before = (y: number): number => line.distances(view.path.length).filter((each) => each < y).length;
+  if (shot.line) return { index: before(toPlane(shot, start)[1]), point };
+  const onLine = line.points();
+  const found =
+    onLine[
+      nearest(
+        onLine.map((each) => toPane(shot, each)),
+        { ...grip, reach: grip.reach / 2 },
+      )
+    ];
+  return found ? { index: before(line.toPlane(found)[1]), point: found } : { index: view.path.length, point };
+}
+
+const DRAGS: Record<Tool | "tilt" | "spin" | "orbit", (grip: Grip) => Drag> = {
   navigate:
     ({ view, space, pane }) =>
     (at, _, shot) => {
@@ -64,15 +102,41 @@ const DRAGS: Record<Tool | "tilt" | "spin", (grip: Grip) => Drag> = {
       pan(view.cameras[pane.name], dx * shot.pitch, dy * shot.pitch);
     },
   zoom:
-    ({ view, pane, anchor }) =>
+    ({ view, pane, shot, start }) =>
     (_, [, dy]) => {
-      zoomAbout(view.cameras[pane.name], anchor, Math.exp(-dy / 150));
+      zoomAbout(view.cameras[pane.name], toPlane(shot, start), Math.exp(-dy / 150));
     },
-  ruler: ({ view, anchor }) => {
+  orbit:
+    ({ view }) =>
+    (_, [dx]) => {
+      turnRoundPath(view, dx * DEGREES_PER_PIXEL);
+    },
+  // A point keeps its depth, so that two panes can place it between them.
+  path: (grip) => {
+    const { view, shot, start } = grip;
+    const held = nearest(handles(shot, view), grip);
+    if (held >= 0) {
+      view.chosen = held;
+    } else {
+      const { point, index } = placeInPath(grip);
+      if (!addPoint(view, point, index)) return () => null;
+    }
+    const [index, from] = [view.chosen, view.path[view.chosen]];
+    return (at) => {
+      if (from && index < view.path.length)
+        view.path[index] = add(from, subtract(toWorld(shot, at), toWorld(shot, start)));
+    };
+  },
+  ruler: ({ view, shot, start }) => {
+    if (shot.line) {
+      toast("A reformat bends distances. Measure in a flat pane.");
+      return () => null;
+    }
     if (view.rulers.length === MAX_RULERS) {
       toast(`A view holds ${MAX_RULERS} rulers. Delete removes one.`);
       return () => null;
     }
+    const anchor = toWorld(shot, start);
     const ends: [Vec, Vec] = [anchor, anchor];
     view.rulers.push(ends);
     // The end follows the pointer only while the pane shows the slice in which the ruler began.
@@ -82,9 +146,18 @@ const DRAGS: Record<Tool | "tilt" | "spin", (grip: Grip) => Drag> = {
   },
 };
 
+// What a press does if it ends without a drag.
+const CLICKS: Partial<Record<keyof typeof DRAGS, Tool>> = {
+  navigate: "navigate",
+  tilt: "navigate",
+  orbit: "navigate",
+  path: "path",
+};
+
 function chooseDrag(event: PointerEvent, pane: Pane, tool: Tool): keyof typeof DRAGS {
   if (event.button === 2) return "window";
   if (event.button === 1 || event.shiftKey) return "pan";
+  if (pane.name === "curved" && tool === "navigate") return "orbit";
   if (tool !== "navigate" || pane.name !== "oblique") return tool;
   return event.ctrlKey || event.metaKey ? "spin" : "tilt";
 }
@@ -102,7 +175,7 @@ function pinch(view: View, pane: Pane, from: Point, to: Point, other: Point): vo
   const { pitch } = pane.wanted;
   zoomAbout(
     camera,
-    toWorld(pane.wanted, [(from[0] + other[0]) / 2, (from[1] + other[1]) / 2]),
+    toPlane(pane.wanted, [(from[0] + other[0]) / 2, (from[1] + other[1]) / 2]),
     after / before,
   );
   pan(camera, ((to[0] - from[0]) / 2) * pitch, ((to[1] - from[1]) / 2) * pitch);
@@ -116,13 +189,14 @@ class Gesture {
 
   constructor(private readonly viewer: Viewer) {}
 
-  down(touched: Pane, event: PointerEvent, tool: Tool): void {
-    const { open } = this.viewer;
+  down(touched: Pane, event: PointerEvent): void {
+    const { open, tool } = this.viewer;
     this.fingers.delete(event.pointerId);
     const pane = (this.pane = this.fingers.size > 0 && this.pane ? this.pane : touched);
     if (!open || !pane.shown) return;
     const start = placeIn(pane, event);
-    const grip = { ...open, pane, start, anchor: toWorld(pane.shown.shot, start) };
+    const reach = event.pointerType === "touch" ? FINGER_REACH : MOUSE_REACH;
+    const grip = { ...open, pane, start, shot: pane.shown.shot, reach };
     this.fingers.set(event.pointerId, start);
     this.held = this.fingers.size > 1 ? null : { grip, kind: chooseDrag(event, pane, tool), last: start };
     this.viewer.active = pane;
@@ -146,16 +220,16 @@ class Gesture {
 
   up(event: PointerEvent): void {
     const { held } = this;
-    if (event.type === "pointerup" && held && !held.drag && ["navigate", "tilt"].includes(held.kind))
-      pointAt(held.grip.view, held.grip.space, held.grip.pane.name, held.grip.anchor);
+    const click = event.type === "pointerup" && held && !held.drag && CLICKS[held.kind];
+    if (held && click) DRAGS[click](held.grip)(held.grip.start, [0, 0], held.grip.shot);
     this.held = null;
     this.fingers.delete(event.pointerId);
   }
 }
 
-function listenForDrags(viewer: Viewer, pane: Pane, gesture: Gesture, tool: () => Tool): void {
+function listenForDrags(viewer: Viewer, pane: Pane, gesture: Gesture): void {
   const { element } = pane;
-  element.onpointerdown = (event) => gesture.down(pane, event, tool());
+  element.onpointerdown = (event) => gesture.down(pane, event);
   element.onpointermove = (event) => {
     viewer.pointer = { pane, at: placeIn(pane, event) };
     gesture.move(event);
@@ -174,7 +248,7 @@ function listenForWheel(viewer: Viewer, pane: Pane): void {
       (event.deltaY || event.deltaX) * (event.deltaMode === WheelEvent.DOM_DELTA_PIXEL ? 1 : WHEEL_NOTCH);
     viewer.active = pane;
     if (event.ctrlKey || event.metaKey) {
-      zoomAbout(view.cameras[pane.name], toWorld(pane.wanted, placeIn(pane, event)), Math.exp(-pixels / 500));
+      zoomAbout(view.cameras[pane.name], toPlane(pane.wanted, placeIn(pane, event)), Math.exp(-pixels / 500));
     } else if (Math.abs((turned += pixels)) >= WHEEL_NOTCH) {
       scrub(view, space, pane.name, -Math.sign(turned) * (event.shiftKey ? 10 : 1));
       turned = 0;
@@ -184,7 +258,7 @@ function listenForWheel(viewer: Viewer, pane: Pane): void {
   pane.element.addEventListener("wheel", onWheel, { passive: false });
 }
 
-export function listenToPointer(viewer: Viewer, tool: () => Tool): void {
+export function listenToPointer(viewer: Viewer): void {
   const gesture = new Gesture(viewer);
   // A pane that is hidden under a finger never hears it lift, so the page listens.
   for (const type of ["pointerup", "pointercancel"] as const) {
@@ -194,11 +268,12 @@ export function listenToPointer(viewer: Viewer, tool: () => Tool): void {
     });
   }
   for (const pane of viewer.panes) {
-    listenForDrags(viewer, pane, gesture, tool);
+    listenForDrags(viewer, pane, gesture);
     listenForWheel(viewer, pane);
     pane.element.oncontextmenu = () => false;
     pane.element.ondblclick = () => {
-      if (viewer.open) viewer.open.view.only = viewer.open.view.only ? null : pane.name;
+      if (viewer.open && viewer.tool !== "path")
+        viewer.open.view.only = viewer.open.view.only ? null : pane.name;
       viewer.changed();
     };
   }

@@ -1,6 +1,6 @@
 // Reads the stored voxel under the pointer, as a slice of one pixel. The picture cannot tell: it is
 // interpolated, and may be of a coarser level. Repeating the read is also how a viewer at rest learns of
-// a new version or a removed scan.
+// a new version or a removed scan, be it the image or its labels.
 
 import type { Failure } from "./api";
 import type { Reading } from "./messages";
@@ -22,9 +22,17 @@ export class Probe {
   private answer: Reading | null = null;
   private failure: Failure | null = null;
 
-  ask(source: Source, scan: string, minVersion: number, space: Space | null, point: Vec | null): void {
+  ask(
+    source: Source,
+    scan: string,
+    minVersion: number,
+    space: Space | null,
+    labels: Space | null,
+    point: Vec | null,
+  ): void {
     const voxel = (point && space?.voxelAt(point)) ?? OUTSIDE;
-    const key = JSON.stringify([scan, minVersion, space?.scan.version, voxel]);
+    const label = labels && point && [labels.scan.name, labels.scan.version, labels.voxelAt(point)];
+    const key = JSON.stringify([scan, minVersion, space?.scan.version, voxel, label]);
     const now = performance.now();
     if (key !== this.key) this.answer = null;
     const due = !this.unanswered && now - this.askedMs > REPEAT_MS;
@@ -35,7 +43,8 @@ export class Probe {
     this.key = this.bypassing && key !== this.key ? "" : key;
     this.askedMs = now;
     this.unanswered = true;
-    const origin = this.bypassing ? OUTSIDE : voxel;
+    // The labels have voxels of their own, so they are read at the point itself.
+    const origin = this.bypassing ? OUTSIDE : labels && point && space ? space.toVoxel(point) : voxel;
     const plane = { origin, u: [1, 0, 0], v: [0, 1, 0], viewport: [1, 1] } as const;
     this.id = source.newId();
     source.send({
@@ -81,6 +90,13 @@ export class Probe {
     const current = this.answer?.version === space.scan.version ? this.answer : null;
     const value = current ? realValue(space.scan, current.pixels) : (this.failure?.error ?? "…");
     return { position, voxel: voxel.join(", "), value };
+  }
+
+  /** The id of the label at the point, which is 0 where there is none. Null until it is known. */
+  label(labels: Space, point: Vec): number | null {
+    const stored = this.answer?.labels?.[0];
+    if (!labels.voxelAt(point)) return 0;
+    return stored === undefined ? null : stored * labels.scan.slope + labels.scan.intercept;
   }
 
   private settle(id: number | undefined, answer: Reading | null, failure: Failure | null): boolean {

@@ -5,13 +5,16 @@ import {
   MAX_SIDE,
   MAX_SLAB_PLANES,
   MAX_SLAB_SAMPLES,
+  type AnyRequest,
+  type CurveRequest,
   type SlabMode,
   type SliceRequest,
 } from "./api";
 import type { Plan } from "./messages";
+import type { Centreline } from "./path";
 import { planQualities } from "./preview";
 import type { Space } from "./space";
-import { along, dot, length, scale, subtract, type Vec } from "./vector";
+import { add, along, dot, length, scale, subtract, type Vec } from "./vector";
 import { normalOf, planePoint, type Basis, type PaneName, type View } from "./view";
 
 /** CSS pixels from a pane's top left corner. */
@@ -21,7 +24,9 @@ export type Point = readonly [number, number];
 export interface Shot extends Basis, Plan {
   space: Space;
   size: Point;
-  middle: Vec; // The world point in the middle of the pane.
+  line: Centreline | null; // Of the curved pane. Any other's plane is in the world's own coordinates.
+  angle: number;
+  middle: Vec; // The point of the plane in the middle of the pane.
   pitch: number; // World units in a CSS pixel.
   zoom: number;
   slab: SlabMode;
@@ -30,6 +35,7 @@ export interface Shot extends Basis, Plan {
 }
 
 const MARGIN = 1.14; // Room for the orientation letters.
+const CURVED_MARGIN = 1.25; // Room for the captions.
 const SMALL_PLANE_VOXELS = 1 << 21;
 const SMALL_STACK_VOXELS = 1 << 23;
 const PLANES_AT_THE_ENDS = 3; // The most that a slab has beyond one for each voxel of its thickness.
@@ -39,10 +45,10 @@ const MAX_RULER_SLOPE = 1e-3;
  * A coarser level also merges slices. A scan that is cheap to cut whole is spared that, and so is a stack of
  * thick slices, which are read one by one, up to a larger size.
  */
-function keepsSlicesApart(space: Space, normal: Vec): boolean {
+function keepsSlicesApart(space: Space, normal?: Vec): boolean {
   const { spacing, scan } = space;
   const face = (depth: number): number => (scan.dims[0] * scan.dims[1] * scan.dims[2]) / depth;
-  const axis = space.layerAxis(normal);
+  const axis = normal && space.layerAxis(normal);
   const thick = axis !== undefined && spacing[axis] > Math.SQRT2 * Math.min(...spacing);
   return (
     face(Math.min(...scan.dims)) <= SMALL_PLANE_VOXELS ||
@@ -55,6 +61,42 @@ function viewportFor(screen: Point, planes: number): Point {
   const most = Math.min(MAX_PIXELS, MAX_SLAB_SAMPLES / Math.min(planes, MAX_SLAB_PLANES));
   const share = Math.min(1, Math.sqrt(most / (screen[0] * screen[1])), MAX_SIDE / Math.max(...screen));
   return [Math.max(1, Math.floor(screen[0] * share)), Math.max(1, Math.floor(screen[1] * share))];
+}
+
+function sampling(view: View, space: Space, normal?: Vec): Pick<AnyRequest, "interp" | "level"> {
+  return {
+    interp: view.smooth && !space.scan.labels ? "auto" : "nearest",
+    level: view.fullResolution || keepsSlicesApart(space, normal) ? 0 : "auto",
+  };
+}
+
+/** At a zoom of 1, the whole path fits. */
+export function planCurvedShot(
+  view: View,
+  space: Space,
+  line: Centreline,
+  size: Point,
+  density: number,
+): Shot {
+  const { right, down, centre: middle, zoom } = view.cameras.curved;
+  const voxel = Math.min(...space.steps().map(length));
+  const pitch = (Math.max(line.length, voxel) * CURVED_MARGIN) / size[1] / zoom;
+  const path = view.path.map((point) => space.toVoxel(point));
+  const request = (pixel: number): CurveRequest => {
+    const side = (css: number): number => Math.max(1, Math.ceil((css * pitch) / pixel - 0.5));
+    const viewport = [side(size[0]), side(size[1])] as const;
+    const start = middle[1] + (line.length - pixel * (viewport[1] - 1)) / 2;
+    return { path, viewport, pixel, angle: view.angle, start, offset: middle[0], ...sampling(view, space) };
+  };
+  const screen: Point = [Math.round(size[0] * density), Math.round(size[1] * density)];
+  const [columns, rows] = viewportFor(screen, 1);
+  const stretched = columns < screen[0] || rows < screen[1];
+  const exact = pitch / (stretched ? Math.min(columns / size[0], rows / size[1]) : density);
+  const preview = (factor: number): CurveRequest =>
+    request(Math.max(exact, voxel) * (view.fullResolution ? 1 : factor));
+  const place = { space, size, right, down, line, angle: view.angle, middle, pitch, zoom };
+  const qualities = [request(exact), preview(1), preview(2), preview(4)] as const;
+  return { ...place, slab: "none", thickness: 0, stretched, qualities, stored: null };
 }
 
 export function planShot(view: View, space: Space, pane: PaneName, size: Point, density: number): Shot {
@@ -75,12 +117,14 @@ export function planShot(view: View, space: Space, pane: PaneName, size: Point, 
     u: space.directionToVoxels(u),
     v: space.directionToVoxels(v),
     viewport: [width, height],
-    interp: view.smooth && !space.scan.labels ? "auto" : "nearest",
-    level: view.fullResolution || keepsSlicesApart(space, normal) ? 0 : "auto",
+    ...sampling(view, space, normal),
     ...(slab !== "none" && { slab, [space.unit === "mm" ? "thickness" : "thickness_voxels"]: thickness }),
   };
+  const plan = planQualities(request, space.scan.dims, !view.fullResolution);
   return {
     space,
+    line: null,
+    angle: 0,
     size,
     right,
     down,
@@ -90,7 +134,9 @@ export function planShot(view: View, space: Space, pane: PaneName, size: Point, 
     slab,
     thickness,
     stretched: width < screen[0] || height < screen[1],
-    ...planQualities(request, space.scan.dims, !view.fullResolution),
+    ...plan,
+    // The labels' voxels may be finer than the image's, so the exact slice cannot be made from the preview.
+    ...(view.labels !== null && { stored: null }),
   };
 }
 
@@ -110,6 +156,7 @@ export function lastInPane(from: Point, to: Point, size: Point): Point | null {
 export function holds(shot: Shot, [from, to]: readonly [Vec, Vec]): boolean {
   const [normal, line] = [normalOf(shot), subtract(to, from)];
   return (
+    !shot.line &&
     Math.abs(dot(subtract(from, shot.middle), normal)) <= shot.space.step(normal) / 2 &&
     Math.abs(dot(line, normal)) <= MAX_RULER_SLOPE * length(line)
   );
@@ -120,11 +167,33 @@ export function shows(shot: Shot, ruler: readonly [Vec, Vec]): boolean {
   return holds(shot, ruler) && lastInPane(toPane(shot, ruler[0]), toPane(shot, ruler[1]), shot.size) !== null;
 }
 
-export function toWorld(shot: Shot, [x, y]: Point): Vec {
+/** Where a request's first pixel is in the pane, and then the next in its row and in its column. */
+export function placePixels(shot: Shot, request: AnyRequest): [Point, Point, Point] {
+  const place = (i: number, j: number): Point => {
+    if (!("path" in request))
+      return toPane(shot, shot.space.toWorld(add(request.origin, along(scale(request.u, i), request.v, j))));
+    const { offset, start, pixel, viewport } = request;
+    const top = start - (shot.line?.length ?? 0) / 2;
+    return toPane(shot, [offset + pixel * (i - (viewport[0] - 1) / 2), top + pixel * j, 0]);
+  };
+  return [place(0, 0), place(1, 0), place(0, 1)];
+}
+
+/** The world's direction towards the right of the pane, in its middle row. */
+export function rightOf({ line, right, middle }: Shot): Vec {
+  return line ? subtract(line.toWorld(add(middle, right)), line.toWorld(middle)) : right;
+}
+
+export function toWorld(shot: Shot, at: Point): Vec {
+  return shot.line?.toWorld(toPlane(shot, at)) ?? toPlane(shot, at);
+}
+
+export function toPlane(shot: Shot, [x, y]: Point): Vec {
   const across = along(shot.middle, shot.right, (x - shot.size[0] / 2) * shot.pitch);
   return along(across, shot.down, (y - shot.size[1] / 2) * shot.pitch);
 }
 
+/** The inverse of `toPlane`. */
 export function toPane(shot: Shot, point: Vec): Point {
   const offset = scale(subtract(point, shot.middle), 1 / shot.pitch);
   return [shot.size[0] / 2 + dot(offset, shot.right), shot.size[1] / 2 + dot(offset, shot.down)];

@@ -21,6 +21,7 @@ export interface SourceEvents {
   picture(picture: Picture): void;
   reading(reading: Reading): void;
   failure(failure: Failure): void;
+  labelsFailed(failure: Failure): void;
 }
 
 const RESTART_MS = 2000;
@@ -133,7 +134,8 @@ export class Source {
         this.events.reading(message.reading);
         break;
       case "failure":
-        this.events.failure(message.failure);
+      case "labelsFailed":
+        this.events[message.type](message.failure);
     }
   }
 }

@@ -65,6 +65,11 @@ export class Space {
     return apply(this.backward, direction);
   }
 
+  /** From one voxel to the next on each axis. */
+  steps(): Vec[] {
+    return AXES.map((axis) => vec((i) => this.forward[i][axis]));
+  }
+
   /** The distance along `direction` that crosses one layer of voxels. */
   step(direction: Vec): number {
     return 1 / largest(this.directionToVoxels(direction));

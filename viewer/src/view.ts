@@ -18,7 +18,9 @@ import {
 } from "./vector";
 
 export const PANES = ["axial", "coronal", "sagittal", "oblique"] as const;
-export type PaneName = (typeof PANES)[number];
+/** The curved pane's camera moves over the straightened image, and not through the world. */
+export const ALL_PANES = [...PANES, "curved"] as const;
+export type PaneName = (typeof ALL_PANES)[number];
 
 /** Unit world vectors towards the screen's right and bottom. */
 export interface Basis {
@@ -43,11 +45,17 @@ export interface View {
   thickness: number;
   only: PaneName | null; // The pane that fills the window.
   rulers: [Vec, Vec][];
+  path: Vec[];
+  chosen: number; // The point of the path that the keys act on.
+  angle: number; // Of the curved pane round the path, in degrees.
+  labels: string | null; // The scan that is drawn in colour over this one.
+  opacity: number;
 }
 
 export const MAX_RULERS = 20;
 export const MIN_ZOOM = 0.1;
 export const MAX_ZOOM = 100_000;
+const DEGREES_PER_LAYER = 2;
 
 // The radiological convention: the patient's left is on the screen's right, and a sagittal plane faces left.
 
@@ -56,6 +64,7 @@ const BASES: Record<PaneName, Basis> = {
   coronal: { right: [1, 0, 0], down: [0, 0, -1] },
   sagittal: { right: [0, 1, 0], down: [0, 0, -1] },
   oblique: squared([1, 0, 0.25], [0, 1, -0.5]),
+  curved: { right: [1, 0, 0], down: [0, 1, 0] },
 };
 
 export const normalOf = (basis: Basis): Vec => cross(basis.right, basis.down);
@@ -89,6 +98,7 @@ export function initialView(space: Space): View {
       coronal: camera("coronal"),
       sagittal: camera("sagittal"),
       oblique: camera("oblique"),
+      curved: { ...camera("curved"), centre: [0, 0, 0] },
     },
     window: defaultWindow(space.scan),
     invert: space.scan.inverted,
@@ -99,14 +109,31 @@ export function initialView(space: Space): View {
     thickness: Number((space.span() / 25).toPrecision(1)),
     only: null,
     rulers: [],
+    path: [],
+    chosen: 0,
+    angle: 0,
+    labels: null,
+    opacity: 0.4,
   };
 }
 
-/** The view of another version: the same place, but none of the measurements or greys chosen for the old pixels. */
+/** The view of another version: the same place, but none of the marks, labels or greys chosen for the old pixels. */
 export function carriedOver(old: View, space: Space): View {
   const { cursor, cameras, crosshair, fullResolution, thickness, only } = structuredClone(old);
   const slab = slabModes(space.scan).includes(old.slab) ? old.slab : "none";
-  return { ...initialView(space), cursor, cameras, crosshair, fullResolution, slab, thickness, only };
+  const kept = { cursor, cameras, crosshair, fullResolution, slab, thickness };
+  return { ...initialView(space), ...kept, only: only === "curved" ? null : only };
+}
+
+/** What `carriedOver` leaves behind that the reader will miss, as in "rulers and labels". */
+export function marksOf({ rulers, path, labels }: View): string {
+  const marks = [path.length > 0 && "path", rulers.length > 0 && "rulers", labels !== null && "labels"];
+  return marks.filter(Boolean).join(" and ");
+}
+
+/** Turns the curved pane round the path. */
+export function turnRoundPath(view: View, degrees: number): void {
+  view.angle = (Math.round((((view.angle + degrees) % 360) + 360) * 100) % 36_000) / 100;
 }
 
 /** A point of a pane's plane. A plane that runs along stored layers shows the one nearest to the crosshair. */
@@ -114,8 +141,12 @@ export function planePoint(view: View, space: Space, pane: PaneName): Vec {
   return space.onLayer(view.cursor, normalOf(view.cameras[pane])) ?? view.cursor;
 }
 
-/** Moves a pane's plane by whole layers of voxels, and stops at the edge of the scan. */
+/** Moves a pane's plane by whole layers of voxels, and stops at the edge of the scan. The curved one turns. */
 export function scrub(view: View, space: Space, pane: PaneName, layers: number): void {
+  if (pane === "curved") {
+    turnRoundPath(view, layers * DEGREES_PER_LAYER);
+    return;
+  }
   const normal = normalOf(view.cameras[pane]);
   const stored = space.onLayer(view.cursor, normal, layers);
   if (stored) {
@@ -147,6 +178,7 @@ function slide(space: Space, from: Vec, forward: Vec, distance: number): Vec | n
  * plane was scrolled, and on both sides if the scan has just been opened.
  */
 export function viewsAhead(view: View, space: Space, pane: PaneName, from: Vec | null): View[] {
+  if (pane === "curved") return [];
   const normal = normalOf(view.cameras[pane]);
   const moved = subtract(view.cursor, from ?? view.cursor);
   const layers = Math.round(dot(moved, normal) / space.step(normal));
@@ -164,6 +196,10 @@ export function pointAt(view: View, space: Space, pane: PaneName, point: Vec): v
   const camera = view.cameras[pane];
   const normal = normalOf(camera);
   let cursor = space.confine(point);
+  if (pane === "curved") {
+    view.cursor = cursor;
+    return;
+  }
   for (const direction of pane === "oblique" ? [] : [camera.right, camera.down]) {
     cursor = space.onLayer(cursor, direction) ?? cursor;
   }

@@ -1,18 +1,21 @@
-// The open scan and its four panes. Input changes `view` and calls `changed`; orders leave at once,
+// The open scan and its panes. Input changes `view` and calls `changed`; orders leave at once,
 // and drawing waits for the browser's next frame.
 
 import type { Failure, Scan } from "./api";
 import { find, notify, setText } from "./dom";
+import { Labels } from "./labels";
 import { encodeLink, followLink, versionOf } from "./link";
 import { PROBE_PANE, type Greys, type Removal } from "./messages";
+import { labelColour } from "./palette";
 import { Pane, sameGreys } from "./pane";
+import type { Tool } from "./pointer";
 import { Probe } from "./probe";
 import { toWorld, type Point } from "./shot";
 import { Source } from "./source";
 import { Space } from "./space";
 import { nameText } from "./text";
 import type { Vec } from "./vector";
-import { PANES, carriedOver, initialView, viewsAhead, type View } from "./view";
+import { ALL_PANES, carriedOver, initialView, marksOf, viewsAhead, type View } from "./view";
 
 export interface ViewerEvents {
   connected(): void;
@@ -35,9 +38,10 @@ function succeed(
   const news = removed
     ? `Version ${before.version} was removed. Version ${after.version} is a new scan under the same name.`
     : `Version ${after.version} has replaced version ${before.version}.`;
+  const marks = marksOf(old.view);
   return {
     view: !removed && place(before) === place(after) ? carriedOver(old.view, space) : initialView(space),
-    notice: old.view.rulers.length > 0 ? `${news} The rulers were removed.` : news,
+    notice: marks ? `${news} The ${marks} ${marks === "path" ? "was" : "were"} removed.` : news,
   };
 }
 
@@ -46,12 +50,14 @@ export class Viewer {
     ready: this.onReady.bind(this),
     lost: this.onLost.bind(this),
     scan: (scan) => {
+      this.labels.described(scan);
       if (this.open) this.openScan(scan);
     },
     removed: this.onRemoved.bind(this),
     failure: this.onFailure.bind(this),
+    labelsFailed: (failure) => this.labels.fail(failure),
     picture: (picture) => {
-      this.panes[picture.pane]?.receive(picture);
+      this.numbered(picture.pane)?.receive(picture);
       this.changed();
     },
     reading: (reading) => {
@@ -61,14 +67,16 @@ export class Viewer {
       this.changed();
     },
   });
-  readonly panes: Pane[] = PANES.map((name) => new Pane(name, this.source, this.changed.bind(this)));
+  readonly panes: Pane[] = ALL_PANES.map((name) => new Pane(name, this.source, this.changed.bind(this)));
   /** Null until the gateway has described the scan. */
   open: { space: Space; view: View } | null = null;
   active = this.panes[0];
+  tool: Tool = "navigate";
   pointer: { pane: Pane; at: Point } | null = null;
 
   private readonly grid = find("panes", HTMLElement);
   private readonly probe = new Probe();
+  private readonly labels = new Labels(this.askAgain.bind(this));
   private greys: Greys | null = null; // As the worker has them.
   private cursor: Vec | null = null; // Where it was at the last change.
   private name: string | null = null;
@@ -86,12 +94,14 @@ export class Viewer {
   }
 
   signIn(token: string): void {
+    this.labels.token = token;
     this.source.connect(token);
   }
 
   /** Ends the connection, and takes all that it brought off the screen. `link` is shown after signing in. */
   signOut(link: URLSearchParams): void {
     this.source.close();
+    this.labels.token = "";
     this.lost = null;
     this.show(link);
   }
@@ -115,23 +125,34 @@ export class Viewer {
     if (this.superseded()) this.changed();
   }
 
+  /** Draws a scan's labels over the open one, or takes them off if they are there. */
+  toggleLabels(name: string): void {
+    if (this.open) this.open.view.labels = this.open.view.labels === name ? null : name;
+    this.changed();
+  }
+
   /** The fragment that restores what is on screen. */
   fragment(): string {
     return this.open ? encodeLink(this.open.space.scan, this.open.view) : this.link.toString();
   }
 
   changed(inputMs = performance.now()): void {
+    this.labels.want(this.open?.view.labels ?? null, this.open?.space ?? null);
     if (this.open) {
       const { view, space } = this.open;
       if (!this.greys || !sameGreys(this.greys, view)) {
-        this.greys = { window: { ...view.window }, invert: view.invert };
+        this.greys = { window: { ...view.window }, invert: view.invert, opacity: view.opacity };
         this.source.send({ type: "greys", greys: this.greys });
       }
       const from = this.cursor;
       const next = (): View[] => viewsAhead(view, space, view.only ?? this.active?.name ?? "axial", from);
       this.cursor = view.cursor;
+      const curved = this.tool === "path" || view.path.length > 0;
+      if (!curved && view.only === "curved") view.only = null;
+      if (!curved && this.active?.name === "curved") this.active = this.panes[0];
+      this.grid.classList.toggle("curved", curved);
       for (const pane of this.panes) {
-        pane.hide(view.only !== null && view.only !== pane.name);
+        pane.hide(view.only === null ? pane.name === "curved" && !curved : view.only !== pane.name);
         pane.element.classList.toggle("active", pane === this.active);
         if (!this.superseded()) pane.ask(view, space, inputMs, next);
         else if (pane.wanted) pane.clear();
@@ -140,7 +161,14 @@ export class Viewer {
     }
     if (this.name !== null) {
       const minVersion = Math.max(this.linkedVersion, this.source.floor(this.name));
-      this.probe.ask(this.source, this.name, minVersion, this.open?.space ?? null, this.probed());
+      this.probe.ask(
+        this.source,
+        this.name,
+        minVersion,
+        this.open?.space ?? null,
+        this.labels.space,
+        this.probed(),
+      );
     }
     if (this.drawing) return;
     this.drawing = true;
@@ -155,8 +183,33 @@ export class Viewer {
 
   /** Has the worker forget its slices, and work on the scan that is now open. */
   private reopen(): void {
-    this.source.send({ type: "open", scan: this.open?.space.scan ?? null });
+    this.source.send({
+      type: "open",
+      scan: this.open?.space.scan ?? null,
+      labels: this.labels.space?.scan ?? null,
+    });
     this.greys = this.cursor = null;
+  }
+
+  private askAgain(): void {
+    this.reopen();
+    this.probe.askAgain();
+    for (const pane of this.panes) pane.askAgain();
+  }
+
+  private drawLabels(point: Vec | null): void {
+    const { space, problem } = this.labels;
+    const id = space && point && this.probe.label(space, point);
+    setText("label", !space || !point ? "–" : id === 0 ? "none" : String(id ?? "…"));
+    const colour = id ? labelColour(id) : null;
+    const swatch =
+      colour === null ? "transparent" : `rgb(${colour & 255} ${(colour >> 8) & 255} ${colour >> 16})`;
+    find("label", HTMLElement).style.borderColor = swatch;
+    setText("labels-problem", problem);
+  }
+
+  private numbered(number: number | undefined): Pane | undefined {
+    return this.panes.find((pane) => pane.number === number);
   }
 
   private probed(): View["cursor"] | null {
@@ -175,6 +228,7 @@ export class Viewer {
     const point = this.probed();
     const reading = space && point && !trouble ? this.probe.describe(space, point) : null;
     for (const field of ["position", "voxel", "value"] as const) setText(field, reading?.[field] ?? "–");
+    this.drawLabels(trouble ? null : point);
     const connected = this.source.ready && !lost;
     setText("connection", connected ? "Connected" : "Not connected");
     find("connection", HTMLElement).classList.toggle("up", connected);
@@ -183,9 +237,7 @@ export class Viewer {
 
   private onReady(): void {
     this.lost = null;
-    this.reopen();
-    this.probe.askAgain();
-    for (const pane of this.panes) pane.askAgain();
+    this.askAgain();
     this.events.connected();
     this.changed();
   }
@@ -216,7 +268,7 @@ export class Viewer {
 
   private onFailure(failure: Failure): void {
     if (failure.pane !== PROBE_PANE) {
-      this.panes[failure.pane ?? -1]?.fail(failure);
+      this.numbered(failure.pane)?.fail(failure);
     } else if (this.probe.fail(failure) && this.linkedVersion > 0) {
       this.linkedVersion = 0;
       this.probe.reset();

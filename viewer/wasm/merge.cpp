@@ -6,6 +6,7 @@
 #include "geometry/cut.h"
 #include "geometry/cut_code.h"
 #include "geometry/extent.h"
+#include "geometry/reformat.h"
 
 #define MT_EXPORT(name) extern "C" __attribute__((export_name(#name)))
 
@@ -18,31 +19,37 @@ constexpr std::size_t kSlackBytes = 64;  // Canvas::merge reads this far past a 
 
 Bytes input;  // The bytes that the next call works on.
 std::string last_problem;
+std::vector<geometry::Station> last_stations;
 
 // One slice, from its first tile until its pixels have been copied out.
 struct Merge {
-  explicit Merge(const Cut& from) : cut(from), image(cut.image_bytes()), canvas(cut, image.span()) {}
+  explicit Merge(std::size_t image_bytes) : image(image_bytes) {}
+  virtual ~Merge() = default;
+  virtual Result<std::uint32_t> add(ByteView tiles) = 0;
+  virtual Result<> finish() = 0;
 
-  Result<> add(ByteView tiles) {
-    for (ByteReader reader(tiles); !reader.done();) {
-      const auto header = reader.get<geometry::TileHeader>();
-      const ByteView tile = reader.take(header.bytes);
-      if (!reader.ok()) return fail(Code::damaged, "a tile is cut short");
-      MT_TRY(canvas.merge(header.extent, tile));
-    }
-    return {};
+  Bytes image;
+  std::vector<std::int32_t> inside;
+};
+
+template <class AnyCut>
+struct MergeOf : Merge {
+  explicit MergeOf(const AnyCut& from) : Merge(from.image_bytes()), cut(from), canvas(cut, image.span()) {}
+
+  Result<std::uint32_t> add(ByteView tiles) override { return merge_tiles(canvas, tiles); }
+  Result<> finish() override {
+    inside = cut.inside_columns();
+    return canvas.finish();
   }
 
-  Cut cut;
-  Bytes image;
-  geometry::Canvas canvas;
-  std::vector<std::int32_t> inside;
+  AnyCut cut;
+  AnyCut::Canvas canvas;
 };
 
 // Cuts dense voxels with the steps that the cluster takes, so that the pixels are those it would give.
 Result<std::unique_ptr<Merge>> cut_voxels(const geometry::Shape& shape, ByteView voxels,
                                           const SliceRequest& request) {
-  auto merge = std::make_unique<Merge>(MT_TRY(Cut::make(shape, request)));
+  auto merge = std::make_unique<MergeOf<Cut>>(MT_TRY(Cut::make(shape, request)));
   const geometry::Grid grid = geometry::grid_of(shape, 0);
   Bytes blob;
   Bytes tile;
@@ -77,9 +84,9 @@ MT_EXPORT(reserve) std::byte* reserve_input(std::size_t bytes) {
 }
 
 // The input is a cut's code.
-MT_EXPORT(begin) Merge* begin_merge() {
-  const Result<Cut> cut = geometry::decode_cut(input.view());
-  return succeeded(cut) ? new Merge(*cut) : nullptr;
+MT_EXPORT(begin) Merge* begin_merge(bool curved) {
+  const auto begin = [](const auto& cut) -> Merge* { return succeeded(cut) ? new MergeOf(*cut) : nullptr; };
+  return curved ? begin(geometry::Reformat::decode(input.view())) : begin(geometry::decode_cut(input.view()));
 }
 
 // The input is dense voxels. The result has all its tiles.
@@ -100,15 +107,23 @@ Merge* resample(VoxelType type, std::uint32_t nx, std::uint32_t ny, std::uint32_
 // The input is whole tiles, each after its header.
 MT_EXPORT(add) bool add_tiles(Merge* merge) { return succeeded(merge->add(input.view())); }
 
-MT_EXPORT(finish) bool finish_merge(Merge* merge) {
-  merge->inside = merge->cut.inside_columns();
-  return succeeded(merge->canvas.finish());
-}
+MT_EXPORT(finish) bool finish_merge(Merge* merge) { return succeeded(merge->finish()); }
 
 MT_EXPORT(pixels) const std::byte* pixels_of(const Merge* merge) { return merge->image.data(); }
 MT_EXPORT(pixelBytes) std::size_t pixel_bytes_of(const Merge* merge) { return merge->image.size(); }
 MT_EXPORT(inside) const std::int32_t* inside_of(const Merge* merge) { return merge->inside.data(); }
 MT_EXPORT(end) void end_merge(Merge* merge) { delete merge; }
+
+// The input is a lattice's three steps, and then a path's points. Returns how many stations there are.
+MT_EXPORT(trace) std::size_t trace(double degrees) {
+  const std::span vectors(reinterpret_cast<const Vec3*>(input.data()), input.size() / sizeof(Vec3));
+  const auto line = geometry::Centreline::trace({{vectors[0], vectors[1], vectors[2]}}, vectors.subspan(3),
+                                                geometry::Turn::of(degrees));
+  if (!succeeded(line)) return 0;
+  last_stations.assign(line->stations().begin(), line->stations().end());
+  return last_stations.size();
+}
+MT_EXPORT(stations) const geometry::Station* stations() { return last_stations.data(); }
 
 }  // namespace microtome
 

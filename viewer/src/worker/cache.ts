@@ -5,7 +5,8 @@ import type { Slice } from "./stream";
 const MAX_BYTES = 256 << 20;
 const ENTRY_BYTES = 1 << 10; // The key and the objects, which bound the number of tiny slices.
 
-const weight = (slice: Slice): number => slice.pixels.byteLength + slice.inside.byteLength + ENTRY_BYTES;
+const weight = (slice: Slice): number =>
+  slice.pixels.byteLength + slice.inside.byteLength + (slice.labels ? weight(slice.labels) : ENTRY_BYTES);
 
 export class Cache {
   private readonly slices = new Map<string, Slice>(); // The least recently used comes first.

@@ -1,10 +1,10 @@
 // Joins the parts of the worker, which serves one sign-in.
 
 import { PROBE_PANE, type FromWorker, type ToWorker } from "../messages";
+import { Layers } from "./layers";
 import { Merger } from "./merger";
 import { Painter } from "./painter";
 import { Scheduler } from "./scheduler";
-import { Stream } from "./stream";
 
 function post(message: FromWorker): void {
   postMessage(message, { transfer: message.type === "picture" ? [message.picture.rgba] : [] });
@@ -12,12 +12,12 @@ function post(message: FromWorker): void {
 
 const loading = Merger.load();
 const painter = new Painter((picture) => post({ type: "picture", picture }));
-let stream: Stream | undefined;
+let stream: Layers | undefined;
 let scheduler: Scheduler | undefined; // There before the page is told `ready`, and so before any order.
 let probe = { id: 0, requestId: 0 };
 
 function connect(token: string, floors: Map<string, number>): void {
-  const opened = (stream = new Stream(token, floors, loading, {
+  const opened = (stream = new Layers(token, floors, loading, {
     ready: () => post({ type: "ready" }),
     silence: (reason) => post({ type: "silence", reason }),
     removed: (removal) => post({ type: "removed", removal }),
@@ -32,9 +32,14 @@ function connect(token: string, floors: Map<string, number>): void {
     },
     slice: (slice) => {
       const { id, version, pixels } = slice;
-      if (id === probe.requestId) post({ type: "reading", reading: { id: probe.id, version, pixels } });
+      if (id === probe.requestId)
+        post({
+          type: "reading",
+          reading: { id: probe.id, version, pixels, labels: slice.labels?.pixels ?? null },
+        });
       else scheduler?.receive(slice);
     },
+    labelsFailed: (failure) => post({ type: "labelsFailed", failure }),
     failure: (failure) => {
       if (["not_found", "denied"].includes(failure.error)) scheduler?.distrust();
       if (failure.id === probe.requestId) post({ type: "failure", failure: { ...failure, id: probe.id } });
@@ -52,7 +57,7 @@ addEventListener("message", ({ data: message }: MessageEvent<ToWorker>) => {
       connect(message.token, message.floors);
       break;
     case "open":
-      scheduler?.open(message.scan);
+      scheduler?.open(message.scan, message.labels);
       break;
     case "order":
       scheduler?.order(message.order);

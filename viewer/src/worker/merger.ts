@@ -8,7 +8,9 @@ interface Exports {
   _initialize(): void;
   problem(): number;
   reserve(bytes: number): number;
-  begin(): number;
+  begin(curved: number): number;
+  trace(angle: number): number;
+  stations(): number;
   resample(...numbers: number[]): number;
   add(merge: number): number;
   finish(merge: number): number;
@@ -23,7 +25,7 @@ export interface Merged {
   inside: Int32Array; // For each row, the first column inside the scan and the one after the last.
 }
 
-/** The tiles are wrong. Any other error means that the module itself is broken. */
+/** The tiles or the path are wrong. Any other error means that the module itself is broken. */
 export class MergeError extends Error {}
 
 // In the order of the C++ enumeration.
@@ -51,9 +53,9 @@ export class Merger {
     return new Merger(instance.exports as unknown as Exports);
   }
 
-  begin(cut: Uint8Array): number {
+  begin(cut: Uint8Array, curved: boolean): number {
     this.write(cut);
-    return this.check(this.wasm.begin());
+    return this.check(this.wasm.begin(Number(curved)));
   }
 
   add(merge: number, tiles: Uint8Array): void {
@@ -87,6 +89,13 @@ export class Merger {
     } finally {
       this.end(merge);
     }
+  }
+
+  /** The line through a path in voxels: for each station its point, its direction across and its distance. */
+  trace(steps: Vec[], path: Vec[], angle: number): Float64Array {
+    this.write(new Uint8Array(Float64Array.from([...steps, ...path].flat()).buffer));
+    const count = this.check(this.wasm.trace(angle));
+    return new Float64Array(this.wasm.memory.buffer, this.wasm.stations() >>> 0, 7 * count).slice();
   }
 
   private write(bytes: Uint8Array): void {

@@ -2,7 +2,7 @@
 
 import type { Scan } from "../api";
 import type { Greys, Order, Picture, Quality } from "../messages";
-import { Shader } from "./shade";
+import { Shader, tint } from "./shade";
 import type { Slice } from "./stream";
 
 export interface Shown {
@@ -35,12 +35,13 @@ export class Painter {
   private readonly easels = new Map<number, Easel>();
   private readonly shader = new Shader();
   private scan: Scan | null = null;
+  private labels: Scan | null = null;
   private greys: Greys | null = null;
 
   constructor(private readonly deliver: (picture: Picture) => void) {}
 
-  open(scan: Scan | null): void {
-    [this.scan, this.greys] = [scan, null];
+  open(scan: Scan | null, labels: Scan | null): void {
+    [this.scan, this.labels, this.greys] = [scan, labels, null];
     this.easels.clear();
   }
 
@@ -90,6 +91,8 @@ export class Painter {
     const rgba = easel.spare?.byteLength === bytes ? easel.spare : new ArrayBuffer(bytes);
     this.shader.configure(scan, greys);
     this.shader.shade(scan, slice, new Uint32Array(rgba));
+    const labels = slice.labels && this.labels;
+    if (labels && slice.labels) tint(labels, slice.labels, greys.opacity, new Uint32Array(rgba));
     [easel.due, easel.undrawn, easel.spare] = [false, true, null];
     const crc = this.checksums ? crc32(new Uint8Array(slice.pixels.buffer)) : null;
     this.deliver({
@@ -99,6 +102,7 @@ export class Painter {
       version,
       level,
       coarse,
+      labels: labels ? { name: labels.name, version: labels.version } : null,
       greys,
       rgba,
       crc32: crc,

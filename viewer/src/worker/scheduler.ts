@@ -1,13 +1,14 @@
 // Chooses which slices to ask for. While the reader moves: the best preview that the link can carry. At rest:
 // the exact slice. On an idle link: the previews that will probably be next.
 
-import type { Failure, Scan, SliceRequest } from "../api";
-import { EXACT, PREVIEW, PROBE_PANE, type Order, type Qualities, type Quality } from "../messages";
+import type { AnyRequest, Failure, Scan } from "../api";
+import { CURVED_PANE, EXACT, PREVIEW, type Order, type Qualities, type Quality } from "../messages";
 import { subtract } from "../vector";
 import { Cache } from "./cache";
+import type { Layers } from "./layers";
 import type { Merger } from "./merger";
 import type { Painter } from "./painter";
-import type { Slice, SliceHeader, Stream } from "./stream";
+import type { Slice, SliceHeader } from "./stream";
 
 interface Pane {
   order: Order | null; // Null once it has failed, until the page orders again.
@@ -34,11 +35,11 @@ const ASSUMED_BYTES_PER_PIXEL = 0.7; // As in a CT, until a pane has had a slice
 const MAX_FLIGHTS = 7; // The gateway holds eight slices for a WebSocket, and the probe needs one.
 const MAX_AHEAD_BYTES = 1 << 19; // Larger slices cost the cluster too much to cut on a guess.
 // A pane's previews use its own number, so that the gateway can follow its motion and read ahead.
-const FIRST_REST_LANE = PROBE_PANE + 1;
-const AHEAD_LANES = [9, 10, 11];
+const FIRST_REST_LANE = CURVED_PANE + 1;
+const AHEAD_LANES = [12, 13, 14];
 
-const keyOf = (request: SliceRequest): string => JSON.stringify(request);
-const estimate = (pane: Pane, { viewport }: SliceRequest): number =>
+const keyOf = (request: AnyRequest): string => JSON.stringify(request);
+const estimate = (pane: Pane, { viewport }: AnyRequest): number =>
   pane.bytesPerPixel * viewport[0] * viewport[1];
 
 /** Equal requests count as the best of their qualities. */
@@ -55,19 +56,20 @@ export class Scheduler {
   private restTimer = 0;
 
   constructor(
-    private readonly stream: Stream,
+    private readonly stream: Layers,
     private readonly merger: Merger,
     private readonly painter: Painter,
     private readonly report: (failure: Failure) => void,
   ) {}
 
   /** Forgets every order and slice. */
-  open(scan: Scan | null): void {
+  open(scan: Scan | null, labels: Scan | null = null): void {
     this.cancel(() => true);
     this.scan = scan;
     this.panes.clear();
     this.cache.clear();
-    this.painter.open(scan);
+    this.stream.open(scan, labels);
+    this.painter.open(scan, labels);
   }
 
   /** A slice of an older version may still be on its way, or in the cache. */
@@ -191,8 +193,8 @@ export class Scheduler {
 
   private enlarge(order: Order): void {
     const voxels = this.painter.shown(order.pane)?.slice;
-    if (!voxels || !order.stored) return;
     const [exact, box] = order.qualities;
+    if (!voxels || !order.stored || "path" in exact || "path" in box) return;
     const request = { ...exact, origin: subtract(exact.origin, box.origin) };
     const merged = this.merger.resample(voxels.pixels, voxels.voxel_type, order.stored, request);
     const [width, height] = exact.viewport;
@@ -229,7 +231,7 @@ export class Scheduler {
     return flight !== undefined;
   }
 
-  private ask(lane: number, pane: Pane, order: Order | null, request: SliceRequest): void {
+  private ask(lane: number, pane: Pane, order: Order | null, request: AnyRequest): void {
     const id = this.stream.request(lane, this.scan?.name ?? "", request, { background: order === null });
     this.flights.push({ id, lane, key: keyOf(request), pane, order, bytesLeft: estimate(pane, request) });
     if (order && this.panes.delete(order.pane)) this.panes.set(order.pane, pane);

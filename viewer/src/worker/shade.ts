@@ -2,6 +2,7 @@
 
 import type { Scan } from "../api";
 import type { Greys } from "../messages";
+import { labelColour } from "../palette";
 import { clamp } from "../vector";
 import type { Slice } from "./stream";
 
@@ -9,6 +10,42 @@ const BLACK = 0xff000000;
 
 function opaqueGrey(level: number): number {
   return BLACK | (level * 0x010101);
+}
+
+/** Mixes each label's colour into a picture. An id of 0 is no label. */
+export function tint(
+  scan: Scan,
+  { pixels, inside, width, height }: Slice,
+  opacity: number,
+  out: Uint32Array,
+): void {
+  const share = Math.round(opacity * 256);
+  // Red and blue are mixed in one multiplication, and green in another.
+  let [last, redBlue, green, kept] = [NaN, 0, 0, 256];
+  for (let row = 0; row < height; row++) {
+    for (
+      let i = row * width + (inside[2 * row] ?? 0), end = row * width + (inside[2 * row + 1] ?? 0);
+      i < end;
+      i++
+    ) {
+      if (pixels[i] !== last) {
+        last = pixels[i] ?? 0;
+        const id = last * scan.slope + scan.intercept;
+        const colour = id ? labelColour(id) : 0;
+        [redBlue, green, kept] = [
+          (colour & 0xff00ff) * share,
+          (colour & 0xff00) * share,
+          id ? 256 - share : 256,
+        ];
+      }
+      if (kept === 256) continue;
+      const under = out[i] ?? 0;
+      out[i] =
+        BLACK |
+        (((redBlue + (under & 0xff00ff) * kept) >>> 8) & 0xff00ff) |
+        (((green + (under & 0xff00) * kept) >>> 8) & 0xff00);
+    }
+  }
 }
 
 export class Shader {

@@ -1,7 +1,7 @@
 // The WebSocket to the gateway, which merges each slice's tiles as they come. It reconnects by itself, and
 // carries the version floor across.
 
-import type { Failure, Scan, SliceRequest, VoxelType } from "../api";
+import type { AnyRequest, Failure, Scan, VoxelType } from "../api";
 import { MAX_SILENCE_MS, SILENT, SILENT_AFTER_MS, type Removal } from "../messages";
 import { Bandwidth } from "./bandwidth";
 import { MergeError, type Merged, type Merger } from "./merger";
@@ -13,6 +13,7 @@ export interface SliceHeader {
   version: number;
   level: number;
   coarse: boolean;
+  curved?: boolean;
   width: number;
   height: number;
   voxel_type: VoxelType;
@@ -20,7 +21,7 @@ export interface SliceHeader {
   cut_bytes: number;
 }
 
-export type Slice = SliceHeader & Merged;
+export type Slice = SliceHeader & Merged & { labels?: Slice };
 
 export interface StreamEvents {
   ready(): void;
@@ -38,7 +39,7 @@ type Notice =
 type PartHeader = (SliceHeader | { id: number; pane: number }) & { last: boolean };
 
 const LOST: Failure = { error: "unavailable", message: "the gateway cannot be reached" };
-const TILE_FORMAT = 1;
+const TILE_FORMAT = 2;
 const MAX_UNSENT_BYTES = 1 << 20;
 const WATCH_MS = 250;
 const PING_MS = 1000;
@@ -80,7 +81,7 @@ export class Stream {
   request(
     pane: number,
     scan: string,
-    request: SliceRequest,
+    request: AnyRequest,
     { background = false, minVersion = 0 } = {},
   ): number {
     const id = this.nextId++;
@@ -214,7 +215,7 @@ export class Stream {
   private mergePart(merger: Merger, part: PartHeader, payload: Uint8Array): void {
     let tiles = payload;
     if ("cut_bytes" in part) {
-      const merge = merger.begin(payload.subarray(0, part.cut_bytes));
+      const merge = merger.begin(payload.subarray(0, part.cut_bytes), part.curved ?? false);
       this.arriving.set(part.id, { header: part, merge, left: part.tile_bytes });
       tiles = payload.subarray(part.cut_bytes);
     }

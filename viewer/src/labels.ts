@@ -1,0 +1,120 @@
+// The label scan that is drawn over the open one: finding it, and whether the two lie in one world.
+
+import { describeScan, type Failure, type Scan } from "./api";
+import { notify } from "./dom";
+import { Space } from "./space";
+import { dimensions, sentence } from "./text";
+import { AXES, length, subtract } from "./vector";
+
+const RETRY_MS = 2000;
+const RETRY_SLICES_MS = 15_000; // Each try holds up the image until the labels fail again.
+const SPACE_NAMES: Record<string, string> = { mni: "MNI", talairach: "Talairach", template: "a template's" };
+
+export const mayHoldLabels = ({ labels, type }: Scan): boolean => labels || type.includes("int");
+
+function sameGrid(a: Space, b: Space): boolean {
+  const { dims } = a.scan;
+  const near = (corner: number): boolean => {
+    const voxel = [0, 1, 2].map((i) => (i === corner ? dims[i] : 0)) as [number, number, number];
+    return length(subtract(b.toVoxel(a.toWorld(voxel)), voxel)) < 0.01;
+  };
+  return AXES.every((i) => dims[i] === b.scan.dims[i]) && [-1, ...AXES].every(near);
+}
+
+/** Why the labels cannot be laid over the image, if that is so. */
+function mismatch(image: Space, labels: Space): string | null {
+  if (!mayHoldLabels(labels.scan))
+    return `its voxels are ${labels.scan.type}, and it was not ingested as labels`;
+  const one = (has: boolean): string => (has ? "the image" : "the label scan");
+  if (image.unit !== labels.unit) return `the spacing of ${one(image.unit === "voxels")} is unknown`;
+  if (image.oriented !== labels.oriented) return `the orientation of ${one(!image.oriented)} is unknown`;
+  if (sameGrid(image, labels)) return null;
+  if (image.unit === "voxels")
+    return `neither has a spacing, and the image is ${dimensions(image.scan)} but the labels are ${dimensions(labels.scan)}`;
+  const reach = (space: Space, i: 0 | 1 | 2): number =>
+    Math.max(...space.steps().map((s) => Math.abs(s[i]))) / 2;
+  const gap = (i: 0 | 1 | 2): number =>
+    Math.max(image.low[i] - labels.high[i], labels.low[i] - image.high[i]) -
+    reach(image, i) -
+    reach(labels, i);
+  return AXES.some((i) => gap(i) >= 0) ? "the two scans do not overlap anywhere" : null;
+}
+
+/** What the match takes on trust, if anything. Files often misname their coordinates, so that is no reason to refuse. */
+function doubt(image: Space, labels: Space): string {
+  if (sameGrid(image, labels)) return "";
+  if (!image.oriented && !(image.scan.origin_mm && labels.scan.origin_mm))
+    return "It is placed by its spacing alone, since a file does not say where its first voxel is.";
+  const [a, b] = [image.scan.space, labels.scan.space];
+  if (a === b || a === "aligned" || b === "aligned") return ""; // NIfTI's "aligned" does not say to what.
+  const name = (space: string | null): string => SPACE_NAMES[space ?? ""] ?? "the scanner's";
+  return `It is in ${name(b)} coordinates, and the image is in ${name(a)} coordinates.`;
+}
+
+export class Labels {
+  /** Null unless they are drawn. */
+  space: Space | null = null;
+  /** Why they are not, or why they may be misplaced, or else empty. */
+  problem = "";
+  token = "";
+  private name: string | null = null;
+  private image: Space | null = null;
+  private version = 0; // The newest that has been described.
+  private retryMs = Infinity;
+  private latestLoad = 0;
+
+  /** `changed` is called when `space` has. */
+  constructor(private readonly changed: () => void) {}
+
+  /** Says which labels are wanted over which image. It is called often, and tries again when that is due. */
+  want(name: string | null, image: Space | null): void {
+    if (name !== this.name || image !== this.image) {
+      [this.name, this.image, this.version] = [name, image, 0];
+      this.settle(null, "", name === null ? Infinity : 0);
+    }
+    if (performance.now() >= this.retryMs) void this.load();
+  }
+
+  described(scan: Scan): void {
+    if (scan.name !== this.name || !this.space || scan.version <= this.version) return;
+    notify(`Version ${scan.version} of the labels has replaced version ${this.version}.`);
+    this.match(scan);
+  }
+
+  fail(failure: Failure): void {
+    if (this.space) this.refuse(failure.message, failure.error === "not_found" ? RETRY_MS : RETRY_SLICES_MS);
+  }
+
+  private async load(): Promise<void> {
+    const load = ++this.latestLoad;
+    this.retryMs = Infinity;
+    try {
+      const scan = await describeScan(this.token, this.name ?? "");
+      if (load === this.latestLoad) this.match(scan);
+    } catch (error) {
+      if (load === this.latestLoad) this.refuse((error as Error).message, RETRY_MS);
+    }
+  }
+
+  private match(scan: Scan): void {
+    if (!this.image) return;
+    const space = new Space(scan);
+    const [problem, caution] = [mismatch(this.image, space), doubt(this.image, space)];
+    this.version = scan.version;
+    if (problem) this.refuse(problem, RETRY_MS);
+    else this.settle(space, caution && `${scan.name} may not line up. ${caution}`, Infinity);
+  }
+
+  private refuse(message: string, retryAfterMs: number): void {
+    this.settle(null, `${this.name ?? ""} is not drawn. ${sentence({ message })}.`, retryAfterMs);
+  }
+
+  private settle(space: Space | null, problem: string, retryAfterMs: number): void {
+    const before = this.space;
+    this.latestLoad++;
+    this.space = space;
+    this.problem = problem;
+    this.retryMs = performance.now() + retryAfterMs;
+    if (space !== before) this.changed();
+  }
+}

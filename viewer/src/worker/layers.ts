@@ -1,0 +1,115 @@
+// Asks for the labels of each slice too, at the same pixels, and gives the two as one. So a picture never has
+// the labels of another plane.
+
+import type { AnyRequest, Failure, Scan } from "../api";
+import { Space } from "../space";
+import { subtract, type Vec } from "../vector";
+import type { Bandwidth } from "./bandwidth";
+import type { Merger } from "./merger";
+import { Stream, type Slice, type StreamEvents } from "./stream";
+
+const FIRST_LABEL_LANE = 16;
+
+interface Pair {
+  ids: [image: number, labels: number];
+  image?: Slice;
+  labels?: Slice;
+}
+
+/** Labels are never blended, and those of a slab are its middle plane's. */
+function forLabels(request: AnyRequest, image: Space, labels: Space): AnyRequest {
+  const point = (voxel: Vec): Vec => labels.toVoxel(image.toWorld(voxel));
+  const step = (voxels: Vec): Vec => subtract(point(voxels), point([0, 0, 0]));
+  const level = labels.scan.labels ? request.level : 0; // Other scans' levels are averages.
+  const sampling = { viewport: request.viewport, interp: "nearest", level } as const;
+  return "path" in request
+    ? { ...request, ...sampling, path: request.path.map(point) }
+    : { ...sampling, origin: point(request.origin), u: step(request.u), v: step(request.v) };
+}
+
+export class Layers {
+  private readonly stream: Stream;
+  private spaces: { image: Space; labels: Space } | null = null;
+  private readonly pairs = new Map<number, Pair>(); // By each of their ids, until its request has ended.
+
+  constructor(
+    token: string,
+    private readonly floors: Map<string, number>,
+    loading: Promise<Merger>,
+    private readonly events: StreamEvents & { labelsFailed(failure: Failure): void },
+  ) {
+    this.stream = new Stream(token, floors, loading, {
+      ...events,
+      slice: this.onSlice.bind(this),
+      failure: this.onFailure.bind(this),
+      lost: (reason) => {
+        this.pairs.clear();
+        events.lost(reason);
+      },
+    });
+  }
+
+  get ready(): boolean {
+    return this.stream.ready;
+  }
+
+  get bandwidth(): Bandwidth {
+    return this.stream.bandwidth;
+  }
+
+  open(image: Scan | null, labels: Scan | null): void {
+    this.spaces = image && labels && { image: new Space(image), labels: new Space(labels) };
+    if (labels) this.floors.set(labels.name, Math.max(labels.version, this.floors.get(labels.name) ?? 0));
+  }
+
+  /** As Stream.request. */
+  request(
+    lane: number,
+    scan: string,
+    request: AnyRequest,
+    { background = false, minVersion = 0 } = {},
+  ): number {
+    const id = this.stream.request(lane, scan, request, { background, minVersion });
+    if (!this.spaces || !this.ready) return id;
+    const { image, labels } = this.spaces;
+    const other = forLabels(request, image, labels);
+    const pair: Pair = {
+      ids: [id, this.stream.request(FIRST_LABEL_LANE + lane, labels.scan.name, other, { background })],
+    };
+    for (const each of pair.ids) this.pairs.set(each, pair);
+    return id;
+  }
+
+  cancel(id: number): void {
+    for (const each of this.pairs.get(id)?.ids ?? [id]) this.stream.cancel(each);
+  }
+
+  private onSlice(slice: Slice): void {
+    const pair = this.pairs.get(slice.id);
+    if (!pair) {
+      this.events.slice(slice);
+      return;
+    }
+    pair[slice.id === pair.ids[0] ? "image" : "labels"] = slice;
+    const { image, labels } = pair;
+    if (!image || !labels) return;
+    for (const id of pair.ids) this.pairs.delete(id);
+    // The page has heard of any other version, and is about to ask again.
+    const { name, version } = this.spaces?.labels.scan ?? {};
+    if (labels.scan === name && labels.version === version) this.events.slice({ ...image, labels });
+  }
+
+  /** A pair fails as one. Whatever comes of its other request has an id that nobody waits for. */
+  private onFailure(failure: Failure): void {
+    const pair = this.pairs.get(failure.id ?? 0);
+    if (!pair) {
+      this.events.failure(failure);
+      return;
+    }
+    const [id, labelsId] = pair.ids;
+    this.cancel(id);
+    for (const each of pair.ids) this.pairs.delete(each);
+    if (failure.id === labelsId && failure.error !== "superseded") this.events.labelsFailed(failure);
+    else this.events.failure({ ...failure, id });
+  }
+}
