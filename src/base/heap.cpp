@@ -35,7 +35,8 @@ Duration tidy_heap() {
   const Duration before = thread_cpu();
   ::malloc_trim(0);
   const struct mallinfo2 heap = ::mallinfo2();
-  metrics::number("heap_bytes") = static_cast<std::int64_t>(heap.uordblks + heap.hblkhd);
+  metrics::number("heap_bytes", "Memory in use on the heap.") =
+      static_cast<std::int64_t>(heap.uordblks + heap.hblkhd);
   return std::clamp<Duration>(kRestPerWork * (thread_cpu() - before), 1s, 10s);
 }
 

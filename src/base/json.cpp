@@ -1,5 +1,7 @@
 #include "base/json.h"
 
+#include <algorithm>
+
 namespace microtome {
 
 void to_json(Json& out, const VoxelType& type) { out = type_name(type); }
@@ -15,6 +17,7 @@ void from_json(const Json& in, VoxelType& type) {
 // Older records lack these.
 #define MT_OPTIONAL_VOLUME_FIELDS unit, origin_mm, space
 #define MT_SCAN_FIELDS name, version, levels, voxels_crc32, created_unix_ms
+#define MT_DELETED_FIELDS deleted_unix_ms, kept_until_unix_ms
 
 void to_json(Json& nlohmann_json_j, const Volume& nlohmann_json_t) {
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, MT_VOLUME_FIELDS, MT_OPTIONAL_VOLUME_FIELDS)
@@ -28,12 +31,30 @@ void from_json(const Json& nlohmann_json_j, Volume& nlohmann_json_t) {
 
 void to_json(Json& nlohmann_json_j, const ScanInfo& nlohmann_json_t) {
   to_json(nlohmann_json_j, nlohmann_json_t.volume);
-  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, MT_SCAN_FIELDS)
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, MT_SCAN_FIELDS, attributes, voxels_hash)
+  nlohmann_json_j["protected"] = nlohmann_json_t.is_protected;
+  nlohmann_json_j["digest"] = scan_digest(nlohmann_json_t);
+  if (nlohmann_json_t.deleted_unix_ms) {
+    NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, MT_DELETED_FIELDS)
+  }
+  if (!nlohmann_json_t.volume.halved_axes.empty())
+    nlohmann_json_j["halved_axes"] = nlohmann_json_t.volume.halved_axes;
 }
 
 void from_json(const Json& nlohmann_json_j, ScanInfo& nlohmann_json_t) {
   from_json(nlohmann_json_j, nlohmann_json_t.volume);
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, MT_SCAN_FIELDS)
+  nlohmann_json_t.volume.halved_axes = nlohmann_json_j.value("halved_axes", std::vector<std::string>{});
+  nlohmann_json_t.attributes = nlohmann_json_j.value("attributes", Attributes());
+  nlohmann_json_t.is_protected = nlohmann_json_j.value("protected", false);
+  const ScanInfo nlohmann_json_default_obj;
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, voxels_hash, MT_DELETED_FIELDS)
+}
+
+bool is_plain_text(std::string_view text) {
+  if (std::ranges::all_of(text, [](unsigned char c) { return c >= ' ' && c < 0x7F; })) return true;
+  return std::ranges::none_of(text, [](unsigned char c) { return c < ' ' || c == 0x7F; }) &&
+         Json::parse(dump(text)).get<std::string>() == text;
 }
 
 Result<Json> parse_json(std::string_view text) {

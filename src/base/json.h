@@ -33,6 +33,9 @@ inline std::string dump(const Json& json) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
+// Whether it is UTF-8 with no control characters.
+bool is_plain_text(std::string_view text);
+
 // Parses untrusted text. Deep nesting is refused.
 Result<Json> parse_json(std::string_view text);
 

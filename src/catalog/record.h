@@ -23,9 +23,10 @@ struct ScanRecord {
 
   [[nodiscard]] const std::string& stored_name() const { return stored_as.empty() ? info.name : stored_as; }
   [[nodiscard]] VersionId id() const { return version_id(stored_name(), nonce); }
+  [[nodiscard]] geometry::Shape shape() const { return geometry::shape_of(info); }
   [[nodiscard]] std::shared_ptr<const Placement> placement() const { return placement(layout); }
   [[nodiscard]] std::shared_ptr<const Placement> placement(const Layout& other) const {
-    return Placement::of(other, id(), geometry::shape_of(info));
+    return Placement::of(other, id(), shape());
   }
 };
 void to_json(Json& out, const ScanRecord& record);

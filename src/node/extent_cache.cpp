@@ -12,9 +12,10 @@ constexpr std::size_t kLeastUnits = 512;
 constexpr std::size_t kMaxPrefetches = 2048;
 
 struct Counters {
-  metrics::Number& hits = metrics::number("cache_hits_total");
-  metrics::Number& misses = metrics::number("cache_misses_total");
-  metrics::Number& prefetches = metrics::number("cache_prefetches_total");
+  metrics::Number& hits = metrics::number("cache_hits_total", "Extents found in the cache.");
+  metrics::Number& misses = metrics::number("cache_misses_total", "Extents that a slice had to wait for.");
+  metrics::Number& prefetches =
+      metrics::number("cache_prefetches_total", "Extents read ahead of a moving viewer.");
 };
 
 Counters& counters() {

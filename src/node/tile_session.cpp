@@ -31,14 +31,17 @@ constexpr Duration kLinger = 3ms;  // How long part of a reply may wait for the 
 static_assert(kFrameExtents * (geometry::kMaxBlobBytes + sizeof(wire::Answer)) < wire::kMaxMessageBytes);
 
 struct Meters {
-  metrics::Number& tasks = metrics::number("asks_queued");
-  metrics::Number& unsent = metrics::number("tile_bytes_unsent");
-  metrics::Number& blobs = metrics::number("blobs_being_read");
-  metrics::Number& tiles = metrics::number("tiles_total");
-  metrics::Number& bounced = metrics::number("tiles_bounced_total");
-  metrics::Number& bytes = metrics::number("tile_bytes_total");
-  metrics::Histogram& turn = metrics::histogram("cut_turn_seconds");
-  metrics::Histogram& ask = metrics::histogram("ask_seconds");
+  metrics::Number& tasks = metrics::number("asks_queued", "Clients' asks in progress.");
+  metrics::Number& unsent =
+      metrics::number("tile_bytes_unsent", "Bytes of tiles that wait for their sockets.");
+  metrics::Number& blobs = metrics::number("blobs_being_read", "Blobs being read, to be sent whole.");
+  metrics::Number& tiles = metrics::number("tiles_total", "Tiles sent.");
+  metrics::Number& bounced =
+      metrics::number("tiles_bounced_total", "Tiles declined, for the other holder to send.");
+  metrics::Number& bytes = metrics::number("tile_bytes_total", "Bytes of tiles sent.");
+  metrics::Histogram& turn =
+      metrics::histogram("cut_turn_seconds", "The length of one client's turn on a core.");
+  metrics::Histogram& ask = metrics::histogram("ask_seconds", "From an ask to its last tile.");
 };
 
 Meters& meters() {

@@ -85,8 +85,9 @@ class Service final : public TransferService {
   IngestWriters writers_;
   Courtesy courtesy_;
   ShareFiller filler_;
-  metrics::Number& ingested_bytes_ = metrics::number("ingested_bytes_total");
-  metrics::Number& filled_extents_ = metrics::number("filled_extents_total");
+  metrics::Number& ingested_bytes_ = metrics::number("ingested_bytes_total", "Bytes received from ingests.");
+  metrics::Number& filled_extents_ =
+      metrics::number("filled_extents_total", "Extents copied from other nodes.");
 };
 
 }  // namespace

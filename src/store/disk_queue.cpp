@@ -1,5 +1,7 @@
 #include "store/disk_queue.h"
 
+#include "base/metrics.h"
+
 namespace microtome::store {
 namespace {
 
@@ -16,12 +18,7 @@ bool DiskQueue::Device::refuses(const Operation& read, Time now) const {
 }
 
 DiskQueue::DiskQueue(std::size_t disks, const Throttle& throttle) : scheduler_(disks), devices_(disks) {
-  for (std::size_t disk = 0; disk < disks; ++disk) {
-    devices_[disk].model.set(throttle);
-    devices_[disk].queued = &metrics::number(fmt::format("disk_queue{{disk=\"{}\"}}", disk));
-    devices_[disk].service_us =
-        &metrics::number(fmt::format("disk_service_microseconds{{disk=\"{}\"}}", disk));
-  }
+  for (Device& device : devices_) device.model.set(throttle);
 }
 
 void DiskQueue::post(Mailbox& port, std::vector<OperationPtr> operations) {
@@ -82,7 +79,8 @@ OperationPtr DiskQueue::take(Job* job, const Mailbox* caller) {
 }
 
 void DiskQueue::decide(const Mailbox* caller, Time now) {
-  static auto& late_reads = metrics::number("disk_late_reads_total");
+  static auto& late_reads =
+      metrics::number("disk_late_reads_total", "Reads declined because their disk was behind.");
   for (std::size_t disk = 0; disk < devices_.size(); ++disk) {
     if (devices_[disk].hang_reports > 0) scheduler_.abandon(disk, actions_.late);
   }
@@ -113,12 +111,6 @@ void DiskQueue::decide(const Mailbox* caller, Time now) {
   actions_.start.clear();
   actions_.late.clear();
   actions_.sample.clear();
-  for (std::size_t disk = 0; disk < devices_.size(); ++disk) {
-    const DiskLoad load = scheduler_.load(disk);
-    devices_[disk].queued->store(load.queued, std::memory_order_relaxed);
-    devices_[disk].service_us->store(static_cast<std::int64_t>(load.service_ms * 1000),
-                                     std::memory_order_relaxed);
-  }
 }
 
 void DiskQueue::close(Mailbox& port) {

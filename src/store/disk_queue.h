@@ -97,8 +97,6 @@ class DiskQueue {
     int hang_reports = 0;
     std::uint64_t good_reads = 0;
     std::map<Range, Bar> bars;
-    metrics::Number* queued = nullptr;
-    metrics::Number* service_us = nullptr;
     Pool threads{16};
   };
 

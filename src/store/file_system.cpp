@@ -63,6 +63,14 @@ class RealFile final : public File {
   bool in_memory_;
 };
 
+// A disk whose sectors are larger than our blocks would refuse every direct read and write. Kernels that do
+// not say have no such disks.
+bool suits_direct_io(const Fd& fd) {
+  struct statx about{};
+  if (::statx(fd.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &about) != 0) return true;
+  return std::max(about.stx_dio_offset_align, about.stx_dio_mem_align) <= kBlockBytes;
+}
+
 Result<std::shared_ptr<File>> open_file(const Path& path, int flags) {
   Fd fd(::open(path.c_str(), flags | O_CLOEXEC, 0600));
   if (!fd) return file_error(errno, path);
@@ -74,7 +82,7 @@ Result<std::shared_ptr<File>> open_file(const Path& path, int flags) {
   // A read that updates the access time waits for the disk's journal, on the thread that submits it. Only the
   // file's owner may turn that off, and a file system without direct I/O leaves the file buffered.
   const int no_atime = ::fcntl(fd.get(), F_SETFL, O_NOATIME) == 0 ? O_NOATIME : 0;
-  if (!in_memory) ::fcntl(fd.get(), F_SETFL, O_DIRECT | no_atime);
+  if (!in_memory && suits_direct_io(fd)) ::fcntl(fd.get(), F_SETFL, O_DIRECT | no_atime);
   const off_t released = about.st_size > 0 ? std::max<off_t>(::lseek(fd.get(), 0, SEEK_DATA), 0) : 0;
   return std::make_shared<RealFile>(std::move(fd), about, released, in_memory);
 }

@@ -183,8 +183,9 @@ Operation Index::read_of(const Entry& entry) const {
 
 std::optional<ByteView> take_blob(Context& context, Disk& disk, const SegmentPtr& segment,
                                   const Index::Entry& entry, Operation& read) {
-  static auto& damaged_blobs = metrics::number("disk_damaged_blobs_total");
-  static auto& failed_reads = metrics::number("disk_failed_reads_total");
+  static auto& damaged_blobs =
+      metrics::number("disk_damaged_blobs_total", "Blobs found with a bad checksum.");
+  static auto& failed_reads = metrics::number("disk_failed_reads_total", "Reads that a disk failed.");
   disk.observe(read);
   const ByteView record = range_of(read, entry.offset, kChecksumBytes + entry.blob_bytes);
   const auto blob = parse_record(segment->name.version, entry.extent, record);

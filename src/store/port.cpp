@@ -8,9 +8,10 @@ constexpr Duration kShortestSleep = 200us;
 constexpr Duration kWatchEvery = 2ms;
 
 metrics::Histogram& latency_of(Priority priority) {
-  static const std::array<metrics::Histogram*, 3> histograms{&metrics::histogram("disk_slice_seconds"),
-                                                             &metrics::histogram("disk_prefetch_seconds"),
-                                                             &metrics::histogram("disk_bulk_seconds")};
+  static const std::array<metrics::Histogram*, 3> histograms{
+      &metrics::histogram("disk_slice_seconds", "The time of a read for a slice, with its wait."),
+      &metrics::histogram("disk_prefetch_seconds", "The time of a read ahead, with its wait."),
+      &metrics::histogram("disk_bulk_seconds", "The time of other disk work, with its wait.")};
   return *histograms.at(static_cast<std::size_t>(priority));
 }
 

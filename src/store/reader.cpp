@@ -106,8 +106,8 @@ void Reader::load_for_waiters(VersionId version) {
 }
 
 std::shared_ptr<const Index> Reader::index(VersionId version) {
-  static auto& load_time = metrics::histogram("index_load_seconds");
-  static auto& cached_bytes = metrics::number("index_cache_bytes");
+  static auto& load_time = metrics::histogram("index_load_seconds", "The time to load a version's index.");
+  static auto& cached_bytes = metrics::number("index_cache_bytes", "Memory taken by loaded indexes.");
   Garbage garbage;
   std::unique_lock lock(mutex_);
   auto earlier = touch(version);

@@ -7,6 +7,7 @@ namespace microtome::store {
 namespace {
 
 constexpr double kBulkShare = 0.125;
+constexpr std::uint32_t kLeastBulkDepth = 3;  // Operations, while no slices are being read.
 constexpr double kSlowRatio = 2.5;  // A slow disk takes this many times as long as the node's others,
 constexpr double kSlowMs = 0.25;    // and this much more.
 constexpr double kLagRatio = 1.5;
@@ -77,9 +78,12 @@ double Scheduler::Disk::depth() const {
 }
 
 Scheduler::Lane* Scheduler::Disk::next_lane(Time now) {
-  if (running_work >= depth()) return nullptr;
   auto& [slices, prefetches, bulk] = lanes;
-  const bool bulk_ready = !bulk.empty() && (running_bulk == 0 || now - last_slice > kSlicesLinger);
+  const bool unviewed = now - last_slice > kSlicesLinger;
+  // One write is more work than a new disk's depth, and only writes that overlap show whether they can.
+  if (running_work >= depth())
+    return unviewed && running < kLeastBulkDepth && slices.empty() && !bulk.empty() ? &bulk : nullptr;
+  const bool bulk_ready = !bulk.empty() && (running_bulk == 0 || unviewed);
   if (bulk_ready && bulk_credit > 0) return &bulk;
   if (!slices.empty()) return &slices;
   if (!prefetches.empty()) return &prefetches;

@@ -25,7 +25,7 @@ Scrubber::Scrubber(Context& context, Disks& disks, Notes& notes, DiskRecords& re
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void Scrubber::run(const std::stop_token& stop) {
-  static auto& passes = metrics::number("scrub_passes_total");
+  static auto& passes = metrics::number("scrub_passes_total", "Finished checks of all blobs.");
   std::mt19937_64 random(std::random_device{}());
   for (Duration rest = rest_; sleep_for(rest, stop); ++passes) {
     const Time began = Clock::now();
@@ -50,7 +50,7 @@ bool Scrubber::pace(std::size_t bytes, const std::stop_token& stop) const {
 
 // The index is read from the disk, not taken from the cache, so that it is checked too.
 void Scrubber::scrub(const SegmentPtr& segment, const std::stop_token& stop) {
-  static auto& scrubbed_bytes = metrics::number("scrub_bytes_total");
+  static auto& scrubbed_bytes = metrics::number("scrub_bytes_total", "Bytes checked.");
   if (!pace(kSegmentCostBytes, stop)) return;
   const auto index = Index::load(context_, disks_, {{segment}}, nullptr);
   std::ignore =

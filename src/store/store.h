@@ -119,8 +119,8 @@ struct DiskStatus {
   Path path;
   std::string state;  // ok, slow, full, read-only, failed or foreign
   std::uint64_t used_bytes = 0;
-  std::uint64_t free_bytes = 0;
-  std::uint64_t reads = 0;  // These three count from the start of the process.
+  std::uint64_t free_bytes = 0;  // 0 for a disk that cannot be written.
+  std::uint64_t reads = 0;       // These three count from the start of the process.
   std::uint64_t read_bytes = 0;
   double busy_s = 0;
   double service_ms = 0;  // Recent time for one read.

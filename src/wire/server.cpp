@@ -52,7 +52,7 @@ struct Shared {
   std::atomic<std::size_t> call_bytes = 0;
   std::atomic<bool> stopped = false;  // No pool may start a call while another is waited for.
   std::atomic<Time> rush_until{};
-  metrics::Number& connections = metrics::number("connections");
+  metrics::Number& connections = metrics::number("connections", "Open connections from clients and nodes.");
 };
 
 Bytes answer(std::uint32_t id, Result<Message> reply) {

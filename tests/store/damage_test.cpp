@@ -275,7 +275,7 @@ TEST_F(Damage, TheScrubGoesOnWhileRepairAddsToItsVersion) {
   const auto many = range(0, 200);
   ASSERT_TRUE(put(*store, 1, many));
   for (const char* disk : {"a", "b"}) files->flip(segment(disk), name_of(segment(disk)).record_bytes - 1);
-  const auto& passes = metrics::number("scrub_passes_total");
+  const auto& passes = metrics::number("scrub_passes_total", "");
   const std::int64_t before = passes;
   options.scrub_rest = 1ms;
   options.scrub_mb_per_s = 20;
@@ -310,7 +310,7 @@ TEST_F(Damage, TheScrubWritesANoteAgainAsItWasLastRead) {
   restart();
   ASSERT_TRUE(store->put_note("k", "v"));
   const auto good = files->durable("a/notes");
-  const auto& passes = metrics::number("scrub_passes_total");
+  const auto& passes = metrics::number("scrub_passes_total", "");
   for (const bool slow : {false, true}) {
     ASSERT_EQ(store->notes().size(), 1);
     const std::int64_t before = passes;

@@ -26,7 +26,7 @@ class MemoryStore : public testing::Test {
   // Returns once a whole pass has begun and ended.
   void restart_and_scrub(double mb_per_s = 1000) {
     store.reset();
-    const auto& passes = metrics::number("scrub_passes_total");
+    const auto& passes = metrics::number("scrub_passes_total", "");
     const std::int64_t before = passes;
     options.scrub_rest = 1ms;
     options.scrub_mb_per_s = mb_per_s;

@@ -47,6 +47,17 @@ TEST(Scheduler, KeepsEveryKindOfDeviceBusy) {
   }
 }
 
+TEST(Scheduler, WritesAloneKeepADiskWithALongLatencyBusy) {
+  for (const Throttle& throttle : {Throttle{20, 10}, Throttle{125, 1}}) {
+    Simulation disk(1, throttle);
+    const Time began = disk.now;
+    for (int i = 0; i < 400; ++i) disk.add({.bytes = 4 * kRead, .priority = Priority::bulk});
+    disk.drain();
+    EXPECT_LT(to_ms(disk.now - began), 1.15 * 400 * 4 * kRead / throttle.mb_per_s / 1000)
+        << throttle.mb_per_s;
+  }
+}
+
 TEST(Scheduler, AClientDoesNotWaitForAnothersBacklog) {
   Simulation disk(1, kSsd);
   for (int i = 0; i < 3000; ++i) disk.add({.bytes = kRead, .priority = Priority::slice, .client = 1});

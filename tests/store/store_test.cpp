@@ -86,14 +86,17 @@ TEST_P(StoreTest, SealedBlobsSurviveARestartAndAreSpreadOverTheDisks) {
 }
 
 TEST_P(StoreTest, OnlyAmongFewNodesAreADisksOtherCopiesSpreadOverAllDisks) {
-  if (!GetParam().in_memory) GTEST_SKIP() << "on a busy machine a real disk lags, and its blobs go elsewhere";
+  // A writer steers blobs away from a disk that is behind with its writes. These are so small that none is
+  // written before the seal, so the disks' timing has no say in where they go.
+  std::vector<ExtentId> tiny = range(0, 1000);
+  std::erase_if(tiny, [](ExtentId extent) { return blob_of(7, extent).size() > 8; });
   // Of the extents on one node's first disk, the share that another has on its own first.
   const auto overlap = [&](std::size_t nodes) {
     std::array<std::vector<ExtentId>, 2> firsts;
     for (const NodeId node : {0, 1}) {
       options.node = node + 1;
       restart();
-      EXPECT_TRUE(put(*store, 7, all, nodes));
+      EXPECT_TRUE(put(*store, 7, tiny, nodes));
       store.reset();
       for (const Path& disk : options.disks | std::views::drop(1)) fs::remove_all(disk);
       restart();
@@ -178,7 +181,7 @@ TEST_P(StoreTest, TheScrubFindsDamageThatNobodyReads) {
   flip(a_segment(1), 50'000);
   options.scrub_rest = 1ms;
   options.scrub_mb_per_s = 1000;
-  const auto& passes = metrics::number("scrub_passes_total");
+  const auto& passes = metrics::number("scrub_passes_total", "");
   const std::int64_t before = passes;
   restart();
   while (passes == before) std::this_thread::sleep_for(5ms);

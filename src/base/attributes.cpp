@@ -1,0 +1,168 @@
+#include "base/attributes.h"
+
+#include <algorithm>
+
+#include "base/json.h"
+#include "base/types.h"
+
+namespace microtome {
+namespace {
+
+constexpr std::size_t kMaxKeyBytes = 64;
+constexpr std::size_t kMaxValueBytes = kKiB;
+constexpr std::size_t kMaxAttributes = 64;
+constexpr std::size_t kMaxBytes = 8 * kKiB;
+constexpr std::size_t kMaxConditions = 16;
+constexpr std::size_t kTellingBytes = 12;  // Shorter text is found in UIDs and digests by chance.
+constexpr auto kNowhere = std::string_view::npos;
+
+std::string lowered(std::string_view text) {
+  std::string out(text);
+  for (char& c : out) c = c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
+  return out;
+}
+
+Result<> check_key(std::string_view key) {
+  if (!key.empty() && key.size() <= kMaxKeyBytes &&
+      key.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_-.") == kNowhere) {
+    return {};
+  }
+  return fail(Code::invalid, "invalid attribute key {}: use 1 to {} lower-case letters, digits, _, - or .",
+              dump(key.substr(0, kMaxKeyBytes)), kMaxKeyBytes);
+}
+
+Result<std::pair<std::string, std::string_view>> split_pair(std::string_view text, std::string_view noun) {
+  const std::size_t equals = text.find('=');
+  if (equals == kNowhere) return fail(Code::invalid, "write a {} as KEY=VALUE, such as modality=CT", noun);
+  return std::pair(lowered(text.substr(0, equals)), text.substr(equals + 1));
+}
+
+// A star stands for any text. Taking each piece at its first place needs no backtracking.
+bool matches(std::string_view text, std::string_view pattern) {
+  std::size_t star = pattern.find('*');
+  if (star == kNowhere) return text == pattern;
+  if (!text.starts_with(pattern.substr(0, star))) return false;
+  for (text.remove_prefix(star);;) {
+    pattern.remove_prefix(star + 1);
+    star = pattern.find('*');
+    if (star == kNowhere) return text.ends_with(pattern);
+    const std::size_t at = text.find(pattern.substr(0, star));
+    if (at == kNowhere) return false;
+    text.remove_prefix(at + star);
+  }
+}
+
+std::string_view longest_literal(std::string_view pattern) {
+  const std::size_t star = pattern.find('*');
+  if (star == kNowhere) return pattern;
+  const std::string_view later = longest_literal(pattern.substr(star + 1));
+  return star > later.size() ? pattern.substr(0, star) : later;
+}
+
+std::size_t find_text(std::string_view text, std::string_view part) {
+  const void* found = ::memmem(text.data(), text.size(), part.data(), part.size());
+  return found == nullptr ? kNowhere : static_cast<const char*>(found) - text.data();
+}
+
+}  // namespace
+
+Result<> check_attributes(const Attributes& attributes) {
+  std::size_t bytes = 0;
+  for (const auto& [key, value] : attributes) {
+    MT_TRY(check_key(key));
+    if (value.empty() || value.size() > kMaxValueBytes || !is_plain_text(value)) {
+      return fail(Code::invalid, "the value of {} must be 1 to {} bytes of UTF-8 with no control characters",
+                  key, kMaxValueBytes);
+    }
+    bytes += key.size() + value.size();
+  }
+  if (attributes.size() <= kMaxAttributes && bytes <= kMaxBytes) return {};
+  return fail(Code::invalid, "a scan may have at most {} attributes, of {} bytes in all", kMaxAttributes,
+              kMaxBytes);
+}
+
+Result<Attributes> with_tags(Attributes attributes, const Attributes& tags) {
+  for (const auto& [key, value] : tags) {
+    MT_TRY(check_key(key));
+    attributes[key] = value;
+    if (value.empty()) attributes.erase(key);
+  }
+  MT_TRY(check_attributes(attributes));
+  return attributes;
+}
+
+Attributes without_patient(Attributes attributes) {
+  std::erase_if(attributes, [](const auto& attribute) { return attribute.first.starts_with("patient"); });
+  return attributes;
+}
+
+Result<Attributes> parse_tags(std::span<const std::string> texts) {
+  Attributes tags;
+  for (const std::string& text : texts) {
+    const auto [key, value] = MT_TRY(split_pair(text, "tag"));
+    MT_TRY(check_key(key));
+    if (!tags.emplace(key, value).second) return fail(Code::invalid, "the tag {} is given twice", key);
+  }
+  MT_TRY(with_tags({}, tags));
+  return tags;
+}
+
+PackedAttributes::PackedAttributes(const Attributes& attributes) {
+  std::string lines;
+  for (const auto& [key, value] : attributes) lines.append("\n").append(key).append("=").append(value);
+  lines_ = lowered(lines);
+}
+
+Result<Filter> Filter::parse(std::string_view contains, std::span<const std::string> where) {
+  if (where.size() > kMaxConditions) return fail(Code::invalid, "give at most {} filters", kMaxConditions);
+  Filter filter;
+  filter.contains_ = lowered(contains);
+  for (const std::string& text : where) {
+    const auto [key, value] = MT_TRY(split_pair(text, "filter"));
+    if (key != "*") MT_TRY(check_key(key));
+    if (value.size() > kMaxValueBytes)
+      return fail(Code::invalid, "a filter's value may have at most {} bytes", kMaxValueBytes);
+    filter.conditions_.push_back({.line_start = key == "*" ? "" : '\n' + key + '=',
+                                  .pattern = lowered(value),
+                                  .literal = lowered(longest_literal(value)),
+                                  .range = key.ends_with("date") && value.contains("..")});
+  }
+  return filter;
+}
+
+bool Filter::Condition::fits(std::string_view value) const {
+  if (value.empty()) return pattern.empty();
+  if (!range) return matches(value, pattern);
+  const std::size_t dots = pattern.find("..");
+  const std::string_view last = std::string_view(pattern).substr(dots + 2);
+  return value >= std::string_view(pattern).substr(0, dots) && value.substr(0, last.size()) <= last;
+}
+
+bool Filter::Condition::holds(std::string_view name, std::string_view lines) const {
+  const auto value_at = [&](std::size_t start) {
+    return lines.substr(start, lines.find('\n', start) - start);
+  };
+  if (!line_start.empty()) {
+    const std::size_t line = find_text(lines, line_start);
+    return fits(line == kNowhere ? "" : value_at(line + line_start.size()));
+  }
+  if (find_text(lines, literal) == kNowhere) lines = {};
+  for (std::size_t at = lines.find('='); at != kNowhere; at = lines.find('=', lines.find('\n', at))) {
+    const std::string_view key = lines.substr(0, at).substr(lines.rfind('\n', at) + 1);
+    const bool serial = key.ends_with("_uid") || key.starts_with("import_");
+    if ((!serial || literal.size() >= kTellingBytes) && fits(value_at(at + 1))) return true;
+  }
+  return fits(lowered(name));
+}
+
+bool Filter::takes_name(std::string_view name) const {
+  return contains_.empty() || lowered(name).contains(contains_);
+}
+
+bool Filter::takes(std::string_view name, const PackedAttributes& attributes) const {
+  return takes_name(name) && std::ranges::all_of(conditions_, [&](const Condition& condition) {
+           return condition.holds(name, attributes.lines_);
+         });
+}
+
+}  // namespace microtome
