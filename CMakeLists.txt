@@ -11,7 +11,7 @@ include(cmake/toolchain.cmake)
 include(cmake/modules.cmake)
 
 # Each module uses only those before it.
-foreach(module base geometry wire flow store catalog ops client control node cluster formats gateway bench cli)
+foreach(module base geometry wire flow store catalog ops client control node cluster formats import backup gateway bench cli receiver)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${module}/CMakeLists.txt)
     add_subdirectory(src/${module})
   endif()

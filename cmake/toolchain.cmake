@@ -1,5 +1,5 @@
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 14)
-  message(FATAL_ERROR "Microtome needs clang 19 or g++ 14. On Debian 12, ./run build installs clang 19.")
+  message(FATAL_ERROR "Microtome needs clang 19 or g++ 14. On Debian, ./run build installs clang 19.")
 endif()
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)

@@ -1,7 +1,7 @@
 # Placing cubes of extents
 
 Hashing each extent made a slice ask every node of a side, and gave each node up to 239 partners. The first costs CPU for each request. The second means that almost any two disks
-share some extent. [The rule](../docs/catalog-format.md#cubes) that replaces it has these reasons.
+share some extent. [The rule](../docs/stored-formats.md#layouts) that replaces it has these reasons.
 
 | Part | Reason |
 |---|---|
@@ -59,3 +59,47 @@ Four versions are filled at once, which overlaps one's fetching with another's w
 
 A slice asked 70 nodes. The first second, with cold caches, had a p99 of 676 ms. The aim was 0.9 of the skeleton's CPU, and this is about 1.03.
 The results of the third turns, the crowd and the faults were lost with the machines.
+
+### In turns with the release
+
+`quarter --seed 9733`, at the commit that became 92db890. The three designs took turns on the same 119 machines. Waits are the median, p99 and p99.9 in ms, without starved clients; with them no p99 changes by more than 3 ms. No slice was wrong.
+
+| Design | Three runs | CPU ms a slice | Nodes asked |
+|---|---|---|---|
+| 6b7107a, with ingests | 56, 964, 1,328; 42, 213, 619; 40, 222, 693 | 79.3, 72.9, 72.5 | Not recorded |
+| Cubes, with ingests | 26, 68, 117; 24, 57, 103; 25, 62, 108 | 52.4, 51.2, 51.1 | 72 |
+| Cubes, without | 24, 59, 106; 25, 60, 116; 25, 60, 106 | 50.3, 50.4, 50.8 | 72 |
+| The skeleton, `cubes:12:4` | 24, 53, 67; 24, 50, 64; 24, 53, 72 | 48.8, 49.1, 50.0 | 65 |
+
+From a cold start, the p99 of each second was under 200 ms after at most one second. The release took 7 to 9.
+
+| One run each | p99 | Nodes asked |
+|---|---|---|
+| The 5 s after 80 viewers go to one scan, scattered | 140 | 77 |
+| To one plane | 142 | 108 |
+| To one 512 × 512 × 400 CT | 23 for them, 48 for the rest | 43 |
+| Jumps in the ordinary runs | 67 to 114 | |
+| Jumps in the two crowds, who jump together | **266 and 210** | |
+| After a slow disk, a freeze, a kill and a cold return | 67, 65, 80 and 71 | 72 |
+| Little shared, 400 MB/s disks, 131 reads a slice | 69; 89 with one starved client | 69 |
+| 160 viewers | 121; 193 with three starved clients | 84 |
+| 214 viewers | **13,812** | 118 |
+
+The machines' disks filled before each viewer had a scan of its own, so in the row with little shared, 34 pairs of viewers shared one. The last three rows ran on those nearly full disks, and the last one just after we had killed a bulk load.
+It was behind from its first second and never caught up; the skeleton's published figure for twice the load is 397 ms.
+
+64 ingests of 0.3 GB at once took at most 4.4 s each, and 29 took 3.5 s, at 0867ec7.
+
+**CPU stays at 1.03 times the skeleton's.** Of a node's time, the cut's kernels are about 60%, the operating system's network code 18%, and the cipher 3%. About 3% is upkeep that the skeleton lacks, such as scrubbing.
+No cost outside the kernels is large enough to give the tenth that we wanted, and [the kernels](kernel-overheads.md) have been searched.
+
+**A new client's first slice** took 0.7 to 1.0 s as a command. Three quarters of its CPU went to key exchanges, at 3 ms each under this host's policy of P-384, with all 256 nodes. Letting a job's own handshakes go first (f3e6432) did not help that figure: it was still 0.9 to 1.0 s on an idle cluster. We guess that the job outlasts 300 ms and then probes its second holders too.
+On 16 nodes the command takes 0.09 to 0.22 s.
+
+At b7c034a, with the later features, `quarter --seed 9977` gave 25, 58, 101 and 24, 55, 107, at 50.1 ms of CPU a slice with ingests. A third turn was started too late to run.
+
+### What cubes cost when the caches are too small
+
+[On one machine](runs/final-timings.md), `archive` with 20 viewers collapses where the release did not: 2,023 reads a slice against 557. `--no-shift` ends the collapse, at 724 reads. Our guess is that cubes give some nodes more than their caches
+hold, that those nodes then lag, and that steering caches their cubes a second time on nodes that have no room either. The rule takes a lag that is relative to the others as proof that moving helps, which is false when every move costs a read and an eviction.
+**This is not mended.** The next thing to try is to move a unit only to a node whose disks have time to spare.

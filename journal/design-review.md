@@ -58,7 +58,7 @@ By a reader who had not seen the code, starting from the README, with the ingest
 | An operation in one place? | On the client, yes. On the nodes, still the three places above | |
 | Is each file one job? | `export.cpp` held both the graph and its leaf | The leaf is `client/box_reader` |
 | Written twice? | None of the 15 matches by shape is real. Reading found two: TIFF had its own loop for strided reads, and `formats` and `bench` each have a `parallel_for` | The first now uses `formats/dense` |
-| Dead? | The benchmarks of the readers alone, of transfers and of Python overlapped | One benchmark of [every feature](../docs/feature-performance.md) |
+| Dead? | The benchmarks of the readers alone, of transfers and of Python overlapped | One benchmark of [every feature](runs/features.md) |
 
 ### As a new user
 
@@ -69,7 +69,7 @@ three, and one node was then moved to the archive.
 | Tripped over | Done |
 |---|---|
 | The documented `sudo -u microtome microtome join` could neither read the join file nor make the disks' folders | `join --user` |
-| No page said how to start the gateway's service, and its folder did not exist | [Packages](../docs/packages.md), and the `.deb` makes it |
+| No page said how to start the gateway's service, and its folder did not exist | [Packages](../docs/deployment.md), and the `.deb` makes it |
 | That service could read a node's keys | Its unit hides them |
 
 ### What the readers assumed

@@ -7,7 +7,7 @@ slice, every 10 µs of CPU for a read is 4.5 ms of a slice's budget of 35.
 
 Both ways were built, and both stay, because containers often forbid io_uring. On ext4 with `O_DIRECT`, a pool
 of threads calling `pread` cost about four times the CPU of io_uring, and 26 times the sleeps
-(`docs/disks.md` has the figures). Their waits were the same, and the pool wrote a quarter faster. The profile
+(`runs/disks.md` has the figures). Their waits were the same, and the pool wrote a quarter faster. The profile
 under io_uring is flat: the checksum is 9%, and most of the rest is the kernel and the virtual disk.
 
 Three choices keep the wake-ups at one for seven reads:

@@ -47,4 +47,4 @@ At 2% speed a single read is already late, so the disk would never be read again
 recover. Every 100 ms one read is both answered as late and carried out, with nobody waiting for it.
 
 What remains is the reads that the device already has when it turns slow. They set the worst wait in
-`docs/disks.md`, and are why the depth is kept small.
+`runs/disks.md`, and are why the depth is kept small.

@@ -1,6 +1,6 @@
 # Earlier comparisons between commits
 
-These stood in [the docs](../docs/performance-baseline.md) until newer code replaced them. The method is the same, on Zen 3 guests. The traces were
+These stood in [the comparisons](runs/beside-earlier-commits.md) until newer code replaced them. The method is the same, on Zen 3 guests. The traces were
 `tenth --seconds 20` with `--seed 301 --viewers 15 --habits explorer`, `--seed 303 --viewers 30` and `--seed 302 --viewers 40`. Times are in ms.
 When the vCPUs waited 120 to 265 s in a run for the host's, 20 viewers had a p99 of 136 to 2,198 (three runs of 11800a5).
 

@@ -40,4 +40,4 @@ One trace (`tenth --seed 54 --seconds 21`), one run each:
 | 100 MB/s, paced | 9.7 | 23.1 | 30.6 |
 
 The comb is gone. The price is that each scan takes 3 s and not 0.9, and that 24 crowded nodes accept at most about 150 MB/s of scans.
-[The manual](../docs/performance-one-machine.md) has later runs.
+[Another page](runs/one-machine.md) has later runs.

@@ -7,6 +7,7 @@ harness, and then read the slice, commit and reclaim paths looking for ways to b
     tests/promises/run.py --seed 2 --nodes 24 --tls --textures
     tests/promises/run.py --seed 3 --nodes 30 --overlaps
     tests/promises/run.py --seed 5 --tls --lone-node --crowd
+    tests/promises/run.py --seed 6 --remote --archives --hot   # Needs Node.js and DCMTK
     tests/promises/shared_link.py --mbit 20 --queue-ms 500
 
 ## The promises
@@ -26,20 +27,24 @@ harness, and then read the slice, commit and reclaim paths looking for ways to b
 | Removed, abandoned and forgotten data is freed unaided | guarantees, operations | `space_is_reclaimed` |
 | Every voxel type is cut exactly, however its bricks are packed | slice-definition | `every_texture_is_cut_exactly` |
 | A rolled-back catalog shows no older version or short list | guarantees | The checks of versions, which include `ls` |
-| What 0.1.0 stored opens whole, also one node at a time | deployment, stored-formats | Every check, after `--upgrade-from` |
-| Either side of a wide layout holds a whole copy | architecture | `either_side_holds_a_whole_copy` |
-| Scans get sides from 64 nodes, but not beside an old node, give them up when lopsided, and regain them | architecture, changelog | `--cross-sides`, and `--upgrade-from` with 64 nodes or more |
+| Curved reformats, relayed tiles, Zarr chunks and Python through a gateway are as exact, current and prompt as any slice | slice-definition, http-api, libraries | The checks above, with `--remote`. The viewer's own module merges the tiles |
+| A chunk is never a 404 or a 403, and is a 410 only if its version is gone | http-api | `every_request_ends_with_a_documented_answer`, `only_replaced_versions_are_gone` |
+| A backup that ends well holds the newest version of every scan. Any other restores only right voxels | operations | `backups_restore`, into new clusters, and the checks of versions |
+| A restore keeps a protection, and brings no removed scan back | operations | `each_series_is_stored_once`, `restoring_a_sound_cluster_changes_nothing` |
+| An import stores each series once and exactly, however often it is killed. So do the receiver and a watcher that deletes files | commands, deployment | `each_series_is_stored_once`, `a_repeated_import_or_restore_makes_no_version` |
+| Undeleting, correcting and renaming keep the voxels, and a protected scan stays | commands | The checks of versions, `protected_scans_stay`, `deleted_versions_are_kept_for_their_time` |
+| 300 viewers of one scan get exact slices, or a prompt error | guarantees | `--hot` |
 | Revoked, expired and foreign credentials fail, with a TLS session to resume | security | `tokens.py` |
 | A token does only what its role and prefix allow, by every interface, and a refusal does not tell whether a scan exists | security, http-api | `roles_and_prefixes_hold` |
 | A revocation holds at once on the nodes that it reached, soon on the rest, and through restarts, wipes and lost catalogs | security | `revocations_hold` |
 | A node that reaches no other serves for 30 s and then refuses, and `revoke` names it if it could not tell it | security | `--lone-node` |
-| Each open, ingest, removal, drain, rebuild and change of a token has an audit line that names the token | security | `the_log_names_who_did_what` |
+| Each open, ingest, edit, removal, drain, rebuild and change of a token has an audit line that names the token | security | `the_log_names_who_did_what` |
 | The gateway's limits on connections, WebSockets, requests, sizes, idle callers and memory | http-api | `--crowd` |
 | `unavailable` is in time and justified on a shared slow link | guarantees | `shared_link.py` |
 | A stalled client holds a bounded amount | protocol | `stalled_clients_fit_in_memory`: the cache plus 256 MB, with 400 |
 | A stalled client raises others' p99 by at most 20% | guarantees | `stalled_clients_do_not_slow_others` |
 
-Not checked here: a cluster of two; full, slow and hung disks; the browser viewer; one WebSocket's bound of 8 slices; the 200 ms target at full size; and kernels for
+Not checked here: a cluster of two; hung disks; the viewer's page; one WebSocket's bound of 8 slices; the 200 ms target at full size; and kernels for
 other CPUs than the machine's. SIGKILL keeps unsynced writes, so on one machine the harness cannot tell whether a sync is missing.
 
 ## Method
@@ -105,7 +110,7 @@ every check. The machine was busy throughout, so p99 beside stalled clients was 
 
 **On separate machines** f4ab2de ran on 24 storage machines, under 40 peak viewers and the same recording clients, through kills,
 pauses, partitions and a power cut of one node. Power cuts of all nodes and a re-ingest in view were run apart.
-The figures are in `docs/performance-separate-machines.md` at 7c4d9c4. No slice was wrong or older, and all 409 acknowledged scans
+The figures are in `performance-separate-machines.md` at 7c4d9c4. No slice was wrong or older, and all 409 acknowledged scans
 survived the power cuts. The benchmark's reference checked every peak slice, and `model.py` agreed with it on a sample of 61.
 The re-ingest committed only 0.8 s before its trace ended, so just 111 peak slices showed the new version.
 
@@ -160,7 +165,7 @@ Other checks:
 - A client of 7c4d9c4 refuses a scan with sides, but calls it "a malformed reply".
 
 **On separate machines** 47641ef ran under 40 peak viewers and the recording clients, whose 98,069 slices passed every check. All 376,296 peak slices were exact, and
-all 415 acknowledged scans survived the power cuts. [The figures](../docs/performance-separate-machines.md) are in the docs.
+all 415 acknowledged scans survived the power cuts. [The figures](runs/24-machines.md) are among the past runs.
 
 **Open at the time.** Of 24,740 peak slices that failed there with two nodes out, 18 took 2.05 to 2.32 s, again [as a killed pair came back](separate-machines.md#the-third-visit).
 7346705 was meant to end that, and [did not](separate-machines.md#the-fourth-visit): 34 of 21,985 took up to 2.7 s.
@@ -189,9 +194,9 @@ The new checks and the old records found these:
 | A restarted node [stalled while it touched its cache](separate-machines.md#why-a-restarted-node-was-silent) | First slice after 1.1 to 2.3 s | 0.2 to 0.3 s |
 | 400 HTTP requests in an outage each held one of 64 workers for a second | The last 503 after 6.8 to 7.0 s | 1.0 s, and 1.5 to 1.7 s with frozen holders |
 | A gateway out of descriptors said that healthy nodes were down, and its unit allowed too few | 662 of 1,024 WebSockets got `unavailable` | They get `overloaded` |
-| On a shared slow link, new clients and exports gave up on healthy nodes | At c15aa35, up to 7 of 7 exports in 25 s | [Rare, but not gone](../docs/performance-slow-links.md#several-clients-on-one-link) |
+| On a shared slow link, new clients and exports gave up on healthy nodes | At c15aa35, up to 7 of 7 exports in 25 s | [Rare, but not gone](runs/slow-links.md#several-clients-on-one-link) |
 
-**Still open.** On a full link `unavailable` can be late or wrong, as that page and [the separate machines](../docs/performance-separate-machines.md) show.
+**Still open.** On a full link `unavailable` can be late or wrong, as that page and [the separate machines](runs/24-machines.md) show.
 
 **Two runs of earlier commits broke limits on a saturated machine.** In seed 406 (be412e6, 62 nodes, load over 120) two opens failed with no node impaired, one after 2.2 s, while etcd logged
 late heartbeats. In a rehearsal of 8adaeb9 with two nodes frozen, 23 failures took up to 5 s, while the machine's cores were all in the kernel and a sleep of 1 s took 4.8. We did not pursue either.
@@ -224,6 +229,35 @@ by a newer version, and was given a new deadline, so it failed after 2.35 s. We 
 because Python's `_Request` also starts such a slice again, and must pass on the time at which it was asked. The other three were commands that were started in a batch of ten, and took 2.06 to 2.19 s
 from outside. The load is the likely cause of those, but that is not proved.
 
+### With backups, imports and remote readers
+
+`--remote`, `--archives` and `--hot` add ten clients for these features. Each of twelve single changes to a real history was caught, such as a chunk's 404 or a scan missing from a backup.
+Five runs of b251f6a dealt 121 faults at loads of 7 to 87, and checked 153,088 slices and 3,245 scans from backups: seeds 8101, 8102 (overlaps) and 8104 on 6 nodes, and 8103 (TLS) and 8105 (overlaps) on 30.
+None gave a wrong, mixed or older answer, lost a scan, or stored a series twice. One command of seed 8101 failed after 2.004 s, at a load of about 60.
+
+| Fault | Before | After |
+|---|---|---|
+| Python's export through a gateway gave its open, and each part, a deadline of its own. Seed 8104 found it | `unavailable` after up to 2.7 s | At most 1.85 s |
+| A restore protected a scan after committing it. If it ended in between, the next restore skipped the scan and reported success. Reading found it | 19 of 60 scans unprotected, after many kills | The commit protects it |
+
+**Two failures were the harness's own.** Its model ignored a corrected spacing, which changes a curved reformat. And it forbade a restore to touch a cluster that had lost nothing, but a scan counts as
+damaged once both holders have been given up. Seed 8104 cut two nodes off for that long, and four scans were stored again, exactly, as their next versions. Both histories pass once those are allowed for.
+
+**Disks that are really full** were tried by hand, on small memory file systems. A backup that ran out of room named the cause, and its earlier copy still restored exactly. With 60 MB for each of three nodes,
+`import --watch` stored none of 12 series in 25 s and deleted no file. It stored them all once there was room.
+
+Four more runs followed those fixes. They dealt 84 faults, and checked 111,445 slices and 2,262 scans from backups. No voxel was wrong, and the cluster lost no scan.
+
+| Commit | Seed | Result |
+|---|---|---|
+| 821a552 | 8106 (6, TLS, crowd) | Passed, but none of the backups that it drew for restoring had ended well |
+| 2030e0f | 8201 (6, hot) | **One HTTP slice failed after 2.11 s.** The gateway's open had its whole patience again after the check of the token. With `waited_ms=1000` and all nodes frozen, 6046188 takes 2.45 s |
+| 6046188 | 8301 (30, TLS, overlaps) | **A backup that ended well lacked a scan** that was removed and undeleted while it ran. Restoring it failed for that name, and said so |
+| 6046188 | 8302 (6, hot) | **A backup that ended well kept a version that had just been removed,** because the name was ingested again while it ran. A new cluster got the removed version |
+
+The last two have one cause. A backup lists the scans twice, and a name that is back by the second listing is neither copied nor noted as removed. The second listing now copies such names, with a test that failed before. The gateway's open was mended in b48cd3c. The checker was not run again after either fix.
+Seed 8302 also failed on a restore that a rolled-back catalog abandoned. That is an explicit conflict, as for an ingest, so the check was at fault.
+
 ## Tests that were changed
 
 Every removed line in the history of `tests/`, up to daf8dc4, was read.
@@ -252,4 +286,65 @@ So was every change to a test between c6fdf5a and 68309ea.
 | b63a03a | The simulated catalog's guards can also compare a value | It mirrors the real one, which `etcd_test.cpp` tests |
 | 07dd37e | A slow disk must also be reported as staying slow | Stricter |
 
-The run of `chaos --seed 4` in `docs/benchmark.md` is of e3f42a6.
+Since 0.2.0, we read the changes below. That is not every change to a test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `audit.py` | Repeated opens may share a line, and a rename needs none | The first is what the manual now promises. The second was a hole: every edit, import and restore now needs its line |
+| The API's description | It may name `halved_axes`, which the test's scan lacks | Looser. It is now compared exactly with a scan that has them |
+| The viewer's window and level | Slices are withheld, and no longer counted | Looser, since the viewer could ask in vain. It must now ask for none, except in the background |
+| The viewer's other tests | A scroll past the cache, a scan of one layer, other key codes, and a failed WebSocket counted as the network's error | As strict |
+| The gateway's `Turns` | The cases of an outage became `Lines` and a system test | The system test would have passed with every answer a 429, and now needs a 503. It allows 6 s; `--crowd` and `--hot` check the 2 s |
+| System tests that wait for space | They keep no deleted versions | Needed where a version is deleted. Four tests that delete nothing have the default back |
+| `space_is_reclaimed` | After a lost catalog, the operator may have to discard | Looser, as the product's promise is. Each version that stays must be listed |
+| `tokens.py` | Wrong seeds may lead to the client's own cluster | Looser, as intended. The other cluster's scans still fail it |
+| `set_rack` in `repair_test` | It restarts the node, and does not edit the catalog | As strict |
+| `test_bench`, `test_local_cluster` | They parse an audit line's new ending, and count a whole line | As strict, and stricter |
+| `Blobs.ComeBackFromMemory…` | One more line of 64 bytes | As strict: it is still an equality |
+| The simulator's oracle and schedules | They follow deleted versions, and add edits | Stricter |
+| `stated_test`, `test_bad_input`, the tests of levels, the 32nd pane | Inputs that were refused are now read, and levels halve fewer axes | As strict: each checks the new result or limit |
+| `test_indexing_is_numpys` | It no longer forces a read into pieces | `test_indexing_with_steps_and_in_pieces` does |
+| `shared_link.py`, the flow's simulated cluster | Each slice is timed by itself, and probes are modelled | No limit changed |
+| A download that is replaced midway | We made it wait 2 s for the gateway to learn of that | It failed 3 times in 5 by rightly ending with the whole old version. Its assertions are the same |
+
+The run of `chaos --seed 4` in `runs/peers-and-chaos.md` is of e3f42a6.
+
+## Power cuts on separate machines before 0.3.0
+
+Commit b7c034a ran on 24 storage machines of 2 cores in six racks, with TLS and the default delays. The build also let two steering constants be set, and they kept their
+defaults. Three client machines, each with a gateway, ran the clients of `workload.py`. Further clients imported DICOM series, made backups, and wrote names that nothing
+later changed. `checks.py` judged their joint record. The scripts that joined these are not kept.
+
+**No answer was wrong, mixed or older, no acknowledged scan was lost, and nothing removed came back. Four HTTP slices broke the 2 s limit.**
+
+A cut kills a machine's programs and drops what they had not synced. An unsynced file on each machine lost writes in all 253 cuts. Four rounds, of about 12 minutes in all, dealt these faults:
+
+- Ten cuts of every running node at once, each with 9 to 13 ingests in flight. One came 4 s into the restart from another, one during a repair, and two while scans moved back to a node.
+- Eleven cuts of one node and two of a pair. They struck the controller, two voters together, and nodes during a repair.
+- Six partitions. Two left a gateway with 8 nodes and no quorum, one passed traffic one way only, and three hid a cut, so that the nodes fell silent.
+- After one full cut, a voter stayed off for nearly five minutes. It was repaired around and replaced, and then came back with its old folder.
+
+| Promise | Result |
+|---|---|
+| An acknowledged scan survives | 3,747 ingests and 212 imports were acknowledged. After each round every name was read whole, twice with that voter off. The 2,581 scans left at the end all matched |
+| It has two copies | The nodes' files held each of 426,264 extents in two racks at the end |
+| An answer is exactly one version | All 201,328 slices, 4,457 boxes and 8,949 exports matched `model.py` |
+| No client goes back | None did |
+| `unavailable` comes within 2 s | **Of 1,942 failed reads, four took 2.06 to 2.64 s.** The next slowest took 1.96 s |
+| A removal holds | There were 972 removals and renames away, and 425 undeletes. All 570 names whose last step was an acknowledged removal stayed absent |
+| A backup restores | A backup of one prefix was run 144 times under the faults, and 11 runs failed as `unavailable`. Its 304 scans were restored exactly into a new cluster |
+
+An altered CRC, a missing scan and a revived scan were each planted in the record, and each was caught.
+
+**The late failures** were all HTTP slices with no `min_version`, through a gateway on the side of a partition that had no quorum. They came in both such partitions. From reading the code, a slow but successful
+check of the token was followed by an open with a deadline of its own, in `RequestedScan::open`. The local check found the same fault, and b48cd3c mends it. These partitions were not run again.
+
+Other things that the run showed:
+
+- After a full cut, the first open succeeded 2.4 to 6.5 s after the nodes were started. `unavailable_is_justified` allows 2 s here, so it listed 52 failures, all within those times.
+- A rename and a correction that failed as `unavailable` had taken effect. Each was whole, but its message did not say that the outcome was unknown.
+- Repair of small scans is bound by their number. Under this load it did about 10 scans a second, which was 100 to 130 extents, against about 2,000 extents a second in large scans.
+
+**Not covered:** the fifth promise and peak load; scans over 144 MB; cuts of client machines, so of a backup's folder or the DICOM receiver; slow, full or lost disks; torn blocks, which these cuts
+do not make; and the browser. The four disks of a node shared one file system, on which any sync also saves new and renamed files, so a missing sync of a folder could go unseen.
+The machines' clocks agreed to within tens of milliseconds, and the checks allowed nothing for that.

@@ -94,5 +94,5 @@ is the only large gain known, 20 to 40% of the cut, and only where planes lie wi
 
 ## Which commits the manual's figures are from
 
-The single peak slice in `docs/kernel-performance.md` is of eaf08c5. The table with every core busy is of 47641ef, and the tables after it are of 016f22d.
+The single peak slice in `journal/runs/kernels.md` is of eaf08c5. The table with every core busy is of 47641ef, and the tables after it are of 016f22d.
 Timed in turns with 47641ef, eaf08c5 takes 7 to 11% less to cut a slice of 8-bit or 16-bit voxels, and 5 to 18% less to merge it.

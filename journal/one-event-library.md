@@ -25,3 +25,9 @@ Asio registers sockets as edge-triggered, so a wait for readiness registers the 
 buffer from the moment that it starts waiting. Our connections share their thread's buffers, which keeps thousands of idle ones small and the busy ones in cache.
 
 So the loops stay on libevent's core. The trial is commit 11fea66.
+
+## Why no smaller step gets to one
+
+Only `src/wire/loop.cpp`, of about 100 lines, includes libevent. Every client, node and engine runs on that loop, and everything that speaks HTTP or receives DICOM uses Asio.
+The one small step is therefore the trial itself, and the main job is bound by CPU. The other way, the gateway would lose Beast and its coroutines, since libevent 2.1 has no WebSocket.
+Calling `epoll` from `Loop` would drop the package, but only by writing a second event library of our own.

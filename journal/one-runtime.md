@@ -88,11 +88,13 @@ The reproduction of false refusals drops a third of the packets at 100 Mbit/s. I
 | 30 Mbit/s, 400 ms | 134 | 1 | 2.2 s | 0 of 107 | 19 of 69 |
 | 100 Mbit/s, 400 ms, two downloads | 118 | 8 | 3.4 s | 0 of 174 | 16 of 67 |
 
-So the target of none and none is **missed** on long queues, in both ways.
+That missed the target of none and none in both ways. [Two more rules](signs-of-life.md) ended the late failures on 24 nodes, and nearly all of the refusals.
 
-- A command needs six round trips to connect, open the scan and hear from a node. Behind a 400 ms queue that does not fit in 2 s, so it is refused. It used to wait, and be late when nodes were frozen.
-- By our reading, the late failures are bytes that a frozen node's kernel goes on sending. Dating each node's last sign of life by its own timestamps would end them, but a healthy node behind a backlog would then
-  need a second connection to prove itself even while its bytes arrive. We did not build that.
+## A paused client
+
+One viewer asked 24 local nodes for 15 peak slices a second, with TLS, and its process was stopped for 1 s, five times. An ordinary slice took 10 ms.
+The backlog of 15 or 16 slices was gone 141 to 166 ms after the process resumed, and its newest slice came within 29 ms. Slices asked for in the next second took at most 54 ms.
+The cluster had no other viewer, so this shows what the client does and not what a busy cluster adds.
 
 ## Left out
 

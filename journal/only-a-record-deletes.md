@@ -51,7 +51,7 @@ latest change, so one record is enough to give it away.
 
 The roster is now also a note on the data disks. Where no roster has survived, a rebuild still waits for the nodes that a layout names.
 That does nothing for seeds that are replaced, disks and all. So a node that hears no
-controller announces itself to the seeds each second, and a seed that remembers nothing listens for 2.5 s before it takes part.
+controller announces itself to the seeds each second. At first, a seed that remembered nothing listened for 2.5 s before it took part.
 
 The new schedules of mistakes found two gaps in this, each within the first 600 seeds:
 
@@ -66,14 +66,24 @@ duty of three. The promise checker then lost the undoing of a drain with the cat
 catalog won: a backup, an old disk, or a node that had been down. Every change of duty now carries a stamp, as a marker does, and the later stamp wins wherever
 two accounts meet. A plain counter would repeat after a restored backup. Before the stamp, 22 of 160 schedules of mistakes failed.
 
-Blank seeds that start while every other node is down still look like a new cluster, and nothing on them could say otherwise.
-Nothing is deleted in that case. Only something outside those machines can tell a first start from a replacement:
+Settings had the same fault, and got the same stamp.
 
-| Option | Why not |
+## Telling a first start from a replacement
+
+Blank seeds that started while every other node was down still passed for a new cluster. They answered "no such scan" and gave out used
+version numbers. Nothing on them could say otherwise, so only something outside those machines can tell the two cases apart:
+
+| Option | Why not, or why |
 |---|---|
 | `join` marks the files from `init` as used | The mark lands on the machine's own copy, which is lost with it. The replacement gets a fresh copy |
 | A flag or a command that founds the cluster | It is one more step in every installation, and a script that sets up machines would repeat it for replacements |
 | The files may found a cluster only for some days | An installation that comes later fails, and a replacement that comes sooner is not protected |
+| A client refuses a cluster that lacks nodes which it remembers | The cluster stays open, so a client that has never connected gets the wrong answer |
+| **The admin's file founds the cluster at its first use, and then loses that right** | Chosen. That file stays with the operator, who already runs `status` with it after setting up |
+
+The rule is that an empty catalog opens only beside a node that remembers the cluster. The settings' stamp is that memory, so nodes store nothing new.
+The rule replaced the seeds' 2.5 s of listening, and the delayed answer that went with it. A file from an earlier release never had the right, so an upgraded
+cluster is protected at once. What remains is a copy of the file that was made before its first use, and is first used, by another user, while blank seeds run alone.
 
 ## The gate that we did not build
 

@@ -24,4 +24,4 @@ as many extents. We blamed start-up work. `perf` showed 70% of the nodes' time i
 at their first touch; the same scrub then cost 38 ms. Both sides now make one unreported run first, and the peer's
 allocator keeps what it frees. That changed the peer's figures little.
 
-**Result.** TensorStore spends a little less CPU on a scrub, before it interpolates. The table is in docs/benchmark.md.
+**Result.** TensorStore spends a little less CPU on a scrub, before it interpolates. The table is in `runs/peers-and-chaos.md`.

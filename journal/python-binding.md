@@ -49,7 +49,7 @@ that may take the GIL runs under a guard that sleeps for ever if it is unwound.
 ## Speed
 
 Slices use `slice_async` and wait on a future, so Ctrl-C needs no extra thread. Other calls block in C++, and run on
-a thread of their own while the caller polls for signals. The figures are in `docs/feature-performance.md`.
+a thread of their own while the caller polls for signals. The figures are in `journal/runs/features.md`.
 
 The first comparison had Python 14 to 24% behind C++, a whole millisecond on a peak slice, though the calling
 thread spends only 23 µs on a slice. Our guess was that a `for` loop holds the last image, so the next one merges

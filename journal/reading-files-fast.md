@@ -1,7 +1,7 @@
 # Reading files on all cores within a budget
 
 **Problem.** Ingest should run at twice the rate at which SimpleITK only reads a DICOM or TIFF series, and no slower
-for one gzip stream, in 1 GB whatever the depth. The figures are in `docs/feature-performance.md`.
+for one gzip stream, in 1 GB whatever the depth. The figures are in `journal/runs/features.md`.
 
 **Choices.** The alternatives here were reasoned about, not built.
 

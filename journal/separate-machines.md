@@ -2,7 +2,7 @@
 
 Loopback has no shared link, no loss and no power switch. We ran `tenth` on 23 storage and 10 client virtual
 machines to see what it had hidden. This is the first visit, with release 0.1.0's code, whose
-`docs/performance-separate-machines.md` (c6fdf5a) has the figures. The page now has the sixth visit's.
+`performance-separate-machines.md` (c6fdf5a) has the figures. The page now has the sixth visit's.
 
 ## The scarce thing is the client machine's link
 

@@ -5,7 +5,7 @@
 Six nodes and a gateway serve four HTTP viewers while one of three 26 MB scans is replaced every 3 s. One node at a
 time is killed, frozen or wiped. Nodes 0 and 3 and the gateway never are, because a restart would hide a leak.
 It counts failures and does not check pixels; the `chaos` benchmark does. The current figures are in
-[operations.md](../docs/operations.md#over-a-long-run). Every run here was on a 32-vCPU guest that was busy with other work.
+[the past runs](runs/control-plane.md#over-a-long-run). Every run here was on a 32-vCPU guest that was busy with other work.
 
 ## The disks did not look flat
 

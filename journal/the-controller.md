@@ -1,6 +1,6 @@
 # A controller that is cheap at rest and harmless when late
 
-These options were weighed on paper, and only the chosen ones were built. Their costs are in `docs/operations.md`.
+These options were weighed on paper, and only the chosen ones were built. Their costs are in `runs/control-plane.md`.
 
 ## Fencing a trim
 

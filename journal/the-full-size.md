@@ -1,6 +1,6 @@
 # Running at full size
 
-We ran it twice. The second run's figures are in [performance-240-machines.md](../docs/performance-240-machines.md).
+We ran it three times. The second run's figures are in [the past runs](runs/240-machines.md).
 
 ## The first run
 
@@ -66,9 +66,70 @@ was loaded while the cluster was still small and cheap, and the controller sprea
 - A rehearsal on three machines was meant only to try the scripts. It found slices failing as `overloaded`, because a node counted extents that it had
   already cut against the client's limit.
 
+## The third run
+
+At 6419910, with [cubes](cubes.md) and [the one runtime](one-runtime.md): 240 storage machines of 4 cores in 12 racks, 200 client machines of 3 cores, and one that made the ingests. The scenario was
+`full --seed 9851 --disk-mb-per-s 50`, with TLS. The client had one trial switch compiled in, which was off except in the row that says so. The first 10 s of each run are left out. All 1.6 million slices were checked, and none was wrong or failed.
+
+| Run | p50, p99, p99.9 and longest, ms | Over 200 ms | Without starved clients | CPU ms a slice |
+|---|---|---|---|---|
+| First | 26, 74, 236, 1,756 | 148 of 120,032 | 1 starved: 26, 70, 113, 179 | 45.7 |
+| `--habits explorer` | 25, 68, 110, 340 | 11 of 118,603 | None starved | 46.1 |
+| The first trace again | 25, 65, 113, 364 | 25 of 120,032 | None starved | 45.7 |
+| The same with an earlier hedge | 26, 68, 119, 312 | 24 of 120,032 | 2 starved: 26, 64, 106, 221 | 46.1 |
+
+A slice had 4.9 million pixels inside, 8,000 extents on 72 nodes, and 30 to 34 disk reads. Scans arrived at 93 MB/s. The disks were 8% busy, where the scenario asks for about 20%. The median storage machine was 46% busy.
+
+| The 5 s after | p99 | Longest | Over 200 ms, of about 27,000 |
+|---|---|---|---|
+| 40 viewers stall or slow down for 4 s | 94 | 337 | 4 |
+| A disk at 20% | 85 | 290 | 12 |
+| 300 viewers on one scan, scattered | 103 | 240 | 5 |
+| **300 viewers on one plane** | **2,314** | 3,688 | 9,428 |
+| A freeze; its end | 85; 70 | 428; 180 | 18; 0 |
+| A kill; a cold return | 70; 68 | 380; 386 | 24; 5 |
+| A re-ingest's start; its commit | 74; 87 | 182; 460 | 0; 45 |
+| A death for good, during that re-ingest | 83 | 425 | 37 |
+
+The others' p99 was 71 before the stall, 64 during it, and 108 in the 2 s after it, while 40 backlogs drained. Two copies were back 61 s after the death, of which 30 s are the wait before a node counts as lost.
+The copying thus began 30 s after the last row's window, and no second from then on had a p99 over 114 ms.
+
+When all 400 viewers start at once with cold caches, the p99 is 2 to 3 s for three seconds, and under 200 ms by the seventh. They then read about 110 GB from disks that give 96 GB/s in all.
+On `quarter`, whose machines have five times the disk bandwidth, no second is over 215 ms.
+
+### The crowd
+
+The crowd's slices took a median of 125 ms once it had settled, on 147 nodes. A viewer has three slices in flight, so one whose slices take over 200 ms falls behind, and about a tenth did. The cluster as a whole only just kept up.
+The same crowd, scaled down, has a p99 of 142 ms on `quarter`.
+
+Our reading, which we did not prove, is that the hottest machines' tunnels were full. A second copy stays within its cell, so the cell that holds most of the plane cannot pass work on. On `quarter` a machine's tunnel is shared by four nodes
+of different cells, which evens that out. A full link does not show in a node's load, so only the rule of lag steers, and that allows three times the mean wait: about the 125 ms that we saw.
+
+We tried to reproduce it on 240 machines of one core with 100 viewers, their links capped at 500 and then 900 Mbit/s. **That failed as a model:** the cluster fell 20 s behind before the crowd began, at either cap, and with every
+margin that we tried. We do not know whether the cap or the single core did that, and should have run it uncapped first. It does show that steering copes badly when many storage machines are saturated by something other than our own threads.
+
+`quarter --variant crowd --viewers 134` is a milder model of it. We tried smaller margins there, one turn each, and all were worse. The last row also cost 3% more CPU with no crowd. We kept the margins, so **the crowd is not mended**.
+
+| A node loses weight at this many times the mean wait; or this much above the mean load | p99 in the crowd's first 5 s |
+|---|---|
+| 3; 0.2, as it is | 313 |
+| 2; 0.2 | 784 |
+| 3; 0.1 | 520 |
+| 2; 0.1 | 438 |
+
+So it is not steering that is too timid. What we would try next is to give a crowd more room or less work: cached copies of hot cubes outside their cell, or cutting its planes together.
+
+### An earlier hedge
+
+On `quarter` our p99.9 is about 105 ms and the skeleton's 67. Nearly all of the slowest slices had one ask hedged, at 90 to 100 ms. The patience before a hedge grows with the time that the job's other asks took, so one late ask delays the hedge of the next.
+Pacing it by the time at which half of the job was in gave a p99.9 of 78 against 133 on 64 nodes, in one noisy turn each, and nothing beyond the noise at full size. It also let five slices run ahead of a slow node in the simulation, where three are allowed.
+A quarter of that time, in place of a half, hedged in a cluster that was busy everywhere. We kept neither.
+
 ## Next time
 
 - Give each client machine two viewers, and have spares to replace those that the probe shows to be slow.
 - Run the probe first. It takes 5 s.
 - Send a datagram over each link every 15 s, if idle links are slow to wake.
 - Run the re-ingest last, in a trace of 110 s: a later scenario does not know the new version's seed, and cannot check its slices.
+- Clients may all be added in one lot. Clear each run's files from the machines once they are copied off.
+- A trial rig needs one run with no fault and no cap before anything is compared on it.

@@ -50,3 +50,5 @@ has a file of 256 KiB, allocated past its end. With four such disks, two `rm`s a
 - We first let a note succeed with one copy whenever the other disks had just refused it. The test that cuts power at every step caught that.
 - The reserve was made again only when a disk stopped being `full`. On a tiny disk the freed reserve itself ended that state, so it never was.
 - Ingests never sent the size of their layout, so the pairing of disks by number had not applied to them. The store's own test passed, since it called the store directly.
+- A writer left any disk that looked slow for a moment, so a wait for a processor broke that pairing. With eight test programs on two cores, 11 of 171 runs misplaced blobs. It now
+  waits until the disk has been behind for 200 ms, and none of 175 did. Writing 166 MB beside a disk of 4 MB/s took 0.64 to 0.77 s, where it had taken 0.52 to 0.66 s.

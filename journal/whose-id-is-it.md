@@ -69,5 +69,5 @@ rejected, as it repeats etcd's rule. A transaction that stores nothing asks etcd
 A full file system raises no alarm: etcd just ends, and `rm` failed for good. So a member keeps 32 MB in a file. It gives back a quarter at a time, and only
 when under 1 MB is free, since whatever is filling the file system would take anything that came sooner.
 
-etcd's flags follow `etcd --version`. The names were checked in the sources of 3.5.21, 3.6.0 and 3.7.1. No build after 3.4.23 could be had, so the test
+etcd's flags follow `etcd --version`. The names were checked in the sources of 3.5.21, 3.6.0 and 3.7.1. Nothing after 3.5.30 could be had, so the test for 3.7
 uses a script that refuses the old name.

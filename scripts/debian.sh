@@ -5,22 +5,36 @@ as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }
 
+# is_installed NAME...: whether any of them is.
+is_installed() {
+  [[ $(dpkg-query -W -f '${db:Status-Status}\n' "$@" 2>/dev/null) =~ (^|$'\n')installed ]]
+}
+
+# first_offered NAME...: prints the first that this release of Debian has, or else the last.
+first_offered() {
+  while (($# > 1)) && [[ ! $(LC_ALL=C apt-cache policy "$1") =~ Candidate:\ [0-9] ]]; do shift; done
+  echo "$1"
+}
+
 # install_packages LIST: installs those of the file's packages that are missing.
 install_packages() {
-  local package missing=()
+  local line names missing=() chosen=()
   if ! command -v dpkg-query >/dev/null; then
     echo "This is not Debian. Install the equivalents of the packages in $1 yourself." >&2
     return
   fi
-  while read -r package; do
-    [[ $(dpkg-query -W -f '${db:Status-Status}\n' "$package" 2>/dev/null) =~ (^|$'\n')installed ]] ||
-      missing+=("$package")
-  done < <(sed -e 's/#.*//' -e '/^\s*$/d' "$1")
+  while read -r -a names; do
+    is_installed "${names[@]}" || missing+=("${names[*]}")
+  done < <(sed -e 's/#.*//' -e '/^\s*$/d' -e 's/|/ /g' "$1")
   ((${#missing[@]} > 0)) || return 0
-  echo "Installing ${missing[*]}"
   as_root apt-get -q update
+  for line in "${missing[@]}"; do
+    read -r -a names <<<"$line"
+    chosen+=("$(first_offered "${names[@]}")")
+  done
+  echo "Installing ${chosen[*]}"
   as_root env DEBIAN_FRONTEND=noninteractive \
-    apt-get -q -y -o DPkg::Lock::Timeout=300 --no-install-recommends install "${missing[@]}"
+    apt-get -q -y -o DPkg::Lock::Timeout=300 --no-install-recommends install "${chosen[@]}"
 }
 
 # unpack_package NAME: leaves its files in build/debian/NAME. Nothing is installed, so no service starts.

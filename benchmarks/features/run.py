@@ -1,4 +1,4 @@
-"""Times every feature through every way in, and checks the answers. See docs/feature-performance.md.
+"""Times every feature through every way in, and checks the answers. See journal/runs/features.md.
 
 usage: run.py CLUSTER_DIR FILES_DIR small|deep|wide ingest|export|cut
        run.py CLUSTER_DIR FILES_DIR list COUNT

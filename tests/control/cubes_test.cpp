@@ -5,6 +5,7 @@
 #include <set>
 
 #include "catalog/fill.h"
+#include "geometry/pyramid.h"
 
 namespace microtome::catalog {
 namespace {
@@ -70,7 +71,7 @@ TEST(Cubes, EveryExtentOfEveryLevelHasTwoMembersInDifferentRacks) {
       const Layout founded = layout;
       for (NodeId leaving = below(nodes - 1); leaving > 0; --leaving)
         layout.members.erase(layout.members.begin() + below(layout.members.size()));
-      const geometry::Shape of = shape(dims, geometry::level_count(dims));
+      const geometry::Shape of = shape(dims, geometry::with_levels({.dims = dims}).levels);
       const std::vector<NodeId> used = Placement(layout, 7, of).nodes();
       ASSERT_TRUE(std::ranges::includes(layout.nodes(), used));
       const bool racked = layout.members.front().rack != layout.members.back().rack;

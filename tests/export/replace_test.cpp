@@ -8,8 +8,8 @@
 #include <set>
 
 #include "base/json.h"
-#include "formats/export.h"
 #include "formats/support.h"
+#include "microtome/files.h"
 
 namespace {
 

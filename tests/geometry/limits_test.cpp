@@ -8,6 +8,8 @@
 #include "bench/reference/phantom.h"
 #include "bench/reference/reference.h"
 #include "geometry/lattice.h"
+#include "geometry/pyramid.h"
+#include "geometry/reformat.h"
 #include "geometry/resolve.h"
 #include "geometry/support.h"
 
@@ -71,6 +73,24 @@ class Dice {
     return request;
   }
 
+  // Its path starts inside the scan, and may coil in one place or leap about.
+  SliceRequest reformat(const Dims& dims, std::uint64_t most_pixels) {
+    Curve curve{.pixel = pick({0x1p-12, 0.01, 0.3, 1.0, 31.0, 1000.0}),
+                .angle = pick({0.0, between(0, 360)})};
+    const double reach = curve.pixel * pick({0.1, 30.0, 3000.0});
+    const Vec3 first{between(0, dims[0] - 1), between(0, dims[1] - 1), between(0, dims[2] - 1)};
+    const double depth = pick({0.0, 1.0});
+    curve.path = {first};
+    for (int left = pick({1, 5, 300, 2047}); left > 0; --left)
+      curve.path.push_back(first + (Vec3{between(-1, 1), between(-1, 1), depth * between(-1, 1)} * reach));
+    SliceRequest request{.curve = std::move(curve)};
+    do {
+      request.width = pick({1, 15, 301, 4095, 16383});
+      request.height = pick({1, 17, 300, 4096, 16384});
+    } while (std::uint64_t{request.width} * request.height > most_pixels);
+    return request;
+  }
+
  private:
   std::mt19937 random_;
 };
@@ -89,8 +109,8 @@ const std::byte* noise(VoxelType type) {
 }
 
 // Empty if it would take more than so many steps.
-std::vector<ExtentId> plan_in_steps(const Cut& cut, int steps) {
-  Planner planner = cut.planner();
+std::vector<ExtentId> plan_in_steps(const auto& cut, int steps) {
+  auto planner = cut.planner();
   for (int step = 0; step < steps; ++step) {
     const Work before = planner.work();
     const bool ended = planner.advance(kStepWork);
@@ -101,7 +121,8 @@ std::vector<ExtentId> plan_in_steps(const Cut& cut, int steps) {
 }
 
 // A node's turn, and the client's first steps with what that made. Returns how many tiles that was.
-std::size_t take_a_turn(const Cut& cut, std::span<const ExtentId> plan) {
+template <class AnyCut>
+std::size_t take_a_turn(const AnyCut& cut, std::span<const ExtentId> plan) {
   std::vector<ExtentView> batch;
   const std::byte* voxels = noise(cut.type());
   for (const ExtentId extent : plan.subspan(plan.size() / 2) | std::views::take(56))
@@ -112,7 +133,7 @@ std::size_t take_a_turn(const Cut& cut, std::span<const ExtentId> plan) {
   EXPECT_LE(frame.size(), kTurn.bytes + kMaxBlobBytes + (made.tiles * sizeof(TileHeader)));
 
   Bytes image(cut.image_bytes());
-  Canvas canvas(cut, image.span());
+  typename AnyCut::Canvas canvas(cut, image.span());
   const auto expect_short = [&](const auto& step) {
     const Work before = canvas.work();
     step();
@@ -148,6 +169,29 @@ TEST(Limits, NoRequestTakesLongOrMakesMuchInOneGo) {
   EXPECT_GT(cut_short, 10);
 }
 
+Result<Reformat> make_reformat(const Shape& shape, const SliceRequest& request) {
+  return Reformat::decode(
+      Reformat::encode({.volume = {.dims = shape.dims, .type = shape.type}}, request).view());
+}
+
+TEST(Limits, NoReformatTakesLongOrMakesMuchInOneGo) {
+  int planned = 0;
+  int cut_short = 0;
+  for (std::uint32_t seed = 0; seed < 150 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Dice dice(seed);
+    const Shape shape{dice.dims(), kTypes.at(seed % kTypes.size())};
+    const Result<Reformat> cut = make_reformat(shape, dice.reformat(shape.dims, kMaxSlicePixels));
+    if (!cut) continue;  // The path turns straight back.
+    const std::vector<ExtentId> plan = plan_in_steps(*cut, 4);
+    if (plan.empty()) continue;
+    ++planned;
+    cut_short += take_a_turn(*cut, plan) < std::min<std::size_t>(plan.size() / 2, 56) ? 1 : 0;
+  }
+  EXPECT_GT(planned, 100);
+  EXPECT_GT(cut_short, 3);
+}
+
 void phantom_blob(const Box& box, Bytes& out) {
   Bytes voxels(box.voxels() * 2);
   reference::fill_phantom(1, box, voxels.span());
@@ -174,6 +218,46 @@ TEST(Limits, ShearedAndFlatRequestsMatchTheReference) {
     ++checked;
   }
   EXPECT_GT(checked, 150);
+}
+
+// The reference cuts each row as a slice of its own.
+void expect_exact(const Shape& shape, const Reformat& cut, const SliceRequest& request) {
+  Bytes expected;
+  for (std::int32_t j = 0; std::cmp_less(j, request.height); ++j) {
+    const auto [origin, u] = cut.row(j);
+    Bytes row;
+    reference::phantom_slice(1, shape.dims, {.origin = origin, .u = u, .width = request.width, .height = 1},
+                             row);
+    expected.append(row.view());
+  }
+  EXPECT_TRUE(std::ranges::equal(merge_all(cut, cut_all(shape, cut, phantom_blob)), expected.view()));
+}
+
+TEST(Limits, CoiledAndLeapingReformatsOfWideScansMatchTheReference) {
+  int checked = 0;
+  for (std::uint32_t seed = 0; seed < 150 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Dice dice(seed);
+    const Shape shape{dice.dims()};
+    const SliceRequest request = dice.reformat(shape.dims, 100'000);
+    const Result<Reformat> cut = make_reformat(shape, request);
+    if (!cut || cut->plan().size() > 400) continue;
+    expect_exact(shape, *cut, request);
+    ++checked;
+  }
+  EXPECT_GT(checked, 100);
+}
+
+TEST(Limits, AReformatsExtentThatIsMergedInStepsMatchesTheReference) {
+  const Shape shape{{32, 32, 32}};
+  const SliceRequest zoomed{
+      .width = 2200, .height = 2200, .curve = Curve{{{9, 9, 3}, {20, 12, 15}, {12, 20, 28}}, 0.01}};
+  const Reformat cut = make_reformat(shape, zoomed).value();
+  Bytes image(cut.image_bytes());
+  ReformatCanvas canvas(cut, image.span());
+  ASSERT_TRUE(canvas.begin_merge(0, cut_all(shape, cut, phantom_blob).front().bytes()));
+  EXPECT_TRUE(canvas.behind());
+  expect_exact(shape, cut, zoomed);
 }
 
 TEST(Limits, AnExtentThatIsMergedInStepsMatchesTheReference) {
@@ -224,7 +308,7 @@ TEST(Limits, EverySlabByThicknessIsServed) {
     const Dims dims = dice.pick<Dims>({{131'072, 6, 5}, dice.dims()});
     const auto spacing = [&] { return dice.pick({1e-6, 0.001, 1.0, 30.0, 1e4}); };
     const ScanInfo scan{.volume = {.dims = dims, .spacing_mm = Vec3{spacing(), spacing(), spacing()}},
-                        .levels = level_count(dims)};
+                        .levels = with_levels({.dims = dims}).levels};
     SliceRequest request = dice.request(dims, kMaxSlabPixels);
     request.slab = dice.pick({SlabMode::max, SlabMode::mean});
     request.level = dice.pick({0, 0, static_cast<int>(scan.levels) - 1});

@@ -256,8 +256,7 @@ TEST(Reformat, SurvivesDamagedCodesAndRefusesDamagedTiles) {
     EXPECT_FALSE(Reformat::decode(code.view().first(at)));
     Bytes damaged(code.view());
     damaged.data()[at] = static_cast<std::byte>(dice.pick({0x7F, 0xFF, 0x41, 0x00}));
-    if (const auto outline = Reformat::outline(damaged.view()))
-      EXPECT_LE(outline->tile_samples, kExtentVoxels);
+    if (const auto outline = Reformat::outline(damaged.view())) EXPECT_LE(outline->tile_work, kExtentVoxels);
     const Result<Reformat> cut = Reformat::decode(damaged.view());
     if (!cut) continue;
     ++accepted;

@@ -37,8 +37,11 @@ def noise(voxel_type, seed, dims):
     return values[voxel_type].astype(DTYPES[voxel_type])
 
 
-def halved(volume):
+def halved(volume, axes="xyz"):
     """The next level of an integer volume that is not a label map."""
+    for axis, name in enumerate("zyx"):
+        if name not in axes:
+            volume = volume.repeat(2, axis)
     even = np.pad(volume, [(0, side % 2) for side in volume.shape[:3]] + [(0, 0)] * (volume.ndim - 3), "edge")
     corners = (even[z::2, y::2, x::2].astype(int) for z, y, x in itertools.product((0, 1), repeat=3))
     return ((sum(corners) + 4) // 8).astype(volume.dtype)
@@ -67,12 +70,27 @@ def _sample(volume, points, interp):
     return values[0].astype(volume.dtype), inside
 
 
-def cut(volume, origin, u, v, size, interp="linear", fill=0, level=0, slab=None, samples=1, w=(0, 0, 0)):
+def cut(
+    volume,
+    origin,
+    u,
+    v,
+    size,
+    interp="linear",
+    fill=0,
+    level=0,
+    slab=None,
+    samples=1,
+    w=(0, 0, 0),
+    halved_axes=(),
+):
     """A slice; or, of an integer volume, also a slab or a slice of a level."""
-    for _ in range(level):
-        volume = halved(volume)
-    origin, u, v, w = (np.rint(np.ldexp(np.float64(a), 24 - level)).astype(int) for a in (origin, u, v, w))
-    origin += UNIT // 2 // 2**level - UNIT // 2 - w * (samples - 1) // 2
+    halvings = np.zeros(3, int)
+    for axes in (*halved_axes, *["xyz"] * level)[:level]:
+        volume = halved(volume, axes)
+        halvings += [name in axes for name in "xyz"]
+    origin, u, v, w = (np.rint(np.ldexp(np.float64(a), 24 - halvings)).astype(int) for a in (origin, u, v, w))
+    origin += UNIT // 2 // 2**halvings - UNIT // 2 - w * (samples - 1) // 2
     rows, columns = np.indices(size[::-1])[..., None]
     planes = [_sample(volume, origin + columns * u + rows * v + k * w, interp) for k in range(samples)]
     values, inside = map(np.array, zip(*planes, strict=True))

@@ -1,4 +1,4 @@
-"""The frames of docs/protocol.md, for tests that must send what no real client would."""
+"""The frames of src/wire/frames.h, for tests that must send what no real client would."""
 
 import json
 import socket
@@ -8,7 +8,7 @@ import struct
 import numpy as np
 
 VERSION = 2
-HELLO, PONG, CALL, REPLY, ASK, ANSWERS = 0, 3, 4, 5, 7, 9
+HELLO, REFUSED, PONG, CALL, REPLY, ASK, ANSWERS = 0, 1, 3, 4, 5, 7, 9
 MUST_ANSWER = 1
 ANY_NODE = 0xFFFFFFFF
 TYPES = ("uint8", "int16", "uint16", "float32")
@@ -40,8 +40,8 @@ def connect(cluster, node, token=None):
     return link
 
 
-def call(cluster, node, method, fields):
-    with connect(cluster, node) as link, link.makefile("rb") as stream:
+def call(cluster, node, method, fields, token=None):
+    with connect(cluster, node, token) as link, link.makefile("rb") as stream:
         link.sendall(frame(CALL, bytes(4) + counted(method) + counted(json.dumps(fields))))
         while True:
             kind, body = read_frame(stream)
@@ -58,7 +58,7 @@ def ask(number, operation, name, nonce, info, plane, extents):
     """`operation` is "slice" or "fetch", and `info` is a scan's, from the Python package."""
     parameters = b""
     if operation == "slice":
-        parameters = struct.pack("<3IBI", *info.dims, TYPES.index(info.type), info.levels)
+        parameters = struct.pack("<3IBI6x", *info.dims, TYPES.index(info.type), info.levels)
         parameters += struct.pack("<9dII", *plane["origin"], *plane["u"], *plane["v"], *plane["size"])
         parameters += struct.pack("<BdiBI4d?", 0, 0, 0, 0, 1, 0, 0, 0, 0, False)  # Linear, with no slab.
     order = counted(operation) + counted(parameters) + counted(name) + struct.pack("<Q", nonce)

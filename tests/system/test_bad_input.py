@@ -38,7 +38,7 @@ CASES = [
     ("slice old --view axial -o out.png", 2, "orientation"),
     (f"slice old {PLANE} --level 9 -o out.raw", 2, "level"),
     (f"slice old {PLANE} --fill 40000 -o out.raw", 2, "fill"),
-    (f"slice old {PLANE} --slab max -o out.raw", 2, "samples"),
+    (f"slice old {PLANE} --slab max --samples 3 -o out.raw", 2, "samples"),
     (f"slice old {PLANE} --interp cubic -o out.raw", 2, "cubic"),
     (f"slice old {PLANE} -o out.jpg", 2, ".png"),
     (f"slice old {PLANE} --trace trace.json -o absent/out.raw", 2, "absent"),

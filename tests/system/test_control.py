@@ -164,7 +164,7 @@ def test_space_is_freed_after_the_grace_period_even_on_a_node_that_was_away(star
     time.sleep(2)
     assert total_bytes(cluster) - empty > 1.9 * one_version
 
-    cluster("settings", "--grace-s", 1)
+    cluster("settings", "--grace-s", 1, "--keep-deleted-s", 0)
     wait_until(lambda: stored_bytes(cluster, 0) < one_version / 20)
     assert cluster.status()["garbage_versions"] == 2
     cluster.up()
@@ -184,7 +184,7 @@ def restart_with_catalog(cluster, saved=None):
 @pytest.mark.parametrize("catalog", ["empty", "old"])
 def test_a_forgetful_catalog_is_rebuilt_and_nothing_goes_back(start_cluster, tmp_path, catalog):
     cluster = start_cluster()
-    cluster("settings", "--grace-s", 1)
+    cluster("settings", "--grace-s", 1, "--keep-deleted-s", 0)
     for name in ("kept", "replaced", "removed"):
         ingest_array(cluster, name, noise(10))
     cluster.kill_all()
@@ -275,7 +275,7 @@ def test_dead_versions_are_freed_after_the_catalog_is_lost(start_cluster):
     ingest_array(cluster, "a", noise(16), "--replace")
     restart_with_catalog(cluster)
     cluster.up()
-    cluster("settings", "--grace-s", 1)
+    cluster("settings", "--grace-s", 1, "--keep-deleted-s", 0)
     wait_until(lambda: total_bytes(cluster) < 1.1 * one_version, what="the freeing of the replaced version")
     assert exported(cluster, "a") == noise(16).tobytes()
 

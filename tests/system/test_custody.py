@@ -17,7 +17,7 @@ def versions_in(node, folder):
 
 def test_a_released_cluster_gains_records_and_is_rebuilt_from_them_alone(released):  # noqa: F811
     released.up()
-    released("settings", "--grace-s", 1)
+    released("settings", "--grace-s", 1, "--keep-deleted-s", 0)
     nodes = [released.node_dir(node) for node in range(released.nodes)]
     wait_until(
         lambda: all(versions_in(node, "segments") <= versions_in(node, "records") for node in nodes),

@@ -102,12 +102,13 @@ def test_the_levels_of_a_mirrored_zarr_are_in_their_places(cluster, tmp_path):
     mt.connect(cluster.dir).ingest("levels", voxels, affine=affine)
     cluster("export", "levels", "-o", tmp_path / "a.zarr", "--memory-mb", 32)
     seen = seen_by_peers(tmp_path)
-    levels = cluster.json("info", "levels")["levels"]
-    assert levels > 2
-    for level in range(levels):
+    info = cluster.json("info", "levels")
+    assert info["levels"] > 2
+    for level, axes in enumerate([*info["halved_axes"], ""]):
         assert_in_place(*seen("a.zarr", "ome_zarr", level), voxels, affine)
-        voxels = numpy_model.halved(voxels)
-        affine = affine @ [[2, 0, 0, 0.5], [0, 2, 0, 0.5], [0, 0, 2, 0.5], [0, 0, 0, 1]]
+        voxels = numpy_model.halved(voxels, axes)
+        x, y, z = (name in axes for name in "xyz")
+        affine = affine @ [[1 + x, 0, 0, x / 2], [0, 1 + y, 0, y / 2], [0, 0, 1 + z, z / 2], [0, 0, 0, 1]]
 
 
 @needs_peers

@@ -43,7 +43,7 @@ def viewers(cluster):
 @pytest.fixture
 def cluster(start_cluster):
     cluster = start_cluster(nodes=NODES)
-    cluster("settings", "--grace-s", 2)
+    cluster("settings", "--grace-s", 2, "--keep-deleted-s", 0)
     ingest_array(cluster, "a", VOLUME)
     wait_for_rest(cluster)
     return cluster

@@ -58,7 +58,7 @@ def test_its_markers_rebuild_the_catalog_and_its_dead_versions_are_counted(relea
     wait_until(lambda: released.status()["catalog"] == "ok")
     assert_scans_are_whole(released)
     assert released.json("rebuild")["unmarked_versions"] == 2
-    released("settings", "--grace-s", 1)
+    released("settings", "--grace-s", 1, "--keep-deleted-s", 0)
     released("rebuild", "--discard-unmarked")
     wait_until(lambda: released.status()["garbage_versions"] == 0)
     assert released.json("rebuild")["unmarked_versions"] == 0

@@ -1,0 +1,148 @@
+# The journal
+
+Each file records one design decision: the problem, the options tried with their numbers, the choice, and the wrong guesses. A file describes the code as it was when the decision
+was made. [The manual](../README.md#the-manual) describes it as it is.
+
+## The whole design
+
+- [What we take from CAP](what-we-take-from-cap.md)
+- [A review of the design](design-review.md)
+- [One runtime for the data path](one-runtime.md)
+- [One event library](one-event-library.md)
+- [Typed requests](typed-requests.md)
+- [What we assume of etcd and the kernel](checking-assumptions.md)
+- [The thresholds of the client, the disks and repair](thresholds.md)
+
+## Placement
+
+- [Placing cubes of extents](cubes.md)
+- [Each version names its own nodes](placement-by-version.md)
+- [Sides and partners](partners.md)
+- [Placing single extents, or runs of four](unit-of-placement.md)
+
+## Cutting and coding
+
+- [The kernel](kernel.md)
+- [Where the rest of a slice's CPU goes](kernel-overheads.md)
+- [Bricks of bytes: a smaller extent in memory](bricks.md)
+- [The order of voxels in memory](voxel-order.md)
+- [Reducing slabs](slab-reduction.md)
+- [Coding tiles](tile-coding.md)
+- [Coding blobs](blob-coding.md)
+- [Which axes a level halves](level-axes.md)
+- [Default pictures](default-pictures.md)
+- [Fresh memory is slower than the disks](fresh-memory.md)
+- [Curved reformats and overlays](curved-reformats.md)
+
+## Latency under load and faults
+
+- [Credits at the client, turns at the node](credits-and-turns.md)
+- [Finding a tile's token](finding-a-tile.md)
+- [Asking the preferred holder, or the less busy one](choosing-a-replica.md)
+- [Moving reads between replicas](moving-reads.md)
+- [Hedging against stragglers](stragglers.md)
+- [Sparing a weak node](sparing-a-weak-node.md)
+- [Only a lagging disk may turn a read away](who-may-bounce.md)
+- [Prefetch depth](prefetch-depth.md)
+- [Why 80 viewers collapse](overload.md)
+- [Making ingest and repair give way](giving-way-to-viewers.md)
+- [Telling a slow link from a dead node](telling-slow-from-dead.md)
+- [Signs of life on a link with a long queue](signs-of-life.md)
+- [A rush of new clients](a-rush-of-clients.md)
+- [A rush of opens](a-rush-of-opens.md)
+- [Host names](names-and-dialling.md)
+
+## Disks
+
+- [Segments that need no opening](segments.md)
+- [One I/O thread on io_uring](disk-io.md)
+- [Reading from the event loop](reading-from-the-loop.md)
+- [Telling a slow disk from a busy one](disk-scheduler.md)
+- [A disk that hangs](hung-disks.md)
+- [Whose disk it is, and what a failure proves](whose-disk.md)
+- [What many small scans cost a node](many-small-scans.md)
+
+## The catalog, repair and operations
+
+- [Markers, and a catalog that forgets](markers.md)
+- [Doubting the catalog when its witnesses are away](doubting-the-catalog.md)
+- [Only a record deletes, and data describes itself](only-a-record-deletes.md)
+- [Reading the catalog without going back](reading-the-catalog.md)
+- [Letting a catalog member come back](catalog-members.md)
+- [Ids, clones, retired seeds and moving voters](whose-id-is-it.md)
+- [A controller that is cheap at rest and harmless when late](the-controller.md)
+- [Repairing all that can be repaired](repairing-what-can-be.md)
+- [Attributes, and searching 60,000 scans](searching.md)
+- [Who reports the cluster's health](health-metrics.md)
+- [Backup and restore](backup.md)
+- [Undoing, protecting, renaming and correcting](undoing-and-renaming.md)
+
+## Ingest and files
+
+- [Building every level in one pass, in bounded memory](ingest-levels-in-one-pass.md)
+- [Keeping nodes busy when neighbours share a node](ingest-into-cubes.md)
+- [What held ingest to 1.5 GB/s](ingest-speed.md)
+- [Carrying an ingest through a node's failure](ingest-through-failures.md)
+- [What an arriving scan costs 240 nodes](an-arriving-scan-at-240.md)
+- [Reading files on all cores within a budget](reading-files-fast.md)
+- [When an input is refused, and when it gets a doubt](refuse-or-doubt.md)
+- [Storing one sound state of a source](one-state-of-a-source.md)
+- [Zip files, pictures and odd names](ordinary-files.md)
+- [Reading DICOM without GDCM's reader](dicom-parsing.md)
+- [Importing an archive](importing.md)
+- [The DICOM receiver](dicom-receiver.md)
+- [An export is durable, destroys nothing, and is in the right place](exports.md)
+- [Planes in millimetres, and slices and parts as files](millimetres-and-files.md)
+
+## The gateway, the viewer and Python
+
+- [One gateway for many users](sharing-a-gateway.md)
+- [Making the gateway's memory option a bound](gateway-memory.md)
+- [What a stalled reader may hold in a gateway](gateway-stalls.md)
+- [Versions through gateways that remember nobody](gateway-versions.md)
+- [Tiles in the browser](tiles-in-the-browser.md)
+- [How the viewer draws](viewer-drawing.md)
+- [Binding Python without NumPy's C interface](python-binding.md)
+- [Python through a gateway, and in other processes](python-transports.md)
+- [Reading boxes](boxes.md)
+- [OME-Zarr from a gateway, and links](zarr-and-links.md)
+
+## Security
+
+- [Tokens and joining](tokens-and-joining.md)
+- [Sealing TLS records ourselves](tls-records.md)
+- [Ending a reader's access](ending-access.md)
+- [What browsers trust](what-browsers-trust.md)
+
+## Testing and measuring
+
+- [Simulating the control plane](simulating-the-control-plane.md)
+- [What the simulation checks](invariants.md)
+- [Random faults whose failures can be judged](chaos.md)
+- [A check counts only once it has been seen to fail](checks-that-can-fail.md)
+- [An independent check of the promises](independent-check.md)
+- [The soak](soak.md)
+- [What the benchmark counts, and where it does its own work](benchmark-method.md)
+- [Traces that are both human and heavy](benchmark-traces.md)
+- [Giving TensorStore its best settings](peer-tensorstore.md)
+- [What separate machines showed](separate-machines.md)
+- [Running at full size](the-full-size.md)
+
+## Past runs
+
+These keep the full tables, and name the commits that were measured. [Performance](../docs/performance.md) has the current figures.
+
+- [Final timings on one machine](runs/final-timings.md)
+- [Performance on 24 machines](runs/24-machines.md)
+- [Performance on 240 machines](runs/240-machines.md)
+- [Performance beside earlier commits](runs/beside-earlier-commits.md)
+- [Large clusters, many scans, repair and the soak](runs/control-plane.md)
+- [The disk queue](runs/disks.md)
+- [Feature performance](runs/features.md)
+- [Gateway performance](runs/gateway.md)
+- [Kernel performance](runs/kernels.md)
+- [Performance on one machine](runs/one-machine.md)
+- [Beside TensorStore, and under random faults](runs/peers-and-chaos.md)
+- [Performance on a slow link](runs/slow-links.md)
+- [The viewer's performance](runs/viewer.md)
+- [Earlier comparisons between commits](earlier-comparisons.md)

@@ -1,0 +1,22 @@
+# Attributes, and searching 60,000 scans
+
+## Where attributes live
+
+They are in `ScanInfo`, and so in the version's record and its markers, from which the catalog is rebuilt. They are not in `Volume`, which Zarr exports copy whole.
+A table of their own in etcd would have needed its own markers.
+
+## The search
+
+A filter first read and parsed every entry. Reading all of 60,000 took 20 s on a machine at a load of 110.
+
+| Option | Why not |
+|---|---|
+| Index keys in etcd | A dozen more writes in each commit and rebuild, and no help for `*flair*` |
+| A copy on each node, refreshed by revision | etcd reads every value to filter by revision, and 240 nodes would each hold the copy |
+| **The controller's mirror** | Chosen. It follows every change already, and can prove that it is current |
+
+The mirror keeps each scan's attributes as one lower-case string, and a search runs through them all. It returns only keys. The node reads those entries from etcd, 128 to a
+request, and checks them against the filter and the markers as in any listing. So the mirror can only cost time. An entry that is not marked is always a candidate. Without a
+controller, the node reads every entry.
+
+The cost that remains is in the results: each is parsed and written as JSON several times, about 0.3 ms at that load.

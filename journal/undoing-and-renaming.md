@@ -1,0 +1,66 @@
+# Undoing, protecting, renaming and correcting
+
+## The problem
+
+One mistyped `rm` or `--replace` was final, a scan that a paper cited could change, and recording a registration meant a new ingest. Every
+remedy had to keep the rules of [custody](only-a-record-deletes.md): only a record deletes, the disks can rebuild the catalog, and version
+numbers never go back.
+
+## Where a deleted version lives
+
+| Option | Why not, or why |
+|---|---|
+| Lengthen the grace period of the order to free it | The order is only in etcd, so a rebuild would lose the undo. Nothing repairs or moves garbage, so two drains would leave holes in it |
+| Rename it to a hidden name | Repair would need no change. But each `rm` and replacement would be a rename, and would leave a tombstone for ever |
+| **A list in its name's marker** | Chosen. Deleting and undeleting stay one change of one name, and the holders' records carry the list |
+
+The controller's mirror files each deleted version as a subject of its own, so the same jobs repair, move and trim it. A drain waits for it. `status --check`
+ignores it, or removing a damaged scan would not end the alarm. The list is bounded at 30 versions and 160 KiB, because every holder stores the marker.
+
+A correction deletes the old version like a replacement, so it can be undone too. The two share their extents. Only the newest record of some extents follows their
+moves, and the extents are freed when the last record expires.
+
+A node needs room when under a tenth of its space is free. That alone would fail a large ingest into a half-full cluster, so an ingest also states its size,
+and waits while the controller frees what is in its way. The controller does not know how well a version compressed. It guesses, frees, waits for the nodes'
+next figures, and guesses again.
+
+## Renaming
+
+A version's id is a hash of its name, which is how a node checks a token's prefix without the catalog.
+
+| Option | Why not, or why |
+|---|---|
+| Copy the extents to a new id | It takes as long as a repair, and twice the room |
+| Keep the old name in the record, and check the prefix against that | The new name's tokens could not read it, and the old name may be a patient's |
+| Trust whoever knows the id | The prefix would no longer be checked at all |
+| **The record holds the id, and a keyed hash of the id and the new name** | Chosen. A node checks it once for each scan on a connection, and no frame changed |
+
+Our first plan was to write both names in one transaction. But their markers are synced on different nodes, so a catalog that is lost in between leaves the scan under
+both names or under neither, and a stray marker of one name is not outranked by later changes to the other. A rename is therefore four changes of one name each,
+and whoever reads either name finishes it. A holder keeps a record for each name that its version has had, so the old name's numbers survive too.
+
+## Repeats
+
+A write that times out is sent again, and may arrive twice. `rm` names a version, but protecting and tagging change no version number, and a late copy of
+`protect --lift` must not undo a later `protect`. Each edit carries a random id and the id of the edit before it, and the marker keeps the last.
+
+## The labels flag
+
+Reduced levels average values but pick labels. After the flag changes they would show label numbers that exist nowhere in the scan. Rebuilding them means
+reading every voxel, so the version offers only its full level until the flag is changed back. Zoomed-out slices of it are slower, and right.
+
+## The digest
+
+| Option | Why not, or why |
+|---|---|
+| Hash the CRC-32 that ingest already takes | It has 32 bits and is linear. It is what scans from release 0.2 get, under a prefix that says so |
+| SHA-256 of the voxels in order | Ingest sees blocks out of order, on eight threads |
+| SHA-256 of each extent | The ingesting client states the digest, so it would prove no more, at several times the cost. We did not measure it |
+| **The sum of each extent's 128-bit XXH3** | Chosen. It needs no order and no memory. It guards against accidents, and not against a forger |
+
+## What we checked
+
+On three nodes with 100 MB disks, a 64 MB scan of noise left each 53% full. After `rm`, the next such ingest waited about a second for the room, and succeeded.
+At first an ingest's wish for room lasted 3 s. It then counted the ingest's own data, and freed a version that nothing needed freed. It now lasts 1 s.
+
+Five bugs that we planted in this code were each caught by a story in `tests/control/edits_test.cpp`.

@@ -1,0 +1,146 @@
+# Prometheus alert rules for Microtome. Critical means that reads or ingests fail, or that data is at risk.
+# The controller reports the cluster's figures. They are taken by job, so an election does not restart an alert.
+groups:
+  - name: microtome-data
+    rules:
+      - alert: MicrotomeScansDamaged
+        expr: max by (job) (microtome_scans_damaged) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} scans have extents with no good copy."
+          description: Wipe no disk. Run `microtome status` and `microtome ls --damaged`.
+      - alert: MicrotomeExtentsUnreachable
+        expr: max by (job) (microtome_extents_unreachable + microtome_extents_lost) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} extents cannot be read, so some slices fail."
+          description: Start the nodes that `microtome status` names.
+      - alert: MicrotomeExtentsHaveOneCopy
+        expr: max by (job) (microtome_extents_one_copy) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} extents have one copy, so another failure could lose data."
+          description: Restart no other node until repair has finished. `microtome status` shows its progress.
+      - alert: MicrotomeRepairFailing
+        expr: max by (job) (microtome_repair_jobs_failing) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} repair jobs fail or can go no further."
+          description: "`microtome status` gives the reason."
+      - alert: MicrotomeRackHasBothCopies
+        expr: max by (job) (microtome_racks_with_both_copies) > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: The loss of one rack would lose data.
+          description: "`microtome status` names the racks."
+
+  - name: microtome-nodes
+    rules:
+      - alert: MicrotomeNodeDown
+        expr: max by (job, node, address) (microtome_cluster_node_state{state=~"down|lost|starting"})
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} at {{ $labels.address }} is not serving.
+          description: Start it, or give it up with `microtome drain {{ $labels.node }} --forget`.
+      - alert: MicrotomeScrapeFailing
+        expr: up{job=~"microtome.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Prometheus cannot read the metrics of {{ $labels.instance }}.
+          description: The process is down or cut off, or Prometheus' token has ended.
+      - alert: MicrotomeDiskFailed
+        expr: microtome_disk_state{state=~"failed|foreign|read-only"}
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Disk {{ $labels.path }} of {{ $labels.instance }} is {{ $labels.state }}.
+          description: "`microtome status` says why. Mount the disk, or put an empty one at its path."
+      - alert: MicrotomeDiskSlow
+        expr: count_over_time(microtome_disk_state{state="slow"}[15m]) / ignoring (state) count_over_time(microtome_disk_queue[15m]) > 0.5
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Disk {{ $labels.path }} of {{ $labels.instance }} is mostly far slower than its node's others.
+          description: Reads go to the other copies meanwhile. Check the disk, and replace it.
+      - alert: MicrotomeDiskErrors
+        expr: increase(microtome_disk_damaged_blobs_total[1h]) + increase(microtome_disk_failed_reads_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A disk of {{ $labels.instance }} has failed reads or returned damaged data in the last hour.
+          description: Repair restores the copies. The node's log names the disk.
+      - alert: MicrotomeDiskFull
+        expr: microtome_disk_state{state="full"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Disk {{ $labels.path }} of {{ $labels.instance }} is full.
+          description: Remove scans, or add disks or nodes.
+      - alert: MicrotomeSpaceLow
+        expr: sum by (job) (microtome_disk_free_bytes) / sum by (job) (microtome_disk_free_bytes + microtome_disk_used_bytes) < 0.15
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Only {{ $value | humanizePercentage }} of the cluster's space is free.
+          description: Repair needs room for a lost node's share. Remove scans, or add disks or nodes.
+      - alert: MicrotomeMixedReleases
+        expr: count by (job) (count by (job, version) (microtome_build_info)) > 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} releases are running together."
+          description: Finish the upgrade. The metric microtome_build_info gives each process's release.
+      - alert: MicrotomeCertificateExpiring
+        expr: microtome_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The {{ $labels.certificate }} certificate of {{ $labels.instance }} ends in {{ $value | humanizeDuration }}.
+          description: Renew it. A gateway takes a new certificate without a restart.
+
+  - name: microtome-catalog
+    rules:
+      - alert: MicrotomeCatalogDown
+        expr: count by (job) (microtome_node_info) unless max by (job) (microtome_catalog_ok) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No controller reports a working catalog, so scans cannot be opened, ingested or repaired.
+          description: Run `microtome status`. If it shows a controller, add that node to Prometheus' targets.
+      - alert: MicrotomeCatalogLacksVoter
+        expr: max by (job) (microtome_catalog_voters) < max by (job) (microtome_catalog_wanted_voters)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The catalog has only {{ $value }} running voters.
+          description: "`microtome catalog` shows each member."
+      - alert: MicrotomeCatalogAlarm
+        expr: max by (job) (microtome_catalog_alarms) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: etcd has raised an alarm, so the catalog takes no changes.
+          description: "`microtome catalog` names it."
+
+  - name: microtome-gateway
+    rules:
+      - alert: MicrotomeGatewayRefusing
+        expr: rate(microtome_gateway_errors_total{code=~"overloaded|unavailable|internal"}[5m]) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Gateway {{ $labels.instance }} answers {{ $value | humanize }} requests a second with "{{ $labels.code }}".
+          description: For "overloaded", add a gateway or raise its --memory-mb. Otherwise run `microtome status`.
+      - alert: MicrotomeGatewayWaiting
+        expr: sum by (job, instance) (rate(microtome_gateway_wait_seconds_sum[5m])) / on (job, instance) rate(microtome_gateway_slice_seconds_count[5m]) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Slices wait {{ $value | humanizeDuration }} on average inside gateway {{ $labels.instance }}.
+          description: Add a gateway, or give this one more cores or memory.

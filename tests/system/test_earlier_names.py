@@ -1,0 +1,19 @@
+"""Names that release 0.2 accepted, and that a new scan may no longer take."""
+
+import protocol
+
+NAME = "left\u202eright"
+
+
+def test_such_a_name_is_restored_to_a_new_cluster(start_cluster, tmp_path):
+    old, new = start_cluster(nodes=3), start_cluster(nodes=3)
+    old("ingest", "phantom:1", "--name", NAME, "--dims", "40,40,40", status=2)
+    old("ingest", "phantom:1", "--name", "a", "--dims", "40,40,40")
+    ticket = protocol.call(old, 0, "scan.begin_edit", {"name": "a"})
+    changes = dict.fromkeys(("affine", "space", "spacing_mm", "labels")) | {"tags": {}}
+    rename = {"kind": 4, "version": 0, "new_name": NAME, "changes": changes}
+    protocol.call(old, 0, "scan.edit", {"name": "a", "ticket": ticket, "edit": rename})
+
+    old("backup", tmp_path / "backup")
+    new("restore", tmp_path / "backup")
+    assert new.json("info", NAME)["digest"] == old.json("info", NAME)["digest"]
