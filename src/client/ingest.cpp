@@ -5,9 +5,12 @@
 #include "base/floating_point.h"
 #include "base/shared_state.h"
 #include "base/sleep.h"
+#include "client/blocks.h"
 #include "client/ingest_graph.h"
 #include "client/parts.h"
+#include "client/replacement.h"
 #include "client/uploader.h"
+#include "client/voxel_summary.h"
 #include "flow/group.h"
 #include "geometry/grid.h"
 
@@ -34,23 +37,6 @@ class TimeLimit {
   std::stop_source source_;
   std::jthread timer_;
 };
-
-// JSON has no form for a number that is not finite, so the record could not be read back.
-Result<> check_numbers(const Volume& volume) {
-  std::vector<double> numbers{volume.slope, volume.intercept};
-  for (const auto& row : volume.affine.value_or(Affine{}))
-    numbers.insert(numbers.end(), row.begin(), row.end());
-  for (const double spacing : volume.spacing_mm.value_or(Vec3{})) numbers.push_back(spacing);
-  for (const double place : volume.origin_mm.value_or(Vec3{})) numbers.push_back(place);
-  if (volume.window) numbers.insert(numbers.end(), {volume.window->centre, volume.window->width});
-  if (volume.slope == 0 ||
-      !std::ranges::all_of(numbers, [](double number) { return std::isfinite(number); })) {
-    return fail(Code::invalid, "the scan's scaling, geometry and window must be finite, and its slope not 0");
-  }
-  if (volume.spacing_mm && std::ranges::min(*volume.spacing_mm) <= 0)
-    return fail(Code::invalid, "the spacing must be above 0");
-  return {};
-}
 
 // Keeps the ingest pending until `done`. If the catalog has abandoned it, stops the work early.
 void renew(client::Directory& directory, const client::PendingIngest& ingest, client::Uploader& uploader,
@@ -82,7 +68,12 @@ Result<ScanInfo> store(Client::Parts& parts, client::PendingIngest& ingest, Sour
     ScanInfo info = MT_TRY(
         client::encode_scan(source, blank, std::bind_front(&client::Uploader::send, &uploader), options));
     MT_TRY(source.finish());
-    info.volume.doubts = source.volume().doubts;
+    if (options.copy_of && !client::same_voxels(*options.copy_of, info))
+      return fail(Code::damaged, "the source is damaged: its voxels do not have the expected checksum");
+    for (const std::string& doubt : source.volume().doubts) {
+      if (std::ranges::count(blank.volume.doubts, doubt) == 0) info.volume.doubts.push_back(doubt);
+    }
+    info.is_protected = options.protect;
     ingest.layout = MT_TRY(uploader.finish(options.stop));
     ingest.surplus = uploader.left_surplus();
     return info;
@@ -113,26 +104,59 @@ Result<catalog::ScanRecord> commit(client::Directory& directory, const client::P
               dump(ingest.name));
 }
 
+// A commit that only a rival's has prevented is tried again, if it may replace the rival's version too.
+Result<catalog::ScanRecord> commit_over_rivals(client::Directory& directory, client::PendingIngest& ingest,
+                                               ScanInfo info, client::Replacement& replacement,
+                                               const std::stop_token& stop) {
+  for (;;) {
+    ingest.replaces = replacement.required_version();
+    auto record = commit(directory, ingest, info, stop);
+    if (record || record.error().code != Code::conflict) return record;
+    MT_TRY(replacement.follow_rival(record.error(), info));
+  }
+}
+
 }  // namespace
+
+Result<> client::check_numbers(const Volume& volume) {
+  std::vector<double> numbers{volume.slope, volume.intercept};
+  for (const auto& row : volume.affine.value_or(Affine{}))
+    numbers.insert(numbers.end(), row.begin(), row.end());
+  for (const double spacing : volume.spacing_mm.value_or(Vec3{})) numbers.push_back(spacing);
+  for (const double place : volume.origin_mm.value_or(Vec3{})) numbers.push_back(place);
+  if (volume.window) numbers.insert(numbers.end(), {volume.window->centre, volume.window->width});
+  if (volume.slope == 0 ||
+      !std::ranges::all_of(numbers, [](double number) { return std::isfinite(number); })) {
+    return fail(Code::invalid, "the scan's scaling, geometry and window must be finite, and its slope not 0");
+  }
+  if (volume.spacing_mm && std::ranges::min(*volume.spacing_mm) <= 0)
+    return fail(Code::invalid, "the spacing must be above 0");
+  return {};
+}
 
 Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const IngestOptions& options) {
   const DefaultFloatingPoint exact;
-  ScanInfo blank{.name = name, .volume = source.volume()};
-  MT_TRY(check_scan_name(name));
-  MT_TRY(geometry::check_shape(geometry::shape_of(blank)));
-  blank.levels = geometry::level_count(blank.volume.dims);
-  MT_TRY(geometry::check_shape(geometry::shape_of(blank)));
-  MT_TRY(check_numbers(blank.volume));
+  const ScanInfo given{.name = name, .volume = source.volume(), .attributes = source.attributes()};
+  // A stored scan may have a name that only an earlier release accepted.
+  MT_TRY(options.copy_of ? check_scan_name(name) : check_new_name(name));
+  MT_TRY(geometry::check_shape({given.volume.dims, given.volume.type}));
+  MT_TRY(client::check_numbers(given.volume));
+  MT_TRY(with_tags(given.attributes, options.tags));
   if (options.memory_bytes < kLeastMemoryBytes) {
     return fail(Code::invalid, "the memory budget must be at least {} MiB", kLeastMemoryBytes / kMiB);
   }
 
+  const client::IngestPlan plan{client::box_bytes(given.volume.type, {{}, given.volume.dims}),
+                                options.only_replace_version != 0};
   for (int attempt = 1;; ++attempt) {
     client::PendingIngest ingest =
-        MT_TRY(parts_->directory->within({options.stop})->begin_ingest(name, options.replace));
-    const Result<ScanInfo> stored = store(*parts_, ingest, source, blank, options);
+        MT_TRY(parts_->directory->within({options.stop})->begin_ingest(name, options.replace, plan));
+    client::Replacement replacement(*parts_->directory, given, options);
+    const Result<ScanInfo> blank = replacement.describe();
+    const Result<ScanInfo> stored = blank ? store(*parts_, ingest, source, *blank, options) : blank;
     const Result<catalog::ScanRecord> record =
-        stored ? commit(*parts_->directory, ingest, *stored, options.stop) : std::unexpected(stored.error());
+        stored ? commit_over_rivals(*parts_->directory, ingest, *stored, replacement, options.stop)
+               : std::unexpected(stored.error());
     if (record) {
       const ops::Version version = parts_->host->version_of(*record);
       parts_->engine->loop().run([&] { std::ignore = parts_->viewer->show(version); });
@@ -141,7 +165,7 @@ Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const I
     // This cannot undo a commit that did land. If it fails, the ingest lapses by itself.
     (void)parts_->directory->within({TimeLimit(kTidyingTime).stop()})->abandon_ingest(ingest);
     // Nodes that fail together take both copies of some extents. Only the source still has those.
-    const bool lost = !stored && stored.error().code == Code::unavailable;
+    const bool lost = blank && !stored && stored.error().code == Code::unavailable;
     if (!lost || source.access() != Access::any_box || attempt == kMostAttempts)
       return std::unexpected(record.error());
   }
