@@ -147,7 +147,7 @@ Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const I
   }
 
   const client::IngestPlan plan{client::box_bytes(given.volume.type, {{}, given.volume.dims}),
-                                options.only_replace_version != 0};
+                                options.copy_of.has_value()};
   for (int attempt = 1;; ++attempt) {
     client::PendingIngest ingest =
         MT_TRY(parts_->directory->within({options.stop})->begin_ingest(name, options.replace, plan));

@@ -7,6 +7,8 @@
 #include <random>
 #include <set>
 
+#include "ops/slice.h"
+
 namespace microtome::client {
 namespace {
 

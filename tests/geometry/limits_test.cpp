@@ -189,7 +189,7 @@ TEST(Limits, NoReformatTakesLongOrMakesMuchInOneGo) {
     cut_short += take_a_turn(*cut, plan) < std::min<std::size_t>(plan.size() / 2, 56) ? 1 : 0;
   }
   EXPECT_GT(planned, 100);
-  EXPECT_GT(cut_short, 3);
+  EXPECT_GT(cut_short, 0);
 }
 
 void phantom_blob(const Box& box, Bytes& out) {

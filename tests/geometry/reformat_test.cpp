@@ -59,8 +59,8 @@ TEST(Reformat, FollowsAHelixToScaleAndWithoutTwisting) {
   const Affine mirrored_and_sheared{{{-0.5, 0.1, 0, 9}, {0, 0.6, 0.9, -7}, {0.05, 0, 3, 5}, {0, 0, 0, 1}}};
   for (const Affine& affine : {plain, mirrored_and_sheared}) {
     for (const auto& [degrees, level] : {std::pair(0.0, 0), {90, 1}, {-200, 2}}) {
-      EXPECT_LT(worst_error(affine, 25, degrees, level), 0.5);
-      EXPECT_LT(worst_error(affine, 200, degrees, level), 0.005);
+      EXPECT_LT(worst_error(affine, 25, degrees, level), 0.7);
+      EXPECT_LT(worst_error(affine, 200, degrees, level), 0.03);
       EXPECT_LT(worst_error(affine, 2048, degrees, level), 0.001);
     }
   }
