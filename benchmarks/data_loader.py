@@ -38,7 +38,9 @@ class Patches:
 
 def epoch(patches: Patches, workers: int, method: str) -> str:
     start, times = time.perf_counter(), []
-    for batch in torch.utils.data.DataLoader(patches, 4, num_workers=workers, multiprocessing_context=method, timeout=120):
+    for batch in torch.utils.data.DataLoader(
+        patches, 4, num_workers=workers, multiprocessing_context=method, timeout=120
+    ):
         for seed, corner, patch in zip(*batch, strict=True):
             assert np.array_equal(patch, voxels(int(seed), corner.tolist(), patches.side))
             times.append(time.perf_counter())
@@ -51,7 +53,14 @@ def main() -> None:
     parser.add_argument("cluster")
     parser.add_argument("gateway")
     parser.add_argument("--ca-file")
-    for name, default in {"scans": 8, "side": 128, "patch": 64, "count": 1000, "workers": 2, "forks": 10}.items():
+    for name, default in {
+        "scans": 8,
+        "side": 128,
+        "patch": 64,
+        "count": 1000,
+        "workers": 2,
+        "forks": 10,
+    }.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     args = parser.parse_args()
     owner = microtome.connect(args.cluster)

@@ -148,15 +148,15 @@ def plain_plane(plane: Plane) -> dict[str, Any]:
     for key, value in given.items():
         if key not in Plane.__optional_keys__:
             raise InvalidError(f"unknown option {key!r}")
-        if isinstance(value, str | int) or type(value) is float:
+        if key == "like" and value is not None:
+            options[key] = text(value, "like, a scan's name,")
+        elif isinstance(value, str | int) or type(value) is float:
             options[key] = value
         elif value is not None:
             with refusing(f"{key} is invalid"):
                 options[key] = np.asarray(value).tolist()
     if "path" in options and np.asarray(options["path"]).shape[1:] != (3,):
         raise InvalidError("path must be a list of points, each x, y, z")
-    if "like" in options:
-        text(given["like"], "like")
     if "mm" in options and options["mm"] in (0, 1):
         options["mm"] = bool(options["mm"])
     return options

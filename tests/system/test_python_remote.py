@@ -15,9 +15,18 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from conftest import freeze, wait_until
+from conftest import freeze
 from test_python import axial, mt
-from test_python_transports import NAME, client, cluster, gateway, owner, remote, run_python, volume  # noqa: F401
+from test_python_transports import (  # noqa: F401
+    NAME,
+    client,
+    cluster,
+    gateway,
+    owner,
+    remote,
+    run_python,
+    volume,
+)
 from web import another_gateway
 
 HOST = "viewer.hospital.test"  # Only the proxy knows where this is.
@@ -60,7 +69,9 @@ def secure(cluster, gateway, tmp_path_factory):
     """A gateway with TLS, and the options that connect to it."""
     folder = tmp_path_factory.mktemp("tls")
     made = cluster.json("certificate", "--host", HOST, "--host", "127.0.0.1", "--dir", folder)
-    with another_gateway(cluster, gateway.token, "--tls-cert", made["cert"], "--tls-key", made["key"]) as other:
+    with another_gateway(
+        cluster, gateway.token, "--tls-cert", made["cert"], "--tls-key", made["key"]
+    ) as other:
         yield other, {"token": gateway.token, "ca_file": made["ca"]}
 
 
@@ -142,7 +153,9 @@ threading.Thread(target=next, args=[scan.slices([{}] * 9)], daemon=True).start()
 
 def test_ctrl_c_ends_requests_that_get_no_answer_and_none_delays_the_exit(gateway, volume):
     ended = threading.Event()
-    with Relay(gateway.address, lambda data: (b"/slice" in data or b"/voxels" in data) and ended.wait()) as line:
+    with Relay(
+        gateway.address, lambda data: (b"/slice" in data or b"/voxels" in data) and ended.wait()
+    ) as line:
         url = f"http://{line.authority}/#token={gateway.token}"
         printed = run_python(f"import signal; signal.alarm(40); NAME = {NAME!r}{STUCK}", url.encode())
         ended.set()
@@ -174,7 +187,12 @@ atexit.register(client.export, {NAME!r}, "{tmp_path}/a.nii.gz")"""
 def test_a_fork_waits_for_a_thread_that_is_in_the_resolver(secure, volume, monkeypatch):
     """The lock stands for the resolver's own, or for one of OpenSSL's."""
     other, options = secure
-    scan, lock, inside, resolve = mt.connect(other.url, **options).open(NAME), threading.Lock(), threading.Event(), socket.getaddrinfo
+    scan, lock, inside, resolve = (
+        mt.connect(other.url, **options).open(NAME),
+        threading.Lock(),
+        threading.Event(),
+        socket.getaddrinfo,
+    )
 
     def slow_resolve(*args, **keywords):
         with lock:

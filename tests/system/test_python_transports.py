@@ -97,7 +97,7 @@ def test_large_boxes_are_read_in_bulk(owner, client):
 
 
 def test_versions_never_go_back_or_mix(owner, client, volume):
-    owner.ingest("moving", volume, replace=True)
+    owner.ingest("moving", volume, replace=True, slope=1)
     first = client.open("moving")
     images = first.slices(map(axial, range(9)), ahead=8)
     assert next(images).version == first.version

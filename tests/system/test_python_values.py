@@ -39,7 +39,7 @@ def test_a_slice_brings_its_own_versions_scaling_and_geometry(client):
     first = scan.slice(**plane)
     wider = np.eye(4)
     wider[0, 3] = -50
-    client.ingest("ct", np.full((9, 9, 59), 76, "i2"), affine=wider, replace=True)
+    client.ingest("ct", np.full((9, 9, 59), 76, "i2"), affine=wider, intercept=0, replace=True)
     assert scan.info.version == 1, "it must describe the pixels that this scan has returned"
     second = scan.slice(**plane)
     assert [image.info.version for image in (first, second)] == [1, 2]
