@@ -1,4 +1,4 @@
-"""Clients that ask a node for much, and then never read. They speak src/wire/frames.h directly, because a
+"""Clients that ask a node for much, and then never read. They speak docs/protocol.md directly, because a
 real client cannot be frozen at the worst moment."""
 
 import contextlib

@@ -1,5 +1,6 @@
 """Python through a gateway that is behind a proxy, far away, busy or frozen, and what both transports share."""
 
+# ruff: noqa: F401, F811 - it imports its fixtures
 import base64
 import contextlib
 import copy
@@ -17,7 +18,7 @@ import numpy as np
 import pytest
 from conftest import freeze
 from test_python import axial, mt
-from test_python_transports import (  # noqa: F401
+from test_python_transports import (
     NAME,
     client,
     cluster,
