@@ -64,8 +64,7 @@ std::optional<Path> only_entry(const Path& folder) {
   return error ? std::nullopt : only;
 }
 
-// A folder of pictures often has a preview or two in another format, or in the folder above. Those are not
-// the scan.
+// A folder of pictures may have a DICOM preview or two. Those are not the scan.
 Result<> check_not_outnumbered(const Opening& opening, const Volume& volume) {
   constexpr std::size_t kManyTimes = 3;
   const auto chosen = std::ranges::find_if(opening.series, &Series::chosen);
@@ -75,11 +74,6 @@ Result<> check_not_outnumbered(const Opening& opening, const Volume& volume) {
     return !named_as_picture(file) &&
            !(volume.dims[2] == 1 && (has_extension(file, ".tif") || has_extension(file, ".tiff")));
   });
-  // The other channels and time points of numbered pictures are no rivals.
-  const auto in_subfolder = [&](const Path& file) {
-    return file.parent_path() != (opening.path / "").parent_path();
-  };
-  if (named_as_picture(chosen->id)) std::erase_if(pictures, std::not_fn(in_subfolder));
   if (pictures.size() < kManyTimes * volume.dims[2]) return {};
   return refuse(
       opening.path,
@@ -151,7 +145,7 @@ Result<Reader> open_any_format(const Opening& opening, bool zipped) {
   }
   if (format == kFormats.end()) return folder ? refuse_folder(path) : refuse_unknown(path);
   Reader reader = MT_TRY(format->open(opening));
-  if (folder && format->open != open_zarr) MT_TRY(check_not_outnumbered(opening, reader.volume));
+  if (folder && format->open == open_dicom) MT_TRY(check_not_outnumbered(opening, reader.volume));
   return reader;
 }
 

@@ -451,7 +451,9 @@ TEST_F(TiffAgreement, StatedAxesAreNotIgnored) {
     return put("a.tif",
                tiff_file(std::vector(4, std::string(8, 'x')), {tiff_number(256, 2), tiff_text(270, text)}));
   };
-  EXPECT_TRUE(refused(file(R"({"shape": [4, 2, 2], "axes": "ZXY"})"), {"not planes of Y and X"}));
+  put("b.tif", tiff_file({packed(counting<std::uint16_t>(4)), packed(counting<std::uint16_t>(4, 4))},
+                         {tiff_number(256, 2), tiff_text(270, R"({"shape": [2, 2, 2], "axes": "ZXY"})")}));
+  EXPECT_EQ(loaded(folder / "b.tif").real(), (Values{0, 2, 1, 3, 4, 6, 5, 7}));
   EXPECT_TRUE(
       mentions(describe(loaded(file(R"({"shape": [4, 2, 2], "axes": "ZCYX"})")).volume), {"names 4 axes"}));
   EXPECT_TRUE(refused(file(R"({"shape": [2, 2, 2,)"), {"damaged"}));

@@ -57,7 +57,7 @@ TEST_F(OrdinaryTest, BitmapsRunUpwardsUnlessTheySayOtherwise) {
 TEST_F(OrdinaryTest, PicturesBesideOtherSlicesCanBeChosen) {
   for (int i = 0; i < 6; ++i) put(fmt::format("s{}.png", i), grey_png(6 * i));
   for (int i = 0; i < 2; ++i) put(fmt::format("view{}.tif", i), tiff_file(counting_strips(1)));
-  EXPECT_TRUE(refused(folder, {"preview", "--series"}));
+  EXPECT_TRUE(refused(folder, {"--series view0.tif", "--series s0.png"}));
   EXPECT_EQ(loaded(folder, {.series = "s0.png"}).real(), counting(36));
   for (int i = 0; i < 6; ++i) put(fmt::format("s{}.bmp", i), bmp_file("12345678"));
   EXPECT_EQ(loaded(folder, {.series = "s0.png"}).real(), counting(36));
@@ -80,7 +80,7 @@ TEST_F(OrdinaryTest, NamesMayHaveDecimalsTimeStampsAndChannels) {
            {"a8_235950", "a9_235958", "a10_000004", "a11_000013", "a12_000020"}}) {
     EXPECT_EQ(loaded(slices(names)).real(), counting(30)) << names[0];
   }
-  EXPECT_TRUE(refused(slices({"z0.0", "z2.5", "z7.5"}), {"slice 5 is missing"}));
+  EXPECT_TRUE(refused(slices({"z0.0", "z2.5", "z7.5"}), {"slice 5.0 is missing"}));
   EXPECT_TRUE(refused(slices({"a0_1500", "a1_1508", "a3_1522"}), {"slice 2 is missing"}));
   EXPECT_TRUE(refused(slices({"1_z1", "2_z2", "3_z4"}), {"slice 3 is missing"}));
   const Path mixed = slices({"t0_c1_z0", "t0_c1_z1", "t0_c2_z0", "t0_c2_z1", "t1_c1_z0", "t1_c1_z1"});
@@ -106,7 +106,7 @@ TEST_F(OrdinaryTest, AnOmeCompanionOrdersTheFiles) {
   EXPECT_TRUE(refused(folder, {"kept in s.companion.ome"}));
   const Path companion = put("s.companion.ome", root + R"(<Pixels DimensionOrder="XYZCT" SizeZ="2">
       <TiffData FirstZ="0" IFD="0"><UUID FileName="s1.ome.tif">b</UUID></TiffData>
-      <TiffData FirstZ="1" IFD="0"><UUID FileName="s0.ome.tif">a</UUID></TiffData>)");
+      <TiffData FirstZ="1" IFD="0"><UUID FileName="s0.ome.tif">a</UUID></TiffData></Pixels></OME>)");
   for (const Path& path : {folder, companion, folder / "s1.ome.tif"})
     EXPECT_EQ(loaded(path).real(), counting(12)) << path;
 }

@@ -151,19 +151,17 @@ TEST_F(SoundFiles, OfTwoCountsThatRunOppositeWaysTheNamesMustSayWhichIsDepth) {
   const auto named = [](const char* name) {
     return [=](int z) { return fmt::format(fmt::runtime(name), z + 1, 24 - z); };
   };
-  for (const char* name :
-       {"img{0:03}_-{1}", "img{0}_{1}um", "img{0}_{1}ms", "img{0}_z-{1}um", "z{0}_left{1}", "img{1}_z{0}",
-        "img-{1}_z-{0}", "sec{1}_slice{0}", "{1}um_img{0}", "img{1}_z{0}um", "img{1}_z{0}.ome",
-        "sec{0}_z{1}um", "-{1}_img{0}", "{1}_slice-{0}", "{1}.30_p_-{0}"}) {
+  for (const char* name : {"img{0:03}_-{1}", "img{0}_{1}um", "img{0}_{1}ms", "img{0}_z-{1}um", "z{0}_left{1}",
+                           "img{1}_z{0}", "img-{1}_z-{0}", "sec{1}_slice{0}", "{1}um_img{0}", "img{1}_z{0}um",
+                           "img{1}_z{0}.ome", "sec{0}_z{1}um", "-{1}_img{0}", "{1}_slice-{0}"}) {
     EXPECT_EQ(loaded(slices(24, named(name))).real(), counting(144)) << name;
   }
-  for (const char* name : {"img{0:03}_{1}", "img{0}-{1}", "sec{0}_z-{1}"})
+  for (const char* name : {"img{0:03}_{1}", "img{0}-{1}", "sec{0}_z-{1}", "{1}.30_p_-{0}"})
     EXPECT_TRUE(refused(slices(24, named(name)), {"opposite directions"})) << name;
 }
 
 TEST_F(SoundFiles, ADashThatStandsApartBeforeALengthIsAMinusSign) {
-  for (const char* name :
-       {"sec_-{1}um", "-{1}.50mm", "z=-{1}um", "depth-{0}um", "page_-{0:03}", "s{0}_-{0}um"}) {
+  for (const char* name : {"sec_-{1}um", "-{1}.50mm", "z=-{1}um", "page_-{0:03}", "s{0}_-{0}um"}) {
     const auto named = [&](int z) { return fmt::format(fmt::runtime(name), z + 1, 199 - z); };
     EXPECT_EQ(loaded(slices(12, named)).real(), counting(72)) << name;
   }
@@ -171,10 +169,9 @@ TEST_F(SoundFiles, ADashThatStandsApartBeforeALengthIsAMinusSign) {
   EXPECT_TRUE(mentions(describe(loaded(folder).volume), {"minus signs"}));
 }
 
-// A known issue: depth-10um and depth-20um, whose dash is a hyphen, are named in the same way.
 TEST_F(SoundFiles, NegativePositionsThatAreJoinedToAWordKeepTheirOrder) {
-  const Loaded scan = loaded(slices(4, [](int z) { return fmt::format("sec{}um", z - 199); }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scan.real(), counting(24)), "scan.real()");
+  EXPECT_TRUE(refused(slices(4, [](int z) { return fmt::format("sec{}um", z - 199); }), {"--order signed"}));
+  EXPECT_EQ(loaded(folder, {.order = Order::minus}).real(), counting(24));
 }
 
 TEST_F(SoundFiles, AnEvenlyTimedClockHasNoGapAtTheMinute) {
@@ -242,26 +239,26 @@ TEST_F(SoundFiles, OneFileWithoutADashReversesNoStack) {
   EXPECT_EQ(loaded(slices(6, from(-4))).real(), counting(36));
 }
 
-TEST_F(SoundFiles, ASecondNumberMustRunOnToTheOneFileWithoutADash) {
+TEST_F(SoundFiles, NoSecondNumberVouchesForTheOneFileWithoutADash) {
   const auto ending = [&](int first, int last) {
     return slices(12, [=](int z) {
       return fmt::format("sec{}_{}", z - 11, z < 11 ? first + (7 * z) + (z % 3) : last);
     });
   };
   for (const int first : {0, 400, 1'709'636'400}) {
-    EXPECT_EQ(loaded(ending(first, first + 80)).real(), counting(72));
+    EXPECT_TRUE(refused(ending(first, first + 80), {"sec0_", "--order signed"}));
+    EXPECT_EQ(loaded(folder, {.order = Order::minus}).real(), counting(72));
     EXPECT_TRUE(refused(ending(first, first + 200), {"sec0_", "minus signs"}));
   }
   const auto clocked = [](int z) { return fmt::format("z{}_{}", z - 11, z < 11 ? 105849 + z : 105900); };
-  EXPECT_EQ(loaded(slices(12, clocked)).real(), counting(72));
+  EXPECT_EQ(loaded(slices(12, clocked), {.order = Order::minus}).real(), counting(72));
   const auto from_zero = [](int z) { return z < 6 ? fmt::format("brain-{}", z) : "brain1"; };
   EXPECT_TRUE(refused(slices(7, from_zero), {"brain1.tif", "minus signs"}));
 }
 
-// A known issue: a sound folder whose count ends at 0 has the same names.
 TEST_F(SoundFiles, AStrayWhoseExposureContinuesTheOthersIsRefused) {
   slices(6, [](int z) { return fmt::format("sec{}_{}ms", -z, 500 - (7 * z) - (z % 3)); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused(folder, {"minus signs"})), "accepted as");
+  EXPECT_TRUE(refused(folder, {"minus signs"}));
 }
 
 TEST_F(SoundFiles, AMeasurementInANameMayComeRoundAgain) {

@@ -105,7 +105,7 @@ TEST_F(StatedTest, AFolderOfStacksOrTimePointsDoesNotPassForSlices) {
     put(fmt::format("slices/t0_cut{}.tif", i), tiff_file(counting_strips(1)));
   }
   EXPECT_TRUE(refused(folder / "stacks", {"2 planes", "name one file"}));
-  EXPECT_TRUE(mentions(describe(loaded(folder / "times").volume), {"time points"}));
+  EXPECT_TRUE(refused(folder / "times", {"2 time points", "--depth files"}));
   EXPECT_TRUE(loaded(folder / "slices").volume.doubts.empty());
 }
 

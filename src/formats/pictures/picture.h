@@ -1,20 +1,16 @@
 // One PNG, BMP, JPEG or JPEG 2000 file. The calls are thread-safe, and their errors do not name the file.
 #pragma once
 
-#include <array>
-#include <vector>
-
 #include "formats/codecs/codecs.h"
+#include "formats/pictures/colours.h"
 
 namespace microtome::formats {
 
 struct Picture {
-  using Colour = std::array<std::uint8_t, 3>;
-
   Raster raster;  // Grey or an index, or RGB. Either may be followed by alpha.
   bool is_signed = false;
   bool lossy = false;
-  std::vector<Colour> palette;
+  Palette palette;
 
   bool operator==(const Picture&) const = default;
 };

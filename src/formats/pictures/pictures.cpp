@@ -1,7 +1,7 @@
 // A folder with a numbered PNG, BMP, JPEG or JPEG 2000 file for each slice.
 #include "base/parallel.h"
 #include "formats/dense.h"
-#include "formats/numbering.h"
+#include "formats/numbering/folder.h"
 #include "formats/pictures/picture.h"
 #include "formats/text.h"
 
@@ -53,39 +53,36 @@ Result<File> describe_file(const Path& path) {
   return File{path, kind, MT_TRY(naming(path, std::move(picture))), input.size()};
 }
 
-bool is_grey(const File& file) {
-  const auto grey = [](const Picture::Colour& c) { return c[0] == c[1] && c[1] == c[2]; };
-  return file.picture.raster.samples < 3 && std::ranges::all_of(file.picture.palette, grey);
-}
-
 // What is taken from each pixel, after its palette if it has one.
 struct Selection {
   bool indices = false;
+  bool grey = false;  // No file has colour.
   std::size_t first_sample = 0;
   std::size_t samples = 1;
+  bool one_channel = false;  // The user chose it, so the others need no check.
 };
 
-Result<> read_plane(const File& file, const Selection& wanted, std::span<std::byte> plane) {
+Result<> read_plane(const File& file, const Selection& wanted, Alpha& alpha, std::span<std::byte> plane) {
   const Bytes coded = MT_TRY(MT_TRY(InputFile::open(file.path)).read(0, file.bytes));
   if (file.kind->read(coded.view(), nullptr) != file.picture) return refuse_changed(file.path);
   Bytes pixels;
   MT_TRY(naming(file.path, file.kind->read(coded.view(), &pixels)));
   const auto& [raster, is_signed, lossy, palette] = file.picture;
   const std::size_t width = raster.sample_bytes;
-  const std::size_t stride = raster.samples * width;
-  if (!palette.empty() && !wanted.indices) {
-    for (std::size_t i = 0; i < raster.pixels(); ++i) {
-      const std::size_t index = load<std::uint8_t>(pixels.data(), i);
-      if (index >= palette.size()) return refuse(file.path, "is damaged: a pixel is outside its palette");
-      for (std::size_t c = 0; c < wanted.samples; ++c)
-        plane[i * wanted.samples + c] = std::byte{palette[index][wanted.first_sample + c]};
-    }
-  } else if (raster.samples >= 3) {
-    gather(pixels.data() + wanted.first_sample * width, stride, wanted.samples * width, plane);
-  } else if (wanted.samples == 1) {
-    gather(pixels.data(), stride, width, plane);
+  if (!palette.empty() && !wanted.indices)
+    return look_up(file.path, palette, pixels.view(), 1, wanted.first_sample, wanted.samples, plane);
+  std::size_t samples = raster.samples;
+  if (samples % 2 == 0 && !wanted.one_channel) {
+    Bytes opaque(raster.pixels() * --samples * width);
+    MT_TRY(alpha.drop(file.path, pixels.view(), width, samples + 1, samples, opaque.span()));
+    pixels = std::move(opaque);
+  }
+  if (samples >= wanted.samples) {
+    // A grey file among coloured ones has the same value in each channel.
+    const std::size_t first = samples > 2 || wanted.grey ? wanted.first_sample : 0;
+    gather(pixels.data() + first * width, samples * width, wanted.samples * width, plane);
   } else {
-    for (std::size_t i = 0; i < plane.size(); ++i) plane[i] = pixels.view()[i / 3 * stride];
+    for (std::size_t i = 0; i < plane.size(); ++i) plane[i] = pixels.view()[i / 3];
   }
   return {};
 }
@@ -95,21 +92,24 @@ Result<Selection> select(const Opening& opening, const std::vector<File>& files,
   const Picture& first = files[0].picture;
   Volume& volume = reader.volume;
   const auto any = [&](const auto& test) { return std::ranges::any_of(files, test, &File::picture); };
-  if (any([](const Picture& p) { return p.raster.samples % 2 == 0; }))
-    volume.doubts.emplace_back(kAlphaWasDropped);
+  const auto has_alpha = [](const Picture& p) { return p.raster.samples % 2 == 0; };
+  const bool chosen = opening.options.channel.has_value();
+  if (any(has_alpha) && !chosen) volume.doubts.emplace_back(kAlphaWasDropped);
   if (any(&Picture::lossy)) volume.doubts.emplace_back("JPEG compression may have altered the values");
   const std::optional<Sample> sample = find_sample(first.is_signed ? 'i' : 'u', first.raster.sample_bytes);
   if (!sample || any([](const Picture& p) { return p.raster.samples > 4; }))
     return refuse(files[0].path, "its pixels are not grey or RGB");
   reader.sample = *sample;
-  const bool grey = std::ranges::all_of(files, is_grey);
-  const bool indices =
-      !grey && !first.palette.empty() && !any([&](const Picture& p) { return p.palette != first.palette; });
-  if (indices) volume.doubts.emplace_back(kPaletteIndices);
-  const bool colour = !grey && !indices && *sample == Sample::uint8 && !opening.options.channel;
+  const bool grey = !any([](const Picture& p) { return p.raster.samples > 2 || !is_grey(p.palette); });
+  std::vector<const Palette*> palettes;
+  for (const File& file : files) palettes.push_back(&file.picture.palette);
+  const bool indices = keeps_indices(palettes, opening.options.labels);
+  if (indices && !grey) volume.doubts.emplace_back(kPaletteIndices);
+  const bool colour = !grey && !indices && *sample == Sample::uint8 && !chosen;
   if (colour) reader.sample = Sample::rgb8;
-  const Choice choice = MT_TRY(choose(opening, 1, grey || indices || colour ? 1 : 3, volume));
-  return Selection{indices, choice.channel, colour ? 3U : 1U};
+  const int alphas = (chosen || !(grey || colour)) && !any(std::not_fn(has_alpha)) ? 1 : 0;
+  const Choice choice = MT_TRY(choose(opening, 1, (grey || indices || colour ? 1 : 3) + alphas, volume));
+  return Selection{indices, grey, choice.channel, colour ? 3U : 1U, chosen};
 }
 
 }  // namespace
@@ -121,15 +121,18 @@ bool named_as_picture(const Path& path) {
 
 bool is_pictures(const Path& path) { return has_numbered_series(files_named(path, named_as_picture)); }
 
-Result<Reader> open_pictures(const Opening& opening) {
-  Reader reader;
+Result<Reader> open_pictures(const Opening& opening) { return open_numbered(opening); }
+
+Result<SliceSize> picture_size(const Path& file) {
+  const Raster raster = MT_TRY(describe_file(file)).picture.raster;
+  return SliceSize{raster.columns, raster.rows};
+}
+
+Result<Reader> open_picture_stack(const Opening& opening, const numbering::Stack& stack, Reader reader) {
   Volume& volume = reader.volume;
-  const auto never = [](const Path& /*file*/) { return false; };
-  const std::vector<Path> series = MT_TRY(choose_named_alike(opening, named_as_picture, never, reader));
-  OpenOptions options = opening.options;
-  const std::vector<Path> paths = MT_TRY(in_order_of_number(opening, series, options, volume));
+  const std::vector<Path>& paths = stack.files;
   std::vector<File> files(paths.size());
-  MT_TRY(parallel_for(paths.size(), usable_cores(), [&](std::size_t i) -> Result<> {
+  MT_TRY(parallel_for(paths.size(), opening.options.threads, [&](std::size_t i) -> Result<> {
     files[i] = MT_TRY(describe_file(paths[i]));
     return {};
   }));
@@ -137,7 +140,7 @@ Result<Reader> open_pictures(const Opening& opening) {
     return std::tuple(p.raster.columns, p.raster.rows, p.raster.sample_bytes, p.is_signed);
   };
   const Raster raster = files[0].picture.raster;
-  volume.dims = MT_TRY(check_dims(opening.path, raster.columns, raster.rows, std::ssize(files)));
+  volume.dims = MT_TRY(check_dims(opening.path, raster.columns, raster.rows, std::ssize(stack.planes)));
   std::size_t scratch_bytes = 0;
   for (const File& file : files) {
     if (shape(file.picture) != shape(files[0].picture))
@@ -145,15 +148,15 @@ Result<Reader> open_pictures(const Opening& opening) {
     // OpenJPEG works on two 32-bit numbers for each sample.
     const Raster& own = file.picture.raster;
     const std::size_t working = file.kind->name == "JPEG 2000" ? 8 * own.pixels() * own.samples : 0;
-    scratch_bytes = std::max(scratch_bytes, file.bytes + own.bytes() + working);
+    scratch_bytes = std::max(scratch_bytes, file.bytes + (2 * own.bytes()) + working);
   }
   volume.source = fmt::format("{}, {} files{}", files[0].kind->name, files.size(), volume.source);
-  const Selection wanted =
-      MT_TRY(select({opening.path, options, opening.series, opening.watch}, files, reader));
-  MT_TRY(read_by_planes(opening, reader, scratch_bytes,
-                        [files = std::move(files), wanted](std::uint32_t z, std::span<std::byte> plane) {
-                          return read_plane(files[z], wanted, plane);
-                        }));
+  const Selection wanted = MT_TRY(select(opening, files, reader));
+  const auto alpha = std::make_shared<Alpha>(opening.options);
+  MT_TRY(read_stack(opening, stack, reader, scratch_bytes,
+                    [files = std::move(files), wanted, alpha](std::uint32_t i, std::span<std::byte> plane) {
+                      return read_plane(files[i], wanted, *alpha, plane);
+                    }));
   return reader;
 }
 

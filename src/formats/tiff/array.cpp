@@ -107,7 +107,10 @@ Result<> read_array(const Opening& opening, Contents contents, const Sizes& size
       std::ranges::count(pages, format, &Place::format) != std::ssize(pages)) {
     return refuse(path, "its {} pages do not make the array that its description claims", pages.size());
   }
+  apply_depth(opening, axes[2], axes[3], axes[4]);
   reader.sample = format.sample;
+  reader.volume.inverted = format.inverted;
+  if (pages[0].palette) return refuse(path, "has a palette, but its pages are not planes of Y and X");
   reader.volume.dims = MT_TRY(check_dims(path, axes[0].size, axes[1].size, axes[2].size));
   planes->choice = MT_TRY(choose(opening, axes[3].size, axes[4].size, reader.volume));
   planes->width = sample_bytes(format.sample);

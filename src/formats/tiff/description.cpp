@@ -92,10 +92,6 @@ Result<Arrangement> read_imagej(const Contents& contents, Volume& volume) {
                        mm("zunit") * spacing},
                       volume);
   }
-  if (pages.channel.size == images && images > kMostCredibleChannels) {
-    volume.doubts.emplace_back("the file calls its pages channels; so many were taken for slices");
-    std::swap(pages.z, pages.channel);
-  }
   pages.counted = !text("images").empty();
   pages.contiguous = true;
   return pages;

@@ -6,9 +6,6 @@
 
 namespace microtome::formats::tiff {
 
-// ImageJ shows at most this many channels together.
-inline constexpr std::int64_t kMostCredibleChannels = 7;
-
 // An axis along which the pages run.
 struct PageAxis {
   std::int64_t size = 1;
@@ -46,6 +43,9 @@ Result<Arrangement> read_description(const Opening* opening, const Contents& con
 
 // Whether a file may be the one that an OME description knows by this UUID.
 bool answers_to(const Contents& contents, std::string_view uuid);
+
+// The files beside an OME companion file that it names.
+std::vector<Path> files_of_companion(const Path& companion);
 
 // The rest is for the readers of each kind of description.
 Result<Arrangement> read_ome(const Opening* opening, const Contents& contents, Volume& volume);

@@ -8,6 +8,8 @@
 namespace microtome::formats::tiff {
 namespace {
 
+constexpr std::size_t kMaxCompanionBytes = 256 * kMiB;
+
 // The value of one of an XML element's attributes.
 std::string_view attribute(std::string_view element, std::string_view key) {
   const std::string_view attributes = element.substr(0, element.find('>'));
@@ -143,18 +145,28 @@ const PageFormat& first_format(const Contents& contents, const Document& documen
 
 // A set of files may keep its description in a file of XML, or in one of its TIFFs.
 Result<std::string> read_companion(const Opening* opening, const Path& path, std::string_view pointer) {
-  constexpr std::size_t kMaxBytes = 256 * kMiB;
   const std::string_view name = attribute(pointer, "MetadataFile");
   const Path companion = path.parent_path() / name;
   if (name.contains('/') || !InputFile::open(companion))
     return refuse(path, "its OME description is kept in {:.200}, which is not in the same folder", name);
   if (opening != nullptr) opening->watch.add(companion);
   if (has_extension(companion, ".ome") || has_extension(companion, ".xml"))
-    return first_bytes(companion, kMaxBytes);
+    return first_bytes(companion, kMaxCompanionBytes);
   return MT_TRY(read_contents(companion)).description;
 }
 
 }  // namespace
+
+std::vector<Path> files_of_companion(const Path& companion) {
+  const Path folder = companion.has_parent_path() ? companion.parent_path() : ".";
+  const std::string xml = first_bytes(companion, kMaxCompanionBytes);
+  std::set<Path> files;
+  for (const std::string_view link : elements(xml, "UUID")) {
+    const std::string_view name = attribute(link, "FileName");
+    if (!name.empty() && !name.contains('/')) files.insert(folder / name);
+  }
+  return {files.begin(), files.end()};
+}
 
 // A file that does not say which it is must at least belong to the same set.
 bool answers_to(const Contents& contents, std::string_view uuid) {

@@ -110,6 +110,28 @@ Result<PageFormat> format_of(const Handle& file) {
   return format;
 }
 
+std::shared_ptr<const Palette> palette_of(const Handle& file, const PageFormat& format) {
+  std::uint16_t* red = nullptr;
+  std::uint16_t* green = nullptr;
+  std::uint16_t* blue = nullptr;
+  if (file.field<std::uint16_t>(TIFFTAG_PHOTOMETRIC, 0) != PHOTOMETRIC_PALETTE || format.samples != 1 ||
+      format.bits > 16 || TIFFGetField(file.get(), TIFFTAG_COLORMAP, &red, &green, &blue) == 0)
+    return nullptr;
+  Palette palette(std::size_t{1} << format.bits);
+  std::uint16_t brightest = 0;
+  for (std::size_t i = 0; i < palette.size(); ++i) {
+    palette[i] = {red[i], green[i], blue[i]};
+    brightest = std::max({brightest, red[i], green[i], blue[i]});
+  }
+  // The standard's entries have 16 bits, but some writers store 8.
+  const int shift = format.bits <= 8 && brightest > UINT8_MAX ? 8 : 0;
+  bool identity = true;
+  for (std::size_t i = 0; i < palette.size(); ++i) {
+    for (std::uint16_t& value : palette[i]) identity &= (value >>= shift) == i;
+  }
+  return identity ? nullptr : std::make_shared<const Palette>(std::move(palette));
+}
+
 // How a page is cut into strips or tiles.
 struct Blocks {
   Blocks(const Handle& file, const PageFormat& format)
@@ -343,6 +365,10 @@ Result<> for_each_row(const BlockReader& reader, const Blocks& blocks, const Pag
 
 }  // namespace
 
+void share_palette(const Place& from, Place& to) {
+  if (from.palette && to.palette && *from.palette == *to.palette) to.palette = from.palette;
+}
+
 const Place* find_page(const std::vector<Place>& pages, std::int64_t number, bool counts_thumbnails) {
   if (!counts_thumbnails) return number < std::ssize(pages) ? &pages[number] : nullptr;
   const auto found = std::ranges::lower_bound(pages, number, {}, &Place::number);
@@ -369,7 +395,8 @@ Result<Contents> read_contents(const Path& path) {
       MT_TRY(check_dims(path, format.width, format.height, 1));
       contents.pages.push_back({offset, format, MT_TRY(predictor_of(file, directory, format)),
                                 MT_TRY(check_blocks(file, bytes, format, end)), number - 1,
-                                file.field<std::uint16_t>(TIFFTAG_PHOTOMETRIC, 0) == PHOTOMETRIC_PALETTE});
+                                palette_of(file, format)});
+      share_palette(contents.pages[0], contents.pages.back());
       std::string second = MT_TRY(second_description(bytes, directory));
       if (contents.pages.size() == 1) {
         contents.format = format;
@@ -411,6 +438,11 @@ Result<> read_page(const Path& path, const Place& page, std::uint32_t first, std
   Handle file(path, "rmh");
   if (file.get() == nullptr || TIFFSetSubDirectory(file.get(), page.directory) == 0) return file.damaged();
   if (MT_TRY(format_of(file)) != format) return refuse_changed(path);
+  if (page.flat_offset && count == format.samples) {
+    MT_TRY(bytes.read(*page.flat_offset, out));
+    if (TIFFIsBigEndian(file.get()) != 0) swap_bytes(out, sample_bytes(format.sample));
+    return {};
+  }
   const Blocks blocks(file, format);
   if (blocks.row_bytes > kMaxAllocationBytes / std::max<std::size_t>(blocks.height, 1)) {
     return refuse(path, "has strips or tiles of over {} MiB", kMaxAllocationBytes / kMiB);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "formats/input.h"
+#include "formats/pictures/colours.h"
 #include "formats/sample.h"
 #include "formats/tiff/directory.h"
 
@@ -32,8 +33,11 @@ struct Place {
   std::uint16_t predictor = 1;
   std::optional<std::uint64_t> flat_offset;  // Of the pixels, if they are uncompressed and in one run.
   std::int64_t number = 0;                   // Of its directory, from 0. Thumbnails count.
-  bool palette = false;
+  std::shared_ptr<const Palette> palette;    // Null if it has none, or each index stands for itself.
 };
+
+// Saves memory if the two have equal palettes.
+void share_palette(const Place& from, Place& to);
 
 // The page of that number, with or without counting thumbnails. Null if there is none.
 const Place* find_page(const std::vector<Place>& pages, std::int64_t number, bool counts_thumbnails);

@@ -1,0 +1,165 @@
+#include "formats/numbering/neighbours.h"
+
+#include <map>
+#include <set>
+
+#include "formats/text.h"
+
+namespace microtome::formats::numbering {
+namespace {
+
+constexpr std::size_t kFewPreviews = 3;  // One along each axis.
+
+std::optional<SliceSize> size_of(const Path& file) {
+  const Result<SliceSize> size = named_as_tiff(file) ? tiff_size(file) : picture_size(file);
+  return size ? std::optional(*size) : std::nullopt;
+}
+
+std::string without_dashes(std::string_view text) {
+  std::string plain = lower(text);
+  std::erase(plain, '-');
+  return plain;
+}
+
+// 0 if the stray's name puts it just before the first slice, and 1 if just after the last.
+std::optional<std::size_t> end_of(const Name& stray, const Table& slices, const std::array<Number, 2>& ends) {
+  std::multiset<Number> numbers;
+  for (const Field& field : Table({stray}).fields) numbers.insert(field.values[0]);
+  for (const std::string_view number : stray.numbers) {
+    if (number.contains('.')) numbers.insert(parse_number(number.substr(number.find('.') + 1)).value_or(0));
+  }
+  for (const Field& field : slices.fields) {
+    if (!field.varies()) numbers.extract(field.values[0]);
+  }
+  if (numbers.empty() && lower(stray.text) == lower(without_last_number(slices.names[0].text)))
+    numbers.insert(0);
+  for (std::size_t end = 0; end < ends.size(); ++end) {
+    if (ends[end] < 0 && !stray.text.contains("-/")) continue;
+    const auto matches = [&](Number number) { return std::abs(number - std::abs(ends[end])) < 1e-9L; };
+    if (std::ranges::any_of(numbers, matches)) return end;
+  }
+  return std::nullopt;
+}
+
+// Copying tools write s3.tif as s3.tif.part or .s3.tif.Xq81zA, and then rename it. Nothing if it is no slice.
+std::optional<Path> final_name(const Path& file) {
+  for (Path name = file.filename(); name.has_extension(); name = name.stem()) {
+    if (!named_as_slice(name)) continue;
+    return name == file.filename() ? file : Path(file).replace_filename(trim(name.native(), "."));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool named_as_slice(const Path& file) { return named_as_tiff(file) || named_as_picture(file); }
+
+bool are_previews(const Group& others, const Group& slices) {
+  if (others.size() <= kFewPreviews && slices.size() >= 3 * others.size()) return true;
+  const auto reconstructed = [](const Group& names) { return lower(names[0].text).contains("rec"); };
+  if (others.size() != slices.size() || reconstructed(others) != reconstructed(slices)) return false;
+  const std::optional<SliceSize> small = size_of(others[0].path);
+  const std::optional<SliceSize> large = size_of(slices[0].path);
+  if (!small || !large || (*small)[0] > (*large)[0]) return false;
+  if (small == large) return lower(others[0].text) == lower(slices[0].text);
+  return std::abs((1.0 * (*large)[1] * (*small)[0] / (*large)[0]) - (*small)[1]) <= 1;
+}
+
+Result<> check_subfolders(const Path& folder, const Group& slices) {
+  std::map<Path, std::vector<Path>> below;
+  for (Path& file : MT_TRY(list_files(folder, Depth::with_subfolders))) {
+    Path parent = file.parent_path();
+    if (parent != slices[0].path.parent_path() && named_as_slice(file))
+      below[std::move(parent)].push_back(std::move(file));
+  }
+  for (const auto& [subfolder, files] : below) {
+    if (subfolder.filename().native().starts_with('.')) continue;
+    for (const Group& others : group_names(files)) {
+      // Masks and filtered copies have a file of the same size for each slice.
+      const bool derived =
+          others.size() == slices.size() && size_of(others[0].path) == size_of(slices[0].path);
+      if (others.size() == 1 || derived || are_previews(others, slices)) continue;
+      return refuse(
+          folder,
+          "its {} files may be previews or projections, since {} holds {} numbered slices: name that "
+          "folder, or to store these, give --series {}",
+          slices.size(), subfolder.string(), others.size(), slices[0].path.filename().string());
+    }
+  }
+  return {};
+}
+
+// SkyScan writes NAME.log, Nikon NAME.xtekct and GE NAME.pca beside projections that start with NAME.
+Result<> check_not_projections(const Path& folder, const std::vector<Path>& listed, const Group& slices) {
+  const std::string first = slices[0].path.stem();
+  for (const Path& file : listed) {
+    const bool log = has_extension(file, ".log");
+    if (!log && !has_extension(file, ".xtekct") && !has_extension(file, ".pca")) continue;
+    const std::string name = file.stem();
+    if (!first.starts_with(name) || !trim(first.substr(name.size()), "_0123456789").empty()) continue;
+    const std::string text = first_bytes(file, 64 * kKiB);
+    if (log && (!text.contains("Rotation Step") || text.contains("[Reconstruction]"))) continue;
+    return refuse(
+        folder,
+        "{} says that files such as {} are X-ray projections: name the folder of the reconstruction; "
+        "if they are slices, give --depth files",
+        file.filename().string(), slices[0].path.filename().string());
+  }
+  return {};
+}
+
+Result<std::size_t> settle_strays(const Opening& opening, const Group& strays, const Table& slices,
+                                  Stack& stack) {
+  const OpenOptions& options = opening.options;
+  const Name& first = slices.names[0];
+  const bool stacked = options.depth == DepthAxis::files;
+  // If there are several series, --series is needed anyway, and says nothing about a stray.
+  if (!stack.neighbours || (!stacked && !options.series.empty() && opening.series.size() == 1)) return 0;
+  std::array<bool, 2> taken{};
+  for (const Name& stray : strays) {
+    const std::optional<std::size_t> end = end_of(stray, slices, *stack.neighbours);
+    if (!end || size_of(stray.path) != size_of(first.path)) continue;
+    if (options.order && without_dashes(stray.text) == without_dashes(first.text)) continue;
+    const bool fits =
+        named_as_tiff(stray.path) == named_as_tiff(first.path) && !std::exchange(taken[*end], true);
+    if (!stacked || !fits) {
+      return refuse(
+          opening.path,
+          "{} has the size and the number of the {} slice, but is named unlike {}; {}to leave it out, {}",
+          stray.path.filename().string(), *end == 0 ? "first" : "last", first.path.filename().string(),
+          fits ? "if it is that slice, give --depth files and " : "",
+          opening.series.size() == 1 ? "give --series " + opening.series[0].id : "move it away");
+    }
+    stack.files.insert(*end == 0 ? stack.files.begin() : stack.files.end(), stray.path);
+    for (std::optional<std::size_t>& plane : stack.planes) {
+      if (plane && *end == 0) ++*plane;
+    }
+    stack.planes.emplace(*end == 0 ? stack.planes.begin() : stack.planes.end(),
+                         *end * (stack.files.size() - 1));
+  }
+  return std::ranges::count(taken, true);
+}
+
+Stamp stamp_of_newcomers(const std::vector<Path>& known, const Path& slice, const std::vector<Path>& now) {
+  std::set<Path> names(known.begin(), known.end());
+  std::multimap<Path, Path> newcomers;  // By the name that each will have.
+  for (const Path& file : now) {
+    if (const std::optional<Path> name = final_name(file);
+        name && !names.contains(file) && !names.contains(*name))
+      newcomers.emplace(*name, file);
+  }
+  if (newcomers.empty()) return 0;
+  for (const auto& [name, file] : newcomers) names.insert(name);
+  Stamp sum = 0;
+  for (const Group& group : group_names({names.begin(), names.end()})) {
+    if (std::ranges::find(group, slice, &Name::path) == group.end()) continue;
+    for (const Name& name : group) {
+      // A file that has just been renamed has no stamp, and counts all the same.
+      for (auto [at, end] = newcomers.equal_range(name.path); at != end; ++at)
+        sum += stamp_of(at->second) + 1;
+    }
+  }
+  return sum;
+}
+
+}  // namespace microtome::formats::numbering

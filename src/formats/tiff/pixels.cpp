@@ -1,0 +1,65 @@
+#include "formats/tiff/pixels.h"
+
+#include <algorithm>
+
+namespace microtome::formats::tiff {
+
+Result<Selection> select(const Opening& opening, const Contents& contents, const Arrangement& pages,
+                         Reader& reader) {
+  const PageFormat& format = contents.format;
+  Volume& volume = reader.volume;
+  // tifffile saves a stack of three or four slices as one page in colour.
+  const bool as_depth = opening.options.depth == DepthAxis::channel && pages.z.size == 1 && pages.pages == 1;
+  volume.dims =
+      MT_TRY(check_dims(opening.path, format.width, format.height, as_depth ? format.samples : pages.z.size));
+  volume.inverted = format.inverted;
+  volume.doubts.insert(volume.doubts.end(), contents.doubts.begin(), contents.doubts.end());
+  const bool colour = format.rgb && format.samples >= 3 && format.sample == Sample::uint8 &&
+                      format.bits == 8 && !as_depth &&
+                      (!opening.options.channel || (pages.channel.size > 1 && format.samples == 3));
+  if (colour && format.samples > 3) volume.doubts.emplace_back(kAlphaWasDropped);
+  reader.sample = colour ? Sample::rgb8 : format.sample;
+  const std::uint32_t per_page = colour || as_depth ? 1 : format.samples;
+  const Choice choice = MT_TRY(choose(opening, pages.time.size, pages.channel.size * per_page, volume));
+  return Selection{choice.time * pages.time.stride + choice.channel / per_page * pages.channel.stride,
+                   choice.channel % per_page, colour ? 3U : 1U, as_depth};
+}
+
+Result<PageDecoder> decoder_of(const Opening& opening, const Contents& contents, const Selection& selection,
+                               std::vector<Page> pages, Reader& reader) {
+  const PageFormat format = pages[0].place.format;
+  const std::size_t width = sample_bytes(format.sample);
+  const Palette none;
+  std::vector<const Palette*> palettes;
+  for (const Page& page : pages) palettes.push_back(page.place.palette ? page.place.palette.get() : &none);
+  const bool indexed = !std::ranges::all_of(palettes, &Palette::empty);
+  const bool mapped = indexed && !keeps_indices(palettes, opening.options.labels);
+  const bool coloured =
+      mapped && !std::ranges::all_of(palettes, [](const Palette* one) { return is_grey(*one); });
+  if (indexed)
+    reader.volume.doubts.emplace_back(mapped ? "the values are those that the palette gives"
+                                             : kPaletteIndices);
+  if (coloured && (width > 1 || std::ranges::any_of(palettes, &Palette::empty)))
+    return refuse(opening.path, "its slices have different palettes: save them all as RGB");
+  if (coloured) reader.sample = Sample::rgb8;
+  const bool has_alpha = selection.samples == 3 && format.samples > 3;
+  const std::size_t page_bytes =
+      mapped || has_alpha ? width * format.width * format.height * format.samples : 0;
+  const auto alpha = std::make_shared<Alpha>(opening.options);
+  auto decode = [=, pages = std::move(pages)](std::uint32_t z, std::span<std::byte> plane) -> Result<> {
+    if (selection.samples_are_depth && format.samples > 1)
+      return read_page(pages[0].path, pages[0].place, z, 1, plane);
+    const auto& [path, place] = pages[z];
+    if (!has_alpha && !(mapped && place.palette))
+      return read_page(path, place, selection.first_sample, selection.samples, plane);
+    Bytes pixels(page_bytes);
+    MT_TRY(read_page(path, place, 0, format.samples, pixels.span()));
+    return has_alpha ? alpha->drop(path, pixels.view(), width, format.samples, 3, plane)
+                     : look_up(path, *place.palette, pixels.view(), width, 0, coloured ? 3 : 1, plane);
+  };
+  // libtiff holds a block compressed, and we hold it decoded.
+  return PageDecoder{std::move(decode), (2 * contents.block_bytes) + page_bytes,
+                     page_bytes == 0 && !selection.samples_are_depth};
+}
+
+}  // namespace microtome::formats::tiff

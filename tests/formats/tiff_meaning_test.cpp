@@ -1,0 +1,92 @@
+// What the samples and pages of a TIFF or a picture stand for.
+#include "formats/pictures.h"
+
+namespace microtome::formats {
+namespace {
+
+using namespace std::string_literals;
+using TiffMeaning = FolderTest;
+
+std::string indexed_tiff(int pages, const std::function<int(int index, int channel)>& entry) {
+  std::vector<std::uint16_t> map(768);
+  for (int i = 0; i < 768; ++i) map[i] = 257 * (entry(i % 256, i / 256) % 256);
+  return tiff_file(std::vector(pages, "\0\1\2\3\4\5"s),
+                   {tiff_number(258, 8), tiff_number(262, 3), {320, 3, 768, packed(map)}});
+}
+
+std::string rgba_tiff(const std::vector<std::string>& pages) {
+  return tiff_file(pages,
+                   {tiff_number(258, 8), tiff_number(262, 2), tiff_number(277, 4), tiff_number(338, 2)});
+}
+
+std::string rgba(std::string_view alphas) {
+  std::string pixels;
+  for (const char alpha : alphas) pixels += "rgb"s + alpha;
+  return pixels;
+}
+
+TEST_F(TiffMeaning, AGreyPaletteGivesTheValues) {
+  const Path path = put("a.tif", indexed_tiff(1, [](int i, int) { return 255 - i; }));
+  EXPECT_EQ(loaded(path).real(), (Values{255, 254, 253, 252, 251, 250}));
+  EXPECT_EQ(loaded(path, {.labels = true}).real(), counting(6));
+  put("a.tif", indexed_tiff(1, [](int i, int) { return 101 * i; }));
+  EXPECT_EQ(loaded(path).real(), (Values{0, 101, 202, 47, 148, 249}));
+  EXPECT_FALSE(describe(loaded(put("a.tif", indexed_tiff(2, [](int i, int) { return i; }))).volume)
+                   .contains("palette"));
+}
+
+TEST_F(TiffMeaning, IndicesIntoDifferentPalettesAreNotCompared) {
+  for (int z = 0; z < 2; ++z)
+    put(fmt::format("s{}.tif", z), indexed_tiff(1, [=](int i, int c) { return (18 * z) + (3 * i) + c; }));
+  EXPECT_EQ(loaded(folder).voxels, packed(counting<std::uint8_t>(36)));
+}
+
+TEST_F(TiffMeaning, AFourthChannelIsDroppedOnlyIfItIsConstant) {
+  const auto write = [&](std::string_view second) {
+    put("png/0.png", png_file(rgba("aaaaaa"), 6));
+    put("png/1.png", png_file(rgba(second), 6));
+    return std::array{put("a.tif", rgba_tiff({rgba("aaaaaa"), rgba(second)})), folder / "png"};
+  };
+  for (const Path& path : write("aaaaaa")) EXPECT_EQ(loaded(path).voxels.substr(30), "rgbrgb");
+  for (const Path& path : write("bbbbbb")) EXPECT_TRUE(refused(path, {"varies", "--channel 0 to 3"}));
+  for (const Path& path : write("abcde\0"s)) {
+    EXPECT_TRUE(refused(path, {"varies", "--absent-is-blank"}));
+    EXPECT_EQ(loaded(path, {.channel = 3}).voxels, "aaaaaaabcde\0"s);
+    EXPECT_EQ(loaded(path, {.absent_is_blank = true}).voxels.substr(30), "rgb\0\0\0"s);
+  }
+}
+
+TEST_F(TiffMeaning, ChannelsOrFramesAreDepthOnlyIfTheUserSaysSo) {
+  const std::string ome = R"(<OME xmlns="http://www.openmicroscopy.org/Schemas/OME/2016-06">)"
+                          R"(<Pixels DimensionOrder="XYCZT" SizeC="12"/></OME>)";
+  for (const auto& [description, axis] : {std::pair(ome, DepthAxis::channel),
+                                          {"ImageJ=1.54\nimages=12\nchannels=12\n", DepthAxis::channel},
+                                          {"ImageJ=1.54\nimages=12\nframes=12\n", DepthAxis::time}}) {
+    const Path path = write_tiff(folder / "a.tif", 12, 0, description);
+    EXPECT_TRUE(refused(path, {axis == DepthAxis::time ? "--depth time" : "--depth channel"}));
+    EXPECT_EQ(loaded(path, {.depth = axis}).real(), counting(72));
+  }
+  EXPECT_EQ(loaded(put("a.tif", rgba_tiff({rgba("abcdef")})), {.depth = DepthAxis::channel}).voxels,
+            "rrrrrrggggggbbbbbbabcdef");
+}
+
+TEST_F(TiffMeaning, NumberedStacksAreJoinedOnlyIfTheUserSaysSo) {
+  write_tiff(folder / "part_0.tif", 3);
+  write_tiff(folder / "part_1.tif", 3, 18);
+  write_tiff(folder / "part_2.tif", 1, 36);
+  EXPECT_TRUE(refused(folder, {"--depth files"}));
+  EXPECT_EQ(loaded(folder, {.depth = DepthAxis::files}).real(), counting(42));
+  write_tiff(folder / "part_4.tif", 3);
+  EXPECT_TRUE(refused(folder, {"is missing"}, {.depth = DepthAxis::files}));
+  EXPECT_TRUE(refused(folder, {"is missing"}, {.depth = DepthAxis::files, .absent_is_blank = true}));
+}
+
+TEST_F(TiffMeaning, EachSlicesFileMayHoldItsChannels) {
+  for (int z = 0; z < 3; ++z)
+    write_tiff(folder / fmt::format("z{}.tif", z), 2, 6 * z, "ImageJ=1.54\nimages=2\nchannels=2\n");
+  EXPECT_TRUE(refused(folder, {"2 channels"}));
+  EXPECT_EQ(loaded(folder, {.channel = 1}).real(), counting(18, 6));
+}
+
+}  // namespace
+}  // namespace microtome::formats
