@@ -10,6 +10,7 @@
 
 #include "base/checksum.h"
 #include "base/parallel.h"
+#include "base/shared_state.h"
 #include "base/types.h"
 #include "formats/byte_stream.h"
 #include "formats/watch.h"
@@ -51,6 +52,7 @@ class MemberBytes final : public ByteStream {
 
 Result<Archive> open_archive(const Path& zip) {
   // libzip calls mktime for each member, which takes turns anyway, under a lock that sanitizers cannot see.
+  const SharedStateUse use;
   static std::mutex mutex;
   const std::scoped_lock lock(mutex);
   int code = 0;
@@ -173,6 +175,20 @@ Result<std::shared_ptr<const Unpacked>> unpack_afresh(const Path& zip) {
   return unpacked;
 }
 
+// The folder that this process holds for a zip file, if any. Failing that it is `fresh`, which may be null.
+std::shared_ptr<const Unpacked> share(const Path& zip, Stamp stamp, std::shared_ptr<const Unpacked> fresh) {
+  const SharedStateUse use;
+  static std::mutex mutex;
+  // It outlasts `exit`. A forked child may not use its parent's folders, which the parent will remove.
+  static auto& held = *new std::map<std::tuple<pid_t, std::string, Stamp>, std::weak_ptr<const Unpacked>>;
+  const std::scoped_lock lock(mutex);
+  std::erase_if(held, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<const Unpacked>& entry = held[{::getpid(), zip.native(), stamp}];
+  if (auto shared = entry.lock()) return shared;
+  entry = fresh;
+  return fresh;
+}
+
 }  // namespace
 
 std::optional<Path> enclosing_zip(const Path& path) {
@@ -190,7 +206,7 @@ Unpacked::Unpacked(Path zip, Path folder, Fd lock)
 
 Unpacked::~Unpacked() {
   std::error_code ignored;
-  remove_all(folder_.parent_path(), ignored);
+  if (owner_ == ::getpid()) remove_all(folder_.parent_path(), ignored);
 }
 
 Path Unpacked::find(const Path& path) const {
@@ -206,17 +222,12 @@ Error Unpacked::restate(Error error) const {
 }
 
 Result<std::shared_ptr<const Unpacked>> unpack(const Path& zip) {
-  static std::mutex mutex;
-  static std::map<Stamp, std::weak_ptr<const Unpacked>> held;
-  const std::scoped_lock lock(mutex);
-  std::erase_if(held, [](const auto& entry) { return entry.second.expired(); });
   MT_TRY(InputFile::open(zip));
   const Stamp stamp = stamp_of(zip);
-  if (auto shared = held[stamp].lock()) return shared;
+  if (auto shared = share(zip, stamp, nullptr)) return shared;
   auto unpacked = unpack_afresh(zip);
   if (stamp_of(zip) != stamp) return refuse_changed(zip);
-  if (unpacked) held[stamp] = *unpacked;
-  return unpacked;
+  return share(zip, stamp, MT_TRY(std::move(unpacked)));
 }
 
 }  // namespace microtome::formats

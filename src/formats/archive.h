@@ -1,6 +1,8 @@
 // Zip files. Readers seek, list folders and open files by name, so an archive is unpacked for them.
 #pragma once
 
+#include <unistd.h>
+
 #include <memory>
 #include <optional>
 
@@ -30,6 +32,7 @@ class Unpacked {
   Path zip_;
   Path folder_;
   Fd lock_;
+  pid_t owner_ = ::getpid();  // A forked child leaves the folder to its parent.
 };
 
 // Unpacks under TMPDIR, or else /var/tmp, and checks every member's checksum. Callers share the folder for as
