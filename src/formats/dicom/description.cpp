@@ -4,6 +4,7 @@
 
 #include "base/json.h"
 #include "formats/dicom/lookup.h"
+#include "formats/dicom/masking.h"
 
 namespace microtome::formats::dicom {
 namespace {
@@ -59,19 +60,6 @@ std::string to_utf8(std::string text, const char* encoding) {
   return printable(out);
 }
 
-// Replaces each of the `secrets` wherever it stands as a word, in either case.
-std::string masked(std::string text, const std::vector<std::string>& secrets) {
-  const auto is_letter = [&](std::size_t at) { return at < text.size() && std::isalpha(text[at] & 0xFF); };
-  for (const std::string& secret : secrets) {
-    for (std::size_t at = 0; (at = lower(text).find(secret, at)) != std::string::npos; ++at) {
-      const bool number = std::isdigit(secret.back() & 0xFF) != 0;
-      if (number || (!is_letter(at - 1) && !is_letter(at + secret.size())))
-        text.replace(at, secret.size(), "#");
-    }
-  }
-  return text;
-}
-
 // As 2024-03-01, so that dates sort. Old files write 2024.03.01.
 std::string iso_date(std::string_view text) {
   std::string digits(text);
@@ -90,26 +78,25 @@ microtome::Attributes attributes_of(const Elements& elements, bool keep_patient)
     return to_utf8(std::string(file.text(tag).substr(0, kMaxTextBytes)), encoding);
   };
   const std::string name(trim(text(patient_name), "^= "));
-  std::vector<std::string> secrets{lower(text(patient_id))};
-  for (const std::string_view part : split(name, "^= ,_")) secrets.push_back(lower(part));
-  std::erase_if(secrets, [](const std::string& secret) { return secret.size() < 3; });
+  const std::string id = text(patient_id);
+  const auto free_text = [&](Tag tag) { return masked(text(tag), name, id); };
   const auto made_of = [&](Tag tag, std::string_view allowed) {
     const std::string_view value = file.text(tag);
     return std::string(value.size() <= 64 && trim(value, allowed).empty() ? value : "");
   };
   const auto uid = [&](Tag tag) { return made_of(tag, "0123456789."); };
   return {{"modality", made_of(modality, "ABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_")},
-          {"body_part", text(body_part)},
+          {"body_part", free_text(body_part)},
           {"study_date", iso_date(file.text(study_date))},
           {"series_date", iso_date(file.text(series_date))},
-          {"study_description", masked(text(study_description), secrets)},
-          {"series_description", masked(text(series_description), secrets)},
+          {"study_description", free_text(study_description)},
+          {"series_description", free_text(series_description)},
           {"series_number", made_of(series_number, "0123456789+-")},
           {"study_uid", uid(study_uid)},
           {"series_uid", uid(series_uid)},
           {"frame_of_reference_uid", uid(frame_of_reference_uid)},
           {"patient_name", keep_patient ? name : ""},
-          {"patient_id", keep_patient ? text(patient_id) : ""}};
+          {"patient_id", keep_patient ? id : ""}};
 }
 
 }  // namespace microtome::formats::dicom
