@@ -78,7 +78,7 @@ class FileOptions(TypedDict, total=False):
     time: int
     channel: int
     depth: Literal["time", "channel", "files"]
-    order: Literal["rising", "falling", "signed", "trigger"]
+    order: Literal["rising", "falling", "signed", "trigger", "clock"]
     absent_is_blank: bool
     resample: bool
     round: bool

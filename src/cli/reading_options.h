@@ -18,7 +18,8 @@ inline void add_reading_options(CLI::App& app, formats::OpenOptions& open, std::
       ->check(among(formats::kDepthNames));
   app.add_option_function<std::string>(
          "--order", [&open](const std::string& name) { open.order = formats::parse_order(name).value(); },
-         "What orders slices or time points: rising or falling numbers, signed numbers, or Trigger Times")
+         "What orders slices or time points: rising or falling numbers, signed numbers, or DICOM's Trigger "
+         "or Acquisition Times")
       ->check(among(formats::kOrderNames));
   app.add_flag("--absent-is-blank", open.absent_is_blank,
                "Chunks or slices that the input lacks are blank, and were not lost");

@@ -1,5 +1,7 @@
 #include "formats/dense.h"
 
+#include <atomic>
+
 namespace microtome::formats {
 namespace {
 
@@ -86,6 +88,51 @@ void gather(const std::byte* from, std::size_t stride, std::size_t width, std::s
   if (width == 2) return copy(std::integral_constant<std::size_t, 2>());
   if (width == 4) return copy(std::integral_constant<std::size_t, 4>());
   copy(width);
+}
+
+Result<DenseLayout> choose_layout(const Opening& opening, DenseAxes axes, Volume& volume) {
+  auto& [x, y, z] = axes.space;
+  if (moves_depth(opening, axes.time.size, axes.channel.size)) {
+    apply_depth(opening, z, axes.time, axes.channel);
+    if (z.stride_bytes < std::max(x.stride_bytes * x.size, y.stride_bytes * y.size))
+      return refuse(opening.path,
+                    "the axis that --depth names is stored within its planes: save it as the last axis");
+  }
+  volume.dims = MT_TRY(check_dims(opening.path, x.size, y.size, z.size));
+  const Choice choice = MT_TRY(choose(opening, axes.time.size, axes.channel.size, volume));
+  DenseLayout layout{(choice.time * axes.time.stride_bytes) + (choice.channel * axes.channel.stride_bytes),
+                     x.stride_bytes};
+  std::uint64_t voxels = 1;
+  for (std::size_t i = 1; i < 3; ++i) {
+    const DenseAxis& inner = axes.space[i - 1];
+    DenseAxis& outer = axes.space[i];
+    voxels *= inner.size;
+    if (outer.size == 1) outer.stride_bytes = inner.stride_bytes * inner.size;
+    layout.gaps[i - 1] = {voxels, outer.stride_bytes - (inner.stride_bytes * inner.size)};
+  }
+  return layout;
+}
+
+void drop_alpha(const Path& path, Reader& reader) {
+  constexpr int kNoneSeen = -1;
+  reader.sample = Sample::rgb8;
+  reader.read = [path, read = std::move(reader.read), seen = std::make_shared<std::atomic<int>>(kNoneSeen)](
+                    const Box& box, std::span<std::byte> voxels) -> Result<> {
+    Bytes plane(std::size_t{box.size[0]} * box.size[1] * 4);
+    return for_each_box(box, {box.size[0], box.size[1], 1}, [&](const Box& part) -> Result<> {
+      MT_TRY(read(part, plane.span()));
+      const ByteView bytes = plane.view();
+      const int before = seen->exchange(std::to_integer<int>(bytes[3]));
+      bool varies = before != kNoneSeen && before != std::to_integer<int>(bytes[3]);
+      for (std::size_t i = 3; i < bytes.size(); i += 4) varies |= bytes[i] != bytes[3];
+      if (varies)
+        return refuse(
+            path, "its fourth channel varies, and colour would lose it: choose one with --channel 0 to 3");
+      const std::size_t size = part.voxels() * 3;
+      gather(bytes.data(), 4, 3, voxels.subspan((part.start[2] - box.start[2]) * size, size));
+      return {};
+    });
+  };
 }
 
 Result<> read_from_file(Reader& reader, const Path& path, const DenseLayout& layout,

@@ -20,6 +20,23 @@ struct DenseLayout {
   std::array<Gap, 2> gaps;
 };
 
+struct DenseAxis {
+  std::int64_t size = 1;
+  std::uint64_t stride_bytes = 0;
+};
+
+struct DenseAxes {
+  std::array<DenseAxis, 3> space;  // x, y and z, each stored outside the one before.
+  DenseAxis time;
+  DenseAxis channel;
+};
+
+// Applies --depth, --time and --channel, and sets the volume's dims. The offset counts from the first sample.
+Result<DenseLayout> choose_layout(const Opening& opening, DenseAxes axes, Volume& volume);
+
+// Turns a reader of four bytes a voxel into one of rgb8. It refuses a fourth byte that varies, which is data.
+void drop_alpha(const Path& path, Reader& reader);
+
 using StreamOpener = std::function<Result<std::unique_ptr<ByteStream>>()>;
 
 // These set `access` and `read`, given the reader's dims and sample. Both check the file's length at once.

@@ -22,7 +22,8 @@ Identity identify_dicom(const Path& file) {
           .series_uid = std::string(top.text(series_uid)),
           .instance_uid = std::string(top.text(instance_uid)),
           .several_frames = top.number(frames) > 1,
-          .no_image = whole && elements.pixels.empty() && top.text(rows).empty()};
+          .no_image = whole && elements.pixels.empty() && top.text(rows).empty(),
+          .whole = whole && !elements.pixels.empty()};
 }
 
 }  // namespace
@@ -43,7 +44,8 @@ Identity identify(const Path& file) {
 bool is_volume_folder(const Path& folder) { return is_zarr(folder) || unread_format(folder); }
 
 std::vector<std::string> attribute_keys() {
-  const Attributes all = dicom::attributes_of({}, true);
+  Attributes all = dicom::attributes_of({}, true);
+  all.erase("patient_key");
   const auto keys = std::views::keys(all);
   return {keys.begin(), keys.end()};
 }

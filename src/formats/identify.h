@@ -24,6 +24,7 @@ struct Identity {
   std::string instance_uid{};
   bool several_frames = false;
   bool no_image = false;  // It is a report or the like, or an image that was cut off before its size.
+  bool whole = false;     // It is an image, with all its pixels.
 };
 
 Identity identify(const Path& file);
@@ -31,7 +32,7 @@ Identity identify(const Path& file);
 // Whether the folder and all below it is one volume, as a Zarr is.
 bool is_volume_folder(const Path& folder);
 
-// The attributes that a reader may give.
+// The attributes that a reader may give, and that are stored.
 std::vector<std::string> attribute_keys();
 
 }  // namespace microtome::formats

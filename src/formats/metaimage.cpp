@@ -1,6 +1,7 @@
 // MetaImage, as ITK writes it: a .mha file, or a .mhd header and its data files.
 #include "formats/nrrd/header.h"
 #include "formats/space.h"
+#include "formats/spacing.h"
 #include "formats/text.h"
 
 namespace microtome::formats {
@@ -24,7 +25,10 @@ Result<Header> read_header(const Path& path) {
     if (!header["ElementDataFile"].empty()) {
       header.listed_files.emplace_back(line);
     } else if (const std::size_t equals = line.find('='); equals != std::string_view::npos) {
-      header.fields[std::string(trim(line.substr(0, equals)))] = trim(line.substr(equals + 1));
+      const std::string_view value = trim(line.substr(equals + 1));
+      const auto field = header.fields.try_emplace(std::string(trim(line.substr(0, equals))), value).first;
+      if (field->second != value && field->first != "Comment")
+        return refuse(path, "its header gives {:.40} two different values", field->first);
       if (const auto data = split(header["ElementDataFile"]); !data.empty() && data[0] != "LIST")
         return header;
     }
@@ -34,15 +38,46 @@ Result<Header> read_header(const Path& path) {
   return header;
 }
 
-// The value of the first of these names that the header has.
-std::string_view first_of(const Header& header, std::string_view names) {
+bool is_true(std::string_view value) { return lower(value).starts_with('t') || value == "1"; }
+
+// The value of a field that has several names. Where the header has two, `meaning` must give the same for
+// both.
+template <class Meaning>
+Result<std::string_view> one_of(const Header& header, std::string_view names, const Meaning& meaning) {
+  std::string_view found;
   for (const std::string_view name : split(names)) {
-    if (!header[name].empty()) return header[name];
+    if (header[name].empty()) continue;
+    if (!found.empty() && meaning(header[name]) != meaning(header[found]))
+      return refuse(header.path, "its {} and its {} mean the same, but differ: remove the wrong one", found,
+                    name);
+    found = name;
   }
-  return {};
+  return found.empty() ? found : header[found];
 }
 
-bool is_true(std::string_view value) { return lower(value).starts_with('t') || value == "1"; }
+// Empty if the header has none of the names.
+Result<std::vector<double>> numbers(const Header& header, std::string_view names, std::size_t count) {
+  const auto parse = [](std::string_view text) { return parse_numbers(text); };
+  const std::string_view text = MT_TRY(one_of(header, names, parse));
+  if (std::vector<double> all = parse(text); text.empty() || all.size() == count) return all;
+  return refuse(header.path, "its {} is not {} numbers; decimals need a point", split(names)[0], count);
+}
+
+// ElementSize stands in for an absent ElementSpacing. Beside one, its third number may be the slices'
+// thickness.
+Result<std::vector<double>> read_spacing(const Opening& opening, const Header& header, std::size_t axes,
+                                         Volume& volume) {
+  std::vector<double> spacing = MT_TRY(numbers(header, "ElementSpacing", axes));
+  std::vector<double> size = MT_TRY(numbers(header, "ElementSize", axes));
+  if (spacing.empty()) return size;
+  const std::vector ones(axes, 1.0);
+  if (size.empty() || size == spacing || size == ones) return spacing;
+  const auto differ = [&](std::size_t i) { return !(std::abs(size[i] / spacing[i] - 1) < 1e-3); };
+  if (differ(0) || differ(1) || spacing == ones)
+    MT_TRY(require_spacing(opening, "its ElementSpacing and its ElementSize differ"));
+  volume.doubts.emplace_back("ElementSize differs from ElementSpacing, and was not used");
+  return spacing;
+}
 
 Result<Sample> number_type(const Header& header) {
   // MET_LONG has four bytes on every system.
@@ -58,17 +93,12 @@ Result<Sample> number_type(const Header& header) {
   return refuse(header.path, "its ElementType \"{:.30}\" is not one of MetaImage's numbers", type);
 }
 
-// Positions are LPS, and each row of the matrix is the direction of an axis. As in ITK, AnatomicalOrientation
-// is not used: writers fill it in whether or not they know it.
-Result<> read_geometry(const Header& header, std::size_t axes, Volume& volume) {
-  const auto numbers = [&](std::string_view names, std::size_t count) -> Result<std::vector<double>> {
-    const std::string_view text = first_of(header, names);
-    if (std::vector<double> all = parse_numbers(text); text.empty() || all.size() == count) return all;
-    return refuse(header.path, "its {} is not {} numbers; decimals need a point", split(names)[0], count);
-  };
-  const std::vector<double> spacing = MT_TRY(numbers("ElementSpacing ElementSize", axes));
-  const std::vector<double> origin = MT_TRY(numbers("Offset Position Origin", axes));
-  const std::vector<double> matrix = MT_TRY(numbers("TransformMatrix Rotation Orientation", axes * axes));
+// Positions are LPS, and each row of the matrix is the direction of an axis.
+Result<> read_geometry(const Opening& opening, const Header& header, std::size_t axes, Volume& volume) {
+  const std::vector<double> spacing = MT_TRY(read_spacing(opening, header, axes, volume));
+  const std::vector<double> origin = MT_TRY(numbers(header, "Offset Position Origin", axes));
+  const std::vector<double> matrix =
+      MT_TRY(numbers(header, "TransformMatrix Rotation Orientation", axes * axes));
   if (axes < 3 || spacing.empty()) return {};
   Lattice lattice;
   for (std::size_t i = 0; i < 3; ++i) {
@@ -76,10 +106,23 @@ Result<> read_geometry(const Header& header, std::size_t axes, Volume& volume) {
     lattice.steps[i] = lattice.steps[i] * spacing[i];
     if (!origin.empty()) lattice.origin[i] = origin[i];
   }
-  const double mm = millimetres_in(header["DistanceUnits"]).value_or(1);
+  const std::string_view unit_name = trim(header["DistanceUnits"], "?");
+  const std::optional<double> stated_mm = millimetres_in(unit_name);
+  if (!stated_mm && !unit_name.empty())
+    MT_TRY(require_spacing(opening, "its DistanceUnits is no known unit of length"));
+  const double mm = stated_mm.value_or(1);
   lattice = lattice.scaled({mm, mm, mm});
-  (matrix.empty() ? set_unoriented : set_lattice)(volume, lattice);
-  return {};
+  // Writers fill in AnatomicalOrientation whether or not they know it, and some name the ends where the axes
+  // start (RAI) and others where they lead (LPS). Any other code shows that an identity matrix is only a
+  // default.
+  const std::string_view code = trim(header["AnatomicalOrientation"], "?");
+  const bool contradicted =
+      !matrix.empty() && is_upright(lattice) && code.size() == 3 && code != "RAI" && code != "LPS";
+  if (contradicted)
+    volume.doubts.emplace_back(
+        "AnatomicalOrientation contradicts the matrix, so the orientation was left unknown");
+  (matrix.empty() || contradicted ? set_unoriented : set_lattice)(volume, lattice);
+  return check_size(opening, volume, stated_mm.has_value());
 }
 
 Result<> read_scaling(const Header& header, Volume& volume) {
@@ -92,17 +135,19 @@ Result<> read_scaling(const Header& header, Volume& volume) {
   return refuse(header.path, "its ElementToIntensityFunction is not a slope and an offset");
 }
 
-void state_as_nrrd(Header& header) {
+Result<> state_as_nrrd(Header& header) {
   const bool text = !header["BinaryData"].empty() && !is_true(header["BinaryData"]);
   header.fields["encoding"] = text ? "text" : is_true(header["CompressedData"]) ? "zlib" : "raw";
   header.fields["endian"] =
-      is_true(first_of(header, "BinaryDataByteOrderMSB ElementByteOrderMSB")) ? "big" : "little";
+      is_true(MT_TRY(one_of(header, "BinaryDataByteOrderMSB ElementByteOrderMSB", is_true))) ? "big"
+                                                                                             : "little";
   header.fields["byteskip"] = header["HeaderSize"];
   const bool attached = lower(header["ElementDataFile"]) == "local";
   header.fields["datafile"] = attached ? "" : header["ElementDataFile"];
   header.fields.erase("lineskip");
   // HeaderSize counts from the start of the file.
   if (attached && parse_number<std::int64_t>(header["HeaderSize"]) > 0) header.end = 0;
+  return {};
 }
 
 }  // namespace
@@ -121,20 +166,21 @@ Result<Reader> open_metaimage(const Opening& opening) {
   Reader reader{{.dims = MT_TRY(check_dims(path, sizes[0], sizes[1], sizes[2])), .source = "MetaImage"},
                 number};
   Volume& volume = reader.volume;
-  MT_TRY(read_geometry(header, axes, volume));
   MT_TRY(read_scaling(header, volume));
 
   const std::string_view stated = header["ElementNumberOfChannels"];
   const std::int64_t channels = stated.empty() ? 1 : parse_number<std::int64_t>(stated).value_or(0);
   const bool colour = number == Sample::uint8 && channels == 3 && !opening.options.channel;
   if (colour) reader.sample = Sample::rgb8;
-  const Choice choice = MT_TRY(choose(opening, sizes[3], colour ? 1 : channels, volume));
+  if (!moves_depth(opening, sizes[3], channels)) MT_TRY(read_geometry(opening, header, axes, volume));
   const std::size_t width = sample_bytes(number);
-  const std::uint64_t volume_bytes = Box{{}, volume.dims}.voxels() * channels * width;
-  state_as_nrrd(header);
-  MT_TRY(nrrd::read_data(header, number, volume_bytes * sizes[3],
-                         {choice.time * volume_bytes + choice.channel * width, channels * width},
-                         opening.watch, reader));
+  DenseAxes stored{.channel = {colour ? 1 : channels, width}};
+  std::uint64_t bytes = channels * width;
+  for (std::size_t i = 0; i < kMaxAxes; ++i)
+    (i < 3 ? stored.space[i] : stored.time) = {sizes[i], std::exchange(bytes, bytes * sizes[i])};
+  const DenseLayout layout = MT_TRY(choose_layout(opening, stored, volume));
+  MT_TRY(state_as_nrrd(header));
+  MT_TRY(nrrd::read_data(header, number, bytes, layout, opening.watch, reader));
   return reader;
 }
 

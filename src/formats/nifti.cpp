@@ -1,9 +1,11 @@
 // NIfTI-1 and NIfTI-2, as one file or a .hdr and .img pair, gzipped or not, and Analyze 7.5.
+#include <fmt/ranges.h>
 #include <nifti2_io.h>
 
 #include "base/json.h"
 #include "formats/dense.h"
 #include "formats/space.h"
+#include "formats/spacing.h"
 #include "formats/text.h"
 #include "formats/writer.h"
 
@@ -73,8 +75,23 @@ Lattice qform_of(const Header& h) {
   return Lattice::of(std::bit_cast<Affine>(matrix));
 }
 
+// The sform and pixdim both state the size of a voxel, and tools differ in which they follow. Ones in pixdim
+// state nothing. Beside a qform, the sform may lead to a template, which is a little larger or smaller than
+// the patient.
+Result<> check_sizes_agree(const Opening& opening, const Vec3& by_sform, const Vec3& pixdim, bool has_qform) {
+  if (pixdim == Vec3{1, 1, 1} || !Lattice{}.scaled(pixdim).usable()) return {};
+  const bool registered = has_qform && length(by_sform - Vec3{1, 1, 1}) > 1e-5;
+  for (std::size_t i = 0; i < 3; ++i) {
+    const auto [least, most] = std::minmax({by_sform[i], std::abs(pixdim[i])});
+    if (most <= least * (registered ? 2 : 1.02)) continue;
+    return require_spacing(opening, fmt::format("its sform has voxels of {:.4g}, but its pixdim has {:.4g}",
+                                                fmt::join(by_sform, " x "), fmt::join(pixdim, " x ")));
+  }
+  return {};
+}
+
 template <class Header>
-void read_geometry(const Header& header, bool analyze, Volume& volume) {
+Result<> read_geometry(const Opening& opening, const Header& header, bool analyze, Volume& volume) {
   const int units = analyze ? NIFTI_UNITS_UNKNOWN : XYZT_TO_SPACE(header.xyzt_units);
   std::optional<double> stated_mm;
   if (units != NIFTI_UNITS_UNKNOWN)
@@ -92,15 +109,23 @@ void read_geometry(const Header& header, bool analyze, Volume& volume) {
       std::string_view(header.descrip, sizeof header.descrip).starts_with(kOrientationUnknown) &&
       (is_upright(sform) || volume.dims[2] == 1)) {
     if (stated_mm) set_unoriented(volume, sform);
-    return;
+    return {};
   }
-  if (!analyze && header.sform_code > 0) set_lattice(volume, sform);
-  const int code = volume.affine ? header.sform_code : header.qform_code;
   Lattice by_pixdim = sform;
   for (std::size_t i = 0; i < 3; ++i) by_pixdim.steps[i] = unit(sform.steps[i]) * std::abs(pixdim[i] * mm);
+  const bool has_sform = !analyze && header.sform_code > 0;
   const bool has_qform = !analyze && header.qform_code > 0;
-  if (const Lattice& other = has_qform ? qform : by_pixdim;
-      volume.affine && other.usable() && !places_alike(sform, other, volume.dims)) {
+  const Lattice& other = has_qform ? qform : by_pixdim;
+  const bool disagree =
+      has_sform && sform.usable() && other.usable() && !places_alike(sform, other, volume.dims);
+  if (disagree && sform_of(header).affine() == Lattice{}.affine()) {
+    volume.doubts.emplace_back("the sform is only the identity, and was ignored");
+  } else if (has_sform) {
+    set_lattice(volume, sform);
+  }
+  const int code = volume.affine ? header.sform_code : header.qform_code;
+  if (disagree && volume.affine) {
+    MT_TRY(check_sizes_agree(opening, sform_of(header).spacing(), pixdim, has_qform));
     volume.doubts.push_back(
         fmt::format("the {} and the sform disagree by up to {:.3g} mm; the sform was used",
                     has_qform ? "qform" : "pixdim", farthest_apart(sform, other, volume.dims)));
@@ -116,6 +141,7 @@ void read_geometry(const Header& header, bool analyze, Volume& volume) {
   if (volume.spacing_mm && !stated_mm) {
     volume.doubts.emplace_back(kUnitWasAssumed);
   }
+  return check_size(opening, volume, stated_mm.has_value());
 }
 
 template <class Header>
@@ -127,7 +153,6 @@ Result<> read_values(const Path& path, const Header& header, bool analyze, Reade
   }
   reader.sample = *sample;
   Volume& volume = reader.volume;
-  if (header.datatype == DT_RGBA32) volume.doubts.emplace_back(kAlphaWasDropped);
   if (*sample != Sample::rgb8 && std::isfinite(header.scl_slope) && header.scl_slope != 0) {
     volume.slope = header.scl_slope;
     volume.intercept = std::isfinite(header.scl_inter) ? header.scl_inter : 0;
@@ -199,27 +224,40 @@ Result<Reader> open_with(const Opening& opening, const Header& header, bool big_
   Reader reader{{.dims = MT_TRY(check_dims(path, dim(1), dim(2), dim(3))),
                  .source = analyze ? "Analyze 7.5" : fmt::format("NIfTI-{}", version)}};
   MT_TRY(read_values(path, header, analyze, reader));
-  read_geometry(header, analyze, reader.volume);
+  const bool alpha = header.datatype == DT_RGBA32;
+  const std::size_t stride = alpha ? 4 : sample_bytes(reader.sample);
+  const std::uint64_t volume_bytes = Box{{}, reader.volume.dims}.voxels() * stride;
+  DenseAxes axes{{{{dim(1), stride}, {dim(2), stride * dim(1)}, {dim(3), stride * dim(1) * dim(2)}}},
+                 {dim(4), volume_bytes},
+                 {dim(5), volume_bytes * dim(4)}};
+  if (alpha && dim(5) == 1 && opening.options.channel) {
+    axes.channel = {4, 1};
+    reader.sample = Sample::uint8;
+  } else if (alpha) {
+    reader.sample = Sample::uint32;
+  }
+  if (!moves_depth(opening, axes.time.size, axes.channel.size))
+    MT_TRY(read_geometry(opening, header, analyze, reader.volume));
   if (own) restore(*own, header, reader);
-  const Choice choice = MT_TRY(choose(opening, dim(4), dim(5), reader.volume));
+  DenseLayout layout = MT_TRY(choose_layout(opening, axes, reader.volume));
 
   const auto offset = static_cast<double>(header.vox_offset);
   if (!(offset >= 0 && offset < 0x1p40)) return refuse(path, "its voxel offset, {}, is out of range", offset);
   // The standard reads a smaller offset as "right after the header and its four extension bytes".
   const auto start =
       std::max<std::uint64_t>(static_cast<std::uint64_t>(offset), one_file * (sizeof header + 4));
-  const std::size_t stride = header.datatype == DT_RGBA32 ? 4 : sample_bytes(reader.sample);
-  const std::uint64_t volume_bytes = Box{{}, reader.volume.dims}.voxels() * stride;
   const std::uint64_t end = start + volume_bytes * dim(4) * dim(5);
   // Padding is harmless, but another plane means that the header describes some other volume.
-  const DenseLayout layout{start + volume_bytes * (choice.channel * dim(4) + choice.time), stride, big_endian,
-                           end + (volume_bytes / dim(3)) - 1};
+  layout.most_bytes = end + (volume_bytes / dim(3)) - 1;
+  layout.offset_bytes += start;
+  layout.big_endian = big_endian;
   if (encoding_of(data) == Encoding::plain) {
     MT_TRY(read_from_file(reader, data, layout, end));
   } else {
     MT_TRY(
         read_from_stream(reader, [data, end] { return open_stream(data, 0, Encoding::gzip, end); }, layout));
   }
+  if (alpha && reader.sample == Sample::uint32) drop_alpha(path, reader);
   return reader;
 }
 

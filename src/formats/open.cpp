@@ -5,6 +5,7 @@
 #include "formats/archive.h"
 #include "formats/reader.h"
 #include "formats/space.h"
+#include "formats/spacing.h"
 #include "formats/text.h"
 
 namespace microtome::formats {
@@ -117,6 +118,10 @@ Result<Reader> open_zip(const Opening& opening, const Path& zip) {
   reader.read = [restate, read = std::move(reader.read)](const Box& box, std::span<std::byte> voxels) {
     return restate(read(box, voxels));
   };
+  if (reader.finish)
+    reader.finish = [restate, finish = std::move(reader.finish)](Volume& volume) {
+      return restate(finish(volume));
+    };
   return reader;
 }
 
@@ -149,17 +154,6 @@ Result<Reader> open_any_format(const Opening& opening, bool zipped) {
   return reader;
 }
 
-Result<> apply_spacing(const Opening& opening, const Vec3& spacing_mm, Volume& volume) {
-  if (!Lattice{}.scaled(spacing_mm).usable() || std::ranges::min(spacing_mm) <= 0) {
-    return fail(Code::invalid, "--spacing must be three positive numbers of millimetres");
-  }
-  if (volume.affine) return refuse(opening.path, "states its own geometry, so leave out --spacing");
-  volume.origin_mm.reset();
-  if (volume.spacing_mm) volume.doubts.emplace_back("--spacing replaced the spacing that the file states");
-  volume.spacing_mm = spacing_mm;
-  return {};
-}
-
 // The listed files tell the format, whatever else the folder holds.
 Result<Reader> open_listed(const Opening& opening) {
   const Path& first = opening.options.files[0];
@@ -170,7 +164,7 @@ Result<Reader> open_reader(const Opening& opening) {
   const auto& [path, options, series, watch] = opening;
   Reader reader = MT_TRY(options.files.empty() ? open_any_format(opening) : open_listed(opening));
   if (series.empty() && !options.series.empty()) return refuse(path, "has no series, so leave out --series");
-  if (options.spacing_mm) MT_TRY(apply_spacing(opening, *options.spacing_mm, reader.volume));
+  if (options.spacing_mm) MT_TRY(apply_spacing(*options.spacing_mm, reader.volume));
   reader.volume.labels |= options.labels;
   if (is_wide(reader.sample) && !reader.keeps_type) reader = MT_TRY(narrow(opening, std::move(reader)));
   reader.volume.type = type_of(reader.sample);
@@ -236,7 +230,17 @@ Result<std::unique_ptr<Source>> open_source(const Path& path, const OpenOptions&
 Survey survey(const Path& path, const OpenOptions& options) {
   Opened opened = open_volume(path, options);
   if (!opened.source) return {std::move(opened.series), std::unexpected(opened.source.error())};
-  return {std::move(opened.series), (*opened.source)->volume(), (*opened.source)->attributes()};
+  Attributes attributes = (*opened.source)->attributes();
+  attributes.erase("patient_key");  // It identifies the patient, and is never stored.
+  return {std::move(opened.series), (*opened.source)->volume(), std::move(attributes)};
+}
+
+bool says_incomplete(std::string_view message) {
+  return std::ranges::any_of(split("is incomplete|may be incomplete|slices are missing|slices are repeated "
+                                   "or missing|is missing: there is a gap|"
+                                   ": is truncated|: is empty|changed while it was being read",
+                                   "|"),
+                             [&](std::string_view phrase) { return message.contains(phrase); });
 }
 
 std::string describe(const Volume& volume) {

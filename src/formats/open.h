@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -29,8 +30,10 @@ enum class Order : std::uint8_t {
   falling,  // The same, from the highest.
   minus,    // The numbers in the files' names, rising, where a dash is a minus.
   trigger,  // DICOM's Trigger Times, however close they are.
+  clock,    // DICOM's Acquisition Times.
 };
-inline constexpr std::array<std::string_view, 4> kOrderNames{"rising", "falling", "signed", "trigger"};
+inline constexpr std::array<std::string_view, 5> kOrderNames{"rising", "falling", "signed", "trigger",
+                                                             "clock"};
 Result<Order> parse_order(std::string_view name);
 
 // Each field is the command-line option of the same name, and messages call it that. Where a guess could
@@ -53,6 +56,9 @@ struct OpenOptions {
   // If the path is a folder of DICOM files or slices: the files to read, of one kind, in place of all that it
   // holds.
   std::vector<Path> files{};
+  // With `files`, any other file beside DICOM slices is examined, in case it is one that is still being
+  // written. This spares those that the caller has already found whole.
+  std::function<bool(const Path&)> is_whole{};
   // What the reader may hold itself, besides the buffers that the caller passes to Source::read.
   std::size_t memory_bytes = 384 * kMiB;
   std::size_t threads = usable_cores();
@@ -88,8 +94,8 @@ Opened open_volume(const Path& path, const OpenOptions& options);
 
 Survey survey(const Path& path, const OpenOptions& options = {});
 
-// Whether one of a volume's doubts is that some of its files are missing.
-inline bool says_incomplete(std::string_view doubt) { return doubt.contains("incomplete"); }
+// Whether a refusal or a doubt says that files are missing or half written, so that waiting may settle it.
+bool says_incomplete(std::string_view message);
 
 // Lines of "label  value" for people: size, type, spacing, orientation, scaling, source and doubts.
 std::string describe(const Volume& volume);

@@ -79,6 +79,12 @@ struct Choice {
   std::uint32_t channel = 0;
 };
 
+// Whether --depth names an axis that the input has. The file's geometry is then of other axes.
+inline bool moves_depth(const Opening& opening, std::int64_t times, std::int64_t channels) {
+  const std::optional<DepthAxis> depth = opening.options.depth;
+  return (depth == DepthAxis::time && times > 1) || (depth == DepthAxis::channel && channels > 1);
+}
+
 // Exchanges `z` with the axis that --depth names. They may be sizes, strides or names.
 template <class Axis>
 void apply_depth(const Opening& opening, Axis& z, Axis& time, Axis& channel) {

@@ -94,7 +94,7 @@ TEST_F(DicomAgreement, ASeriesThatIsShortOfItsOwnCountIsRefused) {
   EXPECT_TRUE(refused(folder, {"incomplete", "3 images, and 2", "--resample"}));
   EXPECT_TRUE(mentions(describe(loaded(folder / "0").volume), {"may be incomplete"}));
   write("DERIVED", "3");
-  EXPECT_TRUE(mentions(describe(loaded(folder).volume), {"may be incomplete"}));
+  EXPECT_TRUE(refused(folder, {"is incomplete"}));
   write("ORIGINAL", "2");
   const Dicom image = Dicom().text(0x0004'1430, "CS", "IMAGE");
   const Dicom series = Dicom().text(0x0004'1430, "CS", "SERIES").text(0x0020'000E, "UI", "1.2.3");
@@ -118,8 +118,7 @@ TEST_F(DicomAgreement, APetSeriesThatIsShortOfItsNumberOfSlicesIsRefused) {
   EXPECT_TRUE(refused(write("PT", "ORIGINAL", 3), {"is incomplete", "3 slices, and 2"}, {.time = 0}));
   EXPECT_TRUE(
       mentions(describe(loaded(folder, {.time = 0, .resample = true}).volume), {"may be incomplete"}));
-  EXPECT_TRUE(
-      mentions(describe(loaded(write("PT", "DERIVED", 3), {.time = 0}).volume), {"may be incomplete"}));
+  EXPECT_TRUE(refused(write("PT", "DERIVED", 3), {"is incomplete"}, {.time = 0}));
   EXPECT_FALSE(describe(loaded(write("PT", "ORIGINAL", 2), {.time = 0}).volume).contains("incomplete"));
   EXPECT_FALSE(describe(loaded(write("MR", "ORIGINAL", 3), {.time = 0}).volume).contains("incomplete"));
 }
@@ -550,17 +549,17 @@ TEST_F(ZarrAgreement, ADanglingLinkIsNoBlankChunk) {
   EXPECT_TRUE(refused(folder / "0", {"1.0.0", "link"}));
 }
 
-// A known issue: writers leave out blank chunks, so a sound array can have the very same files.
 TEST_F(ZarrAgreement, ALostChunkOfAnArrayWithOneLevelIsRefused) {
   level("0", 32, 7);
   remove(folder / "0/1.0.0");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused(folder / "0", {"incomplete"})), "1 of 2 chunks are absent");
+  EXPECT_TRUE(refused(folder / "0", {"incomplete", "1 of 2 chunks are absent"}));
 }
 
 TEST_F(ZarrAgreement, TheOtherLevelsTellALostChunkFromABlankOne) {
   level("0", 32, 7);
   level("1", 16, 7);
   remove(image({{"0", {1, 1, 1}}, {"1", {2, 2, 2}}}) / "0/1.0.0");
+  put("0/0.0.0", std::string(1024 * 15, 7) + std::string(1024, 0));  // Its own face shows nothing.
   EXPECT_TRUE(refused(folder, {"1 of 2 chunks are absent", "next level has data"}));
   EXPECT_TRUE(mentions(describe(loaded(folder / "0").volume), {"1 of 2 chunks are absent"}));
   put("1/0.0.0", std::string(256 * 10, 7) + std::string(256 * 6, 0));  // Blurred a little past the middle.

@@ -159,7 +159,10 @@ TEST_F(DicomTest, UnpacksAMosaic) {
                      .text(0x0018'0088, "DS", "3")
                      .pixels(4, 4, {0, 1, 4, 5, 2, 3, 6, 7, 8, 9, 0, 0, 10, 11, 0, 0});
   EXPECT_TRUE(refused(put("m", mosaic.file()), {"mosaic"}));
-  const Loaded scan = loaded(put("m", mosaic.number(0x0019'100A, 3).file()));
+  EXPECT_TRUE(refused(put("m", mosaic.number(0x0019'100A, 3).file()), {"--order rising"}));
+  const Loaded falling = loaded(folder, {.order = Order::falling});
+  EXPECT_EQ(falling.real().at(falling.index_at({11, 21, -6})), 8);
+  const Loaded scan = loaded(folder, {.order = Order::rising});
   EXPECT_EQ(scan.real(), counting(12));
   EXPECT_TRUE(near(scan.lattice().point_mm({0, 0, 2}), {11, 21, 6}));
 
@@ -172,6 +175,9 @@ TEST_F(DicomTest, UnpacksAMosaic) {
   const Loaded sagittal = loaded(put("m", mosaic.text(0x0029'1010, "OB", csa).file()));
   EXPECT_TRUE(near(sagittal.lattice().point_mm({0, 0, 0}), {16, 21, -1}));
   EXPECT_EQ(sagittal.real()[sagittal.index_at({16, 21, -1})], 8);
+  put("m", mosaic.without(0x0018'0088).text(0x0018'0050, "DS", "2").file());
+  EXPECT_TRUE(refused(folder, {"--spacing"}));
+  EXPECT_EQ(loaded(folder, {.spacing_mm = Vec3{1, 1, 3}}).volume.affine, sagittal.volume.affine);
 }
 
 TEST_F(DicomTest, EveryLosslessEncodingGivesTheSameVoxels) {

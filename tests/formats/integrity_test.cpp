@@ -312,10 +312,11 @@ TEST_F(ChangeTest, ZarrChunksMayNotComeGoOrChange) {
   put(".zarray",
       R"({"shape": [3, 1, 1], "chunks": [1, 1, 1], "dtype": "|u1", "order": "C", "compressor": null})");
   put("0.0.0", "a");
-  EXPECT_TRUE(survives(folder, [] {}));
-  EXPECT_FALSE(survives(folder, rewriting(folder / "0.0.0")));
-  EXPECT_FALSE(survives(folder, [&] { put("2.0.0", "b"); }));
-  EXPECT_FALSE(survives(folder, [&] { remove(folder / "2.0.0"); }));
+  const OpenOptions sparse{.absent_is_blank = true};
+  EXPECT_TRUE(survives(folder, [] {}, sparse));
+  EXPECT_FALSE(survives(folder, rewriting(folder / "0.0.0"), sparse));
+  EXPECT_FALSE(survives(folder, [&] { put("2.0.0", "b"); }, sparse));
+  EXPECT_FALSE(survives(folder, [&] { remove(folder / "2.0.0"); }, sparse));
 }
 
 }  // namespace

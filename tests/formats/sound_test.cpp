@@ -35,7 +35,7 @@ class SoundFiles : public FolderTest {
                                                  {"order", "C"},
                                                  {"compressor", nullptr}}));
     }
-    put("4/0.0.0", packed(std::vector(256, 3000.0F)));
+    put("4/0.0.0", packed(std::vector(240, 3000.0F)) + packed(std::vector(16, 0.0F)));
     std::vector<float> values(128);
     for (int i = 0; i < 128; ++i) values[i] = coarse(i / 4);
     put("2/0.0.0", packed(values));
@@ -317,7 +317,8 @@ TEST_F(SoundFiles, TheClosePhasesOfASmallHeartAreNoJitter) {
         .text(0x0018'1060, "DS", std::to_string(5 * t))
         .instance((4 * z) + ((t + z) % 4) + 1);
   });
-  EXPECT_EQ(loaded(folder, {.time = 1}).real(), counting(36, 36));
+  EXPECT_TRUE(refused(folder, {"--order trigger"}, {.time = 1}));
+  EXPECT_EQ(loaded(folder, {.time = 1, .order = Order::trigger}).real(), counting(36, 36));
 }
 
 TEST_F(SoundFiles, ALockFileIsNoBlankSlice) {

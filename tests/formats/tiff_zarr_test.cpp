@@ -77,8 +77,10 @@ TEST_F(ZarrTest, SaysHowManyChunksAreAbsent) {
   describe_array("zyx", {3, 1, 2}, {1, 1, 2});
   EXPECT_TRUE(refused(folder, {"3 of 3 chunks are absent"}));
   put("0/1.0.0", "\1\2");
-  EXPECT_EQ(loaded(folder).real(), (Values{9, 9, 1, 2, 9, 9}));
-  EXPECT_TRUE(mentions(describe(loaded(folder).volume), {"2 of 3 chunks are absent"}));
+  EXPECT_TRUE(refused(folder, {"2 of 3 chunks are absent"}));
+  const Loaded scan = loaded(folder, {.absent_is_blank = true});
+  EXPECT_EQ(scan.real(), (Values{9, 9, 1, 2, 9, 9}));
+  EXPECT_TRUE(mentions(describe(scan.volume), {"2 of 3 chunks are absent"}));
   put("0/2.0.0", "\1");
   EXPECT_TRUE(refused(folder, {"2.0.0", "1 bytes instead of 2"}));
 }
@@ -88,7 +90,8 @@ TEST_F(ZarrTest, ReadsABareArrayWithNanAsPythonWritesIt) {
       R"({"shape": [2, 1, 1], "chunks": [1, 1, 1], "dtype": "<f4", "order": "C", "compressor": null,
                      "note": "a \" NaN", "low": -Infinity, "fill_value": NaN})");
   put("0.0.0", packed<float>({2}));
-  const Loaded scan = loaded(folder);
+  EXPECT_TRUE(refused(folder, {"stops short"}));
+  const Loaded scan = loaded(folder, {.absent_is_blank = true});
   EXPECT_EQ(scan.real()[0], 2);
   EXPECT_TRUE(std::isnan(scan.real()[1]));
   EXPECT_TRUE(mentions(describe(scan.volume), {"taken as zyx"}));

@@ -1,6 +1,4 @@
 // Each time point of a DICOM series holds its own slices, whichever attributes say which they are.
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "formats/files.h"
@@ -35,14 +33,20 @@ class TimePointsTest : public FolderTest {
     }
   }
 
-  [[nodiscard]] testing::AssertionResult in_order() const {
+  [[nodiscard]] testing::AssertionResult in_order(std::optional<Order> order = {}) const {
     for (int t = 0; t < kTimes; ++t) {
-      const Result<Loaded> scan = try_load(folder, {.time = t});
+      const Result<Loaded> scan = try_load(folder, {.time = t, .order = order});
       if (!scan) return testing::AssertionFailure() << scan.error().message;
       if (scan->real() != counting(6 * kDepth, 6 * kDepth * t))
         return testing::AssertionFailure() << t << " is mixed";
     }
     return testing::AssertionSuccess();
+  }
+
+  [[nodiscard]] testing::AssertionResult needs(Order order) const {
+    const std::string option = fmt::format("--order {}", kOrderNames[std::to_underlying(order)]);
+    const testing::AssertionResult named = refused(folder, {option}, {.time = 0});
+    return named ? in_order(order) : named;
   }
 };
 
@@ -81,11 +85,11 @@ TEST_F(TimePointsTest, AJitteringTriggerPairsNoSlicesEvenWithoutAClock) {
     return triggered(image, 100 * z + (t + z) % 4);
   };
   write([&](Dicom& image, int t, int z) { jittering(image, t, z).instance(kTimes * z + t + 1); });
-  EXPECT_TRUE(in_order());
+  EXPECT_TRUE(needs(Order::rising));
   write([&](Dicom& image, int t, int z) {
     acquired(jittering(image, t, z), 36000).instance(kTimes * z + t + 1);
   });
-  EXPECT_TRUE(in_order());
+  EXPECT_TRUE(needs(Order::rising));
   write([&](Dicom& image, int t, int z) { jittering(image, t, z).instance(1); });
   EXPECT_TRUE(refused(folder, {"only a Trigger Time"}, {.time = 0}));
 }
@@ -95,7 +99,7 @@ TEST_F(TimePointsTest, ATriggerThatJittersByTheVolumeDoesNotOrderTheVolumes) {
     write([&](Dicom& image, int t, int z) {
       triggered(image, 400 + std::array{3, 0, 4, 1}[t]).instance(by_slice ? kTimes * z + t : kDepth * t + z);
     });
-    EXPECT_TRUE(in_order()) << by_slice;
+    EXPECT_TRUE(needs(Order::rising)) << by_slice;
   }
 }
 
@@ -104,6 +108,7 @@ TEST_F(TimePointsTest, AJitterThatPartsTheVolumesByChanceDoesNotOverruleTheClock
     acquired(image, 36000 + 40 * z + 9 * t).instance(kTimes * z + t);
     triggered(image, 400 + 4 * ((t + z) % kTimes) + z % 2);
   });
+  EXPECT_TRUE(needs(Order::clock));
   EXPECT_TRUE(refused(folder, {"Trigger Time", "different time points"}, {.time = 0}));
 }
 
@@ -122,25 +127,19 @@ TEST_F(TimePointsTest, InstanceNumbersAloneDoNotOverruleWhatMayBeClosePhases) {
   EXPECT_TRUE(in_order());
 }
 
-// So few values of a jitter often run backwards. Phases would begin with the heartbeat.
-TEST_F(TimePointsTest, AFewCloseTriggersAfterADelayAreJitter) {
-  const auto first_of = [&](int times, int delay) {
-    write([&](Dicom& image, int t, int) { triggered(image, delay + 2 * (times - t)); });
-    for (int i = times * kDepth; i < kTimes * kDepth; ++i) remove(folder / std::to_string(i));
-    return try_load(folder, {.time = 0});
-  };
-  for (const int times : {2, 3}) {
-    EXPECT_EQ(must(first_of(times, 400)).real(), counting(6 * kDepth));
-    EXPECT_FALSE(first_of(times, 0));
-  }
+TEST_F(TimePointsTest, JumbledNumbersAlonePairNoSlices) {
+  std::vector<int> numbers = counting<int>(kTimes * kDepth);
+  std::shuffle(numbers.begin(), numbers.end(), std::mt19937(1));
+  write([&](Dicom& image, int t, int z) { image.instance(numbers[kDepth * t + z]); });
+  EXPECT_TRUE(refused(folder, {"no pattern"}, {.time = 0}));
+  EXPECT_TRUE(refused(folder, {"Trigger Time does not tell"}, {.time = 0, .order = Order::trigger}));
 }
 
-// A known issue: the jitter of the test above can make the very same files.
 TEST_F(TimePointsTest, AFewClosePhasesAfterADelayDoNotFollowBackwardNumbers) {
   write(
       [](Dicom& image, int t, int z) { triggered(image, 400 + 5 * t).instance(kDepth * (kTimes - t) + z); });
   for (int i = 2 * kDepth; i < kTimes * kDepth; ++i) remove(folder / std::to_string(i));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused(folder, {"Trigger Time"}, {.time = 0})), "accepted as");
+  EXPECT_TRUE(refused(folder, {"Trigger Time"}, {.time = 0}));
 }
 
 TEST_F(TimePointsTest, AJitteringTriggerBreaksNoTieOfACoarseClock) {
@@ -163,10 +162,9 @@ TEST_F(TimePointsTest, UnevenCloseTriggersAreNotTakenForPhases) {
   EXPECT_TRUE(refused(folder, {"only a Trigger Time"}, {.time = 0}));
 }
 
-// A known issue: the close phases of a small heart can have the very same files.
 TEST_F(TimePointsTest, AJitterThatFallsInEvenStepsIsNotTakenForPhases) {
   write([](Dicom& image, int t, int z) { triggered(image, 400 + std::array{4, 0, 6, 2}[t]).instance(z); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused(folder, {"Trigger Time"}, {.time = 0})), "accepted as");
+  EXPECT_TRUE(refused(folder, {"Trigger Time"}, {.time = 0}));
 }
 
 TEST_F(TimePointsTest, ASeriesMayRunThroughMidnightUnderOneDate) {

@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "formats/dicom/description.h"
 #include "formats/dicom/inflated.h"
+#include "formats/dicom/palette.h"
 #include "formats/dicom/series.h"
 
 namespace microtome::formats {
@@ -68,7 +69,7 @@ struct File {
   Counts indexed;
 };
 
-Result<File> read_header(const Path& path) {
+Result<File> read_header(const Path& path, const OpenOptions& options) {
   File file{stamp_of(path)};
   if (!dicom::looks_like_dicom(path)) {
     std::error_code error;
@@ -80,7 +81,7 @@ Result<File> read_header(const Path& path) {
   file.media_class = elements.top[Tag::media_class];
   file.series_uid = elements.top[Tag::series_uid];
   file.indexed = indexed_images(elements);
-  if (!elements.pixels.empty()) file.frames = dicom::frames_of(elements);
+  if (!elements.pixels.empty()) file.frames = dicom::frames_of(elements, options);
   return file;
 }
 
@@ -100,6 +101,11 @@ struct Listing {
   Stamps others;
   std::set<std::string> image_classes;
   std::set<Path> image_extensions;
+
+  [[nodiscard]] bool has_judged(const Path& file) const {
+    const auto other = others.find(file);
+    return with_images.contains(file) || (other != others.end() && other->second == stamp_of(file));
+  }
 
   [[nodiscard]] bool may_be_blank_image(const Path& file) const {
     return image_extensions.contains(extension_of(file)) && is_blank_copy(file);
@@ -123,7 +129,7 @@ Result<Contents> read_headers(const Opening& opening) {
   std::atomic<std::size_t> frames = 0;
   std::vector<File> files(paths.size());
   MT_TRY(parallel_for(paths.size(), options.threads, [&](std::size_t i) -> Result<> {
-    files[i] = MT_TRY(read_header(paths[i]));
+    files[i] = MT_TRY(read_header(paths[i], options));
     return check_headers_fit(opening, paths, frames += files[i].frames ? files[i].frames->size() : 0);
   }));
   Contents contents;
@@ -185,16 +191,50 @@ Result<> check_nothing_arrived(const Path& path, const Listing& listing, const s
     while (!is_within(slice.path(), home)) home = home.parent_path();
   }
   for (const Path& file : MT_TRY(files_in(path))) {
-    if (listing.with_images.contains(file)) continue;
-    const auto other = listing.others.find(file);
-    if (other != listing.others.end() && other->second == stamp_of(file)) continue;
+    if (listing.has_judged(file)) continue;
     if (may_belong(file, listing, slices[0].image->series_uid, home)) return refuse_changed(file);
   }
   return {};
 }
 
+// The same where the caller chose the files. It may have missed one that is too short to name its series.
+Result<> check_none_beside(const Listing& listing, const std::vector<Frame>& slices,
+                           const std::function<bool(const Path&)>& is_whole) {
+  std::set<Path> folders;
+  for (const Frame& slice : slices) folders.insert(slice.path().parent_path());
+  for (const Path& folder : folders) {
+    for (const Path& file : MT_TRY(list_files(folder, Depth::folder_only))) {
+      if (listing.has_judged(file) || (is_whole && is_whole(file))) continue;
+      if (may_belong(file, listing, slices[0].image->series_uid, folder))
+        return refuse(file, "is half written or has just arrived, so the series beside it may be incomplete");
+    }
+  }
+  return {};
+}
+
+// For --depth time. The frames of each position become slices that have an order, and no place.
+void exchange_time_and_depth(Stack& stack) {
+  // The files' own numbers are kept if they can show that one is missing.
+  const bool numbered = stack.positions.size() == 1 && stack.first().rank != stack.positions[0].back().rank;
+  std::vector<std::vector<Frame>> depths(stack.positions[0].size());
+  for (std::vector<Frame>& moments : stack.positions) {
+    for (std::size_t i = 0; i < moments.size(); ++i) {
+      Frame& frame = depths[i].emplace_back(std::move(moments[i]));
+      frame.position.reset();
+      if (!numbered) frame.rank = static_cast<double>(i);
+      if (stack.positions.size() > 1) frame.stated_gap.reset();
+    }
+  }
+  stack.positions = std::move(depths);
+}
+
 Result<std::vector<Frame>> choose_moment(const Opening& opening, Stack stack, Volume& volume) {
-  MT_TRY(dicom::align_moments(opening.path, stack, volume));
+  MT_TRY(dicom::align_moments(opening, stack, volume));
+  const std::int64_t times = std::ssize(stack.positions[0]);
+  if (times == 1 && !is_placed(stack.first()) && opening.options.order == Order::falling)
+    std::ranges::reverse(stack.positions);
+  if (moves_depth(opening, times, 1)) exchange_time_and_depth(stack);
+  volume.dims[2] = stack.positions.size();
   const Choice choice = MT_TRY(choose(opening, std::ssize(stack.positions[0]), 1, volume));
   std::vector<Frame> slices;
   slices.reserve(stack.positions.size());
@@ -249,6 +289,21 @@ Result<> describe_values(const std::vector<Frame>& slices, Reader& reader) {
     volume.slope = scaling.slope;
     volume.intercept = scaling.intercept;
   }
+  return {};
+}
+
+// Indices are kept if they are labels, or show what their palette does. Otherwise its colours are stored.
+Result<> apply_palette(const Opening& opening, const std::vector<Frame>& slices, Reader& reader) {
+  const auto is_indexed = [](const Frame& slice) { return slice.image->photometric == "PALETTE COLOR"; };
+  Volume& volume = reader.volume;
+  if (volume.labels || opening.options.labels || std::ranges::none_of(slices, is_indexed)) return {};
+  const dicom::Shades shades = MT_TRY(shades_of(slices));
+  volume.inverted = shades == dicom::Shades::falling;
+  if (shades != dicom::Shades::colours) return {};
+  reader.sample = Sample::rgb8;
+  reader.computed = false;
+  volume = {.source = volume.source, .doubts = volume.doubts};
+  volume.doubts.emplace_back("the palette's colours are stored; --labels would keep its indices");
   return {};
 }
 
@@ -310,12 +365,17 @@ Result<> read_planes(const Opening& opening, Listing listing, std::vector<Frame>
   const std::size_t samples = image.raster.pixels() * image.raster.samples;
   const std::size_t scratch_bytes =
       decoding_bytes(image) + (opening.options.resample ? samples * sample_bytes(reader.sample) : 0);
+  const bool indexed = reader.sample == Sample::rgb8 && image.raster.samples == 1;
   const auto planes = std::make_shared<Planes>(std::move(slices), std::move(mixes), reader.sample,
-                                               reader.computed ? decode_real : dicom::decode_frame);
+                                               indexed           ? dicom::decode_colours
+                                               : reader.computed ? decode_real
+                                                                 : dicom::decode_frame);
   reader.finish = [planes, path = opening.path, listing = std::move(listing),
-                   listed = !opening.options.files.empty()](Volume& volume) {
+                   listed = !opening.options.files.empty(),
+                   is_whole = opening.options.is_whole](Volume& volume) {
     for (const std::string& doubt : std::exchange(planes->doubts, {})) volume.doubts.push_back(doubt);
-    return listed ? Result<>() : check_nothing_arrived(path, listing, planes->slices);
+    return listed ? check_none_beside(listing, planes->slices, is_whole)
+                  : check_nothing_arrived(path, listing, planes->slices);
   };
   return read_by_planes(opening, reader, scratch_bytes, std::bind_front(&Planes::read, planes));
 }
@@ -360,6 +420,7 @@ Result<Reader> open_dicom(const Opening& opening) {
   MT_TRY(check_one_study(opening.path, slices, volume));
   if (slices.size() == 1) volume.doubts.emplace_back(kSingleSlice);
   MT_TRY(describe_values(slices, reader));
+  MT_TRY(apply_palette(opening, slices, reader));
   const dicom::Elements first = MT_TRY(dicom::read_elements(slices[0].path()));
   reader.attributes = MT_TRY(with_tags({}, attributes_of(first, opening.options.keep_patient)));
   std::vector<PlaneMix> planes = MT_TRY(dicom::place_slices(opening, slices, volume));

@@ -82,8 +82,6 @@ Result<Image> image_of(const Elements& elements) {
   if (std::ranges::count(split("CR CT DX MG MR NM OCT OPT OT PT RF RTDOSE SEG SM US XA"), modality) > 0) {
     image.modality = modality;
   }
-  if (image.photometric == "PALETTE COLOR" && !image.labels)
-    image.doubts.emplace("the values are indices into a palette");
   if (const auto whole_voxel = file.number(Tag::maximum_fraction); whole_voxel && !image.labels)
     image.doubts.insert(fmt::format("the values are fractions of {:g}", *whole_voxel));
   if (image.high_bit >= image.bits_stored && !image.storage.float_pixels) {
@@ -241,7 +239,7 @@ std::string Frame::name() const {
   return image->frames > 1 ? fmt::format("{} frame {}", file, index + 1) : file;
 }
 
-Result<std::vector<Frame>> frames_of(const Elements& elements) {
+Result<std::vector<Frame>> frames_of(const Elements& elements, const OpenOptions& options) {
   const auto image = std::make_shared<Image>(MT_TRY(image_of(elements)));
   auto fragments_of_each = MT_TRY(fragments_by_frame(*image, elements.pixels));
   const bool legacy = elements.per_frame.empty();
@@ -264,7 +262,7 @@ Result<std::vector<Frame>> frames_of(const Elements& elements) {
     frames.push_back(std::move(frame));
   }
   if (frames.size() > 1) return frames;
-  if (first.has_term(Tag::image_type, "MOSAIC")) return unpack_mosaic(frames[0], first, *image);
+  if (first.has_term(Tag::image_type, "MOSAIC")) return unpack_mosaic(frames[0], first, options, *image);
   const bool grid = first.has_term(Tag::image_type, "VFRAME") || first.has_term(Tag::image_type, "GRID");
   // A single slice may carry the term too, and then it has a position of its own.
   if (!elements.list(Tag::uih_tiles).empty() || (grid && !frames[0].position))

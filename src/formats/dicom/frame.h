@@ -7,6 +7,7 @@
 
 #include "formats/codecs/codecs.h"
 #include "formats/dicom/lookup.h"
+#include "formats/open.h"
 #include "formats/sample.h"
 
 namespace microtome::formats::dicom {
@@ -15,8 +16,14 @@ struct ValueTable {
   std::int32_t first = 0;  // The stored value of the first entry. Values beyond the table take its ends.
   std::shared_ptr<const std::vector<double>> entries;  // Shared by the files that have the same.
 
+  [[nodiscard]] double operator()(double stored) const {
+    const auto last = static_cast<double>(entries->size() - 1);
+    return (*entries)[static_cast<std::size_t>(std::clamp(stored - first, 0.0, last))];
+  }
   bool operator==(const ValueTable&) const = default;
 };
+
+using Palette = std::array<ValueTable, 3>;  // Red, green and blue, from 0 to under 256.
 
 // From stored values to real ones: by the table if there is one, or else by the line.
 struct Scaling {
@@ -27,9 +34,7 @@ struct Scaling {
   bool mapped = false;  // It is a Real World Value Mapping.
 
   [[nodiscard]] double operator()(double stored) const {
-    if (!table) return stored * slope + intercept;
-    const auto last = static_cast<double>(table->entries->size() - 1);
-    return (*table->entries)[static_cast<std::size_t>(std::clamp(stored - table->first, 0.0, last))];
+    return table ? (*table)(stored) : (stored * slope) + intercept;
   }
   bool operator==(const Scaling&) const = default;
 };
@@ -55,6 +60,9 @@ struct StatedCounts {
   // The counts that can be relied on: the standard's, in an image that is not derived from others.
   std::uint32_t firm_images = 0;
   std::uint32_t firm_slices = 0;
+  std::uint32_t fewest_images = 0;  // The least of its counts of images.
+  bool inherited =
+      false;  // It is a reformat or a map, which keeps the counts of the series that it was made from.
 };
 
 using Doubts = std::set<std::string>;
@@ -74,6 +82,7 @@ struct Image {
   bool labels = false;
   bool segmentation = false;  // It may leave out frames that are empty.
   std::optional<Padding> padding;
+  std::optional<Palette> palette;
 
   std::size_t patient = 0;  // A hash of what names the patient, or else the study.
   std::size_t study = 0;    // A hash of its UID.
@@ -84,6 +93,7 @@ struct Image {
   std::optional<std::int64_t> instance_number;
   std::uint32_t frames = 1;
   bool localiser = false;
+  bool ordered_by_user = false;  // It is a mosaic, and --order says which way its slices run.
   StatedCounts stated;
   Doubts doubts;
 };
@@ -138,7 +148,7 @@ struct Frame {
   [[nodiscard]] std::string name() const;
 };
 
-Result<std::vector<Frame>> frames_of(const Elements& elements);
+Result<std::vector<Frame>> frames_of(const Elements& elements, const OpenOptions& options);
 
 inline auto time_of(const Frame& frame) {
   return std::tie(frame.time_point, frame.acquisition, frame.phase, frame.indices, frame.clues, frame.index);
@@ -149,7 +159,8 @@ Result<> read_values(const Elements& elements, const Lookup& own, Image& image, 
 void read_identity(const Lookup& own, Frame& frame);
 StatedCounts stated_counts(const Lookup& file);
 // Cuts a Siemens mosaic into its slices.
-Result<std::vector<Frame>> unpack_mosaic(const Frame& whole, const Lookup& file, Image& image);
+Result<std::vector<Frame>> unpack_mosaic(const Frame& whole, const Lookup& file, const OpenOptions& options,
+                                         Image& image);
 
 // The type that `decode_frame` gives. Fails if the encoding cannot be read.
 Result<Sample> stored_sample(const Image& image);

@@ -131,7 +131,11 @@ StatedCounts stated_counts(const Lookup& file) {
           .parts = most({file.text(concatenation_parts)}),
           .time_points = most({file.text(temporal_positions)}),
           .firm_images = derived ? 0 : least,
-          .firm_slices = nuclear && !derived ? most({file.text(slices)}) : 0};
+          .firm_slices = nuclear && !derived ? most({file.text(slices)}) : 0,
+          .fewest_images = least > 0 ? least : most({file.private_text(ge_images_in_series, "gems_")}),
+          .inherited = std::ranges::any_of(
+              split("REFORMATTED MPR MIP PROJECTION SCREEN ADC EADC TRACEW FA"),
+              [&](std::string_view term) { return derived && file.has_term(image_type, term); })};
 }
 
 }  // namespace microtome::formats::dicom

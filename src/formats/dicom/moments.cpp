@@ -14,9 +14,9 @@ constexpr std::array<std::string_view, kClues> kClueNames{"Image Index",      "F
                                                           "Instance Number",  "Content Time"};
 
 constexpr int kJitterMs = 20;
-// Fewer values of a jitter are often evenly spaced, or in order, by chance.
-constexpr std::size_t kTellingCount = 4;
 constexpr std::size_t kTrigger = std::to_underlying(Clue::trigger);
+constexpr std::size_t kClock = std::to_underlying(Clue::clock);
+constexpr std::size_t kInstance = std::to_underlying(Clue::instance);
 
 double trigger_of(const Frame& frame) { return frame.clues[std::to_underlying(Clue::trigger)]; }
 
@@ -100,7 +100,7 @@ class Clues {
         if (any_step(clue, std::less())) clues.push_back(clue);
       }
     }
-    jitter_ = trigger_is_close() && !trigger_pairs_best(clues);
+    jitter_ = trigger_is_close();
     for (const std::size_t clue : clues) {
       sort_by(clue);
       weights[clue].second = std::ranges::count_if(
@@ -111,10 +111,16 @@ class Clues {
     const std::size_t best =
         clues.empty() ? 0 : std::ranges::max(clues, {}, [&](std::size_t clue) { return weights[clue]; });
     sort_by(best);
-    if (jitter_) MT_TRY(check_jitter_can_yield(path, clues, best));
+    if (jitter_ && only_trigger_orders(clues)) {
+      return refuse_order(
+          path, fmt::format("only a Trigger Time that varies by under {} ms tells its time points apart",
+                            kJitterMs));
+    }
     const bool clean = weights[best].first;
-    if (!clean && clues.size() == 1 && is(best, Clue::instance))
-      volume.doubts.emplace_back("only Instance Number says which slices make each time point");
+    // Images are numbered and made in any order, so only a clue to their acquisition overrules another.
+    const bool timed = std::ranges::any_of(clues, [&](std::size_t clue) {
+      return (clue < kTrigger || (clue == kTrigger && !jitter_)) && agrees(clue);
+    });
     for (const std::size_t other : clues) {
       if (agrees(other)) continue;
       const bool yields = is(other, Clue::instance) && !weights[other].first;  // Many scanners jumble these.
@@ -123,13 +129,33 @@ class Clues {
           weights[other].first || (other == kTrigger && trigger_divides) ||
           (!clean && ((other == kTrigger && !jitter_) ||
                       (weights[other] == weights[best] && !(yields && is(best, Clue::trigger)))));
-      if (rivals && !pairs_alike(other)) {
-        return refuse(path, "its {} and its {} sort the slices into different time points", kClueNames[best],
-                      kClueNames[other]);
+      const bool alike = pairs_alike(other);
+      if (alike ? !timed : rivals || (!timed && !clean)) {
+        return refuse_order(path, fmt::format("its {} and its {} {}", kClueNames[best], kClueNames[other],
+                                              alike ? "put its time points in different orders"
+                                                    : "sort the slices into different time points"));
       }
       if (yields && clean) continue;
       volume.doubts.push_back(fmt::format("the time points are in order of {}, which {} contradicts",
                                           kClueNames[best], kClueNames[other]));
+    }
+    if (best != kInstance || clean || timed) return {};
+    constexpr std::string_view kOnlyNumbers = "only Instance Number says which slices make each time point";
+    if (!numbered_alike())
+      return refuse_order(path, fmt::format("{}, and it follows no pattern", kOnlyNumbers));
+    volume.doubts.emplace_back(kOnlyNumbers);
+    return {};
+  }
+
+  // Sorts by the one clue that the user names. The frames of one file follow their Instance Number.
+  Result<> sort_as_stated(const Path& path, Order order) {
+    const std::size_t clue = order == Order::trigger ? kTrigger : order == Order::clock ? kClock : kInstance;
+    if (!tells_apart(clue))
+      return refuse_order(path, fmt::format("its {} does not tell its time points apart", kClueNames[clue]));
+    for (Frames& moments : positions_) {
+      std::ranges::sort(moments, {},
+                        [&](const Frame& frame) { return std::pair(place_by(clue, frame), frame.settings); });
+      if (order == Order::falling) std::ranges::reverse(moments);
     }
     return {};
   }
@@ -137,7 +163,6 @@ class Clues {
   // Whether volumes that follow each other in Instance Number cover as many numbers each. Where a run of
   // files is missing, the rest of one time point would otherwise be joined to the start of a later one.
   [[nodiscard]] bool numbers_run_evenly() const {
-    constexpr std::size_t kInstance = std::to_underlying(Clue::instance);
     if (numbered_ && positions_[0][0].acquisition != positions_[0][1].acquisition) return true;
     const auto width = [&](std::size_t nth) {
       return span_of(kInstance, nth).max - span_of(kInstance, nth).min;
@@ -155,56 +180,49 @@ class Clues {
  private:
   static bool is(std::size_t clue, Clue which) { return clue == std::to_underlying(which); }
 
-  // A close Trigger Time yields only if the other clues order all the frames without it. If it looks like
-  // phases, one of them must tell of the acquisition, since images are numbered and made in any order.
-  [[nodiscard]] Result<> check_jitter_can_yield(const Path& path, const std::vector<std::size_t>& clues,
-                                                std::size_t best) const {
-    const auto only_trigger_differs = [&](const Frame& a, const Frame& b) {
-      return a.index == b.index && std::ranges::all_of(clues, [&](std::size_t clue) {
-               return (a.clues[clue] != b.clues[clue]) == (clue == kTrigger);
-             });
+  static std::pair<double, std::uint32_t> place_by(std::size_t clue, const Frame& frame) {
+    return {frame.clues[clue], clue == kInstance ? frame.index : 0};
+  }
+
+  // Whether the clue by itself orders the frames that have one position and the same settings.
+  [[nodiscard]] bool tells_apart(std::size_t clue) const {
+    return std::ranges::all_of(positions_, [&](const Frames& moments) {
+      std::set<std::pair<std::size_t, std::pair<double, std::uint32_t>>> places;
+      for (const Frame& frame : moments) places.emplace(frame.settings, place_by(clue, frame));
+      return places.size() == moments.size();
+    });
+  }
+
+  // Names the values of --order that would work.
+  [[nodiscard]] std::unexpected<Error> refuse_order(const Path& path, std::string_view cause) const {
+    std::string ways;
+    for (const auto& [clue, option] : {std::pair(kTrigger, "--order trigger"),
+                                       {kClock, "--order clock"},
+                                       {kInstance, "--order rising or --order falling"}}) {
+      if (tells_apart(clue)) ways += fmt::format("; to follow {}, give {}", kClueNames[clue], option);
+    }
+    return refuse(path, "{}{}", cause, ways);
+  }
+
+  [[nodiscard]] bool only_trigger_orders(const std::vector<std::size_t>& clues) const {
+    return clues == std::vector{kTrigger} || any_pair([&](const Frame& a, const Frame& b) {
+             return a.index == b.index && trigger_of(a) != trigger_of(b) &&
+                    std::ranges::all_of(clues, [&](std::size_t clue) {
+                      return clue == kTrigger || a.clues[clue] == b.clues[clue];
+                    });
+           });
+  }
+
+  // Whether the Instance Numbers take the same steps at every position. Jumbled ones do not.
+  [[nodiscard]] bool numbered_alike() const {
+    const auto step = [](const Frames& moments, std::size_t nth) {
+      return moments[nth].clues[kInstance] - moments[0].clues[kInstance];
     };
-    if (std::ranges::count(clues, kTrigger) == 0) return {};
-    if (best == kTrigger || any_pair(only_trigger_differs)) {
-      return refuse(path, "only a Trigger Time that varies by under {} ms tells its time points apart",
-                    kJitterMs);
-    }
-    const bool timed =
-        std::ranges::any_of(clues, [&](std::size_t clue) { return clue < kTrigger && agrees(clue); });
-    const bool begins_with_beat = std::ranges::any_of(positions_, [](const Frames& moments) {
-      return std::ranges::min(moments | std::views::transform(trigger_of)) < kJitterMs;
+    return std::ranges::all_of(positions_, [&](const Frames& moments) {
+      return std::ranges::all_of(std::views::iota(0UZ, moments.size()), [&](std::size_t nth) {
+        return step(moments, nth) == step(positions_[0], nth);
+      });
     });
-    const bool like_phases = (begins_with_beat || positions_[0].size() >= kTellingCount) &&
-                             pairs_alike(kTrigger) &&
-                             (trigger_is_even() || !any_step(kTrigger, std::less_equal()));
-    if (timed || agrees(kTrigger) || !like_phases) return {};
-    return refuse(path, "its {} and its Trigger Time put its time points in different orders",
-                  kClueNames[best]);
-  }
-
-  // Whether the trigger's values at each position are evenly spaced, give or take their rounding.
-  [[nodiscard]] bool trigger_is_even() const {
-    return std::ranges::all_of(positions_, [](const Frames& moments) {
-      std::vector<double> steps(moments.size());
-      std::ranges::transform(moments, steps.begin(), trigger_of);
-      std::ranges::sort(steps);
-      std::adjacent_difference(steps.begin(), steps.end(), steps.begin());
-      const auto [least, most] = std::ranges::minmax(steps | std::views::drop(1));
-      return most <= 1.5 * least;
-    });
-  }
-
-  // Whether each volume has a Trigger Time of its own, and the other clues would not make the same volumes.
-  // Close phases have that, but so does a jitter from volume to volume, which says nothing of their order.
-  // A jitter of a few distinct values may have it by chance, so four or more must be evenly spaced.
-  bool trigger_pairs_best(const std::vector<std::size_t>& clues) {
-    if (positions_[0].size() < kTellingCount || !trigger_is_even()) return false;
-    sort_by(kTrigger);
-    for (std::size_t nth = 0; nth < positions_[0].size(); ++nth) {
-      if (span_of(kTrigger, nth).min != span_of(kTrigger, nth).max) return false;
-    }
-    return divides(kTrigger) &&
-           (clues.size() == 1 || !std::ranges::all_of(clues, [&](std::size_t c) { return pairs_alike(c); }));
   }
 
   // Whether the frames at each position may all be of one phase, as in gated perfusion.
@@ -365,7 +383,8 @@ Result<> check_labels(const Path& path, const Stack& stack, Volume& volume) {
 
 }  // namespace
 
-Result<> align_moments(const Path& path, Stack& stack, Volume& volume) {
+Result<> align_moments(const Opening& opening, Stack& stack, Volume& volume) {
+  const Path& path = opening.path;
   MT_TRY(check_counts(path, stack));
   const std::size_t count = stack.positions[0].size();
   const std::uint32_t stated = stack.first().image->stated.time_points;
@@ -375,7 +394,9 @@ Result<> align_moments(const Path& path, Stack& stack, Volume& volume) {
   if (count == 1) return stated > 1 ? check_labels(path, stack, volume) : Result<>();
   for (const Clue clock : {Clue::clock, Clue::content_time}) pass_midnight(stack, clock);
   Clues clues(stack);
-  MT_TRY(clues.sort(path, volume));
+  const std::optional<Order> order =
+      stack.first().image->ordered_by_user ? std::nullopt : opening.options.order;
+  MT_TRY(order && order != Order::minus ? clues.sort_as_stated(path, *order) : clues.sort(path, volume));
   MT_TRY(align_settings(path, stack));
   MT_TRY(check_labels(path, stack, volume));
   if (clues.numbers_run_evenly()) return {};

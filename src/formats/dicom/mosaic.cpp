@@ -25,23 +25,31 @@ std::vector<double> csa_numbers(std::string_view header, std::string_view wanted
 }
 
 // The way from one tile to the next, which the orientation does not settle: it may be against the normal.
-Result<Vec3> slice_direction(std::string_view csa, const Vec3& normal, Image& image) {
-  if (const std::vector<double> stated = csa_numbers(csa, "SliceNormalVector"); stated.size() == 3) {
+Result<Vec3> slice_direction(std::string_view csa, const Vec3& normal, std::optional<Order> order,
+                             Image& image) {
+  // Tools disagree on what the header means if the slices are numbered in reverse.
+  const bool reversed = csa_numbers(csa, "ProtocolSliceNumber") > std::vector{1.0};
+  if (const std::vector<double> stated = csa_numbers(csa, "SliceNormalVector");
+      stated.size() == 3 && !reversed) {
     const double agreement = dot({stated[0], stated[1], stated[2]}, normal);
     if (std::abs(agreement) > 0.99) return normal * (agreement > 0 ? 1 : -1);
   }
-  // Scanners count slices towards the left, the back or the head.
-  if (normal[main_axis(normal)] < 0) {
-    return refuse(image.storage.path,
-                  "is a mosaic without the Siemens header that says which way its slices run");
+  if (order != Order::rising && order != Order::falling) {
+    return refuse(
+        image.storage.path,
+        "is a mosaic {}; if its tiles run towards the patient's left, back or head, as is usual, give "
+        "--order rising, and otherwise --order falling",
+        reversed ? "whose slices are numbered in reverse"
+                 : "without the Siemens header that says which way its slices run");
   }
-  image.doubts.emplace("the mosaic does not say which way its slices run; the usual way was taken");
-  return normal;
+  image.ordered_by_user = true;
+  return normal * ((normal[main_axis(normal)] > 0) == (order == Order::rising) ? 1 : -1);
 }
 
 }  // namespace
 
-Result<std::vector<Frame>> unpack_mosaic(const Frame& whole, const Lookup& file, Image& image) {
+Result<std::vector<Frame>> unpack_mosaic(const Frame& whole, const Lookup& file, const OpenOptions& options,
+                                         Image& image) {
   const std::string_view csa = file.text(Tag::siemens_csa);
   std::vector<double> count = csa_numbers(csa, "NumberOfImagesInMosaic");
   if (count.empty()) count = file.all_numbers(Tag::mosaic_slices);
@@ -52,16 +60,16 @@ Result<std::vector<Frame>> unpack_mosaic(const Frame& whole, const Lookup& file,
   if (whole.size[0] % across != 0 || whole.size[1] % across != 0) {
     return refuse(whole.path(), "is a mosaic whose size does not divide into {} slices", count[0]);
   }
-  const std::optional<double> gap = whole.stated_gap ? whole.stated_gap : whole.thickness;
-  if (!whole.position || !whole.directions || !whole.pixel_steps || !gap) {
+  const std::optional<double> gap =
+      options.spacing_mm ? std::optional((*options.spacing_mm)[2]) : whole.stated_gap;
+  if (!whole.position || !whole.directions || !whole.pixel_steps) {
     return refuse(whole.path(), "is a mosaic without a position, an orientation or a spacing");
   }
-  if (!whole.stated_gap) image.doubts.emplace("the mosaic's slice thickness was taken for its spacing");
-  if (csa_numbers(csa, "ProtocolSliceNumber") > std::vector{1.0}) {
-    image.doubts.emplace("the mosaic's slices are numbered in reverse, which tools read differently");
-  }
+  if (!gap)
+    return refuse(whole.path(),
+                  "is a mosaic that does not say how far apart its slices are; give --spacing X,Y,Z");
   const auto& [along, down] = *whole.directions;
-  const Vec3 step = MT_TRY(slice_direction(csa, unit(cross(along, down)), image)) * *gap;
+  const Vec3 step = MT_TRY(slice_direction(csa, unit(cross(along, down)), options.order, image)) * *gap;
 
   Frame tile = whole;
   tile.size = {whole.size[0] / across, whole.size[1] / across};

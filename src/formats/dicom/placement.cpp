@@ -64,7 +64,7 @@ Result<std::vector<PlaneMix>> place_by_number(const Opening& opening, const Fram
                   "has no position or orientation, though other slices of its series do");
   }
   for (std::size_t i = 1; i < slices.size(); ++i) {
-    if (slices[i].rank == slices[i - 1].rank + 1) continue;
+    if (std::abs(slices[i].rank - slices[i - 1].rank) == 1) continue;
     return refuse(opening.path, "the slices have no positions, and their numbers skip between {} and {}",
                   slices[i - 1].name(), slices[i].name());
   }
@@ -228,8 +228,16 @@ Result<std::vector<PlaneMix>> place_slices(const Opening& opening, const Frames&
   // Positions cannot show that every other slice is missing.
   if (const double gap = depths.back() / steps;
       planes.size() == slices.size() && first.stated_gap && gap > 1.5 * *first.stated_gap) {
-    volume.doubts.push_back(fmt::format(
-        "the slices are {:.4g} mm apart but claim {:.4g} mm; some may be missing", gap, *first.stated_gap));
+    const std::string cause =
+        fmt::format("the slices are {:.4g} mm apart but claim {:.4g} mm", gap, *first.stated_gap);
+    const bool numbers_skip = std::abs(slices[1].rank - first.rank) > 1;
+    if (numbers_skip && !opening.options.resample) {
+      return refuse(opening.path,
+                    "slices are missing: {}, and their numbers skip; copy the rest, or pass --resample to "
+                    "store what is here",
+                    cause);
+    }
+    volume.doubts.push_back(cause + "; some may be missing");
   }
   return planes;
 }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "formats/space.h"
 
 namespace microtome::formats::dicom {
 namespace {
@@ -70,6 +71,25 @@ Result<std::vector<std::size_t>> matching(const Opening& opening, const std::vec
   return matches;
 }
 
+// Whether a single image of the stack's series lies where its next slice would, at either end. It may be a
+// slice whose size, spacing or orientation was written differently.
+bool continues(const Stack& single, const Stack& stack) {
+  const Frame& frame = single.first();
+  const Frame& first = stack.first();
+  const Frame& last = stack.positions.back().front();
+  if (frame.image->localiser || !same_series(*frame.image, *first.image) || stack.positions.size() < 2 ||
+      !frame.directions || !first.directions || !frame.position || !first.position || !last.position)
+    return false;
+  const auto normal = [](const std::array<Vec3, 2>& directions) {
+    return cross(directions[0], directions[1]);
+  };
+  if (std::abs(dot(normal(*frame.directions), normal(*first.directions))) < 0.99) return false;
+  const double start = depth_of(first, first);
+  const double end = depth_of(last, first);
+  const double beyond = std::max(start - depth_of(frame, first), depth_of(frame, first) - end);
+  return std::abs((beyond * static_cast<double>(stack.positions.size() - 1) / (end - start)) - 1) < 0.5;
+}
+
 }  // namespace
 
 std::vector<Series> list_series(const std::vector<Stack>& stacks) {
@@ -103,11 +123,15 @@ Result<std::size_t> choose_stack(const Opening& opening, const std::vector<Stack
       return opening.options.series.empty() ? image.patient == some.patient : same_series(image, some);
     });
     // Localisers and single pictures can be asked for, but do not compete with their patient's volume.
+    const std::vector<std::size_t> all = matches;
     std::erase_if(matches, [&](std::size_t i) {
       const Stack& stack = stacks[i];
       return image_of(stack).localiser || (stack.positions.size() == 1 && !image_of(stack).segmentation);
     });
-    if (matches.size() != 1 || !all_alike) {
+    const auto is_rival = [&](std::size_t i) {
+      return i != matches[0] && continues(stacks[i], stacks[matches[0]]);
+    };
+    if (matches.size() != 1 || !all_alike || std::ranges::any_of(all, is_rival)) {
       return refuse_series(opening, fmt::format("holds {} volumes{}", count,
                                                 opening.options.series.empty() ? "" : " of that name"));
     }
@@ -117,8 +141,9 @@ Result<std::size_t> choose_stack(const Opening& opening, const std::vector<Stack
   return matches[0];
 }
 
-// Counts survive into derived series, and makers use their private ones loosely, so to fall short of those is
-// only a doubt. So it is if the user has named one file, or accepts that slices are missing.
+// A series that falls short of a count is refused, unless the user has named one file or accepts that slices
+// are missing. Counts survive into derived series, and makers use their private ones loosely. Such a count
+// gives only a doubt if the files explain it, and their numbers show no loss.
 Result<> check_complete(const Opening& opening, const Stack& stack, const std::vector<Stack>& stacks,
                         std::size_t indexed_images, Volume& volume) {
   const Image& image = image_of(stack);
@@ -143,6 +168,12 @@ Result<> check_complete(const Opening& opening, const Stack& stack, const std::v
     return refuse(image.storage.path, "is one of {} files that make one image, and only {} are here",
                   stated.parts, files.size());
   }
+  std::set<std::int64_t> numbers;
+  for (const Image* file : files) numbers.insert(file->instance_number.value_or(1));
+  const bool unbroken = *numbers.rbegin() <= std::ssize(numbers);
+  const bool in_one_file = files.size() == 1 && frames > 1;
+  const bool explained =
+      in_one_file || (unbroken && (image.stated.inherited || frames == image.stated.fewest_images));
   const bool accepted = opening.options.resample || opening.path == image.storage.path;
   struct Count {
     std::string_view who;
@@ -160,7 +191,7 @@ Result<> check_complete(const Opening& opening, const Stack& stack, const std::v
         Count{kFiles, stated.images, "images", frames, false}}) {
     if (found >= wanted) continue;
     const std::string shortfall = fmt::format("{} {} {}, and {} are here", who, wanted, noun, found);
-    if (firm && !accepted) {
+    if ((firm || !explained) && !accepted) {
       return refuse(opening.path,
                     "the series is incomplete: {}; copy the rest, or pass --resample to store what is here",
                     shortfall);

@@ -191,7 +191,10 @@ void join_lone_slices(Frames& frames) {
     for (Frames& slices : group_by_shape(std::move(numbered_alike))) {
       const auto uid_of = [](const Frame& frame) { return frame.image->series_uid; };
       const std::string uid = uid_of(std::ranges::min(slices, {}, uid_of));
-      const bool join = slices.size() >= kLeastSlices && !repeats(sort_frames(slices));
+      // The lone images of several studies would each be the first of their series.
+      const auto is_first = [](const Frame& slice) { return slice.image->instance_number == 1; };
+      const bool join = slices.size() >= kLeastSlices && std::ranges::count_if(slices, is_first) <= 1 &&
+                        !repeats(sort_frames(slices));
       for (Frame& slice : slices) {
         if (join) {
           const auto image = std::make_shared<Image>(*slice.image);

@@ -26,7 +26,7 @@ std::vector<Stack> make_stacks(std::vector<Frame> frames);
 
 // Puts each position's frames in the same order as the first position's, so that the nth of each make one
 // volume. Refuses a stack whose frames do not pair up, or do in two ways.
-Result<> align_moments(const Path& path, Stack& stack, Volume& volume);
+Result<> align_moments(const Opening& opening, Stack& stack, Volume& volume);
 
 // Whether placed frames, one for each position, are evenly spaced but for rounding.
 bool is_even(const Stack& stack);

@@ -121,6 +121,12 @@ enum class Kind : std::uint8_t {
   X(intercept, 0x0028'1052, text) \
   X(slope, 0x0028'1053, text) \
   X(rescale_type, 0x0028'1054, text) \
+  X(red_descriptor, 0x0028'1101, words) \
+  X(green_descriptor, 0x0028'1102, words) \
+  X(blue_descriptor, 0x0028'1103, words) \
+  X(red_palette, 0x0028'1201, words) \
+  X(green_palette, 0x0028'1202, words) \
+  X(blue_palette, 0x0028'1203, words) \
   X(modality_lut, 0x0028'3000, list) \
   X(lut_descriptor, 0x0028'3002, words) \
   X(lut_type, 0x0028'3004, text) \

@@ -34,20 +34,38 @@ std::int32_t stored_value(std::uint16_t word, const Image& image) {
   return image.is_signed ? static_cast<std::int16_t>(word) : word;
 }
 
-// PS3.3, C.11.1.
-Result<ValueTable> modality_table(const Lookup& item, const Image& image) {
-  ByteReader descriptor(bytes_of(item.text(Tag::lut_descriptor)));
+// PS3.3, C.11.1. Nothing if the table does not match its descriptor or the pixels.
+std::optional<ValueTable> read_table(const Lookup& item, Tag of_descriptor, Tag of_data, const Image& image) {
+  ByteReader descriptor(bytes_of(item.text(of_descriptor)));
   const auto [stated, first, bits] = descriptor.get<std::array<std::uint16_t, 3>>();
   const std::size_t count = stated == 0 ? 65536 : stated;
-  const ByteView data = bytes_of(item.text(Tag::lut_data));
+  const ByteView data = bytes_of(item.text(of_data));
   // Entries of eight bits are packed, or else each padded to a word.
   const bool packed = bits == 8 && data.size() != 2 * count && data.size() == count + (count % 2);
   if (!descriptor.ok() || image.storage.float_pixels || (!packed && data.size() != 2 * count))
-    return refuse(item.path(), "its Modality LUT does not match its descriptor or its pixels");
+    return std::nullopt;
   std::vector<double> entries(count);
   for (std::size_t i = 0; i < count; ++i)
     entries[i] = packed ? load<std::uint8_t>(data.data(), i) : load<std::uint16_t>(data.data(), i);
   return ValueTable{stored_value(first, image), shared_table(std::move(entries))};
+}
+
+std::optional<Palette> read_palette(const Lookup& file, const Image& image) {
+  using enum Tag;
+  const auto red = read_table(file, red_descriptor, red_palette, image);
+  const auto green = read_table(file, green_descriptor, green_palette, image);
+  const auto blue = read_table(file, blue_descriptor, blue_palette, image);
+  if (!red || !green || !blue) return std::nullopt;
+  Palette palette{*red, *green, *blue};
+  // Whatever the descriptor says, writers put eight bits in either half of a word.
+  const auto is_wide = [](const ValueTable& table) { return std::ranges::max(*table.entries) > 255; };
+  if (std::ranges::none_of(palette, is_wide)) return palette;
+  for (ValueTable& table : palette) {
+    std::vector<double> entries = *table.entries;
+    for (double& entry : entries) entry /= 256;
+    table.entries = shared_table(std::move(entries));
+  }
+  return palette;
 }
 
 std::optional<std::string> rescale_unit(const Lookup& own, const Image& image) {
@@ -123,6 +141,7 @@ void read_padding(const Lookup& file, bool low_is_dark, Image& image) {
 
 Result<> read_values(const Elements& elements, const Lookup& own, Image& image, Frame& frame) {
   if (image.raster.samples > 1) return {};
+  if (frame.index == 0 && image.photometric == "PALETTE COLOR") image.palette = read_palette(own, image);
   Scaling& scaling = frame.scaling;
   scaling.slope = MT_TRY(own.number_or(Tag::slope, "Rescale Slope", 1));
   scaling.intercept = MT_TRY(own.number_or(Tag::intercept, "Rescale Intercept", 0));
@@ -139,7 +158,10 @@ Result<> read_values(const Elements& elements, const Lookup& own, Image& image, 
   if (const auto items = elements.list(Tag::modality_lut); !items.empty() && !items[0].empty()) {
     if (rescaled) return refuse(own.path(), "has both a Modality LUT and a Rescale Slope or Intercept");
     const Lookup item(elements, items[0]);
-    scaling = {.table = MT_TRY(modality_table(item, image)), .unit = value_unit(item.text(Tag::lut_type))};
+    scaling = {.table = read_table(item, Tag::lut_descriptor, Tag::lut_data, image),
+               .unit = value_unit(item.text(Tag::lut_type))};
+    if (!scaling.table)
+      return refuse(item.path(), "its Modality LUT does not match its descriptor or its pixels");
   }
   MT_TRY(read_mapping(own, image, scaling));
   if (frame.index == 0) read_padding(own, image.inverted == (scaling.slope < 0), image);

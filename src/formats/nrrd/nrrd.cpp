@@ -3,6 +3,7 @@
 
 #include "formats/nrrd/header.h"
 #include "formats/space.h"
+#include "formats/spacing.h"
 #include "formats/text.h"
 #include "formats/units.h"
 
@@ -209,7 +210,8 @@ void remove_rounding(double digit, Lattice& lattice, Volume& volume) {
   }
 }
 
-Result<> read_geometry(const Header& header, const std::vector<Axis>& space, Volume& volume) {
+Result<> read_geometry(const Opening& opening, const Header& header, const std::vector<Axis>& space,
+                       Volume& volume) {
   if (space.size() < 3) return {};
   const bool directed = !space[0].direction.empty();
   Lattice lattice = directed ? Lattice{} : MT_TRY(lattice_of_axes(header, space));
@@ -240,7 +242,7 @@ Result<> read_geometry(const Header& header, const std::vector<Axis>& space, Vol
     set_unoriented(volume, lattice);
     if (!has_units && volume.spacing_mm) volume.doubts.emplace_back(kUnitWasAssumed);
   }
-  return {};
+  return check_size(opening, volume, has_units);
 }
 
 void read_values(const Header& header, Volume& volume) {
@@ -267,28 +269,24 @@ Result<Reader> open_nrrd(const Opening& opening) {
   const auto side = [&](std::size_t i) { return i < axes.space.size() ? axes.space[i].size : 1; };
   Reader reader{{.dims = MT_TRY(check_dims(opening.path, side(0), side(1), side(2))), .source = "NRRD"},
                 number};
-  MT_TRY(read_geometry(header, axes.space, reader.volume));
   read_values(header, reader.volume);
 
   const Axis time = axes.time.value_or(Axis{});
   const Axis channel = axes.channel.value_or(Axis{});
+  if (!moves_depth(opening, time.size, channel.size))
+    MT_TRY(read_geometry(opening, header, axes.space, reader.volume));
   // ITK writes colour as a "vector".
   const bool colour = number == Sample::uint8 && channel.stride == 1 && !opening.options.channel &&
                       ((channel.size == 3 && is_one_of(channel.kind, "rgb-color|3-color|vector")) ||
                        (channel.size == 4 && channel.kind == "rgba-color"));
-  if (colour) reader.sample = Sample::rgb8;
-  if (colour && channel.size == 4) reader.volume.doubts.emplace_back(kAlphaWasDropped);
-  const Choice choice = MT_TRY(choose(opening, time.size, colour ? 1 : channel.size, reader.volume));
+  if (colour) reader.sample = channel.size == 3 ? Sample::rgb8 : Sample::uint32;
   const std::size_t width = sample_bytes(number);
-  DenseLayout layout{(choice.time * time.stride + choice.channel * channel.stride) * width,
-                     axes.space[0].stride * width};
-  std::uint64_t voxels = 1;
-  for (std::size_t i = 1; i < axes.space.size(); ++i) {
-    const Axis& inner = axes.space[i - 1];
-    voxels *= inner.size;
-    layout.gaps[i - 1] = {voxels, (axes.space[i].stride - inner.stride * inner.size) * width};
-  }
+  const auto dense = [&](const Axis& axis) { return DenseAxis{axis.size, axis.stride * width}; };
+  DenseAxes stored{{}, dense(time), colour ? DenseAxis{} : dense(channel)};
+  std::ranges::transform(axes.space, stored.space.begin(), dense);
+  const DenseLayout layout = MT_TRY(choose_layout(opening, stored, reader.volume));
   MT_TRY(nrrd::read_data(header, number, axes.numbers * width, layout, opening.watch, reader));
+  if (colour && channel.size == 4) drop_alpha(opening.path, reader);
   return reader;
 }
 

@@ -2,16 +2,111 @@
 
 #include <cmath>
 
+#include "base/parallel.h"
+
 namespace microtome::formats::zarr {
 namespace {
 
-// With fewer chunks than one in this many, a large array is a wrong header or a failed copy.
-constexpr std::uint64_t kSparsest = 1000;
-constexpr std::uint64_t kLargeVoxels = 1U << 30;
+// A grid of more chunks than this is taken for a wrong shape, and is not searched.
+constexpr std::uint64_t kMostChunks = 1U << 30;
+// A sound mask may graze the face of an absent chunk, but then it is twice as wide this many planes further
+// in.
+constexpr std::uint32_t kTaperPlanes = 3;
+// Fewer voxels than this on all such faces together are specks, which lie there by chance.
+constexpr std::uint64_t kTellingVoxels = 8;
+constexpr std::size_t kFacesAtOnce = 1024;
 // A filter spreads values this far, in voxels of the level that it makes.
 constexpr std::uint32_t kFilterReach = 4;
 // Further off, a spline still rings with up to this share of the values that it passed.
 constexpr double kRinging = 1e-3;
+
+// Calls `visit` with the voxels of each chunk that exists.
+Result<> for_each_present(const View& view, const Dims& dims,
+                          const std::function<Result<>(const Box&)>& visit) {
+  const auto [first, last] = view.chunks_of({{}, dims});
+  const Dims chunk = view.chunk_dims(dims);
+  return for_each_chunk(view.array, first, last, [&](const Shape& position) {
+    Box box;
+    for (std::size_t i = 0; i < 3; ++i) {
+      const std::optional<std::size_t> axis = view.axes[i];
+      box.start[i] = axis ? position[*axis] * chunk[i] : 0;
+      box.size[i] = std::min(chunk[i], dims[i] - box.start[i]);
+    }
+    return visit(box);
+  });
+}
+
+Result<std::uint64_t> count_present(const View& view, const Dims& dims) {
+  std::uint64_t count = 0;
+  MT_TRY(for_each_present(view, dims, [&](const Box& /*chunk*/) {
+    ++count;
+    return Result<>();
+  }));
+  return count;
+}
+
+// The plane of a chunk that borders on an absent one, and a plane further in.
+struct Face {
+  Box outer;
+  Box inner;
+};
+
+Result<> add_faces(const View& view, const Dims& dims, const Box& chunk, std::vector<Face>& faces) {
+  for (std::size_t i = 0; i < 3; ++i) {
+    const auto plane = [&](std::int64_t at) {
+      Box box = chunk;
+      box.start[i] = std::clamp<std::int64_t>(at, 0, dims[i] - 1);
+      box.size[i] = 1;
+      return box;
+    };
+    for (const std::int64_t way : {-1, 1}) {
+      const std::int64_t edge = chunk.start[i] + (way < 0 ? 0 : chunk.size[i] - 1);
+      if (MT_TRY(has_chunk(view.array, view.chunks_of(plane(edge + way)).first))) continue;
+      faces.push_back({plane(edge), plane(edge - (way * kTaperPlanes))});
+    }
+  }
+  return {};
+}
+
+// Whether data reaches an absent chunk without tapering off.
+Result<bool> stops_short(const Opening& opening, const View& view, const Dims& dims) {
+  const Array& array = view.array;
+  const std::size_t budget = opening.options.memory_bytes;
+  const ReadBox read = MT_TRY(box_reader(opening, view, budget));
+  const auto area = [&](const Box& plane) -> Result<std::uint64_t> {
+    Bytes voxels(plane.voxels() * sample_bytes(array.sample));
+    MT_TRY(read(plane, voxels.span()));
+    return visit(array.sample, [&]<class T>(T) {
+      std::uint64_t count = 0;
+      for (std::size_t i = 0; i < plane.voxels(); ++i) {
+        const T value = load<T>(voxels.data(), i);
+        if (std::isnan(array.fill) ? !std::isnan(value) : value != static_cast<T>(array.fill)) ++count;
+      }
+      return count;
+    });
+  };
+  const std::size_t threads =
+      std::min(opening.options.threads, threads_within(budget, 4 * array.chunk_bytes()));
+  Pool pool(threads);
+  std::vector<Face> faces;
+  std::atomic<std::uint64_t> cut_voxels = 0;
+  const auto judge_faces = [&] {
+    const std::vector<Face> batch = std::exchange(faces, {});
+    return parallel_for(pool, batch.size(), threads, [&](std::size_t i) -> Result<> {
+      const auto& [outer, inner] = batch[i];
+      const std::uint64_t count = cut_voxels < kTellingVoxels ? MT_TRY(area(outer)) : 0;
+      if (count > 0 && 2 * count > MT_TRY(area(inner)))
+        cut_voxels += 2 * count >= outer.voxels() ? kTellingVoxels : count;
+      return {};
+    });
+  };
+  MT_TRY(for_each_present(view, dims, [&](const Box& chunk) -> Result<> {
+    if (cut_voxels < kTellingVoxels) MT_TRY(add_faces(view, dims, chunk, faces));
+    return faces.size() < kFacesAtOnce ? Result<>() : judge_faces();
+  }));
+  MT_TRY(judge_faces());
+  return cut_voxels >= kTellingVoxels;
+}
 
 // The voxels of a coarser level that were made only from those of `box`. A filter may also blur along an axis
 // that is not reduced, where a thin chunk is judged by its middle.
@@ -41,19 +136,38 @@ Box surroundings(const Box& box, const Dims& dims) {
   return outer;
 }
 
-// Whether the next level has data where a chunk is absent.
-Result<bool> shows_data(const Opening& opening, const View& view, const Array& next, const Dims& dims) {
-  const Array& array = view.array;
+// The size of another level, if it has the same axes and is no larger.
+std::optional<Dims> dims_of_level(const View& view, const Array& level) {
+  const Shape& shape = view.array.shape;
   Dims coarse{1, 1, 1};
-  if (next.shape.size() != array.shape.size()) return false;
-  for (std::size_t axis = 0; axis < next.shape.size(); ++axis) {
+  if (level.shape.size() != shape.size()) return std::nullopt;
+  for (std::size_t axis = 0; axis < shape.size(); ++axis) {
     const auto* found = std::ranges::find(view.axes.begin(), view.axes.begin() + 3, axis);
     const bool in_space = found != view.axes.begin() + 3;
-    if (in_space ? next.shape[axis] > array.shape[axis] : next.shape[axis] != array.shape[axis]) return false;
-    if (in_space) coarse[found - view.axes.begin()] = next.shape[axis];
+    if (in_space ? level.shape[axis] > shape[axis] : level.shape[axis] != shape[axis]) return std::nullopt;
+    if (in_space) coarse[found - view.axes.begin()] = level.shape[axis];
   }
-  const ReadBox read =
-      MT_TRY(box_reader(opening, {next, view.axes, view.corner}, opening.options.memory_bytes));
+  return coarse;
+}
+
+// The whole chunks that cover a box of a coarser level.
+Box chunks_under(const Box& box, const Dims& chunk, const Dims& dims, const Dims& coarse) {
+  Box under;
+  for (std::size_t i = 0; i < 3; ++i) {
+    const auto chunk_at = [&](std::uint64_t at) { return at * dims[i] / coarse[i] / chunk[i] * chunk[i]; };
+    under.start[i] = chunk_at(box.start[i]);
+    under.size[i] = std::min<std::uint64_t>(chunk_at(box.start[i] + box.size[i] - 1) + chunk[i], dims[i]) -
+                    under.start[i];
+  }
+  return under;
+}
+
+// Whether the next level has data where a chunk is absent.
+Result<bool> shows_data(const Opening& opening, const View& view, const View& level, const Dims& dims,
+                        const Dims& coarse) {
+  const Array& array = view.array;
+  const Array& next = level.array;
+  const ReadBox read = MT_TRY(box_reader(opening, level, opening.options.memory_bytes));
   Bytes voxels;
   // How far the values in a box of the next level lie from the fill value, at most.
   const auto peak = [&](const Box& box) -> Result<double> {
@@ -74,14 +188,30 @@ Result<bool> shows_data(const Opening& opening, const View& view, const Array& n
   };
   bool found = false;
   const Dims chunk = view.chunk_dims(dims);
-  MT_TRY(for_each_box({{}, dims}, chunk, [&](const Box& box) -> Result<> {
+  const auto judge = [&](const Box& box) -> Result<> {
     const Box inner = made_from(box, chunk, dims, coarse);
     if (found || inner.voxels() == 0 || MT_TRY(has_chunk(array, view.chunks_of(box).first))) return {};
     const double inside = MT_TRY(peak(inner));
     if (inside > 0) found = inside >= kRinging * MT_TRY(peak(surroundings(inner, coarse)));
     return {};
+  };
+  MT_TRY(for_each_present(level, coarse, [&](const Box& present) {
+    return for_each_box(chunks_under(present, chunk, dims, coarse), chunk, judge);
   }));
   return found;
+}
+
+// What suggests that absent chunks held data. Empty if nothing does.
+Result<std::string_view> sign_of_loss(const Opening& opening, const View& view,
+                                      std::span<const Result<Array>> coarser, const Dims& dims) {
+  if (!std::ranges::all_of(coarser, [](const Result<Array>& level) { return level.has_value(); }))
+    return "so is one of the image's levels";
+  if (const auto coarse = coarser.empty() ? std::nullopt : dims_of_level(view, *coarser.front())) {
+    const View next{*coarser.front(), view.axes, view.corner};
+    if (MT_TRY(count_present(next, *coarse)) == 0) return "the next level has none at all";
+    if (MT_TRY(shows_data(opening, view, next, dims, *coarse))) return "the next level has data there";
+  }
+  return MT_TRY(stops_short(opening, view, dims)) ? "the data stops short at their faces" : "";
 }
 
 }  // namespace
@@ -92,21 +222,22 @@ Result<> check_chunks(const Opening& opening, const View& view, std::span<const 
   const auto [first, last] = view.chunks_of(all);
   std::uint64_t total = 1;
   for (std::size_t axis = 0; axis < first.size(); ++axis) total *= last[axis] - first[axis] + 1;
-  const std::uint64_t present = MT_TRY(count_chunks(view.array, first, last));
+  const std::uint64_t present = MT_TRY(count_present(view, volume.dims));
   if (present == total) return {};
-  const Path& folder = view.array.folder;
   const std::string absent = fmt::format("{} of {} chunks are absent", total - present, total);
-  if (present == 0 || written_whole || (all.voxels() > kLargeVoxels && present < total / kSparsest)) {
-    return refuse(folder, "{}: the copy is incomplete, or the shape is wrong", absent);
+  const std::string_view sign = opening.options.absent_is_blank ? ""
+                                : written_whole                 ? "an export leaves none out"
+                                : present == 0                  ? "nothing is left to store"
+                                : total > kMostChunks
+                                    ? "the shape may be wrong"
+                                    : MT_TRY(sign_of_loss(opening, view, coarser, volume.dims));
+  if (!sign.empty()) {
+    return refuse(
+        view.array.folder,
+        "{}, and {}: the copy may be incomplete. Copy the rest, or if they are blank, give --absent-is-blank",
+        absent, sign);
   }
-  if (!coarser.empty() &&
-      (!coarser.back() || MT_TRY(shows_data(opening, view, *coarser.front(), volume.dims)))) {
-    return refuse(folder, "{}, and {}: the copy is incomplete. To store it as it is, name this folder",
-                  absent,
-                  coarser.back() ? "the next level has data there" : "so is one of the image's levels");
-  }
-  volume.doubts.push_back(fmt::format("{} and read as {}: either they were blank, or the copy is incomplete",
-                                      absent, view.array.fill));
+  volume.doubts.push_back(fmt::format("{}, and were read as {}", absent, view.array.fill));
   return {};
 }
 

@@ -5,8 +5,8 @@
 
 namespace microtome::formats::zarr {
 
-// Refuses absent chunks if anything shows that they held data, and otherwise adds a doubt. `coarser` are the
-// image's other levels, largest first. `written_whole` says that the writer left none out.
+// Refuses absent chunks if anything suggests that they held data, unless the user says that they are blank.
+// `coarser` are the image's other levels, largest first. `written_whole` says that the writer left none out.
 Result<> check_chunks(const Opening& opening, const View& view, std::span<const Result<Array>> coarser,
                       bool written_whole, Volume& volume);
 

@@ -1,6 +1,7 @@
 // A Zarr array in a folder, version 2 or 3: its metadata and its chunks.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/json.h"
@@ -45,7 +46,9 @@ Result<Bytes> read_chunk(const Array& array, const Shape& position, Bytes room);
 
 Result<bool> has_chunk(const Array& array, const Shape& position);
 
-// How many chunks exist with grid coordinates from `first` to `last`. Takes time only for those that do.
-Result<std::uint64_t> count_chunks(const Array& array, const Shape& first, const Shape& last);
+// Calls `visit` with the grid coordinates of each chunk from `first` to `last` that exists, in any order.
+// Takes time only for those.
+using ChunkVisitor = std::function<Result<>(const Shape&)>;
+Result<> for_each_chunk(const Array& array, const Shape& first, const Shape& last, const ChunkVisitor& visit);
 
 }  // namespace microtome::formats::zarr

@@ -76,16 +76,13 @@ Result<std::uint64_t> index_offset(const Array& array, const InputFile& shard) {
   return array.index_first ? 0 : shard.size() - index_bytes(array);
 }
 
-// Checks a shard's index, and counts the chunks in it that `wanted` accepts.
-template <class Wanted>
-Result<std::uint64_t> count_in_shard(const Array& array, const Path& path, const Shape& key,
-                                     const Wanted& wanted) {
+// Checks a shard's index, and visits the chunks in it.
+Result<> visit_shard(const Array& array, const Path& path, const Shape& key, const ChunkVisitor& visit) {
   const InputFile shard = MT_TRY(InputFile::open(path));
   Bytes index = MT_TRY(shard.read(MT_TRY(index_offset(array, shard)), index_bytes(array)));
   if (array.index_checked && !strip_checksum(index)) {
     return refuse(path, "is damaged or truncated: its index fails its checksum");
   }
-  std::uint64_t count = 0;
   Shape position(key.size());
   for (std::uint64_t i = 0; i < chunks_in_file(array); ++i) {
     const auto range = load<Range>(index.data(), i);
@@ -94,9 +91,9 @@ Result<std::uint64_t> count_in_shard(const Array& array, const Path& path, const
     for (std::uint64_t axis = key.size(), rest = i; axis-- > 0; rest /= chunks_along(array, axis)) {
       position[axis] = key[axis] * chunks_along(array, axis) + rest % chunks_along(array, axis);
     }
-    if (wanted(position)) ++count;
+    MT_TRY(visit(position));
   }
-  return count;
+  return {};
 }
 
 std::string key_text(const Array& array, const Shape& key) {
@@ -142,13 +139,14 @@ Result<bool> has_chunk(const Array& array, const Shape& position) {
   return MT_TRY(find_chunk(array, position)).has_value();
 }
 
-Result<std::uint64_t> count_chunks(const Array& array, const Shape& first, const Shape& last) try {
-  const auto wanted = [&](const Shape& position) {
-    return std::ranges::equal(first, position, std::less_equal()) &&
-           std::ranges::equal(position, last, std::less_equal());
+Result<> for_each_chunk(const Array& array, const Shape& first, const Shape& last,
+                        const ChunkVisitor& visit) try {
+  const ChunkVisitor if_wanted = [&](const Shape& position) {
+    const bool wanted = std::ranges::equal(first, position, std::less_equal()) &&
+                        std::ranges::equal(position, last, std::less_equal());
+    return wanted ? visit(position) : Result<>();
   };
   const std::size_t folder_length = (array.folder / "").native().size();
-  std::uint64_t count = 0;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(
            array.folder, std::filesystem::directory_options::follow_directory_symlink)) {
     // git-annex leaves such links for files that it has not fetched.
@@ -157,9 +155,9 @@ Result<std::uint64_t> count_chunks(const Array& array, const Shape& first, const
     const std::string_view name = std::string_view(entry.path().native()).substr(folder_length);
     const Shape key = parse_numbers<std::uint64_t>(name, "c./");
     if (key.size() != first.size() || name != key_text(array, key) || !entry.is_regular_file()) continue;
-    count += array.sharded ? MT_TRY(count_in_shard(array, entry.path(), key, wanted)) : wanted(key) ? 1 : 0;
+    MT_TRY(array.sharded ? visit_shard(array, entry.path(), key, if_wanted) : if_wanted(key));
   }
-  return count;
+  return {};
 } catch (const std::filesystem::filesystem_error& error) {
   return refusal(array.folder, error.code().message());
 }

@@ -1,6 +1,7 @@
 #include "formats/zarr/metadata.h"
 
 #include "formats/space.h"
+#include "formats/spacing.h"
 #include "formats/text.h"
 #include "formats/units.h"
 
@@ -98,15 +99,18 @@ Result<Json> image_axes(const Path& folder, const Json& attributes, const Json& 
   return refuse(folder, "its first level leads to a coordinate system that it does not describe");
 }
 
-Result<> read_placement(const Json& image, const Json& axes, const View& view, Volume& volume) {
-  if (image.empty()) return {};
+Result<bool> read_placement(const Opening& opening, const Json& image, const Json& axes, const View& view,
+                            Volume& volume) {
+  if (image.empty()) return false;
+  const auto unplaced = [&]() -> Result<bool> {
+    MT_TRY(require_spacing(opening,
+                           fmt::format("is placed by something other than scales and translations, with one "
+                                       "number for each of its {} axes",
+                                       view.array.shape.size())));
+    return false;
+  };
   Placement placement;
-  if (!placement.follow(steps_of(finest(image)), view)) {
-    return refuse(
-        view.array.folder,
-        "is placed by something other than scales and translations, with one number for each of its {} axes",
-        view.array.shape.size());
-  }
+  if (!placement.follow(steps_of(finest(image)), view)) return unplaced();
   const auto size = [](const Placement& level) {
     return std::abs(level.scale[0] * level.scale[1] * level.scale[2]);
   };
@@ -117,11 +121,10 @@ Result<> read_placement(const Json& image, const Json& axes, const View& view, V
   }
   // Before 0.6 the image's own steps follow each level's. From then on they lead to further systems.
   if (const Json steps = steps_of(image); !steps.empty()) {
-    Placement further = placement;
-    if (!image.contains("coordinateSystems") && further.follow(steps, view)) {
-      placement = further;
-    } else {
+    if (image.contains("coordinateSystems")) {
       volume.doubts.emplace_back("the image's transformations to other coordinate systems were not applied");
+    } else if (!placement.follow(steps, view)) {
+      return unplaced();
     }
   }
   const std::optional<Vec3> mm = units_mm(axes, view);
@@ -132,7 +135,40 @@ Result<> read_placement(const Json& image, const Json& axes, const View& view, V
         fmt::format("the scale of {:g} x {:g} x {:g} lacks a unit of length; see --spacing",
                     placement.scale[0], placement.scale[1], placement.scale[2]));
   }
-  return {};
+  return std::ranges::min(placement.scale) > 0;
+}
+
+void read_orientation(const Opening& opening, const Json& axes, const View& view, bool forwards,
+                      Volume& volume) {
+  // Along LPS and against it. Words such as dorsal and rostral mean other directions in a head than in a
+  // trunk.
+  constexpr std::array<std::string_view, 6> kWays{"right-to-left",         "left-to-right",
+                                                  "anterior-to-posterior", "posterior-to-anterior",
+                                                  "inferior-to-superior",  "superior-to-inferior"};
+  const std::optional<Vec3> spacing = volume.spacing_mm ? volume.spacing_mm : opening.options.spacing_mm;
+  Lattice lattice = Lattice{}.scaled({});
+  bool stated = false;
+  for (std::size_t i = 0; i < 3; ++i) {
+    const std::optional<std::size_t> axis = view.axes[i];
+    if (!axis || axes.is_null() || !axes.at(*axis).is_object()) continue;
+    // The RFC's first draft had the second name, and a bare string.
+    const Json way = axes[*axis].value("orientation", axes[*axis].value("anatomicalOrientation", Json()));
+    stated |= !way.is_null();
+    const Json name = way.is_object() ? way.value("value", Json()) : way;
+    const std::size_t found =
+        std::ranges::find(kWays, decode<std::string>(name).value_or("")) - kWays.begin();
+    if (found == kWays.size() || !spacing) continue;
+    const double sign = found % 2 == 0 ? 1 : -1;
+    lattice.steps[i][found / 2] = sign * (*spacing)[i];
+    lattice.origin[found / 2] += sign * volume.origin_mm.value_or(Vec3{})[i];
+  }
+  if (forwards && lattice.usable()) {
+    set_lattice(volume, lattice);
+  } else if (stated) {
+    volume.doubts.emplace_back(
+        "the axes' orientation was not used: it needs a spacing, and one axis each from left or right, "
+        "anterior or posterior, and inferior or superior");
+  }
 }
 
 std::optional<Volume> read_own_attribute(const Json& attributes, const Json& image, const View& view,

@@ -8,8 +8,14 @@ namespace microtome::formats::zarr {
 // The axes of an entry of "multiscales", or null. Refuses a version whose metadata may mean something else.
 Result<Json> image_axes(const Path& folder, const Json& attributes, const Json& image);
 
-// Sets the spacing and the origin from the image's scales and translations.
-Result<> read_placement(const Json& image, const Json& axes, const View& view, Volume& volume);
+// Sets the spacing and the origin from the image's scales and translations. Returns whether
+// the voxels run forwards along each axis.
+Result<bool> read_placement(const Opening& opening, const Json& image, const Json& axes, const View& view,
+                            Volume& volume);
+
+// Turns those into an affine, if each axis says which way it runs in the body (OME's RFC 4).
+void read_orientation(const Opening& opening, const Json& axes, const View& view, bool forwards,
+                      Volume& volume);
 
 // Applies what an export of ours adds, where the standard metadata has not been edited since. Call it after
 // `read_placement`. Returns the exported volume, unless the array is no longer that one.

@@ -177,9 +177,10 @@ Dims View::chunk_dims(const Dims& dims) const {
 
 Result<ReadBox> box_reader(const Opening& opening, View view, std::size_t memory_bytes) {
   const std::size_t budget = opening.options.memory_bytes;
-  if (view.array.chunk_bytes() > std::min(budget / 2, 1024 * kMiB)) {
+  // A chunk this large is held alone, beside its compressed bytes. By default that admits Dask's 128 MiB.
+  if (view.array.chunk_bytes() > std::min(budget / 8 * 5, 1024 * kMiB)) {
     return refuse(view.array.folder,
-                  "has chunks of {} MiB; the limit is half of the reader's {} MiB of the "
+                  "has chunks of {} MiB; the limit is 5/8 of the reader's {} MiB of the "
                   "memory budget (--memory-mb), and 1 GiB",
                   view.array.chunk_bytes() / kMiB, budget / kMiB);
   }
@@ -196,15 +197,17 @@ Result<> read_view(const Opening& opening, View view, Reader& reader) {
   const Dims chunk = view.chunk_dims(dims);
   const bool thin = is_thin(view);
   const std::size_t kept = chunks_kept(view, opening.options.memory_bytes);
-  const auto fits = [&](std::uint64_t rows) {
+  const auto fits = [&](std::uint64_t rows, std::size_t layers = 1) {
     const auto [first, last] = view.chunks_of(
         {{}, {dims[0], static_cast<std::uint32_t>(std::min<std::uint64_t>(rows, dims[1])), 1}});
-    return count_between(first, last) <= kept;
+    return layers * count_between(first, last) <= kept;
   };
   // Boxes come in layers, and row by row within each. Chunks of about a box's depth are decoded two or three
   // times if the rows that a box touches are kept. Those of any other depth need their whole layer kept.
   const bool by_rows = !thin && chunk[2] <= 4 * kBoxDepth && fits(chunk[1] + kBoxDepth);
-  const bool by_layers = chunk[2] > 1 && !by_rows && !fits(dims[1]);
+  // Boxes that reach into the next layer of chunks need that one too.
+  const bool straddles = !thin && chunk[2] < dims[2] && chunk[2] % kBoxDepth != 0;
+  const bool by_layers = chunk[2] > 1 && !by_rows && !fits(dims[1], straddles ? 2 : 1);
   reader.read = MT_TRY(box_reader(opening, view, opening.options.memory_bytes / (by_layers ? 2 : 1)));
   reader.grain = chunk;
   reader.access = thin ? Access::planes_in_order : Access::any_box;

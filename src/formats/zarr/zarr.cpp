@@ -124,10 +124,25 @@ Result<Array> finest_array(const Path& folder, const Json& image, Watch& watch) 
   return zarr::read_array(inner);
 }
 
+// A group may describe one array in several ways, such as with levels from different filters, or hold
+// several.
+Result<Json> choose_image(const Opening& opening, const Path& folder, const Json& attributes) {
+  if (!attributes.contains("multiscales")) return Json::object();
+  const Json& images = attributes["multiscales"];
+  const auto array_of = [](const Json& image) { return image.at("datasets").at(0).at("path"); };
+  const auto like_first = [&](const Json& image) { return array_of(image) == array_of(images.at(0)); };
+  if (images.size() <= 1 || std::all_of(images.begin(), images.end(), like_first)) return images.at(0);
+  if (!opening.series.empty())
+    return refuse(folder, "holds several images: name this folder, and give --series");
+  for (std::size_t i = 0; i < images.size(); ++i)
+    opening.series.push_back({std::to_string(i), "OME-Zarr image"});
+  return images.at(MT_TRY(choose_series(opening)));
+}
+
 Result<Reader> open_image(const Opening& opening, const Path& folder) {
   for (const char* name : {".zattrs", "zarr.json"}) opening.watch.add(folder / name);
   const Json attributes = MT_TRY(attributes_of(folder));
-  Json image = attributes.contains("multiscales") ? attributes["multiscales"].at(0) : Json::object();
+  Json image = MT_TRY(choose_image(opening, folder, attributes));
   Reader reader{{.source = image.empty() ? "Zarr array" : "OME-Zarr"}};
   Volume& volume = reader.volume;
   const Json axes = MT_TRY(zarr::image_axes(folder, attributes, image));
@@ -136,11 +151,9 @@ Result<Reader> open_image(const Opening& opening, const Path& folder) {
   View view{MT_TRY(finest_array(folder, image, opening.watch))};
   const Array& array = view.array;
   reader.sample = array.sample;
-  if (attributes.value("multiscales", Json()).size() > 1)
-    volume.doubts.emplace_back("the first of several images was read");
   const Json of_array = MT_TRY(attributes_of(array.folder));
   const Json names = axes.is_null() ? of_array.value("_ARRAY_DIMENSIONS", Json(array.axis_names)) : axes;
-  const std::string letters = MT_TRY(axis_letters(folder, names, array, volume));
+  std::string letters = MT_TRY(axis_letters(folder, names, array, volume));
   if (!axes.is_null()) {
     Volume unused;
     const Json own_names = of_array.value("_ARRAY_DIMENSIONS", Json(array.axis_names));
@@ -153,6 +166,11 @@ Result<Reader> open_image(const Opening& opening, const Path& folder) {
   const auto size = [&](char letter) {
     return letters.contains(letter) ? static_cast<std::int64_t>(array.shape[letters.find(letter)]) : 1;
   };
+  const bool moved = moves_depth(opening, size('t'), size('c'));
+  if (moved) {
+    const char depth = opening.options.depth == DepthAxis::time ? 't' : 'c';
+    for (char& letter : letters) letter = letter == depth ? 'z' : letter == 'z' ? depth : letter;
+  }
   view.axes = {axis('x'), axis('y'), axis('z')};
   volume.dims = MT_TRY(check_dims(folder, size('x'), size('y'), size('z')));
   // A level may be named without its group, which is what says that it holds labels.
@@ -161,8 +179,9 @@ Result<Reader> open_image(const Opening& opening, const Path& folder) {
   if (image.empty() && group.contains("multiscales")) {
     volume.doubts.emplace_back("this is one level of an image; name the folder above it for its geometry");
   }
-  MT_TRY(zarr::read_placement(image, axes, view, volume));
+  const bool forwards = !moved && MT_TRY(zarr::read_placement(opening, image, axes, view, volume));
   const std::optional<Volume> own = zarr::read_own_attribute(attributes, image, view, reader);
+  if (!volume.affine) zarr::read_orientation(opening, axes, view, forwards, volume);
   MT_TRY(zarr::read_values(array, of_array, volume));
 
   const bool colour = own && own->type == VoxelType::rgb8 && array.sample == Sample::uint8 &&
