@@ -5,6 +5,7 @@
 #include "formats/archive.h"
 #include "formats/reader.h"
 #include "formats/space.h"
+#include "formats/spacing.h"
 #include "formats/text.h"
 
 namespace microtome::formats {
@@ -64,8 +65,7 @@ std::optional<Path> only_entry(const Path& folder) {
   return error ? std::nullopt : only;
 }
 
-// A folder of pictures often has a preview or two in another format, or in the folder above. Those are not
-// the scan.
+// A folder of pictures may have a DICOM preview or two. Those are not the scan.
 Result<> check_not_outnumbered(const Opening& opening, const Volume& volume) {
   constexpr std::size_t kManyTimes = 3;
   const auto chosen = std::ranges::find_if(opening.series, &Series::chosen);
@@ -75,11 +75,6 @@ Result<> check_not_outnumbered(const Opening& opening, const Volume& volume) {
     return !named_as_picture(file) &&
            !(volume.dims[2] == 1 && (has_extension(file, ".tif") || has_extension(file, ".tiff")));
   });
-  // The other channels and time points of numbered pictures are no rivals.
-  const auto in_subfolder = [&](const Path& file) {
-    return file.parent_path() != (opening.path / "").parent_path();
-  };
-  if (named_as_picture(chosen->id)) std::erase_if(pictures, std::not_fn(in_subfolder));
   if (pictures.size() < kManyTimes * volume.dims[2]) return {};
   return refuse(
       opening.path,
@@ -123,6 +118,10 @@ Result<Reader> open_zip(const Opening& opening, const Path& zip) {
   reader.read = [restate, read = std::move(reader.read)](const Box& box, std::span<std::byte> voxels) {
     return restate(read(box, voxels));
   };
+  if (reader.finish)
+    reader.finish = [restate, finish = std::move(reader.finish)](Volume& volume) {
+      return restate(finish(volume));
+    };
   return reader;
 }
 
@@ -151,19 +150,8 @@ Result<Reader> open_any_format(const Opening& opening, bool zipped) {
   }
   if (format == kFormats.end()) return folder ? refuse_folder(path) : refuse_unknown(path);
   Reader reader = MT_TRY(format->open(opening));
-  if (folder && format->open != open_zarr) MT_TRY(check_not_outnumbered(opening, reader.volume));
+  if (folder && format->open == open_dicom) MT_TRY(check_not_outnumbered(opening, reader.volume));
   return reader;
-}
-
-Result<> apply_spacing(const Opening& opening, const Vec3& spacing_mm, Volume& volume) {
-  if (!Lattice{}.scaled(spacing_mm).usable() || std::ranges::min(spacing_mm) <= 0) {
-    return fail(Code::invalid, "--spacing must be three positive numbers of millimetres");
-  }
-  if (volume.affine) return refuse(opening.path, "states its own geometry, so leave out --spacing");
-  volume.origin_mm.reset();
-  if (volume.spacing_mm) volume.doubts.emplace_back("--spacing replaced the spacing that the file states");
-  volume.spacing_mm = spacing_mm;
-  return {};
 }
 
 // The listed files tell the format, whatever else the folder holds.
@@ -176,7 +164,7 @@ Result<Reader> open_reader(const Opening& opening) {
   const auto& [path, options, series, watch] = opening;
   Reader reader = MT_TRY(options.files.empty() ? open_any_format(opening) : open_listed(opening));
   if (series.empty() && !options.series.empty()) return refuse(path, "has no series, so leave out --series");
-  if (options.spacing_mm) MT_TRY(apply_spacing(opening, *options.spacing_mm, reader.volume));
+  if (options.spacing_mm) MT_TRY(apply_spacing(*options.spacing_mm, reader.volume));
   reader.volume.labels |= options.labels;
   if (is_wide(reader.sample) && !reader.keeps_type) reader = MT_TRY(narrow(opening, std::move(reader)));
   reader.volume.type = type_of(reader.sample);
@@ -242,7 +230,17 @@ Result<std::unique_ptr<Source>> open_source(const Path& path, const OpenOptions&
 Survey survey(const Path& path, const OpenOptions& options) {
   Opened opened = open_volume(path, options);
   if (!opened.source) return {std::move(opened.series), std::unexpected(opened.source.error())};
-  return {std::move(opened.series), (*opened.source)->volume(), (*opened.source)->attributes()};
+  Attributes attributes = (*opened.source)->attributes();
+  attributes.erase("patient_key");  // It identifies the patient, and is never stored.
+  return {std::move(opened.series), (*opened.source)->volume(), std::move(attributes)};
+}
+
+bool says_incomplete(std::string_view message) {
+  return std::ranges::any_of(split("is incomplete|may be incomplete|slices are missing|slices are repeated "
+                                   "or missing|is missing: there is a gap|"
+                                   ": is truncated|: is empty|changed while it was being read",
+                                   "|"),
+                             [&](std::string_view phrase) { return message.contains(phrase); });
 }
 
 std::string describe(const Volume& volume) {
