@@ -132,8 +132,8 @@ TEST_P(Numbering, SeveralVolumesAreNeverStacked) {
 }
 
 TEST_P(Numbering, ACountOfSomethingElseIsDepthOnlyIfTheUserSaysSo) {
-  for (const char* name :
-       {"s_ch{:03}", "s_C{}", "cellT{:02}", "t_{}", "{0}_t{0}", "proj_{:04}", "tile{}", "a_{}min"}) {
+  for (const char* name : {"s_ch{:03}", "s_C{}", "cellT{:02}", "t_{}", "{0}_t{0}", "proj_{:04}", "tile{}",
+                           "a_{}min", "a_{}s", "a_{}0ms"}) {
     slices(12, [&](int z) { return fmt::format(fmt::runtime(name), z); });
     EXPECT_TRUE(refused(folder, {"--depth files"})) << name;
     EXPECT_EQ(loaded(folder, {.depth = DepthAxis::files}).real(), counting(72)) << name;
@@ -205,6 +205,15 @@ TEST_P(Numbering, ProjectionsAreNotTakenForTheReconstruction) {
   projections();
   put("jaw_.log", "[Acquisition]\nRotation Step (deg)=0.4\n");
   EXPECT_TRUE(refused(folder, {"X-ray projections", "--depth files"}));
+}
+
+TEST_P(Numbering, ASecondClueShowsThatAnEndSliceIsMissing) {
+  for (const std::string& clue : {std::string("a_rec.log"), fmt::format("a_rec3{}.crdownload", GetParam())}) {
+    slices({"a_rec0", "a_rec1", "a_rec2"});
+    put(clue, "[Reconstruction]\r\nSections Count=4\r\n");
+    EXPECT_TRUE(refused(folder, {"is incomplete", clue, "--resample"}));
+    EXPECT_EQ(loaded(folder, {.resample = true}).real(), counting(18));
+  }
 }
 
 TEST_P(Numbering, PreviewsAndMasksNeedNoOption) {

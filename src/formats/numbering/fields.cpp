@@ -16,8 +16,8 @@ struct Vocabulary {
 };
 constexpr std::array kVocabulary{
     Vocabulary{Role::depth, "z zpos slice sec section plane depth bregma", ""},
-    Vocabulary{Role::channel, "c w ch chn chan channel wavelength", ""},
-    Vocabulary{Role::time, "t tp tm time timepoint", "min"},
+    Vocabulary{Role::channel, "c w ch chn chan channel wavelength wl band", ""},
+    Vocabulary{Role::time, "t tp tm time timepoint timelapse day hour", "s sec min h hr hpf"},
     Vocabulary{Role::view, "tile fov well angle proj projection echo phase cycle round", "deg"},
     Vocabulary{Role::carrier, "slide ribbon wafer block part", ""},
     Vocabulary{Role::setting, "exp exposure gain", "ms nm"},
@@ -125,7 +125,10 @@ Column::Column(std::string_view text_before, std::vector<std::string_view> writt
                std::string_view text_after)
     : before(text_before), after(text_after), word(last_word(before)), numbers(std::move(written)) {
   const std::string_view rest = after.substr(after.starts_with(' ') || after.starts_with('_') ? 1 : 0);
-  unit = lower(rest.substr(0, rest.find_first_of(kMarks)));
+  const std::size_t end = rest.find_first_of(kMarks);
+  unit = lower(rest.substr(0, end));
+  // Other letters are a unit only if they touch this number and not the next.
+  if (!among(kLengthUnits, unit) && (rest != after || end == std::string_view::npos)) unit.clear();
   for (const std::string_view number : numbers) {
     values.push_back(parse_number<Number>(number).value_or(0));
     const std::size_t point = std::min(number.find('.'), number.size());
@@ -144,8 +147,9 @@ Column::Column(std::string_view text_before, std::vector<std::string_view> writt
 }
 
 Table::Table(Group group) : names(std::move(group)) {
+  const std::string whole = names[0].text + '.';
   std::vector<std::string_view> texts;
-  for (const auto text : std::views::split(names[0].text, '/')) texts.emplace_back(text);
+  for (const auto text : std::views::split(whole, '/')) texts.emplace_back(text);
   std::vector<Column> columns;
   for (std::size_t i = 0; i < names[0].numbers.size(); ++i) {
     std::vector<std::string_view> numbers;

@@ -118,6 +118,7 @@ Result<Reader> open_numbered(const Opening& opening) {
   table = MT_TRY(numbering::keep_one_volume(opening, std::move(table), options, reader.volume));
   numbering::Stack stack = MT_TRY(numbering::put_in_order(opening, table, reader.volume));
   note_strays(sorted.strays.size() - MT_TRY(numbering::settle_strays(opening, sorted.strays, table, stack)));
+  if (!options.resample) MT_TRY(numbering::check_complete(opening.path, listed, table, stack));
   const auto open = named_as_tiff(first) ? open_tiff_stack : open_picture_stack;
   return open({opening.path, options, opening.series, opening.watch}, stack, std::move(reader));
 }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "formats/text.h"
+#include "formats/tiff/description.h"
 
 namespace microtome::formats::numbering {
 namespace {
@@ -24,7 +25,8 @@ std::string without_dashes(std::string_view text) {
 // 0 if the stray's name puts it just before the first slice, and 1 if just after the last.
 std::optional<std::size_t> end_of(const Name& stray, const Table& slices, const std::array<Number, 2>& ends) {
   std::multiset<Number> numbers;
-  for (const Field& field : Table({stray}).fields) numbers.insert(field.values[0]);
+  const Table alone({stray});
+  for (const Field& field : alone.fields) numbers.insert(field.values[0]);
   for (const std::string_view number : stray.numbers) {
     if (number.contains('.')) numbers.insert(parse_number(number.substr(number.find('.') + 1)).value_or(0));
   }
@@ -48,6 +50,13 @@ std::optional<Path> final_name(const Path& file) {
     return name == file.filename() ? file : Path(file).replace_filename(trim(name.native(), "."));
   }
   return std::nullopt;
+}
+
+// Whether the slice's name is that of the other file, and a number.
+bool is_named_after(const Path& slice, const Path& file) {
+  const std::string whole = slice.stem();
+  const std::string start = file.stem();
+  return whole.starts_with(start) && trim(whole.substr(start.size()), "_0123456789").empty();
 }
 
 }  // namespace
@@ -91,12 +100,10 @@ Result<> check_subfolders(const Path& folder, const Group& slices) {
 
 // SkyScan writes NAME.log, Nikon NAME.xtekct and GE NAME.pca beside projections that start with NAME.
 Result<> check_not_projections(const Path& folder, const std::vector<Path>& listed, const Group& slices) {
-  const std::string first = slices[0].path.stem();
   for (const Path& file : listed) {
     const bool log = has_extension(file, ".log");
     if (!log && !has_extension(file, ".xtekct") && !has_extension(file, ".pca")) continue;
-    const std::string name = file.stem();
-    if (!first.starts_with(name) || !trim(first.substr(name.size()), "_0123456789").empty()) continue;
+    if (!is_named_after(slices[0].path, file)) continue;
     const std::string text = first_bytes(file, 64 * kKiB);
     if (log && (!text.contains("Rotation Step") || text.contains("[Reconstruction]"))) continue;
     return refuse(
@@ -104,6 +111,31 @@ Result<> check_not_projections(const Path& folder, const std::vector<Path>& list
         "{} says that files such as {} are X-ray projections: name the folder of the reconstruction; "
         "if they are slices, give --depth files",
         file.filename().string(), slices[0].path.filename().string());
+  }
+  return {};
+}
+
+Result<> check_complete(const Path& folder, const std::vector<Path>& listed, const Table& slices,
+                        const Stack& stack) {
+  const auto incomplete = [&](const Path& file, std::string_view clue) {
+    return refuse(folder, "is incomplete: {} {}; to store the {} that are there, give --resample",
+                  file.filename().string(), clue, stack.files.size());
+  };
+  for (const Path& file : listed) {
+    if (named_as_slice(file)) continue;
+    if (has_extension(file, ".log") && is_named_after(slices.names[0].path, file)) {
+      const std::string log = first_bytes(file, 64 * kKiB);
+      const auto count = parse_number<std::size_t>(tiff::between(log, "Sections Count=", "\r\n"));
+      // The log of a cropped copy repeats that of its reconstruction.
+      if (count > stack.planes.size() && lower(trim(file.stem().native(), "_")).ends_with("rec"))
+        return incomplete(file, fmt::format("counts {} slices", count.value_or(0)));
+    }
+    const std::optional<Path> name = final_name(file);
+    if (!name || !stack.neighbours || std::ranges::binary_search(listed, *name)) continue;
+    const Name absent = parse_name(*name);
+    if (lower(absent.text) == lower(slices.names[0].text) && end_of(absent, slices, *stack.neighbours) &&
+        !first_bytes(file, 1).empty())
+      return incomplete(file, "is named after one more slice");
   }
   return {};
 }

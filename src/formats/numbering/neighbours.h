@@ -16,6 +16,10 @@ Result<> check_subfolders(const Path& folder, const Group& slices);
 // Refuses if a CT scanner's own file says that the series is its X-ray projections.
 Result<> check_not_projections(const Path& folder, const std::vector<Path>& listed, const Group& slices);
 
+// Refuses if a reconstruction's log counts more slices, or the copy of an end slice was left unfinished.
+Result<> check_complete(const Path& folder, const std::vector<Path>& listed, const Table& slices,
+                        const Stack& stack);
+
 // A stray file with the slices' size and the next number is probably an end slice that was renamed. It is
 // refused, unless --depth files puts it on the stack or --series leaves it out. Returns how many were added.
 Result<std::size_t> settle_strays(const Opening& opening, const Group& strays, const Table& slices,

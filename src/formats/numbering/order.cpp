@@ -215,7 +215,8 @@ Result<Stack> put_in_order(const Opening& opening, const Table& table, Volume& v
   const OpenOptions& options = opening.options;
   const Reading reading = MT_TRY(settle_order(opening, table));
   const auto& [field, rows, rivalled] = reading;
-  if (field->role == Role::view && !field->position && options.depth != DepthAxis::files) {
+  if ((field->role == Role::view || field->role == Role::setting) && !field->position &&
+      options.depth != DepthAxis::files) {
     return refuse(
         opening.path,
         "names such as {} seem to count projections, tiles or other views; if they are slices, give "

@@ -107,7 +107,7 @@ Result<> read_array(const Opening& opening, Contents contents, const Sizes& size
       std::ranges::count(pages, format, &Place::format) != std::ssize(pages)) {
     return refuse(path, "its {} pages do not make the array that its description claims", pages.size());
   }
-  apply_depth(opening, axes[2], axes[3], axes[4]);
+  if (moves_depth(opening, axes[3].size, axes[4].size)) apply_depth(opening, axes[2], axes[3], axes[4]);
   reader.sample = format.sample;
   reader.volume.inverted = format.inverted;
   if (pages[0].palette) return refuse(path, "has a palette, but its pages are not planes of Y and X");

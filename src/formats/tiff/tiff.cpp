@@ -88,7 +88,8 @@ Result<std::vector<Page>> find_pages(const Opening& opening, const Contents& con
 Result<Reader> open_file(const Opening& opening, Contents contents, Reader reader) {
   const Path& path = contents.path;
   Arrangement pages = MT_TRY(tiff::read_description(&opening, contents, reader.volume));
-  apply_depth(opening, pages.z, pages.time, pages.channel);
+  if (moves_depth(opening, pages.time.size, pages.channel.size))
+    apply_depth(opening, pages.z, pages.time, pages.channel);
   if (contents.blank_tail && !pages.counted)
     return refuse(path, "is damaged or was copied in part: it ends in zeros where more pages would be");
   if (contents.later_stack && !pages.counted && opening.options.depth != DepthAxis::files) {
