@@ -14,6 +14,7 @@ struct Arguments {
   std::string cert;
   std::string key;
   std::vector<std::string> origins;
+  std::string neuroglancer = gateway::kPublicNeuroglancer;
   std::size_t memory_mb =
       std::min<std::size_t>(gateway::GatewayOptions().memory_bytes, usable_memory_bytes() / 2) / kMiB;
 };
@@ -24,7 +25,8 @@ Result<> run(const Arguments& arguments, const Globals& globals) {
                                         .cert_file = arguments.cert,
                                         .key_file = arguments.key,
                                         .memory_bytes = arguments.memory_mb * kMiB,
-                                        .allowed_origins = arguments.origins};
+                                        .allowed_origins = arguments.origins,
+                                        .neuroglancer = arguments.neuroglancer};
   // Renewal tools send SIGHUP. The gateway needs no signal, since it reads the files for each connection.
   (void)std::signal(SIGHUP, SIG_IGN);
   for (const int signal : {SIGINT, SIGTERM}) (void)std::signal(signal, [](int) { std::_Exit(0); });
@@ -43,6 +45,8 @@ Action declare(CLI::App& app) {
       ->capture_default_str();
   app.add_option("--allow-origin", arguments->origins,
                  "A site whose pages may read OME-Zarr; may be repeated");
+  app.add_option("--neuroglancer", arguments->neuroglancer, "The Neuroglancer page that links open, or none")
+      ->capture_default_str();
   return [arguments](const Globals& globals) { return run(*arguments, globals); };
 }
 

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/url/parse.hpp>
+#include <boost/url/parse_query.hpp>
 #include <ranges>
 
 #include "formats/deflate.h"
@@ -101,7 +102,7 @@ Async<Result<Reply>> list_scans(Call call) {
   if (options.limit == 0 || options.limit > kMaxPage)
     co_return fail(Code::invalid, "limit must be 1 to {}", kMaxPage);
   co_return co_await on_pool(user->cluster().listings, request.arrived_at + kListingPatience,
-                             [user, options, asked_at = request.arrived_at]() -> Result<Reply> {
+                             [user, options, asked_at = request.asked_at()]() -> Result<Reply> {
                                const ScanPage page = MT_TRY(user->list(options, asked_at));
                                return json_reply({{"scans", page.scans}, {"more", page.more}});
                              });
@@ -121,30 +122,29 @@ std::uint64_t expected_version(Params& params) {
 }
 
 Async<Result<Reply>> describe_scan(Call call) {
-  const std::uint64_t expected = expected_version(call.request.params);
-  MT_CO_TRY(call.request.params.finish());
-  const ops::Version version = MT_CO_TRY(co_await call.open());
-  MT_CO_TRY(check_version(version->record.info, expected));
-  Reply reply = json_reply(version->record.info);
-  reply.headers = {{"Microtome-Version", std::to_string(version->record.info.version)}};
+  const ScanInfo scan = MT_CO_TRY(co_await call.open_expected());
+  Reply reply = json_reply(scan);
+  reply.headers = {{"Microtome-Version", std::to_string(scan.version)}};
   co_return reply;
 }
 
 Async<Result<Reply>> describe_levels(Call call) {
-  MT_CO_TRY(call.request.params.finish());
-  co_return json_reply({{"levels", formats::levels_of(MT_CO_TRY(co_await call.open())->record.info)}});
+  co_return json_reply({{"levels", formats::levels_of(MT_CO_TRY(co_await call.open_expected()))}});
 }
 
 Async<Result<Reply>> link_to_scan(Call call) {
-  const std::int64_t life_s = call.request.params.number<std::uint32_t>("expires_s").value_or(kLinkLifeS);
-  MT_CO_TRY(call.request.params.finish());
-  const ScanInfo scan = MT_CO_TRY(co_await call.open())->record.info;
-  const Json link({{"name", scan.name}, {"version", scan.version}, {"life_s", life_s}});
-  co_return co_await on_pool(
-      call.commons.cluster.listings, Cluster::give_up_at(call.request.asked_at()),
-      [user = call.readers->user(), link, asked_at = call.request.asked_at()]() -> Result<Reply> {
-        return json_reply(with_path(MT_TRY(user->call("token.link", link, asked_at))));
-      });
+  Params& params = call.request.params;
+  const std::int64_t life_s = params.number<std::uint32_t>("expires_s").value_or(kLinkLifeS);
+  const LinkSites sites{params.text("gateway").value_or(call.request.site),
+                        params.text("neuroglancer").value_or(call.commons.neuroglancer)};
+  MT_CO_TRY(sites.check());
+  const ScanInfo scan = MT_CO_TRY(co_await call.open_expected());
+  const Time asked_at = call.request.asked_at();
+  const auto sign = [=, user = call.readers->user()]() -> Result<Reply> {
+    const Json wanted({{"name", scan.name}, {"version", scan.version}, {"life_s", life_s}});
+    return json_reply(describe_link(MT_TRY(user->ask("token.link", wanted, asked_at)), scan, sites));
+  };
+  co_return co_await on_pool(call.commons.cluster.catalog_reads, Cluster::give_up_at(asked_at), sign);
 }
 
 // DICOMweb's window=centre,width,function, of which only the linear functions are offered.
@@ -166,10 +166,11 @@ struct Encoding {
   bool gzip = false;
   bool black_outside = false;
   std::uint32_t in_level = 0;
+  bool rows = false;  // The place of each of a reformat's rows follows its bare pixels.
 };
 
 Result<Reply> slice_reply(const Slice& slice, const Encoding& encoding) {
-  const auto& [format, window, gzip, black_outside, in_level] = encoding;
+  const auto& [format, window, gzip, black_outside, in_level, rows] = encoding;
   const Volume& volume = slice.scan->volume;
   Reply reply{.content_type = std::string(kMediaTypes.at(static_cast<std::size_t>(format))),
               .headers = {{"Microtome-Version", std::to_string(slice.scan->version)},
@@ -199,6 +200,14 @@ Result<Reply> slice_reply(const Slice& slice, const Encoding& encoding) {
     reply.body = encoded->view();
     reply.storage = encoded;
   }
+  if (rows) {
+    const std::vector<Row> places = reformat_rows(slice);
+    const ByteView tail = std::as_bytes(std::span(places));
+    const auto joined = std::make_shared<Bytes>(slice.pixels.size() + tail.size());
+    std::ranges::copy(tail, std::ranges::copy(slice.pixels, joined->data()).out);
+    reply.body = joined->view();
+    reply.storage = joined;
+  }
   if (gzip) compress(reply);
   return reply;
 }
@@ -214,12 +223,14 @@ class RequestedScan : public ScanAccess {
         connection_(connection),
         on_leaving_(request.stop, [this] { stop_.request_stop(); }),
         order_{.scan = request.path[2], .asked_at = request.asked_at(), .stop = stop_.get_token()} {
-    // NPY and gzip each copy the image. PNG makes 8-bit values, filtered rows and compressed rows, each no
-    // larger than the image.
+    // NPY, rows and gzip each copy the image. PNG makes 8-bit values, filtered rows and compressed rows, each
+    // no larger than the image.
     const bool png = encoding.format == ImageFormat::png;
-    order_.copies = png ? 2 : (encoding.format == ImageFormat::npy ? 1 : 0) + (encoding.gzip ? 1 : 0);
+    order_.copies =
+        png ? 2 : (encoding.format == ImageFormat::npy || encoding.rows ? 1 : 0) + (encoding.gzip ? 1 : 0);
     // The formats after PNG may hold real values, of up to 8 bytes, which are then copied and compressed.
     bytes_per_pixel_ = png ? 1 : encoding.format > ImageFormat::png ? 3 * sizeof(double) : 0;
+    bytes_per_row_ = encoding.rows ? 3 * sizeof(Row) : 0;
   }
   RequestedScan(const RequestedScan&) = delete;
   RequestedScan& operator=(const RequestedScan&) = delete;
@@ -245,7 +256,7 @@ class RequestedScan : public ScanAccess {
   Future<Result<Parcel>> start_slice(const SliceRequest& request) override {
     Future<Result<Parcel>> parcel(executor_);
     order_.request = request;
-    order_.extra_bytes = bytes_per_pixel_ * request.width * request.height;
+    order_.extra_bytes = ((bytes_per_pixel_ * request.width) + bytes_per_row_) * request.height;
     boost::asio::co_spawn(executor_, cut_slice(commons_, readers_, connection_, order_),
                           [done = parcel.setter()](const std::exception_ptr& error, Result<Parcel> result) {
                             done(error ? fail(Code::internal, "the slice failed") : std::move(result));
@@ -259,6 +270,7 @@ class RequestedScan : public ScanAccess {
   std::shared_ptr<Readers> readers_;
   std::uint64_t connection_;
   std::size_t bytes_per_pixel_ = 0;
+  std::size_t bytes_per_row_ = 0;
   std::stop_source stop_;
   std::stop_callback<std::function<void()>> on_leaving_;
   SliceOrder order_;
@@ -277,8 +289,14 @@ Async<Result<Reply>> slice_scan(Call call) {
   if (!format)
     co_return refusal(406, fmt::format("the Accept header refuses {}", fmt::join(kMediaTypes, ", ")));
   plane.for_display = format == ImageFormat::png;
-  const Encoding encoding{*format, plane.for_display ? read_window(request.params) : std::nullopt,
-                          !plane.for_display && takes_gzip(request), !plane.fill, plane.in_level};
+  const Encoding encoding{*format,
+                          plane.for_display ? read_window(request.params) : std::nullopt,
+                          !plane.for_display && takes_gzip(request),
+                          !plane.fill,
+                          plane.in_level,
+                          request.params.choice<bool>("rows", {"false", "true"}).value_or(false)};
+  if (encoding.rows && (!plane.path || format != ImageFormat::raw))
+    request.params.reject("rows needs a path, and bare pixels");
   const auto like = request.params.text("like");
   MT_CO_TRY(request.params.finish());
   if (like) {
@@ -303,7 +321,10 @@ Async<Result<Reply>> slice_scan(Call call) {
 }
 
 // It is reached only with a good token.
-Async<Result<Reply>> accept_token(Call /*call*/) { co_return json_reply({{"ok", true}}); }
+Async<Result<Reply>> accept_token(Call call) {
+  MT_CO_TRY(call.request.params.finish());
+  co_return json_reply({{"ok", true}});
+}
 
 using Route = Async<Result<Reply>> (*)(Call);
 
@@ -331,20 +352,34 @@ Reply refuse_token(const Error& error) {
   return reply;
 }
 
-Result<Request> Request::parse(std::string_view target, std::string_view authorization) {
+Reply ask_for_token() {
+  return refuse_token({Code::denied, "send a token in the header 'Authorization: Bearer TOKEN'"});
+}
+
+Reply too_many_requests() {
+  return error_reply({Code::overloaded, "the gateway has too many requests waiting"});
+}
+
+Result<Request> Request::parse(std::string_view target, std::string_view form,
+                               std::string_view authorization) {
   const auto url = boost::urls::parse_origin_form(target);
   if (!url) return fail(Code::invalid, "the URL is malformed; percent-encode its special characters");
   Request request;
   for (const auto& segment : url->encoded_segments()) request.path.push_back(segment.decode());
-  const boost::urls::encoding_opts form(/*space_as_plus=*/true);
-  for (const auto& param : url->encoded_params()) {
-    if (!param.key.empty()) request.params.add(param.key.decode(form), param.value.decode(form));
+  const auto posted = boost::urls::parse_query(form);
+  if (!posted) return fail(Code::invalid, "the form is malformed; percent-encode its special characters");
+  const boost::urls::encoding_opts coding(/*space_as_plus=*/true);
+  for (const auto& params : {url->encoded_params(), *posted}) {
+    for (const auto& param : params) {
+      if (!param.key.empty()) request.params.add(param.key.decode(coding), param.value.decode(coding));
+    }
   }
   constexpr std::string_view kScheme = "Bearer ";
   if (boost::istarts_with(authorization, kScheme))
     request.token = boost::trim_left_copy(std::string(authorization.substr(kScheme.size())));
   if (auto& path = request.path; path.size() > 3 && path[0] == "v1" && path[1] == "links") {
     request.token = path[2];
+    request.by_link = true;
     path.erase(path.begin() + 1, path.begin() + 3);
   }
   return request;
@@ -361,6 +396,14 @@ void compress(Reply& reply) { set_gzipped(reply, gzipped(reply.body)); }
 
 Async<Result<ops::Version>> Call::open() const {
   return open_scan(readers->user(), request.path[2], request.asked_at());
+}
+
+Async<Result<ScanInfo>> Call::open_expected() const {
+  const std::uint64_t expected = expected_version(request.params);
+  MT_CO_TRY(request.params.finish());
+  const ScanInfo scan = MT_CO_TRY(co_await open())->record.info;
+  MT_CO_TRY(check_version(scan, expected));
+  co_return scan;
 }
 
 Json error_json(const Error& error) {
@@ -385,7 +428,7 @@ Reply refusal(unsigned status, std::string reason) {
 std::optional<Reply> answer_locally(const Request& request) {
   if (route_of(request.path) != nullptr) {
     if (!request.token.empty()) return std::nullopt;
-    return refuse_token({Code::denied, "send a token in the header 'Authorization: Bearer TOKEN'"});
+    return ask_for_token();
   }
   if (request.path.size() <= 1) {
     const std::string name = request.path.empty() ? "index.html" : request.path.front();
@@ -396,24 +439,27 @@ std::optional<Reply> answer_locally(const Request& request) {
 }
 
 Async<Reply> answer_from_cluster(Request request, const Guest& guest, Commons& commons) {
-  const Turns::Turn place = commons.requests.take(request.token);
-  if (!place) co_return error_reply({Code::overloaded, "the gateway has too many requests waiting"});
-  if (route_of(request.path) == slice_scan || route_of(request.path) == export_scan)
-    request.waited = request.params.number<std::uint32_t>("waited_ms").value_or(0) * 1ms;
+  Turns::Turn place = commons.requests.take(request.token);
+  if (!place) co_return too_many_requests();
+  request.waited = request.params.number<std::uint32_t>("waited_ms").value_or(0) * 1ms;
   const auto readers = co_await commons.visitors.admit(guest.caller(request.token), request.asked_at());
   if (!readers) co_return refuse_token(readers.error());
+  const std::string& account = (*readers)->user()->account();
+  place.reset();
+  place = commons.requests.take(account);
+  if (!place) co_return too_many_requests();
   const Result<> named = request.path.size() > 2 ? check_scan_name(request.path[2]) : Result<>();
   Result<Reply> reply = std::unexpected(named ? Error() : named.error());
   if (named) reply = co_await route_of(request.path)({request, *readers, guest.id, commons});
   if (!reply && reply.error().code != Code::denied) reply = error_reply(reply.error());
   if (reply) {
-    reply->token = std::move(request.token);
+    reply->account = account;
     co_return *std::move(reply);
   }
   // Neuroglancer takes a chunk's 403 for zeros.
   if (names_zarr(request.path)) co_return refuse_token(reply.error());
   // The token may have ended since it was checked, or may only not cover the scan.
-  const Result<> checked = co_await (*readers)->user()->check(0s, request.arrived_at);
+  const Result<> checked = co_await (*readers)->user()->check(0s, request.asked_at());
   co_return checked ? error_reply(reply.error()) : refuse_token(reply.error());
 }
 

@@ -17,6 +17,8 @@ struct Request {
   std::vector<std::string> path;  // Decoded segments.
   Params params;
   std::string token;
+  bool by_link = false;  // The token was in the path.
+  std::string site;      // The gateway's URL, as the caller reached it.
   std::string accept;
   std::string accept_encoding;
   Time arrived_at = Clock::now();
@@ -25,8 +27,10 @@ struct Request {
 
   [[nodiscard]] Time asked_at() const { return arrived_at - waited; }
 
-  // The path /v1/links/TOKEN/REST is taken as /v1/REST, with that token.
-  static Result<Request> parse(std::string_view target, std::string_view authorization);
+  // The path /v1/links/TOKEN/REST is taken as /v1/REST, with that token. `form` has more parameters, coded as
+  // in a URL.
+  static Result<Request> parse(std::string_view target, std::string_view form,
+                               std::string_view authorization);
 };
 
 struct Reply {
@@ -36,7 +40,7 @@ struct Reply {
   std::shared_ptr<Budget::Lease> lease;                      // Outlives `storage`.
   ByteView body;
   std::shared_ptr<const void> storage;  // Keeps `body` alive.
-  std::string token;                    // The caller's, if the cluster has accepted it.
+  std::string account;                  // The caller's, if the cluster has accepted its token.
   // The body goes on for this many bytes, which are the bodies of the replies that `more` gives in turn.
   std::uint64_t more_bytes = 0;
   std::function<Async<Result<Reply>>()> more{};
@@ -51,6 +55,9 @@ struct Call {
 
   // The newest version of the scan that the path names.
   [[nodiscard]] Async<Result<ops::Version>> open() const;
+  // Takes the parameter `version`, which must be the last one left, and fails as `conflict` if another
+  // version is the newest.
+  [[nodiscard]] Async<Result<ScanInfo>> open_expected() const;
 };
 
 Reply json_reply(const Json& json);
@@ -63,6 +70,8 @@ Json error_json(const Error& error);
 Reply error_reply(const Error& error);
 // As error_reply, but `denied` asks for another token.
 Reply refuse_token(const Error& error);
+Reply ask_for_token();
+Reply too_many_requests();
 // `invalid`, with a status of its own.
 Reply refusal(unsigned status, std::string reason);
 

@@ -58,6 +58,11 @@ void Budget::Lease::await_reader(std::size_t bytes, Time now, std::function<void
   entry_->evict = std::move(evict);
 }
 
+std::size_t Budget::spare() {
+  const std::scoped_lock lock(mutex_);
+  return (capacity_ / 2) - std::min(used_, capacity_ / 2);
+}
+
 void Budget::resize(Entry& entry, std::size_t bytes) {
   for (std::size_t* total : {&used_, &entry.token->second.bytes, &entry.connection->second.bytes})
     *total = *total - entry.bytes + bytes;

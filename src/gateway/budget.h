@@ -16,7 +16,7 @@ namespace microtome::gateway {
 
 // Who a slice is for.
 struct Party {
-  std::string token;
+  std::string token;  // As User::account gives it.
   std::uint64_t connection = 0;
 };
 
@@ -56,7 +56,10 @@ class Budget {
   };
 
   explicit Budget(std::size_t bytes) : capacity_(bytes) {}
-  [[nodiscard]] std::size_t capacity() const { return capacity_; }
+
+  // What work that only gains speed from memory may take. It stops at half of the budget, and leaves the rest
+  // to slices.
+  [[nodiscard]] std::size_t spare();
 
  private:
   struct Account {

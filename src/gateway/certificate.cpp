@@ -1,20 +1,57 @@
 #include "gateway/certificate.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 namespace microtome::gateway {
 
-Result<> Certificate::refresh() {
+// File times are coarse, so a file that has only just changed could change again and keep its stamp.
+bool Certificate::may_have_changed() {
+  constexpr std::time_t kCoarsestS = 2;
+  bool recent = false;
+  const auto stamp = [&](const Path& path) -> Stamp {
+    struct stat file{};
+    if (::stat(path.c_str(), &file) != 0) return {};
+    recent |= std::time(nullptr) - file.st_ctim.tv_sec <= kCoarsestS;
+    return {file.st_dev, file.st_ino, (file.st_ctim.tv_sec * 1'000'000'000ULL) + file.st_ctim.tv_nsec};
+  };
+  const std::array stamps{stamp(cert_file_), stamp(key_file_)};
+  return std::exchange(settled_, recent ? std::nullopt : std::optional(stamps)) != stamps;
+}
+
+Result<wire::TlsContext> Certificate::read_change() {
+  if (!may_have_changed()) return {};
   const auto cert_pem = read_file(cert_file_);
   const auto key_pem = read_file(key_file_);
+  if (!cert_pem || !key_pem) settled_.reset();  // The process may only be short of descriptors.
   const std::pair read(cert_pem.value_or(""), key_pem.value_or(""));
   if (std::exchange(last_read_, read) == read) return {};
   if (!cert_pem || !key_pem)
     return fail(Code::invalid, "{}", (cert_pem ? key_pem : cert_pem).error().message);
-  auto next = MT_TRY(wire::make_server_context({.cert_pem = *cert_pem, .key_pem = *key_pem}));
-  if (context_) spdlog::info("now serving the certificate in {}", cert_file_.string());
-  context_ = std::move(next);
+  return wire::make_server_context({.cert_pem = *cert_pem, .key_pem = *key_pem});
+}
+
+Result<> Certificate::load() {
+  context_ = MT_TRY(read_change());
   return {};
+}
+
+const wire::TlsContext& Certificate::context() {
+  constexpr Duration kPatience = 1s;
+  const bool overdue = reading_.valid();
+  if (!overdue) {
+    std::packaged_task task([this] { return read_change(); });
+    reading_ = task.get_future();
+    reader_.submit(std::move(task));
+  }
+  if (reading_.wait_for(overdue ? 0s : kPatience) != std::future_status::ready) return context_;
+  if (auto changed = reading_.get(); !changed) {
+    spdlog::warn("still serving the last certificate: {}", changed.error().message);
+  } else if (*changed) {
+    spdlog::info("now serving the certificate in {}", cert_file_.string());
+    context_ = *std::move(changed);
+  }
+  return context_;
 }
 
 }  // namespace microtome::gateway

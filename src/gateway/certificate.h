@@ -1,10 +1,13 @@
 // A gateway's TLS certificate, which follows its files.
 #pragma once
 
+#include <array>
+#include <future>
 #include <optional>
 #include <string>
 
 #include "base/files.h"
+#include "base/pool.h"
 #include "wire/tls.h"
 
 namespace microtome::gateway {
@@ -15,17 +18,27 @@ class Certificate {
   Certificate(Path cert_file, Path key_file)
       : cert_file_(std::move(cert_file)), key_file_(std::move(key_file)) {}
 
-  // Takes in the files if they have changed. If they cannot be used, the last good pair stays in use.
-  // Fails once for each such change.
-  Result<> refresh();
-  // Null until a refresh has succeeded.
-  [[nodiscard]] const wire::TlsContext& context() const { return context_; }
+  // The first reading of the files.
+  Result<> load();
+  // For a new connection: what the files now hold, or else the last good pair. Another thread reads them, so
+  // a disk that hangs delays only one call.
+  const wire::TlsContext& context();
 
  private:
+  // A file's device, inode, and time of last change in nanoseconds. All are 0 if it is missing.
+  using Stamp = std::array<std::uint64_t, 3>;
+
+  bool may_have_changed();
+  // Null if the files have not changed. Fails once for each change that leaves them unusable.
+  Result<wire::TlsContext> read_change();
+
   const Path cert_file_;
   const Path key_file_;
+  std::optional<std::array<Stamp, 2>> settled_;  // If the files were read well after their last change.
   std::optional<std::pair<std::string, std::string>> last_read_;
   wire::TlsContext context_;
+  std::future<Result<wire::TlsContext>> reading_;
+  Pool reader_{1};
 };
 
 }  // namespace microtome::gateway

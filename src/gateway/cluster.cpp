@@ -2,6 +2,7 @@
 
 #include "base/parallel.h"
 #include "client/known_nodes.h"
+#include "gateway/links.h"
 
 namespace microtome::gateway {
 namespace {
@@ -51,6 +52,11 @@ User::User(Cluster& cluster, wire::Caller caller)
     : cluster_(cluster),
       caller_(std::make_shared<const wire::Caller>(std::move(caller))),
       directory_(cluster.directory_->through(*this)) {}
+
+const std::string& User::account() {
+  std::call_once(account_read_, [this] { account_ = account_of(caller_->token); });
+  return account_;
+}
 
 void User::call_async(const wire::Peer& peer, const std::string& method, wire::Message request,
                       Duration timeout, Done done) {
@@ -157,7 +163,7 @@ Result<ScanPage> User::list(const ListOptions& options, Time asked_at) {
   return directory_->within({.asked_at = asked_at})->list(options);
 }
 
-Result<Json> User::call(const std::string& method, const Json& fields, Time asked_at) {
+Result<Json> User::ask(const std::string& method, const Json& fields, Time asked_at) {
   return directory_->within({.asked_at = asked_at})->call(method, fields);
 }
 

@@ -42,6 +42,7 @@ class Cluster {
   // Calls block, so they run here. Those that need no quorum never wait behind those that do.
   Pool catalog_reads{32};
   Pool listings{8};
+  Pool scrapes{2};  // Their tokens have not been checked, so they share no thread with the others.
   Polls polls{8};
 
  private:
@@ -69,6 +70,8 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
 
   [[nodiscard]] Cluster& cluster() const { return cluster_; }
   [[nodiscard]] const std::shared_ptr<const wire::Caller>& caller() const { return caller_; }
+  // As account_of gives it. Call it only once `check` has passed.
+  const std::string& account();
 
   // Asks a node whether the token is good, unless one said so within `max_age`. Fails as `denied` if not.
   Async<Result<>> check(Duration max_age, Time asked_at);
@@ -86,7 +89,7 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
   // These block.
   Result<ops::Version> open(const std::string& name, Time asked_at);
   Result<ScanPage> list(const ListOptions& options, Time asked_at);
-  Result<Json> call(const std::string& method, const Json& fields, Time asked_at);
+  Result<Json> ask(const std::string& method, const Json& fields, Time asked_at);
   std::vector<client::ScanHint> hints(const std::vector<std::string>& names);
 
  private:
@@ -100,6 +103,8 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
   const std::shared_ptr<const wire::Caller> caller_;
   const std::unique_ptr<client::Directory> directory_;
   std::atomic<Time> accepted_at_{};
+  std::once_flag account_read_;
+  std::string account_;
   std::mutex mutex_;
   std::map<std::string, std::pair<Time, Result<ops::Version>>> opened_;  // With the time of each open.
   std::set<std::string> opening_ahead_;

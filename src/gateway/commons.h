@@ -4,6 +4,7 @@
 #include "base/parallel.h"
 #include "gateway/budget.h"
 #include "gateway/idlers.h"
+#include "gateway/origins.h"
 #include "gateway/readers.h"
 #include "gateway/turns.h"
 
@@ -15,12 +16,14 @@ struct Commons {
 
   Cluster& cluster;
   Budget budget;
-  std::vector<std::string> allowed_origins;
+  Origins origins;
+  std::string neuroglancer;  // As in LinkSites.
   Visitors visitors{cluster};
   Turns connections{16384, 1};  // Their tokens are not known yet, so together they get half.
   Idlers idlers{};
   Turns streams{2048, 1};
-  Turns requests{2048, 1};  // HTTP requests, until their answers are ready.
+  Turns requests{2048, 1};     // HTTP requests, until their answers are ready.
+  Turns forms{128 * kMiB, 1};  // The large bodies of requests, in bytes. As with connections, all get half.
   // Light slices that are being cut, in bytes. They fit the lanes' windows, so none waits inside a lane.
   Turns cuts{cluster.lanes(Weight::light).size() * Cluster::kWindowBytes, 3};
   // Bulk boxes and Zarr chunks, until they are coded. They leave most of the heavy lanes to slices.
@@ -34,7 +37,8 @@ struct Commons {
 struct Guest {
   Turns::Turn place;
   std::uint64_t id = 0;
-  std::string origin;  // As in wire::Caller.
+  bool secure = false;  // It speaks TLS.
+  std::string origin;   // As in wire::Caller.
 
   // A token that no cluster could have issued is replaced by a short one, which the nodes refuse.
   [[nodiscard]] wire::Caller caller(const std::string& token) const {

@@ -1,7 +1,13 @@
+// A file lists its voxels plane by plane, and an extent holds parts of 31 planes. So a download reads a slab
+// of up to that many planes at a time, as bands of rows that the lanes fetch side by side. It reads the next
+// slabs while it sends one.
 #include <fmt/ranges.h>
 
+#include <boost/asio/co_spawn.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/pages.h"
+#include "client/voxel_summary.h"
 #include "formats/flat_file.h"
 #include "gateway/voxels.h"
 
@@ -12,89 +18,198 @@ using formats::FlatFile;
 using formats::FlatFormat;
 using geometry::kExtentStep;
 
-constexpr std::size_t kMostPartVoxels = 1 << 26;
-constexpr std::size_t kPartsInBudget = 8;
+constexpr std::size_t kBandVoxels = 1 << 22;
+constexpr std::size_t kLeastSlabBytes = kMiB;
+// Beyond two slabs, a download reads ahead until it holds this many bands.
+constexpr std::size_t kBandsAhead = 8;
 constexpr Duration kPatience = 30s;  // For a busy gateway or cluster, once the file has begun.
 
-// A box of one version, read in parts that follow each other in the file.
+// The length of a run that starts at `start` and ends with the last of so many extents.
+std::uint32_t to_edge(std::uint32_t start, std::uint32_t extents = 1) {
+  return (extents * kExtentStep) - (start % kExtentStep);
+}
+
+// The part of `box` that follows so many of its rows in the file: whole planes if one fits, and otherwise
+// rows.
+Box slab_after(const Box& box, std::uint64_t rows_done, std::size_t most_voxels) {
+  const auto [width, height, depth] = box.size;
+  const auto y = static_cast<std::uint32_t>(rows_done % height);
+  const auto z = static_cast<std::uint32_t>(rows_done / height);
+  const std::uint32_t rows = std::clamp<std::size_t>(most_voxels / width, 1, UINT32_MAX);
+  Box slab{{box.start[0], box.start[1] + y, box.start[2] + z}, {width, std::min(rows, height - y), 1}};
+  if (slab.size[1] == height) slab.size[2] = std::min({rows / height, depth - z, to_edge(slab.start[2])});
+  return slab;
+}
+
+// Bands meet at the edges of extents, so that no two fetch the same.
+std::vector<Box> bands_of(const Box& slab) {
+  const auto extents = static_cast<std::uint32_t>(
+      std::max<std::size_t>(1, kBandVoxels / (std::size_t{slab.size[0]} * kExtentStep * slab.size[2])));
+  std::vector<Box> bands;
+  for (std::uint32_t y = 0; y < slab.size[1]; y += bands.back().size[1]) {
+    Box& band = bands.emplace_back(slab);
+    band.start[1] += y;
+    band.size[1] = std::min(slab.size[1] - y, to_edge(band.start[1], extents));
+  }
+  return bands;
+}
+
+// As read_box, but it tries again after `overloaded` until the time is up.
+Async<Result<Reply>> read_band(Commons& commons, std::shared_ptr<Readers> readers, std::uint64_t connection,
+                               SliceOrder order, Encode encode, Time give_up_at) {
+  boost::asio::steady_timer timer(co_await own_executor());
+  for (;; order.asked_at = Clock::now()) {
+    Result<Reply> band = co_await read_box(commons, readers, connection, order, encode);
+    if (band || band.error().code != Code::overloaded || Clock::now() > give_up_at) co_return band;
+    timer.expires_after(1s);
+    co_await timer.async_wait(boost::asio::use_awaitable);
+  }
+}
+
+// The voxels of a box of one version, in the order and the form that a file has. It lives on its connection's
+// thread. Destroying it cancels its reads.
 class Download {
  public:
-  Download(const Call& call, const ScanInfo& scan, std::uint32_t level, const Box& box, FlatFile file)
-      : request_(call.request),
-        call_{request_, call.readers, call.connection, call.commons},
-        version_(scan.version),
+  Download(const Call& call, Executor executor, ScanInfo scan, std::uint32_t level, const Box& box,
+           FlatFile file)
+      : commons_(call.commons),
+        readers_(call.readers),
+        connection_(call.connection),
+        executor_(std::move(executor)),
+        scan_(std::move(scan)),
         level_(level),
         box_(box),
         file_(std::make_shared<FlatFile>(std::move(file))),
-        copies_(file_->converts() ? file_->bytes_per_voxel() / voxel_bytes(scan.volume.type) : 0),
-        most_voxels_(std::min(kMostPartVoxels, call.commons.budget.capacity() / kPartsInBudget /
-                                                   ((copies_ + 1) * voxel_bytes(scan.volume.type)))) {}
+        asked_at_(call.request.asked_at()),
+        on_leaving_(call.request.stop, [this] { stop_.request_stop(); }) {
+    if (level == 0 && box.size == scan_.volume.dims) crc_ = std::make_shared<client::VolumeCrc>(scan_.volume);
+  }
+  Download(const Download&) = delete;
+  Download& operator=(const Download&) = delete;
+  ~Download() { stop_.request_stop(); }
 
   [[nodiscard]] ByteView header() const { return file_->header(); }
   [[nodiscard]] std::uint64_t voxel_bytes_in_all() const { return box_.voxels() * file_->bytes_per_voxel(); }
 
-  // Reads the first part early, so that an outage gets a status and not a short body.
-  Async<Result<>> start() {
-    first_ = MT_CO_TRY(co_await read_part());
+  // Waits until the next piece is at hand.
+  Async<Result<>> prepare() {
+    if (!slabs_.empty() && pieces_sent_ == slabs_.front().pieces()) {
+      slabs_.pop_front();
+      pieces_sent_ = 0;
+    }
+    if (slabs_.empty()) {
+      Slab slab = plan();
+      const Time until = Clock::now() + (asked_at_ ? kMemoryPatience : kPatience);
+      MT_CO_TRY(co_await wait_for_memory(*slab.lease, slab.bytes, until, stop_.get_token()));
+      start(std::move(slab));
+    }
+    if (pieces_sent_ == 0) read_ahead();
+    Slab& first = slabs_.front();
+    while (first.bands.size() < first.coming.size())
+      first.bands.push_back(MT_CO_TRY(co_await first.coming[first.bands.size()].get()));
+    asked_at_.reset();
+    // The last slab is withheld, so a file with a wrong voxel is never whole.
+    if (crc_ && all_started() && slabs_.size() == 1 && crc_->value() != scan_.voxels_crc32)
+      co_return fail(Code::damaged, "the voxels of {} do not match the checksum taken at ingest", scan_.name);
     co_return Result<>();
   }
 
+  // One plane of one band. It is valid until the next call.
   Async<Result<Reply>> next() {
-    if (std::optional<Reply> first = std::exchange(first_, std::nullopt)) co_return *std::move(first);
-    boost::asio::steady_timer timer(co_await own_executor());
-    for (const Time give_up_at = Clock::now() + kPatience;;) {
-      Result<Reply> part = co_await read_part();
-      if (part || part.error().code != Code::overloaded || Clock::now() > give_up_at) co_return part;
-      timer.expires_after(1s);
-      co_await timer.async_wait(boost::asio::use_awaitable);
-    }
+    MT_CO_TRY(co_await prepare());
+    const Slab& slab = slabs_.front();
+    const std::size_t piece = pieces_sent_++;
+    const ByteView band = slab.bands[piece % slab.bands.size()].body;
+    const std::size_t bytes = band.size() / slab.box.size[2];
+    co_return Reply{.lease = piece == 0 ? slab.lease : nullptr,
+                    .body = band.subspan(piece / slab.bands.size() * bytes, bytes)};
   }
 
  private:
-  // Whole planes if one fits, and otherwise rows. A part ends at the edge of an extent if it reaches one, so
-  // that the next does not fetch those extents again.
-  [[nodiscard]] geometry::Selection next_selection() const {
-    const auto [width, height, depth] = box_.size;
-    const auto y = static_cast<std::uint32_t>(rows_done_ % height);
-    const auto z = static_cast<std::uint32_t>(rows_done_ / height);
-    const std::uint32_t rows = std::max<std::size_t>(most_voxels_ / width, 1);
-    geometry::Selection part{
-        level_, {box_.start[0], box_.start[1] + y, box_.start[2] + z}, {width, height, 1}};
-    if (rows < height) {
-      part.size[1] = std::min(rows, height - y);
-    } else {
-      part.size[2] = std::min({rows / height, depth - z, kExtentStep - part.start[2] % kExtentStep});
-    }
-    return part;
+  struct Slab {
+    Box box;
+    std::shared_ptr<Budget::Lease> lease;  // Outlives the bands.
+    std::size_t bytes = 0;
+    std::vector<Future<Result<Reply>>> coming{};  // One for each band.
+    std::vector<Reply> bands{};                   // Those that have come.
+
+    [[nodiscard]] std::size_t pieces() const { return coming.size() * box.size[2]; }
+  };
+
+  [[nodiscard]] bool all_started() const {
+    return rows_started_ == std::uint64_t{box_.size[1]} * box_.size[2];
   }
 
-  Async<Result<Reply>> read_part() {
-    const geometry::Selection part = next_selection();
-    const SliceOrder order{.copies = copies_,
-                           .box = ops::BoxOrder{.version = version_,
-                                                .select = [part](const ScanInfo&) { return part; },
-                                                .bulk = true},
-                           .box_voxels = Box{{}, part.size}.voxels()};
-    const auto encode = [file = file_](const Slice& read) -> Result<Reply> {
-      if (!file->converts()) return Reply{.body = read.pixels, .storage = read.storage};
+  // A thin slab fetches extents for only some of their planes, so a slab takes half of the spare memory.
+  [[nodiscard]] Slab plan() const {
+    const std::size_t stored = voxel_bytes(scan_.volume.type);
+    const std::size_t converted = file_->converts() ? file_->bytes_per_voxel() : 0;
+    const std::size_t most_bytes = std::max(kLeastSlabBytes, commons_.budget.spare() / 2);
+    Slab slab{
+        slab_after(box_, rows_started_, most_bytes / (stored + converted)),
+        std::make_shared<Budget::Lease>(commons_.budget, Party{readers_->user()->account(), connection_})};
+    for (const Box& band : bands_of(slab.box))
+      slab.bytes += mapped_bytes(band.voxels() * stored) + (band.voxels() * converted);
+    return slab;
+  }
+
+  void read_ahead() {
+    while (!all_started() &&
+           (slabs_.size() < 2 || slabs_.size() * slabs_.back().coming.size() < kBandsAhead)) {
+      Slab slab = plan();
+      if (slab.bytes > commons_.budget.spare() || !slab.lease->grow(slab.bytes)) return;
+      start(std::move(slab));
+    }
+  }
+
+  void start(Slab slab) {
+    for (const Box& band : bands_of(slab.box)) {
+      const geometry::Selection selection{level_, band.start, band.size};
+      const SliceOrder order{
+          .scan = scan_.name,
+          .asked_at = asked_at_.value_or(Clock::now()),
+          .stop = stop_.get_token(),
+          .box = ops::BoxOrder{.version = scan_.version,
+                               .select = [selection](const ScanInfo&) { return selection; },
+                               .bulk = true},
+          .box_voxels = band.voxels(),
+          .lease = slab.lease};
+      const Time give_up_at = asked_at_.value_or(Clock::now() + kPatience);
+      boost::asio::co_spawn(executor_,
+                            read_band(commons_, readers_, connection_, order, encoder(band), give_up_at),
+                            [done = slab.coming.emplace_back(executor_).setter()](
+                                const std::exception_ptr& error, Result<Reply> result) {
+                              done(error ? fail(Code::internal, "the read failed") : std::move(result));
+                            });
+    }
+    rows_started_ += std::uint64_t{slab.box.size[1]} * slab.box.size[2];
+    slabs_.push_back(std::move(slab));
+  }
+
+  [[nodiscard]] Encode encoder(const Box& band) const {
+    return [file = file_, crc = crc_, band](const Slice& read) -> Result<Reply> {
+      if (crc) crc->add(read.pixels, band, band);
+      if (!file->converts()) return bare_voxels(read);
       const auto room = std::make_shared<Bytes>();
       return Reply{.body = file->convert(read.pixels, *room), .storage = room};
     };
-    Result<Reply> reply = co_await send_box(call_, order, encode);
-    if (reply) rows_done_ += std::uint64_t{part.size[1]} * part.size[2];
-    co_return reply;
   }
 
-  Request request_;
-  Call call_;
-  std::uint64_t version_;
-  std::uint32_t level_;
-  Box box_;
-  std::shared_ptr<const FlatFile> file_;
-  std::size_t copies_;
-  std::size_t most_voxels_;
-  std::uint64_t rows_done_ = 0;
-  std::optional<Reply> first_;
+  Commons& commons_;
+  const std::shared_ptr<Readers> readers_;
+  const std::uint64_t connection_;
+  const Executor executor_;
+  const ScanInfo scan_;
+  const std::uint32_t level_;
+  const Box box_;
+  const std::shared_ptr<const FlatFile> file_;
+  std::shared_ptr<client::VolumeCrc> crc_;  // Null unless the box is the whole scan.
+  std::optional<Time> asked_at_;            // Until the first slab has come, the request's deadline holds.
+  std::stop_source stop_;
+  std::stop_callback<std::function<void()>> on_leaving_;
+  std::deque<Slab> slabs_;
+  std::uint64_t rows_started_ = 0;
+  std::size_t pieces_sent_ = 0;  // Of the first slab.
 };
 
 }  // namespace
@@ -103,22 +218,20 @@ Async<Result<Reply>> export_scan(Call call) {
   constexpr std::array kExtensions{"raw", "nii", "nrrd"};  // By FlatFormat.
   Params& params = call.request.params;
   const auto format = params.choice<FlatFormat>("format", {kExtensions[0], kExtensions[1], kExtensions[2]});
-  const auto version = params.number<std::uint64_t>("version");
   const auto level = params.number<std::uint32_t>("level").value_or(0);
   const auto start = params.numbers<std::uint32_t, 3>("start");
   const auto size = params.numbers<std::uint32_t, 3>("size");
   if (!format) params.reject("an export needs a format: nii, nrrd or raw");
   if (start && !size) params.reject("start needs a size");
-  MT_CO_TRY(params.finish());
+  const ScanInfo scan = MT_CO_TRY(co_await call.open_expected());
 
-  const ScanInfo scan = MT_CO_TRY(co_await call.open())->record.info;
-  MT_CO_TRY(ops::require_version(scan, version.value_or(scan.version)));
   Box box{start.value_or(Dims{}), size.value_or(Dims{})};
   const Volume volume = MT_CO_TRY(formats::part_of(scan, level, size ? std::optional(box) : std::nullopt));
   box.size = volume.dims;
   const FlatFormat chosen = format.value_or(FlatFormat::raw);
-  const auto download = std::make_shared<Download>(call, scan, level, box, FlatFile(chosen, volume));
-  MT_CO_TRY(co_await download->start());
+  const auto download =
+      std::make_shared<Download>(call, co_await own_executor(), scan, level, box, FlatFile(chosen, volume));
+  MT_CO_TRY(co_await download->prepare());  // So an outage gets a status, and not a short body.
   co_return Reply{
       .content_type = "application/octet-stream",
       .headers = {{"Content-Disposition",

@@ -4,6 +4,7 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/url/url_view.hpp>
 
 #include <deque>
 #include <thread>
@@ -38,6 +39,17 @@ void start_network_threads(std::deque<asio::io_context>& loops) {
   }
 }
 
+Result<Origins> origins_of(const GatewayOptions& options) {
+  Origins origins;
+  for (const std::string& origin : options.allowed_origins)
+    origins.allowed.push_back(MT_TRY(parse_origin(origin)));
+  if (options.neuroglancer == kNoNeuroglancer) return origins;
+  MT_TRY(check_site("Neuroglancer", options.neuroglancer));
+  const boost::urls::url_view page(options.neuroglancer);
+  origins.neuroglancer = MT_TRY(parse_origin(std::string(page.encoded_origin())));
+  return origins;
+}
+
 Turns::Turn find_place(Commons& commons) {
   Turns::Turn place = commons.connections.take("");
   return place ? std::move(place) : commons.idlers.evict();
@@ -56,8 +68,6 @@ Turns::Turn find_place(Commons& commons) {
       spdlog::warn("cannot accept a connection: {}", error.message());
       std::this_thread::sleep_for(100ms);
     } else if (Turns::Turn place = find_place(commons)) {
-      if (const auto fresh = tls ? tls->refresh() : Result<>(); !fresh)
-        spdlog::warn("still serving the last certificate: {}", fresh.error().message);
       start_http(std::move(socket), tls ? tls->context() : nullptr, commons, std::move(place));
     } else {
       meters().count_error(Code::overloaded);
@@ -70,10 +80,9 @@ Turns::Turn find_place(Commons& commons) {
 Result<> serve(const GatewayOptions& options, const std::function<void(const std::string&)>& listening) {
   limit_arenas(network_threads());
   limit_arena_slack();  // Otherwise the heap keeps the memory of slices that have left the budget.
-  std::vector<std::string> origins;
-  for (const std::string& origin : options.allowed_origins) origins.push_back(MT_TRY(parse_origin(origin)));
+  Origins origins = MT_TRY(origins_of(options));
   std::optional<Certificate> tls;
-  if (!options.cert_file.empty()) MT_TRY(tls.emplace(options.cert_file, options.key_file).refresh());
+  if (!options.cert_file.empty()) MT_TRY(tls.emplace(options.cert_file, options.key_file).load());
   const auto listener = wire::listen_on(options.listen, tls.has_value());
   if (!listener) {
     const bool hint = !tls && listener.error().code == Code::invalid;
@@ -86,7 +95,8 @@ Result<> serve(const GatewayOptions& options, const std::function<void(const std
   const std::size_t spare_bytes = options.memory_bytes / kSpareShare;
   const auto images = ops::ImagePool::join();
   images->limit_spare(spare_bytes);
-  Commons commons{*cluster, Budget(options.memory_bytes - (2 * spare_bytes)), std::move(origins)};
+  Commons commons{*cluster, Budget(options.memory_bytes - (2 * spare_bytes)), std::move(origins),
+                  options.neuroglancer};
   const std::string host = options.listen.substr(0, options.listen.rfind(':'));
   listening(fmt::format("{}://{}:{}/", tls ? "https" : "http", host, wire::local_port(*listener)));
   accept_forever(acceptor, tls, commons);

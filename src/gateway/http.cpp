@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/asio/as_tuple.hpp>
@@ -31,6 +32,8 @@ using asio::awaitable;
 using asio::use_awaitable;
 
 constexpr std::uint32_t kMaxHeaderBytes = 16 * kKiB;
+constexpr std::size_t kMaxFormBytes = 256 * kKiB;  // A path of 2,048 points fits.
+constexpr std::string_view kForm = "application/x-www-form-urlencoded";
 constexpr Duration kFirstRequestTimeout = 10s;
 constexpr Duration kNextRequestTimeout = 75s;  // Longer than load balancers keep an idle connection.
 constexpr Duration kWriteTimeout = 30s;        // With no progress at all.
@@ -94,9 +97,10 @@ awaitable<Reply> answer_parsed(const HttpRequest* message, Result<Request> reque
                                Commons* commons) {
   if (message->method() == http::verb::options && request && names_zarr(request->path))
     co_return Reply{.content_type = "text/plain"};  // A browser asks whether its page may send a token.
-  if (message->method() != http::verb::get && message->method() != http::verb::head) {
-    Reply reply = refusal(405, "only GET and HEAD are allowed");
-    reply.headers = {{"Allow", "GET, HEAD"}};
+  if (message->method() != http::verb::get && message->method() != http::verb::head &&
+      message->method() != http::verb::post) {
+    Reply reply = refusal(405, "only GET, HEAD and POST are allowed");
+    reply.headers = {{"Allow", "GET, HEAD, POST"}};
     co_return reply;
   }
   if (message->target() == "/v1/stream") {
@@ -104,6 +108,8 @@ awaitable<Reply> answer_parsed(const HttpRequest* message, Result<Request> reque
     co_return refusal(426, "this path is a WebSocket");
   }
   if (!request) co_return error_reply(request.error());
+  const bool secure = guest->secure || boost::istarts_with((*message)["X-Forwarded-Proto"], "https");
+  request->site = (secure ? "https://" : "http://") + std::string((*message)[http::field::host]);
   request->accept = (*message)[http::field::accept];
   request->accept_encoding = (*message)[http::field::accept_encoding];
   if (request->path == std::vector<std::string>{"metrics"})
@@ -114,12 +120,27 @@ awaitable<Reply> answer_parsed(const HttpRequest* message, Result<Request> reque
 
 awaitable<Reply> answer(const HttpRequest* message, const Guest* guest, Commons* commons,
                         std::stop_token stop) {
-  auto request = Request::parse(message->target(), (*message)[http::field::authorization]);
+  auto request = Request::parse(message->target(), message->body(), (*message)[http::field::authorization]);
   if (request) request->stop = std::move(stop);
-  const bool shared = request && names_zarr(request->path);
+  Origins::Headers shared;
+  if (request && names_zarr(request->path) && message->count(http::field::origin) > 0)
+    shared = commons->origins.headers_for((*message)[http::field::origin], request->by_link);
   Reply reply = co_await answer_parsed(message, std::move(request), guest, commons);
-  if (shared) share_with(commons->allowed_origins, (*message)[http::field::origin], reply);
+  reply.headers.insert(reply.headers.end(), shared.begin(), shared.end());
   co_return reply;
+}
+
+using Parser = http::request_parser<HttpRequest::body_type>;
+
+// What to say after a read of a request, if that failed. Throws if nobody is left to hear it.
+std::optional<Reply> refusal_for(const beast::error_code& error) {
+  if (!error) return std::nullopt;
+  const bool malformed = error.category() == make_error_code(http::error::bad_method).category();
+  if (!malformed || error == http::error::end_of_stream) throw beast::system_error(error);
+  const unsigned status = error == http::error::header_limit ? 431
+                          : error == http::error::body_limit ? 413
+                                                             : 400;
+  return refusal(status, "the request is not accepted: " + error.message());
 }
 
 // A failed read or write throws, which ends the coroutine and so closes the connection.
@@ -127,7 +148,9 @@ template <class Stream>
 class Connection : public std::enable_shared_from_this<Connection<Stream>> {
  public:
   Connection(Stream stream, Commons& commons, Turns::Turn place)
-      : stream_(std::move(stream)), commons_(commons), guest_{std::move(place), commons.next_connection++} {}
+      : stream_(std::move(stream)),
+        commons_(commons),
+        guest_{std::move(place), commons.next_connection++, std::is_same_v<Stream, TlsStream>} {}
 
   static void start(Stream stream, Commons& commons, Turns::Turn place) {
     const auto self = std::make_shared<Connection>(std::move(stream), commons, std::move(place));
@@ -164,21 +187,41 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     }
   }
 
+  // Reads the body that follows a request's headers. Returns a refusal if it will not, after which the
+  // connection is of no further use. A large body takes a `place`.
+  awaitable<std::optional<Reply>> read_form(Parser& parser, Turns::Turn& place) {
+    const HttpRequest& request = parser.get();
+    if (request.method() != http::verb::post ||
+        !boost::istarts_with(request[http::field::content_type], kForm))
+      co_return refusal(400, fmt::format("only a POST may have a body, of the type {}", kForm));
+    if (const std::size_t bytes = parser.content_length().value_or(kMaxFormBytes); bytes > kMaxHeaderBytes) {
+      place = commons_.forms.take("", bytes);
+      if (!place) co_return too_many_requests();
+    }
+    if (boost::iequals(request[http::field::expect], "100-continue")) {
+      constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+      co_await asio::async_write(stream_, asio::buffer(kContinue), use_awaitable);
+    }
+    const auto [error, bytes] =
+        co_await http::async_read(stream_, incoming_, parser, asio::as_tuple(use_awaitable));
+    co_return refusal_for(error);
+  }
+
   // Returns whether another request may follow.
   awaitable<bool> serve_request() {
     co_await await_request();
-    http::request_parser<http::empty_body> parser;
+    Parser parser;
+    parser.body_limit(kMaxFormBytes);
     parser.header_limit(kMaxHeaderBytes);
     const auto [error, bytes] =
-        co_await http::async_read(stream_, incoming_, parser, asio::as_tuple(use_awaitable));
+        co_await http::async_read_header(stream_, incoming_, parser, asio::as_tuple(use_awaitable));
+    std::optional<Reply> refused = refusal_for(error);
+    Turns::Turn form_place;
+    if (!refused && !parser.is_done()) refused = co_await read_form(parser, form_place);
     tcp().expires_never();
     idle_ = nullptr;
-    if (error) {
-      const bool malformed = error.category() == make_error_code(http::error::bad_method).category();
-      if (!malformed || error == http::error::end_of_stream) co_return false;
-      const unsigned status = error == http::error::header_limit ? 431 : 400;
-      co_await send(refusal(status, "the request is not accepted: " + error.message()), /*with_body=*/true,
-                    false);
+    if (refused) {
+      co_await send(*std::move(refused), /*with_body=*/true, false);
       co_return false;
     }
     HttpRequest& request = parser.get();
@@ -191,9 +234,9 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       co_return false;
     }
     Reply reply = co_await answer_while_wanted(&request);
-    const std::string token = std::move(reply.token);
+    const std::string account = std::move(reply.account);
     co_await send(std::move(reply), request.method() != http::verb::head, request.keep_alive());
-    idle_ = commons_.idlers.add(token, guest_.place, evictor());
+    idle_ = commons_.idlers.add(account, guest_.place, evictor());
     co_return request.keep_alive();
   }
 
@@ -219,7 +262,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   }
 
   awaitable<void> send(Reply reply, bool with_body, bool keep_alive) {
-    await_reader(reply);
+    if (reply.lease) reply.lease->await_reader(mapped_bytes(reply.body.size()), Clock::now(), evictor());
     http::response<http::empty_body> head;
     head.result(reply.status);
     head.set(http::field::content_type, reply.content_type);
@@ -240,16 +283,16 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     for (std::uint64_t left = with_body ? reply.more_bytes : 0; left > 0;) {
       const Result<Reply> part = co_await reply.more();
       // It is too late for a status, so the reader learns of a failure by the body's being short.
-      if (!part) throw std::runtime_error(part.error().message);
-      await_reader(*part);
+      if (!part) {
+        meters().count_error(part.error().code);
+        spdlog::warn("a download was cut short: {}", dump(part.error().message));
+        throw std::runtime_error(part.error().message);
+      }
+      if (part->lease) part->lease->await_reader(SIZE_MAX, Clock::now(), evictor());
       co_await send_body(part->body);
       left -= part->body.size();
     }
     if (!keep_alive) co_await linger();
-  }
-
-  void await_reader(const Reply& reply) {
-    if (reply.lease) reply.lease->await_reader(mapped_bytes(reply.body.size()), Clock::now(), evictor());
   }
 
   // The pixels go from the merge's own buffer to the socket.
@@ -282,10 +325,10 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   Stream stream_;
   Commons& commons_;
   const std::string address_ = wire::remote_host(tcp().socket().native_handle());
-  Guest guest_;  // Empty once a WebSocket has taken the stream.
-  beast::flat_buffer incoming_;
-  std::shared_ptr<void> idle_;  // Until a whole request has come.
-  bool answer_begun_ = false;   // kEveryAnswersStart has been sent.
+  Guest guest_;                                       // Empty once a WebSocket has taken the stream.
+  beast::flat_buffer incoming_{2 * kMaxHeaderBytes};  // The parser does not limit a chunk's header.
+  std::shared_ptr<void> idle_;                        // Until a whole request has come.
+  bool answer_begun_ = false;                         // kEveryAnswersStart has been sent.
 };
 
 }  // namespace

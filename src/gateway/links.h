@@ -6,8 +6,27 @@
 namespace microtome::gateway {
 
 inline constexpr std::int64_t kLinkLifeS = 86400;  // By default.
+inline constexpr const char* kPublicNeuroglancer = "https://neuroglancer-demo.appspot.com/";
+inline constexpr std::string_view kNoNeuroglancer = "none";
 
-// Adds the `path` of the version's OME-Zarr to a node's answer to `token.link`.
-Json with_path(Json link);
+// Fails as `invalid`, naming `what`, unless the text is an HTTP or HTTPS URL that ends with its path.
+Result<> check_site(std::string_view what, const std::string& text);
+
+// The URLs at which a link's reader reaches the gateway and Neuroglancer's page.
+struct LinkSites {
+  std::string gateway;
+  std::string neuroglancer = kPublicNeuroglancer;  // Or kNoNeuroglancer.
+
+  [[nodiscard]] Result<> check() const;
+};
+
+// Completes a node's answer to `token.link` for `scan`. It adds the `path` and the `url` of the OME-Zarr, and
+// a `neuroglancer_url` that shows it.
+Json describe_link(Json link, const ScanInfo& scan, const LinkSites& sites);
+
+// The account to which a gateway charges a token's work. A link has that of the token that made it, so making
+// links gains no larger share. Anyone can write such claims, so use it only once a node has accepted the
+// token.
+std::string account_of(const std::string& token);
 
 }  // namespace microtome::gateway

@@ -18,7 +18,7 @@ bool admit(const std::string& token, const Result<>& judgement) {
   static std::set<std::string> accepted;
   const std::scoped_lock lock(mutex);
   if (judgement) {
-    if (accepted.size() == kMostRemembered) accepted.clear();
+    if (accepted.size() == kMostRemembered && !accepted.contains(token)) accepted.clear();
     accepted.insert(token);
   } else if (judgement.error().code == Code::denied) {
     accepted.erase(token);
@@ -47,11 +47,14 @@ const Meters& meters() {
 }
 
 Async<Reply> answer_metrics(Request request, const Guest& guest, Commons& commons) {
+  if (request.token.empty()) co_return ask_for_token();
+  const Turns::Turn place = commons.requests.take("/metrics");
+  if (!place) co_return too_many_requests();
   const auto user = std::make_shared<User>(commons.cluster, guest.caller(request.token));
   const Result<> judgement =
-      co_await on_pool(commons.cluster.listings, request.arrived_at + Cluster::kPatience,
+      co_await on_pool(commons.cluster.scrapes, request.arrived_at + Cluster::kPatience,
                        [user, asked_at = request.arrived_at]() -> Result<> {
-                         MT_TRY(user->call("token.scrape", Json::object(), asked_at));
+                         MT_TRY(user->ask("token.scrape", Json::object(), asked_at));
                          return {};
                        });
   if (!admit(request.token, judgement)) co_return refuse_token(judgement.error());

@@ -3,7 +3,17 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/url/parse.hpp>
 
+#include "base/json.h"
+
 namespace microtome::gateway {
+namespace {
+
+bool is_loopback(const std::string& origin) {
+  const std::string host = boost::urls::url_view(origin).host();
+  return host == "localhost" || host == "127.0.0.1" || host == "[::1]";
+}
+
+}  // namespace
 
 Result<std::string> parse_origin(std::string text) {
   boost::to_lower(text);
@@ -18,14 +28,16 @@ Result<std::string> parse_origin(std::string text) {
          std::string(usual_port ? url->encoded_host() : url->encoded_host_and_port());
 }
 
-void share_with(const std::vector<std::string>& allowed, std::string_view origin, Reply& reply) {
-  const auto found = std::ranges::find(allowed, origin);
-  if (found == allowed.end()) return;
-  reply.headers.insert(reply.headers.end(), {{"Access-Control-Allow-Origin", *found},
-                                             {"Access-Control-Allow-Headers", "Authorization, Range"},
-                                             {"Access-Control-Allow-Private-Network", "true"},
-                                             {"Access-Control-Expose-Headers", "Retry-After"},
-                                             {"Access-Control-Max-Age", "600"}});
+Origins::Headers Origins::headers_for(const std::string& origin, bool by_link) const {
+  const auto site = parse_origin(origin);
+  if (!site) return {};
+  const bool reads_links = *site == neuroglancer || is_loopback(*site);
+  if (std::ranges::count(allowed, *site) == 0 && !(by_link && reads_links)) return {};
+  return {{"Access-Control-Allow-Origin", *site},
+          {"Access-Control-Allow-Headers", "Authorization, Range"},
+          {"Access-Control-Allow-Private-Network", "true"},
+          {"Access-Control-Expose-Headers", "Retry-After"},
+          {"Access-Control-Max-Age", "600"}};
 }
 
 }  // namespace microtome::gateway

@@ -15,7 +15,11 @@ Params Params::from_json(const Json& object) {
   return params;
 }
 
-void Params::add(const std::string& name, std::string value) { values_.emplace(name, std::move(value)); }
+void Params::add(const std::string& name, std::string value) {
+  constexpr std::size_t kMaxParams = 256;  // Each takes far more memory here than it does in a form.
+  if (values_.size() == kMaxParams) return reject(fmt::format("give at most {} parameters", kMaxParams));
+  values_.emplace(name, std::move(value));
+}
 
 void Params::reject(std::string reason) {
   if (fault_.empty()) fault_ = std::move(reason);

@@ -134,11 +134,11 @@ std::shared_ptr<Readers> Visitors::recall(const Key& key) {
 std::shared_ptr<Readers> Visitors::remember(const Key& key, const std::shared_ptr<Readers>& readers) {
   const std::scoped_lock lock(mutex_);
   if (visits_.size() >= kMaxVisits && !visits_.contains(key)) {
-    // The token with the most visits gives up its oldest.
+    // The account with the most visits gives up its oldest.
     std::map<std::string_view, int> counts;
-    for (const auto& entry : visits_) ++counts[entry.first.first];
+    for (const auto& entry : visits_) ++counts[entry.second.readers->user()->account()];
     visits_.erase(std::ranges::min_element(visits_, {}, [&](const auto& entry) {
-      return std::pair(-counts[entry.first.first], entry.second.at);
+      return std::pair(-counts[entry.second.readers->user()->account()], entry.second.at);
     }));
   }
   Visit& visit = visits_.try_emplace(key, readers).first->second;

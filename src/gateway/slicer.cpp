@@ -13,7 +13,6 @@ namespace asio = boost::asio;
 constexpr double kMostLightSamples = 1 << 23;  // A little over a screen of 3840 × 2160.
 constexpr double kMostLightExtents = 1 << 16;
 constexpr double kReformatPixelArea = 64;  // In square voxels. It is a high guess, for a scan not yet open.
-constexpr Duration kMemoryPatience = 2s;
 constexpr Duration kLongestRetry = 80ms;
 constexpr std::size_t kLeastCost = Cluster::kWindowBytes / 64;  // A lane runs 64 slices at once.
 
@@ -29,7 +28,7 @@ double pixel_area_of(const SliceRequest& request, const ScanInfo* scan) {
 
 // Null after a stop.
 Async<Turns::Turn> take_turn(Turns& turns, User& user, const SliceOrder& order) {
-  const std::string& token = user.caller()->token;
+  const std::string& token = user.account();
   const std::size_t samples =
       order.box ? order.box_voxels : static_cast<std::size_t>(pixels_of(order.request));
   const std::size_t cost = std::max(kLeastCost, samples * sizeof(std::uint16_t));
@@ -42,18 +41,6 @@ Async<Turns::Turn> take_turn(Turns& turns, User& user, const SliceOrder& order) 
     if (auto turn = co_await granted.until(Clock::now() + Turns::kPatience)) co_return *std::move(turn);
     if (order.stop.stop_requested()) co_return nullptr;
     turns.unstick(token, Clock::now());
-  }
-}
-
-Async<Result<>> wait_for_memory(Budget::Lease& lease, std::size_t bytes, Time until, std::stop_token stop) {
-  const Stopwatch waiting(meters().wait_for_memory);
-  asio::steady_timer timer(co_await own_executor());
-  for (Duration pause = 2ms;; pause = std::min(2 * pause, kLongestRetry)) {
-    if (stop.stop_requested()) co_return fail(Code::superseded, "cancelled");
-    Result<> room = lease.insist(bytes, Clock::now());
-    if (room || room.error().code != Code::overloaded || Clock::now() >= until) co_return room;
-    timer.expires_after(pause);
-    co_await timer.async_wait(asio::use_awaitable);
   }
 }
 
@@ -80,6 +67,18 @@ Errand errand_for(const SliceOrder& order, const std::shared_ptr<Budget::Lease>&
 
 }  // namespace
 
+Async<Result<>> wait_for_memory(Budget::Lease& lease, std::size_t bytes, Time until, std::stop_token stop) {
+  const Stopwatch waiting(meters().wait_for_memory);
+  asio::steady_timer timer(co_await own_executor());
+  for (Duration pause = 2ms;; pause = std::min(2 * pause, kLongestRetry)) {
+    if (stop.stop_requested()) co_return fail(Code::superseded, "cancelled");
+    Result<> room = lease.insist(bytes, Clock::now());
+    if (room || room.error().code != Code::overloaded || Clock::now() >= until) co_return room;
+    timer.expires_after(pause);
+    co_await timer.async_wait(asio::use_awaitable);
+  }
+}
+
 // Tiles weigh as much as pixels: they hold the lane's credit for as long as the nodes work.
 Weight weight_of(SliceRequest request, const ScanInfo* scan) {
   if (scan != nullptr) {
@@ -90,7 +89,8 @@ Weight weight_of(SliceRequest request, const ScanInfo* scan) {
   }
   if (request.thickness != 0) return Weight::heavy;
   const double planes = request.slab == SlabMode::none ? 1 : request.samples;
-  const double voxel = request.level == kAutoLevel ? 0 : std::exp2(request.level);
+  double voxel = request.level == kAutoLevel ? 0 : std::exp2(request.level);
+  if (scan != nullptr && voxel > 1) voxel = std::ranges::min(level_factors(scan->volume, request.level));
   const double pixel_area = voxel == 0 ? 2 : pixel_area_of(request, scan) / (voxel * voxel);
   const double step = voxel == 0 ? 1 : geometry::length(request.w) / voxel;
   const double layers = std::max(1.0, planes * std::min(1.0, step / geometry::kExtentStep));
@@ -106,14 +106,14 @@ Async<Result<Parcel>> cut_slice(Commons& commons, std::shared_ptr<Readers> reade
                                 SliceOrder order) {
   std::optional<Stopwatch> whole;
   if (!order.box) whole.emplace(meters().slice);
-  const Party party{readers->user()->caller()->token, connection};
+  const Party party{readers->user()->account(), connection};
   const ops::Version known = readers->user()->opened(order.scan);
   const bool bulk = order.box && order.box->bulk;
   const Weight weight = bulk        ? Weight::heavy
                         : order.box ? Weight::light
                                     : weight_of(order.request, known ? &known->record.info : nullptr);
   Turns& turns = bulk ? commons.copies : commons.cuts;
-  auto lease = std::make_shared<Budget::Lease>(commons.budget, party);
+  auto lease = order.lease ? order.lease : std::make_shared<Budget::Lease>(commons.budget, party);
   for (std::optional<Time> give_up_at;;) {
     Turns::Turn turn;  // Only the memory limits a heavy slice.
     if (bulk || weight == Weight::light) turn = co_await take_turn(turns, *readers->user(), order);

@@ -18,6 +18,7 @@ struct SliceOrder {
   std::size_t extra_bytes = 0;
   std::optional<ops::BoxOrder> box{};  // In place of `request`, with about so many voxels.
   std::size_t box_voxels = 0;
+  std::shared_ptr<Budget::Lease> lease{};  // If set, it already holds the memory.
 };
 
 // A whole slice in the gateway's memory.
@@ -33,7 +34,12 @@ struct Parcel {
 // yet. The request may be invalid.
 Weight weight_of(SliceRequest request, const ScanInfo* scan);
 
-// Fails as `overloaded` if no memory comes free for it within 2 s.
+inline constexpr Duration kMemoryPatience = 2s;
+
+// Grows the lease to `bytes`. Fails as `overloaded` if they have not come free by `until`.
+Async<Result<>> wait_for_memory(Budget::Lease& lease, std::size_t bytes, Time until, std::stop_token stop);
+
+// Fails as `overloaded` if no memory comes free for it within kMemoryPatience.
 Async<Result<Parcel>> cut_slice(Commons& commons, std::shared_ptr<Readers> readers, std::uint64_t connection,
                                 SliceOrder order);
 

@@ -1,4 +1,4 @@
-// The paths that give stored voxels of one version: as a box, and as OME-Zarr.
+// The paths that give the voxels of one version: as a box, as a file, and as OME-Zarr.
 #pragma once
 
 #include "gateway/api.h"
@@ -17,7 +17,15 @@ Async<Result<Reply>> read_zarr(Call call);
 // A level or a box of any size as a file, which is sent while it is read.
 Async<Result<Reply>> export_scan(Call call);
 
+// An order for a box of about so many voxels of the call's scan, with the call's deadline and stop.
+SliceOrder box_order(const Call& call, ops::BoxOrder box, std::size_t voxels);
+
+// Makes a reply of a box's voxels, on an encoder's thread. Without one, they are sent as they are.
+using Encode = std::function<Result<Reply>(const Slice&)>;
+Reply bare_voxels(const Slice& box);
+
 // Reads the order's box, and makes a reply of it.
-Async<Result<Reply>> send_box(Call call, SliceOrder order, std::function<Result<Reply>(const Slice&)> encode);
+Async<Result<Reply>> read_box(Commons& commons, std::shared_ptr<Readers> readers, std::uint64_t connection,
+                              SliceOrder order, Encode encode);
 
 }  // namespace microtome::gateway

@@ -95,7 +95,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     const auto user = std::make_shared<User>(commons_.cluster, guest_.caller(*token));
     if (const Result<> checked = co_await user->check(0s, Clock::now()); !checked)
       co_return hang_up(checked.error());
-    seat_ = commons_.streams.take(*token);
+    seat_ = commons_.streams.take(user->account());
     if (!seat_) co_return hang_up({Code::overloaded, "the gateway has too many viewers"});
     readers_ = std::make_shared<Readers>(user, false);
     send({{"type", "ready"}});

@@ -1,15 +1,15 @@
 // The WebSocket that carries scrubbing, as docs/http-api.md defines it.
 #pragma once
 
-#include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/message.hpp>
+#include <boost/beast/http/string_body.hpp>
 
 #include "gateway/commons.h"
 #include "gateway/tls_stream.h"
 
 namespace microtome::gateway {
 
-using HttpRequest = boost::beast::http::request<boost::beast::http::empty_body>;
+using HttpRequest = boost::beast::http::request<boost::beast::http::string_body>;
 
 // Takes over a connection that has asked to be upgraded. Call it on the stream's thread.
 template <class Stream>

@@ -1,13 +1,8 @@
 """OME-Zarr from a gateway, and links to it, as other projects' readers and browsers see them."""
 
-import contextlib
-import functools
-import http.server
-import io
 import json
 import os
 import subprocess
-import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import quote, urlsplit
@@ -15,9 +10,7 @@ from urllib.parse import quote, urlsplit
 import numpy as np
 import numpy_model
 import pytest
-from browsers import Chromium
 from conftest import wait_until
-from PIL import Image
 from test_format_peers import PEER_PYTHON
 from test_format_peers import pytestmark as needs_peers
 from test_python import mt
@@ -207,46 +200,38 @@ def test_only_listed_origins_may_read_and_only_zarr(cluster, gateway, volume):
         )
 
 
-@contextlib.contextmanager
-def neuroglancer_site():
-    class Files(http.server.SimpleHTTPRequestHandler):
-        def translate_path(self, path):  # The Python package's page runs only under /v/NAME/.
-            return super().translate_path(path.removeprefix("/v/page"))
+def test_a_link_may_be_read_by_the_gateways_neuroglancer_and_by_local_pages(cluster, gateway, volume):
+    ours, local, other = "https://ng.example", "http://localhost:9000", "https://localhost.example"
+    for page, readers in (f"{ours}/page/", [ours, local]), ("none", [local]):
+        with another_gateway(cluster, gateway.token, "--neuroglancer", page) as own:
+            link = json.loads(own.get("/v1/scans/ct/link").body)
+            assert (link["neuroglancer_url"] or "none").split("#!")[0] == page
+            for path, expected in (link["path"], readers), ("/v1/scans/ct/zarr/1/", []):
+                answers = [
+                    own.get(path + "zarr.json", Origin=origin) for origin in (ours, local, other, "null")
+                ]
+                allowed = [answer.headers["Access-Control-Allow-Origin"] for answer in answers]
+                assert list(filter(None, allowed)) == expected
+    assert "must be a URL" in cluster("gateway", "--neuroglancer", "javascript:x", status=2).stderr
+    assert gateway.get("/v1/scans/ct/link?neuroglancer=javascript:x").status == 400
 
-    handler = functools.partial(Files, directory=NEUROGLANCER)
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        yield f"http://127.0.0.1:{server.server_port}"
-        server.shutdown()
+
+@needs_peers
+def test_the_group_real_has_real_values(cluster, volume, tmp_path):
+    url = cluster.json("link", "ct")["url"]
+    stored, real = (read_with_peers(each, "", tmp_path) for each in (url, url + "real/"))
+    assert stored.keys() == real.keys()
+    for key, level in real.items():
+        assert level.dtype == np.float32
+        assert np.array_equal(level, stored[key] * 2.0 - 1024)
 
 
-@pytest.mark.skipif(
-    not NEUROGLANCER, reason="set MICROTOME_NEUROGLANCER to a folder with Neuroglancer's page"
-)
-def test_neuroglancer_draws_a_link_to_scale(cluster, client, gateway):
-    block = np.zeros((40, 160, 160), "u1")
-    block[10:30, 20:140, 40:120] = 255  # 40 mm along x, 60 along y and 40 along z.
-    client.ingest("block", block, spacing=(0.5, 0.5, 2))
-    with (
-        neuroglancer_site() as site,
-        another_gateway(cluster, gateway.token, "--allow-origin", site) as shared,
-        Chromium(700, 700) as browser,
-    ):
-        layer = {
-            "type": "image",
-            "name": "block",
-            "source": cluster.json("link", "block", "--gateway", shared.url)["url"] + "|zarr3:",
-        }
-        layer["shader"] = "void main() { emitRGB(vec3(0.0, toNormalized(getDataValue()), 0.0)); }"
-        view = {"dimensions": {axis: [0.001, "m"] for axis in "xyz"}, "position": [40, 40, 40]}
-        view |= {"crossSectionScale": 0.25, "showAxisLines": False, "layers": [layer]}
-
-        def shows(width, height):
-            picture = np.array(Image.open(io.BytesIO(browser.get_screenshot_as_png())).convert("RGB"))
-            green = (picture == (0, 255, 0)).all(2)
-            return np.allclose((green.sum(1).max(), green.sum(0).max()), (width, height), atol=2)
-
-        browser.get(f"{site}/v/page/")
-        for layout, pixels in ("xy", (160, 240)), ("xz", (160, 160)):
-            browser.execute_script("viewer.state.restoreState(arguments[0])", view | {"layout": layout})
-            wait_until(functools.partial(shows, *pixels), what=f"the block's size in {layout}")
+def test_an_image_has_the_recommended_fields_and_labels_are_marked(client, gateway, volume):
+    client.ingest("mask", np.ones((3, 3, 3), "u1"), labels=True)
+    client.ingest("halves", np.full((3, 3, 3), 1.5, "f4"), labels=True)
+    for name, reduction, marked in ("ct", "mean", False), ("mask", "mode", True), ("halves", "mode", False):
+        ome = json.loads(gateway.get(f"/v1/scans/{name}/zarr/1/zarr.json").body)["attributes"]["ome"]
+        (image,) = ome["multiscales"]
+        assert (image["name"], image["type"], "image-label" in ome) == (name, reduction, marked)
+        assert reduction in image["metadata"]["description"]
+    assert b"1.5 is not a whole number" in gateway.get("/v1/scans/halves/zarr/1/real/0/c/0/0/0").body

@@ -38,13 +38,18 @@ class Gateway:
             return http.client.HTTPSConnection(*self.address, timeout=30, context=self.tls)
         return http.client.HTTPConnection(*self.address, timeout=30)
 
-    def get(self, path, token=None, method="GET", **headers):
+    def get(self, path, token=None, method="GET", body=None, **headers):
         with contextlib.closing(self.connect()) as connection:
             connection.request(
-                method, path, headers={"Authorization": f"Bearer {token or self.token}", **headers}
+                method, path, body, headers={"Authorization": f"Bearer {token or self.token}", **headers}
             )
             response = connection.getresponse()
             return Answer(response.status, response.headers, response.read())
+
+    def post(self, path, form):
+        return self.get(
+            path, method="POST", body=form, **{"Content-Type": "application/x-www-form-urlencoded"}
+        )
 
     def slice(self, name, token=None, **params):
         return self.get(f"/v1/scans/{quote(name, safe='')}/slice?{query(**params)}", token)

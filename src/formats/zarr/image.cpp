@@ -66,7 +66,20 @@ Json Image::multiscale() const {
   Json datasets;
   for (std::uint32_t level = 0; level < scan_.levels; ++level)
     datasets.push_back({{"path", std::to_string(level)}, {"coordinateTransformations", placement(level)}});
-  return {{"axes", in_axis_order({{"name", "c"}, {"type", "channel"}}, xyz)}, {"datasets", datasets}};
+  const char* reduction = scan_.volume.labels ? "mode" : "mean";
+  return {{"name", scan_.name.empty() ? "scan" : scan_.name},
+          {"axes", in_axis_order({{"name", "c"}, {"type", "channel"}}, xyz)},
+          {"datasets", datasets},
+          {"type", reduction},
+          {"metadata",
+           {{"description",
+             fmt::format("Each voxel is the {} of those that it covers in the level before.", reduction)}}}};
+}
+
+// The standard allows only integers in a label image, and its readers take stored values for the labels.
+bool Image::is_label_image() const {
+  const Volume& volume = scan_.volume;
+  return volume.labels && !colour() && volume.type != VoxelType::float32 && array_attributes().empty();
 }
 
 // OME-Zarr has no place for a slope, or to say that its axes are the patient's. "placed" tells a reader
@@ -86,7 +99,9 @@ Json Image::array_attributes() const {
 Json Image::attributes_v2() const {
   Json image = multiscale();
   image["version"] = "0.4";
-  return {{"multiscales", Json::array({image})}, {"microtome", own_attribute()}};
+  Json attributes({{"multiscales", Json::array({image})}, {"microtome", own_attribute()}});
+  if (is_label_image()) attributes["image-label"] = {{"version", "0.4"}};
+  return attributes;
 }
 
 Json Image::array_v2(std::uint32_t level) const {
@@ -106,7 +121,8 @@ Json Image::group_v3() const {
   Json arrays;
   for (std::uint32_t level = 0; level < scan_.levels; ++level)
     arrays[std::to_string(level)] = array_v3(level);
-  const Json ome{{"version", "0.5"}, {"multiscales", Json::array({multiscale()})}};
+  Json ome({{"version", "0.5"}, {"multiscales", Json::array({multiscale()})}});
+  if (is_label_image()) ome["image-label"] = Json::object();
   return {{"zarr_format", 3},
           {"node_type", "group"},
           {"attributes", {{"ome", ome}, {"microtome", own_attribute()}}},

@@ -45,6 +45,7 @@ class Image {
   [[nodiscard]] Json in_axis_order(const Json& channel, const Json& xyz) const;
   [[nodiscard]] Json placement(std::uint32_t level) const;
   [[nodiscard]] Json multiscale() const;
+  [[nodiscard]] bool is_label_image() const;
   [[nodiscard]] Json own_attribute() const;
   [[nodiscard]] Result<Bytes> encode_chunk(const Piece& piece, const Dims& at) const;
 

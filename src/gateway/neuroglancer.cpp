@@ -1,0 +1,110 @@
+#include "gateway/neuroglancer.h"
+
+#include <numbers>
+
+#include "formats/sample.h"
+#include "formats/zarr/reorder.h"
+#include "gateway/real_values.h"
+#include "geometry/lattice.h"
+
+namespace microtome::gateway {
+namespace {
+
+using geometry::Lattice;
+using geometry::operator*;
+
+constexpr double kPanePixels = 400;  // The scan's longest side starts at this size.
+
+// Neuroglancer counts positions in a unit of the state's choosing, and scrolls by one at a time. The finest
+// spacing lets it reach every slice.
+double unit_of(const Volume& volume) { return std::ranges::min(Lattice::of(volume).spacing()); }
+
+Json dimensions_of(const Volume& volume) {
+  const bool measured = volume.affine || volume.spacing_mm;
+  const Json unit = measured ? Json::array({unit_of(volume) / 1000, "m"}) : Json::array({1, ""});
+  return {{"x", unit}, {"y", unit}, {"z", unit}};
+}
+
+// From the OME-Zarr's millimetres to the patient's. Only an oblique or sheared scan is not there already: it
+// is served along its own axes, with its first voxel at 0.
+Lattice zarr_to_patient(const Volume& volume) {
+  if (formats::zarr::Reorder::upright(volume)) return {};
+  Lattice lattice = Lattice::of(volume);
+  for (Vec3& step : lattice.steps) step = geometry::unit(step);
+  return lattice;
+}
+
+// The matrix's columns are the Zarr's axes (the channel if there is one, z, y and x) and the translation. Its
+// rows follow the keys of `outputDimensions`, which Json writes in alphabetical order.
+Json transform_of(const Volume& volume) {
+  const auto [steps, origin] = zarr_to_patient(volume);
+  Json dimensions = dimensions_of(volume);
+  std::vector<std::vector<double>> matrix;
+  for (const std::size_t row : {0, 1, 2})
+    matrix.push_back({steps[2][row], steps[1][row], steps[0][row], origin[row] / unit_of(volume)});
+  if (volume.type == VoxelType::rgb8) {
+    for (auto& row : matrix) row.insert(row.begin(), 0);
+    matrix.insert(matrix.begin(), {1, 0, 0, 0, 0});
+    dimensions["c^"] = Json::array({1, ""});  // The caret lets one shader read every channel.
+  }
+  return {{"matrix", matrix}, {"outputDimensions", dimensions}};
+}
+
+// The values that are black and white. Neuroglancer refuses any that the voxels' type cannot hold.
+Json range_of(const Volume& volume, const DisplayWindow& window) {
+  auto [black, white] = formats::visit(formats::sample_of(volume.type), [&]<class Value>(Value) {
+    const std::pair ends(window.centre - (window.width / 2), window.centre + (window.width / 2));
+    if (std::is_floating_point_v<Value>) return ends;
+    const auto least = static_cast<double>(std::numeric_limits<Value>::lowest());
+    const auto most = static_cast<double>(std::numeric_limits<Value>::max());
+    return std::pair(std::clamp(std::floor(ends.first), least, most - 1),
+                     std::clamp(std::ceil(ends.second), least + 1, most));
+  });
+  if (volume.inverted) std::swap(black, white);
+  return Json::array({black, white});
+}
+
+Json layer_of(const ScanInfo& scan, const std::string& url) {
+  const Volume real = with_real_values(scan.volume);
+  const std::string source =
+      stores_real_values(scan.volume) ? url : fmt::format("{}{}/", url, kRealValuesGroup);
+  Json layer({{"name", scan.name},
+              {"type", "image"},
+              {"source", {{"url", "zarr3://" + source}, {"transform", transform_of(real)}}}});
+  if (real.type == VoxelType::rgb8) {
+    layer["shader"] =
+        "void main() { emitRGB(vec3(toNormalized(getDataValue(0)), toNormalized(getDataValue(1)), "
+        "toNormalized(getDataValue(2)))); }";
+  } else if (real.labels) {
+    layer["type"] = "segmentation";
+  } else if (real.window) {
+    layer["shaderControls"]["normalized"]["range"] = range_of(real, *real.window);
+  }
+  return layer;
+}
+
+}  // namespace
+
+Json neuroglancer_state(const ScanInfo& scan, const std::string& url) {
+  const Volume& volume = scan.volume;
+  const Lattice lattice = Lattice::of(volume);
+  Vec3 middle_voxel{};
+  double longest_side = 0;
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    middle_voxel[axis] = std::floor(volume.dims[axis] / 2.0);
+    longest_side = std::max(longest_side, volume.dims[axis] * lattice.spacing()[axis]);
+  }
+  Json state({{"dimensions", dimensions_of(volume)},
+              {"position", lattice.point_mm(middle_voxel) * (1 / unit_of(volume))},
+              {"crossSectionScale", longest_side / unit_of(volume) / kPanePixels},
+              {"crossSectionBackgroundColor", "#000000"},
+              {"projectionScale", 2 * longest_side / unit_of(volume)},
+              {"layout", "4panel"},
+              {"layers", Json::array({layer_of(scan, url)})}});
+  // A quarter turn about x makes the panes radiological. Without it, two of them have the head at the bottom.
+  if (volume.affine)
+    state["crossSectionOrientation"] = {-std::numbers::sqrt2 / 2, 0, 0, std::numbers::sqrt2 / 2};
+  return state;
+}
+
+}  // namespace microtome::gateway
