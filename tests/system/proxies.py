@@ -32,10 +32,11 @@ def behind_nginx(cluster):
     settings = settings.replace("listen 443", f"listen 127.0.0.1:{port}").replace(
         "/etc/microtome/tls", str(folder)
     )
+    settings = settings.replace("/var/log/nginx", str(folder))
     settings = settings.replace("127.0.0.1:8470", "{}:{}".format(*gateway.address))
     paths = "".join(f"{kind}_temp_path .;" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     (folder / "nginx.conf").write_text(
-        f"daemon off; master_process off; pid pid; events {{}} http {{ access_log off; {paths} {settings} }}"
+        f"daemon off; master_process off; pid pid; events {{}} http {{ access_log default.log; {paths} {settings} }}"
     )
     with subprocess.Popen(["/usr/sbin/nginx", "-p", folder, "-c", "nginx.conf", "-e", "stderr"]) as nginx:
         try:
@@ -74,6 +75,8 @@ class Line:
         self.hold = lambda _path: False  # While it is true of a path, the answer for that path waits.
         self.held = []
         self.sockets = set()
+        self.worker_prelude = ""  # A script that the worker runs before its own.
+        self.delayed = None  # If it is a list, requests that are not previews wait in it until `release`.
 
     def hang_up(self):
         for each in list(self.sockets):
@@ -88,8 +91,6 @@ class Line:
 
         for each in list(self.sockets):
             self.loop.call_soon_threadsafe(say_goodbye, each.transport)
-        self.worker_prelude = ""  # A script that the worker runs before its own.
-        self.delayed = None  # If it is a list, requests that are not previews wait in it until `release`.
 
     def release(self):
         async def send():

@@ -227,6 +227,30 @@ def test_labels_on_another_grid_are_drawn_where_they_lie(gateway, browser):
     assert colour_at(browser, "axial", -20, 20) == grey
 
 
+def test_labels_do_not_change_the_value_of_an_outermost_voxel(gateway, browser):
+    browser.show(gateway, "cube", at=[-50.3, 10, 10], labels="octants")
+    browser.mouse("mouseMoved", "axial", -100, 300)
+    labelled(browser)
+    assert wait_until(lambda: browser.text("value").strip("…")) == "100"
+    browser.show(gateway, "cube", at=[10, 44.8, 10], labels="octants")  # The labels' last centre is at 44.25.
+    labelled(browser)
+    assert wait_until(lambda: browser.text("label").strip("…–")) == "8"
+
+
+def test_a_pane_says_what_its_slab_leaves_out(gateway, browser):
+    browser.show(gateway, "cube", labels="octants", slab="max", thickness=9, path=[0, 0, 0, 9, 9, 9])
+    labelled(browser)
+    assert "Labels of the middle plane" in browser.label("axial")
+    assert "no slab" in browser.label("curved")
+
+
+def test_another_patients_labels_are_called_so(client, gateway, browser):
+    for name in "ann", "bob":
+        client.ingest(name, np.ones((9, 9, 9), "u1"), affine=np.eye(4), tags={"patient_id": name})
+    browser.show(gateway, "ann", labels="bob")
+    wait_until(lambda: "another patient" in browser.text("labels-problem"))
+
+
 def test_labels_that_cannot_be_matched_say_why(client, gateway, browser):
     ids = np.ones((9, 9, 9), "u1")
     far = np.eye(4) + np.eye(4, k=3) * 500
@@ -257,8 +281,13 @@ def test_labels_follow_their_scan_and_do_not_outlast_the_image(client, gateway, 
     wait_until(lambda: "octants is not drawn" in browser.text("labels-problem"))
     browser.settle()
     assert "Labels" not in browser.label("axial")
+    link = browser.link()
     store_octants(client)
     labelled(browser, "octants v3")
+    assert "Version 3 of the labels has replaced version 2" in browser.text("notice")
+    browser.show(gateway, link.pop("scan"), **link)
+    labelled(browser, "octants v3")
+    assert "Version 3 of the labels has replaced version 2" in browser.text("notice")
 
     client.ingest("cube", client.open("cube"), replace=True)
     wait_until(lambda: "The path and labels were removed" in browser.text("notice"))

@@ -29,6 +29,7 @@ export interface Scan {
   doubts: string[];
   attributes: Record<string, string>;
   levels: number;
+  halved_axes?: string[]; // For levels 1, 2 and so on, such as "xy". One that is not listed halves all three.
   space: string | null; // What the affine leads to, if not the scanner.
 }
 
@@ -78,22 +79,57 @@ export interface ScanPage {
   more: boolean;
 }
 
-async function get<T>(token: string, path: string): Promise<T> {
+/** An expiring link to one version, for other programs. */
+export interface Link {
+  url: string;
+  neuroglancer_url: string | null;
+  expires_unix_s: number;
+}
+
+async function ask<T>(token: string, path: string, form: URLSearchParams | null = null): Promise<T> {
   const response = await fetch(path, {
+    method: form ? "POST" : "GET",
     headers: { Authorization: `Bearer ${token}` },
+    body: form,
     signal: AbortSignal.timeout(15_000),
   });
+  if (!response.headers.get("Content-Type")?.startsWith("application/json"))
+    throw new Error(`the gateway cannot be reached (status ${response.status})`);
   const body: unknown = await response.json();
   if (!response.ok) throw new Error((body as Failure).message);
   return body as T;
 }
 
+const pathOf = (name: string): string => `v1/scans/${encodeURIComponent(name)}`;
+
 export function describeScan(token: string, name: string): Promise<Scan> {
-  return get(token, `v1/scans/${encodeURIComponent(name)}`);
+  return ask(token, pathOf(name));
 }
 
-export function listScans(token: string, where: string[], after: string, limit: number): Promise<ScanPage> {
-  const query = new URLSearchParams({ after, limit: String(limit) });
-  for (const condition of where) query.append("where", condition);
-  return get(token, `v1/scans?${query.toString()}`);
+export function linkToScan(token: string, { name, version }: Scan, seconds: string): Promise<Link> {
+  const parameters = {
+    version: String(version),
+    expires_s: seconds,
+    gateway: new URL(".", location.href).href,
+  };
+  return ask(token, `${pathOf(name)}/link`, new URLSearchParams(parameters));
+}
+
+/** Conditions on attributes, or text that the name must contain. */
+export interface Filter {
+  where?: string[];
+  contains?: string;
+}
+
+export function listScans(
+  token: string,
+  { where = [], contains = "" }: Filter,
+  after: string,
+  limit: number,
+): Promise<ScanPage> {
+  const parameters = new URLSearchParams({ contains, after, limit: String(limit) });
+  for (const condition of where) parameters.append("where", condition);
+  // Proxies log URLs, and a search may name a patient.
+  const searches = where.length > 0 || contains !== "";
+  return searches ? ask(token, "v1/scans", parameters) : ask(token, `v1/scans?${parameters.toString()}`);
 }

@@ -14,10 +14,14 @@ export function shownAttributes({ attributes }: Scan): [string, string][] {
   return Object.entries(attributes).filter(([key]) => !key.startsWith("import_"));
 }
 
-/** A word KEY=VALUE is a condition, and any other must be in the name or an attribute. Quotes join words. */
+/**
+ * Each word must be in the name or in an attribute, and quotes join words. A word KEY=VALUE that
+ * does not start with a quote is a condition on that attribute.
+ */
 export function conditions(search: string): string[] {
   const words = search.match(/(?:"[^"]*"?|[^\s"])+/g) ?? [];
-  return words
-    .map((word) => word.replaceAll('"', ""))
-    .map((word) => (/^[\w.-]+=/.test(word) ? word : `*=*${word}*`));
+  return words.map((word) => {
+    const bare = word.replaceAll('"', "");
+    return /^[\w.-]+=/.test(word) ? bare : `*=*${bare}*`;
+  });
 }

@@ -149,8 +149,8 @@ export class Controls {
     this.on("clear-labels", "click", (view) => (view.labels = null));
     this.on("enlarge", "click", (view, _, pane) => (view.only = view.only ? null : pane.name));
     this.on("reset", "click", (view, space) => {
-      const { only, rulers, path, chosen, labels } = view;
-      Object.assign(view, initialView(space), { only, rulers, path, chosen, labels });
+      const { only, rulers, path, chosen, labels, labelsVersion } = view;
+      Object.assign(view, initialView(space), { only, rulers, path, chosen, labels, labelsVersion });
     });
     this.on("as-stored", "click", (view, space) => {
       alignWithStack(view, space);
@@ -194,7 +194,6 @@ export class Controls {
     const { path = [], labels = null } = this.viewer.open?.view ?? {};
     find("path-tools", HTMLElement).hidden = this.viewer.tool !== "path" && path.length === 0;
     for (const id of ["labels-tools", "label-reading"]) find(id, HTMLElement).hidden = labels === null;
-    setText("labels-name", labels ?? "");
     if (!this.viewer.open) {
       for (const id of ["width", "centre", "thickness"]) find(id, HTMLInputElement).value = "";
       return;
@@ -253,7 +252,9 @@ export class Controls {
 
   private onKey(event: KeyboardEvent): void {
     const typing = document.activeElement?.closest("input, select, dialog");
-    if (typing || event.ctrlKey || event.metaKey || event.altKey) return;
+    // Many keyboards need AltGr for brackets, and Windows reports that as Ctrl and Alt.
+    const modified = (event.ctrlKey || event.altKey) && !event.getModifierState("AltGraph");
+    if (typing || modified || event.metaKey) return;
     const letter = event.key.toLowerCase();
     const [tool, button] = [TOOL_KEYS[letter], BUTTON_KEYS[letter]];
     const action = keyAction(event.key, event.shiftKey, this.viewer);

@@ -3,8 +3,9 @@
 import { describeScan, type Failure, type Scan } from "./api";
 import { notify } from "./dom";
 import { Space } from "./space";
-import { dimensions, sentence } from "./text";
+import { dimensions, nameText, sentence } from "./text";
 import { AXES, length, subtract } from "./vector";
+import type { View } from "./view";
 
 const RETRY_MS = 2000;
 const RETRY_SLICES_MS = 15_000; // Each try holds up the image until the labels fail again.
@@ -42,6 +43,10 @@ function mismatch(image: Space, labels: Space): string | null {
 
 /** What the match takes on trust, if anything. Files often misname their coordinates, so that is no reason to refuse. */
 function doubt(image: Space, labels: Space): string {
+  const differ = (key: string): boolean =>
+    new Set([image, labels].flatMap(({ scan }) => scan.attributes[key] ?? [])).size > 1;
+  if (differ("pseudonym") || differ("patient_id")) return "It is of another patient.";
+  if (differ("frame_of_reference_uid")) return "It has another frame of reference.";
   if (sameGrid(image, labels)) return "";
   if (!image.oriented && !(image.scan.origin_mm && labels.scan.origin_mm))
     return "It is placed by its spacing alone, since a file does not say where its first voxel is.";
@@ -58,27 +63,26 @@ export class Labels {
   problem = "";
   token = "";
   private name: string | null = null;
-  private image: Space | null = null;
-  private version = 0; // The newest that has been described.
+  private open: { space: Space; view: View } | null = null;
   private retryMs = Infinity;
   private latestLoad = 0;
 
   /** `changed` is called when `space` has. */
   constructor(private readonly changed: () => void) {}
 
-  /** Says which labels are wanted over which image. It is called often, and tries again when that is due. */
-  want(name: string | null, image: Space | null): void {
-    if (name !== this.name || image !== this.image) {
-      [this.name, this.image, this.version] = [name, image, 0];
+  /** Follows the view's choice of labels. It is called often, and tries again when that is due. */
+  want(open: { space: Space; view: View } | null): void {
+    const name = open?.view.labels ?? null;
+    if (name !== this.name || open !== this.open) {
+      [this.name, this.open] = [name, open];
       this.settle(null, "", name === null ? Infinity : 0);
     }
     if (performance.now() >= this.retryMs) void this.load();
   }
 
+  /** The gateway or the list has described some scan. */
   described(scan: Scan): void {
-    if (scan.name !== this.name || !this.space || scan.version <= this.version) return;
-    notify(`Version ${scan.version} of the labels has replaced version ${this.version}.`);
-    this.match(scan);
+    if (scan.name === this.name && this.space && scan.version > this.space.scan.version) this.match(scan);
   }
 
   fail(failure: Failure): void {
@@ -97,16 +101,19 @@ export class Labels {
   }
 
   private match(scan: Scan): void {
-    if (!this.image) return;
+    if (!this.open) return;
+    const { space: image, view } = this.open;
     const space = new Space(scan);
-    const [problem, caution] = [mismatch(this.image, space), doubt(this.image, space)];
-    this.version = scan.version;
+    const [problem, caution] = [mismatch(image, space), doubt(image, space)];
+    if (view.labelsVersion > 0 && view.labelsVersion !== scan.version)
+      notify(`Version ${scan.version} of the labels has replaced version ${view.labelsVersion}.`);
+    view.labelsVersion = scan.version;
     if (problem) this.refuse(problem, RETRY_MS);
-    else this.settle(space, caution && `${scan.name} may not line up. ${caution}`, Infinity);
+    else this.settle(space, caution && `${nameText(scan.name)} may not line up. ${caution}`, Infinity);
   }
 
   private refuse(message: string, retryAfterMs: number): void {
-    this.settle(null, `${this.name ?? ""} is not drawn. ${sentence({ message })}.`, retryAfterMs);
+    this.settle(null, `${nameText(this.name ?? "")} is not drawn. ${sentence({ message })}.`, retryAfterMs);
   }
 
   private settle(space: Space | null, problem: string, retryAfterMs: number): void {

@@ -49,6 +49,7 @@ export function encodeLink(scan: Scan, view: View): string {
   }
   if (view.labels !== null) {
     link.set("labels", view.labels);
+    if (view.labelsVersion > 0) link.set("labels_version", join(view.labelsVersion));
     link.set("opacity", join(view.opacity));
   }
   return link.toString().replaceAll("%2C", ",");
@@ -64,8 +65,8 @@ function vectorAt(list: number[], start: number): Vec {
 }
 
 /** The version for which a link was made, if it says. */
-export function versionOf(link: URLSearchParams): number | undefined {
-  return numbers(link.get("version"), 1)?.find((version) => Number.isSafeInteger(version) && version > 0);
+export function versionOf(link: URLSearchParams, key = "version"): number | undefined {
+  return numbers(link.get(key), 1)?.find((version) => Number.isSafeInteger(version) && version > 0);
 }
 
 /** Changes `view` to what the link says. Parts that are missing or malformed stay as they are. */
@@ -102,6 +103,7 @@ function applyLink(link: URLSearchParams, view: View, scan: Scan): void {
   view.chosen = Math.max(0, view.path.length - 1);
   turnRoundPath(view, numbers(link.get("angle"), 1)?.[0] ?? 0);
   view.labels = link.get("labels");
+  view.labelsVersion = versionOf(link, "labels_version") ?? 0;
   view.opacity = clamp(numbers(link.get("opacity"), 1)?.[0] ?? view.opacity, 0, 1);
 }
 

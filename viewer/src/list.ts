@@ -1,6 +1,6 @@
 // The side bar: the searchable list of scans, and the facts about the open one.
 
-import { listScans, type Scan } from "./api";
+import { listScans, type Scan, type ScanPage } from "./api";
 import { conditions, description, shownAttributes } from "./attributes";
 import { find, make, setText } from "./dom";
 import { mayHoldLabels } from "./labels";
@@ -11,6 +11,7 @@ const TYPING_PAUSE_MS = 150;
 const REFRESH_MS = 15_000;
 const PAGE = 100;
 const MAX_PAGE = 1000;
+const MAX_CONDITIONS = 16;
 
 export interface ListEvents {
   leaving(): void; // A row is about to open another scan.
@@ -77,6 +78,7 @@ export class ScanList {
       Voxels: `${dimensions(scan)}, ${scan.type}`,
       Spacing: spacing === undefined ? "unknown" : `${spacing} mm`,
       ...(scan.unit && { Unit: scan.unit }),
+      ...(scan.space && { Coordinates: scan.space }),
       Levels: String(scan.levels),
       Source: scan.source || "unknown",
     };
@@ -100,17 +102,21 @@ export class ScanList {
     void this.load([]);
   }
 
+  /** A pasted name is always found, even if it has an equals sign, quotes or very many words. */
+  private async find(after: string, limit: number): Promise<ScanPage> {
+    const { token } = this.login;
+    const [where, contains] = [conditions(this.search.value), this.search.value.trim()];
+    const page = where.length <= MAX_CONDITIONS ? await listScans(token, { where }, after, limit) : null;
+    const settled = page && (page.scans.length > 0 || !/["=]/.test(contains));
+    return settled ? page : listScans(token, { contains }, after, limit);
+  }
+
   /** Fetches the page that follows `before`. With `keep`, a failure leaves the rows as they are. */
   private async load(before: Scan[], { limit = PAGE, keep = false } = {}): Promise<void> {
     if (!this.login.token) return;
     const load = ++this.latestLoad;
     try {
-      const page = await listScans(
-        this.login.token,
-        conditions(this.search.value),
-        before.at(-1)?.name ?? "",
-        limit,
-      );
+      const page = await this.find(before.at(-1)?.name ?? "", limit);
       if (load !== this.latestLoad) return;
       this.scans = [...before, ...page.scans];
       for (const scan of page.scans) {
@@ -142,13 +148,16 @@ export class ScanList {
       };
       if (this.selected === null || !mayHoldLabels(scan)) return make("li", "", link);
       const button = make("button", scan.labels ? "overlay labels" : "overlay", "Overlay");
-      button.title = button.ariaLabel = `Draw ${scan.name} in colour over the open scan`;
+      button.title = button.ariaLabel = `Draw ${nameText(scan.name)} in colour over the open scan`;
       button.onclick = () => this.events.overlay(scan.name);
       return make("li", "", link, button);
     };
     // Rows that stay keep the keyboard's focus.
     const scans = this.scans.map((scan) => this.newest.get(scan.name) ?? scan);
-    const key = JSON.stringify([this.selected, scans.map(({ name, version }) => [name, version])]);
+    const key = JSON.stringify([
+      this.selected,
+      scans.map(({ name, version, attributes }) => [name, version, attributes]),
+    ]);
     if (key !== this.renderedKey) this.rows.replaceChildren(...scans.map(row));
     this.renderedKey = key;
   }

@@ -1,6 +1,7 @@
 // Joins the parts of the page, and keeps the address bar in step with the view.
 
 import { Controls } from "./controls";
+import { Elsewhere } from "./elsewhere";
 import { ScanList } from "./list";
 import { Login } from "./login";
 import { listenToPointer } from "./pointer";
@@ -31,10 +32,12 @@ const list = new ScanList(login, {
   overlay: (name) => viewer.toggleLabels(name),
 });
 const controls = new Controls(viewer, saveLink);
+const elsewhere = new Elsewhere(login, () => viewer.open?.space.scan);
 
 /** Takes all that a token has brought off the page. */
 function forget(keepLink: boolean): void {
   const link = new URLSearchParams(keepLink ? viewer.fragment() : "");
+  elsewhere.clear();
   list.clear();
   list.select(link.get("scan"));
   viewer.signOut(link);

@@ -38,7 +38,7 @@ export interface Picture {
   version: number;
   level: number;
   coarse: boolean; // A slab does not take in every stored layer.
-  labels: { name: string; version: number } | null;
+  labels: { name: string; version: number; level: number } | null;
   greys: Greys;
   rgba: ArrayBuffer;
   crc32: number | null; // Of the pixels before shading, if asked for.
@@ -65,7 +65,7 @@ export type ToWorker =
   | { type: "clear"; pane: number }
   | { type: "greys"; greys: Greys }
   | { type: "drawn"; pane: number; spare: ArrayBuffer | null }
-  | { type: "probe"; id: number; scan: string; minVersion: number; request: SliceRequest }
+  | { type: "probe"; id: number; scan: string; minVersion: number; request: SliceRequest; labelVoxel: Vec }
   | { type: "checksums" };
 
 export type FromWorker =

@@ -2,6 +2,7 @@
 
 import type { AnyRequest } from "./api";
 import { description } from "./attributes";
+import { wrap } from "./caption";
 import { EXACT, PREVIEW, type Picture } from "./messages";
 import { PATH_COLOUR, drawPath } from "./path_drawing";
 import { stroke, type Pen } from "./pen";
@@ -31,6 +32,9 @@ const TEXT = "#c9d4df";
 const AMBER = "#ffc14d";
 const EDGE = 12;
 const LINE = 17;
+const LEAST_CAPTION_WIDTH = 80; // A checksum fits.
+const DESCRIPTION_LINES = 3;
+const WARNING_LINES = 4;
 const LETTER_ROOM = 44; // The crosshair stops short of the orientation letters.
 
 interface TextStyle {
@@ -38,19 +42,25 @@ interface TextStyle {
   colour?: string;
   size?: number;
   bold?: boolean;
-  maxWidth?: number;
+  name?: boolean; // It holds a scan's name, in which every space counts.
+}
+
+function setFont(pen: Pen, { bold, size = 12 }: TextStyle): void {
+  pen.font = `${bold ? "600 " : ""}${size}px Inter, system-ui, sans-serif`;
+}
+
+/** The text in at most `lines` lines, each of at most `width` CSS pixels. */
+function fit(pen: Pen, text: string, width: number, lines: number, style: TextStyle = {}): string[] {
+  const spell = style.name ? nameText : (line: string): string => line.trimEnd();
+  setFont(pen, style);
+  return wrap(text, { fits: (line) => pen.measureText(spell(line)).width <= width, lines }).map(spell);
 }
 
 /** Text that would cross an edge of the pane is moved inside it. */
 function write(pen: Pen, text: string, at: Point, style: TextStyle = {}): void {
-  pen.font = `${style.bold ? "600 " : ""}${style.size ?? 12}px Inter, system-ui, sans-serif`;
+  setFont(pen, style);
   pen.textBaseline = "middle";
-  let shown = text;
-  for (let keep = text.length; keep > 1 && pen.measureText(shown).width > (style.maxWidth ?? Infinity);) {
-    keep = Math.floor(keep * 0.9);
-    shown = `${text.slice(0, Math.ceil(keep / 2))}…${text.slice(text.length - Math.floor(keep / 2))}`;
-  }
-  const { width } = pen.measureText(shown);
+  const { width } = pen.measureText(text);
   const { a: across, d: down } = pen.getTransform();
   const left = at[0] - width * { left: 0, center: 0.5, right: 1 }[style.align ?? "left"];
   const x = Math.max(2, Math.min(left, pen.canvas.width / across - width - 2));
@@ -58,9 +68,9 @@ function write(pen: Pen, text: string, at: Point, style: TextStyle = {}): void {
   pen.lineWidth = 3;
   pen.lineJoin = "round";
   pen.strokeStyle = "#000c";
-  pen.strokeText(shown, x, y);
+  pen.strokeText(text, x, y);
   pen.fillStyle = style.colour ?? TEXT;
-  pen.fillText(shown, x, y);
+  pen.fillText(text, x, y);
 }
 
 /** Where each other plane cuts this one, in that plane's colour, with a gap that leaves the point in view. */
@@ -149,35 +159,49 @@ function placeOf(shot: Shot): string {
   return `${degrees < 0.1 ? short(degrees, 1) : degrees.toFixed(1)}° from ${planeName(shot, ACROSS[axis])}`;
 }
 
-function planeCaptions(pane: PaneName, shot: Shot, { level, greys: { invert } }: Picture): Caption[] {
+function planeCaptions(
+  pane: PaneName,
+  shot: Shot,
+  { level, labels, greys: { invert } }: Picture,
+  view: View,
+): Caption[] {
   const { space, slab } = shot;
   const lines: Caption[] = [[planeName(shot, pane).toUpperCase(), { colour: COLOURS[pane], bold: true }]];
-  if (shot.line)
-    return [
-      ...lines,
-      [`Length ${distance(shot.line.length, space.unit)}`],
-      [`Turned ${short(shot.angle, 4)}°`],
-    ];
+  if (shot.line) {
+    lines.push([`Length ${distance(shot.line.length, space.unit)}`], [`Turned ${short(shot.angle, 4)}°`]);
+    if (view.slab !== "none") lines.push(["Thin slice: no slab", { colour: AMBER }]);
+    return lines;
+  }
   lines.push([placeOf(shot)]);
   const axis = space.layerAxis(normalOf(shot));
   if (axis !== undefined) {
     const layer = Number((space.toVoxel(shot.middle)[axis] + 1).toFixed(1));
     const count = space.scan.dims[axis];
     lines.push([layer >= 1 && layer <= count ? `Slice ${layer} of ${count}` : "Outside the scan"]);
-    if (level > 0 && count > 1) lines.push(["Merged with its neighbours", { colour: AMBER }]);
+    if (space.levelFactors(level)[axis] > 1 && count > 1)
+      lines.push(["Merged with its neighbours", { colour: AMBER }]);
   }
   if (slab !== "none") lines.push([`${SLAB_NAMES[slab]} ${distance(shot.thickness, space.unit)}`]);
+  if (slab !== "none" && labels) lines.push(["Labels of the middle plane", { colour: AMBER }]);
   if (invert && slab === "max") lines.push(["Highest values, shown darkest", { colour: AMBER }]);
   if (invert && slab === "min") lines.push(["Lowest values, shown brightest", { colour: AMBER }]);
   return lines;
 }
 
-function scanCaptions({ space: { scan, oriented } }: Shot, { labels }: Picture): Caption[] {
-  const lines: Caption[] = [[nameText(scan.name), { bold: true }], [`Version ${scan.version}`]];
-  for (const line of description(scan)) lines.push([line]);
-  if (labels) lines.push([`Labels: ${nameText(labels.name)} v${labels.version}`]);
-  if (!oriented) lines.push(["Orientation unknown", { colour: AMBER }]);
-  return lines;
+/** What the pane is of, in its upper right quarter. The names take the lines that the rest leaves free. */
+function scanCaptions(pen: Pen, { space: { scan, oriented }, size }: Shot, { labels }: Picture): Caption[] {
+  const facts: Caption[] = [[`Version ${scan.version}`]];
+  const width = Math.max(size[0] / 2 - 40, LEAST_CAPTION_WIDTH);
+  const lines = (text: string, most: number, style?: TextStyle): Caption[] =>
+    fit(pen, text, width, most, style).map((line) => [line, style ?? {}]);
+  for (const text of description(scan)) facts.push(...lines(text, DESCRIPTION_LINES));
+  const doubts: Caption[] = oriented ? [] : [["Orientation unknown", { colour: AMBER }]];
+  const free = Math.floor((size[1] / 2 - EDGE) / LINE) - 1 - facts.length - doubts.length;
+  const name = lines(scan.name, labels ? free - 2 : free, { name: true, bold: true });
+  const overlaid = labels
+    ? lines(`Labels: ${labels.name} v${labels.version}`, free - name.length, { name: true })
+    : [];
+  return [...name, ...facts, ...overlaid, ...doubts];
 }
 
 /** A maximum or minimum is searched for small things, and those can lie between pixels that are far apart. */
@@ -187,7 +211,7 @@ function skipsVoxels(request: AnyRequest): boolean {
   return (slab === "max" || slab === "min") && Math.max(largest(u), largest(v)) > 1;
 }
 
-function displayCaptions(shot: Shot, { level, coarse, quality, greys }: Picture): Caption[] {
+function displayCaptions(shot: Shot, { level, coarse, quality, greys, labels }: Picture): Caption[] {
   const { width, centre } = windowText(greys.window);
   const lines: Caption[] = [
     [`W ${width}  L ${centre}${greys.invert ? "  Inverted" : ""}`],
@@ -196,6 +220,7 @@ function displayCaptions(shot: Shot, { level, coarse, quality, greys }: Picture)
   if (quality > PREVIEW)
     lines.push([`Coarse preview: 1/${2 ** (quality - PREVIEW)} of the detail`, { colour: AMBER }]);
   if (level > 0) lines.push([`Level ${level}: 1/${2 ** level} resolution`, { colour: AMBER }]);
+  if (labels?.level) lines.push([`Labels at 1/${2 ** labels.level} resolution`, { colour: AMBER }]);
   if (shot.stretched) lines.push(["Enlarged from fewer pixels", { colour: AMBER }]);
   if (coarse || skipsVoxels(shot.qualities[EXACT]))
     lines.push(["Coarse slab: may miss thin features", { colour: AMBER }]);
@@ -226,8 +251,8 @@ export function drawAnnotations(
     });
   const display = displayCaptions(shot, picture);
   const written = [
-    ...corner(planeCaptions(pane, shot, picture), [EDGE, top]),
-    ...corner(scanCaptions(shot, picture), [width - EDGE, top], { align: "right", maxWidth: width / 2 - 40 }),
+    ...corner(planeCaptions(pane, shot, picture, view), [EDGE, top]),
+    ...corner(scanCaptions(pen, shot, picture), [width - EDGE, top], { align: "right" }),
     ...corner(display, [EDGE, height - top - LINE * (display.length - 1)]),
   ];
   for (const ruler of view.rulers) if (shows(shot, ruler)) drawRuler(pen, shot, ruler);
@@ -240,12 +265,15 @@ export function drawWarning(pen: Pen, [width, height]: Point, warning: Warning):
   pen.fillStyle = warning.state === "failed" ? "#000b" : "#0008";
   pen.fillRect(0, 0, width, height);
   pen.fillStyle = "#14181de6";
-  pen.fillRect(0, height / 2 - 32, width, warning.cause ? 82 : 64);
+  const lines = (text: string | undefined, style: TextStyle): Caption[] =>
+    text ? fit(pen, text, width - 2 * EDGE, WARNING_LINES, style).map((line) => [line, style]) : [];
+  const reasons = [...lines(warning.detail, {}), ...lines(warning.cause, { colour: "#8c9bab", size: 11 })];
+  pen.fillRect(0, height / 2 - 32, width, 47 + LINE * reasons.length);
   pen.strokeStyle = colour;
   pen.lineWidth = 4;
   pen.strokeRect(2, 2, width - 4, height - 4);
   write(pen, warning.title, [width / 2, height / 2 - 10], { align: "center", colour, size: 16, bold: true });
-  write(pen, warning.detail, [width / 2, height / 2 + 13], { align: "center", maxWidth: width - 2 * EDGE });
-  const small = { align: "center", colour: "#8c9bab", size: 11, maxWidth: width - 2 * EDGE } as const;
-  if (warning.cause) write(pen, warning.cause, [width / 2, height / 2 + 32], small);
+  reasons.forEach(([text, style], i) => {
+    write(pen, text, [width / 2, height / 2 + 13 + LINE * i], { ...style, align: "center" });
+  });
 }

@@ -155,7 +155,7 @@ export class Pane {
     if (this.element.dataset.state !== state) this.element.dataset.state = state;
     const [key, viewKey] = [
       JSON.stringify([this.size, devicePixelRatio, warning]),
-      JSON.stringify([view, canTrace()]),
+      JSON.stringify([view, canTrace(), this.shown?.shot.space.scan.attributes]),
     ];
     // Drawing a large pane takes as long as merging its slice, so the crosshair waits for a picture that is due.
     const viewDrawn = viewKey === this.drawnViewKey || (this.asked.length > 0 && !warning);

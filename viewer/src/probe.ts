@@ -31,8 +31,16 @@ export class Probe {
     point: Vec | null,
   ): void {
     const voxel = (point && space?.voxelAt(point)) ?? OUTSIDE;
-    const label = labels && point && [labels.scan.name, labels.scan.version, labels.voxelAt(point)];
-    const key = JSON.stringify([scan, minVersion, space?.scan.version, voxel, label]);
+    const label = (point && labels?.voxelAt(point)) ?? OUTSIDE;
+    const key = JSON.stringify([
+      scan,
+      minVersion,
+      space?.scan.version,
+      voxel,
+      labels?.scan.name,
+      labels?.scan.version,
+      label,
+    ]);
     const now = performance.now();
     if (key !== this.key) this.answer = null;
     const due = !this.unanswered && now - this.askedMs > REPEAT_MS;
@@ -43,8 +51,7 @@ export class Probe {
     this.key = this.bypassing && key !== this.key ? "" : key;
     this.askedMs = now;
     this.unanswered = true;
-    // The labels have voxels of their own, so they are read at the point itself.
-    const origin = this.bypassing ? OUTSIDE : labels && point && space ? space.toVoxel(point) : voxel;
+    const [origin, labelVoxel] = this.bypassing ? [OUTSIDE, OUTSIDE] : [voxel, label];
     const plane = { origin, u: [1, 0, 0], v: [0, 1, 0], viewport: [1, 1] } as const;
     this.id = source.newId();
     source.send({
@@ -52,6 +59,7 @@ export class Probe {
       id: this.id,
       scan,
       minVersion,
+      labelVoxel,
       request: { ...plane, interp: "nearest", level: 0 },
     });
   }

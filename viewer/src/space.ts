@@ -70,6 +70,12 @@ export class Space {
     return AXES.map((axis) => vec((i) => this.forward[i][axis]));
   }
 
+  /** How many full-resolution voxels one voxel of a level spans on each axis. */
+  levelFactors(level: number): Vec {
+    const halved = Array.from({ length: level }, (_, done) => this.scan.halved_axes?.[done] ?? "xyz");
+    return vec((i) => 2 ** halved.filter((axes) => axes.includes("xyz".charAt(i))).length);
+  }
+
   /** The distance along `direction` that crosses one layer of voxels. */
   step(direction: Vec): number {
     return 1 / largest(this.directionToVoxels(direction));

@@ -49,6 +49,7 @@ export interface View {
   chosen: number; // The point of the path that the keys act on.
   angle: number; // Of the curved pane round the path, in degrees.
   labels: string | null; // The scan that is drawn in colour over this one.
+  labelsVersion: number; // The one that the reader, or the maker of the link, last saw. 0 if none.
   opacity: number;
 }
 
@@ -113,6 +114,7 @@ export function initialView(space: Space): View {
     chosen: 0,
     angle: 0,
     labels: null,
+    labelsVersion: 0,
     opacity: 0.4,
   };
 }

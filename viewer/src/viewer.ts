@@ -122,12 +122,24 @@ export class Viewer {
   /** The reader has been told of this version, and is shown no older one from now on. */
   saw(scan: Scan): void {
     this.source.saw(scan);
+    this.labels.described(scan);
+    const shown = this.open?.space.scan;
+    // A change of attributes makes no new version.
+    if (
+      shown?.name === scan.name &&
+      shown.version === scan.version &&
+      JSON.stringify(shown.attributes) !== JSON.stringify(scan.attributes)
+    ) {
+      shown.attributes = scan.attributes;
+      this.events.described(shown);
+    }
     if (this.superseded()) this.changed();
   }
 
   /** Draws a scan's labels over the open one, or takes them off if they are there. */
   toggleLabels(name: string): void {
-    if (this.open) this.open.view.labels = this.open.view.labels === name ? null : name;
+    const view = this.open?.view;
+    if (view) [view.labels, view.labelsVersion] = [view.labels === name ? null : name, 0];
     this.changed();
   }
 
@@ -137,7 +149,7 @@ export class Viewer {
   }
 
   changed(inputMs = performance.now()): void {
-    this.labels.want(this.open?.view.labels ?? null, this.open?.space ?? null);
+    this.labels.want(this.open);
     if (this.open) {
       const { view, space } = this.open;
       if (!this.greys || !sameGreys(this.greys, view)) {

@@ -12,6 +12,7 @@ const FIRST_LABEL_LANE = 16;
 
 interface Pair {
   ids: [image: number, labels: number];
+  scan: Scan; // Of the labels.
   image?: Slice;
   labels?: Slice;
 }
@@ -62,18 +63,20 @@ export class Layers {
     if (labels) this.floors.set(labels.name, Math.max(labels.version, this.floors.get(labels.name) ?? 0));
   }
 
-  /** As Stream.request. */
+  /** As Stream.request. `ofLabels` is the labels' request, if that is not for the same pixels. */
   request(
     lane: number,
     scan: string,
     request: AnyRequest,
     { background = false, minVersion = 0 } = {},
+    ofLabels?: AnyRequest,
   ): number {
     const id = this.stream.request(lane, scan, request, { background, minVersion });
     if (!this.spaces || !this.ready) return id;
     const { image, labels } = this.spaces;
-    const other = forLabels(request, image, labels);
+    const other = ofLabels ?? forLabels(request, image, labels);
     const pair: Pair = {
+      scan: labels.scan,
       ids: [id, this.stream.request(FIRST_LABEL_LANE + lane, labels.scan.name, other, { background })],
     };
     for (const each of pair.ids) this.pairs.set(each, pair);
@@ -109,7 +112,7 @@ export class Layers {
     const [id, labelsId] = pair.ids;
     this.cancel(id);
     for (const each of pair.ids) this.pairs.delete(each);
-    if (failure.id === labelsId && failure.error !== "superseded") this.events.labelsFailed(failure);
-    else this.events.failure({ ...failure, id });
+    if (failure.id !== labelsId || failure.error === "superseded") this.events.failure({ ...failure, id });
+    else if (pair.scan === this.spaces?.labels.scan) this.events.labelsFailed(failure);
   }
 }

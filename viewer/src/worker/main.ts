@@ -72,8 +72,9 @@ addEventListener("message", ({ data: message }: MessageEvent<ToWorker>) => {
       painter.drawn(message.pane, message.spare);
       break;
     case "probe": {
-      const { id, scan, request, minVersion } = message;
-      probe = { id, requestId: stream?.request(PROBE_PANE, scan, request, { minVersion }) ?? 0 };
+      const { id, scan, request, minVersion, labelVoxel } = message;
+      const ofLabels = { ...request, origin: labelVoxel };
+      probe = { id, requestId: stream?.request(PROBE_PANE, scan, request, { minVersion }, ofLabels) ?? 0 };
       break;
     }
     case "checksums":

@@ -1,6 +1,7 @@
 // Shades each pane's latest slice and hands it to the page, no faster than the page draws.
 
 import type { Scan } from "../api";
+import { crc32 } from "../crc32";
 import type { Greys, Order, Picture, Quality } from "../messages";
 import { Shader, tint } from "./shade";
 import type { Slice } from "./stream";
@@ -16,18 +17,6 @@ interface Easel {
   due: boolean; // The page has not had `shown` in the present greys.
   undrawn: boolean; // The page has not drawn the last picture.
   spare: ArrayBuffer | null; // A picture that the page is done with. A fresh one costs as much as shading it.
-}
-
-const CRC_TABLE = Int32Array.from({ length: 256 }, (_, byte) => {
-  let crc = byte;
-  for (let bit = 0; bit < 8; bit++) crc = (crc >>> 1) ^ (crc & 1 ? 0xedb88320 : 0);
-  return crc;
-});
-
-function crc32(bytes: Uint8Array): number {
-  let crc = -1;
-  for (let i = 0; i < bytes.length; i++) crc = (crc >>> 8) ^ (CRC_TABLE[(crc ^ (bytes[i] ?? 0)) & 255] ?? 0);
-  return ~crc >>> 0;
 }
 
 export class Painter {
@@ -102,7 +91,10 @@ export class Painter {
       version,
       level,
       coarse,
-      labels: labels ? { name: labels.name, version: labels.version } : null,
+      labels:
+        labels && slice.labels
+          ? { name: labels.name, version: labels.version, level: slice.labels.level }
+          : null,
       greys,
       rgba,
       crc32: crc,
