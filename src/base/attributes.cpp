@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/fold_case.h"
 #include "base/json.h"
 #include "base/types.h"
 
@@ -16,7 +17,9 @@ constexpr std::size_t kMaxConditions = 16;
 constexpr std::size_t kTellingBytes = 12;  // Shorter text is found in UIDs and digests by chance.
 constexpr auto kNowhere = std::string_view::npos;
 
+// A search folds every name, and most are ASCII.
 std::string lowered(std::string_view text) {
+  if (std::ranges::any_of(text, [](unsigned char c) { return c > 0x7F; })) return fold_case(text);
   std::string out(text);
   for (char& c : out) c = c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
   return out;

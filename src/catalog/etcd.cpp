@@ -46,10 +46,14 @@ EtcdHttp::Request range_request(const Range& range) {
   return {.path = "/v3/kv/range", .body = std::move(request), .harmless = true};
 }
 
+Json range_steps(std::span<const std::string> keys, Json steps = Json::array()) {
+  for (const std::string& key : keys) steps.push_back({{"request_range", range_request({key}).body}});
+  return steps;
+}
+
 // Deleting an absent key goes through the log and stores nothing.
 EtcdHttp::Request barrier_request(const std::vector<std::string>& keys) {
-  Json steps = Json::array({{{"request_delete_range", {{"key", to_base64("barrier")}}}}});
-  for (const std::string& key : keys) steps.push_back({{"request_range", range_request({key}).body}});
+  Json steps = range_steps(keys, Json::array({{{"request_delete_range", {{"key", to_base64("barrier")}}}}}));
   return {
       .path = "/v3/kv/txn", .body = {{"success", std::move(steps)}}, .needs_leader = true, .harmless = true};
 }
@@ -93,14 +97,22 @@ Result<std::vector<Entry>> entries_of(const Json& answer) {
   return entries;
 }
 
+Result<std::vector<Entry>> entries_of_step(const Json& answer, std::size_t step) {
+  const Json::json_pointer found(fmt::format("/responses/{}/response_range", step));
+  if (!answer.contains(found)) return fail(Code::damaged, "the catalog left a read unanswered");
+  return entries_of(answer.at(found));
+}
+
 std::unexpected<Error> catalog_failed(const Error& error) {
   return fail(error.code, "the catalog {} ({})",
               error.code == Code::unavailable ? "is unavailable" : "refused a request", error.message);
 }
 
+using Ask = std::function<Result<Json>(const EtcdHttp::Request&)>;
+
 // Some releases of etcd refuse to send a large answer. It is then read in pieces, all at the first's
 // revision.
-Result<Json> read_range(Range range, const std::function<Result<Json>(const EtcdHttp::Request&)>& ask) {
+Result<Json> read_range(Range range, const Ask& ask) {
   auto whole = ask(range_request(range));
   if (whole || whole.error().code != Code::overloaded) return whole;
   Json all{{"kvs", Json::array()}};
@@ -126,7 +138,27 @@ class EtcdKv final : public Kv {
 
   Result<std::vector<Entry>> read(const Range& range) override {
     const bool one_key = range.to.empty() && range.modified_after == 0;
-    return one_key ? read_with_barrier(range.from) : read_after_barrier(range);
+    if (one_key) return read_with_barrier(range.from);
+    return entries_of(MT_TRY(read_after_barrier([&](const Ask& ask) { return read_range(range, ask); })));
+  }
+
+  Result<std::vector<Entry>> read_keys(std::span<const std::string> keys) override {
+    std::vector<Entry> entries;
+    if (keys.empty()) return entries;
+    std::ignore = MT_TRY(read_after_barrier([&](const Ask& ask) -> Result<Json> {
+      entries.clear();
+      Json oldest;
+      for (std::size_t first = 0; first < keys.size(); first += kMaxRoundKeys) {
+        const auto some = keys.subspan(first, std::min(keys.size() - first, kMaxRoundKeys));
+        Json answer =
+            MT_TRY(ask({.path = "/v3/kv/txn", .body = {{"success", range_steps(some)}}, .harmless = true}));
+        for (std::size_t step = 0; step < some.size(); ++step)
+          std::ranges::move(MT_TRY(entries_of_step(answer, step)), std::back_inserter(entries));
+        if (first == 0 || revision_of(answer) < revision_of(oldest)) oldest = std::move(answer);
+      }
+      return oldest;
+    }));
+    return entries;
   }
 
   Result<std::vector<Entry>> peek(const Range& range) override {
@@ -169,17 +201,15 @@ class EtcdKv final : public Kv {
   Result<std::vector<Entry>> read_with_barrier(const std::string& key) {
     const auto passed = barrier(Clock::now() + kReadBarrierTimeout, key);
     if (!passed) return catalog_failed(passed.error());
-    const Json& body = passed->answer->body;
-    const Json::json_pointer found(fmt::format("/responses/{}/response_range", passed->step));
-    if (!body.contains(found)) return fail(Code::damaged, "the catalog left a read unanswered");
-    return entries_of(body.at(found));
+    return entries_of_step(passed->answer->body, passed->step);
   }
 
-  Result<std::vector<Entry>> read_after_barrier(const Range& range) {
+  // `read` returns the answer with the lowest revision of those that it got.
+  Result<Json> read_after_barrier(const std::function<Result<Json>(const Ask&)>& read) {
     const auto passed = barrier(Clock::now() + kReadBarrierTimeout);
     if (!passed) return catalog_failed(passed.error());
     const auto read_from = [&](const Passed& member) {
-      return read_range(range, [&](const EtcdHttp::Request& request) {
+      return read([&](const EtcdHttp::Request& request) {
         return http_.post(member.answer->endpoint, request, kRequestTimeout);
       });
     };
@@ -192,7 +222,7 @@ class EtcdKv final : public Kv {
     if (revision_of(*answer) < revision_of(passed->answer->body)) {
       return catalog_failed({Code::unavailable, "a member went back during a read"});
     }
-    return entries_of(*answer);
+    return answer;
   }
 
   // Waits for a barrier that began after this call. One is in flight at a time, and all who arrive

@@ -23,9 +23,7 @@ struct Placed {
   geometry::Shape shape;
   Layout layout;
 
-  static Placed of(const ScanRecord& record) {
-    return {record.id(), geometry::shape_of(record.info), record.layout};
-  }
+  static Placed of(const ScanRecord& record) { return {record.id(), record.shape(), record.layout}; }
   [[nodiscard]] ExtentId extents() const { return geometry::extent_count(shape); }
   [[nodiscard]] std::shared_ptr<const Placement> placement() const {
     return Placement::of(layout, id, shape);

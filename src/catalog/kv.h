@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -51,6 +52,14 @@ class Kv {
 
   // Linearizable, in key order: it sees every write that finished before it began, even after a pause.
   virtual Result<std::vector<Entry>> read(const Range& range) = 0;
+  // The same for those of the keys that exist, in the order given. They need not be one snapshot.
+  virtual Result<std::vector<Entry>> read_keys(std::span<const std::string> keys) {
+    std::vector<Entry> entries;
+    for (const std::string& key : keys) {
+      for (Entry& entry : MT_TRY(read({key}))) entries.push_back(std::move(entry));
+    }
+    return entries;
+  }
   // Cheap, possibly stale, and needs no quorum. A hint only.
   virtual Result<std::vector<Entry>> peek(const Range& range) = 0;
   // The new revision, or `conflict` if a guard fails. After `unavailable` it may yet take effect.

@@ -266,8 +266,9 @@ class AnyNodeDirectory final : public Directory {
   // It names the version, so that a repeated request cannot remove a later one.
   Result<> remove(const std::string& name) override {
     MT_TRY(check_scan_name(name));
-    const auto version = MT_TRY(field<std::uint64_t>(call("scan.version", {{"name", name}}), "version"));
-    MT_TRY(call("scan.remove", {{"name", name}, {"version", version}}));
+    Json version = MT_TRY(call("scan.version", {{"name", name}}));
+    version["name"] = name;
+    MT_TRY(call("scan.remove", version));
     return {};
   }
 

@@ -22,7 +22,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Edit, kind, version, new_name, changes)
 // What an edit starts from. With it, a request that is repeated or delayed takes effect at most once.
 struct EditTicket {
   std::uint64_t version = 0;    // The name's last.
-  std::uint64_t last_edit = 0;  // See Marker::edit.
+  std::uint64_t last_edit = 0;  // See Marker::edits.
   std::uint64_t edit = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EditTicket, version, last_edit, edit)
@@ -73,7 +73,8 @@ struct FindFormerName {
   MT_REQUEST(FindFormerName, "scan.former_name", FormerName, import_id)
 };
 
+// `stop` is that of the directory's request.
 Result<std::optional<catalog::ScanRecord>> edit_scan(Directory& directory, const std::string& name,
-                                                     const Edit& edit);
+                                                     const Edit& edit, const std::stop_token& stop = {});
 
 }  // namespace microtome::client

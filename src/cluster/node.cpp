@@ -162,7 +162,7 @@ class Node {
     directory_ = client::Directory::make(*rpc_, {config_.address});
     const std::size_t cache = cache_bytes(config_);
     spdlog::info("using a cache of {} MB and {} network threads", cache / kMiB, network_threads(config_));
-    tiles_ = MT_TRY(node::TileService::install(*server_, *store_, cache));
+    tiles_ = MT_TRY(node::TileService::install(*server_, *store_, cache, config_.token_key));
     transfers_ = MT_TRY(
         node::TransferService::install(*server_, *store_, config_.id, config_.credentials(), *directory_));
     control::AgentOptions options{config_.id, config_.address, config_.rack, config_.cluster_id,
@@ -172,6 +172,7 @@ class Node {
     options.stalled = [this] { return watch_.hung(); };
     options.voters = [this] { return keeper_.voters(); };
     if (config_.local) options.local = {{"pid", ::getpid()}, {"dir", dir_.string()}};
+    options.pass_key = config_.token_key;
     agent_ = MT_TRY(control::Agent::install(*server_, *store_, *kv_, *rpc_, std::move(options)));
     return {};
   }

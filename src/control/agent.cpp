@@ -7,6 +7,7 @@
 #include "control/admin_service.h"
 #include "control/marker_shelf.h"
 #include "control/newcomer.h"
+#include "control/pseudonyms.h"
 #include "control/relay.h"
 #include "control/scan_service.h"
 #include "wire/audit.h"
@@ -47,6 +48,7 @@ class NodeAgent final : public Agent {
   NodeAgent(wire::Router& router, store::Store& store, catalog::Kv& kv, wire::Rpc& rpc, AgentOptions options)
       : store_(store),
         local_(options.local),
+        first_settings_(options.first_settings),
         catalog_run_(std::move(options.catalog_run)),
         stalled_(std::move(options.stalled)),
         voters_(options.voters),
@@ -54,7 +56,7 @@ class NodeAgent final : public Agent {
         view_(options.dir, options.known, sure_addresses(options), &store, options.has_catalog),
         context_{options.id, options.runtime != nullptr ? *options.runtime : Runtime::real(), kv, rpc, view_},
         relayed_kv_(router, context_, hosts_for(options)),
-        relayed_{options.id, context_.runtime, relayed_kv_, rpc, view_},
+        relayed_{options.id, context_.runtime, relayed_kv_, rpc, view_, options.pass_key},
         records_(router, store),
         shelf_(router, store, records_, view_),
         newcomer_(context_, options.dir, shelf_),
@@ -66,11 +68,15 @@ class NodeAgent final : public Agent {
     if (std::filesystem::exists(unfounded, ignored) && found()) std::filesystem::remove(unfounded, ignored);
     serve_scans(router, relayed_);
     serve_ingests(router, relayed_, relayed_kv_);
+    serve_edits(router, relayed_);
+    serve_pseudonym_key(router, context_);
     serve_admin(router, context_, election_);
     using wire::Lane;
     using wire::Role;
     serve(router, "cluster.hello", Role::read, Lane::quick,
           [this](const auto&, const auto&) { return hello(); });
+    serve(router, "cluster.identity", Role::read, Lane::quick,
+          [id = options.cluster_id](const auto&, const auto&) { return Json{{"cluster_id", id}}; });
     serve(router, "cluster.roster", Role::read, Lane::quick, [this](const auto&, const Json& in) {
       return in.contains("brief") ? Json::object() : roster_with(in.value("needs", NodeSet()));
     });
@@ -133,7 +139,9 @@ class NodeAgent final : public Agent {
   }
 
   Result<> found() {
-    view_.merge({}, Settings{.stamp_ms = kFounded});
+    Settings settings = first_settings_;
+    settings.stamp_ms = kFounded;
+    view_.merge({}, settings);
     return view_.save();
   }
 
@@ -164,11 +172,13 @@ class NodeAgent final : public Agent {
   Json status() {
     Json disks = Json::array();
     for (const auto& disk : examine_disks()) disks.push_back(describe_disk(disk));
+    Settings settings = view_.get()->settings;
+    settings.pseudonym_key = {};
     return {{"disks", disks},
             {"vitals", vitals()},
             {"registered", election_.registered()},
             {"local", local_},
-            {"settings", view_.get()->settings}};
+            {"settings", settings}};
   }
 
   // Heartbeats are answered from this copy, since the store may block.
@@ -179,6 +189,8 @@ class NodeAgent final : public Agent {
       vitals.writable |= disk.writable();
       vitals.readable |= disk.readable();
       vitals.failed_disk |= !disk.readable();
+      vitals.used_bytes += disk.changeable() ? disk.used_bytes : 0;
+      vitals.room_bytes += disk.room_bytes;
     }
     vitals.read_only = vitals.readable && std::ranges::none_of(disks, &store::DiskStatus::changeable);
     const std::scoped_lock lock(mutex_);
@@ -230,6 +242,7 @@ class NodeAgent final : public Agent {
 
   store::Store& store_;
   const Json local_;
+  const Settings first_settings_;
   const std::function<std::uint64_t()> catalog_run_;
   const std::function<bool()> stalled_;
   const std::function<std::vector<std::string>()> voters_;

@@ -37,6 +37,8 @@ struct AgentOptions {
   std::function<bool()> stalled = [] { return false; };
   // The addresses of the nodes whose catalog members vote, the nearest first. It must not block.
   std::function<std::vector<std::string>()> voters = [] { return std::vector<std::string>(); };
+  std::string pass_key{};     // See ScanRecord::add_pass.
+  Settings first_settings{};  // What a cluster that this node founds starts with.
 };
 
 class Agent {

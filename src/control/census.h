@@ -25,6 +25,7 @@ struct Tally {
   std::uint64_t moving_scans = 0;
   std::uint64_t pending_ingests = 0;
   std::uint64_t garbage_versions = 0;
+  std::uint64_t deleted_versions = 0;
   std::set<std::uint32_t> racks_with_both_copies;  // Of some extents.
   NodeSet unaudited;                               // They count as down.
   NodeSet in_use;  // Nodes that a layout, a move, an ingest or a marker names, or that have an only copy.
@@ -32,8 +33,8 @@ struct Tally {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, scans, extents, under_replicated, one_copy, unreachable, lost,
                                    damaged_scans, unreachable_scans, unassessed_scans, degraded_scans,
-                                   moving_scans, pending_ingests, garbage_versions, racks_with_both_copies,
-                                   unaudited, in_use, needed_by)
+                                   moving_scans, pending_ingests, garbage_versions, deleted_versions,
+                                   racks_with_both_copies, unaudited, in_use, needed_by)
 
 // The controller keeps one. Without a controller, `status` makes one for itself. Thread-safe.
 class Census {

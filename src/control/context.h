@@ -13,6 +13,14 @@ namespace microtome::control {
 // A node that takes longer to answer a heartbeat is down.
 inline constexpr Duration kSilence = 1500ms;
 
+inline constexpr Duration kMakeRoomTime = 15s;
+
+// What each of so many nodes may need for a version: two copies with overlaps and levels, if nothing
+// compresses.
+inline std::uint64_t share_bytes(std::uint64_t voxel_bytes, std::size_t nodes) {
+  return voxel_bytes / nodes * 3;
+}
+
 struct Context {
   static constexpr Duration kBriefWait = 200ms;
   static constexpr Duration kLongestProbe = 10s;
@@ -23,6 +31,7 @@ struct Context {
   catalog::Kv& kv;
   wire::Rpc& rpc;
   SharedView& view;
+  std::string pass_key{};  // See ScanRecord::add_pass.
   Time started = runtime.now();
 
   [[nodiscard]] wire::Calls calls() const { return {rpc, runtime}; }

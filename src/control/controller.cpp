@@ -96,6 +96,13 @@ Result<Assurance> Controller::vouch(const std::vector<std::string>& names) {
   });
 }
 
+Result<Candidates> Controller::search(const Search& search) {
+  const std::uint64_t epoch = MT_TRY(vouch({})).epoch;
+  const Selection selection = MT_TRY(Selection::of(search));
+  return Candidates{
+      epoch, census_.with([&](const Mirror& mirror) { return find_candidates(mirror, search, selection); })};
+}
+
 Result<Json> Controller::report(const LiveNodes& live) {
   MT_TRY(confirm_term());
   const std::uint64_t epoch = context_.kv.epoch();
@@ -106,7 +113,7 @@ Result<Json> Controller::report(const LiveNodes& live) {
   repair["copied_extents"] = jobs_.copied_extents();
   census_.with([&](const Mirror& mirror) {
     for (const auto& [name, scan] : mirror.scans) {
-      if (!scan.stall || scan.stall->reason.empty()) continue;
+      if (!scan.stall || scan.stall->reason.empty() || scan.deleted_stamp_ms) continue;
       for (const char* count : {"failing", "stuck"}) repair[count] = repair[count].get<std::size_t>() + 1;
       if (repair["stuck"] == 1) repair["error"] = fmt::format("{}: {}", dump(name), scan.stall->reason);
     }
@@ -229,6 +236,8 @@ Duration Controller::plan() {
     for (const auto& [id, row] : mirror.members) members.push_back(row.value);
     context_.view.merge(members);
     if (mirror.meta.exists()) context_.view.heed_catalog(mirror.meta.value.settings, mirror.proven);
+    if (const auto agreed_ms = context_.view.clock().agreed_ms(context_.runtime))
+      mirror.date_deletions(*agreed_ms, context_.runtime.now());
   });
   if (!heard_nodes_) return kStartTick;
   const auto view = context_.view.get();
@@ -325,7 +334,9 @@ Result<> Controller::record_stamps() {
     Settings& settings = meta.value.settings;
     settings.catch_up(view->settings);
     if (mirror.proven && settings.stamp_ms == kUnstamped) settings.stamp_ms = kAdopted;
-    if (settings != mirror.meta.value.settings) return put(meta);
+    if (std::exchange(meta.value.format, kCatalogFormat) < kCatalogFormat ||
+        settings != mirror.meta.value.settings)
+      return put(meta);
     for (const auto& [id, known] : mirror.members) {
       if (!mirror.proven || known.value.duty <= Duty::active || known.value.duty_stamp_ms != 0) continue;
       Row<Member> row = known;

@@ -6,6 +6,7 @@
 #include "control/job_queue.h"
 #include "control/jobs.h"
 #include "control/loop.h"
+#include "control/search.h"
 #include "control/stocktake.h"
 #include "control/witnesses.h"
 
@@ -24,6 +25,12 @@ class Controller {
   // Confirms that the catalog has forgotten nothing, and gives the names' ranks. It fails unless
   // that was proved in this term, and the catalog has run without a break since.
   Result<Assurance> vouch(const std::vector<std::string>& names);
+  // It fails as `vouch` does.
+  Result<Candidates> search(const Search& search);
+  // See Jobs.
+  Result<> make_room(const NodeSet& takers, std::uint64_t coming_bytes) {
+    return jobs_.make_room(takers, coming_bytes);
+  }
   // Call after each write of the pulse.
   void note_pulse(catalog::Revision revision) { pulse_ = revision; }
   // No other node has answered for a while, so another could do better.

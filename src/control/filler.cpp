@@ -61,8 +61,8 @@ Copies Filler::survey(const NodeSet& afresh) {
   const auto version = catalog::Placed::of(record_);
   std::map<NodeId, Duration> waits;
   std::map<NodeId, Holding> found;
-  census_.with([&](const Mirror& mirror) {
-    const ScanState& scan = mirror.scans.at(record_.info.name);
+  census_.with([&](Mirror& mirror) {
+    const ScanState& scan = mirror.scan(record_);
     const bool current = scan.id == version.id && *scan.layout == version.layout;
     for (const auto& [id, node] : mirror.nodes) {
       if (!node.up) continue;

@@ -2,8 +2,10 @@
 
 #include "client/directory.h"
 #include "control/names.h"
+#include "control/pseudonyms.h"
 #include "control/record_shelf.h"
 #include "control/scan_service.h"
+#include "control/versions.h"
 #include "control/vitals.h"
 #include "geometry/grid.h"
 
@@ -12,7 +14,6 @@ namespace {
 
 constexpr Duration kStartTime = 4s;  // How long after this node's start the others may still be starting.
 constexpr std::size_t kMostHandshakes = 32;
-constexpr std::size_t kMaxInfoBytes = 64 * kKiB;
 
 // The stripe groups in the order to try them: at random, weighted by size. A group that is much smaller
 // than the largest would serve slices slowly, so it comes last.
@@ -34,35 +35,43 @@ std::vector<NodeSet> groups_to_try(const Context& context, const View& view) {
   return groups;
 }
 
-struct Writable {
-  NodeSet nodes;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Writable, nodes)
+using Writable = std::map<NodeId, Vitals>;
 
 // Asks the nodes themselves, since the controller's word may be a second old or not yet given.
-NodeSet find_writable(const Context& context, const NodeSet& nodes) {
-  NodeSet writable;
-  for (const auto& [node, vitals] : context.probe<Vitals>(nodes, "node.ping")) {
-    if (vitals.writable) writable.insert(node);
-  }
+Writable find_writable(const Context& context, const NodeSet& nodes) {
+  Writable writable = context.probe<Vitals>(nodes, "node.ping");
+  std::erase_if(writable, [](const auto& node) { return !node.second.writable; });
   return writable;
 }
 
 // The handshakes with a wide group can outlast the wait for its answers. The controller needs none.
-NodeSet writable_in(const Context& context, const View& view, const NodeSet& group) {
+Writable writable_in(const Context& context, const View& view, const NodeSet& group) {
   const NodeId controller = context.view.verdict().controller;
   if (group.size() > kMostHandshakes && controller != context.self && view.members.contains(controller)) {
     auto calls = context.calls();
     calls.start(view.peer(controller), "nodes.writable", {{"nodes", group}}, kSilence + 500ms);
-    const NodeSet found = Context::gather<Writable>(calls)[controller].nodes;
+    Writable found = Context::gather<Writable>(calls)[controller];
     if (found.size() > group.size() / 2) return found;  // With fewer, the controller may be cut off.
   }
   return find_writable(context, group);
 }
 
+// Waits while the controller frees deleted versions for voxels of that size. The ingest goes ahead in any
+// case.
+void await_room(const Context& context, const Writable& writable, std::uint64_t voxel_bytes) {
+  const std::uint64_t share = share_bytes(voxel_bytes, writable.size());
+  NodeSet cramped;
+  for (const auto& [node, vitals] : writable) {
+    if (vitals.cramped(share)) cramped.insert(node);
+  }
+  const NodeId controller = context.view.verdict().controller;
+  if (cramped.empty() || controller == kAnyNode) return;
+  std::ignore = context.ask({controller}, "controller.make_room", {{"nodes", cramped}, {"bytes", share}},
+                            kMakeRoomTime);
+}
+
 // A node that is only down or full is a founder too, so that all versions come to the same layout.
-catalog::Layout live_nodes(const Context& context, const View& view, const NodeSet& group) {
-  const NodeSet writable = writable_in(context, view, group);
+catalog::Layout live_nodes(const View& view, const NodeSet& group, const Writable& writable) {
   catalog::Layout layout;
   for (const NodeId node : group) {
     const Member& member = view.members.at(node);
@@ -73,17 +82,20 @@ catalog::Layout live_nodes(const Context& context, const View& view, const NodeS
   return layout.outgrown() ? catalog::founded_on(layout.members) : layout;
 }
 
-Result<catalog::Layout> choose_layout(const Context& context) {
+Result<catalog::Layout> choose_layout(const Context& context, std::uint64_t voxel_bytes) {
   while (true) {
     const View view = MT_TRY(context.current_view());
     const bool early = context.uptime() < kStartTime;
     const bool starting = early && !context.view.ever_verified();
     for (const NodeSet& group : groups_to_try(context, view)) {
-      catalog::Layout layout = live_nodes(context, view, group);
+      const Writable writable = writable_in(context, view, group);
+      catalog::Layout layout = live_nodes(view, group, writable);
       const auto unregistered = [&](NodeId node) { return view.members.at(node).duty == Duty::unregistered; };
       const bool joining = early && std::ranges::any_of(group, unregistered);
       if ((starting || joining) && layout.members.size() < group.size()) break;
-      if (layout.members.size() >= 2) return layout;
+      if (layout.members.size() < 2) continue;
+      await_room(context, writable, voxel_bytes);
+      return layout;
     }
     if (!early) {
       return fail(Code::unavailable, "an ingest needs two live nodes with free space in one stripe group");
@@ -105,13 +117,19 @@ Result<Json> begin(const Context& context, const wire::Principal& who, const Jso
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
   const bool replace = in.at("replace");
   const std::uint64_t floor = MT_TRY(read_sound_meta(context)).value.settings.version_floor;
-  if (MT_TRY(read_name(context, name)).value.marker.record && !replace) return name_taken(name);
+  const auto plan = in.value("plan", client::IngestPlan());
+  const bool mends = plan.mends && who.role >= wire::Role::admin;
+  const Marker marker = MT_TRY(read_name(context, name)).value.marker;
+  if (!mends && marker.version == 0) MT_TRY(check_new_name(name));
+  if (!mends) MT_TRY(check_unprotected(marker));
+  if (marker.record && !replace) return name_taken(name);
   for (int attempt = 0; attempt < kSwapAttempts;
        ++attempt) {  // A drain either sees this ingest or is seen by it.
     const auto membership = MT_TRY(read_row<NodeId>(context.kv, key::kMembership));
-    const client::PendingIngest ingest{name, context.runtime.random(), MT_TRY(choose_layout(context))};
+    const client::PendingIngest ingest{name, context.runtime.random(),
+                                       MT_TRY(choose_layout(context, plan.bytes))};
     const Row<Pending> pending{key::pending(catalog::version_id(name, ingest.nonce)),
-                               {name, ingest.nonce, replace, nodes_of(ingest.layout), floor}};
+                               {name, ingest.nonce, replace, nodes_of(ingest.layout), floor, mends}};
     if (MT_TRY(Change().require(membership).put(pending).attempt(context.kv)))
       return Json{{"ingest", ingest}};
   }
@@ -149,14 +167,14 @@ Result<Json> give_up(const Context& context, const wire::Principal& who, const J
   return contended(in.at("ingest").at("name"));
 }
 
-Result<catalog::ScanRecord> proposed_record(const Json& in) {
+Result<catalog::ScanRecord> proposed_record(const Context& context, const Json& in) {
   const client::PendingIngest ingest = in.at("ingest");
   catalog::ScanRecord record{in.at("info"), ingest.nonce, ingest.layout};
   record.info.name = ingest.name;
-  MT_TRY(geometry::check_shape(geometry::shape_of(record.info)));
-  if (dump(record.info).size() > kMaxInfoBytes) {
-    return fail(Code::invalid, "a scan's description is limited to {} bytes", kMaxInfoBytes);
-  }
+  record.info.version = 0;
+  record.info.deleted_unix_ms.reset();
+  MT_TRY(check_description(record.info));
+  record.info.attributes = MT_TRY(with_pseudonym(context, std::move(record.info.attributes)));
   return record;
 }
 
@@ -175,21 +193,24 @@ Result<> try_commit(const Context& context, const wire::Principal& who, const Ro
                 dump(record.info.name));
   ScanEntry& entry = row.value;
   Change change = Change().require(meta);
-  retire(entry, change);
-  const bool first = entry.marker.version == 0;
-  entry.marker.advance(meta.value.settings.version_floor);
-  record.info.version = entry.marker.version;
   record.info.created_unix_ms = context.runtime.unix_ms();
-  entry.marker.record = std::move(record);
+  record.info.is_protected |= !check_unprotected(entry.marker);
+  unmark(context, entry);
+  succeed(context, meta.value.settings, entry, std::move(record), change);
   std::ranges::set_difference(pending.value.nodes, used, std::inserter(entry.strays, entry.strays.end()));
   if (surplus) entry.strays = pending.value.nodes;
-  unmark(context, entry);
-  if (first) entry.marker.origin_ms = entry.marker.stamp_ms;
   // First, since a write that times out, or that this node does not outlive, may still take effect.
   audit(who, "ingested", entry.marker.name, entry.marker.version);
   if (!MT_TRY(change.erase(pending).put(row).attempt(context.kv)))
     audit(who, "lost a race for", entry.marker.name, entry.marker.version);
   return {};
+}
+
+// The same scan may take a protected one's place, which is how a backup mends it.
+Result<> check_replaceable(const Marker& marker, ScanInfo next, bool mends) {
+  if (!marker.record || !mends) return check_unprotected(marker);
+  if (marker.record->info.voxels_hash.empty()) next.voxels_hash.clear();
+  return scan_digest(next) == scan_digest(marker.record->info) ? Result<>() : check_unprotected(marker);
 }
 
 // Whether an operator discarded its data while another catalog stood in this one's place.
@@ -215,22 +236,31 @@ Result<std::uint64_t> ended_as(const Context& context, const Marker& marker, Ver
 
 // It answers only from what it reads back, so a repeat, or a write that timed out, is settled by the nonce.
 Result<Json> commit(const Context& context, const wire::Principal& who, const Json& in) {
-  catalog::ScanRecord record = MT_TRY(proposed_record(in));
+  catalog::ScanRecord record = MT_TRY(proposed_record(context, in));
   const std::string name = record.info.name;
+  const auto replaces = in.at("ingest").get<client::PendingIngest>().replaces;
   std::optional<catalog::ScanRecord> replaced;
   for (int attempt = 0; attempt < 4 * kSwapAttempts; ++attempt) {
     const auto pending = MT_TRY(read_pending(context, who, in));
     const ScanRow row = MT_TRY(read_name(context, name));
     const auto& current = row.value.marker.record;
-    if (current && current->nonce == record.nonce) {
-      record = *current;
+    if (const auto* stored = row.value.marker.stored(record.id())) {
+      record = *stored;
+      record.add_pass(context.pass_key);
       tell_holders(context, replaced, row.value);
-    } else if (!pending.exists()) {
-      // It may have been committed and already replaced or removed.
+    } else if (!pending.exists() || row.value.marker.number_of(record.id()).value_or(0) != 0) {
+      // It may have been committed, and already have expired or been renamed.
       record.info.version = MT_TRY(ended_as(context, row.value.marker, record.id()));
       if (record.info.version == 0) return abandoned(name);
     } else if (current && !pending.value.replace) {
       if (MT_TRY(abandon(context, pending, Change().require(row)))) return name_taken(name);
+      continue;
+    } else if (replaces && *replaces != (current ? current->info.version : 0)) {
+      if (*replaces == 0) return name_taken(name);
+      return fail(Code::conflict, "{} is no longer at version {}", dump(name), *replaces);
+    } else if (const auto allowed = check_replaceable(row.value.marker, record.info, pending.value.mends);
+               !allowed) {
+      if (MT_TRY(abandon(context, pending, Change().require(row)))) return std::unexpected(allowed.error());
       continue;
     } else if (was_discarded(context, record)) {
       std::ignore = MT_TRY(abandon(context, pending, {}));
@@ -256,7 +286,7 @@ Result<bool> abandon(const Context& context, const Row<Pending>& pending, Change
   ScanRow row = MT_TRY(read_name(context, ingest.name));
   const VersionId id = catalog::version_id(ingest.name, ingest.nonce);
   // A catalog that fell back and was rebuilt can hold an ingest as both pending and committed.
-  if (const auto& record = row.value.marker.record; record && record->id() == id)
+  if (row.value.marker.stored(id) != nullptr || row.value.marker.has_departed(id))
     return change.attempt(context.kv);
   // The name gets a new stamp, to outrank any stray marker of this ingest before its data is freed.
   row.value.marker.end(id, 0);
@@ -274,7 +304,7 @@ void serve_ingests(wire::Router& router, const Context& context, RelayedKv& rela
   add("ingest.abandon", give_up);
   serve(router, "nodes.writable", wire::Role::node, wire::Lane::control,
         [&context](const wire::Principal&, const Json& in) -> Result<Json> {
-          return Writable{find_writable(context, in.at("nodes"))};
+          return find_writable(context, in.at("nodes"));
         });
 }
 

@@ -11,7 +11,7 @@ constexpr int kFailuresWhenStuck = 4;
 
 JobQueue::Crew crew_of(Job::Kind kind) {
   if (kind == Job::Kind::place) return JobQueue::Crew::movers;
-  const bool frees = kind == Job::Kind::trim || kind == Job::Kind::reclaim;
+  const bool frees = kind == Job::Kind::trim || kind == Job::Kind::reclaim || kind == Job::Kind::make_room;
   return frees ? JobQueue::Crew::sweepers : JobQueue::Crew::clerks;
 }
 

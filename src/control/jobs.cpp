@@ -45,6 +45,10 @@ Result<> Jobs::run(const Job& job) {
       return trim(job);
     case Job::Kind::reclaim:
       return reclaim(job.subject);
+    case Job::Kind::expire:
+      return end_deleted(job);
+    case Job::Kind::make_room:
+      return make_room(context_.view.get()->nodes(), 0);
     case Job::Kind::abandon:
       return abandon_silent(job);
     case Job::Kind::enrol:
@@ -56,7 +60,7 @@ Result<> Jobs::run(const Job& job) {
 catalog::Layout Jobs::wanted(const catalog::ScanRecord& record, const NodeSet& unfit) {
   const auto view = context_.view.get();
   return census_.with([&](Mirror& mirror) {
-    const ScanState& scan = mirror.scans.at(record.info.name);
+    const ScanState& scan = mirror.scan(record);
     const bool afresh = scan.id == record.id() && scan.rebalance;
     return Planner(mirror, *view, context_.runtime.now()).wanted(record.layout, afresh, unfit);
   });
@@ -71,21 +75,26 @@ NodeSet Jobs::live(NodeSet nodes) {
 
 // A move that cannot finish does not keep the present layout from being refilled.
 Result<> Jobs::place(const Job& job) {
-  ScanRow row = MT_TRY(read_name(context_, job.subject));
-  if (!row.value.marker.record) return {};
-  const catalog::ScanRecord record = *row.value.marker.record;
+  ScanRow row = MT_TRY(read_name(context_, name_in(job.subject)));
+  if (!row.value.stored(job.id) || row.value.marker.is_current(job.id) == job.subject.contains('/'))
+    return {};
+  const catalog::ScanRecord record = *row.value.stored(job.id).record;
+  if (row.value.marker.is_current(job.id)) {
+    const NodeSet takers = nodes_of(wanted(record, {}));
+    const auto [x, y, z] = record.info.volume.dims;
+    (void)make_room(takers, share_bytes(voxel_bytes(record.info.volume.type) * x * y * z, takers.size()));
+  }
   catalog::Layout target;
   NodeSet unfit;
   std::optional<Stall> stall;
   Filler filler(context_, census_, record, copied_extents_, [&] {
-    const auto id = census_.with([&](const Mirror& mirror) { return mirror.scans.at(job.subject).id; });
+    const auto id = census_.with([&](Mirror& mirror) { return mirror.scan(job.subject).id; });
     return !stopping_ && id == record.id() && (stall || wanted(record, unfit) == target);
   });
   // A repair copies what it can, even if that fills a disk.
-  const bool repairs =
-      live(nodes_of(record.layout)) != nodes_of(record.layout) ||
-      census_.with([&](const Mirror& mirror) { return mirror.scans.at(job.subject).may_be_mended(); });
-  if (repairs) stop_outdated_trims(record, row.value.strays, filler);
+  const bool repairs = live(nodes_of(record.layout)) != nodes_of(record.layout) ||
+                       census_.with([&](Mirror& mirror) { return mirror.scan(job.subject).may_be_mended(); });
+  if (repairs) stop_outdated_trims(record, *row.value.stored(job.id).strays, filler);
   std::optional<Booking> booking;
   if (target = wanted(record, unfit); !repairs && target != record.layout) {
     NodeSet involved = nodes_of(target);
@@ -98,22 +107,23 @@ Result<> Jobs::place(const Job& job) {
     stall = {.until = context_.runtime.now() + kNoRoomTime, .reason = "only one rack has room for its share"};
     target = record.layout;
   }
-  if (stall && !stall->reason.empty() && row.value.wants_rebalance()) MT_TRY(drop_hopeless_rebalance(row));
+  if (stall && !stall->reason.empty() && row.value.wants_rebalance() && row.value.marker.is_current(job.id))
+    MT_TRY(drop_hopeless_rebalance(row));
   Result<Obstacle> moved;
   if (target != record.layout) {
-    moved = move(row, target, filler);
+    moved = move(row, record, target, filler);
     if (moved && !*moved) return {};
     if (!moved && moved.error().code != Code::unavailable) return std::unexpected(moved.error());
   }
   // A move that can go no further is called off, since nothing of a version is freed while it is announced.
-  if (moved && live(nodes_of(record.layout)) == nodes_of(record.layout)) MT_TRY(announce(row, std::nullopt));
-  const auto missing =
-      census_.with([&](const Mirror& mirror) { return mirror.scans.at(job.subject).missing; });
+  if (moved && live(nodes_of(record.layout)) == nodes_of(record.layout))
+    MT_TRY(announce(row, job.id, std::nullopt));
+  const auto missing = census_.with([&](Mirror& mirror) { return mirror.scan(job.subject).missing; });
   const auto refilled = refill(record, filler);
   census_.with([&](Mirror& mirror) {
     if (stall) return;
     // The audit may be far behind. Until it came, this job would be planned again and crowd out others.
-    ScanState& scan = mirror.scans.at(job.subject);
+    ScanState& scan = mirror.scan(job.subject);
     if (refilled && !*refilled && scan.missing == missing) scan.missing.clear();
     mirror.reaudit(job.subject);
   });
@@ -124,7 +134,7 @@ Result<> Jobs::place(const Job& job) {
   if (!stall) return {};
   if (!stall->reason.empty()) spdlog::warn("cannot do more for {}: {}", dump(job.subject), stall->reason);
   stall->circumstances = job.circumstances;
-  census_.with([&](Mirror& mirror) { mirror.scans.at(job.subject).stall = stall; });
+  census_.with([&](Mirror& mirror) { mirror.scan(job.subject).stall = stall; });
   return {};
 }
 
@@ -147,8 +157,7 @@ std::optional<Stall> Jobs::find_room(const catalog::ScanRecord& record, Filler& 
     unfit.merge(cramped);
   }
   // A new node that cannot take its share of a version is only left out of it.
-  const bool asked =
-      census_.with([&](const Mirror& mirror) { return mirror.scans.at(record.info.name).rebalance; });
+  const bool asked = census_.with([&](Mirror& mirror) { return mirror.scan(record).rebalance; });
   const auto blocker =
       std::ranges::find_if(unfit, [&](NodeId node) { return asked || names_node(record.layout, node); });
   if (blocker == unfit.end()) return Stall{.until = context_.runtime.now() + kStallTime};
@@ -189,9 +198,9 @@ catalog::Layout Jobs::choose_target(const catalog::ScanRecord& record, Filler& f
 }
 
 // Announce, claim, fill, switch.
-Result<Jobs::Obstacle> Jobs::move(ScanRow& row, const catalog::Layout& target, Filler& filler) {
-  const catalog::ScanRecord record = row.value.marker.record.value();
-  MT_TRY(announce(row, target));
+Result<Jobs::Obstacle> Jobs::move(ScanRow& row, const catalog::ScanRecord& record,
+                                  const catalog::Layout& target, Filler& filler) {
+  MT_TRY(announce(row, record.id(), target));
   const NodeSet nodes = sharers(record, target);
   const NodeSet up = live(nodes);
   NodeSet claimed;
@@ -244,7 +253,7 @@ Result<Jobs::Obstacle> Jobs::refill(const catalog::ScanRecord& record, Filler& f
     copies = MT_TRY(filler.fill(record.layout, nodes, context_.view.get()->nodes()));
   Obstacle found = MT_TRY(obstacle(record, record.layout, copies, filler));
   const std::uint64_t lost = copies.condition().lost;
-  census_.with([&](Mirror& mirror) { mirror.scans.at(record.info.name).lost_extents = found ? 0 : lost; });
+  census_.with([&](Mirror& mirror) { mirror.scan(record).lost_extents = found ? 0 : lost; });
   if (found || lost == 0) return found;
   return fmt::format("{} extents have no good copy on a node that is up", lost);
 }
@@ -271,12 +280,12 @@ Result<Jobs::Obstacle> Jobs::obstacle(const catalog::ScanRecord& record, const c
 }
 
 // The guard on the membership means that a node which is reported as drained cannot be given data afterwards.
-Result<> Jobs::announce(ScanRow& row, const std::optional<catalog::Layout>& target) {
-  ScanEntry& entry = row.value;
-  if (entry.target == target) return {};
+Result<> Jobs::announce(ScanRow& row, VersionId id, const std::optional<catalog::Layout>& target) {
+  const StoredVersion version = row.value.stored(id);
+  if (*version.target == target) return {};
   Change change = fenced();
   NodeSet added = target ? nodes_of(*target) : NodeSet();
-  std::erase_if(added, [&](NodeId node) { return names_node(entry.marker.record.value().layout, node); });
+  std::erase_if(added, [&](NodeId node) { return names_node(version.record->layout, node); });
   if (!added.empty()) {
     change.require(MT_TRY(read_row<NodeId>(context_.kv, key::kMembership)));
     std::ignore = MT_TRY(census_.follow(Freshness::linearizable));
@@ -287,8 +296,7 @@ Result<> Jobs::announce(ScanRow& row, const std::optional<catalog::Layout>& targ
     });
     if (leaving) return overtaken();
   }
-  if (entry.target) entry.strays.merge(nodes_of(*entry.target));
-  entry.target = target;
+  if (const auto last = std::exchange(*version.target, target)) version.strays->merge(nodes_of(*last));
   return change.save(context_.kv, row);
 }
 
@@ -296,15 +304,18 @@ Result<> Jobs::switch_to(const catalog::ScanRecord& record, const catalog::Layou
                          const Copies& copies) {
   ScanRow row = MT_TRY(read_name(context_, record.info.name));
   ScanEntry& entry = row.value;
-  auto& current = entry.marker.record;
-  if (!current || current->nonce != record.nonce || entry.target != target) return overtaken();
+  const StoredVersion version = entry.stored(record.id());
+  if (!version || *version.target != target) return overtaken();
   MT_TRY(check_markable(context_, record.info.name));
-  entry.strays.merge(copies.strays_of(target));
-  if (target.fresh()) entry.rebalance = 0;
-  current->layout = target;
-  ++current->layout_epoch;
-  entry.target.reset();
+  version.strays->merge(copies.strays_of(target));
+  if (target.fresh() && entry.marker.is_current(record.id())) entry.rebalance = 0;
+  version.record->layout = target;
+  ++version.record->layout_epoch;
+  version.target->reset();
   unmark(context_, entry);
+  for (Deleted& old : entry.marker.deleted) {
+    if (&old.record == version.record) old.stamp_ms = entry.marker.stamp_ms;
+  }
   MT_TRY(fenced().save(context_.kv, row));
   std::ignore = MT_TRY(mark(context_, row));
   return {};
@@ -325,16 +336,17 @@ Result<> Jobs::remark(const std::string& name) {
 
 // See Holdings for why the claims come before the catalog is confirmed.
 Result<> Jobs::trim(const Job& job) {
-  ScanRow row = MT_TRY(read_name(context_, job.subject));
-  ScanEntry& entry = row.value;
-  if (!entry.marker.record || entry.marker.rank() != job.rank || entry.target) return overtaken();
-  const catalog::ScanRecord& record = *entry.marker.record;
-  census_.with([&](const Mirror& mirror) {
-    for (const auto& [node, spares] : mirror.scans.at(job.subject).spares) {
-      if (mirror.node(node).up) entry.strays.insert(node);
+  ScanRow row = MT_TRY(read_name(context_, name_in(job.subject)));
+  const StoredVersion stored = row.value.stored(job.id);
+  if (!stored || row.value.marker.rank() != job.rank || *stored.target) return overtaken();
+  const catalog::ScanRecord& record = *stored.record;
+  NodeSet& strays = *stored.strays;
+  census_.with([&](Mirror& mirror) {
+    for (const auto& [node, spares] : mirror.scan(job.subject).spares) {
+      if (mirror.node(node).up) strays.insert(node);
     }
   });
-  const NodeSet nodes = live(entry.strays);
+  const NodeSet nodes = live(strays);
   auto calls = context_.calls();
   for (const NodeId node : nodes)
     calls.start(context_.view.get()->peer(node), "holdings.claim", {{"id", record.id()}}, kClaimTime);
@@ -389,10 +401,10 @@ Result<> Jobs::trim(const Job& job) {
   NodeSet trimmed = MT_TRY(await_trims(calls, record, !unconfirmed.ids.empty()));
   for (const NodeId node : copies.with_spares_of(unconfirmed)) trimmed.erase(node);
   census_.with([&](Mirror& mirror) {
-    mirror.scans.at(job.subject).trimmed = job.circumstances;
+    mirror.scan(job.subject).trimmed = job.circumstances;
     mirror.reaudit(job.subject);
   });
-  std::erase_if(entry.strays, [&](NodeId node) { return trimmed.contains(node) || view->forgotten(node); });
+  std::erase_if(strays, [&](NodeId node) { return trimmed.contains(node) || view->forgotten(node); });
   MT_TRY(fenced().put(row).commit(context_.kv));
   if (!last_outside.empty())
     return fail(Code::unavailable, "node {} keeps spare copies until its rack has room for a share",
@@ -406,16 +418,15 @@ Result<> Jobs::trim(const Job& job) {
 // A trim can take many minutes, and no other job of its version runs meanwhile.
 Result<NodeSet> Jobs::await_trims(wire::Calls& calls, const catalog::ScanRecord& record,
                                   bool short_of_copies) {
-  const auto missing =
-      census_.with([&](const Mirror& mirror) { return mirror.scans.at(record.info.name).missing; });
+  const auto missing = census_.with([&](Mirror& mirror) { return mirror.scan(record).missing; });
   const auto needs_repair = [&] {
     const auto view = context_.view.get();
-    return census_.with([&](const Mirror& mirror) {
+    return census_.with([&](Mirror& mirror) {
       const auto gone = [&](const catalog::Layout::Member& placed) {
         const auto member = view->members.find(placed.node);
         return !mirror.node(placed.node).up && member != view->members.end() && !member->second.serves();
       };
-      const ScanState& scan = mirror.scans.at(record.info.name);
+      const ScanState& scan = mirror.scan(record);
       return std::ranges::any_of(record.layout.members, gone) ||
              (scan.may_be_mended() && (!short_of_copies || scan.missing != missing));
     });
@@ -443,7 +454,7 @@ Result<> Jobs::reclaim(const std::string& key) {
   const bool named =
       census_.with([&](const Mirror& mirror) { return std::ranges::any_of(mirror.scans, has_it); });
   // A rebuild may have found it committed, and it may have got another name since. See rivals.h.
-  if (named || (current && current->id() == garbage.id)) garbage.nodes.clear();
+  if (named || marker.stored(garbage.id) != nullptr || marker.has_departed(garbage.id)) garbage.nodes.clear();
   // The order must still stand after that, or the catalog has fallen back in between.
   MT_TRY(fenced().require(MT_TRY(read_sound_meta(context_))).save(context_.kv, row));
   NodeSet nodes = live(garbage.nodes);

@@ -20,6 +20,9 @@ class Jobs {
       : context_(context), census_(census), term_(std::move(term)), stopping_(stopping) {}
 
   Result<> run(const Job& job);
+  // Frees the oldest deleted versions on those of the nodes that are short of room, if each is to be sent
+  // that much. It starts on none after kMakeRoomTime. See expiry.cpp.
+  Result<> make_room(const NodeSet& takers, std::uint64_t coming_bytes);
   [[nodiscard]] std::uint64_t copied_extents() const { return copied_extents_; }
 
  private:
@@ -35,17 +38,21 @@ class Jobs {
   Result<> drop_hopeless_rebalance(ScanRow& row);
   // Fills `unfit` with the nodes that the layout leaves out because they cannot take their share.
   catalog::Layout choose_target(const catalog::ScanRecord& record, Filler& filler, NodeSet& unfit);
-  Result<Obstacle> move(ScanRow& row, const catalog::Layout& target, Filler& filler);
+  Result<Obstacle> move(ScanRow& row, const catalog::ScanRecord& record, const catalog::Layout& target,
+                        Filler& filler);
   Result<Obstacle> refill(const catalog::ScanRecord& record, Filler& filler);
   Result<Obstacle> obstacle(const catalog::ScanRecord& record, const catalog::Layout& layout,
                             const Copies& copies, Filler& filler);
-  Result<> announce(ScanRow& row, const std::optional<catalog::Layout>& target);
+  Result<> announce(ScanRow& row, VersionId id, const std::optional<catalog::Layout>& target);
   Result<> switch_to(const catalog::ScanRecord& record, const catalog::Layout& target, const Copies& copies);
   Result<> remark(const std::string& name);
   Result<> trim(const Job& job);
   // Returns the nodes whose trim has succeeded. Fails as `superseded` once a holder is lost or lacks
   // extents. If some were `short_of_copies` at the start, only a change in those counts.
   Result<NodeSet> await_trims(wire::Calls& calls, const catalog::ScanRecord& record, bool short_of_copies);
+  Result<> end_deleted(const Job& job);
+  // Drops from `nodes` those that have room by now, and frees the version if it lies on any of the rest.
+  Result<> give_up(const Job& expiry, NodeSet& nodes, std::uint64_t coming_bytes);
   Result<> reclaim(const std::string& key);
   Result<> undo_abandonment(const Row<Garbage>& order);
   Result<> abandon_silent(const Job& job);
@@ -61,6 +68,7 @@ class Jobs {
   const Row<NodeId> term_;
   const std::atomic<bool>& stopping_;
   std::atomic<std::uint64_t> copied_extents_ = 0;
+  std::atomic<bool> making_room_ = false;
 };
 
 }  // namespace microtome::control

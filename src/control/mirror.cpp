@@ -21,6 +21,58 @@ std::shared_ptr<const catalog::Layout> share(std::vector<std::weak_ptr<const cat
   return shared;
 }
 
+// `record` is null for a tombstone.
+void place(Mirror& mirror, const std::string& subject, const catalog::ScanRecord* record,
+           const Whereabouts& where, Time now) {
+  ScanState& scan = mirror.scans[subject];
+  const auto layout = record != nullptr ? share(mirror.layouts, record->layout) : nullptr;
+  const VersionId id = record != nullptr ? record->id() : 0;
+  const bool placed_anew = layout != scan.layout || id != scan.id;
+  if (placed_anew || (scan.target != nullptr) != where.target.has_value()) scan.placed = now;
+  scan.layout = layout;
+  if (std::exchange(scan.id, id) != id) scan.lost_extents = 0;
+  scan.shape = record != nullptr ? record->shape() : geometry::Shape{};
+  scan.extents = record != nullptr ? geometry::extent_count(scan.shape) : 0;
+  scan.target = where.target ? share(mirror.layouts, *where.target) : nullptr;
+  scan.strays.assign(where.strays.begin(), where.strays.end());
+  if (placed_anew) {
+    scan.holders = record != nullptr ? record->placement()->nodes() : std::vector<NodeId>();
+    scan.missing.clear();
+    scan.spares.clear();
+    scan.stall.reset();
+    mirror.reaudit(subject);
+  }
+  mirror.attention.insert(subject);
+}
+
+void place_deleted(Mirror& mirror, const ScanEntry& entry, Time now) {
+  const Marker& marker = entry.marker;
+  auto extracted = mirror.deletions.extract(marker.name);
+  const std::vector<Deletion> before = extracted ? std::move(extracted.mapped()) : std::vector<Deletion>();
+  for (const Deleted& old : marker.deleted) {
+    const VersionId id = old.record.id();
+    const Deletion news{id, old.record.info.version, now,
+                        old.own_clock ? std::nullopt : std::optional(old.unix_ms)};
+    const auto known = std::ranges::find_if(
+        before, [&](const Deletion& one) { return one.id == id && one.version == news.version; });
+    mirror.deletions[marker.name].push_back(known == before.end() ? news : *known);
+    if (marker.stored(id) != &old.record) continue;
+    const std::string subject = deleted_subject(marker.name, id);
+    const auto where = entry.whereabouts.find(id);
+    place(mirror, subject, &old.record, where == entry.whereabouts.end() ? Whereabouts() : where->second,
+          now);
+    mirror.scans[subject].rank = marker.rank();
+    mirror.scans[subject].deleted_stamp_ms = old.stamp_ms;
+  }
+  for (const Deletion& one : before) {
+    if (marker.stored(one.id) != nullptr && !marker.is_current(one.id)) continue;
+    const std::string subject = deleted_subject(marker.name, one.id);
+    mirror.by_serial.erase(mirror.scan(subject).serial);
+    mirror.attention.erase(subject);
+    mirror.scans.erase(subject);
+  }
+}
+
 }  // namespace
 
 bool names_node(const catalog::Layout& layout, NodeId node) {
@@ -66,42 +118,48 @@ Result<> Mirror::apply(const catalog::Entry& entry, Time now) {
 }
 
 void Mirror::apply_scan(const ScanEntry& entry, Time now) {
-  const auto& record = entry.marker.record;
-  ScanState& scan = scans[entry.marker.name];
-  const auto layout = record ? share(layouts, record->layout) : nullptr;
-  const VersionId id = record ? record->id() : 0;
-  const bool placed_anew = layout != scan.layout || id != scan.id;
-  if (placed_anew || (scan.target != nullptr) != entry.target.has_value()) scan.placed = now;
-  scan.rank = entry.marker.rank();
-  scan.marked = entry.marked;
-  scan.ended = entry.marker.ended;
+  const Marker& marker = entry.marker;
+  ScanState& scan = scans[marker.name];
+  scan.marked = entry.marked && !marker.renaming();
+  scan.ended = marker.ended;
+  scan.former_imports = marker.former_imports;
   scan.keepers.assign(entry.keepers.begin(), entry.keepers.end());
-  scan.layout = layout;
-  if (std::exchange(scan.id, id) != id) scan.lost_extents = 0;
-  scan.shape = record ? geometry::shape_of(record->info) : geometry::Shape{};
-  scan.extents = record ? geometry::extent_count(scan.shape) : 0;
-  scan.target = entry.target ? share(layouts, *entry.target) : nullptr;
+  scan.attributes = marker.record ? PackedAttributes(marker.record->info.attributes) : PackedAttributes();
   if (scan.rebalance != entry.wants_rebalance()) {
     scan.stall.reset();
     scan.rebalance_refused = false;
   }
   scan.rebalance = entry.wants_rebalance();
-  scan.strays.assign(entry.strays.begin(), entry.strays.end());
-  if (placed_anew) {
-    scan.holders = record ? record->placement()->nodes() : std::vector<NodeId>();
-    scan.missing.clear();
-    scan.spares.clear();
-    scan.stall.reset();
-    reaudit(entry.marker.name);
-  }
-  attention.insert(entry.marker.name);
+  place(*this, marker.name, marker.record ? &*marker.record : nullptr, {entry.target, entry.strays}, now);
+  if (std::exchange(scan.rank, marker.rank()).layout_epoch != marker.rank().layout_epoch)
+    reaudit(marker.name);
+  place_deleted(*this, entry, now);
 }
 
-void Mirror::reaudit(const std::string& name) {
-  ScanState& scan = scans.at(name);
-  by_serial.erase(scan.serial);
-  scan.serial = ++last_serial;
-  if (scan.layout) by_serial[scan.serial] = name;
+void Mirror::reaudit(const std::string& subject) {
+  ScanState& state = scan(subject);
+  by_serial.erase(state.serial);
+  state.serial = ++last_serial;
+  if (state.layout) by_serial[state.serial] = subject;
+}
+
+ScanState& Mirror::scan(const std::string& subject) {
+  const auto found = scans.find(subject);
+  return found == scans.end() ? blank = {} : found->second;
+}
+
+ScanState& Mirror::scan(const catalog::ScanRecord& record) {
+  ScanState& current = scan(record.info.name);
+  return current.id == record.id() ? current : scan(deleted_subject(record.info.name, record.id()));
+}
+
+void Mirror::date_deletions(std::int64_t agreed_ms, Time now) {
+  for (auto& [name, list] : deletions) {
+    for (Deletion& one : list) {
+      if (const auto then_ms = std::exchange(one.unix_ms, std::nullopt))
+        one.since = std::min<Time>(one.since, now - (1ms * (agreed_ms - *then_ms)));
+    }
+  }
 }
 
 void Mirror::enter(std::uint64_t catalog_epoch) {

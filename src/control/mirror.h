@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "base/attributes.h"
 #include "control/copies.h"
 #include "control/table.h"
 #include "control/vitals.h"
@@ -19,16 +20,37 @@ struct Stall {
   std::string reason;  // Empty if nothing is wrong, as when a move waits for room that is about to be freed.
 };
 
+// The mirror files a name and its current version under the name, and the extents of a deleted version under
+// NAME/ID. Either is a subject.
+inline std::string name_in(const std::string& subject) { return subject.substr(0, subject.find('/')); }
+inline std::string deleted_subject(const std::string& name, VersionId id) {
+  return fmt::format("{}/{:016x}", name, id);
+}
+
+// One of Marker::deleted.
+struct Deletion {
+  VersionId id = 0;
+  std::uint64_t version = 0;
+  // When the mirror first saw it. Mirror::date_deletions moves that back, once, by `unix_ms`. From then on
+  // only the monotonic clock counts, so a clock that is set ahead ends no undo.
+  Time since;
+  std::optional<std::int64_t> unix_ms;
+};
+
 struct ScanState {
   [[nodiscard]] catalog::Placed version() const { return {id, shape, *layout}; }
   // Whether the audits show more missing than the two copies of each lost extent, or a copy that is news.
   [[nodiscard]] bool may_be_mended() const;
 
   Rank rank;
-  bool marked = false;
+  std::optional<std::int64_t>
+      deleted_stamp_ms;      // See Deleted::stamp_ms. If it is set, the next six are unused.
+  bool marked = false;       // And no rename is under way.
   bool marker_lost = false;  // One of the keepers lacks the marker.
   std::vector<NodeId> keepers;
   std::vector<VersionId> ended;  // See Marker.
+  std::vector<std::uint64_t> former_imports;
+  PackedAttributes attributes;
 
   std::shared_ptr<const catalog::Layout> layout;  // Null for a tombstone. Equal layouts are shared.
   VersionId id = 0;
@@ -85,13 +107,18 @@ struct Mirror {
   // Takes in one key of the catalog. An empty value is a deletion.
   Result<> apply(const catalog::Entry& entry, Time now);
   void apply_scan(const ScanEntry& entry, Time now);
-  // Queues the scan for an audit on all of its nodes.
-  void reaudit(const std::string& name);
+  // Queues the version for an audit on all of its nodes, and has their records brought up to date.
+  void reaudit(const std::string& subject);
+  // A blank state if the subject has gone, as a deleted version does.
+  ScanState& scan(const std::string& subject);
+  ScanState& scan(const catalog::ScanRecord& record);
+  // `agreed_ms` is the time by most nodes' clocks.
+  void date_deletions(std::int64_t agreed_ms, Time now);
   // Notes the catalog's epoch. In a new one the markers must be compared again.
   void enter(std::uint64_t catalog_epoch);
 
   [[nodiscard]] bool sound() const {
-    return meta.exists() && meta.value.format == kFormat && !meta.value.behind;
+    return meta.exists() && meta.value.format <= kCatalogFormat && !meta.value.behind;
   }
   [[nodiscard]] const NodeState& node(NodeId id) const;
   // Changes with what the audits have found of the scan.
@@ -102,10 +129,12 @@ struct Mirror {
   bool proven = false;      // In this epoch, the catalog is known to have forgotten nothing.
   Runs recorded_runs;       // As this controller last wrote them.
   std::map<NodeId, Row<Member>> members;
-  std::map<std::string, Row<Decision>> decisions;  // By key.
-  std::map<std::string, ScanState> scans;
-  std::map<std::string, Aged<Pending>> pending;  // By key, aged from the last renewal.
-  std::map<std::string, Aged<Garbage>> garbage;  // By key, aged from first sight.
+  std::map<std::string, Row<Decision>> decisions;          // By key.
+  std::map<std::string, ScanState> scans;                  // By subject.
+  ScanState blank;                                         // What `scan` returns for a subject that has gone.
+  std::map<std::string, std::vector<Deletion>> deletions;  // By name, for those that have any.
+  std::map<std::string, Aged<Pending>> pending;            // By key, aged from the last renewal.
+  std::map<std::string, Aged<Garbage>> garbage;            // By key, aged from first sight.
   std::map<NodeId, NodeState> nodes;
   std::map<std::uint64_t, std::string> by_serial;
   std::uint64_t last_serial = 0;

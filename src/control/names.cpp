@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/rename.h"
 #include "control/witnesses.h"
 
 namespace microtome::control {
@@ -138,17 +139,7 @@ Result<> withdraw(const Context& context, const ScanRow& row) {
   return {};
 }
 
-}  // namespace
-
-Result<ScanRow> read_name(const Context& context, const std::string& name) {
-  ScanRow row = MT_TRY(read_entry(context, name));
-  if (!row.exists() || context.view.verdict().behind) MT_TRY(read_sound_meta(context));
-  if (!row.exists()) row = MT_TRY(read_entry(context, name));  // A rebuild may have just ended.
-  MT_TRY(confirm_names(context, {&row, 1}));
-  return row;
-}
-
-Result<> confirm_names(const Context& context, std::span<ScanRow> rows, bool vouched) {
+Result<> confirm_marked(const Context& context, std::span<ScanRow> rows, bool vouched) {
   MT_TRY(context.meet_members());
   std::vector<Inquiry> inquiries;
   for (const ScanRow& row : rows)
@@ -158,6 +149,38 @@ Result<> confirm_names(const Context& context, std::span<ScanRow> rows, bool vou
   const auto partial = [](const Inquiry& one) { return !std::ranges::includes(one.answered, one.asked); };
   if (std::ranges::any_of(inquiries, partial)) MT_TRY(read_sound_meta(context));
   for (std::size_t k = 0; k < rows.size(); ++k) MT_TRY(settle(context, rows[k], inquiries[k]));
+  return {};
+}
+
+Result<ScanRow> read_marked(const Context& context, const std::string& name) {
+  ScanRow row = MT_TRY(read_entry(context, name));
+  if (!row.exists() || context.view.verdict().behind) MT_TRY(read_sound_meta(context));
+  if (!row.exists()) row = MT_TRY(read_entry(context, name));  // A rebuild may have just ended.
+  MT_TRY(confirm_marked(context, {&row, 1}, false));
+  return row;
+}
+
+Result<> finish_rename(const Context& context, ScanRow& row) {
+  for (int attempt = 0; row.value.marker.renaming(); ++attempt) {
+    const std::string name = row.value.marker.name;
+    if (attempt == kSwapAttempts) return contended(name);
+    MT_TRY(advance_rename(context, row, MT_TRY(read_marked(context, rename_partner(row.value.marker)))));
+    row = MT_TRY(read_marked(context, name));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<ScanRow> read_name(const Context& context, const std::string& name) {
+  ScanRow row = MT_TRY(read_marked(context, name));
+  MT_TRY(finish_rename(context, row));
+  return row;
+}
+
+Result<> confirm_names(const Context& context, std::span<ScanRow> rows, bool vouched) {
+  MT_TRY(confirm_marked(context, rows, vouched));
+  for (ScanRow& row : rows) MT_TRY(finish_rename(context, row));
   return {};
 }
 
@@ -198,18 +221,14 @@ Result<> check_markable(const Context& context, const std::string& name) {
 
 void unmark(const Context& context, ScanEntry& entry) {
   entry.marked = false;
+  ++entry.marker.serial;
   entry.marker.stamp_ms = std::max(entry.marker.stamp_ms + 1, context.runtime.unix_ms());
 }
 
-void retire(ScanEntry& entry, Change& change) {
-  if (const auto& record = entry.marker.record) {
-    const VersionId id = record->id();
-    change.put(key::garbage(id), Garbage{id, entry.marker.name, entry.marker.version, entry.nodes()});
-    entry.marker.end(id, entry.marker.version);
-  }
-  entry.marker.record.reset();
-  entry.target.reset();
-  entry.strays.clear();
+std::unexpected<Error> no_such_scan(const Marker& marker) {
+  const bool kept = !marker.deleted.empty() && marker.deleted.back().record.info.version == marker.version;
+  return fail(Code::not_found, "no scan is named {}{}", dump(marker.name),
+              kept ? "; it was removed, and `microtome undelete` brings it back" : "");
 }
 
 Result<Row<Meta>> read_sound_meta(const Context& context) {
@@ -220,14 +239,16 @@ Result<Row<Meta>> read_sound_meta(const Context& context) {
     context.runtime.sleep(50ms);
     meta = MT_TRY(read_row<Meta>(context.kv, key::kMeta));
   }
-  if (meta.value.format != kFormat) {
+  if (meta.value.format > kCatalogFormat) {
     return fail(Code::invalid, "the catalog has format {}, and this program reads format {}",
-                meta.value.format, kFormat);
+                meta.value.format, kCatalogFormat);
   }
   if (!meta.exists() && context.view.get()->settings.stamp_ms == 0) return unfounded();
   // Readers do without one witness, and this is the only one.
   if (context.view.in_doubt() && context.view.get()->witnesses() == NodeSet{context.self}) return unfounded();
   if (!meta.exists() || meta.value.behind) return behind_error();
+  if (std::exchange(meta.value.format, kCatalogFormat) < kCatalogFormat && !Change().save(context.kv, meta))
+    return fail(Code::unavailable, "the catalog is being upgraded");
   return meta;
 }
 

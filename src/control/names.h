@@ -14,6 +14,7 @@ using ScanRow = Row<ScanEntry>;
 
 // Linearizable, marked, and no older than its keepers' markers. Fails as `unavailable` if the catalog is
 // found to be behind them, or if nobody can tell. A name never used gives a tombstone of version 0.
+// A rename that is under way is finished first.
 Result<ScanRow> read_name(const Context& context, const std::string& name);
 
 // The same for rows that have just been read together. They are `vouched` for if the catalog is known to have
@@ -29,8 +30,8 @@ Result<> check_markable(const Context& context, const std::string& name);
 // Call after changing a row's marker, before writing the row.
 void unmark(const Context& context, ScanEntry& entry);
 
-// Makes the entry a tombstone, and adds to `change` the order to free the version that it held.
-void retire(ScanEntry& entry, Change& change);
+// The error for a tombstone.
+std::unexpected<Error> no_such_scan(const Marker& marker);
 
 // Fails as `unavailable` while the catalog is empty or behind the markers.
 Result<Row<Meta>> read_sound_meta(const Context& context);

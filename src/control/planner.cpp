@@ -111,7 +111,8 @@ double Planner::danger(const ScanState& scan) const {
   const auto short_of_copies = std::ranges::count_if(scan.holders, [&](NodeId node) {
     return !mirror_.node(node).up || (mendable && scan.missing.contains(node));
   });
-  return static_cast<double>(short_of_copies) + (1.0 / (scan.extents + 1));
+  const double danger = static_cast<double>(short_of_copies) + (1.0 / (scan.extents + 1));
+  return scan.deleted_stamp_ms ? danger / (2 * kGroupNodes) : danger;  // After every scan that is short.
 }
 
 bool Planner::needs_placing(const ScanState& scan) {
@@ -123,7 +124,7 @@ bool Planner::needs_placing(const ScanState& scan) {
 }
 
 bool Planner::plan_scan(const std::string& name, ScanState& scan, std::vector<Job>& jobs) {
-  const bool marking = needs_marking(name, scan);
+  const bool marking = !scan.deleted_stamp_ms && needs_marking(name, scan);
   if (marking) jobs.push_back({Job::Kind::mark, name, scan.marked ? 1.0 : 2.0});
   if (!scan.layout) return marking;
   const bool placing = needs_placing(scan);
@@ -132,8 +133,11 @@ bool Planner::plan_scan(const std::string& name, ScanState& scan, std::vector<Jo
   if (scan.stall && (!placing || scan.stall->circumstances != circumstances || now_ >= scan.stall->until))
     scan.stall.reset();
   if (placing && !scan.stall) {
-    jobs.push_back(
-        {.kind = Job::Kind::place, .subject = name, .danger = danger(scan), .circumstances = circumstances});
+    jobs.push_back({.kind = Job::Kind::place,
+                    .subject = name,
+                    .danger = danger(scan),
+                    .circumstances = circumstances,
+                    .id = scan.id});
     return true;
   }
   const auto up = [&](const auto& spares) { return mirror_.node(spares.first).up; };
@@ -141,7 +145,11 @@ bool Planner::plan_scan(const std::string& name, ScanState& scan, std::vector<Jo
                        (scan.trimmed != findings && std::ranges::any_of(scan.spares, up));
   if (scan.target || !surplus) return marking || placing;
   if (verified_ && older(scan.placed, view_.settings.grace_s) && all_up(*scan.layout)) {
-    jobs.push_back({.kind = Job::Kind::trim, .subject = name, .rank = scan.rank, .circumstances = findings});
+    jobs.push_back({.kind = Job::Kind::trim,
+                    .subject = name,
+                    .rank = scan.rank,
+                    .circumstances = findings,
+                    .id = scan.id});
   }
   return true;
 }
@@ -205,6 +213,7 @@ std::vector<Job> Planner::jobs() {
   }
   plan_members(jobs);
   if (verified_) plan_garbage(jobs);
+  if (verified_) plan_expiry(jobs);
   std::erase_if(mirror_.attention,
                 [&](const std::string& name) { return !plan_scan(name, mirror_.scans.at(name), jobs); });
   const bool marked = mirror_.proven && std::ranges::count(jobs, Job::Kind::mark, &Job::kind) == 0;

@@ -8,21 +8,25 @@ namespace microtome::control {
 
 struct Job {
   enum class Kind : std::uint8_t {
-    place,    // Move a version to its wanted layout, or refill the one it has.
-    mark,     // Sync a marker on the nodes that should keep it.
-    trim,     // Free the copies that a version's layout no longer needs.
-    reclaim,  // Free a version.
-    abandon,  // End an ingest that has gone silent.
-    enrol,    // Write a member's row: it is lost, it is back, or the catalog forgot it.
+    place,      // Move a version to its wanted layout, or refill the one it has.
+    mark,       // Sync a marker on the nodes that should keep it.
+    trim,       // Free the copies that a version's layout no longer needs.
+    reclaim,    // Free a version.
+    expire,     // End the deleted versions of a name whose time is up.
+    make_room,  // End and free the oldest deleted versions on nodes that are nearly full.
+    abandon,    // End an ingest that has gone silent.
+    enrol,      // Write a member's row: it is lost, it is back, or the catalog forgot it.
   };
   Kind kind = Kind::place;
-  std::string subject;  // A scan's name, or a catalog key.
+  std::string subject;  // A subject of the Mirror, or a catalog key.
   double danger = 0;    // The highest goes first.
 
   Rank rank{};                      // For trim: the state whose grace period has passed.
   catalog::Revision revision = 0;   // For abandon and enrol: the row's, when this was decided.
   Member member{};                  // For enrol.
   std::uint64_t circumstances = 0;  // For place, see Stall. For trim, Mirror::findings.
+  VersionId id = 0;                 // For place and trim. For expire, that of the last version to end.
+  std::uint64_t version = 0;        // For expire: its number.
 
   // Jobs with the same key never run at once.
   [[nodiscard]] std::string key() const { return kind <= Kind::trim ? key::scan(subject) : subject; }
@@ -46,6 +50,12 @@ class Planner {
   // The markers of all nodes but one, and but those that are lost, have been compared with the catalog.
   // Nothing is freed or abandoned before then.
   [[nodiscard]] bool verified() const;
+  // The jobs that would expire the deleted versions which have extents on the nodes, the oldest first. Those
+  // that are within their grace period are left out.
+  [[nodiscard]] std::vector<Job> expendable_on(const NodeSet& nodes) const;
+  // The nodes that are up and short of room, if each is to be sent that much.
+  [[nodiscard]] NodeSet cramped(std::uint64_t coming_bytes = 0) const;
+
   [[nodiscard]] const NodeSet& down() const { return down_; }
 
  private:
@@ -55,6 +65,7 @@ class Planner {
   // The member as its row should be.
   [[nodiscard]] Member judged(Member member, bool may_lose) const;
   void plan_garbage(std::vector<Job>& jobs) const;
+  void plan_expiry(std::vector<Job>& jobs) const;
   [[nodiscard]] bool needs_marking(const std::string& name, const ScanState& scan) const;
   [[nodiscard]] double danger(const ScanState& scan) const;
   [[nodiscard]] bool needs_placing(const ScanState& scan);

@@ -14,7 +14,7 @@ namespace microtome::control {
 namespace {
 
 constexpr Duration kCallTime = 10s;
-constexpr std::size_t kBatchNames = 64;  // The largest markers still fit one message.
+constexpr std::size_t kBatchNames = 32;  // The largest markers still fit one message.
 
 using Holders = std::map<std::string, std::pair<Rank, NodeSet>>;
 
@@ -131,10 +131,11 @@ Result<> end_pending(const Context& context, const Row<Meta>& meta, bool heard,
 
 // The version that the row held is not freed here. The Stocktake does that, if the marker lists it as ended.
 void restore(const View& view, ScanRow row, ScanEntry entry, Change& change) {
-  const auto& was = row.value.marker.record;
-  const auto& record = entry.marker.record;
-  if (record && was && was->nonce == record->nonce) entry.strays = row.value.nodes();
-  if (record) entry.strays.merge(possible_strays(view, *record));
+  for (const catalog::ScanRecord* record : entry.marker.stored()) {
+    NodeSet& strays = *entry.stored(record->id()).strays;
+    if (const StoredVersion was = row.value.stored(record->id())) strays = was.nodes();
+    strays.merge(possible_strays(view, *record));
+  }
   row.value = std::move(entry);
   change.put(row);
 }
@@ -200,7 +201,8 @@ Result<RebuildReport> try_rebuild(const Context& context, bool force) {
     if (entry.marker.rank() <= row.value.marker.rank()) return {};
     if (voided.has(name_hash(entry.marker.name), entry.marker.rank())) return {};
     // Even if no roster has survived, a layout shows that there are more nodes.
-    NodeSet unheard = entry.nodes();
+    NodeSet unheard;
+    for (const auto* record : entry.marker.stored()) unheard.merge(nodes_of(record->layout));
     std::erase_if(unheard, [&](NodeId node) { return view->members.contains(node); });
     unheard.insert(report.silent.begin(), report.silent.end());
     if (unheard.size() > 1 && !force) return too_silent(*view, unheard);

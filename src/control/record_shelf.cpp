@@ -36,8 +36,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeldPage, held, more)
 
 store::Records::Name file_of(VersionId id, const RecordTag& tag) {
   const Rank& rank = tag.rank;
-  return {id, fmt::format("{:016x}-{:x}-{:x}-{:d}-{:x}", tag.name_hash, rank.stamp_ms, rank.version,
-                          rank.removed, rank.layout_epoch)};
+  return {id, fmt::format("{:016x}-{:x}-{:x}-{:d}-{:x}{}", tag.name_hash, rank.stamp_ms, rank.version,
+                          rank.removed, rank.layout_epoch,
+                          rank.serial == 0 ? "" : fmt::format("-{:x}", rank.serial))};
 }
 
 std::optional<RecordTag> parse_tag(std::string text) {
@@ -46,7 +47,24 @@ std::optional<RecordTag> parse_tag(std::string text) {
   RecordTag tag;
   Rank& rank = tag.rank;
   fields >> std::hex >> tag.name_hash >> rank.stamp_ms >> rank.version >> rank.removed >> rank.layout_epoch;
+  if (!fields.eof()) fields >> rank.serial;
   return fields && fields.eof() ? std::optional(tag) : std::nullopt;
+}
+
+// The first few holders that are up.
+std::vector<NodeId> holders_to_tell(const Context& context, const catalog::ScanRecord& record) {
+  const NodeSet down = context.view.verdict().down;
+  const NodeSet holders = holders_of(record);
+  const auto eligible = [&](const Member& node) {
+    return holders.contains(node.id) && !down.contains(node.id);
+  };
+  return context.view.get()->first_for(record.info.name, kMostToldAtOnce, eligible);
+}
+
+// The record is filed under the name's hash, so a node has one for each name, whichever extents it holds.
+void send_tombstone(const View& view, const Marker& marker, const NodeSet& nodes, wire::Calls& calls) {
+  const Json request{{"id", name_hash(marker.name)}, {"marker", marker}, {"keeper", true}};
+  for (const NodeId node : nodes) calls.start(view.peer(node), "records.put", request, kTellTime);
 }
 
 }  // namespace
@@ -202,7 +220,7 @@ std::optional<Marker> RecordShelf::latest() {
 
 NodeSet holders_of(const catalog::ScanRecord& record) {
   const auto placement = record.placement();
-  const ExtentId extents = geometry::extent_count(geometry::shape_of(record.info));
+  const ExtentId extents = geometry::extent_count(record.shape());
   NodeSet nodes;
   for (ExtentId extent = 0; extent < extents && nodes.size() < placement->nodes().size(); ++extent) {
     for (const NodeId node : placement->holders(extent)) nodes.insert(node);
@@ -223,22 +241,25 @@ void tell_holders(const Context& context, const std::optional<catalog::ScanRecor
                   const ScanEntry& entry) {
   const Marker& marker = entry.marker;
   const auto view = context.view.get();
-  const NodeSet down = context.view.verdict().down;
   auto calls = context.calls();
   for (const auto* record : {&ended, &marker.record}) {
-    if (!*record) continue;
-    const NodeSet holders = holders_of(**record);
+    if (!*record || (record == &ended && marker.is_current((*record)->id()))) continue;
     const Json request{{"id", (*record)->id()}, {"marker", marker}};
-    const auto eligible = [&](const Member& node) {
-      return holders.contains(node.id) && !down.contains(node.id);
-    };
-    for (const NodeId node : view->first_for(marker.name, kMostToldAtOnce, eligible))
+    // The records of a version that has gone to another name are that name's.
+    if (marker.has_departed((*record)->id())) continue;
+    for (const NodeId node : holders_to_tell(context, **record))
       calls.start(view->peer(node), "records.put", request, kTellTime);
   }
-  if (ended && !marker.record) {
-    const Json request{{"id", ended->id()}, {"marker", marker}, {"keeper", true}};
-    for (const NodeId node : entry.keepers) calls.start(view->peer(node), "records.put", request, kTellTime);
-  }
+  if (!marker.record) send_tombstone(*view, marker, entry.keepers, calls);
+  Context::gather<Json>(calls);
+}
+
+void tell_departure(const Context& context, const catalog::ScanRecord& departed, const ScanEntry& entry) {
+  if (entry.marker.record) return tell_holders(context, std::nullopt, entry);
+  NodeSet nodes = entry.keepers;
+  for (const NodeId node : holders_to_tell(context, departed)) nodes.insert(node);
+  auto calls = context.calls();
+  send_tombstone(*context.view.get(), entry.marker, nodes, calls);
   Context::gather<Json>(calls);
 }
 

@@ -72,9 +72,12 @@ NodeSet send_record(const Context& context, VersionId id, const Marker& marker, 
 
 // Sends a change to the holders of the version that it ended and of the one that it made, before the change
 // is acknowledged. It waits only briefly, and of a wide layout reaches only some. The Stocktake does the
-// rest. A removal goes to the name's keepers too, whose markers do not show that it took effect.
+// rest. A tombstone goes to the name's keepers too, whose markers do not show that it took effect.
 void tell_holders(const Context& context, const std::optional<catalog::ScanRecord>& ended,
                   const ScanEntry& entry);
+
+// The same for the old name of a version that has been renamed.
+void tell_departure(const Context& context, const catalog::ScanRecord& departed, const ScanEntry& entry);
 
 // Passes on what each node holds, a page at a time. Returns the nodes that answered to the end.
 NodeSet list_held(const Context& context, const NodeSet& nodes,

@@ -61,6 +61,12 @@ Result<std::vector<catalog::Entry>> RelayedKv::read(const catalog::Range& range)
   return entries;
 }
 
+Result<std::vector<catalog::Entry>> RelayedKv::read_keys(std::span<const std::string> keys) {
+  auto entries = direct_.kv.read_keys(keys);
+  if (entries && !keys.empty()) epoch_ = direct_.kv.epoch();
+  return entries;
+}
+
 Result<catalog::Revision> RelayedKv::commit(const catalog::Transaction& transaction) {
   auto revision = direct_.kv.commit(transaction);
   if (revision) epoch_ = direct_.kv.epoch();

@@ -22,6 +22,7 @@ class RelayedKv final : public catalog::Kv {
   RelayedKv(wire::Router& router, const Context& direct, CatalogHosts hosts);
 
   Result<std::vector<catalog::Entry>> read(const catalog::Range& range) override;
+  Result<std::vector<catalog::Entry>> read_keys(std::span<const std::string> keys) override;
   Result<std::vector<catalog::Entry>> peek(const catalog::Range& range) override {
     return direct_.kv.peek(range);
   }

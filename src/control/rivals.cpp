@@ -8,6 +8,7 @@
 #include "control/marker_shelf.h"
 #include "control/names.h"
 #include "control/rebuild.h"
+#include "control/versions.h"
 
 namespace microtome::control {
 namespace {
@@ -23,7 +24,8 @@ bool share_origin(const Marker& found, const Marker& other) {
 // Whether `other` lists the version as ended, or may have dropped it from that list.
 bool may_have_ended(const Marker& found, const Marker& other) {
   const VersionId id = found.record.value().id();
-  if (other.record && other.record->id() == id) return false;
+  if (other.is_current(id)) return false;
+  if (other.stored(id) != nullptr || other.has_departed(id)) return other.ends(found);
   if (std::ranges::count(other.ended, id) > 0) return other.number_of(id) != 0;  // A record disproves a 0.
   if (other.skipped(found.version)) return false;
   const auto no_later = [&](std::uint64_t number) { return number != 0 && number <= found.version; };
@@ -46,27 +48,56 @@ std::string own_name(const catalog::ScanRecord& record) {
   return start + suffix;
 }
 
+// Gives `found` what `last` knows of the name's earlier versions.
+void merge_pasts(Marker& found, const Marker& last) {
+  // Of a version that both list, the catalog has followed the moves. One that either has ended may be freed.
+  const std::vector<VersionId> listed = found.ended;
+  std::erase_if(found.deleted, [&](const Deleted& old) {
+    const VersionId id = old.record.id();
+    return !last.is_current(id) && last.number_of(id).value_or(0) != 0;
+  });
+  for (Deleted& old : found.deleted) {
+    if (last.record && last.is_current(old.record.id())) old.record = *last.record;
+  }
+  std::ranges::copy_if(last.deleted, std::back_inserter(found.deleted),
+                       [&](const Deleted& old) { return std::ranges::count(listed, old.record.id()) == 0; });
+  // Each addition drops the oldest of a full list, which must not then be taken for missing.
+  for (const VersionId id : last.ended) {
+    if (std::ranges::count(listed, id) == 0) found.end(id, last.number_of(id).value_or(0));
+  }
+  for (const Departed& gone : last.departed) {
+    if (!found.has_departed(gone.id)) append_recent(found.departed, gone, kMostEnded);
+  }
+  std::erase_if(found.departed, [&](const Departed& gone) { return found.stored(gone.id) != nullptr; });
+  for (const std::uint64_t hash : last.former_imports) {
+    if (std::ranges::count(found.former_imports, hash) == 0)
+      append_recent(found.former_imports, hash, kMostEnded);
+  }
+  found.serial = std::max(found.serial, last.serial);
+  found.edits = last.edits;
+}
+
 // Makes `found` the next state of the row's name. The version that the row held is not ended.
 Result<bool> install(const Context& context, ScanRow row, Marker found, Change change) {
   const Marker& last = row.value.marker;
   catalog::ScanRecord& record = found.record.value();
   if (found.name != last.name) {
-    record.stored_as = record.stored_name();
+    if (record.renames == 0) record.stored_as = record.stored_name();
     found.name = record.info.name = last.name;
     found.ended.clear();
     found.ended_as.clear();
+    found.deleted.clear();
+    found.departed.clear();
   }
-  // Each addition drops the oldest of a full list, which must not then be taken for missing.
-  const std::vector<VersionId> listed = found.ended;
-  for (const VersionId id : last.ended) {
-    if (std::ranges::count(listed, id) == 0) found.end(id, last.number_of(id).value_or(0));
-  }
+  merge_pasts(found, last);
   found.version = record.info.version = std::max(found.version, last.version + 1);
   found.stamp_ms = std::max(found.stamp_ms, last.stamp_ms);
   if (found.origin_ms == 0 && last.origin_ms != 0) found.origin_ms = 1;  // Before any other.
-  const NodeSet strays = possible_strays(*context.view.get(), record);
-  row.value = {.marker = std::move(found), .strays = strays};
+  row.value = {.marker = std::move(found)};
+  for (const catalog::ScanRecord* stored : row.value.marker.stored())
+    *row.value.stored(stored->id()).strays = possible_strays(*context.view.get(), *stored);
   unmark(context, row.value);
+  expire(row.value, 0, change);
   if (!MT_TRY(change.put(row).attempt(context.kv))) return false;
   const Marker& marker = row.value.marker;
   spdlog::warn("a version from another history of {} is now {} version {}",
@@ -85,7 +116,7 @@ Result<bool> give_name(const Context& context, Marker found) {
     const ScanRow row = MT_TRY(read_name(context, found.name));
     const Marker& current = row.value.marker;
     const auto& record = current.record;
-    if (own.value.marker.version != 0 || (record && record->id() == id) ||
+    if (own.value.marker.version != 0 || current.stored(id) != nullptr ||
         std::ranges::count(current.ended, id) > 0)
       return true;
     if (may_have_ended(found, current)) return false;

@@ -1,12 +1,16 @@
 #include "control/scan_service.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "client/directory.h"
-#include "control/continuity.h"
+#include "client/edits.h"
+#include "control/holdings.h"
 #include "control/names.h"
-#include "control/rebuild.h"
+#include "control/pseudonyms.h"
 #include "control/record_shelf.h"
+#include "control/search.h"
+#include "control/versions.h"
 #include "control/witnesses.h"
 #include "wire/audit.h"
 
@@ -15,15 +19,17 @@ namespace {
 
 constexpr std::size_t kMaxNames = 10'000;  // In one request for hints.
 constexpr std::uint32_t kMaxPage = 1000;
-constexpr std::size_t kMaxPageBytes = 4 * kMiB;
+constexpr std::uint64_t kMaxReservedVersion = 1ULL << 48;  // Well within what JavaScript counts exactly.
+constexpr Duration kLocateTime = 5s;
 constexpr Duration kSharingPatience = 300ms;  // The most that an open waits for another of the same name.
 
 using Records = SharedReads<Result<catalog::ScanRecord>>;
 
 Result<catalog::ScanRecord> current_record(const Context& context, const std::string& name) {
-  auto record = MT_TRY(read_name(context, name)).value.marker.record;
-  if (!record) return fail(Code::not_found, "no scan is named {}", dump(name));
-  return *std::move(record);
+  Marker marker = MT_TRY(read_name(context, name)).value.marker;
+  if (!marker.record) return no_such_scan(marker);
+  marker.record->add_pass(context.pass_key);
+  return *std::move(marker.record);
 }
 
 // All who view a scan open its new version together. If each had a read of its own, those reads could outlast
@@ -42,7 +48,8 @@ std::shared_ptr<Records> share_records(const Context& context) {
 Result<Json> open(const std::shared_ptr<Records>& records, const Context& context, const wire::Principal& who,
                   const Json& in) {
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
-  const auto record = MT_TRY(records->get(name));
+  auto record = MT_TRY(records->get(name));
+  if (who.linked_version != 0) record.info.attributes = without_patient(std::move(record.info.attributes));
   if (who.linked_version != 0 && who.linked_version != record.info.version)
     return fail(Code::not_found, "the link is to version {} of {}, which is gone", who.linked_version,
                 dump(name));
@@ -56,7 +63,8 @@ Result<Json> open(const std::shared_ptr<Records>& records, const Context& contex
 
 Result<Json> version(const Context& context, const wire::Principal& who, const Json& in) {
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
-  return Json{{"version", MT_TRY(current_record(context, name)).info.version}};
+  const auto record = MT_TRY(current_record(context, name));
+  return Json{{"version", record.info.version}, {"id", record.id()}};
 }
 
 Result<Json> hints(const Context& context, const wire::Principal& who, const Json& in) {
@@ -66,79 +74,111 @@ Result<Json> hints(const Context& context, const wire::Principal& who, const Jso
   return Json{{"hints", ask_hints(context, names)}};
 }
 
-bool contains_ignoring_case(std::string_view text, std::string_view part) {
-  const auto lower = [](char c) { return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c; };
-  return part.empty() || !std::ranges::search(text, part, {}, lower, lower).empty();
-}
-
 Result<Json> list(const Context& context, const wire::Principal& who, const Json& in) {
   const std::string asked = in.at("prefix");
-  const std::string contains = in.at("contains");
-  const auto limit = std::clamp(in.at("limit").get<std::uint32_t>(), 1U, kMaxPage);
-  const std::string& prefix = asked.size() > who.prefix.size() ? asked : who.prefix;
-  // No UTF-8 text holds the byte 0xFF.
-  const catalog::Range range{std::max(key::scan(prefix), key::scan(in.at("after")) + '\0'),
-                             key::scan(prefix) + '\xFF', limit + 1};
-  const auto meta = MT_TRY(read_sound_meta(context));
-  const std::uint64_t epoch = context.kv.epoch();
-  const auto runs = read_row<Runs>(context.kv, key::kRuns);
-  std::vector<ScanRow> rows;
-  std::size_t bytes = 0;
-  bool more = false;
-  const auto visit = [&](const catalog::Entry& entry) -> Result<bool> {
-    if (!contains_ignoring_case(std::string_view(entry.key).substr(key::scan("").size()), contains))
-      return true;
-    ScanRow row = MT_TRY(parse_row<ScanEntry>(entry));
-    if (!row.value.marked) MT_TRY(confirm_names(context, {&row, 1}));
-    if (!row.value.marker.record) return true;
-    more = rows.size() == limit || bytes > kMaxPageBytes;
-    bytes += entry.value.size();
-    if (!more) rows.push_back(std::move(row));
-    return !more;
-  };
-  if (prefix.starts_with(asked) && prefix.starts_with(who.prefix) && range.from < range.to) {
-    MT_TRY(scan_range(context.kv, range, Freshness::linearizable, visit));
-  }
-  // Keepers speak only for the names that are listed, and not for one that the catalog has forgotten.
-  const bool unbroken = runs && go_on(context, runs->value, kRunsTime);
-  if (!unbroken) {
-    const auto assurance = seek_assurance(context, {});
-    if (!assurance || assurance->epoch != epoch) MT_TRY(check_names(context, prefix, in.at("after")));
-  }
-  // A damaged entry may have been deleted meanwhile.
-  if (MT_TRY(read_sound_meta(context)).modified != meta.modified)
-    return fail(Code::unavailable, "the catalog was rebuilt or its settings changed during the listing");
-  if (context.kv.epoch() != epoch)
-    return fail(Code::unavailable, "the catalog held an election during the listing");
-  MT_TRY(confirm_names(context, rows, unbroken));
+  const Search search{
+      .prefix = asked.size() > who.prefix.size() ? asked : who.prefix,
+      .after = in.at("after"),
+      .limit = std::clamp(in.at("limit").get<std::uint32_t>(), 1U, kMaxPage),
+      .contains = in.at("contains"),
+      .where = MT_TRY(pseudonymous_filters(context, who, in.value("where", std::vector<std::string>()))),
+      .deleted = in.value("deleted", false)};
+  const Selection selection = MT_TRY(Selection::of(search));
+  Found found;
+  if (search.prefix.starts_with(asked) && search.prefix.starts_with(who.prefix))
+    found = MT_TRY(find_names(context, search, selection));
   wire::audit_reading(who, "listed the scans");
+  const std::int64_t keep_ms = 1000LL * context.view.get()->settings.keep_deleted_s;
   Json scans = Json::array();
-  for (const ScanRow& row : rows) {
-    if (const auto& record = row.value.marker.record) scans.push_back(record->info);
+  for (ScanRow& row : found.rows) {
+    Marker& marker = row.value.marker;
+    if (!search.deleted && marker.record && selection.takes(*marker.record))
+      scans.push_back(marker.record->info);
+    for (Deleted& old : marker.deleted) {
+      if (!search.deleted || !selection.takes(old.record)) continue;
+      old.record.info.deleted_unix_ms = old.unix_ms;
+      old.record.info.kept_until_unix_ms = old.unix_ms + keep_ms;
+      scans.push_back(old.record.info);
+    }
   }
-  return Json{{"scans", std::move(scans)}, {"more", more}};
+  return Json{{"scans", std::move(scans)}, {"more", found.more}};
 }
 
-// It is done once a marked entry shows that the version is gone, whoever made it so.
+Result<Json> former_name(const Context& context, const wire::Principal& who, const Json& in) {
+  const Search search{.prefix = who.prefix, .former_import = name_hash(in.at("import_id"))};
+  const Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
+  return client::FormerName(found.rows.empty() ? std::nullopt
+                                               : std::optional(found.rows[0].value.marker.name));
+}
+
+Result<Json> state(const Context& context, const wire::Principal& who, const Json& in) {
+  const Marker marker = MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.marker;
+  if (marker.record) return client::NameState(marker.version, 0, false);
+  const std::uint64_t last = marker.skipped(marker.version) ? marker.skips.rbegin()->first : marker.version;
+  const bool renamed = !marker.departed.empty() && marker.departed.back().version == last;
+  return client::NameState(marker.version, last, renamed);
+}
+
+// Whether the version is current, and every holder says now that it has a good copy of all its share.
+Result<Json> copies(const Context& context, const wire::Principal& who, const Json& in) {
+  const auto record =
+      MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.marker.record;
+  if (!record || record->info.version != in.at("version").get<std::uint64_t>()) return Json{{"whole", false}};
+  const auto placement = record->placement();
+  std::map<NodeId, Duration> waits;
+  for (const NodeId node : placement->nodes()) waits[node] = kLocateTime;
+  const auto held = locate(context, {catalog::Placed::of(*record)}, waits);
+  const auto complete = [](const auto& node) { return node.second.lacks.ids.empty(); };
+  return Json{{"whole", held.size() == waits.size() && std::ranges::all_of(held, complete)}};
+}
+
+// It is done once a marked entry shows that the version was deleted, whoever made it so. A correction or a
+// rename also ends a version, but its scan lives on.
 Result<Json> remove(const Context& context, const wire::Principal& who, const Json& in) {
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
   const std::uint64_t version = in.at("version");
+  const VersionId id = in.value("id", VersionId{0});
   std::optional<catalog::ScanRecord> removed;
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     const auto meta = MT_TRY(read_sound_meta(context));
     ScanRow row = MT_TRY(read_name(context, name));
-    if (row.value.marker.version < version)
-      return fail(Code::not_found, "{} has no version {}", dump(name), version);
-    if (!row.value.marker.record || row.value.marker.version > version) {
+    const Marker& marker = row.value.marker;
+    if (marker.version < version) return fail(Code::not_found, "{} has no version {}", dump(name), version);
+    if (!marker.record || marker.version > version) {
+      if (marker.is_current(id)) return changed_meanwhile(name);
+      if (marker.has_departed(id))
+        return fail(Code::not_found, "that scan is no longer named {}", dump(name));
       if (removed) tell_holders(context, removed, row.value);
       return Json::object();
     }
-    removed = row.value.marker.record;
+    MT_TRY(check_unprotected(marker));
+    removed = marker.record;
     Change change;
-    retire(row.value, change);
     unmark(context, row.value);
+    succeed(context, meta.value.settings, row.value, std::nullopt, change);
     audit(who, "deleted", name, version);  // First, since a write that times out may still take effect.
     std::ignore = MT_TRY(change.require(meta).put(row).attempt(context.kv));
+  }
+  return contended(name);
+}
+
+// If no scan has the name, makes its next version higher than `up_to`. Answers with the name's last number.
+Result<Json> reserve(const Context& context, const wire::Principal& who, const Json& in) {
+  const std::string name = MT_TRY(permitted_name(who, in.at("name")));
+  const std::uint64_t up_to = in.at("up_to");
+  if (up_to > kMaxReservedVersion) return fail(Code::invalid, "version {} is too high", up_to);
+  for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
+    const auto meta = MT_TRY(read_sound_meta(context));
+    ScanRow row = MT_TRY(read_name(context, name));
+    Marker& marker = row.value.marker;
+    if (marker.record || marker.version >= up_to) {
+      if (attempt > 0) tell_holders(context, std::nullopt, row.value);
+      return Json{{"version", marker.version}};
+    }
+    unmark(context, row.value);
+    marker.skip_to(up_to);
+    audit(who, "reserved", name, up_to);
+    std::ignore = MT_TRY(Change().require(meta).put(row).attempt(context.kv));
   }
   return contended(name);
 }
@@ -165,7 +205,11 @@ void serve_scans(wire::Router& router, const Context& context) {
   add("scan.version", wire::Role::ingest, version);
   add("scan.hints", wire::Role::read, hints);
   add("scan.list", wire::Role::read, list);
+  add("scan.former_name", wire::Role::ingest, former_name);
+  add("scan.state", wire::Role::read, state);
+  add("scan.copies", wire::Role::ingest, copies);
   add("scan.remove", wire::Role::ingest, remove);
+  add("scan.reserve", wire::Role::admin, reserve);
 }
 
 }  // namespace microtome::control

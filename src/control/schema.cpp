@@ -2,15 +2,16 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 namespace microtome::control {
 
-constexpr std::size_t kMostEnded = 32;
 constexpr std::size_t kMostSkips = 8;
 constexpr std::size_t kMostReplaced = 8;
 constexpr std::array kSettings{std::pair{"lost_after_s", &Settings::lost_after_s},
                                std::pair{"abandon_after_s", &Settings::abandon_after_s},
-                               std::pair{"grace_s", &Settings::grace_s}};
+                               std::pair{"grace_s", &Settings::grace_s},
+                               std::pair{"keep_deleted_s", &Settings::keep_deleted_s}};
 
 NodeSet nodes_of(const catalog::Layout& layout) {
   NodeSet nodes;
@@ -19,22 +20,53 @@ NodeSet nodes_of(const catalog::Layout& layout) {
 }
 
 void to_json(Json& out, const Rank& rank) {
-  out = {rank.stamp_ms, rank.version, rank.removed, rank.layout_epoch};
+  out = {rank.stamp_ms, rank.version, rank.removed, rank.layout_epoch, rank.serial};
 }
 
-void from_json(const Json& in, Rank& rank) { rank = {in.at(0), in.at(1), in.at(2), in.at(3)}; }
+void from_json(const Json& in, Rank& rank) { rank = {in.at(0), in.at(1), in.at(2), in.at(3), in.at(4)}; }
+
+bool Rank::may_follow(const Rank& other) const {
+  const auto progress =
+      std::tie(version, removed, layout_epoch) <=> std::tie(other.version, other.removed, other.layout_epoch);
+  return serial + other.serial == 0 ? std::is_gt(progress) : serial > other.serial && std::is_gteq(progress);
+}
 
 void Marker::end(VersionId id, std::uint64_t number) {
-  if (ended.size() >= kMostEnded) ended.erase(ended.begin());
-  if (ended_as.size() >= kMostEnded) ended_as.erase(ended_as.begin());
-  ended.push_back(id);
-  ended_as.push_back(number);
+  append_recent(ended, id, kMostEnded);
+  append_recent(ended_as, number, kMostEnded);
+}
+
+bool Marker::has_departed(VersionId id) const { return std::ranges::count(departed, id, &Departed::id) > 0; }
+
+const catalog::ScanRecord* Marker::stored(VersionId id) const {
+  if (record && record->id() == id) return &*record;
+  for (const Deleted& old : deleted | std::views::reverse) {
+    if (old.record.id() == id) return &old.record;
+  }
+  return nullptr;
+}
+
+std::vector<const catalog::ScanRecord*> Marker::stored() const {
+  std::vector<const catalog::ScanRecord*> records;
+  std::set<VersionId> seen;
+  if (record && seen.insert(record->id()).second) records.push_back(&*record);
+  for (const Deleted& old : deleted | std::views::reverse) {
+    if (seen.insert(old.record.id()).second) records.push_back(&old.record);
+  }
+  return records;
+}
+
+void Marker::skip_to(std::uint64_t floor) {
+  if (version == 0) origin_ms = stamp_ms;
+  if (floor <= version) return;
+  (skipped(version) ? skips.rbegin()->second : skips[version]) = floor + 1;
+  if (skips.size() > kMostSkips) skips.erase(skips.begin());
+  version = floor;
 }
 
 void Marker::advance(std::uint64_t floor) {
-  if (floor > version) skips[version] = floor + 1;
-  if (skips.size() > kMostSkips) skips.erase(skips.begin());
-  version = std::max(version, floor) + 1;
+  skip_to(floor);
+  ++version;
 }
 
 bool Marker::skipped(std::uint64_t number) const {
@@ -43,12 +75,35 @@ bool Marker::skipped(std::uint64_t number) const {
 }
 
 std::optional<std::uint64_t> Marker::number_of(VersionId id) const {
+  if (const auto* kept = stored(id); kept != nullptr && !is_current(id)) return kept->info.version;
+  if (const auto gone = std::ranges::find(departed, id, &Departed::id); gone != departed.end())
+    return gone->version;
   const auto found = std::ranges::find(ended, id);
-  if (version == 0 || (found == ended.end() && ended.size() < kMostEnded)) return 0;
+  if (version == 0 || (found == ended.end() && std::max(ended.size(), departed.size()) < kMostEnded))
+    return 0;
   const std::ptrdiff_t from_end = ended.end() - found;
   if (from_end == 0 || from_end > std::ssize(ended_as)) return std::nullopt;
   return *(ended_as.end() - from_end);
 }
+
+namespace {
+
+// The fields that are left out while they are empty or 0.
+void for_optional_fields(auto& marker, const auto& visit) {
+  visit("ended", marker.ended);
+  visit("ended_as", marker.ended_as);
+  visit("origin_ms", marker.origin_ms);
+  visit("skips", marker.skips);
+  visit("serial", marker.serial);
+  visit("deleted", marker.deleted);
+  visit("departed", marker.departed);
+  visit("edits", marker.edits);
+  visit("former_imports", marker.former_imports);
+  visit("renaming_to", marker.renaming_to);
+  visit("renaming_from", marker.renaming_from);
+}
+
+}  // namespace
 
 void to_json(Json& out, const Marker& marker) {
   out = {{"format", marker.format},
@@ -56,10 +111,9 @@ void to_json(Json& out, const Marker& marker) {
          {"stamp_ms", marker.stamp_ms},
          {"version", marker.version},
          {"record", marker.record}};
-  if (!marker.ended.empty()) out["ended"] = marker.ended;
-  if (!marker.ended_as.empty()) out["ended_as"] = marker.ended_as;
-  if (marker.origin_ms != 0) out["origin_ms"] = marker.origin_ms;
-  if (!marker.skips.empty()) out["skips"] = marker.skips;
+  for_optional_fields(marker, [&]<class T>(const char* name, const T& field) {
+    if (Json value = field; value != Json(T())) out[name] = std::move(value);
+  });
 }
 
 void from_json(const Json& in, Marker& marker) {
@@ -68,10 +122,7 @@ void from_json(const Json& in, Marker& marker) {
   in.at("stamp_ms").get_to(marker.stamp_ms);
   in.at("version").get_to(marker.version);
   in.at("record").get_to(marker.record);
-  marker.ended = in.value("ended", std::vector<VersionId>());
-  marker.ended_as = in.value("ended_as", std::vector<std::uint64_t>());
-  marker.origin_ms = in.value("origin_ms", std::int64_t{0});
-  marker.skips = in.value("skips", decltype(marker.skips)());
+  for_optional_fields(marker, [&]<class T>(const char* name, T& field) { field = in.value(name, T()); });
   // Release 0.3 stored no numbers. A list with exactly one id for each ended number holds no abandoned
   // ingest.
   const std::size_t count = marker.ended.size();
@@ -87,6 +138,9 @@ void to_json(Json& out, const ScanEntry& entry) {
          {"target", entry.target},
          {"strays", entry.strays}};
   if (entry.wants_rebalance()) out["rebalance"] = entry.rebalance;
+  for (const auto& [id, where] : entry.whereabouts) {
+    if (where.target || !where.strays.empty()) out["whereabouts"].push_back(std::pair(id, where));
+  }
 }
 
 void from_json(const Json& in, ScanEntry& entry) {
@@ -96,12 +150,12 @@ void from_json(const Json& in, ScanEntry& entry) {
   in.at("target").get_to(entry.target);
   in.at("strays").get_to(entry.strays);
   entry.rebalance = in.value("rebalance", std::uint64_t{0});
+  entry.whereabouts = in.value("whereabouts", decltype(entry.whereabouts)());
 }
 
 Provenance Provenance::next(std::int64_t stamp_ms, bool by_own_clock) const {
   Provenance later{replaced_ms, by_own_clock};
-  if (later.replaced_ms.size() >= kMostReplaced) later.replaced_ms.erase(later.replaced_ms.begin());
-  later.replaced_ms.push_back(stamp_ms);
+  append_recent(later.replaced_ms, stamp_ms, kMostReplaced);
   return later;
 }
 
@@ -142,6 +196,7 @@ bool Settings::catch_up(const Settings& other) {
     if (other.provenance.contains(name)) provenance[name] = other.provenance.at(name);
   }
   stamp_ms = std::max(before.stamp_ms, other.stamp_ms);
+  if (other.pseudonym_key.rank() > pseudonym_key.rank()) pseudonym_key = other.pseudonym_key;
   version_floor = std::max(before.version_floor, other.version_floor);
   return *this != before;
 }
@@ -151,22 +206,32 @@ void to_json(Json& out, const Settings& settings) {
   out["stamp_ms"] = settings.stamp_ms;
   if (!settings.changed_ms.empty()) out["changed_ms"] = settings.changed_ms;
   if (!settings.provenance.empty()) out["provenance"] = settings.provenance;
+  if (!settings.pseudonym_key.secret.empty()) out["pseudonym_key"] = settings.pseudonym_key;
   if (settings.version_floor != 0) out["version_floor"] = settings.version_floor;
 }
 
 void from_json(const Json& in, Settings& settings) {
-  for (const auto& [name, field] : kSettings) in.at(name).get_to(settings.*field);
+  for (const auto& [name, field] : kSettings) settings.*field = in.value(name, Settings().*field);
   settings.stamp_ms = in.value("stamp_ms", kUnstamped);
   settings.changed_ms = in.value("changed_ms", decltype(settings.changed_ms)());
   settings.provenance = in.value("provenance", decltype(settings.provenance)());
+  settings.pseudonym_key = in.value("pseudonym_key", PseudonymKey());
   settings.version_floor = in.value("version_floor", std::uint64_t{0});
 }
 
-NodeSet ScanEntry::nodes() const {
-  NodeSet all = strays;
-  if (marker.record) all.merge(nodes_of(marker.record->layout));
-  if (target) all.merge(nodes_of(*target));
+NodeSet StoredVersion::nodes() const {
+  NodeSet all = *strays;
+  all.merge(nodes_of(record->layout));
+  if (const auto& move = *target) all.merge(nodes_of(*move));
   return all;
+}
+
+StoredVersion ScanEntry::stored(VersionId id) {
+  if (marker.record && marker.record->id() == id) return {&*marker.record, &target, &strays};
+  for (Deleted& old : marker.deleted | std::views::reverse) {
+    if (old.record.id() == id) return {&old.record, &whereabouts[id].target, &whereabouts[id].strays};
+  }
+  return {};
 }
 
 }  // namespace microtome::control

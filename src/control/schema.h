@@ -14,7 +14,10 @@
 
 namespace microtome::control {
 
-inline constexpr int kFormat = 1;
+inline constexpr int kFormat = 1;  // Of markers and rosters.
+// Format 1 is read too, and is raised before any change. Releases before 0.5 then refuse the catalog, whose
+// new fields they would drop.
+inline constexpr int kCatalogFormat = 2;
 
 using NodeSet = std::set<NodeId>;
 
@@ -26,11 +29,41 @@ struct Rank {
   std::uint64_t version = 0;
   bool removed = true;
   std::uint64_t layout_epoch = 0;
+  std::uint64_t serial = 0;  // See Marker.
+
+  // Whether this state can have come after `other` in one history, whatever their stamps are.
+  [[nodiscard]] bool may_follow(const Rank& other) const;
 
   auto operator<=>(const Rank&) const = default;
 };
 void to_json(Json& out, const Rank& rank);
 void from_json(const Json& in, Rank& rank);
+
+// A version that was removed or replaced, and can still be brought back.
+struct Deleted {
+  catalog::ScanRecord record;
+  std::int64_t unix_ms = 0;   // When it was deleted.
+  bool own_clock = false;     // That is by a clock which had not been compared with the others.
+  std::int64_t stamp_ms = 0;  // Of the marker that deleted it, or last moved it.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Deleted, record, unix_ms, own_clock, stamp_ms)
+
+// A version that has gone to another name, and its last number under this one.
+struct Departed {
+  VersionId id = 0;
+  std::uint64_t version = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Departed, id, version)
+
+// Appends to a list that keeps only its last `most` items.
+template <class T>
+void append_recent(std::vector<T>& list, T item, std::size_t most) {
+  if (list.size() >= most) list.erase(list.begin());
+  list.push_back(std::move(item));
+}
+
+// The most versions that a marker lists as ended, and as departed.
+inline constexpr std::size_t kMostEnded = 32;
 
 // The state of a name, as kept both in the catalog and on nodes' disks.
 struct Marker {
@@ -41,34 +74,75 @@ struct Marker {
   std::int64_t stamp_ms = 0;
   std::uint64_t version = 0;                  // The last one given out.
   std::optional<catalog::ScanRecord> record;  // Absent in a tombstone.
-  // The name's latest versions that were replaced, removed or abandoned. It lets them be freed after the
+  // The name's latest versions that were abandoned or deleted for good. It lets them be freed after the
   // catalog has lost the orders, or from a node that comes back with old disks.
   std::vector<VersionId> ended{};
   // The numbers of the last of those, with 0 for one that never committed. Earlier releases kept none.
   std::vector<std::uint64_t> ended_as{};
   // The stamp of the name's first commit, which tells its histories apart. Earlier releases kept none.
   std::int64_t origin_ms = 0;
-  // The latest pairs of numbers between which the name had none, since the version floor had risen.
+  // The latest pairs of numbers between which the name had none. See `skip_to`.
   std::map<std::uint64_t, std::uint64_t> skips{};
+  std::uint64_t serial = 0;        // Counts the marker's changes. Releases before 0.5 counted none.
+  std::vector<Deleted> deleted{};  // The oldest first, as in the next three.
+  std::vector<Departed> departed{};
+  std::vector<std::uint64_t> edits{};           // The last few client::EditScan that took effect.
+  std::vector<std::uint64_t> former_imports{};  // Hashes. See client::kImportId.
+  std::string renaming_to{};                    // See rename.h.
+  std::string renaming_from{};
 
-  // Gives out the next number, which is above the floor.
+  [[nodiscard]] bool renaming() const { return !renaming_to.empty() || !renaming_from.empty(); }
+  [[nodiscard]] bool is_current(VersionId id) const { return record && record->id() == id; }
+  [[nodiscard]] bool has_departed(VersionId id) const;
+  // The newest record, current or deleted, of the extents with that id, or null. A correction shares its
+  // extents with the version before, and only the newest record follows their moves.
+  [[nodiscard]] const catalog::ScanRecord* stored(VersionId id) const;
+  // All such records.
+  [[nodiscard]] std::vector<const catalog::ScanRecord*> stored() const;
+
+  // Passes over the numbers up to `floor`. Call it after the marker has got its new stamp.
+  void skip_to(std::uint64_t floor);
+  // The same, and gives out the next number.
   void advance(std::uint64_t floor);
   [[nodiscard]] bool skipped(std::uint64_t number) const;
   void end(VersionId id, std::uint64_t number);
-  // The number under which a version that is neither current nor pending was committed, or 0 if it never was.
+  // The last number of a version that is neither current nor pending, or 0 if it was never committed.
   // Absent if that is no longer known.
   [[nodiscard]] std::optional<std::uint64_t> number_of(VersionId id) const;
-  // Whether this lists the very version of `other` as replaced or removed, whatever their stamps are.
+  // Whether this shows the very version of `other` as replaced, removed or renamed, whatever their stamps
+  // are.
   [[nodiscard]] bool ends(const Marker& other) const {
-    return other.record && number_of(other.record->id()) == other.version;
+    if (!other.record) return false;
+    const VersionId id = other.record->id();
+    return is_current(id) ? version > other.version : number_of(id) >= other.version;
   }
-  [[nodiscard]] Rank rank() const { return {stamp_ms, version, !record, record ? record->layout_epoch : 0}; }
+  [[nodiscard]] Rank rank() const {
+    return {stamp_ms, version, !record, record ? record->layout_epoch : 0, serial};
+  }
 };
 void to_json(Json& out, const Marker& marker);
 void from_json(const Json& in, Marker& marker);
 
 // Stands for a name in the names of files.
 inline std::uint64_t name_hash(const std::string& name) { return catalog::version_id(name, 0); }
+
+// As in ScanEntry, for a deleted version.
+struct Whereabouts {
+  std::optional<catalog::Layout> target;
+  NodeSet strays;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Whereabouts, target, strays)
+
+// The parts of a ScanEntry that describe one version, be it current or deleted.
+struct StoredVersion {
+  catalog::ScanRecord* record = nullptr;
+  std::optional<catalog::Layout>* target = nullptr;
+  NodeSet* strays = nullptr;
+
+  explicit operator bool() const { return record != nullptr; }
+  // Every node that may hold its extents.
+  [[nodiscard]] NodeSet nodes() const;
+};
 
 struct ScanEntry {
   Marker marker;
@@ -77,12 +151,13 @@ struct ScanEntry {
   std::optional<catalog::Layout> target;  // An announced move.
   NodeSet strays;                         // Nodes that may hold copies which the layout does not need.
   std::uint64_t rebalance = 0;            // The version that an operator wants moved to a fresh layout.
+  std::map<VersionId, Whereabouts> whereabouts{};  // Of the deleted versions. Empty ones may be absent.
 
   [[nodiscard]] bool wants_rebalance() const {
     return marker.record && marker.record->info.version == rebalance;
   }
-  // Every node that may hold extents of the current version.
-  [[nodiscard]] NodeSet nodes() const;
+  // Empty unless the marker stores that version. It lasts until the marker's versions change.
+  StoredVersion stored(VersionId id);
 };
 void to_json(Json& out, const ScanEntry& entry);
 void from_json(const Json& in, ScanEntry& entry);
@@ -94,8 +169,9 @@ struct Pending {
   NodeSet nodes;
   // When it began. If nodes were given up since, it may have committed in a change that only they know of.
   std::uint64_t version_floor = 0;
+  bool mends = false;  // It is an admin's restore. See client::IngestPlan.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Pending, name, nonce, replace, nodes, version_floor)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Pending, name, nonce, replace, nodes, version_floor, mends)
 
 // The order to free a version. Nothing else ever deletes one.
 struct Garbage {
@@ -166,10 +242,26 @@ struct Member {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, id, address, rack, duty, lost, awaited, returns,
                                                 duty_stamp_ms, duty_provenance)
 
+// The secret from which patients' pseudonyms are made. See pseudonyms.h.
+struct PseudonymKey {
+  std::string secret;            // Empty until it is first needed.
+  std::uint32_t generation = 0;  // How often an admin has replaced it.
+  bool stored = false;           // Two nodes have stored it, so it may be used.
+  std::int64_t made_ms = 0;
+
+  // Of two that were made apart, as after a second founding, the earlier has the more pseudonyms.
+  [[nodiscard]] auto rank() const {
+    return std::tuple(!secret.empty(), generation, stored, -made_ms, secret);
+  }
+  bool operator==(const PseudonymKey&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PseudonymKey, secret, generation, stored, made_ms)
+
 struct Settings {
-  std::uint32_t lost_after_s = 30;     // A node's silence before it is lost.
-  std::uint32_t abandon_after_s = 30;  // An ingest's silence before it is abandoned.
-  std::uint32_t grace_s = 60;          // How long unneeded copies stay readable.
+  std::uint32_t lost_after_s = 30;           // A node's silence before it is lost.
+  std::uint32_t abandon_after_s = 30;        // An ingest's silence before it is abandoned.
+  std::uint32_t grace_s = 60;                // How long unneeded copies stay readable.
+  std::uint32_t keep_deleted_s = 24 * 3600;  // How long a deleted version can be brought back.
   // Orders two accounts of a setting that has no `changed_ms`. It is 0 until the cluster is founded, and on a
   // node that does not remember that.
   std::int64_t stamp_ms = 0;
@@ -179,8 +271,9 @@ struct Settings {
   std::map<std::string, Provenance> provenance{};
   // New versions get numbers above this, since nodes that were given up may have known of any below it.
   std::uint64_t version_floor = 0;
+  PseudonymKey pseudonym_key{};
 
-  // The three that users see and set.
+  // Those that users see and set.
   [[nodiscard]] Json shown() const;
   [[nodiscard]] std::int64_t last_change_ms() const;
   // Takes over whatever `other` has that is later, and returns whether there was any.
@@ -207,7 +300,7 @@ inline constexpr std::int64_t kAdopted = 3;
 
 // Absent until a new or emptied catalog has been compared with the markers.
 struct Meta {
-  int format = kFormat;
+  int format = kCatalogFormat;
   bool behind = false;  // A marker is newer than the catalog.
   Settings settings;
 };

@@ -22,8 +22,9 @@ Result<Json> settings(const Context& context, const wire::Principal& who, Json i
     if (in.empty()) return fields;
     Change change;
     for (const auto& [name, value] : in.items()) {
-      if (!fields.contains(name) || !value.is_number_integer() || value < 1 || value > kMaxSettingS) {
-        return fail(Code::invalid, "{} must be a known setting, from 1 to {} seconds", dump(name),
+      const int least = name == "keep_deleted_s" ? 0 : 1;
+      if (!fields.contains(name) || !value.is_number_integer() || value < least || value > kMaxSettingS) {
+        return fail(Code::invalid, "{} must be a known setting, from {} to {} seconds", dump(name), least,
                     kMaxSettingS);
       }
       fields[name] = value;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "control/lost_changes.h"
 #include "control/marker_shelf.h"
 #include "control/names.h"
 #include "control/rebuild.h"
@@ -32,7 +33,7 @@ Result<> drop_accounted(const Context& context, Unaccounted& held) {
   MT_TRY(scan_range(context.kv, catalog::Range::under(key::kScans), Freshness::linearizable,
                     [&](const catalog::Entry& entry) -> Result<bool> {
                       const Marker marker = MT_TRY(parse_row<ScanEntry>(entry)).value.marker;
-                      if (marker.record) held.erase(marker.record->id());
+                      for (const auto* record : marker.stored()) held.erase(record->id());
                       for (const VersionId id : marker.ended) held.erase(id);
                       return true;
                     }));
@@ -77,6 +78,13 @@ bool all_but_one(const Context& context, const NodeSet& nodes) {
   const auto view = context.view.get();
   const NodeSet wanted = view->settings.version_floor == 0 ? view->nodes() : view->witnesses();
   return std::ranges::count_if(wanted, [&](NodeId node) { return !nodes.contains(node); }) <= 1;
+}
+
+bool is_outdated(const RecordTag& record, const std::string& subject, const ScanState& scan) {
+  if (record.name_hash != name_hash(name_in(subject))) return true;
+  return scan.deleted_stamp_ms ? record.rank.stamp_ms < *scan.deleted_stamp_ms
+                               : std::pair(record.rank.version, record.rank.layout_epoch) <
+                                     std::pair(scan.rank.version, scan.rank.layout_epoch);
 }
 
 struct Stock {
@@ -165,22 +173,24 @@ void Stocktake::judge_suspects() {
 
 // Whatever fails here is found again by the next visit to that node, which is brought forward.
 void Stocktake::send_records() {
-  const std::string name = std::move(unsent_.extract(unsent_.begin()).value());
+  const std::string subject = std::move(unsent_.extract(unsent_.begin()).value());
+  const std::string name = name_in(subject);
   auto row = read_row<ScanEntry>(context_.kv, key::scan(name));
-  if (row && !row->value.marked) row = read_name(context_, name);
+  if (row && (!row->value.marked || row->value.marker.renaming())) row = read_name(context_, name);
   if (!row) {
     unsent_.clear();
     visits_.clear();
     return;
   }
   const Marker& marker = row->value.marker;
-  if (!marker.record) return;
-  NodeSet nodes = holders_of(*marker.record);
+  const auto* record = marker.stored(census_.with([&](Mirror& mirror) { return mirror.scan(subject).id; }));
+  if (record == nullptr) return;
+  NodeSet nodes = holders_of(*record);
   NodeSet failed;
   census_.with([&](const Mirror& mirror) {
     std::erase_if(nodes, [&](NodeId node) { return !mirror.node(node).up && failed.insert(node).second; });
   });
-  failed.merge(send_record(context_, marker.record->id(), marker, nodes, kSilence));
+  failed.merge(send_record(context_, record->id(), marker, nodes, kSilence));
   for (const NodeId node : failed)
     visits_[node].next = std::min(visits_[node].next, context_.runtime.now() + kRetryTime);
 }
@@ -213,7 +223,8 @@ Result<> Stocktake::visit(const LiveNodes& nodes) {
   Findings found = census_.with([&](const Mirror& mirror) { return compare(mirror, held); });
   if (found.ahead) return raise_behind(context_, fmt::format("version {:016x}", *found.ahead), fenced_);
   for (const auto& [id, ended] : found.ended) MT_TRY(order_freed(ended));
-  for (const auto& [id, node] : found.tombstones) MT_TRY(repeat_removal(id, node));
+  for (const auto& [id, names] : found.twins) MT_TRY(part_twins(context_, fenced_, id, names));
+  for (const auto& [id, node] : found.further_on) MT_TRY(replay(id, node));
   std::ranges::set_difference(found.recorded, judged_, std::inserter(suspects_, suspects_.end()));
   const std::scoped_lock lock(mutex_);
   for (const auto& [node, vitals] : nodes) {
@@ -226,26 +237,30 @@ Result<> Stocktake::visit(const LiveNodes& nodes) {
 
 Stocktake::Findings Stocktake::compare(const Mirror& mirror, const Held& held) {
   std::unordered_map<std::uint64_t, Rank> ranks;
-  std::unordered_map<VersionId, const std::string*> names;  // Of current and of ended versions.
-  for (const auto& [name, scan] : mirror.scans) {
-    ranks[name_hash(name)] = scan.rank;
-    if (scan.layout) names[scan.id] = &name;
-    for (const VersionId id : scan.ended) names[id] = &name;
-  }
+  std::unordered_map<VersionId, const std::string*> names;  // The subjects of stored and of ended versions.
   Findings found;
+  for (const auto& [subject, scan] : mirror.scans) {
+    if (!scan.deleted_stamp_ms) ranks[name_hash(subject)] = scan.rank;
+    if (!scan.layout) continue;
+    if (const std::string* other = std::exchange(names[scan.id], &subject))
+      found.twins[scan.id] = {name_in(*other), name_in(subject)};
+  }
+  for (const auto& [subject, scan] : mirror.scans) {
+    for (const VersionId id : scan.ended) names.try_emplace(id, &subject);
+  }
   for (const auto& [node, versions] : held) {
     for (const auto& [id, has_extents, record] : versions) {
       if (record) {
         const Rank& known = ranks[record->name_hash];
         if (record->rank > known) found.ahead = id;
-        if (record->rank.removed && record->rank.version >= known.version + (known.removed ? 1 : 0))
-          found.tombstones[id] = node;
+        if (std::pair(record->rank.version, record->rank.removed) > std::pair(known.version, known.removed))
+          found.further_on[id] = node;
       }
       if (!has_extents) continue;
       const auto name = names.find(id);
       const ScanState* scan = name == names.end() ? nullptr : &mirror.scans.at(*name->second);
       if (scan != nullptr && scan->id == id) {
-        const bool lacks = !record || record->rank.layout_epoch < scan->rank.layout_epoch;
+        const bool lacks = !record || is_outdated(*record, *name->second, *scan);
         if (lacks && !mirror.node(node).vitals.read_only && names_node(*scan->layout, node))
           unsent_.insert(*name->second);
         continue;
@@ -267,7 +282,7 @@ Stocktake::Findings Stocktake::compare(const Mirror& mirror, const Held& held) {
 Result<> Stocktake::order_freed(const Garbage& ended) {
   const auto meta = MT_TRY(read_sound_meta(context_));
   const Marker marker = MT_TRY(read_name(context_, ended.name)).value.marker;
-  if (std::ranges::count(marker.ended, ended.id) == 0) return {};
+  if (std::ranges::count(marker.ended, ended.id) == 0 || marker.stored(ended.id) != nullptr) return {};
   auto order = MT_TRY(read_row<Garbage>(context_.kv, key::garbage(ended.id)));
   if (!order.exists()) order.value = ended;
   order.value.version = std::max(order.value.version, marker.number_of(ended.id).value_or(0));
@@ -275,29 +290,18 @@ Result<> Stocktake::order_freed(const Garbage& ended) {
   return Change(fenced_).require(meta).put(order).commit(context_.kv);
 }
 
-// Only nodes that were away knew of the removal, and the name has had a later stamp since. Its numbers go on
-// from the tombstone's, and a version that a second founding has numbered below that gets the next.
-Result<> Stocktake::repeat_removal(VersionId id, NodeId node) {
-  const auto tombstones = context_.ask<Marker>({node}, "records.get", {{"id", id}}, kCallTime);
-  if (tombstones.empty()) return fail(Code::unavailable, "node {} cannot read a record that it listed", node);
-  const Marker& tombstone = tombstones.at(node);
-  Change change = Change(fenced_).require(MT_TRY(read_sound_meta(context_)));
-  ScanRow row = MT_TRY(read_name(context_, tombstone.name));
-  Marker& marker = row.value.marker;
-  if (tombstone.record) return {};
-  if (tombstone.ends(marker)) {
-    retire(row.value, change);
-  } else if (marker.record ? marker.version > tombstone.version || marker.origin_ms == tombstone.origin_ms
-                           : marker.version >= tombstone.version) {
-    return {};
-  }
-  marker.version = std::max(marker.version, tombstone.version);
-  if (marker.record) marker.record->info.version = ++marker.version;
-  unmark(context_, row.value);
-  MT_TRY(change.put(row).commit(context_.kv));
-  spdlog::warn("{} version {} was removed, as node {} remembers", dump(tombstone.name), tombstone.version,
-               node);
-  return {};
+Result<> Stocktake::replay(VersionId id, NodeId node) {
+  const auto records = context_.ask<Marker>({node}, "records.get", {{"id", id}}, kCallTime);
+  if (records.empty()) return fail(Code::unavailable, "node {} cannot read a record that it listed", node);
+  const Marker& record = records.at(node);
+  return replay_lost_change(context_, fenced_, record, [&](VersionId departed) {
+    return census_.with([&](const Mirror& mirror) {
+      return std::ranges::any_of(mirror.scans, [&](const auto& scan) {
+        return (scan.second.id == departed || std::ranges::count(scan.second.ended, departed) > 0) &&
+               name_in(scan.first) != record.name;
+      });
+    });
+  });
 }
 
 Json Stocktake::unaccounted() {

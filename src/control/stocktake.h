@@ -34,7 +34,8 @@ class Stocktake {
   struct Findings {
     std::optional<VersionId> ahead;  // A version whose record is newer than the catalog.
     std::map<VersionId, Garbage> ended;
-    std::map<VersionId, NodeId> tombstones;  // Records that may tell of the removal of a current version.
+    std::map<VersionId, NodeId> further_on;  // Records that may tell of a change which the catalog has lost.
+    std::map<VersionId, std::array<std::string, 2>> twins;  // Versions that two names store.
     std::map<NodeId, std::vector<VersionId>> unaccounted;
     std::set<VersionId> recorded;  // Those of them that have a record, and so may be rivals.
   };
@@ -46,7 +47,7 @@ class Stocktake {
   Result<> visit(const LiveNodes& nodes);
   Findings compare(const Mirror& mirror, const Held& held);
   Result<> order_freed(const Garbage& ended);
-  Result<> repeat_removal(VersionId id, NodeId node);
+  Result<> replay(VersionId id, NodeId node);
 
   const Context& context_;
   Census& census_;

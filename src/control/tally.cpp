@@ -130,8 +130,8 @@ std::vector<Patient> count(Tally& tally, const Mirror& mirror, const Attendance&
   for (const auto& [name, scan] : mirror.scans) {
     tally.in_use.insert(scan.keepers.begin(), scan.keepers.end());
     if (!scan.layout) continue;
-    ++tally.scans;
-    tally.extents += scan.extents;
+    ++(scan.deleted_stamp_ms ? tally.deleted_versions : tally.scans);
+    tally.extents += scan.deleted_stamp_ms ? 0 : scan.extents;
     tally.moving_scans += scan.target ? 1 : 0;
     if (scan.target) tally.in_use.merge(nodes_of(*scan.target));
     if (seen.insert(scan.layout.get()).second) {
@@ -175,14 +175,19 @@ Tally Census::tally(const LiveNodes& live) {
     }
     if (condition) {
       with([&](Mirror& mirror) {
-        ScanState& kept = mirror.scans.at(patient.name);
+        ScanState& kept = mirror.scan(patient.name);
         kept.condition = *condition;
         kept.assessed = patient.digest;
       });
     }
-    tally.unassessed_scans += in_doubt && !condition ? 1 : 0;
-    add(tally, patient.name, condition ? *condition : estimate(scan, shares.among(scan, patient.absent)),
-        nodes);
+    tally.unassessed_scans += in_doubt && !condition && !scan.deleted_stamp_ms ? 1 : 0;
+    const Condition found = condition ? *condition : estimate(scan, shares.among(scan, patient.absent));
+    if (!scan.deleted_stamp_ms) {
+      add(tally, patient.name, found, nodes);
+    } else if (found.unreachable + found.lost == 0) {  // Removing a damaged scan ends the alarm.
+      tally.under_replicated += found.one_copy;
+      tally.one_copy += found.one_copy;
+    }
   }
   return tally;
 }

@@ -17,10 +17,22 @@ struct Vitals {
   bool read_only = false;    // It has a disk that works, and none that takes even a note, as a full one does.
   bool failed_disk = false;  // It has a disk that it cannot read.
   std::int64_t unix_ms = 0;  // By its own clock. Earlier releases tell none.
-  std::uint64_t discards = 0;  // See MarkerShelf::discards.
+  std::uint64_t discards = 0;    // See MarkerShelf::discards.
+  std::uint64_t used_bytes = 0;  // On the disks that can free anything.
+  std::uint64_t room_bytes = 0;
+
+  // The room for which deleted versions give way: a tenth of the node, or what is about to be written to it.
+  // Past some GiB of writes, there is time to free more as that tenth runs short.
+  [[nodiscard]] std::uint64_t wanted_room(std::uint64_t coming_bytes = 0) const {
+    if (used_bytes == 0) return 0;
+    return std::max((used_bytes + room_bytes) / 10, std::min<std::uint64_t>(coming_bytes, 16384 * kMiB));
+  }
+  [[nodiscard]] bool cramped(std::uint64_t coming_bytes = 0) const {
+    return room_bytes < wanted_room(coming_bytes);
+  }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Vitals, loss_stamp, view_digest, readable, writable,
                                                 catalog_run, newcomer, read_only, failed_disk, unix_ms,
-                                                discards)
+                                                discards, used_bytes, room_bytes)
 
 }  // namespace microtome::control

@@ -35,11 +35,8 @@ class Judge {
     if (holders(marker.name, marker.rank()) > 1) return false;
     if (record && swept_.contains(record->id())) return true;  // The keepers would never let it be marked.
     if (catalog.marked && record && std::ranges::count(catalog.marker.ended, record->id()) > 0) return true;
-    // A change that followed another would be further on, or else would differ in nothing but its stamp.
-    const auto as_far = [mine = marker.rank()](Rank other) {
-      other.stamp_ms = mine.stamp_ms;
-      return other >= mine;
-    };
+    // A marked change that this one cannot have followed was made after the catalog had lost this one.
+    const auto as_far = [mine = marker.rank()](const Rank& other) { return !mine.may_follow(other); };
     if (catalog.marked && as_far(catalog.marker.rank())) return true;
     return std::ranges::any_of(survey_, [&](const auto& node) {
       const auto held = node.second.find(marker.name);

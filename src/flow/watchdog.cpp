@@ -216,9 +216,9 @@ Error Gather::unavailable(const Run& run, std::uint32_t index) {
     const char* reason = peer.down ? "is down" : "does not answer";
     return fmt::format("node {} {}", peer.id, (token.lacks & (1 << side)) != 0 ? "lacks it" : reason);
   };
-  return {Code::unavailable,
-          fmt::format("extents of {} are unavailable; for extent {}, {} and {}", dump(run.job->order.scan),
-                      run.extents[index], excuse(0), excuse(1))};
+  return {Code::unavailable, fmt::format("extents of {} are unavailable; for extent {}, {} and {}",
+                                         dump(run.job->order.scan.substr(0, run.job->order.scan.find('/'))),
+                                         run.extents[index], excuse(0), excuse(1))};
 }
 
 std::vector<NodeId> Gather::watch(std::span<const NodeId> nodes, const Deadline& deadline, Time now) {

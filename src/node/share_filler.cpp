@@ -71,7 +71,7 @@ Result<ShareFiller::Progress> ShareFiller::fill(const Share& share) {
 }
 
 Result<catalog::FillReply> ShareFiller::fill(const catalog::FillOrder& order) {
-  const geometry::Shape shape = geometry::shape_of(order.record.info);
+  const geometry::Shape shape = order.record.shape();
   MT_TRY(geometry::check_shape(shape));
   std::vector<Source> sources;
   for (const auto& [node, extents] : order.pulls) {

@@ -13,11 +13,12 @@ namespace {
 // A session on a real connection.
 class SocketSession : public wire::Session, TileSession::Host {
  public:
-  SocketSession(wire::Connection& connection, const wire::Principal& principal, Extents& extents)
+  SocketSession(wire::Connection& connection, const wire::Principal& principal, Extents& extents,
+                const std::string& pass_key)
       : connection_(connection),
         turn_(connection.loop(), [this] { session_->take_turn(); }),
         session_(std::make_shared<TileSession>(static_cast<Host&>(*this), principal, extents,
-                                               ops::all_operations())) {}
+                                               ops::all_operations(), pass_key)) {}
 
   Result<> on_frame(wire::Kind kind, ByteView body) override { return session_->on_frame(kind, body); }
   void on_drained() override { schedule_turn(0s); }
@@ -82,15 +83,16 @@ class BackedCache : public TileService {
 }  // namespace
 
 Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, store::Store& store,
-                                                          std::size_t cache_bytes) {
+                                                          std::size_t cache_bytes,
+                                                          const std::string& pass_key) {
   auto service = std::make_unique<BackedCache>(MT_TRY(ExtentCache::make(cache_bytes)), store);
   ExtentCache& cache = service->cache();
-  server.on_stream(
-      [&backed = *service](wire::Connection& connection,
-                           const wire::Principal& principal) -> Result<std::unique_ptr<wire::Session>> {
-        return std::make_unique<SocketSession>(connection, principal,
-                                               *MT_TRY(backed.reader_for(connection.loop())));
-      });
+  server.on_stream([&backed = *service, pass_key](
+                       wire::Connection& connection,
+                       const wire::Principal& principal) -> Result<std::unique_ptr<wire::Session>> {
+    return std::make_unique<SocketSession>(connection, principal,
+                                           *MT_TRY(backed.reader_for(connection.loop())), pass_key);
+  });
   server.on("cache.drop", wire::Role::admin, wire::Lane::control,
             [&cache, &backed = *service](const wire::Principal&, const wire::Message&) {
               backed.back();

@@ -14,7 +14,7 @@ namespace microtome::node {
 class TileService {
  public:
   static Result<std::unique_ptr<TileService>> install(wire::Server& server, store::Store& store,
-                                                      std::size_t cache_bytes);
+                                                      std::size_t cache_bytes, const std::string& pass_key);
   virtual ~TileService() = default;
 };
 

@@ -70,11 +70,12 @@ std::uint32_t micros(Duration duration) {
 std::int64_t tiles_cut() { return meters().tiles; }
 
 TileSession::TileSession(Host& host, wire::Principal principal, Extents& extents,
-                         const ops::Operations& operations)
+                         const ops::Operations& operations, std::string pass_key)
     : host_(host),
       principal_(std::move(principal)),
       extents_(extents),
       operations_(operations),
+      pass_key_(std::move(pass_key)),
       client_(next_client()),
       blob_depth_(kMaxBlobDepth) {}
 
@@ -108,8 +109,9 @@ Result<> TileSession::on_frame(wire::Kind kind, ByteView body) {
 
 Result<> TileSession::admit(wire::Ask ask) {
   const wire::Order& order = ask.order;
-  if (const Result<> allowed = principal_.may_touch(order.scan); !allowed) {
-    wire::audit_refusal(principal_, fmt::format("{} of {}", dump(order.operation), dump(order.scan)),
+  const std::string_view name = catalog::claimed_name(order.scan);
+  if (const Result<> allowed = principal_.may_touch(name); !allowed) {
+    wire::audit_refusal(principal_, fmt::format("{} of {}", dump(order.operation), dump(name)),
                         allowed.error());
     return allowed;
   }
@@ -118,8 +120,12 @@ Result<> TileSession::admit(wire::Ask ask) {
     return fail(Code::invalid, "unknown operation {}", dump(order.operation));
   if (ask.extents.empty()) return fail(Code::invalid, "an ask needs an extent");
   ops::Leaf leaf = MT_TRY(operation->second(bytes_of(order.parameters)));
-  if (order.nonce != last_version_.nonce || order.scan != last_version_.scan)
-    last_version_ = {order.scan, order.nonce, catalog::version_id(order.scan, order.nonce)};
+  if (order.nonce != last_version_.nonce || order.scan != last_version_.scan) {
+    const auto key =
+        principal_.role == wire::Role::node ? std::nullopt : std::optional<std::string_view>(pass_key_);
+    const VersionId id = MT_TRY(catalog::identify(order.scan, order.nonce, key));
+    last_version_ = {order.scan, order.nonce, id};
+  }
   const Demand demand{last_version_.id, leaf.type,    ask.mode == wire::Ask::Mode::must_answer,
                       client_,          next_task_++, weak_from_this()};
   if (ask.mode == wire::Ask::Mode::prefetch) {
@@ -155,7 +161,8 @@ void TileSession::audit(const wire::Order& order, bool copies) {
   const Time now = host_.now();
   if (audited_.version == last_version_.id && audited_.copies == copies && now - audited_.at < 10s) return;
   audited_ = {last_version_.id, copies, now};
-  wire::audit_reading(principal_, fmt::format("{} {}", copies ? "copied" : "viewed", dump(order.scan)));
+  wire::audit_reading(principal_, fmt::format("{} {}", copies ? "copied" : "viewed",
+                                              dump(catalog::claimed_name(order.scan))));
 }
 
 void TileSession::drop(Tasks::iterator task) {

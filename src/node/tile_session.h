@@ -32,7 +32,9 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
     [[nodiscard]] virtual double load() const = 0;
   };
 
-  TileSession(Host& host, wire::Principal principal, Extents& extents, const ops::Operations& operations);
+  // `pass_key` is for catalog::identify.
+  TileSession(Host& host, wire::Principal principal, Extents& extents, const ops::Operations& operations,
+              std::string pass_key = "");
   TileSession(const TileSession&) = delete;
   TileSession& operator=(const TileSession&) = delete;
   ~TileSession() override;
@@ -75,6 +77,7 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   const wire::Principal principal_;
   Extents& extents_;
   const ops::Operations& operations_;
+  const std::string pass_key_;
   const std::uint64_t client_;
   Tasks tasks_;
   std::uint64_t next_task_ = 0;

@@ -69,6 +69,8 @@ class Service final : public TransferService {
   Result<Message> fill(const Principal& caller, const Message& request) {
     const Share share = MT_TRY(Share::parse(request.fields));
     MT_TRY(caller.may_touch(share.record.stored_name()));
+    if (share.record.renames > 0 || share.record.withheld_levels > 0)
+      return fail(Code::invalid, "that is not the record of an ingest");
     const ShareFiller::Progress progress = MT_TRY(filler_.fill(share));
     filled_extents_ += static_cast<std::int64_t>(progress.copied);
     Message reply{{{"missing", progress.missing}, {"copied", progress.copied}}};

@@ -12,7 +12,7 @@ OpenVersion::OpenVersion(const catalog::ScanRecord& opened, std::uint16_t seed)
 
 VersionJob::VersionJob(Version version, std::string operation, ByteView parameters)
     : version_(std::move(version)) {
-  order = {std::move(operation), std::string(text_of(parameters)), version_->record.stored_name(),
+  order = {std::move(operation), std::string(text_of(parameters)), version_->record.claim(),
            version_->record.nonce};
 }
 

@@ -16,6 +16,7 @@ catalog::ScanRecord leave_stray_marker(Stage& stage) {
   control::Marker stray = stage.world.entry("a").value().marker;
   stray.ended = {kept.id()};
   stray.stamp_ms += 3'600'000;
+  ++stray.serial;
   stray.record.value().nonce = pending.nonce;
   stray.record.value().info.version = ++stray.version;
   stage.world.kill(kKnower);

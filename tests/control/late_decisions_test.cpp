@@ -86,6 +86,7 @@ TEST(LateDecisions, ASettingOutlastsAChangeOfAnotherWhileAllDisksAreLate) {
   for (const std::string_view fault : {"old catalog", "old catalog and folders", "no catalog"}) {
     play(3, [&](Stage& stage) {
       const auto roster = [&](NodeId node) { return stage.world.dir(node) / control::kRosterFile; };
+      stage.world.first_settings = {};
       stage.start_all();
       const Catalog backup = stage.world.catalog;
       const std::string old_roster = read_file(roster(0)).value();
@@ -109,7 +110,8 @@ TEST(LateDecisions, ASettingOutlastsAChangeOfAnotherWhileAllDisksAreLate) {
         ++machine.loss_stamp;
       }
       stage.clock.sleep(15s);
-      const Json both{{"lost_after_s", 600}, {"abandon_after_s", 30}, {"grace_s", 777}};
+      const Json both{
+          {"lost_after_s", 600}, {"abandon_after_s", 30}, {"grace_s", 777}, {"keep_deleted_s", 86400}};
       EXPECT_EQ(stage.status().at("settings"), both) << fault;
     });
   }

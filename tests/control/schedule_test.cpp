@@ -12,10 +12,31 @@ namespace {
 
 TEST(Simulation, RandomSchedulesKeepEveryInvariant) {
   check_seeds(run_schedule, "1:60",
-              {"committed", "removed", "late commit", "found behind", "refused renewal", "holdings.trim",
-               "copied", "freed", "status with gaps", "unaccounted", "fault: lose for good",
-               "fault: empty catalog", "fault: clocks differ", "fault: rot an entry", "fault: rot one member",
-               "fault: restore one member", "answer of a diverged member", "discard beside an absent disk"});
+              {"committed",
+               "removed",
+               "undeleted",
+               "protected",
+               "renamed",
+               "corrected",
+               "purged",
+               "reserved",
+               "controller.search",
+               "late commit",
+               "found behind",
+               "refused renewal",
+               "holdings.trim",
+               "copied",
+               "freed",
+               "status with gaps",
+               "unaccounted",
+               "fault: lose for good",
+               "fault: empty catalog",
+               "fault: clocks differ",
+               "fault: rot an entry",
+               "fault: rot one member",
+               "fault: restore one member",
+               "answer of a diverged member",
+               "discard beside an absent disk"});
 }
 
 TEST(Simulation, RandomSchedulesOfMistakesKeepEveryInvariant) {

@@ -34,8 +34,10 @@ class Mistakes {
   Outcome run() {
     for (const NodeId node : nodes_) world_.start(node);
     scheduler_.sleep(10s);
-    if (!admin_.directory->call("cluster.settings",
-                                {{"lost_after_s", 6}, {"abandon_after_s", 6}, {"grace_s", 2}}))
+    if (!admin_.directory->call("cluster.settings", {{"lost_after_s", 6},
+                                                     {"abandon_after_s", 6},
+                                                     {"grace_s", 2},
+                                                     {"keep_deleted_s", 20 * scheduler_.below(3)}}))
       oracle_.violate("cluster_heals", "it does not start");
     for (int round = 0; round < kRounds && !oracle_.violation; ++round) {
       play_round();

@@ -36,18 +36,32 @@ void Oracle::wrote(const std::string& key, const std::string& value) {
   Name& name = names_[entry.marker.name];
   if (!entry.marker.record) name.tombstones.insert(entry.marker.version);
   if (entry.marker.rank() <= name.marked.rank()) return;
-  if (const auto& record = entry.marker.record) {
-    const auto& before = name.marked.record;
-    if (record->layout_epoch == 0) check_synced(*record);
-    if (before && before->id() == record->id() &&
+  for (const auto* record : entry.marker.stored()) {
+    const auto* before = name.marked.stored(record->id());
+    if (record->layout_epoch == 0 && entry.marker.is_current(record->id())) {
+      check_synced(*record);
+      first_numbers_[record->id()] = record->info.version;
+    }
+    if (before != nullptr && before->layout != record->layout &&
         switches_.emplace(record->id(), record->layout_epoch).second)
       check_switch(*before, *record);
   }
   if (!entry.marked) return;
-  control::Rank same = entry.marker.rank();
-  same.stamp_ms = name.changed.stamp_ms;
-  if (same != name.changed.rank()) name.changed = entry.marker;
+  check_marked(name.marked, entry.marker);
+  const auto but_for_abandonments = [](const control::Marker& marker) {
+    Json fields = marker;
+    for (const char* field : {"name", "stamp_ms", "serial", "ended", "ended_as"}) fields.erase(field);
+    return fields;
+  };
+  if (but_for_abandonments(entry.marker) != but_for_abandonments(name.changed)) name.changed = entry.marker;
   name.marked = entry.marker;
+}
+
+void Oracle::check_marked(const control::Marker& before, const control::Marker& after) {
+  for (const auto* record : after.stored()) named_.insert(record->id());
+  for (const VersionId id : after.ended) named_.erase(id);
+  if (before.record && before.record->info.is_protected && (!after.record || after.version != before.version))
+    violate("protected_scan_is_kept", fmt::format("{} version {}", before.name, before.version));
 }
 
 void Oracle::overwrote(const std::string& before, const std::string& after) {
@@ -80,7 +94,7 @@ void Oracle::check_switch(const catalog::ScanRecord& before, const catalog::Scan
   const VersionId id = after.id();
   const auto old_placement = before.placement();
   const auto new_placement = after.placement();
-  for (ExtentId extent = 0; extent < geometry::extent_count(geometry::shape_of(after.info)); ++extent) {
+  for (ExtentId extent = 0; extent < geometry::extent_count(after.shape()); ++extent) {
     const auto had = [&](NodeId node) {
       return !given_up.contains(node) && !excused(node) && world_.has_good_copy(node, id, extent);
     };
@@ -109,8 +123,8 @@ bool Oracle::is_third_copy_of_full_node(NodeId node, VersionId id, ExtentId exte
 void Oracle::freed(NodeId node, VersionId id, ExtentId extent) {
   ++world_.counts["freed"];
   for (const auto& [text, name] : names_) {
-    const auto& record = name.marked.record;
-    if (!record || record->id() != id) continue;
+    const auto* record = name.marked.stored(id);
+    if (record == nullptr) continue;
     if (std::ranges::count(share_of(*record, record->layout, node), extent) > 0) {
       violate("needed_copy_is_never_freed", fmt::format("node {} freed extent {} of {} version {}", node,
                                                         extent, text, record->info.version));
@@ -145,8 +159,9 @@ void Oracle::saw(const std::string& text, Floor before, std::optional<std::uint6
 
 void Oracle::saw(const catalog::ScanRecord& record, Floor before) {
   saw(record.info.name, before, record.info.version);
-  const auto [shown, first] = names_[record.info.name].nonces.try_emplace(record.info.version, record.nonce);
-  if (shown->second != record.nonce) {
+  const auto content = std::pair(record.id(), scan_digest(record.info));
+  const auto [shown, first] = names_[record.info.name].contents.try_emplace(record.info.version, content);
+  if (shown->second != content) {
     violate("version_names_one_ingest", fmt::format("{} version {}", record.info.name, record.info.version));
   }
   const auto remembers = [&](const auto& machine) {
@@ -167,8 +182,10 @@ void Oracle::committed(const catalog::ScanRecord& record, Floor before, bool rep
   ++world_.counts["committed"];
   const ScanInfo& info = record.info;
   saw(record, {before.version + 1});
-  const bool follows_gap = info.version == 1 || floors_.contains(info.version - 1);
-  const bool was_free = follows_gap || names_[info.name].tombstones.contains(info.version - 1);
+  // A correction or an undelete may have given it a later number before the answer.
+  const std::uint64_t number = first_numbers_.try_emplace(record.id(), info.version).first->second;
+  const bool follows_gap = number == 1 || floors_.contains(number - 1);
+  const bool was_free = follows_gap || names_[info.name].tombstones.contains(number - 1);
   if (!replace && (!was_free || replacers_.contains(record.id()))) {
     violate("only_replace_replaces", fmt::format("{} version {}", info.name, info.version));
   }
@@ -211,12 +228,22 @@ std::optional<std::string> Oracle::unrest(const NodeSet& serving) const {
     const catalog::Entry& first = world_.catalog.entries.lower_bound(prefix)->second;
     return fmt::format("the catalog still has {} = {}", first.key, first.value);
   }
+  std::map<VersionId, int> owners;
   for (const auto& [text, name] : names_) {
-    const auto entry = world_.entry(text).value_or(control::ScanEntry{.marked = true});
+    auto entry = world_.entry(text).value_or(control::ScanEntry{.marked = true});
     if (!entry.marked || entry.marker.rank() < name.marked.rank()) return text + " is unmarked or behind";
-    if (entry.target || !entry.strays.empty()) return text + " is still moving";
-    if (entry.marker.record && control::nodes_of(entry.marker.record->layout) != serving)
-      return text + " is not on every node";
+    if (entry.marker.renaming()) return text + " is still being renamed";
+    for (const auto* record : entry.marker.stored()) {
+      const VersionId id = record->id();
+      if (*entry.stored(id).target || !entry.stored(id).strays->empty()) return text + " is still moving";
+      if (control::nodes_of(record->layout) != serving) return text + " is not on every node";
+      for (const NodeId node : serving) {
+        const auto held = [&](ExtentId extent) { return world_.holds(node, id, extent); };
+        if (!std::ranges::all_of(share_of(*record, record->layout, node), held))
+          return text + " lacks a copy";
+      }
+      ++owners[id];
+    }
     const auto lacks = [&](NodeId node) { return lacks_record(*entry.marker.record, node); };
     if (entry.marker.record && std::ranges::any_of(serving, lacks)) return text + " lacks a holder's record";
     const auto keeps = [&](NodeId node) {
@@ -227,6 +254,9 @@ std::optional<std::string> Oracle::unrest(const NodeSet& serving) const {
         std::ranges::count_if(serving, keeps) < std::min<std::ptrdiff_t>(3, std::ssize(serving))) {
       return text + " has too few markers";
     }
+  }
+  for (const VersionId id : named_) {
+    if (owners[id] != 1) return fmt::format("{} names store {:x}", owners[id], id);
   }
   if (!gaps().empty()) return "a copy is missing";
   return std::nullopt;
@@ -239,7 +269,7 @@ std::size_t Oracle::orphans() const {
     for (const auto& [id, extents] : machine.disks.extents) held.insert(id);
   }
   for (const auto& [text, name] : names_) {
-    if (name.marked.record) held.erase(name.marked.record->id());
+    for (const auto* record : name.marked.stored()) held.erase(record->id());
   }
   return held.size();
 }

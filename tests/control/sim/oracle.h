@@ -54,13 +54,15 @@ class Oracle final : public Witness {
  private:
   struct Name {
     Floor floor;
-    std::map<std::uint64_t, std::uint64_t> nonces;  // By version, as shown to clients.
-    std::set<std::uint64_t> tombstones;             // Versions that the catalog ever held as removed.
-    control::Marker marked;                         // The newest that the catalog ever held as marked.
-    control::Marker changed;  // The same, leaving out those that only abandoned an ingest.
+    std::map<std::uint64_t, std::pair<VersionId, std::string>>
+        contents;                        // Id and digest by version, as shown.
+    std::set<std::uint64_t> tombstones;  // Versions that the catalog ever held as removed.
+    control::Marker marked;              // The newest that the catalog ever held as marked.
+    control::Marker changed;             // The same, leaving out those that only abandoned an ingest.
   };
 
   [[nodiscard]] bool lacks_record(const catalog::ScanRecord& record, NodeId node) const;
+  void check_marked(const control::Marker& before, const control::Marker& after);
   void check_synced(const catalog::ScanRecord& record);
   [[nodiscard]] bool excused(NodeId node) const;
   [[nodiscard]] bool is_third_copy_of_full_node(NodeId node, VersionId id, ExtentId extent) const;
@@ -73,6 +75,8 @@ class Oracle final : public Witness {
   std::set<VersionId> replacers_;   // Those whose commit took the place of a live version.
   std::set<VersionId> settled_;     // Those whose pending record a commit or an abandonment has erased.
   std::set<std::pair<VersionId, std::uint64_t /*layout epoch*/>> switches_;
+  std::map<VersionId, std::uint64_t> first_numbers_;  // Under which each was committed.
+  std::set<VersionId> named_;      // Those that a marked entry has stored, and none has ended.
   std::set<VersionId> condemned_;  // Those that an order to free was ever written for.
 };
 

@@ -28,7 +28,10 @@ class Schedule {
       for (const NodeId node : nodes_) world_.machines[node].clock_ahead = scheduler_.between(0s, 1h);
     }
     heal();
-    insist("cluster.settings", {{"lost_after_s", 6}, {"abandon_after_s", 6}, {"grace_s", 2}});
+    insist("cluster.settings", {{"lost_after_s", 6},
+                                {"abandon_after_s", 6},
+                                {"grace_s", 2},
+                                {"keep_deleted_s", 20 * scheduler_.below(3)}});
     scheduler_.sleep(3s);
     for (int round = 0; round < kRounds && !oracle_.violation; ++round) {
       storm(scheduler_.chance(0.4));

@@ -140,6 +140,8 @@ class Store final : public store::Store {
     const char* state = machine_.ailments.read_only ? "read-only" : room() == 0 ? "full" : "ok";
     std::vector<store::DiskStatus> disks{
         {.path = "disk", .state = state, .room_bytes = room() * kExtentBytes}};
+    for (const auto& [id, extents] : machine_.disks.extents)
+      disks[0].used_bytes += extents.size() * kExtentBytes;
     if (machine_.ailments.unmounted) disks.clear();
     disks.resize(1 + machine_.ailments.absent_disks, {"absent", "failed"});
     return disks;

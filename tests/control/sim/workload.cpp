@@ -1,5 +1,7 @@
 #include "sim/workload.h"
 
+#include "client/edits.h"
+
 namespace microtome::sim {
 
 Workload::Workload(World& world, Oracle& oracle, bool honest_status) : world_(world), oracle_(oracle) {
@@ -18,6 +20,11 @@ Workload::Workload(World& world, Oracle& oracle, bool honest_status) : world_(wo
   repeat(&Workload::ingest, pace);
   repeat(&Workload::ingest, pace);
   repeat(&Workload::remove, 5 * pace);
+  if (world.scheduler.chance(0.7)) {
+    repeat(&Workload::edit, pace);
+    repeat(&Workload::edit, 3 * pace);
+    repeat(&Workload::reserve, 5 * pace);
+  }
   repeat(&Workload::open, 400ms);
   repeat(&Workload::open, 400ms);
   repeat(&Workload::list, 3s);
@@ -47,6 +54,35 @@ void Workload::remove(client::Directory& directory, const std::string& name) {
   if (directory.remove(name)) oracle_.removed(name, before);
 }
 
+void Workload::edit(client::Directory& directory, const std::string& name) {
+  using enum client::Edit::Kind;
+  Scheduler& scheduler = world_.scheduler;
+  const std::array kinds{std::pair{purge, "purged"},          std::pair{undelete, "undeleted"},
+                         std::pair{undelete, "undeleted"},    std::pair{protect, "protected"},
+                         std::pair{unprotect, "unprotected"}, std::pair{unprotect, "unprotected"},
+                         std::pair{rename, "renamed"},        std::pair{rename, "renamed"},
+                         std::pair{rename, "renamed"},        std::pair{correct, "corrected"}};
+  const auto [kind, event] = kinds.at(scheduler.below(kinds.size()));
+  client::Edit edit{.kind = kind, .new_name = std::string(1, static_cast<char>('a' + scheduler.below(4)))};
+  edit.changes.tags["note"] = std::to_string(scheduler.below(1000));
+  if (scheduler.chance(0.7))
+    edit.changes.spacing_mm = {1, 1, 1.0 + static_cast<double>(scheduler.below(1000))};
+  const auto before = oracle_.floor(name);
+  const auto at_new_name = oracle_.floor(edit.new_name);
+  const auto edited = client::edit_scan(directory, name, edit);
+  if (!edited) return;
+  ++world_.counts[event];
+  if (kind == purge || kind == rename) oracle_.removed(name, before);
+  if (!*edited) return;
+  const auto& floor = kind == rename ? at_new_name : before;
+  oracle_.saw(**edited, kind == rename || kind == undelete ? Oracle::Floor{floor.version + 1} : floor);
+}
+
+void Workload::reserve(client::Directory& directory, const std::string& name) {
+  const Json request{{"name", name}, {"up_to", oracle_.floor(name).version + world_.scheduler.below(4)}};
+  if (directory.call("scan.reserve", request)) ++world_.counts["reserved"];
+}
+
 void Workload::open(client::Directory& directory, const std::string& name) {
   const auto before = oracle_.floor(name);
   const Time start = world_.scheduler.now();
@@ -59,7 +95,8 @@ void Workload::open(client::Directory& directory, const std::string& name) {
 
 void Workload::list(client::Directory& directory, const std::string& name) {
   const auto before = oracle_.floor(name);
-  const auto page = directory.list({.prefix = name});
+  const auto page = directory.list(world_.scheduler.chance(0.5) ? ListOptions{.prefix = name}
+                                                                : ListOptions{.where = {"*=" + name}});
   if (page)
     oracle_.saw(name, before,
                 page->scans.empty() ? std::nullopt : std::optional(page->scans.front().version));
@@ -91,6 +128,12 @@ void check_space(World& world, Oracle& oracle, client::Directory& admin) {
     for (int minute = 0; minute < 12 && !holds(); ++minute) world.scheduler.sleep(1min);
     if (!holds()) oracle.violate(invariant, fmt::format("{} versions stay", oracle.orphans()));
   };
+  // The cluster is not at rest while deleted versions still expire.
+  wait_until("deleted_versions_expire", [&] {
+    const auto page = admin.list({.deleted = true});
+    return page && page->scans.empty();
+  });
+  world.scheduler.sleep(20s);
   if (world.catalog_life > 0 || world.counts.contains("fault: roll back")) {
     wait_until("unaccounted_data_is_listed", [&] {
       const Json status = admin.call("cluster.status", Json::object()).value_or(Json::object());

@@ -19,6 +19,8 @@ class Workload {
  private:
   void ingest(client::Directory& directory, const std::string& name);
   void remove(client::Directory& directory, const std::string& name);
+  void edit(client::Directory& directory, const std::string& name);
+  void reserve(client::Directory& directory, const std::string& name);
   void open(client::Directory& directory, const std::string& name);
   void list(client::Directory& directory, const std::string& name);
   void status(client::Directory& directory, const std::string& name);

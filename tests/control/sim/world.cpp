@@ -63,7 +63,8 @@ void World::start(NodeId node, NodeId id) {
        .runtime = &run.process,
        .has_catalog = machine.has_catalog,
        .catalog_run = [this, node, start = scheduler.random()] { return catalog_run(node, start); },
-       .voters = [] { return std::vector<std::string>{"0", "1", "2"}; }});
+       .voters = [] { return std::vector<std::string>{"0", "1", "2"}; },
+       .first_settings = first_settings});
   MT_CHECK(agent.has_value());
   run.agent = *std::move(agent);
   run.agent->start();
@@ -141,7 +142,7 @@ ScanInfo small_scan() { return {.volume = {.dims = {90, 90, 90}}}; }
 std::vector<ExtentId> share_of(const catalog::ScanRecord& record, const catalog::Layout& layout,
                                NodeId node) {
   const auto placement = record.placement(layout);
-  const ExtentId count = geometry::extent_count(geometry::shape_of(record.info));
+  const ExtentId count = geometry::extent_count(record.shape());
   std::vector<ExtentId> share;
   for (ExtentId extent = 0; extent < count; ++extent) {
     if (std::ranges::count(placement->holders(extent), node) > 0) share.push_back(extent);

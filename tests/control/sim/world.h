@@ -172,6 +172,7 @@ class World {
   std::map<NodeId, std::uint64_t> seats;  // How often each node's member has been replaced.
   Weather weather;
   bool keeps_records = true;
+  control::Settings first_settings{.keep_deleted_s = 0};  // Most stories wait for data to be freed.
   Witness nobody;
   Witness* witness = &nobody;
   std::map<const Process*, wire::Principal> principals;  // Of the clients. All others are nodes.

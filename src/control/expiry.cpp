@@ -1,0 +1,115 @@
+// When deleted versions end: once their time is up, or sooner if their nodes need the room.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "control/holdings.h"
+#include "control/jobs.h"
+#include "control/record_shelf.h"
+#include "control/versions.h"
+
+namespace microtome::control {
+namespace {
+
+constexpr Duration kRoomPoll = 50ms;
+
+Job expiry_of(const std::string& name, const Deletion& last) {
+  return {.kind = Job::Kind::expire, .subject = name, .danger = 0.5, .id = last.id, .version = last.version};
+}
+
+bool lies_on(const ScanState& scan, const NodeSet& nodes) {
+  return std::ranges::any_of(scan.holders, [&](NodeId node) { return nodes.contains(node); });
+}
+
+}  // namespace
+
+void Planner::plan_expiry(std::vector<Job>& jobs) const {
+  const auto due = [&](const Deletion& one) { return older(one.since, view_.settings.keep_deleted_s); };
+  for (const auto& [name, list] : mirror_.deletions) {
+    if (const auto kept = std::ranges::find_if_not(list, due); kept != list.begin())
+      jobs.push_back(expiry_of(name, *std::prev(kept)));
+  }
+  if (!expendable_on(cramped()).empty()) jobs.push_back({Job::Kind::make_room, "/room", 1});
+}
+
+NodeSet Planner::cramped(std::uint64_t coming_bytes) const {
+  NodeSet nodes;
+  for (const auto& [id, node] : mirror_.nodes) {
+    if (node.up && node.vitals.cramped(coming_bytes)) nodes.insert(id);
+  }
+  return nodes;
+}
+
+std::vector<Job> Planner::expendable_on(const NodeSet& nodes) const {
+  if (nodes.empty() || !verified_) return {};
+  std::multimap<Time, Job> by_age;
+  for (const auto& [name, list] : mirror_.deletions) {
+    for (const Deletion& one : list) {
+      if (!older(one.since, view_.settings.grace_s)) break;
+      if (lies_on(mirror_.scan(deleted_subject(name, one.id)), nodes))
+        by_age.emplace(one.since, expiry_of(name, one));
+    }
+  }
+  std::vector<Job> jobs;
+  for (auto& [since, job] : by_age) jobs.push_back(std::move(job));
+  return jobs;
+}
+
+Result<> Jobs::end_deleted(const Job& job) {
+  Change change = fenced().require(MT_TRY(read_sound_meta(context_)));
+  ScanRow row = MT_TRY(read_name(context_, job.subject));
+  const auto& deleted = row.value.marker.deleted;
+  const auto last = std::ranges::find_if(deleted, [&](const Deleted& old) {
+    return old.record.info.version == job.version && old.record.id() == job.id;
+  });
+  if (last == deleted.end()) return {};
+  MT_TRY(check_markable(context_, job.subject));
+  const catalog::ScanRecord record = last->record;
+  unmark(context_, row.value);
+  expire(row.value, last - deleted.begin() + 1, change);
+  MT_TRY(change.put(row).commit(context_.kv));
+  tell_holders(context_, record, MT_TRY(read_name(context_, job.subject)).value);
+  return {};
+}
+
+// The nodes are asked again after each version, so no more is given up than is needed.
+Result<> Jobs::make_room(const NodeSet& takers, std::uint64_t coming_bytes) {
+  const Time deadline = context_.runtime.now() + kMakeRoomTime;
+  const auto view = context_.view.get();
+  NodeSet nodes;
+  const std::vector<Job> jobs = census_.with([&](Mirror& mirror) {
+    if (mirror.deletions.empty()) return std::vector<Job>();
+    const Planner planner(mirror, *view, context_.runtime.now());
+    std::ranges::set_intersection(planner.cramped(coming_bytes), takers, std::inserter(nodes, nodes.end()));
+    return planner.expendable_on(nodes);
+  });
+  for (const Job& job : jobs) {
+    // Callers take turns, or each would give up a version for the same want of room.
+    while (making_room_.exchange(true)) {
+      if (stopping_ || context_.runtime.now() >= deadline) return {};
+      context_.runtime.sleep(kRoomPoll);
+    }
+    const Result<> freed = give_up(job, nodes, coming_bytes);
+    making_room_ = false;
+    if (!freed || nodes.empty() || stopping_ || context_.runtime.now() >= deadline) return freed;
+  }
+  return {};
+}
+
+Result<> Jobs::give_up(const Job& expiry, NodeSet& nodes, std::uint64_t coming_bytes) {
+  const auto rooms = context_.ask<Room>(nodes, "holdings.room", {{"id", expiry.id}}, kSilence);
+  census_.with([&](const Mirror& mirror) {
+    std::erase_if(nodes, [&](NodeId node) {
+      return !rooms.contains(node) ||
+             rooms.at(node).room_bytes >= mirror.node(node).vitals.wanted_room(coming_bytes);
+    });
+  });
+  if (std::ranges::none_of(nodes, [&](NodeId node) { return rooms.at(node).held_extents > 0; })) return {};
+  spdlog::info("giving up the deleted version {} of {}, since node {} needs the room", expiry.version,
+               dump(expiry.subject), *nodes.begin());
+  MT_TRY(end_deleted(expiry));
+  std::ignore = MT_TRY(census_.follow(Freshness::linearizable));
+  return reclaim(key::garbage(expiry.id));
+}
+
+}  // namespace microtome::control
