@@ -17,6 +17,8 @@ constexpr std::size_t kMaxAxes = 4;
 Result<Header> read_header(const Path& path) {
   const std::string text = first_bytes(path, kMaxHeaderBytes);
   Header header{path};
+  if (text.starts_with("\xEF\xBB\xBF"))
+    header.end = 3;  // Notepad's byte order mark would hide the first field.
   while (header.end < text.size()) {
     const std::size_t end = std::min(text.find('\n', header.end), text.size());
     const std::string_view line = trim(std::string_view(text).substr(header.end, end - header.end));

@@ -171,6 +171,12 @@ TEST_F(Settling, MetaImagesRivalFieldsMustAgree) {
     EXPECT_TRUE(refused(file(fields), {"--spacing"}));
     EXPECT_EQ(loaded(file(fields), {.spacing_mm = Vec3{4, 5, 6}}).volume.spacing_mm, (Vec3{4, 5, 6}));
   }
+  EXPECT_EQ(loaded(put("a.mha",
+                       "\xEF\xBB\xBF"
+                       "ElementByteOrderMSB = True\n" +
+                           metaimage_file("")))
+                .real()[1],
+            256);
   EXPECT_EQ(loaded(file("DistanceUnits = cm\n")).volume.spacing_mm, (Vec3{10, 20, 30}));
   EXPECT_FALSE(
       loaded(file("TransformMatrix = 1 0 0 0 1 0 0 0 1\nAnatomicalOrientation = LAI\n")).volume.affine);
