@@ -182,7 +182,9 @@ def write_zarr():
             }
             ome = {"multiscales": [image]}
             group.attrs.update(ome if version == 2 else {"ome": {"version": "0.5", **ome}})
-            expect(path, voxels[1, 2], "--time=1", "--channel=2", spacing_mm=[2e-3, 3e-3, 4e-3])
+            # Here the blank corner ends on a chunk's face, as a lost chunk would.
+            blank = ["--absent-is-blank"] if axes == "ctxyz" else []
+            expect(path, voxels[1, 2], "--time=1", "--channel=2", *blank, spacing_mm=[2e-3, 3e-3, 4e-3])
 
 
 def dicom_image(pixels, bits, syntax, photometric):
@@ -407,7 +409,7 @@ def write_odd_layouts():
             expect(path, voxels[1], "--channel=1")
     for block in [voxels[0], voxels[1, :2]]:
         tifffile.imwrite("appended.tif", block, append=True, photometric="minisblack")
-    expect("appended.tif", voxels.reshape(-1, *SHAPE[1:])[:7])
+    expect("appended.tif", voxels.reshape(-1, *SHAPE[1:])[:7], "--depth=files")
     for name, layout in [("strips", {"rowsperstrip": 16}), ("tiles", {"tile": (16, 32)})]:
         tifffile.imwrite(f"j2k-{name}.tif", voxels[0], compression="jpeg2000", **layout)
         expect(f"j2k-{name}.tif", voxels[0])

@@ -42,8 +42,11 @@ const Scratch& scratch() {
 
 std::array<std::string, 3> zarr_files() {
   return {
-      R"({"multiscales": [{"version": "0.4", "axes": [{"name": "z", "unit": "mm"}, {"name": "y", "unit": "mm"},
-          {"name": "x", "unit": "mm"}], "datasets": [{"path": "0", "coordinateTransformations":
+      R"({"multiscales": [{"version": "0.4", "axes": [
+          {"name": "z", "unit": "mm", "orientation": {"value": "inferior-to-superior"}},
+          {"name": "y", "unit": "mm", "orientation": {"value": "anterior-to-posterior"}},
+          {"name": "x", "unit": "mm", "orientation": {"value": "left-to-right"}}],
+          "datasets": [{"path": "0", "coordinateTransformations":
           [{"type": "scale", "scale": [1, 2, 3]}, {"type": "translation", "translation": [1, 2, 3]}]}]}]})",
       R"({"shape": [2, 2, 3], "chunks": [2, 2, 3], "dtype": "<i2", "order": "C", "compressor": {"id": "gzip"}})",
       gzipped(packed(counting<std::int16_t>(12)))};
@@ -56,8 +59,12 @@ std::vector<std::string> dicom_seeds() {
         .sequence(0x0040'9096, {Dicom().reals(0x0040'9225, {1.0 + z})});
   };
   const Dicom image = Dicom::slice(0).number(0x0028'0120, 3).rescale("1", "0").text(0x0018'0088, "DS", "1");
+  Dicom indexed = Dicom(image).text(0x0028'0004, "CS", "PALETTE COLOR");
+  for (std::uint16_t c = 0; c < 3; ++c)
+    indexed.words(0x0028'1101 + c, {2, 0, 16}).words(0x0028'1201 + c, {c, 999});
   return {
       image.file(),
+      indexed.file(),
       Dicom(image)
           .frames(3)
           .sequence(0x5200'9230, {placed(0), placed(1), placed(3)})
@@ -117,10 +124,12 @@ std::vector<std::string> tiff_seeds() {
 
 void write_seeds() {
   const std::string axes = "dimension: 3\nsizes: 3 2 2\n";
+  nifti_1_header rgba = nifti();
+  rgba.datatype = DT_RGBA32;
   const auto [attributes, array, chunk] = zarr_files();
   const std::array<std::vector<std::string>, kNames.size()> seeds{
       {dicom_seeds(),
-       {nifti_file(nifti()), gzipped(nifti_file(nifti()))},
+       {nifti_file(nifti()), gzipped(nifti_file(nifti())), nifti_file(rgba, std::string(48, 'x'))},
        {nrrd_file(axes + "encoding: raw\nspace: RAS\nspace directions: (1,0,0) (0,1,0) (0,0,1)\n"),
         nrrd_file(axes + "encoding: gzip\nspacings: 1 2 3\nunits: um \"um\" mm\n", chunk)},
        tiff_seeds(),
@@ -129,7 +138,7 @@ void write_seeds() {
        {zip_file({{"a/0.png", grey_png(0)}, {"a/1.png", grey_png(6)}})},
        picture_seeds(),
        {attributes},
-       {array},
+       {array, R"({"shape": [4, 2, 3])" + array.substr(array.find(']') + 1)},
        {chunk}}};
   for (std::size_t kind = 0; kind < seeds.size(); ++kind) {
     for (std::size_t i = 0; i < seeds[kind].size(); ++i)
@@ -150,6 +159,12 @@ void try_input(std::uint8_t choice, std::string_view content) {
   scratch().put(name, content);
   OpenOptions options{.resample = (choice & 32) != 0, .round = true, .memory_bytes = 4 * kMiB};
   if ((choice & 16) == 0) options.time = options.channel = 0;
+  if ((choice & 64) != 0) options.depth = (choice & 32) != 0 ? DepthAxis::time : DepthAxis::channel;
+  if ((choice & 128) != 0) {
+    options.spacing_mm = Vec3{1, 2, 3};
+    options.order = Order::falling;
+    options.absent_is_blank = true;
+  }
   const Path input = scratch().folder / *name.begin();
   const Result<Volume> volume = survey(input, options).volume;
   if (volume && Box{{}, volume->dims}.voxels() > kMaxVoxels) return;
