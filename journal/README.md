@@ -86,6 +86,7 @@ was made. [The manual](../README.md#the-manual) describes it as it is.
 - [What an arriving scan costs 240 nodes](an-arriving-scan-at-240.md)
 - [Reading files on all cores within a budget](reading-files-fast.md)
 - [When an input is refused, and when it gets a doubt](refuse-or-doubt.md)
+- [A doubt never excuses a wrong scan](never-a-wrong-scan.md)
 - [Storing one sound state of a source](one-state-of-a-source.md)
 - [Zip files, pictures and odd names](ordinary-files.md)
 - [Reading DICOM without GDCM's reader](dicom-parsing.md)

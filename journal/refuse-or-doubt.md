@@ -3,6 +3,7 @@
 **Problem.** A silently wrong value, order or side is the worst outcome, but a reader that refuses everything odd is
 useless on real archives. The rule we reached: refuse when another reading is likely and would change the anatomy;
 accept with a stored doubt when the file is valid and one reading is usual. Bugs 61 to 68, in `bugs/`, later tightened the rows on absent chunks, counts and rounding.
+[A doubt never excuses a wrong scan](never-a-wrong-scan.md) replaced this rule.
 
 | Case | Options | Choice, and why |
 |---|---|---|

@@ -17,3 +17,5 @@
 **Shown to be impossible** for one level. zarr-python wrote a full array, from which one chunk was then deleted, and a second whose data was blank in that chunk. `diff -r` found no difference between the two folders.
 A blank chunk that is present does not show that the writer keeps them all, since a program may write only some regions. A copy's temporary file would be a sign, but only a killed copy leaves one.
 Microtome's own exports of one level are already refused if a chunk or their `.zattrs` is missing. One that has also lost its `.zgroup` and the ending `.zarr` is a bare array like any other.
+
+**Since 0.5.0** what was left to a doubt here is refused, with an option that settles it. See [A doubt never excuses a wrong scan](../never-a-wrong-scan.md).

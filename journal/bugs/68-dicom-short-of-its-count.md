@@ -9,3 +9,5 @@
 **Test.** `agreement_test.cpp`: `ASeriesThatIsShortOfItsOwnCountIsRefused`, `APetSeriesThatIsShortOfItsNumberOfSlicesIsRefused`. They fail on 683bf72.
 
 **Cost.** A deliberate subset, or one series of an acquisition that was split, needs `--resample`.
+
+**Since 0.5.0** what was left to a doubt here is refused, with an option that settles it. See [A doubt never excuses a wrong scan](../never-a-wrong-scan.md).

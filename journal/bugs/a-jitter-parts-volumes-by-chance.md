@@ -33,3 +33,5 @@ pass for phases only if they begin with the heartbeat (`AFewCloseTriggersAfterAD
 **Still open** if a jitter has four or more even steps by chance, and nothing else orders the volumes or makes the same ones. Close phases can have the very same files.
 So can a jitter and two or three close phases that follow a delay and are numbered backwards.
 `AJitterThatFallsInEvenStepsIsNotTakenForPhases` and `AFewClosePhasesAfterADelayDoNotFollowBackwardNumbers` are marked as expected to fail.
+
+**Since 0.5.0** what was left to a doubt here is refused, with an option that settles it. See [A doubt never excuses a wrong scan](../never-a-wrong-scan.md).
