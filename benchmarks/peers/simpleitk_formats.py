@@ -15,6 +15,7 @@ import shutil
 import statistics
 import subprocess
 import sys
+import zipfile
 import zlib
 from collections.abc import Callable
 from pathlib import Path
@@ -106,11 +107,30 @@ def nifti_header() -> bytes:
     return bytes(header.binaryblock) + bytes(4)
 
 
-def write_zarr(path: Path, version: int, **layout: Any) -> None:
+def write_zarr(path: Path, version: int, side: int = 64, **layout: Any) -> None:
     group = zarr.create_group(path, zarr_format=version)
-    group.create_array("0", data=volume(), chunks=(64, 64, 64), **layout)
+    group.create_array("0", data=volume(), chunks=(side,) * 3, **layout)
     ome = {"multiscales": [{"axes": [{"name": axis} for axis in "zyx"], "datasets": [{"path": "0"}]}]}
     group.attrs.update(ome if version == 2 else {"ome": ome})
+
+
+def write_metaimage(path: Path, compressed: bool = False) -> None:
+    header = f"NDims = 3\nDimSize = {WIDTH} {HEIGHT} {DEPTH}\nElementType = MET_USHORT\nBinaryData = True\n"
+    data = zlib.compress(volume().data, 1) if compressed else volume().data
+    if compressed:
+        header += f"CompressedData = True\nCompressedDataSize = {len(data)}\n"
+    with path.open("wb") as file:
+        file.writelines([f"{header}ElementDataFile = LOCAL\n".encode(), data])
+
+
+def write_zip(path: Path) -> None:
+    """Zips the format that has the same name without .zip."""
+    inside = path.with_suffix("")
+    if not inside.exists():
+        WRITERS[inside.name](inside)
+    with zipfile.ZipFile(path, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
+        for file in sorted(inside.iterdir()) if inside.is_dir() else [inside]:
+            archive.write(file, file.name)
 
 
 NRRD = f"NRRD0004\ntype: uint16\ndimension: 3\nsizes: {WIDTH} {HEIGHT} {DEPTH}\nendian: little\nencoding: gzip\n\n"
@@ -129,6 +149,11 @@ WRITERS: dict[str, Callable[[Path], object]] = {
     "gzip.nrrd": lambda path: write_gzip(path, NRRD.encode(), b""),
     "blosc.zarr": lambda path: write_zarr(path, 2, compressors={"id": "blosc", "cname": "lz4"}),
     "sharded.zarr": lambda path: write_zarr(path, 3, shards=(256, 256, 256)),
+    "dask.zarr": lambda path: write_zarr(path, 2, side=406, compressors={"id": "blosc", "cname": "lz4"}),
+    "plain.mha": write_metaimage,
+    "zlib.mha": lambda path: write_metaimage(path, compressed=True),
+    "plain.mha.zip": write_zip,
+    "dicom.zip": write_zip,
 }
 
 
