@@ -144,7 +144,7 @@ def plain_plane(plane: Plane) -> dict[str, Any]:
     """A copy of its options as Python's own numbers and lists, without those that are None."""
     with refusing("a plane must be a dictionary of options"):
         given: dict[str, Any] = dict(plane.items())
-    options = {}
+    options: dict[str, Any] = {}
     for key, value in given.items():
         if key not in Plane.__optional_keys__:
             raise InvalidError(f"unknown option {key!r}")
