@@ -68,8 +68,7 @@ class Route:
             self.host = (parts.hostname or "").encode("idna").decode()
             self.port = parts.port or (http.client.HTTPS_PORT if secure else http.client.HTTP_PORT)
             self.base = quote(parts.path.rstrip("/"), safe="/%")
-        self.near = _is_loopback(self.host)
-        if not self.host or not (secure or self.near):
+        if not self.host or not (secure or _is_loopback(self.host)):
             raise InvalidError("a gateway's URL is https://HOST, or http:// only on this machine")
         self.authority = f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
         self.last_address: Any = None  # The one that answered last, which is tried first.

@@ -26,6 +26,8 @@ _LOST_TICKS = round(60 / TICK_S)  # For one connection, while the gateway answer
 _MOST_IDLE_S = 30  # Firewalls forget idle connections without telling either end.
 _OVERLOAD_PATIENCE_S = 20
 _BLOCK_BYTES = 1 << 20
+_LEAST_TIMED_BYTES = 1 << 16  # A smaller body may arrive together with its headers.
+_GZIP_BELOW_BYTES_PER_S = 40e6  # On a faster link, gzip takes longer than it saves.
 _MOST_QUERY_BYTES = 4096  # Reverse proxies refuse URLs of 8 KiB.
 
 
@@ -91,13 +93,17 @@ def _fill(response: http.client.HTTPResponse, room: memoryview) -> memoryview:
 
 def _body(response: http.client.HTTPResponse, room: memoryview | None = None) -> memoryview:
     """It is read straight into `room` if it is of that size."""
-    if response.headers["Content-Encoding"] == "gzip":
-        return memoryview(bytearray(zlib.decompress(response.read(), wbits=zlib.MAX_WBITS + 16)))
     if not response.length:
         return memoryview(bytearray(response.read()))
     if room is None or len(room) != response.length:
         room = memoryview(bytearray(response.length))
     return _fill(response, room)
+
+
+def _unpacked(response: http.client.HTTPResponse, body: memoryview) -> memoryview:
+    if response.headers["Content-Encoding"] != "gzip":
+        return body
+    return memoryview(bytearray(zlib.decompress(body, wbits=zlib.MAX_WBITS + 16)))
 
 
 class _Watch:
@@ -129,6 +135,22 @@ class _Watch:
             self._http.probe()
 
 
+class _Throughput:
+    """How fast recent bodies have arrived, each on its own connection. A lost update does no harm."""
+
+    def __init__(self) -> None:
+        self._recent = 0.0, 0.0  # Bytes and seconds. Each body halves the weight of those before it.
+
+    def add(self, size: int, seconds: float) -> None:
+        if size >= _LEAST_TIMED_BYTES:
+            self._recent = self._recent[0] / 2 + size, self._recent[1] / 2 + seconds
+
+    def is_slow(self) -> bool:
+        """Also while it is unknown."""
+        size, seconds = self._recent
+        return size <= seconds * _GZIP_BELOW_BYTES_PER_S
+
+
 class Http:
     """Thread-safe. It follows no redirect, so a token goes only to the host that was named."""
 
@@ -137,6 +159,7 @@ class Http:
         self._idle: deque[tuple[Channel, float]] = deque()  # Each with the time of its last use.
         self._probing = threading.Lock()
         self._probe: Task[Any] | None = None
+        self._throughput = _Throughput()
         self.signs_of_life = 0
 
     def get(
@@ -144,7 +167,10 @@ class Http:
     ) -> tuple[Message, memoryview]:
         """The headers, and the body, which may be in `room`."""
         with self._response(request, cancelled) as response, self._reaching():
-            return response.headers, _body(response, room)
+            began_at = time.monotonic()
+            body = _body(response, room)
+            self._throughput.add(len(body), time.monotonic() - began_at)
+            return response.headers, _unpacked(response, body)
 
     @contextlib.contextmanager
     def download(self, request: Request) -> Iterator[tuple[int, Iterator[memoryview]]]:
@@ -188,7 +214,7 @@ class Http:
         self, request: Request, cancelled: threading.Event | None, *, packed: bool = True
     ) -> Iterator[http.client.HTTPResponse]:
         """One with status 200. It waits its turn while the gateway is overloaded."""
-        headers = {"Accept-Encoding": "gzip" if packed and not self._route.near else "identity"}
+        headers = {"Accept-Encoding": "gzip" if packed and self._throughput.is_slow() else "identity"}
         if request.token:
             headers["Authorization"] = f"Bearer {request.token}"
         give_up_at = time.monotonic() + _OVERLOAD_PATIENCE_S
@@ -200,7 +226,7 @@ class Http:
                     yield response
                     return
                 with self._reaching():
-                    refusal = _refusal(response.status, bytes(_body(response)))
+                    refusal = _refusal(response.status, bytes(_unpacked(response, _body(response))))
             finally:
                 self._release(channel, response)
             if response.status != http.HTTPStatus.TOO_MANY_REQUESTS or time.monotonic() > give_up_at:

@@ -35,13 +35,13 @@ LOGIN = b"Proxy-Authorization: Basic " + base64.b64encode(b"ann:p@ss")
 
 
 class Relay(socketserver.ThreadingTCPServer):
-    """Passes connections on to one address. `on_request` sees each piece that a client sends, and may delay it."""
+    """Passes connections on to one address. The callbacks see each piece on its way, and may delay it."""
 
     daemon_threads = True
 
-    def __init__(self, target, on_request=lambda _: None, tunnels=False):
+    def __init__(self, target, on_request=len, on_reply=len, tunnels=False):
         super().__init__(("127.0.0.1", 0), None)
-        self.target, self.on_request, self.tunnels = target, on_request, tunnels
+        self.target, self.on_request, self.on_reply, self.tunnels = target, on_request, on_reply, tunnels
         self.authority = f"127.0.0.1:{self.server_address[1]}"
         threading.Thread(target=self.serve_forever, args=[0.02], daemon=True).start()
 
@@ -61,7 +61,7 @@ class Relay(socketserver.ThreadingTCPServer):
             self.on_request(head := near.recv(4096))
             near.sendall(b"HTTP/1.0 200 OK\r\n\r\n" if LOGIN in head else b"HTTP/1.0 407 Who\r\n\r\n")
         with socket.create_connection(self.target) as far:
-            threading.Thread(target=pump, args=(far, near, len), daemon=True).start()
+            threading.Thread(target=pump, args=(far, near, self.on_reply), daemon=True).start()
             pump(near, far, self.on_request)
 
 
@@ -126,6 +126,19 @@ def test_a_gateway_that_is_far_and_busy_is_waited_for(gateway, volume):
     with Relay(gateway.address, lambda data: time.sleep(3 if b"/voxels" in data else 0.4)) as line:
         scan = mt.connect(f"http://{line.authority}", token=gateway.token).open(NAME)
         assert np.array_equal(scan[0], volume[0])
+
+
+@pytest.mark.parametrize(("break_even", "expected"), [(1e7, b"gzip"), (1e3, b"identity")])
+def test_gzip_is_asked_for_only_on_a_link_that_is_slower_than_it(
+    gateway, volume, monkeypatch, break_even, expected
+):
+    monkeypatch.setattr("microtome._http._GZIP_BELOW_BYTES_PER_S", break_even)
+    seen = []
+    with Relay(gateway.address, seen.append, lambda data: time.sleep(len(data) / 2e6)) as line:
+        scan = mt.connect(f"http://{line.authority}", token=gateway.token).open(NAME)
+        for key in np.s_[:50], 0:
+            assert np.array_equal(scan[key], volume[key])
+    assert b"Accept-Encoding: " + expected in [each for each in seen if b"/voxels" in each][-1]
 
 
 def test_a_search_stays_out_of_the_url(owner, gateway, volume):

@@ -142,7 +142,7 @@ def test_errors_through_a_gateway(gateway, remote, volume, monkeypatch):
 
 
 def test_tls_and_a_gateway_that_restarts(cluster, gateway, volume, tmp_path, monkeypatch):
-    monkeypatch.setattr("microtome._channel._is_loopback", lambda _: False)  # So it asks for gzip.
+    monkeypatch.setattr("microtome._channel._is_loopback", lambda _: False)
     with pytest.raises(mt.InvalidError, match="https"):
         mt.connect(gateway.url, token=gateway.token)
     cluster("certificate", "--host", "127.0.0.1", "--dir", tmp_path)
