@@ -244,9 +244,12 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
     const auto pending = MT_TRY(read_pending(context, who, in));
     const ScanRow row = MT_TRY(read_name(context, name));
     const auto& current = row.value.marker.record;
-    if (const auto* stored = row.value.marker.stored(record.id())) {
+    const auto& renumbered = row.value.marker.renumbered;
+    if (const auto first = std::ranges::find(renumbered, record.id(), &Numbered::id);
+        first != renumbered.end()) {
+      record.info.version = first->version;
+    } else if (const auto* stored = row.value.marker.stored(record.id())) {
       record = *stored;
-      record.add_pass(context.pass_key);
       tell_holders(context, replaced, row.value);
     } else if (!pending.exists() || row.value.marker.number_of(record.id()).value_or(0) != 0) {
       // It may have been committed, and already have expired or been renamed.

@@ -50,25 +50,28 @@ std::string own_name(const catalog::ScanRecord& record) {
 
 // Gives `found` what `last` knows of the name's earlier versions.
 void merge_pasts(Marker& found, const Marker& last) {
+  // The version that gives way stays as deleted only if `found` replaced it. Otherwise it gets a name of its
+  // own.
+  const bool replaced = last.record && found.stored(last.record->id()) != nullptr && found.ends(last);
   // Of a version that both list, the catalog has followed the moves. One that either has ended may be freed.
-  const std::vector<VersionId> listed = found.ended;
   std::erase_if(found.deleted, [&](const Deleted& old) {
-    const VersionId id = old.record.id();
-    return !last.is_current(id) && last.number_of(id).value_or(0) != 0;
+    return last.is_current(old.record.id()) || last.number_of(old.record.id()).value_or(0) != 0;
   });
-  for (Deleted& old : found.deleted) {
-    if (last.record && last.is_current(old.record.id())) old.record = *last.record;
-  }
-  std::ranges::copy_if(last.deleted, std::back_inserter(found.deleted),
-                       [&](const Deleted& old) { return std::ranges::count(listed, old.record.id()) == 0; });
+  if (replaced) found.deleted.push_back({*last.record, found.stamp_ms, true, found.stamp_ms});
+  const std::vector<VersionId> listed = found.ended;
+  std::ranges::copy_if(last.deleted, std::back_inserter(found.deleted), [&](const Deleted& old) {
+    return std::ranges::count(listed, old.record.id()) == 0 &&
+           (replaced || !last.is_current(old.record.id()));
+  });
+  std::ranges::sort(found.deleted, {}, [](const Deleted& old) { return old.record.info.version; });
   // Each addition drops the oldest of a full list, which must not then be taken for missing.
   for (const VersionId id : last.ended) {
     if (std::ranges::count(listed, id) == 0) found.end(id, last.number_of(id).value_or(0));
   }
-  for (const Departed& gone : last.departed) {
+  for (const Numbered& gone : last.departed) {
     if (!found.has_departed(gone.id)) append_recent(found.departed, gone, kMostEnded);
   }
-  std::erase_if(found.departed, [&](const Departed& gone) { return found.stored(gone.id) != nullptr; });
+  std::erase_if(found.departed, [&](const Numbered& gone) { return found.stored(gone.id) != nullptr; });
   for (const std::uint64_t hash : last.former_imports) {
     if (std::ranges::count(found.former_imports, hash) == 0)
       append_recent(found.former_imports, hash, kMostEnded);

@@ -36,7 +36,7 @@ void Marker::end(VersionId id, std::uint64_t number) {
   append_recent(ended_as, number, kMostEnded);
 }
 
-bool Marker::has_departed(VersionId id) const { return std::ranges::count(departed, id, &Departed::id) > 0; }
+bool Marker::has_departed(VersionId id) const { return std::ranges::count(departed, id, &Numbered::id) > 0; }
 
 const catalog::ScanRecord* Marker::stored(VersionId id) const {
   if (record && record->id() == id) return &*record;
@@ -76,7 +76,7 @@ bool Marker::skipped(std::uint64_t number) const {
 
 std::optional<std::uint64_t> Marker::number_of(VersionId id) const {
   if (const auto* kept = stored(id); kept != nullptr && !is_current(id)) return kept->info.version;
-  if (const auto gone = std::ranges::find(departed, id, &Departed::id); gone != departed.end())
+  if (const auto gone = std::ranges::find(departed, id, &Numbered::id); gone != departed.end())
     return gone->version;
   const auto found = std::ranges::find(ended, id);
   if (version == 0 || (found == ended.end() && std::max(ended.size(), departed.size()) < kMostEnded))
@@ -97,6 +97,7 @@ void for_optional_fields(auto& marker, const auto& visit) {
   visit("serial", marker.serial);
   visit("deleted", marker.deleted);
   visit("departed", marker.departed);
+  visit("renumbered", marker.renumbered);
   visit("edits", marker.edits);
   visit("former_imports", marker.former_imports);
   visit("renaming_to", marker.renaming_to);

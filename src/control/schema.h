@@ -48,12 +48,11 @@ struct Deleted {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Deleted, record, unix_ms, own_clock, stamp_ms)
 
-// A version that has gone to another name, and its last number under this one.
-struct Departed {
+struct Numbered {
   VersionId id = 0;
   std::uint64_t version = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Departed, id, version)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Numbered, id, version)
 
 // Appends to a list that keeps only its last `most` items.
 template <class T>
@@ -83,9 +82,11 @@ struct Marker {
   std::int64_t origin_ms = 0;
   // The latest pairs of numbers between which the name had none. See `skip_to`.
   std::map<std::uint64_t, std::uint64_t> skips{};
-  std::uint64_t serial = 0;        // Counts the marker's changes. Releases before 0.5 counted none.
-  std::vector<Deleted> deleted{};  // The oldest first, as in the next three.
-  std::vector<Departed> departed{};
+  std::uint64_t serial = 0;          // Counts the marker's changes. Releases before 0.5 counted none.
+  std::vector<Deleted> deleted{};    // The oldest first, as in the next four.
+  std::vector<Numbered> departed{};  // Versions that have gone to another name, with their last numbers here.
+  std::vector<Numbered>
+      renumbered{};  // Those that have had several numbers, with the ones that their ingests got.
   std::vector<std::uint64_t> edits{};           // The last few client::EditScan that took effect.
   std::vector<std::uint64_t> former_imports{};  // Hashes. See client::kImportId.
   std::string renaming_to{};                    // See rename.h.

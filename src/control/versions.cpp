@@ -16,6 +16,14 @@ void note_former_import(Marker& marker, const catalog::ScanRecord& record) {
   if (hash != 0) append_recent(marker.former_imports, hash, kMostEnded);
 }
 
+// Call it before the version gets another number.
+void note_first_number(Marker& marker, const catalog::ScanRecord& record) {
+  const VersionId id = record.id();
+  if (std::ranges::count(marker.renumbered, id, &Numbered::id) > 0) return;
+  const std::uint64_t number = record.renames > 0 ? marker.number_of(id).value_or(0) : record.info.version;
+  if (number != 0) append_recent(marker.renumbered, {id, number}, kMostEnded);
+}
+
 void expire_oldest(ScanEntry& entry, Change& change) {
   Marker& marker = entry.marker;
   const catalog::ScanRecord& record = marker.deleted.front().record;
@@ -43,9 +51,10 @@ void succeed(const Context& context, const Settings& settings, ScanEntry& entry,
   }
   if (next) {
     const VersionId id = next->id();
+    note_first_number(marker, *next);
     marker.advance(std::max(settings.version_floor + 1, next->info.version) - 1);
     next->info.version = marker.version;
-    std::erase_if(marker.departed, [&](const Departed& gone) { return gone.id == id; });
+    std::erase_if(marker.departed, [&](const Numbered& gone) { return gone.id == id; });
     if (auto known = entry.whereabouts.extract(id)) {
       entry.target = std::move(known.mapped().target);
       entry.strays = std::move(known.mapped().strays);

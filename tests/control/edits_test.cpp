@@ -1,49 +1,12 @@
 // Stories of undoing, protecting, renaming and correcting.
-#include "client/edits.h"
+#include "edits.h"
+
+#include "control/seal.h"
 
 #include "sim/stage.h"
 
 namespace microtome::sim {
 namespace {
-
-using client::Edit;
-
-constexpr NodeId kNodes = 5;
-
-void play_keeping(const std::function<void(Stage&)>& story) {
-  play(kNodes, [&](Stage& stage) {
-    stage.world.first_settings = {};
-    stage.start_all();
-    story(stage);
-  });
-}
-
-auto edit(Stage& stage, const std::string& name, const Edit& change) {
-  return client::edit_scan(stage.directory(), name, change);
-}
-
-catalog::ScanRecord edited(Stage& stage, const std::string& name, const Edit& change) {
-  return edit(stage, name, change).value().value();
-}
-
-std::vector<std::uint64_t> deleted(Stage& stage, const std::string& name) {
-  std::vector<std::uint64_t> versions;
-  const ScanPage page = stage.directory().list({.prefix = name, .deleted = true}).value();
-  for (const ScanInfo& scan : page.scans) versions.push_back(scan.version);
-  return versions;
-}
-
-void lose_catalog(Stage& stage, bool markers_too) {
-  for (NodeId node = 0; node < kNodes; ++node) {
-    stage.world.kill(node);
-    if (markers_too) stage.world.machines[node].disks.notes.clear();
-  }
-  stage.world.replace_catalog({});
-  stage.start_all();
-  stage.clock.sleep(10s);
-}
-
-using Versions = std::vector<std::uint64_t>;
 
 TEST(Undo, KeepsAVersionForItsTimeAndThenFreesIt) {
   play_keeping([](Stage& stage) {
@@ -111,6 +74,203 @@ TEST(Undo, GivesUpTheOldestVersionsWhenANodeNeedsTheRoom) {
     // An ingest that might not fit waits for the rest to go.
     EXPECT_TRUE(stage.directory().begin_ingest("d", false, {.bytes = 100 * kMiB}));
     EXPECT_TRUE(machine.disks.extents.empty());
+  });
+}
+
+TEST(Undo, GivesWayToADrain) {
+  play_keeping([](Stage& stage) {
+    stage.ingest("removed");
+    stage.ingest("kept");
+    EXPECT_TRUE(stage.directory().remove("removed"));
+    for (auto& [node, machine] : stage.world.machines) {
+      std::size_t held = 0;
+      for (const auto& [id, extents] : machine.disks.extents) held += extents.size();
+      machine.ailments.capacity = (held * 9 / 8) + 1;
+    }
+    stage.clock.sleep(100s);
+    EXPECT_EQ(deleted(stage, "removed"), Versions{1});
+    EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", 4}, {"duty", "draining"}}));
+    stage.clock.sleep(100s);
+    EXPECT_EQ(deleted(stage, "removed"), Versions{});
+    EXPECT_EQ(stage.oracle.unrest({0, 1, 2, 3}), std::nullopt);
+  });
+}
+
+TEST(Undo, DoesNotGiveWayForANodeThatCanFreeNothing) {
+  play_keeping([](Stage& stage) {
+    stage.ingest("a");
+    EXPECT_TRUE(stage.directory().remove("a"));
+    stage.world.machines[2].ailments.read_only = true;
+    stage.clock.sleep(200s);
+    EXPECT_EQ(deleted(stage, "a"), Versions{1});
+  });
+}
+
+TEST(Undo, LastsItsTimeWhateverTheClocksSay) {
+  for (const std::string fault : {"none", "a fast controller", "a slow deleter",
+                                  "a slow deleter that has just started", "all are set ahead"}) {
+    play_keeping([&](Stage& stage) {
+      EXPECT_TRUE(stage.directory().call("cluster.settings", {{"keep_deleted_s", 600}}));
+      const Json removal{{"name", "a"}, {"version", stage.ingest("a").info.version}};
+      if (fault.starts_with("a slow")) {
+        stage.world.kill(4);
+        stage.world.machines[4].clock_ahead = -1h;
+        stage.world.start(4);
+        if (!fault.ends_with("started")) stage.clock.sleep(5s);
+      }
+      ask(stage, 4, "scan.remove", removal);
+      stage.clock.sleep(300s);
+      for (NodeId node = 0; node < kNodes; ++node) stage.world.kill(node);
+      if (fault == "a fast controller") stage.world.machines[0].clock_ahead = 1h;
+      for (const NodeId node : {0, 1}) stage.world.start(node);
+      stage.clock.sleep(10s);
+      stage.start_all();
+      EXPECT_EQ(controller(stage), 0);
+      for (auto& [node, machine] : stage.world.machines) {
+        if (fault == "all are set ahead") machine.running->process.advance_clock(1h);
+      }
+      stage.clock.sleep(270s);
+      EXPECT_EQ(deleted(stage, "a"), Versions{1}) << fault;
+      // A time that no other clock bore out is not used, so the count starts again with the controller.
+      stage.clock.sleep(fault.ends_with("started") ? 340s : 30s);
+      EXPECT_EQ(deleted(stage, "a"), Versions{}) << fault;
+    });
+  }
+}
+
+TEST(Undo, OfTheLargestDescriptionsStaysWithinTheCatalogsLimits) {
+  play_keeping([](Stage& stage) {
+    ScanInfo info = small_scan();
+    info.volume.doubts = {std::string(63 * kKiB, 'x')};
+    for (int count = 0; count < 40; ++count) EXPECT_TRUE(ingest_with(stage, std::to_string(count % 8), info));
+    EXPECT_LT(stage.world.catalog.entries.at("scan/7").value.size(), 200 * kKiB);
+    lose_catalog(stage, false);
+    EXPECT_EQ(deleted(stage, "7"), (Versions{3, 4}));
+  });
+}
+
+TEST(Edits, NumberTheirVersionsAboveThoseOfNodesThatWereGivenUp) {
+  play_keeping([](Stage& stage) {
+    for (const char* name : {"removed", "old", "corrected"}) stage.ingest(name);
+    EXPECT_TRUE(stage.directory().remove("removed"));
+    for (const NodeId node : {3, 4}) stage.world.kill(node);
+    stage.world.replace_catalog({});
+    EXPECT_TRUE(stage.directory().call("cluster.rebuild", {{"force", true}}));
+    stage.clock.sleep(10s);
+    EXPECT_GT(edited(stage, "removed", {Edit::Kind::undelete}).info.version, control::kLeastSkip);
+    EXPECT_GT(edited(stage, "old", renaming("new")).info.version, control::kLeastSkip);
+    EXPECT_GT(edited(stage, "corrected", respacing()).info.version, control::kLeastSkip);
+    const control::Marker renamed = stage.world.entry("new").value().marker;
+    EXPECT_TRUE(renamed.skipped(1));
+    EXPECT_NE(renamed.origin_ms, 0);
+  });
+}
+
+TEST(Edits, WorkOnACatalogOfTheLastReleaseAndThenBarIt) {
+  play_keeping([](Stage& stage) {
+    stage.ingest("a");
+    Catalog old = stage.world.catalog;
+    Json meta = Json::parse(old.entries.at("meta").value);
+    meta["format"] = 1;
+    meta["settings"].erase("keep_deleted_s");
+    meta.erase("crc32");
+    old.entries.at("meta").value = control::seal("meta", meta);
+    stage.world.replace_catalog(old);
+    EXPECT_TRUE(stage.directory().remove("a"));
+    EXPECT_EQ(Json::parse(stage.world.catalog.entries.at("meta").value).at("format"), 2);
+    EXPECT_EQ(deleted(stage, "a"), Versions{1});
+  });
+}
+
+TEST(Names, TellARemovalFromARenameAndFromReservedNumbers) {
+  play_keeping([](Stage& stage) {
+    const auto state = [&](const std::string& name) {
+      const client::NameState found = stage.directory().call(client::GetNameState(name)).value();
+      return std::tuple(found.version, found.removed_version, found.renamed);
+    };
+    for (const char* name : {"live", "removed", "old"}) stage.ingest(name);
+    EXPECT_TRUE(stage.directory().remove("removed"));
+    edited(stage, "old", renaming("new"));
+    for (const int up_to : {4, 7, 2}) {
+      for (const char* name : {"live", "removed", "reserved"})
+        EXPECT_TRUE(stage.directory().call("scan.reserve", {{"name", name}, {"up_to", up_to}}));
+    }
+    lose_catalog(stage, true);
+    EXPECT_EQ(state("unknown"), std::tuple(0, 0, false));
+    EXPECT_EQ(state("live"), std::tuple(1, 0, false));
+    EXPECT_EQ(state("removed"), std::tuple(7, 1, false));
+    EXPECT_EQ(state("old"), std::tuple(1, 1, true));
+    EXPECT_EQ(state("reserved"), std::tuple(7, 0, false));
+    EXPECT_EQ(stage.ingest("reserved").info.version, 8);
+    EXPECT_TRUE(stage.world.entry("reserved").value().marker.skipped(4));
+  });
+}
+
+TEST(Names, RememberWhatWasImportedOnceItIsGone) {
+  play_keeping([](Stage& stage) {
+    const auto former = [&](const std::string& id) {
+      return stage.directory().call(client::FindFormerName(id)).value().name;
+    };
+    for (const std::string name : {"live", "purged", "replaced", "renamed", "back"})
+      EXPECT_TRUE(ingest_with(stage, name, scan_with({{client::kImportId, "id-" + name}})));
+    edited(stage, "live", respacing());
+    EXPECT_TRUE(edit(stage, "purged", {Edit::Kind::purge}));
+    stage.ingest("replaced");
+    edited(stage, "renamed", renaming("new"));
+    EXPECT_TRUE(stage.directory().remove("back"));
+    EXPECT_EQ(former("id-back"), "back");
+    edited(stage, "back", {Edit::Kind::undelete});
+    lose_catalog(stage, false);
+    for (const std::string name : {"purged", "replaced", "renamed"}) EXPECT_EQ(former("id-" + name), name);
+    for (const std::string name : {"live", "back", "unknown"}) EXPECT_EQ(former("id-" + name), std::nullopt);
+    const Client other(stage.world, {"other", wire::Role::ingest, "r"});
+    EXPECT_EQ(other.directory->call(client::FindFormerName("id-purged")).value().name, std::nullopt);
+  });
+}
+
+TEST(Commit, ThatExpectsAnotherVersionLeavesItsIngestPending) {
+  play_keeping([](Stage& stage) {
+    stage.ingest("a");
+    auto pending = stage.directory().begin_ingest("a", true).value();
+    EXPECT_TRUE(stage.world.upload(pending, small_scan()));
+    stage.ingest("a");
+    for (const std::uint64_t version : {0, 1, 3}) {
+      pending.replaces = version;
+      EXPECT_EQ(code_of(stage.directory().commit_ingest(pending, small_scan())), Code::conflict);
+    }
+    pending.replaces = 2;
+    EXPECT_EQ(stage.directory().commit_ingest(pending, small_scan()).value().info.version, 3);
+  });
+}
+
+TEST(Protection, YieldsOnlyToAnAdminWhoRestoresTheSameScan) {
+  play_keeping([](Stage& stage) {
+    stage.ingest("a");
+    edited(stage, "a", {Edit::Kind::protect});
+    const Client writer(stage.world, {"writer", wire::Role::ingest});
+    EXPECT_EQ(code_of(writer.directory->begin_ingest("a", true, {.mends = true})), Code::conflict);
+    for (const bool same : {false, true}) {
+      ScanInfo info = small_scan();
+      info.voxels_crc32 += same ? 0 : 1;
+      const auto pending = stage.directory().begin_ingest("a", true, {.mends = true}).value();
+      EXPECT_TRUE(stage.world.upload(pending, info));
+      if (same)
+        stage.world.witness = &stage.world.nobody;  // The oracle allows no change to a protected scan.
+      EXPECT_EQ(stage.directory().commit_ingest(pending, info).has_value(), same);
+    }
+    const ScanInfo now = stage.directory().open("a").value().info;
+    EXPECT_EQ(std::pair(now.version, now.is_protected), std::pair(2UL, true));
+  });
+}
+
+TEST(Rename, StoresNothingThatDependsOnTheNodesKey) {
+  play_keeping([](Stage& stage) {
+    stage.ingest("a");
+    edited(stage, "a", renaming("b"));
+    const std::string pass = edited(stage, "b", respacing()).pass;
+    EXPECT_EQ(stage.directory().open("b").value().pass, pass);
+    stage.clock.sleep(5s);
+    EXPECT_FALSE(all_stored_text(stage).contains(pass));
   });
 }
 

@@ -62,7 +62,7 @@ def test_a_scan_that_was_removed_while_a_disk_had_failed_is_freed_when_it_return
 
     disk = segments()[0].parents[1]
     disk.rename(cluster.dir / "away")
-    cluster("rm", "a")
+    cluster("rm", "a", "--purge")
     wait_until(lambda: not segments(), what="the other disks' space")
     assert any(cluster.dir.glob("away/segments/*"))
     (cluster.dir / "away").rename(disk)

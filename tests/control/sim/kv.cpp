@@ -43,6 +43,9 @@ bool dissenter_answers(World& world) {
 // Each member judges the guards on its own state.
 Result<Revision> apply(World& world, const Transaction& transaction) {
   MT_CHECK(transaction.guards.size() + transaction.puts.size() + transaction.deletes.size() <= 128);
+  std::size_t bytes = 0;
+  for (const auto& [key, value] : transaction.puts) bytes += key.size() + value.size();
+  MT_CHECK(bytes <= kMiB);
   std::set<std::string> written(transaction.deletes.begin(), transaction.deletes.end());
   for (const auto& [key, value] : transaction.puts) MT_CHECK(written.insert(key).second);  // As etcd demands.
   if (world.scheduler.chance(0.1)) world.stale_catalog = world.catalog;

@@ -38,10 +38,7 @@ void Oracle::wrote(const std::string& key, const std::string& value) {
   if (entry.marker.rank() <= name.marked.rank()) return;
   for (const auto* record : entry.marker.stored()) {
     const auto* before = name.marked.stored(record->id());
-    if (record->layout_epoch == 0 && entry.marker.is_current(record->id())) {
-      check_synced(*record);
-      first_numbers_[record->id()] = record->info.version;
-    }
+    if (record->layout_epoch == 0 && entry.marker.is_current(record->id())) check_synced(*record);
     if (before != nullptr && before->layout != record->layout &&
         switches_.emplace(record->id(), record->layout_epoch).second)
       check_switch(*before, *record);
@@ -182,10 +179,8 @@ void Oracle::committed(const catalog::ScanRecord& record, Floor before, bool rep
   ++world_.counts["committed"];
   const ScanInfo& info = record.info;
   saw(record, {before.version + 1});
-  // A correction or an undelete may have given it a later number before the answer.
-  const std::uint64_t number = first_numbers_.try_emplace(record.id(), info.version).first->second;
-  const bool follows_gap = number == 1 || floors_.contains(number - 1);
-  const bool was_free = follows_gap || names_[info.name].tombstones.contains(number - 1);
+  const bool follows_gap = info.version == 1 || floors_.contains(info.version - 1);
+  const bool was_free = follows_gap || names_[info.name].tombstones.contains(info.version - 1);
   if (!replace && (!was_free || replacers_.contains(record.id()))) {
     violate("only_replace_replaces", fmt::format("{} version {}", info.name, info.version));
   }

@@ -75,7 +75,6 @@ class Oracle final : public Witness {
   std::set<VersionId> replacers_;   // Those whose commit took the place of a live version.
   std::set<VersionId> settled_;     // Those whose pending record a commit or an abandonment has erased.
   std::set<std::pair<VersionId, std::uint64_t /*layout epoch*/>> switches_;
-  std::map<VersionId, std::uint64_t> first_numbers_;  // Under which each was committed.
   std::set<VersionId> named_;      // Those that a marked entry has stored, and none has ended.
   std::set<VersionId> condemned_;  // Those that an order to free was ever written for.
 };

@@ -1,0 +1,200 @@
+// Stories in which an edit is known to too few nodes, or meets another history of its name.
+#include "edits.h"
+
+namespace microtome::sim {
+namespace {
+
+std::string marker_note(const std::string& name) {
+  return fmt::format("marker-{:016x}", control::name_hash(name));
+}
+
+bool is_whole(Stage& stage, const std::string& name) {
+  const auto version = stage.directory().open(name).value().info.version;
+  return stage.directory().call("scan.copies", {{"name", name}, {"version", version}}).value().at("whole");
+}
+
+// After `change`, two of three machines and the catalog go back to a backup, and stamp "a" anew. Then the
+// third returns.
+void after_late_witness(const std::function<void(Stage&)>& before, const std::function<void(Stage&)>& change,
+                        const std::function<void(Stage&)>& check,
+                        const std::function<void(Stage&)>& meanwhile = {}) {
+  play(3, [&](Stage& stage) {
+    stage.world.witness = &stage.world.nobody;  // The oracle knows one history of each name.
+    stage.world.first_settings = {};
+    stage.start_all();
+    stage.ingest("a");
+    if (before) before(stage);
+    const Catalog backup = stage.world.catalog;
+    const std::array disks{stage.world.machines[0].disks, stage.world.machines[1].disks};
+    change(stage);
+    for (NodeId node = 0; node < 3; ++node) stage.world.kill(node);
+    stage.world.replace_catalog(backup);
+    for (const NodeId node : {0, 1}) {
+      stage.world.machines[node].disks = disks.at(node);
+      stage.world.start(node);
+    }
+    stage.clock.sleep(10s);
+    EXPECT_TRUE(stage.directory().abandon_ingest(stage.directory().begin_ingest("a", true).value()));
+    if (meanwhile) meanwhile(stage);
+    stage.world.start(2);
+    stage.clock.sleep(100s);
+    check(stage);
+  });
+}
+
+void remove_a(Stage& stage) { EXPECT_TRUE(stage.directory().remove("a")); }
+
+TEST(LostEdits, ARemovalIsRepeatedAndCanStillBeUndone) {
+  after_late_witness({}, remove_a, [](Stage& stage) {
+    EXPECT_EQ(code_of(stage.directory().open("a")), Code::not_found);
+    EXPECT_EQ(edited(stage, "a", {Edit::Kind::undelete}).info.version, 2);
+    EXPECT_TRUE(is_whole(stage, "a"));
+  });
+}
+
+TEST(LostEdits, APurgeIsRepeatedEvenUnderAnotherName) {
+  for (const std::string name : {"a", "b"}) {
+    const auto purge = [&](Stage& stage) {
+      if (name != "a") edited(stage, "a", renaming(name));
+      EXPECT_TRUE(edit(stage, name, {Edit::Kind::purge}));
+    };
+    after_late_witness({}, purge, [&](Stage& stage) {
+      EXPECT_TRUE(stage.directory().list({}).value().scans.empty()) << name;
+      EXPECT_EQ(deleted(stage, ""), Versions{}) << name;
+      stage.clock.sleep(13min);
+      EXPECT_TRUE(stage.world.machines[0].disks.extents.empty()) << name;
+    });
+  }
+}
+
+TEST(LostEdits, AnUndeleteIsRepeatedBeforeItsVersionExpires) {
+  const auto undelete = [](Stage& stage) { edited(stage, "a", {Edit::Kind::undelete}); };
+  after_late_witness(remove_a, undelete, [](Stage& stage) {
+    EXPECT_EQ(stage.directory().open("a").value_or(catalog::ScanRecord()).info.version, 2);
+    EXPECT_TRUE(stage.directory().call("cluster.settings", {{"keep_deleted_s", 0}}));
+    EXPECT_EQ(stage.calls_during(100s)["freed"], 0);
+  });
+}
+
+TEST(LostEdits, ACorrectionIsRepeated) {
+  const auto correct = [](Stage& stage) { edited(stage, "a", respacing()); };
+  after_late_witness({}, correct, [](Stage& stage) {
+    const ScanInfo info = stage.directory().open("a").value().info;
+    EXPECT_EQ(std::pair(info.version, info.volume.spacing_mm),
+              std::pair(2UL, respacing().changes.spacing_mm));
+  });
+}
+
+TEST(LostEdits, ARenameLeavesTheScanOneName) {
+  for (const bool keeps_tombstone : {true, false}) {
+    const auto rename = [&](Stage& stage) {
+      edited(stage, "a", renaming("b"));
+      std::erase_if(stage.world.machines[2].disks.records, [&](const auto& record) {
+        return !keeps_tombstone && record.first.first == control::name_hash("a");
+      });
+    };
+    after_late_witness({}, rename, [](Stage& stage) {
+      EXPECT_EQ(code_of(stage.directory().open("a")), Code::not_found);
+      EXPECT_EQ(stage.calls_during(13min)["freed"], 0);
+      EXPECT_TRUE(is_whole(stage, "b"));
+    });
+  }
+}
+
+// A purge of deleted versions raises no version number. Were it void, `undelete` would offer freed extents.
+TEST(LostEdits, APurgeThatOneNodeRemembersIsNoStrayMarker) {
+  play_keeping([](Stage& stage) {
+    stage.world.keeps_records = false;
+    stage.ingest("a");
+    remove_a(stage);
+    const Catalog backup = stage.world.catalog;
+    EXPECT_TRUE(edit(stage, "a", {Edit::Kind::purge}));
+    stage.clock.sleep(100s);
+    for (auto& [node, machine] : stage.world.machines) {
+      stage.world.kill(node);
+      if (node != order_of(stage, "a").front()) machine.disks.notes.erase(marker_note("a"));
+    }
+    stage.world.replace_catalog(backup);
+    stage.start_all();
+    stage.clock.sleep(20s);
+    EXPECT_EQ(deleted(stage, "a"), Versions{});
+  });
+}
+
+// A purge reaches one node, with a stamp from a fast clock, and the catalog forgets it.
+TEST(LostEdits, AStrayMarkerUndoesNoEditThatWasAcknowledgedSince) {
+  play_keeping([](Stage& stage) {
+    const VersionId id = stage.ingest("a").id();
+    control::Marker stray = stage.world.entry("a").value().marker;
+    stray.record.reset();
+    stray.end(id, 1);
+    stray.stamp_ms += 3'600'000;
+    ++stray.serial;
+    stage.world.kill(4);
+    stage.world.machines[4].disks.notes[marker_note("a")] = dump(stray);
+    edited(stage, "a", {Edit::Kind::protect});
+    stage.world.start(4);
+    stage.clock.sleep(30s);
+    EXPECT_TRUE(stage.directory().open("a"));
+  });
+}
+
+// Nodes 3 to 6 have one history of "a". They are given up, and the others make a second.
+TEST(LostEdits, ARivalTakesNoDeletedVersionFromItsName) {
+  play(3, [](Stage& stage) {
+    stage.world.witness = &stage.world.nobody;
+    stage.world.first_settings = {};
+    for (NodeId node = 0; node < 7; ++node) stage.world.start(node);
+    stage.clock.sleep(10s);
+    const auto make_seeds = [&](const char* duty) {
+      for (NodeId node = 0; node < 3; ++node)
+        EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", node}, {"duty", duty}}));
+      stage.clock.sleep(5s);
+    };
+    make_seeds("draining");
+    const std::array disks{stage.world.machines[0].disks, stage.world.machines[1].disks,
+                           stage.world.machines[2].disks};
+    stage.ingest("a");
+    const VersionId rival = stage.ingest("a").id();
+    for (NodeId node = 0; node < 7; ++node) stage.world.kill(node);
+    for (NodeId node = 0; node < 3; ++node) stage.world.machines[node].disks = disks.at(node);
+    stage.world.replace_catalog({});
+    stage.start_all();
+    EXPECT_TRUE(stage.directory().call("cluster.rebuild", {{"force", true}}));
+    make_seeds("active");
+    const auto replaced = stage.ingest("a");
+    stage.ingest("a");
+    for (NodeId node = 3; node < 7; ++node) stage.world.start(node);
+    stage.clock.sleep(200s);
+    EXPECT_TRUE(is_whole(stage, fmt::format("a~{:016x}", rival)));
+    EXPECT_EQ(deleted(stage, ""), Versions{replaced.info.version});
+    EXPECT_EQ(edited(stage, "a", {Edit::Kind::undelete}).id(), replaced.id());
+    EXPECT_TRUE(is_whole(stage, "a"));
+  });
+}
+
+TEST(LostEdits, AVersionThatTakesItsNameBackKeepsWhatEitherHistoryDeleted) {
+  const auto replace = [](Stage& stage) { stage.ingest("a"); };
+  after_late_witness(replace, replace, [](Stage& stage) {
+    EXPECT_EQ(stage.directory().list({}).value().scans.size(), 1);
+    EXPECT_EQ(deleted(stage, "a"), (Versions{1, 2}));
+    for (const std::uint64_t version : {1, 2}) {
+      edited(stage, "a", {Edit::Kind::undelete, version});
+      EXPECT_TRUE(is_whole(stage, "a"));
+    }
+  });
+}
+
+TEST(LostEdits, AVersionThatWasCorrectedInTheOtherHistoryGetsANameOfItsOwn) {
+  VersionId id = 0;
+  after_late_witness(
+      {}, [](Stage& stage) { EXPECT_NE(stage.ingest("a").id(), stage.ingest("a").id()); },
+      [&](Stage& stage) {
+        EXPECT_EQ(deleted(stage, ""), Versions{2});
+        EXPECT_TRUE(is_whole(stage, fmt::format("a~{:016x}", id)));
+      },
+      [&](Stage& stage) { id = edited(stage, "a", respacing()).id(); });
+}
+
+}  // namespace
+}  // namespace microtome::sim
