@@ -31,6 +31,7 @@ IngestOptions with(Metadata metadata, StatedDefaults stated = {}) {
 TEST(Replacement, NamesOrKeepsExactlyWhatWouldBeLost) {
   for (unsigned had = 0; had <= kAllFacts; ++had) {
     for (unsigned given = 0; given <= kAllFacts; ++given) {
+      if ((given & 24U) == 16) continue;  // An affine states the spacing too.
       SCOPED_TRACE(fmt::format("had {:b}, given {:b}", had, given));
       const auto replace = [&](Metadata metadata) {
         return in_place_of(scan_with(had), scan_with(given), with(metadata));
