@@ -19,6 +19,7 @@ constexpr Duration kBriefCall = 1700ms;
 // A process that has been held up this long cannot keep a request's 2 s, so no step of that request hurries.
 constexpr Duration kStarved = 500ms;
 constexpr Duration kWriteTime = 10s;  // Outlasts an election in the catalog.
+constexpr Duration kLongestRush = 30s;
 constexpr Duration kLongCall = 10min;
 constexpr std::size_t kHintBytes =
     4 * kKiB;  // Of names in one call. A node takes little from a new connection.
@@ -95,6 +96,9 @@ class Attempts {
   void try_again(const std::string& address) { untried_.push_back(address); }
 
   [[nodiscard]] bool heard() const { return heard_; }
+  // Whether a node has answered a hello, and has yet to be sent the request.
+  [[nodiscard]] bool has_awake() const { return !awake_.empty(); }
+  [[nodiscard]] bool any_silent() const { return count(Sign::greeted) + count(Sign::probed) > 0; }
 
   // Turns to one more node, if there is room.
   void start(const std::string& method, const Json& fields, Duration timeout, std::ptrdiff_t max_silent) {
@@ -205,7 +209,10 @@ class AnyNodeDirectory final : public Directory {
  public:
   AnyNodeDirectory(wire::Rpc& rpc, std::vector<std::string> seeds, Runtime& runtime, Duration patience,
                    const std::vector<std::string>& spare_seeds)
-      : rpc_(rpc), runtime_(runtime), patience_(patience), nodes_(std::make_shared<Nodes>(std::move(seeds))) {
+      : rpc_(rpc),
+        runtime_(runtime),
+        patience_(patience),
+        nodes_(std::make_shared<Nodes>(rpc, std::move(seeds))) {
     catalog::Roster spares;
     for (const std::string& address : spare_seeds) spares.push_back({kAnyNode, address});
     learn(spares);
@@ -224,6 +231,14 @@ class AnyNodeDirectory final : public Directory {
 
   std::unique_ptr<Directory> within(const CallOptions& request) override {
     return std::make_unique<AnyNodeDirectory>(*this, rpc_, request);
+  }
+
+  [[nodiscard]] Duration round_trip() const override { return nodes_->connections.delays().round_trip; }
+
+  [[nodiscard]] Time heard_out_at(Time began) const override {
+    const wire::Delays delays = nodes_->connections.delays();
+    return std::max(began + flow::Deadline::least_proof(2 * delays.round_trip),
+                    std::min(delays.awaited_until, began + kLongestRush));
   }
 
   Result<catalog::Roster> roster_for(const catalog::Layout& layout) override {
@@ -356,15 +371,24 @@ class AnyNodeDirectory final : public Directory {
     const Time start = runtime_.now();
     const Time asked_at = request_.asked_at.value_or(start);
     Time deadline = give_up_at(asked_at, start, patience_);
-    const Time heard_out_at = std::min(deadline, start + flow::Deadline::kProof);
+    const Time proven_at = std::min(deadline, start + flow::Deadline::kProof);
     Duration held_up{};
     Attempts attempts(rpc_, runtime_, in_order(), nodes_->seeds, stop_.token());
     std::optional<Error> excuse;
     std::optional<Error> shortage;
     std::string failure = attempts.exhausted() ? "it has no addresses" : "the nodes are silent";
-    while (runtime_.now() < deadline && !attempts.exhausted()) {
+    while (!attempts.exhausted()) {
+      deadline = std::max(deadline, heard_out_at(start));
+      // What the request has lost was not lost to the cluster, so a node that runs gets time for its catalog.
+      if (attempts.heard() && nodes_->troubled_at.load() < asked_at)
+        deadline = std::max(deadline, start + std::min(patience_, flow::Deadline::kProof));
+      if (runtime_.now() >= deadline) break;
       MT_TRY(check_stop());
-      attempts.start(method, fields, 2 * patience_, nodes_->all_silent ? 0 : kMaxSilent);
+      // More handshakes would only lengthen the queues, and no answer is late before its round trip.
+      const wire::Delays delays = nodes_->connections.delays();
+      if (!attempts.any() || attempts.has_awake() ||
+          runtime_.now() >= std::max(delays.queued_until, start + delays.round_trip))
+        attempts.start(method, fields, kLongestRush + patience_, nodes_->all_silent ? 0 : kMaxSilent);
       auto answer = attempts.await(deadline);
       if (attempts.heard()) nodes_->all_silent = false;
       if (!answer) {
@@ -372,7 +396,7 @@ class AnyNodeDirectory final : public Directory {
         if (const Duration deaf = rpc_.catch_up(); deaf > kHedgeDelay / 2) held_up += deaf;
         if (held_up >= kStarved) nodes_->starved_at = runtime_.now();
         const bool starved = nodes_->starved_at.load() > asked_at;
-        deadline = std::max(deadline, (starved ? start + patience_ : heard_out_at) + held_up);
+        deadline = std::max(deadline, (starved ? start + patience_ : proven_at) + held_up);
         continue;
       }
       if (!answer->fields && another_node_may_help(answer->fields.error())) {
@@ -383,15 +407,19 @@ class AnyNodeDirectory final : public Directory {
         attempts.try_again(answer->peer.address);
         pause_until(std::min(deadline, runtime_.now() + (kHedgeDelay / 2)));
       } else {
+        if (attempts.any_silent() && delays.queued_until < start) nodes_->troubled_at = runtime_.now();
         move_to(answer->peer.address, true);
         return *std::move(answer);
       }
     }
     MT_TRY(check_stop());
+    nodes_->troubled_at = runtime_.now();
     if (attempts.any() && !attempts.heard()) nodes_->all_silent = true;
     // The next request starts elsewhere, in case these nodes are cut off from the catalog together.
     if (const auto order = in_order(); !order.empty()) move_to(order.front(), false);
     if (excuse) return std::unexpected(*excuse);
+    if (heard_out_at(start) == start + kLongestRush)
+      return fail(Code::overloaded, "the nodes have too many new connections waiting");
     if (shortage) return std::unexpected(*shortage);
     if (attempts.any()) {
       return fail(Code::unavailable,
@@ -452,11 +480,13 @@ class AnyNodeDirectory final : public Directory {
   }
 
   struct Nodes {
-    explicit Nodes(std::vector<std::string> first) : seeds(std::move(first)) {}
+    Nodes(const wire::Rpc& rpc, std::vector<std::string> first) : connections(rpc), seeds(std::move(first)) {}
 
+    const wire::Rpc& connections;  // Any other Rpc in use only passes calls on to this one.
     const std::vector<std::string> seeds;
     std::stop_source closing;
     std::atomic<Time> starved_at{};
+    std::atomic<Time> troubled_at{};       // A read last failed, or had to pass silent nodes.
     std::atomic<bool> all_silent = false;  // Throughout a request, and since.
     std::mutex mutex;
     std::vector<std::string> addresses;  // In the order in which to ask them.

@@ -69,6 +69,12 @@ class Directory {
   // The same for one request: all of its calls count from `asked_at`, and end within a moment of a stop.
   virtual std::unique_ptr<Directory> within(const CallOptions& request) = 0;
 
+  // These two do not block.
+  [[nodiscard]] virtual Duration round_trip() const = 0;
+  // Busy or far is not dead. So however late its request is, a read that `began` then is awaited until this
+  // time. That moves on while nodes say that handshakes are queueing, for up to 30 s.
+  [[nodiscard]] virtual Time heard_out_at(Time began) const = 0;
+
   // Needs no quorum. Afterwards the directory uses all of these nodes, not just the seeds.
   Result<catalog::Roster> roster() { return roster_for({}); }
   // The same, from a node that has heard of every node of the layout. New nodes take seconds to be known.

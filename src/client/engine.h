@@ -25,7 +25,7 @@ class Engine : private flow::Port {
 
   // These are thread-safe.
 
-  void set_roster(const catalog::Roster& roster);
+  void set_roster(const catalog::Roster& roster, Duration round_trip = {});
   void limit_reading(double bytes_per_s);
   // Ends every job as `superseded`, and then the thread.
   void stop();

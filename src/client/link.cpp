@@ -1,10 +1,11 @@
 #include "client/link.h"
 
-#include <ranges>
+#include <algorithm>
 
 namespace microtome::client {
 namespace {
 constexpr std::size_t kMostAttempts = 5;
+constexpr std::size_t kMostKnockers = 4;
 }  // namespace
 
 void Link::flush() {
@@ -13,14 +14,23 @@ void Link::flush() {
   outbox_.clear();
 }
 
+// A connection that owes an answer may be backing off after lost packets, so another is opened beside it.
+void Link::knock() {
+  if (std::ranges::any_of(knockers_, &wire::Knocker::knock)) return;
+  if (knockers_.size() == kMostKnockers) knockers_.pop_front();
+  knockers_.emplace_back(context_.loop, peer_.address, context_.tls != nullptr,
+                         [this](Time knocked_at) { context_.gather.on_alive(peer_.id, knocked_at); });
+}
+
 void Link::dial(flow::Dial purpose) {
+  if (purpose == flow::Dial::probe) return knock();
   if (attempts_.size() == kMostAttempts) attempts_.erase(std::next(attempts_.begin()));
   Attempt& attempt = attempts_.emplace_back(*this);
-  attempt.purpose = attempts_.size() > 1 ? purpose : flow::Dial::successor;
   if (peer_.address.empty()) return on_closed(attempt, {Code::unavailable, "its address is unknown"});
-  const auto packets = purpose == flow::Dial::narrow ? wire::Packets::small : wire::Packets::full;
-  attempt.connection =
-      wire::Connection::open(context_.loop, peer_, context_.tls, context_.hello, attempt, packets);
+  wire::Hello hello = context_.hello;
+  hello.tests_path = purpose == flow::Dial::narrow;
+  const auto packets = hello.tests_path ? wire::Packets::small : wire::Packets::full;
+  attempt.connection = wire::Connection::open(context_.loop, peer_, context_.tls, hello, attempt, packets);
   attempt.connection->limit_reads(context_.read_limit);
 }
 
@@ -32,9 +42,8 @@ void Link::prefer(Attempt& attempt) {
   if (&attempt != &attempts_.front()) {
     outbox_.clear();
     context_.gather.on_reconnected(peer_.id);
-    attempts_.remove_if([&](const Attempt& other) { return &other != &attempt; });
   }
-  for (Attempt& other : attempts_ | std::views::drop(1)) other.purpose = flow::Dial::probe;
+  attempts_.remove_if([&](const Attempt& other) { return &other != &attempt; });
   context_.gather.on_heard(peer_.id, Clock::now());
 }
 
@@ -45,8 +54,6 @@ void Link::on_heard(Attempt& attempt, std::size_t bytes) {
     const Time now = Clock::now();
     context_.gather.on_alive(peer_.id, std::exchange(attempt.prompted_at, now));
     context_.gather.on_handshake(peer_.id, now);
-    if (attempt.purpose == flow::Dial::probe)
-      attempt.connection->close({Code::superseded, "it has served its purpose"});
   }
   context_.on_activity(bytes);
 }
@@ -58,8 +65,7 @@ Result<> Link::on_frame(Attempt& attempt, wire::Kind kind, ByteView body) {
 
 // A refusal of a later attempt says that the node is gone, whatever has become of the first.
 void Link::on_closed(Attempt& attempt, const Error& reason) {
-  const bool own_doing = reason.code == Code::overloaded || reason.code == Code::superseded;
-  if (own_doing && &attempt != &attempts_.front()) {
+  if (reason.code == Code::overloaded && &attempt != &attempts_.front()) {
     attempts_.remove_if([&](const Attempt& other) { return &other == &attempt; });
     return;
   }

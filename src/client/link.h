@@ -7,6 +7,7 @@
 
 #include "flow/gather.h"
 #include "wire/connection.h"
+#include "wire/knock.h"
 
 namespace microtome::client {
 
@@ -37,6 +38,7 @@ class Link {
   struct Attempt : wire::Connection::Owner {
     explicit Attempt(Link& owner) : link(owner) {}
     void on_connected() override { prompted_at = Clock::now(); }
+    void on_queued() override { link.context_.gather.on_queued(link.peer_.id, Clock::now()); }
     void on_heard(std::size_t bytes) override { link.on_heard(*this, bytes); }
     Result<> on_frame(wire::Kind kind, ByteView body) override { return link.on_frame(*this, kind, body); }
     void on_closed(const Error& reason) override { link.on_closed(*this, reason); }
@@ -45,17 +47,18 @@ class Link {
     std::unique_ptr<wire::Connection> connection;
     Time prompted_at;  // Until it is greeted: when it last sent the node something to answer.
     bool greeted = false;
-    flow::Dial purpose{};
   };
 
   void on_heard(Attempt& attempt, std::size_t bytes);
   Result<> on_frame(Attempt& attempt, wire::Kind kind, ByteView body);
   void on_closed(Attempt& attempt, const Error& reason);
   void prefer(Attempt& attempt);
+  void knock();
 
   LinkContext& context_;
   wire::Peer peer_;
   std::list<Attempt> attempts_;  // The first carries the asks.
+  std::list<wire::Knocker> knockers_;
   Bytes outbox_;
 };
 

@@ -87,7 +87,8 @@ class Viewer::Request : public ops::ImageListener, public std::enable_shared_fro
   const std::optional<SliceRequest> plane;
   std::optional<ops::BoxOrder> box;  // With neither, only the version is wanted.
   const SliceOptions options;
-  const flow::Deadline deadline{options.asked_at.value_or(viewer.host_.now())};
+  const Time began = viewer.host_.now();
+  const flow::Deadline deadline{options.asked_at.value_or(began)};
   Time checked_by = viewer.host_.now() + kCheckTime;  // Its wait in a queue does not count.
   Done done;                                          // Empty once it has been called.
   std::shared_ptr<ops::Tiles> tiles;
@@ -235,6 +236,7 @@ void Viewer::cut(const std::shared_ptr<Request>& request, const Version& version
   std::unique_ptr<flow::Job> job = *std::move(made);
   request->stuck = false;
   job->deadline = request->deadline;
+  job->pacer = pacer_;
   job->traced = request->options.trace;
   request->job = host_.run(std::move(job));
 }
@@ -260,6 +262,8 @@ void Viewer::wake() {
   for (const auto& request : due) {
     if (suits(*request) || now < request->gives_up_at) {
       dispatch(request);
+    } else if (const Time until = host_.heard_out_at(request->began); now < until) {
+      wait(*request, until);
     } else {
       abort(request, cluster_is_silent());
     }

@@ -34,6 +34,8 @@ class Viewer {
     // It waits for the catalog as long as a request does, and then for `extra`.
     virtual void look_up(const std::string& name, Duration extra,
                          std::function<void(const Result<Version>&)> done) = 0;
+    // As in Directory.
+    [[nodiscard]] virtual Time heard_out_at(Time began) const { return began; }
     // Gives a hint for each name, or none at all.
     virtual void ask_hints(std::vector<std::string> names,
                            std::function<void(std::span<const ScanHint>)> done) = 0;
@@ -128,6 +130,7 @@ class Viewer {
   const std::uint32_t prefetch_steps_;
   const Duration patience_;
   std::shared_ptr<ops::ImagePool> images_ = ops::ImagePool::join();
+  const std::shared_ptr<flow::Pacer> pacer_ = std::make_shared<flow::Pacer>();
   std::map<std::string, Scan> scans_;
   std::map<std::string, std::uint64_t> floors_;  // Never forgotten.
   std::multiset<std::string> held_;

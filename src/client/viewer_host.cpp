@@ -21,7 +21,7 @@ ViewerHost::ViewerHost(Engine& engine, Directory& directory, const std::string& 
       recalled_(recall_roster(ca_pem)),
       opener_(ca_pem, [this](const catalog::Roster& roster) {
         met_ = true;
-        engine_.set_roster(roster);
+        engine_.set_roster(roster, directory_.round_trip());
       }) {
   engine.set_roster(recalled_);
   engine.loop().post([this] {
@@ -61,7 +61,7 @@ Result<ops::Version> ViewerHost::open(const std::string& name, const CallOptions
 void ViewerHost::look_up(const std::string& name, Duration extra,
                          std::function<void(const Result<ops::Version>&)> done) {
   lookups_.submit([this, name, extra, done = std::move(done), asked_at = now()] {
-    const bool late = now() >= asked_at + patience_;
+    const bool late = now() >= std::max(asked_at + patience_, heard_out_at(asked_at));
     post([done, found = late ? std::unexpected(cluster_is_silent())
                              : open(name, {.asked_at = asked_at + extra})] { done(found); });
   });

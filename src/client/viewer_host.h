@@ -33,6 +33,7 @@ class ViewerHost : Viewer::Host {
                std::function<void(const Result<ops::Version>&)> done) override;
   void ask_hints(std::vector<std::string> names,
                  std::function<void(std::span<const ScanHint>)> done) override;
+  [[nodiscard]] Time heard_out_at(Time began) const override { return directory_.heard_out_at(began); }
   void schedule_poll() override { poll_.after(Viewer::kPollInterval); }
   void schedule_wake(Time time) override { wake_.after(std::max<Duration>(time - now(), 0s)); }
 

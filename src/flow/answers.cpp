@@ -27,7 +27,7 @@ Result<> Gather::on_frame(NodeId node, wire::Kind kind, ByteView body, Time now)
     case wire::Kind::answers:
       return on_answers(peer, body, now);
     case wire::Kind::pong:
-      Peers::on_pong(peer, ByteReader(body).get<std::uint32_t>(), now);
+      Peers::on_pong(peer, wire::Pong::parse(body), now);
       return {};
     case wire::Kind::failure:
       on_failure(peer, MT_TRY(wire::Failure::parse(body)));
@@ -44,14 +44,14 @@ Result<> Gather::on_answers(Peer& peer, ByteView body, Time now) {
   const auto head = in.get<wire::Answers>();
   const AskId id = id_of(head.ask);
   const auto found = asks_.find(id);
-  if (!in.ok() || found == asks_.end() || found->second->peer != &peer || found->second->turned_away)
-    return malformed();
+  if (head.head_bytes < sizeof head || head.head_bytes > body.size()) return malformed();
+  if (found == asks_.end() || found->second->peer != &peer || found->second->turned_away) return malformed();
   Ask& ask = *found->second;
   Run* run = running(ask.job);
   std::uint32_t count = 0;
   std::uint32_t given = 0;
   // Plain offsets stay in registers. A reader in memory would wait for each merge's stores to drain.
-  for (std::size_t at = sizeof head; at < body.size(); ++count) {
+  for (std::size_t at = head.head_bytes; at < body.size(); ++count) {
     wire::Answer answer;
     if (body.size() - at < sizeof answer || count == ask.open) return malformed();
     std::memcpy(&answer, &body[at], sizeof answer);
@@ -76,8 +76,10 @@ Result<> Gather::on_answers(Peer& peer, ByteView body, Time now) {
     if (head.last != 0 && ask.mode == wire::Ask::Mode::may_decline) run->ended_at = clock_;
     if (run->job->traced && given > 0) trace(*run->job, peer.id, head, given, ask.sent_at, now);
   }
-  const Duration held = head.held_us * 1us;
-  Peers::on_alive(peer, std::min(ask.sent_at + held, now));
+  const auto part_of_wait = [&](std::uint32_t us) { return std::min<Duration>(us * 1us, now - ask.sent_at); };
+  const Duration held = part_of_wait(head.held_us);
+  const Duration queued = part_of_wait(head.queued_us);
+  Peers::on_alive(peer, ask.sent_at + held);
   const bool timed = ask.sent_at >= woke_at_ && !ask.hedged;
   if (timed && given > 0) window_.deliver(given * ask.cost, ask.delivered_before, now - ask.sent_at, held);
   window_.refund(count * ask.cost);
@@ -85,8 +87,9 @@ Result<> Gather::on_answers(Peer& peer, ByteView body, Time now) {
   hedge_budget_ = std::min(kMostHedgeBudget, hedge_budget_ + (given * kHedgesPerAnswer));
   AskId& oldest = oldest_answered_.try_emplace(peer.id, id).first->second;
   oldest = std::min(oldest, id);
-  peers_.on_answers(peer, static_cast<float>(head.busy_percent) / 100, head.read_us * 1us);
+  peers_.on_answers(peer, static_cast<float>(head.busy_percent) / 100, part_of_wait(head.read_us), queued);
   if (head.last == 0) return {};
+  if (run != nullptr) run->queued.push_back(queued);
   if (timed && ask.open == 0) peers_.on_ask_ended(peer, ask.sent_clock, clock_, held);
   close(id);
   ask_again(peer.id, 2, now);
@@ -130,12 +133,25 @@ void Gather::on_failure(const Peer& peer, const wire::Failure& failure) {
   if (found == asks_.end() || found->second->peer != &peer) return;
   Ask& ask = *found->second;
   if (failure.error.code != Code::overloaded) {
-    if (Run* run = running(ask.job); run != nullptr && !ask.searches) run->fail(failure.error);
+    if (Run* run = running(ask.job); run != nullptr && !ask.searches)
+      peer.revision < run->job->order.needs ? pass_over(*run, ask, failure.error) : run->fail(failure.error);
   } else if (needs_answer(ask)) {
     if (!std::exchange(ask.turned_away, true)) turned_away_[peer.id].push_back(id);
     return;
   }
   close(id);
+}
+
+// The node's release is too early for the job, as during an upgrade. The other holders' may not be.
+void Gather::pass_over(Run& run, const Ask& ask, const Error& refusal) {
+  for (const std::uint32_t index : ask.tokens) {
+    if (index == Ask::kAnswered || run.tokens[index].done) continue;
+    Token& token = run.tokens[index];
+    const int side = token.side_of(*ask.peer);
+    token.lacks |= 1 << side;
+    if (!can_give(token, 1 - side)) return run.fail(refusal);
+  }
+  run.lacked = true;
 }
 
 // False if the other holders have been asked for all that it still owes.

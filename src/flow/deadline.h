@@ -20,13 +20,17 @@ struct Deadline {
   Time asked_at;
   Duration latest = kLatest;
 
+  // However late a request is, a node gets the time that its answer needs to travel.
+  static Duration least_proof(Duration travel) { return kLeastProof + (travel * 9 / 8); }
+
   // For a node that was last of use at `useful_at`, and has failed every probe since `probed_at`.
-  [[nodiscard]] Time give_up_at(Time useful_at, Time probed_at) const {
+  [[nodiscard]] Time give_up_at(Time useful_at, Time probed_at, Duration travel = {}) const {
     const Time since = std::max(asked_at, useful_at);
     // Haste gains nothing for a request that is already past its time.
     const Duration left = since + latest - probed_at;
     const bool in_time = probed_at < since + kLatest + kLeastProof;
-    return std::max(since + kWait, probed_at + (in_time ? std::clamp(left, kLeastProof, kProof) : kProof));
+    const Duration proof = in_time ? std::min(left, kProof) : kProof;
+    return std::max(since + kWait, probed_at + std::max(proof, least_proof(travel)));
   }
 };
 

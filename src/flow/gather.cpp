@@ -31,8 +31,9 @@ Gather::Gather(Port& port, const GatherOptions& options)
 Gather::~Gather() = default;
 
 JobId Gather::start(std::unique_ptr<Job> job) {
-  const auto user = users_.try_emplace(job->order.caller ? job->order.caller->token : "").first;
+  const auto user = users_.try_emplace(job->user).first;
   const bool has_its_share = user->second.jobs++ * users_.size() >= kMaxJobs;
+  if (!job->pacer) job->pacer = common_pacer_;
   auto run = std::make_unique<Run>(next_job_, std::move(job), user);
   if (runs_.size() >= kMaxJobs && has_its_share)
     run->fail({Code::overloaded, fmt::format("this client has {} requests unfinished", kMaxJobs)});
@@ -102,18 +103,20 @@ Gather::Run* Gather::next_to_begin() {
   std::size_t running = 0;
   std::size_t memory_bytes = 0;
   for (auto& [token, user] : users_) user = {user.jobs, user.begun_at};
+  for (const auto& [id, run] : runs_) run->job->pacer->running = 0;
   for (const auto& [id, run] : runs_) {
-    if (run->outcome) continue;
-    User& user = run->user->second;
-    if (run->begun || run->planning) {
-      ++running;
-      ++user.running;
-    } else if (user.oldest_waiting == nullptr && !run->held()) {
-      user.oldest_waiting = run.get();
-    }
+    if (run->outcome || !(run->begun || run->planning)) continue;
+    ++running;
+    ++run->user->second.running;
     // A job that waits for a few nodes holds up no others.
-    if (run->begun && !run->held() && (run->working() || clock_ - run->progress_at < Peers::kSilence))
+    if (run->begun && !run->held() && (run->working() || clock_ - run->progress_at < Peers::kSilence)) {
       memory_bytes += run->job->memory_bytes;
+      ++run->job->pacer->running;
+    }
+  }
+  for (const auto& [id, run] : runs_) {
+    Run*& oldest = run->user->second.oldest_waiting;
+    if (oldest == nullptr && run->waits_to_begin() && run->job->pacer->allows(now_)) oldest = run.get();
   }
   if (users_.empty() || (running >= kLeastRunning && memory_bytes > window_.most())) return nullptr;
   // The user with the fewest running goes first, and up to an equal share is not held up by the others' jobs.
@@ -127,6 +130,7 @@ Gather::Run* Gather::next_to_begin() {
 
 void Gather::begin(Run& run) {
   run.begun = true;
+  run.begun_at = now_;
   run.user->second.begun_at = grants_;
   run.ended_at = clock_;
   run.on_progress(clock_);
@@ -134,7 +138,7 @@ void Gather::begin(Run& run) {
   const std::vector<ExtentId> ahead = run.job->begin(run.extents);
   release(run, window_.room(run.job->answer_cost));
   // Behind a backlog, a guess would only take the disks' time and the caches' room from jobs that wait.
-  if (now_ - run.job->deadline.asked_at < kQueued) read_ahead(run, ahead);
+  if (now_ - run.job->deadline.asked_at < kQueued && !run.job->pacer->congested(now_)) read_ahead(run, ahead);
 }
 
 // The holder to ask, if either can be. An extent stays with the first, so that it is cached once, unless the
@@ -230,6 +234,7 @@ void Gather::read_ahead(const Run& run, std::span<const ExtentId> extents) {
 }
 
 void Gather::end(Run& run) {
+  run.job->pacer->on_job_ended(run.begun_at, now_, run.queued, mix64(options_.seed + run.id));
   for (const AskId id : run.asks) {
     const auto ask = asks_.find(id);
     if (ask == asks_.end()) continue;

@@ -43,6 +43,11 @@ class Gather {
   // The cluster's nodes, which are searched for what an extent's holders lack.
   void set_members(std::span<const NodeId> nodes);
 
+  // The round trip to the cluster, as other connections have shown it.
+  void set_round_trip(Duration round_trip) { peers_.set_round_trip(round_trip); }
+
+  // The node has said that a handshake waits in its queue.
+  void on_queued(NodeId node, Time now) { peers_.on_queued(peers_[node], now); }
   // Bytes came from the node: of a handshake, or after it.
   void on_handshake(NodeId node, Time now) { peers_.on_handshake(peers_[node], now); }
   void on_heard(NodeId node, Time now) {
@@ -73,7 +78,7 @@ class Gather {
 
  private:
   struct Run;
-  // The jobs whose callers have one access token. Only a gateway has more than one user.
+  // The jobs that have one Job::user.
   struct User {
     std::size_t jobs = 0;
     std::size_t begun_at = 0;  // In grants_: when one of them last began.
@@ -107,6 +112,7 @@ class Gather {
   // answers.cpp: the life of an ask.
   Result<> on_answers(Peer& peer, ByteView body, Time now);
   void on_failure(const Peer& peer, const wire::Failure& failure);
+  void pass_over(Run& run, const Ask& ask, const Error& refusal);
   void settle(Run& run, std::uint32_t index, const Ask& ask, wire::Answer answer, const std::byte* bytes);
   [[nodiscard]] bool needs_answer(const Ask& ask) const;
   void ask_again(NodeId node, std::size_t count, Time now);
@@ -136,6 +142,7 @@ class Gather {
   const GatherOptions options_;
   Peers peers_;
   CongestionWindow window_;
+  const std::shared_ptr<Pacer> common_pacer_ = std::make_shared<Pacer>();
   JobId next_job_ = 1;
   JobId stepped_ = 0;                         // The last to take a step.
   AskId next_ask_ = (AskId{1} << 32) - 1000;  // The numbers wrap early, so that tests meet that.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "flow/deadline.h"
+#include "flow/pacer.h"
 #include "wire/frames.h"
 
 namespace microtome::flow {
@@ -64,7 +65,9 @@ class Job {
   virtual void on_stuck() {}
 
   wire::Order order;
+  std::string user;  // Users get equal shares of the runtime. Only a gateway has more than one.
   Deadline deadline;
+  std::shared_ptr<Pacer> pacer;  // Its viewer's. The jobs that have none share one.
   std::size_t answer_cost = 0;   // The credit that an extent takes, in bytes. `split` may still change it.
   std::size_t memory_bytes = 0;  // What the job holds while it runs.
   bool salvages = false;         // If it cannot be whole, it still wants all that can be had.

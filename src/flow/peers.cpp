@@ -5,7 +5,7 @@
 #include <tuple>
 #include <utility>
 
-#include "wire/frames.h"
+#include "wire/knock.h"
 
 namespace microtome::flow {
 namespace {
@@ -24,7 +24,6 @@ constexpr Duration kDoubleLoad = 40ms;    // A busy node that keeps an ask this 
 constexpr int kSmoothing = 32;            // In asks.
 
 constexpr Duration kLongestGreeting = 10s;
-constexpr std::size_t kLargePacketsPass = 16 * kKiB;  // Bytes on one connection that show it.
 
 // A ping's number is the time at which it was sent, and wraps.
 std::uint32_t stamp_of(Time time) { return static_cast<std::uint32_t>(time.time_since_epoch() / 1ms); }
@@ -47,26 +46,17 @@ void Peers::set_reach(Peer& peer, bool down, bool silent) {
   ++changes_;
 }
 
-// In a rush of new clients, or behind a long queue, a node that has yet to answer may take as long again as
-// the others have.
-void Peers::note_greeting(const Peer& peer, Time now) {
-  const Duration took = now - peer.first_probed_at;
-  if (peer.yet_to_greet() && took >= kSilence)
-    greetings_until_ = std::max(greetings_until_, now + std::min(took, kLongestGreeting));
-}
-
 // A handshake needs this thread too, so it is timed on the listening clock. The 2 s come first while they can
-// be kept. A request that has missed them, or whose own process has been held up, waits out a rush.
+// be kept. A request that has missed them, or whose own process has been held up, listens for a second.
 bool Peers::may_yet_greet(const Peer& peer, const Deadline& deadline, Time now) const {
   if (!peer.yet_to_greet()) return false;
   const bool delayed = held_up_at_ > peer.first_probed_at || now - deadline.asked_at > 2s;
-  if (delayed && now < greetings_until_) return true;
   return clock_ - peer.first_probed_clock < (delayed ? Deadline::kProof : Deadline::kLeastProof / 2) &&
          now - peer.first_probed_at < kLongestGreeting;
 }
 
 void Peers::on_gap(Time now, Duration excused) {
-  const auto excuse = [&](Time& since) { since = std::min(since + excused, now); };
+  const auto excuse = [&](Time& since) { since = std::clamp(now, since, since + excused); };
   for (Peer& peer : peers_) {
     if (peer.probed_at) excuse(*peer.probed_at);
     if (peer.lost_at) excuse(*peer.lost_at);
@@ -75,12 +65,22 @@ void Peers::on_gap(Time now, Duration excused) {
   gap_ended_at_ = held_up_at_ = now;
 }
 
-void Peers::on_pong(Peer& peer, std::uint32_t number, Time now) {
-  if (number != 0) on_alive(peer, now - ((stamp_of(now) - number) * 1ms));
+void Peers::on_pong(Peer& peer, const wire::Pong& pong, Time now) {
+  peer.revision = pong.revision;
+  if (pong.number != 0) on_alive(peer, now - ((stamp_of(now) - pong.number) * 1ms));
+}
+
+// The node is busy and not dead, and owes nothing until its next word is due.
+void Peers::on_queued(Peer& peer, Time now) {
+  peer.queued_at = now;
+  peer.probed_at = now + wire::kKnockInterval;
+  if (peer.lost_at) peer.lost_at = now;
+  peer.avoided |= peer.silent;
+  peer.mid_handshake = false;
+  set_reach(peer, peer.down, false);
 }
 
 void Peers::on_heard(Peer& peer, Time now) {
-  note_greeting(peer, now);
   peer.heard_at = now;
   if (const auto probed_at = std::exchange(peer.probed_at, {})) peer.probe_took = now - *probed_at;
   peer.avoided = peer.refused = peer.mid_handshake = false;
@@ -92,7 +92,6 @@ void Peers::on_heard(Peer& peer, Time now) {
 // or a node that never gets further would be awaited without end.
 void Peers::on_handshake(Peer& peer, Time now) {
   if (peer.down || peer.mid_handshake) return;
-  note_greeting(peer, now);
   peer.mid_handshake = true;
   peer.dialled_at = now;
   if (peer.probed_at) peer.probed_at = now;
@@ -109,23 +108,22 @@ void Peers::on_lost(Peer& peer, const Error& reason, Time now) {
   set_reach(peer, true, false);
 }
 
-bool Peers::worth_moving(Duration waited, double disk_wait_ms) {
-  return to_ms(waited) >= kLagMargin * disk_wait_ms;
-}
+bool Peers::worth_moving(Duration waited, double wait_ms) { return to_ms(waited) >= kLagMargin * wait_ms; }
 
 // The mean of the nodes that have been heard about as lately.
-double Peers::others_disk_wait_ms(const Peer& peer) const {
+double Peers::others_wait_ms(const Peer& peer) const {
   double total = 0;
   double count = 0;
   for (const Peer& other : peers_) {
     if (&other == &peer || other.heard_at < peer.heard_at - kRecovery) continue;
-    total += other.disk_wait_ms;
+    total += other.wait_ms();
     ++count;
   }
   return total / std::max(count, 1.0);
 }
 
-void Peers::on_answers(Peer& peer, float load, Duration read) {
+void Peers::on_answers(Peer& peer, float load, Duration read, Duration queued) {
+  peer.queue_ms = std::max(peer.queue_ms, to_ms(queued));
   peer.disk_wait_ms = std::max(peer.disk_wait_ms, to_ms(read));
   total_load_ += load - std::exchange(peer.load, load);
   peer.lost_at.reset();
@@ -139,7 +137,7 @@ void Peers::on_ask_ended(Peer& peer, Duration sent, Duration ended, std::optiona
   const double bearable_load =
       std::max(total_load_ / static_cast<double>(peers_.size()), kLoadMargin) + kLoadMargin;
   const auto cut = [&](float from, double to, double deepest) {
-    if (!worth_moving(waited, others_disk_wait_ms(peer))) return;
+    if (!worth_moving(waited, others_wait_ms(peer))) return;
     peer.weight = std::max(kLeastWeight, static_cast<float>(from * std::max(to, deepest)));
     peer.cut_at = ended;
   };
@@ -173,9 +171,14 @@ void Peers::redial(Peer& peer, Time now, Dial purpose) {
 
 bool Peers::watch(Peer& peer, const Deadline& deadline, Time now) {
   if (now - peer.heard_at >= kWatchInterval) probe(peer, now);
-  // A ping would wait behind the bytes that are still arriving. A new connection does not.
+  // A ping would wait behind the bytes that are still arriving. A knock on another connection does not.
   const bool backlogged = peer.heard_at - unproven_since(peer, deadline) >= 2 * kSilence;
-  if (backlogged && now - peer.dialled_at >= kSilence) redial(peer, now, Dial::probe);
+  if (backlogged) backlogged_at_ = std::max(backlogged_at_, peer.heard_at);
+  if ((backlogged || peer.silent) && now - backlogged_at_ < Deadline::kProof &&
+      now - peer.knocked_at >= kSilence) {
+    peer.knocked_at = now;
+    port_.redial(peer.id, Dial::probe);
+  }
   if (!given_up(peer, deadline, now)) return false;
   // A request that lost time elsewhere cannot wait for the usual silence.
   if (!peer.down) set_reach(peer, false, true);
@@ -187,32 +190,36 @@ void Peers::advance(Time now, Duration clock, Duration passed, bool needed) {
   const auto recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(kRecovery)));
   for (Peer& peer : peers_) {
     peer.disk_wait_ms /= recovery;
+    peer.queue_ms /= recovery;
     // The longer a node is away, the less of what viewers now look at is in its cache.
     const bool away = peer.avoided || !peer.in_reach();
     peer.weight =
         std::clamp(away ? peer.weight / recovery : peer.weight * recovery, kLeastWeight, Peer::kFullWeight);
     if (!peer.probed_at) continue;
     const Duration silent_for = silence(peer, now);
-    if (!peer.down && silent_for >= kSilence) set_reach(peer, false, true);
+    if (!peer.down && silent_for >= kSilence + travel(peer)) set_reach(peer, false, true);
     // More handshakes would only lengthen a queue of them.
-    if (peer.in_reach() || (peer.yet_to_greet() && now < greetings_until_)) continue;
+    if (peer.in_reach() || (!peer.refused && now - peer.queued_at < Deadline::kProof)) continue;
     // After lost packets, or behind a firewall that forgot it, an old connection can be silent for minutes
     // where a new one answers at once. A refusal is cheap for both ends, so a dead node is tried more often.
     const Duration idle_pause =
         peer.refused ? kWatchInterval : std::clamp(silent_for / 2, Deadline::kProof, kLongestRedial);
-    const Duration needed_pause = peer.refused ? Deadline::kLeastProof : kSilence;
+    const Duration needed_pause = peer.refused ? Deadline::kLeastProof : kSilence + round_trip_;
     const Time tried_at = std::max(peer.dialled_at, *peer.probed_at);
     if (now - tried_at < (needed ? needed_pause : idle_pause)) continue;
     // If a successor has greeted and then fallen silent too, the path may be dropping large packets.
-    const bool brought_little = peer.successor_bytes && *peer.successor_bytes < kLargePacketsPass;
+    const bool brought_little = peer.successor_bytes && *peer.successor_bytes < wire::kLargePacketsPass;
     redial(peer, now, brought_little ? Dial::narrow : Dial::successor);
   }
 }
 
 bool Peers::outpaces(Peer& other, const Peer& peer, Time now) {
-  if (other.heard_at > peer.probed_at) return peer.silent || silence(peer, now) >= 2 * other.probe_took;
-  probe(other, now);
-  return false;
+  if (other.heard_at <= peer.probed_at) {
+    probe(other, now);
+    return false;
+  }
+  const Duration silent_for = silence(peer, now);
+  return peer.silent || (silent_for >= 2 * other.probe_took && worth_moving(silent_for, other.queue_ms));
 }
 
 bool Peers::given_up(const Peer& peer, const Deadline& deadline, Time now) const {
@@ -223,7 +230,8 @@ bool Peers::given_up(const Peer& peer, const Deadline& deadline, Time now) const
   // A node that keeps answering a hello and then hanging up has been of no use since it first did.
   const Time failing_since = peer.down ? peer.lost_at.value_or(now) : *peer.probed_at;
   const Time useful_at = peer.down ? std::min(peer.heard_at, failing_since) : peer.heard_at;
-  return now >= deadline.give_up_at(useful_at, std::max(failing_since, awake_since_));
+  return now >= deadline.give_up_at(std::max(useful_at, peer.queued_at),
+                                    std::max(failing_since, awake_since_), travel(peer));
 }
 
 }  // namespace microtome::flow

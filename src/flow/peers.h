@@ -11,14 +11,15 @@
 #include "base/bytes.h"
 #include "flow/deadline.h"
 #include "microtome/error.h"
+#include "wire/frames.h"
 
 namespace microtome::flow {
 
 // What one more connection to a node is for.
 enum class Dial : std::uint8_t {
   successor,  // It takes the present one's place, unless that is heard first.
-  narrow,     // The same, with small packets both ways.
-  probe,      // It only shows that the node runs.
+  narrow,     // The same, with small packets both ways. It is heard only once one of full size has come.
+  probe,      // It only knocks, to show that the node runs. One that has been answered is used again.
 };
 
 // The connections to the nodes.
@@ -42,6 +43,8 @@ struct Peer {
   Duration cut_at{};        // On the listening clock: when it last lost weight.
   float load = 0;           // The busy part of its time, as it last said.
   double disk_wait_ms = 0;  // The longest that its disks have lately kept an ask. It fades.
+  double queue_ms = 0;      // The same for its thread's other work.
+  wire::Revision revision = 0;
 
   Time first_probed_at;
   Duration first_probed_clock{};  // The same on the listening clock.
@@ -51,6 +54,8 @@ struct Peer {
   Duration probe_took{};          // The last that it did answer.
   std::optional<Time> lost_at;    // The first break of its connection since it last did some work.
   Time dialled_at;
+  Time knocked_at;
+  Time queued_at;          // When it last had a handshake of this client's in its queue.
   Time gave_copy_at;       // When it last answered a search with an extent.
   bool refused = false;    // The latest attempt to connect has ended.
   bool bystander = false;  // A job that had no other need of it has searched it.
@@ -62,6 +67,7 @@ struct Peer {
 
   [[nodiscard]] bool in_reach() const { return !down && !silent; }
   [[nodiscard]] bool yet_to_greet() const { return heard_at == Time() && first_probed_at != Time() && !down; }
+  [[nodiscard]] double wait_ms() const { return std::max(disk_wait_ms, queue_ms); }
   [[nodiscard]] float share() const { return avoided || silent ? 0 : std::min(weight, 1.0F); }
 };
 
@@ -77,17 +83,18 @@ class Peers {
     return found != index_.end() ? *found->second : add(id);
   }
 
+  void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
   void on_heard(Peer& peer, Time now);
   static void on_alive(Peer& peer, Time at) { peer.alive_at = std::max(peer.alive_at, at); }
-  // `number` is that of the ping which it answers, or 0.
-  static void on_pong(Peer& peer, std::uint32_t number, Time now);
+  static void on_pong(Peer& peer, const wire::Pong& pong, Time now);
+  void on_queued(Peer& peer, Time now);
   void on_handshake(Peer& peer, Time now);
   void on_lost(Peer& peer, const Error& reason, Time now);
   // An ask ended, by its last answer or by being given to other holders. The times are of listening. A node
   // that lags or is loaded far beyond the others loses weight. `held` is the time that it kept the ask.
   void on_ask_ended(Peer& peer, Duration sent, Duration ended, std::optional<Duration> held);
-  // Answers came, which the node's disks had kept for `read`.
-  void on_answers(Peer& peer, float load, Duration read);
+  // Answers came, which the node's disks had kept for `read`, and its other work for `queued`.
+  void on_answers(Peer& peer, float load, Duration read, Duration queued);
   // This process was idle or not reading, so silence before now proves nothing.
   void on_waking(Time now) { awake_since_ = gap_ended_at_ = now; }
   // It was paused or busy until now. That much of any silence proves nothing, and the rest still counts.
@@ -109,8 +116,8 @@ class Peers {
   // to find out.
   bool outpaces(Peer& other, const Peer& peer, Time now);
   // Work that moves has to be read and cached a second time. So a wait justifies that only if it is far
-  // longer than the waits for the disks that the work would go to. Otherwise moves would feed the overload.
-  [[nodiscard]] static bool worth_moving(Duration waited, double disk_wait_ms);
+  // longer than the waits at the nodes that the work would go to. Otherwise moves would feed the overload.
+  [[nodiscard]] static bool worth_moving(Duration waited, double wait_ms);
   // Whether a request must no longer wait for the node.
   [[nodiscard]] bool given_up(const Peer& peer, const Deadline& deadline, Time now) const;
 
@@ -123,12 +130,15 @@ class Peers {
 
  private:
   Peer& add(NodeId id);
-  [[nodiscard]] double others_disk_wait_ms(const Peer& peer) const;
-  void note_greeting(const Peer& peer, Time now);
+  [[nodiscard]] double others_wait_ms(const Peer& peer) const;
   [[nodiscard]] bool may_yet_greet(const Peer& peer, const Deadline& deadline, Time now) const;
   // The time from which the request has waited for the node to show that it runs.
   [[nodiscard]] Time unproven_since(const Peer& peer, const Deadline& deadline) const {
     return std::max({peer.alive_at, deadline.asked_at, gap_ended_at_});
+  }
+  // The least time from a probe to its answer. A first probe must connect.
+  [[nodiscard]] Duration travel(const Peer& peer) const {
+    return peer.yet_to_greet() && !peer.mid_handshake ? 2 * round_trip_ : round_trip_;
   }
   void redial(Peer& peer, Time now, Dial purpose);
   void set_reach(Peer& peer, bool down, bool silent);
@@ -140,9 +150,10 @@ class Peers {
   std::uint64_t changes_ = 0;
   Time awake_since_;
   Time gap_ended_at_;
-  Time held_up_at_;       // The same, but not counting idleness.
-  Duration clock_{};      // The listening clock.
-  Time greetings_until_;  // Some nodes' first answers came late, and the others' may follow until then.
+  Time held_up_at_;   // The same, but not counting idleness.
+  Duration clock_{};  // The listening clock.
+  Duration round_trip_{};
+  Time backlogged_at_;  // Some node's bytes were long on their way, so a silent one's may be too.
   double total_load_ = 0;
   Duration usual_wait_ = kSilence / 8;  // A guess that is safe for a new client's handshakes.
   Duration usual_transit_ = usual_wait_;

@@ -46,6 +46,8 @@ struct Gather::Run {
   std::optional<Time> lacking_since;         // Since an extent that had been lacked last came.
   Time retried_at;
   Time started_at;
+  Time begun_at;
+  std::vector<Duration> queued;  // How long each ask that has ended waited for its node's thread.
   std::vector<AskId> asks;
   std::vector<std::uint32_t> sought;  // The batch that it asks of other nodes than the holders.
   boost::unordered_flat_map<NodeId, AskId> searched;  // For that batch.
@@ -79,6 +81,7 @@ struct Gather::Run {
   }
   // A job that cannot be whole asks for nothing more. Its answers would only fill memory and the link.
   [[nodiscard]] bool held() const { return !stuck.empty() && !job->salvages; }
+  [[nodiscard]] bool waits_to_begin() const { return !outcome && !begun && !planning && !held(); }
   [[nodiscard]] std::size_t unreleased() const { return again.size() + extents.size() - released; }
   [[nodiscard]] bool working() const { return !outcome && (planning || job->behind || completing); }
   [[nodiscard]] bool wants_credit() const {

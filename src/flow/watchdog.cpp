@@ -81,7 +81,8 @@ void Gather::watch_ask(AskId id, Ask& ask, double price) {
   if (run != nullptr && peer.mid_frame && now_ - peer.heard_at < kWatchTick) run->unanswered = {};
   const Duration quiet = clock_ - ask.progress_at;
   const Duration patience = kLeastPatience + peers_.usual_wait();
-  if (quiet >= std::min(patience, Peers::kSilence) && now_ - peer.heard_at >= kLeastPatience)
+  if (quiet >= std::min(patience, Peers::kSilence) && now_ - peer.heard_at >= kLeastPatience &&
+      to_ms(quiet) >= std::min(peer.queue_ms, to_ms(Peers::kSilence)))
     peers_.probe(peer, now_);
   const Duration silence = std::min(quiet, peers_.silence(peer, now_));
   const bool unanswering =
@@ -107,20 +108,23 @@ bool Gather::straggles(const Run& run, Duration quiet, double price) const {
   return tail >= (quiet >= patience ? 1 : 1.5) * patience;
 }
 
-// Asks the other holders too. For a straggler, only those whose disks are not about as far behind. For a node
+// Asks the other holders too. For a straggler, only those that are not about as far behind. For a node
 // that does not answer, only those that answer a probe well before it does.
 void Gather::hedge(Run& run, Ask& ask, Trouble trouble) {
   Peer& peer = *ask.peer;
+  const auto does_better = [&](Peer& other) {
+    if (other.queued_at > other.heard_at) return false;  // It has yet to let this client in.
+    if (trouble == Trouble::unanswering) return peers_.outpaces(other, peer, now_);
+    return Peers::worth_moving(clock_ - ask.sent_clock,
+                               trouble == Trouble::stalled ? other.queue_ms : other.wait_ms());
+  };
   std::size_t twins = 0;
   std::size_t uncovered = 0;
   for (const std::uint32_t index : ask.tokens) {
     if (index == Ask::kAnswered || run.tokens[index].done || run.tokens[index].out == 3) continue;
     const int side = 1 - run.tokens[index].side_of(peer);
     Peer& other = peers_[run.tokens[index].route.holders[side]];
-    const bool proven = trouble == Trouble::straggles
-                            ? Peers::worth_moving(clock_ - ask.sent_clock, other.disk_wait_ms)
-                            : trouble == Trouble::stalled || peers_.outpaces(other, peer, now_);
-    const bool moves = proven && can_give(run.tokens[index], side);
+    const bool moves = does_better(other) && can_give(run.tokens[index], side);
     if (moves) assign(run, index, side);
     ++(moves ? twins : uncovered);
   }

@@ -110,7 +110,7 @@ Async<Result<Reply>> list_scans(Call call) {
 
 Async<Result<ops::Version>> open_scan(const std::shared_ptr<User>& user, const std::string& name,
                                       Time asked_at) {
-  return on_pool(user->cluster().catalog_reads, Cluster::give_up_at(asked_at),
+  return on_pool(user->cluster().catalog_reads, user->cluster().give_up_at(asked_at),
                  [user, name, asked_at] { return user->open(name, asked_at); });
 }
 
@@ -144,7 +144,8 @@ Async<Result<Reply>> link_to_scan(Call call) {
     const Json wanted({{"name", scan.name}, {"version", scan.version}, {"life_s", life_s}});
     return json_reply(describe_link(MT_TRY(user->ask("token.link", wanted, asked_at)), scan, sites));
   };
-  co_return co_await on_pool(call.commons.cluster.catalog_reads, Cluster::give_up_at(asked_at), sign);
+  co_return co_await on_pool(call.commons.cluster.catalog_reads, call.commons.cluster.give_up_at(asked_at),
+                             sign);
 }
 
 // DICOMweb's window=centre,width,function, of which only the linear functions are offered.
@@ -248,7 +249,7 @@ class RequestedScan : public ScanAccess {
     const auto read = [user, name = order_.scan, floor, asked_at = order_.asked_at] {
       return user->opened(name, floor) ? ops::Version() : user->open(name, asked_at);
     };
-    const Time deadline = Cluster::give_up_at(order_.asked_at);
+    const MovingDeadline deadline = user->cluster().give_up_at(order_.asked_at);
     order_.opened = MT_CO_TRY(co_await on_pool(user->cluster().catalog_reads, deadline, read));
     co_return order_.opened ? order_.opened->record.info.version : floor;
   }

@@ -39,7 +39,7 @@ Result<std::unique_ptr<Cluster>> Cluster::start(const ClientConfig& config) {
 Cluster::Cluster(const std::string& ca_pem)
     : opener_(ca_pem, [this](const catalog::Roster& roster) {
         for (auto& lanes : lanes_) {
-          for (const Lane& lane : lanes) lane.engine->set_roster(roster);
+          for (const Lane& lane : lanes) lane.engine->set_roster(roster, directory_->round_trip());
         }
       }) {}
 
@@ -78,17 +78,17 @@ void User::call_async(const wire::Peer& peer, const std::string& method, wire::M
 Async<Result<>> User::check(Duration max_age, Time asked_at) {
   const Time began = Clock::now();
   if (const Time at = accepted_at_; at != Time() && began - at < max_age) co_return Result<>();
-  const Time deadline = Cluster::give_up_at(asked_at);
+  const MovingDeadline deadline = cluster_.give_up_at(asked_at);
   Future<Result<>> verdict(co_await own_executor());
   std::optional<Result<>> answer;
-  for (std::string asked; !answer && Clock::now() < deadline;) {
+  for (std::string asked; !answer && Clock::now() < deadline();) {
     if (std::string judge = cluster_.judge(); judge != asked) {
       asked = std::move(judge);
       ask_judge(asked, verdict.setter());
     } else {
       read_roster(asked_at, verdict.setter());
     }
-    answer = co_await verdict.until(std::min(deadline, Clock::now() + kJudgePatience));
+    answer = co_await verdict.until(std::min(deadline(), Clock::now() + kJudgePatience));
   }
   if (!answer) answer = std::unexpected(client::cluster_is_silent());
   accepted_at_ = *answer ? began : Time();

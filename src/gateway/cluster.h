@@ -31,8 +31,14 @@ class Cluster {
   static constexpr Duration kPatience = 1600ms;
   static constexpr std::size_t kWindowBytes = 60 * kMiB;  // Of each lane.
 
-  // For a request that starts to wait for a node or a pool now.
-  static Time give_up_at(Time asked_at) { return client::give_up_at(asked_at, Clock::now(), kPatience); }
+  // As in client::Directory.
+  [[nodiscard]] Time heard_out_at(Time began) const { return directory_->heard_out_at(began); }
+  // For a request that starts to wait for a node or a pool now. It moves on while the nodes are busy or far.
+  [[nodiscard]] MovingDeadline give_up_at(Time asked_at) const {
+    return [this, asked_at, began = Clock::now()] {
+      return std::max(client::give_up_at(asked_at, began, kPatience), heard_out_at(began));
+    };
+  }
 
   // The configuration's token is not used.
   static Result<std::unique_ptr<Cluster>> start(const ClientConfig& config);

@@ -77,21 +77,29 @@ class Future {
   std::shared_ptr<State> state_;
 };
 
+using MovingDeadline = std::function<Time()>;
+
 // Runs `work`, which returns a Result, on the pool. At the deadline it fails as `unavailable`, whether or not
 // a thread has been free, so `work` must own all that it uses.
 template <class Work, class R = std::invoke_result_t<Work>>
-Async<R> on_pool(Pool& pool, Time deadline, Work work) {
+Async<R> on_pool(Pool& pool, MovingDeadline deadline, Work work) {
   Future<R> result(co_await own_executor());
   pool.submit([deadline, work = std::move(work), done = result.setter()]() mutable {
-    if (Clock::now() >= deadline) return;
+    if (Clock::now() >= deadline()) return;
     try {
       done(work());
     } catch (const std::exception& error) {
       done(fail(Code::internal, "{}", error.what()));
     }
   });
-  std::optional<R> outcome = co_await result.until(deadline);
+  std::optional<R> outcome = co_await result.until(deadline());
+  while (!outcome && Clock::now() < deadline()) outcome = co_await result.until(deadline());
   co_return outcome ? *std::move(outcome) : std::unexpected(client::cluster_is_silent());
+}
+
+template <class Work>
+auto on_pool(Pool& pool, Time deadline, Work work) {
+  return on_pool(pool, MovingDeadline([deadline] { return deadline; }), std::move(work));
 }
 
 }  // namespace microtome::gateway

@@ -62,11 +62,13 @@ class Readers::Reader final : client::Viewer::Host, public std::enable_shared_fr
   [[nodiscard]] Time now() const override { return Clock::now(); }
   void post(Task task) override { poster()(std::move(task)); }
   void cancel(flow::JobId job, const Error& reason) override { lane.engine->cancel(job, reason); }
+  [[nodiscard]] Time heard_out_at(Time began) const override { return user_->cluster().heard_out_at(began); }
   void schedule_poll() override { poll_.after(client::Viewer::kPollInterval); }
   void schedule_wake(Time time) override { wake_.after(std::max<Duration>(time - now(), 0s)); }
 
   flow::JobId run(std::unique_ptr<flow::Job> job) override {
     job->order.caller = user_->caller();
+    job->user = user_->caller()->token;
     job->deadline.latest = flow::Deadline::kEarlier;  // The answer has yet to travel to the reader.
     job->memory_bytes = 0;  // The gateway's budget has admitted it, so it need not wait for others to end.
     lane.engine->vouch(user_->caller()->token);
@@ -77,7 +79,8 @@ class Readers::Reader final : client::Viewer::Host, public std::enable_shared_fr
                std::function<void(const Result<ops::Version>&)> done) override {
     user_->cluster().catalog_reads.submit(
         [user = user_, name, extra, done = std::move(done), post = poster(), asked_at = now()] {
-          const bool late = Clock::now() >= asked_at + Cluster::kPatience;
+          const bool late =
+              Clock::now() >= std::max(asked_at + Cluster::kPatience, user->cluster().heard_out_at(asked_at));
           post([done, found = late ? std::unexpected(client::cluster_is_silent())
                                    : user->open(name, asked_at + extra)] { done(found); });
         });

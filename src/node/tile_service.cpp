@@ -27,9 +27,10 @@ class SocketSession : public wire::Session, TileSession::Host {
  private:
   void send(ByteView frames) override { connection_.send(frames); }
   [[nodiscard]] std::size_t backlog() const override { return connection_.backlog(); }
-  void schedule_turn(Duration delay) override { turn_.after(delay); }
+  void schedule_turn(Duration delay) override { delay > 0s ? turn_.after(delay) : turn_.enqueue(); }
   [[nodiscard]] Time now() const override { return Clock::now(); }
   [[nodiscard]] double load() const override { return connection_.loop().load(); }
+  [[nodiscard]] Duration unread_for() const override { return connection_.unread_for(); }
 
   wire::Connection& connection_;
   wire::Event turn_;
@@ -99,6 +100,9 @@ Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, 
               cache.clear();
               return wire::Message{};
             });
+  server.on(
+      "tiles.count", wire::Role::read, wire::Lane::quick,
+      [](const wire::Principal&, const wire::Message&) { return wire::Message{{{"tiles", tiles_cut()}}}; });
   return service;
 }
 

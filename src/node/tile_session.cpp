@@ -115,6 +115,8 @@ Result<> TileSession::admit(wire::Ask ask) {
                         allowed.error());
     return allowed;
   }
+  MT_TRY(wire::check_revision(order.needs));
+  if (ask.mode > wire::Ask::Mode::prefetch) return fail(Code::invalid, "an ask has an unknown mode");
   const auto operation = operations_.find(order.operation);
   if (operation == operations_.end())
     return fail(Code::invalid, "unknown operation {}", dump(order.operation));
@@ -149,7 +151,8 @@ Result<> TileSession::admit(wire::Ask ask) {
                                    .work = work,
                                    .todo = std::move(ask.extents),
                                    .unanswered = count,
-                                   .asked_at = host_.now()});
+                                   .asked_at = host_.now() - host_.unread_for(),
+                                   .unread_for = host_.unread_for()});
   ++meters().tasks;
   return {};
 }
@@ -186,12 +189,14 @@ void TileSession::answer(Task& task, Fill fill) {
   task.unanswered -= fill();
   const Time end = host_.now();
   urgent_ = urgent_ || task.unanswered == 0;
+  const Duration queued = std::max(turn_waited_, start - turn_due_since_.value_or(start));
   out_.patch(head, wire::Answers{.ask = task.ask,
                                  .last = task.unanswered == 0,
                                  .busy_percent = static_cast<std::uint16_t>(100 * host_.load()),
                                  .held_us = micros(end - task.asked_at),
                                  .work_us = micros(end - start),
-                                 .read_us = micros(task.read_at - task.asked_at)});
+                                 .read_us = micros(task.read_at - task.asked_at),
+                                 .queued_us = micros(task.unread_for + queued)});
 }
 
 void TileSession::arrive(const Arrival& arrival) {
@@ -240,12 +245,14 @@ void TileSession::arrive(const Arrival& arrival) {
 }
 
 void TileSession::want_turn() {
-  if (!std::exchange(turn_due_, true)) host_.schedule_turn(0s);
+  if (turn_due_since_) return;
+  turn_due_since_ = host_.now();
+  host_.schedule_turn(0s);
 }
 
 void TileSession::take_turn() {
-  turn_due_ = false;
   const Time start = host_.now();
+  if (const auto since = std::exchange(turn_due_since_, {})) turn_waited_ = start - *since;
   Work allowance = kTurnWork;
   bool more = false;
   for (auto entry = tasks_.begin(); entry != tasks_.end();) {

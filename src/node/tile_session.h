@@ -6,6 +6,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "node/extents.h"
@@ -30,6 +31,8 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
     [[nodiscard]] virtual Time now() const = 0;
     // The busy part of the thread's time.
     [[nodiscard]] virtual double load() const = 0;
+    // How long the frame that is being handled had lain in the socket.
+    [[nodiscard]] virtual Duration unread_for() const { return {}; }
   };
 
   // `pass_key` is for catalog::identify.
@@ -55,7 +58,8 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
     std::vector<ExtentId> todo;  // The next is at the back.
     std::size_t unanswered = 0;
     std::vector<geometry::ExtentView> pinned;  // Until the end of the next turn.
-    Time asked_at;
+    Time asked_at;                             // When it reached the socket.
+    Duration unread_for{};
     Time read_at;  // When a read last ended.
   };
   using Tasks = std::map<std::uint64_t, Task>;  // Oldest first.
@@ -87,7 +91,8 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   Bytes out_;                // Frames that wait for the rest of their reply.
   Time out_since_;
   bool urgent_ = false;  // `out_` ends an ask, or has something for the client to act on.
-  bool turn_due_ = false;
+  std::optional<Time> turn_due_since_;
+  Duration turn_waited_{};   // The latest turn, behind other sessions.
   std::int64_t unsent_ = 0;  // Its part of the node's count of bytes that sockets have not taken.
   struct {
     std::string scan;

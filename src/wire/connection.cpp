@@ -4,6 +4,7 @@
 
 #include <cerrno>
 
+#include "wire/knock.h"
 #include "wire/socket.h"
 
 namespace microtome::wire {
@@ -11,6 +12,8 @@ namespace {
 
 constexpr std::size_t kReadBytes = 256 * kKiB;
 constexpr std::size_t kSlackBytes = 64;
+constexpr Duration kLongestQueue =
+    60s;  // Anyone can answer a knock, so that must not keep a caller for ever.
 
 // Reused, so that they stay in the CPU's cache however many connections there are.
 struct Buffers {
@@ -22,10 +25,10 @@ thread_local Buffers buffers;
 
 }  // namespace
 
-Connection::Connection(Loop& loop, Fd socket, const TlsContext& tls, Side side, Owner& owner)
+Connection::Connection(Loop& loop, Fd socket, std::unique_ptr<Tls> tls, Owner& owner)
     : loop_(loop),
       owner_(owner),
-      tls_(tls ? std::make_unique<Tls>(tls, side) : nullptr),
+      tls_(std::move(tls)),
       closing_(loop, [this] { owner_.on_closed(Error(closed_.value_or(Error{}))); }) {
   if (socket) adopt(std::move(socket));
 }
@@ -51,7 +54,8 @@ void Connection::on_dialled(Result<Fd> socket) {
 
 std::unique_ptr<Connection> Connection::open(Loop& loop, const Peer& peer, const TlsContext& tls, Hello hello,
                                              Owner& owner, Packets packets) {
-  auto connection = std::make_unique<Connection>(loop, Fd(), tls, Side::client, owner);
+  auto connection = std::make_unique<Connection>(
+      loop, Fd(), tls ? std::make_unique<Tls>(tls, Side::client) : nullptr, owner);
   connection->dialler_ = std::make_unique<Dialler>(
       loop, peer.address, tls != nullptr, packets,
       [self = connection.get()](Result<Fd> socket) { self->on_dialled(std::move(socket)); });
@@ -87,7 +91,8 @@ Result<> Connection::receive() {
   }
   buffers.cipher_in.clear();
   Bytes& raw = tls_ ? buffers.cipher_in : plain;
-  const ssize_t count = ::recv(socket_.get(), raw.spare(kReadBytes), std::min(kReadBytes, read_limit_), 0);
+  const ssize_t count =
+      receive_dated(socket_, {raw.spare(kReadBytes), std::min(kReadBytes, read_limit_)}, unread_for_);
   if (count == 0) return fail(Code::unavailable, "the connection was closed");
   if (count < 0)
     return errno == EAGAIN || errno == EINTR ? Result<>() : fail_errno(Code::unavailable, "cannot connect");
@@ -97,6 +102,12 @@ Result<> Connection::receive() {
     const Result<> decrypted = tls_->decrypt(raw.view(), plain, buffers.cipher_out);
     write(buffers.cipher_out.view());
     MT_TRY(decrypted);
+    if (tls_->queued()) {
+      if (Clock::now() - opened_at_ > kLongestQueue)
+        return fail(Code::overloaded, "a node has too many new connections waiting");
+      owner_.on_queued();
+      return {};
+    }
     if (!early_.empty() && tls_->ready()) encrypt(std::exchange(early_, {}).view());
   }
   owner_.on_heard(count);
@@ -111,7 +122,8 @@ Result<> Connection::deliver(Bytes& plain) {
     const std::size_t length = header & 0xFFFFFF;
     if (length > max_frame_bytes_) return fail(Code::damaged, "a frame of {} bytes is too long", length);
     if (rest.size() < kHeaderBytes + length) break;
-    MT_TRY(owner_.on_frame(static_cast<Kind>(header >> 24), rest.subspan(kHeaderBytes, length)));
+    if (const auto kind = static_cast<Kind>(header >> 24); !is_unknown_notice(kind))
+      MT_TRY(owner_.on_frame(kind, rest.subspan(kHeaderBytes, length)));
     rest = rest.subspan(kHeaderBytes + length);
   }
   if (rest.data() != partial_.data()) partial_ = Bytes(rest);
@@ -128,6 +140,7 @@ void Connection::send(ByteView frames) {
 void Connection::encrypt(ByteView frames) {
   buffers.cipher_out.clear();
   if (const Result<> result = tls_->encrypt(frames, buffers.cipher_out); !result) close(result.error());
+  if (!tls_->ready()) buffers.cipher_out.append(bytes_of(kKnock));
   write(buffers.cipher_out.view());
 }
 

@@ -31,14 +31,16 @@ class Connection {
    public:
     // The other machine has accepted a connection that `open` began. Its process may not be running.
     virtual void on_connected() {}
-    // Bytes came, perhaps less than a frame.
+    // The node runs, and has this connection's handshake in its queue. It says so every kKnockInterval.
+    virtual void on_queued() {}
+    // Other bytes came, perhaps less than a frame.
     virtual void on_heard(std::size_t bytes) = 0;
     // Called once, from the loop and never from within another call to the connection.
     virtual void on_closed(const Error& reason) = 0;
   };
 
-  // With an empty `socket`, it waits for `open` to supply one.
-  Connection(Loop& loop, Fd socket, const TlsContext& tls, Side side, Owner& owner);
+  // With an empty `socket`, it waits for `open` to supply one. Without `tls` it is plain.
+  Connection(Loop& loop, Fd socket, std::unique_ptr<Tls> tls, Owner& owner);
 
   // Connects to `peer` and says hello. Frames may be sent at once. It never blocks, and a failure to
   // connect comes through on_closed.
@@ -53,6 +55,8 @@ class Connection {
   void limit_reads(std::size_t bytes = std::numeric_limits<std::size_t>::max());
   void limit_frames(std::size_t bytes) { max_frame_bytes_ = bytes; }
   void close(Error reason);
+  // On a server: how long the bytes that were last read had lain in the socket.
+  [[nodiscard]] Duration unread_for() const { return unread_for_; }
   [[nodiscard]] Loop& loop() const { return loop_; }
 
   static constexpr std::size_t kMaxFrameBytes = kMaxMessageBytes + (4 * kKiB);
@@ -75,6 +79,8 @@ class Connection {
   std::unique_ptr<Event> readable_;  // Both are null until there is a socket.
   std::unique_ptr<Event> writable_;
   Event closing_;
+  const Time opened_at_ = Clock::now();
+  Duration unread_for_{};
   Bytes partial_;  // The start of the next frame.
   Bytes early_;    // What is sent before the handshake ends.
   Bytes unsent_;

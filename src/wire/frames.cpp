@@ -3,6 +3,12 @@
 namespace microtome::wire {
 namespace {
 
+// The flags of a hello.
+constexpr int kShared = 1;
+constexpr int kTestsPath = 2;
+// Those of a pong.
+constexpr int kRushed = 1;
+
 std::unexpected<Error> malformed() { return fail(Code::damaged, "malformed frame"); }
 
 void put_text(Bytes& out, std::string_view text) {
@@ -28,7 +34,8 @@ void Hello::append_to(Bytes& out) const {
   out.put(kProtocolVersion);
   out.put(node);
   put_text(out, token);
-  if (shared) out.put(std::uint8_t{1});
+  out.put(static_cast<std::uint8_t>((shared ? kShared : 0) | (tests_path ? kTestsPath : 0)));
+  out.put(revision);
 }
 
 Result<Hello> Hello::parse(ByteView body) {
@@ -40,9 +47,37 @@ Result<Hello> Hello::parse(ByteView body) {
         "Microtome here",
         kProtocolVersion, version);
   }
-  Hello hello{in.get<NodeId>(), std::string(get_text(in)), !in.done()};
+  Hello hello{in.get<NodeId>(), std::string(get_text(in))};
   if (!in.ok()) return malformed();
+  const auto flags = in.get<std::uint8_t>();
+  hello.shared = (flags & kShared) != 0;
+  hello.tests_path = (flags & kTestsPath) != 0;
+  hello.revision = in.get<Revision>();
   return hello;
+}
+
+Result<> check_revision(std::uint64_t needed) {
+  if (needed <= kRevision) return {};
+  return fail(Code::unavailable,
+              "this request needs revision {} of the protocol, and a node has revision {}; upgrade the nodes",
+              needed, kRevision);
+}
+
+Bytes Pong::frame(std::size_t padding_bytes) const {
+  Bytes out;
+  {
+    const Frame frame(out, Kind::pong);
+    out.put(number);
+    out.put(revision);
+    out.put(static_cast<std::uint8_t>(rushed ? kRushed : 0));
+    put_text(out, std::string(padding_bytes, 0));
+  }
+  return out;
+}
+
+Pong Pong::parse(ByteView body) {
+  ByteReader in(body);
+  return {in.get<std::uint32_t>(), in.get<Revision>(), (in.get<std::uint8_t>() & kRushed) != 0};
 }
 
 void Caller::append_to(Bytes& out) const {
@@ -54,7 +89,7 @@ void Caller::append_to(Bytes& out) const {
 Result<Caller> Caller::parse(ByteView body) {
   ByteReader in(body);
   Caller caller{std::string(get_text(in)), std::string(get_text(in))};
-  if (!in.ok() || !in.done() || caller.origin.size() > kMaxOriginBytes) return malformed();
+  if (!in.ok() || caller.origin.size() > kMaxOriginBytes) return malformed();
   return caller;
 }
 
@@ -106,6 +141,8 @@ void Ask::append(Bytes& out, std::uint32_t id, Mode mode, const Order& order,
   put_text(out, order.parameters);
   put_text(out, order.scan);
   out.put(order.nonce);
+  out.put(order.needs);
+  put_text(out, "");  // Later fields go in here, since the extents take the rest of the frame.
   out.append(std::as_bytes(extents));
 }
 
@@ -115,7 +152,9 @@ Result<Ask> Ask::parse(ByteView body) {
           in.get<Mode>(),
           {std::string(get_text(in)), std::string(get_text(in)), std::string(get_text(in)),
            in.get<std::uint64_t>()}};
-  if (!in.ok() || ask.mode > Mode::prefetch || in.rest().size() % sizeof(ExtentId) != 0) return malformed();
+  ask.order.needs = in.get<Revision>();
+  get_text(in);
+  if (!in.ok() || in.rest().size() % sizeof(ExtentId) != 0) return malformed();
   ask.extents.resize(in.rest().size() / sizeof(ExtentId));
   std::copy_n(in.rest().data(), in.rest().size(), std::as_writable_bytes(std::span(ask.extents)).data());
   return ask;

@@ -1,4 +1,7 @@
 // What travels on a connection, as docs/protocol.md describes it. Every `parse` takes untrusted bytes.
+//
+// Frames only ever gain fields, at the end of their fixed part. A reader skips those that it does not know,
+// and takes zero for those that the sender did not know.
 #pragma once
 
 #include <cstdint>
@@ -10,7 +13,8 @@
 
 namespace microtome::wire {
 
-inline constexpr std::uint32_t kProtocolVersion = 2;
+// Programs of different versions refuse each other. Raise kRevision instead.
+inline constexpr std::uint32_t kProtocolVersion = 3;
 
 enum class Kind : std::uint8_t {
   hello,    // The caller's first frame.
@@ -25,6 +29,10 @@ enum class Kind : std::uint8_t {
   answers,  // An Answers, then an Answer and its bytes for each of some extents.
   caller,   // On a shared connection, precedes each call and ask.
 };
+
+// Kinds from 128 up are for notices, which a peer that does not know them skips. Any other new kind would
+// close the connection, so it is sent only to a peer whose revision has it.
+inline bool is_unknown_notice(Kind kind) { return std::to_underlying(kind) >= 128; }
 
 // A frame is 24 bits of length, 8 bits of kind, and the body.
 inline constexpr std::size_t kHeaderBytes = 4;
@@ -49,6 +57,15 @@ class Frame {
 
 // One frame whose body is a number, such as the ask to cancel.
 Bytes number_frame(Kind kind, std::uint32_t number = 0);
+
+struct Pong {
+  std::uint32_t number = 0;  // Of the ping that it answers, or 0.
+  Revision revision = kRevision;
+  bool rushed = false;  // As `in_rush` says on the node.
+
+  [[nodiscard]] Bytes frame(std::size_t padding_bytes = 0) const;
+  static Pong parse(ByteView body);
+};
 
 // The body of `call` and, with no method, of `reply`.
 struct Call {
@@ -77,6 +94,7 @@ struct Order {
   std::string scan;
   std::uint64_t nonce = 0;
   std::shared_ptr<const Caller> caller{};  // On a shared connection.
+  Revision needs = 0;  // A node of an earlier revision refuses the ask, and the other holder is asked.
 };
 
 // Some of a job's extents, put to one node. It is also the credit: the node sends one answer for each and no
@@ -104,11 +122,13 @@ struct Ask {
 // The start of an `answers` frame.
 struct Answers {
   std::uint32_t ask = 0;
-  std::uint16_t last = 0;          // Not 0 if nothing more will come for this ask.
+  std::uint8_t head_bytes = sizeof(Answers);  // Where the first Answer starts.
+  std::uint8_t last = 0;                      // Not 0 if nothing more will come for this ask.
   std::uint16_t busy_percent = 0;  // How much of its time the node's thread has lately spent working.
   std::uint32_t held_us = 0;       // From the ask's arrival until this frame was made.
   std::uint32_t work_us = 0;       // The end of that time, which went into making the frame.
-  std::uint32_t read_us = 0;  // The start of that time, until its extents were read. 0 if all were cached.
+  std::uint32_t read_us = 0;    // The start of that time, until its extents were read. 0 if all were cached.
+  std::uint32_t queued_us = 0;  // How long the ask lay in the socket, and then waited for its latest turn.
 };
 
 // Precedes each extent's bytes in an `answers` frame.

@@ -52,7 +52,30 @@ Event::Event(Loop& loop, int fd, On on, std::function<void()> callback)
       event_(event_new(loop.base_.get(), fd, EV_PERSIST | (on == On::readable ? EV_READ : EV_WRITE), call,
                        this)) {}
 
-Event::~Event() { event_free(event_); }
+Event::~Event() {
+  if (queued_) std::erase(loop_.queued_, this);
+  event_free(event_);
+}
+
+void Event::enqueue() {
+  enable(false);
+  if (std::exchange(queued_, true)) return;
+  if (loop_.queued_.empty()) loop_.working_.after(0s);
+  loop_.queued_.push_back(this);
+}
+
+// An event that queues itself again waits for the sockets, which may bring others their first turn.
+void Loop::run_queued() {
+  const Time until = Clock::now() + 1ms;
+  for (std::size_t left = queued_.size(); left > 0 && !queued_.empty(); --left) {
+    Event& next = *queued_.front();
+    queued_.pop_front();
+    next.queued_ = false;
+    next.callback_();
+    if (Clock::now() >= until) break;
+  }
+  if (!queued_.empty()) working_.after(0s);
+}
 
 void Event::after(Duration delay) {
   const timeval time{delay / 1s, delay % 1s / 1us};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <future>
 #include <memory>
@@ -33,16 +34,21 @@ class Event {
 
   // Runs the timer once. With no delay it runs after the sockets that are ready now.
   void after(Duration delay);
+  // Runs the callback once, as long work: behind the events that were queued before it, with the sockets read
+  // after each millisecond of them. So no amount of such work delays the answer to a ping.
+  void enqueue();
   // Runs the callback whenever the socket is ready, or cancels it or the timer.
   void enable(bool enabled);
   [[nodiscard]] bool pending() const;
 
  private:
+  friend class Loop;
   static void call(int fd, short what, void* event);
 
   Loop& loop_;
   std::function<void()> callback_;
   event* event_;
+  bool queued_ = false;
 };
 
 class Loop {
@@ -76,11 +82,14 @@ class Loop {
   friend class Event;
   Loop(event_base* base, Fd bell);
   void run_posted();
+  void run_queued();
   void run_timed(const std::function<void()>& callback);
 
   std::unique_ptr<event_base, void (*)(event_base*)> base_;
   Fd bell_;
   Event rung_;
+  std::deque<Event*> queued_;
+  Event working_{*this, [this] { run_queued(); }};
   std::mutex mutex_;
   std::vector<Task> posted_;
   std::vector<Task> at_stop_;

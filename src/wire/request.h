@@ -8,6 +8,9 @@
 //
 // Its only constructor takes every field, so a caller that leaves one out does not compile. Neither does a
 // struct with a member that the macro does not list. On the wire it is a JSON object with those fields.
+//
+// Unknown fields are ignored, and absent ones are zero, so zero must mean what earlier releases did. A
+// request whose new field changes the answer also has a member `needs_revision`: see kNeedsRevision.
 #pragma once
 
 #include <concepts>
@@ -50,11 +53,10 @@ namespace microtome::wire {
 // The last, defaulted parameter of the constructor that MT_FIELDS writes.
 struct EndOfFields {};
 
-// A flag, a list or an optional value may be absent. Any other missing field throws Json::exception.
+// A field that the sender's release lacks is zero or empty. One of the wrong type throws Json::exception.
 template <class T>
 T read_field(const Json& fields, const char* name) {
-  if constexpr (std::same_as<T, bool> ||
-                (requires { typename T::value_type; } && !std::same_as<T, std::string>)) {
+  if constexpr (std::default_initializable<T>) {
     if (!fields.contains(name)) return {};
   }
   return fields.at(name).get<T>();

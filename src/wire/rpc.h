@@ -19,13 +19,27 @@ inline constexpr std::string_view kOtherProtocol = " speaks protocol ";
 
 inline constexpr std::size_t kMaxMessageBytes = 8 * kMiB;
 
+// Counts the additions to the protocol: fields, flags, kinds, operations and methods. Each side tells its own
+// when a connection opens, and any two work together. docs/protocol.md says how to add something.
+using Revision = std::uint16_t;
+inline constexpr Revision kRevision = 1;
+// A call's field for the least revision that may answer it. Set it with any new field that changes the
+// answer.
+inline constexpr const char* kNeedsRevision = "needs_revision";
+// Fails as `unavailable` if this program is older, since another node may not be.
+Result<> check_revision(std::uint64_t needed);
+
 // What opens a connection.
 struct Hello {
+  static constexpr std::size_t kPathTestBytes = 2 * kKiB;
+
   NodeId node = kAnyNode;
   std::string token;
   // Each call and ask names its own caller. The token, good or not, only decides how soon the node stops
   // treating the connection as a stranger's.
   bool shared = false;
+  bool tests_path = false;  // The node pads its answer, which then arrives only if full packets do.
+  Revision revision = kRevision;
 
   void append_to(Bytes& out) const;
   static Result<Hello> parse(ByteView body);
@@ -101,6 +115,13 @@ struct Credentials {
   [[nodiscard]] Hello hello() const { return {kAnyNode, token, shared}; }
 };
 
+// What an Rpc's connections show of how far and how busy the nodes are.
+struct Delays {
+  Duration round_trip{};  // The quickest on any open connection.
+  Time queued_until;   // A node has said that handshakes are queueing, and will have said so again by then.
+  Time awaited_until;  // Such a queue, or a handshake's progress, explains any silence until then.
+};
+
 // The calling side. Thread-safe. Keeps one connection to each peer while it is in use. A refused or
 // broken connection, or a timeout, fails the call as `unavailable`; it may have run all the same.
 class Rpc {
@@ -113,7 +134,7 @@ class Rpc {
 
   // `done` runs exactly once, on the Rpc's thread, and must not block. A call also fails early once
   // its peer has been silent to probes for 3 s, so a long timeout does not mean a long wait for a frozen
-  // node.
+  // node. Time that the connection spends in a running node's queue of handshakes does not count.
   virtual void call_async(const Peer& peer, const std::string& method, Message request, Duration timeout,
                           Done done) = 0;
   virtual Result<Message> call(const Peer& peer, const std::string& method, Message request,
@@ -121,6 +142,7 @@ class Rpc {
   // Waits for the Rpc's thread to get through the work that it has, and returns how long that took. It is
   // next to nothing unless the thread is short of CPU.
   virtual Duration catch_up() { return {}; }
+  [[nodiscard]] virtual Delays delays() const { return {}; }
 };
 
 // Where a handler runs. Each method's pool grows on demand to a bound, and refuses as `overloaded` past its

@@ -1,12 +1,13 @@
 #include "wire/server.h"
 
 #include <atomic>
-#include <cerrno>
 #include <map>
 
 #include "base/metrics.h"
 #include "wire/audit.h"
 #include "wire/callers.h"
+#include "wire/knock.h"
+#include "wire/lobby.h"
 #include "wire/socket.h"
 
 namespace microtome::wire {
@@ -21,7 +22,6 @@ constexpr int kStalledTicks = 6;                   // See ServerOptions::stalled
 constexpr int kUnvouchedTicks = 120;               // A shared connection lasts this long with no good token.
 constexpr std::size_t kHelloBytes = 8 * kKiB;      // The longest frame before authentication.
 constexpr std::size_t kStrangerBytes = 32 * kKiB;  // All that is read before it.
-constexpr std::size_t kMaxStrangers = 1024;        // Past this, the oldest is closed.
 constexpr std::size_t kReaderFrameBytes = 512 * kKiB;  // The longest frame with a read-only token.
 // Past any of these a connection is not read, until its calls or its backlog have gone.
 constexpr std::size_t kMaxCalls = 128;
@@ -46,13 +46,16 @@ struct Route {
 // What all of a server's connections share.
 struct Shared {
   ServerOptions options;
-  TlsContext tls;
   std::map<std::string, Route, std::less<>> routes;
   Server::SessionMaker make_session;
   std::atomic<std::size_t> call_bytes = 0;
   std::atomic<bool> stopped = false;  // No pool may start a call while another is waited for.
   std::atomic<Time> rush_until{};
   metrics::Number& connections = metrics::number("connections", "Open connections from clients and nodes.");
+
+  [[nodiscard]] int hello_ticks() const {
+    return Clock::now() < rush_until.load() ? kRushHelloTicks : kHelloTicks;
+  }
 };
 
 Bytes answer(std::uint32_t id, Result<Message> reply) {
@@ -64,7 +67,7 @@ Bytes answer(std::uint32_t id, Result<Message> reply) {
 }
 
 // It repeats the ping's number.
-Bytes pong_for(ByteView ping) { return number_frame(Kind::pong, ByteReader(ping).get<std::uint32_t>()); }
+Bytes pong_for(ByteView ping) { return Pong{ByteReader(ping).get<std::uint32_t>()}.frame(); }
 
 // How the audit log names a call.
 std::string attempt_of(const Call& call) {
@@ -75,6 +78,8 @@ std::string attempt_of(const Call& call) {
 
 Result<Message> handle(const Route& route, const Principal& principal, Message request) {
   try {
+    if (const auto needs = request.fields.find(kNeedsRevision); needs != request.fields.end())
+      MT_TRY(check_revision(needs->get<std::uint64_t>()));
     return route.handler(principal, std::move(request));
   } catch (const Json::exception& error) {
     return fail(Code::invalid, "{}", error.what());
@@ -93,11 +98,13 @@ Bytes run(const Route& route, const Principal& principal, Call call) {
 // One accepted connection: its authentication, its calls and its tile stream.
 class Guest : public Connection::Owner, public std::enable_shared_from_this<Guest> {
  public:
-  Guest(Shared& shared, Loop& loop, Fd socket, std::function<void()> forget)
+  Guest(Shared& shared, Loop& loop, Fd socket, std::unique_ptr<Tls> tls, Time came_at,
+        std::function<void()> forget)
       : shared_(shared),
         address_(remote_host(socket.get())),
-        connection_(loop, std::move(socket), shared.tls, Side::server, *this),
-        forget_(std::move(forget)) {
+        connection_(loop, std::move(socket), std::move(tls), *this),
+        forget_(std::move(forget)),
+        ticks_(static_cast<int>((Clock::now() - came_at) / kTick)) {
     connection_.limit_frames(kHelloBytes);
     ++shared_.connections;
   }
@@ -110,8 +117,7 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   void tick() {
     ++ticks_;
     if (!principal_) {
-      const int allowed = Clock::now() < shared_.rush_until.load() ? kRushHelloTicks : kHelloTicks;
-      if (ticks_ > allowed) connection_.close({Code::denied, "no hello"});
+      if (ticks_ > shared_.hello_ticks()) connection_.close({Code::denied, "no hello"});
       return;
     }
     if (callers_) callers_->tick();
@@ -121,7 +127,7 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
     if (!unanswered_.empty() && shared_.options.stalled()) give_up_old_calls();
     // A caller waits for as long as it hears these: while its call runs, or is still arriving.
     if ((std::exchange(mid_frame_, false) || calls_ > 0) && connection_.backlog() == 0)
-      send(number_frame(Kind::pong));
+      send(Pong{.rushed = in_rush()}.frame());
   }
 
   void on_heard(std::size_t bytes) override {
@@ -166,7 +172,7 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
     } else {
       admit(MT_TRY(authenticate({hello.token})), hello.token);
     }
-    send(number_frame(Kind::pong));
+    send(Pong{.rushed = in_rush()}.frame(hello.tests_path ? Hello::kPathTestBytes : 0));
     return {};
   }
 
@@ -345,7 +351,7 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   std::size_t call_bytes_ = 0;
   std::size_t stranger_bytes_ = 0;
   Time checked_at_ = Clock::now();  // Its token was good then, or has been found so since.
-  int ticks_ = 0;
+  int ticks_;
   bool mid_frame_ = false;
 };
 
@@ -358,12 +364,14 @@ class Worker {
   [[nodiscard]] Loop& loop() const { return *loop_; }
   [[nodiscard]] std::size_t load() const { return load_; }
 
-  void adopt(Fd socket) {
+  void adopt(Fd socket, std::unique_ptr<Tls> tls, Time came_at) {
     ++load_;
-    loop_->post([this, socket = std::move(socket)]() mutable {
+    loop_->post([this, socket = std::move(socket), tls = std::move(tls), came_at]() mutable {
       const std::uint64_t id = next_id_++;
-      guests_[id] = std::make_shared<Guest>(shared_, *loop_, std::move(socket), [this, id] { forget(id); });
-      const std::uint64_t old = id - std::max<std::size_t>(kMaxStrangers / shared_.options.threads, 256);
+      guests_[id] = std::make_shared<Guest>(shared_, *loop_, std::move(socket), std::move(tls), came_at,
+                                            [this, id] { forget(id); });
+      const std::uint64_t old =
+          id - std::max<std::size_t>(Lobby::kMaxStrangers / shared_.options.threads, 256);
       if (const auto found = guests_.find(old); found != guests_.end() && found->second->stranger())
         forget(old);
       if (!ticker_.pending()) ticker_.after(kTick);
@@ -396,12 +404,16 @@ class Worker {
 
 class SocketServer : public Server {
  public:
+  // The last of the loops is the lobby's.
   SocketServer(ServerOptions options, TlsContext tls, Fd listener, std::vector<std::unique_ptr<Loop>> loops)
-      : shared_{std::move(options), std::move(tls)}, listener_(std::move(listener)) {
+      : shared_{std::move(options)},
+        lobby_(std::move(loops.back()), std::move(listener),
+               {.tls = std::move(tls),
+                .exchanges = (shared_.options.threads + 1) / 2,
+                .patience = [this] { return shared_.hello_ticks() * kTick; },
+                .admit = std::bind_front(&SocketServer::admit, this)}) {
+    loops.pop_back();
     for (auto& loop : loops) workers_.emplace_back(shared_, std::move(loop));
-    Loop& first = workers_.front().loop();
-    waiting_ = std::make_unique<Event>(first, listener_.get(), Event::On::readable, [this] { accept(); });
-    resume_ = std::make_unique<Event>(first, [this] { waiting_->enable(true); });
   }
   SocketServer(const SocketServer&) = delete;
   SocketServer& operator=(const SocketServer&) = delete;
@@ -411,33 +423,23 @@ class SocketServer : public Server {
     MT_CHECK(shared_.routes.emplace(method, Route{least_role, lane, std::move(handler)}).second);
   }
   void on_stream(SessionMaker maker) override { shared_.make_session = std::move(maker); }
-  void start() override {
-    workers_.front().loop().post([this] { waiting_->enable(true); });
-  }
+  void start() override { lobby_.start(); }
   void stop() override {
+    lobby_.stop();
     for (Worker& worker : workers_) worker.stop();
-    waiting_.reset();
-    listener_ = Fd();
     shared_.stopped = true;
     for (const auto& [method, route] : shared_.routes) route.pool->stop();
   }
-  [[nodiscard]] std::uint16_t port() const override { return local_port(listener_); }
+  [[nodiscard]] std::uint16_t port() const override { return lobby_.port(); }
 
  private:
-  void accept() {
-    while (Fd socket = accept_from(listener_))
-      std::ranges::min_element(workers_, {}, &Worker::load)->adopt(std::move(socket));
-    if (errno == EMFILE || errno == ENFILE) {
-      waiting_->enable(false);
-      resume_->after(100ms);
-    }
+  void admit(Fd socket, std::unique_ptr<Tls> tls, Time came_at) {
+    std::ranges::min_element(workers_, {}, &Worker::load)->adopt(std::move(socket), std::move(tls), came_at);
   }
 
   Shared shared_;
-  Fd listener_;
   std::deque<Worker> workers_;
-  std::unique_ptr<Event> waiting_;
-  std::unique_ptr<Event> resume_;
+  Lobby lobby_;
 };
 
 }  // namespace
@@ -448,6 +450,7 @@ Result<std::unique_ptr<Server>> Server::bind(ServerOptions options) {
   Fd listener = MT_TRY(listen_on(options.listen, tls != nullptr));
   std::vector<std::unique_ptr<Loop>> loops;
   while (loops.size() < options.threads) loops.push_back(MT_TRY(Loop::start("mt-serve")));
+  loops.push_back(MT_TRY(Loop::start("mt-lobby")));
   return std::make_unique<SocketServer>(std::move(options), std::move(tls), std::move(listener),
                                         std::move(loops));
 }

@@ -118,6 +118,7 @@ Result<Fd> listen_on(const std::string& address, bool tls) {
     if (!socket && errno == EAFNOSUPPORT && address.starts_with("[::]:"))
       return listen_on("0.0.0.0" + address.substr(address.rfind(':')), tls);
     if (socket && each.address.ss_family == AF_INET6) set(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+    if (socket) set(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
     if (socket && set(socket, SOL_SOCKET, SO_REUSEADDR, 1) &&
         ::bind(socket.get(), address_of(each), each.size) == 0 && ::listen(socket.get(), SOMAXCONN) == 0) {
       return socket;
@@ -129,6 +130,23 @@ Result<Fd> listen_on(const std::string& address, bool tls) {
 
 Fd accept_from(const Fd& listener) {
   return Fd(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
+ssize_t receive_dated(const Fd& socket, std::span<std::byte> buffer, Duration& age) {
+  iovec part{buffer.data(), buffer.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  const ssize_t count = ::recvmsg(socket.get(), &message, 0);
+  age = {};
+  if (const cmsghdr* stamp = count > 0 ? CMSG_FIRSTHDR(&message) : nullptr) {
+    timespec at{};
+    std::memcpy(&at, CMSG_DATA(stamp), sizeof at);
+    // The kernel stamps by the calendar's clock, which can jump.
+    const auto now = std::chrono::system_clock::now().time_since_epoch();
+    age = std::clamp<Duration>(now - (at.tv_sec * 1s) - (at.tv_nsec * 1ns), 0s, 1s);
+  }
+  return count;
 }
 
 std::string remote_host(int socket) {

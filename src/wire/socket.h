@@ -5,10 +5,12 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/files.h"
+#include "base/types.h"
 
 namespace microtome::wire {
 
@@ -30,6 +32,7 @@ Result<Endpoints> allowed(const std::string& address, Endpoints endpoints, bool 
 
 // Small packets pass a path that drops large ones without a word. The choice holds for both directions.
 enum class Packets : std::uint8_t { full, small };
+inline constexpr std::size_t kLargePacketsPass = 16384;  // So many bytes on one connection show that they do.
 
 // Once the socket is writable, `finish_connecting` tells the outcome.
 Result<Fd> start_connecting(const Endpoint& endpoint, Packets packets = Packets::full);
@@ -40,6 +43,10 @@ Result<Fd> listen_on(const std::string& address, bool tls);
 
 // The next waiting connection. If there is none, the result is empty and errno says why.
 Fd accept_from(const Fd& listener);
+
+// As `recv`. On an accepted socket, `age` becomes the time since the last of those bytes reached this
+// machine.
+ssize_t receive_dated(const Fd& socket, std::span<std::byte> buffer, Duration& age);
 
 std::uint16_t local_port(const Fd& socket);
 // The IP address of the other end. Empty if it has gone.

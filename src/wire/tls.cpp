@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "base/shared_state.h"
+#include "wire/knock.h"
 
 namespace microtome::wire {
 namespace {
@@ -282,7 +283,12 @@ Result<> Tls::decrypt(ByteView from_peer, Bytes& plain, Bytes& to_peer) {
 }
 
 Result<> Tls::take_record(ByteView record, Bytes& plain, Bytes& to_peer) {
-  if (!ready()) return shake_hands(record, to_peer);
+  if (!ready()) {
+    // OpenSSL accepts such a record only after the ServerHello.
+    if (side_ == Side::client && !answered_ && text_of(record) == kKnock) return {};
+    answered_ = true;
+    return shake_hands(record, to_peer);
+  }
   const std::size_t start = plain.size();
   const Records::Type type = MT_TRY(incoming_->open(record, plain));
   if (type == Records::Type::data) return {};

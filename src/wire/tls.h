@@ -48,6 +48,10 @@ class Tls {
   void close(Bytes& to_peer);
 
   [[nodiscard]] bool ready() const { return outgoing_ != nullptr; }
+  // Whether the costly part of a server's handshake is over.
+  [[nodiscard]] bool has_keys() const { return ready() || pipes_.secrets.back().has_value(); }
+  // Whether all that a client has had from its server is answers to its knock.
+  [[nodiscard]] bool queued() const { return !answered_ && partial_.empty(); }
   [[nodiscard]] bool resumed() const;
 
   // What OpenSSL's callbacks use.
@@ -70,6 +74,7 @@ class Tls {
   const std::uint64_t records_per_key_;
   std::size_t most_plain_bytes_ = Records::kMostPlainBytes;  // In one record that it sends.
   bool update_requested_ = false;
+  bool answered_ = false;  // The peer has sent a record of the handshake.
   const Side side_;
   const TlsContext context_;  // It owns the ticket that `ssl_` refers to.
   ssl_st* ssl_;

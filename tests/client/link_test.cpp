@@ -1,7 +1,6 @@
 // What a client's connections look like from the node's end.
 #include "client/link.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -56,7 +55,7 @@ TEST(Link, OnlyANarrowConnectionAsksTheNodeForSmallPackets) {
   EXPECT_GT(segment_bytes(flow::Dial::successor), 1024);
 }
 
-// A known fault. The node greets each connection, and its large reply is then lost.
+// The node greets each connection, and its large reply is then lost.
 TEST(Link, CallsFallBackToSmallPacketsToo) {
   const Fd listener = wire::listen_on("127.0.0.1:0", false).value();
   const wire::Peer peer{0, fmt::format("127.0.0.1:{}", wire::local_port(listener))};
@@ -70,7 +69,7 @@ TEST(Link, CallsFallBackToSmallPacketsToo) {
     ::send(accepted.get(), pong.data(), pong.size(), MSG_NOSIGNAL);
     EXPECT_FALSE(call.get());
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(bytes, 1024), "bytes");
+  EXPECT_LE(bytes, 1024);
 }
 
 }  // namespace

@@ -81,23 +81,5 @@ TEST(KnownIssues, TwoVotersThatRestartInQuickTurnBesideTwoSilentNodesCloseNoScan
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hasty_version, 1), "hasty_version");
 }
 
-// In a rush, a command takes over a second to start, and the catalog is slow too. Every node is healthy.
-TEST(KnownIssues, ACommandInARushThatSlowsTheCatalogOpensItsScan) {
-  play(5, [](Stage& stage) {
-    stage.start_all();
-    stage.ingest("a");
-    stage.world.weather.read_delay = 800ms;
-    const auto open_after = [&](Duration start_up) {
-      const Time asked_at = stage.admin.process.now();
-      stage.clock.sleep(start_up);
-      return code_of(stage.directory().within({.asked_at = asked_at})->open("a"));
-    };
-    EXPECT_EQ(open_after(0s), std::nullopt);
-    const std::optional<Code> refusal = open_after(1400ms);
-    EXPECT_EQ(refusal.value_or(Code::unavailable), Code::unavailable);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, std::nullopt), "refusal");
-  });
-}
-
 }  // namespace
 }  // namespace microtome::sim

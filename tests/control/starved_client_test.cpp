@@ -39,6 +39,31 @@ TEST(Directory, HurriesOnlyAClientThatHasBeenRunning) {
   });
 }
 
+// In a rush, a command takes over a second to start, and the catalog is slow too. Every node is healthy.
+TEST(Directory, ACommandInARushThatSlowsTheCatalogOpensItsScan) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    stage.world.weather.read_delay = 800ms;
+    for (const Duration start_up : {0ms, 900ms, 1400ms, 1700ms, 4000ms}) {
+      const Time asked_at = stage.admin.process.now();
+      stage.clock.sleep(start_up);
+      EXPECT_TRUE(stage.directory().within({.asked_at = asked_at})->open("a")) << to_ms(start_up);
+    }
+  });
+}
+
+TEST(Directory, TimeThatARequestHasLostToAnOutageCountsAgainstIt) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    stage.world.weather.without_quorum = {0, 1, 2, 3, 4};
+    const Time asked_at = stage.admin.process.now();
+    for (int open = 0; open < 2; ++open)
+      EXPECT_EQ(code_of(stage.directory().within({.asked_at = asked_at})->open("a")), Code::unavailable);
+    EXPECT_LT(stage.admin.process.now() - asked_at, 1800ms);
+  });
+}
+
 // Only one node answers.
 class OneNodeRpc : public wire::Rpc {
  public:

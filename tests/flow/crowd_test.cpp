@@ -1,5 +1,6 @@
-// A crowd on one plane at full size: the production Gather of each viewer and the production placement on 240
-// nodes, which are plain queues. A tenth of the 400 viewers meet nodes of a tenth of the speed.
+// A crowd on one plane, or a surge, at full size: the production Gather of each viewer and the production
+// placement on 240 nodes, which are plain queues. A tenth of the 400 viewers meet nodes of a tenth of the
+// speed.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -50,7 +51,7 @@ struct View {
 
 class Slice : public Job {
  public:
-  Slice(const View& view, std::function<void()> done) : view_(view), done_(std::move(done)) {
+  Slice(const View& view, std::function<void(bool whole)> done) : view_(view), done_(std::move(done)) {
     answer_cost = 1280;
     memory_bytes = 10 * kMiB;
   }
@@ -61,13 +62,19 @@ class Slice : public Job {
   [[nodiscard]] std::span<const NodeId> nodes() const override { return view_.nodes; }
   Result<> merge(ExtentId /*extent*/, ByteView /*answer*/) override { return {}; }
   void finish(Result<> outcome) override {
-    EXPECT_TRUE(outcome);
-    done_();
+    EXPECT_TRUE(outcome || outcome.error().code == Code::superseded) << outcome.error().message;
+    done_(outcome.has_value());
   }
+  std::vector<ExtentId> begin(std::span<const ExtentId> /*listed*/) override {
+    *begun = true;
+    return {};
+  }
+
+  const std::shared_ptr<bool> begun = std::make_shared<bool>();
 
  private:
   const View& view_;
-  std::function<void()> done_;
+  std::function<void(bool)> done_;
 };
 
 struct Viewer : Port {
@@ -77,6 +84,8 @@ struct Viewer : Port {
 
   Gather gather;
   std::map<NodeId, Bytes> unsent;
+  JobId newest = 0;
+  std::shared_ptr<bool> newest_begun;
 };
 
 // What runs out first. A node reports the load of its thread, and knows nothing of its link's.
@@ -86,14 +95,23 @@ class Site {
  public:
   // With no crowd, the nodes are busy for `usual_load` of the time on average.
   Site(std::uint64_t seed, Limit limit, double usual_load)
-      : limit_(limit), shared_(mix64(seed), 3), nodes_(kNodes) {
-    for (std::size_t k = 0; k < kViewers; ++k) {
-      viewers_.emplace_back((seed * kViewers) + k);
-      views_.emplace_back(mix64(mix64(seed) + k), 0.1 * static_cast<double>(k));
-    }
+      : seed_(seed), limit_(limit), shared_(mix64(seed), 3), nodes_(kNodes) {
+    set_viewers(kViewers);
     extent_time_ = std::chrono::duration_cast<Duration>(kFrame * usual_load * kNodes / kViewers /
                                                         static_cast<double>(shared_.extents.size()));
   }
+
+  // Only so many ask from now on.
+  void set_viewers(std::size_t count) {
+    asking_ = count;
+    for (std::size_t k = viewers_.size(); k < count; ++k) {
+      viewers_.emplace_back((seed_ * kViewers) + k);
+      views_.emplace_back(mix64(mix64(seed_) + k), 0.1 * static_cast<double>(k % kViewers));
+    }
+  }
+
+  bool supersedes = false;
+  std::map<const Viewer*, int> delivered;
 
   // Of the slices that are asked for in the span, while `crowd` viewers share a plane. One that is unfinished
   // at the end counts with its wait so far.
@@ -102,9 +120,9 @@ class Site {
     for (const Time end = now_ + span; now_ < end;) {
       now_ += 1ms;
       for (NodeId id = 0; id < kNodes; ++id) serve(id);
-      for (std::size_t k = 0; k < kViewers; ++k) {
-        const Duration phase = (now_.time_since_epoch() + (kFrame * k / kViewers)) % kFrame;
-        if (phase < 1ms) ask(viewers_[k], k < crowd ? shared_ : views_[k]);
+      for (std::size_t k = 0; k < viewers_.size(); ++k) {
+        const Duration phase = (now_.time_since_epoch() + (kFrame * k / asking_)) % kFrame;
+        if (phase < 1ms && k < asking_) ask(viewers_[k], k < crowd ? shared_ : views_[k]);
         pump(viewers_[k]);
       }
     }
@@ -128,10 +146,17 @@ class Site {
   };
 
   void ask(Viewer& viewer, const View& view) {
-    auto slice = std::make_unique<Slice>(view, [this, at = waits_.size()] { waits_[at].second = now_; });
+    auto slice = std::make_unique<Slice>(view, [this, &viewer, at = waits_.size()](bool whole) {
+      if (!whole) return;
+      waits_[at].second = now_;
+      ++delivered[&viewer];
+    });
     slice->deadline = {now_};
     waits_.emplace_back(now_, std::nullopt);
-    viewer.gather.start(std::move(slice));
+    if (supersedes && viewer.newest_begun && !*viewer.newest_begun)
+      viewer.gather.cancel(viewer.newest, {Code::superseded, ""});
+    viewer.newest_begun = slice->begun;
+    viewer.newest = viewer.gather.start(std::move(slice));
   }
 
   void pump(Viewer& viewer) {
@@ -172,11 +197,14 @@ class Site {
 
   void answer(NodeId id, const Waiting& waiting) {
     const bool seen = limit_ == Limit::thread;
+    const Duration held = seen ? now_ - waiting.came : 0s;
+    const Duration work = std::min(held, extent_time_ * std::ssize(waiting.ask.extents));
     Bytes body;
     body.put(wire::Answers{.ask = waiting.ask.id,
                            .last = 1,
                            .busy_percent = static_cast<std::uint16_t>(nodes_[id].load * (seen ? 100 : 25)),
-                           .held_us = static_cast<std::uint32_t>(seen ? (now_ - waiting.came) / 1us : 0)});
+                           .held_us = static_cast<std::uint32_t>(held / 1us),
+                           .queued_us = static_cast<std::uint32_t>((held - work) / 1us)});
     for (const ExtentId extent : waiting.ask.extents) body.put(wire::Answer{extent, 0});
     send(*waiting.viewer, id, Kind::answers, body.view());
   }
@@ -186,7 +214,9 @@ class Site {
     EXPECT_TRUE(viewer.gather.on_frame(id, kind, body, now_));
   }
 
+  const std::uint64_t seed_;
   const Limit limit_;
+  std::size_t asking_ = 0;
   const View shared_;
   std::deque<View> views_;
   std::vector<std::pair<Time, std::optional<Time>>> waits_;
@@ -201,6 +231,26 @@ TEST(Crowd, OnOnePlaneIsSteeredOffItsBusiestNodes) {
   Site site(1, Limit::thread, 0.3);
   EXPECT_LT(to_ms(site.p99(500ms, 0)), 200);
   EXPECT_LT(to_ms(site.p99(2s, kCrowd)), 200);
+}
+
+// The viewers ask for twice what the nodes could cut if none of them were ever idle.
+TEST(Surge, IsSharedOutAndLeavesNothingBehind) {
+  Site site(1, Limit::thread, 0.4);
+  site.supersedes = true;
+  EXPECT_LT(to_ms(site.p99(500ms, 0)), 200);
+  site.set_viewers(5 * kViewers);
+  site.p99(1s, 0);
+  site.delivered.clear();
+  site.p99(2s, 0);
+  const double most = 2 * 15 * kViewers / 0.4;
+  double total = 0;
+  for (const auto& [viewer, count] : site.delivered) total += count;
+  EXPECT_GT(total, 0.6 * most);
+  ASSERT_EQ(site.delivered.size(), 5 * kViewers);
+  for (const auto& [viewer, count] : site.delivered) EXPECT_GT(count, total / (5 * kViewers) / 2);
+  site.set_viewers(kViewers);
+  site.p99(1500ms, 0);
+  EXPECT_LT(to_ms(site.p99(1s, 0)), 200);
 }
 
 // A known fault. The load is what was measured on separate machines.

@@ -188,10 +188,8 @@ TEST(Gather, JobsEndThoughTheirHoldersAnswerOnlyOnNewConnections) {
         cluster->nodes[id].drops_large = cluster->nodes[id].drops_small = true;
       std::vector<std::shared_ptr<Record>> records(3);
       for (auto& record : records) record = cluster->start(0, 600).second;
-      cluster->run_for(21s);
-      EXPECT_TRUE(records.front()->outcome);
-      cluster->run_for(40s);  // The others may have had to wait for their turns.
-      for (const auto& record : records) EXPECT_EQ(error_of(*record).code, Code::overloaded);
+      cluster->run_for(2s);
+      for (const auto& record : records) EXPECT_EQ(error_of(*record).code, Code::unavailable);
       for (auto& node : cluster->nodes) node.drops_large = node.drops_small = false;
       const auto later = cluster->start(0, 600).second;
       cluster->run_for(2s);

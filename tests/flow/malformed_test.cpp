@@ -54,5 +54,22 @@ TEST(Gather, AnswersThatAreCutShortOrWereNotAskedForAreRefused) {
   }
 }
 
+TEST(Gather, TheFieldsThatALaterReleaseAddsToAnswersAreSkipped) {
+  const auto cluster = warm_cluster(2);
+  for (auto& node : cluster->nodes) node.frozen = true;
+  ExtentId extent = 0;
+  while (cluster->holders(extent)[0] != 0) ++extent;
+  const auto record = cluster->start(extent, 1).second;
+  Bytes frame;
+  frame.put(
+      wire::Answers{.ask = open_ask(*cluster).value(), .head_bytes = sizeof(wire::Answers) + 8, .last = 1});
+  frame.put(~std::uint64_t{0});
+  frame.put(wire::Answer{extent, sizeof extent});
+  frame.put(extent);
+  EXPECT_TRUE(cluster->gather.on_frame(0, wire::Kind::answers, frame.view(), cluster->now));
+  cluster->run_for(1ms);
+  expect_whole(*record);
+}
+
 }  // namespace
 }  // namespace microtome::flow

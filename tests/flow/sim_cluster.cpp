@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "wire/knock.h"
+
 namespace microtome::flow {
 namespace {
 
@@ -57,11 +59,20 @@ struct SimCluster::Connection : node::TileSession::Host,
   }
 
   void to_node(ByteView frames) {
+    if (!admitted) return early.append(frames);
     node_free_at = std::max({node_free_at, stalled_until, cluster.now + cluster.delay()});
     at(node_free_at, [this, bytes = std::string(text_of(frames))] {
       each_frame(bytes_of(bytes), [&](Kind kind, ByteView body) {
-        if (kind == Kind::ping)
-          return send(wire::number_frame(Kind::pong, ByteReader(body).get<std::uint32_t>()).view());
+        const auto number = ByteReader(body).get<std::uint32_t>();
+        if (kind == Kind::ping || kind == Kind::hello) {
+          const std::size_t padding = kind == Kind::hello && narrow ? wire::Hello::kPathTestBytes : 0;
+          return send(wire::Pong{number, node.revision}.frame(padding).view());
+        }
+        if (kind == Kind::ask && node.revision < wire::kRevision && cluster.needs > node.revision) {
+          Bytes refusal;
+          wire::Failure{number, {Code::unavailable, "upgrade the nodes"}}.append_to(refusal);
+          return send(refusal.view());
+        }
         EXPECT_TRUE(session->on_frame(kind, body));
       });
     });
@@ -81,7 +92,7 @@ struct SimCluster::Connection : node::TileSession::Host,
     return queue.size() - sent - std::min(kSocketBytes, queue.size() - sent);
   }
   void schedule_turn(Duration delay) override {
-    at(cluster.now + delay, [this, turn = ++turns] {
+    at(cluster.now + std::max(delay, node.turn_wait), [this, turn = ++turns] {
       if (turn == turns) session->take_turn();
     });
   }
@@ -130,8 +141,10 @@ struct SimCluster::Connection : node::TileSession::Host,
   bool open = true;
   bool spare = false;  // It only shows that the node runs.
   bool narrow = false;
-  const Time dialled_at = cluster.now;
-  bool waiting = false;  // For its turn on the link.
+  bool admitted = false;  // Its handshake is over.
+  Bytes early;
+  std::optional<Time> prompted_at;  // Its hello or its knock has yet to be answered.
+  bool waiting = false;             // For its turn on the link.
   std::uint64_t turns = 0;
   Time stalled_until;
   Time node_free_at;  // These two keep each direction in order.
@@ -212,6 +225,7 @@ std::pair<JobId, std::shared_ptr<Record>> SimCluster::start(ExtentId first, std:
   auto job = std::make_unique<SimJob>(*this, record);
   job->deadline = {now - spent};
   job->salvages = salvaging;
+  job->order.needs = needs;
   const JobId id = gather.start(std::move(job));
   pump();
   return {id, record};
@@ -303,23 +317,43 @@ void SimCluster::pump() {
   for (const auto& [id, purpose] : std::exchange(to_dial_, {})) dial(id, purpose);
 }
 
-// The node answers the hello as it would a ping.
 void SimCluster::dial(NodeId id, Dial purpose) {
+  Node& node = nodes[id];
+  const auto idle = [](const auto& each) { return each->spare && each->admitted && !each->prompted_at; };
+  if (const auto spare = std::ranges::find_if(node.connections, idle);
+      purpose == Dial::probe && spare != node.connections.end())
+    return greet(**spare);
   ++dials;
   narrow_dials += purpose == Dial::narrow ? 1 : 0;
-  nodes[id].connections.push_back(std::make_shared<Connection>(*this, id));
-  nodes[id].connections.back()->spare = purpose == Dial::probe && nodes[id].connections.size() > 1;
-  nodes[id].connections.back()->narrow = purpose == Dial::narrow;
-  nodes[id].connections.back()->stalled_until = now + nodes[id].dial_delay;
-  if (nodes[id].dead) return kill(id);
-  nodes[id].connections.back()->to_node(wire::number_frame(Kind::ping).view());
+  Connection& added = *node.connections.emplace_back(std::make_shared<Connection>(*this, id));
+  added.spare = purpose == Dial::probe && node.connections.size() > 1;
+  added.narrow = purpose == Dial::narrow;
+  added.stalled_until = now + node.dial_delay;
+  if (node.dead) return kill(id);
+  if (handshake_round_trips == 0) return greet(added);
+  const Duration handshake = 2 * one_way * (added.spare ? 1 : handshake_round_trips);
+  added.at(added.stalled_until + handshake, [this, &added] { greet(added); });
+}
+
+void SimCluster::greet(Connection& connection) {
+  if (!connection.spare && now < connection.node.lobby_busy_until) {
+    gather.on_queued(connection.id, now);
+    return connection.at(std::min(now + wire::kKnockInterval, connection.node.lobby_busy_until),
+                         [this, &connection] { greet(connection); });
+  }
+  if (!connection.spare && handshake_round_trips > 0) gather.on_handshake(connection.id, now);
+  connection.admitted = true;
+  connection.prompted_at = now;
+  connection.to_node(wire::number_frame(Kind::hello).view());
+  if (!connection.early.empty()) connection.to_node(std::exchange(connection.early, {}).view());
 }
 
 void SimCluster::hang_up(NodeId id, const Connection* kept) {
   std::erase_if(nodes[id].connections, [&](const auto& connection) {
-    connection->open = connection.get() == kept;
+    connection->open = connection.get() == kept || (kept != nullptr && connection->spare);
     return !connection->open;
   });
+  std::ranges::partition(nodes[id].connections, [](const auto& connection) { return !connection->spare; });
 }
 
 // Sends one packet of the connection whose turn it is. On a fast link a packet is longer, to save time.
@@ -370,17 +404,10 @@ void SimCluster::receive(Connection& connection, ByteView bytes) {
   }
   const NodeId id = connection.id;
   auto& all = nodes[id].connections;
-  gather.on_alive(id, connection.dialled_at);
-  if (connection.spare) {
-    connection.open = false;
-    std::erase(all, connection.shared_from_this());
-    return;
-  }
-  if (all.front().get() != &connection) {
-    gather.on_reconnected(id);
-    hang_up(id, &connection);
-  }
-  for (const auto& other : all) other->spare = other.get() != &connection;
+  if (const auto prompted_at = std::exchange(connection.prompted_at, {})) gather.on_alive(id, *prompted_at);
+  if (connection.spare) return;
+  if (all.front().get() != &connection) gather.on_reconnected(id);
+  if (all.size() > 1) hang_up(id, &connection);
   gather.on_heard(id, now);
   connection.received.append(bytes);
   const std::size_t used = each_frame(connection.received.view(), [&](Kind kind, ByteView body) {

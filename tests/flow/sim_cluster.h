@@ -48,6 +48,9 @@ class SimCluster : public Port {
     Duration dial_delay{};          // A new connection passes nothing for so long, as after lost packets.
     bool drops_large = false;       // Its path loses long packets, and each holds up its connection for good.
     bool drops_small = false;       // So it does those of a narrow connection, unless they are nearly empty.
+    Time lobby_busy_until;          // Till then new connections wait in its queue, and are told so.
+    Duration turn_wait{};           // Before each turn, for other clients' work. Pings do not wait for it.
+    wire::Revision revision = wire::kRevision;
     double load = 0;
     std::size_t asked = 0;  // Extents.
 
@@ -103,13 +106,15 @@ class SimCluster : public Port {
   // The replies of all nodes share one link. Each connection has its own queue, and they take turns.
   double link_bytes_per_s = 1e9;
   Duration one_way{};
-  bool kernels_run = false;  // What a node wrote before it froze still arrives.
+  bool kernels_run = false;       // What a node wrote before it froze still arrives.
+  int handshake_round_trips = 0;  // Before the hello: 2 with TCP and TLS.
   std::size_t dials = 0;
   std::size_t narrow_dials = 0;
   std::size_t read_ahead = 0;  // Extents, by all nodes.
   // These are of the jobs that are started.
   std::size_t extents_ahead = 0;
   bool salvaging = false;
+  wire::Revision needs = 0;
   int own_steps = 0;  // To plan, to catch up with the first merge, and to complete.
 
  private:
@@ -118,6 +123,7 @@ class SimCluster : public Port {
   void pump();
   void step();
   void dial(NodeId id, Dial purpose = Dial::successor);
+  void greet(Connection& connection);
   void hang_up(NodeId id, const Connection* kept = nullptr);
   void transmit();
   void receive(Connection& connection, ByteView bytes);

@@ -35,7 +35,7 @@ class Users : public testing::Test, Port {
 
   struct UsersJob : Job {
     UsersJob(Users& owner, const std::string& token) : test(owner) {
-      order.caller = std::make_shared<wire::Caller>(token);
+      user = token;
       deadline = {kNow};
     }
     std::vector<ExtentId> split() override { return {0}; }
@@ -44,12 +44,12 @@ class Users : public testing::Test, Port {
     }
     [[nodiscard]] std::span<const NodeId> nodes() const override { return holders; }
     std::vector<ExtentId> begin(std::span<const ExtentId> /*listed*/) override {
-      test.running.emplace_back(order.caller->token, id);
+      test.running.emplace_back(user, id);
       return {};
     }
     Result<> merge(ExtentId /*extent*/, ByteView /*answer*/) override { return {}; }
     void finish(Result<> outcome) override {
-      if (!outcome && outcome.error().code == Code::overloaded) ++test.refused[order.caller->token];
+      if (!outcome && outcome.error().code == Code::overloaded) ++test.refused[user];
     }
 
     Users& test;

@@ -15,7 +15,7 @@ namespace {
 class StalledClient : TileSession::Host, Extents {
  public:
   // Returns the bytes that the node is left holding.
-  std::size_t ask(const Dims& dims, const SliceRequest& request) {
+  std::size_t ask(const Dims& dims, const SliceRequest& request, wire::Revision needs = 0) {
     const geometry::Shape shape{dims, VoxelType::float32};
     std::vector<std::uint64_t> words(geometry::extent_bytes(shape.type) / sizeof(std::uint64_t));
     std::ranges::generate(words, [next = 0]() mutable { return mix64(++next); });
@@ -27,7 +27,8 @@ class StalledClient : TileSession::Host, Extents {
 
     std::vector<ExtentId> extents = geometry::Cut::make(shape, request).value().plan();
     Bytes frame;
-    const wire::Order order{"slice", std::string(text_of(geometry::encode_cut(shape, request).view()))};
+    wire::Order order{"slice", std::string(text_of(geometry::encode_cut(shape, request).view()))};
+    order.needs = needs;
     wire::Ask::append(frame, 1, wire::Ask::Mode::must_answer, order, extents);
     const auto session = std::make_shared<TileSession>(static_cast<Host&>(*this), wire::Principal{},
                                                        static_cast<Extents&>(*this), ops::all_operations());
@@ -36,8 +37,13 @@ class StalledClient : TileSession::Host, Extents {
     return unsent_;
   }
 
+  std::vector<wire::Kind> kinds;  // Of the first frame of each reply.
+
  private:
-  void send(ByteView frames) override { unsent_ += frames.size(); }
+  void send(ByteView frames) override {
+    kinds.push_back(static_cast<wire::Kind>(frames[wire::kHeaderBytes - 1]));
+    unsent_ += frames.size();
+  }
   [[nodiscard]] std::size_t backlog() const override { return unsent_; }
   void schedule_turn(Duration /*delay*/) override {}
   [[nodiscard]] Time now() const override { return {}; }
@@ -68,6 +74,14 @@ TEST(TileSession, HoldsOneTurnsBytesForAStalledClientWhateverItsPixelsShape) {
     const std::size_t held = StalledClient().ask({1000, 1000, 32}, slab);
     EXPECT_GT(held, 10 * kKiB) << across;
     EXPECT_LT(held, (257 * kKiB) + geometry::kMaxBlobBytes) << across;
+  }
+}
+
+TEST(TileSession, RefusesAnAskThatNeedsALaterRevision) {
+  for (const wire::Revision needs : {wire::kRevision, wire::Revision{wire::kRevision + 1}}) {
+    StalledClient client;
+    client.ask({32, 32, 32}, {.u = {1, 0, 0}, .v = {0, 1, 0}, .width = 8, .height = 8}, needs);
+    EXPECT_EQ(client.kinds, std::vector{needs > wire::kRevision ? wire::Kind::failure : wire::Kind::answers});
   }
 }
 

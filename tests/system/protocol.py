@@ -7,7 +7,7 @@ import struct
 
 import numpy as np
 
-VERSION = 2
+VERSION = 3
 HELLO, REFUSED, PONG, CALL, REPLY, ASK, ANSWERS = 0, 1, 3, 4, 5, 7, 9
 MUST_ANSWER = 1
 ANY_NODE = 0xFFFFFFFF
@@ -61,7 +61,8 @@ def ask(number, operation, name, nonce, info, plane, extents):
         parameters = struct.pack("<3IBI6x", *info.dims, TYPES.index(info.type), info.levels)
         parameters += struct.pack("<9dII", *plane["origin"], *plane["u"], *plane["v"], *plane["size"])
         parameters += struct.pack("<BdiBI4d?", 0, 0, 0, 0, 1, 0, 0, 0, 0, False)  # Linear, with no slab.
-    order = counted(operation) + counted(parameters) + counted(name) + struct.pack("<Q", nonce)
+    order = counted(operation) + counted(parameters) + counted(name) + struct.pack("<QH", nonce, 0)
+    order += counted(b"")  # No later fields.
     return frame(ASK, struct.pack("<IB", number, MUST_ANSWER) + order + np.array(extents, "<u4").tobytes())
 
 

@@ -94,5 +94,24 @@ TEST_F(LoopTest, ABusyTimerStarvesNothingAndACancelledOneNeverRuns) {
   EXPECT_EQ(finish(), ".");
 }
 
+TEST_F(LoopTest, ASocketWaitsForOneLongTurnAndNotForAllThatAreQueued) {
+  const auto loop = Loop::start("test").value();
+  Event readable(*loop, near_.get(), Event::On::readable, [&] { note(take()); });
+  Event first(*loop, [&] {
+    note('1');
+    give("p");
+    for (const Time end = Clock::now() + 2ms; Clock::now() < end;) continue;
+  });
+  Event second(*loop, [&] { note('2'); });
+  Event last(*loop, [&] { note('.'); });
+  loop->run([&] {
+    readable.enable(true);
+    Event dropped(*loop, [&] { note('x'); });
+    for (Event* turn : {&first, &dropped, &second, &first, &last}) turn->enqueue();
+  });
+  EXPECT_EQ(finish(), "1p2.");
+  loop->stop();
+}
+
 }  // namespace
 }  // namespace microtome::wire

@@ -39,11 +39,11 @@ TEST(Request, EveryFieldReachesTheHandlerAndTheReplyComesBack) {
   EXPECT_EQ(reply_to<Add>(fields_of(answer(Add(-1, 0, 0, false)))).error().message, "negative");
 }
 
-TEST(Request, AFlagOrAnOptionalValueMayBeAbsentAndANumberMayNot) {
+TEST(Request, AbsentFieldsAreZeroAndUnknownOnesAreIgnored) {
   EXPECT_EQ(answer({{"left", 1}, {"right", 2}}).value().fields.at("total"), 3);
-  EXPECT_FALSE(decode<Add>({{"left", 1}}));
+  EXPECT_EQ(answer({{"left", 1}, {"later", 2}}).value().fields.at("total"), 1);
   EXPECT_FALSE(decode<Add>({{"left", 1}, {"right", "2"}}));
-  EXPECT_EQ(reply_to<Add>(Json::object()).error().code, Code::internal);
+  EXPECT_EQ(reply_to<Add>(Json{{"total", "3"}}).error().code, Code::internal);
 }
 
 }  // namespace

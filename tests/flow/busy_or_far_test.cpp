@@ -1,0 +1,128 @@
+// Nodes that are busy, far away or of an earlier release. None of them is dead.
+#include "flow/outcomes.h"
+
+namespace microtome::flow {
+namespace {
+
+TEST(Gather, QueuedHandshakesAreWaitedOutWithoutMoreOfThem) {
+  for (const NodeId count : {3, 64}) {
+    for (const auto& [spent, starved] : {std::pair(0ms, 0ms), {1400ms, 0ms}, {0ms, 400ms}, {2500ms, 0ms}}) {
+      SimCluster cluster(1, count);
+      for (NodeId id = 0; id < count; ++id)
+        cluster.nodes[id].lobby_busy_until = cluster.now + 3s + (id * 100ms);
+      const auto record = cluster.start(0, 2000, spent).second;
+      cluster.run_for(200ms);
+      cluster.run_blind(starved);
+      cluster.run_for(11s);
+      expect_whole(*record);
+      EXPECT_EQ(cluster.dials, count);
+    }
+  }
+}
+
+TEST(Gather, HoldersThatFreezeInARushAreToldInTime) {
+  for (const Duration healthy_for : {0ms, 3000ms}) {
+    SimCluster cluster(1, 24);
+    cluster.handshake_round_trips = 2;
+    for (auto& node : cluster.nodes) node.lobby_busy_until = cluster.now + 10s;
+    const auto doomed = cluster.start(0, 600).second;
+    cluster.run_for(healthy_for);
+    ASSERT_FALSE(doomed->outcome);
+    for (const NodeId id : cluster.holders(0)) cluster.nodes[id].frozen = true;
+    cluster.run_for(1900ms);
+    EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
+  }
+}
+
+TEST(Gather, HardlyAnythingMovesBetweenNodesThatAllHaveQueues) {
+  const auto cluster = warm_cluster(24);
+  const std::size_t dials = cluster->dials;
+  std::size_t moved = 0;
+  for (int slice = 0; slice < 60; ++slice) {
+    for (auto& node : cluster->nodes) node.turn_wait = cluster->random() % 8 == 0 ? 90ms : 35ms;
+    const auto record = cluster->start(0, 1000).second;
+    while (!record->outcome) cluster->run_for(4ms);
+    expect_whole(*record);
+    moved += record->stats.moved_extents;
+  }
+  EXPECT_LT(moved, 300) << "of 60,000";
+  EXPECT_EQ(cluster->dials, dials);
+}
+
+// Returns how many of eight new jobs begin at once, after a second of scrubbing.
+std::ptrdiff_t jobs_at_once(SimCluster& cluster) {
+  std::vector<std::shared_ptr<Record>> records(15);
+  for (auto& record : records) {
+    record = cluster.start(0, 100).second;
+    cluster.run_for(66ms);
+  }
+  while (!cluster.gather.idle()) cluster.run_for(4ms);
+  records.resize(8);
+  for (auto& record : records) record = cluster.start(0, 100).second;
+  return std::ranges::count_if(records, [](const auto& record) { return record->begun_as > 0; });
+}
+
+TEST(Gather, AViewerStartsLessOnlyWhileManyNodesQueueItBehindOthers) {
+  const auto cluster = warm_cluster(12);
+  cluster->nodes[0].turn_wait = 100ms;
+  EXPECT_EQ(jobs_at_once(*cluster), 8) << "one node is busy";
+  for (auto& node : cluster->nodes) node.turn_wait = 100ms;
+  EXPECT_LE(jobs_at_once(*cluster), 1);
+  for (auto& node : cluster->nodes) node.turn_wait = {};
+  EXPECT_EQ(jobs_at_once(*cluster), 8) << "the queues have gone";
+  for (auto& node : cluster->nodes) node.read_time = 12ms;
+  EXPECT_EQ(jobs_at_once(*cluster), 8) << "disks need their queues full";
+}
+
+std::unique_ptr<SimCluster> far_cluster(NodeId count, Duration round_trip) {
+  auto cluster = std::make_unique<SimCluster>(1, count);
+  cluster->one_way = round_trip / 2;
+  cluster->handshake_round_trips = 2;
+  cluster->gather.set_round_trip(round_trip);
+  return cluster;
+}
+
+// An open takes four round trips, and the holders' first bytes two more.
+TEST(Gather, AFirstClientBehindOthersTrafficFinishesItsHandshakesAfterASlowOpen) {
+  for (const NodeId count : {3, 24, 240}) {
+    for (Duration round_trip = 50ms; round_trip <= 450ms; round_trip += 50ms) {
+      SCOPED_TRACE(fmt::format("{} nodes, {} ms", count, to_ms(round_trip)));
+      const auto cluster = far_cluster(count, round_trip);
+      const auto record = cluster->start(0, 600, 4 * round_trip).second;
+      cluster->run_for(3s);
+      expect_whole(*record);
+      EXPECT_LE(cluster->dials, count);
+    }
+  }
+}
+
+TEST(Gather, AFarClientWithAnOpenScanIsToldOfFrozenHoldersInTime) {
+  for (const bool connected : {false, true}) {
+    const auto cluster = far_cluster(24, 400ms);
+    if (connected) cluster->start(0, 600);
+    cluster->run_for(3s);
+    for (const NodeId id : cluster->holders(0)) cluster->nodes[id].frozen = true;
+    const auto doomed = cluster->start(0, 600).second;
+    cluster->run_for(1900ms);
+    EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
+  }
+}
+
+TEST(Gather, AHolderOfAnEarlierRevisionIsPassedOverUnlessBothAre) {
+  SimCluster cluster(1, 6);
+  cluster.needs = wire::kRevision;
+  cluster.nodes[0].revision = wire::kRevision - 1;
+  const auto served = cluster.start(0, 600).second;
+  cluster.run_for(100ms);
+  expect_whole(*served);
+
+  SimCluster older(1, 6);
+  older.needs = wire::kRevision;
+  older.nodes[0].revision = older.nodes[1].revision = wire::kRevision - 1;
+  const auto refused = older.start(0, 600).second;
+  older.run_for(100ms);
+  EXPECT_EQ(error_of(*refused).message, "upgrade the nodes");
+}
+
+}  // namespace
+}  // namespace microtome::flow
