@@ -58,7 +58,7 @@ def ask(number, operation, name, nonce, info, plane, extents):
     """`operation` is "slice" or "fetch", and `info` is a scan's, from the Python package."""
     parameters = b""
     if operation == "slice":
-        parameters = struct.pack("<3IBI6x", *info.dims, TYPES.index(info.type), info.levels)
+        parameters = struct.pack("<3IBI", *info.dims, TYPES.index(info.type), info.levels)
         parameters += struct.pack("<9dII", *plane["origin"], *plane["u"], *plane["v"], *plane["size"])
         parameters += struct.pack("<BdiBI4d?", 0, 0, 0, 0, 1, 0, 0, 0, 0, False)  # Linear, with no slab.
     order = counted(operation) + counted(parameters) + counted(name) + struct.pack("<QH", nonce, 0)
