@@ -1,11 +1,11 @@
 #!/usr/bin/python3
 """Times a gateway's routes on a small scan, a usual CT, and two of ten times that size.
 
-usage: routes.py NEW_DIR [OTHER_PROGRAM]
-
-Each figure is the median of five turns. With OTHER_PROGRAM, its gateway takes turns with this build's.
+Each figure is the median of five turns. With --other, that program's gateway takes turns with this build's.
+Further options go to `microtome up`.
 """
 
+import argparse
 import contextlib
 import statistics
 import sys
@@ -69,13 +69,17 @@ def report(row: str, ways: dict[str, Callable[[], object]]) -> None:
 
 
 def main() -> None:
-    cluster = Cluster(Path(sys.argv[1]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("dir", type=Path, help="A new folder for the cluster")
+    parser.add_argument("--other", type=Path)
+    args, up_options = parser.parse_known_args()
+    cluster = Cluster(args.dir)
     programs: dict[str, Program] = {"this": cluster}
-    for binary in sys.argv[2:]:
+    if args.other:
         programs["other"] = Program(cluster.dir)
-        programs["other"].binary = Path(binary)
+        programs["other"].binary = args.other
     with contextlib.ExitStack() as stack:
-        cluster.up("--nodes", 3, "--disks", 2, "--cache-mb", 128)
+        cluster.up("--nodes", 3, "--disks", 2, "--cache-mb", 128, *up_options)
         stack.callback(cluster.down)
         token = Gateway.of(cluster).token
         gateways = {way: stack.enter_context(another_gateway(each, token)) for way, each in programs.items()}

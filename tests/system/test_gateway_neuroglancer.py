@@ -139,7 +139,7 @@ def test_a_block_is_drawn_to_scale_through_the_scans_window(cluster, client, sit
     client.ingest("block", block, spacing=(0.5, 0.5, 2), intercept=-1024, window=(27.5, 255))
 
     def shows(width, height):
-        grey = (screenshot(browser) == 200).all(2)
+        grey = np.isclose(screenshot(browser)[100:640], 200, atol=1).all(2)  # Without the page's bars.
         return np.allclose((grey.sum(1).max(), grey.sum(0).max()), (width, height), atol=2)
 
     with another_gateway(cluster, Gateway.of(cluster).token, "--neuroglancer", site) as gateway:

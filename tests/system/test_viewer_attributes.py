@@ -39,3 +39,12 @@ def test_panes_describe_the_scan_and_the_search_finds_it(gateway, browser):
         script = "return [...document.querySelectorAll('#scans .name')].map(name => name.textContent)"
         wait_until(lambda names=names, script=script: browser.execute_script(script) == names, what=search)
     assert PATIENT[1] not in browser.current_url
+
+
+def test_a_corrected_attribute_reaches_the_list_and_the_panes(cluster, gateway, browser):
+    cluster("ingest", "phantom:1", "--name", "fixed", "--dims", "9,9,9", "--tag", "body_part=ELBOW")
+    browser.show(gateway, "fixed")
+    wait_until(lambda: "ELBOW" in browser.text("scans"))
+    cluster("set", "fixed", "--tag", "body_part=WRIST")
+    browser.by_id("refresh").click()
+    wait_until(lambda: all("WRIST" in text for text in (browser.text("scans"), browser.text("facts"), browser.label("axial"))))

@@ -13,7 +13,7 @@ const BREAKS_AFTER = /[\s_.,-]/;
 /** How many of the characters go on the first line. It ends after a separator if one is in its second half. */
 function lineLength(characters: string[], room: Room): number {
   let count = 1;
-  for (let most = characters.length; count < most; ) {
+  for (let most = characters.length; count < most;) {
     const middle = Math.ceil((count + most) / 2);
     if (room.fits(characters.slice(0, middle).join(""))) count = middle;
     else most = middle - 1;

@@ -33,7 +33,6 @@ const AMBER = "#ffc14d";
 const EDGE = 12;
 const LINE = 17;
 const LEAST_CAPTION_WIDTH = 80; // A checksum fits.
-const DESCRIPTION_LINES = 3;
 const WARNING_LINES = 4;
 const LETTER_ROOM = 44; // The crosshair stops short of the orientation letters.
 
@@ -188,20 +187,24 @@ function planeCaptions(
   return lines;
 }
 
-/** What the pane is of, in its upper right quarter. The names take the lines that the rest leaves free. */
+/** What the pane is of. It must end above the orientation letter, and the names have first claim on the room. */
 function scanCaptions(pen: Pen, { space: { scan, oriented }, size }: Shot, { labels }: Picture): Caption[] {
-  const facts: Caption[] = [[`Version ${scan.version}`]];
   const width = Math.max(size[0] / 2 - 40, LEAST_CAPTION_WIDTH);
-  const lines = (text: string, most: number, style?: TextStyle): Caption[] =>
-    fit(pen, text, width, most, style).map((line) => [line, style ?? {}]);
-  for (const text of description(scan)) facts.push(...lines(text, DESCRIPTION_LINES));
+  const lines = (text: string, most: number, style: TextStyle = {}): Caption[] =>
+    fit(pen, text, width, most, style).map((line) => [line, style]);
   const doubts: Caption[] = oriented ? [] : [["Orientation unknown", { colour: AMBER }]];
-  const free = Math.floor((size[1] / 2 - EDGE) / LINE) - 1 - facts.length - doubts.length;
+  const free = Math.floor((size[1] / 2 - EDGE - LINE / 2) / LINE) - 1 - doubts.length;
   const name = lines(scan.name, labels ? free - 2 : free, { name: true, bold: true });
   const overlaid = labels
     ? lines(`Labels: ${labels.name} v${labels.version}`, free - name.length, { name: true })
     : [];
-  return [...name, ...facts, ...overlaid, ...doubts];
+  const facts: Caption[] = [];
+  for (const text of description(scan)) {
+    const left = free - name.length - overlaid.length - facts.length;
+    const more = lines(text, left + 1);
+    if (more.length <= left) facts.push(...more);
+  }
+  return [...name, [`Version ${scan.version}`], ...facts, ...overlaid, ...doubts];
 }
 
 /** A maximum or minimum is searched for small things, and those can lie between pixels that are far apart. */
