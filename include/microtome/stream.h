@@ -44,6 +44,9 @@ class Sink {
   // The export has failed or been stopped, and ends as soon as every `write` has returned. So a write that is
   // waiting should give up, as should later ones. It is called on any thread, and must not block.
   virtual void interrupt() {}
+  // Whether it owns all that its methods and its destructor use. An export that fails as `unavailable` then
+  // does not wait for a write that hangs. The sink is destroyed on that write's thread, once it returns.
+  [[nodiscard]] virtual bool self_contained() const { return false; }
 };
 
 }  // namespace microtome

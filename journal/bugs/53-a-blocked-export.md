@@ -4,11 +4,19 @@
 
 **Cause.** The export noticed frozen holders in time, but then waited for its writes. Up to twelve blocks of 8 MiB can be waiting their turn for one file, so a slow disk is enough.
 
-**Fix.** A failed or stopped export calls `Sink::interrupt`. The file formats write 256 KiB at a time, and give up between two pieces.
+**First fix.** A failed or stopped export calls `Sink::interrupt`. The file formats write 256 KiB at a time, and give up between two pieces. That left one write that never returns, as on a hung file system.
 
-**Test.** `BlockedExport.InterruptsItsSinkAndFailsWithinTwoSecondsWhenBothHoldersFreeze` and `ExportTest.AnInterruptedOutputWritesNoMore`. We did not time an export to a real slow disk.
+**Second fix.** A sink says whether it is `self_contained`, and every file format is. Each of its writes runs on a thread that shares the sink and is lent the block, so nothing is copied.
+In an outage the export waits 100 ms for that thread, and then leaves it. `interrupt` also starts to remove the draft, since a command may exit before the write returns.
 
-**Not chosen.** The export could return and leave the write behind. But a sink written for 0.3.0 may write into its caller's memory, which would then be gone.
+| Option | Why not |
+|---|---|
+| Leave any sink's write behind | A sink written for 0.4.1 may hold a reference to its caller's stream or buffer, as the manual allowed. A late error would become a write to freed memory |
+| Interrupt the write with a signal | A hard NFS mount wakes only for a fatal signal, and a library does not own its host's signals |
+| Leave writes behind on Ctrl-C and other errors too | They have no time limit to keep, and a large OME-Zarr draft might be left half removed |
+| One writer thread with a queue | OME-Zarr compresses in `write`, on up to twelve threads |
 
-**Still open.** A single write that does not return still holds the export up: on a hung file system, or in a C++ sink that ignores `interrupt`.
-`BlockedExport.FailsWithinTwoSecondsWhenBothHoldersFreeze` is expected to fail.
+**Tests.** `BlockedExport.FailsWithinTwoSecondsWhenBothHoldersFreeze`, with real NIfTI, gzip and OME-Zarr outputs, `BlockedExport.InterruptsItsSinkAndFailsWithinTwoSecondsWhenBothHoldersFreeze` and `ExportTest.AnInterruptedOutputWritesNoMore`.
+
+**What cannot be fixed.** A program's own sink that borrows its caller's memory, blocks, and ignores `interrupt`. C++ cannot end that call, and returning would free what it uses.
+`BlockedExport.FailsInTimeThoughItsSinkBorrowsMemoryAndIgnoresInterrupt` is expected to fail.

@@ -34,9 +34,9 @@ BoxReader::Pass& BoxReader::plan(std::uint32_t level, const Blocks& blocks) {
 void BoxReader::start(flow::Group& group, Pass& pass, std::size_t memory_bytes, const Deliver& deliver) {
   const auto leaf = [=, this, &pass, stop = group.stop()](std::size_t number, Block& block) -> Result<> {
     const Box box = pass.blocks[number];
-    MT_TRY(read(pass.level, box, pass.rebuilds, block.blobs, block.voxels, stop));
+    MT_TRY(note_outage(read(pass.level, box, pass.rebuilds, block.blobs, block.voxels, stop)));
     pass.fetched[number] = true;
-    return deliver(box, block.voxels.view());
+    return deliver(box, block.voxels);
   };
   // Voxels, and room for their blobs.
   const std::size_t block_bytes = 4 * box_bytes(shape_.type, {{}, pass.blocks.step()});
@@ -47,9 +47,14 @@ void BoxReader::start(flow::Group& group, Pass& pass, std::size_t memory_bytes, 
 
 Result<> BoxReader::wait(flow::Group& group, const std::function<void()>& tick) {
   return group.wait([&] {
-    if (const Result<> whole = watch(); !whole) group.abort(whole.error());
+    if (const Result<> whole = note_outage(watch()); !whole) group.abort(whole.error());
     if (tick) tick();
   });
+}
+
+Result<> BoxReader::note_outage(Result<> outcome) {
+  if (!outcome && outcome.error().code == Code::unavailable) outage_.request_stop();
+  return outcome;
 }
 
 catalog::ScanRecord BoxReader::record() {

@@ -38,12 +38,15 @@ class BoxReader {
     std::vector<std::atomic<bool>> fetched;
     bool rebuilds = false;  // An extent of a reduced level that cannot be had is made from the level below.
   };
-  using Deliver = std::function<Result<>(const Box&, ByteView voxels)>;
+  // It may take the voxels away if it fails.
+  using Deliver = std::function<Result<>(const Box&, Bytes& voxels)>;
 
   // The time since `asked_at` counts towards the 2 s in which it must fail as `unavailable`.
   BoxReader(Client::Parts& parts, catalog::ScanRecord record, Time asked_at);
 
   [[nodiscard]] const geometry::Shape& shape() const { return shape_; }
+  // Requested once the read has failed as `unavailable`.
+  [[nodiscard]] std::stop_token outage() const { return outage_.get_token(); }
 
   // The pass lives as long as the reader.
   Pass& plan(std::uint32_t level, const Blocks& blocks);
@@ -63,6 +66,7 @@ class BoxReader {
   Result<> follow(const catalog::ScanRecord& used, const Error& unavailable, bool outage);
   std::vector<NodeId> silent_nodes(const catalog::ScanRecord& used);
   void catch_up();
+  Result<> note_outage(Result<> outcome);
   Result<> watch();
   [[nodiscard]] std::optional<Holders> find_pair(const catalog::ScanRecord& record,
                                                  const std::vector<NodeId>& nodes) const;
@@ -70,6 +74,7 @@ class BoxReader {
   Client::Parts& parts_;
   const geometry::Shape shape_;
   const flow::Deadline deadline_;
+  std::stop_source outage_;
   std::deque<Pass> passes_;
   std::vector<NodeId> harmless_;  // Nodes that were found to share no wanted extent.
 

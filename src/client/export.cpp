@@ -3,6 +3,7 @@
 #include "base/floating_point.h"
 #include "client/box_reader.h"
 #include "client/plane_ring.h"
+#include "client/sink_write.h"
 #include "client/voxel_summary.h"
 #include "flow/pipeline.h"
 
@@ -30,8 +31,9 @@ Result<> check_box(const Box& box, const Dims& dims) {
 
 class ExportGraph {
  public:
-  ExportGraph(BoxReader& reader, Sink& sink, const Volume& volume, const ExportOptions& options)
-      : reader_(reader), sink_(sink), options_(options), type_(volume.type), crc_(volume) {}
+  ExportGraph(BoxReader& reader, std::shared_ptr<Sink> sink, const Volume& volume,
+              const ExportOptions& options)
+      : reader_(reader), sink_(std::move(sink)), options_(options), type_(volume.type), crc_(volume) {}
 
   // Writes one box for each level. Returns the checksum of the first, which means something if it is the
   // whole scan.
@@ -51,8 +53,8 @@ class ExportGraph {
     const std::uint32_t level = pass.level - options_.level;
     std::vector<std::unique_ptr<client::PlaneRing>> rings;
     flow::Group group(options_.stop);
-    const std::stop_callback on_failure(group.stop(), [this] { sink_.interrupt(); });
-    if (sink_.access() == Access::planes_in_order) {
+    const std::stop_callback on_failure(group.stop(), [this] { sink_->interrupt(); });
+    if (sink_->access() == Access::planes_in_order) {
       const std::size_t plane_bytes = box_bytes(type_, whole) / whole.size[2];
       if (plane_bytes > options_.memory_bytes / 2) {
         return fail(Code::invalid,
@@ -64,10 +66,10 @@ class ExportGraph {
                                              options_.memory_bytes / 3));
       flow::start(group, plane_pipeline(level, *rings[0], whole.size, planes, group.stop()));
     }
-    reader_.start(group, pass, options_.memory_bytes / 3, [&](Box box, ByteView voxels) {
+    reader_.start(group, pass, options_.memory_bytes / 3, [&](Box box, Bytes& voxels) {
       for (std::size_t axis = 0; axis < 3; ++axis) box.start[axis] -= whole.start[axis];
-      if (pass.level == 0) crc_.add(voxels, box, box);
-      return rings.empty() ? write(level, box, voxels) : rings[0]->write(box, voxels, group.stop());
+      if (pass.level == 0) crc_.add(voxels.view(), box, box);
+      return rings.empty() ? write(level, box, voxels) : rings[0]->write(box, voxels.view(), group.stop());
     });
     return reader_.wait(group, [this] {
       if (options_.progress) options_.progress(done_bytes_, total_bytes_);
@@ -78,8 +80,8 @@ class ExportGraph {
   // lies across two of them is fetched twice.
   [[nodiscard]] Blocks blocks_of(const Box& whole) const {
     const std::size_t most = std::min(kMostBlockBytes, options_.memory_bytes / 64) / voxel_bytes(type_);
-    Dims unit = sink_.alignment();
-    if (sink_.access() == Access::planes_in_order || unit == Dims{1, 1, 1}) {
+    Dims unit = sink_->alignment();
+    if (sink_->access() == Access::planes_in_order || unit == Dims{1, 1, 1}) {
       // Blocks as wide as the box are written in long runs, three times as fast as row by row.
       const std::size_t row = Box{{}, {whole.size[0] + (2 * kExtentStep), kExtentStep, kExtentStep}}.voxels();
       const bool affordable = row * voxel_bytes(type_) <= options_.memory_bytes / 24;
@@ -87,7 +89,7 @@ class ExportGraph {
     }
     Dims anchor = whole.start;
     for (std::size_t axis = 0; axis < 3; ++axis) {
-      if (sink_.backwards()[axis]) anchor[axis] = end_of(whole, axis);
+      if (sink_->backwards()[axis]) anchor[axis] = end_of(whole, axis);
       while (unit[axis] < 4 * kExtentStep && 2 * Box{{}, unit}.voxels() <= most) unit[axis] *= 2;
     }
     return {whole, anchor, unit, most};
@@ -100,17 +102,17 @@ class ExportGraph {
               voxels.resize(box_bytes(type_, runs[number]));
               MT_TRY(ring.read(runs[number], voxels.span(), stop));
               ring.release(runs[number]);
-              return write(level, runs[number], voxels.view());
+              return write(level, runs[number], voxels);
             }};
   }
 
-  Result<> write(std::uint32_t level, const Box& box, ByteView voxels) {
+  Result<> write(std::uint32_t level, const Box& box, Bytes& voxels) {
     done_bytes_ += voxels.size();
-    return sink_.write(level, box, voxels);
+    return client::write_to_sink(sink_, level, box, voxels, reader_.outage());
   }
 
   BoxReader& reader_;
-  Sink& sink_;
+  const std::shared_ptr<Sink> sink_;
   const ExportOptions& options_;
   const VoxelType type_;
   client::VolumeCrc crc_;
@@ -132,7 +134,7 @@ Result<ScanInfo> Client::export_scan(const std::string& name, const SinkMaker& m
   const Dims dims = level_volume(record.info, options.level).dims;
   std::vector<Box> levels{options.box.value_or(Box{{}, dims})};
   MT_TRY(check_box(levels[0], dims));
-  const std::unique_ptr<Sink> sink = MT_TRY(make_sink(record.info));
+  const std::shared_ptr<Sink> sink = MT_TRY(make_sink(record.info));
 
   BoxReader reader(*parts_, record, asked_at);
   // The stored levels are not aligned with a smaller box.
@@ -140,11 +142,12 @@ Result<ScanInfo> Client::export_scan(const std::string& name, const SinkMaker& m
   while (whole && levels.size() < std::min(sink->levels(), record.info.levels)) {
     levels.push_back({{}, geometry::grid_of(reader.shape(), levels.size()).dims});
   }
-  const std::uint32_t crc = MT_TRY(ExportGraph(reader, *sink, record.info.volume, options).run(levels));
+  const std::uint32_t crc = MT_TRY(ExportGraph(reader, sink, record.info.volume, options).run(levels));
   if (whole && crc != record.info.voxels_crc32) {
     return fail(Code::damaged, "the voxels of {} do not match the checksum taken at ingest", name);
   }
   MT_TRY(parts_->check_floor(record.info));
+  if (options.stop.stop_requested()) return flow::cancelled();
   MT_TRY(sink->finish());
   return record.info;
 }

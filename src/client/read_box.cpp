@@ -34,10 +34,10 @@ Result<> read_in_blocks(Client::Parts& parts, const ScanInfo& scan, std::uint32_
   flow::Group group(stop);
   constexpr std::uint32_t kStep = geometry::kExtentStep;
   const client::Blocks blocks(box, {}, {kStep, kStep, kStep}, kMostBlockBytes / voxel_bytes(type));
-  reader.start(group, reader.plan(level, blocks), 128 * kMiB, [&](const Box& block, ByteView from) {
+  reader.start(group, reader.plan(level, blocks), 128 * kMiB, [&](const Box& block, const Bytes& from) {
     client::for_each_stretch(type, box, block,
                              [&](std::size_t in_box, std::size_t in_block, std::size_t length) {
-                               std::memcpy(&voxels[in_box], &from[in_block], length);
+                               std::memcpy(&voxels[in_box], from.data() + in_block, length);
                              });
     return Result<>();
   });
@@ -51,7 +51,8 @@ Result<> Client::read_box(const ScanInfo& scan, std::uint32_t level, const Box& 
                           std::span<std::byte> voxels, const std::stop_token& stop, const Dims& step) {
   const geometry::Selection selection{level, box.start, box.size, step};
   const auto crop = MT_TRY(geometry::Crop::make(geometry::shape_of(scan), selection));
-  if (step == Dims{1, 1, 1} && ops::is_bulk(crop) && voxels.size() == crop.bytes())
+  if (step == Dims{1, 1, 1} && ops::is_bulk(crop) && crop.bytes() > kMostBlockBytes &&
+      voxels.size() == crop.bytes())
     return read_in_blocks(*parts_, scan, level, box, voxels, stop);
   const auto select = [selection](const ScanInfo&) { return selection; };
   return read_in_one_job(*parts_, scan.name, {.version = scan.version, .select = select, .voxels = voxels},

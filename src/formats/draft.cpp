@@ -8,6 +8,7 @@
 #include <random>
 
 #include "base/parallel.h"
+#include "base/shared_state.h"
 
 namespace microtome::formats {
 namespace {
@@ -58,7 +59,17 @@ Draft::Draft(Draft&& other) noexcept
       of_folders_(std::move(other.of_folders_)),
       unsynced_(std::move(other.unsynced_)) {}
 
+void Draft::interrupt() try {
+  if (interrupted_.exchange(true) || path_.empty() || lasting_) return;
+  remover_ = start_thread([path = path_] {
+    std::error_code ignored;
+    fs::remove_all(path, ignored);
+  });
+} catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the destructor removes it too.
+}
+
 Draft::~Draft() {
+  if (remover_.joinable()) remover_.join();
   unsynced_.clear();  // Removing a folder takes descriptors, and the export may have failed for lack of them.
   std::error_code ignored;
   if (!path_.empty() && !lasting_) fs::remove_all(path_, ignored);
@@ -99,9 +110,14 @@ Result<Draft> Draft::lasting_folder(const Path& destination) {
   return fail_errno(Code::internal, draft.path_.string());
 }
 
+Result<> Draft::check_interrupted() const {
+  if (interrupted_) return fail(Code::superseded, "cancelled");
+  return {};
+}
+
 Result<> Draft::write(const Fd& file, std::uint64_t offset, ByteView bytes) const {
   while (!bytes.empty()) {
-    if (interrupted_) return fail(Code::superseded, "cancelled");
+    MT_TRY(check_interrupted());
     const ssize_t count = ::pwrite(file.get(), bytes.data(), std::min(bytes.size(), kMostWriteBytes),
                                    static_cast<off_t>(offset));
     if (count < 0) return fail_errno(Code::internal, destination_.string());
@@ -121,6 +137,7 @@ Result<> Draft::sync_and_close(Fd file) const {
 }
 
 Result<> Draft::put(const Path& key, ByteView content) {
+  MT_TRY(check_interrupted());
   std::error_code ignored;  // Making the file reports it.
   create_directories((path_ / key).parent_path(), ignored);
   if (lasting_) ::unlink((path_ / key).c_str());
@@ -203,6 +220,7 @@ bool Draft::was_written(const Path& earlier) const {
 }
 
 Result<> Draft::publish() {
+  MT_TRY(check_interrupted());
   MT_TRY(sync_files(0));
   MT_TRY(file_ ? sync_and_close(std::move(file_)) : sync_folders());
   if (was_written(destination_))

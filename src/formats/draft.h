@@ -5,6 +5,7 @@
 #include <deque>
 #include <mutex>
 #include <optional>
+#include <thread>
 
 #include "base/bytes.h"
 #include "base/files.h"
@@ -32,8 +33,9 @@ class Draft {
   Result<> write_at(std::uint64_t offset, ByteView bytes) const;
   // For a folder: writes the file at the relative path `key`. Thread-safe.
   Result<> put(const Path& key, ByteView content);
-  // Makes writes fail as `superseded`, those under way too. Thread-safe.
-  void interrupt() { interrupted_ = true; }
+  // Makes writes fail as `superseded`, those under way too, and starts to remove the draft without waiting
+  // for them. Thread-safe.
+  void interrupt();
   // Syncs the draft, and then replaces the destination, with all that it holds. After a failure or a power
   // cut, the destination is whole: the old one or the new.
   Result<> publish();
@@ -44,6 +46,7 @@ class Draft {
  private:
   explicit Draft(const Path& destination);
 
+  Result<> check_interrupted() const;
   Result<> write(const Fd& file, std::uint64_t offset, ByteView bytes) const;
   Result<> sync_and_close(Fd file) const;
   Result<> sync_files(std::size_t spared);
@@ -60,6 +63,7 @@ class Draft {
   std::optional<Permissions> of_files_;
   std::optional<Permissions> of_folders_;
   std::atomic<bool> interrupted_ = false;
+  std::jthread remover_;
   std::mutex mutex_;         // Guards `unsynced_`.
   std::deque<Fd> unsynced_;  // A folder's latest files, which the disk is writing meanwhile.
 };

@@ -35,6 +35,7 @@ class PlainSink final : public Sink {
   }
 
   void interrupt() override { draft_.interrupt(); }
+  [[nodiscard]] bool self_contained() const override { return true; }
 
   Result<> finish() override {
     MT_TRY(draft_.write_at(0, file_.header()));
@@ -69,6 +70,7 @@ class GzipSink final : public Sink {
   }
 
   void interrupt() override { draft_.interrupt(); }
+  [[nodiscard]] bool self_contained() const override { return true; }
 
   Result<> finish() override {
     Bytes trailer(bytes_of({"\x03\0", 2}));  // An empty last block.

@@ -11,6 +11,7 @@
 #include "client/directory.h"
 #include "cluster/local.h"
 #include "formats/phantom_source.h"
+#include "microtome/files.h"
 
 namespace microtome {
 namespace {
@@ -39,6 +40,36 @@ class BlockedSink : public Sink {
   std::promise<void>& entered_;
   std::atomic_flag& released_;
   const bool interruptible_;
+};
+
+// A real output on a file system that hangs: its writes neither return nor notice `interrupt`.
+class HungOutput : public Sink {
+ public:
+  struct Gate {
+    std::atomic_flag entered;
+    std::atomic_flag released;
+  };
+
+  HungOutput(std::unique_ptr<Sink> output, std::shared_ptr<Gate> gate)
+      : gate_(std::move(gate)), output_(std::move(output)) {}
+
+  [[nodiscard]] Access access() const override { return output_->access(); }
+  [[nodiscard]] Dims alignment() const override { return output_->alignment(); }
+  [[nodiscard]] bool self_contained() const override { return output_->self_contained(); }
+  Result<> write(std::uint32_t level, const Box& box, std::span<const std::byte> voxels) override {
+    const Bytes before(voxels);
+    MT_TRY(output_->write(level, box, voxels));
+    gate_->entered.test_and_set();
+    gate_->released.wait(false);
+    EXPECT_TRUE(std::ranges::equal(voxels, before.view()));
+    return {};
+  }
+  Result<> finish() override { return output_->finish(); }
+  void interrupt() override { output_->interrupt(); }
+
+ private:
+  std::shared_ptr<Gate> gate_;
+  std::unique_ptr<Sink> output_;
 };
 
 bool eventually(const std::function<bool()>& condition) {
@@ -98,7 +129,6 @@ class BlockedExport : public testing::Test {
     return ended_in_time;
   }
 
- private:
   const Path folder_ = Path(testing::TempDir()) / fmt::format("microtome-export-{}", ::getpid());
 };
 
@@ -140,8 +170,43 @@ TEST_F(BlockedExport, FollowsItsScanToANewNode) {
       [&] { return read_file(cluster.node_dir(2) / "node.log").value_or("").contains(R"(copied "a")"); }));
 }
 
-// A known fault. A write that cannot be interrupted may use its caller's memory, so the export waits for it.
 TEST_F(BlockedExport, FailsWithinTwoSecondsWhenBothHoldersFreeze) {
+  const ClientConfig config = open().value().client_config().value();
+  const auto client = Client::connect(config).value();
+  ASSERT_TRUE(client->ingest("a", *formats::phantom_source(1, {150, 140, 400})));
+  const Path outputs = folder_ / "outputs";
+  create_directory(outputs);
+  std::vector<std::shared_ptr<HungOutput::Gate>> gates;
+  std::vector<std::future<Result<ScanInfo>>> exports;
+  for (const char* file : {"a.nii", "a.nii.gz", "a.zarr"}) {
+    const auto gate = gates.emplace_back(std::make_shared<HungOutput::Gate>());
+    const auto make_sink = [=](const ScanInfo& scan) -> Result<std::unique_ptr<Sink>> {
+      return std::make_unique<HungOutput>(MT_TRY(create_sink(outputs / file, scan)), gate);
+    };
+    exports.push_back(std::async(std::launch::async, [&, make_sink] {
+      return client->export_scan("a", make_sink, {{.memory_bytes = 4 * kMiB}});
+    }));
+    EXPECT_TRUE(eventually([&] { return gate->entered.test(); }));
+  }
+
+  signal_nodes(SIGSTOP);
+  const Time limit = Clock::now() + 2s;
+  for (const auto& exporting : exports) EXPECT_EQ(exporting.wait_until(limit), std::future_status::ready);
+  EXPECT_TRUE(eventually([&] { return is_empty(outputs); }));
+  for (const auto& gate : gates) {
+    gate->released.test_and_set();
+    gate->released.notify_all();
+  }
+  for (auto& exporting : exports) {
+    const Result<ScanInfo> exported = exporting.get();
+    EXPECT_TRUE(!exported && exported.error().code == Code::unavailable);
+  }
+  signal_nodes(SIGCONT);
+  for (const auto& gate : gates) EXPECT_TRUE(eventually([&] { return gate.use_count() == 1; }));
+}
+
+// A known fault. A sink that is not self-contained may use its caller's memory, so the export waits for it.
+TEST_F(BlockedExport, FailsInTimeThoughItsSinkBorrowsMemoryAndIgnoresInterrupt) {
   const bool ended_in_time = fails_in_time(false);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ended_in_time), "ended_in_time");
 }

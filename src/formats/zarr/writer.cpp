@@ -35,6 +35,7 @@ class ZarrSink final : public Sink {
   }
 
   void interrupt() override { draft_.interrupt(); }
+  [[nodiscard]] bool self_contained() const override { return true; }
 
   Result<> finish() override {
     const Json scaling = image_.array_attributes();

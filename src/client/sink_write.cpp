@@ -1,0 +1,48 @@
+#include "client/sink_write.h"
+
+#include <condition_variable>
+#include <future>
+
+#include "base/result.h"
+#include "base/shared_state.h"
+#include "base/types.h"
+
+namespace microtome::client {
+namespace {
+
+constexpr Duration kGrace = 100ms;  // For an interrupted write to return. It comes out of the promised 2 s.
+
+struct Write {
+  std::shared_ptr<Sink> sink;
+  Bytes voxels;
+  std::mutex mutex;
+  std::condition_variable_any changed;
+  bool ended = false;
+};
+
+}  // namespace
+
+Result<> write_to_sink(const std::shared_ptr<Sink>& sink, std::uint32_t level, const Box& box, Bytes& voxels,
+                       const std::stop_token& outage) {
+  if (!sink->self_contained()) return sink->write(level, box, voxels.view());
+  const auto write = std::make_shared<Write>(sink, std::move(voxels));
+  std::packaged_task task(
+      [level, box, &own = *write] { return own.sink->write(level, box, own.voxels.view()); });
+  std::future outcome = task.get_future();
+  std::jthread writer = start_thread([write, task = std::move(task)]() mutable {
+    task();
+    const std::scoped_lock lock(write->mutex);
+    write->ended = true;
+    write->changed.notify_one();
+  });
+  std::unique_lock lock(write->mutex);
+  const auto ended = [&] { return write->ended; };
+  if (!write->changed.wait(lock, outage, ended) && !write->changed.wait_for(lock, kGrace, ended)) {
+    writer.detach();
+    return fail(Code::unavailable, "extents of the scan are unavailable, and the output does not answer");
+  }
+  voxels = std::move(write->voxels);
+  return outcome.get();
+}
+
+}  // namespace microtome::client

@@ -1,0 +1,17 @@
+// One write of an export, which must not delay the news of an outage if it hangs.
+#pragma once
+
+#include <memory>
+#include <stop_token>
+
+#include "base/bytes.h"
+#include "microtome/stream.h"
+
+namespace microtome::client {
+
+// If the sink is self-contained, this fails as `unavailable` soon after `outage` is requested, even if the
+// write has not returned. That write then keeps the sink and the voxels.
+Result<> write_to_sink(const std::shared_ptr<Sink>& sink, std::uint32_t level, const Box& box, Bytes& voxels,
+                       const std::stop_token& outage);
+
+}  // namespace microtome::client
