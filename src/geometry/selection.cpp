@@ -68,14 +68,18 @@ std::size_t Crop::extent_count() const {
 }
 
 std::vector<ExtentId> Crop::plan() const {
-  const std::array cells{cells_along(0), cells_along(1), cells_along(2)};
   std::vector<ExtentId> extents;
-  for (const std::uint32_t z : cells[2]) {
-    for (const std::uint32_t y : cells[1]) {
-      for (const std::uint32_t x : cells[0]) extents.push_back(grid_.id({x, y, z}));
-    }
-  }
+  extend_plan(extents, SIZE_MAX);
   return extents;
+}
+
+bool Crop::extend_plan(std::vector<ExtentId>& extents, std::size_t count) const {
+  const auto [x, y, z] = std::array{cells_along(0), cells_along(1), cells_along(2)};
+  const std::size_t all = x.size() * y.size() * z.size();
+  for (std::size_t next = extents.size(); next < all && count > 0; ++next, --count)
+    extents.push_back(
+        grid_.id({x[next % x.size()], y[next / x.size() % y.size()], z[next / x.size() / y.size()]}));
+  return extents.size() == all;
 }
 
 Crop::Piece Crop::piece_of(ExtentId extent) const {

@@ -29,6 +29,8 @@ class Crop {
   [[nodiscard]] std::size_t bytes() const { return Box{{}, selection_.size}.voxels() * voxel_bytes(type_); }
   // The extents that own a selected voxel, and no others.
   [[nodiscard]] std::vector<ExtentId> plan() const;
+  // Makes the same list in steps: adds up to `count` more, and returns whether it is whole.
+  bool extend_plan(std::vector<ExtentId>& extents, std::size_t count) const;
   [[nodiscard]] std::size_t extent_count() const;
 
   // The size of an extent's piece, which is its selected voxels as a dense box. Safe for any number.

@@ -8,8 +8,9 @@ namespace {
 using geometry::Crop;
 
 constexpr std::size_t kMostViewedExtents = 1 << 14;  // Twice those of a peak slice.
-constexpr std::size_t kMostViewedBytes = 8 * kMiB;
-constexpr std::size_t kThinShare = 16;  // A plane is under one part in this many of its extents.
+constexpr std::size_t kExtentsAStep = 1 << 18;
+constexpr std::size_t kLeastAnswerCost = 128;  // Pasting one voxel takes as long as pasting so many bytes.
+constexpr std::size_t kThinShare = 16;         // A plane is under one part in this many of its extents.
 
 constexpr geometry::Work kPieceWork = geometry::kExtentVoxels / 8;  // Unpacking costs far less than sampling.
 
@@ -33,7 +34,7 @@ geometry::Progress cut_pieces(const Crop& crop, std::span<geometry::ExtentView> 
 bool is_bulk(const Crop& crop) {
   const std::size_t extents = crop.extent_count();
   const bool thin = crop.bytes() * kThinShare < extents * geometry::extent_bytes(crop.type());
-  return extents > kMostViewedExtents || (crop.bytes() > kMostViewedBytes && !thin);
+  return extents > kMostViewedExtents || !thin;
 }
 
 Result<> require_version(const ScanInfo& scan, std::uint64_t version) {
@@ -74,10 +75,12 @@ BoxJob::BoxJob(const Version& version, const Crop& crop, bool bulk)
       bulk_(bulk),
       result_{.scan = {version, &version->record.info}} {}
 
+bool BoxJob::plan() { return crop_.extend_plan(extents_, kExtentsAStep); }
+
 std::vector<ExtentId> BoxJob::split() {
-  std::vector<ExtentId> extents = crop_.plan();
-  answer_cost = bulk_ ? geometry::extent_bytes(crop_.type()) : crop_.bytes() / extents.size();
-  return extents;
+  answer_cost = bulk_ ? geometry::extent_bytes(crop_.type())
+                      : std::max(crop_.bytes() / extents_.size(), kLeastAnswerCost);
+  return std::move(extents_);
 }
 
 Result<> BoxJob::merge(ExtentId extent, ByteView answer) {

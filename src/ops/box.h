@@ -13,7 +13,8 @@
 
 namespace microtome::ops {
 
-// Whether a selection is too large to be read as a viewer's slice is.
+// A selection that is as thin as a slice, such as a plane or a strided grid, is read as a viewer's slice is.
+// Any other is bulk, so that a program which reads random patches does not evict the viewers' extents.
 bool is_bulk(const geometry::Crop& crop);
 
 // Fails as `conflict` unless the scan is at that version.
@@ -38,6 +39,7 @@ class BoxJob : public VersionJob {
                                                  ImagePool& images, std::shared_ptr<Listener> listener,
                                                  const Admit& admit);
 
+  bool plan() override;
   std::vector<ExtentId> split() override;
   Result<> merge(ExtentId extent, ByteView answer) override;
   void on_stuck() override { listener_->on_stuck(); }
@@ -48,6 +50,7 @@ class BoxJob : public VersionJob {
 
   geometry::Crop crop_;
   bool bulk_;
+  std::vector<ExtentId> extents_;
   std::shared_ptr<Listener> listener_;
   Slice result_;
 };

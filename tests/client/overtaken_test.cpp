@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <future>
 
+#include "bench/reference/phantom.h"
 #include "bench/reference/reference.h"
 #include "cluster/local.h"
 #include "formats/phantom_source.h"
@@ -63,6 +64,34 @@ TEST_F(Versions, ASliceThatANewerVersionOvertakesStartsAgain) {
   Bytes expected;
   reference::phantom_slice(2, kDims, kInside, expected);
   EXPECT_TRUE(std::ranges::equal(slice->pixels, expected.view()));
+}
+
+// A plane is cropped on the nodes, a patch is one job of whole blobs, and a large box is read in blocks.
+TEST_F(Versions, EveryKindOfBoxIsOfItsVersionOrAConflict) {
+  constexpr Dims kLarge{150, 140, 120};
+  const std::array boxes{Box{{0, 7, 0}, {150, 1, 120}}, Box{{9, 8, 7}, {64, 64, 64}}, Box{{}, kLarge}};
+  const auto writer = connect();
+  const auto reader = connect();
+  IngestOptions options;
+  options.replace = true;
+  ScanInfo older = writer->ingest("a", *formats::phantom_source(1, kLarge)).value();
+  ASSERT_TRUE(reader->open("a"));
+  for (const Box& box : boxes) {
+    const auto seed = static_cast<std::uint32_t>(older.version + 1);
+    const ScanInfo newer = writer->ingest("a", *formats::phantom_source(seed, kLarge), options).value();
+    Bytes expected(2 * box.voxels());
+    reference::fill_phantom(seed, box, expected.span());
+    Bytes voxels(expected.size());
+    ASSERT_TRUE(reader->read_box(newer, 0, box, voxels.span()));
+    EXPECT_TRUE(std::ranges::equal(voxels.view(), expected.view()));
+    for (const Box& other : boxes) {
+      const Result<> stale = reader->read_box(older, 0, other, Bytes(2 * other.voxels()).span());
+      EXPECT_TRUE(!stale && stale.error().code == Code::conflict);
+    }
+    EXPECT_EQ(reader->slice("a", kOutside).value().scan->version, newer.version);
+    EXPECT_EQ(reader->slice("a", kInside, {.expected_version = older.version}).error().code, Code::conflict);
+    older = newer;
+  }
 }
 
 }  // namespace

@@ -6,9 +6,10 @@ import struct
 import subprocess
 
 import numpy as np
+import numpy_model
 import pytest
 from conftest import wait_until
-from scans import ingest_array
+from scans import exported, ingest_array
 
 
 def copies(cluster, node="*"):
@@ -62,6 +63,18 @@ def test_lost_extents_of_reduced_levels_are_made_again(start_cluster, tmp_path, 
     )
     cluster("export", "ct", "-o", tmp_path / "damaged.zarr")
     assert files_of(tmp_path / "damaged.zarr") == files_of(tmp_path / "sound.zarr")
+
+
+def test_lost_extents_of_levels_that_keep_an_axis_are_made_again(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks=1)
+    voxels = np.random.default_rng(1).integers(0, 9, (20, 91, 300), "u2")
+    ingest_array(cluster, "ct", voxels, "--spacing", "1,1,5")
+    cluster.down()
+    rot_reduced_levels(cluster, 10 * 3)
+    cluster.up()
+    for _ in range(3):
+        voxels = numpy_model.halved(voxels, "xy")
+    assert exported(cluster, "ct", "--level", 3) == voxels.tobytes()
 
 
 def test_planes_that_outgrow_the_budget_are_refused_and_raw_says_what_it_lacks(cluster, tmp_path):
