@@ -27,6 +27,7 @@ struct Block {
   Box box;    // The voxels that they hold. Neighbouring blocks overlap by one.
   Box own;    // The part that no other block owns. It starts on even coordinates, so it can be halved alone.
   Bytes voxels;
+  Bytes extent;
   Bytes scratch;
   Bytes halved;
 };
@@ -44,6 +45,24 @@ void place(Block& block, const geometry::Grid& grid, const Box& cells) {
   }
 }
 
+// Makes one extent dense. Its rows lie far apart, so they are fetched only once for the hash and the coding.
+void gather(VoxelType type, const Box& box, Block& block) {
+  constexpr std::size_t kPiece = kExtentSide;  // A copy of a constant length needs no call.
+  block.extent.resize(box_bytes(type, box));
+  const std::byte* const from = block.voxels.data();
+  std::byte* const to = block.extent.data();
+  for_each_stretch(type, block.box, box,
+                   [=](std::size_t in_block, std::size_t in_extent, std::size_t length) {
+                     if (length == 2 * kPiece) {
+                       std::memcpy(to + in_extent, from + in_block, 2 * kPiece);
+                     } else if (length == kPiece) {
+                       std::memcpy(to + in_extent, from + in_block, kPiece);
+                     } else {
+                       std::memcpy(to + in_extent, from + in_block, length);
+                     }
+                   });
+}
+
 class IngestGraph {
  public:
   IngestGraph(Source& source, ScanInfo info, const BlobRoute& route, const IngestOptions& options)
@@ -53,7 +72,6 @@ class IngestGraph {
         route_(route),
         options_(options),
         crc_(info_.volume),
-        hash_(info_.volume),
         window_(info_.volume),
         group_(options.stop, options.background) {}
 
@@ -130,9 +148,9 @@ class IngestGraph {
         .leaf = [=, this](std::size_t number, Block& block) -> Result<> {
           place(block, grid, blocks[number]);
           MT_TRY(read(level, block));
-          if (level == 0) summarise(grid, block);
+          if (level == 0) summarise(block);
           if (level + 1 < shape_.levels) MT_TRY(halve_into(level + 1, block));
-          return encode(grid, block);
+          return encode(level, grid, block);
         }};
   }
 
@@ -147,10 +165,7 @@ class IngestGraph {
     return {};
   }
 
-  void summarise(const geometry::Grid& grid, Block& block) {
-    for_each_point(block.cells, [&](const Dims& cell) {
-      hash_.add(block.voxels.view(), block.box, grid.box(cell), grid.id(cell), block.scratch);
-    });
+  void summarise(const Block& block) {
     crc_.add(block.voxels.view(), block.box, block.own);
     if (!info_.volume.window) window_.add(block.voxels.view(), block.box, block.own);
     done_bytes_ += box_bytes(shape_.type, block.own);
@@ -165,12 +180,15 @@ class IngestGraph {
     return rings_[level]->write(half, block.halved.view(), group_.stop());
   }
 
-  Result<> encode(const geometry::Grid& grid, Block& block) {
+  Result<> encode(std::uint32_t level, const geometry::Grid& grid, Block& block) {
     Result<> routed;
     for_each_point(block.cells, [&](const Dims& cell) {
       if (!routed) return;
       block.scratch.clear();
-      geometry::encode_extent(shape_.type, block.voxels.view(), block.box, grid.box(cell), block.scratch);
+      const Box box = grid.box(cell);
+      gather(shape_.type, box, block);
+      if (level == 0) hash_.add(grid.id(cell), block.extent.view());
+      geometry::encode_extent(shape_.type, block.extent.view(), box, box, block.scratch);
       routed = route_(grid.id(cell), block.scratch.view(), group_.stop());
     });
     return routed;

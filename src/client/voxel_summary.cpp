@@ -108,12 +108,8 @@ bool same_voxels(const ScanInfo& a, const ScanInfo& b) {
   return a.voxels_crc32 == b.voxels_crc32 && a.volume.dims == b.volume.dims && a.volume.type == b.volume.type;
 }
 
-void VolumeHash::add(ByteView voxels, const Box& box, const Box& part, std::uint64_t extent, Bytes& scratch) {
-  scratch.resize(box_bytes(type_, part));
-  for_each_stretch(type_, box, part, [&](std::size_t in_box, std::size_t in_part, std::size_t length) {
-    std::memcpy(scratch.data() + in_part, &voxels[in_box], length);
-  });
-  const XXH128_hash_t hash = XXH3_128bits_withSeed(scratch.data(), scratch.size(), extent);
+void VolumeHash::add(std::uint64_t extent, ByteView voxels) {
+  const XXH128_hash_t hash = XXH3_128bits_withSeed(voxels.data(), voxels.size(), extent);
   high_ += hash.high64;
   low_ += hash.low64;
 }

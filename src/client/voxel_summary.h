@@ -34,14 +34,11 @@ class VolumeCrc {
 // Unlike a CRC it is not linear in the voxels, so no regular pattern of changes cancels out.
 class VolumeHash {
  public:
-  explicit VolumeHash(const Volume& volume) : type_(volume.type) {}
-
-  // Here each extent is added once, and `part` is its box.
-  void add(ByteView voxels, const Box& box, const Box& part, std::uint64_t extent, Bytes& scratch);
+  // Here each extent is added once, with its dense voxels.
+  void add(std::uint64_t extent, ByteView voxels);
   [[nodiscard]] std::string value() const;
 
  private:
-  const VoxelType type_;
   std::atomic<std::uint64_t> high_ = 0;  // Each half is summed alone.
   std::atomic<std::uint64_t> low_ = 0;
 };
