@@ -1,45 +1,67 @@
-#include <set>
-#include <utility>
-
 #include "backup/copy.h"
+#include "backup/origin.h"
+#include "client/edits.h"
 
 namespace microtome::backup {
 namespace {
 
 using Kind = Outcome::Kind;
+using Scans = std::map<std::string, ScanInfo>;
 
 constexpr int kMostAttempts = 5;  // At a scan that keeps being replaced.
+
+// A damaged record is made anew only on request, since it may have described the only sound copy.
+Result<Record> record_for(const Path& home, const BackupOptions& options, const ScanInfo& scan) {
+  Result<Record> stored = Folder::read(home);
+  if (stored && stored->name != scan.name)
+    return fail(Code::conflict, "{} belongs to another name", home.string());
+  if (stored) return stored;
+  Record record{scan.name};
+  if (stored.error().code == Code::not_found) return record;
+  if (stored.error().code != Code::damaged) return stored;
+  if (!options.verify) return fail(Code::damaged, "{}; add --verify to make it anew", stored.error().message);
+  for (const Path& copy : MT_TRY(copies_in(home)))
+    record.last_version = std::max(record.last_version, version_of_copy(copy));
+  return record;
+}
 
 // Brings the record and its copy up to `scan`. An earlier copy stays in force until the new one is checked.
 Result<Outcome> save(const Job& job, const BackupOptions& options, const ScanInfo& scan) {
   const Path home = job.folder.home_of(scan.name);
   const Path copy = job.folder.copy_of(scan);
-  Record record = Folder::read(home).value_or(Record{scan.name});
-  if (record.name != scan.name) return fail(Code::conflict, "{} belongs to another name", home.string());
+  Record record = MT_TRY(record_for(home, options, scan));
   record.last_version = std::max(record.last_version, scan.version);
   record.removed = false;
   MT_TRY(job.folder.write(record));
 
-  std::error_code ignored;
-  Result<> held = fail(Code::not_found, "");
-  if (exists(copy / ".zattrs", ignored)) {
-    const bool checked = record.scan && job.folder.copy_of(*record.scan) == copy;
-    held = checked && !options.verify ? Result<>() : check_copy(job, scan, copy);
-  }
-  const bool begun = !held && held.error().code == Code::not_found;
-  const auto abandoned = [&](const Path& other) {
-    return other.extension() != ".zarr" && !(begun && other.stem() == copy.filename());
+  // Only a higher number replaces a version. Another copy with this number or more is from another history.
+  const auto pruned = [&](const Path& other) {
+    return options.prune && version_of_copy(other) < scan.version;
   };
-  MT_TRY(delete_copies(home, abandoned));
+  const bool in_force = record.scan && job.folder.copy_of(*record.scan) == copy;
+  const bool trusted =
+      in_force && !record.suspect && !options.verify && std::ranges::none_of(MT_TRY(copies_in(home)), pruned);
+  Result<> held = fail(Code::not_found, "");
+  if (std::error_code ignored; exists(copy / ".zattrs", ignored))
+    held = trusted ? Result<>() : check_copy(job, scan, copy);
+  const bool absent = !held && held.error().code == Code::not_found;
+  if (!held && !absent && held.error().code != Code::damaged) return std::unexpected(held.error());
+  if (in_force) record.suspect = !held;
+  MT_TRY(job.folder.write(record));
+
+  MT_TRY(delete_copies(home, [&](const Path& other) {
+    return other.extension() != ".zarr" && !(absent && other.stem() == copy.filename());
+  }));
   if (!held) MT_TRY(make_copy(job, scan, copy));
   record.scan = scan;
+  record.suspect = false;
   MT_TRY(job.folder.write(record));
-  if (options.prune) MT_TRY(delete_copies(home, [&](const Path& other) { return other != copy; }));
+  MT_TRY(delete_copies(home, pruned));
   if (held) return Outcome{scan.name, Kind::skipped, scan.version};
   return Outcome{scan.name, Kind::copied, scan.version, held.error().message};
 }
 
-Result<Outcome> save_current(const Job& job, const BackupOptions& options, ScanInfo scan) {
+Result<Outcome> save_current(const BackupOptions& options, ScanInfo scan, const Job& job) {
   for (int attempt = 1;; ++attempt) {
     Result<Outcome> saved = save(job, options, scan);
     if (saved || attempt == kMostAttempts) return saved;
@@ -51,14 +73,42 @@ Result<Outcome> save_current(const Job& job, const BackupOptions& options, ScanI
   }
 }
 
-// A name that is merely absent, as from a new cluster or one that the token may not see, is left as it is.
-Result<> note_removal(const Job& job, const BackupOptions& options, Record record) {
-  const auto hints = job.directory.hints({record.name});
-  if (!hints && hints.error().code == Code::denied) return {};
-  const client::ScanHint hint = MT_TRY(hints).front();
-  if (!hint.removed || hint.version < record.last_version) return {};
+Result<bool> save_all(const Job& job, const BackupOptions& options, const Scans& scans, const Scans& except) {
+  std::vector<Job::Task> tasks;
+  for (const auto& [name, scan] : scans) {
+    if (!except.contains(name))
+      tasks.push_back({name, bytes_in(scan), std::bind_front(save_current, options, std::cref(scan))});
+  }
+  return job.run(std::move(tasks));
+}
+
+struct Removal {
+  Record record;
+  client::NameState state;
+};
+
+// Only the catalog's record of a removal counts. A name that is merely absent, or that the token may not see,
+// is left as it is.
+Result<std::vector<Removal>> find_removals(const Job& job, const Scans& present) {
+  std::set<Path> in_use;
+  for (const auto& [name, scan] : present) in_use.insert(job.folder.home_of(name));
+  std::vector<Removal> removals;
+  for (const Path& home : MT_TRY(job.folder.homes())) {
+    if (in_use.contains(home) || job.transfer.stop.stop_requested()) continue;
+    const Result<Record> record = Folder::read(home);
+    if (!record && record.error().code != Code::not_found)
+      job.report({home.filename(), Kind::failed, 0, record.error().message, record.error().code});
+    if (!record) continue;
+    const auto state = job.directory.call(client::GetNameState(record->name));
+    if (!state && state.error().code == Code::denied) continue;
+    if (MT_TRY(state).removed_version >= record->last_version) removals.push_back({*record, *state});
+  }
+  return removals;
+}
+
+Result<> note_removal(const Job& job, const BackupOptions& options, Record record, std::uint64_t version) {
   record.removed = true;
-  record.last_version = hint.version;
+  record.last_version = version;
   if (options.prune) record.scan.reset();
   MT_TRY(job.folder.write(record));
   return delete_copies(job.folder.home_of(record.name),
@@ -68,23 +118,17 @@ Result<> note_removal(const Job& job, const BackupOptions& options, Record recor
 }  // namespace
 
 Result<> back_up(const Job& job, const BackupOptions& options) {
-  // The second pass takes the names that have come, or come back, since the first listing.
-  std::set<std::string> present;
-  for (int pass = 0; pass < 2; ++pass) {
-    const std::set<std::string> tried = std::exchange(present, {});
-    for (const auto& [name, scan] : MT_TRY(job.list())) {
-      present.insert(name);
-      if (tried.contains(name)) continue;
-      const Result<Outcome> saved = save_current(job, options, scan);
-      if (saved && saved->version == 0) present.erase(name);
-      MT_TRY(job.settle(name, saved));
-    }
-  }
-  for (const Path& home : MT_TRY(job.folder.homes())) {
-    const Result<Record> record = Folder::read(home);
-    if (!record || present.contains(record->name)) continue;
-    if (const Result<> noted = note_removal(job, options, *record); !noted)
-      MT_TRY(job.settle(record->name, std::unexpected(noted.error())));
+  MT_TRY(save_origin(job, options.adopt));
+  const Scans first = MT_TRY(job.list());
+  bool all_saved = MT_TRY(save_all(job, options, first, {}));
+  const std::vector<Removal> removals = MT_TRY(find_removals(job, first));
+  // This listing has the names that have come since the first, and so the new name of each renamed scan.
+  const Scans second = MT_TRY(job.list());
+  all_saved &= MT_TRY(save_all(job, options, second, first));
+  for (const auto& [record, state] : removals) {
+    // Until its new name has been saved, a renamed scan's old copy is its only one.
+    if (!second.contains(record.name) && (all_saved || !state.renamed))
+      MT_TRY(note_removal(job, options, record, state.removed_version));
   }
   return {};
 }

@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr int kFormat = 1;
 constexpr const char* kLabel = "microtome-backup.json";
+constexpr const char* kOrigin = "cluster.json";
 constexpr const char* kRecord = "scan.json";
 constexpr std::size_t kReadableBytes = 64;
 
@@ -30,19 +31,38 @@ Result<std::vector<Path>> entries_like(const Path& folder, const std::regex& pat
   return fail(Code::invalid, "{}: {}", folder.string(), error.code().message());
 }
 
-// The new folder's name is synced, since all that is put in it later relies on that.
-Result<> make_folder(const Path& path, mode_t mode) {
-  if (::mkdir(path.c_str(), mode) == 0) return sync_folder(path / "..");
-  return errno == EEXIST ? Result<>() : fail_errno(Code::invalid, path.string());
+// Makes a folder for its owner alone. Its name is synced, since all that is put in it later relies on that.
+Result<> make_folder(const Path& path) {
+  if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return fail_errno(Code::invalid, path.string());
+  return sync_folder(path / "..");
 }
 
 std::uint32_t checksum(const Json& record) { return crc32(bytes_of(dump(record))); }
 
+template <class T>
+Result<T> read_checked(const Path& file) {
+  Json stored = parse_json(MT_TRY(read_file(file))).value_or(Json());
+  const Json stated = stored.contains("crc32") ? stored["crc32"] : Json();
+  if (stored.is_object()) stored.erase("crc32");
+  Result<T> value = decode<T>(stored);
+  if (value && stated == checksum(stored)) return value;
+  return fail(Code::damaged, "{} fails its checksum", file.string());
+}
+
+Result<> write_checked(const Path& file, Json stored) {
+  stored["crc32"] = checksum(stored);
+  const std::string text = stored.dump(1) + '\n';
+  if (read_file(file).value_or("") == text) return {};
+  MT_TRY(make_folder(file.parent_path()));
+  return write_file_durably(file, text);
+}
+
 }  // namespace
 
 Result<Folder> Folder::for_writing(const Path& path) {
-  MT_TRY(make_folder(path, 0700));
-  if (std::error_code ignored; !exists(path / kLabel, ignored)) {
+  std::error_code ignored;
+  if (!exists(path, ignored)) MT_TRY(make_folder(path));
+  if (!exists(path / kLabel, ignored)) {
     const std::regex strange(R"((?!\.|lost\+found$|microtome-backup\.json).*)");
     if (!MT_TRY(entries_like(path, strange)).empty())
       return fail(Code::invalid, "{}: holds other files and is not a backup; name a new folder",
@@ -84,29 +104,39 @@ Path Folder::copy_of(const ScanInfo& scan) const {
 }
 
 Result<Record> Folder::read(const Path& home) {
-  Json stored = parse_json(MT_TRY(read_file(home / kRecord))).value_or(Json());
-  const Json stated = stored.contains("crc32") ? stored["crc32"] : Json();
-  if (stored.is_object()) stored.erase("crc32");
-  Result<Record> record = decode<Record>(stored);
-  if (record && stated == checksum(stored)) return record;
-  return fail(Code::damaged, "{}: is damaged: it fails its checksum", (home / kRecord).string());
+  Result<Record> record = read_checked<Record>(home / kRecord);
+  std::error_code ignored;
+  if (record || record.error().code != Code::not_found || !exists(home, ignored)) return record;
+  if (MT_TRY(copies_in(home)).empty()) return record;
+  return fail(Code::damaged, "{} is missing", (home / kRecord).string());
 }
 
 Result<> Folder::write(const Record& record) const {
-  const Path home = home_of(record.name);
-  Json stored = record;
-  stored["crc32"] = checksum(stored);
-  const std::string text = stored.dump(1) + '\n';
-  if (read_file(home / kRecord).value_or("") == text) return {};
-  MT_TRY(make_folder(home, 0777));
-  return write_file_durably(home / kRecord, text);
+  return write_checked(home_of(record.name) / kRecord, record);
 }
 
+Result<Origin> Folder::origin() const {
+  Result<Origin> origin = read_checked<Origin>(path_ / kOrigin);
+  if (origin || origin.error().code != Code::not_found || MT_TRY(homes()).empty()) return origin;
+  return fail(Code::damaged, "{} is missing", (path_ / kOrigin).string());
+}
+
+Result<> Folder::write(const Origin& origin) const { return write_checked(path_ / kOrigin, origin); }
+
+Result<std::vector<Path>> copies_in(const Path& home) {
+  static const std::regex kCopy(R"(v[0-9]{1,19}-[0-9a-f]{8}\.zarr(\.part|\.planes.*)?)");
+  return entries_like(home, kCopy);
+}
+
+std::uint64_t version_of_copy(const Path& copy) { return std::stoull(copy.filename().native().substr(1)); }
+
 Result<> delete_copies(const Path& home, const std::function<bool(const Path&)>& doomed) {
-  static const std::regex kCopy(R"(v[0-9]+-[0-9a-f]{8}\.zarr(\.part|\.planes.*)?)");
-  for (const Path& copy : MT_TRY(entries_like(home, kCopy))) {
+  for (const Path& copy : MT_TRY(copies_in(home))) {
+    if (!doomed(copy)) continue;
+    // A run that was killed may have replaced the record without syncing its name.
+    MT_TRY(sync_folder(home));
     std::error_code error;
-    if (doomed(copy)) fs::remove_all(copy, error);
+    fs::remove_all(copy, error);
     if (error) return fail(Code::internal, "{}: {}", copy.string(), error.message());
   }
   return {};

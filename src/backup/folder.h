@@ -1,6 +1,7 @@
 // The folder of a backup. Each name has a folder of its own in it, with a record and copies of its versions:
 //
 //   microtome-backup.json
+//   cluster.json
 //   NAME-HASH/scan.json
 //   NAME-HASH/vVERSION-CRC.zarr
 //
@@ -21,8 +22,16 @@ struct Record {
   std::uint64_t last_version = 0;  // The highest that any backup has seen, whether it was copied or not.
   bool removed = false;            // The cluster had removed the scan.
   std::optional<ScanInfo> scan{};  // The version that was copied last.
+  bool suspect = false;  // Its copy was found damaged or missing, and no new one has been checked yet.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, name, last_version, removed, scan)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, name, last_version, removed, scan, suspect)
+
+// The cluster that a backup is of.
+struct Origin {
+  std::string cluster_id;
+  std::string pseudonym_key{};  // Empty until a backup has run with an admin's token.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Origin, cluster_id, pseudonym_key)
 
 // It holds a lock, which keeps other commands from writing the backup, or from reading one that is written.
 class Folder {
@@ -36,10 +45,15 @@ class Folder {
   [[nodiscard]] Path home_of(const std::string& name) const;
   [[nodiscard]] Path copy_of(const ScanInfo& scan) const;
 
-  // Fails as `not_found` if the home has no record, and as `damaged` if it fails its checksum.
+  // Fails as `not_found` if the home has neither a record nor a copy, and as `damaged` if its record is lost
+  // or fails its checksum.
   [[nodiscard]] static Result<Record> read(const Path& home);
   // Syncs the record, unless the stored one is the same.
   [[nodiscard]] Result<> write(const Record& record) const;
+
+  // The same for the origin, which only a backup with no homes may lack.
+  [[nodiscard]] Result<Origin> origin() const;
+  [[nodiscard]] Result<> write(const Origin& origin) const;
 
  private:
   Folder(Path path, Fd lock) : path_(std::move(path)), lock_(std::move(lock)) {}
@@ -49,7 +63,11 @@ class Folder {
   Fd lock_;
 };
 
-// Deletes the copies in a home, finished or only begun, that `doomed` picks. Nothing else there is touched.
+// The copies in a home, finished or only begun.
+Result<std::vector<Path>> copies_in(const Path& home);
+std::uint64_t version_of_copy(const Path& copy);
+
+// Deletes the copies in a home that `doomed` picks. Nothing else there is touched.
 Result<> delete_copies(const Path& home, const std::function<bool(const Path&)>& doomed);
 
 }  // namespace microtome::backup

@@ -1,6 +1,14 @@
 #include "backup/job.h"
 
+#include "base/parallel.h"
+
 namespace microtome::backup {
+namespace {
+
+constexpr std::size_t kSmallBytes = 120'000'000;  // Also the least memory for each of several tasks.
+constexpr std::size_t kMostAtOnce = 8;
+
+}  // namespace
 
 Result<std::map<std::string, ScanInfo>> Job::list() const {
   std::map<std::string, ScanInfo> scans;
@@ -12,14 +20,33 @@ Result<std::map<std::string, ScanInfo>> Job::list() const {
   return scans;
 }
 
-Result<> Job::settle(const std::string& name, const Result<Outcome>& outcome) const {
-  if (outcome || !transfer.stop.stop_requested())
-    report(outcome ? *outcome
-                   : Outcome{name, Outcome::Kind::failed, 0, outcome.error().message, outcome.error().code});
-  if (transfer.stop.stop_requested())
-    return fail(Code::superseded, "interrupted; run the same command again to go on");
-  if (!outcome) MT_TRY(client.list({.limit = 1}));
-  return {};
+Result<bool> Job::run(std::vector<Task> tasks) const {
+  std::mutex mutex;
+  bool all_well = true;
+  const auto run_one = [&](const Task& task, const Job& job) -> Result<> {
+    const Result<Outcome> outcome = task.run(job);
+    if (outcome || !transfer.stop.stop_requested()) {
+      const std::scoped_lock lock(mutex);
+      all_well = all_well && outcome;
+      report(outcome ? *outcome
+                     : Outcome{task.name, Outcome::Kind::failed, 0, outcome.error().message,
+                               outcome.error().code});
+    }
+    if (transfer.stop.stop_requested())
+      return fail(Code::superseded, "interrupted; run the same command again to go on");
+    if (!outcome) MT_TRY(client.list({.limit = 1}));
+    return {};
+  };
+  const auto large =
+      std::ranges::stable_partition(tasks, [](const Task& task) { return task.bytes <= kSmallBytes; });
+  const std::size_t small = tasks.size() - large.size();
+  const std::size_t at_once =
+      std::clamp<std::size_t>(std::min(small, transfer.memory_bytes / kSmallBytes), 1, kMostAtOnce);
+  Job share = *this;
+  share.transfer = {.memory_bytes = transfer.memory_bytes / at_once, .stop = transfer.stop};
+  MT_TRY(parallel_for(small, at_once, [&](std::size_t index) { return run_one(tasks[index], share); }));
+  for (const Task& task : large) MT_TRY(run_one(task, *this));
+  return all_well;
 }
 
 }  // namespace microtome::backup

@@ -26,18 +26,33 @@ struct Job {
   client::Directory& directory;
   Throttle& throttle;
   const Folder& folder;
-  TransferOptions transfer;  // Its progress is of one scan at a time.
-  std::function<void(const Outcome&)> report;
+  TransferOptions transfer;                    // Its progress is of one scan at a time.
+  std::function<void(const Outcome&)> report;  // Called by one thread at a time.
+  std::function<void(const std::string&)> warn;
 
   // Every scan that the token may read, by name.
   [[nodiscard]] Result<std::map<std::string, ScanInfo>> list() const;
-  // Reports one name's outcome. A failure ends the job only if it was told to stop, or the cluster is gone.
-  [[nodiscard]] Result<> settle(const std::string& name, const Result<Outcome>& outcome) const;
+
+  // The work on one name. It is given a job with its share of the memory.
+  struct Task {
+    std::string name;
+    std::uint64_t bytes = 0;  // Of the voxels that it may move.
+    std::function<Result<Outcome>(const Job&)> run;
+  };
+  // Runs the small tasks several at once, since each mostly waits for syncs, and then the large ones in turn.
+  // It reports every outcome, and returns whether none was a failure. A failure ends it early only if it was
+  // told to stop, or the cluster is gone.
+  [[nodiscard]] Result<bool> run(std::vector<Task> tasks) const;
 };
+
+inline std::uint64_t bytes_in(const ScanInfo& scan) {
+  return Box{{}, scan.volume.dims}.voxels() * voxel_bytes(scan.volume.type);
+}
 
 struct BackupOptions {
   bool verify = false;  // Read the existing copies too, and replace those that are damaged.
   bool prune = false;   // Delete the copies of replaced versions and of removed scans.
+  bool adopt = false;   // This cluster takes the place of the one that the backup was of.
 };
 
 Result<> back_up(const Job& job, const BackupOptions& options);

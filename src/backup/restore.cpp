@@ -1,4 +1,6 @@
 #include "backup/copy.h"
+#include "backup/origin.h"
+#include "client/edits.h"
 #include "client/voxel_summary.h"
 
 namespace microtome::backup {
@@ -28,11 +30,13 @@ std::unexpected<Error> no_copy() { return fail(Code::not_found, "the backup hold
 Result<Outcome> restore_absent(const Job& job, const Record& record, bool named) {
   const bool last = !record.removed && record.scan && record.scan->version == record.last_version;
   const std::uint64_t before = record.last_version - (last ? 1 : 0);
-  const std::uint64_t used = MT_TRY(decode<std::uint64_t>(
-      MT_TRY(job.directory.call("scan.reserve", {{"name", record.name}, {"up_to", before}}))["version"]));
+  const client::NameState state = MT_TRY(job.directory.call(client::GetNameState(record.name)));
+  if (state.version < before)
+    MT_TRY(job.directory.call("scan.reserve", {{"name", record.name}, {"up_to", before}}));
   if (!named && record.removed) return Outcome{record.name};
-  if (!named && used > before)
-    return Outcome{record.name, Kind::skipped, 0, "it was removed after the backup; name it to restore it"};
+  if (!named && state.removed_version >= record.last_version)
+    return Outcome{record.name, Kind::skipped, 0,
+                   "it was removed or renamed after the backup; name it to restore it"};
   if (!record.scan) return no_copy();
   const std::string older = fmt::format("these are the voxels of version {}, and the last was {}",
                                         record.scan->version, record.last_version);
@@ -60,6 +64,10 @@ Result<Outcome> restore_present(const Job& job, const RestoreOptions& options, c
 }  // namespace
 
 Result<> restore(const Job& job, const RestoreOptions& options) {
+  // The scans matter more than the key, so a key that cannot be restored stops nothing.
+  if (const Result<> keyed = restore_origin(job); !keyed)
+    job.warn("patients' new scans may not get the pseudonyms of their restored ones: " +
+             keyed.error().message);
   const auto present = MT_TRY(job.list());
   // Each home, with its name if that is known without its record.
   std::map<Path, std::string> homes;
@@ -68,17 +76,20 @@ Result<> restore(const Job& job, const RestoreOptions& options) {
   if (options.names.empty()) {
     for (const Path& home : MT_TRY(job.folder.homes())) homes.try_emplace(home, home.filename());
   }
+  std::vector<Job::Task> tasks;
   for (const auto& [home, name] : homes) {
     const Result<Record> record = Folder::read(home);
-    const auto restored = [&]() -> Result<Outcome> {
+    const auto run = [record, &present, &options](const Job& share) -> Result<Outcome> {
       if (!record)
         return record.error().code == Code::not_found ? no_copy() : std::unexpected(record.error());
       const auto current = present.find(record->name);
-      if (current == present.end()) return restore_absent(job, *record, !options.names.empty());
-      return restore_present(job, options, *record, current->second);
+      if (current == present.end()) return restore_absent(share, *record, !options.names.empty());
+      return restore_present(share, options, *record, current->second);
     };
-    MT_TRY(job.settle(record ? record->name : name, restored()));
+    tasks.push_back(
+        {record ? record->name : name, record && record->scan ? bytes_in(*record->scan) : 0, run});
   }
+  (void)MT_TRY(job.run(std::move(tasks)));
   return {};
 }
 

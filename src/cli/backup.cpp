@@ -40,11 +40,13 @@ Result<> run(const Arguments& arguments, const Globals& globals, const backup::F
                                   outcome.version > 0 ? fmt::format(" version {}", outcome.version) : "",
                                   outcome.reason.empty() ? "" : ": ", outcome.reason)));
   };
-  const Result<> ended = work(
-      {*client, admin.directory(), throttle, folder, bar->options(arguments.memory_mb * 1'000'000), report},
-      admin);
+  const auto warn = [](const std::string& text) { remark("warning: {}\n", printable(text)); };
+  const Result<> ended = work({*client, admin.directory(), throttle, folder,
+                               bar->options(arguments.memory_mb * 1'000'000), report, warn},
+                              admin);
   bar.reset();
   MT_TRY(ended);
+  for (Json& list : lists) std::sort(list.begin(), list.end());
   globals.print(lists, fmt::format("{} {}, {} skipped, {} failed", lists[done].size(), done,
                                    lists["skipped"].size(), lists["failed"].size()));
   if (!first_failure) return {};
@@ -79,6 +81,8 @@ Action declare_backup(CLI::App& app) {
                "Also read the existing copies, and replace damaged ones");
   app.add_flag("--prune", arguments->backup.prune,
                "Delete the copies of replaced versions and removed scans");
+  app.add_flag("--adopt", arguments->backup.adopt,
+               "Go on with the backup of the cluster that this one replaces");
   return [arguments](const Globals& globals) { return back_up(*arguments, globals); };
 }
 

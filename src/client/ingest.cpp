@@ -73,6 +73,8 @@ Result<ScanInfo> store(Client::Parts& parts, client::PendingIngest& ingest, Sour
     for (const std::string& doubt : source.volume().doubts) {
       if (std::ranges::count(blank.volume.doubts, doubt) == 0) info.volume.doubts.push_back(doubt);
     }
+    // A scan that was stored without a hash keeps its digest.
+    if (options.copy_of) info.voxels_hash = options.copy_of->voxels_hash;
     info.is_protected = options.protect;
     ingest.layout = MT_TRY(uploader.finish(options.stop));
     ingest.surplus = uploader.left_surplus();

@@ -116,7 +116,7 @@ def test_a_new_cluster_gets_every_type_with_its_geometry_and_version(old, new, f
     for name, volume in (volumes | {"tilted": SMALL}).items():
         assert exported(new, name) == volume.tobytes(), name
     assert not new.json("restore", folder)["restored"]
-    assert not new.json("backup", folder)["copied"]
+    assert not new.json("backup", folder, "--adopt")["copied"]
 
     plain = new.json("ingest", next(folder.glob("tilted-*/*.zarr")), "--name", "plain")
     for key in ("affine", "slope", "intercept", "voxels_crc32"):
@@ -131,7 +131,6 @@ def test_only_changes_are_copied_and_only_pruning_deletes(old, new, folder):
     old("backup", folder)
     before = stamps(folder)
     assert len(old.json("backup", folder)["skipped"]) == 3
-    new("backup", folder, "--prune")  # It has never had these names.
     assert stamps(folder) == before
 
     for name in ("replaced", "removed"):
@@ -149,6 +148,73 @@ def test_only_changes_are_copied_and_only_pruning_deletes(old, new, folder):
     old("backup", folder, "--prune")
     assert sorted(copy.name[:2] for copy in folder.glob("*/*.zarr")) == ["v1", "v2"]
     old("restore", folder, "removed", status=4)
+
+
+def test_another_clusters_namesake_prunes_nothing(old, new, folder):
+    for name in ("namesake", "gone-elsewhere", "only-here"):
+        ingest_array(old, name, SMALL)
+    old("backup", folder)
+    before = stamps(folder)
+    for name in ("namesake", "gone-elsewhere"):
+        ingest_array(new, name, OTHER)
+    new("rm", "gone-elsewhere")
+    assert "another cluster" in new("backup", folder, "--prune", status=2).stderr
+    assert stamps(folder) == before
+    (folder / "cluster.json").unlink()
+    assert "cluster.json is missing" in new("backup", folder, "--prune", status=1).stderr
+
+    new("backup", folder, "--prune", "--adopt")
+    assert len(list(folder.glob("namesake-*/v1-*.zarr"))) == 2
+    assert len(list(folder.glob("only-here-*/v1-*.zarr"))) == 1
+
+
+def test_a_reserved_number_is_no_removal(old, new, folder):
+    for volume in SMALL, OTHER:
+        ingest_array(old, "reserved", volume, "--replace")
+    old("backup", folder)
+    old("rm", "reserved")
+    old("backup", folder)
+    assert not new.json("restore", folder)["restored"]
+    new("backup", folder, "--prune", "--adopt")
+    new("restore", folder, "reserved")
+    assert exported(new, "reserved") == OTHER.tobytes()
+
+
+def test_a_renamed_scan_is_pruned_only_once_its_new_name_is_saved(old, folder):
+    ingest_array(old, "after", OTHER)
+    ingest_array(old, "before", SMALL)
+    old("backup", folder)
+    old("rm", "after")
+    old("rename", "before", "after")
+    assert not old.json("restore", folder)["restored"]
+    next(folder.glob("after-*/scan.json")).write_text("{}")
+    old("backup", folder, "--prune", status=1)
+    assert list(folder.glob("before-*/*.zarr"))
+    old("backup", folder, "--prune", "--verify")
+    assert [copy.parent.name[:5] for copy in folder.glob("*/*.zarr")] == ["after"]
+
+
+def test_pruning_first_checks_the_copy_that_stays(old, new, folder):
+    for volume in SMALL, OTHER:
+        ingest_array(old, "rotted", volume, "--replace")
+        old("backup", folder)
+    flip(next(folder.glob("*/v2-*.zarr/0/0/0/0")), 5000)
+    assert versions(old.json("backup", folder, "--prune"), "copied") == {"rotted": 2}
+    new("restore", folder)
+    assert exported(new, "rotted") == OTHER.tobytes()
+
+
+def test_a_patient_keeps_one_pseudonym_across_a_restore(old, start_cluster, folder):
+    def pseudonym(cluster, name):
+        ingest_array(cluster, name, SMALL, "--tag", "patient_key=4711")
+        return cluster.json("info", name)["attributes"]["pseudonym"]
+
+    first = pseudonym(old, "prior")
+    old("backup", folder)
+    fresh = start_cluster(nodes=2)
+    assert "warning" not in fresh("restore", folder).stderr
+    assert fresh.json("info", "prior")["attributes"]["pseudonym"] == first
+    assert pseudonym(fresh, "follow-up") == first
 
 
 def test_damage_to_a_backup_is_never_restored_and_can_be_mended(old, new, folder):
@@ -172,6 +238,8 @@ def test_damage_to_a_backup_is_never_restored_and_can_be_mended(old, new, folder
     assert {each["name"].split("-")[0] for each in answer["failed"]} == set(harms)
     assert [scan["name"] for scan in described(new)] == ["sound"]
 
+    assert set(versions(old.json("backup", folder, "--prune", status=1), "failed")) == {"slope", "record"}
+    harms["copy"](next(folder.glob("copy-*")))
     assert set(versions(old.json("backup", folder, "--verify"), "copied")) == set(harms) - {"slope", "record"}
     new("restore", folder)
     assert described(new) == described(old)
@@ -298,4 +366,6 @@ def test_a_killed_restore_leaves_no_scan_unprotected(start_cluster, folder):
             while restore.poll() is None:
                 if any(f'ingested "cited-{number}"' in log.read_text() for log in logs):
                     restore.kill()
+        assert all(scan["protected"] for scan in new.json("ls")["scans"])
+    new("restore", folder)
     assert [scan["protected"] for scan in new.json("ls")["scans"]] == [True] * 5
