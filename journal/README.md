@@ -105,6 +105,7 @@ was made. [The manual](../README.md#the-manual) describes it as it is.
 - [How the viewer draws](viewer-drawing.md)
 - [Binding Python without NumPy's C interface](python-binding.md)
 - [Python through a gateway, and in other processes](python-transports.md)
+- [Replacing a scan with bare voxels](replacing-metadata.md)
 - [Reading boxes](boxes.md)
 - [OME-Zarr from a gateway, and links](zarr-and-links.md)
 
