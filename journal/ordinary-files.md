@@ -44,3 +44,18 @@ instead would have matched, but they are written to six decimals, and the edge o
 
 No run took more than 400 MB. JPEG 2000's time is OpenJPEG's. The TIFF grows faster than its size, because each slab of planes that fits in memory
 takes a pass over every page.
+
+**Timed again for 0.5.0**, with `benchmarks/peers/simpleitk_formats.py`. Seconds for one `ingest`, with the cluster on the same two cores of a busy machine:
+
+| Input | 64³ | 512² × 320 | 512² × 3,200 | Peak MB |
+|---|---|---|---|---|
+| DICOM folder | 0.16 | 0.66 | 4.0 | 255 |
+| The same, zipped | 0.17 | 0.92 | 8.7 | 255 |
+| MetaImage | 0.15 | 0.51 | 2.8 | 177 |
+| The same, zipped | 0.14 | 1.2 | 12.3 | 140 |
+| Compressed MetaImage | 0.18 | 0.97 | 7.1 | 242 |
+| Zarr in Dask's chunks of 406³ | 0.33 | 1.2 | 7.3 | 598 |
+
+None grows faster than its input. A zip of one large file was again the worst, since one thread inflated it and wrote it in turn. A member of over 64 MiB now has
+a thread for each. Unpacking 1.7 GB fell from 6.9 and 8.2 s to 5.0 and 5.7 with 16 shared cores. On the two busy cores it gained nothing: the medians of six runs were 5.7 and 5.5 s.
+The rest is one deflate stream. Reading the member while it is unpacked would hide the ingest's own 2.8 s, but every reader would have to wait for its bytes, so it was not built.

@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view kPrefix = "microtome-unzip-";
 constexpr std::string_view kContents = "contents";
 constexpr std::size_t kBlockBytes = 256 * kKiB;
+constexpr std::size_t kLargeBlockBytes = 4 * kMiB;
 constexpr std::size_t kMostThreads = 8;  // Each holds a copy of the archive's directory.
 constexpr double kLeastFileBytes = 4 * kKiB;
 
@@ -90,7 +91,7 @@ Result<std::vector<Member>> list_members(const Path& zip) {
 }
 
 // Writes an ordinary file, even for a link, and no more than the member's stated length.
-Result<> extract(zip_t* archive, const Member& member, const Path& zip, const Path& folder, Bytes& block) {
+Result<> extract(zip_t* archive, const Member& member, const Path& zip, const Path& folder) {
   const Path shown = zip / member.name;
   // libzip would inflate with zlib, which is several times slower than ISA-L.
   zip_file_t* file = zip_fopen_index(archive, member.index, member.deflated ? ZIP_FL_COMPRESSED : 0);
@@ -101,17 +102,36 @@ Result<> extract(zip_t* archive, const Member& member, const Path& zip, const Pa
   create_directories((folder / member.name).parent_path(), ignored);
   const Fd out(::open((folder / member.name).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!out) return refuse(shown, "cannot be unpacked: {}", std::generic_category().message(errno));
+  // Writing takes half as long as inflating, so a large member has a thread for each.
+  const bool large = member.bytes > 16 * kLargeBlockBytes;
+  const std::size_t block_bytes = std::min(large ? kLargeBlockBytes : kBlockBytes, member.bytes) + 1;
+  Bytes next;
+  Bytes ready;
   std::uint32_t crc = 0;
-  for (std::uint64_t left = member.bytes;;) {
-    const std::size_t count = MT_TRY(in->read_some(block.span()));
-    if (count == 0 && left == 0 && crc == member.crc) return {};
-    if (count == 0 || count > left)
+  const auto step = [&](std::size_t which) -> Result<> {
+    if (which == 0) {
+      next.resize(block_bytes);
+      std::size_t size = 0;
+      for (std::size_t count = 1; count > 0 && size < block_bytes; size += count)
+        count = MT_TRY(in->read_some(next.span().subspan(size)));
+      next.resize(size);
+      return {};
+    }
+    crc = crc32(ready.view(), crc);
+    if (ready.empty() || std::cmp_equal(::write(out.get(), ready.data(), ready.size()), ready.size()))
+      return {};
+    return refuse(shown, "cannot be unpacked: {} is full; set TMPDIR",
+                  folder.parent_path().parent_path().string());
+  };
+  std::optional<Pool> pool;
+  if (large) pool.emplace(2);
+  for (std::uint64_t left = member.bytes;; left -= ready.size()) {
+    if (!pool) MT_TRY(step(1));
+    MT_TRY(pool ? parallel_for(*pool, 2, 2, step) : step(0));
+    std::swap(next, ready);
+    if (ready.empty() && left == 0 && crc == member.crc) return {};
+    if (ready.empty() || ready.size() > left)
       return refuse(shown, "is damaged: its length or CRC is not the stated one");
-    left -= count;
-    crc = crc32(block.view().first(count), crc);
-    if (std::cmp_not_equal(::write(out.get(), block.data(), count), count))
-      return refuse(shown, "cannot be unpacked: {} is full; set TMPDIR",
-                    folder.parent_path().parent_path().string());
   }
 }
 
@@ -164,9 +184,8 @@ Result<std::shared_ptr<const Unpacked>> unpack_afresh(const Path& zip) {
   std::atomic<std::size_t> next = 0;
   MT_TRY(parallel_for(threads, threads, [&](std::size_t /*thread*/) -> Result<> {
     const Archive archive = MT_TRY(open_archive(zip));  // One may not be shared between threads.
-    Bytes block(kBlockBytes);
     for (std::size_t i = next++; i < members.size(); i = next++) {
-      const Result<> result = extract(archive.get(), members[i], zip, unpacked->folder(), block);
+      const Result<> result = extract(archive.get(), members[i], zip, unpacked->folder());
       if (!result) next = members.size();
       MT_TRY(result);
     }

@@ -173,6 +173,14 @@ TEST_F(OrdinaryTest, ReadsWhatAZipHolds) {
   EXPECT_TRUE(refused(zip / "d.nii", {"a.zip/d.nii", "No such file"}));
 }
 
+TEST_F(OrdinaryTest, ALargeMemberIsUnpackedWholeAndChecked) {
+  const std::string content = packed(counting<std::uint32_t>(17'000'001));
+  std::string zip = zip_file({{"a", content}});
+  EXPECT_TRUE(must(read_file(must(unpack(put("a.zip", zip)))->folder() / "a")) == content);
+  zip[content.size()] ^= 1;
+  EXPECT_TRUE(refused(put("b.zip", zip), {"CRC"}));
+}
+
 TEST_F(OrdinaryTest, RefusesAZipThatItCannotTrust) {
   const auto zip = [&](const std::string& content) { return put("a.zip", content); };
   std::string sound = zip_file({{"a.nii", nifti_file(nifti())}});
