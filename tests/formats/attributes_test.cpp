@@ -24,12 +24,24 @@ TEST_F(AttributesTest, NamesAreMaskedHoweverShortAndInAnyScript) {
            {"Li^Na", "7", "Liver LI na 7 T7", "Liver # # # T7"},
            {"MÜLLER^JÖRG", "A123", "Knie müller_Jörg xa1234", "Knie #_# x#4"},
            {"Müller", "", "Mu\u0308ller", "#"},
+           {"Smith", "", "head\nSmith", "head?#"},
            {"WEISS", "", "Weiß links", "# links"},
            {"ИВАНОВ^Пётр", "", "Иванов ПЁТР КТ", "# # КТ"},
            {"Wang^Fang=王^芳", "", "王芳胸部", "##胸部"},
            {"Smith-Jones^T^^Mr", "", "MR T1 Jones", "MR T1 #"}}) {
     EXPECT_EQ(of(name, id, text).at("series_description"), wanted);
   }
+}
+
+TEST_F(AttributesTest, OnlyARealIdGivesAKeyAndNoSurveyShowsIt) {
+  for (const char* id : {"", "ANONYMOUS", "0000", "Unknown"})
+    EXPECT_FALSE(of("A", id).contains("patient_key")) << id;
+  const std::string key = of("A", "4711", "", "North").at("patient_key");
+  EXPECT_EQ(of("B", "4711", "", "North").at("patient_key"), key);
+  EXPECT_NE(of("A", "4711", "", "South").at("patient_key"), key);
+  const Survey found = survey(folder);
+  EXPECT_FALSE(describe(must(found.volume), found.attributes).contains("4711"));
+  EXPECT_EQ(std::ranges::count(attribute_keys(), "patient_key"), 0);
 }
 
 }  // namespace

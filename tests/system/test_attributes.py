@@ -31,6 +31,7 @@ def found(cluster, *where):
 
 def test_a_version_keeps_attributes_and_tags_but_not_the_patient(cluster):
     assert cluster.json("info", "a")["attributes"] == {
+        "pseudonym": cluster.json("info", "b")["attributes"]["pseudonym"],
         "cohort": "pilot=1",
         "modality": "CT",
         "series_description": "Head routine",
@@ -41,6 +42,14 @@ def test_a_version_keeps_attributes_and_tags_but_not_the_patient(cluster):
     }
     assert "modality=CT" in cluster("info", "a").stdout
     assert cluster.json("info", "c-knee")["attributes"] == {}
+
+
+def test_a_patients_id_finds_their_scans_and_no_dry_run_shows_it(cluster, tmp_path):
+    assert {"a", "b"} <= set(found(cluster, f"patient_key={PATIENT[1]}"))
+    assert found(cluster, "patient_key=another") == []
+    write_series(tmp_path, 1)
+    for options in ([], ["--json"]):
+        assert PATIENT[1] not in cluster("ingest", tmp_path, "--dry-run", *options).stdout
 
 
 def test_a_kept_patient_reaches_no_log_or_export(cluster, tmp_path):

@@ -38,7 +38,7 @@ const char* encoding_of(const Lookup& file) {
   return nullptr;
 }
 
-// What cannot be converted becomes a question mark.
+// Control bytes, and what cannot be converted, become question marks.
 std::string to_utf8(std::string text, const char* encoding) {
   // Files that name no character set hold UTF-8 or Latin-1 all the same.
   if (encoding == nullptr) encoding = is_plain_text(text) ? "UTF-8" : "ISO-8859-1";
@@ -57,7 +57,16 @@ std::string to_utf8(std::string text, const char* encoding) {
   }
   ::iconv_close(converter);
   out.resize(out.size() - room);
-  return printable(out);
+  std::ranges::replace_if(out, [](unsigned char c) { return c < ' '; }, '?');
+  return out;
+}
+
+// Anonymisers give every patient the same word, or zeros.
+bool is_real_id(std::string_view id) {
+  const auto placeholders = split(
+      "anon anonymous anonymized anonymised anonymize deidentified de-identified removed redacted "
+      "unknown none null na n/a no_id noid id patient patientid test");
+  return !trim(id, "0xX?*#-_. ").empty() && std::ranges::count(placeholders, lower(id)) == 0;
 }
 
 // As 2024-03-01, so that dates sort. Old files write 2024.03.01.
@@ -79,7 +88,9 @@ microtome::Attributes attributes_of(const Elements& elements, bool keep_patient)
   };
   const std::string name(trim(text(patient_name), "^= "));
   const std::string id = text(patient_id);
-  const auto free_text = [&](Tag tag) { return masked(text(tag), name, id); };
+  const std::string issuer = text(patient_id_issuer);
+  const std::string key = issuer.empty() ? id : issuer + '\\' + id;
+  const auto free_text = [&](Tag tag) { return printable(masked(text(tag), name, id)); };
   const auto made_of = [&](Tag tag, std::string_view allowed) {
     const std::string_view value = file.text(tag);
     return std::string(value.size() <= 64 && trim(value, allowed).empty() ? value : "");
@@ -95,8 +106,10 @@ microtome::Attributes attributes_of(const Elements& elements, bool keep_patient)
           {"study_uid", uid(study_uid)},
           {"series_uid", uid(series_uid)},
           {"frame_of_reference_uid", uid(frame_of_reference_uid)},
-          {"patient_name", keep_patient ? name : ""},
-          {"patient_id", keep_patient ? id : ""}};
+          {"patient_name", keep_patient ? printable(name) : ""},
+          {"patient_id", keep_patient ? printable(id) : ""},
+          // The catalog turns this into a pseudonym. No value of either part holds a backslash.
+          {"patient_key", is_real_id(id) ? printable(key) : ""}};
 }
 
 }  // namespace microtome::formats::dicom
