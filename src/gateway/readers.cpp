@@ -68,7 +68,7 @@ class Readers::Reader final : client::Viewer::Host, public std::enable_shared_fr
 
   flow::JobId run(std::unique_ptr<flow::Job> job) override {
     job->order.caller = user_->caller();
-    job->user = user_->caller()->token;
+    job->user = user_->account();
     job->deadline.latest = flow::Deadline::kEarlier;  // The answer has yet to travel to the reader.
     job->memory_bytes = 0;  // The gateway's budget has admitted it, so it need not wait for others to end.
     lane.engine->vouch(user_->caller()->token);

@@ -35,7 +35,7 @@ OTHERS = ["levels?version=1", "link?version=1", "zarr/1/zarr.json?"]
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
-    cluster = start_module_cluster(nodes=2, cache_mb=16, gateway=True)
+    cluster = start_module_cluster(nodes=2, gateway=True)
     cluster("ingest", "phantom:7", "--name", "a", "--dims", ",".join(map(str, DIMS)))
     return cluster
 
@@ -111,26 +111,19 @@ def test_links_gain_their_maker_no_larger_share(cluster, gateway):
             assert stream.greeting == {"type": "ready"}
 
 
-def test_zarr_and_exports_leave_the_nodes_caches_to_viewers(cluster, gateway):
-    plane = {"origin": [0, 0, 9], "u": [1, 0, 0], "v": [0, 1, 0], "viewport": [200, 200]}
-
-    def misses():
-        before = counted(cluster, gateway, "cache_misses_total")
-        assert gateway.slice("a", **plane).status == 200
-        return counted(cluster, gateway, "cache_misses_total") - before
-
-    wait_until(lambda: misses() == 0)
-    before = counted(cluster, gateway, "cache_misses_total")
-    for z, y, x in np.ndindex(1, 11, 12):
-        assert gateway.get(f"/v1/scans/a/zarr/1/0/c/{z}/{y}/{x}").status == 200
-    assert gateway.get("/v1/scans/a/export?format=raw").status == 200
-    assert counted(cluster, gateway, "cache_misses_total") == before
+def test_zarr_and_exports_leave_the_nodes_caches_to_viewers(start_cluster):
+    cluster = start_cluster(nodes=2, gateway=True)  # A shared one may still be reading for an earlier slice.
+    cluster("ingest", "phantom:7", "--name", "a", "--dims", "64,64,64")
+    gateway = Gateway.of(cluster)
+    for route in "zarr", "real", "export", "bulk", "reformat":
+        assert gateway.get(f"/v1/scans/a/{READS[route]}").status == 200
+        assert (counted(cluster, gateway, "cache_misses_total") > 0) == (route == "reformat")
 
 
-@pytest.mark.parametrize("memory_mb", [16, 100, 4096])
-def test_a_download_is_the_commands_file_in_any_memory(cluster, gateway, memory_mb):
+@pytest.mark.parametrize("budget_mb", [16, 100, 4096])
+def test_a_download_is_the_commands_file_in_any_memory(cluster, gateway, budget_mb):
     volume = np.frombuffer(exported(cluster, "a"), "u2").reshape(DIMS[::-1])
-    with another_gateway(cluster, gateway.token, "--memory-mb", memory_mb) as own:
+    with another_gateway(cluster, gateway.token, "--memory-mb", budget_mb) as own:
         assert own.get("/v1/scans/a/export?format=raw").body == volume.tobytes()
         part = own.get("/v1/scans/a/export?format=raw&start=3,30,29&size=690,611,35")
         assert part.body == volume[29:64, 30:641, 3:693].tobytes()
@@ -178,7 +171,7 @@ def test_the_manuals_nginx_logs_no_link_name_or_search(cluster):
         assert link["url"] == proxy.url[:-1] + link["path"]
         assert proxy.get(link["path"] + "zarr.json").status == 200
         assert proxy.get("/v1/scans?where=patient_name%3Ddoe").status == 200
-        assert proxy.post("/v1/scans", query(contains="doe" * 60_000)).status in (200, 400)
+        assert proxy.post("/v1/scans/doe-jane", "&" * 200_000).status == 200  # nginx might spool it, and say so.
 
         def logged():
             return "".join(log.read_text() for log in cluster.dir.with_name("nginx").glob("*.log"))

@@ -227,14 +227,13 @@ def test_labels_on_another_grid_are_drawn_where_they_lie(gateway, browser):
     assert colour_at(browser, "axial", -20, 20) == grey
 
 
-def test_labels_do_not_change_the_value_of_an_outermost_voxel(gateway, browser):
-    browser.show(gateway, "cube", at=[-50.3, 10, 10], labels="octants")
-    browser.mouse("mouseMoved", "axial", -100, 300)
+def test_under_labels_the_value_is_that_of_the_voxel_named(client, gateway, browser):
+    client.ingest("ramp", np.indices((9, 9, 9))[2].astype("u1"), affine=np.eye(4))
+    browser.dispatch_mouse("mouseMoved", 0, 0)
+    browser.show(gateway, "ramp", at=[3.5 - 1e-9, 4, 4], labels="octants")
     labelled(browser)
-    assert wait_until(lambda: browser.text("value").strip("…")) == "100"
-    browser.show(gateway, "cube", at=[10, 44.8, 10], labels="octants")  # The labels' last centre is at 44.25.
-    labelled(browser)
-    assert wait_until(lambda: browser.text("label").strip("…–")) == "8"
+    wait_until(lambda: browser.text("label") == "8")
+    assert (browser.text("voxel"), browser.text("value")) == ("3, 4, 4", "3")
 
 
 def test_a_pane_says_what_its_slab_leaves_out(gateway, browser):
