@@ -18,7 +18,7 @@ constexpr std::array kVocabulary{
     Vocabulary{Role::depth, "z zpos slice sec section plane depth bregma", ""},
     Vocabulary{Role::channel, "c w ch chn chan channel wavelength wl band", ""},
     Vocabulary{Role::time, "t tp tm time timepoint timelapse day hour", "s sec min h hr hpf"},
-    Vocabulary{Role::view, "tile fov well angle proj projection echo phase cycle round", "deg"},
+    Vocabulary{Role::view, "tile fov well angle proj projection echo cycle round", "deg"},
     Vocabulary{Role::carrier, "slide ribbon wafer block part", ""},
     Vocabulary{Role::setting, "exp exposure gain", "ms nm"},
 };
