@@ -15,10 +15,19 @@ The importer deletes a file under the folder's lock, after checking that it is u
 confirmed between the check and the deletion.
 
 A resend with other bytes may be a correction, or another image with a reused UID. Keeping both in the series would make it unreadable, and overwriting would lose
-a confirmed image. So the earlier one is linked into `.replaced`.
+a confirmed image. So the earlier one is linked into `.replaced`. It stays there until an import is asked to delete its series.
 
 `DcmSCPPool` was not used: in DCMTK 3.6.7 it listens on every address, and one sender's crash would end the others. The receiver accepts by itself, and forks for each
 sender, as under inetd.
+
+## What DCMTK does not know
+
+DCMTK 3.6.7 lists no private or newer storage class, so a scanner's whole job could fail on one raw-data object. The receiver now accepts each proposed class that is
+not a standard service of another kind. HTJ2K needed more: with its UIDs accepted, DCMTK still refused every message on that context. The receiver only copies bytes, so
+after the negotiation it shows DCMTK the UID of JPEG 2000, and puts the true one back while the file's header is written. DCMTK reads that UID from its list of requested
+contexts, and not from the accepted ones, as we first assumed.
+
+If the draft could not be made, the connection was dropped, which a scanner takes for a network fault. It now gets "out of resources".
 
 ## Mocking a power cut
 

@@ -2,7 +2,6 @@
 
 #include <dcmtk/dcmdata/dcdict.h>
 #include <dcmtk/dcmdata/dcostrmf.h>
-#include <dcmtk/dcmdata/dcuid.h>
 #include <dcmtk/dcmnet/dimse.h>
 #include <dcmtk/oflog/oflog.h>
 #include <netinet/tcp.h>
@@ -10,22 +9,13 @@
 
 #include "base/json.h"
 #include "formats/text.h"
+#include "receiver/contexts.h"
 
 namespace microtome::receiver {
 namespace {
 
 constexpr int kSilenceSeconds = 60;  // Within a request.
 constexpr int kIdleSeconds = 600;    // Between two, as while a scanner reconstructs.
-
-// Those that the readers decode. A sender that offers several gets the first here, so lossy ones are last.
-constexpr std::array kSyntaxes{
-    UID_LittleEndianExplicitTransferSyntax, UID_LittleEndianImplicitTransferSyntax,
-    UID_JPEGLSLosslessTransferSyntax,       UID_JPEGProcess14SV1TransferSyntax,
-    UID_JPEGProcess14TransferSyntax,        UID_JPEG2000LosslessOnlyTransferSyntax,
-    UID_RLELosslessTransferSyntax,          UID_DeflatedExplicitVRLittleEndianTransferSyntax,
-    UID_BigEndianExplicitTransferSyntax,    UID_JPEG2000TransferSyntax,
-    UID_JPEGLSLossyTransferSyntax,          UID_JPEGProcess2_4TransferSyntax,
-    UID_JPEGProcess1TransferSyntax};
 
 Result<> check(const OFCondition& condition) {
   if (condition.good()) return {};
@@ -34,7 +24,7 @@ Result<> check(const OFCondition& condition) {
 
 class Association {
  public:
-  Association(int socket, const Inbox& inbox) : socket_(socket), inbox_(inbox) {}
+  Association(int socket, Inbox& inbox) : socket_(socket), inbox_(inbox) {}
   Association(const Association&) = delete;
   Association& operator=(const Association&) = delete;
   ~Association() {
@@ -82,13 +72,10 @@ class Association {
       ASC_rejectAssociation(association_, &why);
       return fail(Code::denied, "it called {}, and not {}", dump(called), dump(title));
     }
-    std::vector<const char*> classes(dcmAllStorageSOPClassUIDs,
-                                     dcmAllStorageSOPClassUIDs + numberOfDcmAllStorageSOPClassUIDs);
-    classes.push_back(UID_VerificationSOPClass);
-    std::array syntaxes = kSyntaxes;
-    MT_TRY(check(ASC_acceptContextsWithPreferredTransferSyntaxes(
-        parameters, classes.data(), static_cast<int>(classes.size()), syntaxes.data(), syntaxes.size())));
-    return check(ASC_acknowledgeAssociation(association_));
+    MT_TRY(check(accept_contexts(*parameters)));
+    MT_TRY(check(ASC_acknowledgeAssociation(association_)));
+    stand_ins_ = StandIns(*parameters);
+    return {};
   }
 
   // Most senders hold a request's second packet until the first is acknowledged, which Linux puts off by 40
@@ -98,12 +85,21 @@ class Association {
     ::setsockopt(socket_, IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
   }
 
-  // The bytes go to the disk as they come, so an image of any size takes little memory.
-  Result<> store(T_ASC_PresentationContextID context, const T_DIMSE_C_StoreRQ& request) {
+  // The bytes go to the disk as they come, so an image of any size takes little memory. The outer error ends
+  // the association, and the inner one refuses only this image.
+  Result<Result<>> receive(T_ASC_PresentationContextID context, const T_DIMSE_C_StoreRQ& request) {
     DcmOutputFileStream* opened = nullptr;
-    MT_TRY(
-        check(DIMSE_createFilestream(inbox_.draft().c_str(), &request, association_, context, 1, &opened)));
+    stand_ins_.exchange();  // The file's header must name the true transfer syntax.
+    const OFCondition made =
+        DIMSE_createFilestream(inbox_.draft().c_str(), &request, association_, context, 1, &opened);
+    stand_ins_.exchange();
     std::unique_ptr<DcmOutputFileStream> draft(opened);
+    if (made.bad()) {
+      DIC_UL bytes = 0;
+      DIC_UL pieces = 0;
+      MT_TRY(check(DIMSE_ignoreDataSet(association_, DIMSE_NONBLOCKING, kSilenceSeconds, &bytes, &pieces)));
+      return Result<Result<>>(std::in_place, check(made));
+    }
     T_ASC_PresentationContextID of_data = 0;
     const OFCondition received = DIMSE_receiveDataSetInFile(association_, DIMSE_NONBLOCKING, kSilenceSeconds,
                                                             &of_data, draft.get(), nullptr, nullptr);
@@ -112,8 +108,13 @@ class Association {
       return fail(Code::invalid, "an image changed its presentation context");
     const auto bytes = static_cast<std::uint64_t>(draft->tell());
     draft.reset();
-    const Result<> kept =
-        received.good() ? inbox_.keep(request.AffectedSOPInstanceUID, bytes) : check(received);
+    return Result<Result<>>(std::in_place, received.good()
+                                               ? inbox_.keep(request.AffectedSOPInstanceUID, bytes)
+                                               : check(received));
+  }
+
+  Result<> store(T_ASC_PresentationContextID context, const T_DIMSE_C_StoreRQ& request) {
+    const Result<> kept = MT_TRY(receive(context, request));
     if (!kept) spdlog::error("refused an image from {}: {}", dump(caller), kept.error().message);
     stored += kept ? 1 : 0;
     T_DIMSE_C_StoreRSP response{};
@@ -122,9 +123,10 @@ class Association {
   }
 
   const int socket_;  // DCMTK closes it.
-  const Inbox& inbox_;
+  Inbox& inbox_;
   T_ASC_Network* network_ = nullptr;
   T_ASC_Association* association_ = nullptr;
+  StandIns stand_ins_;
 };
 
 }  // namespace
@@ -141,7 +143,7 @@ Result<> prepare_dcmtk() {
   return fail(Code::internal, "cannot load DCMTK's dictionary; set DCMDICTPATH to its dicom.dic");
 }
 
-void serve(Fd socket, const std::string& address, const std::string& title, const Inbox& inbox) {
+void serve(Fd socket, const std::string& address, const std::string& title, Inbox& inbox) {
   const int on = 1;
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   Association association(socket.release(), inbox);

@@ -10,6 +10,6 @@ Result<> prepare_dcmtk();
 
 // Serves the socket until the sender is done. DCMTK takes it through a global, so use a process for each.
 // With a `title`, a sender must call that one.
-void serve(Fd socket, const std::string& address, const std::string& title, const Inbox& inbox);
+void serve(Fd socket, const std::string& address, const std::string& title, Inbox& inbox);
 
 }  // namespace microtome::receiver

@@ -1,19 +1,20 @@
 #include "receiver/inbox.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
-#include <fstream>
-
 #include "base/checksum.h"
 #include "formats/identify.h"
+#include "formats/input.h"
 
 namespace microtome::receiver {
 namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::uint64_t kBlockBytes = 1 << 16;
 constexpr const char* kDrafts = ".incoming";
 constexpr const char* kReplaced = ".replaced";
 
@@ -40,23 +41,17 @@ Result<Fd> lock_folder(const Path& folder, int how) {
   return lock;
 }
 
-// An import deletes files, and a folder that it has emptied, only while it holds the folder's lock.
-Result<Fd> make_and_lock(const Path& folder) {
-  constexpr int kAttempts = 3;
-  for (int attempt = 1;; ++attempt) {
-    MT_TRY(make_folder(folder));
-    Result<Fd> lock = lock_folder(folder, LOCK_EX);
-    struct stat status{};
-    if (lock && ::fstat(lock->get(), &status) == 0 && status.st_nlink > 0) return lock;
-    if (attempt == kAttempts) return fail(Code::internal, "cannot lock {}", folder.string());
+Result<bool> same_bytes(const Path& a, const Path& b) {
+  const auto first = MT_TRY(formats::InputFile::open(a));
+  const auto second = MT_TRY(formats::InputFile::open(b));
+  if (first.size() != second.size()) return false;
+  for (std::uint64_t at = 0; at < first.size(); at += kBlockBytes) {
+    const std::uint64_t count = std::min(kBlockBytes, first.size() - at);
+    const Bytes one = MT_TRY(first.read(at, count));
+    const Bytes other = MT_TRY(second.read(at, count));
+    if (text_of(one.view()) != text_of(other.view())) return false;
   }
-}
-
-bool same_bytes(const Path& a, const Path& b) {
-  using Reading = std::istreambuf_iterator<char>;
-  std::ifstream first(a, std::ios::binary);
-  std::ifstream second(b, std::ios::binary);
-  return first && second && std::equal(Reading(first), Reading(), Reading(second), Reading());
+  return true;
 }
 
 }  // namespace
@@ -76,28 +71,66 @@ Result<Inbox> Inbox::open(const Path& folder) {
 
 Path Inbox::draft() const { return folder_ / kDrafts / std::to_string(::getpid()); }
 
-Result<> Inbox::keep(std::string_view instance_uid, std::uint64_t bytes) const {
+Result<> Inbox::keep(std::string_view instance_uid, std::uint64_t bytes) {
   const Fd file(::open(draft().c_str(), O_RDONLY | O_CLOEXEC));
   struct stat status{};
-  if (!file || ::fsync(file.get()) != 0 || ::fstat(file.get(), &status) != 0) return cannot("sync", draft());
+  if (!file || ::fstat(file.get(), &status) != 0) return cannot("read", draft());
   // DCMTK does not report a write that fails as it closes the file.
   if (std::cmp_not_equal(status.st_size, bytes))
     return fail(Code::internal, "cannot write all of {}", draft().string());
   const Path folder = folder_ / name_for(formats::identify(draft()).series_uid);
-  const Path path = folder / (name_for(instance_uid) + ".dcm");
-  const Fd lock = MT_TRY(make_and_lock(folder));
-  if (::access(path.c_str(), F_OK) == 0 && !same_bytes(path, draft())) MT_TRY(set_aside(path));
-  if (::rename(draft().c_str(), path.c_str()) != 0) return cannot("name", path);
-  return sync_folder(folder);
+  MT_TRY(enter(folder));
+  const Result<> placed = put_in_place(file, folder / (name_for(instance_uid) + ".dcm"));
+  ::flock(series_fd_.get(), LOCK_UN);
+  MT_TRY(placed);
+  return ::fsync(series_fd_.get()) == 0 ? Result<>() : cannot("sync", folder);
+}
+
+// Makes and locks the folder. An import deletes files, and a folder that it has emptied, only under that
+// lock.
+Result<> Inbox::enter(const Path& series) {
+  constexpr int kAttempts = 4;
+  for (int attempt = 0; attempt < kAttempts; ++attempt) {
+    if (attempt > 0 || series != series_) {
+      series_fd_ = Fd();
+      MT_TRY(make_folder(series));
+      series_ = series;
+      series_fd_ = Fd(::open(series.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    }
+    struct stat status{};
+    if (series_fd_ && ::flock(series_fd_.get(), LOCK_EX) == 0 && ::stat(series.c_str(), &status) == 0) {
+      struct stat held{};
+      if (::fstat(series_fd_.get(), &held) == 0 && held.st_nlink > 0 && held.st_ino == status.st_ino)
+        return {};
+    }
+  }
+  series_fd_ = Fd();
+  return fail(Code::internal, "cannot lock {}", series.string());
+}
+
+Result<> Inbox::put_in_place(const Fd& file, const Path& path) const {
+  const bool resent = ::access(path.c_str(), F_OK) == 0;
+  // The earlier file was synced. A new time tells an import that its series is arriving again.
+  if (resent && same_bytes(path, draft()).value_or(false) &&
+      ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0) == 0)
+    return ::unlink(draft().c_str()) == 0 ? Result<>() : cannot("delete", draft());
+  if (::fsync(file.get()) != 0) return cannot("sync", draft());
+  if (resent) MT_TRY(set_aside(path));
+  return ::rename(draft().c_str(), path.c_str()) == 0 ? Result<>() : cannot("name", path);
 }
 
 Result<> Inbox::set_aside(const Path& earlier) const {
-  MT_TRY(make_folder(folder_ / kReplaced));
+  const Path folder = folder_ / kReplaced / series_.filename();
+  MT_TRY(make_folder(folder.parent_path()));
+  MT_TRY(make_folder(folder));
   for (std::size_t number = 1;; ++number) {
-    const Path copy = folder_ / kReplaced / fmt::format("{}-{}.dcm", earlier.stem().string(), number);
-    if (::link(earlier.c_str(), copy.c_str()) == 0) return sync_folder(folder_ / kReplaced);
+    const Path copy = folder / fmt::format("{}-{}.dcm", earlier.stem().string(), number);
+    if (::link(earlier.c_str(), copy.c_str()) == 0) break;
     if (errno != EEXIST) return cannot("make", copy);
   }
+  spdlog::warn("an image was sent again with other bytes, and the earlier one is kept in {}",
+               folder.string());
+  return sync_folder(folder);
 }
 
 }  // namespace microtome::receiver

@@ -15,16 +15,20 @@ class Inbox {
   [[nodiscard]] Path draft() const;
 
   // Gives the draft its final name, if it has all of its `bytes`. After success it survives a power cut.
-  // An earlier image of that name with other bytes moves to .replaced, since it too was confirmed.
-  [[nodiscard]] Result<> keep(std::string_view instance_uid, std::uint64_t bytes) const;
+  // An earlier image of that name with other bytes moves to .replaced/SERIES_UID, since it too was confirmed.
+  [[nodiscard]] Result<> keep(std::string_view instance_uid, std::uint64_t bytes);
 
  private:
   Inbox(Path folder, Fd lock) : folder_(std::move(folder)), lock_(std::move(lock)) {}
 
+  [[nodiscard]] Result<> enter(const Path& series);
+  [[nodiscard]] Result<> put_in_place(const Fd& file, const Path& path) const;
   [[nodiscard]] Result<> set_aside(const Path& earlier) const;
 
   Path folder_;
   Fd lock_;
+  Path series_;  // The folder of the last image. Its own entry has been synced.
+  Fd series_fd_;
 };
 
 }  // namespace microtome::receiver

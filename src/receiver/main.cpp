@@ -71,7 +71,7 @@ Result<> run(const Arguments& arguments) {
   sockaddr_in own = MT_TRY(parse_listen(arguments.listen));
   const std::vector<ip::network_v4> allowed = MT_TRY(parse_allowed(arguments.allowed, own));
   MT_TRY(prepare_dcmtk());
-  const Inbox inbox = MT_TRY(Inbox::open(arguments.folder));
+  Inbox inbox = MT_TRY(Inbox::open(arguments.folder));
   Fd listener = MT_TRY(listen_on(own));
   spdlog::info("receiving on {}:{}", host_of(own).to_string(), ntohs(own.sin_port));
   const pid_t parent = ::getpid();

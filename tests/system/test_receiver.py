@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from conftest import BINARY, wait_until
-from dicoms import PATIENT, volume_of, write_series
+from dicoms import CT_CLASS, PATIENT, data_set, volume_of, write_series
 from scans import exported
 from test_import import depths, stored, watching
 
@@ -118,7 +118,7 @@ def test_a_resend_loses_no_confirmed_image(start_receiver, tmp_path):
     corrected = write_series(tmp_path / "a", 1, volume + 1)
     assert confirmed(receiver.send(tmp_path / "a")) == 2
     assert_holds(receiver.folder, 1, corrected, 2)
-    earlier = sorted((receiver.folder / ".replaced").iterdir())
+    earlier = sorted((receiver.folder / ".replaced/2.25.7.1").iterdir())
     assert [path.read_bytes()[-volume[0].nbytes :] for path in earlier] == [one.tobytes() for one in volume]
 
 
@@ -226,3 +226,79 @@ def test_only_named_senders_are_served(start_receiver, tmp_path):
     for word, arguments in refusals.items():
         done = subprocess.run([PROGRAM, *arguments], capture_output=True, text=True, timeout=30, check=False)
         assert (done.returncode, word in done.stderr) == (2, True)
+
+
+def test_replaced_images_go_with_their_series_and_only_on_request(cluster, start_receiver, tmp_path):
+    receiver = start_receiver()
+    for seed in (1, 2):
+        volume = write_series(tmp_path / "a", 20, volume_of(seed))
+        assert confirmed(receiver.send(tmp_path / "a")) == 8
+    unit = (Path(__file__).parents[2] / "packaging/systemd/microtome-import.service").read_text()
+    packaged = re.search(r'"IMPORT_OPTIONS=--quiet-s \d+(.*)"', unit)[1].split()
+    assert packaged == []
+    with watching(cluster, receiver.folder, "--quiet-s", 0) as printed:
+        wait_until(lambda: "imported" in printed())
+    assert len(list(receiver.folder.rglob("*.dcm"))) == 16
+    with watching(cluster, receiver.folder, "--quiet-s", 0, "--remove-after-s", 0):
+        wait_until(lambda: not (receiver.folder / "2.25.7.20").exists())
+    assert list(receiver.folder.rglob("*.dcm")) == []
+    assert exported(cluster, stored(cluster, 20)[0]["name"]) == volume.tobytes()
+
+
+def test_a_draft_that_cannot_be_made_gets_a_status(start_receiver, tmp_path):
+    write_series(tmp_path / "a", 1, planes=[0, 1])
+    receiver = start_receiver()
+    (receiver.folder / ".incoming").rmdir()
+    assert receiver.send(tmp_path / "a", "--no-halt").communicate()[0].count("Refused: OutOfResources") == 2
+
+
+def store(port, sop_class, syntax, data):
+    """The status of one C-STORE (PS3.8, section 9.3), for classes and syntaxes that storescu does not know."""
+
+    def item(kind, body):
+        return struct.pack(">BxH", kind, len(body)) + body
+
+    def field(tag, value):
+        value += bytes(len(value) % 2)
+        return struct.pack("<HHI", 0, tag, len(value)) + value
+
+    def exchange(kind, body):
+        link.sendall(struct.pack(">BxI", kind, len(body)) + body)
+        return link.recv(int.from_bytes(link.recv(6, socket.MSG_WAITALL)[2:]), socket.MSG_WAITALL)
+
+    with socket.create_connection(("127.0.0.1", port)) as link:
+        request = struct.pack(">H2x16s16s32x", 1, b"ANY".ljust(16), b"TEST".ljust(16))
+        request += item(0x10, b"1.2.840.10008.3.1.1.1")
+        request += item(0x20, b"\1\0\0\0" + item(0x30, sop_class.encode()) + item(0x40, syntax.encode()))
+        request += item(0x50, item(0x51, struct.pack(">I", 16384)) + item(0x52, b"2.25.1"))
+        if not re.search(rb"\x21\0..\x01\0\0", exchange(1, request), re.DOTALL):
+            return None
+        numbers = {0x0100: 1, 0x0110: 1, 0x0700: 0, 0x0800: 0}
+        command = field(0x0002, sop_class.encode())
+        command += b"".join(field(tag, struct.pack("<H", value)) for tag, value in numbers.items())
+        command += field(0x1000, b"2.25.7.1.0")
+        command = field(0, struct.pack("<I", len(command))) + command
+        pieces = [
+            struct.pack(">IBB", len(body) + 2, 1, flags) + body for flags, body in ((3, command), (2, data))
+        ]
+        reply = exchange(4, b"".join(pieces))
+        return struct.unpack_from("<H", reply.partition(struct.pack("<HHI", 0, 0x0900, 2))[2])[0]
+
+
+@pytest.mark.parametrize(
+    ("sop_class", "syntax"),
+    [
+        (CT_CLASS, "1.2.840.10008.1.2.4.201"),
+        ("1.2.840.10008.5.1.4.1.1.6.3", "1.2.840.10008.1.2.1"),
+        ("1.3.12.2.1107.5.9.1", "1.2.840.10008.1.2.1"),
+    ],
+    ids=["HTJ2K", "newer class", "private class"],
+)
+def test_it_takes_more_than_dcmtk_knows(start_receiver, sop_class, syntax):
+    receiver = start_receiver()
+    data = data_set(volume_of(1)[0], 1, 0)
+    assert store(receiver.port, sop_class, syntax, data) == 0
+    header, found, rest = (receiver.folder / "2.25.7.1/2.25.7.1.0.dcm").read_bytes().partition(data)
+    assert (syntax.encode() in header, found, rest) == (True, data, b"")
+    query = "1.2.840.10008.5.1.4.1.2.2.1"
+    assert store(receiver.port, query, syntax, data) is None
