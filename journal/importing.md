@@ -21,19 +21,42 @@ For each volume the importer asks the catalog for the scans of its series or pla
 2. If the geometry, the UIDs and the CRC-32 of the voxels are the same, it skips the volume. So a moved archive or a resend is read again, and not stored again.
 3. If both end images of exactly one scan are among the files, and there are no fewer slices, it stores a new version.
 4. If only one end is there, it refuses.
-5. Otherwise it stores a new scan, and never under a name that is taken.
+5. If a name once had a scan with the volume's `import_id`, it skips the volume.
+6. Otherwise it stores a new scan, and never under a name that is taken.
 
 A list of all scans, read once at the start, was the first plan. It takes seconds at 60,000 scans, and goes stale under `--watch`. A query for each volume needs no
 cache, and it became cheap with [the search](searching.md).
 
-Deleting is the same job run once more: files go only straight after the catalog has shown their scan. They go in the order of the slices, so what an interruption
-leaves falls under case 4.
+A new version is committed only over the version that was looked at. Otherwise a user's own replacement could be overwritten by a series that grew meanwhile.
+
+## A removal that lasts
+
+The first design stored a removed scan again at the next run, which undoes a withdrawal of consent.
+
+| Option | Why not |
+|---|---|
+| Ask whether the name was removed | Another project or template gives another name |
+| Remember the path | A moved archive comes back, and the next patient's `incoming/scan.nii` is skipped for good |
+| **A digest that the catalog keeps when the scan goes** | Chosen. `import_id` is made of the DICOM UIDs, or else of the files' bytes |
+
+The digest is needed before the ingest, so a checksum of the voxels would read every scan twice. Files are read whole up to 64 MiB, and sampled evenly beyond that.
+
+## Deleting files
+
+The first design deleted a series once the catalog listed its scan, and the packaged service did so by default. A listed scan may be damaged, or may have been given
+other voxels. Now nothing is deleted by default. On request, the files are read once more and compared with the version's checksum, and the nodes must confirm every copy.
+Files go in the order of the slices, so what an interruption leaves falls under case 4.
+
+## Names
+
+Scans that were not DICOM were named by their paths, which hold patients' names as often as DICOM folders do, and names are logged. The default is now the project, the size
+and the id. That is less readable, so `--name '{path}'` remains.
 
 ## Watching
 
 It polls, since inotify misses changes on NFS and would need the same walk after an overflow. A poll only stats the files, and takes at most a tenth of the time.
 A series is quiet by the importer's own clock, as the files' times may come from another machine. The counts in DICOM headers are often wrong, so a series that they call
-incomplete waits longer and is then stored with its doubt.
+incomplete waits longer and is then refused or stored with a doubt, as `ingest` would do.
 
 Every time point of a 4-D series could have become a scan. An fMRI run would then make hundreds, each of which reads all the headers, so it is refused as by `ingest`.
 

@@ -1,6 +1,7 @@
 #include "base/attributes.h"
 #include "base/heap.h"
 #include "base/limits.h"
+#include "cli/admin.h"
 #include "cli/long_job.h"
 #include "cli/reading_options.h"
 #include "import/naming.h"
@@ -14,6 +15,7 @@ using import::Outcome;
 struct Arguments {
   import::Settings settings;
   std::vector<std::string> tags;
+  std::string project;
   std::size_t memory_mb = 0;
   bool watch = false;
   double quiet_s = 10;
@@ -34,13 +36,18 @@ class Report {
     if (globals_.json) {
       Json entry{{"path", outcome.path}, {"series", outcome.series.empty() ? Json() : Json(outcome.series)}};
       entry.update(
-          held ? Json{{"name", outcome.name}, {"version", outcome.version}, {"doubts", outcome.doubts}}
+          held ? Json{{"name", outcome.name},
+                      {"version", outcome.version},
+                      {"doubts", outcome.doubts},
+                      {"removed", outcome.removed}}
                : Json{{"error", code_name(outcome.reason.code)}, {"message", outcome.reason.message}});
       if (lists_.contains(word)) lists_[word].push_back(std::move(entry));
       return;
     }
     // A folder may be named after a patient, so a path is printed only where the user has to go and look.
     std::string text = fmt::format("{} version {}", outcome.name, outcome.version);
+    if (outcome.removed)
+      text = outcome.name + " was removed, replaced or renamed; only ingest stores it again";
     if (!held) text = outcome.reason.message;
     if (!held && !text.contains(outcome.path)) text = fmt::format("{}: {}", outcome.path, text);
     if (!held && outcome.kind != Outcome::Kind::failed)
@@ -50,7 +57,7 @@ class Report {
     LongJob::erase_bar();
     fmt::print("{:<10}{}\n", word, printable(text));
     for (const std::string& doubt : outcome.doubts) {
-      if (outcome.kind == Outcome::Kind::imported) fmt::print("  note: {}\n", doubt);
+      if (outcome.kind == Outcome::Kind::imported) fmt::print("  note: {}\n", printable(doubt));
     }
     (void)std::fflush(stdout);
   }
@@ -91,12 +98,20 @@ Result<> run(const Arguments& arguments, const Globals& globals) {
   settings.root = std::filesystem::canonical(settings.root, error);
   if (error) return formats::refusal(arguments.settings.root, error.message());
   settings.tags = MT_TRY(parse_tags(arguments.tags));
+  if (!arguments.project.empty()) settings.tags["project"] = arguments.project;
+  if (const std::string start = import::start_of_names(settings.tags, "");
+      !check_scan_name(start) || start.contains('{'))
+    return fail(Code::invalid, "the project must be fit to start a scan's name, and have no braces");
   settings.memory_bytes = arguments.memory_mb * 1'000'000;
   if (!settings.name_template.empty())
     MT_TRY(import::check_template(settings.name_template, settings.tags, settings.open.keep_patient));
 
   limit_arenas(2);  // Each scan has new threads, and each further arena would keep a scan's freed buffers.
   const auto client = MT_TRY(globals.connect());
+  Admin admin = MT_TRY(Admin::connect(MT_TRY(globals.config())));
+  const import::Cluster cluster{*client, admin.directory()};
+  settings.start_of_names =
+      import::start_of_names(settings.tags, MT_TRY(admin.call("token.scope")).value("prefix", ""));
   std::optional<LongJob> job("import");
   const TransferOptions bar = job->options(settings.memory_bytes);
   settings.stop = bar.stop;
@@ -107,9 +122,9 @@ Result<> run(const Arguments& arguments, const Globals& globals) {
     const import::Waits waits{
         seconds(arguments.quiet_s), seconds(arguments.incomplete_s),
         arguments.remove_after_s ? std::optional(seconds(*arguments.remove_after_s)) : std::nullopt};
-    import::watch(*client, settings, waits, listener);
+    import::watch(cluster, settings, waits, listener);
   } else {
-    ending = import::import_once(*client, settings, listener);
+    ending = import::import_once(cluster, settings, listener);
   }
   const double elapsed = job->seconds();
   job.reset();
@@ -121,13 +136,17 @@ Result<> run(const Arguments& arguments, const Globals& globals) {
 Action declare(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   import::Settings& settings = arguments->settings;
-  settings.jobs =
-      std::clamp<std::size_t>(2 * usable_cores(), 4, 32);  // A small scan mostly waits for the catalog.
+  settings.jobs = 32;  // A small scan mostly waits for the catalog, and memory holds large ones back.
   app.add_option("folder", settings.root, "An archive of scans in any format that ingest reads")->required();
-  app.add_option("--name", settings.name_template,
-                 fmt::format("A template for new scans' names, from their attributes and {{id}}, {{path}}, "
-                             "{{folder}} and {{file}}. The default is {} for DICOM, and else {}",
-                             import::kDicomNames, import::kOtherNames));
+  app.add_option(
+      "--name", settings.name_template,
+      fmt::format(
+          "A template for new scans' names, from their attributes and {{id}}, {{path}}, "
+          "{{folder}}, {{file}} and {{size}}. The default is the project and {} for DICOM, or else {}",
+          import::kDicomNames, import::kOtherNames));
+  app.add_option(
+      "--project", arguments->project,
+      "A tag that also starts new scans' names. By default they start with the token's prefix, or import");
   add_reading_options(app, settings.open, arguments->tags);
   app.add_option("--jobs", settings.jobs, "Scans to store at a time")
       ->check(CLI::Range(1, 64))
@@ -146,8 +165,9 @@ Action declare(CLI::App& app) {
            "The same, for one whose files say that some are missing")
       ->capture_default_str();
   add_wait("--remove-after-s", arguments->remove_after_s,
-           "Delete a stored DICOM series' files once they have not changed for this long")
-      ->excludes("--time", "--channel");
+           "Delete a DICOM series' files once they have not changed for this long, if its scan has all of "
+           "its copies")
+      ->excludes("--time", "--channel", "--resample", "--round");
   return [arguments](const Globals& globals) { return run(*arguments, globals); };
 }
 

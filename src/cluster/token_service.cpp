@@ -72,6 +72,8 @@ void TokenService::install(wire::Router& router) {
             [this](const Principal& who, const Message& request) -> Result<Message> {
               return Message{MT_TRY(make_link(who, request.fields, config_.token_key))};
             });
+  router.on("token.scope", Role::read, Lane::quick,
+            [](const Principal& who, const Message&) { return Message{{{"prefix", who.prefix}}}; });
   // A gateway asks this before it shows its own metrics.
   router.on("token.scrape", Role::metrics, Lane::quick,
             [](const Principal&, const Message&) -> Result<Message> { return Message{}; });

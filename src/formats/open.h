@@ -57,8 +57,8 @@ struct OpenOptions {
   // holds.
   std::vector<Path> files{};
   // With `files`, any other file beside DICOM slices is examined, in case it is one that is still being
-  // written. This spares those that the caller has already found whole.
-  std::function<bool(const Path&)> is_whole{};
+  // written. If this is set, it lists those of a folder's files that the caller has not already found whole.
+  std::function<Result<std::vector<Path>>(const Path& folder)> unjudged{};
   // What the reader may hold itself, besides the buffers that the caller passes to Source::read.
   std::size_t memory_bytes = 384 * kMiB;
   std::size_t threads = usable_cores();

@@ -4,13 +4,14 @@
 
 #include "base/parallel.h"
 #include "catalog/record.h"
+#include "formats/numbering/folder.h"
+#include "import/unjudged.h"
 
 namespace microtome::import {
 namespace {
 
 namespace fs = std::filesystem;
 using formats::FileKind;
-using Files = std::vector<std::shared_ptr<const File>>;
 
 constexpr std::size_t kLeastSlices = 3;  // Fewer pictures in a folder are previews.
 
@@ -62,7 +63,7 @@ class Walk {
   std::set<std::string> seen_;
 };
 
-std::shared_ptr<const File> examine(std::string path, const Files& known) {
+std::shared_ptr<const File> examine(std::string path, const Files& known, bool joins_stacks) {
   const formats::Stamp stamp = formats::stamp_of(path);
   const auto found = std::ranges::lower_bound(known, path, {}, &File::path);
   if (found != known.end() && (*found)->path == path && (*found)->stamp == stamp) return *found;
@@ -73,7 +74,12 @@ std::shared_ptr<const File> examine(std::string path, const Files& known) {
       .series = identity.series_uid.empty() ? 0 : digest_of(identity.study_uid + '/' + identity.series_uid),
       .kind = identity.kind,
       .several_frames = identity.several_frames,
-      .no_image = identity.no_image};
+      .no_image = identity.no_image,
+      .whole = identity.whole};
+  if (joins_stacks && file.kind == FileKind::volume && formats::named_as_tiff(path)) {
+    file.kind = FileKind::tiff_slice;
+    file.several_frames = true;
+  }
   file.image = digest_of(identity.instance_uid.empty() ? path : identity.instance_uid, file.series);
   file.path = std::move(path);
   return std::make_shared<const File>(std::move(file));
@@ -86,7 +92,7 @@ class Sorter {
     for (const auto& file : files) {
       if (file->series != 0 && !file->no_image) images_[file->series] += file->several_frames ? 2 : 1;
       if (file->kind == FileKind::volume) volumes_.emplace(stem_of(*file), file.get());
-      if (!file->no_image) ++counts_[{folder_of(*file), file->kind}];
+      if (!file->no_image) counts_[{folder_of(*file), file->kind}] += file->several_frames ? kLeastSlices : 1;
     }
     for (const auto& file : files) {
       if (is_in_series(*file)) series_in_[folder_of(*file)].insert(file->series);
@@ -134,7 +140,8 @@ class Sorter {
     if (file.kind == FileKind::other || (file.no_image && !(nameless && has_dicom))) return {};
     if (file.kind != FileKind::dicom && (has_dicom || counts_.at({folder, file.kind}) < kLeastSlices))
       return {};
-    return {fmt::format("{}/{}/", folder, std::to_underlying(file.kind)), file.kind};
+    // TIFFs and pictures are opened together, so that the reader can tell previews from slices.
+    return {fmt::format("{}/{}/", folder, file.kind == FileKind::dicom), file.kind};
   }
 
   std::map<std::uint64_t, std::size_t> images_;  // By series. A file of several frames counts as two.
@@ -147,9 +154,9 @@ class Sorter {
 
 std::uint64_t digest_of(std::string_view text, std::uint64_t seed) { return catalog::version_id(text, seed); }
 
-const File* Item::find(const Path& file) const {
-  const auto found = std::ranges::lower_bound(files, file.native(), {}, &File::path);
-  return found != files.end() && (*found)->path == file.native() ? found->get() : nullptr;
+const File* find_file(const Files& files, const Path& path) {
+  const auto found = std::ranges::lower_bound(files, path.native(), {}, &File::path);
+  return found != files.end() && (*found)->path == path.native() ? found->get() : nullptr;
 }
 
 Result<Contents> Archive::survey(const std::stop_token& stop) {
@@ -161,12 +168,14 @@ Result<Contents> Archive::survey(const std::stop_token& stop) {
   Files files(walk.paths.size());
   MT_TRY(parallel_for(files.size(), usable_cores(), [&](std::size_t i) -> Result<> {
     if (stop.stop_requested()) return fail(Code::superseded, "interrupted");
-    files[i] = examine(std::move(walk.paths[i]), known_);
+    files[i] = examine(std::move(walk.paths[i]), *known_, joins_stacks_);
     return {};
   }));
-  known_ = std::move(files);
-  const Sorter sorter(known_);
-  for (const auto& file : known_) sorter.sort(file, contents);
+  known_ = std::make_shared<Files>(std::move(files));
+  const Sorter sorter(*known_);
+  for (const auto& file : *known_) sorter.sort(file, contents);
+  const auto unjudged = std::make_shared<Unjudged>(known_);
+  for (auto& [key, item] : contents.items) item.unjudged = unjudged;
   return contents;
 }
 

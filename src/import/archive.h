@@ -23,17 +23,26 @@ struct File {
   formats::FileKind kind = formats::FileKind::other;
   bool several_frames = false;
   bool no_image = false;
+  bool whole = false;  // As in formats::Identity.
 };
+
+using Files = std::vector<std::shared_ptr<const File>>;  // In order of path.
+
+// Null if it is not among them.
+const File* find_file(const Files& files, const Path& path);
+
+class Unjudged;
 
 // What is opened as one: a DICOM series, a folder's slices, a Zarr, or a file. It may hold several volumes.
 struct Item {
   std::string path;  // The file, or the folder of the first file.
   formats::FileKind kind = formats::FileKind::volume;
-  std::vector<std::shared_ptr<const File>> files;  // In order of path. Empty for a `volume`.
-  formats::Stamp stamp = 0;                        // It changes if a file comes, goes or changes.
+  Files files;               // Empty for a `volume`.
+  formats::Stamp stamp = 0;  // It changes if a file comes, goes or changes.
   std::uint64_t bytes = 0;
+  std::shared_ptr<Unjudged> unjudged;  // Shared by the items of one survey.
 
-  [[nodiscard]] const File* find(const Path& file) const;
+  [[nodiscard]] const File* find(const Path& file) const { return find_file(files, file); }
 };
 
 struct Contents {
@@ -45,14 +54,17 @@ struct Contents {
 // Names that start with a dot are passed over, since copying programs give those to unfinished files.
 class Archive {
  public:
-  explicit Archive(Path root) : root_(std::move(root)) {}
+  // With `joins_stacks`, which is --depth files, a folder's TIFF stacks are opened together, as its slices
+  // are.
+  Archive(Path root, bool joins_stacks) : root_(std::move(root)), joins_stacks_(joins_stacks) {}
 
   // Reads the headers only of the files that are new or have changed since the last call.
   Result<Contents> survey(const std::stop_token& stop);
 
  private:
   const Path root_;
-  std::vector<std::shared_ptr<const File>> known_;  // In order of path.
+  const bool joins_stacks_;
+  std::shared_ptr<const Files> known_ = std::make_shared<Files>();
 };
 
 }  // namespace microtome::import

@@ -5,9 +5,11 @@
 #include "base/checksum.h"
 #include "base/json.h"
 #include "base/sleep.h"
+#include "client/edits.h"
 #include "formats/archive.h"
 #include "import/naming.h"
 #include "import/origin.h"
+#include "import/unjudged.h"
 
 namespace microtome::import {
 namespace {
@@ -75,18 +77,19 @@ class Importer::Credit {
 class Importer::Job {
  public:
   // `path` is the item's, as the user knows it.
-  Job(Importer& importer, std::string path, const Item& item, bool patient,
+  Job(Importer& importer, std::string path, const Item& item, Manner manner,
       const std::function<void(double)>& progress)
       : importer_(importer),
         settings_(importer.settings_),
         path_(std::move(path)),
         item_(item),
-        patient_(patient),
+        manner_(manner),
         progress_(progress),
         options_(settings_.open) {
     options_.memory_bytes = settings_.memory_bytes / 4;
     options_.threads = std::max<std::size_t>(options_.threads / std::min(settings_.jobs, kUsualRunning), 2);
     for (const auto& file : item.files) options_.files.emplace_back(file->path);
+    options_.unjudged = std::bind_front(&Unjudged::in, item.unjudged);
     // The first file tells the format.
     const auto first = std::ranges::find(item.files, item.kind, &File::kind);
     if (first != item.files.end()) std::swap(options_.files[0], options_.files[first - item.files.begin()]);
@@ -126,16 +129,23 @@ class Importer::Job {
         continue;
       }
       if (!outcome) outcome = failure(path_, outcome.error());
+      if (outcome->kind == Kind::failed && manner_.waits && formats::says_incomplete(outcome->reason.message))
+        outcome->kind = Kind::waiting;
       outcome->path = path_;
       outcome->files = std::move(opened_.files);
       return *std::move(outcome);
     }
   }
 
+  [[nodiscard]] Client& client() const { return importer_.cluster_.client; }
   [[nodiscard]] Source& source() const { return **opened_.source; }
 
-  static Outcome held_by(const ScanInfo& scan, Kind kind) {
-    return {.kind = kind, .name = scan.name, .version = scan.version, .doubts = scan.volume.doubts};
+  static Outcome held_by(const ScanInfo& scan, Kind kind, bool verified = true) {
+    return {.kind = kind,
+            .name = scan.name,
+            .version = scan.version,
+            .verified = verified,
+            .doubts = scan.volume.doubts};
   }
 
   Result<Outcome> try_volume() {
@@ -144,15 +154,19 @@ class Importer::Job {
     if (!item_.files.empty() && volume.dims[2] == 1)
       return Outcome{.kind = Kind::ignored, .reason = {Code::invalid, "it is a single image"}};
     const auto doubt = std::ranges::find_if(volume.doubts, formats::says_incomplete);
-    if (patient_ && doubt != volume.doubts.end())
+    if (manner_.waits && doubt != volume.doubts.end())
       return Outcome{.kind = Kind::waiting, .reason = {Code::invalid, *doubt}};
 
     const Origin origin(path_, item_, opened_, options_);
     const Attributes attributes = MT_TRY(with_tags(source().attributes(), settings_.tags));
-    std::vector<ScanInfo> kin = MT_TRY(importer_.client_.list({.where = {origin.filter(attributes)}})).scans;
+    std::vector<ScanInfo> kin = MT_TRY(client().list({.where = {origin.filter(attributes)}})).scans;
+    std::set<std::string> live_ids;
+    for (const ScanInfo& scan : kin) {
+      if (scan.attributes.contains(client::kImportId)) live_ids.insert(scan.attributes.at(client::kImportId));
+    }
     std::erase_if(kin, [&](const ScanInfo& scan) { return taken_.contains(scan.name); });
     for (const ScanInfo& scan : kin) {
-      if (origin.unchanged_since(scan)) return held_by(scan, Kind::skipped);
+      if (!manner_.verifies && origin.unchanged_since(scan)) return held_by(scan, Kind::skipped, false);
     }
     const Credit credit(importer_, memory_for(volume));
     for (const ScanInfo& scan : kin) {
@@ -160,7 +174,10 @@ class Importer::Job {
     }
     const std::string other = kin.empty() || !attributes.contains("series_uid") ? "" : kin[0].name;
     std::erase_if(kin, [&](const ScanInfo& scan) { return origin.overlap(scan) == Origin::Overlap::none; });
+    ids_ = MT_TRY(lasting_ids(opened_, options_));
     if (kin.size() != 1) {
+      if (const std::optional<std::string> name = MT_TRY(former_name(live_ids)))
+        return Outcome{.kind = Kind::skipped, .name = *name, .removed = true};
       Outcome outcome = MT_TRY(store_anew(origin, attributes));
       if (!other.empty())
         outcome.doubts.push_back(fmt::format("{} holds other images of this series", dump(other)));
@@ -171,6 +188,16 @@ class Importer::Job {
                            "lacks slices that {} version {} has, so it does not replace it; add them, or "
                            "use ingest --replace",
                            dump(kin[0].name), kin[0].version);
+  }
+
+  // The name of a scan that held the volume, and was removed or replaced. That is never undone by an import.
+  Result<std::optional<std::string>> former_name(const std::set<std::string>& live_ids) {
+    for (const std::string& id : ids_) {
+      if (live_ids.contains(id)) continue;
+      client::FormerName former = MT_TRY(importer_.cluster_.directory.call(client::FindFormerName(id)));
+      if (former.name) return std::move(former.name);
+    }
+    return std::nullopt;
   }
 
   // Whether the scan has the same voxels, as when an archive has been moved or a series is sent again.
@@ -186,14 +213,17 @@ class Importer::Job {
   // It never replaces a scan that came from elsewhere. If the name is taken, it adds a suffix.
   Result<Outcome> store_anew(const Origin& origin, const Attributes& attributes) {
     const Path within = Path(path_).lexically_relative(settings_.root);
-    std::string_view text = settings_.name_template;
-    if (text.empty()) text = source().attributes().empty() ? kOtherNames : kDicomNames;
-    const std::string plain = fill_template(
-        text, name_fields(attributes, within == "." ? settings_.root.filename() : within, origin.id()));
+    std::string text = settings_.name_template;
+    if (text.empty())
+      text.append(settings_.start_of_names).append(source().attributes().empty() ? kOtherNames : kDicomNames);
+    const std::string id = ids_[0].substr(0, 8);
+    const std::string plain =
+        fill_template(text, name_fields(attributes, within == "." ? settings_.root.filename() : within, id,
+                                        source().volume().dims));
     for (int suffix = 0; suffix < kMostSuffixes; ++suffix) {
       const std::string name =
-          plain + (suffix > 0 ? '-' + origin.id() : "") + (suffix > 1 ? fmt::format("-{}", suffix) : "");
-      const ScanPage page = MT_TRY(importer_.client_.list({.prefix = name, .limit = 1}));
+          plain + (suffix > 0 ? '-' + id : "") + (suffix > 1 ? fmt::format("-{}", suffix) : "");
+      const ScanPage page = MT_TRY(client().list({.prefix = name, .limit = 1}));
       if (page.scans.empty() || page.scans[0].name != name) return ingest(name, origin, nullptr);
       if (MT_TRY(is_copy(origin, attributes, page.scans[0]))) return held_by(page.scans[0], Kind::skipped);
     }
@@ -208,6 +238,7 @@ class Importer::Job {
     IngestOptions options{{.memory_bytes = memory_for(source().volume()), .stop = settings_.stop}};
     options.replace = earlier != nullptr;
     options.metadata = Metadata::drop;  // The files describe themselves.
+    options.only_replace_version = earlier != nullptr ? earlier->version : 0;
     options.tags = origin.tags();
     options.progress = [&](std::uint64_t done, std::uint64_t total) {
       progress_((static_cast<double>(done_) + static_cast<double>(done) / static_cast<double>(total)) /
@@ -216,8 +247,11 @@ class Importer::Job {
     // Of two values for a key the first stays. So a new version keeps the tags that users gave the last.
     options.tags.merge(Attributes(settings_.tags));
     options.tags.merge(source().attributes());
+    // A DICOM volume keeps its first id as its series grows.
+    if (!options.tags.contains("series_uid")) options.tags.emplace(client::kImportId, ids_[0]);
     if (earlier != nullptr) options.tags.merge(Attributes(earlier->attributes));
-    return held_by(MT_TRY(importer_.client_.ingest(name, source(), options)), Kind::imported);
+    options.tags.emplace(client::kImportId, ids_[0]);
+    return held_by(MT_TRY(client().ingest(name, source(), options)), Kind::imported);
   }
 
   // A reader of slices holds a few of them. Any other may fill its quarter of the budget with a cache.
@@ -237,29 +271,30 @@ class Importer::Job {
   const Settings& settings_;
   const std::string path_;
   const Item& item_;
-  const bool patient_;
+  const Manner manner_;
   const std::function<void(double)>& progress_;
   formats::OpenOptions options_;
   formats::Opened opened_;
   std::optional<std::uint32_t> checksum_;  // Of the source, which is then used up.
+  std::vector<std::string> ids_;           // As lasting_ids gives them.
   std::size_t volumes_ = 1;
   std::size_t done_ = 0;
   std::set<std::string> taken_;  // The scans that hold the item's earlier volumes.
 };
 
-std::vector<Outcome> Importer::store(const Item& item, bool patient,
+std::vector<Outcome> Importer::store(const Item& item, Manner manner,
                                      const std::function<void(double)>& progress) {
   if (!item.files.empty() || !formats::enclosing_zip(item.path))
-    return Job(*this, item.path, item, patient, progress).run();
-  Result<std::vector<Outcome>> outcomes = store_zip(item, patient, progress);
+    return Job(*this, item.path, item, manner, progress).run();
+  Result<std::vector<Outcome>> outcomes = store_zip(item, manner, progress);
   return outcomes ? *std::move(outcomes) : std::vector{failure(item.path, outcomes.error())};
 }
 
 // A zip file is an archive of its own.
-Result<std::vector<Outcome>> Importer::store_zip(const Item& zip, bool patient,
+Result<std::vector<Outcome>> Importer::store_zip(const Item& zip, Manner manner,
                                                  const std::function<void(double)>& progress) {
   const std::shared_ptr<const formats::Unpacked> unpacked = MT_TRY(formats::unpack(zip.path));
-  const Contents contents = MT_TRY(Archive(unpacked->folder()).survey(settings_.stop));
+  const Contents contents = MT_TRY(settings_.archive_at(unpacked->folder()).survey(settings_.stop));
   std::vector<Outcome> outcomes;
   double done = 0;
   for (const auto& [key, item] : contents.items) {
@@ -267,7 +302,7 @@ Result<std::vector<Outcome>> Importer::store_zip(const Item& zip, bool patient,
     const std::function<void(double)> advance = [&](double fraction) {
       progress((done + fraction) / static_cast<double>(contents.items.size()));
     };
-    for (Outcome& outcome : Job(*this, path, item, patient, advance).run()) {
+    for (Outcome& outcome : Job(*this, path, item, manner, advance).run()) {
       outcome.reason = unpacked->restate(outcome.reason);
       outcomes.push_back(std::move(outcome));
     }

@@ -4,20 +4,32 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "client/directory.h"
 #include "formats/open.h"
 #include "import/archive.h"
 #include "microtome/client.h"
 
 namespace microtome::import {
 
+// The cluster to import into.
+struct Cluster {
+  Client& client;
+  client::Directory& directory;
+};
+
 struct Settings {
   Path root;
-  std::string name_template;  // Empty for the usual names.
+  std::string name_template;   // Empty for the usual names.
+  std::string start_of_names;  // Of the usual ones.
   Attributes tags;
   formats::OpenOptions open;
   std::size_t jobs = 1;
   std::size_t memory_bytes = 0;  // For all jobs together.
   std::stop_token stop;
+
+  [[nodiscard]] Archive archive_at(const Path& folder) const {
+    return {folder, open.depth == formats::DepthAxis::files};
+  }
 };
 
 // What became of one volume.
@@ -29,7 +41,9 @@ struct Outcome {
   std::string series{};  // The id that `ingest --series` takes, if it has one.
   std::string name{};    // These two are of the scan that holds it, if one does.
   std::uint64_t version = 0;
-  Error reason{};  // Unless a scan holds it.
+  bool removed = false;   // It was skipped because `name` once held it. No version does now.
+  bool verified = false;  // The files were read whole just now, and that version has their voxels.
+  Error reason{};         // Unless a scan holds it.
   std::vector<std::string> doubts{};
   std::vector<Path> files{};  // That the volume rests on.
 };
@@ -39,21 +53,25 @@ Outcome failure(const std::string& path, const Error& error);
 // Thread-safe.
 class Importer {
  public:
-  Importer(Client& client, const Settings& settings)
-      : client_(client), settings_(settings), free_bytes_(settings.memory_bytes) {}
+  Importer(const Cluster& cluster, const Settings& settings)
+      : cluster_(cluster), settings_(settings), free_bytes_(settings.memory_bytes) {}
 
-  // With `patient`, a volume that says that it is incomplete is left `waiting`. `progress` is given the
-  // fraction of the item that is done.
-  std::vector<Outcome> store(const Item& item, bool patient, const std::function<void(double)>& progress);
+  struct Manner {
+    bool waits = false;     // A volume that seems incomplete is left `waiting`.
+    bool verifies = false;  // A volume is skipped only once its voxels have been compared.
+  };
+
+  // `progress` is given the fraction of the item that is done.
+  std::vector<Outcome> store(const Item& item, Manner manner, const std::function<void(double)>& progress);
 
  private:
   class Job;
   class Credit;
 
-  Result<std::vector<Outcome>> store_zip(const Item& zip, bool patient,
+  Result<std::vector<Outcome>> store_zip(const Item& zip, Manner manner,
                                          const std::function<void(double)>& progress);
 
-  Client& client_;
+  const Cluster cluster_;
   const Settings& settings_;
   std::mutex turn_;  // Held while waiting for memory, so that small scans do not starve a large one.
   std::mutex mutex_;

@@ -35,7 +35,18 @@ Path without_extension(Path path) {
 
 }  // namespace
 
-Attributes name_fields(Attributes attributes, const Path& within, std::string id) {
+std::string start_of_names(const Attributes& tags, std::string_view token_prefix) {
+  const auto ended = [](std::string word) {
+    return word.empty() || std::string_view("-_.: ").contains(word.back()) ? word : word + '-';
+  };
+  const std::string project = tags.contains("project") ? ended(tags.at("project")) : "";
+  if (project.empty() && token_prefix.empty()) return "import-";
+  return project.starts_with(token_prefix) ? project : ended(std::string(token_prefix)) + project;
+}
+
+Attributes name_fields(Attributes attributes, const Path& within, std::string id, const Dims& dims) {
+  attributes.erase("patient_key");  // Anyone who guesses the patient's id could check it against this.
+  attributes["size"] = fmt::format("{}", fmt::join(dims, "x"));
   attributes["path"] = without_extension(within);
   attributes["file"] = without_extension(within).filename();
   attributes["folder"] = within.parent_path().filename();
@@ -59,7 +70,8 @@ Result<> check_template(std::string_view text, const Attributes& tags, bool keep
   Attributes fields;
   for (const std::string& key : formats::attribute_keys()) fields[key];
   if (!keep_patient) fields = without_patient(fields);
-  fields.merge(name_fields(tags, {}, {}));
+  fields.merge(Attributes(tags));
+  fields = name_fields(fields, {}, {}, {});
   Result<> known;
   const std::string name = expand(text, [&](const std::string& key) {
     if (!fields.contains(key)) {

@@ -1,5 +1,8 @@
 #include "import/origin.h"
 
+#include <set>
+
+#include "base/checksum.h"
 #include "base/json.h"
 #include "formats/text.h"
 
@@ -26,14 +29,63 @@ std::string_view part_of(const ScanInfo& scan, const char* key, std::size_t inde
   return index < parts.size() ? parts[index] : std::string_view();
 }
 
+std::string choice_of(const formats::OpenOptions& options) {
+  return fmt::format("/{}/{}", options.time.value_or(0), options.channel.value_or(0));
+}
+
+std::string chosen_series(const formats::Opened& opened) {
+  const auto chosen = std::ranges::find_if(opened.series, &formats::Series::chosen);
+  return chosen == opened.series.end() ? "" : chosen->id;
+}
+
+// Of the files' sizes and bytes. Reading a huge scan twice would be slow, so that is sampled evenly.
+Result<std::uint64_t> fingerprint_of(const std::vector<Path>& paths) {
+  constexpr std::uint64_t kBlockBytes = 64 * kKiB;
+  constexpr std::uint64_t kSampleBytes = 64 * kMiB;
+  std::set<Path> files;
+  for (const Path& path : paths) {
+    std::error_code ignored;
+    if (!exists(path, ignored)) continue;  // A reader also watches for files that must stay absent.
+    const std::vector<Path> inside = is_directory(path, ignored)
+                                         ? MT_TRY(list_files(path, formats::Depth::with_subfolders))
+                                         : std::vector{path};
+    files.insert(inside.begin(), inside.end());
+  }
+  std::uint64_t total_bytes = 0;
+  for (const Path& path : files) total_bytes += MT_TRY(formats::InputFile::open(path)).size();
+  const std::uint64_t stride = ((total_bytes / kSampleBytes) + 1) * kBlockBytes;
+  std::uint64_t digest = total_bytes;
+  std::uint64_t next = 0;
+  for (const Path& path : files) {
+    const formats::InputFile file = MT_TRY(formats::InputFile::open(path));
+    for (; next < file.size(); next += stride) {
+      const Bytes block = MT_TRY(file.read(next, std::min(kBlockBytes, file.size() - next)));
+      digest = digest_of(std::to_string(crc32(block.view())), digest);
+    }
+    next = stride == kBlockBytes ? 0 : next - file.size();
+  }
+  return digest;
+}
+
 }  // namespace
+
+Result<std::vector<std::string>> lasting_ids(const formats::Opened& opened,
+                                             const formats::OpenOptions& options) {
+  Attributes attributes = (*opened.source)->attributes();
+  const std::string& series_uid = attributes["series_uid"];
+  const std::uint64_t seed = series_uid.empty() ? MT_TRY(fingerprint_of(opened.files))
+                                                : digest_of(attributes["study_uid"] + '/' + series_uid);
+  const std::string chosen = chosen_series(opened);
+  const std::string alone = mark_of(choice_of(options), seed);
+  if (opened.series.size() <= 1 || chosen == series_uid) return std::vector{alone};
+  return std::vector{mark_of(chosen + choice_of(options), seed), alone};
+}
 
 Origin::Origin(const std::string& path, const Item& item, const formats::Opened& opened,
                const formats::OpenOptions& options) {
   const Volume& volume = (*opened.source)->volume();
-  const auto chosen = std::ranges::find_if(opened.series, &formats::Series::chosen);
-  const std::string choice = fmt::format("/{}/{}", options.time.value_or(0), options.channel.value_or(0));
-  const std::string volume_id = (chosen == opened.series.end() ? "" : chosen->id) + choice;
+  const std::string choice = choice_of(options);
+  const std::string volume_id = chosen_series(opened) + choice;
   // The ids of a folder's slices and images change as it grows, and those within one file do not.
   place_ = mark_of(path + '\0' + (item.files.empty() ? volume_id : choice));
   stamp_ = mark_of(volume_id, opened.stamp);
@@ -49,8 +101,6 @@ Origin::Origin(const std::string& path, const Item& item, const formats::Opened&
   }
   if (marks_.empty()) marks_ = {place_};
 }
-
-std::string Origin::id() const { return marks_.front().substr(0, 8); }
 
 Attributes Origin::tags() const {
   return {{kSource, fmt::format("{}.{}.{}", place_, marks_.front(), marks_.back())},

@@ -1,5 +1,5 @@
-// How an import knows a volume again. All that it needs is in two attributes of the stored scan, so it keeps
-// no state of its own that could be lost or fall out of step.
+// How an import knows a volume again. All that it needs is in three attributes of the stored scan, so it
+// keeps no state of its own that could be lost or fall out of step.
 #pragma once
 
 #include "formats/open.h"
@@ -7,15 +7,19 @@
 
 namespace microtome::import {
 
+// What names a volume wherever its files are, and when its scan is gone: a digest of its DICOM UIDs, or else
+// of its files' bytes. The first is the one to store. A second is what it had while it was alone in its
+// series.
+Result<std::vector<std::string>> lasting_ids(const formats::Opened& opened,
+                                             const formats::OpenOptions& options);
+
 class Origin {
  public:
   // `opened` holds a source, which was opened with `options`. `path` is the item's, as the user knows it.
   Origin(const std::string& path, const Item& item, const formats::Opened& opened,
          const formats::OpenOptions& options);
 
-  // A few characters that tell it from other volumes.
-  [[nodiscard]] std::string id() const;
-  // The attributes to store with it.
+  // The attributes to store with it, besides its id.
   [[nodiscard]] Attributes tags() const;
   // A filter that finds every scan that may have come from it.
   [[nodiscard]] std::string filter(const Attributes& attributes) const;

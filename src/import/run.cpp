@@ -1,12 +1,10 @@
 #include "import/run.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <set>
 
 #include "base/parallel.h"
 #include "base/sleep.h"
+#include "import/removal.h"
 
 namespace microtome::import {
 namespace {
@@ -18,45 +16,17 @@ constexpr int kPollsShare = 10;  // Looking at the files takes at most one part 
 constexpr Duration kFirstRetry = 5s;
 constexpr Duration kLongestRetry = 10min;
 
-bool is_unchanged(const File& file) {
-  return file.kind == formats::FileKind::other || formats::stamp_of(file.path) == file.stamp;
-}
-
-// The receiver holds a folder's lock while it puts a file in place, so no resent image is deleted unread.
-Result<> remove_unchanged(const File& file, const Path& root) {
-  const Path folder = Path(file.path).parent_path();
-  const Fd lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock || ::flock(lock.get(), LOCK_EX) != 0 || (is_unchanged(file) && ::unlink(file.path.c_str()) != 0))
-    return fail_errno(Code::internal, "cannot delete " + file.path);
-  if (folder != root) ::rmdir(folder.c_str());  // Only the last file's succeeds.
-  return {};
-}
-
-// Deletes the files whose every frame is in a scan. They go in the order of the slices, so that what an
-// interruption leaves still has the last slice, and is known as part of the scan.
-Result<> remove_stored(const Item& item, const std::vector<Outcome>& outcomes, const Path& root) {
-  std::set<Path> spared;
-  for (const Outcome& outcome : outcomes) {
-    if (outcome.kind == Kind::failed || outcome.kind == Kind::waiting) return {};
-    if (outcome.kind == Kind::ignored) spared.insert(outcome.files.begin(), outcome.files.end());
-  }
-  if (!std::ranges::all_of(item.files, [](const auto& file) { return is_unchanged(*file); })) return {};
-  for (const Outcome& outcome : outcomes) {
-    for (const Path& path : outcome.files) {
-      const File* file = item.find(path);
-      if (file != nullptr && spared.insert(path).second) MT_TRY(remove_unchanged(*file, root));
-    }
-  }
-  return {};
-}
-
 class Watcher {
  public:
-  Watcher(Client& client, const Settings& settings, const Waits& waits, const Listener& listener)
-      : settings_(settings), waits_(waits), listener_(listener), importer_(client, settings) {}
+  Watcher(const Cluster& cluster, const Settings& settings, const Waits& waits, const Listener& listener)
+      : cluster_(cluster),
+        settings_(settings),
+        waits_(waits),
+        listener_(listener),
+        importer_(cluster, settings) {}
 
   void run() {
-    Archive archive(settings_.root);
+    Archive archive = settings_.archive_at(settings_.root);
     Duration pause{};
     while (sleep_for(pause, settings_.stop)) {
       const Time start = Clock::now();
@@ -95,14 +65,15 @@ class Watcher {
     }
   }
 
-  // Files are deleted only right after the catalog has shown their scan.
   void work(const Item& item, Duration age, State& state) {
-    std::vector<Outcome> outcomes = importer_.store(item, age < waits_.incomplete, [](double) {});
-    if (settings_.stop.stop_requested())
-      std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.kind != Kind::imported; });
     const bool removable = waits_.remove_after && item.kind == formats::FileKind::dicom;
-    if (removable && age >= waits_.remove_after && !settings_.stop.stop_requested()) {
-      const Result<> removed = remove_stored(item, outcomes, settings_.root);
+    const bool removing = removable && age >= waits_.remove_after;
+    std::vector<Outcome> outcomes =
+        importer_.store(item, {.waits = age < waits_.incomplete, .verifies = removing}, [](double) {});
+    if (settings_.stop.stop_requested()) {
+      std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.kind != Kind::imported; });
+    } else if (removing) {
+      const Result<> removed = remove_stored(cluster_, item, outcomes, settings_.root);
       if (!removed) outcomes.push_back(failure(item.path, removed.error()));
     }
     const std::scoped_lock lock(mutex_);
@@ -114,11 +85,12 @@ class Watcher {
         listener_.outcome(outcome);
       if (outcome.kind == Kind::waiting) state.due = std::min(state.due, state.since + waits_.incomplete);
       // The cause may lie outside the item, as with the cluster or a file that a header names.
-      if (outcome.kind == Kind::failed)
+      if (outcome.kind == Kind::failed || outcome.kind == Kind::waiting)
         state.due = std::min(state.due, Clock::now() + std::clamp(age / 4, kFirstRetry, kLongestRetry));
     }
   }
 
+  const Cluster& cluster_;
   const Settings& settings_;
   const Waits& waits_;
   const Listener& listener_;
@@ -131,8 +103,8 @@ class Watcher {
 
 }  // namespace
 
-Result<> import_once(Client& client, const Settings& settings, const Listener& listener) {
-  const Contents contents = MT_TRY(Archive(settings.root).survey(settings.stop));
+Result<> import_once(const Cluster& cluster, const Settings& settings, const Listener& listener) {
+  const Contents contents = MT_TRY(settings.archive_at(settings.root).survey(settings.stop));
   for (const auto& [path, error] : contents.unreadable) listener.outcome(failure(path, error));
   for (const std::string& path : contents.strays)
     listener.outcome({.kind = Kind::ignored, .path = path, .reason = {Code::invalid, "it is no scan"}});
@@ -144,7 +116,7 @@ Result<> import_once(Client& client, const Settings& settings, const Listener& l
   }
   std::ranges::sort(items, {}, &Item::path);
 
-  Importer importer(client, settings);
+  Importer importer(cluster, settings);
   std::mutex mutex;
   std::uint64_t done_bytes = 1;
   return parallel_for(items.size(), settings.jobs, [&](std::size_t i) -> Result<> {
@@ -156,7 +128,7 @@ Result<> import_once(Client& client, const Settings& settings, const Listener& l
       listener.progress(done_bytes, total_bytes);
     };
     Result<> ending;
-    for (const Outcome& outcome : importer.store(*items[i], false, advance)) {
+    for (const Outcome& outcome : importer.store(*items[i], {}, advance)) {
       const Code code = outcome.reason.code;
       if (code == Code::unavailable || code == Code::superseded) ending = std::unexpected(outcome.reason);
       const std::scoped_lock lock(mutex);
@@ -168,8 +140,8 @@ Result<> import_once(Client& client, const Settings& settings, const Listener& l
   });
 }
 
-void watch(Client& client, const Settings& settings, const Waits& waits, const Listener& listener) {
-  Watcher(client, settings, waits, listener).run();
+void watch(const Cluster& cluster, const Settings& settings, const Waits& waits, const Listener& listener) {
+  Watcher(cluster, settings, waits, listener).run();
 }
 
 }  // namespace microtome::import

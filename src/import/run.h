@@ -13,7 +13,7 @@ struct Listener {
 };
 
 // Goes on past a bad item. It ends early, with an error, if it is stopped or the cluster cannot be reached.
-Result<> import_once(Client& client, const Settings& settings, const Listener& listener);
+Result<> import_once(const Cluster& cluster, const Settings& settings, const Listener& listener);
 
 // Each counts from when an item was last seen to change.
 struct Waits {
@@ -23,6 +23,6 @@ struct Waits {
 };
 
 // Returns when it is stopped.
-void watch(Client& client, const Settings& settings, const Waits& waits, const Listener& listener);
+void watch(const Cluster& cluster, const Settings& settings, const Waits& waits, const Listener& listener);
 
 }  // namespace microtome::import

@@ -7,6 +7,7 @@ import zipfile
 from contextlib import contextmanager
 
 import numpy as np
+import pytest
 from conftest import wait_until
 from dicoms import element, file_start, volume_of, write_series
 from PIL import Image
@@ -75,14 +76,14 @@ def test_an_archive_of_every_format_is_stored_once(cluster, tmp_path):
     (tmp_path / "README").write_text("notes")
     (tmp_path / "loop").symlink_to(tmp_path)
 
-    second = cluster.json("import", tmp_path)
+    second = cluster.json("import", tmp_path, "--name", "{path}")
     assert names(second, "skipped") == ["ct-1", "ct-2", "ct-2", "ct-3"]
     assert sorted({*names(second, "imported"), *names(second, "skipped")}) == sorted(volumes)
     for name, volume in volumes.items():
         assert exported(cluster, name) == volume.tobytes(), name
     assert cluster.json("import", tmp_path)["imported"] == []
     moved = shutil.copytree(tmp_path, tmp_path.with_name("moved"), symlinks=True, ignore=lambda *_: ["loop"])
-    assert cluster.json("import", moved)["imported"] == []
+    assert cluster.json("import", moved, "--name", "{path}")["imported"] == []
     assert cluster.json("info", "ct-3")["attributes"]["site"] == "north"
 
 
@@ -118,17 +119,19 @@ def test_what_is_no_scan_is_no_failure(cluster, tmp_path):
 
 def test_usual_names_and_lines_hold_no_patient(cluster, tmp_path):
     write_series(tmp_path / "Quillfeather", 20)
+    write_nrrd(tmp_path / "Quillfeather/Quillfeather.nrrd", volume_of(20))
     done = cluster("import", tmp_path)
-    assert stored(cluster, 20)[0]["name"].startswith("CT-2024-03-01-20-")
-    assert "Quill" not in done.stdout + done.stderr + str(stored(cluster, 20))
-    for template in ("{patient_id}", "{modallity}", "{id", "a/{id}"):
+    assert "import-32x24x8-" in done.stdout
+    assert stored(cluster, 20)[0]["name"].startswith("import-CT-2024-03-01-20-")
+    assert "Quill" not in done.stdout + done.stderr + str(cluster.json("ls"))
+    for template in ("{patient_id}", "{patient_key}", "{modallity}", "{id", "a/{id}"):
         cluster("import", tmp_path, "--name", template, status=2)
 
 
 def test_a_scan_from_elsewhere_is_never_replaced(cluster, tmp_path):
     for seed in (1, 2):
         write_nrrd(tmp_path / f"{seed}/t1.nrrd", volume_of(seed))
-        cluster("import", tmp_path / str(seed))
+        cluster("import", tmp_path / str(seed), "--name", "{file}")
     scans = cluster.json("ls", "t1")["scans"]
     assert [exported(cluster, scan["name"]) for scan in scans] == [volume_of(n).tobytes() for n in (1, 2)]
     write_nrrd(tmp_path / "2/t1.nrrd", volume_of(3))
@@ -191,7 +194,7 @@ def test_a_watch_waits_for_a_whole_series_and_follows_its_growth(cluster, tmp_pa
         write_series(folder, 60, planes=[4, 5], more=counted)
         wait_until(lambda: depths(cluster, 60) == [(1, 6)])
         write_series(folder, 60, planes=[7], more=counted)
-        wait_until(lambda: "failed" in printed())
+        wait_until(lambda: printed().count("waiting") == 2)
         write_series(folder, 60, planes=[6], more=counted)
         wait_until(lambda: depths(cluster, 60) == [(2, 8)])
     assert exported(cluster, stored(cluster, 60)[0]["name"]) == volume.tobytes()
@@ -215,3 +218,95 @@ def test_a_watch_deletes_only_what_is_committed(start_cluster, tmp_path):
         wait_until(lambda: not (folder / "late").exists())
     assert set(folder.rglob("*")) == kept
     assert exported(cluster, stored(cluster, 3)[0]["name"]) == volume.tobytes()
+
+
+def test_names_start_with_the_project_or_the_tokens_prefix(cluster, tmp_path):
+    client = tmp_path / "lab.json"
+    cluster("token", "create", "lab", "--role", "ingest", "--prefix", "lab-", "-o", client)
+    for series, start, options in (
+        (70, "heart-CT-", ["--project", "heart"]),
+        (71, "lab-CT-", ["--cluster", client]),
+        (72, "lab-heart-CT-", ["--cluster", client, "--project", "heart"]),
+    ):
+        write_series(tmp_path / str(series), series)
+        cluster("import", tmp_path / str(series), *options)
+        assert stored(cluster, series)[0]["name"].startswith(start)
+
+
+def test_priors_share_a_pseudonym(cluster, tmp_path):
+    for series, patient in ((73, "P-1"), (74, "P-1"), (75, "P-2")):
+        more = {0x00100020: ("LO", patient), 0x0020000D: ("UI", f"2.25.{series}")}
+        write_series(tmp_path, series, planes=range(4), more=more)
+        cluster("import", tmp_path)
+        write_series(tmp_path, series, planes=range(4, 8), more=more)  # The next import makes a version 2.
+    pseudonym = stored(cluster, 73)[0]["attributes"]["pseudonym"]
+    priors = cluster.json("ls", "--where", f"pseudonym={pseudonym}")["scans"]
+    assert sorted(scan["attributes"]["series_number"] for scan in priors) == ["73", "74"]
+    assert "P-1" not in str(priors)
+
+
+def test_a_removal_lasts(cluster, tmp_path):
+    archive = tmp_path / "a"
+    write_series(archive, 80, planes=range(6))
+    write_nrrd(archive / "x.nrrd", volume_of(80))
+    removed = names(cluster.json("import", archive), "imported")
+    cluster("rm", removed[0])
+    cluster("rm", removed[1], "--purge")
+    moved = shutil.copytree(archive, tmp_path / "b")
+    (moved / "x.nrrd").rename(moved / "y.nrrd")
+    write_series(moved, 80)
+    for folder in (archive, moved):
+        report = cluster.json("import", folder, "--project", "another")
+        assert (report["imported"], names(report, "skipped")) == ([], removed)
+    with watching(cluster, moved, "--quiet-s", 0, "--remove-after-s", 0) as printed:
+        wait_until(lambda: printed().count("was removed") == 2)
+    assert len(list(moved.iterdir())) == 9
+    write_nrrd(archive / "x.nrrd", volume_of(81))
+    assert len(cluster.json("import", archive)["imported"]) == 1
+
+
+def test_a_scan_that_a_user_replaced_is_neither_overwritten_nor_taken_for_the_files(cluster, tmp_path):
+    folder = tmp_path / "inbox"
+    write_series(folder, 82, planes=range(6))
+    (name,) = names(cluster.json("import", folder), "imported")
+    edited = write_series(tmp_path / "edited", 82, volume_of(83)[:6])
+    cluster("ingest", tmp_path / "edited", "--name", name, "--replace")
+    write_series(folder, 82)
+    with watching(cluster, folder, "--quiet-s", 0, "--remove-after-s", 0) as printed:
+        wait_until(lambda: "skipped" in printed())
+    assert (len(list(folder.iterdir())), exported(cluster, name)) == (8, edited.tobytes())
+
+
+@pytest.mark.parametrize(("name", "length"), [("last.dcm", 0), ("last.dcm", 300), (".last.dcm.Xq81zA", 900)])
+def test_a_half_written_end_slice_holds_its_series_back(cluster, tmp_path, name, length):
+    series = 1000 + length
+    for one in (series, series + 1):
+        write_series(tmp_path, one)
+    last = tmp_path / f"{series}-7.dcm"
+    (tmp_path / name).write_bytes(last.read_bytes()[:length])
+    last.unlink()
+    assert name in str(cluster.json("import", tmp_path, status=2)["failed"])
+    assert stored(cluster, series) == []
+
+
+def test_files_are_kept_while_their_scan_lacks_a_copy(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3)
+    cluster("settings", "--lost-after-s", 3600)
+    folder = tmp_path / "inbox"
+    write_series(folder / "a", 1, volume_of(1, (8, 512, 512)))
+    cluster("import", folder)
+    cluster.kill(2)
+    with watching(cluster, folder, "--quiet-s", 0, "--remove-after-s", 0) as printed:
+        wait_until(lambda: "its files are kept" in printed())
+        assert len(list((folder / "a").iterdir())) == 8
+        cluster.up()
+        wait_until(lambda: not (folder / "a").exists())
+
+
+def test_the_parts_of_a_stack_are_joined_on_request(cluster, tmp_path):
+    volume = volume_of(90).astype(np.uint8)
+    for part, planes in enumerate(np.split(volume, 2)):
+        first, *rest = map(Image.fromarray, planes)
+        first.save(tmp_path / f"part{part}.tif", save_all=True, append_images=rest)
+    (name,) = names(cluster.json("import", tmp_path, "--depth", "files"), "imported")
+    assert exported(cluster, name) == volume.tobytes()

@@ -199,12 +199,12 @@ Result<> check_nothing_arrived(const Path& path, const Listing& listing, const s
 
 // The same where the caller chose the files. It may have missed one that is too short to name its series.
 Result<> check_none_beside(const Listing& listing, const std::vector<Frame>& slices,
-                           const std::function<bool(const Path&)>& is_whole) {
+                           const decltype(OpenOptions::unjudged)& unjudged) {
   std::set<Path> folders;
   for (const Frame& slice : slices) folders.insert(slice.path().parent_path());
   for (const Path& folder : folders) {
-    for (const Path& file : MT_TRY(list_files(folder, Depth::folder_only))) {
-      if (listing.has_judged(file) || (is_whole && is_whole(file))) continue;
+    for (const Path& file : MT_TRY(unjudged ? unjudged(folder) : list_files(folder, Depth::folder_only))) {
+      if (listing.has_judged(file)) continue;
       if (may_belong(file, listing, slices[0].image->series_uid, folder))
         return refuse(file, "is half written or has just arrived, so the series beside it may be incomplete");
     }
@@ -372,9 +372,9 @@ Result<> read_planes(const Opening& opening, Listing listing, std::vector<Frame>
                                                                  : dicom::decode_frame);
   reader.finish = [planes, path = opening.path, listing = std::move(listing),
                    listed = !opening.options.files.empty(),
-                   is_whole = opening.options.is_whole](Volume& volume) {
+                   unjudged = opening.options.unjudged](Volume& volume) {
     for (const std::string& doubt : std::exchange(planes->doubts, {})) volume.doubts.push_back(doubt);
-    return listed ? check_none_beside(listing, planes->slices, is_whole)
+    return listed ? check_none_beside(listing, planes->slices, unjudged)
                   : check_nothing_arrived(path, listing, planes->slices);
   };
   return read_by_planes(opening, reader, scratch_bytes, std::bind_front(&Planes::read, planes));
