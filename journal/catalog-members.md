@@ -33,7 +33,7 @@ etcd's `--force-new-cluster` could keep a survivor's data. But the survivor may 
 whole and be stale. An empty catalog cannot be mistaken for a whole one, and the rebuild from markers is needed
 anyway. So there is one path: found a new, empty generation.
 
-Nodes do so by themselves only when a majority of members *say* that their folders are lost. Silence could be a
+Up to 0.4.1 nodes did so by themselves; now [only a command does](only-a-command-founds.md). They acted only when a majority of members *say* that their folders are lost. Silence could be a
 partition, so it takes an operator's `catalog reset`. Of two rival foundings the earlier wins. Otherwise a first
 node that had been wiped, and knew of no catalog, could displace the healthy one.
 

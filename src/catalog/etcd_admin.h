@@ -32,12 +32,12 @@ class EtcdAdmin {
   EtcdAdmin(EtcdHttp& http, std::string endpoint) : http_(http), endpoint_(std::move(endpoint)) {}
   virtual ~EtcdAdmin() = default;
 
-  Result<EtcdStatus> status();
+  virtual Result<EtcdStatus> status();
   virtual Result<std::vector<EtcdMember>> members();  // As of the entries that this member has applied.
-  Result<std::uint64_t> add_learner(const std::string& peer_url);
-  Result<> promote(std::uint64_t id);  // Fails until the learner has caught up.
+  virtual Result<std::uint64_t> add_learner(const std::string& peer_url);
+  virtual Result<> promote(std::uint64_t id);  // Fails until the learner has caught up.
   virtual Result<> remove(std::uint64_t id);
-  Result<> hand_over(std::uint64_t id);  // This member must lead.
+  virtual Result<> hand_over(std::uint64_t id);  // This member must lead.
   [[nodiscard]] EtcdAdmin at(std::string endpoint) const { return {http_, std::move(endpoint)}; }
 
   // Drops all history, shrinks this member's file, and ends the NOSPACE alarms. If the member is still over

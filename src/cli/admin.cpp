@@ -1,29 +1,11 @@
 #include "cli/admin.h"
 
-#include <cstdlib>
-
 #include "client/known_nodes.h"
-#include "cluster/deploy.h"
-#include "cluster/process.h"
 #include "cluster/voters.h"
-#include "control/agent.h"
 
 namespace microtome::cli {
 
-Result<Admin> Admin::connect(const Globals& globals) {
-  Admin admin = MT_TRY(connect(MT_TRY(globals.config())));
-  const char* from_environment = std::getenv("MICROTOME_CLUSTER");
-  const Path file =
-      globals.cluster.empty() && from_environment != nullptr ? from_environment : globals.cluster;
-  std::error_code error;
-  const Path dir = std::filesystem::absolute(file, error).parent_path();
-  if (file.filename() != "admin.json" || !cluster::may_found(dir)) return admin;
-  if (const auto answer = admin.found()) {
-    std::filesystem::remove(dir / control::kUnfoundedFile, error);
-    if (*answer) remark("microtome: founded a new cluster, as this is the first use of its files\n");
-  }
-  return admin;
-}
+Result<Admin> Admin::connect(const Globals& globals) { return connect(MT_TRY(globals.config())); }
 
 Result<Admin> Admin::connect(ClientConfig config) {
   Admin admin;
@@ -50,21 +32,6 @@ Result<client::Status> Admin::status() {
 void Admin::remember_nodes() {
   if (config_.ca_pem.empty() || remembered_->test_and_set()) return;
   if (const auto roster = directory_->roster()) client::remember_nodes(config_.ca_pem, *roster);
-}
-
-Result<bool> Admin::found() {
-  constexpr Duration kStartTime = 5s;
-  const bool is_new = MT_TRY(call("cluster.found")).at("new");
-  // A lone founder refuses the token until another node has started.
-  if (is_new) cluster::wait_until([&] { return call("cluster.ids").has_value(); }, kStartTime, 100ms);
-  std::ignore = call("cluster.settings");  // Waits for the catalog to open.
-  const std::size_t joined = call("cluster.ids").value_or(Json::object()).value("below", 0);
-  const auto all_started = [&] {
-    const auto status = call("cluster.status", {{"brief", true}});
-    return !status || status->at("nodes").size() >= joined;
-  };
-  if (is_new) cluster::wait_until(all_started, kStartTime, 100ms);
-  return is_new;
 }
 
 Result<Json> Admin::change(const std::string& method, Json fields) {

@@ -4,14 +4,23 @@
 #include <atomic>
 #include <set>
 
+#include "base/printable.h"
 #include "cli/command.h"
 #include "client/status.h"
+#include "cluster/waiting.h"
 
 namespace microtome::cli {
 
+inline constexpr std::uint32_t kWaitS = 120;
+
+// For a command with --wait-s.
+inline cluster::Waiting waiting_for(std::uint32_t seconds) {
+  return {std::chrono::seconds(seconds),
+          [](const std::string& reason) { remark("microtome: waiting: {}\n", printable(reason)); }};
+}
+
 class Admin {
  public:
-  // The first use of the admin.json that `init` wrote founds the cluster. See control::kUnfoundedFile.
   static Result<Admin> connect(const Globals& globals);
   static Result<Admin> connect(ClientConfig config);
 
@@ -19,10 +28,6 @@ class Admin {
   Result<Json> call(const std::string& method, const Json& fields = Json::object());
 
   Result<client::Status> status();
-
-  // Tells the nodes that the cluster is new, and waits briefly for those that have joined. False if it is
-  // not.
-  Result<bool> found();
 
   // As `call`, for a change of the settings, or of the duty of `fields.node`. The request names the state
   // that it follows, so a copy that a paused node takes up late does nothing.

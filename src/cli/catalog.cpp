@@ -1,7 +1,8 @@
 #include "cli/admin.h"
 #include "client/known_nodes.h"
 #include "cluster/call_all.h"
-#include "cluster/voters.h"
+#include "cluster/config.h"
+#include "cluster/founding.h"
 
 namespace microtome::cli {
 namespace {
@@ -71,6 +72,17 @@ std::string sees_most_voters(wire::Rpc& rpc, const cluster::View& view, std::str
   return otherwise;
 }
 
+Result<> reset_at(wire::Rpc& rpc, const wire::Peer& peer, const Globals& globals) {
+  const Json voters = MT_TRY(rpc.call(peer, "catalog.reset", {}, kResetTimeout)).fields["voters"];
+  globals.print({{"voters", voters}}, "An empty catalog is starting. Fill it with: microtome rebuild");
+  return {};
+}
+
+Result<> reset_with_key(const Path& dir, const Globals& globals) {
+  const auto node = MT_TRY(cluster::NodeConfig::load(dir));
+  return reset_at(*MT_TRY(wire::Rpc::start(node.credentials())), {node.id, node.address}, globals);
+}
+
 Result<> run(bool reset, const Globals& globals) {
   const ClientConfig config = MT_TRY(globals.config());
   const auto rpc = MT_TRY(wire::Rpc::start({config.token, config.ca_pem}));
@@ -85,25 +97,36 @@ Result<> run(bool reset, const Globals& globals) {
   }
   if (cluster::ready_voters(view, cards) >= view.quorum())
     peer.address = sees_most_voters(*rpc, view, peer.address);
-  const Json voters = MT_TRY(rpc->call(peer, "catalog.reset", {}, kResetTimeout)).fields["voters"];
-  globals.print({{"voters", voters}}, "An empty catalog is starting. Fill it with: microtome rebuild");
-  return {};
+  return reset_at(*rpc, peer, globals);
 }
 
-Result<> found(const Globals& globals) {
-  const bool is_new = MT_TRY(MT_TRY(Admin::connect(globals)).found());
-  globals.print({{"new", is_new}},
-                is_new ? "The cluster is founded." : "The cluster has been founded already.");
+struct Options {
+  std::string dir;
+  std::uint32_t wait_s = kWaitS;
+};
+
+Result<> found(const Options& options, const Globals& globals) {
+  const auto [is_new, created] = MT_TRY(cluster::found_catalog(options.dir, waiting_for(options.wait_s)));
+  const char* otherwise = created ? "The catalog is founded again, and is filled from the nodes' disks."
+                                  : "The cluster has a catalog already.";
+  globals.print({{"new", is_new}, {"created", created.has_value()}},
+                is_new ? "The cluster is founded. Its other machines can now join." : otherwise);
   return {};
 }
 
 Action declare(CLI::App& app) {
+  auto options = std::make_shared<Options>();
   app.require_subcommand(0, 1);
-  const CLI::App* founds = app.add_subcommand("found", "Tell the nodes that the cluster is new");
-  const CLI::App* reset =
-      app.add_subcommand("reset", "Start an empty catalog, after its quorum is lost for good");
+  CLI::App* founds = app.add_subcommand("found", "Create the catalog of a new cluster, or one that is lost");
+  founds->add_option("--dir", options->dir, "The folder of a node on this machine")->required();
+  founds->add_option("--wait-s", options->wait_s, "How long to wait for the first nodes")
+      ->capture_default_str();
+  CLI::App* reset =
+      app.add_subcommand("reset", "Start an empty catalog, though the old one's voters are only silent");
+  reset->add_option("--dir", options->dir, "Use the key in this node's folder, in place of an admin token");
   return [=](const Globals& globals) {
-    return founds->parsed() ? found(globals) : run(reset->parsed(), globals);
+    if (founds->parsed()) return found(*options, globals);
+    return options->dir.empty() ? run(reset->parsed(), globals) : reset_with_key(options->dir, globals);
   };
 }
 

@@ -1,7 +1,7 @@
 #include <pwd.h>
 #include <unistd.h>
 
-#include "cli/command.h"
+#include "cli/admin.h"
 #include "cli/seeds.h"
 #include "cluster/deploy.h"
 #include "store/file_system.h"
@@ -10,7 +10,8 @@
 namespace microtome::cli {
 namespace {
 
-Result<> join(const cluster::JoinOptions& options, const std::string& user, const Globals& globals) {
+Result<> join(const cluster::JoinOptions& options, const std::string& user, std::uint32_t wait_s,
+              const Globals& globals) {
   passwd entry{};
   passwd* owner = nullptr;
   std::array<char, 16384> strings{};
@@ -25,7 +26,7 @@ Result<> join(const cluster::JoinOptions& options, const std::string& user, cons
     if (const auto mounted = mount ? store::check_mounted(*mount) : Result<>(); !mounted)
       return fail(Code::invalid, "{}: {}", disk, mounted.error().message);
   }
-  const cluster::NodeConfig node = MT_TRY(cluster::join_cluster(options));
+  const cluster::NodeConfig node = MT_TRY(cluster::join_cluster(options, waiting_for(wait_s)));
   if (owner != nullptr) {
     std::vector<Path> made{Path(options.dir) / cluster::kNodeFile, Path(options.dir) / store::kMountsFile,
                            options.dir};
@@ -39,13 +40,20 @@ Result<> join(const cluster::JoinOptions& options, const std::string& user, cons
     for (const std::string& disk : node.disks)
       MT_TRY(store::give_files(disk, node.cluster_id, owner->pw_uid, owner->pw_gid));
   }
-  globals.print({{"id", node.id}, {"address", node.address}, {"dir", options.dir}},
-                fmt::format("This is node {}. Start its service, or run: microtome node --dir {}", node.id,
-                            options.dir));
+  std::string text = fmt::format("This is node {}. Start its service, or run: microtome node --dir {}",
+                                 node.id, options.dir);
+  if (node.id < node.founders.size()) {
+    text += fmt::format(
+        "\nIf the cluster is new, then run this on one of its first machines: microtome catalog found --dir "
+        "{}",
+        options.dir);
+  }
+  globals.print({{"id", node.id}, {"address", node.address}, {"dir", options.dir}}, text);
   return {};
 }
 
 Action declare(CLI::App& app) {
+  auto wait_s = std::make_shared<std::uint32_t>(kWaitS);
   auto user = std::make_shared<std::string>();
   auto options = std::make_shared<cluster::JoinOptions>();
   app.add_option("JOIN_FILE", options->join_file, "The join.json that `init` made")->required();
@@ -67,8 +75,8 @@ Action declare(CLI::App& app) {
   app.option_defaults()->always_capture_default();
   app.add_option("--replace-after-s", options->replace_after_s,
                  "Silence after which a catalog member is replaced");
-  app.add_option("--wait-s", options->wait_s, "How long to wait for the first nodes to start");
-  return [options, user](const Globals& globals) { return join(*options, *user, globals); };
+  app.add_option("--wait-s", *wait_s, "How long to wait for the cluster to be founded");
+  return [options, user, wait_s](const Globals& globals) { return join(*options, *user, *wait_s, globals); };
 }
 
 const Command kJoin("join", "Make this machine a node of a cluster", declare);

@@ -34,6 +34,19 @@ NodeConfig NodeConfig::under(const Charter& charter) {
           .ca_pem = charter.authority.cert_pem};
 }
 
+Result<NodeConfig> NodeConfig::load(const Path& dir) {
+  auto config = load_json<NodeConfig>(dir / kNodeFile);
+  if (!config)
+    return fail(Code::invalid, "{} is not a node's folder: {}", dir.string(), config.error().message);
+  if (config->founders.empty())
+    return fail(Code::invalid, "{} names no founders", (dir / kNodeFile).string());
+  return config;
+}
+
+Result<> NodeConfig::save(const Path& dir) const {
+  return save_json(dir / kNodeFile, *this, kNodeFileFormat);
+}
+
 wire::Credentials NodeConfig::credentials() const {
   std::string token = sign_token(new_grant("node " + address, "node"), token_key);
   if (!tls) return {.token = std::move(token)};

@@ -31,7 +31,7 @@ struct Charter {
   std::string cluster_id;
   Identity authority;
   std::string token_key;
-  std::vector<std::string> founders;  // The addresses of nodes 0, 1 and 2, which start the catalog.
+  std::vector<std::string> founders;  // The addresses of nodes 0, 1 and 2.
   Grant admin;
   Grant viewer;
 
@@ -44,7 +44,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Charter, cluster_id, authority, token_key, fo
 // A node's file. It lacks the authority's key, so a node cannot admit another.
 struct NodeConfig {
   NodeId id = 0;
-  // Of its `join`, while the id is provisional. See enrolment.h.
+  // Set if a `join` of release 0.4 left the id unconfirmed. See confirm_id.
   std::string join_nonce;
   std::string address;                    // Where others reach it.
   std::string listen_ip;                  // Where it and its catalog member listen.
@@ -70,6 +70,9 @@ struct NodeConfig {
 
   // The part that is the same on all nodes.
   static NodeConfig under(const Charter& charter);
+  // Of the node whose folder is `dir`.
+  static Result<NodeConfig> load(const Path& dir);
+  [[nodiscard]] Result<> save(const Path& dir) const;
   // With a fresh token of the role `node`.
   [[nodiscard]] wire::Credentials credentials() const;
 };

@@ -11,7 +11,6 @@
 #include "cluster/enrolment.h"
 #include "cluster/json_file.h"
 #include "cluster/process.h"
-#include "control/agent.h"
 #include "control/newcomer.h"
 #include "store/mounts.h"
 
@@ -90,11 +89,9 @@ std::int64_t stamp_disks(const NodeConfig& config, std::int64_t last) {
   return std::max(last + 1, Runtime::real().unix_ms());
 }
 
-bool is_final(const Error& error) { return error.code == Code::denied || error.code == Code::invalid; }
-
 // A running node decides the id. While none runs, a machine that can tell its id by itself takes that one.
 // All joiners ask in the same order, so that one node hands out the ids without rivals.
-Result<> enrol(NodeConfig& config, const Application& application, Duration patience) {
+Result<> enrol(NodeConfig& config, const Application& application, const Waiting& waiting) {
   const auto rpc = MT_TRY(wire::Rpc::start(config.credentials()));
   std::vector<std::string> asked = config.seeds;
   for (const catalog::NodeAddress& node : config.known) asked.push_back(node.address);
@@ -103,34 +100,39 @@ Result<> enrol(NodeConfig& config, const Application& application, Duration pati
   if (const auto founder = std::ranges::find(config.founders, config.address);
       !own && founder != config.founders.end())
     own = founder - config.founders.begin();
-  Result<wire::Message> answer;
-  const auto settled = [&] {
+  Json answer;
+  const Result<> enrolled = waiting.retry([&]() -> Result<> {
     const auto probes =
         try_all(*rpc, {asked.begin(), asked.end()}, "node.process", Json::object(), kProbeTimeout);
     const auto running =
         std::ranges::find_if(asked, [&](const std::string& node) { return probes.at(node).has_value(); });
     if (running == asked.end() && own) {
-      answer = wire::Message{{{"id", *own}, {"nodes", config.known}}};
-    } else if (running == asked.end()) {
-      answer = std::unexpected(probes.at(asked.front()).error());
-    } else {
-      answer = rpc->call({.address = *running}, "node.enrol", {application}, kEnrolTimeout);
-      if (!answer && answer.error().code == Code::unavailable) std::rotate(running, running + 1, asked.end());
+      answer = {{"id", *own}, {"nodes", config.known}};
+      return {};
     }
-    return answer || is_final(answer.error());
-  };
-  wait_until(settled, patience, 250ms);
-  if (!answer) {
-    const bool waited = answer.error().code == Code::unavailable && !application.awaits_founding;
+    if (running == asked.end()) {
+      const Error& error = probes.at(asked.front()).error();
+      return fail(error.code,
+                  "{}; a new cluster needs its first nodes started, and then `microtome catalog found --dir "
+                  "NODE_DIR` on one of their machines",
+                  error.message);
+    }
+    auto reply = rpc->call({.address = *running}, "node.enrol", {application}, kEnrolTimeout);
+    if (!reply && reply.error().code == Code::unavailable) std::rotate(running, running + 1, asked.end());
+    answer = MT_TRY(std::move(reply)).fields;
+    return {};
+  });
+  if (!enrolled) {
+    const Error& error = enrolled.error();
     return fail(
-        answer.error().code, "no node gave this one an id: {}{}", answer.error().message,
-        waited ? "; if the catalog's quorum is lost for good, run `microtome catalog reset` first" : "");
+        error.code, "no node gave this one an id: {}{}", error.message,
+        error.code == Code::unavailable
+            ? "; if the catalog's quorum is lost for good, run `microtome catalog reset --dir NODE_DIR` first"
+            : "");
   }
-  config.id = MT_TRY(decode<NodeId>(answer->fields["id"]));
-  config.join_nonce = answer->fields.value("provisional", false) ? application.nonce : "";
-  if (const std::uint32_t rack = answer->fields.value("rack", 0U); rack != 0 && !config.rack)
-    config.rack = rack;
-  config.known = MT_TRY(decode<catalog::Roster>(answer->fields["nodes"]));
+  config.id = MT_TRY(decode<NodeId>(answer["id"]));
+  if (const std::uint32_t rack = answer.value("rack", 0U); rack != 0 && !config.rack) config.rack = rack;
+  config.known = MT_TRY(decode<catalog::Roster>(answer["nodes"]));
   std::erase_if(config.known, [&](const catalog::NodeAddress& node) {
     return node.id == config.id || node.address == config.address;
   });
@@ -168,91 +170,39 @@ Result<Charter> init_cluster(const Path& dir, const std::vector<std::string>& se
   MT_TRY(save_client_file(dir / "viewer.json", charter.client(charter.viewer)));
   MT_TRY(save_client_file(dir / "gateway.json",
                           {.seeds = charter.founders, .ca_pem = charter.authority.cert_pem}));
-  MT_TRY(write_file_durably(dir / control::kUnfoundedFile, std::to_string(unix_seconds())));
   MT_TRY(save_json(dir / "join.json", charter));
   return charter;
 }
 
-bool may_found(const Path& dir) {
-  constexpr std::int64_t kLifeS = 7LL * 24 * 3600;
-  const Json made = parse_json(read_file(dir / control::kUnfoundedFile).value_or("")).value_or(Json());
-  // One that cannot be deleted would found the cluster again.
-  return made.is_number_unsigned() && made > unix_seconds() - kLifeS && ::access(dir.c_str(), W_OK) == 0;
-}
-
-Result<NodeConfig> join_cluster(const JoinOptions& options) {
+Result<NodeConfig> join_cluster(const JoinOptions& options, const Waiting& waiting) {
   const Charter charter = MT_TRY(Charter::load(options.join_file));
   NodeConfig config = MT_TRY(describe_node(charter, options));
   const Path dir = options.dir;
-  const auto before = load_json<NodeConfig>(dir / kNodeFile);
+  const auto before = NodeConfig::load(dir);
   config.rack = options.rack || !before ? options.rack : before->rack;
   if (before) {
     MT_TRY(check_folder(*before, config, options.dir));
     config.known = before->known;
   }
   const bool has_id = before && before->join_nonce.empty();
-  if (before && !has_id && before->address == config.address) {
-    std::tie(config.id, config.join_nonce) = std::tie(before->id, before->join_nonce);
-  } else {
-    const Application application{config.address, has_id ? before->id : owner_of_disks(config), has_id,
-                                  random_hex(8)};
-    MT_TRY(enrol(config, application, std::chrono::seconds(options.wait_s)));
-  }
+  MT_TRY(enrol(config, {config.address, has_id ? before->id : owner_of_disks(config), has_id, random_hex(8)},
+               waiting));
   const bool enrols = !before && config.id >= config.founders.size();
   for (const std::string& disk : config.disks) MT_TRY(make_private_folder(disk));
   MT_TRY(make_private_folder(dir));
   if (enrols) MT_TRY(control::flag_newcomer(dir));
-  const Path origin = fs::absolute(options.join_file).parent_path();
-  const auto made = read_file(origin / control::kUnfoundedFile);
-  if (std::error_code error; std::ranges::count(config.founders, config.address) > 0 && may_found(origin) &&
-                             fs::remove(origin / control::kUnfoundedFile, error)) {
-    MT_TRY(sync_folder(origin));
-    MT_TRY(write_file_durably(dir / control::kUnfoundedFile, made.value_or("0")));
-  }
   config.disks_stamp_ms = stamp_disks(config, before ? before->disks_stamp_ms : 0);
   store::remember_mounts(dir / store::kMountsFile, config.disks);
-  MT_TRY(save_json(dir / kNodeFile, config));
+  MT_TRY(config.save(dir));
   return config;
 }
 
-void drop_lapsed_founding(const Path& dir) {
-  const Path file = dir / control::kUnfoundedFile;
-  std::error_code ignored;
-  // Those that `up` and earlier releases wrote have no date.
-  if (!read_file(file).value_or("").empty() && !may_found(dir)) fs::remove(file, ignored);
-}
-
-Result<> confirm_id(const Path& dir, NodeConfig& config) {
+Result<> confirm_id(NodeConfig& config) {
   if (config.join_nonce.empty()) return {};
-  // The disks are not used before the id is sure. If they have been since this `join`, the folder is a
-  // backup.
-  const auto owner = owner_of_disks(config);
-  const auto used = [&](const std::string& disk) {
-    const std::int64_t stamp_ms = store::disks_stamp_of(disk, config.cluster_id);
-    // A later `join` may have given them to another node.
-    return stamp_ms == config.disks_stamp_ms || (stamp_ms > config.disks_stamp_ms && owner == config.id);
-  };
-  if (owner && std::ranges::any_of(config.disks, used)) {
-    std::erase_if(config.known, [&](const catalog::NodeAddress& node) {
-      return node.id == config.id || node.id == *owner;
-    });
-    config.id = *owner;
-    config.known.push_back({config.id, config.address});
-    config.join_nonce.clear();
-    return save_json(dir / kNodeFile, config);
-  }
-  const NodeId provisional = config.id;
-  const Application application{
-      .address = config.address, .nonce = config.join_nonce, .awaits_founding = true};
-  for (Duration patience = kProbeTimeout;; patience = kEnrolTimeout) {
-    const Result<> enrolled = enrol(config, application, patience);
-    if (enrolled) break;
-    if (is_final(enrolled.error())) return enrolled;
-    spdlog::warn("waiting to confirm this node's id: {}", enrolled.error().message);
-  }
-  if (config.id != provisional)
-    spdlog::warn("this is node {}, and not {} as `join` said", config.id, provisional);
-  return save_json(dir / kNodeFile, config);
+  const Waiting waiting{
+      24h, [](const std::string& reason) { spdlog::warn("waiting to confirm this node's id: {}", reason); }};
+  return enrol(config, {config.address, owner_of_disks(config), false, std::exchange(config.join_nonce, "")},
+               waiting);
 }
 
 }  // namespace microtome::cluster

@@ -5,16 +5,13 @@
 #include <vector>
 
 #include "cluster/config.h"
+#include "cluster/waiting.h"
 
 namespace microtome::cluster {
 
-// Writes join.json, admin.json, viewer.json, gateway.json and `unfounded`. `seeds` are the addresses of the
+// Writes join.json, admin.json, viewer.json and gateway.json. `seeds` are the addresses of the
 // first one to three nodes.
 Result<Charter> init_cluster(const Path& dir, const std::vector<std::string>& seeds);
-
-// Whether `init` has left the right to found the cluster in this folder, unused and recently. A copy of the
-// folder that is never used keeps that file for ever, so it lapses after a week.
-bool may_found(const Path& dir);
 
 struct JoinOptions {
   std::string join_file;
@@ -29,19 +26,15 @@ struct JoinOptions {
   unsigned threads = 0;
   store::Throttle throttle;
   std::uint32_t replace_after_s = NodeConfig().replace_after_s;
-  std::uint32_t wait_s = 120;  // For the catalog to give an id. The first nodes need none.
 };
 
 // Writes the node's folder, and starts nothing. Repeating it keeps the id, and changes the settings or the
-// address. Without a folder, the disks tell the id.
-Result<NodeConfig> join_cluster(const JoinOptions& options);
+// address. Without a folder, the disks tell the id. A new node, unless it is one of the first, waits for the
+// catalog to give it one.
+Result<NodeConfig> join_cluster(const JoinOptions& options, const Waiting& waiting);
 
-// Deletes a founder's `unfounded` if it is too old, since the folder may be a backup from before the first
-// start.
-void drop_lapsed_founding(const Path& dir);
-
-// If the node's id is provisional, waits until the cluster is founded or remembered, and saves the id that it
-// then gives.
-Result<> confirm_id(const Path& dir, NodeConfig& config);
+// Release 0.4 let machines join before the cluster was founded, with an id to be confirmed at the first
+// start. For such a folder this waits until the cluster or the disks tell the id.
+Result<> confirm_id(NodeConfig& config);
 
 }  // namespace microtome::cluster

@@ -5,7 +5,7 @@
 #include "cluster/call_all.h"
 #include "cluster/clone_guard.h"
 #include "cluster/json_file.h"
-#include "control/table.h"
+#include "control/names.h"
 
 namespace microtome::cluster {
 namespace {
@@ -47,15 +47,10 @@ void Enrolment::keep_on(store::Store& store) {
 
 void Enrolment::install(wire::Router& router) {
   using wire::Lane, wire::Message, wire::Principal, wire::Role;
-  router.on(
-      "node.enrol", Role::node, Lane::control,
-      [this](const Principal&, const Message& request) -> Result<Message> {
-        const auto [id, provisional, rack] = MT_TRY(enrol(request.fields.get<Application>()));
-        return Message{{{"id", id}, {"provisional", provisional}, {"rack", rack}, {"nodes", contacts()}}};
-      });
-  router.on("cluster.ids", Role::admin, Lane::bulk,
-            [this](const Principal&, const Message&) -> Result<Message> {
-              return Message{UsedIds{MT_TRY(note_used(0))}};
+  router.on("node.enrol", Role::node, Lane::control,
+            [this](const Principal&, const Message& request) -> Result<Message> {
+              const auto [id, rack] = MT_TRY(enrol(request.fields.get<Application>()));
+              return Message{{{"id", id}, {"rack", rack}, {"nodes", contacts()}}};
             });
   router.on("node.ids", Role::node, Lane::bulk,
             [this](const Principal&, const Message& request) -> Result<Message> {
@@ -64,8 +59,6 @@ void Enrolment::install(wire::Router& router) {
 }
 
 Result<Admission> Enrolment::enrol(const Application& application) {
-  const bool founded = cluster_.founded();
-  if (application.awaits_founding && !founded) return fail(Code::unavailable, "the cluster is not founded");
   const std::vector<control::Member> members = cluster_.members();
   const auto resident = std::ranges::find_if(members, [&](const control::Member& member) {
     return member.address == application.address && member.duty != Duty::forgotten;
@@ -79,9 +72,10 @@ Result<Admission> Enrolment::enrol(const Application& application) {
   }
   if (resident != members.end() && !has_left(*resident))
     return Admission{.id = resident->id, .rack = resident->rack};
+  if (!cluster_.founded()) return control::unfounded();
   const NodeId id = MT_TRY(allocate(application, MT_TRY(share_used(0))));
   std::ignore = MT_TRY(share_used(id + 1));
-  return Admission{id, !founded};
+  return Admission{id};
 }
 
 Result<> Enrolment::check_vacant(const control::Member& member, const std::string& address) {
@@ -120,7 +114,7 @@ Result<NodeId> Enrolment::allocate(const Application& application, NodeId least)
   if (!given.empty()) {
     const NodeId id = MT_TRY(id_in(given.front()));
     const bool taken = std::ranges::count(cluster_.members(), id, &control::Member::id) > 0;
-    if (!taken && (!application.awaits_founding || MT_TRY(gave_every_id()))) return id;
+    if (!taken) return id;
   }
   // The guard catches a stale counter.
   const auto next = MT_TRY(kv_.peek({kNextKey}));
@@ -130,22 +124,6 @@ Result<NodeId> Enrolment::allocate(const Application& application, NodeId least)
                                    .puts = {{key, std::to_string(id)}, {kNextKey, std::to_string(id + 1)}}}));
   spdlog::info("{:?} joined as node {}", address, id);
   return id;
-}
-
-// If not, an older cluster has come to light, which may have given any provisional id to a
-// machine that has yet to start.
-Result<bool> Enrolment::gave_every_id() {
-  const std::vector<control::Member> members = cluster_.members();
-  std::map<NodeId, std::string> keys;
-  for (auto& row : MT_TRY(control::read_rows<NodeId>(kv_, kGivenPrefix)))
-    keys[row.value] = std::move(row.key);
-  for (const control::Member& member : members) {
-    if (member.id < cluster_.founders) continue;
-    if (!keys.contains(member.id)) return false;
-    const bool stayed = keys.at(member.id).starts_with(kGivenPrefix + member.address + "/");
-    if (!stayed && MT_TRY(kv_.read({moved_key(member.id)})).empty()) return false;
-  }
-  return true;
 }
 
 Result<NodeId> Enrolment::note_used(NodeId below) {

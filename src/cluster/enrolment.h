@@ -3,9 +3,8 @@
 // The catalog's counter settles races between joins. Since the catalog can be lost or put back, an id is also
 // saved by the members' nodes and by those with the lowest ids before it is given, and they are asked first.
 //
-// Blank machines in place of the first ones know of no id. So one that is given before the cluster is founded
-// or remembered is provisional: the node repeats its application when it starts, and does nothing until it is
-// sure.
+// Blank machines in place of the first ones know of no id, so only a node that remembers the cluster gives
+// one.
 #pragma once
 
 #include <functional>
@@ -20,24 +19,21 @@
 
 namespace microtome::cluster {
 
-// What `join` asks with "node.enrol". The answer is {id, provisional, rack, nodes}.
+// What `join` asks with "node.enrol". The answer is {id, rack, nodes}.
 struct Application {
   std::string address;
   std::optional<NodeId> former_id;  // From the machine's node folder, or else from its disks.
   bool has_folder = false;          // It then keeps that id or is refused.
   std::string nonce{};              // The same in all requests of one `join`.
-  bool awaits_founding = false;     // It has a provisional id already.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Application, address, former_id, has_folder, nonce,
-                                                awaits_founding)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Application, address, former_id, has_folder, nonce)
 
 struct Admission {
   NodeId id = 0;
-  bool provisional = false;
   std::uint32_t rack = 0;  // That the node had.
 };
 
-// Serves "node.enrol" and "node.ids" to nodes, and "cluster.ids" to admins. A machine keeps its former id, or
+// Serves "node.enrol" and "node.ids" to nodes. A machine keeps its former id, or
 // else takes that of the node whose address it has, unless that node is forgotten or has moved. Thread-safe.
 class Enrolment {
  public:
@@ -45,7 +41,6 @@ class Enrolment {
     std::function<std::vector<control::Member>()> members;  // Forgotten ones too, in order of id.
     std::function<std::set<std::string>()> hubs;
     std::function<bool()> founded;
-    std::size_t founders = 0;
   };
 
   // `kv` and `rpc` must outlive this.
@@ -59,8 +54,6 @@ class Enrolment {
  private:
   Result<> check_vacant(const control::Member& member, const std::string& address);
   Result<NodeId> allocate(const Application& application, NodeId least);
-  // Whether this catalog gave all members but the founders their ids.
-  Result<bool> gave_every_id();
   void note_move(const control::Member& member, const std::string& address);
   bool has_left(const control::Member& member);
   // Each takes an id below which all are used, and returns the highest such id that is known.

@@ -7,15 +7,18 @@
 namespace microtome::cluster {
 
 inline constexpr int kFileFormat = 1;
+// Of node.json and cluster.json. Releases up to 0.4 refuse it, and so run no node on a catalog whose newer
+// fields they would drop.
+inline constexpr int kNodeFileFormat = 2;
 
-inline std::string json_file_text(Json object) {
-  object["format"] = kFileFormat;
+inline std::string json_file_text(Json object, int format = kFileFormat) {
+  object["format"] = format;
   return object.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
 // Durable and atomic. A file that already says the same is left alone.
-inline Result<> save_json(const Path& path, Json object) {
-  const std::string text = json_file_text(std::move(object));
+inline Result<> save_json(const Path& path, Json object, int format = kFileFormat) {
+  const std::string text = json_file_text(std::move(object), format);
   if (read_file(path).value_or("") == text) return {};
   return write_file_durably(path, text);
 }
@@ -24,8 +27,10 @@ inline Result<> save_json(const Path& path, Json object) {
 template <class T>
 Result<T> load_json(const Path& path) {
   const auto object = parse_json(MT_TRY(read_file(path)));
-  if (!object || !object->is_object() || object->value("format", Json()) != kFileFormat) {
-    return fail(Code::invalid, "{} is not a Microtome file of format {}", path.string(), kFileFormat);
+  const Json format = object && object->is_object() ? object->value("format", Json()) : Json();
+  if (format != kFileFormat && format != kNodeFileFormat) {
+    return fail(Code::invalid, "{} is not a Microtome file of format {} or {}", path.string(), kFileFormat,
+                kNodeFileFormat);
   }
   auto value = decode<T>(*object);
   if (!value) return fail(Code::invalid, "{}: {}", path.string(), value.error().message);

@@ -7,6 +7,7 @@
 #include "catalog/etcd.h"
 #include "cluster/call_all.h"
 #include "cluster/json_file.h"
+#include "control/names.h"
 #include "wire/audit.h"
 
 namespace microtome::cluster {
@@ -14,10 +15,10 @@ namespace {
 
 constexpr Duration kBusyPause = 50ms;
 constexpr Duration kBeatPeriod = 1s;
+constexpr Duration kSearchPause = 250ms;
 constexpr Duration kIdlePause = 3s;
 constexpr Duration kMeetTimeout = 1s;
 constexpr Duration kInviteTimeout = 5s;
-constexpr Duration kWitnessPatience = 3s;
 constexpr Duration kHasteLimit = 15s;
 constexpr Duration kFreeingPeriod = 3s;
 constexpr Duration kComparePeriod = 10s;
@@ -31,29 +32,20 @@ std::set<std::string> joined(std::set<std::string> some, const auto& others) {
   return some;
 }
 
-std::set<std::string> forgotten_among(std::set<std::string> addresses, const Hosts& hosts) {
-  std::erase_if(addresses, [&](const std::string& address) {
-    return !hosts.contains(address) || !hosts.at(address).forgotten;
-  });
-  return addresses;
-}
-
 }  // namespace
 
 Keeper::Keeper(const Path& dir, const NodeConfig& config, const Path& etcd, wire::Rpc& rpc,
-               catalog::EtcdHttp& http, TokenBook& book)
-    : view_file_(dir / fmt::format("members-{}.json", config.cluster_id)),
-      lone_reset_file_(dir / "lone-reset.json"),
+               catalog::EtcdHttp& http)
+    : dir_(dir),
+      view_file_(dir / fmt::format("members-{}.json", config.cluster_id)),
       config_(config),
       rpc_(rpc),
       http_(http),
-      book_(book),
       view_(load_json<View>(view_file_).value_or(View())),
       member_(dir, config, etcd),
-      reset_alone_(load_json<LoneReset>(lone_reset_file_).has_value()),
       etcd_(http, member_.endpoint()),
       steward_(etcd_, std::chrono::seconds(config.replace_after_s),
-               {.hosts = [this] { return hosts_for_steward(); },
+               {.hosts = [this] { return known_hosts(); },
                 .find_host =
                     [this](const std::vector<std::string>& ranked) {
                       return choose_host(ranked, meet_best(ranked));
@@ -70,28 +62,24 @@ void Keeper::install(wire::Router& router) {
   // On the bulk lane, so that they are answered while the control lane waits for the catalog.
   router.on("catalog.meet", Role::node, Lane::bulk,
             [this](const Principal&, const Message& request) -> Result<Message> {
-              if (reset_alone_) return wire::token_in_doubt();
               return Message{receive(request.fields.get<Card>())};
             });
   router.on("catalog.card", Role::admin, Lane::bulk,
             [this](const Principal&, const Message&) { return Message{card()}; });
   router.on("catalog.health", Role::admin, Lane::control,
-            [this](const Principal&, const Message&) -> Result<Message> {
-              const std::set<std::string> asked = hubs();
-              Cards cards = meet(asked);
-              if (const auto now = hubs(); now != asked) cards = meet(now);
-              return Message{catalog_health(view(), known_hosts(), cards)};
-            });
+            [this](const Principal&, const Message&) { return Message{health()}; });
   router.on("catalog.invite", Role::node, Lane::bulk,
             [this](const Principal&, const Message& request) -> Result<Message> {
               MT_TRY(accept(request.fields.at("view"), request.fields.at("seat")));
               return Message{};
             });
+  router.on("catalog.found", Role::node, Lane::control,
+            [this](const Principal& who, const Message& request) -> Result<Message> {
+              return Message{MT_TRY(found(who, request.fields.get<FoundingOrder>()))};
+            });
   router.on("catalog.reset", Role::admin, Lane::control,
             [this](const Principal& who, const Message&) -> Result<Message> {
-              wire::audit_change(who, "asked for an empty catalog");
-              MT_TRY(reset(who));
-              return Message{view()};
+              return Message{MT_TRY(found(who, {.force = true})).created};
             });
 }
 
@@ -105,63 +93,85 @@ void Keeper::start() {
 
 void Keeper::stop() { ticker_.stop(); }
 
+Result<> Keeper::check_catalog() {
+  {
+    const std::scoped_lock lock(view_mutex_);
+    if (view_ != lost_view_) return {};
+  }
+  const control::Agent* agent = agent_;
+  if (agent == nullptr || !agent->founded()) return control::unfounded();
+  return fail(Code::unavailable,
+              "this node finds no catalog; if it is lost, run `microtome catalog found --dir NODE_DIR` on "
+              "any node's machine");
+}
+
 Duration Keeper::step() {
-  if (const auto settled = settle_lone_reset(); !settled)
-    spdlog::error("catalog: {}", settled.error().message);
   {
     const std::scoped_lock lock(member_mutex_);
     member_.supervise();
+    if (member_.running() || !member_.seat()) waiting_since_ = Clock::now();
+    if (!member_.running()) unsettled_since_ = Clock::now();
   }
-  const Card own = card();
-  if (own.running || !own.seat) waiting_since_ = Clock::now();
-  if (!own.running) unsettled_since_ = Clock::now();
-  return own.seat ? step_seated() : step_unseated();
+  const Situation now = meet_contacts();
+  note_loss(now);
+  const Step next = choose_step(now, Clock::now() - waiting_since_);
+  if (next.act == Act::rest) return kIdlePause;
+  if (next.act != Act::search) return step_seated(now, next);
+  ++turn_;
+  return kSearchPause;
 }
 
-Duration Keeper::step_seated() {
-  // Founders are met too, so that one that has lost its folder hears of the catalog. A retired one is told,
-  // but not waited for. Members that have been away hear of a newer catalog from any node.
-  std::set<std::string> peers = hubs();
-  const Hosts hosts = known_hosts();
-  for (const std::string& founder : config_.founders) {
-    if (!hosts.at(founder).forgotten) {
-      peers.insert(founder);
-    } else if (!reset_alone_) {
-      rpc_.call_async({.address = founder}, "catalog.meet", {card()}, kMeetTimeout, [](const auto&) {});
-    }
+Situation Keeper::meet_contacts() {
+  const bool first =
+      last_cards_.empty();  // If every node sampled at its start, handshakes would slow them all.
+  Situation known{config_.address, std::move(last_cards_), known_hosts()};
+  known.cards[config_.address] = card();
+  auto [asked, told, sample] = choose_contacts(known, turn_);
+  for (const std::string& address : told)
+    rpc_.call_async({.address = address}, "catalog.meet", {known.own()}, kMeetTimeout, [](const auto&) {});
+  if (sample && (!first || known.own().seat)) asked.merge(some_nodes());
+  if (known.own().seat) look_around(asked);
+  last_cards_ = known.cards = meet(asked);
+  return known;
+}
+
+void Keeper::note_loss(const Situation& now) {
+  {
+    const std::scoped_lock lock(view_mutex_);
+    lost_view_ = quorum_is_lost(now.own().view, now.cards) ? now.own().view : View();
+    gone_ = now.own().view.voters;
+    std::erase_if(gone_, [&](const std::string& voter) {
+      return !now.hosts.contains(voter) || !now.hosts.at(voter).forgotten;
+    });
   }
-  if (!card().running) peers.merge(some_nodes());
-  peers = joined(joined(peers, take_nominator()), moved_voters(hosts) | std::views::values);
-  look_around(peers);
-  const Cards cards = meet(peers);
+  const Result<> usable = check_catalog();
+  if (!std::exchange(told_to_found_, !usable) && !usable)
+    spdlog::warn("waiting: {}. NODE_DIR is {} here", usable.error().message, dir_.string());
+}
+
+Duration Keeper::step_seated(const Situation& now, const Step& next) {
   std::unique_lock lock(member_mutex_);
   const auto& seat = member_.seat();
-  if (!seat) return 0s;
-  if (const auto reason = why_void(*seat, view(), cards)) {
-    member_.give_up_seat(*reason);
+  const auto& decided_on = now.own().seat;
+  if (!seat || !decided_on || seat->mark != decided_on->mark) return 0s;  // An invitation came in between.
+  if (next.act == Act::give_up_seat) {
+    member_.give_up_seat(next.reason);
     return 0s;
   }
-  const bool running = member_.running();
-  if (running && (Clock::now() >= next_beat_ || !seat->has_log)) {
+  if (next.act == Act::tend_member && (Clock::now() >= next_beat_ || !seat->has_log)) {
     if (const auto saved = member_.beat(); !saved) spdlog::error("catalog: {}", saved.error().message);
     next_beat_ = Clock::now() + kBeatPeriod * 9 / 10;
   }
-  const bool failing = member_.failing();
-  const std::uint64_t generation = seat->mark.generation;
   lock.unlock();
-
-  if (must_found(cards)) return kBusyPause;
-  if (!running) {
-    start_member(cards);
-    return failing || Clock::now() - waiting_since_ > 2 * kWitnessPatience ? kBeatPeriod : kBusyPause;
-  }
-  return step_running(generation, cards);
+  if (next.act == Act::tend_member) return tend_member(decided_on->mark.generation, now.cards);
+  if (next.act == Act::start_member) start_member(now.cards);
+  return now.own().failing || Clock::now() - waiting_since_ > 2 * kPeerPatience ? kBeatPeriod : kBusyPause;
 }
 
 // Members that were cut off during a reset keep their quorum, and may share no node with the new catalog's.
 // So now and then one more node is met, without waiting for it.
 void Keeper::look_around(const std::set<std::string>& peers) {
-  if (Clock::now() < next_look_ || reset_alone_) return;
+  if (Clock::now() < next_look_) return;
   next_look_ = Clock::now() + kIdlePause;
   if (look_.valid() && look_.wait_for(0s) == std::future_status::ready) {
     if (const auto answer = look_.get()) learn(decode<Card>(answer->fields).value_or(Card()).view);
@@ -172,7 +182,7 @@ void Keeper::look_around(const std::set<std::string>& peers) {
   look_ = start_call(rpc_, others[turn_++ % others.size()], "catalog.meet", card(), kMeetTimeout);
 }
 
-Duration Keeper::step_running(std::uint64_t generation, const Cards& cards) {
+Duration Keeper::tend_member(std::uint64_t generation, const Cards& cards) {
   const auto status = etcd_.status();
   {
     const std::scoped_lock lock(member_mutex_);
@@ -180,24 +190,22 @@ Duration Keeper::step_running(std::uint64_t generation, const Cards& cards) {
   }
   if (status && status->alarms.contains("NOSPACE")) free_space();
   if (status && status->leader != 0) compare_member(cards);
-  if (status && status->leader == status->self && replace_rewound_log(*status, cards)) return kBusyPause;
+  if (const View known = view(); status && status->leader == status->self && log_is_rewound(*status, known)) {
+    const std::scoped_lock lock(view_mutex_);
+    rewound_view_ = known;
+  }
   const bool busy = !status || run() == 0 || steward_.step(*status, generation, view(), cards).value_or(true);
   if (!busy) unsettled_since_ = Clock::now();
   // Trouble that lasts is not worth haste.
   return busy && Clock::now() - unsettled_since_ < kHasteLimit ? kBusyPause : kBeatPeriod;
 }
 
-// A node that was not restored with the members keeps a view from further on than their log. No view that
-// they publish would be newer, so their members could never change.
-bool Keeper::replace_rewound_log(const catalog::EtcdStatus& status, const Cards& cards) {
-  const View known = view();
+// The barrier rules out a leader that has been deposed, whose log only lags.
+bool Keeper::log_is_rewound(const catalog::EtcdStatus& status, const View& known) {
   if (known.index <= status.committed || !catalog::pass_barrier(http_, member_.endpoint())) return false;
   const auto now = etcd_.status();
   const auto seat = card().seat;
-  if (!now || known.index <= now->committed || !seat || seat->mark.generation != known.generation)
-    return false;
-  if (const auto done = found(known, cards); !done) spdlog::error("catalog: {}", done.error().message);
-  return true;
+  return now && known.index > now->committed && seat && seat->mark.generation == known.generation;
 }
 
 void Keeper::compare_member(const Cards& cards) {
@@ -238,12 +246,6 @@ void Keeper::free_space() {
 }
 
 void Keeper::start_member(const Cards& cards) {
-  const bool out_of_patience = Clock::now() - waiting_since_ > kWitnessPatience;
-  if (!may_start(view(), cards, out_of_patience)) return;
-  // New members each ask the others a question before they answer any, so they start in turn.
-  const auto first_unborn =
-      std::ranges::find_if(cards, [](const auto& entry) { return entry.second.unborn; });
-  if (cards.at(config_.address).unborn && first_unborn->first != config_.address && !out_of_patience) return;
   const auto attempt = [&]() -> Result<> {
     std::unique_lock lock(member_mutex_);
     MT_TRY(member_.beat());
@@ -260,197 +262,96 @@ void Keeper::start_member(const Cards& cards) {
   if (const auto started = attempt(); !started) spdlog::error("catalog: {}", started.error().message);
 }
 
-Duration Keeper::step_unseated() {
-  const std::set<std::string> all = hubs();
-  const std::set<std::string> nominator = take_nominator();
-  if (all.contains(config_.address) || !nominator.empty()) {  // It should have a seat.
-    const std::set<std::string> peers = joined(joined(all, nominator), some_nodes());
-    must_found(meet(joined(peers, moved_voters(known_hosts()) | std::views::values)));
-    return Clock::now() - born_ < kIdlePause ? kBusyPause : kBeatPeriod / 4;
-  }
-  // One hub is enough. Another is tried if it is silent or knows no catalog, and any node after all of them.
-  const Cards cards = meet({*std::next(all.begin(), static_cast<std::ptrdiff_t>(turn_ % all.size()))});
-  const View known = view();
-  // This node may be the only one to know that the hubs wait for a retired voter.
-  const bool stuck = std::ranges::none_of(cards | std::views::values, &Card::running) &&
-                     !forgotten_among(known.voters, known_hosts()).empty();
-  if (cards.size() > 1 && known.generation != 0 && !stuck) {
-    nominate(known, {});
-    return kIdlePause;
-  }
-  if (++turn_ % all.size() == 0) must_found(meet(joined(all, some_nodes())));
-  return kBeatPeriod / 4;
-}
-
-// Whether no catalog can be waiting on a node that has yet to start. Founders that have lost their folders
-// still know the other nodes from their disks, and those would tell of one.
-bool Keeper::is_first_ever(const Cards& cards) {
-  if (view().generation != 0) return false;
-  std::set<std::string> all = hubs();
-  std::erase_if(all, [&](const std::string& hub) { return stands_in(hub, View()); });
-  const Hosts hosts = known_hosts();
-  const bool patient = Clock::now() - born_ <= kWitnessPatience;
-  // One that is known to have run may be dead for good.
-  const auto awaited = [&](const std::string& hub) {
-    return !cards.contains(hub) &&
-           (patient || cards.size() == 1 || !hosts.contains(hub) || !hosts.at(hub).registered);
-  };
-  if (std::ranges::any_of(all, awaited)) return false;
-  // A lone founder cannot tell a new cluster from a lost folder, so it gives members time to call.
-  if (all.size() <= 1 && patient) return false;
-  return has_met_all_but_one(hosts);
-}
-
-bool Keeper::has_met_all_but_one(const Hosts& hosts, const std::set<std::string>& retired) {
+// No member will answer again at an address that its node has left. The roster has a node's former address if
+// it moved without a quorum, and otherwise only its present one.
+void Keeper::mark_moved_voters(Hosts& hosts) {
   const std::scoped_lock lock(view_mutex_);
-  const auto unmet = [&](const auto& entry) {
-    const auto& [address, host] = entry;
-    return host.present && host.id != config_.id && !met_.contains(host.id) && !retired.contains(address);
-  };
-  return std::ranges::count_if(hosts, unmet) <= 1;
-}
-
-// The roster has a node's former address if it moved without a quorum, and otherwise only its present one.
-Moves Keeper::moved_voters(const Hosts& hosts) {
-  const std::scoped_lock lock(view_mutex_);
-  Moves moved;
   for (const std::string& voter : view_.voters) {
     const bool listed = hosts.contains(voter) && hosts.at(voter).registered;
     if (!listed && !ids_.contains(voter)) continue;
     const NodeId id = listed ? hosts.at(voter).id : ids_.at(voter);
-    const auto note = [&](const std::string& address) {
-      if (address != voter && (!ids_.contains(address) || ids_.at(address) == id)) moved[voter] = address;
+    const auto is_new_address = [&](const std::string& address) {
+      return address != voter && (!ids_.contains(address) || ids_.at(address) == id);
     };
-    for (const auto& [address, host] : hosts) {
-      if (!listed && host.registered && host.id == id) note(address);
-    }
-    if (met_.contains(id)) note(met_.at(id));
+    const auto lists_it = [&](const auto& entry) {
+      return entry.second.registered && entry.second.id == id && is_new_address(entry.first);
+    };
+    if ((met_.contains(id) && is_new_address(met_.at(id))) ||
+        (!listed && std::ranges::any_of(hosts, lists_it)))
+      hosts[voter].forgotten = true;
   }
-  return moved;
 }
 
-// No member will answer again at an address that its node has left, so the steward need not wait for it.
-Hosts Keeper::hosts_for_steward() {
-  Hosts hosts = known_hosts();
-  for (const auto& [former, present] : moved_voters(hosts)) hosts[former].forgotten = true;
-  return hosts;
+// Meets the hubs and `others`, and again if they tell of other hubs.
+Situation Keeper::survey(const std::set<std::string>& others) {
+  const View before = view();
+  Cards cards = meet(joined(hubs(), others));
+  if (view() != before) cards = meet(joined(hubs(), others));
+  return {config_.address, std::move(cards), known_hosts()};
 }
 
-// The other node may know of fewer nodes than this one, so those that this one remembers must still be met.
-bool Keeper::is_nominated(const View& last, const Cards& cards, const Hosts& hosts) {
-  if (Clock::now() - born_ <= kWitnessPatience) return false;
-  return std::ranges::any_of(cards | std::views::values, [&](const Card& card) {
-    return card.view == last && card.nomination.founder == config_.address &&
-           has_met_all_but_one(hosts, card.nomination.retired);
-  });
+CatalogHealth Keeper::health() {
+  // Without a catalog the hubs may all be blank, while other nodes remember the cluster.
+  const Situation now = survey(check_catalog() ? std::set<std::string>() : some_nodes());
+  return catalog_health(now.own().view, now.hosts, now.cards);
 }
 
-void Keeper::nominate(const View& last, Nomination nomination) {
-  const std::scoped_lock lock(view_mutex_);
-  nomination_ = {last, std::move(nomination)};
+// Members with logs that Raft cannot join answer, and commit nothing.
+bool Keeper::commits(const Situation& now) {
+  const View& known = now.own().view;
+  const auto runs = [&](const std::string& voter) {
+    return now.cards.contains(voter) && now.cards.at(voter).ready && !now.cards.at(voter).failing;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(known.voters, runs), known.quorum()) &&
+         std::ranges::any_of(endpoints(), [&](const std::string& endpoint) {
+           return catalog::pass_barrier(http_, endpoint).has_value();
+         });
 }
 
-std::set<std::string> Keeper::take_nominator() {
-  const std::scoped_lock lock(view_mutex_);
-  return std::exchange(nominator_, {});
-}
-
-// Founds a catalog if there is none that can commit, and this node is the first of those that see it. The
-// others tell the first, and never found one in its place, so that only one is founded.
-bool Keeper::must_found(const Cards& cards) {
-  const View last = view();
-  const std::set<std::string> known = hubs();
-  // A stand-in comes last, since its own roster may not tell it that it is one.
-  std::vector<std::string> all(known.begin(), known.end());
-  std::ranges::sort(all, {}, [&](const std::string& hub) { return std::pair(stands_in(hub, last), hub); });
-  const auto answered = [&](const std::string& hub) { return cards.contains(hub); };
-  const auto first = std::ranges::find_if(all, answered);
-  // A folder from a backup can name voters that were retired since. Other nodes may know their successors.
-  const Hosts hosts = known_hosts();
-  const bool informed = has_met_all_but_one(hosts);
-  const auto retired = informed ? forgotten_among(last.voters, hosts) : std::set<std::string>();
-  const bool due =
-      is_first_ever(cards) || quorum_is_lost(last, cards, retired, informed ? moved_voters(hosts) : Moves());
-  const bool defers = first != all.end() && *first != config_.address;
-  nominate(last, due && defers
-                     ? Nomination{*first, forgotten_among(joined({}, hosts | std::views::keys), hosts)}
-                     : Nomination());
-  if (defers || !((due && first != all.end()) || is_nominated(last, cards, hosts))) return false;
-  if (const auto done = found(last, cards); !done) spdlog::error("catalog: {}", done.error().message);
-  return true;
-}
-
-Result<> Keeper::found(const View& last, const Cards& cards) {
-  const std::scoped_lock lock(founding_mutex_);
-  if (view() != last) return fail(Code::unavailable, "the catalog's members have just changed");
-  const auto now = std::chrono::system_clock::now().time_since_epoch();
-  View next{next_generation(last.generation, now / 1ms)};
-  Hosts hosts = known_hosts();
-  for (const auto& [address, card] : cards) {
-    Host& host = hosts[address];
-    if (card.rack != 0) host.rack = card.rack;
+Result<Founding> Keeper::found(const wire::Principal& who, const FoundingOrder& order) {
+  const std::scoped_lock founding(founding_mutex_);
+  std::set<std::string> nodes = joined(joined({}, config_.seeds), config_.founders);
+  for (const auto& [address, host] : known_hosts()) {
+    if (!host.forgotten) nodes.insert(address);
   }
-  while (next.voters.size() < kCatalogMembers) {
-    const auto host = choose_host(rank_hosts(next, hosts), cards);
-    if (!host) break;
-    next.voters.insert(*host);
+  {
+    const std::scoped_lock lock(view_mutex_);
+    nodes = joined(nodes, met_ | std::views::values);
   }
+  // A local cluster's nodes all know one another from the start, so none has to be listened for.
+  const Duration uptime = config_.local ? Duration::max() : Clock::now() - born_;
+  const Situation now = survey(nodes);
+  // A node that is alone, or among blank ones, would not know that the token is revoked.
+  if (who.role != wire::Role::node &&
+      (who.doubted() || now.cards.size() < 2 ||
+       std::ranges::none_of(now.cards | std::views::values, &Card::remembers))) {
+    return fail(
+        Code::unavailable,
+        "too few nodes that remember the cluster answer, to learn which tokens are revoked; run `microtome "
+        "catalog reset --dir NODE_DIR` on a node's machine");
+  }
+  const Founding plan = MT_TRY(plan_founding(order, now, commits(now), uptime, Runtime::real().unix_ms()));
+  if (plan.declares_new) {
+    wire::audit_change(who, "declared the cluster new");
+    MT_TRY(agent_.load()->found());
+  }
+  if (!plan.created) return plan;
+  if (view() != now.own().view) return fail(Code::unavailable, "the catalog's members have just changed");
+  const View& next = *plan.created;
+  wire::audit_change(who, "asked for an empty catalog");
   spdlog::warn("catalog: founding an empty catalog on {}", dump(next.voters));
   Result<> outcome;
   for (const std::string& host : next.voters) {
     auto invited = invite(next, {.address = host, .mark = {next.generation}, .first_peers = next.voters});
     if (!invited) outcome = std::move(invited);
   }
-  return outcome;
-}
-
-Result<> Keeper::reset(const wire::Principal& who) {
-  const std::scoped_lock resetting(reset_mutex_);
-  meet(joined(hubs(), draw_nodes()));
-  const Cards cards = meet(joined(joined(hubs(), draw_nodes()), config_.founders));
-  const View last = view();
-  const auto runs = [&](const std::string& voter) {
-    return cards.contains(voter) && cards.at(voter).ready && !cards.at(voter).failing;
-  };
-  // Members with logs that Raft cannot join answer, and commit nothing.
-  const auto commits = [&](const std::string& endpoint) {
-    return catalog::pass_barrier(http_, endpoint).has_value();
-  };
-  if (std::cmp_greater_equal(std::ranges::count_if(last.voters, runs), last.quorum()) &&
-      std::ranges::any_of(endpoints(), commits)) {
-    return fail(Code::conflict, "the catalog has a quorum of running members, so it was not reset");
-  }
-  if (cards.size() > 1 && who.doubted()) return wire::token_in_doubt();
-  if (cards.size() == 1 && who.role != wire::Role::node) {
-    book_.set_doubtful(true);
-    const View before = load_json<LoneReset>(lone_reset_file_).value_or(LoneReset{"", last}).before;
-    MT_TRY(save_json(lone_reset_file_, LoneReset{who.token_id, before}));
-    reset_alone_ = true;
-  }
-  return found(last, cards);
-}
-
-Result<> Keeper::settle_lone_reset() {
-  if (!reset_alone_) return {};
-  const std::scoped_lock resetting(reset_mutex_);
-  if (book_.doubtful()) return {};
-  const auto [token_id, before] = MT_TRY(load_json<LoneReset>(lone_reset_file_));
-  if (book_.revoked(token_id)) {
-    const std::scoped_lock lock(member_mutex_);
-    if (member_.seat()) member_.give_up_seat("a revoked token founded its catalog");
-    MT_TRY(save_json(view_file_, before));
-    const std::scoped_lock viewing(view_mutex_);
-    view_ = before;
-  }
-  std::error_code error;
-  std::filesystem::remove(lone_reset_file_, error);
-  if (error) return fail(Code::internal, "{}: {}", lone_reset_file_.string(), error.message());
-  reset_alone_ = false;
-  return sync_folder(lone_reset_file_.parent_path());
+  MT_TRY(outcome);
+  learn(next);
+  meet(nodes);  // Resting nodes would hear of it only after seconds.
+  return plan;
 }
 
 Cards Keeper::meet(std::set<std::string> addresses) {
-  if (reset_alone_) addresses.clear();
   addresses.erase(config_.address);
   Cards cards;
   for (const auto& [address, answer] : call_all(rpc_, addresses, "catalog.meet", card(), kMeetTimeout)) {
@@ -469,7 +370,6 @@ Card Keeper::receive(const Card& card) {
     const std::scoped_lock lock(view_mutex_);
     met_[card.id] = card.address;
     ids_[card.address] = card.id;
-    if (card.view == view_ && card.nomination.founder == config_.address) nominator_ = {card.address};
   }
   if (card.seat) {
     const std::scoped_lock lock(member_mutex_);
@@ -500,9 +400,7 @@ Result<> Keeper::invite(const View& view, Seat seat) {
 Result<> Keeper::accept(const View& view, const Seat& seat) {
   {
     const std::scoped_lock lock(member_mutex_);
-    const auto& held = member_.seat();
-    if (seat.address != config_.address || seat.mark.generation < this->view().generation ||
-        (held && held->mark >= seat.mark)) {
+    if (!accepts({.address = config_.address, .view = this->view(), .seat = member_.seat()}, seat)) {
       return fail(Code::conflict, "the invitation to the catalog is out of date");
     }
     MT_TRY(member_.take_seat(seat));
@@ -520,13 +418,16 @@ bool Keeper::run_is_recorded() const {
 
 Card Keeper::card() {
   const bool recorded = run_is_recorded();
+  const control::Agent* agent = agent_;
+  const bool remembers = agent != nullptr && agent->founded();
   const std::scoped_lock lock(member_mutex_);
   Card own{config_.address,  config_.id,       config_.rack.value_or(0),
            view(),           member_.seat(),   member_.running(),
            member_.ready(),  member_.unborn(), member_.failing(),
-           member_.alarms(), recorded};
+           member_.alarms(), recorded,         remembers};
   const std::scoped_lock viewing(view_mutex_);
-  if (nomination_.first == own.view) own.nomination = nomination_.second;
+  own.rewound = rewound_view_ == own.view;
+  own.gone = gone_;
   return own;
 }
 
@@ -535,27 +436,7 @@ View Keeper::view() {
   return view_;
 }
 
-std::set<std::string> Keeper::hubs() {
-  const View known = view();
-  const Hosts hosts = known_hosts();
-  std::set<std::string> all =
-      known.generation != 0 ? joined(known.voters, known.learners) : joined({}, config_.founders);
-  const std::set<std::string> forgotten = forgotten_among(all, hosts);
-  // Only a hub founds a catalog, so others stand in until there are two, of which one may be dead.
-  const bool retired = forgotten == all;
-  for (const auto& [address, host] : hosts) {
-    if (all.size() >= forgotten.size() + 2 || (known.generation != 0 && forgotten.empty())) break;
-    if (!host.forgotten && (host.registered || retired)) all.insert(address);
-  }
-  if (forgotten == all) return all;
-  if (known.generation == 0)
-    std::erase_if(all, [&](const std::string& hub) { return forgotten.contains(hub); });
-  return all;
-}
-
-bool Keeper::stands_in(const std::string& hub, const View& known) const {
-  return known.generation != 0 ? !known.has(hub) : std::ranges::count(config_.founders, hub) == 0;
-}
+std::set<std::string> Keeper::hubs() { return hubs_of(view(), joined({}, config_.founders)); }
 
 // This node comes first if it is one of them.
 std::vector<std::string> Keeper::voters() {
@@ -617,7 +498,8 @@ Cards Keeper::meet_best(const std::vector<std::string>& ranked) {
   return meet(asked);
 }
 
-// It has every founder's address. One at which no node is known counts as a forgotten node's.
+// It has every founder's address. One at which no node is known counts as a forgotten node's, and so does an
+// address that a voter's node has left.
 Hosts Keeper::known_hosts() {
   using control::Duty;
   std::vector<control::Member> members;
@@ -636,6 +518,7 @@ Hosts Keeper::known_hosts() {
   }
   for (const std::string& founder : config_.founders)
     hosts.try_emplace(founder, Host{.forgotten = true}).first->second.founder = true;
+  mark_moved_voters(hosts);
   return hosts;
 }
 

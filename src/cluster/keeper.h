@@ -1,5 +1,5 @@
 // A node's part in keeping the catalog running. It learns where the members are, runs one if it is
-// given a seat, and founds an empty catalog when there is none. membership.h has the rules.
+// given a seat, and founds an empty catalog when an operator orders it. decisions.h has the rules.
 #pragma once
 
 #include <atomic>
@@ -7,35 +7,37 @@
 #include <mutex>
 #include <random>
 
+#include "cluster/decisions.h"
 #include "cluster/member.h"
 #include "cluster/steward.h"
 #include "cluster/ticker.h"
-#include "cluster/token_book.h"
 #include "control/agent.h"
 
 namespace microtome::cluster {
 
-// Serves "catalog.meet" and "catalog.invite" to nodes, and "catalog.card", "catalog.health" and
-// "catalog.reset" to admins. Thread-safe. Every argument must outlive it.
+// Serves "catalog.meet", "catalog.invite" and "catalog.found" to holders of a node's key, and "catalog.card",
+// "catalog.health" and "catalog.reset" to admins. Thread-safe. Every argument must outlive it.
 class Keeper {
  public:
-  Keeper(const Path& dir, const NodeConfig& config, const Path& etcd, wire::Rpc& rpc, catalog::EtcdHttp& http,
-         TokenBook& book);
+  Keeper(const Path& dir, const NodeConfig& config, const Path& etcd, wire::Rpc& rpc,
+         catalog::EtcdHttp& http);
 
   void install(wire::Router& router);
   // It tells what this node remembers of the cluster, and must outlast the handlers and `stop`.
-  void set_agent(const control::Agent& agent) { agent_ = &agent; }
+  void set_agent(control::Agent& agent) { agent_ = &agent; }
   void start();
   void stop();
 
+  // Fails as `unavailable`, with the command to run, while no catalog is known or its quorum is lost for
+  // good.
+  Result<> check_catalog();
   // The voters' etcd endpoints, in an order that spreads the nodes over them. Never blocks for long.
   std::vector<std::string> endpoints();
   // See catalog::MayAnswer. It asks the member's node.
   bool may_answer(const std::string& endpoint, Duration timeout);
   // The voters' nodes in the same order.
   std::vector<std::string> voters();
-  // The members' nodes, or until a catalog is known the founders that are not forgotten. Other nodes
-  // stand in for forgotten ones, until there are two.
+  // See hubs_of.
   std::set<std::string> hubs();
   // A few nodes drawn from the roster, and the same ones for a while.
   std::set<std::string> some_nodes();
@@ -44,37 +46,26 @@ class Keeper {
   [[nodiscard]] std::uint64_t run() const { return member_.run(); }
 
  private:
-  // A reset that no other node saw. It is kept from them until its token is known not to have been revoked.
-  struct LoneReset {
-    std::string token_id;
-    View before;
-    NLOHMANN_DEFINE_TYPE_INTRUSIVE(LoneReset, token_id, before)
-  };
-
-  [[nodiscard]] bool stands_in(const std::string& hub, const View& known) const;
   std::set<std::string> draw_nodes();
   Hosts known_hosts();
+  void mark_moved_voters(Hosts& hosts);
   Cards meet_best(const std::vector<std::string>& ranked);
-  bool is_first_ever(const Cards& cards);
-  bool has_met_all_but_one(const Hosts& hosts, const std::set<std::string>& retired = {});
-  Moves moved_voters(const Hosts& hosts);
-  Hosts hosts_for_steward();
-  bool is_nominated(const View& last, const Cards& cards, const Hosts& hosts);
-  void nominate(const View& last, Nomination nomination);
-  std::set<std::string> take_nominator();
-  void free_space();
-  bool replace_rewound_log(const catalog::EtcdStatus& status, const Cards& cards);
-  void compare_member(const Cards& cards);
+  Situation survey(const std::set<std::string>& others);
+  CatalogHealth health();
+
   Duration step();
-  Duration step_seated();
+  Situation meet_contacts();
+  void note_loss(const Situation& now);
+  Duration step_seated(const Situation& now, const Step& next);
   void look_around(const std::set<std::string>& peers);
-  Duration step_running(std::uint64_t generation, const Cards& cards);
-  Duration step_unseated();
   void start_member(const Cards& cards);
-  bool must_found(const Cards& cards);
-  Result<> found(const View& last, const Cards& cards);
-  Result<> reset(const wire::Principal& who);
-  Result<> settle_lone_reset();
+  Duration tend_member(std::uint64_t generation, const Cards& cards);
+  void free_space();
+  bool log_is_rewound(const catalog::EtcdStatus& status, const View& known);
+  void compare_member(const Cards& cards);
+
+  Result<Founding> found(const wire::Principal& who, const FoundingOrder& order);
+  bool commits(const Situation& now);
 
   Cards meet(std::set<std::string> addresses);
   Card receive(const Card& card);
@@ -85,20 +76,22 @@ class Keeper {
   Card card();
   View view();
 
+  const Path dir_;
   const Path view_file_;
-  const Path lone_reset_file_;
   const NodeConfig& config_;
   wire::Rpc& rpc_;
   catalog::EtcdHttp& http_;
-  TokenBook& book_;
-  std::atomic<const control::Agent*> agent_ = nullptr;
+  const Time born_ = Clock::now();
+  std::atomic<control::Agent*> agent_ = nullptr;
 
   std::mutex view_mutex_;  // Never held for long, and no other is taken under it.
   View view_;
-  std::map<NodeId, std::string> met_;       // The nodes whose cards it has seen, with their latest addresses.
-  std::map<std::string, NodeId> ids_;       // The latest that it has met at each address.
-  std::pair<View, Nomination> nomination_;  // This node's, and the view for which it holds.
-  std::set<std::string> nominator_;         // The latest node to have nominated this one, if any.
+  std::map<NodeId, std::string> met_;  // The nodes whose cards it has seen, with their latest addresses.
+  std::map<std::string, NodeId> ids_;  // The latest that it has met at each address.
+  View lost_view_;  // If it equals `view_`, no catalog is known or most voters have said that they have no
+                    // seat.
+  std::optional<View> rewound_view_;  // See Card::rewound.
+  std::set<std::string> gone_;        // As in Card.
   std::minstd_rand random_{std::random_device()()};
 
   std::mutex sample_mutex_;
@@ -108,15 +101,13 @@ class Keeper {
   std::mutex member_mutex_;  // Held while files are synced, but never during a call.
   Member member_;
 
-  std::mutex founding_mutex_;
-
-  std::mutex reset_mutex_;         // Taken before the others.
-  std::atomic<bool> reset_alone_;  // The file of a LoneReset exists.
+  std::mutex founding_mutex_;  // Taken before the others.
 
   // Used by the ticker's thread alone.
   catalog::EtcdAdmin etcd_;
   Steward steward_;
-  const Time born_ = Clock::now();
+  Cards last_cards_;
+  bool told_to_found_ = false;
   Time waiting_since_ = Clock::now();
   Time unsettled_since_ = Clock::now();
   Time next_beat_;

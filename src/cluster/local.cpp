@@ -11,7 +11,6 @@
 #include "cluster/member.h"
 #include "cluster/ports.h"
 #include "cluster/process.h"
-#include "control/agent.h"
 #include "control/newcomer.h"
 
 namespace microtome::cluster {
@@ -47,14 +46,13 @@ Result<> hold_ports(LocalPlan& plan, const std::vector<std::uint16_t*>& ports, P
   return {};
 }
 
-Result<pid_t> launch_node(const Path& folder, const NodeConfig& config, bool founds = false) {
+Result<pid_t> launch_node(const Path& folder, const NodeConfig& config) {
   std::error_code error;
   if (!fs::exists(folder / kNodeFile, error)) {
     MT_TRY(make_private_folder(folder));
     for (const std::string& disk : config.disks) MT_TRY(make_private_folder(folder / disk));
   }
-  MT_TRY(save_json(folder / kNodeFile, config));
-  if (founds) MT_TRY(write_file_durably(folder / control::kUnfoundedFile, ""));
+  MT_TRY(config.save(folder));
   fs::remove(folder / kStderrFile, error);
   return launch({MT_TRY(program()), {"node", "--dir", folder}, folder / kStderrFile});
 }
@@ -130,13 +128,9 @@ Result<std::vector<std::string>> LocalCluster::up() const {
   MT_TRY(hold_ports(plan, ports, holder));
   MT_TRY(plan.save(dir_));
 
-  bool is_new = true;
-  for (NodeId node = 0; node < plan.settings.nodes; ++node) {
-    if (std::error_code error; fs::exists(node_dir(node) / control::kRosterFile, error)) is_new = false;
-  }
   std::map<NodeId, pid_t> started;
   for (const NodeId node : stopped) {
-    const auto pid = launch_node(node_dir(node), plan.node_config(node), is_new && node < kCatalogMembers);
+    const auto pid = launch_node(node_dir(node), plan.node_config(node));
     pid ? void(started[node] = *pid) : void(failures[node] = pid.error().message);
   }
   LocalWatch watch = MT_TRY(LocalWatch::start(*this, plan));

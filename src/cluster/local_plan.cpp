@@ -49,7 +49,7 @@ Result<LocalPlan> LocalPlan::load(const Path& dir) {
 }
 
 Result<> LocalPlan::save(const Path& dir) const {
-  MT_TRY(save_json(dir / "cluster.json", *this));
+  MT_TRY(save_json(dir / "cluster.json", *this, kNodeFileFormat));
   return save_client_file(dir / "client.json", client_config());
 }
 

@@ -4,7 +4,9 @@
 
 #include "client/directory.h"
 #include "cluster/call_all.h"
+#include "cluster/decisions.h"
 #include "cluster/process.h"
+#include "control/view.h"
 
 namespace microtome::cluster {
 namespace {
@@ -121,6 +123,34 @@ Result<> LocalWatch::await_service(const Failures& failures) {
               cluster_.dir().string());
 }
 
+// `up` is an operator's command, so it does what `catalog found` and `catalog reset` would.
+Result<> LocalWatch::found_if_lost(const View& view, const Cards& cards, const Failures& failures) {
+  // A node whose process runs may yet wake, but one that cannot be started has lost its seat. So has one
+  // that was moved to another port.
+  std::set<std::string> gone = view.voters;
+  bool may_wake = false;
+  bool may_remember = false;
+  for (NodeId node = 0; node < plan_.settings.nodes; ++node) {
+    const bool failed = failures.contains(node);
+    const bool runs = !failed || cluster_.node_pid(node);
+    if (runs) gone.erase(plan_.address(node));
+    may_wake |= failed && runs;
+    std::error_code error;
+    const auto card = cards.find(plan_.address(node));
+    may_remember |= card != cards.end()
+                        ? card->second.remembers
+                        : std::filesystem::exists(cluster_.node_dir(node) / control::kRosterFile, error);
+  }
+  const bool lost = quorum_is_lost(view, cards, gone);
+  if (!lost && !is_rewound(view, cards)) return {};
+  const bool known = view.generation != 0;
+  const FoundingOrder order{.may_be_new = !known && !may_remember,
+                            .force = known || (!failures.empty() && !may_wake)};
+  const auto& first = *std::ranges::min_element(cards, {}, [](const auto& entry) { return entry.second.id; });
+  MT_TRY(rpc_->call({.address = first.first}, "catalog.found", {order}, 5 * kCallTimeout));
+  return fail(Code::unavailable, "the catalog is being founded");
+}
+
 Result<> LocalWatch::check_catalog(const std::set<std::string>& live, const Failures& failures,
                                    bool patient) {
   Cards cards;
@@ -131,24 +161,9 @@ Result<> LocalWatch::check_catalog(const std::set<std::string>& live, const Fail
   }
   if (cards.empty()) return fail(Code::unavailable, "no node answers");
   const auto is_behind = [&](const auto& entry) { return entry.second.view.generation != view.generation; };
-  // A node whose process runs may yet wake, but one that cannot be started has lost its seat.
-  std::set<std::string> possible = live;
-  bool founder_failed = false;
-  for (const auto& [node, reason] : failures) {
-    if (cluster_.node_pid(node)) possible.insert(plan_.address(node));
-    founder_failed |= node < kCatalogMembers && !cluster_.node_pid(node);
-  }
-  Cards all = cards;
-  std::size_t live_voters = 0;
-  for (const std::string& voter : view.voters) {
-    if (!possible.contains(voter)) all[voter].view = view;
-    live_voters += live.count(voter);
-  }
-  if (quorum_is_lost(view, cards)) return fail(Code::unavailable, "the catalog is being founded");
-  if (quorum_is_lost(view, all) || (view.generation == 0 && founder_failed)) {
-    MT_TRY(rpc_->call({.address = cards.begin()->first}, "catalog.reset", {}, 5 * kCallTimeout));
-    return fail(Code::unavailable, "the catalog is being founded");
-  }
+  MT_TRY(found_if_lost(view, cards, failures));
+  const std::size_t live_voters =
+      std::ranges::count_if(view.voters, [&](const std::string& voter) { return live.contains(voter); });
   // With every voter's node alive, the catalog grows to three by itself.
   const std::size_t wanted =
       live_voters < view.voters.size() ? live_voters : std::min(kCatalogMembers, live.size());

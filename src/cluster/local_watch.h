@@ -22,14 +22,15 @@ class LocalWatch {
   // Waits until each process answers calls or has ended, and adds those that do not answer to `failures`.
   void await_nodes(std::map<NodeId, pid_t> started, Failures& failures);
   // Waits until the catalog has all the voters that it can have, with their runs recorded, every node outside
-  // `failures` is registered, and scans can be listed. If the failures have taken the quorum with them, it
-  // has an empty catalog founded.
+  // `failures` is registered, and scans can be listed. If there is no catalog, or the failures have taken its
+  // quorum with them, it has one founded.
   Result<> await_service(const Failures& failures);
 
  private:
   LocalWatch(const LocalCluster& cluster, const LocalPlan& plan, std::unique_ptr<wire::Rpc> rpc)
       : cluster_(cluster), plan_(plan), rpc_(std::move(rpc)) {}
 
+  Result<> found_if_lost(const View& view, const Cards& cards, const Failures& failures);
   Result<> check_catalog(const std::set<std::string>& live, const Failures& failures, bool patient);
   Result<> check_registered(const Failures& failures);
   [[nodiscard]] Duration timeout() const;

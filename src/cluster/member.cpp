@@ -102,7 +102,7 @@ void Member::give_up_seat(const std::string& reason) {
 }
 
 void Member::witness(const Seat& peer) {
-  if (seat_ && peer.follows(seat_->witnessed[peer.address])) seat_->witnessed[peer.address] = peer.mark;
+  if (seat_) seat_->witness(peer);
 }
 
 Result<> Member::save() { return seat_ ? save_json(folder() / kSeatFile, *seat_) : Result<>(); }

@@ -38,7 +38,7 @@ class Member {
   // Ends etcd and renames the folder to catalog.old, in place of the last such folder.
   void give_up_seat(const std::string& reason);
 
-  // Remembers a peer's mark, unless the one that it remembers shows that peer's folder to be old.
+  // See Seat::witness.
   void witness(const Seat& peer);
   Result<> save();
   // Raises the mark, unless it cannot be saved.

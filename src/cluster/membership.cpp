@@ -31,6 +31,10 @@ void Seat::skip(std::uint64_t random) {
   if (skips.size() > kMostSkips) skips.erase(skips.begin());
 }
 
+void Seat::witness(const Seat& peer) {
+  if (peer.follows(witnessed[peer.address])) witnessed[peer.address] = peer.mark;
+}
+
 std::optional<std::string> why_void(const Seat& seat, const View& view, const Cards& cards) {
   if (view.generation > seat.mark.generation) return "a new catalog has been founded";
   if (view.generation == seat.mark.generation && view.index >= seat.mark.index && !view.has(seat.address)) {
@@ -55,19 +59,17 @@ bool may_start(const View& view, const Cards& cards, bool out_of_patience) {
   return seated >= view.quorum() && (answered == view.voters.size() || out_of_patience);
 }
 
-bool quorum_is_lost(const View& view, const Cards& cards, const std::set<std::string>& forgotten,
-                    const Moves& moved) {
-  // A card from before the view says nothing: its node may have been given a seat since.
-  const auto has_no_seat = [&](const std::string& address) {
-    return cards.contains(address) && cards.at(address).view == view && !cards.at(address).seat;
-  };
-  const bool none_runs = std::ranges::none_of(cards | std::views::values, &Card::running);
+bool quorum_is_lost(const View& view, const Cards& cards, const std::set<std::string>& gone) {
   const std::size_t lost = std::ranges::count_if(view.voters, [&](const std::string& voter) {
-    if (cards.contains(voter)) return has_no_seat(voter);
-    return (none_runs && forgotten.contains(voter)) ||
-           (moved.contains(voter) && has_no_seat(moved.at(voter)));
+    if (!cards.contains(voter)) return gone.contains(voter);
+    // A card from before the view says nothing: its node may have been given a seat since.
+    return !cards.at(voter).seat && !view.newer_than(cards.at(voter).view);
   });
-  return view.generation != 0 && view.voters.size() - lost < view.quorum();
+  return view.voters.size() - lost < view.quorum();
+}
+
+bool is_rewound(const View& view, const Cards& cards) {
+  return count_voters(view, cards, [&](const Card& card) { return card.rewound && card.view == view; }) > 0;
 }
 
 Accord accord_of(const View& view, const Cards& cards, const std::map<std::string, bool>& agrees) {
@@ -85,9 +87,16 @@ std::size_t ready_voters(const View& view, const Cards& cards) {
   return count_voters(view, cards, [](const Card& card) { return card.ready; });
 }
 
-std::uint64_t next_generation(std::uint64_t generation, std::uint64_t now_unix_ms) {
-  constexpr std::uint64_t kTimeBits = (std::uint64_t{1} << 44) - 1;  // Above them, the count of foundings.
-  return (generation | kTimeBits) + 1 + (~now_unix_ms & kTimeBits);
+// Releases up to 0.4 counted foundings above the bits of the time, and their first is the same as this one.
+std::uint64_t first_generation(std::uint64_t now_unix_ms) {
+  constexpr std::uint64_t kTimeBits = (std::uint64_t{1} << 44) - 1;
+  return kTimeBits + 1 + (~now_unix_ms & kTimeBits);
+}
+
+std::uint64_t next_generation(std::uint64_t last, std::uint64_t now_unix_ms) {
+  constexpr std::uint64_t kAboveAnyCount = std::uint64_t{1} << 62;
+  // The uneven step keeps two successors apart even if their nodes' clocks are behind.
+  return std::max(kAboveAnyCount + now_unix_ms, last + 1 + (now_unix_ms % 1000));
 }
 
 }  // namespace microtome::cluster

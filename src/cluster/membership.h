@@ -64,17 +64,11 @@ struct Seat {
   // Whether the mark can be of this folder's own past.
   [[nodiscard]] bool follows(const Mark& seen) const;
   void skip(std::uint64_t random);
+  // Remembers a peer's mark, unless the one that it remembers shows that peer's folder to be old.
+  void witness(const Seat& peer);
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Seat, cluster_id, address, mark, member_id, first_peers,
                                                 has_log, witnessed, skips)
-
-// A node's word that a catalog is due, for the node to which it leaves the founding. That one may be blank,
-// or have missed a retirement, and so wait for nodes that will not come.
-struct Nomination {
-  std::string founder;            // Empty if none is due.
-  std::set<std::string> retired;  // The addresses of forgotten nodes.
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Nomination, founder, retired)
 
 // What a node tells another when they meet.
 struct Card {
@@ -90,15 +84,15 @@ struct Card {
       false;  // Its etcd keeps ending by itself, or differs from another and has yet to agree with any.
   std::set<std::string> alarms;  // As its etcd last reported them.
   bool recorded = false;         // The catalog records this run of its etcd. See control/continuity.h.
-  Nomination nomination{};       // Of a successor to `view`.
+  bool remembers = false;        // Its folder, its disks or another node have told it of a founded cluster.
+  bool rewound = false;          // Its etcd leads, with a log that ends before `view` does.
+  std::set<std::string> gone{};  // The voters whose nodes it knows to be forgotten, or to have moved.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Card, address, id, rack, view, seat, running, ready, unborn,
-                                                failing, alarms, recorded, nomination)
+                                                failing, alarms, recorded, remembers, rewound, gone)
 
 // Of the nodes that answered, by address. A node's own is among them.
 using Cards = std::map<std::string, Card>;
-// The present addresses of nodes, by their former ones.
-using Moves = std::map<std::string, std::string>;
 
 // Why the seat's member must never run again, if so.
 std::optional<std::string> why_void(const Seat& seat, const View& view, const Cards& cards);
@@ -108,10 +102,12 @@ std::optional<std::string> why_void(const Seat& seat, const View& view, const Ca
 bool may_start(const View& view, const Cards& cards, bool out_of_patience);
 
 // Whether so many voters say that they have no seat that the generation can never commit again.
-// Silence counts only for those that an operator has `forgotten`, and only while no member runs. A voter
-// whose node has `moved` says so from its new address.
-bool quorum_is_lost(const View& view, const Cards& cards, const std::set<std::string>& forgotten = {},
-                    const Moves& moved = {});
+// Silence counts only for those that are known to be `gone`.
+bool quorum_is_lost(const View& view, const Cards& cards, const std::set<std::string>& gone = {});
+
+// Whether the members were restored from before a change of members that another node remembers. No view that
+// they publish would be newer than that node's, so their members could never change.
+bool is_rewound(const View& view, const Cards& cards);
 
 enum class Accord : std::uint8_t {
   unknown,
@@ -125,7 +121,10 @@ Accord accord_of(const View& view, const Cards& cards, const std::map<std::strin
 
 std::size_t ready_voters(const View& view, const Cards& cards);
 
-// Of two foundings that follow the same generation, the earlier is the higher and wins.
-std::uint64_t next_generation(std::uint64_t generation, std::uint64_t now_unix_ms);
+// Of two catalogs that meet, the one with the higher generation stays. A cluster that is declared new by
+// mistake must displace no other, so its generation is below all earlier ones.
+std::uint64_t first_generation(std::uint64_t now_unix_ms);
+// Any other catalog replaces the `last` one, and earlier ones that only silent nodes know.
+std::uint64_t next_generation(std::uint64_t last, std::uint64_t now_unix_ms);
 
 }  // namespace microtome::cluster

@@ -15,7 +15,7 @@
 #include "cluster/deploy.h"
 #include "cluster/enrolment.h"
 #include "cluster/folder_watch.h"
-#include "cluster/json_file.h"
+#include "cluster/gated_kv.h"
 #include "cluster/keeper.h"
 #include "cluster/metrics_server.h"
 #include "cluster/process.h"
@@ -52,11 +52,11 @@ std::size_t cache_bytes(const NodeConfig& config) {
 // Brings a folder that was put back from a backup up to date with what its disks list.
 void keep_disks(const Path& dir, const store::DiskList& list) {
   const auto save = [&]() -> Result<> {
-    NodeConfig config = MT_TRY(load_json<NodeConfig>(dir / kNodeFile));
+    NodeConfig config = MT_TRY(NodeConfig::load(dir));
     if (config.disks_stamp_ms >= list.stamp_ms) return {};
     config.disks = list.paths;
     config.disks_stamp_ms = list.stamp_ms;
-    return save_json(dir / kNodeFile, config);
+    return config.save(dir);
   };
   if (const auto saved = save(); !saved)
     spdlog::warn("cannot save the list of disks: {}", saved.error().message);
@@ -73,16 +73,17 @@ class Node {
         rpc_(std::move(rpc)),
         http_({config.ca_pem, config.identity.cert_pem, config.identity.key_pem}),
         book_(dir / "tokens.json", config.token_key, config.grants),
-        keeper_(dir, config, etcd, *rpc_, http_, book_),
+        keeper_(dir, config, etcd, *rpc_, http_),
         tokens_(book_, config, keeper_, *rpc_),
-        kv_(catalog::make_etcd_kv(
-            http_, [this] { return keeper_.endpoints(); },
-            [this](const std::string& endpoint, Duration timeout) {
-              return keeper_.may_answer(endpoint, timeout);
-            })),
-        enrolment_(dir, *kv_, *rpc_,
+        kv_([this] { return keeper_.check_catalog(); },
+            catalog::make_etcd_kv(
+                http_, [this] { return keeper_.endpoints(); },
+                [this](const std::string& endpoint, Duration timeout) {
+                  return keeper_.may_answer(endpoint, timeout);
+                })),
+        enrolment_(dir, kv_, *rpc_,
                    {[this] { return agent_->members(); }, [this] { return keeper_.hubs(); },
-                    [this] { return agent_->founded(); }, config.founders.size()}),
+                    [this] { return agent_->founded(); }}),
         guard_(config, *rpc_),
         turn_(config.id) {}
   Node(const Node&) = delete;
@@ -173,7 +174,7 @@ class Node {
     options.voters = [this] { return keeper_.voters(); };
     if (config_.local) options.local = {{"pid", ::getpid()}, {"dir", dir_.string()}};
     options.pass_key = config_.token_key;
-    agent_ = MT_TRY(control::Agent::install(*server_, *store_, *kv_, *rpc_, std::move(options)));
+    agent_ = MT_TRY(control::Agent::install(*server_, *store_, kv_, *rpc_, std::move(options)));
     return {};
   }
 
@@ -185,7 +186,7 @@ class Node {
   TokenBook book_;
   Keeper keeper_;
   TokenService tokens_;
-  std::unique_ptr<catalog::Kv> kv_;
+  GatedKv kv_;
   Enrolment enrolment_;
   CloneGuard guard_;
   std::size_t turn_;
@@ -256,16 +257,12 @@ Result<> serve(const Path& dir, const NodeConfig& config, const Fd& lock) {
 Result<> run_node(const Path& dir) {
   ::umask(S_IRWXG | S_IRWXO);
   const Path folder = std::filesystem::absolute(dir);
-  auto config = load_json<NodeConfig>(folder / kNodeFile);
-  if (!config)
-    return fail(Code::invalid, "{} is not a node's folder: {}", dir.string(), config.error().message);
-  if (config->founders.empty())
-    return fail(Code::invalid, "{} names no founders", (folder / kNodeFile).string());
+  NodeConfig config = MT_TRY(NodeConfig::load(dir));
   const Fd lock = MT_TRY(take_lock(folder / kNodeLock));
   log_to(folder / "node.log");
-  drop_lapsed_founding(folder);
-  Result<> outcome = confirm_id(folder, *config);
-  if (outcome) outcome = serve(folder, *config, lock);
+  Result<> outcome = confirm_id(config);
+  if (outcome) outcome = config.save(folder);  // In this release's format.
+  if (outcome) outcome = serve(folder, config, lock);
   if (!outcome) spdlog::error("{}", outcome.error().message);
   return outcome;
 }

@@ -61,7 +61,8 @@ std::string advise_unfounded(const Json& nodes) {
   }
   if (!diskless.empty())
     return "mount the disks of these nodes, which may remember the cluster: " + some_of(diskless);
-  return "if the cluster is new, run `microtome catalog found`; otherwise start its other nodes";
+  return "if the cluster is new, run `microtome catalog found --dir NODE_DIR` on a first node's machine; "
+         "otherwise start its other nodes";
 }
 
 }  // namespace

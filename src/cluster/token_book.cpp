@@ -15,11 +15,9 @@ constexpr std::int64_t kKeepExpiredS = 7LL * 24 * 3600;
 constexpr const char* kNote = "tokens";
 
 // None shows a scan or its name, or lets a token make a change that outlasts the news that it was revoked.
-// The last is the exception, without which a cluster of one seed could not begin. It is only for a token that
-// `init` wrote: any other was issued by two nodes, so the cluster is not new.
-constexpr std::array<std::string_view, 8> kRecoveryMethods{
+constexpr std::array<std::string_view, 7> kRecoveryMethods{
     "cluster.hello",  "cluster.status", "cluster.rebuild", "catalog.card",
-    "catalog.health", "catalog.reset",  "token.notify",    "cluster.found"};
+    "catalog.health", "catalog.reset",  "token.notify"};
 
 namespace {
 
@@ -32,7 +30,6 @@ std::unexpected<Error> refused(const Grant& grant, const char* why) {
 
 TokenBook::TokenBook(Path file, std::string key, const std::vector<Grant>& first, Duration patience)
     : file_(std::move(file)), key_(std::move(key)), patience_(patience) {
-  for (const Grant& grant : first) first_ids_.insert(grant.id);
   absorb(first);
   if (const auto text = read_file(file_)) recall(*text);
 }
@@ -65,8 +62,6 @@ Result<wire::Principal> TokenBook::authenticate(const std::string& token) {
   who.expires_unix_s = grant.expires_unix_s;
   who.linked_version = grant.linked_version;
   if (doubted) who.only_methods = kRecoveryMethods;
-  if (doubted && !first_ids_.contains(grant.id))
-    who.only_methods = who.only_methods.first(kRecoveryMethods.size() - 1);
   return who;
 }
 

@@ -4,7 +4,6 @@
 #include <atomic>
 #include <map>
 #include <mutex>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -28,7 +27,7 @@ class TokenBook {
   Result<> keep_on(store::Store& store);
 
   // A book that has met no other lately may lack revocations. Until it has, nodes are admitted, and
-  // admins only to look at the cluster and to bring back its catalog.
+  // admins only to look at the cluster and to refill its catalog.
   void set_doubtful(bool doubtful) { doubtful_ = doubtful; }
   [[nodiscard]] bool doubtful() const { return doubtful_; }
 
@@ -60,7 +59,6 @@ class TokenBook {
   const Path file_;
   const std::string key_;
   const Duration patience_;
-  std::set<std::string> first_ids_;
   std::atomic<bool> doubtful_ = false;
   std::mutex revoking_;
   std::timed_mutex saving_;  // Guards the next two.

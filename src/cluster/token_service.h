@@ -6,9 +6,10 @@
 
 namespace microtome::cluster {
 
-// Serves "token.create", "token.revoke", "token.notify" and "token.list" to admins, "token.link" to readers,
-// "token.scrape" to every role, and "token.sync" and "token.decide" to nodes. The catalog members' nodes
-// compare books with one another, and every other node with one of them. Every argument must outlive it.
+// Serves "token.create", "token.revoke", "token.notify" and "token.list" to admins, "token.link" and
+// "token.scope" to readers, "token.scrape" to every role, and "token.sync" and "token.decide" to nodes. The
+// catalog members' nodes compare books with one another, and every other node with one of them. Every
+// argument must outlive it.
 class TokenService {
  public:
   TokenService(TokenBook& book, const NodeConfig& config, Keeper& keeper, wire::Rpc& rpc)

@@ -16,6 +16,14 @@ struct Crowding {
   auto operator<=>(const Crowding&) const = default;
 };
 
+Addresses addresses_where(const Hosts& hosts, bool Host::* flag) {
+  Addresses found;
+  for (const auto& [address, host] : hosts) {
+    if (host.*flag) found.insert(address);
+  }
+  return found;
+}
+
 Host host_at(const std::string& address, const Hosts& hosts) {
   const auto found = hosts.find(address);
   return found == hosts.end() ? Host() : found->second;
@@ -43,6 +51,15 @@ Crowding crowding_with(const std::string& address, Addresses voters, const Hosts
 }
 
 }  // namespace
+
+std::set<std::string> first_nodes(const Hosts& hosts) { return addresses_where(hosts, &Host::founder); }
+
+bool catalog_is_lost(View view, const Hosts& hosts, const Cards& cards) {
+  if (view.generation == 0) view.voters = first_nodes(hosts);
+  Addresses gone = addresses_where(hosts, &Host::forgotten);
+  for (const auto& [address, card] : cards) gone.insert(card.gone.begin(), card.gone.end());
+  return quorum_is_lost(view, cards, gone) || is_rewound(view, cards);
+}
 
 std::vector<std::string> rank_hosts(const View& view, const Hosts& hosts) {
   const bool full = view.voters.size() >= kCatalogMembers;
@@ -78,6 +95,13 @@ std::string surplus_voter(const View& view, const Hosts& hosts, const Cards& car
 CatalogHealth catalog_health(const View& view, const Hosts& hosts, const Cards& cards) {
   const auto nodes = std::ranges::count(hosts | std::views::values, false, &Host::forgotten);
   CatalogHealth health{ready_voters(view, cards), std::min<std::size_t>(kCatalogMembers, nodes)};
+  // Nodes that remember no cluster may be blank replacements, and `status` has other advice for those.
+  if ((view.generation == 0 || catalog_is_lost(view, hosts, cards)) &&
+      std::ranges::any_of(cards | std::views::values, &Card::remembers)) {
+    health.problems.emplace_back(
+        "The catalog is lost. Run `microtome catalog found --dir NODE_DIR` on any node's machine, to make it "
+        "again from the disks.");
+  }
   // While a voter moves there are four, and their quorum is three.
   if (view.voters.size() > kCatalogMembers && health.voters < view.voters.size())
     health.wanted_voters = view.voters.size();

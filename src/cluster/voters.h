@@ -24,6 +24,13 @@ struct Host {
 // By address. One that is missing counts as a default Host.
 using Hosts = std::map<std::string, Host>;
 
+// The addresses that `init` named.
+std::set<std::string> first_nodes(const Hosts& hosts);
+
+// Whether only a new catalog can mend the cluster. Until a catalog is known, the first nodes count as its
+// voters.
+bool catalog_is_lost(View view, const Hosts& hosts, const Cards& cards);
+
 // The nodes outside the view that are worth a seat, the best first. While the view lacks a voter that is any
 // node. Otherwise it is one that lets a voter go from a leaving node, or from a rack that has another.
 std::vector<std::string> rank_hosts(const View& view, const Hosts& hosts);

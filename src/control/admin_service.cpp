@@ -101,6 +101,7 @@ Result<Json> status(const Context& context, const wire::Principal& who, const Js
     // The nodes that are awaited may all run, and it is unknown ones that are missing.
     if ((context.view.in_doubt() || settings.stamp_ms == 0) && !out.at("awaited_nodes").empty())
       out.update({{"catalog", "not founded"}, {"awaited_nodes", Json::array()}});
+    if (settings.stamp_ms == 0 && out.at("catalog") == "no quorum") out["catalog"] = "not founded";
     for (const char* inner : {"tally", "in_use", "needed_by"}) out.erase(inner);
     // The token may have been revoked, so it is told no name.
     if (who.doubted()) out["damaged_scans"] = out["unreachable_scans"] = Json::array();
@@ -248,9 +249,7 @@ Result<Json> rebuild_now(const Context& context, const wire::Principal& who, con
   const bool discard = in.value("discard_unmarked", false);
   if (discard && who.doubted()) return wire::token_in_doubt();
   const bool force = in.value("force", false);
-  const bool founds = force && context.view.get()->settings.stamp_ms == 0;
-  if (founds && who.doubted() && std::ranges::count(who.only_methods, "cluster.found") == 0)
-    return wire::token_in_doubt();
+  if (force && who.doubted() && context.view.get()->settings.stamp_ms == 0) return wire::token_in_doubt();
   wire::audit_change(who, fmt::format("asked for a rebuild with {}", dump(in)));
   auto rebuilt = rebuild(context, false);
   if (force && (!rebuilt || rebuilt->silent.size() > 1)) {

@@ -10,7 +10,6 @@
 #include "control/pseudonyms.h"
 #include "control/relay.h"
 #include "control/scan_service.h"
-#include "wire/audit.h"
 
 namespace microtome::control {
 namespace {
@@ -63,9 +62,6 @@ class NodeAgent final : public Agent {
         holdings_(router, context_, store, records_),
         election_(context_, relayed_kv_, options.address, options.rack) {
     examine_disks();
-    const Path unfounded = options.dir / kUnfoundedFile;
-    std::error_code ignored;
-    if (std::filesystem::exists(unfounded, ignored) && found()) std::filesystem::remove(unfounded, ignored);
     serve_scans(router, relayed_);
     serve_ingests(router, relayed_, relayed_kv_);
     serve_edits(router, relayed_);
@@ -88,18 +84,6 @@ class NodeAgent final : public Agent {
       view_.merge_unknown({in.get<Member>()});
       return Json::object();
     });
-    serve(router, "cluster.found", Role::admin, Lane::control,
-          [this](const wire::Principal& who, const auto&) -> Result<Json> {
-            if (!who.prefix.empty())
-              return fail(Code::denied, "a token limited to a prefix cannot manage the cluster");
-            // A lone founder meets no other node until it is founded. A forced rebuild would found it too.
-            if (who.doubted() && (founded() || view_.get()->members.size() > 1))
-              return wire::token_in_doubt();
-            if (founded()) return Json{{"new", false}};
-            wire::audit_change(who, "declared the cluster new");
-            MT_TRY(found());
-            return Json{{"new", true}};
-          });
     serve(router, "node.status", Role::admin, Lane::control,
           [this](const auto&, const auto&) { return status(); });
   }
@@ -120,6 +104,12 @@ class NodeAgent final : public Agent {
     return all;
   }
   [[nodiscard]] bool founded() const override { return view_.get()->settings.stamp_ms != 0; }
+  Result<> found() override {
+    Settings settings = first_settings_;
+    settings.stamp_ms = kFounded;
+    view_.merge({}, settings);
+    return view_.save();
+  }
   [[nodiscard]] Runs recorded_runs() const override { return view_.verdict().runs; }
 
  private:
@@ -136,13 +126,6 @@ class NodeAgent final : public Agent {
         return fail(Code::unavailable, "node {} is too new to be known", node);
     }
     return Json{{"nodes", view->roster()}};
-  }
-
-  Result<> found() {
-    Settings settings = first_settings_;
-    settings.stamp_ms = kFounded;
-    view_.merge({}, settings);
-    return view_.save();
   }
 
   Json ping(const Json& in) {

@@ -16,11 +16,6 @@
 
 namespace microtome::control {
 
-// A file that says that the cluster is new. `init` leaves it beside the cluster's files, and whoever acts on
-// it deletes it: a founder's `join` moves it to the node's folder, and an admin's command tells a node. `up`
-// gives it to the nodes of a local cluster if none has run.
-inline constexpr const char* kUnfoundedFile = "unfounded";
-
 struct AgentOptions {
   NodeId id = 0;
   std::string address;
@@ -56,6 +51,8 @@ class Agent {
   [[nodiscard]] virtual std::vector<Member> members() const = 0;
   // Whether it has word of the cluster, and so of its members. Never blocks.
   [[nodiscard]] virtual bool founded() const = 0;
+  // Takes an operator's word that the cluster is new, so that an empty catalog may open. It syncs the disks.
+  virtual Result<> found() = 0;
   // The runs that the catalog records, as last heard from the controller. Never blocks.
   [[nodiscard]] virtual Runs recorded_runs() const = 0;
 };

@@ -255,8 +255,8 @@ Result<Row<Meta>> read_sound_meta(const Context& context) {
 std::unexpected<Error> unfounded() {
   return fail(
       Code::unavailable,
-      "the catalog is empty or may be old, and this node remembers no cluster; if the cluster is new, run "
-      "`microtome catalog found`, and otherwise start its other nodes and mount their disks");
+      "this node remembers no cluster; if the cluster is new, run `microtome catalog found --dir NODE_DIR` "
+      "on a first node's machine, and otherwise start its other nodes and mount their disks");
 }
 
 std::unexpected<Error> raise_behind(const Context& context, const std::string& name, Change guards) {

@@ -35,6 +35,12 @@ void from_json(const Json& in, Saved& saved) {
            in.value("in_doubt", false)};
 }
 
+bool has_only_new_disks(store::Store& store) {
+  auto disks = store.status();
+  std::erase_if(disks, std::not_fn(&store::DiskStatus::readable));
+  return !disks.empty() && std::ranges::all_of(disks, &store::DiskStatus::first_use);
+}
+
 }  // namespace
 
 std::vector<NodeId> View::first_for(const std::string& name, std::size_t count,
@@ -153,11 +159,14 @@ void SharedView::recall() {
   const bool blank = store_ != nullptr && std::ranges::all_of(copies, &Saved::in_doubt) &&
                      store_->versions().empty() && store_->records().list().empty();
   if (const auto text = read_file(file_)) add(*text);
-  // Releases that kept no serial kept no roster on the disks, so blank disks say nothing against theirs.
+  // Releases that kept no serial kept no roster on the disks, so only disks that were never used speak
+  // against their folders.
   const auto needs_disks = [](const Saved& copy) {
     return copy.in_doubt || (copy.serial > 0 && copy.settings.stamp_ms != 0);
   };
-  doubted_ = blank && (copies.empty() ? has_catalog_ : needs_disks(copies.back()));
+  doubted_ =
+      blank && (copies.empty() ? has_catalog_
+                               : needs_disks(copies.back()) || (has_catalog_ && has_only_new_disks(*store_)));
   if (copies.empty()) return;
   // Until a disk bears it out, the folder may be a backup of any age, and so lack any number of members.
   if (blank) copies.back().settings.stamp_ms = 0;

@@ -116,6 +116,7 @@ class Disk {
   [[nodiscard]] bool unconfirmed(const Path& path) const;
   [[nodiscard]] bool locked_by_another() const;
   [[nodiscard]] std::uint64_t id() const { return id_; }
+  [[nodiscard]] bool first_use() const { return new_id_ != 0 && new_id_ == id_; }
   // That of the first disk here whose label, as it was found, had the node's present list of disks. Or 0.
   [[nodiscard]] std::uint64_t joined_id() const { return joined_id_; }
   // Rises when its drafts are lost, since it has left use, or been replaced or emptied.
@@ -159,7 +160,8 @@ class Disk {
   const Path root_;
   WatchedFiles files_;
   Reserve reserve_;
-  std::atomic<std::uint64_t> id_ = 0;  // From its label, or for it.
+  std::atomic<std::uint64_t> id_ = 0;      // From its label, or for it.
+  std::atomic<std::uint64_t> new_id_ = 0;  // Of the last disk that came without a label.
   std::atomic<std::uint64_t> joined_id_ = 0;
   std::atomic<std::uint64_t> generation_ = 0;
   std::atomic<bool> mounted_ = false;

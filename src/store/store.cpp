@@ -261,7 +261,7 @@ class DiskStore final : public Store {
                      context_.inventory.used_bytes(disk.number()), disk.changeable() ? disk.free_bytes() : 0,
                      activity.reads, activity.read_bytes, activity.busy_s, activity.service_ms,
                      activity.queued, disk.problem().empty() ? covered_.problem(disk) : disk.problem(),
-                     disk.room_bytes()});
+                     disk.room_bytes(), disk.first_use()});
     }
     return all;
   }

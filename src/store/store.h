@@ -127,6 +127,7 @@ struct DiskStatus {
   std::uint32_t queued = 0;
   std::string problem;  // For an operator: the error that put the disk in its state, if there was one.
   std::uint64_t room_bytes = 0;  // What it can take before it is full.
+  bool first_use = false;        // It had no label until this process wrote one.
 
   [[nodiscard]] bool writable() const { return state == "ok" || state == "slow"; }
   [[nodiscard]] bool changeable() const { return writable() || state == "full"; }

@@ -69,32 +69,16 @@ TEST(Membership, SilenceNeverLosesTheQuorum) {
   EXPECT_TRUE(quorum_is_lost(three(), cards));
 }
 
-TEST(Membership, ForgottenVotersAreLostWhileTheyAreSilentAndNoMemberRuns) {
-  Cards cards{{"a", seated("a", 1)}};
+TEST(Membership, VotersThatAreGoneAreLostWhileTheyAreSilent) {
+  const Cards cards{{"a", seated("a", 1)}};
   EXPECT_FALSE(quorum_is_lost(three(), cards, {"b"}));
   EXPECT_TRUE(quorum_is_lost(three(), cards, {"b", "c"}));
-  cards["a"].running = true;
-  EXPECT_FALSE(quorum_is_lost(three(), cards, {"b", "c"}));
   EXPECT_FALSE(quorum_is_lost(three(), {{"b", seated("b", 1)}, {"c", seated("c", 1)}}, {"b", "c"}));
 }
 
-TEST(Membership, AVoterIsLostOnceItsNodeSaysSoFromANewAddress) {
-  const Moves moved{{"b", "y"}, {"c", "z"}};
-  Cards cards{{"a", seated("a", 1)}, {"y", unseated("y")}};
-  cards["a"].running = true;
-  EXPECT_FALSE(quorum_is_lost(three(), cards, {}, moved));
-  cards["z"] = {.address = "z"};  // From before it heard of this catalog.
-  EXPECT_FALSE(quorum_is_lost(three(), cards, {}, moved));
-  cards["z"] = unseated("z");
-  EXPECT_TRUE(quorum_is_lost(three(), cards, {}, moved));
-  EXPECT_FALSE(quorum_is_lost(three(), cards));
-  cards["c"] = seated("c", 1);  // The other is a clone.
-  EXPECT_FALSE(quorum_is_lost(three(), cards, {}, moved));
-}
-
-TEST(Membership, ACardWithoutANominationIsRead) {
+TEST(Membership, ACardWithoutTheLaterFieldsIsRead) {
   Json card = unseated("a");
-  card.erase("nomination");
+  for (const char* later : {"remembers", "rewound"}) card.erase(later);
   EXPECT_EQ(decode<Card>(card).value_or(Card()).view, three());
 }
 
@@ -107,12 +91,19 @@ TEST(Membership, AMemberCountsOnlyWithAQuorumThatHoldsTheSame) {
   EXPECT_EQ(accord_of({.generation = 7, .voters = {"a"}}, {}, {}), Accord::agreed);
 }
 
-TEST(Membership, TheEarlierOfTwoRivalFoundingsWins) {
-  const std::uint64_t first = next_generation(0, 1'800'000'000'000);
-  const std::uint64_t rival = next_generation(0, 1'800'000'000'001);
+TEST(Membership, AClusterThatIsDeclaredNewAgainDisplacesNoCatalog) {
+  const std::uint64_t first = first_generation(1'800'000'000'000);
+  const std::uint64_t rival = first_generation(1'800'000'000'001);
   EXPECT_GT(first, rival);
   EXPECT_GT(rival, 0U);
-  EXPECT_GT(next_generation(rival, 1'900'000'000'000), first);
+  EXPECT_GT(next_generation(0, 0), first);
+}
+
+TEST(Membership, ASuccessorDisplacesTheLastCatalogWhateverTheClockSays) {
+  const std::uint64_t last = next_generation(0, 1'900'000'000'000);
+  EXPECT_GT(next_generation(last, 5), last);
+  EXPECT_NE(next_generation(last, 5), next_generation(last, 6));
+  EXPECT_GT(next_generation(0, 1'900'000'000'001), last);  // It need not know of that one.
 }
 
 }  // namespace

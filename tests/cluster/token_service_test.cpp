@@ -62,7 +62,7 @@ TEST_F(HungSave, KeepsNoRevocationFromTheNode) {
   config.founders = {fmt::format("127.0.0.1:{}", other->port())};
   const auto rpc = wire::Rpc::start(config.credentials()).value();
   catalog::EtcdHttp http({});
-  Keeper keeper(scratch.path, config, {}, *rpc, http, book);
+  Keeper keeper(scratch.path, config, {}, *rpc, http);
   TokenService service(book, config, keeper, *rpc);
   service.start([] { return 3; });
 

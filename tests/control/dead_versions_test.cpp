@@ -203,7 +203,7 @@ TEST(DeadVersions, AreNotGuessedAtWhenTheMarkersWereLostWithTheCatalog) {
       stage.world.replace_disks(node, {machine.disks.extents});
     stage.world.replace_catalog({});
     stage.start_all();
-    EXPECT_TRUE(stage.directory().call("cluster.found", Json::object()));
+    EXPECT_TRUE(stage.world.found());
     stage.ingest("b");
     EXPECT_EQ(stage.calls_during(1500s)["freed"], 0);
   });

@@ -267,14 +267,12 @@ TEST(LateDecisions, AnEarlyCatalogInNewFoldersDeniesNoScan) {
   EXPECT_EQ(refusal_beside_an_early_catalog(false), Code::unavailable);
 }
 
-// It is expected to fail.
-TEST(KnownIssues, EarlyFoldersOfAnOldReleaseBesideBlankDisksDenyNoScan) {
-  const auto refusal = refusal_beside_an_early_catalog(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(refusal, Code::not_found), "refusal");
+TEST(LateDecisions, EarlyFoldersOfAnOldReleaseBesideBlankDisksDenyNoScan) {
+  EXPECT_EQ(refusal_beside_an_early_catalog(true), Code::unavailable);
 }
 
 TEST(LateDecisions, NodesThatRestartOnBlankDisksServeOnAnothersWordOrAnOperators) {
-  for (const std::string method : {"", "cluster.found", "cluster.rebuild"}) {
+  for (const std::string method : {"", "found", "cluster.rebuild"}) {
     play(3, [&](Stage& stage) {
       stage.start_all();
       for (auto& [node, machine] : stage.world.machines) {
@@ -287,7 +285,8 @@ TEST(LateDecisions, NodesThatRestartOnBlankDisksServeOnAnothersWordOrAnOperators
         expect_closed(stage, "a");
         EXPECT_TRUE(stage.directory().open("a").error().message.contains("start its other nodes"));
         EXPECT_EQ(stage.status().at("catalog"), "not founded");
-        EXPECT_TRUE(stage.directory().call(method, {{"force", true}}));
+        EXPECT_TRUE(method == "found" ? stage.world.found()
+                                      : stage.directory().call(method, {{"force", true}}).has_value());
       }
       stage.clock.sleep(5s);
       EXPECT_TRUE(stage.ingest_as(stage.directory(), "a")) << method;
@@ -327,7 +326,7 @@ TEST(LateDecisions, AnEmptyClusterOfAnOldReleaseOpensThoughItRestartsBeforeItsDi
       Json roster = Json::parse(machine.disks.notes.at("roster"));
       for (const char* later : {"crc32", "serial"}) roster.erase(later);
       EXPECT_TRUE(write_file_durably(stage.world.dir(node) / control::kRosterFile, dump(roster)));
-      machine.disks = {};
+      machine.disks = {.labelled = true};
       machine.ailments.unmounted = true;
     }
     for (int run = 0; run < 2; ++run) restart_on(stage, stage.world.catalog);

@@ -27,7 +27,7 @@ void found_again(Stage& stage) {
   for (NodeId node = kSeeds; node < kNodes; ++node) stage.world.kill(node);
   stage.world.replace_catalog({});
   stage.start_all();
-  EXPECT_EQ(stage.directory().call("cluster.found", Json::object()).value().at("new"), true);
+  EXPECT_TRUE(stage.world.found());
   stage.clock.sleep(5s);
 }
 

@@ -6,6 +6,7 @@ import random
 import shutil
 import socket
 import subprocess
+import threading
 
 from conftest import Program, lock_holder, wait_until
 
@@ -30,12 +31,16 @@ class Deployment(Program):
         self.folder = folder
         self.env["XDG_CACHE_HOME"] = str(folder / "cache")
         self.processes = {}
+        self.awaited = set()
+        self.founding = threading.Lock()
         self.port, self.reservation = reserve_ports()
 
     def address(self, machine):
         return f"{'localhost' if machine == 1 else f'127.0.0.{machine + 2}'}:{self.port}"
 
-    def init(self, founders):
+    def init(self, founders, found=True):
+        """With `found`, the start of the last of the first machines is followed by `catalog found`."""
+        self.awaited = set(range(founders) if found else ())
         seeds = ",".join(map(self.address, range(founders)))
         self.run("init", "--dir", self.folder / "files", "--seed", seeds)
 
@@ -56,6 +61,18 @@ class Deployment(Program):
     def start(self, machine, **variables):
         command = [self.binary, "node", "--dir", self.home(machine) / "node"]
         self.processes[machine] = subprocess.Popen(command, env=self.env | variables)
+        with self.founding:
+            if self.awaited == {machine}:
+                self.found()
+            self.awaited.discard(machine)
+
+    def found(self, machine=0, *options, status=0):
+        return self.json("catalog", "found", "--dir", self.home(machine) / "node", *options, status=status)
+
+    def found_again(self, machine=0):
+        """Waits until `status` asks for a new catalog, and then makes one."""
+        wait_until(lambda: "catalog found --dir" in self("status", status=None).stdout, 60, "the advice")
+        assert self.found(machine) == {"new": False, "created": True}
 
     def join(self, machine, *options, at=None):
         joined = self.enrol(machine, *options, at=at)

@@ -133,6 +133,7 @@ def test_restored_folders_do_not_wait_for_voters_that_were_retired_since(deploym
         wait_until(lambda gone=machine: gone not in (deployment.voters() or {gone}), timeout=60)
         deployment.kill(machine)
     restore_folders(deployment, staying)
+    deployment.found_again(5)
     deployment.await_health(len(staying))
     assert is_whole(deployment, "a")
 
@@ -148,11 +149,11 @@ def forget_two_voters(deployment):
     assert "the change is made" in deployment("drain", 1, "--forget", status=3).stderr
 
 
-@pytest.mark.xfail(reason="they may be a quorum behind a cut", raises=AssertionError, strict=True)
-def test_a_running_member_does_not_wait_for_two_retired_voters_of_three(deployment):
+def test_founding_does_not_wait_for_two_retired_voters_of_three(deployment):
     forget_two_voters(deployment)
     deployment.kill(0, 1)
     deployment.start(3)
+    deployment.found_again(2)
     wait_until(lambda: deployment.voters() == {2, 3}, timeout=15)
 
 
@@ -162,6 +163,7 @@ def test_restored_folders_give_no_id_twice(deployment):
         back_up_folder(deployment, machine)
     assert deployment.enrol(3)["id"] == 3
     restore_folders(deployment, ALL)
+    deployment.found_again()
     deployment.await_health(3)
     assert deployment.enrol(4)["id"] == 4
 
@@ -187,6 +189,7 @@ def test_members_from_before_a_voter_moved_become_three_again(deployment):
     shutil.rmtree(deployment.home(3) / "node/catalog")
     restore_folders(deployment, ALL)
     start(deployment, 3, 4)
+    deployment.found_again()
     wait_until(lambda: len(deployment.voters()) == 3 and 0 not in deployment.voters())
     wait_until(lambda: is_whole(deployment, "a"))
 
@@ -222,6 +225,7 @@ def test_nothing_goes_back_with_the_nodes_folders(deployment, tmp_path):
     deployment("drain", 3)
     assert ingest(deployment, "a", "--replace")["version"] == 2
     restore_folders(deployment, range(4))
+    deployment.found_again()
     wait_until(lambda: deployment("status", "--check", status=None).returncode == 0, timeout=60)
     assert "revoked" in deployment("ls", "--cluster", tmp_path / "bob.json", status=1).stderr
     assert deployment.json("info", "a")["version"] == 2

@@ -1,5 +1,6 @@
-"""Only a new cluster is founded, and no node is taken for another."""
+"""Only a command creates a catalog, and no node is taken for another."""
 
+import json
 import shutil
 import signal
 import subprocess
@@ -11,64 +12,101 @@ from test_catalog_backups import ask_etcd
 from test_machines import SMALL, addresses, grow, is_whole
 
 
-@pytest.mark.parametrize("at_init", [True, False], ids=["the first status", "catalog found"])
-def test_machines_that_join_with_a_copy_of_the_file_are_founded_by_the_admin(deployment, at_init):
-    deployment.init(founders=3)
-    mark = deployment.folder / "files/unfounded"
-    written = mark.read_text()
-    mark.unlink()
-    for machine in range(4):
-        deployment.join(machine)
-    wait_until(lambda: "catalog found" in deployment("info", "a", status=3).stderr)
-    if at_init:
-        mark.write_text(written)
-        assert len(deployment.json("status")["nodes"]) == 4
-        assert not mark.exists()
-    else:
-        mark.write_text(str(int(written) - 8 * 24 * 3600))
-        assert deployment.json("status")["catalog"] == "not founded"
-        deployment("catalog", "found")
-    deployment.await_health(4)
-
-
-def test_a_lone_founder_that_joins_with_a_copy_of_the_file_is_founded_by_the_admin(deployment):
-    deployment.init(founders=1)
-    (deployment.folder / "files/unfounded").unlink()
+def test_everything_that_waits_for_the_founding_names_its_command(deployment):
+    command = "microtome catalog found --dir"
+    deployment.init(founders=3, found=False)
+    assert command in deployment.enrol(3, "--wait-s", 0, status=3)["message"]
     for machine in range(3):
         deployment.join(machine)
-    deployment("catalog", "found")
+    wait_until(lambda: command in deployment("info", "a", status=3).stderr)
+    wait_until(lambda: deployment.json("status")["catalog"] == "not founded")
+    assert command in deployment("status", "--check", status=1).stdout
+    assert command in deployment.enrol(3, "--wait-s", 5, status=3)["message"]  # Past any node's patience.
+    wait_until(lambda: all(command in deployment.log(machine) for machine in range(3)))
+    assert deployment.json("catalog")["generation"] == "0"
+    assert not any(map(deployment.etcd_pid, range(3)))
+
+    assert deployment.found(2) == {"new": True, "created": True}
+    assert deployment.join(3) == 3
+    deployment.await_health(4)
+    generation = deployment.json("catalog")["generation"]
+    assert deployment.found(3) == {"new": False, "created": False}
+    assert deployment.json("catalog")["generation"] == generation
+
+
+def test_founding_waits_for_the_first_nodes_and_may_run_on_all_at_once(deployment):
+    deployment.init(founders=3, found=False)
+    for machine in range(3):
+        deployment.enrol(machine)
+    for machine in range(2):
+        deployment.start(machine)
+    wait_until(lambda: deployment.address(2) in deployment.found(0, "--wait-s", 0, status=3)["message"])
+    commands = [deployment.popen("catalog", "found", "--dir", deployment.home(k) / "node") for k in range(3)]
+    deployment.start(2)
+    assert [command.wait() for command in commands] == [0, 0, 0]
     deployment.await_health(3)
 
 
-def test_a_founders_folder_founds_no_cluster_once_the_week_is_over(deployment):
-    deployment.init(founders=3)
-    written = (deployment.folder / "files/unfounded").read_text()
-    deployment.enrol(0)
-    mark = deployment.home(0) / "node/unfounded"
-    assert mark.read_text() == written
-    mark.write_text(str(int(written) - 8 * 24 * 3600))
-    deployment.start(0)
-    for machine in (1, 2):
-        deployment.join(machine)
-    wait_until(lambda: "catalog found" in deployment("info", "a", status=3).stderr)
-    assert deployment.json("status")["catalog"] == "not founded"
-
-
-def test_a_folder_from_before_the_founding_takes_its_id_from_its_disks(deployment):
+def test_founding_needs_a_nodes_folder(deployment):
     deployment.init(founders=1)
-    (deployment.folder / "files/unfounded").unlink()
+    assert "--dir" in deployment("catalog", "found", status=2).stderr
+    assert "not a node's folder" in deployment.found(0, status=2)["message"]
+
+
+def test_founding_a_replaced_lone_seed_leaves_the_running_catalog_alone(deployment):
+    deployment.init(founders=1)
+    for machine in range(3):
+        deployment.join(machine)
+    deployment.await_health(3)
+    generation = deployment.json("catalog")["generation"]
+    deployment.lose(0)
+    deployment.env["XDG_CACHE_HOME"] = str(deployment.folder / "no-cache")
+    deployment.join(0)
+    assert deployment.found() == {"new": False, "created": False}
+    deployment.await_health(3)
+    assert deployment.json("catalog")["generation"] == generation
+
+
+def as_joined_before_the_founding(deployment, machine, wrong_id):
+    """Release 0.4 left such a folder."""
+    file = deployment.home(machine) / "node/node.json"
+    fields = json.loads(file.read_text())
+    file.write_text(json.dumps(fields | {"format": 1, "join_nonce": "a1", "id": wrong_id}))
+    return file
+
+
+def test_an_unconfirmed_id_of_an_earlier_release_is_settled_by_the_cluster_or_the_disks(deployment):
+    deployment.init(founders=1)
     deployment.join(0)
     deployment.enrol(1)
-    file = deployment.home(1) / "node/node.json"
-    provisional = file.read_text()
+    file = as_joined_before_the_founding(deployment, 1, wrong_id=0)
+    unconfirmed = file.read_text()
     deployment.start(1)
     deployment.join(2)
-    deployment("catalog", "found")
     deployment.await_health(3)
+    assert json.loads(file.read_text())["format"] == 2  # Which that release refuses.
     deployment.kill(0, 1)  # The backup knows only of node 0.
-    file.write_text(provisional)
+    file.write_text(unconfirmed)
     deployment.start(1, XDG_CACHE_HOME=str(deployment.folder / "no-cache"))
     wait_until(lambda: deployment("ls", status=None).returncode == 0, timeout=60)
+
+
+def test_up_founds_a_cluster_whose_nodes_ran_before_it_could(start_cluster):
+    """As after an `up` that was interrupted."""
+    cluster = start_cluster(nodes=3)
+    cluster.down()
+    for path in cluster.dir.glob("node-*/*"):
+        if path.name != "node.json":
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        if path.name.startswith("disk-"):
+            path.mkdir()
+    with cluster.popen("node", "--dir", cluster.node_dir(0)) as node:
+        try:
+            wait_until((cluster.node_dir(0) / "roster.json").exists)
+            cluster.up()
+            cluster("ingest", "phantom:1", "--name", "a", *SMALL)
+        finally:
+            node.kill()
 
 
 def test_blank_first_nodes_of_a_local_cluster_wait_too(start_cluster):
@@ -109,6 +147,7 @@ def test_reinstalled_nodes_do_not_wait_for_a_retired_founder(deployment):
     deployment.reinstall(1, 2, 3)
     for machine in (1, 2, 3):
         deployment.join(machine)
+    deployment.found_again(3)
     deployment.await_health(3)
 
 
@@ -119,6 +158,7 @@ def test_reinstalled_nodes_do_not_wait_for_one_dead_founder(deployment):
     deployment.reinstall(1, 2, 3)
     for machine in (1, 2, 3):
         deployment.join(machine)
+    deployment.found_again(1)
     wait_until(lambda: is_whole(deployment, "a"))
 
 
@@ -135,6 +175,7 @@ def test_reinstalled_nodes_do_not_wait_for_one_dead_node_once_the_founder_is_ret
     deployment.reinstall(1, 3)
     for machine in (1, 3):
         deployment.join(machine)
+    deployment.found_again(1)
     wait_until(lambda: is_whole(deployment, "a"), timeout=60)
 
 
@@ -151,6 +192,7 @@ def test_reinstalled_nodes_do_not_wait_for_one_that_missed_the_founders_retireme
     deployment.reinstall(1, 3, 4)
     for machine in (3, 1, 4):
         deployment.join(machine)
+    deployment.found_again(1)
     wait_until(lambda: is_whole(deployment, "a"), timeout=60)
 
 
@@ -162,6 +204,7 @@ def test_reinstalled_nodes_do_not_wait_for_a_blank_founder_that_awaits_a_retired
     deployment.reinstall(1, 3)
     for machine in (2, 1, 3):
         deployment.join(machine)
+    deployment.found_again(2)
     deployment.await_health(3)
 
 
@@ -174,10 +217,11 @@ def test_reinstalled_nodes_do_not_wait_for_two_blank_founders_that_await_a_retir
     deployment.reinstall(3)
     for machine in (1, 2, 3):
         deployment.join(machine)
+    deployment.found_again(1)
     wait_until(lambda: deployment.voters() == {1, 2, 3}, timeout=60)
 
 
-def test_reinstalled_nodes_do_not_wait_for_a_stand_in_that_missed_two_retirements(deployment):
+def test_reinstalled_nodes_do_not_wait_for_a_node_that_missed_two_retirements(deployment):
     deployment.init(founders=1)
     for machine in range(6):
         deployment.join(machine)
@@ -195,10 +239,11 @@ def test_reinstalled_nodes_do_not_wait_for_a_stand_in_that_missed_two_retirement
     deployment.reinstall(1, 3, 4, 5)
     for machine in (3, 1, 4, 5):
         deployment.join(machine)
+    deployment.found_again(1)
     wait_until(lambda: is_whole(deployment, "a"), timeout=60)
 
 
-def test_blank_founders_do_not_talk_one_into_founding_that_awaits_the_nodes_it_remembers(deployment):
+def test_blank_founders_beside_a_reinstalled_one_found_nothing(deployment):
     grow(deployment, 5)
     wait_until(lambda: (deployment.home(0) / "node/roster.json").read_text().count('"active"') == 5)
     deployment.kill(3, 4)
@@ -236,12 +281,21 @@ def replace_first_machines(deployment):
         deployment.lose(machine)
     for machine in range(3):
         deployment.join(machine)
-    wait_until(deployment.voters)
+    wait_until(lambda: state_of_catalog(deployment) == "not founded")
     return stored
+
+
+def state_of_catalog(program):
+    return program.json("status", status=None).get("catalog")
 
 
 def voxels(deployment, name):
     return (deployment.folder / "out.raw").read_bytes() if is_whole(deployment, name) else None
+
+
+def found_once_remembered(deployment):
+    wait_until(lambda: state_of_catalog(deployment) == "no quorum")
+    deployment.found_again()
 
 
 def test_blank_first_machines_wait_for_the_others(deployment):
@@ -251,14 +305,17 @@ def test_blank_first_machines_wait_for_the_others(deployment):
     deployment("info", "a", status=3)
     deployment.start(3)
     deployment.start(4)
+    found_once_remembered(deployment)
     wait_until(lambda: voxels(deployment, "a") == stored, timeout=60)
 
 
 def test_blank_first_machines_give_no_id_that_is_in_use(deployment):
     stored = replace_first_machines(deployment)
+    deployment.enrol(5, "--wait-s", 0, status=3)
+    deployment.start(4)  # The other is known only from its roster.
+    found_once_remembered(deployment)
     for machine in (5, 6, 7):
         deployment.join(machine)
-    deployment.start(4)  # The other is known only from its roster.
     wait_until(lambda: len(deployment.json("status")["nodes"]) == 8, timeout=60)
     deployment.start(3)
     wait_until(lambda: voxels(deployment, "a") == stored, timeout=60)
@@ -277,9 +334,11 @@ def test_blank_first_machines_give_no_id_of_a_machine_that_has_yet_to_start(depl
         deployment.lose(machine)
     for machine in range(3):
         deployment.join(machine)
-    wait_until(deployment.voters)
-    assert [deployment.join(machine) for machine in (5, 6)] == [3, 4]
+    wait_until(lambda: state_of_catalog(deployment) == "not founded")
+    deployment.enrol(5, "--wait-s", 0, status=3)
     deployment.join(3)
+    found_once_remembered(deployment)
+    assert [deployment.join(machine) for machine in (5, 6)] == [5, 6]
     deployment.await_health(6)
     assert 4 not in addresses(deployment)
 
@@ -298,11 +357,31 @@ def test_the_sides_of_a_forced_split_give_different_ids(deployment):
     assert deployment.enrol(6, *seed)["id"] != first
 
 
-@pytest.mark.xfail(reason="a copy may found the cluster for a week", raises=AssertionError, strict=True)
 def test_an_unused_copy_of_the_files_does_not_found_the_cluster_again(deployment):
+    """Release 0.4 left this file beside admin.json and in a first node's folder."""
     replace_first_machines(deployment)
-    (deployment.folder / "files/unfounded").write_text(str(int(time.time())))
+    deployment.kill(0)
+    for folder in (deployment.folder / "files", deployment.home(0) / "node"):
+        (folder / "unfounded").write_text(str(int(time.time())))
+    deployment.start(0)
+    wait_until(lambda: deployment.json("status")["nodes"][0]["state"] != "down")
     assert deployment.json("status")["catalog"] == "not founded"
+    deployment("info", "a", status=3)
+
+
+def assert_founds_nothing(program, deployment):
+    program("catalog", "found", status=2)
+    assert "--dir" in program("catalog", "reset", status=3).stderr
+    program("rebuild", "--force", status=3)
+    assert "declared the cluster new" not in deployment.log(0)
+    assert deployment.json("status")["catalog"] == "not founded"
+    assert deployment.json("catalog")["generation"] == "0"
+
+
+def test_no_token_founds_blank_first_machines(deployment):
+    """They vouch for one another's lists of tokens, which lack every revocation."""
+    replace_first_machines(deployment)
+    assert_founds_nothing(deployment, deployment)
 
 
 def replace_lone_seed(deployment, revoked):
@@ -322,32 +401,23 @@ def replace_lone_seed(deployment, revoked):
 
 
 def test_a_revoked_token_does_not_found_a_blank_lone_seed(deployment):
-    revoked = replace_lone_seed(deployment, "second")
-    with revoked.popen("catalog", "found") as founding:  # Each tries for 15 s.
-        revoked("rebuild", "--force", status=3)
-    assert founding.returncode == 3
-    assert "declared the cluster new" not in deployment.log(0)
-    assert deployment.json("status")["catalog"] == "not founded"
+    assert_founds_nothing(replace_lone_seed(deployment, "second"), deployment)
 
 
-@pytest.mark.xfail(reason="it is just like the first day", raises=AssertionError, strict=True)
 def test_the_first_admin_token_does_not_found_a_blank_lone_seed_once_it_is_revoked(deployment):
     replace_lone_seed(deployment, "admin")
-    with deployment.popen("catalog", "found") as founding:
-        wait_until(lambda: founding.poll() is not None or "declared the cluster new" in deployment.log(0))
-        founding.kill()
-    assert "declared the cluster new" not in deployment.log(0)
+    assert_founds_nothing(deployment, deployment)
 
 
 def test_a_second_founding_replaces_no_scan_and_loses_none(deployment):
     first = replace_first_machines(deployment)
-    (deployment.folder / "files/unfounded").write_text(str(int(time.time())))  # As in an unused copy.
-    deployment("status")
+    assert deployment.found()["new"]
     deployment("ingest", "phantom:2", "--name", "a", *SMALL)
     second = voxels(deployment, "a")
     assert second != first
     deployment.start(3)
     deployment.start(4)
+    deployment.found_again()
 
     def names():
         return [scan["name"] for scan in deployment.json("ls", status=None).get("scans", [])]
@@ -360,7 +430,7 @@ def test_a_second_founding_replaces_no_scan_and_loses_none(deployment):
 
 def test_a_machine_whose_id_a_second_founding_gave_away_joins_again_with_its_disks(deployment):
     stored = replace_first_machines(deployment)
-    deployment("catalog", "found")
+    deployment.found()
     for machine in (5, 6):
         deployment.join(machine)
     deployment.await_health(5)
@@ -461,6 +531,7 @@ def test_scans_open_after_voters_that_the_quorum_needs_change_their_addresses(de
     deployment.stop(*moved)
     for machine in moved:
         assert deployment.join(machine, at=machine + 10) == machine
+    deployment.found_again(moved[0])
     wait_until(lambda: voxels(deployment, "a") == stored, timeout=60)
     assert deployment.json("info", "a")["version"] == 1
 
@@ -474,6 +545,8 @@ def test_scans_open_after_two_voters_change_their_addresses_in_turn(deployment):
     for machine in (1, 2):
         deployment.stop(machine)
         deployment.join(machine, at=machine + 10)
+        if machine == 2:  # Needed unless the first had its vote back by now.
+            deployment.found()
         moved = deployment.address(machine + 10)
         wait_until(lambda moved=moved: moved in (deployment.home(0) / "node/roster.json").read_text(), 60)
     wait_until(lambda: deployment.voters() == {0, 11, 12}, timeout=60)
@@ -489,7 +562,8 @@ def test_a_cluster_of_two_is_mended_with_a_third_machine(deployment):
     deployment("ingest", "phantom:1", "--name", "a", *SMALL)
     deployment.lose(1)
     assert "catalog reset" in deployment.enrol(2, "--wait-s", 0, status=3)["message"]
-    deployment("catalog", "reset")
+    assert "--dir" in deployment("catalog", "reset", status=3).stderr
+    deployment("catalog", "reset", "--dir", deployment.home(0) / "node")
     deployment.join(2)
     deployment("rebuild")
     wait_until(lambda: is_whole(deployment, "a"), timeout=60)

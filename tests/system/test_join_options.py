@@ -3,13 +3,11 @@
 import json
 
 
-def test_a_provisional_id_outlasts_another_nodes_change_of_address(deployment):
+def test_an_unstarted_machines_id_outlasts_another_nodes_change_of_address(deployment):
     deployment.init(founders=3)
-    (deployment.folder / "files/unfounded").unlink()
     for machine in range(4):
         deployment.join(machine)
     assert deployment.enrol(4)["id"] == 4
-    deployment("catalog", "found")
     deployment.await_health(4)
     deployment.stop(3)
     deployment.join(3, at=13)

@@ -50,6 +50,7 @@ def test_folders_from_before_disks_were_added_use_all_the_disks(deployment):
     for machine in machines:
         (deployment.home(machine) / "backup").rename(deployment.home(machine) / "node")
         deployment.start(machine)
+    deployment.found_again()
     deployment.await_health(3)
     assert [name for name in names if is_whole(deployment, name)] == names
     for machine in machines:  # The folders no longer depend on their first disks for the list.
@@ -74,6 +75,7 @@ def test_an_id_is_never_given_twice(deployment):
     for machine in range(3):
         shutil.rmtree(deployment.home(machine) / "node/catalog")
         deployment.start(machine)
+    deployment.found_again()
     assert deployment.join(5) == 6
     deployment.await_health(4)
 
@@ -98,6 +100,7 @@ def test_a_machine_that_joins_again_without_its_folder_keeps_its_rack(deployment
         deployment.enrol(machine)
     for machine in range(4):
         deployment.start(machine)
+    deployment.found_again()
     deployment.await_health(4)
     assert racks() == [1, 2, 3, 4]
 
@@ -133,6 +136,7 @@ def test_machines_keep_their_ids_in_any_order_and_at_new_addresses(deployment):
     deployment.reinstall(*range(6))
     places = {5: 4, 4: 15, 3: 3, 2: 0, 1: 1, 0: 2}
     assert [deployment.join(machine, at=at) for machine, at in places.items()] == list(places)
+    deployment.found_again()
     deployment.await_health(6)
     assert addresses(deployment) == {machine: deployment.address(at) for machine, at in places.items()}
     wait_until(lambda: is_whole(deployment, "a"))
@@ -160,6 +164,8 @@ def test_reinstalled_founders_wait_for_the_nodes_that_their_disks_remember(deplo
     deployment("info", "a", status=3)
     time.sleep(1)
     assert deployment.json("catalog")["generation"] == "0"
+    deployment.found_again()
+    deployment("info", "a", status=3)
     deployment.start(3)
     deployment.start(4)
     deployment.await_health(5)

@@ -142,10 +142,10 @@ def test_a_revoked_admin_can_do_no_harm_through_a_lone_node_with_an_old_folder(s
     wait_until(lambda: ann("catalog", status=None).returncode == 0)
 
     assert ann.json("status")["catalog"] == "no quorum"
-    ann("catalog", "reset")
-    ann("rebuild", "--force")
+    ann("rebuild", "--force", status=3)
     harms = (["token", "revoke", "bo"], ["token", "list"], ["ls"], ["info", "secret"], ["rm", "secret"])
     harms += (
+        ["catalog", "reset"],
         ["settings", "--grace-s", 1],
         ["drain", 0, "--forget"],
         ["rebuild", "--force", "--discard-unmarked"],
@@ -156,7 +156,7 @@ def test_a_revoked_admin_can_do_no_harm_through_a_lone_node_with_an_old_folder(s
 
     cluster.up()
     wait_until(lambda: is_refused(ann, "has been revoked"), timeout=10)
-    wait_until(lambda: cluster.etcd_pid(3) is None, what="the end of the revoked admin's catalog")
+    assert cluster.etcd_pid(3) is None
     assert cluster.json("catalog")["generation"] == generation
     assert Program(tmp_path / "bo.json").json("info", "secret")["version"] == 1
     assert cluster.json("ingest", "phantom:1", "--name", "secret", "--replace", *SMALL)["version"] == 2
@@ -268,7 +268,7 @@ def test_an_admin_mends_a_cluster_from_its_last_node(deployment):
     deployment.lose(0)
     deployment.processes[1] = deployment.popen("node", "--dir", deployment.folder / "machine-1/node")
     wait_until(lambda: deployment("status", status=None).returncode == 0)
-    deployment("catalog", "reset")
+    deployment("catalog", "reset", "--dir", deployment.home(1) / "node")
     founded = deployment.json("catalog")["generation"]
     deployment("rebuild")
     assert deployment.join(2) == 2

@@ -143,8 +143,7 @@ class Mistakes {
       return machine.second.disks.extents.empty() && machine.second.disks.records.empty();
     };
     if (!std::ranges::all_of(world_.machines, blank)) return;
-    for (int attempt = 0; attempt < 30 && !admin_.directory->call("cluster.found", Json::object()); ++attempt)
-      scheduler_.sleep(1s);
+    world_.found();
   }
 
   bool set_duty(client::Directory& directory, NodeId node, control::Duty duty) {

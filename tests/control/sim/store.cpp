@@ -139,7 +139,7 @@ class Store final : public store::Store {
     if (room() == 0) machine_.seen_full = world_.scheduler.now();
     const char* state = machine_.ailments.read_only ? "read-only" : room() == 0 ? "full" : "ok";
     std::vector<store::DiskStatus> disks{
-        {.path = "disk", .state = state, .room_bytes = room() * kExtentBytes}};
+        {.path = "disk", .state = state, .room_bytes = room() * kExtentBytes, .first_use = first_use_}};
     for (const auto& [id, extents] : machine_.disks.extents)
       disks[0].used_bytes += extents.size() * kExtentBytes;
     if (machine_.ailments.unmounted) disks.clear();
@@ -212,6 +212,7 @@ class Store final : public store::Store {
   Process& process_;
   NodeId node_;
   Machine& machine_;
+  const bool first_use_ = !std::exchange(machine_.disks.labelled, true);
   sim::Records records_{world_, process_, machine_};
   std::uint64_t loss_stamp_ = 0;
 };

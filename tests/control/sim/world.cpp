@@ -38,14 +38,19 @@ World::~World() {
   std::filesystem::remove_all(dir_, ignored);
 }
 
+bool World::found() {
+  for (const auto& [node, machine] : machines) {
+    if (const auto run = machine.running) return !run->agent->founded() && run->agent->found();
+  }
+  return false;
+}
+
 void World::start(NodeId node, NodeId id) {
   Machine& machine = machines[node];
   if (machine.running) return;
   machine.loss_stamp = scheduler.random();
   if (std::filesystem::create_directory(dir(node)) && id >= founders)
     MT_CHECK(control::flag_newcomer(dir(node)));
-  if (catalog_life == 0 && !catalog.entries.contains(control::key::kMeta))
-    MT_CHECK(write_file_durably(dir(node) / control::kUnfoundedFile, ""));
   machine.running = std::make_shared<Incarnation>(scheduler);
   Incarnation& run = *machine.running;
   run.process.advance_clock(machine.clock_ahead);
@@ -67,6 +72,7 @@ void World::start(NodeId node, NodeId id) {
        .first_settings = first_settings});
   MT_CHECK(agent.has_value());
   run.agent = *std::move(agent);
+  if (catalog_life == 0 && !catalog.entries.contains(control::key::kMeta)) MT_CHECK(run.agent->found());
   run.agent->start();
 }
 

@@ -22,6 +22,7 @@ struct Disks {
       rotten{};  // Among `extents`, until a read shows that they are bad.
 
   std::map<std::string, std::string> frozen_notes{};  // On a further disk, which is read-only.
+  bool labelled = false;
 };
 
 struct Catalog {
@@ -140,6 +141,8 @@ class World {
   // Runs node `id` on the machine `node`. Calls to that id still go to the machine of the same number.
   void start(NodeId node, NodeId id);
   void kill(NodeId node);
+  // As `catalog found` does on the first running node. Returns whether it declared the cluster new.
+  bool found();
   // Kills it, and puts `disks` in place of all that it had.
   void replace_disks(NodeId node, Disks disks);
   // Kills it, and takes its folder but not its disks.
