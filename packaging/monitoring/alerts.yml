@@ -1,43 +1,51 @@
 # Prometheus alert rules for Microtome. Critical means that reads or ingests fail, or that data is at risk.
 # The controller reports the cluster's figures. They are taken by job, so an election does not restart an alert.
+# microtome_problems counts the reasons for which `microtome status --check` fails, and each kind has an alert.
 groups:
   - name: microtome-data
     rules:
       - alert: MicrotomeScansDamaged
-        expr: max by (job) (microtome_scans_damaged) > 0
+        expr: max by (job) (microtome_problems{kind="damaged"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} scans have extents with no good copy."
+          summary: Some scans have extents with no good copy.
           description: Wipe no disk. Run `microtome status` and `microtome ls --damaged`.
       - alert: MicrotomeExtentsUnreachable
-        expr: max by (job) (microtome_extents_unreachable + microtome_extents_lost) > 0
+        expr: max by (job) (microtome_problems{kind="unreachable"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} extents cannot be read, so some slices fail."
+          summary: Some extents cannot be read, so some slices fail.
           description: Start the nodes that `microtome status` names.
       - alert: MicrotomeExtentsHaveOneCopy
-        expr: max by (job) (microtome_extents_one_copy) > 0
+        expr: max by (job) (microtome_problems{kind="one_copy"}) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} extents have one copy, so another failure could lose data."
+          summary: Some extents have one copy, so another failure could lose data.
           description: Restart no other node until repair has finished. `microtome status` shows its progress.
       - alert: MicrotomeRepairFailing
-        expr: max by (job) (microtome_repair_jobs_failing) > 0
+        expr: max by (job) (microtome_problems{kind="stuck_jobs"}) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} repair jobs fail or can go no further."
+          summary: Some repair jobs keep failing or can go no further.
           description: "`microtome status` gives the reason."
       - alert: MicrotomeRackHasBothCopies
-        expr: max by (job) (microtome_racks_with_both_copies) > 0
+        expr: max by (job) (microtome_problems{kind="rack"}) > 0
         for: 6h
         labels: {severity: warning}
         annotations:
           summary: The loss of one rack would lose data.
           description: "`microtome status` names the racks."
+      - alert: MicrotomeCheckFailing
+        expr: max by (job, kind) (microtome_problems{kind!~"damaged|unreachable|one_copy|stuck_jobs|rack|catalog|awaited_nodes|controller|voters"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "`microtome status --check` fails with a problem of the kind {{ $labels.kind }}."
+          description: "`microtome status` says what to do."
 
   - name: microtome-nodes
     rules:
@@ -107,19 +115,19 @@ groups:
   - name: microtome-catalog
     rules:
       - alert: MicrotomeCatalogDown
-        expr: count by (job) (microtome_node_info) unless max by (job) (microtome_catalog_ok) == 1
+        expr: count by (job) (microtome_node_info) unless max by (job) (microtome_problems{kind=~"catalog|awaited_nodes|controller"}) == 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: No controller reports a working catalog, so scans cannot be opened, ingested or repaired.
           description: Run `microtome status`. If it shows a controller, add that node to Prometheus' targets.
-      - alert: MicrotomeCatalogLacksVoter
-        expr: max by (job) (microtome_catalog_voters) < max by (job) (microtome_catalog_wanted_voters)
+      - alert: MicrotomeCatalogVoters
+        expr: max by (job) (microtome_problems{kind="voters"}) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: The catalog has only {{ $value }} running voters.
-          description: "`microtome catalog` shows each member."
+          summary: A voter of the catalog is missing, unwell or badly placed.
+          description: "`microtome status` says which, and `microtome catalog` shows each member."
       - alert: MicrotomeCatalogAlarm
         expr: max by (job) (microtome_catalog_alarms) > 0
         for: 2m

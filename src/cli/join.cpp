@@ -74,7 +74,7 @@ Action declare(CLI::App& app) {
                  "For tests: added to each disk operation");
   app.option_defaults()->always_capture_default();
   app.add_option("--replace-after-s", options->replace_after_s,
-                 "Silence after which a catalog member is replaced");
+                 "Silence after which a catalog member is replaced; by default 120");
   app.add_option("--wait-s", *wait_s, "How long to wait for the cluster to be founded");
   return [options, user, wait_s](const Globals& globals) { return join(*options, *user, *wait_s, globals); };
 }

@@ -108,7 +108,9 @@ Result<> show_status(const Globals& globals, bool check) {
     const auto answer = admin.rpc().call(*seen.reporter, "catalog.health", {Json::object()}, kHealthTime);
     if (answer) health = answer->fields;
   }
-  std::vector<std::string> problems = cluster::find_problems(status, health);
+  std::vector<std::string> problems;
+  for (cluster::Problem& problem : cluster::find_problems(status, health))
+    problems.push_back(std::move(problem.text));
   if (seen.reporter) {
     problems.push_back(fmt::format("{} could not reach these nodes, which are running: {}",
                                    seen.first ? fmt::format("node {}", *seen.first) : "one node",

@@ -47,18 +47,27 @@ Result<std::string> ip_or(const std::string& given, const std::string& otherwise
 }
 
 // Everything but the id.
-Result<NodeConfig> describe_node(const Charter& charter, const JoinOptions& options) {
+Result<NodeConfig> describe_node(const Charter& charter, const JoinOptions& options,
+                                 const NodeConfig& before) {
   const Address address = MT_TRY(parse_node_address(options.address));
   MT_TRY(check_throttle(options.throttle));
   NodeConfig config = NodeConfig::under(charter);
   config.address = address.text();
-  config.listen_ip = MT_TRY(ip_or(options.listen_ip, address.is_ip() ? address.host : "::"));
-  config.metrics_ip = MT_TRY(ip_or(options.metrics_ip, address.is_loopback() ? address.host : "127.0.0.1"));
+  // An IP of the node's former address would be wrong at its new one.
+  const bool stays = Address::parse(before.address).value_or(Address()).host == address.host;
+  const auto kept_or = [&](const std::string& ip, const std::string& otherwise) {
+    return !ip.empty() && (stays || Address{ip}.is_wildcard()) ? ip : otherwise;
+  };
+  config.listen_ip =
+      MT_TRY(ip_or(options.listen_ip, kept_or(before.listen_ip, address.is_ip() ? address.host : "::")));
+  config.metrics_ip = MT_TRY(ip_or(
+      options.metrics_ip, kept_or(before.metrics_ip, address.is_loopback() ? address.host : "127.0.0.1")));
   config.seeds = MT_TRY(parse_seeds(options.seeds));
-  if (options.cache_mb != 0) config.cache_mb = options.cache_mb;
-  config.threads = options.threads;
+  config.rack = options.rack ? options.rack : before.rack;
+  if (options.cache_mb != 0U) config.cache_mb = options.cache_mb ? options.cache_mb : before.cache_mb;
+  config.threads = options.threads.value_or(before.threads);
   config.throttle = options.throttle;
-  config.replace_after_s = options.replace_after_s;
+  config.replace_after_s = options.replace_after_s.value_or(before.replace_after_s);
   config.identity = MT_TRY(issue_certificate(charter.authority, address));
   for (NodeId id = 0; id < charter.founders.size(); ++id) config.known.push_back({id, charter.founders[id]});
   std::set<Path> seen;
@@ -176,10 +185,9 @@ Result<Charter> init_cluster(const Path& dir, const std::vector<std::string>& se
 
 Result<NodeConfig> join_cluster(const JoinOptions& options, const Waiting& waiting) {
   const Charter charter = MT_TRY(Charter::load(options.join_file));
-  NodeConfig config = MT_TRY(describe_node(charter, options));
   const Path dir = options.dir;
   const auto before = NodeConfig::load(dir);
-  config.rack = options.rack || !before ? options.rack : before->rack;
+  NodeConfig config = MT_TRY(describe_node(charter, options, before.value_or(NodeConfig())));
   if (before) {
     MT_TRY(check_folder(*before, config, options.dir));
     config.known = before->known;

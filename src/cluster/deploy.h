@@ -13,19 +13,20 @@ namespace microtome::cluster {
 // first one to three nodes.
 Result<Charter> init_cluster(const Path& dir, const std::vector<std::string>& seeds);
 
+// A setting that is left out stays as the node's folder has it.
 struct JoinOptions {
   std::string join_file;
   std::string dir;
   std::string address;
   std::vector<std::string> disks;
-  std::vector<std::string> seeds;     // Running nodes to ask for an id, besides the first nodes.
-  std::string listen_ip;              // By default the address's own IP, or every interface for a name.
-  std::string metrics_ip;             // By default loopback.
-  std::optional<std::uint32_t> rack;  // By default the one that the node had.
-  std::uint32_t cache_mb = 0;         // 0 is a quarter of the memory that the node may use.
-  unsigned threads = 0;
+  std::vector<std::string> seeds;         // Running nodes to ask for an id, besides the first nodes.
+  std::string listen_ip;                  // By default the address's own IP, or every interface for a name.
+  std::string metrics_ip;                 // By default loopback.
+  std::optional<std::uint32_t> rack;      // By default the one that the node had.
+  std::optional<std::uint32_t> cache_mb;  // 0 is a quarter of the memory that the node may use.
+  std::optional<unsigned> threads;
   store::Throttle throttle;
-  std::uint32_t replace_after_s = NodeConfig().replace_after_s;
+  std::optional<std::uint32_t> replace_after_s;
 };
 
 // Writes the node's folder, and starts nothing. Repeating it keeps the id, and changes the settings or the

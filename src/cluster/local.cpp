@@ -73,7 +73,7 @@ Result<> start_gateway(const Path& dir, std::uint16_t port) {
 
 Result<LocalCluster> LocalCluster::create(const Path& dir, const LocalSettings& settings) {
   MT_TRY(check_settings(settings));
-  MT_TRY(find_etcd());
+  MT_TRY(check_etcd_version(MT_TRY(find_etcd())));
   MT_TRY(make_private_folder(dir));
   const Fd lock = MT_TRY(lock_folder(dir));
   std::error_code error;

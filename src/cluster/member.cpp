@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <regex>
 
 #include "base/runtime.h"
 #include "cluster/json_file.h"
@@ -26,8 +27,14 @@ constexpr Duration kVersionTimeout = 10s;
 
 Address address_of(const std::string& text) { return Address::parse(text).value_or(Address{}); }
 
-// etcd 3.6 renamed its experimental flags, and 3.7 refuses the old names.
-bool has_experimental_flags(const Path& etcd) {
+using Version = std::array<int, 3>;
+
+constexpr Version kOldestEtcd{
+    3, 4, 23};  // 3.4.16 refuses to send over 4 MiB, which a page of large entries can be.
+constexpr Version kRenamedFlags{3, 6,
+                                0};  // It renamed the experimental flags, and 3.7 refuses the old names.
+
+Result<Version> supported_version(const Path& etcd) {
   const Fd memory(::memfd_create("etcd-version", MFD_CLOEXEC));  // The node's file system may be full.
   const Path output = fmt::format("/proc/self/fd/{}", memory.get());
   const auto pid = launch({etcd, {"--version"}, output, {}, true});
@@ -36,7 +43,14 @@ bool has_experimental_flags(const Path& etcd) {
     ::waitpid(*pid, nullptr, 0);
   }
   const std::string text = read_file(output).value_or("");
-  return text.contains("etcd Version: 3.4.") || text.contains("etcd Version: 3.5.");
+  std::smatch found;
+  if (!std::regex_search(text, found, std::regex(R"(etcd Version: (\d{1,4})\.(\d{1,4})\.(\d{1,4}))")))
+    return fail(Code::internal, "`{} --version` gave no version", etcd.string());
+  const Version version{std::stoi(found[1]), std::stoi(found[2]), std::stoi(found[3])};
+  if (version >= kOldestEtcd) return version;
+  return fail(Code::invalid,
+              "{} is etcd {}, and {} or later is needed; unset MICROTOME_ETCD to use the bundled one",
+              etcd.string(), fmt::join(version, "."), fmt::join(kOldestEtcd, "."));
 }
 
 }  // namespace
@@ -51,6 +65,12 @@ Result<Path> find_etcd() {
                 etcd.string());
   }
   return etcd;
+}
+
+Result<> check_etcd_version(const Path& etcd) {
+  const auto version = supported_version(etcd);
+  if (!version && version.error().code == Code::invalid) return std::unexpected(version.error());
+  return {};
 }
 
 Member::Member(Path node_dir, const NodeConfig& config, Path etcd)
@@ -125,7 +145,7 @@ bool Member::log_exists() const {
   return error ? error != std::errc::no_such_file_or_directory : !empty;
 }
 
-std::vector<std::string> Member::etcd_arguments(const Seat& seat) const {
+std::vector<std::string> Member::etcd_arguments(const Seat& seat, bool experimental_flags) const {
   const Address own = address_of(config_.address);
   Address listen{config_.listen_ip, own.port};
   if (listen.is_wildcard())
@@ -151,8 +171,7 @@ std::vector<std::string> Member::etcd_arguments(const Seat& seat) const {
       "--logger=zap", "--log-outputs=stderr", "--log-level=warn",
       fmt::format("--peer-cert-allowed-cn={}", kNodeName),  // etcd also checks the peers that it calls.
       // A node's certificate is enough; reverse DNS often does not match.
-      fmt::format("--{}peer-skip-client-san-verification=true",
-                  has_experimental_flags(etcd_) ? "experimental-" : "")};
+      fmt::format("--{}peer-skip-client-san-verification=true", experimental_flags ? "experimental-" : "")};
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth=true");
     arguments.push_back(prefix + "trusted-ca-file=" + (dir_ / kCaFile).string());
@@ -168,7 +187,11 @@ Result<> Member::start() {
     give_up_seat("its log is missing");
     return {};
   }
-  const auto pid = launch({etcd_, etcd_arguments(*seat_), dir_ / "etcd.log", dir_ / kEtcdLock, true});
+  const auto pid = [&]() -> Result<pid_t> {
+    const Version version = MT_TRY(supported_version(etcd_));
+    return launch(
+        {etcd_, etcd_arguments(*seat_, version < kRenamedFlags), dir_ / "etcd.log", dir_ / kEtcdLock, true});
+  }();
   if (!pid) ++quick_ends_;
   pid_ = MT_TRY(pid);
   disputed_ = false;

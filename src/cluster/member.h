@@ -14,6 +14,9 @@ namespace microtome::cluster {
 
 // MICROTOME_ETCD, or else ../libexec/etcd from this program's folder.
 Result<Path> find_etcd();
+// Fails as `invalid` if it is too old. One that does not run at all passes, since a node can serve without
+// it.
+Result<> check_etcd_version(const Path& etcd);
 
 // Not thread-safe.
 class Member {
@@ -57,7 +60,7 @@ class Member {
  private:
   [[nodiscard]] Path folder() const { return dir_ / "catalog"; }
   [[nodiscard]] bool log_exists() const;
-  [[nodiscard]] std::vector<std::string> etcd_arguments(const Seat& seat) const;
+  [[nodiscard]] std::vector<std::string> etcd_arguments(const Seat& seat, bool experimental_flags) const;
   void end_process(int signal);
 
   const Path dir_;

@@ -26,11 +26,12 @@ constexpr Duration kAfterFailedAccept = 100ms;
 constexpr std::size_t kMaxHeaderBytes = 8192;
 constexpr int kMaxConnections = 256;  // Strangers must not use up the node's descriptors.
 
-Result<> admit_scraper(TokenBook& book, const std::string& token) {
+Result<> admit(TokenBook& book, const std::string& token) {
   return MT_TRY(book.authenticate(token)).may_call("token.scrape", wire::Role::metrics);
 }
 
-http::response<http::string_body> answer(const http::request<http::empty_body>& request, TokenBook& book) {
+http::response<http::string_body> answer(const http::request<http::empty_body>& request, TokenBook& book,
+                                         Health& health) {
   constexpr std::string_view kScheme = "Bearer ";
   const std::string_view target = request.target();
   const std::string given(request[http::field::authorization]);
@@ -40,12 +41,12 @@ http::response<http::string_body> answer(const http::request<http::empty_body>& 
   } else if (request.method() != http::verb::get) {
     response.result(http::status::method_not_allowed);
     response.set(http::field::allow, "GET");
-  } else if (!given.starts_with(kScheme) || !admit_scraper(book, given.substr(kScheme.size()))) {
+  } else if (!given.starts_with(kScheme) || !admit(book, given.substr(kScheme.size()))) {
     response.result(http::status::unauthorized);
     response.set(http::field::www_authenticate, "Bearer");
   } else {
-    response.set(http::field::content_type, "text/plain; version=0.0.4");
-    response.body() = metrics::render();
+    response.set(http::field::content_type, metrics::kContentType);
+    response.body() = health.page();
   }
   response.keep_alive(false);
   response.prepare_payload();
@@ -53,17 +54,17 @@ http::response<http::string_body> answer(const http::request<http::empty_body>& 
 }
 
 template <class Stream>
-asio::awaitable<void> exchange(Stream* stream, TokenBook* book) {
+asio::awaitable<void> exchange(Stream* stream, TokenBook* book, Health* health) {
   beast::flat_buffer buffer(kMaxHeaderBytes);
   http::request<http::empty_body> request;
   co_await http::async_read(*stream, buffer, request, use_awaitable);
-  auto response = answer(request, *book);
+  auto response = answer(request, *book, *health);
   co_await http::async_write(*stream, response, use_awaitable);
 }
 
 class BeastServer final : public MetricsServer {
  public:
-  explicit BeastServer(TokenBook& book) : book_(book) {}
+  BeastServer(TokenBook& book, Health& health) : book_(book), health_(health) {}
   BeastServer(const BeastServer&) = delete;
   BeastServer& operator=(const BeastServer&) = delete;
   ~BeastServer() override { io_.stop(); }
@@ -105,14 +106,15 @@ class BeastServer final : public MetricsServer {
   // Any failure ends the connection.
   asio::awaitable<void> serve(beast::tcp_stream plain) {
     plain.expires_after(kTimeout);
-    if (!tls_) co_return co_await exchange(&plain, &book_);
+    if (!tls_) co_return co_await exchange(&plain, &book_, &health_);
     beast::ssl_stream<beast::tcp_stream> stream(std::move(plain), *tls_);
     co_await stream.async_handshake(asio::ssl::stream_base::server, use_awaitable);
-    co_await exchange(&stream, &book_);
+    co_await exchange(&stream, &book_, &health_);
     co_await stream.async_shutdown(use_awaitable);
   }
 
   TokenBook& book_;
+  Health& health_;
   std::optional<asio::ssl::context> tls_;
   int connections_ = 0;
   asio::io_context io_{1};
@@ -123,8 +125,8 @@ class BeastServer final : public MetricsServer {
 }  // namespace
 
 Result<std::unique_ptr<MetricsServer>> MetricsServer::start(const Address& listen, const Path& node_dir,
-                                                            TokenBook& book) {
-  auto server = std::make_unique<BeastServer>(book);
+                                                            TokenBook& book, Health& health) {
+  auto server = std::make_unique<BeastServer>(book, health);
   MT_TRY(server->listen(listen, node_dir));
   return server;
 }

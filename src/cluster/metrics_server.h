@@ -1,9 +1,9 @@
-// GET /metrics for Prometheus. It needs a bearer token of any role.
+// GET /metrics for Prometheus. It needs a bearer token of any role, and not a link.
 #pragma once
 
 #include <memory>
 
-#include "cluster/config.h"
+#include "cluster/health.h"
 #include "cluster/token_book.h"
 
 namespace microtome::cluster {
@@ -11,9 +11,9 @@ namespace microtome::cluster {
 class MetricsServer {
  public:
   // On a thread of its own. It speaks HTTP on loopback and HTTPS elsewhere, with the certificate in
-  // the node's folder. `book` must outlive it.
+  // the node's folder. `book` and `health` must outlive it.
   static Result<std::unique_ptr<MetricsServer>> start(const Address& listen, const Path& node_dir,
-                                                      TokenBook& book);
+                                                      TokenBook& book, Health& health);
   virtual ~MetricsServer() = default;
 };
 

@@ -119,7 +119,10 @@ class Node {
     tokens_.catch_up();
     MT_TRY(bind({config_.listen_ip, address.port}));
     MT_TRY(install_services());
-    auto metrics = MetricsServer::start({config_.metrics_ip, address.port}, dir_, book_);
+    health_.emplace(config_, *store_, *rpc_,
+                    Health::Roles{[this] { return agent_->is_controller(); },
+                                  [this] { return keeper_.hubs().contains(config_.address); }});
+    auto metrics = MetricsServer::start({config_.metrics_ip, address.port}, dir_, book_, *health_);
     if (!metrics) spdlog::error("{}", metrics.error().message);  // Scans are served all the same.
     metrics_ = std::move(metrics).value_or(nullptr);
 
@@ -196,6 +199,7 @@ class Node {
   std::unique_ptr<node::TileService> tiles_;
   std::unique_ptr<node::TransferService> transfers_;
   std::unique_ptr<control::Agent> agent_;
+  std::optional<Health> health_;
   std::unique_ptr<MetricsServer> metrics_;
 };
 
@@ -234,6 +238,7 @@ Result<> serve(const Path& dir, const NodeConfig& config, const Fd& lock) {
   limit_arena_slack();
 
   const Path etcd = MT_TRY(find_etcd());
+  if (!config.local) MT_TRY(check_etcd_version(etcd));  // `up` has checked once for all its nodes.
   MT_TRY(write_certificates(dir, config));
   Node node(dir, config, lock, etcd, MT_TRY(wire::Rpc::start(config.credentials())));
   MT_TRY(node.start());

@@ -9,6 +9,8 @@
 namespace microtome::cluster {
 namespace {
 
+using Kind = Problem::Kind;
+
 constexpr std::size_t kMaxListedNames = 10;
 
 std::string some_of(const Json& items) {
@@ -21,7 +23,7 @@ std::string some_of(const Json& items) {
 }
 
 // Whether a new scan can be stored, and the copies of any one node made again.
-void check_room(const Json& nodes, std::vector<std::string>& problems) {
+void check_room(const Json& nodes, std::vector<Problem>& problems) {
   struct Use {
     NodeId id = 0;
     std::uint64_t used_bytes = 0;
@@ -42,10 +44,10 @@ void check_room(const Json& nodes, std::vector<std::string>& problems) {
       serving, [&](const Use& use) { return use.used_bytes > free_bytes - use.free_bytes; });
   if (serving.size() >= 2 &&
       std::ranges::count_if(serving, [](const Use& use) { return use.free_bytes > 0; }) < 2) {
-    problems.emplace_back("fewer than two nodes have room, so no scan can be stored or repaired");
+    problems.emplace_back(Kind::room, "fewer than two nodes have room, so no scan can be stored or repaired");
   } else if (serving.size() > 2 && too_large != serving.end()) {
-    problems.push_back(
-        fmt::format("the other nodes have no room to repair the loss of node {}", too_large->id));
+    problems.emplace_back(
+        Kind::room, fmt::format("the other nodes have no room to repair the loss of node {}", too_large->id));
   }
 }
 
@@ -71,49 +73,60 @@ bool lacks_controller(const Json& status) {
   return status.at("catalog") == "ok" && status.at("controller").is_null();
 }
 
-std::vector<std::string> find_problems(const Json& status, const Result<Json>& catalog) {
-  std::vector<std::string> problems;
-  const auto count = [&](const char* key, std::string_view what) {
-    if (status.at(key) != 0) problems.push_back(fmt::format("{} {}", dump(status.at(key)), what));
+std::vector<Problem> find_problems(const Json& status, const Result<Json>& catalog) {
+  std::vector<Problem> problems;
+  const auto count = [&](Kind kind, const char* key, std::string_view what) {
+    if (status.at(key) != 0) problems.emplace_back(kind, fmt::format("{} {}", dump(status.at(key)), what));
   };
-  const auto name = [&](const char* key, std::string_view what) {
+  const auto name = [&](Kind kind, const char* key, std::string_view what) {
     // Nodes of an earlier release lack some of the lists.
     if (!status.value(key, Json()).empty())
-      problems.push_back(fmt::format("{}: {}", what, some_of(status.at(key))));
+      problems.emplace_back(kind, fmt::format("{}: {}", what, some_of(status.at(key))));
   };
-  name("damaged_scans", "these scans are damaged, and `microtome ls --damaged` lists them all");
-  count("lost", "extents are lost: no node has a good copy");
-  name("unreachable_scans", "parts of these scans cannot be read for now");
-  count("unreachable", "extents are out of reach until a node returns or repair moves them");
+  name(Kind::damaged, "damaged_scans",
+       "these scans are damaged, and `microtome ls --damaged` lists them all");
+  count(Kind::damaged, "lost", "extents are lost: no node has a good copy");
+  name(Kind::unreachable, "unreachable_scans", "parts of these scans cannot be read for now");
+  count(Kind::unreachable, "unreachable",
+        "extents are out of reach until a node returns or repair moves them");
   Json needed = Json::array();
   for (const Json& node : status.at("nodes")) {
     if (node.at("needed_by") != 0) needed.push_back(node.at("id"));
   }
-  if (!needed.empty()) problems.push_back("their only copies may be on these nodes: " + some_of(needed));
-  count("unassessed_scans",
+  if (!needed.empty())
+    problems.emplace_back(Kind::unreachable, "their only copies may be on these nodes: " + some_of(needed));
+  count(Kind::unassessed, "unassessed_scans",
         "scans have not been examined yet, and may be damaged; run `microtome status` again");
-  count("one_copy", "extents have one copy");
-  name("racks_with_both_copies", "the loss of one of these racks would lose data");
-  if (status.at("catalog") == "not founded") problems.push_back(advise_unfounded(status.at("nodes")));
+  count(Kind::one_copy, "one_copy", "extents have one copy");
+  name(Kind::rack, "racks_with_both_copies", "the loss of one of these racks would lose data");
+  if (status.at("catalog") == "not founded")
+    problems.emplace_back(Kind::catalog, advise_unfounded(status.at("nodes")));
   if (status.at("catalog") != "ok")
-    problems.push_back("the catalog's state is: " + status.at("catalog").get<std::string>());
+    problems.emplace_back(Kind::catalog,
+                          "the catalog's state is: " + status.at("catalog").get<std::string>());
   name(
-      "awaited_nodes",
+      Kind::awaited_nodes, "awaited_nodes",
       "scans cannot be listed, opened or stored until these nodes are back with their disks, or are given up "
       "with `microtome drain NODE --forget`");
-  if (!catalog) problems.push_back("the catalog's voters could not be counted: " + catalog.error().message);
-  for (const Json& problem : catalog ? catalog->at("problems") : Json::array()) problems.push_back(problem);
+  if (!catalog)
+    problems.emplace_back(Kind::voters,
+                          "the catalog's voters could not be counted: " + catalog.error().message);
+  for (const Json& problem : catalog ? catalog->at("problems") : Json::array())
+    problems.emplace_back(Kind::voters, problem.get<std::string>());
   if (lacks_controller(status))
-    problems.emplace_back("no node is the controller, so nothing is repaired or freed");
+    problems.emplace_back(Kind::controller, "no node is the controller, so nothing is repaired or freed");
   if (const Json& repair = status.at("repair"); !repair.is_null() && repair.value("stuck", 0) != 0) {
-    problems.push_back(fmt::format("{} jobs are stuck, such as {}", dump(repair.at("stuck")),
-                                   repair.at("error").get<std::string>()));
+    problems.emplace_back(Kind::stuck_jobs,
+                          fmt::format("{} jobs are stuck, such as {}", dump(repair.at("stuck")),
+                                      repair.at("error").get<std::string>()));
   }
   check_room(status.at("nodes"), problems);
   if (const Json versions = status.value("unaccounted_versions", Json()); !versions.empty()) {
-    problems.push_back(fmt::format(
-        "{} versions on the disks belong to no scan; `microtome rebuild --discard-unmarked` frees them",
-        versions.size()));
+    problems.emplace_back(
+        Kind::unaccounted,
+        fmt::format(
+            "{} versions on the disks belong to no scan; `microtome rebuild --discard-unmarked` frees them",
+            versions.size()));
   }
   return problems;
 }

@@ -1,16 +1,44 @@
 // What an operator must act on, in a reply to "cluster.status". The reply may be an earlier release's.
 #pragma once
 
+#include <array>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/json.h"
 
 namespace microtome::cluster {
 
+struct Problem {
+  enum class Kind : std::uint8_t {
+    damaged,
+    unreachable,
+    unassessed,
+    one_copy,
+    rack,
+    catalog,
+    awaited_nodes,
+    voters,
+    controller,
+    stuck_jobs,
+    room,
+    unaccounted
+  };
+
+  Kind kind;
+  std::string text;  // It may name scans.
+};
+
+// The kinds' names in the metric microtome_problems, on which the shipped alerts are built.
+inline constexpr std::array<std::string_view, 12> kProblemKinds{
+    "damaged",       "unreachable", "unassessed", "one_copy",   "rack", "catalog",
+    "awaited_nodes", "voters",      "controller", "stuck_jobs", "room", "unaccounted"};
+static_assert(kProblemKinds.size() == std::to_underlying(Problem::Kind::unaccounted) + 1);
+
 bool lacks_controller(const Json& status);
 
 // Every reason for `status --check` to fail, the worst first. `catalog` is the reply to "catalog.health".
-std::vector<std::string> find_problems(const Json& status, const Result<Json>& catalog);
+std::vector<Problem> find_problems(const Json& status, const Result<Json>& catalog);
 
 }  // namespace microtome::cluster

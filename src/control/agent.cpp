@@ -110,6 +110,9 @@ class NodeAgent final : public Agent {
     view_.merge({}, settings);
     return view_.save();
   }
+  [[nodiscard]] bool is_controller() const override {
+    return view_.verdict().controller == context_.self && !adrift();
+  }
   [[nodiscard]] Runs recorded_runs() const override { return view_.verdict().runs; }
 
  private:

@@ -53,6 +53,7 @@ class Agent {
   [[nodiscard]] virtual bool founded() const = 0;
   // Takes an operator's word that the cluster is new, so that an empty catalog may open. It syncs the disks.
   virtual Result<> found() = 0;
+  [[nodiscard]] virtual bool is_controller() const = 0;  // Never blocks.
   // The runs that the catalog records, as last heard from the controller. Never blocks.
   [[nodiscard]] virtual Runs recorded_runs() const = 0;
 };

@@ -28,7 +28,9 @@ Result<wire::TlsContext> Certificate::read_change() {
   if (std::exchange(last_read_, read) == read) return {};
   if (!cert_pem || !key_pem)
     return fail(Code::invalid, "{}", (cert_pem ? key_pem : cert_pem).error().message);
-  return wire::make_server_context({.cert_pem = *cert_pem, .key_pem = *key_pem});
+  auto context = MT_TRY(wire::make_server_context({.cert_pem = *cert_pem, .key_pem = *key_pem}));
+  wire::note_expiry("gateway", *cert_pem);
+  return context;
 }
 
 Result<> Certificate::load() {

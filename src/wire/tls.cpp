@@ -9,6 +9,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/metrics.h"
 #include "base/shared_state.h"
 #include "wire/knock.h"
 
@@ -199,6 +200,15 @@ Result<TlsContext> make_server_context(const Credentials& credentials) {
   }
   SSL_CTX_set_session_ticket_cb(context.get(), nullptr, judge_ticket, nullptr);
   return context;
+}
+
+void note_expiry(const std::string& name, const std::string& cert_pem) {
+  const auto certificate = from_pem(cert_pem, PEM_read_bio_X509, X509_free);
+  std::tm expiry{};
+  if (!certificate || ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1)
+    return ERR_clear_error();
+  metrics::number("certificate_expiry_timestamp_seconds", "When the certificate expires.",
+                  {{"certificate", name}}) = ::timegm(&expiry);
 }
 
 Result<TlsContext> make_tls_context(const Credentials& credentials, Side side) {

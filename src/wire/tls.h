@@ -27,6 +27,9 @@ Result<TlsContext> make_server_context(const Credentials& credentials);
 // Give it to each of OpenSSL's PEM readers, which otherwise ask for a passphrase on the terminal and wait.
 inline int no_passphrase(char* /*buffer*/, int /*size*/, int /*writing*/, void* /*argument*/) { return -1; }
 
+// Sets the metric of when the certificate expires. Of a chain, it takes the first.
+void note_expiry(const std::string& name, const std::string& cert_pem);
+
 class Tls {
  public:
   // AES-GCM is safe for about 2^24 full records under one key.

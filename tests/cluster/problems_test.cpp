@@ -19,7 +19,12 @@ Json status_of_0_3_0() {
   return status;
 }
 
-Problems problems_of(const Json& status) { return find_problems(status, Json{{"problems", Json::array()}}); }
+Problems problems_of(const Json& status) {
+  Problems texts;
+  for (const Problem& problem : find_problems(status, Json{{"problems", Json::array()}}))
+    texts.push_back(problem.text);
+  return texts;
+}
 
 TEST(Problems, NodesOfAnEarlierReleaseAreJudgedByWhatTheyReport) {
   Json status = status_of_0_3_0();

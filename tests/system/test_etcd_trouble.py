@@ -21,6 +21,11 @@ def script(path, text):
     return str(path)
 
 
+def posing_as(version, etcd, folder):
+    text = f'[ "$1" = --version ] && echo "etcd Version: {version}" || exec {etcd} "$@"'
+    return script(folder / f"etcd-{version}", text)
+
+
 def problems(program):
     return " ".join(program.json("status", status=None).get("problems", ["no status"]))
 
@@ -126,8 +131,8 @@ def test_scans_are_listed_and_removed_when_the_members_file_system_is_full(tmp_p
 
 
 @pytest.mark.skipif("MICROTOME_OLDER_ETCD" not in os.environ, reason="needs etcd 3.4.16")
-def test_an_etcd_that_sends_little_at_a_time_is_read_in_pieces(start_cluster, monkeypatch):
-    monkeypatch.setenv("MICROTOME_ETCD", os.environ["MICROTOME_OLDER_ETCD"])
+def test_an_etcd_that_sends_little_at_a_time_is_read_in_pieces(start_cluster, monkeypatch, tmp_path):
+    monkeypatch.setenv("MICROTOME_ETCD", posing_as("3.4.23", os.environ["MICROTOME_OLDER_ETCD"], tmp_path))
     monkeypatch.syspath_prepend(BINARY.parents[1] / "python")
     microtome = pytest.importorskip("microtome")
     cluster = start_cluster(nodes=3)

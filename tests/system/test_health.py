@@ -150,6 +150,63 @@ def test_prometheus_fires_on_a_failed_disk_and_a_killed_node(start_cluster, tmp_
         assert not prometheus.firing("MicrotomeScansDamaged|MicrotomeExtentsUnreachable")
 
 
+def problem_counts(cluster, token):
+    """By kind, from the nodes that run."""
+    targets = [target for node, target in enumerate(targets_of(cluster)) if cluster.pid(node)]
+    text = "".join(Gateway(f"http://{target}", token).get("/metrics").body.decode() for target in targets)
+    assert "jane-doe" not in text
+    return {
+        kind: int(count) for kind, count in re.findall(r'^microtome_problems{kind="(\w+)"} (\d+)', text, re.M)
+    }
+
+
+def test_the_metrics_count_the_problems_of_the_check_and_every_kind_has_an_alert(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=6, disks=1)
+    cluster("settings", "--lost-after-s", 600)
+    cluster("ingest", "phantom:1", "--name", "jane-doe", "--dims", "200,200,200")
+    token = cluster.json("token", "create", "prometheus", "--role", "metrics")["token"]
+
+    def agreed_counts():
+        counts = problem_counts(cluster, token)
+        problems = cluster.json("status", status=None).get("problems")
+        return counts if problems is not None and sum(counts.values()) == len(problems) else {}
+
+    kinds = wait_until(lambda: not any((counts := agreed_counts()).values()) and counts, 60)
+    cluster.kill_all()  # A restart without two nodes closes the scans, though the catalog's state is "ok".
+    with contextlib.ExitStack() as running:
+        for node in range(4):
+            process = running.enter_context(cluster.popen("node", "--dir", cluster.node_dir(node)))
+            running.callback(process.kill)
+            log = cluster.node_dir(node) / "node.log"
+            wait_until(lambda log=log: log.read_text().count("serves on") == 2)
+        counts = wait_until(lambda: (counts := agreed_counts()).get("awaited_nodes") and counts, 60)
+        assert counts["one_copy"] == 1
+
+    firing = 'count(ALERTS{alertstate="firing"})'
+    cases = [
+        {
+            "interval": "1m",
+            "input_series": [
+                {"series": 'microtome_node_info{job="microtome"}', "values": "1x400"},
+                *(
+                    {
+                        "series": f'microtome_problems{{job="microtome",kind="{kind}"}}',
+                        "values": f"{int(kind == bad)}x400",
+                    }
+                    for kind in kinds
+                ),
+            ],
+            "promql_expr_test": [
+                {"expr": firing, "eval_time": "370m", "exp_samples": [{"value": 1}] if bad else []}
+            ],
+        }
+        for bad in [None, *kinds]
+    ]
+    rules = {"rule_files": [str(MONITORING / "alerts.yml")], "evaluation_interval": "5m", "tests": cases}
+    (tmp_path / "kinds.yml").write_text(json.dumps(rules))
+    promtool("test", "rules", tmp_path / "kinds.yml")
+
+
 def test_each_rule_fires_on_time_and_not_before():
     promtool("test", "rules", Path(__file__).parent / "data/alerts_test.yml")
     promtool("check", "config", "--syntax-only", MONITORING / "prometheus.yml")

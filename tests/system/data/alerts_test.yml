@@ -3,32 +3,31 @@ rule_files: [../../../packaging/monitoring/alerts.yml]
 tests:
   - interval: 1m
     input_series:
-      - {series: 'microtome_scans_damaged{job="microtome",instance="n"}', values: '0x9 2x500'}
+      - {series: 'microtome_problems{kind="damaged",job="microtome",instance="n"}', values: '0x9 2x500'}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="MicrotomeScansDamaged", alertstate="firing"})', eval_time: 10m}
       - {expr: 'count(ALERTS{alertname="MicrotomeScansDamaged", alertstate="firing"})', eval_time: 11m, exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
-      - {series: 'microtome_extents_unreachable{job="microtome",instance="n"}', values: '0x9 0x500'}
-      - {series: 'microtome_extents_lost{job="microtome",instance="n"}', values: '0x9 3x500'}
+      - {series: 'microtome_problems{kind="unreachable",job="microtome",instance="n"}', values: '0x9 3x500'}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="MicrotomeExtentsUnreachable", alertstate="firing"})', eval_time: 10m}
       - {expr: 'count(ALERTS{alertname="MicrotomeExtentsUnreachable", alertstate="firing"})', eval_time: 11m, exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
-      - {series: 'microtome_extents_one_copy{job="microtome",instance="n"}', values: '0x9 9x500'}
+      - {series: 'microtome_problems{kind="one_copy",job="microtome",instance="n"}', values: '0x9 9x500'}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="MicrotomeExtentsHaveOneCopy", alertstate="firing"})', eval_time: 39m}
       - {expr: 'count(ALERTS{alertname="MicrotomeExtentsHaveOneCopy", alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
-      - {series: 'microtome_repair_jobs_failing{job="microtome",instance="n"}', values: '0x9 1x500'}
+      - {series: 'microtome_problems{kind="stuck_jobs",job="microtome",instance="n"}', values: '0x9 1x500'}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="MicrotomeRepairFailing", alertstate="firing"})', eval_time: 24m}
       - {expr: 'count(ALERTS{alertname="MicrotomeRepairFailing", alertstate="firing"})', eval_time: 25m, exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
-      - {series: 'microtome_racks_with_both_copies{job="microtome",instance="n"}', values: '0x9 1x500'}
+      - {series: 'microtome_problems{kind="rack",job="microtome",instance="n"}', values: '0x9 1x500'}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="MicrotomeRackHasBothCopies", alertstate="firing"})', eval_time: 369m}
       - {expr: 'count(ALERTS{alertname="MicrotomeRackHasBothCopies", alertstate="firing"})', eval_time: 370m, exp_samples: [{value: 1}]}
@@ -96,17 +95,16 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'microtome_node_info{job="microtome",instance="n"}', values: '1x9 1x500'}
-      - {series: 'microtome_catalog_ok{job="microtome",instance="n"}', values: '1x9 stale'}
+      - {series: 'microtome_problems{kind="catalog",job="microtome",instance="n"}', values: '0x9 stale'}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="MicrotomeCatalogDown", alertstate="firing"})', eval_time: 11m}
       - {expr: 'count(ALERTS{alertname="MicrotomeCatalogDown", alertstate="firing"})', eval_time: 12m, exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
-      - {series: 'microtome_catalog_voters{job="microtome",instance="n"}', values: '3x9 2x500'}
-      - {series: 'microtome_catalog_wanted_voters{job="microtome",instance="n"}', values: '3x9 3x500'}
+      - {series: 'microtome_problems{kind="voters",job="microtome",instance="n"}', values: '0x9 1x500'}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertname="MicrotomeCatalogLacksVoter", alertstate="firing"})', eval_time: 19m}
-      - {expr: 'count(ALERTS{alertname="MicrotomeCatalogLacksVoter", alertstate="firing"})', eval_time: 20m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="MicrotomeCatalogVoters", alertstate="firing"})', eval_time: 19m}
+      - {expr: 'count(ALERTS{alertname="MicrotomeCatalogVoters", alertstate="firing"})', eval_time: 20m, exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
       - {series: 'microtome_catalog_alarms{job="microtome",instance="n"}', values: '0x9 1x500'}
@@ -127,3 +125,17 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="MicrotomeGatewayWaiting", alertstate="firing"})', eval_time: 19m}
       - {expr: 'count(ALERTS{alertname="MicrotomeGatewayWaiting", alertstate="firing"})', eval_time: 20m, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'microtome_node_info{job="microtome",instance="n"}', values: '1x9 1x500'}
+      - {series: 'microtome_problems{kind="room",job="microtome",instance="n"}', values: '0x9 1x500'}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="MicrotomeCheckFailing", alertstate="firing"})', eval_time: 24m}
+      - {expr: 'count(ALERTS{alertname="MicrotomeCheckFailing", alertstate="firing"})', eval_time: 25m, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'microtome_node_info{job="microtome",instance="n"}', values: '1x9 1x500'}
+      - {series: 'microtome_problems{kind="awaited_nodes",job="microtome",instance="n"}', values: '0x9 1x500'}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="MicrotomeCatalogDown", alertstate="firing"})', eval_time: 11m}
+      - {expr: 'count(ALERTS{alertname="MicrotomeCatalogDown", alertstate="firing"})', eval_time: 12m, exp_samples: [{value: 1}]}
