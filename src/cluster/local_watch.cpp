@@ -50,8 +50,8 @@ Result<> check_no_rivals(const LocalCluster& cluster, const LocalPlan& plan) {
                        address, cluster.dir().string());
       } else if (!answer && ours.at(address) && answer.error().message.contains(wire::kOtherProtocol)) {
         outcome = fail(Code::conflict,
-                       "the nodes that run in {} are of a release with another protocol; stop them first "
-                       "with `microtome down`",
+                       "the nodes that run in {0} are of a release with another protocol; stop them first "
+                       "with `microtome down --dir {0}`",
                        cluster.dir().string());
       }
     }

@@ -114,6 +114,8 @@ CatalogHealth catalog_health(const View& view, const Hosts& hosts, const Cards& 
     }
     if (view.generation != 0 && view.voters.size() < health.wanted_voters)
       text += " No other node has yet managed to run one; see etcd.log in their folders.";
+    if (view.generation != 0 && health.voters < view.quorum() && health.problems.empty())
+      text += " If its quorum does not return, run `microtome catalog reset --dir NODE_DIR`.";
     health.problems.push_back(std::move(text));
   }
   for (const auto& [address, card] : cards) {

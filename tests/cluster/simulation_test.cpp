@@ -163,12 +163,11 @@ class Schedule {
     if (becomes_whole()) return void(++counts_["mended itself"]);
     const Situation seen = site_.survey(site_.machines[0]);
     if (is_rewound(seen.own().view, seen.cards)) ++counts_["a rewound log is reported"];
-    const auto names_it = [](const std::string& problem) { return problem.contains("catalog found"); };
-    check(
-        "StatusNamesTheCommand",
-        std::ranges::none_of(seen.cards | std::views::values, &Card::remembers) ||
-            std::ranges::any_of(catalog_health(seen.own().view, seen.hosts, seen.cards).problems, names_it));
-    command(site_.machines[0], {.may_be_new = true});
+    const std::string advice = dump(catalog_health(seen.own().view, seen.hosts, seen.cards).problems);
+    const bool blank = std::ranges::none_of(seen.cards | std::views::values, &Card::remembers);
+    const bool resets = !blank && advice.contains("catalog reset");
+    check("StatusNamesTheCommand", blank || resets || advice.contains("catalog found"));
+    command(site_.machines[0], {.may_be_new = !resets, .force = resets});
     check("OneCommandMendsAnyLoss", becomes_whole());
     ++counts_["mended by one command"];
     if (broken_) fmt::print("{}\n", dump(seen.cards));
@@ -207,6 +206,12 @@ TEST(MemberSimulation, RandomFaultsAndCommandsKeepEveryInvariant) {
   play_seeds(&Schedule::play_any_faults, "1:200",
              {"an old folder is set aside", "founded again", "nothing to found",
               "a command waits or is refused", "mended itself", "mended by one command"});
+}
+
+// A silent voter is removed, and another is lost before that is published. The first returns with its seat,
+// so two members run and elect no leader.
+TEST(MemberSimulation, StatusNamesACommandForMembersThatRaftCannotJoin) {
+  play_seeds(&Schedule::play_any_faults, "9268:1", {"mended by one command"});
 }
 
 }  // namespace

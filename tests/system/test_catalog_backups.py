@@ -116,6 +116,8 @@ def test_two_restored_members_that_ran_on_meet_the_third(deployment, part):
 
     if part != "catalog":
         wait_until(is_reset_or_mended, timeout=60)
+    else:
+        deployment.found_again()
     deployment.await_health(3)
     assert deployment.json("info", "b")["version"] == 10
 
