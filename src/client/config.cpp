@@ -45,8 +45,13 @@ Result<ClientConfig> ClientConfig::load(const std::string& path) {
     return fail(Code::unavailable, "the local cluster in {} is not running; start it with `microtome up`",
                 dir.string());
   const auto object = parse_json(MT_TRY(read_file(file)));
+  if (!object) {
+    const std::string& cause =
+        object.error().message;  // Past its place, it quotes the text, which may be the token.
+    return fail(Code::invalid, "{}: {}", malformed.error().message, cause.substr(0, cause.find(':')));
+  }
   try {
-    if (!object || object->at("format") != 1 || object->at("seeds").empty()) return malformed;
+    if (object->at("format") != 1 || object->at("seeds").empty()) return malformed;
     return ClientConfig{object->at("seeds"), object->value("token", ""), object->value("ca_pem", ""),
                         object->value("spare_seeds", std::vector<std::string>())};
   } catch (const Json::exception&) {
