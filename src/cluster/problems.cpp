@@ -104,6 +104,11 @@ std::vector<Problem> find_problems(const Json& status, const Result<Json>& catal
   if (status.at("catalog") != "ok")
     problems.emplace_back(Kind::catalog,
                           "the catalog's state is: " + status.at("catalog").get<std::string>());
+  if (status.at("catalog") == "no quorum" && catalog && !catalog->value("lost", false)) {
+    problems.emplace_back(Kind::catalog,
+                          "start the catalog's voters; if its quorum does not return, run `microtome catalog "
+                          "reset --dir NODE_DIR`");
+  }
   name(
       Kind::awaited_nodes, "awaited_nodes",
       "scans cannot be listed, opened or stored until these nodes are back with their disks, or are given up "

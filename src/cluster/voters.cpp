@@ -98,6 +98,7 @@ CatalogHealth catalog_health(const View& view, const Hosts& hosts, const Cards& 
   // Nodes that remember no cluster may be blank replacements, and `status` has other advice for those.
   if ((view.generation == 0 || catalog_is_lost(view, hosts, cards)) &&
       std::ranges::any_of(cards | std::views::values, &Card::remembers)) {
+    health.lost = true;
     health.problems.emplace_back(
         "The catalog is lost. Run `microtome catalog found --dir NODE_DIR` on any node's machine, to make it "
         "again from the disks.");
@@ -114,8 +115,6 @@ CatalogHealth catalog_health(const View& view, const Hosts& hosts, const Cards& 
     }
     if (view.generation != 0 && view.voters.size() < health.wanted_voters)
       text += " No other node has yet managed to run one; see etcd.log in their folders.";
-    if (view.generation != 0 && health.voters < view.quorum() && health.problems.empty())
-      text += " If its quorum does not return, run `microtome catalog reset --dir NODE_DIR`.";
     health.problems.push_back(std::move(text));
   }
   for (const auto& [address, card] : cards) {

@@ -48,8 +48,9 @@ struct CatalogHealth {
   std::size_t wanted_voters = 0;
   std::set<std::string> alarms;
   std::vector<std::string> problems;  // Whole sentences. None means that the catalog is whole.
+  bool lost = false;                  // Only `catalog found` can mend it.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogHealth, voters, wanted_voters, alarms, problems)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogHealth, voters, wanted_voters, alarms, problems, lost)
 
 CatalogHealth catalog_health(const View& view, const Hosts& hosts, const Cards& cards);
 

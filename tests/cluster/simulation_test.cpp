@@ -5,6 +5,7 @@
 
 #include <cstdlib>
 
+#include "cluster/problems.h"
 #include "cluster/simulated_site.h"
 
 namespace microtome::cluster::sim {
@@ -156,6 +157,17 @@ class Schedule {
     return whole_s == 3;
   }
 
+  std::string advice_of_status(const Situation& seen) {
+    Json status = Json::parse(R"({"controller": 0, "lost": 0, "one_copy": 0, "unassessed_scans": 0,
+      "unreachable": 0, "nodes": [], "repair": null})");
+    status["catalog"] = std::ranges::any_of(site_.machines, &Machine::leads) ? "ok" : "no quorum";
+    std::string text;
+    for (const Problem& problem :
+         find_problems(status, Json(catalog_health(seen.own().view, seen.hosts, seen.cards))))
+      text += problem.text;
+    return text;
+  }
+
   // With every node running, the operator does only what `status` says.
   void mend() {
     for (Machine& machine : site_.machines) machine.side = false;
@@ -163,7 +175,7 @@ class Schedule {
     if (becomes_whole()) return void(++counts_["mended itself"]);
     const Situation seen = site_.survey(site_.machines[0]);
     if (is_rewound(seen.own().view, seen.cards)) ++counts_["a rewound log is reported"];
-    const std::string advice = dump(catalog_health(seen.own().view, seen.hosts, seen.cards).problems);
+    const std::string advice = advice_of_status(seen);
     const bool blank = std::ranges::none_of(seen.cards | std::views::values, &Card::remembers);
     const bool resets = !blank && advice.contains("catalog reset");
     check("StatusNamesTheCommand", blank || resets || advice.contains("catalog found"));
@@ -211,7 +223,8 @@ TEST(MemberSimulation, RandomFaultsAndCommandsKeepEveryInvariant) {
 // A silent voter is removed, and another is lost before that is published. The first returns with its seat,
 // so two members run and elect no leader.
 TEST(MemberSimulation, StatusNamesACommandForMembersThatRaftCannotJoin) {
-  play_seeds(&Schedule::play_any_faults, "9268:1", {"mended by one command"});
+  for (const char* seed : {"9268:1", "16803:1"})
+    play_seeds(&Schedule::play_any_faults, seed, {"mended by one command"});
 }
 
 }  // namespace
