@@ -102,7 +102,11 @@ class Archives:
         """Repeats a command until it ends well, and records each try as a write of each of its scans."""
         while True:
             outcome, lists = self.job(*args, kill_after=rng.choice([None, rng.uniform(0.03, 0.3)]))
-            stored = {each["name"]: each["version"] for each in lists["imported"] + lists["restored"]}
+            new = [each for each in lists["restored"] if each["name"] in contents and each["version"] == 1]
+            if op == "restore":  # It also looks at the scans that it has restored before.
+                again = [each for each in lists["restored"] if each not in new]
+                self.workload.begin(me, "needless restore", "", restored=again, **outcome)
+            stored = {each["name"]: each["version"] for each in lists["imported"] + new}
             for name in contents.keys() | stored.keys():
                 entry = self.workload.begin(me, op, name, content=contents.get(name), **outcome)
                 if name in stored:

@@ -63,8 +63,8 @@ def stalled_clients_do_not_slow_others(staller):
 
 
 def cluster_heals_after_every_fault(faults, story):
-    faults.workload.start()
     try:
+        faults.workload.start()
         story()
     except AssertionError as error:
         yield str(error)

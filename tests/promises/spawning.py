@@ -33,17 +33,17 @@ ATTRIBUTES = restoring_signals()
 class Popen(subprocess.Popen):
     """It takes only these options."""
 
-    def __init__(self, args, env=None, text=None, stdout=None, stderr=None, group=None):
+    def __init__(self, args, env=None, text=None, stdin=None, stdout=None, stderr=None, group=None):
         if group is not None:  # A node. It gets a session of its own, as from `up`.
             args = ["setsid", "setpriv", f"--regid={group}", "--keep-groups", *args]
         self.environment = [f"{key}={value}" for key, value in (env or os.environ).items()]
-        super().__init__(args, text=text, stdout=stdout, stderr=stderr)
+        super().__init__(args, text=text, stdin=stdin, stdout=stdout, stderr=stderr)
 
     def _execute_child(self, args, *rest):
         pipes = rest[9:15]  # The two ends of each standard stream.
         actions, pid = ctypes.create_string_buffer(256), ctypes.c_int()
         LIBC.posix_spawn_file_actions_init(actions)
-        for stream, end in ((1, pipes[3]), (2, pipes[5])):
+        for stream, end in ((0, pipes[0]), (1, pipes[3]), (2, pipes[5])):
             if end != -1:
                 LIBC.posix_spawn_file_actions_adddup2(actions, end, stream)
         LIBC.posix_spawn_file_actions_addclosefrom_np(actions, 3)
