@@ -1,4 +1,5 @@
 // What the user states overrules the file, and each refusal of a guess names the option that settles it.
+#include <gtest/gtest-spi.h>
 #include <sys/wait.h>
 
 #include "base/json.h"
@@ -101,6 +102,22 @@ TEST_F(Settling, ASmallMaskInALargeScanAndDasksChunksNeedNoOption) {
   put("0.0.0", "\1" + std::string(4095, '\0'));
   EXPECT_TRUE(array(4096, 16));
   EXPECT_TRUE(array(512, 512));
+}
+
+// A known issue: a sound mask of one object has the very same files.
+TEST_F(Settling, AMaskThatHasLostAWholeObjectIsRefused) {
+  put(".zarray",
+      R"({"shape": [6, 1, 1], "chunks": [3, 1, 1], "dtype": "|u1", "order": "C", "compressor": null})");
+  for (const char* key : {"0.0.0", "1.0.0"}) put(key, packed<std::uint8_t>({0, 1, 0}));
+  remove(folder / "1.0.0");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused(folder, {"--absent-is-blank"})), "1 of 2 chunks are absent");
+}
+
+// A known issue: a CT in millimetres has the very same header.
+TEST_F(Settling, AFewMicronsWithNoUnitAreNotTakenForMillimetres) {
+  const Path path =
+      put("a.nrrd", nrrd_file("dimension: 3\nsizes: 3 2 2\nencoding: raw\nspacings: 0.3 0.3 1\n"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused(path, {"--spacing"})), "millimetres were assumed");
 }
 
 TEST_F(Settling, AReformatKeepsTheCountOfItsSource) {
