@@ -288,7 +288,7 @@ void serve_admin(wire::Router& router, const Context& context, const Election& e
                 [](Controller& self, const Json& in) { return self.report(in.at("live")); });
   add_for_nodes("controller.search", [](Controller& self, const Json& in) { return self.search(in); });
   add_for_nodes("controller.make_room", [](Controller& self, const Json& in) -> Result<Json> {
-    MT_TRY(self.make_room(in.at("nodes"), in.at("bytes")));
+    MT_TRY(self.make_room(in.at("needs")));
     return Json::object();
   });
   add_for_nodes("controller.vouch",

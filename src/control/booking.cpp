@@ -30,12 +30,17 @@ Booking::~Booking() {
   });
 }
 
-// A node that did not answer is left to the copying, which passes it over if it fails.
-NodeSet Booking::book(const Pulls& pulls) {
-  std::map<NodeId, std::uint64_t> needs;
+Needs Booking::needs_of(const Pulls& pulls) const {
+  Needs needs;
   for (const auto& [node, sources] : pulls) {
     for (const auto& [source, extents] : sources) needs[node] += extents.ids.size() * extent_bytes_;
   }
+  return needs;
+}
+
+// A node that did not answer is left to the copying, which passes it over if it fails.
+NodeSet Booking::book(const Pulls& pulls) {
+  const Needs needs = needs_of(pulls);
   return census_.with([&](Mirror& mirror) {
     NodeSet cramped;
     for (const auto& [node, bytes] : needs) {

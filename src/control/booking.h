@@ -14,6 +14,7 @@ class Booking {
   Booking(const Booking&) = delete;
   Booking& operator=(const Booking&) = delete;
 
+  [[nodiscard]] Needs needs_of(const Pulls& pulls) const;
   // Returns the nodes that lack room for their pulls. If there are none, it has booked the room.
   NodeSet book(const Pulls& pulls);
   // Whether one of the nodes may soon have more room: a move to it is running, or it has copies that moved.

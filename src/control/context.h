@@ -15,11 +15,8 @@ inline constexpr Duration kSilence = 1500ms;
 
 inline constexpr Duration kMakeRoomTime = 15s;
 
-// What each of so many nodes may need for a version: two copies with overlaps and levels, if nothing
-// compresses.
-inline std::uint64_t share_bytes(std::uint64_t voxel_bytes, std::size_t nodes) {
-  return voxel_bytes / nodes * 3;
-}
+// The bytes that are about to be written to each node.
+using Needs = std::map<NodeId, std::uint64_t>;
 
 struct Context {
   static constexpr Duration kBriefWait = 200ms;

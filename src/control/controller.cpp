@@ -112,10 +112,18 @@ Result<Json> Controller::report(const LiveNodes& live) {
   Json repair = queue_.progress();
   repair["copied_extents"] = jobs_.copied_extents();
   census_.with([&](const Mirror& mirror) {
+    const auto drains = [&](const catalog::Layout::Member& placed) {
+      return mirror.members.contains(placed.node) &&
+             mirror.members.at(placed.node).value.duty == Duty::draining;
+    };
     for (const auto& [name, scan] : mirror.scans) {
-      if (!scan.stall || scan.stall->reason.empty() || scan.deleted_stamp_ms) continue;
+      if (!scan.stall || scan.stall->reason.empty()) continue;
+      // Removing a damaged scan ends the alarm, unless a drain waits for it.
+      if (scan.deleted_stamp_ms && std::ranges::none_of(scan.layout->members, drains)) continue;
       for (const char* count : {"failing", "stuck"}) repair[count] = repair[count].get<std::size_t>() + 1;
-      if (repair["stuck"] == 1) repair["error"] = fmt::format("{}: {}", dump(name), scan.stall->reason);
+      if (repair["stuck"] != 1) continue;
+      repair["error"] = fmt::format("{}{}: {}", scan.deleted_stamp_ms ? "a deleted version of " : "",
+                                    dump(name_in(name)), scan.stall->reason);
     }
   });
   return Json{{"catalog", "ok"},

@@ -28,9 +28,7 @@ class Controller {
   // It fails as `vouch` does.
   Result<Candidates> search(const Search& search);
   // See Jobs.
-  Result<> make_room(const NodeSet& takers, std::uint64_t coming_bytes) {
-    return jobs_.make_room(takers, coming_bytes);
-  }
+  Result<> make_room(const Needs& needs) { return jobs_.make_room(needs); }
   // Call after each write of the pulse.
   void note_pulse(catalog::Revision revision) { pulse_ = revision; }
   // No other node has answered for a while, so another could do better.

@@ -17,6 +17,12 @@ Job expiry_of(const std::string& name, const Deletion& last) {
   return {.kind = Job::Kind::expire, .subject = name, .danger = 0.5, .id = last.id, .version = last.version};
 }
 
+NodeSet nodes_in(const Needs& needs) {
+  NodeSet nodes;
+  for (const auto& [node, bytes] : needs) nodes.insert(node);
+  return nodes;
+}
+
 bool lies_on(const ScanState& scan, const NodeSet& nodes) {
   return std::ranges::any_of(scan.holders, [&](NodeId node) { return nodes.contains(node); });
 }
@@ -72,16 +78,30 @@ Result<> Jobs::end_deleted(const Job& job) {
   return {};
 }
 
+// The copying goes ahead whatever comes of this.
+void Jobs::make_room_for(const catalog::ScanRecord& record, Filler& filler) {
+  const auto view = context_.view.get();
+  const geometry::Shape shape = record.shape();
+  const std::uint64_t most_bytes = geometry::extent_count(shape) * geometry::extent_bytes(shape.type);
+  const bool may_help = census_.with([&](Mirror& mirror) {
+    if (mirror.deletions.empty()) return false;
+    const Planner planner(mirror, *view, context_.runtime.now());
+    return !planner.expendable_on(planner.cramped(most_bytes)).empty();
+  });
+  if (!may_help) return;
+  const catalog::Layout target = wanted(record, {});
+  const Booking sizes(context_, census_, record.id(), live(nodes_of(record.layout)));
+  (void)make_room(sizes.needs_of(filler.survey({}).pulls(target, nodes_of(target))));
+}
+
 // The nodes are asked again after each version, so no more is given up than is needed.
-Result<> Jobs::make_room(const NodeSet& takers, std::uint64_t coming_bytes) {
+Result<> Jobs::make_room(Needs needs) {
   const Time deadline = context_.runtime.now() + kMakeRoomTime;
   const auto view = context_.view.get();
-  NodeSet nodes;
   const std::vector<Job> jobs = census_.with([&](Mirror& mirror) {
-    if (mirror.deletions.empty()) return std::vector<Job>();
-    const Planner planner(mirror, *view, context_.runtime.now());
-    std::ranges::set_intersection(planner.cramped(coming_bytes), takers, std::inserter(nodes, nodes.end()));
-    return planner.expendable_on(nodes);
+    std::erase_if(needs,
+                  [&](const auto& need) { return !mirror.node(need.first).vitals.cramped(need.second); });
+    return Planner(mirror, *view, context_.runtime.now()).expendable_on(nodes_in(needs));
   });
   for (const Job& job : jobs) {
     // Callers take turns, or each would give up a version for the same want of room.
@@ -89,24 +109,27 @@ Result<> Jobs::make_room(const NodeSet& takers, std::uint64_t coming_bytes) {
       if (stopping_ || context_.runtime.now() >= deadline) return {};
       context_.runtime.sleep(kRoomPoll);
     }
-    const Result<> freed = give_up(job, nodes, coming_bytes);
+    const Result<> freed = give_up(job, needs);
     making_room_ = false;
-    if (!freed || nodes.empty() || stopping_ || context_.runtime.now() >= deadline) return freed;
+    if (!freed || needs.empty() || stopping_ || context_.runtime.now() >= deadline) return freed;
   }
   return {};
 }
 
-Result<> Jobs::give_up(const Job& expiry, NodeSet& nodes, std::uint64_t coming_bytes) {
-  const auto rooms = context_.ask<Room>(nodes, "holdings.room", {{"id", expiry.id}}, kSilence);
+Result<> Jobs::give_up(const Job& expiry, Needs& needs) {
+  const auto rooms = context_.ask<Room>(nodes_in(needs), "holdings.room", {{"id", expiry.id}}, kSilence);
   census_.with([&](const Mirror& mirror) {
-    std::erase_if(nodes, [&](NodeId node) {
+    std::erase_if(needs, [&](const auto& need) {
+      const auto& [node, bytes] = need;
       return !rooms.contains(node) ||
-             rooms.at(node).room_bytes >= mirror.node(node).vitals.wanted_room(coming_bytes);
+             rooms.at(node).room_bytes >= mirror.node(node).vitals.wanted_room(bytes);
     });
   });
-  if (std::ranges::none_of(nodes, [&](NodeId node) { return rooms.at(node).held_extents > 0; })) return {};
+  const auto holder =
+      std::ranges::find_if(needs, [&](const auto& need) { return rooms.at(need.first).held_extents > 0; });
+  if (holder == needs.end()) return {};
   spdlog::info("giving up the deleted version {} of {}, since node {} needs the room", expiry.version,
-               dump(expiry.subject), *nodes.begin());
+               dump(expiry.subject), holder->first);
   MT_TRY(end_deleted(expiry));
   std::ignore = MT_TRY(census_.follow(Freshness::linearizable));
   return reclaim(key::garbage(expiry.id));

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kStartTime = 4s;  // How long after this node's start the others may still be starting.
 constexpr std::size_t kMostHandshakes = 32;
+// Of voxels for one node. While more than this arrives, there is time to free room as it runs short.
+constexpr std::uint64_t kMostAwaitedBytes = 4096 * kMiB;
 
 // The stripe groups in the order to try them: at random, weighted by size. A group that is much smaller
 // than the largest would serve slices slowly, so it comes last.
@@ -59,15 +61,15 @@ Writable writable_in(const Context& context, const View& view, const NodeSet& gr
 // Waits while the controller frees deleted versions for voxels of that size. The ingest goes ahead in any
 // case.
 void await_room(const Context& context, const Writable& writable, std::uint64_t voxel_bytes) {
-  const std::uint64_t share = share_bytes(voxel_bytes, writable.size());
-  NodeSet cramped;
+  // Two copies with their overlaps and levels, if nothing compresses.
+  const std::uint64_t share = 3 * std::min(voxel_bytes / writable.size(), kMostAwaitedBytes);
+  Needs needs;
   for (const auto& [node, vitals] : writable) {
-    if (vitals.cramped(share)) cramped.insert(node);
+    if (vitals.cramped(share)) needs[node] = share;
   }
   const NodeId controller = context.view.verdict().controller;
-  if (cramped.empty() || controller == kAnyNode) return;
-  std::ignore = context.ask({controller}, "controller.make_room", {{"nodes", cramped}, {"bytes", share}},
-                            kMakeRoomTime);
+  if (needs.empty() || controller == kAnyNode) return;
+  std::ignore = context.ask({controller}, "controller.make_room", {{"needs", needs}}, kMakeRoomTime);
 }
 
 // A node that is only down or full is a founder too, so that all versions come to the same layout.

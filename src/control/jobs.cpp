@@ -47,8 +47,11 @@ Result<> Jobs::run(const Job& job) {
       return reclaim(job.subject);
     case Job::Kind::expire:
       return end_deleted(job);
-    case Job::Kind::make_room:
-      return make_room(context_.view.get()->nodes(), 0);
+    case Job::Kind::make_room: {
+      Needs none;
+      for (const NodeId node : context_.view.get()->nodes()) none[node] = 0;
+      return make_room(none);
+    }
     case Job::Kind::abandon:
       return abandon_silent(job);
     case Job::Kind::enrol:
@@ -79,11 +82,6 @@ Result<> Jobs::place(const Job& job) {
   if (!row.value.stored(job.id) || row.value.marker.is_current(job.id) == job.subject.contains('/'))
     return {};
   const catalog::ScanRecord record = *row.value.stored(job.id).record;
-  if (row.value.marker.is_current(job.id)) {
-    const NodeSet takers = nodes_of(wanted(record, {}));
-    const auto [x, y, z] = record.info.volume.dims;
-    (void)make_room(takers, share_bytes(voxel_bytes(record.info.volume.type) * x * y * z, takers.size()));
-  }
   catalog::Layout target;
   NodeSet unfit;
   std::optional<Stall> stall;
@@ -95,6 +93,7 @@ Result<> Jobs::place(const Job& job) {
   const bool repairs = live(nodes_of(record.layout)) != nodes_of(record.layout) ||
                        census_.with([&](Mirror& mirror) { return mirror.scan(job.subject).may_be_mended(); });
   if (repairs) stop_outdated_trims(record, *row.value.stored(job.id).strays, filler);
+  make_room_for(record, filler);
   std::optional<Booking> booking;
   if (target = wanted(record, unfit); !repairs && target != record.layout) {
     NodeSet involved = nodes_of(target);

@@ -20,9 +20,9 @@ class Jobs {
       : context_(context), census_(census), term_(std::move(term)), stopping_(stopping) {}
 
   Result<> run(const Job& job);
-  // Frees the oldest deleted versions on those of the nodes that are short of room, if each is to be sent
-  // that much. It starts on none after kMakeRoomTime. See expiry.cpp.
-  Result<> make_room(const NodeSet& takers, std::uint64_t coming_bytes);
+  // Frees the oldest deleted versions on those of the nodes that are short of room. It starts on none after
+  // kMakeRoomTime. See expiry.cpp.
+  Result<> make_room(Needs needs);
   [[nodiscard]] std::uint64_t copied_extents() const { return copied_extents_; }
 
  private:
@@ -51,8 +51,10 @@ class Jobs {
   // extents. If some were `short_of_copies` at the start, only a change in those counts.
   Result<NodeSet> await_trims(wire::Calls& calls, const catalog::ScanRecord& record, bool short_of_copies);
   Result<> end_deleted(const Job& job);
-  // Drops from `nodes` those that have room by now, and frees the version if it lies on any of the rest.
-  Result<> give_up(const Job& expiry, NodeSet& nodes, std::uint64_t coming_bytes);
+  // Drops the nodes that have room by now, and frees the version if it lies on any of the rest.
+  Result<> give_up(const Job& expiry, Needs& needs);
+  // For the copies that the version's move or refill will make.
+  void make_room_for(const catalog::ScanRecord& record, Filler& filler);
   Result<> reclaim(const std::string& key);
   Result<> undo_abandonment(const Row<Garbage>& order);
   Result<> abandon_silent(const Job& job);

@@ -22,10 +22,8 @@ struct Vitals {
   std::uint64_t room_bytes = 0;
 
   // The room for which deleted versions give way: a tenth of the node, or what is about to be written to it.
-  // Past some GiB of writes, there is time to free more as that tenth runs short.
-  [[nodiscard]] std::uint64_t wanted_room(std::uint64_t coming_bytes = 0) const {
-    if (used_bytes == 0) return 0;
-    return std::max((used_bytes + room_bytes) / 10, std::min<std::uint64_t>(coming_bytes, 16384 * kMiB));
+  [[nodiscard]] std::uint64_t wanted_room(std::uint64_t coming_bytes) const {
+    return used_bytes == 0 ? 0 : std::max((used_bytes + room_bytes) / 10, coming_bytes);
   }
   [[nodiscard]] bool cramped(std::uint64_t coming_bytes = 0) const {
     return room_bytes < wanted_room(coming_bytes);

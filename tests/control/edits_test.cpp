@@ -77,16 +77,20 @@ TEST(Undo, GivesUpTheOldestVersionsWhenANodeNeedsTheRoom) {
   });
 }
 
-TEST(Undo, GivesWayToADrain) {
+TEST(Undo, GivesWayToADrainButNotToARepairThatFits) {
   play_keeping([](Stage& stage) {
     stage.ingest("removed");
-    stage.ingest("kept");
+    const VersionId kept = stage.ingest("kept").id();
     EXPECT_TRUE(stage.directory().remove("removed"));
     for (auto& [node, machine] : stage.world.machines) {
       std::size_t held = 0;
       for (const auto& [id, extents] : machine.disks.extents) held += extents.size();
       machine.ailments.capacity = (held * 9 / 8) + 1;
     }
+    stage.clock.sleep(100s);
+    Machine& harmed = stage.world.machines[0];
+    harmed.disks.extents.at(kept).erase(harmed.disks.extents.at(kept).begin());
+    ++harmed.loss_stamp;
     stage.clock.sleep(100s);
     EXPECT_EQ(deleted(stage, "removed"), Versions{1});
     EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", 4}, {"duty", "draining"}}));
@@ -243,6 +247,27 @@ TEST(Commit, ThatExpectsAnotherVersionLeavesItsIngestPending) {
   });
 }
 
+TEST(Commit, ThatIsRepeatedAfterEditsTellsItsOwnNumber) {
+  play_keeping([](Stage& stage) {
+    stage.ingest("a");
+    const auto pending = stage.directory().begin_ingest("a", true).value();
+    EXPECT_TRUE(stage.world.upload(pending, small_scan()));
+    const auto commit = [&] {
+      return stage.directory().commit_ingest(pending, small_scan()).value().info.version;
+    };
+    EXPECT_EQ(commit(), 2);
+    const std::vector<std::pair<std::string, Edit>> edits{{"a", renaming("b")},
+                                                          {"b", renaming("a")},
+                                                          {"a", respacing()},
+                                                          {"a", {Edit::Kind::undelete}},
+                                                          {"a", {Edit::Kind::purge}}};
+    for (const auto& [name, change] : edits) {
+      EXPECT_TRUE(edit(stage, name, change));
+      EXPECT_EQ(commit(), 2);
+    }
+  });
+}
+
 TEST(Protection, YieldsOnlyToAnAdminWhoRestoresTheSameScan) {
   play_keeping([](Stage& stage) {
     stage.ingest("a");
@@ -260,6 +285,18 @@ TEST(Protection, YieldsOnlyToAnAdminWhoRestoresTheSameScan) {
     }
     const ScanInfo now = stage.directory().open("a").value().info;
     EXPECT_EQ(std::pair(now.version, now.is_protected), std::pair(2UL, true));
+  });
+}
+
+TEST(Edits, WhoseOutcomeIsUnknownSaySo) {
+  play_keeping([](Stage& stage) {
+    stage.ingest("a");
+    for (auto& [node, machine] : stage.world.machines) machine.ailments.read_only = true;
+    const Error error = edit(stage, "a", {Edit::Kind::protect}).error();
+    EXPECT_EQ(error.code, Code::unavailable);
+    EXPECT_TRUE(error.message.starts_with("cannot tell")) << error.message;
+    for (auto& [node, machine] : stage.world.machines) machine.ailments.read_only = false;
+    EXPECT_TRUE(stage.directory().open("a").value().info.is_protected);
   });
 }
 

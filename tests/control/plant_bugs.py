@@ -21,7 +21,7 @@ BUGS = [
     ("never ask the keepers", "names.cpp", "row.value.marker.rank() < inquiry.newest", "false"),
     ("trust the catalog when keepers are silent", "names.cpp", "!inquiry.conclusive()", "false"),
     ("vouch across an epoch", "mirror.cpp", "  proven = false;", ""),
-    ("trust runs that have ended", "continuity.cpp", "== runs.at(answer->peer.id)", "!= 0"),
+    ("trust runs that have ended", "continuity.cpp", "!= runs.at(answer->peer.id)", "== 0"),
     ("list without asking", "search.cpp", "if (!unbroken) {", "if (false) {"),
     ("believe an old catalog's lost nodes", "schema.h", "other.returns > returns", "false"),
     (
@@ -113,7 +113,7 @@ BUGS = [
         "context_.view.clock().agreed_ms(context_.runtime)",
         "std::optional(context_.runtime.unix_ms())",
     ),
-    ("make no room for a move", "jobs.cpp", "(void)make_room(", "if (false) (void)make_room("),
+    ("make no room for a move", "jobs.cpp", "make_room_for(record, filler);", ""),
     ("search damaged entries", "search.cpp", "MT_TRY(check_entries(context.kv, entries));", ""),
     ("make a second key for pseudonyms", "pseudonyms.cpp", "none && !is_assured(context)", "false"),
 ]
