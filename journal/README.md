@@ -73,6 +73,7 @@ was made. [The manual](../README.md#the-manual) describes it as it is.
 - [A controller that is cheap at rest and harmless when late](the-controller.md)
 - [Repairing all that can be repaired](repairing-what-can-be.md)
 - [Attributes, and searching 60,000 scans](searching.md)
+- [Where the key for pseudonyms lives](pseudonyms.md)
 - [Who reports the cluster's health](health-metrics.md)
 - [Backup and restore](backup.md)
 - [Undoing, protecting, renaming and correcting](undoing-and-renaming.md)
@@ -119,7 +120,6 @@ was made. [The manual](../README.md#the-manual) describes it as it is.
 ## Testing and measuring
 
 - [Simulating the control plane](simulating-the-control-plane.md)
-- [What the simulation checks](invariants.md)
 - [Random faults whose failures can be judged](chaos.md)
 - [A check counts only once it has been seen to fail](checks-that-can-fail.md)
 - [An independent check of the promises](independent-check.md)

@@ -20,3 +20,11 @@ request, and checks them against the filter and the markers as in any listing. S
 controller, the node reads every entry.
 
 The cost that remains is in the results: each is parsed and written as JSON several times, about 0.3 ms at that load.
+
+## On the rules of 0.4.1
+
+The first version trusted the controller's answer, and so skipped the checksums of the entries and the check for names that the catalog has forgotten. The mirror now only replaces the walk over the keys, inside the one function that every listing uses.
+
+Case was folded only in ASCII, so "übung" did not find "Übung". Names, values and conditions now go through utf8proc's NFKC case folding, which also equates "ß" with "ss" and the two codings of an accent. ASCII text skips the library, since a search folds every name.
+
+`import` must not store a removed scan again. Asking whether its default *name* has a tombstone fails once the name template changes, and wrongly skips another series that would get the same name. So a marker keeps hashes of the `import_id` of its former versions, and the same search finds them.

@@ -1,5 +1,7 @@
 # Undoing, protecting, renaming and correcting
 
+This was designed on release 0.3, and then written again on the catalog of 0.4.1. [The last part](#on-the-rules-of-041) says what changed, and overrides the rest.
+
 ## The problem
 
 One mistyped `rm` or `--replace` was final, a scan that a paper cited could change, and recording a registration meant a new ingest. Every
@@ -64,3 +66,30 @@ On three nodes with 100 MB disks, a 64 MB scan of noise left each 53% full. Afte
 At first an ingest's wish for room lasted 3 s. It then counted the ingest's own data, and freed a version that nothing needed freed. It now lasts 1 s.
 
 Five bugs that we planted in this code were each caught by a story in `tests/control/edits_test.cpp`.
+
+## On the rules of 0.4.1
+
+That release added version floors, void markers, rivals and repeated removals. Each assumed that an id has one number and one name, and that a version which is not current has ended. We kept the list in the marker and the four steps of a rename, and changed the rest.
+
+| Problem | Options | What we chose, and why |
+|---|---|---|
+| A removed version was not `ended` until it expired, so a rollback brought it back | List it as ended at once, and hold the freeing back; or teach `number_of` and `ends` about the deleted list | The second. With the first, one forgotten check frees data that can be undeleted. With the second, it keeps data too long |
+| A marker on one node was void unless it was further on in version, removal or layout. An expiry or a rename's note raises none of them. And a stray purge *was* further on than an acknowledged `protect` | Raise the layout's epoch at every change; or count a marker's changes | A `serial`. A stray follows the last marked state, so any change marked since has a serial as high. The epoch would have mended only the first half |
+| A renamed version must not come back under its old name | List it as `ended` there; or a list of its own | `departed`. An ended id is freed once no name stores it, which would lose a renamed scan whose new name a rival had taken |
+| The first design kept a record for each name that a version had had | That; or one record for each id, and the old name's tombstone filed under the name's hash | The second. The shelf's index stays as it was, and a keeper has one tombstone for each name, where it had one for each removal |
+| The pass was stored, so a new token key would have made renamed scans unreadable | A second secret in the settings; or make the pass at each open | The second. A stored secret could be lost in a second founding. Nodes need no pass to copy from one another |
+| A rollback of most nodes loses an undelete, and the version then expires | | The stocktake repeats it from a holder's record, as it does a removal. If two names store one id, the record that was renamed more often wins |
+| A fast clock ended the undo | The controller's monotonic clock alone; the agreed time alone; both | Both. With the first, a cluster that restarts daily never expires anything. With the second, setting a single machine's clock ends every undo. The agreed time is read once, to date a deletion |
+| Room was guessed, wished for with a timer, and only by ingests | | One function frees the oldest version, asks the nodes again, and repeats. Ingests, moves, repairs and the planner all call it. It leaves the grace period alone, which readers are promised |
+
+**What went wrong on the way.**
+
+- The random schedules found that a commit which is repeated after a correction was told the correction's number (seeds 106, 219 and 1191; the usual 60 passed). We had foreseen the case and relaxed the oracle for it, which was the wrong response. The marker now keeps first numbers, and the oracle is as strict as before.
+- Reading the merge of two histories again showed that a *corrected* version which gave way to a rival stayed behind as deleted, and so got no name of its own. The schedules have no rivals, so only a story covers it.
+- Moves and repairs first asked for room for a whole uncompressed share. Mending one extent of a large scan could then have ended every undo. They now ask for what they will copy.
+- We first left deleted versions out of `under_replicated`. An operator who waits for 0 before the next disk would then destroy them unawares. They now count, unless they are damaged.
+
+**Checks.** Seeds 100 to 1299 of both kinds of schedule pass, with edits in seven workloads of ten. Of 19 planted bugs, stories caught 18 at once, and the last got a story.
+The older stories run with `keep_deleted_s` at 0, since many wait for data to be freed.
+
+**Left open.** A listing is no snapshot, so one that races a rename can miss the scan. A token of the old name's prefix that kept the old nonce can still read the extents, as it can those of a deleted version.

@@ -99,8 +99,9 @@ Result<> Jobs::make_room(Needs needs) {
   const Time deadline = context_.runtime.now() + kMakeRoomTime;
   const auto view = context_.view.get();
   const std::vector<Job> jobs = census_.with([&](Mirror& mirror) {
-    std::erase_if(needs,
-                  [&](const auto& need) { return !mirror.node(need.first).vitals.cramped(need.second); });
+    std::erase_if(needs, [&](const auto& need) {
+      return need.second == 0 && !mirror.node(need.first).vitals.cramped();
+    });
     return Planner(mirror, *view, context_.runtime.now()).expendable_on(nodes_in(needs));
   });
   for (const Job& job : jobs) {

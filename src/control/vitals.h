@@ -23,7 +23,7 @@ struct Vitals {
 
   // The room for which deleted versions give way: a tenth of the node, or what is about to be written to it.
   [[nodiscard]] std::uint64_t wanted_room(std::uint64_t coming_bytes) const {
-    return used_bytes == 0 ? 0 : std::max((used_bytes + room_bytes) / 10, coming_bytes);
+    return read_only || !readable ? 0 : std::max((used_bytes + room_bytes) / 10, coming_bytes);
   }
   [[nodiscard]] bool cramped(std::uint64_t coming_bytes = 0) const {
     return room_bytes < wanted_room(coming_bytes);

@@ -50,6 +50,14 @@ def call(cluster, node, method, fields, token=None):
             assert kind == PONG, (method, node, body)
 
 
+def give_earlier_name(cluster, name, new_name):
+    """Renames a scan without the client's check, to a name that only earlier releases gave."""
+    ticket = call(cluster, 0, "scan.begin_edit", {"name": name})
+    changes = dict.fromkeys(("affine", "space", "spacing_mm", "labels")) | {"tags": {}}
+    rename = {"kind": 4, "version": 0, "new_name": new_name, "changes": changes}
+    call(cluster, 0, "scan.edit", {"name": name, "ticket": ticket, "edit": rename})
+
+
 def record_of(cluster, name, node=0):
     return call(cluster, node, "scan.open", {"name": name})["record"]
 

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import tempfile
 
+import numpy as np
 import pytest
 from conftest import wait_until
 from scans import exported, ingest_array
@@ -205,3 +206,22 @@ def test_join_gives_a_used_disks_files_to_the_user_and_follows_no_link(deploymen
     deployment.enrol(0, "--user", "nobody")
     assert {path.lstat().st_uid for path in disk.rglob("*")} == {pwd.getpwnam("nobody").pw_uid}
     assert (tmp_path / "other").stat().st_uid == 0
+
+
+def test_a_deleted_version_gives_way_to_an_ingest_that_would_not_fit_beside_it(start_cluster, mount):
+    cluster = start_cluster(nodes=3, disks=1)
+    cluster.down()
+    for node in range(3):
+        mount(cluster.disk_dir(node, 0), "32m")
+    cluster.up()
+    wait_until(lambda: [node["state"] for node in cluster.status()["nodes"]] == ["up"] * 3)
+    cluster("settings", "--grace-s", 1)
+    volume = np.random.default_rng(1).integers(0, 1 << 16, (220, 220, 220), "<u2")
+    for name, voxels in ("large", volume), ("small", volume[:8, :8, :8]):
+        ingest_array(cluster, name, voxels)
+    cluster("rm", "large")
+    cluster("rm", "small", "--purge")
+    wait_until(lambda: cluster.status()["garbage_versions"] == 0, what="the end of the grace period")
+    assert cluster.status()["deleted_versions"] == 1
+    ingest_array(cluster, "next", volume)
+    assert cluster.json("ls", "--deleted")["scans"] == []

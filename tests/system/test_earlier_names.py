@@ -1,4 +1,4 @@
-"""Names that release 0.2 accepted, and that a new scan may no longer take."""
+"""Names that releases before 0.5 accepted, and that a new scan may no longer take."""
 
 import protocol
 
@@ -9,10 +9,7 @@ def test_such_a_name_is_restored_to_a_new_cluster(start_cluster, tmp_path):
     old, new = start_cluster(nodes=3), start_cluster(nodes=3)
     old("ingest", "phantom:1", "--name", NAME, "--dims", "40,40,40", status=2)
     old("ingest", "phantom:1", "--name", "a", "--dims", "40,40,40")
-    ticket = protocol.call(old, 0, "scan.begin_edit", {"name": "a"})
-    changes = dict.fromkeys(("affine", "space", "spacing_mm", "labels")) | {"tags": {}}
-    rename = {"kind": 4, "version": 0, "new_name": NAME, "changes": changes}
-    protocol.call(old, 0, "scan.edit", {"name": "a", "ticket": ticket, "edit": rename})
+    protocol.give_earlier_name(old, "a", NAME)
 
     old("backup", tmp_path / "backup")
     new("restore", tmp_path / "backup")

@@ -4,6 +4,7 @@ import json
 import shutil
 
 import numpy as np
+import protocol
 import pytest
 from conftest import Program, wait_until
 from test_python import mt
@@ -160,6 +161,21 @@ def test_a_renamed_scan_belongs_to_the_tokens_of_its_new_name(cluster, store, vo
     assert "smith" not in renamed
     assert '"arm":"b"' in renamed
     assert voxels("study-1", users["study-"]) == data
+    record = protocol.record_of(cluster, "study-1")
+    for prefix, claim, refused in [
+        ("study-", f"study-1/{record['pass']}", False),
+        ("study-", "study-1/", True),
+        ("inbox-", f"study-1/{record['pass']}", True),
+        ("inbox-", f"inbox-1/{record['pass']}", True),
+    ]:
+        token = json.loads((tmp_path / prefix).read_text())["token"]
+        with protocol.connect(cluster, 0, token) as link, link.makefile("rb") as stream:
+            link.sendall(protocol.ask(1, "fetch", claim, record["nonce"], None, None, [0]))
+            assert (protocol.read_answer(stream)[0] == "denied") == refused, claim
+    lines = "".join(log.read_text() for log in cluster.dir.glob("node-*/node.log")).splitlines()
+    reads = [line for line in lines if 'audit: "study-" copied' in line]
+    assert reads
+    assert all('copied "study-1"' in line for line in reads)
     cluster("info", "inbox-smith", status=4)
     store("inbox-smith", 3)
     assert cluster.json("info", "inbox-smith")["version"] == 2

@@ -12,6 +12,7 @@ import types
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import protocol
 import pytest
 from test_python import PACKAGE
 from test_python import mt as microtome
@@ -201,7 +202,8 @@ def test_a_number_with_leading_zeros_is_decimal(cluster, tmp_path):
 
 def test_a_name_cannot_steer_a_terminal(cluster, client):
     name = "a\u009b2J\u202eb"
-    client.ingest(name, SMALL)
+    client.ingest("plain-name", SMALL)
+    protocol.give_earlier_name(cluster, "plain-name", name)
     shown = [cluster.run(*words).stdout for words in (["ls"], ["info", name], ["ls", "--json"])]
     shown += [cluster.run("ingest", "phantom:1", "--dims", "8,8,8", "--name", name, status=2).stderr]
     shown += ["".join(log.read_text() for log in cluster.dir.glob("node-*/node.log"))]
