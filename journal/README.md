@@ -109,6 +109,8 @@ was made. [The manual](../README.md#the-manual) describes it as it is.
 - [Replacing a scan with bare voxels](replacing-metadata.md)
 - [Reading boxes](boxes.md)
 - [OME-Zarr from a gateway, and links](zarr-and-links.md)
+- [A link that Neuroglancer shows rightly](neuroglancer-links.md)
+- [Downloading a scan through a gateway](downloads.md)
 
 ## Security
 

@@ -39,3 +39,13 @@ one token kept 400 chunk requests open. These are medians in ms, on a busy machi
 | Another token's cold slice | 48 | 43 | 51 |
 | Another token's chunk | 17 | 62 | |
 | The busy token's chunk | | 1,291 | |
+
+Each link is a new token, so sharing by a token's text let one user take the whole gateway: 11 links got 1,100 WebSockets, where one token gets 1,024. Shares now go by the token's id, which a
+link inherits. The gateway reads that from the claims, and only after a node has accepted the signature. Asking the node for it would have needed a second path for tokens that a roster read accepts.
+
+Zarr chunks were suspected of evicting viewers' extents. They never enter the nodes' caches, and a test now says so. It was small boxes that did.
+
+## Secrets in URLs
+
+A link's token has to be in its path, so the manual's nginx logs no URL. A search need not be: every path also takes a POST with a form, which the viewer and Python use. A header
+of our own was the first plan, but a path of 2,048 points does not fit in 16 KiB of headers, and a form solves both.

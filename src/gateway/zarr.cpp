@@ -35,7 +35,7 @@ std::optional<T> whole_number(const std::string& text) {
 }
 
 // The key is LEVEL/c/ and the chunk's index.
-Async<Result<Reply>> read_chunk(Call call, Group group, std::span<const std::string> key) {
+Async<Result<Reply>> read_chunk(const Call& call, Group group, std::span<const std::string> key) {
   const auto number = [](const std::string& text) {
     return whole_number<std::uint32_t>(text).value_or(UINT32_MAX);
   };

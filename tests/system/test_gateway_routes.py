@@ -49,7 +49,8 @@ def counted(cluster, gateway, metric):
     pages = (
         Gateway(f"http://127.0.0.1:{port + 3}", gateway.token).get("/metrics") for port in seeds(cluster)
     )
-    return sum(float(re.search(rf"\nmicrotome_{metric} (\S+)", page.body.decode())[1]) for page in pages)
+    text = "".join(page.body.decode() for page in pages)  # A counter is absent until its first use.
+    return sum(map(float, re.findall(rf"\nmicrotome_{metric} (\S+)", text)))
 
 
 def node_logs(cluster):
@@ -171,7 +172,9 @@ def test_the_manuals_nginx_logs_no_link_name_or_search(cluster):
         assert link["url"] == proxy.url[:-1] + link["path"]
         assert proxy.get(link["path"] + "zarr.json").status == 200
         assert proxy.get("/v1/scans?where=patient_name%3Ddoe").status == 200
-        assert proxy.post("/v1/scans/doe-jane", "&" * 200_000).status == 200  # nginx might spool it, and say so.
+        assert (
+            proxy.post("/v1/scans/doe-jane", "&" * 200_000).status == 200
+        )  # nginx might spool it, and say so.
 
         def logged():
             return "".join(log.read_text() for log in cluster.dir.with_name("nginx").glob("*.log"))
@@ -190,3 +193,15 @@ def test_a_certificate_on_a_hung_disk_keeps_nobody_out(cluster, gateway, tmp_pat
         os.mkfifo(tmp_path / "pipe")  # Opening it waits for a writer.
         (tmp_path / "pipe").replace(made["cert"])
         assert [own.get("/healthz").status for _ in range(3)] == [200] * 3
+
+
+def test_connections_that_a_link_opened_serve_others_after_it_has_ended(cluster, gateway):
+    maker = cluster.json("token", "create", "first")["token"]
+    chunk = json.loads(gateway.get("/v1/scans/a/link", maker).body)["path"] + "0/c/0/0/0"
+    ingest_array(cluster, "unlinked", np.ones((2, 2, 2), "u1"))
+    with another_gateway(cluster, gateway.token) as own:
+        assert own.get(chunk).status == 200
+        cluster("token", "revoke", "first")
+        wait_until(lambda: own.get(chunk).status == 401)
+        assert own.get("/v1/scans/unlinked/export?format=raw").body == b"\1" * 8
+        assert own.get("/v1/scans").status == 200

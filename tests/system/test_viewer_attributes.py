@@ -47,4 +47,8 @@ def test_a_corrected_attribute_reaches_the_list_and_the_panes(cluster, gateway, 
     wait_until(lambda: "ELBOW" in browser.text("scans"))
     cluster("set", "fixed", "--tag", "body_part=WRIST")
     browser.by_id("refresh").click()
-    wait_until(lambda: all("WRIST" in text for text in (browser.text("scans"), browser.text("facts"), browser.label("axial"))))
+    wait_until(
+        lambda: all(
+            "WRIST" in text for text in (browser.text("scans"), browser.text("facts"), browser.label("axial"))
+        )
+    )
