@@ -13,7 +13,7 @@ from conftest import BINARY, Cluster, wait_until
 from dicoms import write_series
 
 SNAPSHOTS = 4  # Of the backup's folder, beside the last. Each is restored into a new cluster.
-STATUSES = {0: "ok", 3: "unavailable", -9: "killed"}
+STATUSES = {0: "ok", 3: "unavailable", 4: "not_found", -9: "killed"}
 NAMING = ("--name", "ct-{series_number}")
 
 

@@ -163,7 +163,7 @@ def every_request_ends_with_a_documented_answer(record):
     special = {"ingest": {"conflict", "killed", "interrupted"}, "box": {"conflict"}, "export": {"conflict"}}
     special |= {"slice": {"dropped"}, "forbidden": {"denied"}, "revoked": {"denied"}}
     special |= {"rm protected": {"conflict"}, "backup": {"killed"}, "restore": {"killed", "skipped"}}
-    special |= {"import": {"killed", "skipped", "sent"}}
+    special |= {"import": {"killed", "skipped", "sent"}, "needless restore": {"killed"}}
     for op in record.ops:
         allowed = {"ok", "unavailable", "not_found"} | special.get(op["op"], set())
         allowed -= {"not_found"} if op["op"] == "connect" else set()
@@ -197,9 +197,11 @@ def only_replaced_versions_are_gone(record):
 
 
 def restoring_a_sound_cluster_changes_nothing(record):
+    """Nor does it ask for a scan that the backup lacks."""
     for op in record.groups["", "needless restore"]:
         reasons = {"it was damaged"} if op in record.mendings() else set()
-        if any(each["reason"] not in reasons for each in op["restored"]):
+        asked = op["status"] == "not_found" and not reasons
+        if asked or any(each["reason"] not in reasons for each in op["restored"]):
             yield op
 
 
