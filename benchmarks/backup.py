@@ -3,7 +3,7 @@
 
     benchmarks/backup.py NEW_DIR [--viewers N...] [--rounds N]
 
-It runs the scenario `tenth`, with no arriving scans, and needs 70 GB in NEW_DIR, which it then removes.
+By default it runs the scenario `tenth`, with no arriving scans, and needs 70 GB in NEW_DIR, which it then removes.
 """
 
 import argparse
@@ -19,7 +19,6 @@ from conftest import Cluster
 
 SECONDS = 20
 LEAD_S = 6  # For the replay to empty the caches and connect.
-UNSEEN = ("phantom:5", "--name", "unseen", "--dims", "2048,2048,1024")
 
 
 def waits(cluster: Cluster, scenario: Path, command: list[object]) -> str:
@@ -50,6 +49,9 @@ def main() -> None:
     parser.add_argument("--viewers", type=int, nargs="+", default=[30, 4])
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--scans-gb", type=float, default=23)
+    parser.add_argument("--scenario", default="tenth")
+    parser.add_argument("--nodes", type=int, default=24)
+    parser.add_argument("--dims", default="2048,2048,1024", help="of the scan that is restored")
     args = parser.parse_args()
     args.dir.mkdir()
     cluster, whole, part = Cluster(args.dir / "cluster"), args.dir / "whole", args.dir / "part"
@@ -62,12 +64,19 @@ def main() -> None:
         for viewers in args.viewers:
             sizes = ["--viewers", viewers, "--seconds", SECONDS, "--scans-gb", args.scans_gb]
             cluster(
-                "bench", "generate", "tenth", *sizes, "--ingest-mb-per-s", 0, "--out", args.dir / str(viewers)
+                "bench",
+                "generate",
+                args.scenario,
+                *sizes,
+                "--ingest-mb-per-s",
+                0,
+                "--out",
+                args.dir / str(viewers),
             )
-        cluster.up("--nodes", 24, "--disks", 8, "--cache-mb", 640, "--no-gateway")
+        cluster.up("--nodes", args.nodes, "--disks", 8, "--cache-mb", 640, "--no-gateway")
         # The version that the first restore replaces is freed at once, and not while waits are measured.
-        cluster("settings", "--grace-s", 1)
-        cluster("ingest", *UNSEEN, timeout=3600)
+        cluster("settings", "--grace-s", 1, "--keep-deleted-s", 0)
+        cluster("ingest", "phantom:5", "--name", "unseen", "--dims", args.dims, timeout=3600)
         for command in (["backup", whole], ["backup", whole], commands["restore"]):
             timed(cluster, *command)
         cluster("bench", "load", args.dir / str(args.viewers[0]), "--out", args.dir / "parts", timeout=3600)

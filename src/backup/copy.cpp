@@ -99,7 +99,8 @@ Result<formats::Reader> open_array(const Job& job, const Volume& volume, const P
   const formats::OpenOptions options{.memory_bytes = job.transfer.memory_bytes / 4};
   std::vector<formats::Series> series;
   formats::Watch watch;
-  MT_TRY(formats::zarr::read_view({copy, options, series, watch}, std::move(view), reader));
+  reader.read = MT_TRY(
+      formats::zarr::box_reader({copy, options, series, watch}, std::move(view), options.memory_bytes));
   return reader;
 }
 

@@ -369,3 +369,10 @@ def test_a_killed_restore_leaves_no_scan_unprotected(start_cluster, folder):
         assert all(scan["protected"] for scan in new.json("ls")["scans"])
     new("restore", folder)
     assert [scan["protected"] for scan in new.json("ls")["scans"]] == [True] * 5
+
+
+def test_a_scan_whose_rows_of_chunks_outgrow_the_memory_comes_back(old, new, folder):
+    old("ingest", "phantom:1", "--name", "wide", "--dims", "1500,130,70")
+    old("backup", folder, "--memory-mb", 32)
+    new("restore", folder, "--memory-mb", 32)
+    assert described(new) == described(old)
