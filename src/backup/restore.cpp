@@ -14,6 +14,7 @@ Result<Outcome> ingest(const Job& job, const ScanInfo& copied, const ScanInfo& d
                        std::uint64_t replaces, std::string reason) {
   const auto source = MT_TRY(open_copy(job, described.volume, job.folder.copy_of(copied)));
   IngestOptions options{job.transfer};
+  options.background = true;
   options.replace = replaces != 0;
   options.only_replace_version = replaces;
   options.copy_of = described;

@@ -1,5 +1,8 @@
 #include "backup/throttle.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include "base/sleep.h"
 #include "flow/group.h"
 #include "wire/calls.h"
@@ -9,6 +12,7 @@ namespace {
 
 constexpr Duration kSamplePeriod = 200ms;
 constexpr Duration kLongestPause = 5s;  // A viewer who has not moved for this long has stopped.
+constexpr int kNiceness = 15;
 constexpr double kBytesASecondForEachNode = 8e6;
 
 }  // namespace
@@ -37,6 +41,7 @@ void Throttle::watch(wire::Rpc& rpc, const std::stop_token& done) {
 }
 
 Result<> Throttle::wait(double bytes, const std::stop_token& stop) {
+  ::setpriority(PRIO_PROCESS, ::gettid(), kNiceness);  // On Linux each thread has its own.
   const double rate = kBytesASecondForEachNode * static_cast<double>(nodes_.size());
   std::unique_lock lock(mutex_);
   const Time now = Clock::now();

@@ -17,6 +17,7 @@ class Throttle {
   Throttle(wire::Rpc& rpc, catalog::Roster nodes);
 
   // Returns when so many bytes of voxels may be backed up. Fails as `superseded` once told to stop.
+  // From then on the calling thread yields the processor to others, such as a node on the same machine.
   Result<> wait(double bytes, const std::stop_token& stop);
 
  private:
