@@ -233,7 +233,9 @@ class Scan:
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         if copy is False:
             raise InvalidError("a scan's voxels cannot be had without a copy")
-        return np.asarray(self[...], dtype)
+        with refusing("dtype is invalid"):
+            wanted = None if dtype is None else np.dtype(dtype)
+        return np.asarray(self[...], wanted)
 
     def __len__(self) -> int:
         return self.shape[0]
