@@ -45,24 +45,6 @@ void place(Block& block, const geometry::Grid& grid, const Box& cells) {
   }
 }
 
-// Makes one extent dense. Its rows lie far apart, so they are fetched only once for the hash and the coding.
-void gather(VoxelType type, const Box& box, Block& block) {
-  constexpr std::size_t kPiece = kExtentSide;  // A copy of a constant length needs no call.
-  block.extent.resize(box_bytes(type, box));
-  const std::byte* const from = block.voxels.data();
-  std::byte* const to = block.extent.data();
-  for_each_stretch(type, block.box, box,
-                   [=](std::size_t in_block, std::size_t in_extent, std::size_t length) {
-                     if (length == 2 * kPiece) {
-                       std::memcpy(to + in_extent, from + in_block, 2 * kPiece);
-                     } else if (length == kPiece) {
-                       std::memcpy(to + in_extent, from + in_block, kPiece);
-                     } else {
-                       std::memcpy(to + in_extent, from + in_block, length);
-                     }
-                   });
-}
-
 class IngestGraph {
  public:
   IngestGraph(Source& source, ScanInfo info, const BlobRoute& route, const IngestOptions& options)
@@ -186,9 +168,8 @@ class IngestGraph {
       if (!routed) return;
       block.scratch.clear();
       const Box box = grid.box(cell);
-      gather(shape_.type, box, block);
-      if (level == 0) hash_.add(grid.id(cell), block.extent.view());
-      geometry::encode_extent(shape_.type, block.extent.view(), box, box, block.scratch);
+      geometry::encode_extent(shape_.type, block.voxels.view(), block.box, box, block.scratch);
+      if (level == 0) hash_.add(grid.id(cell), geometry::last_encoded(shape_.type, box.size, block.extent));
       routed = route_(grid.id(cell), block.scratch.view(), group_.stop());
     });
     return routed;

@@ -155,6 +155,16 @@ void encode_extent(VoxelType type, ByteView voxels, const Box& voxels_box, const
   encode_flat(type, flat, extent_box.size[2], out);
 }
 
+ByteView last_encoded(VoxelType type, const Dims& size, Bytes& room) {
+  const Channels& flat = flat_extent(type);
+  const std::size_t row_bytes = size[0] * voxel_bytes(type);
+  if (voxel_bytes(type) == 2 && size[0] == kExtentSide && size[1] == kExtentSide)
+    return std::as_bytes(std::span(flat[0], kSheetVoxels * size[2]));
+  room.resize(row_bytes * size[1] * size[2]);
+  join_stack(type, flat, 0, {size, row_bytes, row_bytes * size[1]}, room.data());
+  return room.view();
+}
+
 void encode_packed_extent(VoxelType type, const std::byte* extent, std::uint32_t depth, Bytes& out) {
   const Channels& flat = flat_extent(type);
   unpack_extent(type, extent, flat);

@@ -16,6 +16,9 @@ inline constexpr std::size_t kMaxBlobBytes = extent_bytes(VoxelType::float32) + 
 // Appends the blob of the extent that holds `extent_box`. `voxels` is the dense `voxels_box`, which contains
 // it.
 void encode_extent(VoxelType type, ByteView voxels, const Box& voxels_box, const Box& extent_box, Bytes& out);
+// The dense voxels of the extent that this thread has just encoded, which are still in the CPU's cache. They
+// are valid until it codes another, and may lie in `room`.
+ByteView last_encoded(VoxelType type, const Dims& size, Bytes& room);
 
 // Appends the blob of the first `depth` z planes of an extent that decode_extent made.
 void encode_packed_extent(VoxelType type, const std::byte* extent, std::uint32_t depth, Bytes& out);

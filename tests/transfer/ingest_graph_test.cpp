@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "bench/reference/phantom.h"
 #include "client/blocks.h"
+#include "client/voxel_summary.h"
 #include "geometry/extent.h"
 #include "geometry/levels.h"
 
@@ -44,6 +45,18 @@ class NoiseSource final : public Source {
 
 ScanInfo blank(const Volume& volume) { return geometry::with_levels(volume); }
 
+std::string plain_hash(const Volume& volume) {
+  const geometry::Grid grid = geometry::grid_of({volume.dims, volume.type}, 0);
+  VolumeHash hash;
+  for (ExtentId extent = 0; extent < grid.size(); ++extent) {
+    const Box box = grid.box(grid.cell(extent));
+    Bytes voxels(box_bytes(volume.type, box));
+    reference::fill_noise(volume.type, 1, box, voxels.span());
+    hash.add(extent, voxels.view());
+  }
+  return hash.value();
+}
+
 void expect_model(const Volume& volume, Access access, std::size_t memory_bytes) {
   SCOPED_TRACE(fmt::format("{} x {} x {} {}, access {}, {} bytes", volume.dims[0], volume.dims[1],
                            volume.dims[2], type_name(volume.type), static_cast<int>(access), memory_bytes));
@@ -57,6 +70,7 @@ void expect_model(const Volume& volume, Access access, std::size_t memory_bytes)
   };
   const Result<ScanInfo> info = encode_scan(source, blank(volume), keep, {{.memory_bytes = memory_bytes}});
   ASSERT_TRUE(info) << info.error().message;
+  EXPECT_EQ(info->voxels_hash, plain_hash(volume));
   const geometry::Shape shape = geometry::shape_of(*info);
   ASSERT_EQ(blobs.size(), geometry::extent_count(shape));
 

@@ -40,6 +40,8 @@ struct FakeDirectory final : client::Directory {
   }
   Result<> abandon_ingest(const client::PendingIngest&) override { return unused(); }
   Result<Json> call(const std::string&, const Json&) override { return unused(); }
+  [[nodiscard]] Duration round_trip() const override { return {}; }
+  [[nodiscard]] Time heard_out_at(Time began) const override { return began; }
 };
 
 class Transfer : public testing::Test, public wire::Router {
