@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from dicoms import write_series
 from test_python import AFFINE, Lazy, mt
 
 VOXELS = np.arange(4 * 5 * 6, dtype="u1").reshape(4, 5, 6)
@@ -64,6 +65,20 @@ def test_the_command_refuses_a_raw_file_but_not_one_that_describes_itself(cluste
     header = b"NRRD0004\ntype: uchar\ndimension: 3\nsizes: 6 5 4\nspacings: 1 1 1\nencoding: raw\n\n"
     (tmp_path / "a.nrrd").write_bytes(header + VOXELS.tobytes())
     assert cluster.json("ingest", tmp_path / "a.nrrd", "--name", ct.name, "--replace")["intercept"] == 0
+
+
+def test_an_edited_import_keeps_its_attributes_but_is_no_longer_taken_for_its_files(
+    cluster, client, tmp_path
+):
+    write_series(tmp_path, 1)
+    cluster("import", tmp_path, "--name", "imported")
+    scan = client.open("imported")
+    edited = client.ingest("imported", ~scan[...], replace=True, metadata="keep")
+    own = {key: value for key, value in scan.info.attributes.items() if not key.startswith("import_")}
+    assert "pseudonym" in own
+    assert facts(edited) == (*facts(scan)[:-1], own)
+    cluster("import", tmp_path, "--name", "imported")
+    assert client.list("imported") == [edited.info]
 
 
 @pytest.mark.parametrize("forgotten", FACTS)
