@@ -13,6 +13,8 @@ namespace {
 
 using Counts = std::map<std::string, int>;
 
+enum class Harm : std::uint8_t { stop, lose_member, reinstall, replace, restore };
+
 class Schedule {
  public:
   Schedule(std::uint64_t seed, Counts& counts)
@@ -44,6 +46,30 @@ class Schedule {
       start_all();
       check("AMinorityLossNeedsNoCommand", becomes_whole() && newest_view().generation == generation);
     }
+  }
+
+  // A set-up script replaces the first machines, and runs the command as soon as they have started.
+  void play_hasty_command() {
+    const std::set<std::string> first = first_nodes(site_.survey(site_.machines[0]).hosts);
+    for (Machine& machine : site_.machines) {
+      if (first.contains(machine.address)) harm(machine, Harm::replace);
+    }
+    start_all();
+    changed_at_ = site_.now;
+    command(site_.machines[0], {.may_be_new = true});
+    mend();
+  }
+
+  // The voters go back to a backup from before one of them was replaced, and its successor loses its member.
+  void play_restore() {
+    const View early = newest_view();
+    for (const Machine& machine : site_.machines) backups_[machine.id] = machine.folder;
+    site_.run_for(300s);  // So the restored log does not soon reach the later view's index.
+    harm(site_.machines[0], Harm::stop);
+    site_.run_for(3 * Site::kReplaceAfter);
+    for (Machine& machine : site_.machines)
+      harm(machine, early.has(machine.address) ? Harm::restore : Harm::lose_member);
+    mend();
   }
 
   void play_any_faults() {
@@ -82,27 +108,30 @@ class Schedule {
     for (Machine& machine : site_.machines) site_.start(machine);
   }
 
-  // The machine stops, and may lose its member, its folder, or its folder and its disks.
-  void harm(Machine& machine, std::uint64_t kind) {
+  void harm(Machine& machine, Harm kind) {
     machine.run.reset();
-    if (kind == 2) machine.drop_seat();
-    if (kind == 3 || kind == 4) machine.folder = {};
-    if (kind == 4) {
+    if (kind == Harm::lose_member) machine.drop_seat();
+    if (kind == Harm::reinstall || kind == Harm::replace) machine.folder = {};
+    if (kind == Harm::replace) {
       machine.remembers = false;
       machine.roster.clear();
     }
-    if (kind > 4 && backups_.contains(machine.id)) {
+    if (kind == Harm::restore && backups_.contains(machine.id)) {
       machine.folder = backups_.at(machine.id);
       restored_ = true;
     }
   }
   void harm_most(bool with_backups) {
-    const std::uint64_t kind = draw_harm(with_backups);
+    const Harm kind = draw_harm(with_backups);
     for (Machine& machine : site_.machines) {
       if (random_() % 4 != 0) harm(machine, kind);
     }
   }
-  std::uint64_t draw_harm(bool with_backups) { return random_() % (with_backups ? 8 : 5); }
+  Harm draw_harm(bool with_backups) {
+    using enum Harm;
+    return std::array{stop, stop, lose_member, reinstall, replace, restore, restore, restore}.at(
+        random_() % (with_backups ? 8 : 5));
+  }
 
   void command(Machine& machine, const FoundingOrder& order) {
     const auto plan = site_.plan(machine, order);
@@ -119,6 +148,14 @@ class Schedule {
       if (plan->created && works && informed && !restored_)
         check("FoundSparesAWorkingCatalog", plan->created->generation < other.generation());
     }
+    const View& last = machine.folder.view;
+    const auto keeps_seat = [&](const Machine& other) {
+      return last.voters.contains(other.address) && other.folder.seat &&
+             other.generation() == last.generation;
+    };
+    if (plan->created && !order.force && !restored_)
+      check("FoundWaitsForSilentVoters",
+            std::cmp_less(std::ranges::count_if(site_.machines, keeps_seat), last.quorum()));
     if (plan->created) committed_[plan->created->generation] = 0;
     ++counts_[plan->declares_new ? "declared new" : plan->created ? "founded again" : "nothing to found"];
     site_.carry_out(machine, *plan);
@@ -218,6 +255,14 @@ TEST(MemberSimulation, RandomFaultsAndCommandsKeepEveryInvariant) {
   play_seeds(&Schedule::play_any_faults, "1:200",
              {"an old folder is set aside", "founded again", "nothing to found",
               "a command waits or is refused", "mended itself", "mended by one command"});
+}
+
+TEST(MemberSimulation, ACommandRightAfterTheFirstMachinesAreReplacedDeclaresNothingNew) {
+  play_seeds(&Schedule::play_hasty_command, "1:15", {"mended itself", "mended by one command"});
+}
+
+TEST(MemberSimulation, OneCommandMendsMembersThatWereRestoredFromBeforeAChange) {
+  play_seeds(&Schedule::play_restore, "1:15", {"a rewound log is reported"});
 }
 
 // A silent voter is removed, and another is lost before that is published. The first returns with its seat,
