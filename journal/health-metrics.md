@@ -13,9 +13,21 @@ Lost and single-copy extents are facts about the cluster. Counting them takes a 
 | The controller counts on a timer | Clusters without Prometheus pay too |
 | **The controller counts when it is scraped** | One source, and no cost without a scraper |
 
-The controller sends itself the request behind `microtome status`, so the two cannot disagree. A scrape waits 2 s for the count and
+The controller sends itself the request behind `microtome status`. A scrape waits 2 s for the count and
 otherwise gets the one before. After a count the node rests four times as long as it took, so no token can keep it counting.
-None of this was measured at 240 nodes.
+
+The first rules compared those figures with limits of their own, and so disagreed with `status --check`. Scans that were closed until two nodes returned
+raised no alert of their own, and nor did a lack of room for repair. The controller now runs the check's `find_problems` and reports a count of each kind. One rule takes every kind that no other names,
+so a new kind cannot be silent. The texts stay out of the metrics, since they name scans.
+
+`benchmarks/scrape.py` gave these medians of seven, with all nodes as processes on two cores of a busy machine, one disk each:
+
+| Nodes, small scans | The controller | A voter | Another node | The controller's page |
+|---|---|---|---|---|
+| 24, 20 | 17 ms | 2.1 ms | 1.1 ms | 16 kB |
+| 240, 200 | 180 ms | 4.2 ms | 2.1 ms | 33 kB |
+
+The controller's time is one call to each node, 0.75 ms with both its ends on those cores. Every 15 s that is about 1% of the time, so it was left alone.
 
 Without a quorum there is no controller, which is when the voters' count matters most. So the three voters report that themselves,
 and the rule for a catalog that is down fires on the *absence* of a controller's report. Rules take the controller's figures by job and not by instance. Otherwise

@@ -1,5 +1,7 @@
 # 21. Blank first machines founded a new cluster
 
+Since 0.5.0 [only a command creates a catalog](../only-a-command-founds.md). That replaced the automatic founding described here, and ended the ways in which a file, an old folder or a token could found a cluster again.
+
 **Found by** a model, as tester, on 0.3.0. The first three machines were replaced with their disks, and started alone. They said that a scan did not exist, and gave out its version 1 again.
 
 **Cause.** They look exactly as they did on the first day. They listened for 2.5 s, and then opened an empty catalog.

@@ -1,5 +1,7 @@
 # 30. Reinstalled nodes waited for a retired first machine
 
+Since 0.5.0 [only a command creates a catalog](../only-a-command-founds.md). That replaced the automatic founding described here, and ended the ways in which a file, an old folder or a token could found a cluster again.
+
 **Found by** a model, as tester, on 0.3.0. Their disks said that it was forgotten.
 
 **Cause.** A first catalog needed every address of the join file to answer.

@@ -11,3 +11,8 @@ And a leader that stalled for 420 ms, as on a slow sync, was deposed in 4 of 40 
 etcd draws each timeout between the setting and its double, so members cannot be given ranges that never meet, short of waits of several seconds.
 
 **Test.** `KnownIssues.ACommandOutlastsATiedElection` is expected to fail. `test_an_open_outlasts_an_election_unless_the_vote_is_tied` allows that error after a tie, so a tie does not fail it.
+
+**Further options, none of them built.** Raft sets no bound on an election, so no timeout ends this. Waiting while a quorum of voters answers would end it for `info`.
+But if the dead leader and one more silent node hold both copies of an extent, a slice would then be told `unavailable` after 2 s, since the client learns the holders only from the open.
+The sound way is to open without a leader: read the entry from one member, and require the markers of all witnesses but one, as for a catalog that may have forgotten.
+That changes the proof of the third promise, and needs the control plane's simulation.

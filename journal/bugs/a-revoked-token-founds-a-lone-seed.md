@@ -1,5 +1,7 @@
 # A revoked admin token founded a cluster of one seed again
 
+Since 0.5.0 [only a command creates a catalog](../only-a-command-founds.md). That replaced the automatic founding described here, and ended the ways in which a file, an old folder or a token could found a cluster again.
+
 **Found by** a model as tester, in the last check before the release.
 
 **How it showed.** Six nodes with one seed were all off. The seed was replaced by a blank machine, and a revoked admin token ran `catalog found` on it. Once a second blank machine had joined, valid clients were

@@ -1,5 +1,7 @@
 # Early backups of the first folders opened an empty catalog
 
+Since 0.5.0 [only a command creates a catalog](../only-a-command-founds.md). That replaced the automatic founding described here, and ended the ways in which a file, an old folder or a token could found a cluster again.
+
 **Found by** a model, as tester. The first three folders were backed up before three more nodes joined. Those machines were replaced, the folders were restored beside blank disks, and they started first. A scan was "not found", and its version 1 was given again.
 
 **Cause.** The restored roster counted as remembering the cluster, and all three nodes in it answered.

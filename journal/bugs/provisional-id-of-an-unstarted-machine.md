@@ -1,5 +1,7 @@
 # A provisional id was confirmed though another machine had it
 
+Since 0.5.0 [only a command creates a catalog](../only-a-command-founds.md). That replaced the automatic founding described here, and ended the ways in which a file, an old folder or a token could found a cluster again.
+
 **Found by** a model, from reading, and then shown on real nodes. A machine had joined as node 4, and never started. The first three machines were replaced with blank ones, which gave two new machines the provisional ids 3 and 4.
 When the old node 3 returned, id 4 was confirmed. One of the two machines would have exited as a clone. No scan was at stake.
 
