@@ -35,3 +35,11 @@ Killing a process leaves the page cache, so it proves nothing about syncing. The
 `EXT4_IOC_SHUTDOWN` and no flush of the journal. All that was not synced is then lost. It mounts the file system again, and looks for every confirmed image.
 With `fsync` made to do nothing, 40 images were confirmed and none was left.
 This does not model a disk that ignores flushes. And ext4 commits its whole journal on any sync, which would hide a missing sync of a parent folder.
+
+## Speed
+
+One `storescu` sent 512 x 512 images to a shared disk. A series of 300 arrived at 380 to 560 images a second, and one of 3,000 at 280 to 330, while a bare loop of
+write, sync, rename and sync varied between 235 and 760. Syncing the parent folder once for each series, and not for each image, made no difference that showed in that noise.
+
+A resend was the worst case, at 240 to 280 a second: it was compared a byte at a time, and then synced again. It is now compared in blocks, and an identical draft is dropped,
+which gives 840 to 970. The two changes were not timed apart.

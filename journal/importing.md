@@ -76,3 +76,24 @@ The buffers were never live at once. Each scan starts new threads, and each of g
 Small scans mostly wait for the catalog. 300 series of 8 slices took 16.6 s with 8 jobs, 12.3 s with 16 and 10.0 s with 32, while the 60 larger ones took 7.8, 6.8 and 7.1 s.
 So up to 32 jobs run, and the memory budget holds the larger ones back.
 `benchmarks/importing.py` compares an import with one large ingest.
+
+## Ten times the size
+
+These ran on two cores that also ran three nodes in memory, on a machine at a load of about 60. Each is one run.
+
+| Input | Import | Again | `ingest` |
+|---|---|---|---|
+| A CT of 512 x 512 x 300 | 0.58 s | 0.08 s | 0.86 s |
+| The same with 3,000 slices | 3.2 s | 0.38 s | 3.3 s |
+| 2,000 small PNG slices | 0.41 s | 0.18 s | 0.28 s |
+| 20,000 of them | 2.2 s | 0.93 s | 1.4 s |
+
+The worst case was many series of 32 x 32 x 8 in one flat folder.
+
+| Change | 100 series | 1,000 series | The importer's CPU for 1,000 |
+|---|---|---|---|
+| Twice as many jobs as cores | 8.1 s | 71 s | 22 s |
+| 32 jobs on any machine | 3.9 s | 61 s | 28 s |
+| And a folder is listed again only if it has changed | 3.1 s | 34 s | 6.9 s |
+
+The search for half-written slices had listed the whole folder once for each series. What remains is mostly the cluster's work for each commit.
