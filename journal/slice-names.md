@@ -60,6 +60,10 @@ Two stacks appended to one file by tifffile stay refused without `--depth files`
 - `phase` was among the words for other views, until a comparison with 0.4.1 over 60 more namings showed that it refuses
   phase-contrast reconstructions.
 
+A model that had not seen the code then tried it. It found slices with differing Exif orientations, `s011-1` joined at the wrong
+end, an end slice that had lost its extension, and `import` storing each series of a folder that `ingest` refused. Those are
+closed. It also asked that `slice-95` onwards need no option. That was declined, as positions from -95 down have those names.
+
 ## What names cannot show
 
 `sec-24` to `sec-1` as positions have the names of `sec-1` to `sec-24` as a count, which must work. Projections in a folder

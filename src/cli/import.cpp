@@ -3,6 +3,7 @@
 #include "base/limits.h"
 #include "cli/admin.h"
 #include "cli/long_job.h"
+#include "cli/numbers.h"
 #include "cli/reading_options.h"
 #include "import/naming.h"
 #include "import/run.h"
@@ -147,6 +148,8 @@ Action declare(CLI::App& app) {
   app.add_option(
       "--project", arguments->project,
       "A tag that also starts new scans' names. By default they start with the token's prefix, or import");
+  add_numbers(app, "--spacing", "X,Y,Z", settings.open.spacing_mm,
+              "Millimetres between voxels, for every scan");
   add_reading_options(app, settings.open, arguments->tags);
   app.add_option("--jobs", settings.jobs, "Scans to store at a time")
       ->check(CLI::Range(1, 64))

@@ -136,9 +136,13 @@ class Sorter {
     const auto beside = series_in_.find(folder);
     if (nameless && beside != series_in_.end() && beside->second.size() == 1)
       return of_series(*beside->second.begin());
-    const bool has_dicom = counts_.contains({folder, FileKind::dicom});
+    const auto count = [&](FileKind kind) {
+      return counts_.contains({folder, kind}) ? counts_.at({folder, kind}) : 0;
+    };
+    const bool has_dicom = count(FileKind::dicom) > 0;
     if (file.kind == FileKind::other || (file.no_image && !(nameless && has_dicom))) return {};
-    if (file.kind != FileKind::dicom && (has_dicom || counts_.at({folder, file.kind}) < kLeastSlices))
+    if (file.kind != FileKind::dicom &&
+        (has_dicom || std::max(count(FileKind::tiff_slice), count(FileKind::picture)) < kLeastSlices))
       return {};
     // TIFFs and pictures are opened together, so that the reader can tell previews from slices.
     return {fmt::format("{}/{}/", folder, file.kind == FileKind::dicom), file.kind};

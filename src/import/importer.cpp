@@ -97,7 +97,12 @@ class Importer::Job {
 
   std::vector<Outcome> run() {
     open();
-    const std::vector<formats::Series> series = opened_.series;
+    // Several series of slices in one folder may be projections, or the pieces of one, so the user must
+    // choose.
+    const bool slices =
+        item_.kind == formats::FileKind::tiff_slice || item_.kind == formats::FileKind::picture;
+    const std::vector<formats::Series> series =
+        slices && opened_.series.size() > 1 ? std::vector<formats::Series>() : opened_.series;
     volumes_ = std::max<std::size_t>(series.size(), 1);
     std::vector<Outcome> outcomes;
     for (; done_ < volumes_; ++done_) {

@@ -98,6 +98,9 @@ TEST_P(Numbering, NegativePositionsAreNeverMirrored) {
 }
 
 TEST_P(Numbering, AStatedOrderOverrulesTheNames) {
+  EXPECT_TRUE(
+      refused(slices({"b_-1,5", "b_-1,0", "b_-0,5"}), {"--order signed"}, {.depth = DepthAxis::files}));
+  EXPECT_EQ(loaded(folder, {.depth = DepthAxis::files, .order = Order::minus}).real(), counting(18));
   EXPECT_TRUE(refused(slices({"depth-10um", "depth-20um"}), {"--order signed", "--order rising"}));
   EXPECT_EQ(loaded(folder, {.order = Order::rising}).real(), counting(12));
   EXPECT_EQ(loaded(slices({"s3", "s2", "s1"}), {.order = Order::falling}).real(), counting(18));
@@ -133,7 +136,7 @@ TEST_P(Numbering, SeveralVolumesAreNeverStacked) {
 
 TEST_P(Numbering, ACountOfSomethingElseIsDepthOnlyIfTheUserSaysSo) {
   for (const char* name : {"s_ch{:03}", "s_C{}", "cellT{:02}", "t_{}", "{0}_t{0}", "proj_{:04}", "tile{}",
-                           "a_{}min", "a_{}s", "a_{}0ms"}) {
+                           "sino_{}", "lambda_{}", "a_{}min", "a_{}s", "a_{}0ms"}) {
     slices(12, [&](int z) { return fmt::format(fmt::runtime(name), z); });
     EXPECT_TRUE(refused(folder, {"--depth files"})) << name;
     EXPECT_EQ(loaded(folder, {.depth = DepthAxis::files}).real(), counting(72)) << name;
@@ -179,7 +182,7 @@ TEST_P(Numbering, AChannelWithFewerSlicesIsIncomplete) {
 }
 
 TEST_P(Numbering, ARenamedEndSliceIsNotDropped) {
-  for (const char* renamed : {"a{:04}_fixed", "a{:04} (1)", "Copy of a{:04}", "new_{}"}) {
+  for (const char* renamed : {"a{:04}_fixed", "a{:04} (1)", "Copy of a{:04}", "new_{}", "a{:04}-1"}) {
     for (const int end : {0, 11}) {
       const auto named = [&](int z) { return fmt::format(fmt::runtime(z == end ? renamed : "a{:04}"), z); };
       EXPECT_TRUE(refused(slices(12, named), {named(end), "--depth files", "--series"}));
@@ -208,7 +211,8 @@ TEST_P(Numbering, ProjectionsAreNotTakenForTheReconstruction) {
 }
 
 TEST_P(Numbering, ASecondClueShowsThatAnEndSliceIsMissing) {
-  for (const std::string& clue : {std::string("a_rec.log"), fmt::format("a_rec3{}.crdownload", GetParam())}) {
+  for (const std::string& clue :
+       {std::string("a_rec.log"), std::string("a_rec3"), fmt::format("a_rec3{}.crdownload", GetParam())}) {
     slices({"a_rec0", "a_rec1", "a_rec2"});
     put(clue, "[Reconstruction]\r\nSections Count=4\r\n");
     EXPECT_TRUE(refused(folder, {"is incomplete", clue, "--resample"}));

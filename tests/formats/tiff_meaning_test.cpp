@@ -81,6 +81,25 @@ TEST_F(TiffMeaning, NumberedStacksAreJoinedOnlyIfTheUserSaysSo) {
   EXPECT_TRUE(refused(folder, {"is missing"}, {.depth = DepthAxis::files, .absent_is_blank = true}));
 }
 
+TEST_F(TiffMeaning, CamerasNameTheirPartsInManyWays) {
+  for (const auto& names :
+       {std::array{"m", "m_X2", "m_X3"}, {"r", "r@0001", "r@0002"}, {"s_0-4", "s_5-9", "s_10-11"}}) {
+    create_directory(folder / names[0]);
+    for (int i = 0; i < 3; ++i) write_tiff(folder / names[0] / (names[i] + ".tif"s), i < 2 ? 5 : 2, 30 * i);
+    EXPECT_TRUE(refused(folder / names[0], {"--depth files"}));
+    EXPECT_EQ(loaded(folder / names[0], {.depth = DepthAxis::files}).real(), counting(72));
+  }
+}
+
+TEST_F(TiffMeaning, SlicesMustShareTheirOrientation) {
+  const std::string exif = "eXIfII" + packed<std::uint16_t>({42, 8, 0, 1, 274, 3, 1, 0, 2, 0, 0, 0});
+  put("png/0.png", grey_png(0));
+  put("png/1.png", grey_png(0).insert(33, big_endian(exif.size() - 4) + exif + big_endian(crc_of(exif))));
+  for (int z = 0; z < 2; ++z)
+    put(fmt::format("tif/{}.tif", z), tiff_file(counting_strips(1), {tiff_number(274, z + 1)}));
+  for (const char* kind : {"png", "tif"}) EXPECT_TRUE(refused(folder / kind, {"turned or mirrored"}));
+}
+
 TEST_F(TiffMeaning, EachSlicesFileMayHoldItsChannels) {
   for (int z = 0; z < 3; ++z)
     write_tiff(folder / fmt::format("z{}.tif", z), 2, 6 * z, "ImageJ=1.54\nimages=2\nchannels=2\n");

@@ -310,3 +310,11 @@ def test_the_parts_of_a_stack_are_joined_on_request(cluster, tmp_path):
         first.save(tmp_path / f"part{part}.tif", save_all=True, append_images=rest)
     (name,) = names(cluster.json("import", tmp_path, "--depth", "files"), "imported")
     assert exported(cluster, name) == volume.tobytes()
+
+
+@pytest.mark.parametrize("last", [["s4.tif", "s5.png"], ["s4_new.tif", "s5_new.tif"]])
+def test_slices_that_ingest_refuses_are_not_imported(cluster, tmp_path, last):
+    for name in ["s0.tif", "s1.tif", "s2.tif", "s3.tif", *last]:
+        Image.new("L", (4, 4)).save(tmp_path / name)
+    report = cluster.json("import", tmp_path, status=2)
+    assert (report["imported"], "--series" in report["failed"][0]["message"]) == ([], True)

@@ -16,9 +16,10 @@ struct Vocabulary {
 };
 constexpr std::array kVocabulary{
     Vocabulary{Role::depth, "z zpos slice sec section plane depth bregma", ""},
-    Vocabulary{Role::channel, "c w ch chn chan channel wavelength wl band", ""},
+    Vocabulary{Role::channel, "c w ch chn chan channel wavelength wl band lambda", ""},
     Vocabulary{Role::time, "t tp tm time timepoint timelapse day hour", "s sec min h hr hpf"},
-    Vocabulary{Role::view, "tile fov well angle proj projection echo cycle round", "deg"},
+    Vocabulary{Role::view,
+               "tile fov well angle proj projection radio radiograph sino sinogram echo cycle round", "deg"},
     Vocabulary{Role::carrier, "slide ribbon wafer block part", ""},
     Vocabulary{Role::setting, "exp exposure gain", "ms nm"},
 };
@@ -26,7 +27,9 @@ constexpr std::string_view kCoordinates =
     "x y z zpos pos position depth stage focus offset height level bregma lambda interaural lateral ap ml dv";
 constexpr std::string_view kLengthUnits = "nm um \u00B5m \u03BCm micron microns mm";
 // What is counted, and so is never negative.
-constexpr std::string_view kCounted = "img im image frame file page pic picture photo scan";
+constexpr std::string_view kCounted =
+    "img im image frame file page pic picture photo scan stack series volume untitled export output snap mri "
+    "ct";
 constexpr std::string_view kDyes = "red green blue cyan magenta yellow dapi gfp rfp yfp fitc tritc";
 constexpr std::string_view kMarks = " _-+.,=()[]";
 constexpr Number kShortestWavelengthNm = 300;

@@ -123,6 +123,12 @@ Result<Reader> open_numbered(const Opening& opening) {
   return open({opening.path, options, opening.series, opening.watch}, stack, std::move(reader));
 }
 
+std::unexpected<Error> refuse_turned(const Path& file, const Path& first) {
+  return refuse(file,
+                "asks to be shown turned or mirrored, unlike {}: save all the slices with one orientation",
+                first.filename().string());
+}
+
 Result<> read_stack(const Opening& opening, const numbering::Stack& stack, Reader& reader,
                     std::size_t scratch_bytes, PlaneDecoder decode) {
   return read_by_planes(

@@ -15,6 +15,9 @@ Result<Reader> open_numbered(const Opening& opening);
 Result<> read_stack(const Opening& opening, const numbering::Stack& stack, Reader& reader,
                     std::size_t scratch_bytes, PlaneDecoder decode);
 
+// For a slice whose orientation tag is not that of the first.
+std::unexpected<Error> refuse_turned(const Path& file, const Path& first);
+
 // The rest is what each kind of slice provides.
 
 using SliceSize = std::array<std::uint32_t, 2>;  // Columns and rows.

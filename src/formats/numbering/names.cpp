@@ -40,7 +40,8 @@ void join_unnumbered(Groups& groups, const Key& key) {
   const Name& lowest = *std::ranges::min_element(
       groups[key], {}, [](const Name& name) { return parse_number(name.numbers.back()); });
   Name& first = groups[bare][0];
-  const std::string& count = lowest.numbers.back();
+  std::string_view count = lowest.numbers.back();
+  if (key.second.ends_with("@/") && parse_number(count) == 1) count = "1";
   if ((count != "1" && count != "2") ||
       !std::ranges::equal(first.numbers, std::span(lowest.numbers).first(first.numbers.size())))
     return;
@@ -118,7 +119,10 @@ std::vector<Group> group_names(const std::vector<Path>& files, std::size_t witne
 std::string_view without_last_number(std::string_view text) {
   const std::size_t last = text.rfind('/');
   if (last == std::string_view::npos || !trim(text.substr(last + 1), ")").empty()) return text;
-  return text.substr(0, text.substr(0, last).find_last_not_of(" _-(") + 1);
+  text = text.substr(0, last);
+  if (lower(text).ends_with("_x"))
+    text.remove_suffix(2);  // Cameras go on from a.tif to a_X2.tif or a@0001.tif.
+  return text.substr(0, text.find_last_not_of(" _-(@") + 1);
 }
 
 std::vector<Path> paths_of(const Group& names) {

@@ -36,7 +36,7 @@ std::optional<std::size_t> end_of(const Name& stray, const Table& slices, const 
   if (numbers.empty() && lower(stray.text) == lower(without_last_number(slices.names[0].text)))
     numbers.insert(0);
   for (std::size_t end = 0; end < ends.size(); ++end) {
-    if (ends[end] < 0 && !stray.text.contains("-/")) continue;
+    if (ends[end] < 0 && (numbers.size() > 1 || !stray.text.contains("-/"))) continue;
     const auto matches = [&](Number number) { return std::abs(number - std::abs(ends[end])) < 1e-9L; };
     if (std::ranges::any_of(numbers, matches)) return end;
   }
@@ -130,7 +130,8 @@ Result<> check_complete(const Path& folder, const std::vector<Path>& listed, con
       if (count > stack.planes.size() && lower(trim(file.stem().native(), "_")).ends_with("rec"))
         return incomplete(file, fmt::format("counts {} slices", count.value_or(0)));
     }
-    const std::optional<Path> name = final_name(file);
+    const std::optional<Path> name =
+        file.has_extension() ? final_name(file) : Path(file) += slices.names[0].path.extension();
     if (!name || !stack.neighbours || std::ranges::binary_search(listed, *name)) continue;
     const Name absent = parse_name(*name);
     if (lower(absent.text) == lower(slices.names[0].text) && end_of(absent, slices, *stack.neighbours) &&

@@ -28,7 +28,7 @@ auto rank(const Field& field, const Signs& signs) {
   const bool negative = signs.negates(field) || field.levels.lowest() < 0 || (field.dash && field.measured);
   const bool may_count = field.role != Role::stamp && field.levels.regular();
   return std::tuple(may_count, may_count && field.levels.step() == 1 && !negative, field.role == Role::depth,
-                    field.role != Role::stamp, !field.measured);
+                    field.role != Role::stamp, !field.measured, field.levels.gaps(field.measured).empty());
 }
 
 const Field* best_field(const Table& table, const Signs& signs) {
@@ -184,6 +184,12 @@ Stack stack_of(const Table& table, const Rows& rows) {
 Result<Stack> by_all_numbers(const Opening& opening, const Table& table) {
   std::vector<std::vector<Number>> keys(table.names.size());
   for (const Field& field : table.fields) {
+    if (field.varies() && field.dash == Dash::unclear && !opening.options.order) {
+      return refuse(opening.path,
+                    "the dashes in names such as {} may be minus signs; if they are, give --order signed and "
+                    "if not, give --order rising",
+                    name_at(table, 0));
+    }
     const Number sign = Signs{opening.options.order}.negates(field) ? -1 : 1;
     for (std::size_t row = 0; row < keys.size(); ++row) keys[row].push_back(sign * field.values[row]);
   }

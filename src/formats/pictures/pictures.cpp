@@ -41,16 +41,35 @@ struct File {
   const Kind* kind = nullptr;
   Picture picture;
   std::uint64_t bytes = 0;
+  std::uint16_t orientation = 1;
 };
+
+// From the Exif data near the start of a PNG or JPEG, which is laid out as a TIFF is. 1 is upright.
+std::uint16_t orientation_in(std::string_view start) {
+  constexpr std::uint16_t kOrientationTag = 274;
+  const std::string_view mark = start.starts_with("\x89PNG") ? "eXIf" : std::string_view("Exif\0\0", 6);
+  if (!start.contains(mark)) return 1;
+  const std::string_view exif = start.substr(start.find(mark) + mark.size());
+  const auto native = [&](auto number) { return exif.starts_with("MM") ? std::byteswap(number) : number; };
+  ByteReader in(bytes_of(exif));
+  in.take(native(ByteReader(in).get<std::array<std::uint32_t, 2>>()[1]));
+  for (auto entries = native(in.get<std::uint16_t>()); entries > 0 && in.ok(); --entries) {
+    const auto entry = in.get<std::array<std::uint16_t, 6>>();
+    if (native(entry[0]) == kOrientationTag) return native(entry[4]);
+  }
+  return 1;
+}
 
 Result<File> describe_file(const Path& path) {
   const InputFile input = MT_TRY(InputFile::open(path));
   const std::string start = first_bytes(path, kUsualHeaderBytes);
   const auto* kind = std::ranges::find_if(kKinds, [&](const Kind& k) { return start.starts_with(k.magic); });
   if (kind == kKinds.end()) return refuse(path, "is empty or damaged, or is not PNG, BMP, JPEG or JPEG 2000");
+  if (kind->name == "PNG" && start.substr(0, start.find("IDAT")).contains("acTL"))
+    return refuse(path, "is an animation: save each frame as a file of its own");
   Result<Picture> picture = kind->read(bytes_of(start), nullptr);
   if (!picture) picture = kind->read(bytes_of(first_bytes(path, 1024 * kUsualHeaderBytes)), nullptr);
-  return File{path, kind, MT_TRY(naming(path, std::move(picture))), input.size()};
+  return File{path, kind, MT_TRY(naming(path, std::move(picture))), input.size(), orientation_in(start)};
 }
 
 // What is taken from each pixel, after its palette if it has one.
@@ -145,12 +164,16 @@ Result<Reader> open_picture_stack(const Opening& opening, const numbering::Stack
   for (const File& file : files) {
     if (shape(file.picture) != shape(files[0].picture))
       return refuse(file.path, "differs from {} in size or type", paths[0].filename().string());
+    if (file.orientation != files[0].orientation) return refuse_turned(file.path, paths[0]);
     // OpenJPEG works on two 32-bit numbers for each sample.
     const Raster& own = file.picture.raster;
     const std::size_t working = file.kind->name == "JPEG 2000" ? 8 * own.pixels() * own.samples : 0;
     scratch_bytes = std::max(scratch_bytes, file.bytes + (2 * own.bytes()) + working);
   }
   volume.source = fmt::format("{}, {} files{}", files[0].kind->name, files.size(), volume.source);
+  if (files[0].orientation > 1)
+    volume.doubts.emplace_back(
+        "the pictures ask to be shown turned or mirrored, and were stored as they are");
   const Selection wanted = MT_TRY(select(opening, files, reader));
   const auto alpha = std::make_shared<Alpha>(opening.options);
   MT_TRY(read_stack(opening, stack, reader, scratch_bytes,

@@ -81,7 +81,8 @@ Result<PageFormat> format_of(const Handle& file) {
                     .samples = file.field<std::uint16_t>(TIFFTAG_SAMPLESPERPIXEL, 1),
                     .bits = file.field<std::uint16_t>(TIFFTAG_BITSPERSAMPLE, 1),
                     .rgb = photometric == PHOTOMETRIC_RGB || jpeg_colour,
-                    .inverted = photometric == PHOTOMETRIC_MINISWHITE};
+                    .inverted = photometric == PHOTOMETRIC_MINISWHITE,
+                    .orientation = file.field<std::uint16_t>(TIFFTAG_ORIENTATION, ORIENTATION_TOPLEFT)};
   const auto number = file.field<std::uint16_t>(TIFFTAG_SAMPLEFORMAT, SAMPLEFORMAT_UINT);
   const char kind = number == SAMPLEFORMAT_UINT     ? 'u'
                     : number == SAMPLEFORMAT_INT    ? 'i'

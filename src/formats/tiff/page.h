@@ -23,6 +23,7 @@ struct PageFormat {
   Sample sample = Sample::uint8;  // Of one channel.
   bool rgb = false;
   bool inverted = false;
+  std::uint16_t orientation = 1;  // How it asks to be turned or mirrored. 1 is not at all.
 
   bool operator==(const PageFormat&) const = default;
 };

@@ -106,6 +106,7 @@ Result<Reader> open_tiff_stack(const Opening& opening, const numbering::Stack& s
       return refuse(files[i], "has {} pages, so it is no slice of a series: name one file",
                     contents.pages.size());
     }
+    if (contents.format.orientation != first.format.orientation) return refuse_turned(files[i], files[0]);
     if (contents.format != first.format)
       return refuse(files[i], "differs from {} in size or type", files[0].filename().string());
     // The files of a set may each repeat a description that is as long as the set is large.

@@ -80,7 +80,7 @@ Result<std::vector<Page>> find_pages(const Opening& opening, const Contents& con
       return refuse(path, "lacks page {}, which is described, or has only a thumbnail there", number + 1);
     planes.push_back({path, *place});
     if (planes.back().place.format != planes[0].place.format)
-      return refuse(path, "page {} differs from the first in size or type", number + 1);
+      return refuse(path, "page {} differs from the first in size or type, or in orientation", number + 1);
   }
   return planes;
 }
