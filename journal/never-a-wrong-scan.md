@@ -59,9 +59,30 @@ So the burden is turned round: a shortfall is refused unless the files explain i
 | Only Instance Number pairs the slices | Refused if it is jumbled |
 | The first of a Zarr's several images was read; its further scale was not applied | Refused |
 | Alpha was dropped | Refused if it varies |
-| The qform and sform disagree | Refused if in size. In placement the standard lets them lead to different spaces |
+| The qform and sform disagree | Refused if in size, or if they swap left and right. Otherwise the standard lets them lead to different spaces |
 | Millimetres were assumed | Refused if the size is implausible. Kept otherwise, since nibabel and ITK's NRRD write no unit by default. Voxels of 0.3 microns with no unit are still taken for millimetres |
 | Axes have no names; slices have no positions | Kept. No side is claimed |
 | There are fewer time points than stated | Kept. Each volume is whole, and many scanners make a series of each |
 | Padding, lossy coding, High Bit, a stream's bits or colours, a mapping that was not applied | Kept. The standard says what to do |
 | Geometry was left unknown | Kept. Unknown is not wrong |
+
+## Second inputs
+
+A model as tester wrote 376 inputs with other projects' writers before it read the readers. It stored them by the command, from zip files and by `import`,
+and those with options from Python too. Each fix below has a test in `settling_test.cpp` that failed first.
+
+| Input | What happened | Fix |
+|---|---|---|
+| An sform and a qform that swap left and right | The sform was taken, with a doubt | Refused. Handedness is the wrong test: a turn from RAS to LPS keeps it and swaps the sides, and a wrong `qfac` in an axial scan changes it but shows as head for feet |
+| Six repeats whose Trigger Times spread over 25 ms | The jitter ordered them | Close steps far from the heartbeat's start are jitter, whatever their spread |
+| Every other slice of a CT with no Spacing Between Slices | Stored with no doubt | The thickness stands in, if one slice for each skipped number just fills the gap |
+| Half the slices of two echoes (found in the code) | Each echo's planes were counted, which met Philips' count of slices | A plane counts once |
+| A pyramid in chunks of 16 that lost an object | A filter's margins left no voxel of the next level to judge | Such a chunk is judged whole if all chunks within reach are absent |
+| 512 x 512 voxels of 4 microns with no unit | Stored 2 m wide | No patient is over 1.2 m on two axes |
+| Six sound GE maps, subtractions and projections; a series that states the gap between its slices' faces | Refused, though 0.4.1 read them | A map may count a multiple of its images. Any other shortfall of a map is now refused |
+| A zipped `.mhd`, `.nhdr` or `.hdr` with its data | Refused | A folder that holds only one header's files is that scan |
+| `DoeJane` in a description (found in the code) | Stored | Joined parts are masked |
+
+**Not changed.** Sound masks are refused more often than the balls above suggest: 1 of 24 synthetic ones in cubic chunks, 9 of 16 in chunks of one plane, and a public
+hand-drawn label map in 3 of 4 chunkings. That map's last planes have 842, 984 and 536 voxels, just as a cut one's might. Exempting masks would store half of one as whole,
+and the option costs less. Files 1 to 12 of a stated 20 are still refused with no second clue, since that is what an interrupted copy leaves.

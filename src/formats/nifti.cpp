@@ -90,6 +90,15 @@ Result<> check_sizes_agree(const Opening& opening, const Vec3& by_sform, const V
   return {};
 }
 
+// Whether the patient's left lies at opposite ends of the volume. Unlike a swap of head and feet, or of front
+// and back, that does not show in the picture.
+bool swaps_sides(const Lattice& a, const Lattice& b) {
+  const auto leftwards = [](const Lattice& lattice) {
+    return unit({unit(lattice.steps[0])[0], unit(lattice.steps[1])[0], unit(lattice.steps[2])[0]});
+  };
+  return dot(leftwards(a), leftwards(b)) < -0.5;
+}
+
 template <class Header>
 Result<> read_geometry(const Opening& opening, const Header& header, bool analyze, Volume& volume) {
   const int units = analyze ? NIFTI_UNITS_UNKNOWN : XYZT_TO_SPACE(header.xyzt_units);
@@ -113,11 +122,15 @@ Result<> read_geometry(const Opening& opening, const Header& header, bool analyz
   }
   Lattice by_pixdim = sform;
   for (std::size_t i = 0; i < 3; ++i) by_pixdim.steps[i] = unit(sform.steps[i]) * std::abs(pixdim[i] * mm);
-  const bool has_sform = !analyze && header.sform_code > 0;
-  const bool has_qform = !analyze && header.qform_code > 0;
+  // The two forms are one volume, so only one that the user names is listed as a series.
+  const std::string& named = opening.options.series;
+  const bool has_sform = !analyze && header.sform_code > 0 && named != "qform";
+  const bool has_qform = !analyze && header.qform_code > 0 && named != "sform";
+  if ((named == "sform" && has_sform) || (named == "qform" && has_qform))
+    opening.series.push_back({named, "NIfTI", "", true});
   const Lattice& other = has_qform ? qform : by_pixdim;
-  const bool disagree =
-      has_sform && sform.usable() && other.usable() && !places_alike(sform, other, volume.dims);
+  const bool disagree = has_sform && named.empty() && sform.usable() && other.usable() &&
+                        !places_alike(sform, other, volume.dims);
   if (disagree && sform_of(header).affine() == Lattice{}.affine()) {
     volume.doubts.emplace_back("the sform is only the identity, and was ignored");
   } else if (has_sform) {
@@ -125,6 +138,12 @@ Result<> read_geometry(const Opening& opening, const Header& header, bool analyz
   }
   const int code = volume.affine ? header.sform_code : header.qform_code;
   if (disagree && volume.affine) {
+    const bool blank_qform = is_upright(qform_of(header)) && qform.origin == Vec3{};
+    if (has_qform && !blank_qform && swaps_sides(sform, qform)) {
+      return refuse(opening.path,
+                    "its sform and its qform swap left and right; give --series sform or --series qform for "
+                    "the one that is right");
+    }
     MT_TRY(check_sizes_agree(opening, sform_of(header).spacing(), pixdim, has_qform));
     volume.doubts.push_back(
         fmt::format("the {} and the sform disagree by up to {:.3g} mm; the sform was used",

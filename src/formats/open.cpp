@@ -91,18 +91,27 @@ std::unexpected<Error> refuse_unknown(const Path& path) {
                 "is not DICOM, NIfTI, NRRD, MetaImage or TIFF; for bare voxels, give --dims and --type");
 }
 
-// Suggests a file or a folder inside, which the user cannot see in a zip file.
-std::unexpected<Error> refuse_folder(const Path& path) {
+Result<Reader> open_any_format(const Opening& opening, bool zipped = false);
+
+// Opens a folder that holds only a header and its data files. The refusal of any other suggests a file
+// inside, which the user cannot see in a zip file.
+Result<Reader> open_header_in(const Opening& opening) {
+  const Path& path = opening.path;
   const std::vector<Path> files = list_files(path, Depth::with_subfolders).value_or(std::vector<Path>());
   const auto found = std::ranges::find_if(files, [](const Path& file) {
     return is_nifti(file) || is_nrrd(file) || is_metaimage(file) || is_tiff(file) || enclosing_zip(file);
   });
+  if (found != files.end() && !is_tiff(*found) && !enclosing_zip(*found)) {
+    Result<Reader> reader = open_any_format({*found, opening.options, opening.series, opening.watch});
+    std::vector<Path> used = opening.watch.paths();
+    std::ranges::sort(used);
+    if (std::ranges::all_of(files, [&](const Path& file) { return std::ranges::binary_search(used, file); }))
+      return reader;
+  }
   return refuse(path,
                 "holds no DICOM images, numbered slices or Zarr; name a file or a folder in it instead{}",
                 found == files.end() ? "" : ", such as " + found->string());
 }
-
-Result<Reader> open_any_format(const Opening& opening, bool zipped = false);
 
 // The reader keeps the unpacked files, and its errors name the zip file.
 Result<Reader> open_zip(const Opening& opening, const Path& zip) {
@@ -148,7 +157,7 @@ Result<Reader> open_any_format(const Opening& opening, bool zipped) {
     if (Result<Reader> raw = open_raw(opening); raw && !survey(path).volume) return raw;
     return refuse(path, "is not a raw file, so leave out --dims and --type");
   }
-  if (format == kFormats.end()) return folder ? refuse_folder(path) : refuse_unknown(path);
+  if (format == kFormats.end()) return folder ? open_header_in(opening) : refuse_unknown(path);
   Reader reader = MT_TRY(format->open(opening));
   if (folder && format->open == open_dicom) MT_TRY(check_not_outnumbered(opening, reader.volume));
   return reader;

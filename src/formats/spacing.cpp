@@ -11,11 +11,14 @@ Result<> require_spacing(const Opening& opening, std::string_view cause) {
 
 Result<> check_size(const Opening& opening, const Volume& volume, bool unit_stated) {
   constexpr double kLongestScanMm = 2500;
+  constexpr double kWidestScanMm = 1200;
   constexpr double kCoarseVoxelMm = 10;
   if (!volume.spacing_mm) return {};
   const auto [x, y, z] = *volume.spacing_mm;
-  const double longest = std::max({x * volume.dims[0], y * volume.dims[1], z * volume.dims[2]});
-  const bool large = longest > kLongestScanMm;
+  Vec3 sides{x * volume.dims[0], y * volume.dims[1], z * volume.dims[2]};
+  std::ranges::sort(sides);
+  const double longest = sides[2];
+  const bool large = longest > kLongestScanMm || sides[1] > kWidestScanMm;
   const bool coarse = std::min({x, y, z}) >= kCoarseVoxelMm;
   if (unit_stated ? !(large && coarse) : !(large || coarse)) return {};
   return require_spacing(

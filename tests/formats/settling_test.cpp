@@ -5,6 +5,7 @@
 #include "base/json.h"
 #include "base/shared_state.h"
 #include "formats/archive.h"
+#include "formats/dicom/masking.h"
 #include "formats/pictures.h"
 
 namespace microtome::formats {
@@ -29,6 +30,49 @@ TEST_F(Settling, AnIdentitySformYieldsToTheQform) {
   header.srow_x[0] = header.srow_y[1] = header.srow_z[2] = 1;
   header.pixdim[0] = -1;
   EXPECT_TRUE(near(loaded(put("a.nii", nifti_file(header))).lattice().steps[2], {0, 0, -1}));
+}
+
+TEST_F(Settling, FormsThatSwapLeftAndRightNeedAChoice) {
+  nifti_1_header header = nifti();
+  header.qform_code = 1;
+  header.sform_code = NIFTI_XFORM_MNI_152;
+  header.srow_x[0] = -1;
+  header.srow_z[2] = 1;
+  for (const float forwards : {1.0F, -1.0F}) {
+    header.srow_y[1] = forwards;
+    header.qoffset_x = 0;
+    EXPECT_TRUE(try_load(put("a.nii", nifti_file(header)))) << "a blank qform states nothing";
+    header.qoffset_x = 10;
+    const Path path = put("a.nii", nifti_file(header));
+    EXPECT_TRUE(refused(path, {"left and right", "--series sform", "--series qform"}));
+    EXPECT_TRUE(near(loaded(path, {.series = "sform"}).lattice().point_mm({1, 0, 0}), {1, 0, 0}));
+    const Loaded scan = loaded(path, {.series = "qform"});
+    EXPECT_TRUE(near(scan.lattice().point_mm({1, 0, 0}), {-11, 0, 0}));
+    EXPECT_FALSE(scan.volume.space);
+  }
+  header.qform_code = 0;
+  EXPECT_TRUE(refused(put("a.nii", nifti_file(header)), {"--series"}, {.series = "qform"}));
+}
+
+TEST_F(Settling, NoPatientIsTwoMetresWide) {
+  const auto file = [&](std::string_view spacings) {
+    return put("a.nrrd",
+               nrrd_file(fmt::format("dimension: 3\nsizes: 3 2 2\nencoding: raw\nspacings: {}\n", spacings)));
+  };
+  EXPECT_TRUE(try_load(file("700 400 4")));
+  EXPECT_TRUE(refused(file("700 1000 4"), {"microns", "--spacing"}));
+}
+
+TEST_F(Settling, AZippedHeaderAndItsDataAreOneScan) {
+  const std::string header = "NDims = 3\nDimSize = 3 2 1\nElementType = MET_UCHAR\nElementDataFile = a.raw\n";
+  EXPECT_EQ(loaded(put("a.zip", zip_file({{"a.mhd", header}, {"a.raw", "voxels"}}))).voxels, "voxels");
+  EXPECT_TRUE(refused(put("b.zip", zip_file({{"a.mhd", header}, {"a.raw", "voxels"}, {"b.raw", "others"}})),
+                      {"b.zip/a.mhd"}));
+}
+
+TEST_F(Settling, NamesThatRunTogetherAreMasked) {
+  EXPECT_EQ(dicom::masked("T1_DoeJane JANEDOE jdoe DoeJ does", "Doe^Jane", "7"), "T1_# # # # does");
+  EXPECT_EQ(dicom::masked("ALL LIS", "Li^Sam", "7"), "ALL LIS");
 }
 
 TEST_F(Settling, DepthAndTimeChangePlaces) {
@@ -90,6 +134,23 @@ TEST_F(Settling, APyramidWhoseNextLevelIsEmptyIsUnfinished) {
   EXPECT_TRUE(refused(folder, {"next level has none", "--absent-is-blank"}));
 }
 
+TEST_F(Settling, TheNextLevelShowsALostObjectInSmallChunks) {
+  for (const int side : {64, 32}) {
+    put(fmt::format("{}/.zarray", side), dump({{"shape", {side, 1, 1}},
+                                               {"chunks", {side / 8, 1, 1}},
+                                               {"dtype", "|u1"},
+                                               {"order", "C"},
+                                               {"compressor", nullptr}}));
+    for (const int chunk : {0, 5})
+      put(fmt::format("{}/{}.0.0", side, chunk), std::string(side / 8, '\0').replace(side / 16, 1, "x"));
+  }
+  put(".zattrs", R"({"multiscales": [{"datasets": [{"path": "64"}, {"path": "32"}]}]})");
+  put("32/1.0.0", "blur");
+  EXPECT_TRUE(try_load(folder));
+  remove(folder / "64/5.0.0");
+  EXPECT_TRUE(refused(folder, {"next level has data", "--absent-is-blank"}));
+}
+
 TEST_F(Settling, ASmallMaskInALargeScanAndDasksChunksNeedNoOption) {
   const auto array = [&](int side, int chunk) {
     put(".zarray", dump({{"shape", {side, side, side}},
@@ -142,6 +203,71 @@ TEST_F(Settling, EveryOtherSliceIsMissingIfTheNumbersSaySoToo) {
   EXPECT_TRUE(try_load(write(1)));
   EXPECT_TRUE(refused(write(2), {"slices are missing", "--resample"}));
   EXPECT_TRUE(try_load(folder, {.resample = true}));
+}
+
+TEST_F(Settling, TheThicknessShowsWhetherSkippedNumbersAreLostSlices) {
+  const auto write = [&](int step_mm, int step, const std::string& thickness, const std::string& gap) {
+    for (int z = 0; z < 3; ++z) {
+      put(std::to_string(z), Dicom::slice(step_mm * z)
+                                 .instance(1 + (step * z))
+                                 .text(0x0018'0050, "DS", thickness)
+                                 .text(0x0018'0088, "DS", gap)
+                                 .file());
+    }
+    return folder;
+  };
+  EXPECT_TRUE(refused(write(2, 2, "1", ""), {"slices are missing", "--resample"}));
+  EXPECT_TRUE(loaded(write(10, 1, "1", "")).volume.doubts.empty());
+  EXPECT_TRUE(try_load(write(2, 10, "1", "")));
+  EXPECT_TRUE(try_load(write(5, 2, "4", "1")));
+}
+
+TEST_F(Settling, AMapKeepsTheCountOfTheVolumesThatItWasMadeFrom) {
+  const auto write = [&](const std::string& type, int images, int slices) {
+    for (int z = 0; z < 3; ++z) {
+      put(std::to_string(z), Dicom::slice(z)
+                                 .instance(z + 1)
+                                 .text(0x0008'0008, "CS", "DERIVED\\SECONDARY\\" + type)
+                                 .text(0x0020'1002, "IS", std::to_string(images))
+                                 .text(0x0021'0010, "LO", "GEMS_RELA_01")
+                                 .number(0x0021'104F, slices)
+                                 .file());
+    }
+    return folder;
+  };
+  for (const char* type : {"PROCESSED", "COMBINED", "DIXON\\WATER", "SUBTRACTION", "ADC"}) {
+    SCOPED_TRACE(type);
+    EXPECT_TRUE(try_load(write(type, 12, 0)));
+    EXPECT_TRUE(refused(write(type, 10, 0), {"10 images", "--resample"}));
+    EXPECT_TRUE(refused(write(type, 12, 6), {"6 slices", "--resample"}));
+  }
+  EXPECT_TRUE(try_load(write("OTHER", 12, 3)));
+  EXPECT_TRUE(refused(write("OTHER", 12, 0), {"--resample"}));
+  EXPECT_TRUE(try_load(write("MIN IP", 10, 10)));
+}
+
+TEST_F(Settling, EchoesDoNotMakeUpForMissingSlices) {
+  for (int i = 0; i < 8; ++i) {
+    if (i == 4) EXPECT_TRUE(refused(folder, {"4 slices, and 2", "--resample"}, {.series = "1"}));
+    put(std::to_string(i), Dicom::slice(i / 2)
+                               .instance(i + 1)
+                               .text(0x0018'0086, "IS", std::to_string(1 + (i % 2)))
+                               .text(0x2001'0010, "LO", "Philips Imaging DD 001")
+                               .text(0x2001'1018, "SL", packed(std::vector{4}))
+                               .file());
+  }
+  EXPECT_EQ(loaded(folder, {.series = "1"}).volume.dims[2], 4U);
+}
+
+TEST_F(Settling, TheJitterOfManyRepeatsDoesNotOrderThem) {
+  for (int i = 0; i < 16; ++i) {
+    put(std::to_string(i), Dicom::slice(i % 2, 6 * i)
+                               .instance(i + 1)
+                               .text(0x0018'1060, "DS", std::to_string(420 - (i / 2 * 5)))
+                               .file());
+  }
+  EXPECT_TRUE(refused(folder, {"--order rising"}, {.time = 0}));
+  EXPECT_EQ(loaded(folder, {.time = 0, .order = Order::rising}).real(), counting(12));
 }
 
 TEST_F(Settling, AnEndSliceWithAnotherSpacingIsNotLeftOut) {

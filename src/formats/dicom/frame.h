@@ -61,8 +61,9 @@ struct StatedCounts {
   std::uint32_t firm_images = 0;
   std::uint32_t firm_slices = 0;
   std::uint32_t fewest_images = 0;  // The least of its counts of images.
-  bool inherited =
-      false;  // It is a reformat or a map, which keeps the counts of the series that it was made from.
+  // These two kinds of derived image keep the counts of the series that they were made from.
+  bool reformat = false;  // It has other planes than that series.
+  bool map = false;       // It has the same planes, and combines several volumes.
 };
 
 using Doubts = std::set<std::string>;

@@ -119,6 +119,11 @@ StatedCounts stated_counts(const Lookup& file) {
   // Some makers of MR scanners count volumes in the attribute that nuclear medicine has for slices.
   const bool nuclear = file.text(modality) == "PT" || file.text(modality) == "NM";
   const bool derived = file.has_term(image_type, "DERIVED");
+  const auto derived_as = [&](std::string_view terms) {
+    return derived && std::ranges::any_of(split(terms), [&](std::string_view term) {
+             return file.has_term(image_type, term);
+           });
+  };
   std::uint32_t least = 0;
   for (const Tag tag : {images_in_acquisition, images_in_series, instances_in_series}) {
     const std::uint32_t count = most({file.text(tag)});
@@ -133,9 +138,9 @@ StatedCounts stated_counts(const Lookup& file) {
           .firm_images = derived ? 0 : least,
           .firm_slices = nuclear && !derived ? most({file.text(slices)}) : 0,
           .fewest_images = least > 0 ? least : most({file.private_text(ge_images_in_series, "gems_")}),
-          .inherited = std::ranges::any_of(
-              split("REFORMATTED MPR MIP PROJECTION SCREEN ADC EADC TRACEW FA"),
-              [&](std::string_view term) { return derived && file.has_term(image_type, term); })};
+          .reformat = derived_as("REFORMATTED MPR MIP MIN MNIP PJN PROJECTION SCREEN"),
+          .map = derived_as("ADC EADC TRACEW FA DIFFUSION PERFUSION MAP PROCESSED COMBINED SUB SUBTRACTION "
+                            "DIXON WATER FAT IN_PHASE OUT_PHASE")};
 }
 
 }  // namespace microtome::formats::dicom

@@ -12,6 +12,7 @@ namespace {
 
 // Shorter ids and titles, such as 1 and Mr, are also found in T1 and MR.
 constexpr std::size_t kTellingBytes = 3;
+constexpr std::size_t kMostJoinedParts = 5;
 
 // One character, with any accents that follow it.
 struct Character {
@@ -64,10 +65,26 @@ struct Secret {
   std::string folded;
 };
 
+// Two parts of a name, or one and an initial, written as one word: DoeJane, jdoe.
+void add_joined(std::span<const std::string_view> parts, std::vector<Secret>& secrets) {
+  for (const std::string_view part : parts) {
+    for (const std::string_view other : parts) {
+      if (part == other || !characters_of(other)[0].cased) continue;
+      for (const std::string& added : {std::string(other), characters_of(other)[0].text}) {
+        if (part.size() + added.size() <= kTellingBytes) continue;
+        secrets.emplace_back(std::string(part) + added);
+        secrets.emplace_back(added + std::string(part));
+      }
+    }
+  }
+}
+
 std::vector<Secret> secrets_of(std::string_view name, std::string_view id) {
   std::vector<Secret> secrets{Secret(id)};
   for (const std::string_view spelling : split(name, "=")) {
-    for (const std::string_view part : split(spelling, "^ ,_-.'")) {
+    const std::vector<std::string_view> parts = split(spelling, "^ ,_-.'");
+    add_joined(std::span(parts).first(std::min(parts.size(), kMostJoinedParts)), secrets);
+    for (const std::string_view part : parts) {
       const bool title = std::count(spelling.begin(), part.begin(), '^') >= 3;
       if (part.size() >= (title ? kTellingBytes : 2)) secrets.emplace_back(part);
     }

@@ -113,7 +113,7 @@ class Clues {
     sort_by(best);
     if (jitter_ && only_trigger_orders(clues)) {
       return refuse_order(
-          path, fmt::format("only a Trigger Time that varies by under {} ms tells its time points apart",
+          path, fmt::format("only a Trigger Time with steps of under {} ms tells its time points apart",
                             kJitterMs));
     }
     const bool clean = weights[best].first;
@@ -225,11 +225,15 @@ class Clues {
     });
   }
 
-  // Whether the frames at each position may all be of one phase, as in gated perfusion.
+  // Whether the frames at each position may all be of one phase, as in gated perfusion. Many repeats
+  // spread further than few, but unlike phases they stay close together, and far from the start of the
+  // heartbeat.
   [[nodiscard]] bool trigger_is_close() const {
     return std::ranges::all_of(positions_, [](const Frames& moments) {
       const auto [least, most] = std::ranges::minmax(moments | std::views::transform(trigger_of));
-      return most - least < kJitterMs;
+      const double spread = most - least;
+      return spread < kJitterMs ||
+             spread < std::min(least / 5, kJitterMs * static_cast<double>(moments.size() - 1));
     });
   }
 

@@ -225,13 +225,18 @@ Result<std::vector<PlaneMix>> place_slices(const Opening& opening, const Frames&
   std::vector<PlaneMix> planes = MT_TRY(plan_planes(opening, slices, depths, volume));
   const auto steps = static_cast<double>(planes.size() - 1);
   set_geometry(span, steps);
-  // Positions cannot show that every other slice is missing.
-  if (const double gap = depths.back() / steps;
-      planes.size() == slices.size() && first.stated_gap && gap > 1.5 * *first.stated_gap) {
-    const std::string cause =
-        fmt::format("the slices are {:.4g} mm apart but claim {:.4g} mm", gap, *first.stated_gap);
-    const bool numbers_skip = std::abs(slices[1].rank - first.rank) > 1;
-    if (numbers_skip && !opening.options.resample) {
+  // Positions cannot show that every other slice is missing. With no stated spacing, the thickness shows it
+  // if one slice for each skipped number just fills the gap.
+  const double gap = depths.back() / steps;
+  const double number_step = std::abs(slices[1].rank - first.rank);
+  const double thickness = first.thickness.value_or(0);
+  const auto fills_gap = [&](double mm) { return std::abs(mm - gap) < 0.02 * gap; };
+  const double claimed = first.stated_gap.value_or(fills_gap(number_step * thickness) ? thickness : gap);
+  if (planes.size() == slices.size() && gap > 1.5 * claimed) {
+    const std::string cause = fmt::format("the slices are {:.4g} mm apart but claim {:.4g} mm", gap, claimed);
+    // Some writers state the space between the slices' faces, and numbers also skip for other echoes.
+    const bool between_faces = claimed < thickness / 2 && fills_gap(thickness + claimed);
+    if (number_step > 1 && !between_faces && !opening.options.resample) {
       return refuse(opening.path,
                     "slices are missing: {}, and their numbers skip; copy the rest, or pass --resample to "
                     "store what is here",

@@ -150,10 +150,13 @@ Result<> check_complete(const Opening& opening, const Stack& stack, const std::v
   std::set<const Image*> files;
   std::size_t frames = 0;
   std::size_t positions = 0;
+  std::set<std::pair<std::optional<Vec3>, std::optional<std::array<Vec3, 2>>>> planes;
   for (const Stack& other : stacks) {
     if (!same_series(image_of(other), image)) continue;
-    positions += other.positions.size();
     for (const std::vector<Frame>& moments : other.positions) {
+      // A count of slices counts each plane once, however many echoes it has.
+      if (!moments[0].position || planes.emplace(moments[0].position, moments[0].directions).second)
+        ++positions;
       frames += moments.size();
       for (const Frame& frame : moments) files.insert(frame.image.get());
     }
@@ -172,8 +175,11 @@ Result<> check_complete(const Opening& opening, const Stack& stack, const std::v
   for (const Image* file : files) numbers.insert(file->instance_number.value_or(1));
   const bool unbroken = *numbers.rbegin() <= std::ssize(numbers);
   const bool in_one_file = files.size() == 1 && frames > 1;
+  const bool whole_volumes = stated.images % frames == 0 &&
+                             (positions == stated.slices || (image.stated.map && positions > stated.slices));
   const bool explained =
-      in_one_file || (unbroken && (image.stated.inherited || frames == image.stated.fewest_images));
+      in_one_file ||
+      (unbroken && (image.stated.reformat || whole_volumes || frames == image.stated.fewest_images));
   const bool accepted = opening.options.resample || opening.path == image.storage.path;
   struct Count {
     std::string_view who;

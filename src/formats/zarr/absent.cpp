@@ -126,12 +126,23 @@ Box made_from(const Box& box, const Dims& chunk, const Dims& dims, const Dims& c
   return inner;
 }
 
+// The voxels of a coarser level that cover `box`.
+Box reduced(const Box& box, const Dims& dims, const Dims& coarse) {
+  Box cover;
+  for (std::size_t i = 0; i < 3; ++i) {
+    cover.start[i] = std::uint64_t{box.start[i]} * coarse[i] / dims[i];
+    cover.size[i] =
+        (std::uint64_t{box.start[i] + box.size[i] - 1} * coarse[i] / dims[i]) + 1 - cover.start[i];
+  }
+  return cover;
+}
+
 // The box and what a filter may have spread into it.
-Box surroundings(const Box& box, const Dims& dims) {
+Box surroundings(const Box& box, const Dims& dims, std::uint32_t reach) {
   Box outer;
   for (std::size_t i = 0; i < 3; ++i) {
-    outer.start[i] = box.start[i] - std::min(box.start[i], 2 * kFilterReach);
-    outer.size[i] = std::min(box.start[i] + box.size[i] + (2 * kFilterReach), dims[i]) - outer.start[i];
+    outer.start[i] = box.start[i] - std::min(box.start[i], reach);
+    outer.size[i] = std::min(box.start[i] + box.size[i] + reach, dims[i]) - outer.start[i];
   }
   return outer;
 }
@@ -188,11 +199,24 @@ Result<bool> shows_data(const Opening& opening, const View& view, const View& le
   };
   bool found = false;
   const Dims chunk = view.chunk_dims(dims);
+  const auto exists = [&](const Box& box) { return has_chunk(array, view.chunks_of(box).first); };
   const auto judge = [&](const Box& box) -> Result<> {
-    const Box inner = made_from(box, chunk, dims, coarse);
-    if (found || inner.voxels() == 0 || MT_TRY(has_chunk(array, view.chunks_of(box).first))) return {};
+    if (found || MT_TRY(exists(box))) return {};
+    Box inner = made_from(box, chunk, dims, coarse);
+    // A filter reaches right through a small chunk, so one is judged only if all within reach are absent too.
+    if (inner.voxels() == 0) {
+      inner = reduced(box, dims, coarse);
+      if (MT_TRY(peak(inner)) == 0) return {};
+      bool near_data = false;
+      MT_TRY(for_each_box(chunks_under(surroundings(inner, coarse, kFilterReach), chunk, dims, coarse), chunk,
+                          [&](const Box& other) -> Result<> {
+                            if (!near_data) near_data = MT_TRY(exists(other));
+                            return {};
+                          }));
+      if (near_data) return {};
+    }
     const double inside = MT_TRY(peak(inner));
-    if (inside > 0) found = inside >= kRinging * MT_TRY(peak(surroundings(inner, coarse)));
+    if (inside > 0) found = inside >= kRinging * MT_TRY(peak(surroundings(inner, coarse, 2 * kFilterReach)));
     return {};
   };
   MT_TRY(for_each_present(level, coarse, [&](const Box& present) {
