@@ -372,6 +372,7 @@ class AnyNodeDirectory final : public Directory {
     const Time asked_at = request_.asked_at.value_or(start);
     Time deadline = give_up_at(asked_at, start, patience_);
     const Time proven_at = std::min(deadline, start + flow::Deadline::kProof);
+    const bool first_contact = !nodes_->contacted.exchange(true);
     Duration held_up{};
     Attempts attempts(rpc_, runtime_, in_order(), nodes_->seeds, stop_.token());
     std::optional<Error> excuse;
@@ -379,10 +380,12 @@ class AnyNodeDirectory final : public Directory {
     std::string failure = attempts.exhausted() ? "it has no addresses" : "the nodes are silent";
     while (!attempts.exhausted()) {
       deadline = std::max(deadline, heard_out_at(start));
-      // What the request has lost was not lost to the cluster, so a node that runs gets time for its catalog.
-      if (attempts.heard() && nodes_->troubled_at.load() < asked_at)
+      // What the request has lost was not lost to the cluster, if this is its first word with it or a node
+      // runs.
+      if ((first_contact || attempts.heard()) && nodes_->troubled_at.load() < asked_at)
         deadline = std::max(deadline, start + std::min(patience_, flow::Deadline::kProof));
-      if (runtime_.now() >= deadline) break;
+      const Time turn_began = runtime_.now();
+      if (turn_began >= deadline) break;
       MT_TRY(check_stop());
       // More handshakes would only lengthen the queues, and no answer is late before its round trip.
       const wire::Delays delays = nodes_->connections.delays();
@@ -393,7 +396,8 @@ class AnyNodeDirectory final : public Directory {
       if (attempts.heard()) nodes_->all_silent = false;
       if (!answer) {
         // Silence means nothing while this process is too starved to listen.
-        if (const Duration deaf = rpc_.catch_up(); deaf > kHedgeDelay / 2) held_up += deaf;
+        const Duration overslept = std::max(runtime_.now() - turn_began - kHedgeDelay, Duration{});
+        if (const Duration deaf = overslept + rpc_.catch_up(); deaf > kHedgeDelay / 2) held_up += deaf;
         if (held_up >= kStarved) nodes_->starved_at = runtime_.now();
         const bool starved = nodes_->starved_at.load() > asked_at;
         deadline = std::max(deadline, (starved ? start + patience_ : proven_at) + held_up);
@@ -485,6 +489,7 @@ class AnyNodeDirectory final : public Directory {
     const wire::Rpc& connections;  // Any other Rpc in use only passes calls on to this one.
     const std::vector<std::string> seeds;
     std::stop_source closing;
+    std::atomic<bool> contacted = false;
     std::atomic<Time> starved_at{};
     std::atomic<Time> troubled_at{};       // A read last failed, or had to pass silent nodes.
     std::atomic<bool> all_silent = false;  // Throughout a request, and since.
