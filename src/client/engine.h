@@ -65,6 +65,8 @@ class Engine : private flow::Port {
   Bytes& outbox(NodeId node) override;
   void redial(NodeId node, flow::Dial purpose) override { to_dial_.emplace_back(node, purpose); }
 
+  void hang_up(NodeId node) override { link(node).hang_up(); }
+
   Link& link(NodeId node);
   void on_activity(std::size_t bytes);
   void pace_reading();

@@ -34,6 +34,11 @@ void Link::dial(flow::Dial purpose) {
   attempt.connection->limit_reads(context_.read_limit);
 }
 
+void Link::hang_up() {
+  outbox_.clear();
+  attempts_.clear();
+}
+
 void Link::apply_read_limit() {
   for (Attempt& attempt : attempts_) attempt.connection->limit_reads(context_.read_limit);
 }
@@ -70,8 +75,7 @@ void Link::on_closed(Attempt& attempt, const Error& reason) {
     return;
   }
   context_.gather.on_lost(peer_.id, reason, Clock::now());
-  outbox_.clear();
-  attempts_.clear();
+  hang_up();
   context_.on_activity(0);
 }
 

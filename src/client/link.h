@@ -32,6 +32,7 @@ class Link {
   void flush();
   // Opens one more connection.
   void dial(flow::Dial purpose);
+  void hang_up();
   void apply_read_limit();
 
  private:

@@ -40,6 +40,9 @@ class CongestionWindow {
       round_trip_ = std::min(now - *since, kLongestRoundTrip);
   }
 
+  // The link has slowed so much that nothing is known of it.
+  void restart() { size_ = std::min(size_, kLeastSize); }
+
   // A node that had seemed silent was heard. If many are, their bytes queue for the link, and it can be long
   // until a whole answer shows that.
   void on_held_up() { size_ = std::max(std::min(size_, kLeastSize), size_ - (size_ / 16)); }

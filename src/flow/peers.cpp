@@ -83,7 +83,7 @@ void Peers::on_queued(Peer& peer, Time now) {
 void Peers::on_heard(Peer& peer, Time now) {
   peer.heard_at = now;
   if (const auto probed_at = std::exchange(peer.probed_at, {})) peer.probe_took = now - *probed_at;
-  peer.avoided = peer.refused = peer.mid_handshake = false;
+  peer.avoided = peer.refused = peer.choked = peer.mid_handshake = false;
   peer.mid_frame = true;
   set_reach(peer, false, false);
 }
@@ -91,7 +91,7 @@ void Peers::on_heard(Peer& peer, Time now) {
 // A frozen node's machine accepts connections, but only a running node answers a handshake. That counts once,
 // or a node that never gets further would be awaited without end.
 void Peers::on_handshake(Peer& peer, Time now) {
-  if (peer.down || peer.mid_handshake) return;
+  if (peer.down || peer.choked || peer.mid_handshake) return;
   peer.mid_handshake = true;
   peer.dialled_at = now;
   if (peer.probed_at) peer.probed_at = now;
@@ -127,6 +127,7 @@ void Peers::on_answers(Peer& peer, float load, Duration read, Duration queued) {
   peer.disk_wait_ms = std::max(peer.disk_wait_ms, to_ms(read));
   total_load_ += load - std::exchange(peer.load, load);
   peer.lost_at.reset();
+  peer.answered_at = peer.heard_at;
 }
 
 void Peers::on_ask_ended(Peer& peer, Duration sent, Duration ended, std::optional<Duration> held) {
@@ -169,6 +170,21 @@ void Peers::redial(Peer& peer, Time now, Dial purpose) {
   port_.redial(peer.id, purpose);
 }
 
+// TCP's slow start can explain ten round trips, and a node's own queues explain its silence too.
+bool Peers::is_behind(const Peer& peer, Time sent_at, Time now) const {
+  if (now - peer.queued_at < 2 * Deadline::kWait || !worth_moving(now - sent_at, peer.queue_ms)) return false;
+  return now - sent_at >= 10 * round_trip_ &&
+         now - std::max({peer.alive_at, sent_at, gap_ended_at_}) >= kSilence;
+}
+
+void Peers::reconnect(Peer& peer, Time now) {
+  port_.hang_up(peer.id);
+  backlogged_at_ = {};
+  peer.knocked_at = now;
+  peer.probed_at.reset();
+  probe(peer, now);
+}
+
 bool Peers::watch(Peer& peer, const Deadline& deadline, Time now) {
   if (now - peer.heard_at >= kWatchInterval) probe(peer, now);
   // A ping would wait behind the bytes that are still arriving. A knock on another connection does not.
@@ -209,6 +225,8 @@ void Peers::advance(Time now, Duration clock, Duration passed, bool needed) {
     if (now - tried_at < (needed ? needed_pause : idle_pause)) continue;
     // If a successor has greeted and then fallen silent too, the path may be dropping large packets.
     const bool brought_little = peer.successor_bytes && *peer.successor_bytes < wire::kLargePacketsPass;
+    if (peer.heard_at >= peer.dialled_at)
+      peer.choked = brought_little && !peer.mid_frame && peer.answered_at < peer.dialled_at;
     redial(peer, now, brought_little ? Dial::narrow : Dial::successor);
   }
 }
@@ -227,9 +245,12 @@ bool Peers::given_up(const Peer& peer, const Deadline& deadline, Time now) const
   if (now - peer.heard_at < Deadline::kWait && now - unproven_since(peer, deadline) >= Deadline::kLatest)
     return true;
   if (!peer.probed_at || may_yet_greet(peer, deadline, now)) return false;
+  if (peer.mid_handshake && !peer.down && silence(peer, now) < Deadline::kProof) return false;
   // A node that keeps answering a hello and then hanging up has been of no use since it first did.
   const Time failing_since = peer.down ? peer.lost_at.value_or(now) : *peer.probed_at;
-  const Time useful_at = peer.down ? std::min(peer.heard_at, failing_since) : peer.heard_at;
+  const Time useful_at = peer.down     ? std::min(peer.heard_at, failing_since)
+                         : peer.choked ? peer.answered_at
+                                       : peer.heard_at;
   return now >= deadline.give_up_at(std::max(useful_at, peer.queued_at),
                                     std::max(failing_since, awake_since_), travel(peer));
 }

@@ -29,6 +29,8 @@ class Port {
   // Frames put here go to the node after this pump, over a new connection if there is none.
   virtual Bytes& outbox(NodeId node) = 0;
   virtual void redial(NodeId node, Dial purpose) = 0;
+  // Closes the connection at once, so that the node's machine drops what it has yet to send.
+  virtual void hang_up(NodeId /*node*/) {}
 };
 
 struct Peer {
@@ -49,6 +51,7 @@ struct Peer {
   Time first_probed_at;
   Duration first_probed_clock{};  // The same on the listening clock.
   Time heard_at;
+  Time answered_at;               // Some ask.
   Time alive_at;                  // It ran at this time or later. Its bytes can take long to be heard.
   std::optional<Time> probed_at;  // The first probe that it has not answered.
   Duration probe_took{};          // The last that it did answer.
@@ -59,6 +62,7 @@ struct Peer {
   Time gave_copy_at;       // When it last answered a search with an extent.
   bool refused = false;    // The latest attempt to connect has ended.
   bool bystander = false;  // A job that had no other need of it has searched it.
+  bool choked = false;     // Its last connection greeted, and fell silent before any byte of an answer.
   bool mid_handshake = false;
   bool mid_frame = false;  // The bytes that were last heard did not end a frame.
   std::string shortage;    // Why it is down, if this process is at fault.
@@ -102,6 +106,12 @@ class Peers {
 
   // Pings the node, unless it already owes an answer to a probe.
   void probe(Peer& peer, Time now);
+  // Starts again on a new connection.
+  void reconnect(Peer& peer, Time now);
+  // Whether bytes that are arriving now were written long ago.
+  [[nodiscard]] bool backlogged(Time now) const { return now - backlogged_at_ < kSilence; }
+  // Whether nothing that the node has written lately has come, though it was sent an ask at `sent_at`.
+  [[nodiscard]] bool is_behind(const Peer& peer, Time sent_at, Time now) const;
   // For a node that a waiting request may yet need. Probes it unless it has lately shown that it runs, and
   // returns whether the request has given it up.
   bool watch(Peer& peer, const Deadline& deadline, Time now);

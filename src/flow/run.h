@@ -100,7 +100,8 @@ struct Gather::Ask {
   std::vector<std::uint32_t> tokens;  // One for each extent, or kAnswered.
   std::size_t cursor = 0;             // Answers come mostly in order, so the next is probably here.
   std::size_t open = 0;
-  std::size_t cost = 0;  // Of each open extent. 0 once the credit has been refunded.
+  std::size_t cost = 0;             // Of each open extent. 0 once the credit has been refunded.
+  std::size_t answer_bytes = cost;  // The same, but never refunded.
   bool hedged = false;
   bool searches = false;  // Its node is no holder of these extents, so only an answer that gives one counts.
   bool turned_away = false;  // The node had no room for it. It waits here, with its credit, to be sent again.

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <ranges>
+#include <set>
 
 #include "flow/run.h"
 
@@ -15,6 +16,8 @@ constexpr Duration kLeastPatience = 8ms;
 constexpr Duration kStall = 1s;  // A node can answer probes while a disk of its own hangs.
 constexpr Duration kStallLimit = 20s;
 constexpr std::size_t kConnectsPerTick = 4;
+constexpr std::size_t kLeastBacklog =
+    256 * kKiB;  // Far more than a restarted window, so jobs always advance.
 constexpr std::size_t kStuckSample = 64;
 constexpr std::size_t kListsPerWatch = 65536;  // Extents.
 
@@ -61,9 +64,30 @@ void Gather::tick(Time now, bool listening) {
     }
     watch_job(*run);
   }
+  if (watching && peers_.backlogged(now)) drop_backlog();
   const auto stuck = [](const auto& entry) { return !entry.second->stuck.empty(); };
   peers_.advance(now, clock_, std::min(passed, kPause),
                  now - needed_at_ < kPause || std::ranges::any_of(runs_, stuck));
+}
+
+// Behind seconds of queued answers no node can show that it runs, and no new request is served. So the client
+// hangs up, which empties the link, and asks again within a window that fits.
+void Gather::drop_backlog() {
+  std::set<NodeId> behind;
+  std::size_t owed = 0;
+  std::size_t delivered = 0;  // While those asks have waited.
+  for (const auto& [id, ask] : asks_) {
+    if (!peers_.is_behind(*ask->peer, ask->sent_at, now_)) continue;
+    behind.insert(ask->peer->id);
+    owed += ask->open * std::min(ask->answer_bytes, kLeastBacklog / 4);
+    if (!ask->hedged) delivered = std::max(delivered, window_.delivered() - ask->delivered_before);
+  }
+  if (owed <= std::max(kLeastBacklog, 8 * delivered)) return;
+  window_.restart();
+  for (const NodeId node : behind) {
+    peers_.reconnect(peers_[node], now_);
+    close_asks(node);
+  }
 }
 
 // An ask is hedged when its node is doing worse than the others. When all of them are slow, or the client's

@@ -1,4 +1,6 @@
 // Nodes that are busy, far away or of an earlier release. None of them is dead.
+#include <gtest/gtest-spi.h>
+
 #include "flow/outcomes.h"
 
 namespace microtome::flow {
@@ -18,6 +20,18 @@ TEST(Gather, QueuedHandshakesAreWaitedOutWithoutMoreOfThem) {
       EXPECT_EQ(cluster.dials, count);
     }
   }
+}
+
+TEST(Gather, AHandshakeThatAdvancesJustBeforeTheDeadlineIsHeardOut) {
+  SimCluster cluster(1, 6);
+  for (auto& node : cluster.nodes) node.frozen = true;
+  const auto record = cluster.start(0, 600).second;
+  cluster.run_for(1450ms);
+  for (NodeId id = 0; id < 6; ++id) cluster.gather.on_handshake(id, cluster.now);
+  cluster.run_for(800ms);
+  for (NodeId id = 0; id < 6; ++id) cluster.thaw(id);
+  cluster.run_for(1s);
+  expect_whole(*record);
 }
 
 TEST(Gather, HoldersThatFreezeInARushAreToldInTime) {
@@ -106,6 +120,22 @@ TEST(Gather, AFarClientWithAnOpenScanIsToldOfFrozenHoldersInTime) {
     cluster->run_for(1900ms);
     EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
   }
+}
+
+// A known fault. At 400 ms, healthy holders' first bytes would come only after 2.4 s.
+TEST(Gather, AFarFirstCommandIsToldOfFrozenHoldersInTime) {
+  const auto told_after_ms = [](Duration round_trip) {
+    const auto cluster = far_cluster(24, round_trip);
+    for (const NodeId id : cluster->holders(0)) cluster->nodes[id].frozen = true;
+    const auto doomed = cluster->start(0, 600, 4 * round_trip).second;
+    cluster->run_for(2s);
+    EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
+    return to_ms(doomed->ended - doomed->started + (4 * round_trip));
+  };
+  for (const Duration round_trip : {50ms, 150ms, 250ms, 290ms}) EXPECT_LT(told_after_ms(round_trip), 2000);
+  const double farthest_ms = told_after_ms(400ms);
+  EXPECT_LT(farthest_ms, 2700);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(farthest_ms, 2000), "farthest_ms");
 }
 
 TEST(Gather, AHolderOfAnEarlierRevisionIsPassedOverUnlessBothAre) {

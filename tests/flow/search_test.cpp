@@ -82,7 +82,7 @@ TEST(Search, WaitsForANodeThatIsSendingOtherJobsTheirCopies) {
   for (const auto& record : records) expect_whole(*record);
 }
 
-// A known fault. The link slows under a full window, and the search queues behind the node's own share.
+// The link slows under a full window, and the search queues behind the node's own share.
 TEST(Search, WaitsBehindABacklogOfOrdinaryAnswers) {
   const auto all_served = [](std::size_t window_bytes) {
     const auto cluster = warm_cluster(3, window_bytes);
@@ -94,8 +94,39 @@ TEST(Search, WaitsBehindABacklogOfOrdinaryAnswers) {
     return std::ranges::all_of(records, [](const auto& record) { return succeeded(*record); });
   };
   EXPECT_TRUE(all_served(32 * kKiB));
-  const bool served = all_served(4 * kMiB);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(served), "served");
+  EXPECT_TRUE(all_served(4 * kMiB));
+}
+
+TEST(Search, FailsInTimeBehindABacklog) {
+  for (const bool others_have_copies : {false, true}) {
+    const auto cluster = warm_cluster(3);
+    cluster->nodes[displace(*cluster)].has_spare = [=](ExtentId extent) {
+      return others_have_copies && extent != 0;
+    };
+    cluster->link_bytes_per_s = 2e5;
+    for (ExtentId job = 0; job < 12; ++job) cluster->start(1 + (job * 200), 200);
+    cluster->run_for(1s);
+    const auto doomed = cluster->start(0, 1).second;
+    cluster->run_for(2s);
+    EXPECT_EQ(error_of(*doomed).code, Code::unavailable) << others_have_copies;
+  }
+}
+
+// A known fault. The node's word that it lacks the extent comes behind three seconds of other jobs' copies.
+TEST(Search, FailsInTimeBehindOtherJobsCopies) {
+  const auto cluster = warm_cluster(3);
+  const NodeId spare = displace(*cluster);
+  cluster->nodes[spare].has_spare = [](ExtentId extent) { return extent != 0; };
+  cluster->link_bytes_per_s = 2e4;
+  for (ExtentId extent = 1; extent < 180; ++extent) {
+    if (std::ranges::count(cluster->holders(extent), spare) == 0) cluster->start(extent, 1);
+  }
+  cluster->run_for(300ms);
+  const auto doomed = cluster->start(0, 1).second;
+  cluster->run_for(10s);
+  EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
+  const double told_ms = to_ms(doomed->ended - doomed->started);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(told_ms, 2000), "told_ms");
 }
 
 TEST(Search, FailsInTimeBesideJobsThatFindTheirCopies) {

@@ -348,7 +348,7 @@ void SimCluster::greet(Connection& connection) {
   if (!connection.early.empty()) connection.to_node(std::exchange(connection.early, {}).view());
 }
 
-void SimCluster::hang_up(NodeId id, const Connection* kept) {
+void SimCluster::close_all_but(NodeId id, const Connection* kept) {
   std::erase_if(nodes[id].connections, [&](const auto& connection) {
     connection->open = connection.get() == kept || (kept != nullptr && connection->spare);
     return !connection->open;
@@ -407,7 +407,7 @@ void SimCluster::receive(Connection& connection, ByteView bytes) {
   if (const auto prompted_at = std::exchange(connection.prompted_at, {})) gather.on_alive(id, *prompted_at);
   if (connection.spare) return;
   if (all.front().get() != &connection) gather.on_reconnected(id);
-  if (all.size() > 1) hang_up(id, &connection);
+  if (all.size() > 1) close_all_but(id, &connection);
   gather.on_heard(id, now);
   connection.received.append(bytes);
   const std::size_t used = each_frame(connection.received.view(), [&](Kind kind, ByteView body) {

@@ -98,6 +98,10 @@ class SimCluster : public Port {
 
   Bytes& outbox(NodeId node) override;
   void redial(NodeId node, Dial purpose) override { to_dial_.emplace_back(node, purpose); }
+  void hang_up(NodeId node) override {
+    nodes[node].outbox.clear();
+    close_all_but(node, nullptr);
+  }
 
   std::mt19937_64 random;
   std::vector<Node> nodes;
@@ -124,7 +128,7 @@ class SimCluster : public Port {
   void step();
   void dial(NodeId id, Dial purpose = Dial::successor);
   void greet(Connection& connection);
-  void hang_up(NodeId id, const Connection* kept = nullptr);
+  void close_all_but(NodeId id, const Connection* kept);
   void transmit();
   void receive(Connection& connection, ByteView bytes);
   Duration delay() { return one_way + 100us + random() % 2000 * 1us; }

@@ -489,11 +489,17 @@ TEST(Gather, DeadConnectionsToHealthyNodesAreReplacedInTime) {
 
 // The holders answer on each new connection, as healthy ones do on a lossy link.
 TEST(Gather, APathThatDropsEvenSmallPacketsIsUnavailableInTime) {
-  const auto cluster = warm_cluster(2);
-  for (auto& node : cluster->nodes) node.drops_large = node.drops_small = true;
-  const auto doomed = cluster->start(0, 600).second;
-  cluster->run_for(2s);
-  EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
+  for (const auto& [nodes, extents] : {std::pair(2, 600), {2, 1}, {44, 200}}) {
+    for (const Duration one_way : {0ms, 10ms}) {
+      const auto cluster = warm_cluster(nodes);
+      cluster->one_way = one_way;
+      cluster->handshake_round_trips = one_way > 0ms ? 2 : 0;
+      for (auto& node : cluster->nodes) node.drops_large = node.drops_small = true;
+      const auto doomed = cluster->start(0, extents).second;
+      cluster->run_for(2s);
+      EXPECT_EQ(error_of(*doomed).code, Code::unavailable) << nodes << " nodes, " << extents << " extents";
+    }
+  }
 }
 
 TEST(Gather, NodesThatThawAreNoRush) {
@@ -625,7 +631,6 @@ TEST(Gather, ASliceThatCannotBeWholeFetchesNothingUntilAHolderReturns) {
 TEST(Gather, ASlowLinkIsNeverUnavailable) {
   for (const std::size_t nodes : {2, 6, 24, 80, 240}) {
     for (const double bytes_per_s : {1.25e5, 1.25e6, 1.25e7}) {
-      if (nodes == 240 && bytes_per_s < 1e6) continue;  // The next test has that.
       SCOPED_TRACE(fmt::format("{} nodes, {} B/s", nodes, bytes_per_s));
       const auto cluster = warm_cluster(nodes);
       cluster->link_bytes_per_s = bytes_per_s;
@@ -645,22 +650,19 @@ TEST(Gather, AClientOnASlowLinkCostsHealthyNodesFewHandshakes) {
   EXPECT_LE(cluster->dials, 3 * 24);
 }
 
-// One packet from each of 240 nodes takes 2.9 s at 1 Mbit/s. So while a first window drains, healthy nodes
-// are as silent as frozen ones, and the 2 s come first. The refusal is a known fault, and it must end by
-// itself.
-TEST(Gather, ALinkThatIsTooSlowToHearEveryNodeServesOnceItsBacklogHasGone) {
-  const auto cluster = warm_cluster(240);
-  cluster->link_bytes_per_s = 1.25e5;
-  const auto fetch = [&] {
-    auto record = cluster->start(0, 4000).second;
-    while (!record->outcome) cluster->run_for(100ms);
-    return record;
-  };
-  auto record = fetch();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(succeeded(*record)), "succeeded");
-  for (int attempt = 0; attempt < 50 && !succeeded(*record); ++attempt) record = fetch();
-  expect_whole(*record);
-  expect_whole(*fetch());
+// One packet from each of 240 nodes takes 2.9 s at 1 Mbit/s. So behind a full window, healthy nodes are as
+// silent as frozen ones.
+TEST(Gather, ALinkThatIsTooSlowToHearEveryNodeDropsItsBacklog) {
+  for (const auto& [nodes, bytes_per_s] : {std::pair(240, 1.25e5), {120, 3e4}, {600, 2.5e5}}) {
+    for (const bool warm : {true, false}) {
+      SCOPED_TRACE(fmt::format("{} nodes, {} B/s, warm {}", nodes, bytes_per_s, warm));
+      const auto cluster = warm ? warm_cluster(nodes) : std::make_unique<SimCluster>(1, nodes);
+      cluster->link_bytes_per_s = bytes_per_s;
+      const auto record = cluster->start(0, 2000).second;
+      while (!record->outcome) cluster->run_for(100ms);
+      expect_whole(*record);
+    }
+  }
 }
 
 }  // namespace
