@@ -1,5 +1,7 @@
 # Signs of life on a link with a long queue
 
+This entry comes from a branch whose client was not kept. [Busy or far is not dead](busy-is-not-dead.md) has the rules in use.
+
 ## The problem
 
 On links that several clients fill, `unavailable` came late, and commands were refused on a healthy cluster. We had blamed the late failures on bytes that a frozen node's

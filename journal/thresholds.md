@@ -1,5 +1,7 @@
 # The thresholds of the client, the disks and repair
 
+This entry comes from a branch whose client was not kept. [The protocol](../docs/protocol.md) has the client's present numbers.
+
 The manual says what these mechanisms do. This file keeps the numbers that release 0.3.0 chose for them.
 
 ## Slow and silent nodes

@@ -1,5 +1,7 @@
 # Typed requests
 
+Only calls that are new in 0.5.0 are typed; the conversion of the others, described here, was not kept. An absent field is now zero, [so that releases can mix](protocol-3.md).
+
 **The problem.** About 50 calls were a method's name and a JSON object, written out at both ends. A node once filled a `PendingIngest` with
 only the two fields that its caller sent. Its layout stayed empty, and ingests dealt extents to the wrong disks with no error.
 

@@ -1,5 +1,7 @@
 # A rush of commands is told that healthy nodes are unavailable
 
+This is the state at 0.4.1. [Busy or far is not dead](../busy-is-not-dead.md) says what became of its open cases and their tests.
+
 **Found by** a model, as tester: 12 to 14 of 400 commands at once on 240 nodes of one machine. Commit 238dfb1 had removed the rule for a rush, and cut its test.
 
 **The conflict is real, but narrow.** For 2 s, a cluster in which half of the nodes are frozen sounds exactly like one in which they will answer later. So a client that can keep the 2 s must refuse both,

@@ -1,5 +1,7 @@
 # Commands are refused behind a long queue
 
+This is the state at 0.4.1. [Busy or far is not dead](../busy-is-not-dead.md) says what became of its open cases and their tests.
+
 **Found** in the project's own records: behind a full queue of 400 ms, 35 of 136 commands were refused with every node healthy.
 
 **Cause.** A command made seven round trips in a row: TCP, TLS, the roster, the record, and then TCP, TLS and the ask. They do not fit in 2 s. Once every stage kept the request's deadline, commands were

@@ -1,5 +1,7 @@
 # A frozen node's old bytes put off `unavailable`
 
+This is the state at 0.4.1. [Busy or far is not dead](../busy-is-not-dead.md) says what became of its open cases and their tests.
+
 **Found** in the project's own records: on shared slow links, 11 of 503 failures were late, by up to 1.4 s.
 
 **Cause.** Any byte from a node counted as a sign of life. But a frozen node's machine goes on sending what the node had written, and on a slow link that can be many seconds' worth.

@@ -1,4 +1,6 @@
-# One client's slow link raises the others' p99 (open)
+# One client's slow link raises the others' p99
+
+This is the state at 0.4.1. [Busy or far is not dead](../busy-is-not-dead.md) says what became of its open cases and their tests.
 
 **Found** in the project's own records: with one client machine cut to 100 Mbit/s, the others' p99 rose by 22% or more. That was before the runtime was rewritten.
 

@@ -1,5 +1,7 @@
 # A slice never ended when the path dropped large packets
 
+This is the state at 0.4.1. [Busy or far is not dead](../busy-is-not-dead.md) says what became of its open cases and their tests.
+
 **Found by** a model, as tester. The path from both holders dropped packets above its MTU, as a wrongly set tunnel does. Slices and exports ran for the whole 90 s that were watched, and so did a node's fetch for repair.
 
 **Cause.** A connection fell silent at its first tile. The client dialled again, the node answered the hello, and the extents were asked for again. So the node was never out of reach for 1.5 s.

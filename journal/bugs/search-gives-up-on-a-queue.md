@@ -1,5 +1,7 @@
 # A search gave up while a healthy node was sending copies
 
+This is the state at 0.4.1. [Busy or far is not dead](../busy-is-not-dead.md) says what became of its open cases and their tests.
+
 **Found by** a model, as tester of [the search](12-repair-hides-reachable-copies.md). At 100 Mbit/s, 5 of 5 boxes and 1 of 4 exports failed as `unavailable` after 1.8 s, though the node with the copies was answering.
 
 **Cause.** A box runs up to 12 jobs. Their searches take no credit and queue on the same node, so a later job heard nothing of its own for 1.5 s.

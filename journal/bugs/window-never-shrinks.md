@@ -1,5 +1,7 @@
 # A very slow link never recovers
 
+This is the state at 0.4.1. [Busy or far is not dead](../busy-is-not-dead.md) says what became of its open cases and their tests.
+
 **Found** while restoring a test that commit 238dfb1 had cut: 240 nodes behind 1 Mbit/s. Its comment said that no client could tell those nodes from frozen ones, which is true of the first request.
 But every later request failed too, for as long as we tried.
 
