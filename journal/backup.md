@@ -21,12 +21,33 @@ against the checksum before the record names it, and one that fails starts afres
 
 ## What is never done on a guess
 
-A name that the cluster lacks may have been removed, or the cluster may be new. Only a tombstone marks it as removed, and only `--prune` deletes. Otherwise one
+A name that the cluster lacks may have been removed, or the cluster may be new. Only `scan.state`, which is as sure as an open, marks it as removed, and only `--prune` deletes. Otherwise one
 nightly backup of an empty replacement would erase everything. The same tombstone keeps a restore from bringing back a scan that was removed on purpose.
+
+The first design had five more ways to lose a copy. All were found by reading.
+
+| Fault | Now |
+|---|---|
+| It asked for a hint, which may be unsure or a stray marker | It asks the catalog |
+| Another cluster's namesake pruned a scan | The folder names its cluster, and `--adopt` hands it over. Adopting by itself when the voxels match was rejected: a test cluster restored from the backup would match too |
+| An unreadable record counted as blank | It is a failure until `--verify` |
+| The old version was pruned though the new copy had rotted since its check | Pruning reads the copy that stays |
+| A copy that failed `--verify` was trusted again if its replacement was interrupted | The record says `suspect` first |
+
+A rename looks like a removal. So removals are read before the second listing, which then has each new name, and a renamed scan is pruned only if every copy succeeded.
 
 A restore names the version that it replaces, and the commit compares it. Without that, mending could overwrite a version that arrived meanwhile.
 
 A floor passed with each ingest would have kept the numbers of restored scans, but not those of removed ones. So `scan.reserve` raises a name's tombstone, and an ordinary ingest follows.
+
+## What larger inputs showed
+
+These ran on two cores that the nodes shared. Of 105 MB and 1,049 MB, a backup took 0.85 and 3.7 s, and a restore 0.9 and 5.2 s.
+
+Small scans mostly wait for syncs. Taking eight at a time cut the backup of 220 from 4.6 to 2.2 s, and their restore from 29 to 15 s.
+
+A restore takes 4.7 s of CPU for each GB, against 1.2 for an ingest, since extents of 31 cross chunks of 64, which are then decoded two or three times. That is not fixed.
+Looking for its cause found a crash. The general Zarr reader turns to whole planes once a row of chunks outgrows its memory, and the check still asked it for boxes. Copies are now always read by boxes.
 
 ## Giving way to viewers
 
@@ -41,4 +62,11 @@ any node is cutting tiles, it moves 8 MB/s of voxels for each node. We did not m
 
 In sessions 2 and 3, where we looked, the first backup had one burst of late slices, 6 to 9 s in. We guessed at the guest's first touch of memory, but touching 100 GB
 beforehand changed nothing. The burst comes about 60 s after the benchmark has replaced an 8.6 GB scan, and 60 s is when all nodes free a replaced version.
-The benchmark now frees it earlier. It has not been run on an idle machine since, so that cause is not confirmed.
+The benchmark now frees it earlier. It has not been run at that size since, so that cause is not confirmed.
+
+It was run with 6 nodes, 4 viewers and the backup all on two cores of a busy machine. No burst came in six rounds. But compressing at ordinary priority delayed the nodes, so those threads are now nice.
+
+| p99 in ms | Alone | Backup | Restore |
+|---|---|---|---|
+| Ordinary priority | 5.0, 8.0, 12.4 | 8.8, 13.2, 32.1 | 10.1, 13.3, 12.2 |
+| Niceness 15 | 12.9, 8.8, 11.4 | 10.3, 12.8, 17.1 | 19.7, 12.5, 13.2 |

@@ -19,10 +19,12 @@ Indexing a scan fetched whole stored extents, as an export does, and decoded the
 A box is one more kind of request in `client::Viewer`, so it shares the slices' handling of floors, moved layouts and deadlines.
 It runs on a gateway's lanes unchanged.
 
-Cached reads have a viewer's priority, which a whole scan must not have. So a large box, and every Zarr chunk, uses the fetch
+Cached reads have a viewer's priority, which a whole scan must not have. So any box that is not as thin as a slice, and every Zarr chunk, uses the fetch
 leaf. A large dense box in the native client still goes through the export's reader, which decodes on several threads.
 
-## Figures
+## Figures of the first rule
+
+At first every box up to 8 MiB was cropped from the cache.
 
 `benchmarks/patches.py --side 96` reads random 64³ patches on one thread, from 4 local nodes with their disks in memory. These are medians of
 five turns, in patches a second, on 32 cores that other work kept at a load of about 90. Only the ratios mean much.
@@ -35,8 +37,13 @@ five turns, in patches a second, on 32 cores that other work kept at a load of a
 | A local Zarr, with zarr-python | 85 | |
 
 With caches of 128 MB a node, which hold under a tenth of the 3,000 scans, the nodes gave 903 from 8 scans and 406 from 3,000, and TensorStore 144, at a load of 126.
-So the number of scans costs nothing, but a miss does: the node decodes the extent, packs it for the cache and unpacks it again. Next to try is cropping a
-missed extent straight from its blob, and caching it only when it is asked for again. That would also keep a training loop from evicting what viewers use.
+So the number of scans costs nothing, but a miss does: the node decodes the extent, packs it for the cache and unpacks it again.
+
+## Patches leave the cache
+
+That rule let a training loop evict what viewers use, at a viewer's priority, which release 0.4.1 never did. Now a selection uses the cache only if it is under a sixteenth of its extents.
+Through C++ on two cores, a random 64³ patch takes 0.8 ms that way, with disks in memory. A plane of 1024² takes 4.5 ms from the cache, and four planes 51 ms from blobs.
+The cost is that a patch is read from disk each time.
 
 ## What went wrong
 

@@ -81,3 +81,17 @@ Each cell has two runs, at a load of 50 to 55.
 | Beside the four planes, 417 × 970 | 19.5, 19.7 | 141, 147 | One pixel a voxel |
 | The same with labels | 15.4, 15.5 | 179, 182 | One pixel a voxel |
 | Alone, 1672 × 970 | 20, 20 | 90, 90 | Half of that resolution |
+
+## Bounded steps
+
+The first reformat planned, cut and merged in one go, so one of 2²⁶ pixels held up a node's other clients and its own client's other slices. It now has the slice's planner, allowance and canvas steps,
+by bands. A path that leaps about makes every tile look at every band, so such bands count in a tile's credit, and a node counts the tracing of a path against its asker.
+Flat slices kept their cost: side by side on one core, the peak slice's kernels took 18.3, 15.4 and 15.2 ms against release 0.4.1's 18.3, 15.5 and 15.3. At 512 × 512 they took 0 to 2% more.
+
+## An independent check
+
+The NumPy model repeats the definition's steps, so it would share their mistakes. A helix has a closed form for its length and for a frame that does not twist.
+Over two turns of radius 20 mm, in plain and in mirrored, sheared voxels, the worst pixel was 0.60 mm from its true place with 25 points, 0.023 mm with 200, and under 0.001 mm with 2,048.
+The first two were above our guesses of 0.5 and 0.005. The error falls as the points get closer, so it is the spline's and the chords', and no mistake in the frame.
+
+A tangent bisects its two spans whatever their lengths, so a stray point close to another bends the long span beside it. The manual says to smooth a noisy path.
