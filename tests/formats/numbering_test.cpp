@@ -1,6 +1,7 @@
 // Folders of numbered slices are stored right, or refused with the option that settles the doubt.
 #include <random>
 
+#include "formats/input.h"
 #include "formats/pictures.h"
 #include "formats/text.h"
 
@@ -91,7 +92,7 @@ TEST_P(Numbering, NegativePositionsAreNeverMirrored) {
            [&](int z) { return fmt::format(fmt::runtime(name), 1.0 * (last - (step * (count - 1 - z)))); });
     ASSERT_TRUE(settled(count, "--order signed", {.order = Order::minus})) << name << ' ' << last;
   }
-  for (const char* name : {"bregma_-2.{:02}", "z-0p{:02}", "ap_m1.{:02}", "z_neg{}", "z\u2212{}"}) {
+  for (const char* name : {"bregma_-2.{:02}", "z-0p{:02}", "ap_m1.{:02}", "z_neg{}", "z_m{}", "z\u2212{}"}) {
     slices(8, [&](int z) { return fmt::format(fmt::runtime(name), 20 - z); });
     EXPECT_TRUE(settled(8, "--order signed", {.order = Order::minus})) << name;
   }
@@ -205,6 +206,7 @@ TEST_P(Numbering, ProjectionsAreNotTakenForTheReconstruction) {
       EXPECT_EQ(loaded(folder / place, {.series = "jaw__rec0" + extension}).real(), counting(48));
     }
   }
+  EXPECT_TRUE(refused(folder, {"jaw_Rec"}, {.files = must(list_files(folder, Depth::folder_only))}));
   projections();
   put("jaw_.log", "[Acquisition]\nRotation Step (deg)=0.4\n");
   EXPECT_TRUE(refused(folder, {"X-ray projections", "--depth files"}));

@@ -76,7 +76,10 @@ std::optional<Dash> dash_of(const std::vector<Column>& columns, std::size_t inde
       (columns[index - 1].measured || columns[index - 1].position || column.position))
     return Dash::unclear;
   const bool joined = lower(column.before).ends_with(column.word);
-  if (joined && (among("neg minus", column.word) || (among("m n", column.word) && column.measured)))
+  const std::vector<std::string_view> words = split(column.before, kMarks);
+  const bool of_coordinate = words.size() > 1 && among(kCoordinates, lower(words.end()[-2]));
+  if (joined &&
+      (among("neg minus", column.word) || (among("m n", column.word) && (column.measured || of_coordinate))))
     return Dash::unclear;
   if (!column.before.ends_with('-') || column.levels.lowest() < 0 || column.role == Role::stamp)
     return std::nullopt;

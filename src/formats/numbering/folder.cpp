@@ -100,8 +100,7 @@ Result<Reader> open_numbered(const Opening& opening) {
   Sorted sorted = sort_files(opening, std::exchange(files, {}));
   Table table = std::move(sorted.volumes[MT_TRY(choose_volume(opening, sorted))]);
   OpenOptions options = opening.options;
-  if (options.series.empty() && options.files.empty())
-    MT_TRY(numbering::check_subfolders(opening.path, table.names));
+  if (options.series.empty()) MT_TRY(numbering::check_subfolders(opening.path, table.names));
   Reader reader;
   watch_folder(opening, listed, table.names, reader);
   const auto note_strays = [&](std::size_t count) {
