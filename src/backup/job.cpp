@@ -37,8 +37,10 @@ Result<bool> Job::run(std::vector<Task> tasks) const {
     if (!outcome) MT_TRY(client.list({.limit = 1}));
     return {};
   };
-  const auto large =
-      std::ranges::stable_partition(tasks, [](const Task& task) { return task.bytes <= kSmallBytes; });
+  const auto is_small = [](const Task& task) { return task.bytes <= kSmallBytes; };
+  const auto large = std::ranges::partition(tasks, is_small);
+  std::ranges::sort(tasks.begin(), large.begin(), {}, &Task::name);
+  std::ranges::sort(large, {}, &Task::name);
   const std::size_t small = tasks.size() - large.size();
   const std::size_t at_once =
       std::clamp<std::size_t>(std::min(small, transfer.memory_bytes / kSmallBytes), 1, kMostAtOnce);

@@ -34,7 +34,8 @@ TEST(Operations, EachStopsWhenEitherAllowanceIsSpent) {
     const geometry::Progress all = leaf.on_voxels(extents, {}, out);
     EXPECT_EQ(all.tiles, 20) << name;
     EXPECT_GE(all.work, 20 * 31 * 20) << name;
-    EXPECT_NEAR(leaf.on_voxels(extents, {.bytes = out.size() / 2}, out).tiles, 10, 1) << name;
+    const geometry::Allowance half{.bytes = out.size() / 2};
+    EXPECT_NEAR(leaf.on_voxels(extents, half, out).tiles, 10, 1) << name;
     EXPECT_EQ(leaf.on_voxels(extents, {.work = 1}, out).tiles, 1) << name;
   }
 }
