@@ -93,7 +93,8 @@ struct NoRouter final : wire::Router {
 };
 
 // Each scan has one extent, whose bytes are never read.
-void plant(const Path& cluster, NodeId nodes, std::uint32_t scans, NodeId node) {
+void plant(const Path& cluster, std::uint32_t scans, NodeId node) {
+  const NodeId nodes = Json::parse(must(read_file(cluster / "client.json"))).at("seeds").size();
   control::View view;
   catalog::Layout layout;
   for (NodeId member = 0; member < nodes; ++member) {
@@ -222,13 +223,15 @@ void rush(ClientConfig config, std::uint32_t scans) {
 
 int main(int argc, char** argv) try {
   const std::vector<std::string> words(argv + 1, argv + argc);
+  if (words.at(1) == "plant") {  // ClientConfig::load refuses a stopped cluster.
+    microtome::plant(words.at(0), std::stoul(words.at(2)), std::stoul(words.at(3)));
+    return 0;
+  }
   const auto config = microtome::must(microtome::ClientConfig::load(words.at(0)));
   if (words.at(1) == "fill") {
     microtome::fill(config, std::stoul(words.at(2)), std::stoul(words.at(3)));
   } else if (words.at(1) == "spread") {
     microtome::fill(config, 0, std::stoul(words.at(2)), 1024);
-  } else if (words.at(1) == "plant") {
-    microtome::plant(words.at(0), config.seeds.size(), std::stoul(words.at(2)), std::stoul(words.at(3)));
   } else if (words.at(1) == "rush") {
     microtome::rush(config, std::stoul(words.at(2)));
   } else {
