@@ -18,6 +18,10 @@ class GatedKv final : public catalog::Kv {
     MT_TRY(gate_());
     return inner_->read(range);
   }
+  Result<std::vector<catalog::Entry>> read_keys(std::span<const std::string> keys) override {
+    MT_TRY(gate_());
+    return inner_->read_keys(keys);
+  }
   Result<std::vector<catalog::Entry>> peek(const catalog::Range& range) override {
     MT_TRY(gate_());
     return inner_->peek(range);

@@ -165,3 +165,11 @@ def test_a_search_is_current_and_needs_no_controller(start_cluster):
     cluster.kill(cluster.status()["controller"])
     wait_until(lambda: cluster("ls", status=None).returncode == 0)
     assert found(cluster, "odd=1") == ["s0", "s3"]
+
+
+def test_a_search_finds_more_scans_than_one_request_to_etcd_can_name(start_cluster):
+    own, names = start_cluster(nodes=3), [f"s{number:03}" for number in range(130)]
+    own("ingest", "phantom:1", "--dims", "2,2,2", "--name", "s050-other")
+    for name in names:
+        own("ingest", "phantom:1", "--dims", "2,2,2", "--name", name, "--tag", "arm=a")
+    assert found(own, "arm=a") == names
