@@ -23,6 +23,7 @@ constexpr Duration kLoadInterval = 60ms;  // A node's report of its load follows
 constexpr Duration kDoubleLoad = 40ms;    // A busy node that keeps an ask this long has twice its load to do.
 constexpr int kSmoothing = 32;            // In asks.
 
+constexpr Duration kQueueMemory = 3s;
 constexpr Duration kLongestGreeting = 10s;
 
 // A ping's number is the time at which it was sent, and wraps.
@@ -62,6 +63,7 @@ void Peers::on_gap(Time now, Duration excused) {
     if (peer.lost_at) excuse(*peer.lost_at);
   }
   excuse(awake_since_);
+  excuse(long_queue_at_);
   gap_ended_at_ = held_up_at_ = now;
 }
 
@@ -72,7 +74,7 @@ void Peers::on_pong(Peer& peer, const wire::Pong& pong, Time now) {
 
 // The node is busy and not dead, and owes nothing until its next word is due.
 void Peers::on_queued(Peer& peer, Time now) {
-  peer.queued_at = now;
+  if (now - std::exchange(peer.queued_at, now) < kQueueMemory) long_queue_at_ = now;
   peer.probed_at = now + wire::kKnockInterval;
   if (peer.lost_at) peer.lost_at = now;
   peer.avoided |= peer.silent;
@@ -128,6 +130,7 @@ void Peers::on_answers(Peer& peer, float load, Duration read, Duration queued) {
   total_load_ += load - std::exchange(peer.load, load);
   peer.lost_at.reset();
   peer.answered_at = peer.heard_at;
+  if (queued > Deadline::kLeastProof) long_queue_at_ = peer.heard_at;
 }
 
 void Peers::on_ask_ended(Peer& peer, Duration sent, Duration ended, std::optional<Duration> held) {
@@ -172,7 +175,7 @@ void Peers::redial(Peer& peer, Time now, Dial purpose) {
 
 // TCP's slow start can explain ten round trips, and a node's own queues explain its silence too.
 bool Peers::is_behind(const Peer& peer, Time sent_at, Time now) const {
-  if (now - peer.queued_at < 2 * Deadline::kWait || !worth_moving(now - sent_at, peer.queue_ms)) return false;
+  if (now - peer.queued_at < kQueueMemory || !worth_moving(now - sent_at, peer.queue_ms)) return false;
   return now - sent_at >= 10 * round_trip_ &&
          now - std::max({peer.alive_at, sent_at, gap_ended_at_}) >= kSilence;
 }
@@ -245,7 +248,9 @@ bool Peers::given_up(const Peer& peer, const Deadline& deadline, Time now) const
   if (now - peer.heard_at < Deadline::kWait && now - unproven_since(peer, deadline) >= Deadline::kLatest)
     return true;
   if (!peer.probed_at || may_yet_greet(peer, deadline, now)) return false;
-  if (peer.mid_handshake && !peer.down && silence(peer, now) < Deadline::kProof) return false;
+  // However late a request is, it does not hurry a node that has reason to be slow.
+  const bool busy = peer.mid_handshake || now - long_queue_at_ < kQueueMemory;
+  if (busy && !peer.down && silence(peer, now) < Deadline::kProof) return false;
   // A node that keeps answering a hello and then hanging up has been of no use since it first did.
   const Time failing_since = peer.down ? peer.lost_at.value_or(now) : *peer.probed_at;
   const Time useful_at = peer.down     ? std::min(peer.heard_at, failing_since)

@@ -163,6 +163,7 @@ class Peers {
   Time held_up_at_;   // The same, but not counting idleness.
   Duration clock_{};  // The listening clock.
   Duration round_trip_{};
+  Time long_queue_at_;  // Some node last told of one.
   Time backlogged_at_;  // Some node's bytes were long on their way, so a silent one's may be too.
   double total_load_ = 0;
   Duration usual_wait_ = kSilence / 8;  // A guess that is safe for a new client's handshakes.

@@ -34,6 +34,19 @@ TEST(Gather, AHandshakeThatAdvancesJustBeforeTheDeadlineIsHeardOut) {
   expect_whole(*record);
 }
 
+TEST(Gather, ALateRequestDoesNotHurryNodesThatHaveLongQueues) {
+  const auto cluster = warm_cluster(6);
+  for (auto& node : cluster->nodes) node.turn_wait = 150ms;
+  cluster->start(0, 600);
+  cluster->run_for(1900ms);
+  for (auto& node : cluster->nodes) node.frozen = true;
+  const auto record = cluster->start(0, 600, 1700ms).second;
+  cluster->run_for(600ms);
+  for (NodeId id = 0; id < 6; ++id) cluster->thaw(id);
+  cluster->run_for(1s);
+  expect_whole(*record);
+}
+
 TEST(Gather, HoldersThatFreezeInARushAreToldInTime) {
   for (const Duration healthy_for : {0ms, 3000ms}) {
     SimCluster cluster(1, 24);

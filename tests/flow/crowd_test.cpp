@@ -111,7 +111,7 @@ class Site {
   }
 
   bool supersedes = false;
-  std::map<const Viewer*, int> delivered;
+  std::map<const Viewer*, int> delivered;  // Within 300 ms.
 
   // Of the slices that are asked for in the span, while `crowd` viewers share a plane. One that is unfinished
   // at the end counts with its wait so far.
@@ -149,7 +149,7 @@ class Site {
     auto slice = std::make_unique<Slice>(view, [this, &viewer, at = waits_.size()](bool whole) {
       if (!whole) return;
       waits_[at].second = now_;
-      ++delivered[&viewer];
+      if (now_ - waits_[at].first < 300ms) ++delivered[&viewer];
     });
     slice->deadline = {now_};
     waits_.emplace_back(now_, std::nullopt);
