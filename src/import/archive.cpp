@@ -5,6 +5,7 @@
 #include "base/parallel.h"
 #include "catalog/record.h"
 #include "formats/numbering/folder.h"
+#include "formats/text.h"
 #include "import/unjudged.h"
 
 namespace microtome::import {
@@ -63,7 +64,7 @@ class Walk {
   std::set<std::string> seen_;
 };
 
-std::shared_ptr<const File> examine(std::string path, const Files& known, bool joins_stacks) {
+std::shared_ptr<const File> examine(std::string path, const Files& known) {
   const formats::Stamp stamp = formats::stamp_of(path);
   const auto found = std::ranges::lower_bound(known, path, {}, &File::path);
   if (found != known.end() && (*found)->path == path && (*found)->stamp == stamp) return *found;
@@ -76,13 +77,52 @@ std::shared_ptr<const File> examine(std::string path, const Files& known, bool j
       .several_frames = identity.several_frames,
       .no_image = identity.no_image,
       .whole = identity.whole};
-  if (joins_stacks && file.kind == FileKind::volume && formats::named_as_tiff(path)) {
-    file.kind = FileKind::tiff_slice;
-    file.several_frames = true;
-  }
   file.image = digest_of(identity.instance_uid.empty() ? path : identity.instance_uid, file.series);
   file.path = std::move(path);
   return std::make_shared<const File>(std::move(file));
+}
+
+// Numbered stacks are usually specimens. They are the parts of one if their names say so, or if a writer has
+// filled all but the last to one size.
+bool are_parts(formats::numbering::Group names, const Files& files) {
+  std::ranges::sort(names, {},
+                    [](const auto& name) { return std::pair(name.path.native().size(), name.path); });
+  const File& first = *find_file(files, names[0].path);
+  if (names.size() < 2 || first.kind != FileKind::volume) return false;
+  if (names[0].unnumbered ||
+      formats::lower(formats::numbering::without_last_number(names[0].text)).ends_with("part"))
+    return true;
+  const auto share = [&](const auto& name) { return 1.0 * find_file(files, name.path)->bytes / first.bytes; };
+  const auto is_full = [&](const auto& name) { return std::abs(share(name) - 1) < 0.001; };
+  return names.size() > 2 && std::all_of(names.begin(), names.end() - 1, is_full) &&
+         share(names.back()) < 0.999;
+}
+
+// The files, with the parts of TIFF stacks marked as slices, so that they are opened together.
+Files with_parts_as_slices(const Files& files, bool all_stacks) {
+  std::map<std::string_view, std::vector<Path>> tiffs;
+  for (const auto& file : files) {
+    if (formats::named_as_tiff(file->path)) tiffs[folder_of(*file)].emplace_back(file->path);
+  }
+  std::set<std::string> parts;
+  for (const auto& [folder, paths] : tiffs) {
+    if (std::ranges::none_of(
+            paths, [&](const Path& path) { return find_file(files, path)->kind == FileKind::volume; }))
+      continue;
+    for (const auto& names : formats::numbering::group_names(paths)) {
+      if (!all_stacks && !are_parts(names, files)) continue;
+      for (const auto& name : names) parts.insert(name.path);
+    }
+  }
+  Files marked = files;
+  for (auto& file : marked) {
+    if (file->kind != FileKind::volume || !parts.contains(file->path)) continue;
+    File part = *file;
+    part.kind = FileKind::tiff_slice;
+    part.several_frames = true;
+    file = std::make_shared<const File>(std::move(part));
+  }
+  return marked;
 }
 
 // Finds each file's item.
@@ -172,12 +212,13 @@ Result<Contents> Archive::survey(const std::stop_token& stop) {
   Files files(walk.paths.size());
   MT_TRY(parallel_for(files.size(), usable_cores(), [&](std::size_t i) -> Result<> {
     if (stop.stop_requested()) return fail(Code::superseded, "interrupted");
-    files[i] = examine(std::move(walk.paths[i]), *known_, joins_stacks_);
+    files[i] = examine(std::move(walk.paths[i]), *known_);
     return {};
   }));
   known_ = std::make_shared<Files>(std::move(files));
-  const Sorter sorter(*known_);
-  for (const auto& file : *known_) sorter.sort(file, contents);
+  const Files marked = with_parts_as_slices(*known_, joins_stacks_);
+  const Sorter sorter(marked);
+  for (const auto& file : marked) sorter.sort(file, contents);
   const auto unjudged = std::make_shared<Unjudged>(known_);
   for (auto& [key, item] : contents.items) item.unjudged = unjudged;
   return contents;

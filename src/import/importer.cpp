@@ -226,8 +226,9 @@ class Importer::Job {
         fill_template(text, name_fields(attributes, within == "." ? settings_.root.filename() : within, id,
                                         source().volume().dims));
     for (int suffix = 0; suffix < kMostSuffixes; ++suffix) {
-      const std::string name =
-          plain + (suffix > 0 ? '-' + id : "") + (suffix > 1 ? fmt::format("-{}", suffix) : "");
+      std::string name = plain;
+      if (suffix > 0) name += fmt::format("-{}", id);
+      if (suffix > 1) name += fmt::format("-{}", suffix);
       const ScanPage page = MT_TRY(client().list({.prefix = name, .limit = 1}));
       if (page.scans.empty() || page.scans[0].name != name) return ingest(name, origin, nullptr);
       if (MT_TRY(is_copy(origin, attributes, page.scans[0]))) return held_by(page.scans[0], Kind::skipped);

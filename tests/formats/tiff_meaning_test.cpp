@@ -100,6 +100,14 @@ TEST_F(TiffMeaning, SlicesMustShareTheirOrientation) {
   for (const char* kind : {"png", "tif"}) EXPECT_TRUE(refused(folder / kind, {"turned or mirrored"}));
 }
 
+TEST_F(TiffMeaning, ABitmapsFourthByteMustBeConstant) {
+  const std::string header = "BM" + packed<std::int32_t>({0, 0, 54, 40, 3, 2, 0x20'0001, 0, 0, 0, 0, 0, 0});
+  for (const char* name : {"0.bmp", "1.bmp"}) put(name, header + rgba("aaaaaa"));
+  EXPECT_EQ(loaded(folder).voxels.substr(33), "bgr");
+  put("1.bmp", header + rgba("aaaaab"));
+  EXPECT_TRUE(refused(folder, {"1.bmp", "varies"}));
+}
+
 TEST_F(TiffMeaning, EachSlicesFileMayHoldItsChannels) {
   for (int z = 0; z < 3; ++z)
     write_tiff(folder / fmt::format("z{}.tif", z), 2, 6 * z, "ImageJ=1.54\nimages=2\nchannels=2\n");

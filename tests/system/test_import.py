@@ -303,11 +303,14 @@ def test_files_are_kept_while_their_scan_lacks_a_copy(start_cluster, tmp_path):
         wait_until(lambda: not (folder / "a").exists())
 
 
-def test_the_parts_of_a_stack_are_joined_on_request(cluster, tmp_path):
-    volume = volume_of(90).astype(np.uint8)
-    for part, planes in enumerate(np.split(volume, 2)):
+@pytest.mark.parametrize(("word", "starts"), [("part", [4]), ("p", [4, 8])])
+def test_the_parts_of_a_stack_are_joined_on_request(cluster, tmp_path, word, starts):
+    volume = volume_of(90, (9, 24, 32)).astype(np.uint8)
+    for part, planes in enumerate(np.split(volume, starts)):
         first, *rest = map(Image.fromarray, planes)
-        first.save(tmp_path / f"part{part}.tif", save_all=True, append_images=rest)
+        first.save(tmp_path / f"{word}{part}.tif", save_all=True, append_images=rest)
+    report = cluster.json("import", tmp_path, status=2)
+    assert (report["imported"], "--depth files" in report["failed"][0]["message"]) == ([], True)
     (name,) = names(cluster.json("import", tmp_path, "--depth", "files"), "imported")
     assert exported(cluster, name) == volume.tobytes()
 

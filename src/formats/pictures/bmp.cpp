@@ -25,9 +25,14 @@ std::byte* row_of(const Header& header, const Raster& raster, std::size_t row, B
 
 Result<> decode_plain(const Header& header, const Raster& raster, ByteReader in, Bytes& pixels) {
   const std::size_t bits = header.bits;
+  const ByteView all = in.rest();
   for (std::size_t y = 0; y < raster.rows; ++y) {
     const ByteView row = in.take((raster.columns * bits + 31) / 32 * 4);
     if (!in.ok()) return damaged();
+    for (std::size_t x = 0; bits == 32 && x < raster.columns; ++x) {
+      if (row[(4 * x) + 3] != all[3])
+        return fail(Code::invalid, "has a fourth channel that varies; save the slices as PNG or TIFF");
+    }
     std::byte* out = row_of(header, raster, y, pixels);
     if (bits == 8) std::copy_n(row.data(), raster.columns, out);
     for (std::size_t x = 0; bits < 8 && x < raster.columns; ++x)
