@@ -25,6 +25,9 @@ Result<Record> record_for(const Path& home, const BackupOptions& options, const 
   return record;
 }
 
+// Only a higher number replaces a version. Another copy with this number or more is from another history.
+bool replaces(const ScanInfo& scan, const Path& copy) { return version_of_copy(copy) < scan.version; }
+
 // Brings the record and its copy up to `scan`. An earlier copy stays in force until the new one is checked.
 Result<Outcome> save(const Job& job, const BackupOptions& options, const ScanInfo& scan) {
   const Path home = job.folder.home_of(scan.name);
@@ -34,10 +37,7 @@ Result<Outcome> save(const Job& job, const BackupOptions& options, const ScanInf
   record.removed = false;
   MT_TRY(job.folder.write(record));
 
-  // Only a higher number replaces a version. Another copy with this number or more is from another history.
-  const auto pruned = [&](const Path& other) {
-    return options.prune && version_of_copy(other) < scan.version;
-  };
+  const auto pruned = [&](const Path& other) { return options.prune && replaces(scan, other); };
   const bool in_force = record.scan && job.folder.copy_of(*record.scan) == copy;
   const bool trusted =
       in_force && !record.suspect && !options.verify && std::ranges::none_of(MT_TRY(copies_in(home)), pruned);
@@ -56,7 +56,6 @@ Result<Outcome> save(const Job& job, const BackupOptions& options, const ScanInf
   record.scan = scan;
   record.suspect = false;
   MT_TRY(job.folder.write(record));
-  MT_TRY(delete_copies(home, pruned));
   if (held) return Outcome{scan.name, Kind::skipped, scan.version};
   return Outcome{scan.name, Kind::copied, scan.version, held.error().message};
 }
@@ -117,7 +116,13 @@ Result<> note_removal(const Job& job, const BackupOptions& options, Record recor
 
 }  // namespace
 
-Result<> back_up(const Job& job, const BackupOptions& options) {
+Result<> back_up(const Job& given, const BackupOptions& options) {
+  std::map<std::string, std::uint64_t> saved;  // The version of each name that has a sound copy.
+  Job job = given;
+  job.report = [&](const Outcome& outcome) {
+    saved[outcome.name] = outcome.version;
+    given.report(outcome);
+  };
   MT_TRY(save_origin(job, options.adopt));
   const Scans first = MT_TRY(job.list());
   bool all_saved = MT_TRY(save_all(job, options, first, {}));
@@ -125,9 +130,21 @@ Result<> back_up(const Job& job, const BackupOptions& options) {
   // This listing has the names that have come since the first, and so the new name of each renamed scan.
   const Scans second = MT_TRY(job.list());
   all_saved &= MT_TRY(save_all(job, options, second, first));
+
+  // A scan that could not be saved may have its only copy under an earlier name or number.
+  std::set<std::string> needed;
+  for (const auto& [name, scan] : second) {
+    if (saved[name] != scan.version) needed.insert(voxels_of_copy(job.folder.copy_of(scan)));
+  }
+  const auto is_needed = [&](const Path& copy) { return needed.contains(voxels_of_copy(copy)); };
+  for (const auto& [name, scan] : second) {
+    if (!options.prune || saved[name] != scan.version) continue;
+    MT_TRY(delete_copies(job.folder.home_of(name),
+                         [&](const Path& copy) { return replaces(scan, copy) && !is_needed(copy); }));
+  }
   for (const auto& [record, state] : removals) {
-    // Until its new name has been saved, a renamed scan's old copy is its only one.
-    if (!second.contains(record.name) && (all_saved || !state.renamed))
+    if (second.contains(record.name) || (state.renamed && !all_saved)) continue;
+    if (std::ranges::none_of(MT_TRY(copies_in(job.folder.home_of(record.name))), is_needed))
       MT_TRY(note_removal(job, options, record, state.removed_version));
   }
   return {};

@@ -130,6 +130,11 @@ Result<std::vector<Path>> copies_in(const Path& home) {
 
 std::uint64_t version_of_copy(const Path& copy) { return std::stoull(copy.filename().native().substr(1)); }
 
+std::string voxels_of_copy(const Path& copy) {
+  const std::string name = copy.filename();
+  return name.substr(name.find('-') + 1, 8);
+}
+
 Result<> delete_copies(const Path& home, const std::function<bool(const Path&)>& doomed) {
   for (const Path& copy : MT_TRY(copies_in(home))) {
     if (!doomed(copy)) continue;

@@ -66,6 +66,8 @@ class Folder {
 // The copies in a home, finished or only begun.
 Result<std::vector<Path>> copies_in(const Path& home);
 std::uint64_t version_of_copy(const Path& copy);
+// The part of its name that is the same for every copy of the same voxels.
+std::string voxels_of_copy(const Path& copy);
 
 // Deletes the copies in a home that `doomed` picks. Nothing else there is touched.
 Result<> delete_copies(const Path& home, const std::function<bool(const Path&)>& doomed);

@@ -194,6 +194,20 @@ def test_a_renamed_scan_is_pruned_only_once_its_new_name_is_saved(old, folder):
     assert [copy.parent.name[:5] for copy in folder.glob("*/*.zarr")] == ["after"]
 
 
+def test_a_reused_name_keeps_the_only_copy_of_a_renamed_scan(old, folder):
+    ingest_array(old, "moved", OTHER)
+    ingest_array(old, "reused", SMALL)
+    old("backup", folder)
+    old("rm", "moved")
+    old("rename", "reused", "moved")
+    ingest_array(old, "reused", OTHER)
+    next(folder.glob("moved-*/scan.json")).write_text("{}")
+    old("backup", folder, "--prune", status=1)
+    assert list(folder.glob("reused-*/v1-*.zarr"))
+    old("backup", folder, "--prune", "--verify")
+    assert not list(folder.glob("*/v1-*.zarr"))
+
+
 def test_pruning_first_checks_the_copy_that_stays(old, new, folder):
     for volume in SMALL, OTHER:
         ingest_array(old, "rotted", volume, "--replace")
