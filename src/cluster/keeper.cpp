@@ -330,7 +330,7 @@ Result<Founding> Keeper::found(const wire::Principal& who, const FoundingOrder& 
         "too few nodes that remember the cluster answer, to learn which tokens are revoked; run `microtome "
         "catalog reset --dir NODE_DIR` on a node's machine");
   }
-  const Founding plan = MT_TRY(plan_founding(order, now, commits(now), uptime, Runtime::real().unix_ms()));
+  Founding plan = MT_TRY(plan_founding(order, now, commits(now), uptime, Runtime::real().unix_ms()));
   if (plan.declares_new) {
     wire::audit_change(who, "declared the cluster new");
     MT_TRY(agent_.load()->found());
