@@ -15,3 +15,13 @@
 | A certificate on a hung disk stopped all new connections | Another thread reads it | `test_a_certificate_on_a_hung_disk_keeps_nobody_out` |
 
 A wrong guess: the first fault was thought to lie in a scan's outer half voxel, and a commit message says so. The test for that passed on the old code. It needs a point within 2⁻²⁵ voxel of a boundary.
+
+## Times
+
+From a key press to its first picture in Chromium, in ms, as medians of nine. The browser and three nodes shared two cores of a busy machine, so this shows only that size makes no cliff.
+
+| Scan | Plain | Turning a reformat | With labels | Both |
+|---|---|---|---|---|
+| 64³ | 23 | 21 | 28 | 21 |
+| 512² × 150 | 21 | 22 | 54 | 56 |
+| 512² × 1500 | 30 | 28 | 28 | 49 |
