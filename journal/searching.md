@@ -28,3 +28,13 @@ The first version trusted the controller's answer, and so skipped the checksums 
 Case was folded only in ASCII, so "übung" did not find "Übung". Names, values and conditions now go through utf8proc's NFKC case folding, which also equates "ß" with "ss" and the two codings of an accent. ASCII text skips the library, since a search folds every name.
 
 `import` must not store a removed scan again. Asking whether its default *name* has a tombstone fails once the name template changes, and wrongly skips another series that would get the same name. So a marker keeps hashes of the `import_id` of its former versions, and the same search finds them.
+
+**Timing it found a fault that no test did.** A wrapper round the catalog did not pass the batched read on, so each result cost a round through etcd's log. These are medians of 15 in ms, from `catalog_bench`, on three local nodes of a 32-core machine at a load of about 100.
+
+| Search | 6,000 scans, before | After | 60,000, before | After |
+|---|---|---|---|---|
+| By study, 5 found | 45 | 33 | 106 | 94 |
+| 100 found | 280 | 54 | 324 | 110 |
+| 286 and 1,000 found | 780 | 111 | 3,178 | 383 |
+
+A plain page of 1,000 takes 244 ms. The walk through the mirror takes about 1 µs a scan, so an index would save some 50 ms at 60,000. We built none.

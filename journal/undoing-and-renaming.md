@@ -87,9 +87,10 @@ That release added version floors, void markers, rivals and repeated removals. E
 - The random schedules found that a commit which is repeated after a correction was told the correction's number (seeds 106, 219 and 1191; the usual 60 passed). We had foreseen the case and relaxed the oracle for it, which was the wrong response. The marker now keeps first numbers, and the oracle is as strict as before.
 - Reading the merge of two histories again showed that a *corrected* version which gave way to a rival stayed behind as deleted, and so got no name of its own. The schedules have no rivals, so only a story covers it.
 - Moves and repairs first asked for room for a whole uncompressed share. Mending one extent of a large scan could then have ended every undo. They now ask for what they will copy.
+- A rename dropped the descriptions that corrections had replaced, as in the first design. A model, as tester, showed that this loses the original geometry for good. They now go with the extents.
 - We first left deleted versions out of `under_replicated`. An operator who waits for 0 before the next disk would then destroy them unawares. They now count, unless they are damaged.
 
-**Checks.** Seeds 100 to 1299 of both kinds of schedule pass, with edits in seven workloads of ten. Of 19 planted bugs, stories caught 18 at once, and the last got a story.
+**Checks.** Seeds 100 to 1299 and 2000 to 2799 of both kinds of schedule pass, with edits in seven workloads of ten. Of 19 planted bugs, stories caught 18 at once, and the last got a story.
 The older stories run with `keep_deleted_s` at 0, since many wait for data to be freed.
 
 **Left open.** A listing is no snapshot, so one that races a rename can miss the scan. A token of the old name's prefix that kept the old nonce can still read the extents, as it can those of a deleted version.

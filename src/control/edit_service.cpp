@@ -63,6 +63,9 @@ class Editor {
     MT_TRY(check_unprotected(marker_));
     catalog::ScanRecord record = revived(found->record, *marker_.stored(found->record.id()));
     version = record.info.version;
+    // Otherwise the next import would take it for an outdated copy of its file, and replace it again.
+    if (marker_.record && import_hash(*marker_.record) != 0 && !marker_.is_current(record.id()))
+      std::erase_if(record.info.attributes, [](const auto& one) { return one.first.starts_with("import_"); });
     deleted.erase(std::next(found).base());
     succeed(context_, settings_, entry_, std::move(record), change_);
     return fmt::format("brought back version {} as", version);

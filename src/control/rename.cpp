@@ -10,6 +10,13 @@ namespace {
 void take(const Context& context, const Settings& settings, const ScanEntry& from, ScanEntry& to,
           Change& change) {
   catalog::ScanRecord record = from.marker.record.value();
+  // Only one name may store the extents, so the descriptions that corrections replaced go with them.
+  for (Deleted old : from.marker.deleted) {
+    if (old.record.id() != record.id()) continue;
+    old.record.rename(to.marker.name);
+    give_number(settings, to.marker, old.record.info);
+    to.marker.deleted.push_back(std::move(old));
+  }
   record.rename(to.marker.name);
   ++record.layout_epoch;
   succeed(context, settings, to, std::move(record), change);

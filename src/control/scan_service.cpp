@@ -111,6 +111,21 @@ Result<Json> former_name(const Context& context, const wire::Principal& who, con
                                                : std::optional(found.rows[0].value.marker.name));
 }
 
+// A page of every name's Marker::former_imports, which a backup gives back through scan.reserve.
+Result<Json> former_imports(const Context& context, const wire::Principal& who, const Json& in) {
+  const Search search{
+      .prefix = who.prefix, .after = in.at("after"), .limit = kMaxPage, .former_import = kAnyImport};
+  const Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
+  Json names = Json::object();
+  for (const ScanRow& row : found.rows) {
+    const Marker& marker = row.value.marker;
+    std::vector<std::uint64_t> hashes = marker.former_imports;
+    if (marker.record) std::erase(hashes, import_hash(*marker.record));
+    names[marker.name] = hashes;
+  }
+  return Json{{"names", std::move(names)}, {"more", found.more}};
+}
+
 Result<Json> state(const Context& context, const wire::Principal& who, const Json& in) {
   const Marker marker = MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.marker;
   if (marker.record) return client::NameState(marker.version, 0, false);
@@ -166,17 +181,26 @@ Result<Json> remove(const Context& context, const wire::Principal& who, const Js
 Result<Json> reserve(const Context& context, const wire::Principal& who, const Json& in) {
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
   const std::uint64_t up_to = in.at("up_to");
+  const auto hashes = in.value("former_imports", std::vector<std::uint64_t>());
   if (up_to > kMaxReservedVersion) return fail(Code::invalid, "version {} is too high", up_to);
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     const auto meta = MT_TRY(read_sound_meta(context));
     ScanRow row = MT_TRY(read_name(context, name));
     Marker& marker = row.value.marker;
-    if (marker.record || marker.version >= up_to) {
+    const std::vector<std::uint64_t> known = marker.former_imports;
+    // They are older than the name's own, and so give way to those.
+    for (const std::uint64_t hash : hashes | std::views::reverse) {
+      auto& listed = marker.former_imports;
+      if (listed.size() < kMostEnded && std::ranges::count(listed, hash) == 0)
+        listed.insert(listed.begin(), hash);
+    }
+    const bool skips = !marker.record && marker.version < up_to;
+    if (!skips && marker.former_imports == known) {
       if (attempt > 0) tell_holders(context, std::nullopt, row.value);
       return Json{{"version", marker.version}};
     }
     unmark(context, row.value);
-    marker.skip_to(up_to);
+    if (skips) marker.skip_to(up_to);
     audit(who, "reserved", name, up_to);
     std::ignore = MT_TRY(Change().require(meta).put(row).attempt(context.kv));
   }
@@ -206,6 +230,7 @@ void serve_scans(wire::Router& router, const Context& context) {
   add("scan.hints", wire::Role::read, hints);
   add("scan.list", wire::Role::read, list);
   add("scan.former_name", wire::Role::ingest, former_name);
+  add("scan.former_imports", wire::Role::admin, former_imports);
   add("scan.state", wire::Role::read, state);
   add("scan.copies", wire::Role::ingest, copies);
   add("scan.remove", wire::Role::ingest, remove);

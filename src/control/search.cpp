@@ -52,12 +52,14 @@ Result<Selection> Selection::of(const Search& search) {
 bool Selection::may_take(const Mirror& mirror, const std::string& name, const ScanState& scan) const {
   if (scan.deleted_stamp_ms) return false;
   if (!scan.marked) return true;
+  if (former_import_ == kAnyImport) return !scan.former_imports.empty();
   if (former_import_ != 0) return std::ranges::count(scan.former_imports, former_import_) > 0;
   if (deleted_) return mirror.deletions.contains(name) && takes_name(name);
   return scan.layout && filter_.takes(name, scan.attributes);
 }
 
 bool Selection::takes(const Marker& marker) const {
+  if (former_import_ == kAnyImport) return !marker.former_imports.empty();
   if (former_import_ != 0) {
     return std::ranges::count(marker.former_imports, former_import_) > 0 &&
            !(marker.record && import_hash(*marker.record) == former_import_);

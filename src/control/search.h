@@ -10,6 +10,8 @@
 
 namespace microtome::control {
 
+inline constexpr std::uint64_t kAnyImport = UINT64_MAX;
+
 // The first `limit` names with the prefix that come after `after`. See ListOptions.
 struct Search {
   std::string prefix;
@@ -18,7 +20,7 @@ struct Search {
   std::string contains{};
   std::vector<std::string> where{};
   bool deleted = false;
-  std::uint64_t former_import = 0;  // If not 0, it wants the names that list this, and no scans.
+  std::uint64_t former_import = 0;  // If not 0, it wants the names that list this, or any for kAnyImport.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Search, prefix, after, limit, contains, where, deleted, former_import)
 

@@ -20,7 +20,9 @@ void note_former_import(Marker& marker, const catalog::ScanRecord& record) {
 void note_first_number(Marker& marker, const catalog::ScanRecord& record) {
   const VersionId id = record.id();
   if (std::ranges::count(marker.renumbered, id, &Numbered::id) > 0) return;
-  const std::uint64_t number = record.renames > 0 ? marker.number_of(id).value_or(0) : record.info.version;
+  std::uint64_t number = record.renames > 0 ? 0 : record.info.version;
+  if (const auto gone = std::ranges::find(marker.departed, id, &Numbered::id); gone != marker.departed.end())
+    number = gone->version;
   if (number != 0) append_recent(marker.renumbered, {id, number}, kMostEnded);
 }
 
@@ -37,6 +39,11 @@ void expire_oldest(ScanEntry& entry, Change& change) {
 
 }  // namespace
 
+void give_number(const Settings& settings, Marker& marker, ScanInfo& info) {
+  marker.advance(std::max(settings.version_floor + 1, info.version) - 1);
+  info.version = marker.version;
+}
+
 void succeed(const Context& context, const Settings& settings, ScanEntry& entry,
              std::optional<catalog::ScanRecord> next, Change& change) {
   Marker& marker = entry.marker;
@@ -52,8 +59,7 @@ void succeed(const Context& context, const Settings& settings, ScanEntry& entry,
   if (next) {
     const VersionId id = next->id();
     note_first_number(marker, *next);
-    marker.advance(std::max(settings.version_floor + 1, next->info.version) - 1);
-    next->info.version = marker.version;
+    give_number(settings, marker, next->info);
     std::erase_if(marker.departed, [&](const Numbered& gone) { return gone.id == id; });
     if (auto known = entry.whereabouts.extract(id)) {
       entry.target = std::move(known.mapped().target);

@@ -7,8 +7,10 @@
 
 namespace microtome::control {
 
-// Deletes the current version, if there is one, and makes `next` the current one. That gets a number above
-// the name's last and the version floor, unless its own is higher still.
+// Gives the version a number above the name's last and the version floor, unless its own is higher still.
+void give_number(const Settings& settings, Marker& marker, ScanInfo& info);
+
+// Deletes the current version, if there is one, and makes `next` the current one. See `give_number`.
 void succeed(const Context& context, const Settings& settings, ScanEntry& entry,
              std::optional<catalog::ScanRecord> next, Change& change);
 

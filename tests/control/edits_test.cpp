@@ -300,6 +300,51 @@ TEST(Edits, WhoseOutcomeIsUnknownSaySo) {
   });
 }
 
+TEST(Rename, TakesAlongWhatACorrectionReplaced) {
+  for (const bool name_was_used : {false, true}) {
+    play_keeping([&](Stage& stage) {
+      if (name_was_used) {
+        stage.ingest("b");
+        EXPECT_TRUE(stage.directory().remove("b"));
+      }
+      const auto first = stage.ingest("a");
+      edited(stage, "a", respacing());
+      edited(stage, "a", renaming("b"));
+      EXPECT_EQ(deleted(stage, "b"), name_was_used ? (Versions{1, 2}) : Versions{1});
+      const auto back = edited(stage, "b", {Edit::Kind::undelete});
+      EXPECT_EQ(std::pair(back.id(), scan_digest(back.info)), std::pair(first.id(), scan_digest(first.info)));
+    });
+  }
+}
+
+TEST(Undo, OfAnImportLeavesTheScanToTheUser) {
+  play_keeping([](Stage& stage) {
+    for (int count = 0; count < 2; ++count)
+      EXPECT_TRUE(ingest_with(stage, "a", scan_with({{client::kImportId, "id"}, {"arm", "b"}})));
+    EXPECT_EQ(edited(stage, "a", {Edit::Kind::undelete}).info.attributes, (Attributes{{"arm", "b"}}));
+    EXPECT_EQ(stage.directory().call(client::FindFormerName("id")).value().name, "a");
+  });
+}
+
+TEST(Names, PassWhatWasImportedOnToARestoredCluster) {
+  Json names;
+  play_keeping([&](Stage& stage) {
+    stage.ingest("other");
+    EXPECT_TRUE(ingest_with(stage, "a", scan_with({{client::kImportId, "id"}})));
+    EXPECT_TRUE(edit(stage, "a", {Edit::Kind::purge}));
+    names = stage.directory().call("scan.former_imports", {{"after", ""}}).value().at("names");
+  });
+  EXPECT_EQ(names.size(), 1);
+  for (const bool live : {false, true}) {
+    play_keeping([&](Stage& stage) {
+      if (live) stage.ingest("a");
+      EXPECT_TRUE(stage.directory().call("scan.reserve",
+                                         {{"name", "a"}, {"up_to", 0}, {"former_imports", names.at("a")}}));
+      EXPECT_EQ(stage.directory().call(client::FindFormerName("id")).value().name, "a");
+    });
+  }
+}
+
 TEST(Rename, StoresNothingThatDependsOnTheNodesKey) {
   play_keeping([](Stage& stage) {
     stage.ingest("a");
