@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import functools
 import json
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from conftest import Program
 from test_python import mt
 from web import another_gateway
 
@@ -18,15 +21,14 @@ def layer(z):
     return {"origin": (0, 0, z), "u": (1, 0, 0), "v": (0, 1, 0), "size": (250, 250)}
 
 
-@pytest.fixture(scope="module")
-def cluster(start_module_cluster):
-    started = start_module_cluster("--tls", "--threads", 1, nodes=8, cache_mb=16)
-    with mt.connect(started.dir) as client:
+def with_scan(cluster):
+    with mt.connect(cluster.dir) as client:
         client.ingest("scan", VOXELS)
-    return started
+    return cluster
 
 
-def test_a_rush_of_new_clients_is_served(cluster):
+def test_a_rush_of_new_clients_is_served(start_cluster):
+    cluster = with_scan(start_cluster("--tls", "--threads", 1, nodes=8, cache_mb=16))
     count = 24
     together = threading.Barrier(count)
 
@@ -40,8 +42,9 @@ def test_a_rush_of_new_clients_is_served(cluster):
 
 
 @contextlib.contextmanager
-def far_away(address, round_trip):
-    """Another address for a node, at which all that passes is delayed, and connecting takes a round trip."""
+def far_away(addresses, round_trip):
+    """Other addresses for plain nodes, which the roster then has too. Connecting to one takes a round trip."""
+    relays = {}
 
     async def carry(reader, writer, not_before):
         loop, in_flight = asyncio.get_running_loop(), asyncio.Queue()
@@ -55,35 +58,40 @@ def far_away(address, round_trip):
         delivering = asyncio.create_task(deliver())
         with contextlib.suppress(OSError):
             while data := await reader.read(65536):
-                in_flight.put_nowait((max(loop.time(), not_before) + round_trip / 2, data))
+                passed = re.sub(
+                    r"127\.0\.0\.1:\d+", lambda old: relays.get(old[0], old[0]), data.decode("latin-1")
+                )
+                in_flight.put_nowait(
+                    (max(loop.time(), not_before) + round_trip / 2, passed.encode("latin-1"))
+                )
         in_flight.put_nowait((0, b""))
         await delivering
 
-    async def relay(from_client, to_client):
+    async def relay(address, from_client, to_client):
         connected_at = asyncio.get_running_loop().time() + round_trip
         from_node, to_node = await asyncio.open_connection(*address.split(":"))
         await asyncio.gather(carry(from_client, to_node, connected_at), carry(from_node, to_client, 0))
 
     ended = threading.Event()
-    with asyncio.Runner() as runner, ThreadPoolExecutor(1) as pool:
-        server = runner.run(asyncio.start_server(relay, "127.0.0.1", 0))
-        running = pool.submit(runner.run, asyncio.to_thread(ended.wait))
+    with asyncio.Runner() as runner, contextlib.ExitStack() as servers, ThreadPoolExecutor(1) as pool:
+        for address in addresses:
+            server = runner.run(asyncio.start_server(functools.partial(relay, address), "127.0.0.1", 0))
+            servers.callback(server.close)
+            relays[address] = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        pool.submit(runner.run, asyncio.to_thread(ended.wait))
         try:
-            yield f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            yield list(relays.values())
         finally:
             ended.set()
-            running.result()
-            server.close()
 
 
 @pytest.mark.timed
-def test_a_new_command_and_a_new_gateway_reach_a_catalog_that_is_400_ms_away(cluster, tmp_path):
+def test_a_new_command_and_a_new_gateway_get_a_slice_from_400_ms_away(start_cluster, tmp_path):
+    cluster = with_scan(start_cluster())
     config = json.loads((cluster.dir / "client.json").read_text())
-    path = tmp_path / "far.json"
-    with far_away(config["seeds"][0], 0.4) as seed:
-        path.write_text(json.dumps(config | {"seeds": [seed], "spare_seeds": []}))
-        far = type(cluster)(path)
-        far.env["XDG_CACHE_HOME"] = str(path)  # It remembers no nearer node.
-        assert far.json("info", "scan")["name"] == "scan"
+    with far_away(config["seeds"], 0.4) as seeds:
+        (tmp_path / "far.json").write_text(json.dumps(config | {"seeds": seeds, "spare_seeds": []}))
+        far = Program(tmp_path / "far.json")
+        assert far.json("slice", "scan", "-o", tmp_path / "slice.raw")["extents"] > 1
         with another_gateway(far, config["token"]) as gateway:
-            assert gateway.get("/v1/scans/scan").status == 200
+            assert gateway.slice("scan", normal=(0, 0, 1)).status == 200
