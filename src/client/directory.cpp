@@ -372,7 +372,8 @@ class AnyNodeDirectory final : public Directory {
     const Time asked_at = request_.asked_at.value_or(start);
     Time deadline = give_up_at(asked_at, start, patience_);
     const Time proven_at = std::min(deadline, start + flow::Deadline::kProof);
-    const bool first_contact = !nodes_->contacted.exchange(true);
+    // Connecting has no earlier step, so any time that it has lost went into starting this process.
+    const bool first_contact = !nodes_->contacted.exchange(true) && method == "cluster.roster";
     Duration held_up{};
     Attempts attempts(rpc_, runtime_, in_order(), nodes_->seeds, stop_.token());
     std::optional<Error> excuse;
