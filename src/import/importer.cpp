@@ -175,7 +175,7 @@ class Importer::Job {
     }
     const Credit credit(importer_, memory_for(volume));
     for (const ScanInfo& scan : kin) {
-      if (MT_TRY(is_copy(origin, attributes, scan))) return held_by(scan, Kind::skipped);
+      if (MT_TRY(is_copy(origin, attributes, scan))) return adopt(scan);
     }
     const std::string other = kin.empty() || !attributes.contains("series_uid") ? "" : kin[0].name;
     std::erase_if(kin, [&](const ScanInfo& scan) { return origin.overlap(scan) == Origin::Overlap::none; });
@@ -188,11 +188,26 @@ class Importer::Job {
         outcome.doubts.push_back(fmt::format("{} holds other images of this series", dump(other)));
       return outcome;
     }
+    if (was_corrected(kin[0])) {
+      return formats::refuse(item_.path,
+                             "has changed, and a new version of {} would undo its correction; use ingest "
+                             "--replace, and correct it again",
+                             dump(kin[0].name));
+    }
     if (origin.overlap(kin[0]) == Origin::Overlap::all) return ingest(kin[0].name, origin, &kin[0]);
     return formats::refuse(item_.path,
                            "lacks slices that {} version {} has, so it does not replace it; add them, or "
                            "use ingest --replace",
                            dump(kin[0].name), kin[0].version);
+  }
+
+  // A scan that `ingest` stored is given the volume's id, so that its removal lasts too.
+  Result<Outcome> adopt(const ScanInfo& scan) {
+    if (!scan.attributes.contains(client::kImportId)) {
+      const std::string id = MT_TRY(lasting_ids(opened_, options_)).front();
+      MT_TRY(client().correct(scan.name, {.tags = {{client::kImportId, id}}}, scan.version));
+    }
+    return held_by(scan, Kind::skipped);
   }
 
   // The name of a scan that held the volume, and was removed or replaced. That is never undone by an import.
@@ -231,7 +246,7 @@ class Importer::Job {
       if (suffix > 1) name += fmt::format("-{}", suffix);
       const ScanPage page = MT_TRY(client().list({.prefix = name, .limit = 1}));
       if (page.scans.empty() || page.scans[0].name != name) return ingest(name, origin, nullptr);
-      if (MT_TRY(is_copy(origin, attributes, page.scans[0]))) return held_by(page.scans[0], Kind::skipped);
+      if (MT_TRY(is_copy(origin, attributes, page.scans[0]))) return adopt(page.scans[0]);
     }
     return formats::refuse(item_.path, "the name {} is taken, with every suffix", dump(plain));
   }

@@ -81,6 +81,8 @@ Result<std::vector<std::string>> lasting_ids(const formats::Opened& opened,
   return std::vector{mark_of(chosen + choice_of(options), seed), alone};
 }
 
+bool was_corrected(const ScanInfo& scan) { return part_of(scan, kStamp, 1) != description_of(scan.volume); }
+
 Origin::Origin(const std::string& path, const Item& item, const formats::Opened& opened,
                const formats::OpenOptions& options) {
   const Volume& volume = (*opened.source)->volume();

@@ -13,6 +13,9 @@ namespace microtome::import {
 Result<std::vector<std::string>> lasting_ids(const formats::Opened& opened,
                                              const formats::OpenOptions& options);
 
+// Whether an imported scan's geometry or labels flag is no longer the one that its files gave.
+bool was_corrected(const ScanInfo& scan);
+
 class Origin {
  public:
   // `opened` holds a source, which was opened with `options`. `path` is the item's, as the user knows it.

@@ -15,10 +15,11 @@ bool is_unchanged(const File& file) {
 // The receiver holds a folder's lock while it puts a file in place, so no resent image is deleted unread.
 Result<> remove_unchanged(const File& file, const Path& root) {
   const Path folder = Path(file.path).parent_path();
+  std::error_code error;
+  if (canonical(folder, error) != folder) return {};  // A link may lead out of the watched folder.
   const Fd lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock || ::flock(lock.get(), LOCK_EX) != 0 || (is_unchanged(file) && ::unlink(file.path.c_str()) != 0))
     return fail_errno(Code::internal, "cannot delete " + file.path);
-  std::error_code error;
   if (folder == root || !is_empty(folder, error)) return {};
   const Path replaced = folder.parent_path() / ".replaced" / folder.filename();
   remove_all(replaced, error);

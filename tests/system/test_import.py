@@ -265,6 +265,45 @@ def test_a_removal_lasts(cluster, tmp_path):
     assert len(cluster.json("import", archive)["imported"]) == 1
 
 
+def test_a_removal_lasts_though_ingest_stored_the_scan(cluster, tmp_path):
+    write_series(tmp_path, 84)
+    cluster("ingest", tmp_path, "--name", "by-hand")
+    assert names(cluster.json("import", tmp_path), "skipped") == ["by-hand"]
+    cluster("rm", "by-hand", "--purge")
+    assert cluster.json("import", tmp_path)["imported"] == []
+
+
+def test_an_import_undoes_no_correction(cluster, tmp_path):
+    write_series(tmp_path, 85, planes=range(6))
+    (name,) = names(cluster.json("import", tmp_path), "imported")
+    cluster("set", name, "--spacing", "1,2,3")
+    assert names(cluster.json("import", tmp_path), "skipped") == [name]
+    write_series(tmp_path, 85)
+    assert "its correction" in cluster.json("import", tmp_path, status=2)["failed"][0]["message"]
+    assert cluster.json("info", name)["spacing_mm"] == [1, 2, 3]
+
+
+def test_an_import_undoes_no_undelete(cluster, tmp_path):
+    for depth in (6, 8):
+        write_series(tmp_path, 86, planes=range(depth))
+        write_nrrd(tmp_path / "x.nrrd", volume_of(86)[:depth])
+        imported = names(cluster.json("import", tmp_path), "imported")
+    for name in imported:
+        cluster("undelete", name)
+    assert names(cluster.json("import", tmp_path), "skipped") == imported
+    assert [exported(cluster, name) for name in imported] == [volume_of(86)[:6].tobytes()] * 2
+
+
+def test_no_file_is_deleted_through_a_link(cluster, tmp_path):
+    folder = tmp_path / "inbox"
+    write_series(tmp_path / "elsewhere", 87)
+    folder.mkdir()
+    (folder / "link").symlink_to(tmp_path / "elsewhere")
+    with watching(cluster, folder, "--quiet-s", 0, "--remove-after-s", 0) as printed:
+        wait_until(lambda: "imported" in printed())
+    assert len(list((tmp_path / "elsewhere").iterdir())) == 8
+
+
 def test_a_scan_that_a_user_replaced_is_neither_overwritten_nor_taken_for_the_files(cluster, tmp_path):
     folder = tmp_path / "inbox"
     write_series(folder, 82, planes=range(6))
