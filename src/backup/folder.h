@@ -8,6 +8,7 @@
 // A copy counts once the record names it, so replacing the record is the one step that changes a backup.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -26,12 +27,16 @@ struct Record {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, name, last_version, removed, scan, suspect)
 
+// By name, the hashes by which `import` knows the scans that were removed or replaced.
+using FormerImports = std::map<std::string, std::vector<std::uint64_t>>;
+
 // The cluster that a backup is of.
 struct Origin {
   std::string cluster_id;
   std::string pseudonym_key{};  // Empty until a backup has run with an admin's token.
+  FormerImports former_imports{};
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Origin, cluster_id, pseudonym_key)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Origin, cluster_id, pseudonym_key, former_imports)
 
 // It holds a lock, which keeps other commands from writing the backup, or from reading one that is written.
 class Folder {

@@ -8,11 +8,11 @@ namespace {
 
 using Kind = Outcome::Kind;
 
-// Stores the voxels of `copied` with the description of `described`. Nothing is committed unless they pass
-// the checksum, and `replaces` is still the current version.
-Result<Outcome> ingest(const Job& job, const ScanInfo& copied, const ScanInfo& described,
-                       std::uint64_t replaces, std::string reason) {
-  const auto source = MT_TRY(open_copy(job, described.volume, job.folder.copy_of(copied)));
+// Stores the voxels of `copy` with the name and description of `described`. Nothing is committed unless they
+// pass the checksum, and `replaces` is still the current version.
+Result<Outcome> ingest(const Job& job, const Path& copy, const ScanInfo& described, std::uint64_t replaces,
+                       std::string reason) {
+  const auto source = MT_TRY(open_copy(job, described.volume, copy));
   IngestOptions options{job.transfer};
   options.background = true;
   options.replace = replaces != 0;
@@ -21,7 +21,7 @@ Result<Outcome> ingest(const Job& job, const ScanInfo& copied, const ScanInfo& d
   options.metadata = Metadata::drop;
   options.tags = described.attributes;
   options.protect = described.is_protected;
-  const ScanInfo stored = MT_TRY(job.client.ingest(copied.name, *source, options));
+  const ScanInfo stored = MT_TRY(job.client.ingest(described.name, *source, options));
   return Outcome{stored.name, Kind::copied, stored.version, std::move(reason)};
 }
 
@@ -41,25 +41,53 @@ Result<Outcome> restore_absent(const Job& job, const Record& record, bool named)
   if (!record.scan) return no_copy();
   const std::string older = fmt::format("these are the voxels of version {}, and the last was {}",
                                         record.scan->version, record.last_version);
-  return ingest(job, *record.scan, *record.scan, 0, record.scan->version < record.last_version ? older : "");
+  return ingest(job, job.folder.copy_of(*record.scan), *record.scan, 0,
+                record.scan->version < record.last_version ? older : "");
 }
 
-// A mended scan keeps the cluster's description, which may have been corrected since the backup.
 Result<Outcome> restore_present(const Job& job, const RestoreOptions& options, const Record& record,
                                 const ScanInfo& current) {
-  const bool same = record.scan && client::same_voxels(*record.scan, current);
   if (!options.replace && !options.damaged.contains(current.name)) {
+    const bool same = record.scan && client::same_voxels(*record.scan, current);
     return Outcome{current.name, Kind::skipped, current.version,
                    same ? "" : "the cluster has other voxels, and they are not damaged"};
   }
   if (!record.scan) return no_copy();
-  if (options.replace) return ingest(job, *record.scan, *record.scan, current.version, "");
-  if (same) return ingest(job, *record.scan, current, current.version, "it was damaged");
+  if (options.replace)
+    return ingest(job, job.folder.copy_of(*record.scan), *record.scan, current.version, "");
+  if (client::same_voxels(*record.scan, current))
+    return fail(Code::damaged, "the copy {} is missing", job.folder.copy_of(*record.scan).string());
   return fail(
       Code::conflict,
       "version {} is damaged, and the backup has the other voxels of version {}; to go back to those, "
       "name it and add --replace",
       current.version, record.scan->version);
+}
+
+// The finished copies, by voxels_of_copy.
+using Copies = std::multimap<std::string, Path>;
+
+Result<Copies> find_copies(const Folder& folder) {
+  Copies copies;
+  for (const Path& home : MT_TRY(folder.homes())) {
+    // An unreadable home fails only its own name.
+    for (const Path& copy : copies_in(home).value_or(std::vector<Path>())) {
+      if (copy.extension() == ".zarr") copies.emplace(voxels_of_copy(copy), copy);
+    }
+  }
+  return copies;
+}
+
+// The scan may have been renamed, undeleted or corrected since the backup. So any copy of its voxels will do,
+// and it keeps the cluster's description. Returns nothing if there is no such copy.
+std::optional<Result<Outcome>> mend(const Job& job, const Copies& copies, const ScanInfo& current) {
+  std::optional<Result<Outcome>> mended;
+  for (auto [copy, end] = copies.equal_range(voxels_of_copy(job.folder.copy_of(current))); copy != end;
+       ++copy) {
+    mended = ingest(job, copy->second, current, current.version, "it was damaged");
+    if (*mended || mended->error().code != Code::damaged) break;
+  }
+  return mended;
 }
 
 }  // namespace
@@ -69,6 +97,8 @@ Result<> restore(const Job& job, const RestoreOptions& options) {
   if (const Result<> keyed = restore_origin(job); !keyed)
     job.warn("patients' new scans may not get the pseudonyms of their restored ones: " +
              keyed.error().message);
+  if (const Result<> told = options.names.empty() ? restore_former_imports(job) : Result<>(); !told)
+    job.warn("an import may store removed scans again: " + told.error().message);
   const auto present = MT_TRY(job.list());
   // Each home, with its name if that is known without its record.
   std::map<Path, std::string> homes;
@@ -77,18 +107,22 @@ Result<> restore(const Job& job, const RestoreOptions& options) {
   if (options.names.empty()) {
     for (const Path& home : MT_TRY(job.folder.homes())) homes.try_emplace(home, home.filename());
   }
+  const Copies copies = options.damaged.empty() ? Copies() : MT_TRY(find_copies(job.folder));
   std::vector<Job::Task> tasks;
-  for (const auto& [home, name] : homes) {
+  for (const auto& [home, known_name] : homes) {
     const Result<Record> record = Folder::read(home);
-    const auto run = [record, &present, &options](const Job& share) -> Result<Outcome> {
+    const std::string& name = record ? record->name : known_name;
+    const ScanInfo* current = present.contains(name) ? &present.at(name) : nullptr;
+    const bool mends = current != nullptr && !options.replace && options.damaged.contains(name);
+    const auto run = [record, current, mends, &copies, &options](const Job& share) -> Result<Outcome> {
+      if (auto mended = mends ? mend(share, copies, *current) : std::nullopt) return *std::move(mended);
       if (!record)
         return record.error().code == Code::not_found ? no_copy() : std::unexpected(record.error());
-      const auto current = present.find(record->name);
-      if (current == present.end()) return restore_absent(share, *record, !options.names.empty());
-      return restore_present(share, options, *record, current->second);
+      if (current == nullptr) return restore_absent(share, *record, !options.names.empty());
+      return restore_present(share, options, *record, *current);
     };
-    tasks.push_back(
-        {record ? record->name : name, record && record->scan ? bytes_in(*record->scan) : 0, run});
+    const std::uint64_t copied_bytes = record && record->scan ? bytes_in(*record->scan) : 0;
+    tasks.push_back({name, mends ? bytes_in(*current) : copied_bytes, run});
   }
   (void)MT_TRY(job.run(std::move(tasks)));
   return {};

@@ -49,8 +49,9 @@ struct NameState {
   std::uint64_t version;  // The last number that was given out or reserved.
   // The name's last version, if that was removed, purged or renamed. Otherwise 0.
   std::uint64_t removed_version;
-  bool renamed;  // That version lives on under another name.
-  MT_FIELDS(NameState, version, removed_version, renamed)
+  bool renamed;                               // That version lives on under another name.
+  std::vector<std::uint64_t> former_imports;  // See kImportId.
+  MT_FIELDS(NameState, version, removed_version, renamed, former_imports)
 };
 
 struct GetNameState {

@@ -111,27 +111,29 @@ Result<Json> former_name(const Context& context, const wire::Principal& who, con
                                                : std::optional(found.rows[0].value.marker.name));
 }
 
-// A page of every name's Marker::former_imports, which a backup gives back through scan.reserve.
+// Marker::former_imports, without that of the current version.
+std::vector<std::uint64_t> ended_imports(const Marker& marker) {
+  std::vector<std::uint64_t> hashes = marker.former_imports;
+  if (marker.record) std::erase(hashes, import_hash(*marker.record));
+  return hashes;
+}
+
+// A page of every name's `ended_imports`, which a backup gives back through scan.reserve.
 Result<Json> former_imports(const Context& context, const wire::Principal& who, const Json& in) {
   const Search search{
       .prefix = who.prefix, .after = in.at("after"), .limit = kMaxPage, .former_import = kAnyImport};
   const Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
   Json names = Json::object();
-  for (const ScanRow& row : found.rows) {
-    const Marker& marker = row.value.marker;
-    std::vector<std::uint64_t> hashes = marker.former_imports;
-    if (marker.record) std::erase(hashes, import_hash(*marker.record));
-    names[marker.name] = hashes;
-  }
+  for (const ScanRow& row : found.rows) names[row.value.marker.name] = ended_imports(row.value.marker);
   return Json{{"names", std::move(names)}, {"more", found.more}};
 }
 
 Result<Json> state(const Context& context, const wire::Principal& who, const Json& in) {
   const Marker marker = MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.marker;
-  if (marker.record) return client::NameState(marker.version, 0, false);
+  if (marker.record) return client::NameState(marker.version, 0, false, ended_imports(marker));
   const std::uint64_t last = marker.skipped(marker.version) ? marker.skips.rbegin()->first : marker.version;
   const bool renamed = !marker.departed.empty() && marker.departed.back().version == last;
-  return client::NameState(marker.version, last, renamed);
+  return client::NameState(marker.version, last, renamed, ended_imports(marker));
 }
 
 // Whether the version is current, and every holder says now that it has a good copy of all its share.

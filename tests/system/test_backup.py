@@ -11,6 +11,7 @@ import numpy as np
 import numpy_model
 import pytest
 from conftest import wait_until
+from dicoms import write_series
 from scans import exported, ingest_array
 from test_viewer import write_nifti
 
@@ -358,6 +359,37 @@ def test_only_damaged_scans_are_mended(start_cluster, folder):
     assert versions(cluster.json("restore", folder, "changed", "--replace"), "restored") == {"changed": 3}
     assert exported(cluster, "changed") == voxels
     assert cluster.status()["damaged_scans"] == []
+
+
+def test_a_scan_is_mended_from_a_copy_under_another_name_or_number(start_cluster, folder):
+    cluster, voxels = start_cluster(nodes=4), []
+    for seed, name in enumerate(["before", "undone", "undone"]):
+        cluster("ingest", f"phantom:{seed}", "--name", name, "--dims", "200,200,200", "--replace")
+        voxels.append(exported(cluster, name))
+        cluster("backup", folder)
+    cluster("rename", "before", "after")
+    cluster("undelete", "undone")
+    cluster.wipe(2, 3)
+    cluster.up()
+    wait_until(lambda: cluster.json("status", status=None).get("damaged_scans") == ["after", "undone"])
+    assert versions(cluster.json("restore", folder), "restored") == {"after": 2, "undone": 4}
+    assert [exported(cluster, name) for name in ("after", "undone")] == voxels[:2]
+
+
+def test_an_import_after_a_restore_brings_back_only_what_was_not_removed(old, new, folder, tmp_path):
+    for series in (1, 2, 3, 4):
+        write_series(tmp_path / "archive", series)
+    options = ["import", tmp_path / "archive", "--name", "series-{series_number}"]
+    old(*options)
+    old("rm", "series-1", "--purge")
+    old("backup", folder)
+    ingest_array(old, "series-2", SMALL, "--replace", "--metadata", "drop")
+    old("rm", "series-4", "--purge")
+    old("token", "create", "nightly", "-o", tmp_path / "nightly.json")
+    old("backup", folder, "--prune", "--cluster", tmp_path / "nightly.json")
+    shutil.rmtree(next(folder.glob("series-3-*/*.zarr")))
+    new("restore", folder, status=1)
+    assert versions(new.json(*options), "imported") == {"series-3": 1}
 
 
 def test_a_folder_that_is_not_a_backup_is_refused(old, folder):
