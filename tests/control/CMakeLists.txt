@@ -2,7 +2,7 @@ file(GLOB simulation CONFIGURE_DEPENDS sim/*.cpp)
 add_library(mt_simulation STATIC ${simulation})
 target_include_directories(mt_simulation PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(mt_simulation PUBLIC mt_control mt_client)
-microtome_tests(control mt_simulation SHARDS 5)
+microtome_tests(control mt_simulation SHARDS 10)
 
 add_executable(catalog_bench ${PROJECT_SOURCE_DIR}/benchmarks/control/catalog_bench.cpp)
 set_target_properties(catalog_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks)

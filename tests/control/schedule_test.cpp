@@ -10,8 +10,8 @@
 namespace microtome::sim {
 namespace {
 
-TEST(Simulation, RandomSchedulesKeepEveryInvariant) {
-  check_seeds(run_schedule, "1:60",
+void check_schedules(const char* seeds) {
+  check_seeds(run_schedule, seeds,
               {"committed",
                "removed",
                "undeleted",
@@ -38,6 +38,11 @@ TEST(Simulation, RandomSchedulesKeepEveryInvariant) {
                "answer of a diverged member",
                "discard beside an absent disk"});
 }
+
+// They are apart so that shards can run them side by side.
+TEST(Simulation, RandomSchedulesKeepEveryInvariant) { check_schedules("1:20"); }
+TEST(MoreSchedules, From21KeepEveryInvariant) { check_schedules("21:20"); }
+TEST(MoreSchedules, From41KeepEveryInvariant) { check_schedules("41:20"); }
 
 TEST(Simulation, RandomSchedulesOfMistakesKeepEveryInvariant) {
   check_seeds(
