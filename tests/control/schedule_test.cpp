@@ -41,8 +41,8 @@ void check_schedules(const char* seeds) {
 
 // They are apart so that shards can run them side by side.
 TEST(Simulation, RandomSchedulesKeepEveryInvariant) { check_schedules("1:20"); }
-TEST(MoreSchedules, From21KeepEveryInvariant) { check_schedules("21:20"); }
-TEST(MoreSchedules, From41KeepEveryInvariant) { check_schedules("41:20"); }
+TEST(Simulation, SchedulesFrom21KeepEveryInvariant) { check_schedules("21:20"); }
+TEST(Simulation, SchedulesFrom41KeepEveryInvariant) { check_schedules("41:20"); }
 
 TEST(Simulation, RandomSchedulesOfMistakesKeepEveryInvariant) {
   check_seeds(
