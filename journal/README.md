@@ -1,7 +1,7 @@
 # The journal
 
 Each file records one design decision: the problem, the options tried with their numbers, the choice, and the wrong guesses. A file describes the code as it was when the decision
-was made. [The manual](../README.md#the-manual) describes it as it is.
+was made. [The manual](../README.md#documentation) describes it as it is.
 
 ## The whole design
 
@@ -9,6 +9,7 @@ was made. [The manual](../README.md#the-manual) describes it as it is.
 - [A review of the design](design-review.md)
 - [One runtime for the data path](one-runtime.md)
 - [One event library](one-event-library.md)
+- [One last break of the protocol](protocol-3.md)
 - [Typed requests](typed-requests.md)
 - [What we assume of etcd and the kernel](checking-assumptions.md)
 - [The thresholds of the client, the disks and repair](thresholds.md)
@@ -46,6 +47,7 @@ was made. [The manual](../README.md#the-manual) describes it as it is.
 - [Prefetch depth](prefetch-depth.md)
 - [Why 80 viewers collapse](overload.md)
 - [Making ingest and repair give way](giving-way-to-viewers.md)
+- [Busy or far is not dead](busy-is-not-dead.md)
 - [Telling a slow link from a dead node](telling-slow-from-dead.md)
 - [Signs of life on a link with a long queue](signs-of-life.md)
 - [A rush of new clients](a-rush-of-clients.md)
@@ -68,6 +70,7 @@ was made. [The manual](../README.md#the-manual) describes it as it is.
 - [Doubting the catalog when its witnesses are away](doubting-the-catalog.md)
 - [Only a record deletes, and data describes itself](only-a-record-deletes.md)
 - [Reading the catalog without going back](reading-the-catalog.md)
+- [Only a command creates a catalog](only-a-command-founds.md)
 - [Letting a catalog member come back](catalog-members.md)
 - [Ids, clones, retired seeds and moving voters](whose-id-is-it.md)
 - [A controller that is cheap at rest and harmless when late](the-controller.md)
@@ -88,6 +91,8 @@ was made. [The manual](../README.md#the-manual) describes it as it is.
 - [Reading files on all cores within a budget](reading-files-fast.md)
 - [When an input is refused, and when it gets a doubt](refuse-or-doubt.md)
 - [A doubt never excuses a wrong scan](never-a-wrong-scan.md)
+- [Ordering slices by their names](slice-names.md)
+- [What the digest costs an ingest](digest.md)
 - [Storing one sound state of a source](one-state-of-a-source.md)
 - [Zip files, pictures and odd names](ordinary-files.md)
 - [Reading DICOM without GDCM's reader](dicom-parsing.md)
@@ -125,6 +130,7 @@ was made. [The manual](../README.md#the-manual) describes it as it is.
 - [Random faults whose failures can be judged](chaos.md)
 - [A check counts only once it has been seen to fail](checks-that-can-fail.md)
 - [An independent check of the promises](independent-check.md)
+- [Running the checks side by side](quick-checks.md)
 - [The soak](soak.md)
 - [What the benchmark counts, and where it does its own work](benchmark-method.md)
 - [Traces that are both human and heavy](benchmark-traces.md)

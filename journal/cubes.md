@@ -1,7 +1,7 @@
 # Placing cubes of extents
 
 Hashing each extent made a slice ask every node of a side, and gave each node up to 239 partners. The first costs CPU for each request. The second means that almost any two disks
-share some extent. [The rule](../docs/stored-formats.md#layouts) that replaces it has these reasons.
+share some extent. [The rule](../docs/catalog-format.md#layouts) that replaces it has these reasons.
 
 | Part | Reason |
 |---|---|

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The viewer in a headless browser, through TLS and a shaped link. docs/viewer-performance.md explains each row.
+"""The viewer in a headless browser, through TLS and a shaped link. journal/runs/viewer.md explains each row.
 
     unshare --net benchmarks/gateway/browser.py DIR --ct DICOM_FOLDER [ROW...]
 

@@ -1,4 +1,4 @@
-"""Measures a gateway. docs/gateway-performance.md explains each part.
+"""Measures a gateway. journal/runs/gateway.md explains each part.
 
 usage: run.py CLUSTER_DIR setup|latency|capacity|stall
        run.py NEW_DIR relay

@@ -1,7 +1,5 @@
 # Performance on 240 machines
 
-This is the second run at full size. [The third](../the-full-size.md#the-third-run) is the current one.
-
 On 240 storage machines, 400 viewers get all of their 6,000 peak slices a second while scans arrive. The wait is 47 ms at the
 median and **222 ms at p99, which misses the target of 100**. The viewers use three quarters of what a bare probe
 got through the test network. In the 5 s after each fault, p99 is 210 to 387 ms, against a target of 200. Of 1,589,790 slices, none was wrong or failed.
@@ -34,7 +32,7 @@ The runs are from commit 1fc1844, one of each. Waits are in ms. Today's ingest h
 
 - In the first run, two client machines fell behind while their hosts took 16 and 26% of their time. The other 198 have a p99 of 142 and a
   p99.9 of 288.
-- 23% of its slices [ask some extents twice](../thresholds.md#slow-and-silent-nodes), because one of their 120 nodes lagged. Those have
+- 23% of its slices [ask some extents twice](../../docs/protocol.md#slow-and-silent-nodes), because one of their 120 nodes lagged. Those have
   a median of 70, and the rest of 43.
 - In the second run, 68 machines had three viewers, and many of those could not keep up.
 - Machines were being added to the test network during the third.

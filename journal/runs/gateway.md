@@ -1,7 +1,5 @@
 # Gateway performance
 
-These runs predate [the current figures](../../docs/performance.md#the-browser-and-the-gateway), which use the same method.
-
 Everything ran on one 32-core AMD EPYC guest, over loopback without TLS: six nodes with warm caches, one gateway and the
 viewers. The scan is a 2700 × 2200 × 256 `uint16` phantom.
 
@@ -66,3 +64,17 @@ Timing starts a second after the stall.
 | 8 | 12.8 ms | 17.6 ms | 18.2 ms | 23.5 ms |
 
 The gateway's memory peaked at 613 MB.
+
+## Files, boxes and Zarr
+
+    benchmarks/gateway/routes.py /dev/shm/routes/cluster
+
+These are medians of five turns in ms, from three nodes with their disks in memory, on 16 cores that other work kept busy.
+The download's bytes are dropped, while the command writes its file.
+
+| Scan | `/export` | `microtome export` | 64 Zarr chunks, six at a time | A box of 60³ | A reformat | A link |
+|---|---|---|---|---|---|---|
+| 64³ | 14 | 50 | 80 | 2 | 6 | 6 |
+| 512² × 150 | 38 | 128 | 53 | 2 | 6 | 7 |
+| 512² × 1500 | 260 | 794 | 66 | 2 | 8 | 7 |
+| 2520² × 62 | 553 | 907 | 61 | 2 | 8 | 7 |

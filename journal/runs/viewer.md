@@ -1,7 +1,5 @@
 # The viewer's performance
 
-These runs predate [the current figures](../../docs/performance.md#the-browser-and-the-gateway), which use the same method.
-
     sudo unshare --net benchmarks/gateway/browser.py /dev/shm/cluster --ct DICOM_FOLDER      # 24 GB
 
 The script starts six nodes, a gateway and headless Chromium 156 with no GPU, with TLS on every connection. The browser's
