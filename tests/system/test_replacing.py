@@ -113,6 +113,16 @@ def test_integers_of_a_new_type_shape_and_place_do_not_take_the_old_scaling(clie
     assert scan.info.intercept == 0
 
 
+@pytest.mark.xfail(reason="it is taken for a new set of values", raises=pytest.fail.Exception, strict=True)
+@pytest.mark.filterwarnings("ignore:.*was not kept")
+def test_a_crop_that_is_cast_to_another_integer_type_does_not_lose_its_intercept(client):
+    ct = client.ingest("cast", VOXELS.astype("u2") + 1000, affine=AFFINE, intercept=-1024)
+    moved = np.array(AFFINE, float)
+    moved[:, 3] += moved[:, 2]
+    with pytest.raises(mt.InvalidError, match="intercept of -1024"):
+        client.ingest(ct.name, ct[1:].astype("i2"), replace=True, affine=moved)
+
+
 @pytest.mark.parametrize("exists", [True, False])
 def test_a_rival_that_commits_during_the_ingest_is_guarded_too(cluster, client, exists):
     name, rivals = f"raced-{exists}", []
