@@ -45,6 +45,14 @@ class Record:
         restores = (op for op in self.groups["", "needless restore"] if op["start"] < before)
         return [op for op in restores if len(self.impaired(op["start"], op["end"])) > 1]
 
+    def mendings_of(self, name, before=math.inf):
+        """A restore that ended well has named every scan that it stored."""
+        return [
+            op
+            for op in self.mendings(before)
+            if op["status"] != "ok" or any(each["name"] == name for each in op["restored"])
+        ]
+
     def calm_s(self, start, end):
         """How much of this time was free of faults."""
         calm, at = 0, start
@@ -66,11 +74,12 @@ def answers_match_one_committed_version(record):
     ingests = [op for op in record.ops if op["op"] in WRITES]
     known = {(op["name"], op["version"]): [op] for op in ingests if op.get("status") == "ok"}
     doubtful = [op for op in ingests if op.get("status", "killed") == "killed" or "cannot tell" in str(op)]
-    doubtful += [op for op in ingests if op["op"] != "ingest" and op.get("status") in ("unavailable", "sent")]
+    jobs = (op for op in ingests if op["op"] in ("import", "restore"))
+    doubtful += [op for op in jobs if op.get("status") in ("unavailable", "sent")]
     for op in sorted((op for op in record.reads("ok") if "crc" in op), key=lambda op: op["version"]):
         key = op["name"], op["version"]
         sources = known.get(key) or [source for source in doubtful if source["name"] == op["name"]]
-        if key not in known and record.mendings(op["end"]):
+        if key not in known and record.mendings_of(op["name"], op["end"]):
             sources = sources + known.get((op["name"], op["version"] - 1), [])
         matches = [
             source
@@ -188,7 +197,7 @@ def only_replaced_versions_are_gone(record):
     """A read of one version is refused only if another change to its name can have come after that version."""
     for op in record.reads("conflict"):
         changes = [c for kind in (*WRITES, "rm") for c in record.groups[op["name"], kind]]
-        changes += record.mendings()
+        changes += record.mendings_of(op["name"])
         if wanted := op.get("wanted"):
             since = max((c["start"] for c in changes if c.get("version", math.inf) <= wanted), default=0)
             later = (c for c in changes if c.get("version", math.inf) > wanted and c["end"] > since)
@@ -208,10 +217,7 @@ def restoring_a_sound_cluster_changes_nothing(record):
 def a_repeated_import_or_restore_makes_no_version(record):
     names = {op["name"] for op in record.ops if op["op"] in ("import", "restore")}
     for op in (op for op in record.ended if op["name"] in names and op.get("version", 1) > 1):
-        mendings = record.mendings(op["end"])
-        told = [each["name"] for restore in mendings for each in restore["restored"]].count(op["name"])
-        untold = sum(restore["status"] != "ok" for restore in mendings)
-        if op["version"] > 1 + told + untold:
+        if op["version"] > 1 + len(record.mendings_of(op["name"], op["end"])):
             yield op
 
 
