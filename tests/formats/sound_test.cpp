@@ -174,6 +174,15 @@ TEST_F(SoundFiles, NegativePositionsThatAreJoinedToAWordKeepTheirOrder) {
   EXPECT_EQ(loaded(folder, {.order = Order::minus}).real(), counting(24));
 }
 
+TEST_F(SoundFiles, AStatedOrderSettlesNamesThatReadBothWays) {
+  slices(12, [](int z) { return fmt::format("depth-{}um", z + 1); });
+  EXPECT_TRUE(refused(folder, {"--order rising"}));
+  EXPECT_EQ(loaded(folder, {.order = Order::rising}).real(), counting(72));
+  slices(24, [](int z) { return fmt::format("{}.30_p_-{}", 24 - z, z + 1); });
+  EXPECT_TRUE(refused(folder, {"24.30_p_-1.tif, give --order rising"}));
+  EXPECT_EQ(loaded(folder, {.order = Order::rising}).real(), counting(144));
+}
+
 TEST_F(SoundFiles, AnEvenlyTimedClockHasNoGapAtTheMinute) {
   for (const int step : {2, 10, 60}) {
     const auto named = [&](int z) {

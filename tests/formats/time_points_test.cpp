@@ -127,6 +127,18 @@ TEST_F(TimePointsTest, InstanceNumbersAloneDoNotOverruleWhatMayBeClosePhases) {
   EXPECT_TRUE(in_order());
 }
 
+// So few values of a jitter often run backwards.
+TEST_F(TimePointsTest, AFewCloseTriggersAreJitterOnTheUsersWord) {
+  for (const int times : {2, 3}) {
+    for (const int delay : {0, 400}) {
+      write([&](Dicom& image, int t, int) { triggered(image, delay + 2 * (times - t)); });
+      for (int i = times * kDepth; i < kTimes * kDepth; ++i) remove(folder / std::to_string(i));
+      EXPECT_TRUE(refused(folder, {"--order rising"}, {.time = 0}));
+      EXPECT_EQ(loaded(folder, {.time = 0, .order = Order::rising}).real(), counting(6 * kDepth));
+    }
+  }
+}
+
 TEST_F(TimePointsTest, JumbledNumbersAlonePairNoSlices) {
   std::vector<int> numbers = counting<int>(kTimes * kDepth);
   std::shuffle(numbers.begin(), numbers.end(), std::mt19937(1));

@@ -392,6 +392,16 @@ TEST_F(RealDisks, ADiskThatComesLateWithALaterListWaitsForARestart) {
   EXPECT_EQ(readable(*open(1, {"a"}, 1), 7, all), all);
 }
 
+TEST_F(RealDisks, ItNeedNotWaitIfItsNeighbourHadThatList) {
+  ASSERT_TRUE(put(*open(1, {"a", "b"}, 2), 7, all));
+  fs::create_directory(root / "away");
+  fs::rename(root / "a", root / "away/a");
+  const auto store = open(1, {"a"}, 1);
+  fs::rename(root / "away/a", root / "a");
+  EXPECT_EQ(states(*store), "ok ok");
+  EXPECT_EQ(readable(*store, 7, all), all);
+}
+
 TEST_F(RealDisks, TheMountsThatAnEarlierReleaseRememberedStillHold) {
   const std::string disk = fs::canonical(root / "b");
   std::ofstream(root / "mounts-1.json")

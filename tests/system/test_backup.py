@@ -10,7 +10,7 @@ import threading
 import numpy as np
 import numpy_model
 import pytest
-from conftest import wait_until
+from conftest import freeze, wait_until
 from dicoms import write_series
 from scans import exported, ingest_array
 from test_viewer import write_nifti
@@ -85,11 +85,12 @@ def viewed(cluster, name):
 
 @contextlib.contextmanager
 def midway(cluster, name, folder):
-    """A backup that has written some whole planes of a large scan."""
+    """A backup that is frozen once it has written some whole planes of a large scan."""
     with cluster.popen("backup", folder, "--json", stdout=subprocess.PIPE) as backup:
         try:
             with viewed(cluster, name):
                 wait_until(lambda: list(folder.glob("*/*.planes")), what="a note of progress")
+                freeze(backup.pid)
             yield backup
         finally:
             backup.kill()
@@ -269,6 +270,7 @@ def test_a_backup_goes_on_from_where_it_ended(old, new, folder, ending):
     with midway(old, name, folder) as backup:
         assert "another backup" in old("backup", folder, status=2).stderr
         backup.send_signal(signal.SIGKILL if ending == "kill" else signal.SIGINT)
+        backup.send_signal(signal.SIGCONT)
         assert backup.wait() != 0
     if ending == "kill":
         assert versions(new.json("restore", folder), "restored") == {name: 3}
@@ -291,6 +293,7 @@ def test_a_scan_may_change_during_its_backup(old, new, folder, change):
     ingest_array(old, f"then-{change}", OTHER)
     with midway(old, change, folder) as backup:
         ingest_array(old, change, SMALL, "--replace") if change == "replace" else old("rm", change)
+        backup.send_signal(signal.SIGCONT)
         assert not json.loads(backup.communicate()[0])["failed"]
         assert backup.returncode == 0
     old("backup", folder)
@@ -306,6 +309,7 @@ def test_a_scan_that_comes_back_during_a_backup_is_copied(old, new, folder):
     old("ingest", "phantom:1", "--name", "long", "--dims", LARGE)
     with midway(old, "long", folder) as backup:
         ingest_array(old, "returns", OTHER)
+        backup.send_signal(signal.SIGCONT)
         assert not json.loads(backup.communicate()[0])["failed"]
         assert backup.returncode == 0
     new("restore", folder, "returns")
@@ -320,6 +324,7 @@ def test_a_restore_that_is_killed_or_overtaken_changes_nothing(old, new, folder)
     def restore_midway(*options):
         restore = new.popen("restore", folder, *options, stderr=subprocess.PIPE)
         wait_until(lambda: new.status()["pending_ingests"] > pending)
+        freeze(restore.pid)
         return restore
 
     with viewed(new, "seen"):
@@ -331,7 +336,10 @@ def test_a_restore_that_is_killed_or_overtaken_changes_nothing(old, new, folder)
     with viewed(new, "seen"):
         pending = new.status()["pending_ingests"]
         restore = restore_midway("big", "--replace")
-        ingest_array(new, "big", OTHER, "--replace")
+        try:
+            ingest_array(new, "big", OTHER, "--replace")
+        finally:
+            restore.send_signal(signal.SIGCONT)
     assert "no longer at version 1" in restore.communicate()[1]
     assert exported(new, "big") == OTHER.tobytes()
 

@@ -201,7 +201,7 @@ def test_edited_and_deleted_scans_outlast_a_drain_and_the_loss_of_the_catalog(st
     own("protect", "mask", "--lift")
     own("set", "mask", "--no-labels")
     assert [voxels(name, own) for name in ("gone", "new", "mask")] == list(data.values())
-    assert own.status()["under_replicated"] == 0
+    wait_until(lambda: own.status()["under_replicated"] == 0, what="the first count of copies")
 
 
 def test_python_undoes_cites_and_corrects(cluster, tmp_path):

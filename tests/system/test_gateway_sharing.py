@@ -201,6 +201,7 @@ def test_every_waiting_request_hears_of_an_outage_in_time(start_cluster):
         assert time.monotonic() - start < 6  # One after another, the six would take 9 s.
 
 
+@pytest.mark.timed
 def test_an_open_has_only_the_time_that_its_request_has_left(start_cluster):
     cluster = start_cluster(nodes=3, gateway=True)
     cluster("ingest", "phantom:7", "--name", "a", "--dims", "420,420,64")

@@ -262,3 +262,15 @@ def test_a_uint32_scan_that_is_not_labels_can_be_copied(cluster, client, tmp_pat
     copy = client.ingest("copied counts", scan)
     assert (copy[...] == counts).all()
     assert copy.info.labels == scan.info.labels
+
+
+@pytest.mark.parametrize("step", [7, 40, -62, 150])
+def test_a_strided_index_is_one_read_of_only_its_result(step):
+    def read(ranges, out):
+        out[...] = voxels[np.ix_(*ranges)]
+        sizes.append(out.size)
+
+    voxels, sizes = np.random.default_rng(1).integers(0, 255, (310, 31, 310), "u1"), []
+    key = np.s_[::step, :, 3 :: abs(step)]
+    assert np.array_equal(microtome._indexing.index(key, voxels.shape, voxels.dtype, read), voxels[key])
+    assert sizes == [voxels[key].size]

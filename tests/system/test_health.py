@@ -179,8 +179,7 @@ def test_the_metrics_count_the_problems_of_the_check_and_every_kind_has_an_alert
             running.callback(process.kill)
             log = cluster.node_dir(node) / "node.log"
             wait_until(lambda log=log: log.read_text().count("serves on") == 2)
-        counts = wait_until(lambda: (counts := agreed_counts()).get("awaited_nodes") and counts, 60)
-        assert counts["one_copy"] == 1
+        wait_until(lambda: (counts := agreed_counts()).get("awaited_nodes") and counts["one_copy"] == 1, 60)
 
     firing = 'count(ALERTS{alertstate="firing"})'
     cases = [

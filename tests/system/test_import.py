@@ -193,8 +193,9 @@ def test_a_watch_waits_for_a_whole_series_and_follows_its_growth(cluster, tmp_pa
         assert stored(cluster, 60) == []
         write_series(folder, 60, planes=[4, 5], more=counted)
         wait_until(lambda: depths(cluster, 60) == [(1, 6)])
+        waits = printed().count("waiting")  # Two, if it looked between the last two files.
         write_series(folder, 60, planes=[7], more=counted)
-        wait_until(lambda: printed().count("waiting") == 2)
+        wait_until(lambda: printed().count("waiting") == waits + 1)
         write_series(folder, 60, planes=[6], more=counted)
         wait_until(lambda: depths(cluster, 60) == [(2, 8)])
     assert exported(cluster, stored(cluster, 60)[0]["name"]) == volume.tobytes()

@@ -5,7 +5,6 @@ import gzip
 import itertools
 import json
 import sys
-import time
 
 import numpy as np
 import pytest
@@ -198,7 +197,7 @@ def test_a_download_larger_than_the_gateways_memory_is_whole_or_visibly_short(cl
                     replaced.append(
                         cluster("ingest", "phantom:2", "--name", "wide", "--dims", "9,9,9", "--replace")
                     )
-                    time.sleep(2)  # A gateway follows a new version within about a second.
+                    assert json.loads(gateway.get("/v1/scans/wide").body)["version"] == 2
 
             with pytest.raises(mt.UnavailableError, match="broke off"):
                 client.export("wide", output, progress=replace_once)

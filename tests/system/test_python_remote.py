@@ -154,8 +154,8 @@ STUCK = """
 import microtome, os, signal, threading
 scan = microtome.connect(input()).open(NAME)
 for call in scan.slice, lambda: scan[::2], lambda: next(scan.slices([{}] * 9)):
-    threading.Timer(0.2, os.kill, [os.getpid(), signal.SIGINT]).start()
     try:
+        threading.Timer(0.2, os.kill, [os.getpid(), signal.SIGINT]).start()
         call()
     except KeyboardInterrupt:
         print("interrupted")
@@ -176,14 +176,17 @@ def test_ctrl_c_ends_requests_that_get_no_answer_and_none_delays_the_exit(gatewa
     assert printed.split() == [b"interrupted"] * 3
 
 
+@pytest.mark.timed
 def test_ctrl_c_ends_a_strided_index_on_the_nodes(start_cluster, volume):
     own = start_cluster(nodes=3)
     scan = mt.connect(own.dir).ingest("a", volume)
     own.pause(0, 1, 2)
+    asked_at = time.monotonic()
     try:
         with pytest.raises(KeyboardInterrupt):
             threading.Timer(0.05, os.kill, [os.getpid(), signal.SIGINT]).start()
             scan[::64, ::64]
+        assert time.monotonic() - asked_at < 1, "it waited until the nodes were given up"
     finally:
         own.resume(0, 1, 2)
 

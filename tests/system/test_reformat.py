@@ -176,6 +176,7 @@ def test_reformats_are_whole_and_of_one_version_while_the_scan_is_replaced(clien
     assert versions == sorted(versions)
 
 
+@pytest.mark.timed
 def test_one_lost_node_costs_nothing_and_lost_copies_fail_in_time(start_cluster, volume):
     cluster = start_cluster(nodes=5)
     scan = mt.connect(cluster.dir).ingest("noise", volume, affine=AFFINE)

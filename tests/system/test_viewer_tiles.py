@@ -109,6 +109,12 @@ def test_deep_zooms_nearest_and_slabs_have_the_references_pixels(gateway, browse
 
 
 @pytest.mark.skipif(not GECKODRIVER, reason="needs geckodriver")
+def test_firefox_has_the_references_pixels(gateway):
+    with Firefox() as firefox:
+        check_every_pane(firefox, gateway, "noise", numpy_model.noise("int16", 1, DIMS))
+
+
+@pytest.mark.skipif(not GECKODRIVER, reason="needs geckodriver")
 def test_firefox_has_the_references_pixels_through_the_gateways_tls(cluster):
     with with_own_tls(cluster) as gateway, Firefox() as firefox:
         check_every_pane(firefox, gateway, "noise", numpy_model.noise("int16", 1, DIMS))
@@ -143,7 +149,7 @@ def test_a_slow_link_gets_labelled_coarse_previews_and_then_the_exact_slice(clus
         "addEventListener('frame', ({ target }) => (window.labels ??= []).push(target.firstChild.ariaLabel))"
     )
     browser.watch_frames()
-    line.delayed = []
+    line.asked, line.delayed = [], []
     ActionChains(browser).send_keys(PAGE_UP).perform()
     wait_until(lambda: browser.execute_script("return seen.length"), what="a preview")
     line.release()
@@ -151,6 +157,7 @@ def test_a_slow_link_gets_labelled_coarse_previews_and_then_the_exact_slice(clus
     first, *_, last = browser.frames()
     labels = browser.execute_script("return labels")
     assert (first["request"]["u"], last["quality"]) == ([4, 0, 0], EXACT)
+    assert line.asked[0]["u"] == [4, 0, 0], "on a real link the preview would queue behind the exact slice"
     assert "Coarse preview" in labels[0]
     assert "Full resolution" not in labels[0]
     assert "Full resolution" in labels[-1]
