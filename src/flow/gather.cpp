@@ -37,6 +37,7 @@ JobId Gather::start(std::unique_ptr<Job> job) {
   auto run = std::make_unique<Run>(next_job_, std::move(job), user);
   if (runs_.size() >= kMaxJobs && has_its_share)
     run->fail({Code::overloaded, fmt::format("this client has {} requests unfinished", kMaxJobs)});
+  active_[next_job_] = run.get();
   runs_[next_job_] = std::move(run);
   return next_job_++;
 }
@@ -47,11 +48,14 @@ Gather::Run* Gather::running(JobId job) const {
 }
 
 void Gather::cancel(JobId job, const Error& reason) {
-  if (Run* run = running(job)) run->fail(reason);
+  Run* run = running(job);
+  if (run == nullptr) return;
+  run->fail(reason);
+  active_[job] = run;
 }
 
 void Gather::cancel_all(const Error& reason) {
-  for (const auto& [id, run] : runs_) run->fail(reason);
+  for (const auto& [id, run] : runs_) cancel(id, reason);
   to_connect_.clear();
   watching_until_ = {};
 }
@@ -66,20 +70,40 @@ void Gather::connect(std::span<const NodeId> nodes) {
 bool Gather::idle() const { return !has_requests() && to_connect_.empty(); }
 
 bool Gather::working() const {
-  return std::ranges::any_of(runs_, [](const auto& entry) { return entry.second->working(); });
+  return std::ranges::any_of(active_, [](const auto& entry) { return entry.second->working(); });
 }
 
 // The jobs that have long work of their own take one step between them.
 void Gather::take_step() {
   const auto working = [](const auto& entry) { return entry.second->working(); };
-  auto next = std::find_if(runs_.upper_bound(stepped_), runs_.end(), working);
-  if (next == runs_.end()) next = std::ranges::find_if(runs_, working);
-  if (next == runs_.end()) return;
+  auto next = std::find_if(active_.upper_bound(stepped_), active_.end(), working);
+  if (next == active_.end()) next = std::ranges::find_if(active_, working);
+  if (next == active_.end()) return;
   stepped_ = next->first;
   Run& run = *next->second;
   if (run.planning) return list(run);
   if (run.job->behind) return run.job->catch_up();
   if (run.job->complete()) run.outcome.emplace();
+}
+
+// Brings the job's places in `queues_` and `active_` up to date. One that salvages can be in both.
+void Gather::file(Run& run) {
+  const Job& job = *run.job;
+  if (run.waits_to_begin() && !run.queue) {
+    run.queue = queues_.try_emplace({&run.user->second, job.pacer.get(), job.nodes().data()}).first;
+    Queue& queue = (*run.queue)->second;
+    if (queue.runs.empty() || job.deadline.asked_at < queue.deadline.asked_at) queue.deadline = job.deadline;
+    queue.urgent |= lingers(job.deadline, now_);
+    queue.runs[run.id] = &run;
+    if (run.started_at == Time()) run.started_at = now_;
+  } else if (!run.waits_to_begin() && run.queue) {
+    const auto queue = *run.queue;
+    run.queue.reset();
+    queue->second.runs.erase(run.id);
+    if (queue->second.runs.empty()) queues_.erase(queue);
+    active_[run.id] = &run;
+  }
+  if (run.queue && run.stuck.empty()) active_.erase(run.id);
 }
 
 // Takes a step towards listing the job's extents.
@@ -103,8 +127,11 @@ Gather::Run* Gather::next_to_begin() {
   std::size_t running = 0;
   std::size_t memory_bytes = 0;
   for (auto& [token, user] : users_) user = {user.jobs, user.begun_at};
-  for (const auto& [id, run] : runs_) run->job->pacer->running = 0;
-  for (const auto& [id, run] : runs_) {
+  const auto first_of = [](const auto& entry) { return entry.second.runs.begin()->second; };
+  const auto firsts = queues_ | std::views::transform(first_of);
+  for (const Run* run : firsts) run->job->pacer->running = 0;
+  for (const auto& [id, run] : active_) run->job->pacer->running = 0;
+  for (const auto& [id, run] : active_) {
     if (run->outcome || !(run->begun || run->planning)) continue;
     ++running;
     ++run->user->second.running;
@@ -114,9 +141,9 @@ Gather::Run* Gather::next_to_begin() {
       ++run->job->pacer->running;
     }
   }
-  for (const auto& [id, run] : runs_) {
+  for (Run* run : firsts) {
     Run*& oldest = run->user->second.oldest_waiting;
-    if (oldest == nullptr && run->waits_to_begin() && run->job->pacer->allows(now_)) oldest = run.get();
+    if ((oldest == nullptr || run->id < oldest->id) && run->job->pacer->allows(now_)) oldest = run;
   }
   if (users_.empty() || (running >= kLeastRunning && memory_bytes > window_.most())) return nullptr;
   // The user with the fewest running goes first, and up to an equal share is not held up by the others' jobs.
@@ -130,6 +157,7 @@ Gather::Run* Gather::next_to_begin() {
 
 void Gather::begin(Run& run) {
   run.begun = true;
+  file(run);
   run.begun_at = now_;
   run.user->second.begun_at = grants_;
   run.ended_at = clock_;
@@ -256,7 +284,7 @@ void Gather::pump(Time now, bool listening) {
   take_step();
   for (bool changed = true; std::exchange(changed, false);) {
     // A job's `finish` may start or cancel others.
-    for (auto entry = runs_.begin(); entry != runs_.end();) {
+    for (auto entry = active_.begin(); entry != active_.end();) {
       const JobId id = entry->first;
       Run& run = *entry->second;
       if (run.listed && !run.outcome) screen(run);
@@ -265,12 +293,12 @@ void Gather::pump(Time now, bool listening) {
         run.completing = true;
         if (run.job->complete()) run.outcome.emplace();
       }
-      if (!run.outcome) {
-        ++entry;
-        continue;
-      }
-      end(*runs_.extract(entry).mapped());
-      entry = runs_.upper_bound(id);
+      ++entry;
+      file(run);
+      if (!run.outcome) continue;
+      active_.erase(id);
+      end(*runs_.extract(id).mapped());
+      entry = active_.upper_bound(id);
       changed = true;
     }
     changed = share_credit() || changed;
@@ -291,18 +319,18 @@ bool Gather::share_credit() {
   const auto retries = [](const auto& entry) {
     return entry.second->wants_credit() && !entry.second->again.empty();
   };
-  if (!window_.has_room() && std::ranges::none_of(runs_, retries)) return false;
+  if (!window_.has_room() && std::ranges::none_of(active_, retries)) return false;
   bool changed = false;
   while (window_.room(1) > 0) {
     Run* next = next_to_begin();
     if (next != nullptr) {
       list(*next);
-      if (next->planning) continue;
-      screen(*next);
-      if (next->held()) continue;
+      if (next->listed) screen(*next);
+      file(*next);
+      if (!next->queue) continue;
     }
-    for (const auto& [id, run] : runs_ | std::views::reverse) {
-      if (run->wants_credit() && (next == nullptr || rank(*run) <= rank(*next))) next = run.get();
+    for (const auto& [id, run] : active_ | std::views::reverse) {
+      if (run->wants_credit() && (next == nullptr || rank(*run) <= rank(*next))) next = run;
     }
     if (next == nullptr) break;
     next->served_at = ++grants_;

@@ -11,6 +11,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "flow/congestion_window.h"
@@ -86,6 +87,16 @@ class Gather {
     Run* oldest_waiting = nullptr;
   };
   using Users = std::map<std::string, User>;
+  // The jobs that wait to begin, and have one user, pacer and list of nodes. They begin in order and their
+  // nodes are watched together, so a pump takes no longer for a long queue than for a short one.
+  struct Queue {
+    std::map<JobId, Run*> runs;
+    Deadline deadline;              // The earliest of any job that has joined.
+    bool urgent = false;            // A job that was already late has joined since the last watch.
+    std::uint64_t screened_at = 0;  // In Peers::changes.
+    JobId screened_to = 0;          // The last job that has been screened since that change.
+  };
+  using Queues = std::map<std::tuple<const User*, const Pacer*, const NodeId*>, Queue>;
   struct Token;
   struct Ask;
   // Ids only rise. The wire carries their low 32 bits, which a busy client uses up in days.
@@ -96,6 +107,7 @@ class Gather {
   // gather.cpp: the life of a job.
   [[nodiscard]] Run* running(JobId job) const;
   [[nodiscard]] bool has_requests() const { return !runs_.empty() || now_ < watching_until_; }
+  void file(Run& run);
   void list(Run& run) const;
   void take_step();
   [[nodiscard]] Run* next_to_begin();
@@ -132,6 +144,8 @@ class Gather {
   [[nodiscard]] bool straggles(const Run& run, Duration quiet, double price) const;
   enum class Trouble : std::uint8_t { straggles, stalled, unanswering };
   void hedge(Run& run, Ask& ask, Trouble trouble);
+  void watch_queue(Queue& queue, std::size_t& listed);
+  void list_early(Run& run, std::size_t& listed);
   void watch_job(Run& run);
   void judge(Run& run);
   void screen(Run& run);
@@ -149,6 +163,8 @@ class Gather {
   AskId next_ask_ = (AskId{1} << 32) - 1000;  // The numbers wrap early, so that tests meet that.
   Users users_;                               // Those that have jobs.
   std::map<JobId, std::unique_ptr<Run>> runs_;
+  std::map<JobId, Run*> active_;  // The jobs that each pump visits: all but those that only wait in a queue.
+  Queues queues_;                 // None is empty.
   std::map<AskId, std::unique_ptr<Ask>> asks_;
   AskId first_unsent_ = next_ask_;
   boost::unordered_flat_map<std::uint64_t, Ask*> filling_;  // Unsent asks that have room, by node and mode.

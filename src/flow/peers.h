@@ -71,6 +71,7 @@ struct Peer {
 
   [[nodiscard]] bool in_reach() const { return !down && !silent; }
   [[nodiscard]] bool yet_to_greet() const { return heard_at == Time() && first_probed_at != Time() && !down; }
+  [[nodiscard]] bool yet_to_admit() const { return queued_at > heard_at; }
   [[nodiscard]] double wait_ms() const { return std::max(disk_wait_ms, queue_ms); }
   [[nodiscard]] float share() const { return avoided || silent ? 0 : std::min(weight, 1.0F); }
 };

@@ -10,6 +10,9 @@ namespace microtome::flow {
 
 inline constexpr double kMostHedgeBudget = 4096;  // Extents.
 
+// Whether a request has waited so long that its nodes must be watched.
+inline bool lingers(const Deadline& deadline, Time now) { return now - deadline.asked_at >= Peers::kSilence; }
+
 // One extent of one job. The first answer for it counts, and any other is dropped.
 struct Gather::Token {
   Route route;
@@ -28,11 +31,13 @@ struct Gather::Run {
   JobId id = 0;
   std::unique_ptr<Job> job;
   Users::iterator user;
+  std::optional<Queues::iterator> queue;
   std::optional<Result<>> outcome;
   bool planning = false;  // This and `completing` say that the job has taken a step, and needs more.
   bool listed = false;
   bool begun = false;
   bool completing = false;
+  bool ticked = false;  // Some tick has visited it.
   bool lacked = false;  // Some holder has lacked some extent.
   std::vector<ExtentId> extents;
   std::vector<Token> tokens;                 // One for each extent. The lists below hold indexes into both.

@@ -48,26 +48,28 @@ void Gather::tick(Time now, bool listening) {
     watched_at_ = now;
     for (const auto& [node, asks] : turned_away_) ask_again(node, 1, now);
   }
-  for (std::size_t listed = 0; const auto& [id, run] : runs_) {
+  std::size_t listed = 0;
+  for (auto& [key, queue] : queues_) {
+    if (std::exchange(queue.urgent, false) || (watching && lingers(queue.deadline, now)))
+      watch_queue(queue, listed);
+  }
+  for (const auto& [id, run] : active_) {
     if (run->started_at == Time()) run->started_at = now;
-    const bool lingers = now - run->job->deadline.asked_at >= Peers::kSilence;
-    if (run->outcome || !lingers) continue;
-    if (!watching && run->started_at != now) {
+    const bool is_new = !std::exchange(run->ticked, true);
+    if (run->outcome || !lingers(run->job->deadline, now)) continue;
+    if (!watching && !is_new) {
       if (!unread_ && run->held() && now - run->job->deadline.asked_at >= Deadline::kWait) judge(*run);
       continue;
     }
     // However long it will be until an extent's turn, its holders are watched now.
     for (const NodeId node : run->holders()) peers_.watch(peers_[node], run->job->deadline, now);
-    if (!run->listed && !run->planning && peers_.out_of_reach() >= 2 && listed < kListsPerWatch) {
-      list(*run);
-      listed += run->planning ? kListsPerWatch : run->extents.size();
-    }
+    if (peers_.out_of_reach() >= 2 && listed < kListsPerWatch) list_early(*run, listed);
     watch_job(*run);
   }
   if (watching && peers_.backlogged(now)) drop_backlog();
   const auto stuck = [](const auto& entry) { return !entry.second->stuck.empty(); };
   peers_.advance(now, clock_, std::min(passed, kPause),
-                 now - needed_at_ < kPause || std::ranges::any_of(runs_, stuck));
+                 now - needed_at_ < kPause || std::ranges::any_of(active_, stuck));
 }
 
 // Behind seconds of queued answers no node can show that it runs, and no new request is served. So the client
@@ -112,7 +114,7 @@ void Gather::watch_ask(AskId id, Ask& ask, double price) {
   const bool unanswering =
       silence >= std::min(2 * (kLeastPatience + peers_.usual_transit()), Peers::kSilence);
   if (run == nullptr) {
-    if (peer.silent) refund(ask);
+    if (peer.silent || peer.yet_to_admit()) refund(ask);
     return;
   }
   if (ask.searches) return;
@@ -137,7 +139,7 @@ bool Gather::straggles(const Run& run, Duration quiet, double price) const {
 void Gather::hedge(Run& run, Ask& ask, Trouble trouble) {
   Peer& peer = *ask.peer;
   const auto does_better = [&](Peer& other) {
-    if (other.queued_at > other.heard_at) return false;  // It has yet to let this client in.
+    if (other.yet_to_admit()) return false;
     if (trouble == Trouble::unanswering) return peers_.outpaces(other, peer, now_);
     return Peers::worth_moving(clock_ - ask.sent_clock,
                                trouble == Trouble::stalled ? other.queue_ms : other.wait_ms());
@@ -189,7 +191,9 @@ void Gather::screen(Run& run) {
     }
   }
   if (was_stuck || !run.stuck.empty()) run.ended_at = run.progress_at = clock_;
-  if (!was_stuck && !run.stuck.empty()) run.job->on_stuck();
+  if (was_stuck || run.stuck.empty()) return;
+  active_[run.id] = &run;
+  run.job->on_stuck();
 }
 
 // A job that salvages does not wait for repair to bring what a holder lacks.
@@ -214,6 +218,30 @@ void Gather::judge(Run& run) {
   };
   if (const auto found = std::ranges::find_if(run.stuck, doomed); found != run.stuck.end())
     run.fail(unavailable(run, *found));
+}
+
+// No waiting job can be stuck until two nodes are out of reach. Then each is screened once for each change.
+void Gather::watch_queue(Queue& queue, std::size_t& listed) {
+  for (const NodeId node : queue.runs.begin()->second->job->nodes())
+    peers_.watch(peers_[node], queue.deadline, now_);
+  if (peers_.out_of_reach() < 2) return;
+  if (std::exchange(queue.screened_at, peers_.changes()) != peers_.changes()) queue.screened_to = 0;
+  for (const auto& [id, run] :
+       std::ranges::subrange(queue.runs.upper_bound(queue.screened_to), queue.runs.end())) {
+    if (!run->listed && listed >= kListsPerWatch) return;
+    queue.screened_to = id;
+    if (run->outcome) continue;
+    list_early(*run, listed);
+    if (run->listed) screen(*run);
+  }
+}
+
+// Lists a job before its turn, and adds the cost of that to `listed`.
+void Gather::list_early(Run& run, std::size_t& listed) {
+  if (run.listed || run.planning) return;
+  list(run);
+  listed += run.planning ? kListsPerWatch : run.extents.size();
+  if (run.planning) active_[run.id] = &run;
 }
 
 void Gather::watch_job(Run& run) {

@@ -111,6 +111,7 @@ class Site {
   }
 
   bool supersedes = false;
+  int finished = 0;
   std::map<const Viewer*, int> delivered;  // Within 300 ms.
 
   // Of the slices that are asked for in the span, while `crowd` viewers share a plane. One that is unfinished
@@ -148,6 +149,7 @@ class Site {
   void ask(Viewer& viewer, const View& view) {
     auto slice = std::make_unique<Slice>(view, [this, &viewer, at = waits_.size()](bool whole) {
       if (!whole) return;
+      ++finished;
       waits_[at].second = now_;
       if (now_ - waits_[at].first < 300ms) ++delivered[&viewer];
     });
@@ -251,6 +253,18 @@ TEST(Surge, IsSharedOutAndLeavesNothingBehind) {
   site.set_viewers(kViewers);
   site.p99(1500ms, 0);
   EXPECT_LT(to_ms(site.p99(1s, 0)), 200);
+}
+
+// Nobody supersedes, so a second at twice the nodes' limit leaves a second of work. Pacing must not slow
+// that.
+TEST(Surge, ItsBacklogKeepsTheNodesBusy) {
+  Site site(1, Limit::thread, 0.4);
+  site.set_viewers(5 * kViewers);
+  site.p99(1s, 0);
+  site.set_viewers(kViewers);
+  site.finished = 0;
+  site.p99(1s, 0);
+  EXPECT_GT(site.finished, 0.75 * 15 * kViewers / 0.4);
 }
 
 // A known fault. The load is what was measured on separate machines.
