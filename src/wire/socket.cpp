@@ -3,12 +3,16 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <pthread.h>
 #include <sys/socket.h>
 
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <cstring>
 #include <functional>
+#include <mutex>
+#include <thread>
 
 namespace microtome::wire {
 namespace {
@@ -47,6 +51,29 @@ Result<Endpoints> get_addresses(const std::string& address, int flags) {
   return endpoints;
 }
 
+// glibc takes locks of the process to look up a name, and a child that inherits one can never look up
+// another. So `fork` waits for the look-ups under way. Unlike a SharedStateUse, one can last for many
+// seconds. It is then waiting for a name server, with no lock held, and neither a fork nor an exit waits for
+// that.
+constexpr Duration kSlowLookUp = 1s;
+constinit std::mutex look_up_gate;  // Held to begin one, and throughout a fork.
+constinit Time last_look_up_at;
+constinit std::atomic<int> look_ups = 0;
+
+[[gnu::constructor]] void make_forks_await_look_ups() {
+  ::pthread_atfork(
+      [] {
+        look_up_gate.lock();
+        while (look_ups > 0 && Clock::now() < last_look_up_at + kSlowLookUp)
+          std::this_thread::sleep_for(100us);
+      },
+      [] { look_up_gate.unlock(); },
+      [] {
+        look_ups = 0;
+        look_up_gate.unlock();
+      });
+}
+
 bool set(const Fd& socket, int level, int option, int value) {
   return ::setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
 }
@@ -78,7 +105,16 @@ std::string Endpoint::host() const {
   return address.ss_family == AF_INET6 ? fmt::format("[{}]", text.data()) : text.data();
 }
 
-Result<Endpoints> look_up(const std::string& address) { return get_addresses(address, 0); }
+Result<Endpoints> look_up(const std::string& address) {
+  {
+    const std::scoped_lock gate(look_up_gate);
+    last_look_up_at = Clock::now();
+    ++look_ups;
+  }
+  Result<Endpoints> found = get_addresses(address, 0);
+  --look_ups;
+  return found;
+}
 
 std::optional<Endpoint> parse_endpoint(const std::string& address) {
   const auto found = get_addresses(address, AI_NUMERICHOST);
