@@ -34,10 +34,11 @@ class CongestionWindow {
   }
   void refund(std::size_t bytes) { out_ -= bytes; }
 
-  // Bytes came. The first after a start on an empty link have taken a round trip.
-  void on_heard(Time now) {
+  // Bytes came. The first after a start on an empty link have taken a round trip, unless they answer
+  // something earlier, such as a ping. So `least` is what else is known of the round trip.
+  void on_heard(Time now, Duration least) {
     if (const auto since = std::exchange(timing_since_, {}))
-      round_trip_ = std::min(now - *since, kLongestRoundTrip);
+      round_trip_ = std::min(std::max(now - *since, least), kLongestRoundTrip);
   }
 
   // The link has slowed so much that nothing is known of it.

@@ -54,8 +54,8 @@ class Gather {
   void on_heard(NodeId node, Time now) {
     Peer& peer = peers_[node];
     if (peer.silent) window_.on_held_up();
+    window_.on_heard(now, std::max(peers_.round_trip(), now - peer.probed_at.value_or(now)));
     peers_.on_heard(peer, now);
-    window_.on_heard(now);
   }
   // The node has answered something that a new connection sent it at this time.
   void on_alive(NodeId node, Time at) { Peers::on_alive(peers_[node], at); }

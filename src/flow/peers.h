@@ -132,6 +132,7 @@ class Peers {
   // Whether a request must no longer wait for the node.
   [[nodiscard]] bool given_up(const Peer& peer, const Deadline& deadline, Time now) const;
 
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
   [[nodiscard]] std::size_t out_of_reach() const { return out_of_reach_; }
   // Rises whenever a node leaves or comes back into reach.
   [[nodiscard]] std::uint64_t changes() const { return changes_; }

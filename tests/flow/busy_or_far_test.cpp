@@ -123,6 +123,34 @@ TEST(Gather, AFirstClientBehindOthersTrafficFinishesItsHandshakesAfterASlowOpen)
   }
 }
 
+// The nodes that a small window leaves idle are pinged, and their pongs come at any moment after an ask.
+TEST(Gather, AFarClientsWindowOpensAgainAfterASlowSpell) {
+  for (const NodeId count : {3, 50, 240}) {
+    for (const Duration round_trip : {200ms, 400ms}) {
+      const auto cluster = far_cluster(count, round_trip);
+      cluster->link_bytes_per_s = 1e5 * count / 3;
+      const auto record = cluster->start(0, 20'000).second;
+      cluster->run_for(20s);
+      cluster->link_bytes_per_s = 1e9;
+      cluster->run_for(15s);
+      EXPECT_EQ(record->merges.size(), 20'000) << count << " nodes, " << to_ms(round_trip) << " ms";
+    }
+  }
+}
+
+TEST(Gather, APongThatComesJustAfterAnAskDoesNotMakeAFarLinkSeemNear) {
+  for (const NodeId count : {3, 50}) {
+    const auto cluster = far_cluster(count, 400ms);
+    cluster->start(0, 600);
+    cluster->run_for(3s);
+    cluster->gather.watch(std::array<NodeId, 1>{0}, {cluster->now - 400ms}, cluster->now);
+    cluster->run_for(380ms);
+    const auto record = cluster->start(0, 10'000).second;
+    cluster->run_for(4s);
+    EXPECT_EQ(record->merges.size(), 10'000) << count;
+  }
+}
+
 TEST(Gather, AFarClientWithAnOpenScanIsToldOfFrozenHoldersInTime) {
   for (const bool connected : {false, true}) {
     const auto cluster = far_cluster(24, 400ms);
