@@ -2,8 +2,8 @@
 #include <random>
 
 #include "base/json.h"
-#include "microtome/files.h"
 #include "formats/files.h"
+#include "microtome/files.h"
 
 namespace microtome::formats {
 namespace {

@@ -6,6 +6,7 @@ import ctypes
 import fcntl
 import json
 import os
+import selectors
 import shutil
 import signal
 import socket
@@ -139,8 +140,14 @@ class Cluster(Program):
 
     def kill(self, *nodes):
         """SIGKILL. Returns once the nodes and their catalog members have ended."""
-        for pid in filter(None, map(self.pid, nodes)):
-            os.kill(pid, signal.SIGKILL)
+        processes = [os.pidfd_open(pid) for pid in filter(None, map(self.pid, nodes))]
+        for process in processes:
+            signal.pidfd_send_signal(process, signal.SIGKILL)
+        for process in processes:  # A dying node drops its lock before it frees its port.
+            with selectors.DefaultSelector() as ended:
+                ended.register(process, selectors.EVENT_READ)
+                assert ended.select(30), "a killed node did not end"
+            os.close(process)
         wait_until(lambda: not self.pids(nodes), what="the end of the killed nodes")
 
     def await_leader(self):

@@ -176,6 +176,7 @@ def test_a_slow_link_is_noticed_from_small_slices(line, browser):
     pytest.fail("no coarse preview was asked for")
 
 
+@pytest.mark.timed  # A busy machine looks like a slow link, which gets coarser previews.
 def test_a_preview_lies_where_its_exact_slice_does(cluster, gateway, browser):
     z, y, x = np.indices((16, 20, 24))
     ingest_array(cluster, "ramp", (x * 40 + y * 25 + z * 10).astype("u2"), "--spacing", "1,1.2,1.5")
@@ -193,6 +194,7 @@ def test_a_preview_lies_where_its_exact_slice_does(cluster, gateway, browser):
         assert np.abs(exact - preview).max() <= 2  # Half a voxel across is worth at least 4.
 
 
+@pytest.mark.timed  # Likewise.
 def test_scrolling_back_and_a_little_ahead_need_no_gateway(cluster, line, browser):
     ingest_array(cluster, "layers", layers(60))
     browser.show(line, "layers", only="axial", window=[127.5, 255], flags="smooth")
