@@ -658,9 +658,11 @@ TEST(Gather, ALinkThatIsTooSlowToHearEveryNodeDropsItsBacklog) {
       SCOPED_TRACE(fmt::format("{} nodes, {} B/s, warm {}", nodes, bytes_per_s, warm));
       const auto cluster = warm ? warm_cluster(nodes) : std::make_unique<SimCluster>(1, nodes);
       cluster->link_bytes_per_s = bytes_per_s;
-      const auto record = cluster->start(0, 2000).second;
-      while (!record->outcome) cluster->run_for(100ms);
-      expect_whole(*record);
+      for (const std::size_t extents : {2000, 4000}) {
+        const auto record = cluster->start(0, extents).second;
+        while (!record->outcome) cluster->run_for(100ms);
+        expect_whole(*record);
+      }
     }
   }
 }
