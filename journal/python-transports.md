@@ -71,3 +71,17 @@ a gigabyte, and zlib for `.nii.gz`.
 
 PyTorch's `DataLoader` with two workers read 521 exact patches a second from the nodes and 346 through the gateway, forked or spawned, on the same two cores and
 with every voxel checked (`benchmarks/data_loader.py`).
+
+## Why `.nii.gz` is slower through a gateway
+
+The pure wheel has only zlib, and the native client has ISA-L. A phantom of 134 MB cost the client 3.18 s of CPU through a gateway and 0.77 s from the nodes. On four busy cores it
+took 0.95 and 0.51 s. As `.nii` it took 0.18 and 0.20 s, so HTTP is not the cause.
+
+| zlib, level 1: ratio, and MB/s on a core | CT | MR | Labels | Phantom |
+|---|---|---|---|---|
+| The default strategy (kept) | 2.37, 61 | 1.70, 51 | 190, 722 | 1.39, 39 |
+| `Z_RLE` | 1.91, 74 | 1.59, 91 | 640, 679 | 1.29, 78 |
+| `Z_HUFFMAN_ONLY` | 1.91, 83 | 1.57, 92 | 8, 153 | 1.29, 83 |
+
+`Z_RLE` doubles the benchmark's rate, but makes a real CT 24% larger for a rate that is 21% higher. The remedy is for the gateway to compress, which also spares the link. That needs a body
+of unknown length, another sign of a download that was cut short, and another measure of progress. It has not been built.

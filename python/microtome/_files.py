@@ -2,10 +2,11 @@
 
 import contextlib
 import errno
-import gzip
 import os
 import secrets
 import shutil
+import struct
+import zlib
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from microtome._threads import in_order
 from microtome.errors import InternalError, InvalidError
 
 _BLOCKS_IN_FLIGHT = 16
+_GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"  # With no name or time.
 _CALLERS_MISTAKES = {errno.ENOENT, errno.ENOTDIR, errno.EACCES, errno.EROFS, errno.ENAMETOOLONG, errno.ELOOP}
 
 MEDIA_TYPES = {
@@ -34,9 +36,19 @@ def extension_of(path: str, known: Iterable[str], what: str) -> str:
     raise InvalidError(f"{path}: {what} as one of {', '.join(known)}")
 
 
+def _deflated(block: memoryview, _cancelled: object) -> tuple[memoryview, bytes]:
+    packer = zlib.compressobj(1, wbits=-zlib.MAX_WBITS)
+    return block, packer.compress(block) + packer.flush(zlib.Z_SYNC_FLUSH)
+
+
 def gzipped(blocks: Iterable[memoryview]) -> Iterator[bytes]:
-    """Each block as a gzip member of its own, so that several cores can share the work."""
-    return in_order(lambda block, _: gzip.compress(block, 1, mtime=0), blocks, _BLOCKS_IN_FLIGHT)
+    """Several cores deflate the blocks. They make one gzip member, since some readers stop after the first."""
+    yield _GZIP_HEADER
+    crc = length = 0
+    for block, packed in in_order(_deflated, blocks, _BLOCKS_IN_FLIGHT):
+        crc, length = zlib.crc32(block, crc), length + len(block)
+        yield packed
+    yield zlib.compress(b"", wbits=-zlib.MAX_WBITS) + struct.pack("<II", crc, length % 2**32)
 
 
 @contextlib.contextmanager

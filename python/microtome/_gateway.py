@@ -101,7 +101,11 @@ def _reporting(blocks: Iterator[memoryview], total: int, progress: Progress | No
 
 class _PendingSlice(Task[Cut]):
     def wait(self) -> Cut:
-        return self.result()
+        try:
+            return self.result()
+        except InvalidError as error:
+            error.args = (str(error).replace(" viewport", " size"),)  # Python's keyword for it.
+            raise
 
     def ended_s(self) -> float:
         return self.outcome.ended_at
@@ -132,7 +136,12 @@ class Gateway:
         raise not_a_gateway()
 
     def check(self) -> None:
-        self._json("/v1/token", "ok")
+        try:
+            self._json("/v1/token", "ok")
+        except NotFoundError:
+            raise InvalidError(
+                "give the gateway's own URL, with no /v1; it must be of release 0.5 or later"
+            ) from None
 
     def open(self, name: str, asked_at: float) -> Version:
         levels = self._json(f"{scan_path(name)}/levels", "levels", waited_ms=_waited_ms(asked_at))["levels"]

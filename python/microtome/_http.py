@@ -87,7 +87,10 @@ def _refusal(status: int, body: bytes) -> errors.Error:
 
 def _fill(response: http.client.HTTPResponse, room: memoryview) -> memoryview:
     if response.readinto(room) != len(room):
-        raise ConnectionResetError("its answer broke off, as when the scan is replaced or goes out of reach")
+        raise ConnectionResetError(
+            "its answer broke off, as when the scan is replaced, goes out of reach or fails its checksum; "
+            "the gateway's log says why"
+        )
     return room
 
 

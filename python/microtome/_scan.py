@@ -202,7 +202,10 @@ class Scan:
 
     def neuroglancer_link(self, expires_s: int | None = None, *, site: str | None = None) -> str:
         """Such a link, opened in the Neuroglancer at `site` with the scan's place, scaling and kind of layer."""
-        return str(self._link(expires_s, neuroglancer=site)["neuroglancer_url"])
+        url = self._link(expires_s, neuroglancer=site)["neuroglancer_url"]
+        if url is None:
+            raise InvalidError("the gateway names no Neuroglancer; give one that it allows as site=URL")
+        return str(url)
 
     def _link(self, expires_s: int | None, **params: Any) -> dict[str, Any]:
         connection, gateway = self._connection, self._connection.transport

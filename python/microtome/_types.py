@@ -3,10 +3,11 @@
 import math
 import operator
 import os
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from functools import partial
 from typing import Any, Literal, Self, TypeAlias, TypedDict, TypeVar
 
 import numpy as np
@@ -140,25 +141,48 @@ def display_window(window: Any) -> tuple[float, float]:
     return centre, width
 
 
+def _real(value: Any) -> float:
+    if isinstance(value, str | bytes):
+        raise TypeError("give a number, not text")
+    return float(value)
+
+
+def _vector(value: Any) -> list[float]:
+    if np.shape(value) != (3,):
+        raise ValueError("a point or a vector is x, y, z")
+    return list(map(_real, value))
+
+
+def _size(value: Any) -> list[int]:
+    width, height = np.asarray(value)
+    return [whole(width, "each side of size"), whole(height, "each side of size")]
+
+
+_PLAIN_FORMS: dict[str, Callable[[Any], object]] = {
+    **dict.fromkeys(Plane.__optional_keys__, _real),
+    **dict.fromkeys(("origin", "u", "v", "w", "centre", "normal"), _vector),
+    **{key: partial(text, what=key) for key in ("view", "interp", "slab")},
+    "like": partial(text, what="like, a scan's name,"),
+    "size": _size,
+    "samples": partial(whole, what="samples"),
+    "path": lambda points: list(map(_vector, np.asarray(points).tolist())),
+    "mm": lambda value: bool(_real(value)),
+    "level": lambda value: "auto" if str(value) == "auto" else whole(value, 'level, if not "auto",', bits=8),
+}
+
+
 def plain_plane(plane: Plane) -> dict[str, Any]:
-    """A copy of its options as Python's own numbers and lists, without those that are None."""
+    """A copy of its options, without those that are None. Each has one plain type, so that both transports
+    take and refuse the same values."""
     with refusing("a plane must be a dictionary of options"):
         given: dict[str, Any] = dict(plane.items())
     options: dict[str, Any] = {}
     for key, value in given.items():
-        if key not in Plane.__optional_keys__:
+        if key not in _PLAIN_FORMS:
             raise InvalidError(f"unknown option {key!r}")
-        if key == "like" and value is not None:
-            options[key] = text(value, "like, a scan's name,")
-        elif isinstance(value, str | int) or type(value) is float:
-            options[key] = value
-        elif value is not None:
+        if value is not None:
             with refusing(f"{key} is invalid"):
-                options[key] = np.asarray(value).tolist()
-    if "path" in options and np.asarray(options["path"]).shape[1:] != (3,):
-        raise InvalidError("path must be a list of points, each x, y, z")
-    if "mm" in options and options["mm"] in (0, 1):
-        options["mm"] = bool(options["mm"])
+                options[key] = _PLAIN_FORMS[key](value)
     return options
 
 

@@ -92,7 +92,8 @@ Result<std::vector<Vec3>> read_path(const std::string& text) {
   std::error_code ignored;
   const bool points =
       text.find_first_of(",; ") != std::string::npos && !std::filesystem::exists(text, ignored);
-  return parse_path(points ? text : MT_TRY(read_file(text)));
+  const Result<std::string> content = points ? text : read_file(text);
+  return content ? parse_path(*content) : fail(Code::invalid, "{}", content.error().message);
 }
 
 Result<> cut_slice(Arguments arguments, const Globals& globals) {

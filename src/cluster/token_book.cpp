@@ -23,7 +23,8 @@ namespace {
 
 // The audit log learns whose token it was from the message.
 std::unexpected<Error> refused(const Grant& grant, const char* why) {
-  return fail(Code::denied, "the token {} (name {}, id {})", why, dump(grant.name), grant.id);
+  return fail(Code::denied, "the {} {} (name {}, id {})", grant.linked_version == 0 ? "token" : "link", why,
+              dump(grant.name), grant.id);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <cfloat>
 #include <charconv>
+#include <ranges>
 
 #include "base/json.h"
 #include "formats/levels.h"
@@ -69,6 +70,34 @@ Result<SliceRequest> plane_of(const PlaneSpec& spec, const Volume& volume) {
   }
   return plane_from_normal(volume, spec.mm ? Space::patient : Space::voxels, spec.centre,
                            spec.normal.value_or(Vec3{0, 0, 1}), framing);
+}
+
+std::vector<std::string_view> words_of(std::string_view text) {
+  constexpr std::string_view kSeparators = ",;[] \t\r\n";
+  std::vector<std::string_view> words;
+  for (std::size_t at = 0; (at = text.find_first_not_of(kSeparators, at)) != std::string_view::npos;
+       at += words.back().size()) {
+    words.push_back(text.substr(at, text.find_first_of(kSeparators, at) - at));
+  }
+  return words;
+}
+
+// Brackets, or else lines, or else semicolons may set the points apart. Each group must then have three
+// numbers, since a table of two or four columns would be read as other points. One number to a group is a
+// flat list.
+Result<> check_groups(std::string_view text) {
+  for (const char end : {']', '\n', ';'}) {
+    std::vector<std::size_t> counts;
+    for (const auto group : std::views::split(text, end)) {
+      if (const std::size_t count = words_of(std::string_view(group)).size()) counts.push_back(count);
+    }
+    if (counts.size() < 2 || std::ranges::max(counts) == 1) continue;
+    const auto wrong = std::ranges::find_if(counts, [](std::size_t count) { return count != 3; });
+    if (wrong == counts.end()) break;
+    return fail(Code::invalid, "the path's point {} needs x, y and z, not {} numbers",
+                wrong - counts.begin() + 1, *wrong);
+  }
+  return {};
 }
 
 }  // namespace
@@ -153,20 +182,20 @@ Result<SliceRequest> PlaneSpec::resolve_in(const ScanInfo& scan) const {
 }
 
 Result<std::vector<Vec3>> parse_path(std::string_view text) {
-  constexpr std::string_view kSeparators = ",;[] \t\r\n";
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   std::vector<Vec3> path;
   std::size_t count = 0;
-  for (std::size_t at = 0; (at = text.find_first_not_of(kSeparators, at)) != std::string_view::npos;
-       ++count) {
-    const std::string_view word = text.substr(at, text.find_first_of(kSeparators, at) - at);
-    at += word.size();
+  for (const std::string_view word : words_of(text)) {
     if (count % 3 == 0) path.emplace_back();
     const auto [end, error] = std::from_chars(word.begin(), word.end(), path.back()[count % 3]);
     if (error != std::errc() || end != word.end() || !std::isfinite(path.back()[count % 3])) {
       return fail(Code::invalid, "the path's point {} has {}, which is not a finite number", path.size(),
                   dump(std::string(word.substr(0, 40))));
     }
+    ++count;
   }
+  MT_TRY(check_groups(text));
   if (count % 3 != 0)
     return fail(Code::invalid, "a path needs x, y and z for each point, not {} numbers", count);
   return path;

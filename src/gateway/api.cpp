@@ -114,6 +114,16 @@ Async<Result<ops::Version>> open_scan(const std::shared_ptr<User>& user, const s
                  [user, name, asked_at] { return user->open(name, asked_at); });
 }
 
+// Null if the user has `floor` or a later version open, which takes no read of the catalog. It looks again
+// when its turn in the pool comes, so that a crowd does not read the catalog once each.
+Async<Result<ops::Version>> open_if_below(std::shared_ptr<User> user, std::string name, std::uint64_t floor,
+                                          Time asked_at) {
+  if (user->opened(name, floor)) co_return ops::Version();
+  const auto read = [=] { return user->opened(name, floor) ? ops::Version() : user->open(name, asked_at); };
+  const MovingDeadline deadline = user->cluster().give_up_at(asked_at);
+  co_return co_await on_pool(user->cluster().catalog_reads, deadline, read);
+}
+
 // 0 if the caller expects none.
 std::uint64_t expected_version(Params& params) {
   const auto version = params.number<std::uint64_t>("version");
@@ -242,15 +252,8 @@ class RequestedScan : public ScanAccess {
     co_return order_.opened->record.info.version;
   }
 
-  // It looks again when its turn in the pool comes, so that a crowd does not read the catalog once each.
   Async<Result<std::uint64_t>> reach(std::uint64_t floor) override {
-    const std::shared_ptr<User> user = readers_->user();
-    if (user->opened(order_.scan, floor)) co_return floor;
-    const auto read = [user, name = order_.scan, floor, asked_at = order_.asked_at] {
-      return user->opened(name, floor) ? ops::Version() : user->open(name, asked_at);
-    };
-    const MovingDeadline deadline = user->cluster().give_up_at(order_.asked_at);
-    order_.opened = MT_CO_TRY(co_await on_pool(user->cluster().catalog_reads, deadline, read));
+    order_.opened = MT_CO_TRY(co_await open_if_below(readers_->user(), order_.scan, floor, order_.asked_at));
     co_return order_.opened ? order_.opened->record.info.version : floor;
   }
 
@@ -308,7 +311,7 @@ Async<Result<Reply>> slice_scan(Call call) {
   }
 
   RequestedScan scan(co_await own_executor(), request, encoding, commons, call.readers, call.connection);
-  Parcel parcel = MT_CO_TRY(co_await cut_above_floor(scan, plane, expected == 0 ? floor : 0));
+  Parcel parcel = MT_CO_TRY(co_await cut_above_floor(scan, plane, floor > expected ? floor : 0));
   MT_CO_TRY(check_version(*parcel.slice.scan, expected));
   const auto encode = [&] { return slice_reply(parcel.slice, encoding); };
   Result<Reply> reply;
@@ -397,6 +400,10 @@ void compress(Reply& reply) { set_gzipped(reply, gzipped(reply.body)); }
 
 Async<Result<ops::Version>> Call::open() const {
   return open_scan(readers->user(), request.path[2], request.asked_at());
+}
+
+Async<Result<ops::Version>> Call::reach(std::uint64_t version) const {
+  return open_if_below(readers->user(), request.path[2], version, request.asked_at());
 }
 
 Async<Result<ScanInfo>> Call::open_expected() const {

@@ -55,6 +55,8 @@ struct Call {
 
   // The newest version of the scan that the path names.
   [[nodiscard]] Async<Result<ops::Version>> open() const;
+  // As `open`, but it gives null and reads no catalog if the user has this version or a later one open.
+  [[nodiscard]] Async<Result<ops::Version>> reach(std::uint64_t version) const;
   // Takes the parameter `version`, which must be the last one left, and fails as `conflict` if another
   // version is the newest.
   [[nodiscard]] Async<Result<ScanInfo>> open_expected() const;

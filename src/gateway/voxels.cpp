@@ -24,15 +24,19 @@ bool is_light(const Selection& selection) {
 
 // A user's readers each learn of a new version by themselves, so the box must be no older than the user's
 // last open.
-SliceOrder box_order(const Call& call, ops::BoxOrder box, std::size_t voxels) {
+Async<Result<SliceOrder>> box_order(Call call, ops::BoxOrder box, std::size_t voxels) {
   const std::string& name = call.request.path[2];
+  const ops::Version newest = MT_CO_TRY(co_await call.reach(box.version));
+  if (newest) MT_CO_TRY(ops::require_version(newest->record.info, box.version));
   const ops::Version opened = call.readers->user()->opened(name);
-  return {.scan = name,
-          .min_version = opened ? opened->record.info.version : 0,
-          .asked_at = call.request.asked_at(),
-          .stop = call.request.stop,
-          .box = std::move(box),
-          .box_voxels = voxels};
+  SliceOrder order{.scan = name,
+                   .min_version = opened ? opened->record.info.version : 0,
+                   .asked_at = call.request.asked_at(),
+                   .stop = call.request.stop,
+                   .box = std::move(box),
+                   .box_voxels = voxels};
+  order.opened = newest;
+  co_return order;
 }
 
 Reply bare_voxels(const Slice& box) {
@@ -66,11 +70,11 @@ Async<Result<Reply>> read_voxels(Call call) {
   if (static_cast<double>((*size)[0]) * (*size)[1] * (*size)[2] > kMostVoxels)
     co_return fail(Code::invalid, "a box has at most {} voxels; ask for it in parts", kMostVoxels);
 
-  SliceOrder order = box_order(call,
-                               {.version = *version,
-                                .select = [selection](const ScanInfo&) { return selection; },
-                                .bulk = bulk || !is_light(selection)},
-                               Box{{}, *size}.voxels());
+  const ops::BoxOrder wanted{.version = *version,
+                             .select = [selection](const ScanInfo&) { return selection; },
+                             .bulk = bulk || !is_light(selection)};
+  const std::size_t voxels = Box{{}, *size}.voxels();
+  SliceOrder order = MT_CO_TRY(co_await box_order(call, wanted, voxels));
   Encode encode;
   if (takes_gzip(call.request)) {
     order.copies = 1;

@@ -35,7 +35,7 @@ std::optional<T> whole_number(const std::string& text) {
 }
 
 // The key is LEVEL/c/ and the chunk's index.
-Async<Result<Reply>> read_chunk(const Call& call, Group group, std::span<const std::string> key) {
+Async<Result<Reply>> read_chunk(Call call, Group group, std::span<const std::string> key) {
   const auto number = [](const std::string& text) {
     return whole_number<std::uint32_t>(text).value_or(UINT32_MAX);
   };
@@ -59,10 +59,10 @@ Async<Result<Reply>> read_chunk(const Call& call, Group group, std::span<const s
                         }));
     return Reply{.content_type = "application/octet-stream", .body = chunk->view(), .storage = chunk};
   };
-  SliceOrder order =
-      box_order(call, {.version = group.version, .select = select, .bulk = true}, kChunkVoxels);
+  const ops::BoxOrder wanted{.version = group.version, .select = select, .bulk = true};
+  SliceOrder order = MT_CO_TRY(co_await box_order(call, wanted, kChunkVoxels));
   order.extra_bytes = kEncodingBytes;
-  return read_box(call.commons, call.readers, call.connection, order, encode);
+  co_return co_await read_box(call.commons, call.readers, call.connection, order, encode);
 }
 
 // Of the group, or else of a level.

@@ -125,11 +125,13 @@ Result<> settle_curve(const Volume& volume, SliceRequest& request) {
     return fail(Code::invalid, "a reformat's angle, start and offset must be finite");
   curve.pixel = pixel_size(volume, curve);
   if (request.height != 0) return {};
-  const double length = MT_TRY(Centreline::trace(Lattice::of(volume), curve.path, {})).length() - curve.start;
-  const double rows = std::floor((length / curve.pixel) + kHair) + 1;
+  const double length = MT_TRY(Centreline::trace(Lattice::of(volume), curve.path, {})).length();
+  const double rows = std::floor(((length - curve.start) / curve.pixel) + kHair) + 1;
   if (!(rows >= 2)) {
-    return fail(Code::invalid, "the path is too short: its length of {:.6g} is less than a pixel of {:.6g}",
-                length, curve.pixel);
+    return fail(Code::invalid,
+                "the path is too short: its length of {:.6g} leaves less than a pixel of {:.6g} after the "
+                "start at {:.6g}",
+                length, curve.pixel, curve.start);
   }
   if (rows > kMaxImageSide) {
     return fail(
