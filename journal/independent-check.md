@@ -348,3 +348,56 @@ Other things that the run showed:
 **Not covered:** the fifth promise and peak load; scans over 144 MB; cuts of client machines, so of a backup's folder or the DICOM receiver; slow, full or lost disks; torn blocks, which these cuts
 do not make; and the browser. The four disks of a node shared one file system, on which any sync also saves new and renamed files, so a missing sync of a folder could go unseen.
 The machines' clocks agreed to within tens of milliseconds, and the checks allowed nothing for that.
+
+## Edits, backups and the upgrade before 0.5.0
+
+A model that had written none of these features listed what the manual promises of them, read their code, and then tried them on real processes.
+
+    tests/promises/edits.py --seed 4 --seconds 240
+    tests/promises/edits.py --seed 5 --seconds 240 --keep-deleted-s 5
+
+Four writers ingest, remove, purge, undelete, rename, correct, tag and protect. Each compares every answer with a model of the manual's rules, which keeps all states
+that a failed request may have left. Two more clients race to correct one version, one reads with a prefix token, one renames a scan for ever, and `backup --prune` repeats.
+Meanwhile one or two of five nodes are killed, paused or cut off; one is wiped, rolled back, or drained and wiped; all are killed; or the catalog is lost or put back from a copy.
+
+| Promise | Checked by |
+|---|---|
+| An acknowledged edit lasts, a failed one takes effect at most once, and a removed scan does not return | Each answer, open, listing, search and list of deleted versions fits the model |
+| Numbers never fall or repeat, and voxels are exact | The model predicts each number, and every read is compared whole |
+| A deleted version lasts its time, through repair and drains, and then expires | The model allows no early expiry. At the end each kept version is undeleted and read |
+| A prefix holds across a rename | The token reads every `a-` name and no `b-` name |
+| Of the changes that expect one version, one succeeds | The race |
+| Pruning loses no live scan, and a restore gives what the cluster held | The renamed scan has a copy after every backup. The last backup is restored to a new cluster |
+
+| Seed | Code | Faults | Edits and ingests | Of unknown outcome | Exact reads | Backups | Undeleted at the end | Broken promises |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 8eb6a27 | 13 | 150 | 3 | 1,157 | 32 | 67 | 0 |
+| 2, with expiry | 8eb6a27 | 15 | 148 | 2 | 993 | 35 | | 0 |
+| 3 | 8eb6a27 | 18 | 1,145 | 9 | 1,750 | 64 | 133 | 0 |
+| 4 | a873406 | 19 | 795 | 9 | 1,327 | 43 | 102 | 0 |
+| 5, with expiry | a873406 | 20 | 615 | 21 | 886 | 45 | | 0 |
+
+Each run shared two cores with other tests. Seeds 1 and 2 looked after every change, so few faults met an edit; later runs make up to 12 changes between looks. For seeds 1 to 3 the model
+copied the second bug below, which reading had already found. With the manual's rule, seed 3 catches it on 8eb6a27 within 40 s. A first attempt at seed 1 stalled since the driver did not run the
+`rebuild --discard-unmarked` that `status` asked for.
+
+Random faults found nothing. All eight bugs came from reading for two features that meet, and were then reproduced. Each has a test that failed first.
+
+| Bug | The rule now |
+|---|---|
+| A damaged scan was renamed and its name used again. `--prune` deleted its only good copy | Prune last, and never the voxels of a scan that was not saved |
+| A rename after `set` lost the original geometry, though it was listed as kept | Corrections travel with their scan |
+| `restore` could not mend a scan that had been renamed or undeleted | Any copy of the same voxels mends it |
+| After a restore to a new cluster, `import` stored purged scans again | A backup carries the former imports. Only an admin may list former names, so a read token asks about the backup's own |
+| `import` stored a purged series again if `ingest` had stored it first | It tags a scan that it skips |
+| `import` undid an undelete, after which the good version would expire | Such an undelete counts as a user's replacement |
+| A series that grew lost its corrected geometry | `import` reports it and keeps the scan. Carrying the affine over would be wrong if slices were added in front |
+| `--remove-after-s` deleted files outside the watched folder, through a link | Files in linked folders stay |
+
+These held, in one run each:
+
+- The upgrade from 0.4.1 of a local cluster, and of three deployments made by its `init` and `join`: with no old node left running, with a voter, and with another node.
+  Each then edited its old scans. The deployments lost their catalog and ran `catalog found`. The local cluster got back its catalog and one node's folder from before the upgrade.
+- 0.4.1 refused the upgraded folders and changed no file, logs and locks aside. Its client was told which protocol the cluster speaks.
+- A link ended when its scan was renamed, and did not work again when the name was reused or the scan came back.
+- Fourteen ingests of one name on disks with room for about eight all succeeded, as did a drain. The oldest versions went first, and the last three were undeleted whole.
