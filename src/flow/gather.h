@@ -139,6 +139,7 @@ class Gather {
 
   // watchdog.cpp: what happens as time passes.
   void tick(Time now, bool listening);
+  void date_partial_frames();
   void drop_backlog();
   void watch_ask(AskId id, Ask& ask, double price);
   [[nodiscard]] bool straggles(const Run& run, Duration quiet, double price) const;

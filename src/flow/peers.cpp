@@ -193,8 +193,11 @@ bool Peers::watch(Peer& peer, const Deadline& deadline, Time now) {
   // A ping would wait behind the bytes that are still arriving. A knock on another connection does not.
   const bool backlogged = peer.heard_at - unproven_since(peer, deadline) >= 2 * kSilence;
   if (backlogged) backlogged_at_ = std::max(backlogged_at_, peer.heard_at);
-  if ((backlogged || peer.silent) && now - backlogged_at_ < Deadline::kProof &&
-      now - peer.knocked_at >= kSilence) {
+  const bool behind = (backlogged || peer.silent) && now - backlogged_at_ < Deadline::kProof;
+  // A first knock takes two round trips, so a far node cannot wait for its backlog to show.
+  const Duration left = unproven_since(peer, deadline) + Deadline::kLatest - now;
+  const bool due = peer.mid_frame && peer.in_reach() && left <= 2 * (round_trip_ + kSilence);
+  if ((behind || due) && now - peer.knocked_at >= kSilence) {
     peer.knocked_at = now;
     port_.redial(peer.id, Dial::probe);
   }

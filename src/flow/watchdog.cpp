@@ -47,6 +47,7 @@ void Gather::tick(Time now, bool listening) {
   if (watching) {
     watched_at_ = now;
     for (const auto& [node, asks] : turned_away_) ask_again(node, 1, now);
+    date_partial_frames();
   }
   std::size_t listed = 0;
   for (auto& [key, queue] : queues_) {
@@ -70,6 +71,19 @@ void Gather::tick(Time now, bool listening) {
   const auto stuck = [](const auto& entry) { return !entry.second->stuck.empty(); };
   peers_.advance(now, clock_, std::min(passed, kPause),
                  now - needed_at_ < kPause || std::ranges::any_of(active_, stuck));
+}
+
+// Part of a frame answers one of the node's open asks, so the node has run since the oldest of them was sent.
+void Gather::date_partial_frames() {
+  boost::unordered_flat_map<Peer*, Time> oldest;
+  for (const auto& [id, ask] : asks_) {
+    if (!ask->peer->mid_frame) continue;
+    Time& sent_at = oldest.try_emplace(ask->peer, ask->sent_at).first->second;
+    sent_at = std::min(sent_at, ask->sent_at);
+  }
+  for (const auto& [peer, sent_at] : oldest) {
+    if (sent_at < peer->heard_at) Peers::on_alive(*peer, sent_at);
+  }
 }
 
 // Behind seconds of queued answers no node can show that it runs, and no new request is served. So the client

@@ -151,6 +151,30 @@ TEST(Gather, APongThatComesJustAfterAnAskDoesNotMakeAFarLinkSeemNear) {
   }
 }
 
+// In slow start a whole frame can take three round trips, and a ping waits behind it. An export watches its
+// nodes between its jobs, so the last pong may be old already.
+TEST(Gather, FarHoldersInSlowStartAreToldFromFrozenOnes) {
+  for (const bool frozen : {false, true}) {
+    for (Duration watched = 0ms; watched <= 3s; watched += 100ms) {
+      SCOPED_TRACE(fmt::format("frozen {}, watched for {} ms", frozen, to_ms(watched)));
+      const auto cluster = far_cluster(3, 400ms);
+      cluster->slow_start = cluster->kernels_run = true;
+      cluster->link_bytes_per_s = 1e8;
+      for (const Deadline deadline{cluster->now}; cluster->now < deadline.asked_at + watched;) {
+        cluster->gather.watch(std::array<NodeId, 3>{0, 1, 2}, deadline, cluster->now);
+        cluster->run_for(50ms);
+      }
+      const auto record = cluster->start(0, 1000, watched).second;
+      for (auto& node : cluster->nodes) node.dial_delay = 300ms;
+      cluster->run_for(220ms);
+      for (auto& node : cluster->nodes) node.frozen = frozen;
+      cluster->run_for(frozen ? 1950ms : 8s);
+      ASSERT_TRUE(record->outcome);
+      EXPECT_EQ(succeeded(*record), !frozen);
+    }
+  }
+}
+
 TEST(Gather, AFarClientWithAnOpenScanIsToldOfFrozenHoldersInTime) {
   for (const bool connected : {false, true}) {
     const auto cluster = far_cluster(24, 400ms);

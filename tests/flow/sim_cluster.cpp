@@ -151,6 +151,8 @@ struct SimCluster::Connection : node::TileSession::Host,
   Time client_free_at;
   Bytes queue;
   std::size_t sent = 0;
+  std::size_t burst = 15'000;  // What slow start allows in this round trip.
+  std::size_t burst_sent = 0;
   Bytes received;  // Less than a frame.
   std::vector<std::uint32_t> asks;
 };
@@ -380,6 +382,11 @@ void SimCluster::transmit() {
   const bool was_blocked = from->backlog() > 0;
   const std::string packet(text_of(from->queue.view().subspan(from->sent, length)));
   from->sent += length;
+  from->burst_sent += length;
+  if (slow_start && from->burst_sent >= from->burst) {
+    from->burst += std::exchange(from->burst_sent, 0);
+    from->stalled_until = now + (2 * one_way);
+  }
   if (was_blocked && from->backlog() == 0) from->schedule_turn(0s);
   const Time sent_at =
       now + (static_cast<std::int64_t>(1e9 * static_cast<double>(length) / link_bytes_per_s) * 1ns);

@@ -110,6 +110,7 @@ class SimCluster : public Port {
   // The replies of all nodes share one link. Each connection has its own queue, and they take turns.
   double link_bytes_per_s = 1e9;
   Duration one_way{};
+  bool slow_start = false;  // A connection sends ten packets in its first round trip, and then twice as many.
   bool kernels_run = false;       // What a node wrote before it froze still arrives.
   int handshake_round_trips = 0;  // Before the hello: 2 with TCP and TLS.
   std::size_t dials = 0;
