@@ -361,3 +361,20 @@ def test_slices_that_ingest_refuses_are_not_imported(cluster, tmp_path, last):
         Image.new("L", (4, 4)).save(tmp_path / name)
     report = cluster.json("import", tmp_path, status=2)
     assert (report["imported"], "--series" in report["failed"][0]["message"]) == ([], True)
+
+
+def test_an_import_overwrites_no_version_that_came_meanwhile(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2)
+    write_nrrd(tmp_path / "x.nrrd", volume_of(1))
+    cluster("import", tmp_path, "--name", "x")
+    write_nrrd(tmp_path / "x.nrrd", volume_of(2, (200, 512, 512)))
+    with cluster.popen("import", tmp_path, "--name", "x") as process:
+        try:
+            wait_until(lambda: "1 arriving" in cluster("status").stdout or process.poll() is not None)
+            process.send_signal(signal.SIGSTOP)
+            cluster(
+                "ingest", "phantom:1", "--name", "x", "--dims", "8,8,8", "--replace", "--metadata", "drop"
+            )
+        finally:
+            process.send_signal(signal.SIGCONT)
+    assert cluster.json("info", "x")["dims"] == [8, 8, 8]
