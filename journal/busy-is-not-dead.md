@@ -74,9 +74,9 @@ At 2 Mbit/s, with 60% dropped, the first two failed a third of slices, and a new
   Until then frozen and healthy holders sound the same, so one promise must give. Greeting every node during the open would move the limit to about 360 ms, at the price of handshakes that are not needed.
 - **Lost handshakes behind a backlog.** `Gather.LostHandshakesBehindABacklogSoundLikeFrozenHolders` gives a client the same bytes from healthy and frozen holders. Kept knock connections and hanging up
   made it rarer, as above. A spare connection to every node would pass that test, double the descriptors, and fail in the same way once it lost packets too.
-- **A lost extent is told late behind other searches' copies** on a slow link. A search that first only asked who has the extent would mend it. We did not build that.
-- **A long backlog may not drain.** In one run, 51 viewers that do not supersede fell a minute behind, since the surge took that long to join. For the 10 s that we watched afterwards they got only what they asked for, about 760 slices a second.
-  The host may have slowed. But each pump also walks all of a client's waiting jobs several times, here some 800, so we suspect the clients' two cores. We did not profile it. Waiting jobs want a list of their own.
+- **A lost extent is told late behind other searches' copies** on a slow link. A search that first only asked who has the extent would not be enough: its answer too would come behind copies that are already on their way. It needs a second connection, which we did not build.
+- **A long backlog** of 51 viewers that do not supersede did not drain in one run. [Draining a backlog](backlogs.md) has the mend, and the limits.
+- **Busy can hide dead for a while.** An open waits out a rush for up to 30 s, even with no quorum. Holders that keep queueing a client's handshakes and never finish one give `overloaded` after 20 s.
 - **In a rush, few slices are timely** until the handshakes are done, about 10 s here. Nothing paces viewers when disks are the limit.
 
 ## Tests that were replaced
