@@ -27,5 +27,5 @@ The earlier run that never drained had 800 jobs in each of 51 clients. We did no
 
 ## Pacing was not at fault
 
-We expected rests to idle the nodes. In simulation, 240 nodes with a backlog cut 88% of their ideal rate with pacing, and 86% without. With only the first 40 viewers' backlog left, they cut 75% and 68%.
+We expected rests to idle the nodes. In simulation, 240 nodes with a backlog cut 86% of their ideal rate, with pacing and without. With only the first 40 viewers' backlog left, they cut 74% with it and 67% without.
 Nor does pacing starve bulk work. In surges on 12 nodes, an export of 0.7 s took 9 to 11 s, an ingest of 1.4 s took 7 to 13 s, and a backup of 9 s took 28 s, half of it after the surge.
