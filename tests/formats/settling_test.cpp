@@ -249,7 +249,8 @@ TEST_F(Settling, AMapKeepsTheCountOfTheVolumesThatItWasMadeFrom) {
 TEST_F(Settling, EchoesDoNotMakeUpForMissingSlices) {
   for (int i = 0; i < 8; ++i) {
     if (i == 4) EXPECT_TRUE(refused(folder, {"4 slices, and 2", "--resample"}, {.series = "1"}));
-    put(std::to_string(i), Dicom::slice(i / 2)
+    const int position = i / 2;
+    put(std::to_string(i), Dicom::slice(position)
                                .instance(i + 1)
                                .text(0x0018'0086, "IS", std::to_string(1 + (i % 2)))
                                .text(0x2001'0010, "LO", "Philips Imaging DD 001")

@@ -175,7 +175,7 @@ Result<> check_complete(const Opening& opening, const Stack& stack, const std::v
   for (const Image* file : files) numbers.insert(file->instance_number.value_or(1));
   const bool unbroken = *numbers.rbegin() <= std::ssize(numbers);
   const bool in_one_file = files.size() == 1 && frames > 1;
-  const bool whole_volumes = stated.images % frames == 0 &&
+  const bool whole_volumes = frames > 0 && stated.images % frames == 0 &&
                              (positions == stated.slices || (image.stated.map && positions > stated.slices));
   const bool explained =
       in_one_file ||
