@@ -24,6 +24,7 @@ constexpr Duration kDoubleLoad = 40ms;    // A busy node that keeps an ask this 
 constexpr int kSmoothing = 32;            // In asks.
 
 constexpr Duration kQueueMemory = 3s;
+constexpr Duration kLeastBusyProof = 700ms;
 constexpr Duration kLongestGreeting = 10s;
 
 // A ping's number is the time at which it was sent, and wraps.
@@ -251,9 +252,13 @@ bool Peers::given_up(const Peer& peer, const Deadline& deadline, Time now) const
   if (now - peer.heard_at < Deadline::kWait && now - unproven_since(peer, deadline) >= Deadline::kLatest)
     return true;
   if (!peer.probed_at || may_yet_greet(peer, deadline, now)) return false;
-  // However late a request is, it does not hurry a node that has reason to be slow.
+  // A node that has reason to be slow gets a whole proof. One that is connected answers pings ahead of its
+  // queue, so its proof is shortened to keep the 2 s.
   const bool busy = peer.mid_handshake || now - long_queue_at_ < kQueueMemory;
-  if (busy && !peer.down && silence(peer, now) < Deadline::kProof) return false;
+  const bool has_time = peer.yet_to_greet() || peer.mid_handshake ||
+                        now < std::max(deadline.asked_at, peer.heard_at) + Deadline::kLatest;
+  if (busy && !peer.down && silence(peer, now) < (has_time ? Deadline::kProof : kLeastBusyProof))
+    return false;
   // A node that keeps answering a hello and then hanging up has been of no use since it first did.
   const Time failing_since = peer.down ? peer.lost_at.value_or(now) : *peer.probed_at;
   const Time useful_at = peer.down     ? std::min(peer.heard_at, failing_since)

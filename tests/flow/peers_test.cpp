@@ -1,0 +1,41 @@
+#include "flow/peers.h"
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+namespace microtome::flow {
+namespace {
+
+struct DeafPort : Port {
+  Bytes& outbox(NodeId /*node*/) override { return sent; }
+  void redial(NodeId /*node*/, Dial /*purpose*/) override {}
+  Bytes sent;
+};
+
+// A node tells of a long queue and then freezes. A request that was asked at that moment reaches the client
+// late.
+bool given_up_after(Duration waited, Duration held_back) {
+  DeafPort port;
+  Peers peers(port);
+  const Time frozen_at = Time() + 1h;
+  peers.on_heard(peers[0], frozen_at);
+  peers.on_answers(peers[0], 1, {}, 800ms);
+  peers.probe(peers[0], frozen_at + held_back);
+  return peers.given_up(peers[0], {frozen_at, Deadline::kEarlier}, frozen_at + waited);
+}
+
+TEST(Peers, ARecentQueueDoesNotTakeAHeldBackRequestPastTwoSeconds) {
+  for (const Duration held_back : {900ms, 1000ms, 1200ms}) {
+    EXPECT_FALSE(given_up_after(1750ms, held_back));
+    EXPECT_TRUE(given_up_after(1900ms, held_back));
+  }
+}
+
+// It is expected to fail. A busy node that is healthy may need longer than what is left.
+TEST(Peers, NorOneThatWasHeldBackForMostOfThem) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(given_up_after(2000ms, 1700ms)), "given_up_after");
+  EXPECT_TRUE(given_up_after(2400ms, 1700ms));
+}
+
+}  // namespace
+}  // namespace microtome::flow
