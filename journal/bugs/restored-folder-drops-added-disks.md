@@ -41,6 +41,7 @@ The first form counted any disk, and a model as tester hid a missing one from `s
 **When none of the folder's own disks has the later list,** because all are blank or were left out, this entry once said that no fix was left: a search for labels would take back disks that were dropped on purpose.
 That was wrong. It is the list that should be searched for, not the disks. A dropped disk's list is older than the folder's and loses, and an added disk's is newer and wins, by the rule that was already there.
 So a starting node also reads its labels in the folders beside its own (`RealDisks.AFolderWhoseOwnDisksAreBlankFindsTheLaterListBesideThem` and the two tests after it).
+The first form read any file called `label`. Beside a FUSE mount that shows a disk image under every name, that delayed the start by seconds, so only small files are read.
 It does not search every mount: that would wake automounts, and would find the disks of a restore drill on the same machine.
 
 **Still open** in two cases. The added disks may lie under another parent folder. Or no label has a list, because the folder was restored before 0.4.0 or a later release first ran.

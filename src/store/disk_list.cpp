@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "store/file_system.h"
 #include "store/format.h"
@@ -20,8 +21,9 @@ std::vector<LabelledDisk> labelled_neighbours(std::span<const Path> disks, const
     for (const std::string& name : FileSystem::real()->list(parent).value_or(std::vector<std::string>())) {
       const Path file = parent / name / "label";
       struct stat about{};
-      // Other users may be able to make folders there, so only a file of the node's own user counts.
-      if (::lstat(file.c_str(), &about) != 0 || !S_ISREG(about.st_mode) || about.st_uid != ::geteuid())
+      // Anything may lie there, so only a small file of the node's own user counts.
+      if (::lstat(file.c_str(), &about) != 0 || !S_ISREG(about.st_mode) || about.st_uid != ::geteuid() ||
+          std::cmp_greater(about.st_size, kMiB))
         continue;
       const auto label = parse_label(bytes_of(read_file(file).value_or("")));
       if (label && label->cluster_id == cluster_id && label->node == node)

@@ -251,6 +251,14 @@ TEST_F(RealDisks, ANeighbourThatWasDroppedOrIsAnotherNodesIsLeftAlone) {
   EXPECT_EQ(disks[0].path, root / "a");
 }
 
+TEST_F(RealDisks, ALargeFileBesideTheDisksIsNotReadAsALabel) {
+  open(1, {"a", "b"}, 2);
+  const std::vector disks{root / "a"};
+  ASSERT_EQ(labelled_neighbours(disks, "c", 1).size(), 2);
+  fs::resize_file(root / "b/label", 8 * kMiB);
+  EXPECT_EQ(labelled_neighbours(disks, "c", 1).size(), 1);
+}
+
 // It is expected to fail. No label has a list, so "b" may as well be a disk that was dropped, or a backup.
 TEST_F(RealDisks, AFolderWhoseDisksWereNeverToldOfAnotherFindsThatDisk) {
   ASSERT_TRUE(put(*open(1, {"a", "b"}), 7, all));
