@@ -6,6 +6,9 @@
 
 **Fix.** An answer that is too large is read 32 rows at a time, all at one revision, so it is still one snapshot.
 
-**Test.** `test_an_etcd_that_sends_little_at_a_time_is_read_in_pieces` runs only where `MICROTOME_OLDER_ETCD` names such a release. The etcd that we ship has no such limit.
+**Test.** `test_an_etcd_that_sends_little_at_a_time_is_read_in_pieces` runs only where `MICROTOME_OTHER_ETCD` names such a release, as in CI. The etcd that we ship has no such limit.
+
+**It came back with undelete,** which lets an entry hold several versions. Fixed pieces of 32 rows, batches of 64 keys and shared barriers could all pass the limit again: a search of 80 large entries asked for 7.8 MB.
+Refusing 3.4.16 was tried first, but that would have stopped clusters which follow 0.4.1's manual. Now any read that is too large is halved until it fits (`OtherEtcd.LargeEntriesAreReadInEveryWay`).
 
 **Cost.** None with that etcd.

@@ -18,7 +18,7 @@ constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kPeekTimeout = 1s;
 constexpr Duration kDoubtPause = 20ms;
 constexpr std::uint32_t kComparedRows = 1024;
-constexpr std::uint32_t kFewerRows = 32;   // The largest entries then stay within the 4 MiB of etcd 3.4.16.
+constexpr std::uint32_t kFewerRows = 32;
 constexpr std::size_t kMaxRoundKeys = 64;  // A transaction has at most 128 steps.
 
 std::string to_base64(const std::string& bytes) {
@@ -110,18 +110,29 @@ std::unexpected<Error> catalog_failed(const Error& error) {
 
 using Ask = std::function<Result<Json>(const EtcdHttp::Request&)>;
 
-// Some releases of etcd refuse to send a large answer. It is then read in pieces, all at the first's
-// revision.
+// Some releases of etcd refuse to send a large answer.
+template <class T>
+bool too_large(const Result<T>& answer) {
+  return !answer && answer.error().code == Code::overloaded;
+}
+
+// A range that is too large is read in pieces, all at the first's revision.
 Result<Json> read_range(Range range, const Ask& ask) {
   auto whole = ask(range_request(range));
-  if (whole || whole.error().code != Code::overloaded) return whole;
+  if (!too_large(whole)) return whole;
+  std::uint32_t most = kFewerRows;
   Json all{{"kvs", Json::array()}};
   Json& rows = all["kvs"];
   for (const std::size_t limit = range.limit; limit == 0 || rows.size() < limit;) {
-    range.limit = limit == 0 ? kFewerRows : std::min<std::size_t>(kFewerRows, limit - rows.size());
+    range.limit = limit == 0 ? most : std::min<std::size_t>(most, limit - rows.size());
     auto request = range_request(range);
     if (all.contains("header")) request.body["revision"] = std::to_string(revision_of(all));
-    const Json piece = MT_TRY(ask(request));
+    auto answer = ask(request);
+    if (too_large(answer) && most > 1) {
+      most /= 2;
+      continue;
+    }
+    const Json piece = MT_TRY(std::move(answer));
     all.emplace("header", piece.value("header", Json::object()));
     const Json found = piece.value("kvs", Json::array());
     rows.insert(rows.end(), found.begin(), found.end());
@@ -148,13 +159,18 @@ class EtcdKv final : public Kv {
     std::ignore = MT_TRY(read_after_barrier([&](const Ask& ask) -> Result<Json> {
       entries.clear();
       Json oldest;
-      for (std::size_t first = 0; first < keys.size(); first += kMaxRoundKeys) {
-        const auto some = keys.subspan(first, std::min(keys.size() - first, kMaxRoundKeys));
-        Json answer =
-            MT_TRY(ask({.path = "/v3/kv/txn", .body = {{"success", range_steps(some)}}, .harmless = true}));
+      for (std::size_t first = 0, most = kMaxRoundKeys; first < keys.size();) {
+        const auto some = keys.subspan(first, std::min(keys.size() - first, most));
+        auto reply = ask({.path = "/v3/kv/txn", .body = {{"success", range_steps(some)}}, .harmless = true});
+        if (too_large(reply) && some.size() > 1) {
+          most = some.size() / 2;
+          continue;
+        }
+        Json answer = MT_TRY(std::move(reply));
         for (std::size_t step = 0; step < some.size(); ++step)
           std::ranges::move(MT_TRY(entries_of_step(answer, step)), std::back_inserter(entries));
         if (first == 0 || revision_of(answer) < revision_of(oldest)) oldest = std::move(answer);
+        first += some.size();
       }
       return oldest;
     }));
@@ -189,6 +205,7 @@ class EtcdKv final : public Kv {
   struct Round {
     std::vector<std::string> keys;
     bool ended = false;
+    bool too_large = false;
     std::shared_ptr<const EtcdHttp::Answer> answer;  // Null if it failed.
   };
 
@@ -200,6 +217,7 @@ class EtcdKv final : public Kv {
   // etcd runs the read in its apply loop, so it is only for single keys.
   Result<std::vector<Entry>> read_with_barrier(const std::string& key) {
     const auto passed = barrier(Clock::now() + kReadBarrierTimeout, key);
+    if (too_large(passed)) return read_keys({&key, 1});
     if (!passed) return catalog_failed(passed.error());
     return entries_of_step(passed->answer->body, passed->step);
   }
@@ -237,6 +255,8 @@ class EtcdKv final : public Kv {
       if (!finished_.wait_until(lock, deadline, [&] { return round->ended || !in_flight_; })) break;
       if (!round->ended) MT_TRY(send(*round, deadline, lock));
       if (round->answer) return Passed{round->answer, place + 1};
+      if (key && round->too_large)
+        return fail(Code::overloaded, "the entries are too large to read together");
     }
     return fail(Code::unavailable, "no quorum answered");
   }
@@ -250,6 +270,8 @@ class EtcdKv final : public Kv {
     in_flight_ = false;
     round.ended = true;
     finished_.notify_all();
+    round.too_large = !round.keys.empty() && too_large(answer);
+    if (round.too_large) return {};
     round.answer = std::make_shared<const EtcdHttp::Answer>(MT_TRY(std::move(answer)));
     return {};
   }

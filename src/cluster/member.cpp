@@ -29,8 +29,7 @@ Address address_of(const std::string& text) { return Address::parse(text).value_
 
 using Version = std::array<int, 3>;
 
-constexpr Version kOldestEtcd{
-    3, 4, 23};  // 3.4.16 refuses to send over 4 MiB, which a page of large entries can be.
+constexpr Version kOldestEtcd{3, 4, 16};  // No older one has been tested.
 constexpr Version kRenamedFlags{3, 6,
                                 0};  // It renamed the experimental flags, and 3.7 refuses the old names.
 

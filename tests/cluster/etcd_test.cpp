@@ -27,8 +27,9 @@ auto descriptors() { return std::ranges::distance(std::filesystem::directory_ite
 
 class Etcd : public testing::Test {
  protected:
+  virtual Result<Path> program() { return find_etcd(); }
   void SetUp() override {
-    const auto etcd = find_etcd();
+    const auto etcd = program();
     ASSERT_TRUE(etcd) << etcd.error().message;
     std::set<std::string> addresses;
     while (addresses.size() < 3) addresses.insert(Address{"127.0.0.1", ports_.hold_free({}).value()}.text());
@@ -81,6 +82,30 @@ class Etcd : public testing::Test {
   std::vector<std::string> endpoints_;
   std::unique_ptr<catalog::Kv> kv_;
 };
+
+// etcd 3.4.16 refuses to send an answer of over 4 MiB.
+class OtherEtcd : public Etcd {
+  Result<Path> program() override {
+    const char* other = std::getenv("MICROTOME_OTHER_ETCD");
+    return other != nullptr ? Path(other) : find_etcd();
+  }
+};
+
+TEST_F(OtherEtcd, LargeEntriesAreReadInEveryWay) {
+  const std::string value(900 * kKiB, 'v');
+  std::vector<std::string> keys;
+  for (int k = 0; k < 8; ++k) ASSERT_TRUE(put(keys.emplace_back(fmt::format("large/{}", k)), value));
+  const auto count = [](const auto& read) {
+    Result<std::vector<catalog::Entry>> entries;
+    wait_until([&] { return (entries = read()) || entries.error().code != Code::unavailable; }, 60s);
+    return entries ? entries->size() : 0;
+  };
+  EXPECT_EQ(count([&] { return kv_->read(Range::under("large/")); }), keys.size());
+  EXPECT_EQ(count([&] { return kv_->read_keys(keys); }), keys.size());
+  std::list<std::jthread> readers;  // They share barriers.
+  for (const std::string& key : keys)
+    readers.emplace_back([&] { EXPECT_EQ(count([&] { return kv_->read({key}); }), 1); });
+}
 
 TEST_F(Etcd, KeepsAnyBytesAndHonoursGuardsAndRanges) {
   std::string bytes;

@@ -130,14 +130,18 @@ def test_scans_are_listed_and_removed_when_the_members_file_system_is_full(tmp_p
     assert [scan["name"] for scan in json.loads(listing)["scans"]] == ["d"]
 
 
-@pytest.mark.skipif("MICROTOME_OLDER_ETCD" not in os.environ, reason="needs etcd 3.4.16")
-def test_an_etcd_that_sends_little_at_a_time_is_read_in_pieces(start_cluster, monkeypatch, tmp_path):
-    monkeypatch.setenv("MICROTOME_ETCD", posing_as("3.4.23", os.environ["MICROTOME_OLDER_ETCD"], tmp_path))
+@pytest.mark.skipif("MICROTOME_OTHER_ETCD" not in os.environ, reason="needs etcd 3.4.16")
+def test_an_etcd_that_sends_little_at_a_time_is_read_in_pieces(start_cluster, monkeypatch):
+    monkeypatch.setenv("MICROTOME_ETCD", os.environ["MICROTOME_OTHER_ETCD"])
     monkeypatch.syspath_prepend(BINARY.parents[1] / "python")
     microtome = pytest.importorskip("microtome")
     cluster = start_cluster(nodes=3)
     with microtome.connect(str(cluster.dir)) as client:
         for scan in range(80):
             client.ingest(f"s{scan}", np.ones((8, 8, 8), "uint16"), unit="x" * 60000)
+            client.ingest(
+                f"s{scan}", np.ones((8, 8, 8), "uint16"), unit="y" * 60000, replace=True, tags={"k": "v"}
+            )
     cluster("rebuild")
     assert len(cluster.json("ls")["scans"]) == 80
+    assert len(cluster.json("ls", "--where", "k=v")["scans"]) == 80

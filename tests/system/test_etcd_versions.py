@@ -18,13 +18,13 @@ def version_of(etcd):
     return [int(number) for number in re.findall(r"\d+", text)[:3]]
 
 
-@pytest.mark.parametrize("version", ["3.4.22", "3.3.27"])
+@pytest.mark.parametrize("version", ["3.4.15", "3.3.27"])
 def test_an_old_etcd_is_refused_by_name(deployment, tmp_path, version):
     deployment.env["MICROTOME_ETCD"] = posing_as(version, ETCD, tmp_path)
     deployment.init(founders=1)
     deployment.enrol(0)
     for command in (["node", "--dir", deployment.home(0) / "node"], ["up", "--dir", tmp_path / "local"]):
-        assert f"is etcd {version}, and 3.4.23 or later" in deployment(*command, status=2, timeout=30).stderr
+        assert f"is etcd {version}, and 3.4.16 or later" in deployment(*command, status=2, timeout=30).stderr
 
 
 def test_no_flags_are_guessed_for_an_etcd_that_fails_to_tell_its_version(deployment, tmp_path):
@@ -41,8 +41,6 @@ def test_no_flags_are_guessed_for_an_etcd_that_fails_to_tell_its_version(deploym
 @needs_other
 def test_etcd_is_upgraded_a_node_at_a_time_and_taken_back_by_a_rebuild(deployment, tmp_path):
     older, newer = sorted(map(str, (ETCD, OTHER)), key=version_of)
-    if version_of(older) < [3, 4, 23]:  # Earlier releases of Microtome ran it.
-        older = posing_as("3.4.23", older, tmp_path)
     names = []
 
     def ingest():
