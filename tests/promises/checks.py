@@ -79,8 +79,10 @@ def answers_match_one_committed_version(record):
     for op in sorted((op for op in record.reads("ok") if "crc" in op), key=lambda op: op["version"]):
         key = op["name"], op["version"]
         sources = known.get(key) or [source for source in doubtful if source["name"] == op["name"]]
-        if key not in known and record.mendings_of(op["name"], op["end"]):
-            sources = sources + known.get((op["name"], op["version"] - 1), [])
+        if key not in known:  # Each mending adds one version, which nobody need have read.
+            steps = range(len(record.mendings_of(op["name"], op["end"])))
+            earlier = (known.get((op["name"], op["version"] - 1 - step)) for step in steps)
+            sources = sources + next(filter(None, earlier), [])
         matches = [
             source
             for source in sources
