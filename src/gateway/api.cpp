@@ -111,7 +111,10 @@ Async<Result<Reply>> list_scans(Call call) {
 Async<Result<ops::Version>> open_scan(const std::shared_ptr<User>& user, const std::string& name,
                                       Time asked_at) {
   return on_pool(user->cluster().catalog_reads, user->cluster().give_up_at(asked_at),
-                 [user, name, asked_at] { return user->open(name, asked_at); });
+                 [user, name, asked_at, queued_at = Clock::now()]() -> Result<ops::Version> {
+                   if (ops::Version shared = user->opened_since(name, queued_at)) return shared;
+                   return user->open(name, asked_at);
+                 });
 }
 
 // Null if the user has `floor` or a later version open, which takes no read of the catalog. It looks again

@@ -124,6 +124,13 @@ ops::Version User::opened(const std::string& name, std::uint64_t min_version) {
   return known && known->record.info.version >= min_version ? known : nullptr;
 }
 
+ops::Version User::opened_since(const std::string& name, Time since) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = opened_.find(name);
+  if (found == opened_.end() || found->second.first <= since) return nullptr;
+  return found->second.second.value_or(nullptr);
+}
+
 std::optional<Error> User::missing(const std::string& name, Time since) {
   const std::scoped_lock lock(mutex_);
   const auto found = opened_.find(name);
@@ -144,13 +151,14 @@ void User::open_ahead(const std::string& name, std::uint64_t min_version) {
 
 // The side of a layout that has two is drawn for each open, so that a shared token's readers use both.
 Result<ops::Version> User::open(const std::string& name, Time asked_at) {
+  const Time began = Clock::now();
   const auto record = cluster_.opener_.open(*directory_->within({.asked_at = asked_at}), name);
   if (!record && record.error().code != Code::not_found) return std::unexpected(record.error());
   const auto seed = static_cast<std::uint16_t>(Runtime::real().random());
   Result<ops::Version> version = std::unexpected(record ? Error() : record.error());
   if (record) version = std::make_shared<const ops::OpenVersion>(*record, seed);
   const std::scoped_lock lock(mutex_);
-  opened_[name] = {Clock::now(), version};
+  opened_[name] = {version ? began : Clock::now(), version};
   const auto worth = [&](const auto& entry) {
     const auto& [opened_at, found] = entry.second;
     return std::pair(found || entry.first == name, opened_at);

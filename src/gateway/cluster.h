@@ -85,6 +85,8 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
   // What its last open of the name gave, if that is `min_version` or later, or null. With it, all of its
   // readers can do without the catalog.
   ops::Version opened(const std::string& name, std::uint64_t min_version = 0);
+  // What an open that began after `since` found, or null. It is as current as one made at that time.
+  ops::Version opened_since(const std::string& name, Time since);
 
   // Starts to open a scan for a request that must wait for its turn, unless a version that suits it is open.
   // The wait counts towards the request's 2 s, and may leave no time for the catalog.

@@ -57,7 +57,11 @@ def far_from(port, delay_s):
         thread.join()
         for each in (server, *writers):
             each.close()
-        loop.run_until_complete(asyncio.gather(*asyncio.all_tasks(loop), loop.create_task(asyncio.sleep(0))))
+        loop.run_until_complete(
+            asyncio.gather(
+                *asyncio.all_tasks(loop), loop.create_task(asyncio.sleep(0)), return_exceptions=True
+            )
+        )
         loop.close()
 
 
@@ -132,3 +136,20 @@ def test_slices_stop_when_their_callers_have_left(cluster):
             link.sendall(f"GET {path} HTTP/1.1\r\nAuthorization: Bearer {gateway.token}\r\n\r\n".encode())
     wait_until(at_rest, timeout=100)
     assert tiles_cut() - start < each * callers / 2
+
+
+@pytest.mark.timed
+@pytest.mark.skipif(MOST_FILES < 4096, reason="it needs a descriptor for each request")
+def test_a_rush_of_requests_shares_its_opens(cluster, tmp_path):
+    """One by one, on the gateway's 32 threads, these opens would take over 3 s."""
+    token = cluster.json("token", "create", "rushing")["token"]
+    request = f"GET /v1/scans/a HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n".encode()
+    with contextlib.ExitStack() as stack:
+        ports = [stack.enter_context(far_from(port, 0.1)) for port in seeds(cluster)]
+        far = {"format": 1, "seeds": [f"127.0.0.1:{port}" for port in ports]}
+        (tmp_path / "far.json").write_text(json.dumps(far))
+        gateway = stack.enter_context(another_gateway(Program(tmp_path / "far.json"), token))
+        links = [stack.enter_context(socket.create_connection(gateway.address, 20)) for _ in range(1000)]
+        for link in links:
+            link.sendall(request)
+        assert {link.recv(12) for link in links} == {b"HTTP/1.1 200"}
