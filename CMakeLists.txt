@@ -11,10 +11,9 @@ include(cmake/toolchain.cmake)
 include(cmake/modules.cmake)
 
 # Each module uses only those before it.
-foreach(module base geometry wire flow store catalog ops client control node cluster formats import backup gateway bench cli receiver)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${module}/CMakeLists.txt)
-    add_subdirectory(src/${module})
-  endif()
+foreach(module base reference geometry wire flow store catalog ops client node control access cluster formats import backup
+               gateway bench cli receiver)
+  add_subdirectory(src/${module})
 endforeach()
 
 # A sanitizer's runtime cannot be loaded into an ordinary program, such as Python.

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "catalog/etcd.h"
-#include "cluster/local_plan.h"
+#include "cluster/local/local_plan.h"
 
 namespace microtome {
 namespace {
@@ -34,7 +34,7 @@ void measure(const char* way, std::size_t callers, const std::function<bool()>& 
 
 Result<> run(const Path& dir) {
   const auto plan = MT_TRY(cluster::LocalPlan::load(dir));
-  const std::string member = MT_TRY(cluster::Address::parse(plan.address(0))).text(cluster::Service::catalog);
+  const std::string member = MT_TRY(Address::parse(plan.address(0))).text(Service::catalog);
   catalog::EtcdHttp http({plan.charter.authority.cert_pem, plan.identity.cert_pem, plan.identity.key_pem});
   const auto kv = catalog::make_etcd_kv(
       http, [&] { return std::vector{member}; }, [](const auto&, auto) { return true; });

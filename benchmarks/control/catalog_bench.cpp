@@ -2,7 +2,8 @@
 //
 //   catalog_bench CLUSTER fill FIRST END    ingests the scans numbered from FIRST up to END
 //   catalog_bench CLUSTER spread SCANS      the same from 0, with enough extents for a segment on every disk
-//   catalog_bench CLUSTER plant SCANS NODE  writes scans and markers straight to a stopped local node's
+//   catalog_bench CLUSTER plant SCANS NODE  writes scans and commit records straight to a stopped local
+//   node's
 //                                           disks, so that its next start rebuilds the catalog from them
 //   catalog_bench CLUSTER time SCANS        times open, list and status, and the nodes' CPU at rest
 //   catalog_bench CLUSTER rush SCANS        400 new clients, which know three seeds, each open ten scans
@@ -11,9 +12,9 @@
 #include <latch>
 #include <thread>
 
-#include "client/directory.h"
-#include "control/marker_shelf.h"
-#include "control/view.h"
+#include "catalog/directory.h"
+#include "control/members/cluster_view.h"
+#include "control/names/commit_store.h"
 #include "formats/phantom_source.h"
 
 namespace microtome {
@@ -95,7 +96,7 @@ struct NoRouter final : wire::Router {
 // Each scan has one extent, whose bytes are never read.
 void plant(const Path& cluster, std::uint32_t scans, NodeId node) {
   const NodeId nodes = Json::parse(must(read_file(cluster / "client.json"))).at("seeds").size();
-  control::View view;
+  control::ClusterView view;
   catalog::Layout layout;
   for (NodeId member = 0; member < nodes; ++member) {
     view.members[member] = {member};
@@ -109,8 +110,8 @@ void plant(const Path& cluster, std::uint32_t scans, NodeId node) {
   const auto store = must(store::Store::open(options));
   NoRouter router;
   const control::SharedView nobody({}, {});
-  control::RecordShelf records(router, *store);
-  control::MarkerShelf shelf(router, *store, records, nobody);
+  control::VersionRecords records(router, *store);
+  control::CommitStore commits(router, *store, records, nobody);
   for (std::uint32_t number = 0; number < scans; ++number) {
     const catalog::ScanRecord record{{.name = scan_name(number),
                                       .version = 1,
@@ -118,8 +119,8 @@ void plant(const Path& cluster, std::uint32_t scans, NodeId node) {
                                       .attributes = attributes_of(number)},
                                      number,
                                      layout};
-    if (std::ranges::count(view.keepers(record.info.name, control::kKeepers), node) > 0) {
-      must(shelf.offer({.name = record.info.name, .stamp_ms = 1, .version = 1, .record = record}, false));
+    if (std::ranges::count(view.replicas(record.info.name, control::kMetadataReplicas), node) > 0) {
+      must(commits.offer({.name = record.info.name, .stamp_ms = 1, .version = 1, .record = record}, false));
     }
     if (std::ranges::count(record.placement()->holders(0), node) == 0) continue;
     if (!store->extents(record.id()).empty()) continue;
@@ -148,7 +149,7 @@ void time_rest(wire::Rpc& rpc, const catalog::Roster& roster, NodeId controller)
              others_s * percent / static_cast<double>(roster.size() - 1));
 }
 
-void time_searches(client::Directory& directory, std::uint32_t scans) {
+void time_searches(catalog::Directory& directory, std::uint32_t scans) {
   constexpr int kSearches = 15;
   const std::vector<ListOptions> searches{
       {.contains = "absent"},
@@ -170,7 +171,7 @@ void time_searches(client::Directory& directory, std::uint32_t scans) {
 
 void time_all(const ClientConfig& config, std::uint32_t scans) {
   const auto rpc = must(wire::Rpc::start({config.token, config.ca_pem}));
-  const auto directory = client::Directory::make(*rpc, config.seeds);
+  const auto directory = catalog::Directory::make(*rpc, config.seeds);
   Json status;
   fmt::print("status: {:.0f} ms\n",
              time_ms([&] { status = must(directory->call("cluster.status", Json::object())); }));
@@ -182,7 +183,7 @@ void time_all(const ClientConfig& config, std::uint32_t scans) {
   times_ms.resize(kCrowd);
   in_parallel(kCrowd, [&](int k) {
     times_ms[k] = time_ms(
-        [&] { must(client::Directory::make(*rpc, config.seeds)->open(scan_name(mix64(k) % scans))); });
+        [&] { must(catalog::Directory::make(*rpc, config.seeds)->open(scan_name(mix64(k) % scans))); });
   });
   print_spread("400 opens at once", times_ms);
   fmt::print("first 100 names: {:.0f} ms\n", time_ms([&] { must(directory->list({.limit = 100})); }));
@@ -201,7 +202,7 @@ void rush(ClientConfig config, std::uint32_t scans) {
   std::vector<double> times_ms(kCrowd);
   in_parallel(kCrowd, [&](int k) {
     const auto rpc = must(wire::Rpc::start({config.token, config.ca_pem}));
-    const auto directory = client::Directory::make(*rpc, config.seeds);
+    const auto directory = catalog::Directory::make(*rpc, config.seeds);
     ready.arrive_and_wait();
     times_ms[k] = time_ms([&] {
       outcomes[k] = [&]() -> Result<> {

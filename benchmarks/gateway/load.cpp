@@ -10,9 +10,9 @@
 #include "base/checksum.h"
 #include "base/json.h"
 #include "base/types.h"
-#include "bench/reference/reference.h"
 #include "bench/relay_client.h"
 #include "microtome/client.h"
+#include "reference/reference.h"
 
 namespace microtome::load {
 

@@ -3,13 +3,13 @@
 #include <fstream>
 #include <numeric>
 
-#include "bench/reference/phantom.h"
-#include "bench/reference/reference.h"
 #include "common.h"
 #include "geometry/bricks.h"
 #include "geometry/cut.h"
 #include "geometry/extent.h"
 #include "geometry/levels.h"
+#include "reference/phantom.h"
+#include "reference/reference.h"
 
 namespace microtome::benchmarks {
 namespace {

@@ -7,13 +7,13 @@
 #include <latch>
 #include <thread>
 
-#include "bench/reference/phantom.h"
 #include "common.h"
 #include "geometry/bricks.h"
 #include "geometry/cut.h"
 #include "geometry/extent.h"
 #include "geometry/lattice.h"
 #include "geometry/reformat.h"
+#include "reference/phantom.h"
 
 namespace microtome::benchmarks {
 namespace {

@@ -54,8 +54,6 @@ struct SliceOptions {
   // bytes of the image and those needed beside it while merging. It must not block. An error ends the
   // request.
   std::function<Result<>(std::size_t image_bytes, std::size_t working_bytes)> admit{};
-  // Has no effect: slices that have to wait always start in order. To skip old ones, use `supersede`.
-  bool in_order = false;
   // For a plane that depends on the scan's geometry. It takes the request's place, and is called on the
   // client's thread with the version of each attempt. It must not block. An error ends the request.
   std::function<Result<SliceRequest>(const ScanInfo&)> place{};

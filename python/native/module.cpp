@@ -8,7 +8,7 @@
 
 #include "base/json.h"
 #include "base/shared_state.h"
-#include "client/edits.h"
+#include "catalog/edits.h"
 #include "formats/image.h"
 #include "formats/levels.h"
 #include "formats/phantom_source.h"

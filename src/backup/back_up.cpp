@@ -1,6 +1,6 @@
 #include "backup/copy.h"
 #include "backup/origin.h"
-#include "client/edits.h"
+#include "catalog/edits.h"
 
 namespace microtome::backup {
 namespace {
@@ -83,7 +83,7 @@ Result<bool> save_all(const Job& job, const BackupOptions& options, const Scans&
 
 struct Removal {
   Record record;
-  client::NameState state;
+  catalog::NameState state;
 };
 
 // Only the catalog's record of a removal counts. A name that is merely absent, or that the token may not see,
@@ -98,7 +98,7 @@ Result<std::vector<Removal>> find_removals(const Job& job, const Scans& present)
     if (!record && record.error().code != Code::not_found)
       job.report({home.filename(), Kind::failed, 0, record.error().message, record.error().code});
     if (!record) continue;
-    const auto state = job.directory.call(client::GetNameState(record->name));
+    const auto state = job.directory.call(catalog::GetNameState(record->name));
     if (!state && state.error().code == Code::denied) continue;
     if (MT_TRY(state).removed_version >= record->last_version) removals.push_back({*record, *state});
   }

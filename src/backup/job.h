@@ -6,7 +6,7 @@
 
 #include "backup/folder.h"
 #include "backup/throttle.h"
-#include "client/directory.h"
+#include "catalog/directory.h"
 
 namespace microtome::backup {
 
@@ -23,7 +23,7 @@ struct Outcome {
 
 struct Job {
   Client& client;
-  client::Directory& directory;
+  catalog::Directory& directory;
   Throttle& throttle;
   const Folder& folder;
   TransferOptions transfer;                    // Its progress is of one scan at a time.

@@ -1,6 +1,6 @@
 #include "backup/origin.h"
 
-#include "client/edits.h"
+#include "catalog/edits.h"
 
 namespace microtome::backup {
 namespace {
@@ -13,9 +13,9 @@ Result<std::string> ask(const Job& job, const char* method, const Json& fields, 
 Result<> ask_former_imports(const Job& job, FormerImports& imports) {
   for (const Path& home : MT_TRY(job.folder.homes())) {
     const Result<Record> record = Folder::read(home);
-    if (!record || !record->scan || !record->scan->attributes.contains(client::kImportId)) continue;
+    if (!record || !record->scan || !record->scan->attributes.contains(catalog::kImportId)) continue;
     if (job.transfer.stop.stop_requested()) return fail(Code::superseded, "interrupted");
-    const auto state = job.directory.call(client::GetNameState(record->name));
+    const auto state = job.directory.call(catalog::GetNameState(record->name));
     if (!state && state.error().code == Code::denied) continue;
     if (!MT_TRY(state).former_imports.empty()) imports[record->name] = state->former_imports;
   }

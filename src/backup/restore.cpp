@@ -1,6 +1,6 @@
 #include "backup/copy.h"
 #include "backup/origin.h"
-#include "client/edits.h"
+#include "catalog/edits.h"
 #include "client/voxel_summary.h"
 
 namespace microtome::backup {
@@ -31,7 +31,7 @@ std::unexpected<Error> no_copy() { return fail(Code::not_found, "the backup hold
 Result<Outcome> restore_absent(const Job& job, const Record& record, bool named) {
   const bool last = !record.removed && record.scan && record.scan->version == record.last_version;
   const std::uint64_t before = record.last_version - (last ? 1 : 0);
-  const client::NameState state = MT_TRY(job.directory.call(client::GetNameState(record.name)));
+  const catalog::NameState state = MT_TRY(job.directory.call(catalog::GetNameState(record.name)));
   if (state.version < before)
     MT_TRY(job.directory.call("scan.reserve", {{"name", record.name}, {"up_to", before}}));
   if (!named && record.removed) return Outcome{record.name};

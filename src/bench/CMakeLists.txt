@@ -1,4 +1,3 @@
-# reference/ is a library of its own, so that it shares no code with the fast path.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(mt_bench STATIC ${sources})
 target_link_libraries(mt_bench PUBLIC mt_reference mt_geometry mt_client mt_cluster zstd)

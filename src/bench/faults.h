@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bench/scenario.h"
-#include "cluster/local.h"
+#include "cluster/local/local.h"
 
 namespace microtome::bench {
 

@@ -7,7 +7,7 @@ namespace microtome::bench {
 Result<Testbed> Testbed::reach(const std::string& path) {
   Testbed testbed{.path = path, .config = MT_TRY(ClientConfig::load(path))};
   testbed.rpc = MT_TRY(wire::Rpc::start({.token = testbed.config.token, .ca_pem = testbed.config.ca_pem}));
-  testbed.directory = client::Directory::make(*testbed.rpc, testbed.config.seeds);
+  testbed.directory = catalog::Directory::make(*testbed.rpc, testbed.config.seeds);
   testbed.roster = MT_TRY(testbed.directory->roster());
   return testbed;
 }

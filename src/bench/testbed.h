@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "bench/scenario.h"
-#include "client/directory.h"
-#include "cluster/local.h"
+#include "catalog/directory.h"
+#include "cluster/local/local.h"
 
 namespace microtome::bench {
 
@@ -15,7 +15,7 @@ struct Testbed {
   ClientConfig config;
   std::optional<cluster::LocalCluster> local;  // Set if the benchmark owns the processes.
   std::unique_ptr<wire::Rpc> rpc;
-  std::unique_ptr<client::Directory> directory;
+  std::unique_ptr<catalog::Directory> directory;
   catalog::Roster roster;
 
   static Result<Testbed> reach(const std::string& path);

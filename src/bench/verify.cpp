@@ -5,10 +5,10 @@
 
 #include "base/checksum.h"
 #include "base/parallel.h"
-#include "bench/reference/phantom.h"
-#include "bench/reference/reference.h"
 #include "bench/timeline.h"
 #include "geometry/pyramid.h"
+#include "reference/phantom.h"
+#include "reference/reference.h"
 
 namespace microtome::bench {
 namespace {

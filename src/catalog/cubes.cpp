@@ -43,7 +43,8 @@ class Cells {
  public:
   explicit Cells(const Layout& layout)
       : layout_(layout),
-        count_(std::clamp<std::uint32_t>(std::bit_floor(layout.founders.size() / kLeastCell), 1, kMostCells)),
+        count_(std::clamp<std::uint32_t>(std::bit_floor(layout.initial_nodes.size() / kLeastCell), 1,
+                                         kMostCells)),
         members_(count_),
         entrants_(count_) {
     const bool one_rack = std::ranges::all_of(
@@ -52,18 +53,19 @@ class Cells {
       const Seat seat{member.node, one_rack ? 0 : member.rack};
       everyone_.push_back(seat);
       members_[of(member.node)].push_back(seat);
-      if (!founded(member.node)) entrants_[of(member.node)].push_back(member.node);
+      if (!is_initial(member.node)) entrants_[of(member.node)].push_back(member.node);
     }
-    for (const NodeId founder : layout.founders) entrants_[of(founder)].push_back(founder);
+    for (const NodeId initial : layout.initial_nodes) entrants_[of(initial)].push_back(initial);
   }
 
   // Nodes whose ids are consecutive, or a few apart as when racks are numbered in turn, are likely to share a
   // rack. The ids of a cell are mostly 17 apart, so it gets some of each rack either way.
   [[nodiscard]] std::uint32_t of(NodeId node) const { return (node - (node / kMostCells)) % count_; }
 
-  // The founders of `wanted` cells that the version draws, in the order in which its cubes are dealt to them.
+  // The initial nodes of `wanted` cells that the version draws, in the order in which its cubes are dealt to
+  // them.
   [[nodiscard]] std::vector<NodeId> deal(VersionId version, std::uint64_t wanted) const {
-    std::vector<NodeId> order = layout_.founders;
+    std::vector<NodeId> order = layout_.initial_nodes;
     std::ranges::sort(order, {}, [&](NodeId node) { return mix64(version + mix64(node + 1ULL)); });
     std::uint32_t drawn = 0;
     for (const NodeId node : order) {
@@ -73,11 +75,12 @@ class Cells {
     return order;
   }
 
-  // A node that has joined the cell since takes its share of the cubes, and a founder that has left passes
-  // its own to the rest.
+  // A node that has joined the cell since takes its share of the cubes, and an initial node that has left
+  // passes its own to the rest.
   [[nodiscard]] NodeId first_holder(std::uint64_t key, NodeId dealt) const {
     const std::uint32_t cell = of(dealt);
-    if (const NodeId drawn = rendezvous(key, entrants_[cell]).value_or(dealt); !founded(drawn)) return drawn;
+    if (const NodeId drawn = rendezvous(key, entrants_[cell]).value_or(dealt); !is_initial(drawn))
+      return drawn;
     if (std::ranges::binary_search(members_[cell], dealt, {}, &Seat::node)) return dealt;
     const auto& heirs = members_[cell].empty() ? everyone_ : members_[cell];
     return rendezvous(key, heirs | std::views::transform(&Seat::node)).value_or(dealt);
@@ -107,13 +110,15 @@ class Cells {
     std::uint32_t rack;  // 0 if it is unknown, or if there is only one.
   };
 
-  [[nodiscard]] bool founded(NodeId node) const { return std::ranges::binary_search(layout_.founders, node); }
+  [[nodiscard]] bool is_initial(NodeId node) const {
+    return std::ranges::binary_search(layout_.initial_nodes, node);
+  }
 
   const Layout& layout_;
   const std::uint32_t count_;
   std::vector<Seat> everyone_;
   std::vector<std::vector<Seat>> members_;
-  std::vector<std::vector<NodeId>> entrants_;  // The founders, present or not, and the later members.
+  std::vector<std::vector<NodeId>> entrants_;  // The initial nodes, present or not, and the later members.
 };
 
 }  // namespace

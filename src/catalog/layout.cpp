@@ -62,11 +62,11 @@ std::vector<NodeId> Layout::nodes() const {
 }
 
 bool Layout::outgrown() const {
-  const auto founded = [&](const Member& member) {
-    return std::ranges::binary_search(founders, member.node);
+  const auto is_initial = [&](const Member& member) {
+    return std::ranges::binary_search(initial_nodes, member.node);
   };
-  const std::size_t remaining = std::ranges::count_if(members, founded);
-  return has_cubes() && (members.size() >= 2 * founders.size() || 2 * remaining < founders.size());
+  const std::size_t remaining = std::ranges::count_if(members, is_initial);
+  return has_cubes() && (members.size() >= 2 * initial_nodes.size() || 2 * remaining < initial_nodes.size());
 }
 
 bool Layout::separates(std::span<const NodeId> some) const {
@@ -82,14 +82,14 @@ bool Layout::separates(std::span<const NodeId> some) const {
 
 Layout founded_on(std::vector<Layout::Member> members) {
   Layout layout{std::move(members)};
-  layout.founders = layout.nodes();
+  layout.initial_nodes = layout.nodes();
   return layout;
 }
 
 void to_json(Json& out, const Layout& layout) {
   out = layout.has_sides() ? describe_sides(layout) : describe_racks(layout);
   if (!layout.has_cubes()) return;
-  if (!layout.fresh()) out["founders"] = layout.founders;
+  if (!layout.fresh()) out["founders"] = layout.initial_nodes;
   out = {{"cubes", std::move(out)}};  // No earlier release can take it for a layout that it knows.
 }
 
@@ -97,7 +97,7 @@ void from_json(const Json& in, Layout& layout) {
   const bool cubes = in.contains("cubes");
   if (cubes) {
     layout = founded_on(parse_racks(in.at("cubes")));
-    layout.founders = in.at("cubes").value("founders", layout.founders);
+    layout.initial_nodes = in.at("cubes").value("founders", layout.initial_nodes);
   } else {
     layout = {in.contains("sides") ? parse_sides(in.at("sides")) : parse_racks(in)};
   }
@@ -105,7 +105,7 @@ void from_json(const Json& in, Layout& layout) {
     return nodes.size() >= 2 && nodes.size() <= Layout::kMaxMembers &&
            std::ranges::adjacent_find(nodes, std::greater_equal()) == nodes.end();
   };
-  if (!sound(layout.nodes()) || (cubes && !sound(layout.founders)))
+  if (!sound(layout.nodes()) || (cubes && !sound(layout.initial_nodes)))
     throw Json::other_error::create(501, "a layout needs at least two nodes, in rising order", &in);
 }
 

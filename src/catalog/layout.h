@@ -11,8 +11,8 @@
 
 namespace microtome::catalog {
 
-// Adding or dropping a node moves about that node's share. New versions get founders, and are placed by cubes
-// (format 3). Earlier releases stored layouts with seats (format 2) or with neither (format 1).
+// Adding or dropping a node moves about that node's share. New versions get initial nodes, and are placed by
+// cubes (format 3). Earlier releases stored layouts with seats (format 2) or with neither (format 1).
 struct Layout {
   static constexpr std::size_t kMaxMembers = 4096;
   static constexpr std::uint16_t kBench = 16;  // So many consecutive seats of each side share their extents.
@@ -25,15 +25,17 @@ struct Layout {
     std::optional<std::uint16_t> seat;
     auto operator<=>(const Member&) const = default;
   };
-  std::vector<Member> members;     // At least two, in rising order of node.
-  std::vector<NodeId> founders{};  // The nodes that the cubes were dealt to, members or not, in rising order.
+  std::vector<Member> members;  // At least two, in rising order of node.
+  std::vector<NodeId>
+      initial_nodes{};  // The nodes that the cubes were dealt to, members or not, in rising order.
 
   [[nodiscard]] bool has_sides() const { return !members.empty() && members.front().seat; }
-  [[nodiscard]] bool has_cubes() const { return !founders.empty(); }
+  [[nodiscard]] bool has_cubes() const { return !initial_nodes.empty(); }
   [[nodiscard]] std::vector<NodeId> nodes() const;
-  // Whether the members are just the founders, so that the cubes are spread as evenly as they can be.
-  [[nodiscard]] bool fresh() const { return founders == nodes(); }
-  // Whether the members have doubled, or most founders have gone. The cells are then far from their size.
+  // Whether the members are just the initial nodes, so that the cubes are spread as evenly as they can be.
+  [[nodiscard]] bool fresh() const { return initial_nodes == nodes(); }
+  // Whether the members have doubled, or most initial nodes have gone. The cells are then far from their
+  // size.
   [[nodiscard]] bool outgrown() const;
   // Whether no extent of any version can have both of its holders among these members.
   [[nodiscard]] bool separates(std::span<const NodeId> some) const;

@@ -1,7 +1,7 @@
 #include "cli/admin.h"
 
 #include "client/known_nodes.h"
-#include "cluster/voters.h"
+#include "cluster/etcd/voters.h"
 
 namespace microtome::cli {
 
@@ -12,8 +12,8 @@ Result<Admin> Admin::connect(ClientConfig config) {
   admin.config_ = std::move(config);
   admin.rpc_ = MT_TRY(wire::Rpc::start({admin.config_.token, admin.config_.ca_pem}));
   admin.directory_ =
-      client::Directory::make(*admin.rpc_, admin.config_.seeds, Runtime::real(),
-                              ClientOptions().open_patience, client::spare_seeds(admin.config_));
+      catalog::Directory::make(*admin.rpc_, admin.config_.seeds, Runtime::real(),
+                               ClientOptions().open_patience, client::spare_seeds(admin.config_));
   return admin;
 }
 

@@ -40,14 +40,14 @@ class Admin {
   Result<std::set<std::string>> damaged_scans();
 
   wire::Rpc& rpc() { return *rpc_; }
-  client::Directory& directory() { return *directory_; }
+  catalog::Directory& directory() { return *directory_; }
 
  private:
   void remember_nodes();
 
   ClientConfig config_;
   std::unique_ptr<wire::Rpc> rpc_;
-  std::unique_ptr<client::Directory> directory_;
+  std::unique_ptr<catalog::Directory> directory_;
   std::unique_ptr<std::atomic_flag> remembered_ = std::make_unique<std::atomic_flag>();
 };
 

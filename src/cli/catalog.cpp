@@ -2,33 +2,34 @@
 #include "client/known_nodes.h"
 #include "cluster/call_all.h"
 #include "cluster/config.h"
-#include "cluster/founding.h"
+#include "cluster/etcd/founding.h"
 
 namespace microtome::cli {
 namespace {
 
-constexpr Duration kCardTimeout = 2s;
+constexpr Duration kStatusTimeout = 2s;
 constexpr Duration kResetTimeout = 30s;
 
 // Asks the seeds, the spare seeds if none of those answers, and then the members that they name. It needs no
 // quorum.
-Result<cluster::View> survey(wire::Rpc& rpc, const ClientConfig& config, cluster::Cards& cards) {
-  cluster::View view;
+Result<cluster::Membership> survey(wire::Rpc& rpc, const ClientConfig& config,
+                                   cluster::MemberStatuses& statuses) {
+  cluster::Membership view;
   std::optional<Error> refusal;
   const auto ask = [&](const auto& addresses) -> Result<> {
     for (const auto& [address, answer] : cluster::try_all(rpc, {addresses.begin(), addresses.end()},
-                                                          "catalog.card", Json::object(), kCardTimeout)) {
+                                                          "catalog.card", Json::object(), kStatusTimeout)) {
       if (!answer && (!refusal || refusal->code == Code::unavailable)) refusal = answer.error();
       if (!answer) continue;
-      const auto card = MT_TRY(decode<cluster::Card>(answer->fields));
-      if (card.view.newer_than(view)) view = card.view;
-      cards[card.address] = card;
+      const auto member_status = MT_TRY(decode<cluster::MemberStatus>(answer->fields));
+      if (member_status.view.newer_than(view)) view = member_status.view;
+      statuses[member_status.address] = member_status;
     }
     return {};
   };
   MT_TRY(ask(config.seeds));
-  if (cards.empty()) MT_TRY(ask(client::spare_seeds(config)));
-  if (cards.empty() && refusal) {
+  if (statuses.empty()) MT_TRY(ask(client::spare_seeds(config)));
+  if (statuses.empty() && refusal) {
     return fail(refusal->code, "{}{}", refusal->message,
                 refusal->code == Code::unavailable ? "; name a running node with --seed" : "");
   }
@@ -38,19 +39,20 @@ Result<cluster::View> survey(wire::Rpc& rpc, const ClientConfig& config, cluster
   return view;
 }
 
-void print(const cluster::View& view, const cluster::Cards& cards, const Globals& globals) {
-  const bool quorum = cluster::ready_voters(view, cards) >= view.quorum();
+void print(const cluster::Membership& view, const cluster::MemberStatuses& statuses, const Globals& globals) {
+  const bool quorum = cluster::ready_voters(view, statuses) >= view.quorum();
   Json members = Json::array();
   std::string text = quorum ? "A quorum of the catalog's voters is running." : "The catalog has no quorum.";
   for (const auto& [role, addresses] :
        {std::pair("voter", view.voters), std::pair("learner", view.learners)}) {
     for (const std::string& address : addresses) {
-      members.push_back({{"address", address}, {"role", role}, {"state", state_of(address, cards)}});
-      text += fmt::format("\n{:7}  {:7}  {}", role, state_of(address, cards), address);
+      members.push_back({{"address", address}, {"role", role}, {"state", state_of(address, statuses)}});
+      text += fmt::format("\n{:7}  {:7}  {}", role, state_of(address, statuses), address);
     }
   }
   std::set<std::string> alarms;
-  for (const auto& [address, card] : cards) alarms.insert(card.alarms.begin(), card.alarms.end());
+  for (const auto& [address, member_status] : statuses)
+    alarms.insert(member_status.alarms.begin(), member_status.alarms.end());
   for (const std::string& alarm : alarms) text += fmt::format("\netcd has raised its {} alarm.", alarm);
   globals.print({{"generation", std::to_string(view.generation)},
                  {"quorum", quorum},
@@ -60,10 +62,10 @@ void print(const cluster::View& view, const cluster::Cards& cards, const Globals
 }
 
 // A node that is cut off from a working quorum would take it for lost, and accept a reset.
-std::string sees_most_voters(wire::Rpc& rpc, const cluster::View& view, std::string otherwise) {
+std::string sees_most_voters(wire::Rpc& rpc, const cluster::Membership& view, std::string otherwise) {
   std::size_t most = 0;
   for (const auto& [address, health] :
-       cluster::call_all(rpc, view.voters, "catalog.health", Json::object(), 2 * kCardTimeout)) {
+       cluster::call_all(rpc, view.voters, "catalog.health", Json::object(), 2 * kStatusTimeout)) {
     const std::size_t voters = health.value("voters", std::size_t{0});
     if (voters <= most) continue;
     most = voters;
@@ -86,16 +88,16 @@ Result<> reset_with_key(const Path& dir, const Globals& globals) {
 Result<> run(bool reset, const Globals& globals) {
   const ClientConfig config = MT_TRY(globals.config());
   const auto rpc = MT_TRY(wire::Rpc::start({config.token, config.ca_pem}));
-  cluster::Cards cards;
-  const cluster::View view = MT_TRY(survey(*rpc, config, cards));
-  wire::Peer peer{.address = cards.begin()->first};
-  if (const auto answer = rpc->call(peer, "cluster.roster", {}, kCardTimeout))
+  cluster::MemberStatuses statuses;
+  const cluster::Membership view = MT_TRY(survey(*rpc, config, statuses));
+  wire::Peer peer{.address = statuses.begin()->first};
+  if (const auto answer = rpc->call(peer, "cluster.roster", {}, kStatusTimeout))
     client::remember_nodes(config.ca_pem, answer->fields.at("nodes"));
   if (!reset) {
-    print(view, cards, globals);
+    print(view, statuses, globals);
     return {};
   }
-  if (cluster::ready_voters(view, cards) >= view.quorum())
+  if (cluster::ready_voters(view, statuses) >= view.quorum())
     peer.address = sees_most_voters(*rpc, view, peer.address);
   return reset_at(*rpc, peer, globals);
 }

@@ -1,6 +1,6 @@
+#include "base/json_file.h"
 #include "cli/command.h"
 #include "cluster/config.h"
-#include "cluster/json_file.h"
 
 namespace microtome::cli {
 namespace {
@@ -15,33 +15,33 @@ struct Options {
 };
 
 // The folder's own authority, so that a renewal needs no change in browsers, or else a new one.
-Result<cluster::Identity> authority_in(const Path& dir, const std::string& name,
-                                       const std::vector<cluster::Address>& hosts) {
+Result<access::Identity> authority_in(const Path& dir, const std::string& name,
+                                      const std::vector<Address>& hosts) {
   const auto key_pem = read_file(dir / kAuthorityKey);
-  if (key_pem) return cluster::Identity{MT_TRY(read_file(dir / kAuthority)), *key_pem};
+  if (key_pem) return access::Identity{MT_TRY(read_file(dir / kAuthority)), *key_pem};
   if (key_pem.error().code != Code::not_found) return std::unexpected(key_pem.error());
-  auto authority = MT_TRY(cluster::make_gateway_authority(name, hosts));
-  MT_TRY(cluster::make_private_folder(dir));
+  auto authority = MT_TRY(access::make_gateway_authority(name, hosts));
+  MT_TRY(make_private_folder(dir));
   MT_TRY(write_file_durably(dir / kAuthority, authority.cert_pem));
   MT_TRY(write_file_durably(dir / kAuthorityKey, authority.key_pem));
   return authority;
 }
 
 Result<> issue(const Options& options, const Globals& globals) {
-  std::string name = "Microtome gateways " + cluster::random_hex(4);
+  std::string name = "Microtome gateways " + access::random_hex(4);
   if (!options.join_file.empty())
     name += " of " + MT_TRY(cluster::Charter::load(options.join_file)).cluster_id;
-  std::vector<cluster::Address> hosts;
+  std::vector<Address> hosts;
   hosts.reserve(options.hosts.size());
   for (const std::string& host : options.hosts) {
-    const bool bare_ip = cluster::Address{host}.is_ip();
-    hosts.push_back(bare_ip ? cluster::Address{host} : MT_TRY(cluster::Address::parse(host)));
+    const bool bare_ip = Address{host}.is_ip();
+    hosts.push_back(bare_ip ? Address{host} : MT_TRY(Address::parse(host)));
   }
   const Path dir = options.dir;
   const std::string ca = dir / kAuthority;
   const std::string cert = dir / "server.pem";
   const std::string key = dir / "server-key.pem";
-  const auto identity = cluster::issue_gateway_certificate(MT_TRY(authority_in(dir, name, hosts)), hosts);
+  const auto identity = access::issue_gateway_certificate(MT_TRY(authority_in(dir, name, hosts)), hosts);
   if (!identity) {
     return fail(Code::invalid,
                 "{} cannot sign for these hosts ({}); name another --dir to make a new authority", ca,
@@ -49,10 +49,10 @@ Result<> issue(const Options& options, const Globals& globals) {
   }
   MT_TRY(write_file_durably(cert, identity->cert_pem));
   MT_TRY(write_file_durably(key, identity->key_pem));
-  globals.print({{"ca", ca}, {"cert", cert}, {"key", key}, {"days", cluster::kGatewayCertificateDays}},
+  globals.print({{"ca", ca}, {"cert", cert}, {"key", key}, {"days", access::kGatewayCertificateDays}},
                 fmt::format("Give the gateway --tls-cert {} --tls-key {}\nBrowsers must trust {}\n"
                             "Keep {} off the gateway, and repeat this command within {} days",
-                            cert, key, ca, (dir / kAuthorityKey).string(), cluster::kGatewayCertificateDays));
+                            cert, key, ca, (dir / kAuthorityKey).string(), access::kGatewayCertificateDays));
   return {};
 }
 

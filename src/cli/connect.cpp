@@ -3,10 +3,10 @@
 #include <ctime>
 #include <sstream>
 
+#include "base/address.h"
 #include "base/files.h"
 #include "base/types.h"
 #include "cli/command.h"
-#include "cluster/address.h"
 
 namespace microtome::cli {
 
@@ -28,7 +28,7 @@ Time process_start() {
 Result<ClientConfig> Globals::config() const {
   ClientConfig config = MT_TRY(ClientConfig::load(cluster));
   for (const std::string& seed : seeds)
-    config.seeds.insert(config.seeds.begin(), MT_TRY(cluster::Address::parse(seed)).text());
+    config.seeds.insert(config.seeds.begin(), MT_TRY(Address::parse(seed)).text());
   return config;
 }
 

@@ -1,6 +1,6 @@
 #include "cli/command.h"
 #include "cli/seeds.h"
-#include "cluster/deploy.h"
+#include "cluster/joining/deploy.h"
 
 namespace microtome::cli {
 namespace {

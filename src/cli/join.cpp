@@ -3,7 +3,7 @@
 
 #include "cli/admin.h"
 #include "cli/seeds.h"
-#include "cluster/deploy.h"
+#include "cluster/joining/deploy.h"
 #include "store/file_system.h"
 #include "store/store.h"
 

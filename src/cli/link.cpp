@@ -1,6 +1,6 @@
 #include "cli/admin.h"
 #include "cli/life.h"
-#include "cluster/local.h"
+#include "cluster/local/local.h"
 #include "gateway/links.h"
 
 namespace microtome::cli {

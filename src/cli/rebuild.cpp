@@ -12,7 +12,7 @@ Result<> rebuild(const Options& options, const Globals& globals) {
   const Json report = MT_TRY(MT_TRY(Admin::connect(globals))
                                  .call("cluster.rebuild", {{"force", options.force},
                                                            {"discard_unmarked", options.discard_unmarked}}));
-  std::string text = fmt::format("restored {} names from the markers on {} nodes",
+  std::string text = fmt::format("restored {} names from the commit records on {} nodes",
                                  dump(report.at("restored")), dump(report.at("nodes")));
   if (!report.at("silent").empty())
     text += fmt::format("\nnodes {} did not answer", dump(report.at("silent")));

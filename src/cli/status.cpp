@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "cli/admin.h"
-#include "cluster/local.h"
-#include "cluster/problems.h"
+#include "cluster/local/local.h"
+#include "cluster/monitoring/problems.h"
 
 namespace microtome::cli {
 namespace {

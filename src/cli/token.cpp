@@ -1,11 +1,11 @@
 #include <fmt/chrono.h>
 
+#include "base/address.h"
+#include "base/json_file.h"
 #include "cli/admin.h"
 #include "cli/life.h"
-#include "cluster/address.h"
 #include "cluster/call_all.h"
-#include "cluster/json_file.h"
-#include "cluster/local_plan.h"
+#include "cluster/local/local_plan.h"
 
 namespace microtome::cli {
 namespace {
@@ -22,21 +22,21 @@ struct Options {
 
 // A join file or a local cluster's plan holds the token key, so it serves when no admin token is left.
 Result<Admin> connect(const Globals& globals) {
-  const auto plan = cluster::load_json<cluster::LocalPlan>(globals.cluster);
+  const auto plan = load_json<cluster::LocalPlan>(globals.cluster);
   const auto charter = plan ? plan->charter : cluster::Charter::load(globals.cluster);
   if (!charter) return Admin::connect(globals);
   ClientConfig config = plan ? plan->client_config() : charter->client(charter->admin);
-  config.token = cluster::sign_token(cluster::new_grant("holder of the keys", "node"), charter->token_key);
+  config.token = access::sign_token(access::new_grant("holder of the keys", "node"), charter->token_key);
   for (const std::string& seed : globals.seeds)
-    config.seeds.insert(config.seeds.begin(), MT_TRY(cluster::Address::parse(seed)).text());
+    config.seeds.insert(config.seeds.begin(), MT_TRY(Address::parse(seed)).text());
   return Admin::connect(std::move(config));
 }
 
-std::string table(const std::vector<cluster::Grant>& grants) {
+std::string table(const std::vector<access::Grant>& grants) {
   constexpr const char* kRow = "{:16}  {:7}  {:7}  {:20}  {:16}  {}";
   std::string text = fmt::format(kRow, "ID", "STATE", "ROLE", "EXPIRES", "NAME", "PREFIX");
-  for (const cluster::Grant& grant : grants) {
-    const char* state = grant.expired(cluster::unix_seconds()) ? "expired" : "valid";
+  for (const access::Grant& grant : grants) {
+    const char* state = grant.expired(access::unix_seconds()) ? "expired" : "valid";
     const std::string expires =
         grant.expires_unix_s == 0 ? "never" : fmt::format("{:%FT%TZ}", fmt::gmtime(grant.expires_unix_s));
     text += "\n" + fmt::format(kRow, grant.id, grant.revoked ? "revoked" : state, grant.role, expires,

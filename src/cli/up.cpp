@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "cluster/local.h"
+#include "cluster/local/local.h"
 
 namespace microtome::cli {
 namespace {

@@ -1,8 +1,8 @@
 #include "client/box_reader.h"
 
-#include "client/blob_batch.h"
 #include "flow/pipeline.h"
 #include "geometry/levels.h"
+#include "ops/blob_batch.h"
 
 namespace microtome::client {
 namespace {
@@ -86,7 +86,7 @@ Result<> BoxReader::read(std::uint32_t level, const Box& box, bool rebuilds, Byt
   }
   blobs.spare(64);  // The decoder may read past a blob's end.
   const geometry::Grid grid = geometry::grid_of(shape_, level);
-  return for_each_blob(blobs.view(), [&](ExtentId extent, ByteView blob) {
+  return ops::for_each_blob(blobs.view(), [&](ExtentId extent, ByteView blob) {
     return geometry::copy_extent(shape_.type, blob, grid.box(grid.cell(extent)), voxels.span(), box);
   });
 }
@@ -121,7 +121,7 @@ Result<> BoxReader::rebuild(std::uint32_t level, const Box& box, Bytes& voxels, 
 
 Result<> BoxReader::fetch(const std::vector<ExtentId>& extents, Bytes& blobs, const std::stop_token& stop) {
   const auto keep = [&](ExtentId extent, ByteView blob) {
-    append_blob(blobs, extent, blob);
+    ops::append_blob(blobs, extent, blob);
     return Result<>();
   };
   for (;;) {

@@ -50,9 +50,9 @@ Result<std::unique_ptr<Client>> Client::connect(const ClientConfig& config, cons
   auto parts = std::make_unique<Parts>();
   parts->credentials = credentials;
   parts->rpc = MT_TRY(wire::Rpc::start(credentials));
-  parts->directory = client::Directory::make(*parts->rpc, config.seeds, Runtime::real(),
-                                             options.open_patience, client::spare_seeds(config));
-  parts->engine = MT_TRY(client::Engine::start(credentials, options));
+  parts->directory = catalog::Directory::make(*parts->rpc, config.seeds, Runtime::real(),
+                                              options.open_patience, client::spare_seeds(config));
+  parts->engine = MT_TRY(ops::Engine::start(credentials, options));
   parts->host =
       std::make_unique<client::ViewerHost>(*parts->engine, *parts->directory, config.ca_pem, options);
   parts->viewer = &parts->host->viewer();

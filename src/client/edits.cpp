@@ -1,18 +1,16 @@
-#include "client/edits.h"
+#include "catalog/edits.h"
 
 #include "client/parts.h"
 
 namespace microtome {
 namespace {
 
-using client::Edit;
-
-constexpr int kMostAttempts = 32;
+using catalog::Edit;
 
 Result<ScanInfo> apply(Client::Parts& parts, const std::string& name, const Edit& edit,
                        const CallOptions& call) {
   const auto directory = parts.directory->within({call.stop, call.asked_at.value_or(Clock::now())});
-  const auto record = MT_TRY(client::edit_scan(*directory, name, edit, call.stop));
+  const auto record = MT_TRY(catalog::edit_scan(*directory, name, edit, call.stop));
   parts.engine->loop().run([&] {
     parts.viewer->forget(name);
     // Only the floor is raised, since the engine may not know the record's nodes yet.
@@ -22,22 +20,6 @@ Result<ScanInfo> apply(Client::Parts& parts, const std::string& name, const Edit
 }
 
 }  // namespace
-
-Result<std::optional<catalog::ScanRecord>> client::edit_scan(Directory& directory, const std::string& name,
-                                                             const Edit& edit, const std::stop_token& stop) {
-  MT_TRY(check_scan_name(name));
-  for (int attempt = 0; attempt < kMostAttempts; ++attempt) {
-    const EditTicket ticket = MT_TRY(directory.call(BeginEdit(name)));
-    auto reply = directory.call(EditScan(name, ticket, edit));
-    if (!reply && (reply.error().code == Code::unavailable || reply.error().code == Code::overloaded ||
-                   stop.stop_requested())) {
-      return fail(reply.error().code, "cannot tell whether {} was changed: {}", dump(name),
-                  reply.error().message);
-    }
-    if (reply || reply.error().code != Code::superseded) return MT_TRY(std::move(reply)).record;
-  }
-  return fail(Code::overloaded, "{} is changing too fast; try again", dump(name));
-}
 
 Result<> Client::purge(const std::string& name, const CallOptions& call) {
   MT_TRY(apply(*parts_, name, {Edit::Kind::purge}, call));

@@ -39,7 +39,7 @@ class TimeLimit {
 };
 
 // Keeps the ingest pending until `done`. If the catalog has abandoned it, stops the work early.
-void renew(client::Directory& directory, const client::PendingIngest& ingest, client::Uploader& uploader,
+void renew(catalog::Directory& directory, const catalog::PendingIngest& ingest, client::Uploader& uploader,
            flow::Group& work, const std::stop_token& done) {
   while (sleep_for(kRenewalPeriod, done)) {
     uploader.keep_alive();
@@ -49,7 +49,7 @@ void renew(client::Directory& directory, const client::PendingIngest& ingest, cl
 }
 
 // Afterwards `ingest.layout` names the nodes that hold the scan.
-Result<ScanInfo> store(Client::Parts& parts, client::PendingIngest& ingest, Source& source,
+Result<ScanInfo> store(Client::Parts& parts, catalog::PendingIngest& ingest, Source& source,
                        const ScanInfo& blank, IngestOptions options) {
   const catalog::Roster roster =
       MT_TRY(parts.host->opener().read_roster(*parts.directory->within({options.stop}), ingest.layout));
@@ -86,7 +86,7 @@ Result<ScanInfo> store(Client::Parts& parts, client::PendingIngest& ingest, Sour
 
 // A commit that has been sent may land whatever its sender does next. So a stop races it with an order to
 // abandon the ingest, and then repeats the commit, which only reports who won.
-Result<catalog::ScanRecord> commit(client::Directory& directory, const client::PendingIngest& ingest,
+Result<catalog::ScanRecord> commit(catalog::Directory& directory, const catalog::PendingIngest& ingest,
                                    const ScanInfo& info, const std::stop_token& stop) {
   if (stop.stop_requested()) return flow::cancelled();
   auto record = directory.within({stop})->commit_ingest(ingest, info);
@@ -107,7 +107,7 @@ Result<catalog::ScanRecord> commit(client::Directory& directory, const client::P
 }
 
 // A commit that only a rival's has prevented is tried again, if it may replace the rival's version too.
-Result<catalog::ScanRecord> commit_over_rivals(client::Directory& directory, client::PendingIngest& ingest,
+Result<catalog::ScanRecord> commit_over_rivals(catalog::Directory& directory, catalog::PendingIngest& ingest,
                                                ScanInfo info, client::Replacement& replacement,
                                                const std::stop_token& stop) {
   for (;;) {
@@ -148,10 +148,10 @@ Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const I
     return fail(Code::invalid, "the memory budget must be at least {} MiB", kLeastMemoryBytes / kMiB);
   }
 
-  const client::IngestPlan plan{client::box_bytes(given.volume.type, {{}, given.volume.dims}),
-                                options.copy_of.has_value()};
+  const catalog::IngestPlan plan{client::box_bytes(given.volume.type, {{}, given.volume.dims}),
+                                 options.copy_of.has_value()};
   for (int attempt = 1;; ++attempt) {
-    client::PendingIngest ingest =
+    catalog::PendingIngest ingest =
         MT_TRY(parts_->directory->within({options.stop})->begin_ingest(name, options.replace, plan));
     client::Replacement replacement(*parts_->directory, given, options);
     const Result<ScanInfo> blank = replacement.describe();

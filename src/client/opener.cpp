@@ -8,7 +8,7 @@ constexpr Duration kRosterLife = 5s;
 }  // namespace
 
 // Without a new roster the nodes that are known may still be enough, so only a stop is passed on.
-Result<catalog::ScanRecord> Opener::open(Directory& directory, const std::string& name) {
+Result<catalog::ScanRecord> Opener::open(catalog::Directory& directory, const std::string& name) {
   catalog::ScanRecord record = MT_TRY(directory.open(name));
   if (!roster_is_due(record.layout)) return record;
   const auto roster = read_roster(directory, record.layout);
@@ -16,14 +16,15 @@ Result<catalog::ScanRecord> Opener::open(Directory& directory, const std::string
   return record;
 }
 
-std::vector<ScanHint> Opener::hints(Directory& directory, const std::vector<std::string>& names) {
+std::vector<catalog::ScanHint> Opener::hints(catalog::Directory& directory,
+                                             const std::vector<std::string>& names) {
   auto hints = directory.hints(names);
   if (!hints) return {};
   if (roster_is_due()) std::ignore = read_roster(directory);
   return *std::move(hints);
 }
 
-Result<catalog::Roster> Opener::read_roster(Directory& directory, const catalog::Layout& layout) {
+Result<catalog::Roster> Opener::read_roster(catalog::Directory& directory, const catalog::Layout& layout) {
   catalog::Roster roster = MT_TRY(directory.roster_for(layout));
   on_roster_(roster);
   std::unique_lock lock(mutex_);

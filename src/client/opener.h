@@ -5,7 +5,7 @@
 #include <mutex>
 #include <set>
 
-#include "client/directory.h"
+#include "catalog/directory.h"
 
 namespace microtome::client {
 
@@ -17,11 +17,11 @@ class Opener {
       : ca_pem_(std::move(ca_pem)), on_roster_(std::move(on_roster)) {}
 
   // These two also read the roster if that is old, or lacks a node of the version.
-  Result<catalog::ScanRecord> open(Directory& directory, const std::string& name);
+  Result<catalog::ScanRecord> open(catalog::Directory& directory, const std::string& name);
   // Empty if no node answers.
-  std::vector<ScanHint> hints(Directory& directory, const std::vector<std::string>& names);
+  std::vector<catalog::ScanHint> hints(catalog::Directory& directory, const std::vector<std::string>& names);
 
-  Result<catalog::Roster> read_roster(Directory& directory, const catalog::Layout& layout = {});
+  Result<catalog::Roster> read_roster(catalog::Directory& directory, const catalog::Layout& layout = {});
   // Whether the caller is to read the roster, which it then counts as read.
   bool roster_is_due(const catalog::Layout& layout = {});
 

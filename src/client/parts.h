@@ -3,17 +3,17 @@
 
 #include <memory>
 
-#include "client/directory.h"
-#include "client/engine.h"
+#include "catalog/directory.h"
 #include "client/viewer_host.h"
+#include "ops/engine.h"
 
 namespace microtome {
 
 struct Client::Parts {
   wire::Credentials credentials;
   std::unique_ptr<wire::Rpc> rpc;
-  std::unique_ptr<client::Directory> directory;
-  std::unique_ptr<client::Engine> engine;
+  std::unique_ptr<catalog::Directory> directory;
+  std::unique_ptr<ops::Engine> engine;
   std::unique_ptr<client::ViewerHost> host;
   client::Viewer* viewer = nullptr;  // The host's.
 

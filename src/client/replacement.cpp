@@ -82,9 +82,9 @@ bool has_other_values(const Volume& old, const Volume& volume) {
 }
 
 // An ingest outlasts an election, so this does too.
-Result<catalog::ScanRecord> read_current(Directory& directory, const std::string& name,
+Result<catalog::ScanRecord> read_current(catalog::Directory& directory, const std::string& name,
                                          const std::stop_token& stop) {
-  const Time end = Clock::now() + kIngestPatience;
+  const Time end = Clock::now() + catalog::kIngestPatience;
   for (;;) {
     auto record = directory.within({stop})->open(name);
     const bool passing =

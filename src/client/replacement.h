@@ -1,7 +1,7 @@
 // The rule that replacing a scan never loses its scaling, geometry or labels flag unasked.
 #pragma once
 
-#include "client/directory.h"
+#include "catalog/directory.h"
 
 namespace microtome::client {
 
@@ -13,7 +13,7 @@ Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const Inge
 // for a version that a rival commits meanwhile. The arguments must outlive it.
 class Replacement {
  public:
-  Replacement(Directory& directory, const ScanInfo& given, const IngestOptions& options)
+  Replacement(catalog::Directory& directory, const ScanInfo& given, const IngestOptions& options)
       : directory_(directory), given_(given), options_(options) {}
 
   // What to store, with its levels and tags. It reads the current version if that matters.
@@ -25,7 +25,7 @@ class Replacement {
   Result<> follow_rival(const Error& conflict, ScanInfo& stored);
 
  private:
-  Directory& directory_;
+  catalog::Directory& directory_;
   const ScanInfo& given_;
   const IngestOptions& options_;
   std::optional<std::uint64_t> seen_version_;  // 0 if the name had none. Absent if it was not read.

@@ -38,7 +38,7 @@ auto reach_of(const Json& report) {
 
 }  // namespace
 
-Result<Status> ask_status(Directory& directory, wire::Rpc& rpc, Runtime& runtime) {
+Result<Status> ask_status(catalog::Directory& directory, wire::Rpc& rpc, Runtime& runtime) {
   Status status{MT_TRY(directory.call("cluster.status", Json::object()))};
   status.first = status.report.value("reporter", status.first);
   if (has_catalog(status.report) && status.report.at("under_replicated") == 0) return status;

@@ -1,7 +1,7 @@
 // The cluster's status, as seen by a node that reaches the others.
 #pragma once
 
-#include "client/directory.h"
+#include "catalog/directory.h"
 
 namespace microtome::client {
 
@@ -14,6 +14,6 @@ struct Status {
 
 // A node takes all that it cannot reach for down, and their copies for missing. So if it reports such harm,
 // and one of them answers this client, others are asked too. The report that shows the most is kept.
-Result<Status> ask_status(Directory& directory, wire::Rpc& rpc, Runtime& runtime = Runtime::real());
+Result<Status> ask_status(catalog::Directory& directory, wire::Rpc& rpc, Runtime& runtime = Runtime::real());
 
 }  // namespace microtome::client

@@ -5,9 +5,9 @@
 #include "base/checksum.h"
 #include "base/shared_state.h"
 #include "base/sleep.h"
-#include "client/blob_batch.h"
 #include "flow/group.h"
 #include "flow/window.h"
+#include "ops/blob_batch.h"
 
 namespace microtome::client {
 namespace {
@@ -41,7 +41,7 @@ bool ends_ingest(const Error& error) {
 }
 
 // How many nodes have a share.
-std::size_t width(const PendingIngest& ingest, const ScanInfo& info) {
+std::size_t width(const catalog::PendingIngest& ingest, const ScanInfo& info) {
   const VersionId id = catalog::version_id(ingest.name, ingest.nonce);
   return catalog::Placement::of(ingest.layout, id, geometry::shape_of(info))->nodes().size();
 }
@@ -96,7 +96,7 @@ struct Uploader::Shared {
   }
 };
 
-Uploader::Uploader(std::span<const std::unique_ptr<wire::Rpc>> senders, const PendingIngest& ingest,
+Uploader::Uploader(std::span<const std::unique_ptr<wire::Rpc>> senders, const catalog::PendingIngest& ingest,
                    const ScanInfo& info, const catalog::Roster& roster, std::size_t memory_bytes)
     : batch_bytes_(std::clamp(memory_bytes / 3 / width(ingest, info), kKiB, kMostBatchBytes)),
       credits_(std::min(kMostNodeBytes / batch_bytes_, kMostCredits)),
@@ -160,10 +160,10 @@ Result<> Uploader::route(const std::shared_ptr<Link>& link, ExtentId extent, Byt
                          const std::stop_token& stop) {
   const std::scoped_lock lock(link->batch_mutex);
   if (link->failed) return {};
-  if (!link->batch.empty() && link->batch.size() + kBlobHeaderBytes + blob.size() > batch_bytes_)
+  if (!link->batch.empty() && link->batch.size() + ops::kBlobHeaderBytes + blob.size() > batch_bytes_)
     MT_TRY(flush(link, stop));
   if (link->batch.empty()) link->batch.spare(batch_bytes_);
-  append_blob(link->batch, extent, blob);
+  ops::append_blob(link->batch, extent, blob);
   return {};
 }
 
@@ -302,7 +302,7 @@ Result<Uploader::Replies> Uploader::ask_all(std::span<const NodeId> nodes, const
 }
 
 Result<catalog::Layout> Uploader::survivors() const {
-  catalog::Layout layout{{}, record_.layout.founders};
+  catalog::Layout layout{{}, record_.layout.initial_nodes};
   std::optional<Error> last;
   for (const auto& member : granted_.members) {
     const Link& link = *links_.at(member.node);

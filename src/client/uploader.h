@@ -13,7 +13,7 @@
 #include <thread>
 #include <vector>
 
-#include "client/directory.h"
+#include "catalog/directory.h"
 
 namespace microtome::client {
 
@@ -22,7 +22,7 @@ class Uploader {
  public:
   // `info` gives the version's shape. Batches stay within about `memory_bytes`: a third of it for those that
   // are being filled, and the rest for those in flight. Each node is called through one of the `senders`.
-  Uploader(std::span<const std::unique_ptr<wire::Rpc>> senders, const PendingIngest& ingest,
+  Uploader(std::span<const std::unique_ptr<wire::Rpc>> senders, const catalog::PendingIngest& ingest,
            const ScanInfo& info, const catalog::Roster& roster, std::size_t memory_bytes);
   ~Uploader();  // Asks the nodes to discard what was not sealed.
 

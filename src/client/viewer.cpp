@@ -22,7 +22,7 @@ auto rank(const OpenVersion& version) {
   return std::pair(version.record.info.version, version.record.layout_epoch);
 }
 
-auto rank(const ScanHint& hint) { return std::pair(hint.version, hint.layout_epoch); }
+auto rank(const catalog::ScanHint& hint) { return std::pair(hint.version, hint.layout_epoch); }
 
 Error went_back(const std::string& name, std::uint64_t floor) {
   return {Code::unavailable, fmt::format("the catalog has no version of {} as new as {}", dump(name), floor)};
@@ -172,7 +172,7 @@ void Viewer::notice_pause() {
     request->checked_by = now + kCheckTime;
     if (request->job || suits(*request)) continue;
     request->opens_before = scans_[request->name].opens;
-    request->gives_up_at = give_up_at(request->deadline.asked_at, now, patience_);
+    request->gives_up_at = catalog::give_up_at(request->deadline.asked_at, now, patience_);
   }
 }
 
@@ -205,7 +205,7 @@ void Viewer::dispatch(const std::shared_ptr<Request>& request) {
   if (!suits(*request)) scan.hand_over();
   const Time now = host_.now();
   const Time gives_up_at =
-      request->gives_up_at.value_or(give_up_at(request->deadline.asked_at, now, patience_));
+      request->gives_up_at.value_or(catalog::give_up_at(request->deadline.asked_at, now, patience_));
   request->gives_up_at = gives_up_at;
   const Time checked_by = std::min(scan.checked_by, request->checked_by);
   if (!suits(*request)) {
@@ -265,7 +265,7 @@ void Viewer::wake() {
     } else if (const Time until = host_.heard_out_at(request->began); now < until) {
       wait(*request, until);
     } else {
-      abort(request, cluster_is_silent());
+      abort(request, catalog::cluster_is_silent());
     }
   }
 }
@@ -457,15 +457,15 @@ void Viewer::poll() {
 }
 
 void Viewer::check(const std::vector<std::string>& names, const std::function<void()>& then) {
-  host_.ask_hints(names, [this, names, then, now = host_.now()](std::span<const ScanHint> hints) {
+  host_.ask_hints(names, [this, names, then, now = host_.now()](std::span<const catalog::ScanHint> hints) {
     for (std::size_t k = 0; k < names.size(); ++k)
-      on_hint(names[k], now, k < hints.size() ? hints[k] : ScanHint{.unsure = true});
+      on_hint(names[k], now, k < hints.size() ? hints[k] : catalog::ScanHint{.unsure = true});
     then();
   });
 }
 
 // A hint can confirm a version or prompt a catalog read, but only the catalog replaces a version.
-void Viewer::on_hint(const std::string& name, Time asked_at, const ScanHint& hint) {
+void Viewer::on_hint(const std::string& name, Time asked_at, const catalog::ScanHint& hint) {
   const Version known = newest(name);
   if (!known) return;
   Scan& scan = scans_[name];

@@ -9,7 +9,7 @@
 #include <string>
 
 #include "base/pool.h"
-#include "client/directory.h"
+#include "catalog/directory.h"
 #include "client/motion.h"
 #include "ops/box.h"
 #include "ops/relay.h"
@@ -38,7 +38,7 @@ class Viewer {
     [[nodiscard]] virtual Time heard_out_at(Time began) const { return began; }
     // Gives a hint for each name, or none at all.
     virtual void ask_hints(std::vector<std::string> names,
-                           std::function<void(std::span<const ScanHint>)> done) = 0;
+                           std::function<void(std::span<const catalog::ScanHint>)> done) = 0;
     // Calls `poll` after kPollInterval.
     virtual void schedule_poll() = 0;
     // Calls `wake` at this time, and not at the one that was set before.
@@ -92,12 +92,12 @@ class Viewer {
     Time successor_since;
     Motion motion;
     Time used_at;
-    Time confirmed_at;             // No later change had been acknowledged by then.
-    Time checked_by;               // Until then, requests wait for a confirmation that is on its way.
-    bool changed = false;          // So the nodes have said since that check began.
-    bool polled = false;           // No poll has left it out since it was last confirmed or checked.
-    std::uint64_t opens = 0;       // Catalog reads that have been started.
-    std::optional<ScanHint> news;  // Of a change, since the last catalog read began.
+    Time confirmed_at;        // No later change had been acknowledged by then.
+    Time checked_by;          // Until then, requests wait for a confirmation that is on its way.
+    bool changed = false;     // So the nodes have said since that check began.
+    bool polled = false;      // No poll has left it out since it was last confirmed or checked.
+    std::uint64_t opens = 0;  // Catalog reads that have been started.
+    std::optional<catalog::ScanHint> news;  // Of a change, since the last catalog read began.
     bool opening = false;
     bool open_again = false;
 
@@ -122,7 +122,7 @@ class Viewer {
   void refresh(const std::string& name);
   void on_refreshed(const std::string& name, Time asked_at, const Result<Version>& found);
   void check(const std::vector<std::string>& names, const std::function<void()>& then);
-  void on_hint(const std::string& name, Time asked_at, const ScanHint& hint);
+  void on_hint(const std::string& name, Time asked_at, const catalog::ScanHint& hint);
   [[nodiscard]] bool suits(const Request& request) const;
   [[nodiscard]] std::vector<std::shared_ptr<Request>> requests_for(const std::string& name) const;
 

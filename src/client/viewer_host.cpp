@@ -9,7 +9,7 @@ constexpr Duration kSlowRoster = 250ms;
 
 // The viewer waits a moment longer than the directory, so that the directory's account of a failure comes
 // first.
-ViewerHost::ViewerHost(Engine& engine, Directory& directory, const std::string& ca_pem,
+ViewerHost::ViewerHost(ops::Engine& engine, catalog::Directory& directory, const std::string& ca_pem,
                        const ClientOptions& options)
     : engine_(engine),
       directory_(directory),
@@ -62,13 +62,13 @@ void ViewerHost::look_up(const std::string& name, Duration extra,
                          std::function<void(const Result<ops::Version>&)> done) {
   lookups_.submit([this, name, extra, done = std::move(done), asked_at = now()] {
     const bool late = now() >= std::max(asked_at + patience_, heard_out_at(asked_at));
-    post([done, found = late ? std::unexpected(cluster_is_silent())
+    post([done, found = late ? std::unexpected(catalog::cluster_is_silent())
                              : open(name, {.asked_at = asked_at + extra})] { done(found); });
   });
 }
 
 void ViewerHost::ask_hints(std::vector<std::string> names,
-                           std::function<void(std::span<const ScanHint>)> done) {
+                           std::function<void(std::span<const catalog::ScanHint>)> done) {
   if (names.empty()) return post([done = std::move(done)] { done({}); });
   checks_.submit([this, names = std::move(names), done = std::move(done)] {
     post([done, hints = opener_.hints(directory_, names)] { done(hints); });

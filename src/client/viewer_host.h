@@ -2,16 +2,17 @@
 #pragma once
 
 #include "base/runtime.h"
-#include "client/engine.h"
 #include "client/opener.h"
 #include "client/viewer.h"
+#include "ops/engine.h"
 
 namespace microtome::client {
 
 // Its own methods are for other threads.
 class ViewerHost : Viewer::Host {
  public:
-  ViewerHost(Engine& engine, Directory& directory, const std::string& ca_pem, const ClientOptions& options);
+  ViewerHost(ops::Engine& engine, catalog::Directory& directory, const std::string& ca_pem,
+             const ClientOptions& options);
 
   [[nodiscard]] Viewer& viewer() { return viewer_; }
   // It tells the engine of the nodes.
@@ -32,13 +33,13 @@ class ViewerHost : Viewer::Host {
   void look_up(const std::string& name, Duration extra,
                std::function<void(const Result<ops::Version>&)> done) override;
   void ask_hints(std::vector<std::string> names,
-                 std::function<void(std::span<const ScanHint>)> done) override;
+                 std::function<void(std::span<const catalog::ScanHint>)> done) override;
   [[nodiscard]] Time heard_out_at(Time began) const override { return directory_.heard_out_at(began); }
   void schedule_poll() override { poll_.after(Viewer::kPollInterval); }
   void schedule_wake(Time time) override { wake_.after(std::max<Duration>(time - now(), 0s)); }
 
-  Engine& engine_;
-  Directory& directory_;
+  ops::Engine& engine_;
+  catalog::Directory& directory_;
   const Duration patience_;
   const std::uint16_t seed_ = Runtime::real().random();  // Picks the side of a layout that has two.
   Viewer viewer_;

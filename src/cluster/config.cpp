@@ -2,17 +2,17 @@
 
 #include <cmath>
 
-#include "cluster/json_file.h"
+#include "base/json_file.h"
 
 namespace microtome::cluster {
 
 Result<Charter> Charter::make(std::vector<std::string> founders) {
-  Charter charter{.cluster_id = random_hex(8),
-                  .token_key = random_hex(32),
+  Charter charter{.cluster_id = access::random_hex(8),
+                  .token_key = access::random_hex(32),
                   .founders = std::move(founders),
-                  .admin = new_grant("admin", "admin"),
-                  .viewer = new_grant("viewer", "read")};
-  charter.authority = MT_TRY(make_authority(charter.cluster_id));
+                  .admin = access::new_grant("admin", "admin"),
+                  .viewer = access::new_grant("viewer", "read")};
+  charter.authority = MT_TRY(access::make_authority(charter.cluster_id));
   return charter;
 }
 
@@ -22,8 +22,8 @@ Result<Charter> Charter::load(const Path& join_file) {
   return charter;
 }
 
-ClientConfig Charter::client(const Grant& grant) const {
-  return {.seeds = founders, .token = sign_token(grant, token_key), .ca_pem = authority.cert_pem};
+ClientConfig Charter::client(const access::Grant& grant) const {
+  return {.seeds = founders, .token = access::sign_token(grant, token_key), .ca_pem = authority.cert_pem};
 }
 
 NodeConfig NodeConfig::under(const Charter& charter) {
@@ -48,7 +48,7 @@ Result<> NodeConfig::save(const Path& dir) const {
 }
 
 wire::Credentials NodeConfig::credentials() const {
-  std::string token = sign_token(new_grant("node " + address, "node"), token_key);
+  std::string token = access::sign_token(access::new_grant("node " + address, "node"), token_key);
   if (!tls) return {.token = std::move(token)};
   return {std::move(token), ca_pem, identity.cert_pem, identity.key_pem, token_key};
 }

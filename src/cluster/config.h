@@ -4,11 +4,11 @@
 #include <string>
 #include <vector>
 
+#include "access/certificates.h"
+#include "access/tokens.h"
 #include "base/files.h"
 #include "catalog/record.h"
-#include "cluster/certificates.h"
-#include "cluster/tokens.h"
-#include "cluster/voters.h"
+#include "cluster/etcd/voters.h"
 #include "microtome/client.h"
 #include "store/store.h"
 
@@ -29,15 +29,15 @@ inline constexpr const char* kKeyFile = "key.pem";
 // All of a cluster's secrets: the content of a join file.
 struct Charter {
   std::string cluster_id;
-  Identity authority;
+  access::Identity authority;
   std::string token_key;
   std::vector<std::string> founders;  // The addresses of nodes 0, 1 and 2.
-  Grant admin;
-  Grant viewer;
+  access::Grant admin;
+  access::Grant viewer;
 
   static Result<Charter> make(std::vector<std::string> founders);
   static Result<Charter> load(const Path& join_file);
-  [[nodiscard]] ClientConfig client(const Grant& grant) const;
+  [[nodiscard]] ClientConfig client(const access::Grant& grant) const;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Charter, cluster_id, authority, token_key, founders, admin, viewer)
 
@@ -63,10 +63,10 @@ struct NodeConfig {
   std::vector<std::string> founders;
   catalog::Roster known;
   std::vector<std::string> seeds;  // From `join --seed`, for when the other nodes' addresses have changed.
-  std::vector<Grant> grants;
+  std::vector<access::Grant> grants;
   std::string token_key;
   std::string ca_pem;
-  Identity identity;
+  access::Identity identity;
 
   // The part that is the same on all nodes.
   static NodeConfig under(const Charter& charter);

@@ -8,16 +8,16 @@
 
 #include "base/heap.h"
 #include "base/parallel.h"
+#include "catalog/directory.h"
 #include "catalog/etcd.h"
-#include "client/directory.h"
 #include "cluster/admin.h"
-#include "cluster/clone_guard.h"
-#include "cluster/deploy.h"
-#include "cluster/enrolment.h"
-#include "cluster/folder_watch.h"
-#include "cluster/gated_kv.h"
-#include "cluster/keeper.h"
-#include "cluster/metrics_server.h"
+#include "cluster/etcd/gated_kv.h"
+#include "cluster/etcd/supervisor.h"
+#include "cluster/joining/clone_guard.h"
+#include "cluster/joining/deploy.h"
+#include "cluster/joining/enrolment.h"
+#include "cluster/monitoring/folder_watch.h"
+#include "cluster/monitoring/metrics_server.h"
 #include "cluster/process.h"
 #include "cluster/token_service.h"
 #include "control/agent.h"
@@ -73,16 +73,16 @@ class Node {
         rpc_(std::move(rpc)),
         http_({config.ca_pem, config.identity.cert_pem, config.identity.key_pem}),
         book_(dir / "tokens.json", config.token_key, config.grants),
-        keeper_(dir, config, etcd, *rpc_, http_),
-        tokens_(book_, config, keeper_, *rpc_),
-        kv_([this] { return keeper_.check_catalog(); },
+        supervisor_(dir, config, etcd, *rpc_, http_),
+        tokens_(book_, config, supervisor_, *rpc_),
+        kv_([this] { return supervisor_.check_catalog(); },
             catalog::make_etcd_kv(
-                http_, [this] { return keeper_.endpoints(); },
+                http_, [this] { return supervisor_.endpoints(); },
                 [this](const std::string& endpoint, Duration timeout) {
-                  return keeper_.may_answer(endpoint, timeout);
+                  return supervisor_.may_answer(endpoint, timeout);
                 })),
         enrolment_(dir, kv_, *rpc_,
-                   {[this] { return agent_->members(); }, [this] { return keeper_.hubs(); },
+                   {[this] { return agent_->members(); }, [this] { return supervisor_.hubs(); },
                     [this] { return agent_->founded(); }}),
         guard_(config, *rpc_),
         turn_(config.id) {}
@@ -94,12 +94,12 @@ class Node {
     if (directory_) directory_->close();  // The server waits for its handlers, and some of those call it.
     if (server_) server_->stop();
     tokens_.stop();
-    keeper_.stop();
+    supervisor_.stop();
   }
 
   Result<> start() {
     const Address address = MT_TRY(Address::parse(config_.address));
-    std::set<std::string> judges = keeper_.hubs();
+    std::set<std::string> judges = supervisor_.hubs();
     judges.insert(config_.address);
     std::ignore = MT_TRY(guard_.claim(judges));
     std::vector<Path> disks;
@@ -121,14 +121,14 @@ class Node {
     MT_TRY(install_services());
     health_.emplace(config_, *store_, *rpc_,
                     Health::Roles{[this] { return agent_->is_controller(); },
-                                  [this] { return keeper_.hubs().contains(config_.address); }});
+                                  [this] { return supervisor_.hubs().contains(config_.address); }});
     auto metrics = MetricsServer::start({config_.metrics_ip, address.port}, dir_, book_, *health_);
     if (!metrics) spdlog::error("{}", metrics.error().message);  // Scans are served all the same.
     metrics_ = std::move(metrics).value_or(nullptr);
 
-    keeper_.set_agent(*agent_);
+    supervisor_.set_agent(*agent_);
     server_->start();
-    keeper_.start();
+    supervisor_.start();
     tokens_.start([this] { return agent_->roster().size(); });
     agent_->start();
     return {};
@@ -136,7 +136,7 @@ class Node {
 
   // Asks one of the members' nodes, and another next time if that one is silent.
   Result<> renew_claim() {
-    const std::set<std::string> hubs = keeper_.hubs();
+    const std::set<std::string> hubs = supervisor_.hubs();
     const auto hub = std::next(hubs.begin(), static_cast<std::ptrdiff_t>(turn_ % hubs.size()));
     if (!MT_TRY(guard_.claim({*hub})) || (*hub == config_.address && hubs.size() > 1)) ++turn_;
     return {};
@@ -158,12 +158,12 @@ class Node {
   }
 
   Result<> install_services() {
-    keeper_.install(*server_);
+    supervisor_.install(*server_);
     tokens_.install(*server_);
     enrolment_.install(*server_);
     guard_.install(*server_, [this] { return agent_->roster(); });
     install_admin_methods(*server_, *store_);
-    directory_ = client::Directory::make(*rpc_, {config_.address});
+    directory_ = catalog::Directory::make(*rpc_, {config_.address});
     const std::size_t cache = cache_bytes(config_);
     spdlog::info("using a cache of {} MB and {} network threads", cache / kMiB, network_threads(config_));
     tiles_ = MT_TRY(node::TileService::install(*server_, *store_, cache, config_.token_key));
@@ -171,10 +171,10 @@ class Node {
         node::TransferService::install(*server_, *store_, config_.id, config_.credentials(), *directory_));
     control::AgentOptions options{config_.id, config_.address, config_.rack, config_.cluster_id,
                                   dir_,       config_.known};
-    options.has_catalog = keeper_.has_seat();
-    options.catalog_run = [this] { return keeper_.run(); };
+    options.has_catalog = supervisor_.has_seat();
+    options.catalog_run = [this] { return supervisor_.run(); };
     options.stalled = [this] { return watch_.hung(); };
-    options.voters = [this] { return keeper_.voters(); };
+    options.voters = [this] { return supervisor_.voters(); };
     if (config_.local) options.local = {{"pid", ::getpid()}, {"dir", dir_.string()}};
     options.pass_key = config_.token_key;
     agent_ = MT_TRY(control::Agent::install(*server_, *store_, kv_, *rpc_, std::move(options)));
@@ -186,8 +186,8 @@ class Node {
   FolderWatch watch_;
   std::unique_ptr<wire::Rpc> rpc_;
   catalog::EtcdHttp http_;
-  TokenBook book_;
-  Keeper keeper_;
+  access::TokenBook book_;
+  EtcdSupervisor supervisor_;
   TokenService tokens_;
   GatedKv kv_;
   Enrolment enrolment_;
@@ -195,7 +195,7 @@ class Node {
   std::size_t turn_;
   std::unique_ptr<store::Store> store_;
   std::unique_ptr<wire::Server> server_;
-  std::unique_ptr<client::Directory> directory_;
+  std::unique_ptr<catalog::Directory> directory_;
   std::unique_ptr<node::TileService> tiles_;
   std::unique_ptr<node::TransferService> transfers_;
   std::unique_ptr<control::Agent> agent_;

@@ -36,16 +36,18 @@ Result<Json> make_link(const wire::Principal& who, const Json& fields, const std
   if (life_s <= 0 || life_s > kMaxLinkLifeS)
     return fail(Code::invalid, "a link lasts from a second to 30 days");
   const std::int64_t expires =
-      std::min(unix_seconds() + life_s, who.expires_unix_s == 0 ? INT64_MAX : who.expires_unix_s);
-  const Grant link{.id = who.token_id,
-                   .name = who.name,
-                   .role = std::string(name_of(wire::Role::read)),
-                   .prefix = name,
-                   .expires_unix_s = expires,
-                   .linked_version = version};
+      std::min(access::unix_seconds() + life_s, who.expires_unix_s == 0 ? INT64_MAX : who.expires_unix_s);
+  const access::Grant link{.id = who.token_id,
+                           .name = who.name,
+                           .role = std::string(name_of(wire::Role::read)),
+                           .prefix = name,
+                           .expires_unix_s = expires,
+                           .linked_version = version};
   wire::audit_reading(who, fmt::format("made a link to {} version {} for {} s", dump(name), version, life_s));
-  return Json{
-      {"name", name}, {"version", version}, {"expires_unix_s", expires}, {"token", sign_token(link, key)}};
+  return Json{{"name", name},
+              {"version", version},
+              {"expires_unix_s", expires},
+              {"token", access::sign_token(link, key)}};
 }
 
 }  // namespace
@@ -80,9 +82,9 @@ void TokenService::install(wire::Router& router) {
   // A notice shows that two nodes have its revocation, so a node that is cut off may take it.
   router.on("token.notify", Role::admin, Lane::bulk,
             [this](const Principal&, const Message& request) -> Result<Message> {
-              std::vector<Grant> grants;
+              std::vector<access::Grant> grants;
               for (const Json& notice : request.fields.at("notices")) {
-                grants.push_back(MT_TRY(read_notice(notice, config_.token_key)));
+                grants.push_back(MT_TRY(access::read_notice(notice, config_.token_key)));
               }
               MT_TRY(book_.merge(grants));
               return Message{};
@@ -105,35 +107,35 @@ void TokenService::install(wire::Router& router) {
 }
 
 Result<Json> TokenService::create(const wire::Principal& who, const Json& fields) {
-  Grant grant = new_grant(fields.at("name"), fields.at("role"));
+  access::Grant grant = access::new_grant(fields.at("name"), fields.at("role"));
   grant.prefix = fields.value("prefix", "");
   const auto life_s = fields.value("life_s", std::int64_t{0});
   if (life_s < 0 || life_s > kMaxLifeS)
     return fail(Code::invalid, "a token lasts at most 100 years, or for ever");
-  if (life_s != 0) grant.expires_unix_s = unix_seconds() + life_s;
-  if (MT_TRY(parse_role(grant.role)) > wire::Role::admin)
+  if (life_s != 0) grant.expires_unix_s = access::unix_seconds() + life_s;
+  if (MT_TRY(access::parse_role(grant.role)) > wire::Role::admin)
     return fail(Code::invalid, "only nodes have that role");
   if (grant.name.empty()) return fail(Code::invalid, "a token needs a name");
   MT_TRY(check_text("name", grant.name));
   MT_TRY(check_text("prefix", grant.prefix));
-  if (book_.grants().size() >= TokenBook::kMaxGrants) {
-    return fail(Code::invalid, "the cluster has its limit of {} tokens", TokenBook::kMaxGrants);
+  if (book_.grants().size() >= access::TokenBook::kMaxGrants) {
+    return fail(Code::invalid, "the cluster has its limit of {} tokens", access::TokenBook::kMaxGrants);
   }
   wire::audit_change(who, fmt::format("created the token {}", dump(grant)));
   MT_TRY(record({grant}));
   Json answer = grant;
-  answer["token"] = sign_token(grant, config_.token_key);
+  answer["token"] = access::sign_token(grant, config_.token_key);
   return answer;
 }
 
 Result<Json> TokenService::revoke(const wire::Principal& who, const std::string& id_or_name) {
-  std::vector<Grant> grants = book_.grants();
-  std::erase_if(grants,
-                [&](const Grant& grant) { return grant.id != id_or_name && grant.name != id_or_name; });
+  std::vector<access::Grant> grants = book_.grants();
+  std::erase_if(
+      grants, [&](const access::Grant& grant) { return grant.id != id_or_name && grant.name != id_or_name; });
   if (grants.empty()) return fail(Code::invalid, "no token has the id or name {:?}", id_or_name);
-  const bool of_admin = std::ranges::any_of(grants, &Grant::manages);
+  const bool of_admin = std::ranges::any_of(grants, &access::Grant::manages);
   if (of_admin) MT_TRY(book_.spares_an_admin(grants));
-  for (Grant& grant : grants) grant.revoked = true;
+  for (access::Grant& grant : grants) grant.revoked = true;
   wire::audit_change(who, fmt::format("revoked the tokens {}", dump(grants)));
   if (const auto decided = of_admin ? decide(grants) : Result<>(); !decided) {
     wire::audit_change(who, fmt::format("lost a race, so has not revoked the tokens {}", dump(grants)));
@@ -141,14 +143,14 @@ Result<Json> TokenService::revoke(const wire::Principal& who, const std::string&
   }
   MT_TRY(record(grants));
   Json notices = Json::array();
-  for (const Grant& grant : grants) notices.push_back(sign_notice(grant, config_.token_key));
+  for (const access::Grant& grant : grants) notices.push_back(access::sign_notice(grant, config_.token_key));
   return Json{{"tokens", grants}, {"notices", notices}};
 }
 
 // Every node puts the question to the same one, the first of the members' nodes that answers. So two admins'
 // tokens cannot each be revoked on the strength of the other.
-Result<> TokenService::decide(const std::vector<Grant>& revoked) {
-  for (const std::string& hub : keeper_.hubs()) {
+Result<> TokenService::decide(const std::vector<access::Grant>& revoked) {
+  for (const std::string& hub : supervisor_.hubs()) {
     const auto answer = rpc_.call({.address = hub}, "token.decide", {{{"grants", revoked}}}, kRecordTimeout);
     if (answer) return {};
     if (answer.error().code == Code::conflict) return std::unexpected(answer.error());
@@ -157,9 +159,9 @@ Result<> TokenService::decide(const std::vector<Grant>& revoked) {
 }
 
 // Succeeds once two nodes have synced the change.
-Result<> TokenService::record(const std::vector<Grant>& grants) {
+Result<> TokenService::record(const std::vector<access::Grant>& grants) {
   MT_TRY(book_.merge(grants));
-  for (const std::set<std::string>& others : {keeper_.hubs(), keeper_.some_nodes()}) {
+  for (const std::set<std::string>& others : {supervisor_.hubs(), supervisor_.some_nodes()}) {
     if (!sync(others, {{"grants", grants}}, kRecordTimeout).empty()) return {};
   }
   return fail(Code::unavailable, "no second node could record the change");
@@ -177,7 +179,7 @@ std::map<std::string, Json> TokenService::sync(std::set<std::string> addresses, 
 bool TokenService::compare(const std::set<std::string>& addresses) {
   const auto answers = sync(addresses, {{"digest", book_.digest()}}, kCompareTimeout);
   for (const auto& [address, answer] : answers) {
-    const auto theirs = decode<std::vector<Grant>>(answer.value("grants", Json()));
+    const auto theirs = decode<std::vector<access::Grant>>(answer.value("grants", Json()));
     if (!theirs) continue;
     book_.absorb(*theirs);
     saver_.hurry();
@@ -194,10 +196,10 @@ void TokenService::note_company() {
   book_.set_doubtful(false);
 }
 
-bool TokenService::catch_up() { return compare(keeper_.hubs()) || compare(keeper_.some_nodes()); }
+bool TokenService::catch_up() { return compare(supervisor_.hubs()) || compare(supervisor_.some_nodes()); }
 
 void TokenService::step() {
-  std::set<std::string> hubs = keeper_.hubs();
+  std::set<std::string> hubs = supervisor_.hubs();
   if (!hubs.contains(config_.address)) {
     hubs = {*std::next(hubs.begin(), static_cast<std::ptrdiff_t>(turn_ % hubs.size()))};
   }

@@ -1,8 +1,8 @@
 // Issues and revokes tokens, and keeps this node's book the same as the others'.
 #pragma once
 
-#include "cluster/keeper.h"
-#include "cluster/token_book.h"
+#include "access/token_book.h"
+#include "cluster/etcd/supervisor.h"
 
 namespace microtome::cluster {
 
@@ -12,8 +12,8 @@ namespace microtome::cluster {
 // argument must outlive it.
 class TokenService {
  public:
-  TokenService(TokenBook& book, const NodeConfig& config, Keeper& keeper, wire::Rpc& rpc)
-      : book_(book), config_(config), keeper_(keeper), rpc_(rpc), turn_(config.id) {
+  TokenService(access::TokenBook& book, const NodeConfig& config, EtcdSupervisor& supervisor, wire::Rpc& rpc)
+      : book_(book), config_(config), supervisor_(supervisor), rpc_(rpc), turn_(config.id) {
     book.set_doubtful(true);
   }
 
@@ -31,16 +31,16 @@ class TokenService {
  private:
   Result<Json> create(const wire::Principal& who, const Json& fields);
   Result<Json> revoke(const wire::Principal& who, const std::string& id_or_name);
-  Result<> decide(const std::vector<Grant>& revoked);
-  Result<> record(const std::vector<Grant>& grants);
+  Result<> decide(const std::vector<access::Grant>& revoked);
+  Result<> record(const std::vector<access::Grant>& grants);
   void step();
   std::map<std::string, Json> sync(std::set<std::string> addresses, Json fields, Duration timeout);
   bool compare(const std::set<std::string>& addresses);
   void note_company();
 
-  TokenBook& book_;
+  access::TokenBook& book_;
   const NodeConfig& config_;
-  Keeper& keeper_;
+  EtcdSupervisor& supervisor_;
   wire::Rpc& rpc_;
   std::size_t turn_;
   std::function<std::size_t()> count_nodes_;

@@ -4,12 +4,12 @@
 
 #include <algorithm>
 
-#include "control/admin_service.h"
-#include "control/marker_shelf.h"
-#include "control/newcomer.h"
-#include "control/pseudonyms.h"
-#include "control/relay.h"
-#include "control/scan_service.h"
+#include "control/kv/relay.h"
+#include "control/members/newcomer.h"
+#include "control/names/commit_store.h"
+#include "control/names/pseudonyms.h"
+#include "control/services/admin_service.h"
+#include "control/services/scan_service.h"
 
 namespace microtome::control {
 namespace {
@@ -57,8 +57,8 @@ class NodeAgent final : public Agent {
         relayed_kv_(router, context_, hosts_for(options)),
         relayed_{options.id, context_.runtime, relayed_kv_, rpc, view_, options.pass_key},
         records_(router, store),
-        shelf_(router, store, records_, view_),
-        newcomer_(context_, options.dir, shelf_),
+        commits_(router, store, records_, view_),
+        newcomer_(context_, options.dir, commits_),
         holdings_(router, context_, store, records_),
         election_(context_, relayed_kv_, options.address, options.rack) {
     examine_disks();
@@ -91,7 +91,7 @@ class NodeAgent final : public Agent {
   void start() override {
     loops_.emplace_back(context_.runtime, [this] { return election_.step(stalled_(), vitals().readable); });
     loops_.emplace_back(context_.runtime, [this] { return upkeep(); });
-    if (shelf_.standing() == Standing::settled) return;
+    if (commits_.standing() == Standing::settled) return;
     loops_.emplace_back(context_.runtime,
                         [this] { return election_.registered() ? newcomer_.step() : kRegistrationPoll; });
   }
@@ -111,14 +111,14 @@ class NodeAgent final : public Agent {
     return view_.save();
   }
   [[nodiscard]] bool is_controller() const override {
-    return view_.verdict().controller == context_.self && !adrift();
+    return view_.last_heartbeat().controller == context_.self && !controller_silent();
   }
-  [[nodiscard]] Runs recorded_runs() const override { return view_.verdict().runs; }
+  [[nodiscard]] Runs recorded_runs() const override { return view_.last_heartbeat().runs; }
 
  private:
   [[nodiscard]] Json hello() const {
     Json out{{"voters", voters_()}};
-    if (adrift()) out["adrift"] = true;
+    if (controller_silent()) out["controller_silent"] = true;
     return out;
   }
 
@@ -132,10 +132,10 @@ class NodeAgent final : public Agent {
   }
 
   Json ping(const Json& in) {
-    if (in.contains("verdict")) view_.hear(in.at("verdict"), context_.runtime.now());
-    const Verdict verdict = view_.verdict();
-    if (in.contains("verdict")) view_.clock().correct(context_.runtime, context_.self, verdict.skews);
-    if (verdict.proven && shelf_.give_up_unread()) mend_due_ = true;
+    if (in.contains("heartbeat")) view_.hear(in.at("heartbeat"), context_.runtime.now());
+    const Heartbeat heartbeat = view_.last_heartbeat();
+    if (in.contains("heartbeat")) view_.clock().correct(context_.runtime, context_.self, heartbeat.skews);
+    if (heartbeat.proven && commits_.give_up_unread()) mend_due_ = true;
     return vitals();
   }
 
@@ -144,9 +144,9 @@ class NodeAgent final : public Agent {
     const std::vector<Member> told = in.at("members");
     const auto settings = in.at("settings").get<std::optional<Settings>>();
     view_.merge(told, settings);
-    if (!view_.get()->members.at(context_.self).witnesses() && shelf_.give_up_unread()) mend_due_ = true;
+    if (!view_.get()->members.at(context_.self).witnesses() && commits_.give_up_unread()) mend_due_ = true;
     if (in.value("save", false)) MT_TRY(view_.save());
-    View extra = *view_.get();
+    ClusterView extra = *view_.get();
     for (const Member& member : told) {
       if (extra.members[member.id] == member) extra.members.erase(member.id);
     }
@@ -188,9 +188,9 @@ class NodeAgent final : public Agent {
     const std::scoped_lock lock(mutex_);
     vitals_.view_digest = view_.get()->digest;
     vitals_.catalog_run = catalog_run_();
-    vitals_.newcomer = shelf_.standing() != Standing::settled;
+    vitals_.newcomer = commits_.standing() != Standing::settled;
     vitals_.unix_ms = context_.runtime.unix_ms();
-    vitals_.discards = shelf_.discards();
+    vitals_.discards = commits_.discards();
     return vitals_;
   }
 
@@ -200,7 +200,7 @@ class NodeAgent final : public Agent {
       mend_due_ = true;
     if (mend_due_.exchange(false)) {
       records_.reload();
-      shelf_.mend();
+      commits_.mend();
     }
     if (const auto saved = view_.save(); !saved)
       spdlog::warn("cannot remember the roster: {}", saved.error().message);
@@ -209,7 +209,7 @@ class NodeAgent final : public Agent {
   }
 
   // It has heard no controller lately.
-  [[nodiscard]] bool adrift() const {
+  [[nodiscard]] bool controller_silent() const {
     const auto heard = view_.last_heard();
     return !heard || context_.runtime.now() - *heard >= kUnheardTime;
   }
@@ -218,7 +218,7 @@ class NodeAgent final : public Agent {
   void announce() {
     const auto view = view_.get();
     const Member& self = view->members.at(context_.self);
-    if (self.duty == Duty::unregistered || !adrift()) return;
+    if (self.duty == Duty::unregistered || !controller_silent()) return;
     auto calls = context_.calls();
     for (const NodeId seed : view->nodes()) {
       if (seed < kSeeds && seed != self.id)
@@ -238,8 +238,8 @@ class NodeAgent final : public Agent {
   const Context context_;
   RelayedKv relayed_kv_;
   const Context relayed_;  // For what clients ask in crowds.
-  RecordShelf records_;
-  MarkerShelf shelf_;
+  VersionRecords records_;
+  CommitStore commits_;
   Newcomer newcomer_;
   Holdings holdings_;
   Election election_;

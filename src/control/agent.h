@@ -1,4 +1,4 @@
-// A node's part in the control plane. It answers the catalog's methods, keeps markers, and runs the
+// A node's part in the control plane. It answers the catalog's methods, keeps commit records, and runs the
 // controller when it is elected.
 #pragma once
 
@@ -10,7 +10,7 @@
 #include "base/runtime.h"
 #include "catalog/kv.h"
 #include "catalog/record.h"
-#include "control/schema.h"
+#include "control/kv/schema.h"
 #include "store/store.h"
 #include "wire/rpc.h"
 

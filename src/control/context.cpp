@@ -10,12 +10,12 @@ Result<> Context::read_members(Freshness freshness) const {
   return {};
 }
 
-Result<View> Context::current_view() const {
+Result<ClusterView> Context::current_view() const {
   MT_TRY(read_members());
   return *view.get();
 }
 
-Result<> Context::meet_members() const {
+Result<> Context::discover_members() const {
   return view.get()->members.at(self).duty == Duty::unregistered ? read_members() : Result<>();
 }
 

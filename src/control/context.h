@@ -4,8 +4,8 @@
 #include <functional>
 
 #include "base/runtime.h"
-#include "control/table.h"
-#include "control/view.h"
+#include "control/kv/table.h"
+#include "control/members/cluster_view.h"
 #include "wire/calls.h"
 
 namespace microtome::control {
@@ -50,7 +50,7 @@ struct Context {
   [[nodiscard]] std::map<NodeId, T> probe(const NodeSet& nodes, const std::string& method,
                                           const Json& fields = Json::object()) const {
     const auto known = view.get();
-    const NodeSet down = view.verdict().down;
+    const NodeSet down = view.last_heartbeat().down;
     auto all = calls();
     for (const NodeId node : nodes)
       all.start(known->peer(node), method, fields, down.contains(node) ? kBriefWait : kLongestProbe);
@@ -81,10 +81,10 @@ struct Context {
   // Brings the view's members up to date from the catalog.
   Result<> read_members(Freshness freshness = Freshness::linearizable) const;
   // The same, and returns a view whose duties are those that were read, or later ones.
-  [[nodiscard]] Result<View> current_view() const;
+  [[nodiscard]] Result<ClusterView> current_view() const;
   // Reads the members if this node remembers nothing of the cluster, and so knows only the nodes in its
   // configuration.
-  Result<> meet_members() const;
+  Result<> discover_members() const;
 };
 
 // Registers a method whose request and reply are JSON. If it fails as `unavailable`, a client gets a reply

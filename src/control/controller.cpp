@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "control/continuity.h"
-#include "control/decisions.h"
-#include "control/rebuild.h"
+#include "control/members/decisions.h"
+#include "control/recovery/continuity.h"
+#include "control/recovery/rebuild.h"
 
 namespace microtome::control {
 namespace {
@@ -41,18 +41,18 @@ std::map<NodeId, std::int64_t> times_of(const LiveNodes& nodes) {
 Controller::Controller(const Context& context, const Row<NodeId>& term)
     : context_(context),
       term_(term),
-      census_(context),
-      jobs_(context, census_, term, stopping_),
-      stocktake_(context, census_, term),
+      audit_(context),
+      jobs_(context, audit_, term, stopping_),
+      orphan_scan_(context, audit_, term),
       last_company_(context.runtime.now()) {
-  for (const auto crew : {JobQueue::Crew::movers, JobQueue::Crew::sweepers, JobQueue::Crew::clerks}) {
+  for (const auto pool : {JobQueue::Pool::copying, JobQueue::Pool::freeing, JobQueue::Pool::bookkeeping}) {
     for (int k = 0; k < kCrewSize; ++k)
-      workers_.emplace_back(context.runtime, [this, crew] { return work(crew); });
+      workers_.emplace_back(context.runtime, [this, pool] { return work(pool); });
   }
   for (const auto step : {&Controller::heartbeat, &Controller::plan, &Controller::inspect}) {
     loops_.emplace_back(context.runtime, std::bind_front(step, this));
   }
-  loops_.emplace_back(context.runtime, [this] { return stocktake_.step(); });
+  loops_.emplace_back(context.runtime, [this] { return orphan_scan_.step(); });
 }
 
 Controller::~Controller() {
@@ -64,13 +64,13 @@ Controller::~Controller() {
 // Brings the mirror up to date.
 Result<> Controller::confirm_term() {
   if (!loaded_) return fail(Code::unavailable, "the controller is starting");
-  std::ignore = MT_TRY(census_.follow(Freshness::linearizable));
+  std::ignore = MT_TRY(audit_.follow(Freshness::linearizable));
   // A successor drops changes that this mirror has not seen.
   const auto term = MT_TRY(read_row<NodeId>(context_.kv, term_.key));
   if (term.modified != term_.modified || term.value != term_.value) {
     return fail(Code::unavailable, "this node is no longer the controller");
   }
-  if (!census_.with(std::mem_fn(&Mirror::sound)))
+  if (!audit_.with(std::mem_fn(&Mirror::sound)))
     return fail(Code::unavailable, "the catalog is being rebuilt");
   return {};
 }
@@ -78,13 +78,13 @@ Result<> Controller::confirm_term() {
 // A copy from before the last pulse lacks that pulse, and a later one comes back in another epoch.
 Result<Assurance> Controller::vouch(const std::vector<std::string>& names) {
   const auto doubt = [] {
-    return fail(Code::unavailable, "the catalog has not been compared with the markers");
+    return fail(Code::unavailable, "the catalog has not been compared with the commit records");
   };
-  if (!census_.with(std::mem_fn(&Mirror::proven))) return doubt();
+  if (!audit_.with(std::mem_fn(&Mirror::proven))) return doubt();
   const catalog::Revision pulse = pulse_;
   MT_TRY(confirm_term());
   if (MT_TRY(read_row<Json>(context_.kv, key::kPulse)).modified < pulse) return doubt();
-  return census_.with([&](Mirror& mirror) -> Result<Assurance> {
+  return audit_.with([&](Mirror& mirror) -> Result<Assurance> {
     mirror.enter(context_.kv.epoch());
     if (!mirror.proven) return doubt();
     Assurance assurance{mirror.epoch};
@@ -100,18 +100,18 @@ Result<Candidates> Controller::search(const Search& search) {
   const std::uint64_t epoch = MT_TRY(vouch({})).epoch;
   const Selection selection = MT_TRY(Selection::of(search));
   return Candidates{
-      epoch, census_.with([&](const Mirror& mirror) { return find_candidates(mirror, search, selection); })};
+      epoch, audit_.with([&](const Mirror& mirror) { return find_candidates(mirror, search, selection); })};
 }
 
 Result<Json> Controller::report(const LiveNodes& live) {
   MT_TRY(confirm_term());
   const std::uint64_t epoch = context_.kv.epoch();
-  MT_TRY(compare_markers(live));
+  MT_TRY(compare_commits(live));
   NodeSet awaited = prove();
   if (context_.kv.epoch() != epoch) awaited.clear();  // An election has voided the comparison.
   Json repair = queue_.progress();
   repair["copied_extents"] = jobs_.copied_extents();
-  census_.with([&](const Mirror& mirror) {
+  audit_.with([&](const Mirror& mirror) {
     const auto drains = [&](const catalog::Layout::Member& placed) {
       return mirror.members.contains(placed.node) &&
              mirror.members.at(placed.node).value.duty == Duty::draining;
@@ -127,23 +127,23 @@ Result<Json> Controller::report(const LiveNodes& live) {
     }
   });
   return Json{{"catalog", "ok"},
-              {"tally", census_.tally(live)},
+              {"tally", audit_.tally(live)},
               {"repair", repair},
               {"awaited_nodes", awaited},
-              {"unaccounted_versions", stocktake_.unaccounted()}};
+              {"unaccounted_versions", orphan_scan_.unaccounted()}};
 }
 
-bool Controller::outdated() { return was_sound_ && !census_.with(std::mem_fn(&Mirror::sound)); }
+bool Controller::outdated() { return was_sound_ && !audit_.with(std::mem_fn(&Mirror::sound)); }
 
 // Liveness stays in memory. The catalog hears only of a node that is lost or comes back.
 Duration Controller::heartbeat() {
   const Time start = context_.runtime.now();
   const auto view = context_.view.get();
-  const Verdict verdict = census_.with([&](Mirror& mirror) {
+  const Heartbeat heartbeat = audit_.with([&](Mirror& mirror) {
     const Planner planner(mirror, *view, start);
     NodeSet down = planner.down();
     std::erase_if(down, [&](NodeId node) { return !mirror.node(node).since; });
-    Verdict word{context_.self, down, loaded_ && planner.verified(), loaded_ && !mirror.sound()};
+    Heartbeat word{context_.self, down, loaded_ && planner.verified(), loaded_ && !mirror.sound()};
     for (const auto& [id, node] : mirror.nodes) {
       if (node.settled) word.settled.insert(id);
       if (node.vitals.read_only) word.read_only.insert(id);
@@ -153,7 +153,8 @@ Duration Controller::heartbeat() {
     word.skews = skews_;
     return word;
   });
-  const auto answered = context_.ask<Vitals>(view->nodes(), "node.ping", {{"verdict", verdict}}, kSilence);
+  const auto answered =
+      context_.ask<Vitals>(view->nodes(), "node.ping", {{"heartbeat", heartbeat}}, kSilence);
   note_liveness(view->nodes(), answered);
   skews_ = find_skews(times_of(answered), view->nodes().size());
   spread_view(answered);
@@ -165,7 +166,7 @@ Duration Controller::heartbeat() {
 
 void Controller::note_liveness(const NodeSet& asked, const LiveNodes& answered) {
   const Time now = context_.runtime.now();
-  census_.with([&](Mirror& mirror) {
+  audit_.with([&](Mirror& mirror) {
     for (const NodeId node : asked) mirror.nodes.try_emplace(node);
 
     for (auto& [id, node] : mirror.nodes) {
@@ -215,8 +216,8 @@ Result<> Controller::load() {
                       return true;
                     }));
   MT_TRY(drop_changes(changes));
-  MT_TRY(census_.load(newest));
-  std::ignore = MT_TRY(census_.follow(Freshness::linearizable));
+  MT_TRY(audit_.load(newest));
+  std::ignore = MT_TRY(audit_.follow(Freshness::linearizable));
   loaded_ = true;
   return {};
 }
@@ -237,8 +238,8 @@ Result<> Controller::drop_changes(const std::vector<catalog::Entry>& changes) {
 
 Duration Controller::plan() {
   if (!loaded_ && !load()) return kTick;
-  if (const auto changes = census_.follow(Freshness::any)) (void)drop_changes(*changes);
-  census_.with([&](Mirror& mirror) {
+  if (const auto changes = audit_.follow(Freshness::any)) (void)drop_changes(*changes);
+  audit_.with([&](Mirror& mirror) {
     mirror.enter(context_.kv.epoch());
     std::vector<Member> members;
     for (const auto& [id, row] : mirror.members) members.push_back(row.value);
@@ -250,12 +251,13 @@ Duration Controller::plan() {
   if (!heard_nodes_) return kStartTick;
   const auto view = context_.view.get();
   // No job is planned on a duty or a setting that is about to be put right.
-  if (auto change = census_.with([&](const Mirror& mirror) { return restate_decision(mirror, *view); })) {
+  if (auto change = audit_.with([&](const Mirror& mirror) { return restate_decision(mirror, *view); })) {
     (void)change->require(term_guard(term_)).commit(context_.kv);
     return kTick;
   }
   const Time now = context_.runtime.now();
-  std::vector<Job> jobs = census_.with([&](Mirror& mirror) { return Planner(mirror, *view, now).jobs(); });
+  std::vector<ControllerJob> jobs =
+      audit_.with([&](Mirror& mirror) { return Planner(mirror, *view, now).jobs(); });
   const bool idle = jobs.empty();
   queue_.refill(std::move(jobs), now);
   if (!idle) std::ranges::for_each(workers_, &Loop::wake);
@@ -264,37 +266,38 @@ Duration Controller::plan() {
 
 Duration Controller::inspect() {
   if (!loaded_ || !heard_nodes_) return kStartTick;
-  if (!census_.with(std::mem_fn(&Mirror::sound))) {
+  if (!audit_.with(std::mem_fn(&Mirror::sound))) {
     if (was_sound_) return kTick;  // The term is about to end.
     const std::uint64_t epoch = context_.kv.epoch();
     const auto rebuilt = rebuild(context_, false);
     if (!rebuilt && std::exchange(last_refusal_, rebuilt.error().message) != rebuilt.error().message) {
       spdlog::error("cannot rebuild the catalog: {}", last_refusal_);
     }
-    if (!rebuilt || !census_.follow(Freshness::linearizable)) return kHeartbeat;
+    if (!rebuilt || !audit_.follow(Freshness::linearizable)) return kHeartbeat;
     if (rebuilt->silent.size() <= 1) note_proof(epoch);
   }
   LiveNodes live;
-  census_.with([&](const Mirror& mirror) {
+  audit_.with([&](const Mirror& mirror) {
     was_sound_ = was_sound_ || mirror.sound();
     for (const auto& [id, node] : mirror.nodes) {
       if (node.up) live[id] = node.vitals;
     }
   });
-  (void)compare_markers(live);  // Nodes that were not compared are tried on the next tick.
+  (void)compare_commits(live);  // Nodes that were not compared are tried on the next tick.
   prove();
   (void)record_runs(live);
   (void)record_stamps();
-  census_.audit(live, kAuditTime);
+  audit_.audit(live, kAuditTime);
   return kTick;
 }
 
-// Either the markers of all witnesses but one agree with the catalog, or it has run on since that was so.
+// Either the commit records of all witnesses but one agree with the catalog, or it has run on since that was
+// so.
 NodeSet Controller::prove() {
   const std::uint64_t epoch = context_.kv.epoch();
   const auto view = context_.view.get();
   NodeSet unseen = view->witnesses();
-  const bool proven = census_.with([&](Mirror& mirror) {
+  const bool proven = audit_.with([&](Mirror& mirror) {
     mirror.enter(epoch);
     for (const auto& [id, row] : mirror.members) {
       if (row.value.witnesses()) unseen.insert(id);  // The view may not have taken it in yet.
@@ -304,7 +307,7 @@ NodeSet Controller::prove() {
   });
   if (proven) return {};
   const auto then = read_row<Runs>(context_.kv, key::kRuns);
-  if (!then || !go_on(context_, then->value, kSilence)) return unseen;
+  if (!then || !etcd_ran_continuously(context_, then->value, kSilence)) return unseen;
   note_proof(epoch);
   return {};
 }
@@ -312,7 +315,7 @@ NodeSet Controller::prove() {
 // `epoch` is from before the evidence was gathered.
 void Controller::note_proof(std::uint64_t epoch) {
   if (!confirm_term()) return;
-  census_.with([&](Mirror& mirror) {
+  audit_.with([&](Mirror& mirror) {
     mirror.enter(context_.kv.epoch());
     mirror.proven |= mirror.epoch == epoch;
   });
@@ -321,12 +324,12 @@ void Controller::note_proof(std::uint64_t epoch) {
 // The runs were seen before the catalog is confirmed, so a copy that is put back afterwards has ended them.
 Result<> Controller::record_runs(const LiveNodes& live) {
   Runs runs = runs_of(live);
-  if (census_.with([&](Mirror& mirror) { return std::ranges::includes(mirror.recorded_runs, runs); }))
+  if (audit_.with([&](Mirror& mirror) { return std::ranges::includes(mirror.recorded_runs, runs); }))
     return {};
   std::ignore = MT_TRY(vouch({}));
   runs.merge(MT_TRY(read_row<Runs>(context_.kv, key::kRuns)).value);  // A silent member may still run.
   std::ignore = MT_TRY(context_.kv.commit({{term_guard(term_)}, {{key::kRuns, dump(runs)}}}));
-  census_.with([&](Mirror& mirror) { mirror.recorded_runs = std::move(runs); });
+  audit_.with([&](Mirror& mirror) { mirror.recorded_runs = std::move(runs); });
   return {};
 }
 
@@ -336,7 +339,7 @@ Result<> Controller::record_stamps() {
   const auto view = context_.view.get();
   std::optional<Change> change;
   const auto put = [&](const auto& row) { (change ? *change : change.emplace()).put(row); };
-  census_.with([&](const Mirror& mirror) {
+  audit_.with([&](const Mirror& mirror) {
     if (!mirror.sound() || restate_decision(mirror, *view)) return;
     Row<Meta> meta = mirror.meta;
     Settings& settings = meta.value.settings;
@@ -355,20 +358,21 @@ Result<> Controller::record_stamps() {
   return change ? change->require(term_guard(term_)).commit(context_.kv) : Result<>();
 }
 
-// Looks both ways, once for each loss stamp: for markers that the catalog lacks, and that the node does.
-Result<> Controller::compare_markers(const LiveNodes& live) {
+// Looks both ways, once for each loss stamp: for commit records that the catalog lacks, and that the node
+// does.
+Result<> Controller::compare_commits(const LiveNodes& live) {
   NodeSet due;
   const std::uint64_t epoch = context_.kv.epoch();
-  census_.with([&](Mirror& mirror) {
+  audit_.with([&](Mirror& mirror) {
     mirror.enter(epoch);
     for (const auto& [node, vitals] : live) {
       if (mirror.node(node).survey_stamp != vitals.loss_stamp) due.insert(node);
     }
   });
   if (due.empty()) return {};
-  const Survey survey = survey_markers(context_, due);
-  std::ignore = MT_TRY(census_.follow(Freshness::linearizable));
-  const auto ahead = census_.with([&](Mirror& mirror) -> std::optional<std::string> {
+  const Survey survey = survey_commits(context_, due);
+  std::ignore = MT_TRY(audit_.follow(Freshness::linearizable));
+  const auto ahead = audit_.with([&](Mirror& mirror) -> std::optional<std::string> {
     for (const auto& [node, ranks] : survey) {
       for (const auto& [name, rank] : ranks) {
         const auto scan = mirror.scans.find(name);
@@ -376,13 +380,13 @@ Result<> Controller::compare_markers(const LiveNodes& live) {
       }
     }
     for (auto& [name, scan] : mirror.scans) {
-      for (const NodeId keeper : scan.keepers) {
-        const auto ranks = survey.find(keeper);
+      for (const NodeId replica : scan.replicas) {
+        const auto ranks = survey.find(replica);
         if (ranks == survey.end()) continue;
         const auto kept = ranks->second.find(name);
-        scan.marker_lost |= kept == ranks->second.end() || kept->second < scan.rank;
+        scan.commit_lost |= kept == ranks->second.end() || kept->second < scan.rank;
       }
-      if (scan.marker_lost) mirror.attention.insert(name);
+      if (scan.commit_lost) mirror.attention.insert(name);
     }
     mirror.enter(context_.kv.epoch());
     if (mirror.epoch != epoch) return std::nullopt;
@@ -393,8 +397,8 @@ Result<> Controller::compare_markers(const LiveNodes& live) {
   return {};
 }
 
-Duration Controller::work(JobQueue::Crew crew) {
-  const auto job = queue_.take(crew, context_.runtime.now());
+Duration Controller::work(JobQueue::Pool pool) {
+  const auto job = queue_.take(pool, context_.runtime.now());
   if (!job) return 1h;
   const Result<> outcome = jobs_.run(*job);
   if (queue_.finish(*job, outcome, context_.runtime.now())) {

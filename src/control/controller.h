@@ -3,12 +3,12 @@
 
 #include <list>
 
-#include "control/job_queue.h"
-#include "control/jobs.h"
 #include "control/loop.h"
-#include "control/search.h"
-#include "control/stocktake.h"
-#include "control/witnesses.h"
+#include "control/names/search.h"
+#include "control/names/witnesses.h"
+#include "control/recovery/orphan_scan.h"
+#include "control/repair/job_queue.h"
+#include "control/repair/jobs.h"
 
 namespace microtome::control {
 
@@ -36,7 +36,7 @@ class Controller {
   // The catalog was found to be behind during this term, so the mirror cannot be trusted.
   bool outdated();
   // The newest revision that the mirror has taken in.
-  catalog::Revision followed() { return census_.followed(); }
+  catalog::Revision followed() { return audit_.followed(); }
 
  private:
   Result<> confirm_term();
@@ -47,13 +47,13 @@ class Controller {
   Result<> load();
   Result<> drop_changes(const std::vector<catalog::Entry>& changes);
   Duration inspect();
-  Result<> compare_markers(const LiveNodes& live);
-  // Returns the nodes for want of whose markers it could not.
+  Result<> compare_commits(const LiveNodes& live);
+  // Returns the nodes for want of whose commit records it could not.
   NodeSet prove();
   void note_proof(std::uint64_t epoch);
   Result<> record_runs(const LiveNodes& live);
   Result<> record_stamps();
-  Duration work(JobQueue::Crew crew);
+  Duration work(JobQueue::Pool pool);
 
   const Context& context_;
   const Row<NodeId> term_;
@@ -63,9 +63,9 @@ class Controller {
   std::atomic<bool> isolated_ = false;
   std::atomic<bool> was_sound_ = false;
   std::atomic<catalog::Revision> pulse_ = 0;
-  Census census_;
+  ReplicaAudit audit_;
   Jobs jobs_;
-  Stocktake stocktake_;
+  OrphanScan orphan_scan_;
   JobQueue queue_;
   Time last_company_;           // The heartbeat's own.
   std::optional<Skews> skews_;  // The same.

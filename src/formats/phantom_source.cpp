@@ -2,7 +2,7 @@
 
 #include <charconv>
 
-#include "bench/reference/phantom.h"
+#include "reference/phantom.h"
 
 namespace microtome::formats {
 namespace {

@@ -27,11 +27,11 @@ Result<std::unique_ptr<Cluster>> Cluster::start(const ClientConfig& config) {
   const wire::Credentials credentials{.ca_pem = config.ca_pem, .shared = true};
   std::unique_ptr<Cluster> cluster(new Cluster(config.ca_pem));
   cluster->rpc_ = MT_TRY(wire::Rpc::start(credentials));
-  cluster->directory_ = client::Directory::make(*cluster->rpc_, config.seeds, Runtime::real(), kCallPatience,
-                                                client::spare_seeds(config));
+  cluster->directory_ = catalog::Directory::make(*cluster->rpc_, config.seeds, Runtime::real(), kCallPatience,
+                                                 client::spare_seeds(config));
   for (const Weight weight : {Weight::light, Weight::heavy}) {
     for (auto& lanes = cluster->lanes(weight); lanes.size() < lane_count(weight);)
-      lanes.emplace_back(MT_TRY(client::Engine::start(credentials, {.window_bytes = kWindowBytes})));
+      lanes.emplace_back(MT_TRY(ops::Engine::start(credentials, {.window_bytes = kWindowBytes})));
   }
   return cluster;
 }
@@ -90,7 +90,7 @@ Async<Result<>> User::check(Duration max_age, Time asked_at) {
     }
     answer = co_await verdict.until(std::min(deadline(), Clock::now() + kJudgePatience));
   }
-  if (!answer) answer = std::unexpected(client::cluster_is_silent());
+  if (!answer) answer = std::unexpected(catalog::cluster_is_silent());
   accepted_at_ = *answer ? began : Time();
   if (*answer && cluster_.opener_.roster_is_due()) read_roster(Clock::now(), [](const Result<>&) {});
   co_return *std::move(answer);
@@ -175,7 +175,7 @@ Result<Json> User::ask(const std::string& method, const Json& fields, Time asked
   return directory_->within({.asked_at = asked_at})->call(method, fields);
 }
 
-std::vector<client::ScanHint> User::hints(const std::vector<std::string>& names) {
+std::vector<catalog::ScanHint> User::hints(const std::vector<std::string>& names) {
   return cluster_.opener_.hints(*directory_, names);
 }
 

@@ -8,16 +8,16 @@
 #include <mutex>
 #include <set>
 
-#include "client/engine.h"
 #include "client/opener.h"
 #include "gateway/future.h"
 #include "gateway/polls.h"
+#include "ops/engine.h"
 
 namespace microtome::gateway {
 
 // One engine: a thread, and a connection to each node that it reads from.
 struct Lane {
-  std::unique_ptr<client::Engine> engine;
+  std::unique_ptr<ops::Engine> engine;
   std::atomic<int> load = 0;  // Its readers and their unfinished slices.
 };
 
@@ -31,12 +31,12 @@ class Cluster {
   static constexpr Duration kPatience = 1600ms;
   static constexpr std::size_t kWindowBytes = 60 * kMiB;  // Of each lane.
 
-  // As in client::Directory.
+  // As in catalog::Directory.
   [[nodiscard]] Time heard_out_at(Time began) const { return directory_->heard_out_at(began); }
   // For a request that starts to wait for a node or a pool now. It moves on while the nodes are busy or far.
   [[nodiscard]] MovingDeadline give_up_at(Time asked_at) const {
     return [this, asked_at, began = Clock::now()] {
-      return std::max(client::give_up_at(asked_at, began, kPatience), heard_out_at(began));
+      return std::max(catalog::give_up_at(asked_at, began, kPatience), heard_out_at(began));
     };
   }
 
@@ -63,7 +63,7 @@ class Cluster {
   std::atomic<bool> reading_roster_ = false;
   Pool roster_reads_{1};
   std::unique_ptr<wire::Rpc> rpc_;
-  std::unique_ptr<client::Directory> directory_;  // Never called: it knows the nodes for those of the users.
+  std::unique_ptr<catalog::Directory> directory_;  // Never called: it knows the nodes for those of the users.
   client::Opener opener_;
   std::array<std::deque<Lane>, 2> lanes_;
 };
@@ -98,7 +98,7 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
   Result<ops::Version> open(const std::string& name, Time asked_at);
   Result<ScanPage> list(const ListOptions& options, Time asked_at);
   Result<Json> ask(const std::string& method, const Json& fields, Time asked_at);
-  std::vector<client::ScanHint> hints(const std::vector<std::string>& names);
+  std::vector<catalog::ScanHint> hints(const std::vector<std::string>& names);
 
  private:
   void call_async(const wire::Peer& peer, const std::string& method, wire::Message request, Duration timeout,
@@ -109,7 +109,7 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
 
   Cluster& cluster_;
   const std::shared_ptr<const wire::Caller> caller_;
-  const std::unique_ptr<client::Directory> directory_;
+  const std::unique_ptr<catalog::Directory> directory_;
   std::atomic<Time> accepted_at_{};
   std::once_flag account_read_;
   std::string account_;

@@ -11,7 +11,7 @@
 
 #include "base/pool.h"
 #include "base/result.h"
-#include "client/directory.h"
+#include "catalog/directory.h"
 
 // MT_TRY for a coroutine.
 #define MT_CO_TRY(...)                                                       \
@@ -94,7 +94,7 @@ Async<R> on_pool(Pool& pool, MovingDeadline deadline, Work work) {
   });
   std::optional<R> outcome = co_await result.until(deadline());
   while (!outcome && Clock::now() < deadline()) outcome = co_await result.until(deadline());
-  co_return outcome ? *std::move(outcome) : std::unexpected(client::cluster_is_silent());
+  co_return outcome ? *std::move(outcome) : std::unexpected(catalog::cluster_is_silent());
 }
 
 template <class Work>

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "base/pool.h"
-#include "client/directory.h"
+#include "catalog/directory.h"
 
 namespace microtome::gateway {
 
@@ -17,7 +17,7 @@ namespace microtome::gateway {
 class Polls {
  public:
   using Names = std::vector<std::string>;
-  using Hints = std::vector<client::ScanHint>;  // One for each name, or none at all.
+  using Hints = std::vector<catalog::ScanHint>;  // One for each name, or none at all.
 
   struct Poll {
     std::string token;

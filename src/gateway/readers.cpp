@@ -81,13 +81,13 @@ class Readers::Reader final : client::Viewer::Host, public std::enable_shared_fr
         [user = user_, name, extra, done = std::move(done), post = poster(), asked_at = now()] {
           const bool late =
               Clock::now() >= std::max(asked_at + Cluster::kPatience, user->cluster().heard_out_at(asked_at));
-          post([done, found = late ? std::unexpected(client::cluster_is_silent())
+          post([done, found = late ? std::unexpected(catalog::cluster_is_silent())
                                    : user->open(name, asked_at + extra)] { done(found); });
         });
   }
 
   void ask_hints(std::vector<std::string> names,
-                 std::function<void(std::span<const client::ScanHint>)> done) override {
+                 std::function<void(std::span<const catalog::ScanHint>)> done) override {
     if (names.empty()) return post([done = std::move(done)] { done({}); });
     user_->cluster().polls.add(
         {.token = user_->caller()->token,

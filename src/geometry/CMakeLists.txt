@@ -6,6 +6,3 @@ if(MICROTOME_SANITIZE MATCHES address)
   # The optimiser spends minutes on the inlined kernels once they are instrumented.
   set_source_files_properties(sample.cpp PROPERTIES COMPILE_OPTIONS -O0)
 endif()
-
-# The reference depends on base alone. It is added here so that tests and ingest can use it without mt_bench.
-add_subdirectory(../bench/reference ${PROJECT_BINARY_DIR}/src/reference)

@@ -5,7 +5,7 @@
 #include "base/checksum.h"
 #include "base/json.h"
 #include "base/sleep.h"
-#include "client/edits.h"
+#include "catalog/edits.h"
 #include "formats/archive.h"
 #include "import/naming.h"
 #include "import/origin.h"
@@ -167,7 +167,8 @@ class Importer::Job {
     std::vector<ScanInfo> kin = MT_TRY(client().list({.where = {origin.filter(attributes)}})).scans;
     std::set<std::string> live_ids;
     for (const ScanInfo& scan : kin) {
-      if (scan.attributes.contains(client::kImportId)) live_ids.insert(scan.attributes.at(client::kImportId));
+      if (scan.attributes.contains(catalog::kImportId))
+        live_ids.insert(scan.attributes.at(catalog::kImportId));
     }
     std::erase_if(kin, [&](const ScanInfo& scan) { return taken_.contains(scan.name); });
     for (const ScanInfo& scan : kin) {
@@ -203,9 +204,9 @@ class Importer::Job {
 
   // A scan that `ingest` stored is given the volume's id, so that its removal lasts too.
   Result<Outcome> adopt(const ScanInfo& scan) {
-    if (!scan.attributes.contains(client::kImportId)) {
+    if (!scan.attributes.contains(catalog::kImportId)) {
       const std::string id = MT_TRY(lasting_ids(opened_, options_)).front();
-      MT_TRY(client().correct(scan.name, {.tags = {{client::kImportId, id}}}, scan.version));
+      MT_TRY(client().correct(scan.name, {.tags = {{catalog::kImportId, id}}}, scan.version));
     }
     return held_by(scan, Kind::skipped);
   }
@@ -214,7 +215,7 @@ class Importer::Job {
   Result<std::optional<std::string>> former_name(const std::set<std::string>& live_ids) {
     for (const std::string& id : ids_) {
       if (live_ids.contains(id)) continue;
-      client::FormerName former = MT_TRY(importer_.cluster_.directory.call(client::FindFormerName(id)));
+      catalog::FormerName former = MT_TRY(importer_.cluster_.directory.call(catalog::FindFormerName(id)));
       if (former.name) return std::move(former.name);
     }
     return std::nullopt;
@@ -269,9 +270,9 @@ class Importer::Job {
     options.tags.merge(Attributes(settings_.tags));
     options.tags.merge(source().attributes());
     // A DICOM volume keeps its first id as its series grows.
-    if (!options.tags.contains("series_uid")) options.tags.emplace(client::kImportId, ids_[0]);
+    if (!options.tags.contains("series_uid")) options.tags.emplace(catalog::kImportId, ids_[0]);
     if (earlier != nullptr) options.tags.merge(Attributes(earlier->attributes));
-    options.tags.emplace(client::kImportId, ids_[0]);
+    options.tags.emplace(catalog::kImportId, ids_[0]);
     return held_by(MT_TRY(client().ingest(name, source(), options)), Kind::imported);
   }
 

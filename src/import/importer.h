@@ -4,7 +4,7 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "client/directory.h"
+#include "catalog/directory.h"
 #include "formats/open.h"
 #include "import/archive.h"
 #include "microtome/client.h"
@@ -14,7 +14,7 @@ namespace microtome::import {
 // The cluster to import into.
 struct Cluster {
   Client& client;
-  client::Directory& directory;
+  catalog::Directory& directory;
 };
 
 struct Settings {

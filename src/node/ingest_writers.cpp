@@ -4,7 +4,7 @@
 #include <shared_mutex>
 
 #include "base/sleep.h"
-#include "client/blob_batch.h"
+#include "ops/blob_batch.h"
 
 namespace microtome::node {
 namespace {
@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kMostWriters = 64;
 constexpr Duration kIdleLimit = 30s;
 
-VersionId id_of(const client::PendingIngest& ingest) {
+VersionId id_of(const catalog::PendingIngest& ingest) {
   return catalog::version_id(ingest.name, ingest.nonce);
 }
 
@@ -24,7 +24,7 @@ std::unexpected<Error> not_open() {
 
 Result<> append_batch(store::Writer& writer, ByteView batch) {
   std::vector<store::Blob> blobs;
-  MT_TRY(client::for_each_blob(batch, [&](ExtentId extent, ByteView blob) {
+  MT_TRY(ops::for_each_blob(batch, [&](ExtentId extent, ByteView blob) {
     blobs.push_back({extent, blob});
     return Result<>();
   }));
@@ -38,11 +38,11 @@ struct IngestWriters::Entry {
   Time heard = Clock::now();              // Under the map's mutex.
 };
 
-IngestWriters::IngestWriters(store::Store& store, client::Directory& directory)
+IngestWriters::IngestWriters(store::Store& store, catalog::Directory& directory)
     : store_(store), directory_(directory), reaper_(std::bind_front(&IngestWriters::discard_idle, this)) {}
 
-Result<> IngestWriters::check_pending(const client::PendingIngest& ingest) {
-  const Time deadline = Clock::now() + client::kIngestPatience;
+Result<> IngestWriters::check_pending(const catalog::PendingIngest& ingest) {
+  const Time deadline = Clock::now() + catalog::kIngestPatience;
   for (;; std::this_thread::sleep_for(100ms)) {
     Result<> pending = directory_.renew_ingest(ingest);
     if (!pending && pending.error().code == Code::superseded)
@@ -56,7 +56,7 @@ Result<> IngestWriters::check_pending(const client::PendingIngest& ingest) {
   }
 }
 
-Result<> IngestWriters::open(const client::PendingIngest& ingest) {
+Result<> IngestWriters::open(const catalog::PendingIngest& ingest) {
   MT_TRY(check_pending(ingest));
   auto entry = std::make_shared<Entry>();
   entry->writer = MT_TRY(store_.write(id_of(ingest), ingest.layout.members.size()));
@@ -69,7 +69,7 @@ Result<> IngestWriters::open(const client::PendingIngest& ingest) {
   return {};
 }
 
-Result<std::shared_ptr<IngestWriters::Entry>> IngestWriters::find(const client::PendingIngest& ingest) {
+Result<std::shared_ptr<IngestWriters::Entry>> IngestWriters::find(const catalog::PendingIngest& ingest) {
   const VersionId id = id_of(ingest);
   const std::scoped_lock lock(mutex_);
   const auto found = entries_.find(id);
@@ -78,7 +78,7 @@ Result<std::shared_ptr<IngestWriters::Entry>> IngestWriters::find(const client::
   return found->second;
 }
 
-Result<> IngestWriters::put(const client::PendingIngest& ingest, ByteView batch) {
+Result<> IngestWriters::put(const catalog::PendingIngest& ingest, ByteView batch) {
   const std::shared_ptr<Entry> entry = MT_TRY(find(ingest));
   const std::shared_lock lock(entry->mutex);
   if (!entry->writer) return not_open();
@@ -87,7 +87,7 @@ Result<> IngestWriters::put(const client::PendingIngest& ingest, ByteView batch)
   return appended;
 }
 
-Result<> IngestWriters::seal(const client::PendingIngest& ingest) {
+Result<> IngestWriters::seal(const catalog::PendingIngest& ingest) {
   const std::shared_ptr<Entry> entry = MT_TRY(find(ingest));
   discard(ingest);
   std::unique_lock lock(entry->mutex);
@@ -98,7 +98,7 @@ Result<> IngestWriters::seal(const client::PendingIngest& ingest) {
   return writer->seal();
 }
 
-void IngestWriters::discard(const client::PendingIngest& ingest) {
+void IngestWriters::discard(const catalog::PendingIngest& ingest) {
   std::unique_lock lock(mutex_);
   const auto removed = entries_.extract(id_of(ingest));
   lock.unlock();  // Destroying a writer waits for the disks.

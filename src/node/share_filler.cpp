@@ -4,8 +4,8 @@
 #include <set>
 #include <thread>
 
-#include "client/blob_batch.h"
 #include "node/ingest_writers.h"
+#include "ops/blob_batch.h"
 
 namespace microtome::node {
 namespace {
@@ -48,10 +48,10 @@ std::vector<ExtentId> ShareFiller::missing(const Share& share) {
   return missing;
 }
 
-Result<client::Engine*> ShareFiller::engine(const catalog::Layout& sources) {
+Result<ops::Engine*> ShareFiller::engine(const catalog::Layout& sources) {
   const catalog::Roster roster = MT_TRY(directory_.roster_for(sources));
   const std::scoped_lock lock(mutex_);
-  if (!engine_) engine_ = MT_TRY(client::Engine::start(credentials_, {.window_bytes = kChunkBytes}));
+  if (!engine_) engine_ = MT_TRY(ops::Engine::start(credentials_, {.window_bytes = kChunkBytes}));
   engine_->set_roster(roster);
   return engine_.get();
 }
@@ -100,7 +100,7 @@ Result<ShareFiller::Copied> ShareFiller::copy(std::span<const Source> sources, s
   std::set<ExtentId> arrived;
   const auto keep = [&](ExtentId extent, ByteView blob) {
     arrived.insert(extent);
-    client::append_blob(batch, extent, blob);
+    ops::append_blob(batch, extent, blob);
     ++copied.reply.copied;
     return Result<>();
   };
@@ -109,7 +109,7 @@ Result<ShareFiller::Copied> ShareFiller::copy(std::span<const Source> sources, s
   const auto may_go_on = [&] { return copied.reply.tried == 0 || std::max(resume, Clock::now()) < deadline; };
   for (const Source& source : sources) {
     if (!may_go_on()) break;
-    client::Engine& puller = *MT_TRY(engine(source.record.layout));
+    ops::Engine& puller = *MT_TRY(engine(source.record.layout));
     const auto holders_of = [placement = source.record.placement()](ExtentId extent) {
       return placement->holders(extent);
     };

@@ -8,12 +8,12 @@
 #include <optional>
 #include <vector>
 
+#include "catalog/directory.h"
 #include "catalog/fill.h"
-#include "client/directory.h"
-#include "client/engine.h"
 #include "flow/window.h"
 #include "node/courtesy.h"
 #include "node/stalled_sources.h"
+#include "ops/engine.h"
 #include "store/store.h"
 
 namespace microtome::node {
@@ -37,7 +37,7 @@ class ShareFiller {
     std::optional<Error> stuck;  // Set if all that is missing is out of reach.
   };
 
-  ShareFiller(store::Store& store, NodeId self, wire::Credentials credentials, client::Directory& directory,
+  ShareFiller(store::Store& store, NodeId self, wire::Credentials credentials, catalog::Directory& directory,
               Courtesy& courtesy)
       : store_(store),
         self_(self),
@@ -64,17 +64,17 @@ class ShareFiller {
 
   Result<Copied> copy(std::span<const Source> sources, std::size_t nodes, StalledSources& stalled);
   std::vector<ExtentId> missing(const Share& share);
-  Result<client::Engine*> engine(const catalog::Layout& sources);
+  Result<ops::Engine*> engine(const catalog::Layout& sources);
 
   store::Store& store_;
   const NodeId self_;
   const wire::Credentials credentials_;
-  client::Directory& directory_;
+  catalog::Directory& directory_;
   Courtesy& courtesy_;
   flow::Window fills_{4};   // Each holds one chunk of blobs.
   StalledSources stalled_;  // Of the orders.
   std::mutex mutex_;
-  std::unique_ptr<client::Engine> engine_;  // Started by the first fill that needs it.
+  std::unique_ptr<ops::Engine> engine_;  // Started by the first fill that needs it.
 };
 
 }  // namespace microtome::node

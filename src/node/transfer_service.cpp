@@ -14,8 +14,8 @@ using wire::Message;
 using wire::Principal;
 using wire::Role;
 
-Result<client::PendingIngest> ingest_of(const Principal& caller, const Message& request) {
-  client::PendingIngest ingest{request.fields.at("name"), request.fields.at("nonce")};
+Result<catalog::PendingIngest> ingest_of(const Principal& caller, const Message& request) {
+  catalog::PendingIngest ingest{request.fields.at("name"), request.fields.at("nonce")};
   MT_TRY(caller.may_touch(ingest.name));
   return ingest;
 }
@@ -23,7 +23,7 @@ Result<client::PendingIngest> ingest_of(const Principal& caller, const Message& 
 class Service final : public TransferService {
  public:
   Service(wire::Router& router, store::Store& store, NodeId self, const wire::Credentials& credentials,
-          client::Directory& directory)
+          catalog::Directory& directory)
       : writers_(store, directory), filler_(store, self, credentials, directory, courtesy_) {
     const auto serve = [&](const char* method, Role role, auto handler) {
       router.on(method, role, wire::Lane::bulk, std::bind_front(handler, this));
@@ -38,14 +38,14 @@ class Service final : public TransferService {
 
  private:
   Result<Message> open(const Principal& caller, const Message& request) {
-    client::PendingIngest ingest = MT_TRY(ingest_of(caller, request));
+    catalog::PendingIngest ingest = MT_TRY(ingest_of(caller, request));
     ingest.layout = request.fields.at("layout");  // Its size decides how the store deals extents to disks.
     MT_TRY(writers_.open(ingest));
     return Message{};
   }
 
   Result<Message> put(const Principal& caller, const Message& request) {
-    const client::PendingIngest ingest = MT_TRY(ingest_of(caller, request));
+    const catalog::PendingIngest ingest = MT_TRY(ingest_of(caller, request));
     if (request.fields.at("crc32") != crc32(request.data.view())) {
       return fail(Code::damaged, "a batch of extents was damaged on its way");
     }
@@ -97,7 +97,7 @@ class Service final : public TransferService {
 Result<std::unique_ptr<TransferService>> TransferService::install(wire::Router& router, store::Store& store,
                                                                   NodeId self,
                                                                   const wire::Credentials& credentials,
-                                                                  client::Directory& directory) {
+                                                                  catalog::Directory& directory) {
   return std::make_unique<Service>(router, store, self, credentials, directory);
 }
 

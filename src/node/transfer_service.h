@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "client/directory.h"
+#include "catalog/directory.h"
 #include "store/store.h"
 #include "wire/rpc.h"
 
@@ -15,7 +15,7 @@ class TransferService {
  public:
   static Result<std::unique_ptr<TransferService>> install(wire::Router& router, store::Store& store,
                                                           NodeId self, const wire::Credentials& credentials,
-                                                          client::Directory& directory);
+                                                          catalog::Directory& directory);
   virtual ~TransferService() = default;
 };
 

@@ -5,10 +5,10 @@
 
 #include "base/checksum.h"
 #include "bench/latency.h"
-#include "bench/reference/phantom.h"
-#include "bench/reference/reference.h"
 #include "bench/summary.h"
 #include "bench/verify.h"
+#include "reference/phantom.h"
+#include "reference/reference.h"
 
 namespace microtome::bench {
 namespace {

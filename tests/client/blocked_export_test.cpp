@@ -8,8 +8,8 @@
 #include <mutex>
 #include <thread>
 
-#include "client/directory.h"
-#include "cluster/local.h"
+#include "catalog/directory.h"
+#include "cluster/local/local.h"
 #include "formats/phantom_source.h"
 #include "microtome/files.h"
 
@@ -157,7 +157,7 @@ TEST_F(BlockedExport, FollowsItsScanToANewNode) {
 
   EXPECT_TRUE(cluster.add_nodes(1) && cluster.up());
   const auto rpc = wire::Rpc::start({config.token, config.ca_pem}).value();
-  const auto directory = client::Directory::make(*rpc, config.seeds, Runtime::real());
+  const auto directory = catalog::Directory::make(*rpc, config.seeds, Runtime::real());
   EXPECT_TRUE(eventually([&] {
     const auto record = directory->open("a");
     return record && record->layout.members.size() == 3 && client->open("a");

@@ -24,8 +24,8 @@ TEST(NewClient, GreetsTheNodesThatItRemembersWhileItWaitsForTheRoster) {
   remember_nodes("an authority", roster);
 
   const auto rpc = wire::Rpc::start({}).value();
-  const auto directory = Directory::make(*rpc, {});
-  const auto engine = Engine::start({}, {}).value();
+  const auto directory = catalog::Directory::make(*rpc, {});
+  const auto engine = ops::Engine::start({}, {}).value();
   ViewerHost host(*engine, *directory, "an authority", {});
   EXPECT_TRUE(std::ranges::all_of(listeners, [](const Fd& listener) {
     pollfd waiting{listener.get(), POLLIN};

@@ -1,5 +1,5 @@
 // What a client's connections look like from the node's end.
-#include "client/link.h"
+#include "ops/link.h"
 
 #include <gtest/gtest.h>
 #include <netinet/in.h>
@@ -39,8 +39,8 @@ int segment_bytes(flow::Dial purpose) {
   const auto loop = wire::Loop::start("test").value();
   NoPort port;
   flow::Gather gather(port, {});
-  LinkContext context{.loop = *loop, .gather = gather, .on_activity = [](std::size_t) {}};
-  auto link = std::make_unique<Link>(context, 0);
+  ops::LinkContext context{.loop = *loop, .gather = gather, .on_activity = [](std::size_t) {}};
+  auto link = std::make_unique<ops::Link>(context, 0);
   link->set_address(fmt::format("127.0.0.1:{}", wire::local_port(listener)));
   loop->run([&] { link->dial(purpose); });
 

@@ -4,10 +4,10 @@
 #include <cstdlib>
 #include <future>
 
-#include "bench/reference/phantom.h"
-#include "bench/reference/reference.h"
-#include "cluster/local.h"
+#include "cluster/local/local.h"
 #include "formats/phantom_source.h"
+#include "reference/phantom.h"
+#include "reference/reference.h"
 
 namespace microtome {
 namespace {

@@ -1,8 +1,8 @@
-#include "cluster/address.h"
+#include "base/address.h"
 
 #include <gtest/gtest.h>
 
-#include "cluster/ports.h"
+#include "cluster/local/ports.h"
 
 namespace microtome::cluster {
 namespace {

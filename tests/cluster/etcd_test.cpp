@@ -9,10 +9,10 @@
 #include <thread>
 
 #include "catalog/etcd_admin.h"
-#include "cluster/enrolment.h"
+#include "cluster/etcd/local_member.h"
 #include "cluster/faulty_link.h"
-#include "cluster/member.h"
-#include "cluster/ports.h"
+#include "cluster/joining/enrolment.h"
+#include "cluster/local/ports.h"
 #include "cluster/process.h"
 #include "cluster/scratch.h"
 
@@ -44,7 +44,7 @@ class Etcd : public testing::Test {
         60s));
   }
   void TearDown() override {
-    for (Member& member : members_) member.give_up_seat("the test is over");
+    for (LocalMember& member : members_) member.give_up_seat("the test is over");
   }
 
   void start_member(const Path& etcd, const std::string& address, const std::set<std::string>& all) {
@@ -54,7 +54,7 @@ class Etcd : public testing::Test {
     ASSERT_TRUE(write_file_durably(dir / kCertFile, identity_.cert_pem));
     ASSERT_TRUE(write_file_durably(dir / kKeyFile, identity_.key_pem));
     configs_.push_back({.address = address, .listen_ip = "127.0.0.1"});
-    Member& member = members_.emplace_back(dir, configs_.back(), etcd);
+    LocalMember& member = members_.emplace_back(dir, configs_.back(), etcd);
     ASSERT_TRUE(member.take_seat({.address = address, .mark = {1}, .first_peers = all}));
     ASSERT_TRUE(member.start());
     endpoints_.push_back(member.endpoint());
@@ -74,11 +74,11 @@ class Etcd : public testing::Test {
 
   Scratch scratch_;
   PortHolder ports_;
-  Identity authority_ = make_authority("test").value();
-  Identity identity_ = issue_certificate(authority_, {"127.0.0.1"}).value();
+  access::Identity authority_ = access::make_authority("test").value();
+  access::Identity identity_ = access::issue_certificate(authority_, {"127.0.0.1"}).value();
   catalog::EtcdHttp http_{{authority_.cert_pem, identity_.cert_pem, identity_.key_pem}};
   std::list<NodeConfig> configs_;
-  std::list<Member> members_;
+  std::list<LocalMember> members_;
   std::vector<std::string> endpoints_;
   std::unique_ptr<catalog::Kv> kv_;
 };
@@ -213,8 +213,8 @@ TEST_F(Etcd, ReadsStoreNothingAndARestartChangesTheEpoch) {
   ASSERT_TRUE(kv_->read(Range::under("k")));
   EXPECT_EQ(kv_->commit({.puts = {{"key", "2"}}}).value(), first + 1);
   const std::uint64_t epoch = kv_->epoch();
-  for (Member& member : members_) member.stop();
-  for (Member& member : members_) ASSERT_TRUE(member.start());
+  for (LocalMember& member : members_) member.stop();
+  for (LocalMember& member : members_) ASSERT_TRUE(member.start());
   ASSERT_TRUE(wait_until([&] { return kv_->read({"key"}).has_value(); }, 60s));
   EXPECT_GT(kv_->epoch(), epoch);
 }
@@ -271,9 +271,10 @@ TEST_F(Etcd, ACrowdOfReadersSharesOneConnectionAndEachGetsItsOwnKey) {
 }
 
 TEST_F(Etcd, AdmitsOnlyNodesOfItsCluster) {
-  const Identity foreign = issue_certificate(make_authority("other").value(), {"127.0.0.1"}).value();
-  const Identity gateway = issue_gateway_certificate(authority_, {{"127.0.0.1"}}).value();
-  for (const Identity& identity : {foreign, gateway}) {
+  const access::Identity foreign =
+      access::issue_certificate(access::make_authority("other").value(), {"127.0.0.1"}).value();
+  const access::Identity gateway = access::issue_gateway_certificate(authority_, {{"127.0.0.1"}}).value();
+  for (const access::Identity& identity : {foreign, gateway}) {
     catalog::EtcdHttp http({authority_.cert_pem, identity.cert_pem, identity.key_pem});
     EXPECT_FALSE(http.post(endpoints_[0], {"/v3/maintenance/status"}, 5s));
   }
@@ -287,7 +288,7 @@ TEST_F(Etcd, AGatewaysCertificateDoesNotPassForAMember) {
   };
   EXPECT_TRUE(answers());
   // etcd reads these at each handshake.
-  const Identity gateway = issue_gateway_certificate(authority_, {{"127.0.0.1"}}).value();
+  const access::Identity gateway = access::issue_gateway_certificate(authority_, {{"127.0.0.1"}}).value();
   ASSERT_TRUE(write_file_durably(scratch_.path / "0" / kCertFile, gateway.cert_pem));
   ASSERT_TRUE(write_file_durably(scratch_.path / "0" / kKeyFile, gateway.key_pem));
   EXPECT_FALSE(answers());

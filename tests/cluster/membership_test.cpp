@@ -1,19 +1,20 @@
-#include "cluster/membership.h"
+#include "cluster/etcd/membership.h"
 
 #include <gtest/gtest.h>
 
 namespace microtome::cluster {
 namespace {
 
-View three() { return {.generation = 7, .index = 10, .voters = {"a", "b", "c"}}; }
+Membership three() { return {.generation = 7, .index = 10, .voters = {"a", "b", "c"}}; }
 
-Card seated(const std::string& address, std::uint64_t beat, std::map<std::string, Mark> witnessed = {}) {
+MemberStatus seated(const std::string& address, std::uint64_t beat,
+                    std::map<std::string, Incarnation> witnessed = {}) {
   return {.address = address,
           .view = three(),
           .seat = Seat{.address = address, .mark = {7, 0, beat}, .witnessed = std::move(witnessed)}};
 }
 
-Card unseated(const std::string& address) { return {.address = address, .view = three()}; }
+MemberStatus unseated(const std::string& address) { return {.address = address, .view = three()}; }
 
 TEST(Membership, AFolderIsOldIfAnyPeerSawALaterMark) {
   const Seat seat{.address = "a", .mark = {7, 0, 5}};
@@ -29,7 +30,7 @@ TEST(Membership, AnOldFolderThatHasRunOnPastWhatAPeerSawIsStillOld) {
   original.skip(1000);
   Seat restored = backup;
   restored.skip(2000);
-  const Card witness = seated("c", 9, {{"a", original.mark}});
+  const MemberStatus witness = seated("c", 9, {{"a", original.mark}});
   EXPECT_TRUE(why_void(restored, three(), {{"c", witness}}));
   EXPECT_FALSE(why_void(restored, three(), {{"c", seated("c", 9, {{"a", backup.mark}})}}));
   EXPECT_FALSE(may_start(three(), {{"a", {.seat = restored}}, {"c", witness}}, true));
@@ -46,40 +47,40 @@ TEST(Membership, OnlyAViewFromAfterASeatCanTakeItAway) {
 }
 
 TEST(Membership, AMemberWaitsForEveryWitnessAndThenForAQuorum) {
-  Cards cards{{"a", seated("a", 1)}};
-  EXPECT_FALSE(may_start(three(), cards, true));
-  cards["b"] = seated("b", 1);
-  EXPECT_FALSE(may_start(three(), cards, false));
-  EXPECT_TRUE(may_start(three(), cards, true));
-  cards["c"] = unseated("c");
-  EXPECT_TRUE(may_start(three(), cards, false));
+  MemberStatuses statuses{{"a", seated("a", 1)}};
+  EXPECT_FALSE(may_start(three(), statuses, true));
+  statuses["b"] = seated("b", 1);
+  EXPECT_FALSE(may_start(three(), statuses, false));
+  EXPECT_TRUE(may_start(three(), statuses, true));
+  statuses["c"] = unseated("c");
+  EXPECT_TRUE(may_start(three(), statuses, false));
 }
 
 TEST(Membership, ALearnerThatMayHaveBeenPromotedHelpsToMakeAQuorum) {
-  const View view{.generation = 7, .voters = {"a", "c"}, .learners = {"b"}};
+  const Membership view{.generation = 7, .voters = {"a", "c"}, .learners = {"b"}};
   EXPECT_TRUE(may_start(view, {{"b", seated("b", 1)}, {"c", seated("c", 1)}}, true));
 }
 
 TEST(Membership, SilenceNeverLosesTheQuorum) {
-  Cards cards{{"a", unseated("a")}};
-  EXPECT_FALSE(quorum_is_lost(three(), cards));
-  cards["b"] = {.address = "b"};  // From before it heard of this catalog.
-  EXPECT_FALSE(quorum_is_lost(three(), cards));
-  cards["b"] = unseated("b");
-  EXPECT_TRUE(quorum_is_lost(three(), cards));
+  MemberStatuses statuses{{"a", unseated("a")}};
+  EXPECT_FALSE(quorum_is_lost(three(), statuses));
+  statuses["b"] = {.address = "b"};  // From before it heard of this catalog.
+  EXPECT_FALSE(quorum_is_lost(three(), statuses));
+  statuses["b"] = unseated("b");
+  EXPECT_TRUE(quorum_is_lost(three(), statuses));
 }
 
 TEST(Membership, VotersThatAreGoneAreLostWhileTheyAreSilent) {
-  const Cards cards{{"a", seated("a", 1)}};
-  EXPECT_FALSE(quorum_is_lost(three(), cards, {"b"}));
-  EXPECT_TRUE(quorum_is_lost(three(), cards, {"b", "c"}));
+  const MemberStatuses statuses{{"a", seated("a", 1)}};
+  EXPECT_FALSE(quorum_is_lost(three(), statuses, {"b"}));
+  EXPECT_TRUE(quorum_is_lost(three(), statuses, {"b", "c"}));
   EXPECT_FALSE(quorum_is_lost(three(), {{"b", seated("b", 1)}, {"c", seated("c", 1)}}, {"b", "c"}));
 }
 
 TEST(Membership, ACardWithoutTheLaterFieldsIsRead) {
-  Json card = unseated("a");
-  for (const char* later : {"remembers", "rewound"}) card.erase(later);
-  EXPECT_EQ(decode<Card>(card).value_or(Card()).view, three());
+  Json member_status = unseated("a");
+  for (const char* later : {"remembers", "rewound"}) member_status.erase(later);
+  EXPECT_EQ(decode<MemberStatus>(member_status).value_or(MemberStatus()).view, three());
 }
 
 TEST(Membership, AMemberCountsOnlyWithAQuorumThatHoldsTheSame) {

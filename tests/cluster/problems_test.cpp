@@ -1,4 +1,4 @@
-#include "cluster/problems.h"
+#include "cluster/monitoring/problems.h"
 
 #include <gtest/gtest.h>
 

@@ -2,14 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include "access/certificates.h"
 #include "base/files.h"
-#include "cluster/certificates.h"
 
 namespace microtome::cluster {
 
 // A folder that lasts as long as a test.
 struct Scratch {
-  const Path path = Path(testing::TempDir()) / ("microtome-" + random_hex(8));
+  const Path path = Path(testing::TempDir()) / ("microtome-" + access::random_hex(8));
 
   Scratch() { std::filesystem::create_directory(path); }
   Scratch(const Scratch&) = delete;

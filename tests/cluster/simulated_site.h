@@ -1,4 +1,5 @@
-// Machines that follow cluster/decisions.h and run the real Steward, on a simulated clock, network and Raft.
+// Machines that follow cluster/etcd/decisions.h and run the real VoterReconciler, on a simulated clock,
+// network and Raft.
 #pragma once
 
 #include <algorithm>
@@ -6,9 +7,9 @@
 #include <random>
 #include <ranges>
 
-#include "cluster/address.h"
-#include "cluster/decisions.h"
-#include "cluster/steward.h"
+#include "base/address.h"
+#include "cluster/etcd/decisions.h"
+#include "cluster/etcd/voter_reconciler.h"
 
 namespace microtome::cluster::sim {
 
@@ -20,7 +21,7 @@ struct Log {
 };
 
 struct Folder {
-  View view;
+  Membership view;
   std::optional<Seat> seat;
   std::optional<Log> log;
 };
@@ -31,15 +32,15 @@ struct Run {
   Time waiting_since;
   Time next_step;
   std::size_t turn = 0;
-  Cards cards;
+  MemberStatuses statuses;
   std::set<std::string> met;
   bool skipped = false;
   bool running = false;
   bool ready = false;
   std::uint64_t leader = 0;
-  std::optional<View> rewound;
+  std::optional<Membership> rewound;
   std::unique_ptr<catalog::EtcdAdmin> etcd;
-  std::unique_ptr<Steward> steward;
+  std::unique_ptr<VoterReconciler> reconciler;
 };
 
 struct Machine {
@@ -59,7 +60,7 @@ struct Machine {
     return seat.member_id != 0 ? seat.member_id
                                : 1 + std::distance(seat.first_peers.begin(), seat.first_peers.find(address));
   }
-  [[nodiscard]] Card card() const {
+  [[nodiscard]] MemberStatus own_status() const {
     return {.address = address,
             .id = id,
             .view = folder.view,
@@ -100,16 +101,17 @@ class Site {
     if (machine.run) return;
     Run& run = machine.run.emplace(Run{.born = now, .waiting_since = now, .turn = machine.id});
     run.etcd = std::make_unique<Etcd>(*this, machine);
-    run.steward = std::make_unique<Steward>(
+    run.reconciler = std::make_unique<VoterReconciler>(
         *run.etcd, kReplaceAfter,
-        Steward::Peers{.hosts = [&] { return hosts_of(machine); },
-                       .find_host =
-                           [&](const auto& ranked) {
-                             return choose_host(ranked, meet(machine, {ranked.begin(), ranked.end()}));
-                           },
-                       .invite = [&](const View& view, const Seat& seat) { return invite(view, seat); },
-                       .publish = [&](const View& view) { learn(machine, view); },
-                       .now = [this] { return now; }});
+        VoterReconciler::Peers{
+            .hosts = [&] { return hosts_of(machine); },
+            .find_host =
+                [&](const auto& ranked) {
+                  return choose_host(ranked, exchange_status(machine, {ranked.begin(), ranked.end()}));
+                },
+            .invite = [&](const Membership& view, const Seat& seat) { return invite(view, seat); },
+            .publish = [&](const Membership& view) { learn(machine, view); },
+            .now = [this] { return now; }});
   }
 
   void run_for(Duration duration) {
@@ -126,16 +128,16 @@ class Site {
     return one.run && other.run && one.side == other.side;
   }
 
-  // As Keeper::found and Keeper::health see the cluster.
+  // As EtcdSupervisor::found and EtcdSupervisor::health see the cluster.
   Situation survey(Machine& machine) {
     std::set<std::string> all = machine.run->met;
     for (const auto& [address, host] : hosts_of(machine)) all.insert(address);
-    Cards cards;
+    MemberStatuses statuses;
     for (int round = 0; round < 2; ++round) {
       all.merge(hubs_of(machine.folder.view, {}));
-      cards = meet(machine, all);
+      statuses = exchange_status(machine, all);
     }
-    return {machine.address, cards, hosts_of(machine)};
+    return {machine.address, statuses, hosts_of(machine)};
   }
 
   Result<Founding> plan(Machine& machine, const FoundingOrder& order) {
@@ -199,7 +201,7 @@ class Site {
     for (const Machine& other : machines) {
       const bool first = other.id < first_nodes_;
       if (first || other.id == machine.id || machine.roster.contains(other.id))
-        hosts[other.address] = {.id = other.id, .present = true, .founder = first};
+        hosts[other.address] = {.id = other.id, .present = true, .seed = first};
     }
     return hosts;
   }
@@ -266,7 +268,7 @@ class Site {
     }
   }
 
-  void learn(Machine& machine, const View& view) const {
+  void learn(Machine& machine, const Membership& view) const {
     if (!view.newer_than(machine.folder.view)) return;
     machine.folder.view = view;
     machine.run->next_step = now;
@@ -278,21 +280,21 @@ class Site {
     if (machine.folder.seat && from.folder.seat) machine.folder.seat->witness(*from.folder.seat);
   }
 
-  Cards meet(Machine& machine, const std::set<std::string>& addresses) {
-    Cards cards;
+  MemberStatuses exchange_status(Machine& machine, const std::set<std::string>& addresses) {
+    MemberStatuses statuses;
     for (const std::string& address : addresses) {
       if (address == machine.address || !reaches(machine, at(address))) continue;
       receive(at(address), machine);
-      cards[address] = at(address).card();
+      statuses[address] = at(address).own_status();
     }
-    for (const auto& [address, card] : cards) receive(machine, at(address));
-    cards[machine.address] = machine.card();
-    return cards;
+    for (const auto& [address, member_status] : statuses) receive(machine, at(address));
+    statuses[machine.address] = machine.own_status();
+    return statuses;
   }
 
-  Result<> invite(const View& view, const Seat& seat) {
+  Result<> invite(const Membership& view, const Seat& seat) {
     Machine& machine = at(seat.address);
-    if (!accepts(machine.card(), seat)) return fail(Code::conflict, "out of date");
+    if (!accepts(machine.own_status(), seat)) return fail(Code::conflict, "out of date");
     machine.drop_seat();
     machine.folder.seat = seat;
     learn(machine, view);
@@ -305,18 +307,18 @@ class Site {
     ++machine.folder.seat->mark.beat;
   }
 
-  // As Keeper::step. The sample of a site this small is its whole roster.
+  // As EtcdSupervisor::step. The sample of a site this small is its whole roster.
   Duration step(Machine& machine) {
     Run& run = *machine.run;
     if (run.running || !machine.folder.seat) run.waiting_since = now;
-    Situation seen{machine.address, std::move(run.cards), hosts_of(machine)};
-    seen.cards[machine.address] = machine.card();
+    Situation seen{machine.address, std::move(run.statuses), hosts_of(machine)};
+    seen.statuses[machine.address] = machine.own_status();
     Contacts contacts = choose_contacts(seen, run.turn);
     const NodeId looked_at = random_() % (3 * machines.size());
     for (const auto& [address, host] : seen.hosts) {
       if (contacts.sample || (run.running && host.id == looked_at)) contacts.asked.insert(address);
     }
-    run.cards = seen.cards = meet(machine, contacts.asked);
+    run.statuses = seen.statuses = exchange_status(machine, contacts.asked);
     const auto [act, reason] = choose_step(seen, now - run.waiting_since);
     if (act == Act::rest) return 3s;
     if (act == Act::tend_member) return tend_member(machine);
@@ -331,7 +333,7 @@ class Site {
 
   void start_member(Machine& machine) {
     beat(machine);
-    const Cards witnesses = meet(machine, hubs_of(machine.folder.view, {}));
+    const MemberStatuses witnesses = exchange_status(machine, hubs_of(machine.folder.view, {}));
     if (!may_start(machine.folder.view, witnesses, true)) return;
     machine.run->running = true;
     machine.run->leader = 0;
@@ -345,11 +347,12 @@ class Site {
   Duration tend_member(Machine& machine) {
     beat(machine);
     Run& run = *machine.run;
-    const View view = machine.folder.view;
+    const Membership view = machine.folder.view;
     if (!machine.leads())
       return 1s;  // A follower acts only if a node freezes beside its etcd, which none does here.
     if (view.index > machine.folder.log->index) run.rewound = view;
-    const auto busy = run.steward->step(run.etcd->status().value(), machine.generation(), view, run.cards);
+    const auto busy =
+        run.reconciler->step(run.etcd->status().value(), machine.generation(), view, run.statuses);
     return busy.value_or(true) ? kTick : 1s;
   }
 

@@ -5,7 +5,7 @@
 
 #include <cstdlib>
 
-#include "cluster/problems.h"
+#include "cluster/monitoring/problems.h"
 #include "cluster/simulated_site.h"
 
 namespace microtome::cluster::sim {
@@ -22,7 +22,7 @@ class Schedule {
     site_.on_lead = [this](const Machine& leader) {
       check("OnlyACommandCreatesACatalog", committed_.contains(leader.generation()));
       std::uint64_t& committed = committed_[leader.generation()];
-      // A restored folder whose witnesses are all away goes unnoticed. The markers cover that.
+      // A restored folder whose witnesses are all away goes unnoticed. The commit records cover that.
       check("NoCommitIsForgotten", restored_ || leader.folder.log->index > committed);
       committed = leader.folder.log->index;
     };
@@ -62,7 +62,7 @@ class Schedule {
 
   // The voters go back to a backup from before one of them was replaced, and its successor loses its member.
   void play_restore() {
-    const View early = newest_view();
+    const Membership early = newest_view();
     for (const Machine& machine : site_.machines) backups_[machine.id] = machine.folder;
     site_.run_for(300s);  // So the restored log does not soon reach the later view's index.
     harm(site_.machines[0], Harm::stop);
@@ -144,11 +144,11 @@ class Schedule {
           informed || (other.run->born < machine.run->born && machine.run->born == changed_at_);
       check("NoRememberedClusterIsDeclaredNew", !(known && other.remembers && plan->declares_new));
       const bool works =
-          other.leads() && !other.card().rewound && other.generation() == newest_view().generation;
+          other.leads() && !other.own_status().rewound && other.generation() == newest_view().generation;
       if (plan->created && works && informed && !restored_)
         check("FoundSparesAWorkingCatalog", plan->created->generation < other.generation());
     }
-    const View& last = machine.folder.view;
+    const Membership& last = machine.folder.view;
     const auto keeps_seat = [&](const Machine& other) {
       return last.voters.contains(other.address) && other.folder.seat &&
              other.generation() == last.generation;
@@ -161,8 +161,8 @@ class Schedule {
     site_.carry_out(machine, *plan);
   }
 
-  View newest_view() {
-    View view;
+  Membership newest_view() {
+    Membership view;
     for (const Machine& machine : site_.machines) {
       if (machine.folder.view.newer_than(view)) view = machine.folder.view;
     }
@@ -171,9 +171,9 @@ class Schedule {
 
   // Three voters follow one leader, no other member runs, and every node knows it.
   bool is_whole() {
-    const View view = newest_view();
+    const Membership view = newest_view();
     const auto leads_view = [&](const Machine& machine) {
-      return machine.leads() && !machine.card().rewound &&
+      return machine.leads() && !machine.own_status().rewound &&
              std::ranges::equal(machine.folder.log->members | std::views::keys, view.voters);
     };
     const auto plays_its_part = [&](const Machine& machine) {
@@ -200,7 +200,7 @@ class Schedule {
     status["catalog"] = std::ranges::any_of(site_.machines, &Machine::leads) ? "ok" : "no quorum";
     std::string text;
     for (const Problem& problem :
-         find_problems(status, Json(catalog_health(seen.own().view, seen.hosts, seen.cards))))
+         find_problems(status, Json(catalog_health(seen.own().view, seen.hosts, seen.statuses))))
       text += problem.text;
     return text;
   }
@@ -211,15 +211,15 @@ class Schedule {
     start_all();
     if (becomes_whole()) return void(++counts_["mended itself"]);
     const Situation seen = site_.survey(site_.machines[0]);
-    if (is_rewound(seen.own().view, seen.cards)) ++counts_["a rewound log is reported"];
+    if (is_rewound(seen.own().view, seen.statuses)) ++counts_["a rewound log is reported"];
     const std::string advice = advice_of_status(seen);
-    const bool blank = std::ranges::none_of(seen.cards | std::views::values, &Card::remembers);
+    const bool blank = std::ranges::none_of(seen.statuses | std::views::values, &MemberStatus::remembers);
     const bool resets = !blank && advice.contains("catalog reset");
     check("StatusNamesTheCommand", blank || resets || advice.contains("catalog found"));
     command(site_.machines[0], {.may_be_new = !resets, .force = resets});
     check("OneCommandMendsAnyLoss", becomes_whole());
     ++counts_["mended by one command"];
-    if (broken_) fmt::print("{}\n", dump(seen.cards));
+    if (broken_) fmt::print("{}\n", dump(seen.statuses));
   }
 
   const std::uint64_t seed_;

@@ -16,7 +16,7 @@ namespace {
 using store::eventually;
 using Hang = store::MemoryFiles::Hang;
 
-Grant revoked(Grant grant) {
+access::Grant revoked(access::Grant grant) {
   grant.revoked = true;
   return grant;
 }
@@ -28,8 +28,8 @@ class HungSave : public testing::Test {
     ASSERT_TRUE(book.keep_on(*disks));
     files->hang("a", Hang::syncs);
   }
-  [[nodiscard]] bool filed_as_revoked(const Grant& grant) const {
-    return TokenBook(scratch.path / "book", "key", {}).revoked(grant.id);
+  [[nodiscard]] bool filed_as_revoked(const access::Grant& grant) const {
+    return access::TokenBook(scratch.path / "book", "key", {}).revoked(grant.id);
   }
 
   const Scratch scratch;
@@ -39,13 +39,13 @@ class HungSave : public testing::Test {
       store::Store::open(
           {.cluster_id = "c", .disks = {"a"}, .scrub_mb_per_s = 0, .hung_after = 1h, .files = files})
           .value();
-  const Grant ann = new_grant("ann", "read");
-  const Grant bo = new_grant("bo", "read");
-  TokenBook book{scratch.path / "book", "key", {ann, bo}, 100ms};
+  const access::Grant ann = access::new_grant("ann", "read");
+  const access::Grant bo = access::new_grant("bo", "read");
+  access::TokenBook book{scratch.path / "book", "key", {ann, bo}, 100ms};
 };
 
 TEST_F(HungSave, KeepsNoRevocationFromTheNode) {
-  TokenBook theirs(scratch.path / "theirs", "key", {revoked(ann), bo});
+  access::TokenBook theirs(scratch.path / "theirs", "key", {revoked(ann), bo});
   NodeConfig config = NodeConfig::under(Charter::make({"127.0.0.1:1"}).value());
   config.tls = false;
   config.address = "127.0.0.1:2";
@@ -62,8 +62,8 @@ TEST_F(HungSave, KeepsNoRevocationFromTheNode) {
   config.founders = {fmt::format("127.0.0.1:{}", other->port())};
   const auto rpc = wire::Rpc::start(config.credentials()).value();
   catalog::EtcdHttp http({});
-  Keeper keeper(scratch.path, config, {}, *rpc, http);
-  TokenService service(book, config, keeper, *rpc);
+  EtcdSupervisor supervisor(scratch.path, config, {}, *rpc, http);
+  TokenService service(book, config, supervisor, *rpc);
   service.start([] { return 3; });
 
   EXPECT_TRUE(eventually([&] { return filed_as_revoked(ann); }));  // The note comes next, and hangs.

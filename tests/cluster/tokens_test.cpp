@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "access/token_book.h"
 #include "cluster/scratch.h"
-#include "cluster/token_book.h"
 
 namespace microtome::cluster {
 namespace {
@@ -9,62 +9,63 @@ namespace {
 constexpr const char* kKey = "0123456789abcdef0123456789abcdef";
 
 TEST(Tokens, CarryTheirGrant) {
-  const Grant grant{"id", "Åsa \"x\"", "ingest", "trial-7.", 4'000'000'000};
-  EXPECT_EQ(read_token(sign_token(grant, kKey), kKey), grant);
+  const access::Grant grant{"id", "Åsa \"x\"", "ingest", "trial-7.", 4'000'000'000};
+  EXPECT_EQ(access::read_token(access::sign_token(grant, kKey), kKey), grant);
 }
 
 TEST(Tokens, AnyChangeOrCutIsRefused) {
-  const std::string token = sign_token(new_grant("ann", "read"), kKey);
-  EXPECT_FALSE(read_token(token, "another cluster's key"));
+  const std::string token = access::sign_token(access::new_grant("ann", "read"), kKey);
+  EXPECT_FALSE(access::read_token(token, "another cluster's key"));
   for (std::size_t at = 0; at < token.size(); ++at) {
     std::string changed = token;
     changed[at] ^= 1;
-    EXPECT_EQ(read_token(changed, kKey).error().code, Code::denied);
-    EXPECT_EQ(read_token(token.substr(0, at), kKey).error().code, Code::denied);
+    EXPECT_EQ(access::read_token(changed, kKey).error().code, Code::denied);
+    EXPECT_EQ(access::read_token(token.substr(0, at), kKey).error().code, Code::denied);
   }
 }
 
 TEST(Tokens, ANoticeIsNoTokenAndATokenNoNotice) {
-  Grant grant{"id", "ann", "admin", "trial-", 4'000'000'000};
-  const std::string notice = sign_notice(grant, kKey);
-  EXPECT_FALSE(read_token(notice, kKey));
-  EXPECT_FALSE(read_notice(sign_token(grant, kKey), kKey));
-  EXPECT_FALSE(read_notice(notice, "another cluster's key"));
+  access::Grant grant{"id", "ann", "admin", "trial-", 4'000'000'000};
+  const std::string notice = access::sign_notice(grant, kKey);
+  EXPECT_FALSE(access::read_token(notice, kKey));
+  EXPECT_FALSE(access::read_notice(access::sign_token(grant, kKey), kKey));
+  EXPECT_FALSE(access::read_notice(notice, "another cluster's key"));
   grant.revoked = true;
-  EXPECT_EQ(read_notice(notice, kKey), grant);
+  EXPECT_EQ(access::read_notice(notice, kKey), grant);
 }
 
 TEST(TokenBook, RefusesExpiredAndRevokedTokensAfterARestart) {
   const Scratch scratch;
-  Grant grant = new_grant("ann", "ingest");
-  const std::string token = sign_token(grant, kKey);
-  TokenBook book(scratch.path / "book", kKey, {grant});
+  access::Grant grant = access::new_grant("ann", "ingest");
+  const std::string token = access::sign_token(grant, kKey);
+  access::TokenBook book(scratch.path / "book", kKey, {grant});
   EXPECT_EQ(book.authenticate(token)->role, wire::Role::ingest);
-  EXPECT_FALSE(book.authenticate(sign_token({"old", "bo", "read", "", unix_seconds() - 1}, kKey)));
+  EXPECT_FALSE(
+      book.authenticate(access::sign_token({"old", "bo", "read", "", access::unix_seconds() - 1}, kKey)));
 
-  const Grant before = grant;
+  const access::Grant before = grant;
   grant.revoked = true;
   ASSERT_TRUE(book.merge({grant}));
-  EXPECT_FALSE(TokenBook(scratch.path / "book", kKey, {before}).authenticate(token));
+  EXPECT_FALSE(access::TokenBook(scratch.path / "book", kKey, {before}).authenticate(token));
 }
 
 TEST(TokenBook, LearnsOfAUsersTokenFromItsUse) {
   const Scratch scratch;
-  const Grant ann = new_grant("ann", "read");
-  TokenBook book(scratch.path / "book", kKey, {});
-  EXPECT_TRUE(book.authenticate(sign_token(new_grant("node 3", "node"), kKey)));
-  EXPECT_TRUE(book.authenticate(sign_token(ann, kKey)));
+  const access::Grant ann = access::new_grant("ann", "read");
+  access::TokenBook book(scratch.path / "book", kKey, {});
+  EXPECT_TRUE(book.authenticate(access::sign_token(access::new_grant("node 3", "node"), kKey)));
+  EXPECT_TRUE(book.authenticate(access::sign_token(ann, kKey)));
   EXPECT_EQ(book.grants(), std::vector{ann});
   ASSERT_TRUE(book.merge({ann}));
-  EXPECT_EQ(TokenBook(scratch.path / "book", kKey, {}).grants(), std::vector{ann});
+  EXPECT_EQ(access::TokenBook(scratch.path / "book", kKey, {}).grants(), std::vector{ann});
 }
 
 TEST(TokenBook, ALinkReadsOneScanAndEndsWithTheTokenThatMadeIt) {
   const Scratch scratch;
-  Grant ann = new_grant("ann", "admin");
-  const std::string link =
-      sign_token({.id = ann.id, .name = "ann", .role = "read", .prefix = "ct-1", .linked_version = 3}, kKey);
-  TokenBook book(scratch.path / "book", kKey, {});
+  access::Grant ann = access::new_grant("ann", "admin");
+  const std::string link = access::sign_token(
+      {.id = ann.id, .name = "ann", .role = "read", .prefix = "ct-1", .linked_version = 3}, kKey);
+  access::TokenBook book(scratch.path / "book", kKey, {});
   const wire::Principal who = book.authenticate(link).value();
   EXPECT_TRUE(book.grants().empty());  // Or the book would list Ann's token as a reader's.
   EXPECT_EQ(who.linked_version, 3);
@@ -80,8 +81,9 @@ TEST(TokenBook, ALinkReadsOneScanAndEndsWithTheTokenThatMadeIt) {
 
 TEST(TokenBook, AMetricsTokenOnlyScrapes) {
   const Scratch scratch;
-  TokenBook book(scratch.path / "book", kKey, {});
-  const wire::Principal who = book.authenticate(sign_token(new_grant("scraper", "metrics"), kKey)).value();
+  access::TokenBook book(scratch.path / "book", kKey, {});
+  const wire::Principal who =
+      book.authenticate(access::sign_token(access::new_grant("scraper", "metrics"), kKey)).value();
   EXPECT_TRUE(who.may_call("token.scrape", wire::Role::metrics));
   EXPECT_FALSE(who.may_call("cluster.hello", wire::Role::read));
   EXPECT_FALSE(who.may_read());
@@ -89,9 +91,9 @@ TEST(TokenBook, AMetricsTokenOnlyScrapes) {
 
 TEST(TokenBook, KeepsOneOfTwoAdminsThatRevokeEachOther) {
   const Scratch scratch;
-  std::vector admins{new_grant("ann", "admin"), new_grant("bo", "admin")};
-  TokenBook book(scratch.path / "book", kKey, admins);
-  for (Grant& admin : admins) {
+  std::vector admins{access::new_grant("ann", "admin"), access::new_grant("bo", "admin")};
+  access::TokenBook book(scratch.path / "book", kKey, admins);
+  for (access::Grant& admin : admins) {
     admin.revoked = true;
     EXPECT_TRUE(book.spares_an_admin({admin}));
   }
@@ -104,34 +106,35 @@ TEST(TokenBook, KeepsOneOfTwoAdminsThatRevokeEachOther) {
 TEST(TokenBook, ForgetsARevocationOnlyWhenItIsFull) {
   const Scratch scratch;
   const auto ended = [](std::size_t number, bool revoked) {
-    return Grant{std::to_string(number), "ann", "read", "", static_cast<std::int64_t>(number), revoked};
+    return access::Grant{
+        std::to_string(number), "ann", "read", "", static_cast<std::int64_t>(number), revoked};
   };
-  TokenBook book(scratch.path / "book", kKey, {ended(1, true), ended(2, false)});
+  access::TokenBook book(scratch.path / "book", kKey, {ended(1, true), ended(2, false)});
   EXPECT_EQ(book.grants(), std::vector{ended(1, true)});
 
-  std::vector<Grant> more;
-  for (std::size_t number = 3; number < TokenBook::kMaxGrants + 2; ++number)
+  std::vector<access::Grant> more;
+  for (std::size_t number = 3; number < access::TokenBook::kMaxGrants + 2; ++number)
     more.push_back(ended(number, true));
   ASSERT_TRUE(book.merge(more));
-  EXPECT_EQ(book.grants().size(), TokenBook::kMaxGrants - 1);
+  EXPECT_EQ(book.grants().size(), access::TokenBook::kMaxGrants - 1);
   EXPECT_FALSE(book.revoked("1"));
   EXPECT_TRUE(book.revoked("3"));
 }
 
 TEST(TokenBook, MergesInAnyOrder) {
   const Scratch scratch;
-  const Grant ann = new_grant("ann", "read");
-  const Grant bo = new_grant("bo", "read");
-  Grant revoked = ann;
+  const access::Grant ann = access::new_grant("ann", "read");
+  const access::Grant bo = access::new_grant("bo", "read");
+  access::Grant revoked = ann;
   revoked.revoked = true;
-  TokenBook one(scratch.path / "one", kKey, {ann, bo});
-  TokenBook other(scratch.path / "other", kKey, {bo, revoked});
+  access::TokenBook one(scratch.path / "one", kKey, {ann, bo});
+  access::TokenBook other(scratch.path / "other", kKey, {bo, revoked});
   EXPECT_NE(one.digest(), other.digest());
   ASSERT_TRUE(other.merge(one.grants()));
   ASSERT_TRUE(one.merge(other.grants()));
   EXPECT_EQ(one.digest(), other.digest());
-  EXPECT_FALSE(one.authenticate(sign_token(ann, kKey)));
-  EXPECT_TRUE(one.authenticate(sign_token(bo, kKey)));
+  EXPECT_FALSE(one.authenticate(access::sign_token(ann, kKey)));
+  EXPECT_TRUE(one.authenticate(access::sign_token(bo, kKey)));
 }
 
 }  // namespace

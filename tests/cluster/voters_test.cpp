@@ -1,4 +1,4 @@
-#include "cluster/voters.h"
+#include "cluster/etcd/voters.h"
 
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
@@ -10,25 +10,25 @@ namespace {
 
 using Names = std::vector<std::string>;
 
-// Nodes "a", "b" and so on, in these racks. The first three are the founders.
+// Nodes "a", "b" and so on, in these racks. The first three are the seeds.
 Hosts in_racks(const std::vector<std::uint32_t>& racks) {
   Hosts hosts;
   for (NodeId id = 0; id < racks.size(); ++id)
-    hosts[{static_cast<char>('a' + id)}] = {.id = id, .rack = racks[id], .present = true, .founder = id < 3};
+    hosts[{static_cast<char>('a' + id)}] = {.id = id, .rack = racks[id], .present = true, .seed = id < 3};
   return hosts;
 }
 
-Cards running(const View& view) {
-  Cards cards;
+MemberStatuses running(const Membership& view) {
+  MemberStatuses statuses;
   for (const std::string& voter : view.voters)
-    cards[voter] = {.seat = Seat(), .running = true, .ready = true};
-  return cards;
+    statuses[voter] = {.seat = Seat(), .running = true, .ready = true};
+  return statuses;
 }
 
-View abc() { return {.generation = 1, .voters = {"a", "b", "c"}}; }
+Membership abc() { return {.generation = 1, .voters = {"a", "b", "c"}}; }
 
 TEST(Voters, ANewMemberGoesToAnotherRackAndThenToAFounder) {
-  const View view{.voters = {"a"}};
+  const Membership view{.voters = {"a"}};
   EXPECT_EQ(rank_hosts(view, in_racks({1, 1, 2, 2})), (Names{"c", "d", "b"}));
   EXPECT_EQ(choose_host({"c", "d", "b"}, {{"b", {}}, {"d", {}}}), "d");
   EXPECT_EQ(choose_host({"c"}, {{"a", {}}}), std::nullopt);
@@ -49,11 +49,11 @@ TEST(Voters, TheyMoveOnlyForAGain) {
 }
 
 TEST(Voters, AVoterThatIsNotRunningIsTheSurplusOne) {
-  const View view{.voters = {"a", "b", "c", "d"}};
-  Cards cards = running(view);
-  EXPECT_EQ(surplus_voter(view, in_racks({1, 1, 2, 3}), cards, "a"), "b");
-  cards.erase("c");
-  EXPECT_EQ(surplus_voter(view, in_racks({1, 1, 2, 3}), cards, "a"), "c");
+  const Membership view{.voters = {"a", "b", "c", "d"}};
+  MemberStatuses statuses = running(view);
+  EXPECT_EQ(surplus_voter(view, in_racks({1, 1, 2, 3}), statuses, "a"), "b");
+  statuses.erase("c");
+  EXPECT_EQ(surplus_voter(view, in_racks({1, 1, 2, 3}), statuses, "a"), "c");
 }
 
 TEST(Voters, MovesEndOnAsManyRacksAsThereAreAndOffLeavingNodes) {
@@ -69,7 +69,7 @@ TEST(Voters, MovesEndOnAsManyRacksAsThereAreAndOffLeavingNodes) {
       if (!host.leaving) staying_racks.insert(host.rack);
       staying += host.leaving ? 0 : 1;
     }
-    View view = abc();
+    Membership view = abc();
     for (int moves = 0; !rank_hosts(view, hosts).empty(); ++moves) {
       ASSERT_LT(moves, 3) << seed;
       view.voters.insert(rank_hosts(view, hosts).front());
@@ -87,22 +87,22 @@ TEST(Voters, MovesEndOnAsManyRacksAsThereAreAndOffLeavingNodes) {
 }
 
 TEST(Voters, HealthNamesAMissingVoterAnAlarmAndACrowdedRack) {
-  const auto problems = [](const View& view, const Hosts& hosts, const Cards& cards) {
-    return fmt::format("{}", fmt::join(catalog_health(view, hosts, cards).problems, " "));
+  const auto problems = [](const Membership& view, const Hosts& hosts, const MemberStatuses& statuses) {
+    return fmt::format("{}", fmt::join(catalog_health(view, hosts, statuses).problems, " "));
   };
-  const View two{.generation = 1, .voters = {"a", "b"}};
+  const Membership two{.generation = 1, .voters = {"a", "b"}};
   EXPECT_EQ(problems(two, in_racks({0, 0}), running(two)), "");
   EXPECT_TRUE(problems(two, in_racks({0, 0, 0}), running(two)).contains("2 running voters"));
   EXPECT_TRUE(problems(abc(), in_racks({0, 0, 0}), running(two)).contains("on c is silent"));
   EXPECT_TRUE(problems(abc(), in_racks({1, 1, 1, 2}), running(abc())).contains("share a rack"));
-  Cards cards = running(abc());
-  cards["b"].alarms = {"NOSPACE"};
-  EXPECT_TRUE(problems(abc(), in_racks({0, 0, 0}), cards).contains("NOSPACE"));
+  MemberStatuses statuses = running(abc());
+  statuses["b"].alarms = {"NOSPACE"};
+  EXPECT_TRUE(problems(abc(), in_racks({0, 0, 0}), statuses).contains("NOSPACE"));
 }
 
 // One more stop would then lose the quorum.
 TEST(Voters, HealthNamesASilentVoterOfFour) {
-  const View four{.generation = 1, .voters = {"a", "b", "c", "d"}};
+  const Membership four{.generation = 1, .voters = {"a", "b", "c", "d"}};
   const Hosts hosts = in_racks({0, 0, 0, 0});
   EXPECT_EQ(catalog_health(four, hosts, running(four)).problems, Names());
   EXPECT_EQ(catalog_health(four, hosts, running(abc())).problems,

@@ -1,7 +1,7 @@
 // The order of an operator's changes, when clocks differ.
-#include "control/clocks.h"
+#include "control/members/clocks.h"
 
-#include "keepers.h"
+#include "replicas.h"
 
 namespace microtome::sim {
 namespace {

@@ -1,6 +1,6 @@
 // Stories of a catalog whose entries rot.
-#include "control/seal.h"
-#include "keepers.h"
+#include "control/kv/seal.h"
+#include "replicas.h"
 
 namespace microtome::sim {
 namespace {
@@ -73,7 +73,7 @@ TEST(DamagedCatalog, KeepsItsSettingsAndMembers) {
   });
 }
 
-TEST(DamagedCatalog, ComparesAnEarlierReleasesEntriesWithTheirMarkersAndSealsThem) {
+TEST(DamagedCatalog, ComparesAnEarlierReleasesEntriesWithTheirCommitRecordsAndSealsThem) {
   play(4, [](Stage& stage) {
     stage.start_all();
     const std::array records{stage.ingest("a"), stage.ingest("b")};

@@ -1,5 +1,5 @@
 // Stories of data that nothing names any more: when it is freed, and when it must not be.
-#include "keepers.h"
+#include "replicas.h"
 
 namespace microtome::sim {
 namespace {
@@ -14,7 +14,7 @@ void discard_unaccounted(Stage& stage) {
   EXPECT_EQ(stage.status().at("unaccounted_versions"), Json::array());
 }
 
-TEST(DeadVersions, AreFreedAfterARebuildOnlyIfAMarkerListsThemAsEnded) {
+TEST(DeadVersions, AreFreedAfterARebuildOnlyIfACommitRecordListsThemAsEnded) {
   play(5, [](Stage& stage) {
     stage.start_all();
     stage.ingest("a");
@@ -48,14 +48,14 @@ TEST(DeadVersions, AreNotDiscardedWhileTwoNodesThatMayKnowThemAreAway) {
   });
 }
 
-TEST(DeadVersions, AreNotRevivedByAMarkerThatArrivesLate) {
+TEST(DeadVersions, AreNotRevivedByACommitRecordThatArrivesLate) {
   play(4, [](Stage& stage) {
     stage.start_all();
     stage.ingest("a");
     const auto pending = stage.directory().begin_ingest("a", true).value();
     EXPECT_TRUE(stage.world.upload(pending, small_scan()));
-    control::Marker late =
-        stage.world.entry("a").value().marker;  // Of a commit that the catalog takes with it.
+    control::CommitRecord late =
+        stage.world.entry("a").value().commit;  // Of a commit that the catalog takes with it.
     late = {.name = "a", .stamp_ms = late.stamp_ms + 1, .version = 2, .record = late.record};
     late.record.value().nonce = pending.nonce;
     stage.world.replace_catalog({});
@@ -86,15 +86,15 @@ TEST(DeadVersions, DoNotReplaceAScanWhenAnOldCatalogShowsThemCommitted) {
       const auto kept = existed ? stage.ingest("a") : catalog::ScanRecord{};
       const auto pending = stage.directory().begin_ingest("a", true).value();
       EXPECT_TRUE(stage.world.upload(pending, small_scan()));
-      control::ScanEntry entry;  // As a commit leaves it, before its marker is sent.
-      entry.marker = {
+      control::ScanEntry entry;  // As a commit leaves it, before its commit record is sent.
+      entry.commit = {
           .name = "a", .stamp_ms = stage.admin.process.unix_ms() + 1000, .version = kept.info.version + 1};
-      entry.marker.record = {small_scan(), pending.nonce, pending.layout};
-      entry.marker.record->info.name = "a";
-      entry.marker.record->info.version = entry.marker.version;
+      entry.commit.record = {small_scan(), pending.nonce, pending.layout};
+      entry.commit.record->info.name = "a";
+      entry.commit.record->info.version = entry.commit.version;
       Catalog backup = stage.world.catalog;
       backup.entries["scan/a"] = {"scan/a", dump(entry), ++backup.revision};
-      backup.entries.erase(control::key::pending(entry.marker.record->id()));
+      backup.entries.erase(control::key::pending(entry.commit.record->id()));
       stage.clock.sleep(2s);
       stage.world.replace_catalog({});
       discard_unaccounted(stage);
@@ -182,7 +182,7 @@ TEST(DeadVersions, AreFreedFromManyNodesThatGoBackToOldDisksAtOnce) {
   }
 }
 
-TEST(DeadVersions, AreNotGuessedAtWhenTheMarkersWereLostAndTheCatalogWentBack) {
+TEST(DeadVersions, AreNotGuessedAtWhenTheCommitRecordsWereLostAndTheCatalogWentBack) {
   play(5, [](Stage& stage) {
     stage.start_all();
     const Catalog backup = stage.world.catalog;
@@ -195,7 +195,7 @@ TEST(DeadVersions, AreNotGuessedAtWhenTheMarkersWereLostAndTheCatalogWentBack) {
   });
 }
 
-TEST(DeadVersions, AreNotGuessedAtWhenTheMarkersWereLostWithTheCatalog) {
+TEST(DeadVersions, AreNotGuessedAtWhenTheCommitRecordsWereLostWithTheCatalog) {
   play(5, [](Stage& stage) {
     stage.start_all();
     stage.ingest("a");

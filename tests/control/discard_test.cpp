@@ -1,19 +1,19 @@
-// Stories of a marker that only one node has, beside a discard or later changes.
-#include "keepers.h"
+// Stories of a commit record that only one node has, beside a discard or later changes.
+#include "replicas.h"
 
 namespace microtome::sim {
 namespace {
 
 constexpr NodeId kKnower = 4;
 
-// The catalog is lost while "a" is being replaced, when the new marker has reached only `kKnower`, which is
-// down. Returns the acknowledged version.
-catalog::ScanRecord leave_stray_marker(Stage& stage) {
+// The catalog is lost while "a" is being replaced, when the new commit record has reached only `kKnower`,
+// which is down. Returns the acknowledged version.
+catalog::ScanRecord leave_stray_commit(Stage& stage) {
   stage.start_all();
   const auto kept = stage.ingest("a");
   const auto pending = stage.directory().begin_ingest("a", true).value();
   EXPECT_TRUE(stage.world.upload(pending, small_scan()));
-  control::Marker stray = stage.world.entry("a").value().marker;
+  control::CommitRecord stray = stage.world.entry("a").value().commit;
   stray.ended = {kept.id()};
   stray.stamp_ms += 3'600'000;
   ++stray.serial;
@@ -34,7 +34,7 @@ bool discard(Stage& stage) {
 
 TEST(Discard, IsRefusedWhileOneNodeIsAway) {
   play(5, [](Stage& stage) {
-    leave_stray_marker(stage);
+    leave_stray_commit(stage);
     EXPECT_FALSE(discard(stage));
     stage.clock.sleep(40s);  // Until it is lost.
     EXPECT_FALSE(discard(stage));
@@ -44,7 +44,7 @@ TEST(Discard, IsRefusedWhileOneNodeIsAway) {
 
 TEST(Discard, IsRefusedWhileOneDiskIsAway) {
   play(5, [](Stage& stage) {
-    leave_stray_marker(stage);
+    leave_stray_commit(stage);
     Machine& machine = stage.world.machines[kKnower];
     machine.disks.notes.clear();
     machine.ailments.absent_disks = 1;
@@ -58,7 +58,7 @@ TEST(Discard, IsRefusedWhileOneDiskIsAway) {
 
 TEST(Discard, ThatIsRefusedDoesNotVoidWhatTheAbsentDiskKnows) {
   play(5, [](Stage& stage) {
-    const auto kept = leave_stray_marker(stage);
+    const auto kept = leave_stray_commit(stage);
     Machine& machine = stage.world.machines[kKnower];
     const auto notes = std::exchange(machine.disks.notes, {});
     machine.ailments.absent_disks = 1;
@@ -73,9 +73,9 @@ TEST(Discard, ThatIsRefusedDoesNotVoidWhatTheAbsentDiskKnows) {
 }
 
 TEST(Discard, IsNotUndoneByAForgottenNodeThatReturns) {
-  for (const NodeId added : {0, 3}) {  // New nodes know of no discard, and may become the keepers.
+  for (const NodeId added : {0, 3}) {  // New nodes know of no discard, and may become the metadata replicas.
     play(5, [&](Stage& stage) {
-      const auto kept = leave_stray_marker(stage);
+      const auto kept = leave_stray_commit(stage);
       EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", kKnower}, {"duty", "forgotten"}}));
       EXPECT_TRUE(discard(stage));
       for (NodeId node = 5; node < 5 + added; ++node) stage.world.start(node);
@@ -92,7 +92,7 @@ TEST(Discard, IsNotUndoneByAForgottenNodeThatReturns) {
 
 void replace_every_node_in_turn(bool while_it_runs) {
   play(5, [&](Stage& stage) {
-    const auto kept = leave_stray_marker(stage);
+    const auto kept = leave_stray_commit(stage);
     EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", kKnower}, {"duty", "forgotten"}}));
     EXPECT_TRUE(discard(stage));
     stage.clock.sleep(70s);
@@ -117,11 +117,11 @@ TEST(Discard, OutlastsTheDisksThatTookPartInIt) { replace_every_node_in_turn(tru
 
 TEST(Discard, OutlastsTheMachinesThatTookPartInIt) { replace_every_node_in_turn(false); }
 
-TEST(StrayMarker, WithAStampFromAFastClockUndoesNoAcknowledgedChange) {
+TEST(StrayCommitRecord, WithAStampFromAFastClockUndoesNoAcknowledgedChange) {
   for (const int later_versions : {1, 2}) {
     for (const bool loses_catalog : {false, true}) {
       play(5, [&](Stage& stage) {
-        catalog::ScanRecord kept = leave_stray_marker(stage);
+        catalog::ScanRecord kept = leave_stray_commit(stage);
         for (int count = 0; count < later_versions; ++count) kept = stage.ingest("a");
         stage.world.start(kKnower);
         if (loses_catalog) stage.world.replace_catalog({});

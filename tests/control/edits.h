@@ -1,12 +1,12 @@
 // What stories about deleted versions and edits share.
 #pragma once
 
-#include "client/edits.h"
-#include "keepers.h"
+#include "catalog/edits.h"
+#include "replicas.h"
 
 namespace microtome::sim {
 
-using client::Edit;
+using catalog::Edit;
 
 inline constexpr NodeId kNodes = 5;
 
@@ -19,7 +19,7 @@ inline void play_keeping(const std::function<void(Stage&)>& story) {
 }
 
 inline auto edit(Stage& stage, const std::string& name, const Edit& change) {
-  return client::edit_scan(stage.directory(), name, change);
+  return catalog::edit_scan(stage.directory(), name, change);
 }
 
 inline catalog::ScanRecord edited(Stage& stage, const std::string& name, const Edit& change) {
@@ -33,10 +33,10 @@ inline std::vector<std::uint64_t> deleted(Stage& stage, const std::string& name)
   return versions;
 }
 
-inline void lose_catalog(Stage& stage, bool markers_too) {
+inline void lose_catalog(Stage& stage, bool commits_too) {
   for (NodeId node = 0; node < kNodes; ++node) {
     stage.world.kill(node);
-    if (markers_too) stage.world.machines[node].disks.notes.clear();
+    if (commits_too) stage.world.machines[node].disks.notes.clear();
   }
   stage.world.replace_catalog({});
   stage.start_all();

@@ -1,7 +1,7 @@
 // Stories of undoing, protecting, renaming and correcting.
 #include "edits.h"
 
-#include "control/seal.h"
+#include "control/kv/seal.h"
 
 #include "sim/stage.h"
 
@@ -53,7 +53,7 @@ TEST(Undo, OfACorrectionUsesTheLayoutThatTheExtentsHaveMovedTo) {
     EXPECT_TRUE(stage.directory().call("cluster.settings", {{"keep_deleted_s", 0}}));
     EXPECT_EQ(stage.calls_during(100s)["freed"], 0);
     EXPECT_EQ(deleted(stage, "a"), Versions{});
-    EXPECT_TRUE(stage.world.entry("a").value().marker.ended.empty());
+    EXPECT_TRUE(stage.world.entry("a").value().commit.ended.empty());
   });
 }
 
@@ -164,7 +164,7 @@ TEST(Edits, NumberTheirVersionsAboveThoseOfNodesThatWereGivenUp) {
     EXPECT_GT(edited(stage, "removed", {Edit::Kind::undelete}).info.version, control::kLeastSkip);
     EXPECT_GT(edited(stage, "old", renaming("new")).info.version, control::kLeastSkip);
     EXPECT_GT(edited(stage, "corrected", respacing()).info.version, control::kLeastSkip);
-    const control::Marker renamed = stage.world.entry("new").value().marker;
+    const control::CommitRecord renamed = stage.world.entry("new").value().commit;
     EXPECT_TRUE(renamed.skipped(1));
     EXPECT_NE(renamed.origin_ms, 0);
   });
@@ -189,7 +189,7 @@ TEST(Edits, WorkOnACatalogOfTheLastReleaseAndThenBarIt) {
 TEST(Names, TellARemovalFromARenameAndFromReservedNumbers) {
   play_keeping([](Stage& stage) {
     const auto state = [&](const std::string& name) {
-      const client::NameState found = stage.directory().call(client::GetNameState(name)).value();
+      const catalog::NameState found = stage.directory().call(catalog::GetNameState(name)).value();
       return std::tuple(found.version, found.removed_version, found.renamed);
     };
     for (const char* name : {"live", "removed", "old"}) stage.ingest(name);
@@ -206,17 +206,17 @@ TEST(Names, TellARemovalFromARenameAndFromReservedNumbers) {
     EXPECT_EQ(state("old"), std::tuple(1, 1, true));
     EXPECT_EQ(state("reserved"), std::tuple(7, 0, false));
     EXPECT_EQ(stage.ingest("reserved").info.version, 8);
-    EXPECT_TRUE(stage.world.entry("reserved").value().marker.skipped(4));
+    EXPECT_TRUE(stage.world.entry("reserved").value().commit.skipped(4));
   });
 }
 
 TEST(Names, RememberWhatWasImportedOnceItIsGone) {
   play_keeping([](Stage& stage) {
     const auto former = [&](const std::string& id) {
-      return stage.directory().call(client::FindFormerName(id)).value().name;
+      return stage.directory().call(catalog::FindFormerName(id)).value().name;
     };
     for (const std::string name : {"live", "purged", "replaced", "renamed", "back"})
-      EXPECT_TRUE(ingest_with(stage, name, scan_with({{client::kImportId, "id-" + name}})));
+      EXPECT_TRUE(ingest_with(stage, name, scan_with({{catalog::kImportId, "id-" + name}})));
     edited(stage, "live", respacing());
     EXPECT_TRUE(edit(stage, "purged", {Edit::Kind::purge}));
     stage.ingest("replaced");
@@ -228,7 +228,7 @@ TEST(Names, RememberWhatWasImportedOnceItIsGone) {
     for (const std::string name : {"purged", "replaced", "renamed"}) EXPECT_EQ(former("id-" + name), name);
     for (const std::string name : {"live", "back", "unknown"}) EXPECT_EQ(former("id-" + name), std::nullopt);
     const Client other(stage.world, {"other", wire::Role::ingest, "r"});
-    EXPECT_EQ(other.directory->call(client::FindFormerName("id-purged")).value().name, std::nullopt);
+    EXPECT_EQ(other.directory->call(catalog::FindFormerName("id-purged")).value().name, std::nullopt);
   });
 }
 
@@ -320,9 +320,9 @@ TEST(Rename, TakesAlongWhatACorrectionReplaced) {
 TEST(Undo, OfAnImportLeavesTheScanToTheUser) {
   play_keeping([](Stage& stage) {
     for (int count = 0; count < 2; ++count)
-      EXPECT_TRUE(ingest_with(stage, "a", scan_with({{client::kImportId, "id"}, {"arm", "b"}})));
+      EXPECT_TRUE(ingest_with(stage, "a", scan_with({{catalog::kImportId, "id"}, {"arm", "b"}})));
     EXPECT_EQ(edited(stage, "a", {Edit::Kind::undelete}).info.attributes, (Attributes{{"arm", "b"}}));
-    EXPECT_EQ(stage.directory().call(client::FindFormerName("id")).value().name, "a");
+    EXPECT_EQ(stage.directory().call(catalog::FindFormerName("id")).value().name, "a");
   });
 }
 
@@ -330,7 +330,7 @@ TEST(Names, PassWhatWasImportedOnToARestoredCluster) {
   Json names;
   play_keeping([&](Stage& stage) {
     stage.ingest("other");
-    EXPECT_TRUE(ingest_with(stage, "a", scan_with({{client::kImportId, "id"}})));
+    EXPECT_TRUE(ingest_with(stage, "a", scan_with({{catalog::kImportId, "id"}})));
     EXPECT_TRUE(edit(stage, "a", {Edit::Kind::purge}));
     names = stage.directory().call("scan.former_imports", {{"after", ""}}).value().at("names");
   });
@@ -340,7 +340,7 @@ TEST(Names, PassWhatWasImportedOnToARestoredCluster) {
       if (live) stage.ingest("a");
       EXPECT_TRUE(stage.directory().call("scan.reserve",
                                          {{"name", "a"}, {"up_to", 0}, {"former_imports", names.at("a")}}));
-      EXPECT_EQ(stage.directory().call(client::FindFormerName("id")).value().name, "a");
+      EXPECT_EQ(stage.directory().call(catalog::FindFormerName("id")).value().name, "a");
     });
   }
 }
@@ -368,8 +368,8 @@ TEST(Undo, KeepsABoundedNumberOfOneNamesVersions) {
   });
 }
 
-TEST(Edits, OutlastTheCatalogAndEveryMarker) {
-  for (const bool markers_too : {false, true}) {
+TEST(Edits, OutlastTheCatalogAndEveryCommitRecord) {
+  for (const bool commits_too : {false, true}) {
     play_keeping([&](Stage& stage) {
       for (const char* name : {"removed", "cited", "old", "corrected"}) stage.ingest(name);
       EXPECT_TRUE(stage.directory().remove("removed"));
@@ -377,7 +377,7 @@ TEST(Edits, OutlastTheCatalogAndEveryMarker) {
       const auto moved = edited(stage, "old", {.kind = Edit::Kind::rename, .new_name = "new"});
       edited(stage, "corrected", {.changes = {.spacing_mm = Vec3{1, 2, 3}}});
       edited(stage, "corrected", {.changes = {.tags = {{"arm", "b"}}}});
-      lose_catalog(stage, markers_too);
+      lose_catalog(stage, commits_too);
       EXPECT_EQ(stage.calls_during(1500s)["freed"], 0);
       EXPECT_EQ(stage.status().at("unaccounted_versions"), Json::array());
       EXPECT_EQ(code_of(stage.directory().open("removed")), Code::not_found);
@@ -403,7 +403,7 @@ TEST(Protection, StopsAnIngestThatBeganBeforeIt) {
     edited(stage, "a", {Edit::Kind::protect});
     EXPECT_EQ(code_of(stage.directory().commit_ingest(pending, other)), Code::conflict);
     const Client writer(stage.world, {"writer", wire::Role::ingest});
-    EXPECT_EQ(code_of(client::edit_scan(*writer.directory, "a", {Edit::Kind::unprotect})), Code::denied);
+    EXPECT_EQ(code_of(catalog::edit_scan(*writer.directory, "a", {Edit::Kind::unprotect})), Code::denied);
     EXPECT_EQ(stage.directory().open("a").value().info.version, 1);
   });
 }
@@ -412,8 +412,8 @@ TEST(Edits, ARequestThatIsRepeatedLateChangesNothing) {
   play_keeping([](Stage& stage) {
     stage.ingest("a");
     edited(stage, "a", {Edit::Kind::protect});
-    const client::EditScan lift("a", stage.directory().call(client::BeginEdit("a")).value(),
-                                {Edit::Kind::unprotect});
+    const catalog::EditScan lift("a", stage.directory().call(catalog::BeginEdit("a")).value(),
+                                 {Edit::Kind::unprotect});
     EXPECT_TRUE(stage.directory().call(lift));
     EXPECT_TRUE(stage.directory().call(lift));
     edited(stage, "a", {Edit::Kind::protect});
@@ -432,7 +432,8 @@ TEST(Rename, LeavesOneNameWithTheScanWhereverTheCatalogIsLost) {
       const Catalog backup = stage.world.catalog;
       Client other(stage.world, {"admin", wire::Role::admin});
       const auto thread = other.process.spawn([&] {
-        std::ignore = client::edit_scan(*other.directory, "a", {.kind = Edit::Kind::rename, .new_name = "b"});
+        std::ignore =
+            catalog::edit_scan(*other.directory, "a", {.kind = Edit::Kind::rename, .new_name = "b"});
       });
       stage.clock.sleep(1ms * ms);
       other.process.dead = true;
@@ -458,7 +459,7 @@ TEST(Rename, ARemovalThatRacesItRemovesTheScanOrFindsNone) {
       Client other(stage.world, {"admin", wire::Role::admin});
       const auto thread = other.process.spawn([&] {
         stage.clock.sleep(100ms);
-        std::ignore = client::edit_scan(*other.directory, name, rename);
+        std::ignore = catalog::edit_scan(*other.directory, name, rename);
       });
       stage.clock.sleep(1ms * ms);
       const Result<> removed = stage.directory().remove(name);

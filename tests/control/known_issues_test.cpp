@@ -1,7 +1,7 @@
 // Promises that are broken today. Each story ends in one expectation, which is expected to fail.
 #include <gtest/gtest-spi.h>
 
-#include "keepers.h"
+#include "replicas.h"
 
 namespace microtome::sim {
 namespace {
@@ -10,7 +10,7 @@ std::uint64_t shown_version(Stage& stage) {
   return stage.directory().open("a").value_or(catalog::ScanRecord{}).info.version;
 }
 
-// A node that has the marker dies, and every other node and the catalog go back to a backup.
+// A node that has the commit record dies, and every other node and the catalog go back to a backup.
 TEST(KnownIssues, NodesThatAllGoBackBesideADeadOneShowNoOlderVersion) {
   play(4, [](Stage& stage) {
     stage.start_all();
@@ -41,7 +41,7 @@ TEST(KnownIssues, ACommandOutlastsATiedElection) {
       stage.world.weather.without_quorum.clear();
     });
     const auto command =
-        client::Directory::make(*stage.admin.rpc, {"0", "1", "2"}, stage.admin.process, 1450ms);
+        catalog::Directory::make(*stage.admin.rpc, {"0", "1", "2"}, stage.admin.process, 1450ms);
     const auto refusal = code_of(command->open("a"));
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, std::nullopt), "refusal");
   });

@@ -1,5 +1,5 @@
 // The controller follows changes through any member of the catalog, and that one may lag.
-#include "control/census.h"
+#include "control/repair/replica_audit.h"
 #include "sim/stage.h"
 
 namespace microtome::sim {
@@ -20,13 +20,13 @@ TEST(LaggingMember, DoesNotUndoWhatACensusHasLoaded) {
     const auto kv = make_kv(world, stage.admin.process, 0);
     control::SharedView view({}, {});
     const control::Context context{0, stage.admin.process, *kv, *stage.admin.rpc, view};
-    control::Census census(context);
-    ASSERT_TRUE(census.load(world.catalog.revision));
+    control::ReplicaAudit audit(context);
+    ASSERT_TRUE(audit.load(world.catalog.revision));
     world.stale_catalog = lagging;
     world.weather.stale_peek = 1;
-    const auto changes = census.follow(control::Freshness::any).value();
+    const auto changes = audit.follow(control::Freshness::any).value();
     EXPECT_TRUE(std::ranges::any_of(changes, [&](const auto& one) { return one.value == change.value; }));
-    EXPECT_EQ(census.with([](const control::Mirror& mirror) { return mirror.scans.at("a").id; }), newest);
+    EXPECT_EQ(audit.with([](const control::Mirror& mirror) { return mirror.scans.at("a").id; }), newest);
   });
 }
 

@@ -4,8 +4,8 @@
 
 #include <sstream>
 
-#include "control/view.h"
-#include "keepers.h"
+#include "control/members/cluster_view.h"
+#include "replicas.h"
 
 namespace microtome::sim {
 namespace {

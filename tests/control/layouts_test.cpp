@@ -8,7 +8,7 @@ namespace {
 // Stores a scan as release 0.2 would have.
 catalog::Layout ingest_without_cubes(Stage& stage, const std::string& name, bool sides) {
   auto pending = stage.directory().begin_ingest(name, true).value();
-  pending.layout.founders.clear();
+  pending.layout.initial_nodes.clear();
   if (sides) pending.layout = catalog::keeping_sides(pending.layout).value();
   EXPECT_TRUE(stage.world.upload(pending, small_scan()));
   return stage.directory().commit_ingest(pending, small_scan()).value().layout;
@@ -83,7 +83,7 @@ TEST(Layouts, CubesAreDealtAgainOnlyWhenTheNodesHaveDoubled) {
     stage.start_all();
     stage.ingest("a");
     for (NodeId node = 4; node < 8; ++node) {
-      EXPECT_EQ(layout_of(stage, "a").founders.size(), 4);
+      EXPECT_EQ(layout_of(stage, "a").initial_nodes.size(), 4);
       stage.world.start(node);
       stage.clock.sleep(15s);
       EXPECT_EQ(layout_of(stage, "a").members.size(), node + 1);

@@ -4,7 +4,7 @@
 namespace microtome::sim {
 namespace {
 
-std::string marker_note(const std::string& name) {
+std::string commit_note(const std::string& name) {
   return fmt::format("marker-{:016x}", control::name_hash(name));
 }
 
@@ -102,7 +102,7 @@ TEST(LostEdits, ARenameLeavesTheScanOneName) {
 }
 
 // A purge of deleted versions raises no version number. Were it void, `undelete` would offer freed extents.
-TEST(LostEdits, APurgeThatOneNodeRemembersIsNoStrayMarker) {
+TEST(LostEdits, APurgeThatOneNodeRemembersIsNoStrayCommitRecord) {
   play_keeping([](Stage& stage) {
     stage.world.keeps_records = false;
     stage.ingest("a");
@@ -112,7 +112,7 @@ TEST(LostEdits, APurgeThatOneNodeRemembersIsNoStrayMarker) {
     stage.clock.sleep(100s);
     for (auto& [node, machine] : stage.world.machines) {
       stage.world.kill(node);
-      if (node != order_of(stage, "a").front()) machine.disks.notes.erase(marker_note("a"));
+      if (node != order_of(stage, "a").front()) machine.disks.notes.erase(commit_note("a"));
     }
     stage.world.replace_catalog(backup);
     stage.start_all();
@@ -122,16 +122,16 @@ TEST(LostEdits, APurgeThatOneNodeRemembersIsNoStrayMarker) {
 }
 
 // A purge reaches one node, with a stamp from a fast clock, and the catalog forgets it.
-TEST(LostEdits, AStrayMarkerUndoesNoEditThatWasAcknowledgedSince) {
+TEST(LostEdits, AStrayCommitRecordUndoesNoEditThatWasAcknowledgedSince) {
   play_keeping([](Stage& stage) {
     const VersionId id = stage.ingest("a").id();
-    control::Marker stray = stage.world.entry("a").value().marker;
+    control::CommitRecord stray = stage.world.entry("a").value().commit;
     stray.record.reset();
     stray.end(id, 1);
     stray.stamp_ms += 3'600'000;
     ++stray.serial;
     stage.world.kill(4);
-    stage.world.machines[4].disks.notes[marker_note("a")] = dump(stray);
+    stage.world.machines[4].disks.notes[commit_note("a")] = dump(stray);
     edited(stage, "a", {Edit::Kind::protect});
     stage.world.start(4);
     stage.clock.sleep(30s);

@@ -1,5 +1,5 @@
-// Stories in which markers move to nodes that have just joined.
-#include "keepers.h"
+// Stories in which commit records move to nodes that have just joined.
+#include "replicas.h"
 
 namespace microtome::sim {
 namespace {
@@ -11,7 +11,7 @@ std::string name_kept_by_joiners(NodeId nodes, std::size_t depth) {
   return name;
 }
 
-TEST(RollBack, ANodeWithAnOldRosterLearnsOfNewKeepersFromThoseThatItAsks) {
+TEST(RollBack, ANodeWithAnOldRosterLearnsOfNewReplicasFromThoseThatItAsks) {
   play_both_ways(4, [](Stage& stage) {
     stage.start_all();
     std::string name = "a";
@@ -51,7 +51,7 @@ bool ingest_through(Stage& stage, NodeId node, const std::string& name) {
   return ask(stage, node, "ingest.commit", {{"ingest", ingest}, {"info", small_scan()}}).contains("record");
 }
 
-TEST(RollBack, AMarkerOnNodesThatHaveJustJoinedIsNotOverlooked) {
+TEST(RollBack, ACommitRecordOnNodesThatHaveJustJoinedIsNotOverlooked) {
   for (const bool existed : {true, false}) {
     for (const bool old_nodes_hear : {true, false}) {
       for (const char* method : {"scan.open", "scan.list"}) {
@@ -101,13 +101,13 @@ TEST(RollBack, ANodeThatMissedAJoinLearnsOfItBeforeItLists) {
   });
 }
 
-TEST(RollBack, ACrowdOfNewNodesDoesNotPushAMarkerOutOfSight) {
+TEST(RollBack, ACrowdOfNewNodesDoesNotPushACommitRecordOutOfSight) {
   play_both_ways(4, [](Stage& stage) {
     stage.start_all();
     const std::string name = name_kept_by_joiners(40, 16);
     const Catalog backup = stage.world.catalog;
     stage.ingest(name);
-    stage.world.kill(controller(stage));  // It would move the marker within seconds.
+    stage.world.kill(controller(stage));  // It would move the commit record within seconds.
     NodeSet all;
     for (NodeId node = 0; node < 40; ++node) all.insert(node);
     for (NodeId node = 4; node < 40; ++node) stage.world.start(node);
@@ -128,7 +128,7 @@ TEST(RollBack, ACrowdOfNewNodesDoesNotPushAMarkerOutOfSight) {
   });
 }
 
-TEST(SoundCatalog, NodesThatJoinBesideTwoDeadOnesKeepMarkersOnceThoseAreLost) {
+TEST(SoundCatalog, NodesThatJoinBesideTwoDeadOnesKeepCommitRecordsOnceThoseAreLost) {
   play_both_ways(4, [](Stage& stage) {
     stage.start_all();
     stage.ingest("a");
@@ -136,7 +136,7 @@ TEST(SoundCatalog, NodesThatJoinBesideTwoDeadOnesKeepMarkersOnceThoseAreLost) {
     for (const NodeId node : {4, 5}) stage.world.start(node);
     stage.clock.sleep(45s);
     EXPECT_EQ(stage.ingest("a").info.version, 2);
-    EXPECT_EQ(stage.world.entry("a").value().keepers.size(), 3);
+    EXPECT_EQ(stage.world.entry("a").value().replicas.size(), 3);
   });
 }
 

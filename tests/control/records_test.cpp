@@ -1,10 +1,10 @@
-// Stories in which the catalog and the markers are lost, and the data must speak for itself.
-#include "keepers.h"
+// Stories in which the catalog and the commit records are lost, and the data must speak for itself.
+#include "replicas.h"
 
 namespace microtome::sim {
 namespace {
 
-void lose_markers(Stage& stage, const Catalog& catalog) {
+void lose_commits(Stage& stage, const Catalog& catalog) {
   for (auto& [node, machine] : stage.world.machines) {
     stage.world.reinstall(node);
     machine.disks.notes.clear();
@@ -26,7 +26,7 @@ TEST(Records, RestoreWhatWasAcknowledgedAndNothingElse) {
       EXPECT_TRUE(stage.directory().remove("removed"));
       const auto replaced = stage.ingest("replaced");
       const auto added = stage.ingest("added");
-      lose_markers(stage, empty ? Catalog{} : backup);
+      lose_commits(stage, empty ? Catalog{} : backup);
       EXPECT_EQ(stage.directory().list({}).value().scans.size(), 2);
       EXPECT_EQ(stage.directory().open("added").value().nonce, added.nonce);
       EXPECT_EQ(stage.directory().open("replaced").value().nonce, replaced.nonce);
@@ -47,7 +47,7 @@ TEST(Records, AreWitnessesAgainstAnOldCatalogBeforeAnyControllerRuns) {
       Catalog backup = stage.world.catalog;
       backup.entries.at(control::key::kPulse).value = "999";
       stage.ingest("a");
-      lose_markers(stage, backup);
+      lose_commits(stage, backup);
       const Json request{{"name", "a"}, {"prefix", ""}, {"contains", ""}, {"after", ""}, {"limit", 9}};
       EXPECT_TRUE(ask(stage, 0, method, request).contains("catalog_unavailable")) << method;
     });
@@ -66,7 +66,7 @@ TEST(Records, ComeToVersionsThatHaveNoneAndReplaceThoseThatCannotBeRead) {
     stage.clock.sleep(5s);
     EXPECT_EQ(stage.oracle.unrest({0, 1, 2, 3, 4}), std::nullopt);
     for (NodeId node = 0; node < 4; ++node) stage.world.machines[node].disks.records.begin()->second = "{}";
-    lose_markers(stage, {});
+    lose_commits(stage, {});
     stage.clock.sleep(10s);
     EXPECT_EQ(stage.directory().open("a").value().nonce, record.nonce);
     EXPECT_EQ(stage.oracle.unrest({0, 1, 2, 3, 4}), std::nullopt);
@@ -161,18 +161,18 @@ TEST(Roster, FromOldDisksDoesNotBringBackAForgottenNode) {
   });
 }
 
-TEST(Racks, TakeTurnsAmongANamesKeepersAndKeepTheirOrderWhenThereIsOne) {
+TEST(Racks, TakeTurnsAmongANamesReplicasAndKeepTheirOrderWhenThereIsOne) {
   for (const std::uint32_t racks : {1, 2, 3, 5}) {
-    control::View view;
+    control::ClusterView view;
     for (NodeId node = 0; node < 30; ++node)
       view.members[node] = {.id = node, .rack = node < 26 ? 1 : 1 + (node % racks)};
     for (int k = 0; k < 100; ++k) {
       const std::string name = std::to_string(k);
-      const auto keepers = view.keepers(name, control::kKeepers);
+      const auto replicas = view.replicas(name, control::kMetadataReplicas);
       std::set<std::uint32_t> used;
-      for (const NodeId node : keepers) used.insert(view.members[node].rack);
+      for (const NodeId node : replicas) used.insert(view.members[node].rack);
       EXPECT_EQ(used.size(), std::min(racks, 3U));
-      if (racks == 1) EXPECT_EQ(view.keepers(name, 30), order_among(30, name));
+      if (racks == 1) EXPECT_EQ(view.replicas(name, 30), order_among(30, name));
     }
   }
 }

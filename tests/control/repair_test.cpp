@@ -2,7 +2,7 @@
 // schedules. MICROTOME_SEEDS=FIRST:COUNT picks the schedules.
 #include <gtest/gtest-spi.h>
 
-#include "control/table.h"
+#include "control/kv/table.h"
 #include "seeds.h"
 #include "sim/stage.h"
 
@@ -12,7 +12,7 @@ namespace {
 constexpr ExtentId kExtents = 27;  // Of small_scan().
 
 catalog::ScanRecord record_of(const Stage& stage, const std::string& name) {
-  return stage.world.entry(name).value().marker.record.value();
+  return stage.world.entry(name).value().commit.record.value();
 }
 
 NodeSet layout_of(const Stage& stage, const std::string& name) {
@@ -440,7 +440,7 @@ TEST(Repair, EmptiesANodeThatHasTurnedReadOnlyAndReadsItMeanwhile) {
   });
 }
 
-TEST(Repair, ReadOnlyNodesAreNotAskedToKeepMarkers) {
+TEST(Repair, ReadOnlyNodesAreNotAskedToKeepCommitRecords) {
   for (const NodeSet& sick : {NodeSet{3}, NodeSet{2, 3}}) {
     play(4, [&](Stage& stage) {
       stage.start_all();
@@ -1008,8 +1008,8 @@ TEST(Membership, AnIngestThatIsStillChoosingNodesSeesADrain) {
   play(5, [](Stage& stage) {
     stage.start_all();
     const Client user(stage.world, {"user", wire::Role::ingest});
-    const auto directory = client::Directory::make(*user.rpc, {"0"}, stage.admin.process);
-    const auto through_1 = client::Directory::make(*stage.admin.rpc, {"1"}, stage.admin.process);
+    const auto directory = catalog::Directory::make(*user.rpc, {"0"}, stage.admin.process);
+    const auto through_1 = catalog::Directory::make(*stage.admin.rpc, {"1"}, stage.admin.process);
     stage.world.machines[3].running->process.pause(1s);  // The ingest waits to hear whether it has room.
     const auto drain = stage.admin.process.spawn([&] {
       stage.clock.sleep(300ms);
@@ -1034,7 +1034,7 @@ TEST(Membership, AnIngestCannotCommitOntoAForgottenNode) {
 class Storm {
  public:
   Storm(Stage& stage, std::uint64_t kinds)
-      : stage_(stage), clock_(stage.clock), nodes_(stage.world.founders), kinds_(kinds) {}
+      : stage_(stage), clock_(stage.clock), nodes_(stage.world.initial_nodes), kinds_(kinds) {}
 
   void run() {
     stage_.start_all();

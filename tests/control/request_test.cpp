@@ -1,5 +1,5 @@
 // A request's one deadline and stop in the directory, and what hints are worth in a split.
-#include "control/shared_read.h"
+#include "control/kv/shared_read.h"
 #include "sim/stage.h"
 
 namespace microtome::sim {
@@ -31,7 +31,7 @@ TEST(Request, OneThatIsLongPastItsTimeStillGetsAnAnswer) {
 }
 
 TEST(Request, AStopOrAClosingEndsEveryKindOfCallAtOnce) {
-  using Call = std::function<std::optional<Code>(client::Directory&, const client::PendingIngest&)>;
+  using Call = std::function<std::optional<Code>(catalog::Directory&, const catalog::PendingIngest&)>;
   const std::vector<Call> calls{
       [](auto& directory, auto&) { return code_of(directory.open("a")); },
       [](auto& directory, auto&) { return code_of(directory.list({})); },
@@ -129,8 +129,8 @@ TEST(Request, ANewClientLooksPastSeedsThatAreCutOffFromTheRest) {
       }
       stage.clock.sleep(15s);
       const auto new_client = [&] {
-        return client::Directory::make(*stage.admin.rpc, {"9", "8", "7"}, stage.admin.process, 1450ms,
-                                       {"6", "5", "4", "3", "2", "1", "0"});
+        return catalog::Directory::make(*stage.admin.rpc, {"9", "8", "7"}, stage.admin.process, 1450ms,
+                                        {"6", "5", "4", "3", "2", "1", "0"});
       };
       for (int command = 0; command < 10; ++command) {
         const Time start = stage.clock.now();
@@ -161,8 +161,8 @@ TEST(Request, ANewClientLooksPastSeedsThatHaveJustBeenCutOff) {
         }
         stage.clock.sleep(since);
         for (const auto& spares : {remembered, {}}) {
-          const auto client =
-              client::Directory::make(*stage.admin.rpc, {"9", "8", "7"}, stage.admin.process, 1450ms, spares);
+          const auto client = catalog::Directory::make(*stage.admin.rpc, {"9", "8", "7"}, stage.admin.process,
+                                                       1450ms, spares);
           EXPECT_EQ(code_of(client->open("a")), std::nullopt) << dump(small) << " " << since / 1ms;
         }
       });
@@ -176,7 +176,7 @@ TEST(Request, OnlyThreeNodesAreSentAnOpenThatWaitsForABusyCatalog) {
     stage.ingest("a");
     stage.world.weather.read_delay = 5s;
     stage.world.counts.clear();
-    const auto client = client::Directory::make(*stage.admin.rpc, {"9", "8", "7"}, stage.admin.process);
+    const auto client = catalog::Directory::make(*stage.admin.rpc, {"9", "8", "7"}, stage.admin.process);
     EXPECT_EQ(code_of(client->open("a")), Code::unavailable);
     EXPECT_EQ(stage.world.counts["scan.open"], 3);
   });
@@ -197,8 +197,8 @@ TEST(Request, ARemovalEarlyInASplitIsNotRetriedOnTheSmallSide) {
       }
       stage.clock.sleep(since);
       const auto client =
-          client::Directory::make(*stage.admin.rpc, {"10", "9", "8", "7", "6"}, stage.admin.process, 1450ms,
-                                  {"5", "4", "3", "2", "1", "0"});
+          catalog::Directory::make(*stage.admin.rpc, {"10", "9", "8", "7", "6"}, stage.admin.process, 1450ms,
+                                   {"5", "4", "3", "2", "1", "0"});
       EXPECT_TRUE(client->remove("a")) << since / 1ms;
     });
   }
@@ -219,7 +219,7 @@ TEST(Request, WithoutAControllerOnlyThreeNodesAreSentAnOpen) {
   });
 }
 
-// Some names have two or three of their keepers on the small side.
+// Some names have two or three of their metadata replicas on the small side.
 TEST(Hints, TheSmallSideOfASplitNeverVouchesForAReplacedVersion) {
   constexpr NodeId kNodes = 8;
   constexpr NodeId kFirstCutOff = 5;
@@ -236,9 +236,9 @@ TEST(Hints, TheSmallSideOfASplitNeverVouchesForAReplacedVersion) {
     for (const std::string& name : names) stage.ingest(name);
     for (NodeId node = 0; node < kNodes; ++node) {
       const auto only =
-          client::Directory::make(*stage.admin.rpc, {std::to_string(node)}, stage.admin.process);
+          catalog::Directory::make(*stage.admin.rpc, {std::to_string(node)}, stage.admin.process);
       const auto hints = only->hints(names).value();
-      for (const client::ScanHint& hint : hints) {
+      for (const catalog::ScanHint& hint : hints) {
         EXPECT_TRUE(hint.version == 2 || hint.unsure) << node;
         EXPECT_TRUE(node >= kFirstCutOff || !hint.unsure) << node;
       }

@@ -1,7 +1,7 @@
 // Stories in which a name gets a second history while all nodes that know of the first are away.
 #include <gtest/gtest-spi.h>
 
-#include "keepers.h"
+#include "replicas.h"
 
 namespace microtome::sim {
 namespace {
@@ -59,7 +59,7 @@ std::map<std::string, VersionId> scans_after_discard(Stage& stage) {
   return ids;
 }
 
-std::string marker_note(const std::string& name) {
+std::string commit_note(const std::string& name) {
   return fmt::format("marker-{:016x}", control::name_hash(name));
 }
 
@@ -70,7 +70,7 @@ Scans::value_type aside(const catalog::ScanRecord& record) {
 }
 
 TEST(SecondFounding, ReplacesNoScanAndLosesNoneOfItsOwn) {
-  for (const int ingests : {1, 40}) {  // More than a marker lists as ended.
+  for (const int ingests : {1, 40}) {  // More than a commit record lists as ended.
     play_rivals([&](Stage& stage) {
       const auto first = stage.ingest("a");
       found_again(stage);
@@ -178,7 +178,7 @@ TEST(SecondFounding, GivesNoNumberOfARemovedNameAgainOnceTheOldNodesAreBack) {
   }
 }
 
-// A backup of the catalog has the version as pending, or as ended by a change that was never marked.
+// A backup of the catalog has the version as pending, or as ended by a change that was never replicated.
 TEST(SecondFounding, FreesNoScanOnAnOrderUnderItsOldName) {
   for (const bool as_pending : {true, false}) {
     play_rivals([&](Stage& stage) {
@@ -186,7 +186,8 @@ TEST(SecondFounding, FreesNoScanOnAnOrderUnderItsOldName) {
       found_again(stage);
       for (NodeId node = 0; node < kSeeds; ++node)  // Or the version would leave the nodes of the order.
         EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", node}, {"duty", "active"}}));
-      for (int count = 0; count < 40; ++count) stage.ingest("a");  // More than a marker lists as ended.
+      for (int count = 0; count < 40; ++count)
+        stage.ingest("a");  // More than a commit record lists as ended.
       const auto pending = stage.directory().begin_ingest("a", true).value();
       EXPECT_TRUE(stage.world.upload(pending, small_scan()));
       Catalog backup = stage.world.catalog;
@@ -238,21 +239,22 @@ TEST(GivenUpNodes, HaveNoNumberGivenAgainAndKeepTheirScans) {
   }
 }
 
-// Four machines die with all that is known of a version. A stale marker brings back the last, which then
-// gets a later stamp. Their disks are put into other machines afterwards.
+// Four machines die with all that is known of a version. A stale commit record brings back the last, which
+// then gets a later stamp. Their disks are put into other machines afterwards.
 TEST(GivenUpNodes, LoseNoVersionOnTheirRescuedDisks) {
   for (const std::string_view meanwhile : {"move", "abandon", "remove", "replace", "replace often"}) {
     play_rivals([&](Stage& stage) {
-      for (int count = 0; count < 40; ++count) stage.ingest("a");  // More than a marker lists as ended.
-      control::Marker stale = stage.world.entry("a").value().marker;
+      for (int count = 0; count < 40; ++count)
+        stage.ingest("a");  // More than a commit record lists as ended.
+      control::CommitRecord stale = stage.world.entry("a").value().commit;
       const auto second = stage.ingest("a");
-      if (meanwhile == "move") stale.stamp_ms = stage.world.entry("a").value().marker.stamp_ms + 1;
+      if (meanwhile == "move") stale.stamp_ms = stage.world.entry("a").value().commit.stamp_ms + 1;
       stage.clock.sleep(100s);
       for (NodeId node = 0; node < kSeeds; ++node)
         EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", node}, {"duty", "active"}}));
       for (NodeId node = 0; node < kNodes; ++node) stage.world.kill(node);
       for (NodeId node = 0; node < kSeeds; ++node)
-        stage.world.machines[node].disks = {.notes = {{marker_note("a"), dump(stale)}}};
+        stage.world.machines[node].disks = {.notes = {{commit_note("a"), dump(stale)}}};
       stage.world.replace_catalog({});
       stage.start_all();
       EXPECT_TRUE(stage.directory().call("cluster.rebuild", {{"force", true}}));
@@ -329,7 +331,7 @@ TEST(GivenUpNodes, LoseNoVersionThatTheRestoredCatalogHadAsPending) {
       Snapshot snapshot(stage);
       if (name_is_stale) {
         stage.ingest("a");
-        snapshot.disks[0].notes[marker_note("a")] = dump(stage.world.entry("a").value().marker);
+        snapshot.disks[0].notes[commit_note("a")] = dump(stage.world.entry("a").value().commit);
       }
       const auto committed = stage.directory().commit_ingest(pending, small_scan()).value();
       snapshot.restore(stage);
@@ -392,8 +394,9 @@ TEST(LateWitness, LosesNoVersionThatTheRestoredCatalogAbandoned) {
   }
 }
 
-// The same with a name of more versions than a marker lists as ended. So its marker cannot tell whether the
-// ingest committed, be it because the ingest never got into the list or because it has dropped out.
+// The same with a name of more versions than a commit record lists as ended. So its commit record cannot tell
+// whether the ingest committed, be it because the ingest never got into the list or because it has dropped
+// out.
 TEST(LateWitness, LosesNoVersionOfANameWithALongHistory) {
   for (const bool catalog_is_older : {true, false}) {
     play(kSeeds, [&](Stage& stage) {
@@ -474,10 +477,10 @@ TEST(LateWitness, BringsBackARemovalOfAnEarlierReleaseUnlessThatIsAGuess) {
     play(kSeeds, [&](Stage& stage) {
       remove_and_go_back(stage, true);
       for (auto& [name, text] : stage.world.machines[2].disks.records) {
-        control::Marker marker = Json::parse(text);
-        marker.ended_as.clear();
-        if (ambiguous) marker.ended.push_back(7);
-        text = dump(marker);
+        control::CommitRecord commit = Json::parse(text);
+        commit.ended_as.clear();
+        if (ambiguous) commit.ended.push_back(7);
+        text = dump(commit);
       }
       stage.world.start(2);
       stage.clock.sleep(15s);
@@ -486,7 +489,8 @@ TEST(LateWitness, BringsBackARemovalOfAnEarlierReleaseUnlessThatIsAGuess) {
   }
 }
 
-// A move or an abandoned ingest stamps a marker anew, so the nodes that missed a removal can outrank it.
+// A move or an abandoned ingest stamps a commit record anew, so the nodes that missed a removal can outrank
+// it.
 TEST(GivenUpNodes, KeepARemovalThatALaterStampOutranks) {
   play_rivals([](Stage& stage) {
     for (NodeId node = 0; node < kSeeds; ++node)
@@ -509,14 +513,14 @@ TEST(GivenUpNodes, BringBackNoVersionThatEndedBeforeTheyMovedIt) {
   for (const bool replaces : {false, true}) {
     play_rivals([&](Stage& stage) {
       stage.ingest("a");
-      control::Marker moved = stage.world.entry("a").value().marker;
+      control::CommitRecord moved = stage.world.entry("a").value().commit;
       const auto second = replaces ? stage.ingest("a") : catalog::ScanRecord();
       if (!replaces) EXPECT_TRUE(stage.directory().remove("a"));
       ++moved.record->layout_epoch;
-      moved.stamp_ms = stage.world.entry("a").value().marker.stamp_ms + 1;
+      moved.stamp_ms = stage.world.entry("a").value().commit.stamp_ms + 1;
       for (const NodeId node : {5, 6}) {
         stage.world.kill(node);
-        stage.world.machines[node].disks.notes[marker_note("a")] = dump(moved);
+        stage.world.machines[node].disks.notes[commit_note("a")] = dump(moved);
         stage.world.start(node);
       }
       for (int count = 0; count < 200; ++count) {
@@ -536,15 +540,15 @@ TEST(GivenUpNodes, TakeNoNameFromAVersionThatWasIngestedSince) {
       for (NodeId node = 0; node < kSeeds; ++node)
         EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", node}, {"duty", "active"}}));
       const Catalog theirs = stage.world.catalog;
-      control::Marker moved = stage.world.entry("a").value().marker;
+      control::CommitRecord moved = stage.world.entry("a").value().commit;
       for (NodeId node = 0; node < kNodes; ++node) stage.world.kill(node);
       for (NodeId node = 0; node < kSeeds; ++node) stage.world.machines[node].disks = {};
       stage.world.replace_catalog({});
       stage.start_all();
       EXPECT_TRUE(stage.directory().call("cluster.rebuild", {{"force", true}}));
       const auto second = stage.ingest("a");
-      moved.stamp_ms = stage.world.entry("a").value().marker.stamp_ms + 1;
-      for (const NodeId node : {5, 6}) stage.world.machines[node].disks.notes[marker_note("a")] = dump(moved);
+      moved.stamp_ms = stage.world.entry("a").value().commit.stamp_ms + 1;
+      for (const NodeId node : {5, 6}) stage.world.machines[node].disks.notes[commit_note("a")] = dump(moved);
       if (fault != "none") {
         for (NodeId node = 0; node < kSeeds; ++node) stage.world.kill(node);
         stage.world.replace_catalog(fault == "the catalog is theirs" ? theirs : Catalog());

@@ -1,10 +1,10 @@
 // Stories in which the catalog or a node's disks go back in time.
-#include "keepers.h"
+#include "replicas.h"
 
 namespace microtome::sim {
 namespace {
 
-TEST(RollBack, ANameStaysClosedWhileItsNewestMarkersAreAway) {
+TEST(RollBack, ANameStaysClosedWhileItsNewestCommitRecordsAreAway) {
   for (const bool existed : {true, false}) {
     play_both_ways(8, [&](Stage& stage) {
       stage.start_all();
@@ -12,11 +12,11 @@ TEST(RollBack, ANameStaysClosedWhileItsNewestMarkersAreAway) {
       if (existed) stage.ingest(name);
       const Catalog backup = stage.world.catalog;  // No pulse falls between this and its return.
       const auto newest = stage.ingest(name);
-      const NodeSet keepers = stage.world.entry(name).value().keepers;
-      for (const NodeId node : keepers) stage.world.kill(node);
+      const NodeSet replicas = stage.world.entry(name).value().replicas;
+      for (const NodeId node : replicas) stage.world.kill(node);
       stage.world.replace_catalog(backup);
       expect_closed(stage, name);
-      for (const NodeId node : keepers) stage.world.start(node);
+      for (const NodeId node : replicas) stage.world.start(node);
       stage.clock.sleep(10s);
       EXPECT_EQ(stage.directory().open(name).value().nonce, newest.nonce);
     });
@@ -28,22 +28,22 @@ TEST(RollBack, NodesThatTheOldCatalogCallsLostAreStillWaitedFor) {
     stage.start_all();
     const std::string name = name_away_from_controller(stage);
     stage.ingest(name);
-    const NodeSet keepers = stage.world.entry(name).value().keepers;
-    for (const NodeId node : keepers) {
+    const NodeSet replicas = stage.world.entry(name).value().replicas;
+    for (const NodeId node : replicas) {
       stage.world.kill(node);
       stage.clock.sleep(45s);
     }
     const Catalog backup = stage.world.catalog;
-    for (const NodeId node : keepers) stage.world.start(node);
+    for (const NodeId node : replicas) stage.world.start(node);
     stage.clock.sleep(20s);
     stage.ingest(name);
-    for (const NodeId node : keepers) stage.world.kill(node);
+    for (const NodeId node : replicas) stage.world.kill(node);
     stage.world.replace_catalog(backup);
     expect_closed(stage, name);
   });
 }
 
-TEST(RollBack, OneKeeperDownAndOneWithOldDisksAreOutvoted) {
+TEST(RollBack, OneReplicaDownAndOneWithOldDisksAreOutvoted) {
   play_both_ways(8, [](Stage& stage) {
     stage.start_all();
     const std::string name = name_away_from_controller(stage);
@@ -70,18 +70,18 @@ TEST(RollBack, OneKeeperDownAndOneWithOldDisksAreOutvoted) {
   });
 }
 
-TEST(RollBack, ANameStaysClosedWhileTheStandInsThatTookItsMarkerAreAway) {
-  for (const std::size_t keepers_away : {3, 6}) {
+TEST(RollBack, ANameStaysClosedWhileTheStandInsThatTookItsCommitRecordAreAway) {
+  for (const std::size_t replicas_away : {3, 6}) {
     play_both_ways(16, [&](Stage& stage) {
       stage.start_all();
       const std::string name = name_away_from_controller(stage);
       const auto order = order_of(stage, name);
       stage.ingest(name);
       const Catalog backup = stage.world.catalog;
-      for (std::size_t k = 0; k < keepers_away; ++k) stage.world.kill(order[k]);
+      for (std::size_t k = 0; k < replicas_away; ++k) stage.world.kill(order[k]);
       stage.clock.sleep(12s);
       const auto newest = stage.ingest(name);
-      const NodeSet stand_ins = stage.world.entry(name).value().keepers;
+      const NodeSet stand_ins = stage.world.entry(name).value().replicas;
       for (NodeId node = 0; node < 16; ++node) stage.world.kill(node);
       stage.world.replace_catalog(backup);
       for (NodeId node = 0; node < 16; ++node) {
@@ -95,7 +95,7 @@ TEST(RollBack, ANameStaysClosedWhileTheStandInsThatTookItsMarkerAreAway) {
   }
 }
 
-TEST(RollBack, ACopyInTheSameTermDoesNotHideAMarkerBeyondTheSixthNode) {
+TEST(RollBack, ACopyInTheSameTermDoesNotHideACommitRecordBeyondTheSixthNode) {
   for (const bool stand_ins_answer : {true, false}) {
     play_both_ways(24, [&](Stage& stage) {
       stage.start_all();
@@ -110,7 +110,7 @@ TEST(RollBack, ACopyInTheSameTermDoesNotHideAMarkerBeyondTheSixthNode) {
       EXPECT_TRUE(stage.world.upload(pending, small_scan()));
       for (std::size_t k = 0; k < 6; ++k) stage.world.kill(order[k]);
       EXPECT_TRUE(stage.directory().commit_ingest(pending, small_scan()));
-      const NodeSet stand_ins = stage.world.entry(name).value().keepers;
+      const NodeSet stand_ins = stage.world.entry(name).value().replicas;
       ASSERT_EQ(stand_ins, (NodeSet{order[6], order[7], order[8]}));
       const std::uint64_t term = stage.world.catalog_term;
       stage.world.replace_catalog(backup);
@@ -126,7 +126,7 @@ TEST(RollBack, ACopyInTheSameTermDoesNotHideAMarkerBeyondTheSixthNode) {
   }
 }
 
-TEST(RollBack, AMarkerWaitsForAThirdNodeWhileTwoOfFourAreAway) {
+TEST(RollBack, ACommitRecordWaitsForAThirdNodeWhileTwoOfFourAreAway) {
   play_both_ways(4, [](Stage& stage) {
     stage.start_all();
     const Json ingest = ask(stage, 0, "ingest.begin", {{"name", "a"}, {"replace", true}}).at("ingest");
@@ -136,11 +136,11 @@ TEST(RollBack, AMarkerWaitsForAThirdNodeWhileTwoOfFourAreAway) {
     EXPECT_TRUE(ask(stage, 0, "ingest.commit", commit).contains("catalog_unavailable"));
     stage.world.start(2);
     EXPECT_TRUE(ask(stage, 0, "ingest.commit", commit).contains("record"));
-    EXPECT_EQ(stage.world.entry("a").value().keepers.size(), 3);
+    EXPECT_EQ(stage.world.entry("a").value().replicas.size(), 3);
   });
 }
 
-TEST(RollBack, ADrainingNodeKeepsTheThirdMarkerIfNoOtherCan) {
+TEST(RollBack, ADrainingNodeKeepsTheThirdCommitRecordIfNoOtherCan) {
   play_both_ways(4, [](Stage& stage) {
     stage.start_all();
     stage.ingest("a");
@@ -160,7 +160,7 @@ TEST(RollBack, ADrainingNodeKeepsTheThirdMarkerIfNoOtherCan) {
   });
 }
 
-TEST(RollBack, ADrainingNodeKeepsTheThirdMarkerIfTheSpareIsDown) {
+TEST(RollBack, ADrainingNodeKeepsTheThirdCommitRecordIfTheSpareIsDown) {
   play_both_ways(5, [](Stage& stage) {
     stage.start_all();
     const auto order = order_of(stage, "a");
@@ -182,7 +182,7 @@ TEST(RollBack, ADrainingNodeKeepsTheThirdMarkerIfTheSpareIsDown) {
   });
 }
 
-TEST(RollBack, ASpareThatOnlyTheControllerCannotReachKeepsTheThirdMarker) {
+TEST(RollBack, ASpareThatOnlyTheControllerCannotReachKeepsTheThirdCommitRecord) {
   play_both_ways(4, [](Stage& stage) {
     stage.start_all();
     const NodeId chief = controller(stage);
@@ -196,7 +196,7 @@ TEST(RollBack, ASpareThatOnlyTheControllerCannotReachKeepsTheThirdMarker) {
         ask(stage, order[2], "ingest.begin", {{"name", name}, {"replace", true}}).at("ingest");
     EXPECT_TRUE(stage.world.upload(ingest, small_scan()));
     ask(stage, order[2], "ingest.commit", {{"ingest", ingest}, {"info", small_scan()}});
-    EXPECT_EQ(stage.world.entry(name).value().keepers, (NodeSet{order[0], order[2], order[3]}));
+    EXPECT_EQ(stage.world.entry(name).value().replicas, (NodeSet{order[0], order[2], order[3]}));
   });
 }
 
@@ -264,22 +264,22 @@ TEST(RollBack, AWipedNodeThatStartsFirstDoesNotTakeTheClusterForNew) {
 }
 
 void restart(Stage& stage) {
-  for (NodeId node = 0; node < stage.world.founders; ++node) stage.world.kill(node);
+  for (NodeId node = 0; node < stage.world.initial_nodes; ++node) stage.world.kill(node);
   stage.clock.sleep(2s);  // Until no heartbeat is on its way.
   stage.world.replace_catalog(stage.world.catalog);
   stage.start_all();
 }
 
-// The name's keepers start beside an empty or old catalog, and before the disks with their markers are
-// mounted.
+// The name's metadata replicas start beside an empty or old catalog, and before the disks with their commit
+// records are mounted.
 void start_without_disks(Stage& stage, const Catalog& catalog, const Ailments& ailments) {
-  const NodeSet keepers = stage.world.entry("a").value().keepers;
-  for (NodeId node = 0; node < stage.world.founders; ++node) stage.world.kill(node);
-  for (const NodeId node : keepers) {
+  const NodeSet replicas = stage.world.entry("a").value().replicas;
+  for (NodeId node = 0; node < stage.world.initial_nodes; ++node) stage.world.kill(node);
+  for (const NodeId node : replicas) {
     stage.world.machines[node].disks = {};
     stage.world.machines[node].ailments = ailments;
   }
-  stage.oracle.damaged = keepers;
+  stage.oracle.damaged = replicas;
   stage.world.replace_catalog(catalog);
   stage.start_all();
 }
@@ -361,7 +361,7 @@ TEST(RollBack, TheLatestListOfSparedDisksCountsBesideAReadOnlyDisksOlderOne) {
       for (auto& [node, machine] : stage.world.machines) machine.disks.frozen_notes = machine.disks.notes;
       restart(stage);
       set_absent(latest);
-      for (NodeId node = 0; node < stage.world.founders; ++node) stage.world.kill(node);
+      for (NodeId node = 0; node < stage.world.initial_nodes; ++node) stage.world.kill(node);
       set_absent(2);
       stage.start_all();
       if (latest < 2) return expect_closed(stage, "a");

@@ -1,5 +1,5 @@
 // Single stories on the simulated cluster, where times and counts are exact.
-#include "control/table.h"
+#include "control/kv/table.h"
 #include "sim/stage.h"
 
 namespace microtome::sim {
@@ -24,7 +24,7 @@ TEST(Directory, GivesUpAnOpenWhenItsPatienceEnds) {
     stage.start_all();
     stage.world.weather.without_quorum = {0, 1, 2, 3, 4};
     const auto hasty =
-        client::Directory::make(*stage.admin.rpc, {"0", "1", "2"}, stage.admin.process, 1500ms);
+        catalog::Directory::make(*stage.admin.rpc, {"0", "1", "2"}, stage.admin.process, 1500ms);
     for (int open = 0; open < 50; ++open) {
       const Time start = stage.clock.now();
       EXPECT_EQ(code_of(hasty->open("a")), Code::unavailable);
@@ -126,7 +126,7 @@ TEST(Directory, HintsAreCurrentAndCostTheCatalogNothing) {
     EXPECT_TRUE(stage.directory().remove("b"));
     stage.world.weather.without_quorum = {0, 1, 2, 3, 4, 5};
     const auto hints = stage.directory().hints({"a", "b", "c"}).value();
-    EXPECT_EQ(Json(hints), Json(std::vector<client::ScanHint>{{2, 0, false}, {1, 0, true}, {}}));
+    EXPECT_EQ(Json(hints), Json(std::vector<catalog::ScanHint>{{2, 0, false}, {1, 0, true}, {}}));
     EXPECT_EQ(stage.directory().roster().value().size(), 6);
   });
 }
@@ -162,7 +162,7 @@ TEST(Access, RolesAndPrefixesAreEnforced) {
     EXPECT_EQ(code_of(reader.directory->begin_ingest("x", false)), Code::denied);
 
     const Client limited(stage.world, {"limited", wire::Role::admin, "ct-"});
-    client::Directory& directory = *limited.directory;
+    catalog::Directory& directory = *limited.directory;
     EXPECT_TRUE(stage.ingest_as(directory, "ct-2"));
     EXPECT_EQ(directory.list({}).value().scans.size(), 2);
     EXPECT_TRUE(directory.list({.prefix = "mr-1"}).value().scans.empty());
@@ -182,8 +182,8 @@ TEST(Access, RolesAndPrefixesAreEnforced) {
 TEST(Ingest, RivalsEndAsOrderedVersionsOrOneRefusal) {
   play(4, [](Stage& stage) {
     stage.start_all();
-    client::Directory& directory = stage.directory();
-    std::vector<client::PendingIngest> rivals;
+    catalog::Directory& directory = stage.directory();
+    std::vector<catalog::PendingIngest> rivals;
     for (const bool replace : {false, false, true}) {
       rivals.push_back(directory.begin_ingest("a", replace).value());
       EXPECT_TRUE(stage.world.upload(rivals.back(), small_scan()));
@@ -310,17 +310,17 @@ TEST(Controller, VersionsBeyondRepairDoNotHoldUpTheRest) {
   });
 }
 
-TEST(Rebuild, KeepsAnEmptyCatalogClosedWhileAllOfANamesKeepersAreAway) {
+TEST(Rebuild, KeepsAnEmptyCatalogClosedWhileAllOfANamesReplicasAreAway) {
   play(7, [](Stage& stage) {
     stage.start_all();
     stage.ingest("a");
-    const NodeSet keepers = stage.world.entry("a").value().keepers;
-    for (const NodeId node : keepers) stage.world.kill(node);
+    const NodeSet replicas = stage.world.entry("a").value().replicas;
+    for (const NodeId node : replicas) stage.world.kill(node);
     stage.world.replace_catalog({});
     stage.clock.sleep(100s);
     EXPECT_EQ(code_of(stage.directory().open("a")), Code::unavailable);
     EXPECT_EQ(code_of(stage.directory().begin_ingest("a", false)), Code::unavailable);
-    for (const NodeId node : keepers) stage.world.start(node);
+    for (const NodeId node : replicas) stage.world.start(node);
     stage.clock.sleep(5s);
     EXPECT_EQ(stage.ingest("a").info.version, 2);
     EXPECT_EQ(stage.world.counts["freed"], 0);
@@ -333,7 +333,7 @@ TEST(Ingest, HasTheControllerAskAWideGroupAndDoesWithoutIt) {
     const NodeId controller = stage.status().at("controller");
     const NodeId entry = controller == 10 ? 11 : 10;
     const auto directory =
-        client::Directory::make(*stage.admin.rpc, {std::to_string(entry)}, stage.admin.process);
+        catalog::Directory::make(*stage.admin.rpc, {std::to_string(entry)}, stage.admin.process);
     const auto width = [&] { return directory->begin_ingest("a", true).value().layout.members.size(); };
     for (NodeId node = 30; node < 60; ++node) {
       if (node != controller) stage.world.weather.cuts.emplace(entry, node);

@@ -48,8 +48,8 @@ TEST(Simulation, RandomSchedulesOfMistakesKeepEveryInvariant) {
   check_seeds(
       run_mistakes, "1:30",
       {"committed", "removed", "records.ranks", "node.announce", "mistake: reinstall", "mistake: lose a rack",
-       "mistake: restore a backup", "mistake: lose every marker", "mistake: drain at once", "mistake: forget",
-       "mistake: change racks", "mistake: swap disks", "mistake: copy the controller"});
+       "mistake: restore a backup", "mistake: lose every commit record", "mistake: drain at once",
+       "mistake: forget", "mistake: change racks", "mistake: swap disks", "mistake: copy the controller"});
 }
 
 TEST(Simulation, ASeedReplaysExactly) {

@@ -1,5 +1,5 @@
 // Stories of ingests while the catalog is slow or has no leader.
-#include "keepers.h"
+#include "replicas.h"
 #include "wire/calls.h"
 
 namespace microtome::sim {
@@ -28,7 +28,7 @@ TEST(SlowCatalog, TheNodesOfManyIngestsShareTheirReads) {
   static constexpr NodeId kNodes = 24;
   play(kNodes, [](Stage& stage) {
     stage.start_all();
-    std::vector<client::PendingIngest> ingests(64);
+    std::vector<catalog::PendingIngest> ingests(64);
     for (auto& ingest : ingests) ingest = stage.directory().begin_ingest("a", true).value();
     EXPECT_TRUE(stage.directory().abandon_ingest(ingests.back()));
     stage.world.weather.read_delay = 300ms;

@@ -1,16 +1,16 @@
 // Stories in which the catalog has forgotten nothing, and must serve while nodes are away.
-#include "keepers.h"
+#include "replicas.h"
 
 namespace microtome::sim {
 namespace {
 
-TEST(SoundCatalog, ServesANameWhoseKeepersAreAllDown) {
+TEST(SoundCatalog, ServesANameWhoseReplicasAreAllDown) {
   play(8, [](Stage& stage) {
     stage.start_all();
     const std::string name = name_away_from_controller(stage);
     stage.ingest(name);
-    const NodeSet keepers = stage.world.entry(name).value().keepers;
-    for (const NodeId node : keepers) stage.world.kill(node);
+    const NodeSet replicas = stage.world.entry(name).value().replicas;
+    for (const NodeId node : replicas) stage.world.kill(node);
     EXPECT_TRUE(stage.directory().open(name));
     EXPECT_EQ(stage.directory().list({}).value().scans.size(), 1);
     stage.clock.sleep(45s);
@@ -81,7 +81,7 @@ TEST(SoundCatalog, ServesEveryNameAtOnceAsControllersAreLostOneAfterAnother) {
   });
 }
 
-TEST(SoundCatalog, TwoFrozenKeepersDelayAnOpenByAQuarterOfASecond) {
+TEST(SoundCatalog, TwoFrozenReplicasDelayAnOpenByAQuarterOfASecond) {
   play(8, [](Stage& stage) {
     stage.start_all();
     const std::string name = name_away_from_controller(stage);
@@ -98,13 +98,13 @@ TEST(SoundCatalog, ForgettingTheSilentNodesOpensTheirNames) {
   play(8, [](Stage& stage) {
     stage.start_all();
     stage.ingest("a");
-    const NodeSet keepers = stage.world.entry("a").value().keepers;
+    const NodeSet replicas = stage.world.entry("a").value().replicas;
     for (NodeId node = 0; node < 8; ++node) stage.world.kill(node);
     for (NodeId node = 0; node < 8; ++node) {
-      if (!keepers.contains(node)) stage.world.start(node);
+      if (!replicas.contains(node)) stage.world.start(node);
     }
     expect_closed(stage, "a");
-    for (const NodeId node : keepers)
+    for (const NodeId node : replicas)
       EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", node}, {"duty", "forgotten"}}));
     stage.clock.sleep(3s);
     EXPECT_EQ(stage.directory().open("a").value().info.version, 1);

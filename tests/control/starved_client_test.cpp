@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "client/directory.h"
+#include "catalog/directory.h"
 #include "sim/stage.h"
 
 namespace microtome::sim {
@@ -33,7 +33,7 @@ TEST(Directory, HurriesOnlyAClientThatHasBeenRunning) {
   play(3, [](Stage& stage) {
     for (const int delays : {1, 3}) {
       StarvedRpc rpc(stage.admin.process, delays);
-      const auto directory = client::Directory::make(rpc, {"a"}, stage.admin.process, 1450ms);
+      const auto directory = catalog::Directory::make(rpc, {"a"}, stage.admin.process, 1450ms);
       EXPECT_EQ(directory->roster().has_value(), delays == 3);
     }
   });
@@ -83,7 +83,7 @@ TEST(Directory, FindsTheOneNodeThatIsNotSilent) {
     for (const std::string& awake : seeds) {
       rpc.awake = awake;
       const Time start = stage.clock.now();
-      EXPECT_TRUE(client::Directory::make(rpc, seeds, stage.admin.process)->hints({"a"})) << awake;
+      EXPECT_TRUE(catalog::Directory::make(rpc, seeds, stage.admin.process)->hints({"a"})) << awake;
       EXPECT_LE(stage.clock.now() - start, 1101ms) << awake;
     }
   });
@@ -122,7 +122,7 @@ TEST(Directory, SleepsWhileItWaitsForSilentNodes) {
   play(3, [](Stage& stage) {
     OneNodeRpc rpc;
     WatchedRuntime runtime(stage.admin.process);
-    EXPECT_EQ(code_of(client::Directory::make(rpc, {"a"}, runtime)->open("a")), Code::unavailable);
+    EXPECT_EQ(code_of(catalog::Directory::make(rpc, {"a"}, runtime)->open("a")), Code::unavailable);
     EXPECT_LE(runtime.waits, 50);
   });
 }

@@ -20,7 +20,7 @@ void unmount(Stage& stage, NodeId node) {
 }
 
 void restart_four(Stage& stage, const Catalog& catalog) {
-  for (NodeId node = 0; node < stage.world.founders; ++node) stage.world.kill(node);
+  for (NodeId node = 0; node < stage.world.initial_nodes; ++node) stage.world.kill(node);
   stage.clock.sleep(2s);
   stage.world.replace_catalog(catalog);
   for (NodeId node = 0; node < 4; ++node) stage.world.start(node);
@@ -49,7 +49,7 @@ TEST(Status, NamesTheSilentNodesThatKeepScansClosedThoughTheyHoldNoData) {
 }
 
 client::Status status_through(Stage& stage, NodeId node) {
-  const auto only = client::Directory::make(*stage.admin.rpc, {std::to_string(node)}, stage.admin.process);
+  const auto only = catalog::Directory::make(*stage.admin.rpc, {std::to_string(node)}, stage.admin.process);
   return client::ask_status(*only, *stage.admin.rpc, stage.admin.process).value();
 }
 

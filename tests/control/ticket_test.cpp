@@ -1,5 +1,5 @@
 // A trim is decided on one state of a version, and may reach its node much later.
-#include "control/holdings.h"
+#include "control/repair/holdings.h"
 #include "sim/stage.h"
 
 namespace microtome::sim {

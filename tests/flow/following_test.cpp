@@ -52,7 +52,7 @@ class Following : public testing::Test, Viewer::Host {
   Time clock = Time(1h);
   Duration took{};
   std::map<std::string, std::uint64_t> catalog;
-  std::optional<ScanHint> stale_hint;  // What the nodes say of every name, if it is not the truth.
+  std::optional<catalog::ScanHint> stale_hint;  // What the nodes say of every name, if it is not the truth.
   bool quorum = true;
   Duration failure_time = 1500ms;  // Of a look-up without a quorum.
   Duration read_time = 5ms;        // Of one with a quorum, if it waits so long.
@@ -86,10 +86,11 @@ class Following : public testing::Test, Viewer::Host {
           [done, found] { done(found); });
   }
   void ask_hints(std::vector<std::string> names,
-                 std::function<void(std::span<const ScanHint>)> done) override {
-    std::vector<ScanHint> hints(names.size());
+                 std::function<void(std::span<const catalog::ScanHint>)> done) override {
+    std::vector<catalog::ScanHint> hints(names.size());
     std::ranges::transform(names, hints.begin(), [&](const std::string& name) {
-      return stale_hint.value_or(catalog.contains(name) ? ScanHint{catalog[name]} : ScanHint{1, 0, true});
+      return stale_hint.value_or(catalog.contains(name) ? catalog::ScanHint{catalog[name]}
+                                                        : catalog::ScanHint{1, 0, true});
     });
     after(2ms + round_trip, [done, hints] { done(hints); });
   }
@@ -119,7 +120,8 @@ TEST_F(Following, FindingAVersionKeepsToWhatAListingHasShown) {
 
 TEST_F(Following, AHintThatProvesNothingSendsAScanInUseToTheCatalog) {
   open("a");
-  for (const ScanHint hint : {ScanHint{}, ScanHint{.version = 2, .unsure = true}}) {
+  for (const catalog::ScanHint hint :
+       {catalog::ScanHint{}, catalog::ScanHint{.version = 2, .unsure = true}}) {
     stale_hint = hint;
     const std::string newest = std::to_string(++catalog["a"]);
     const Time replaced_at = clock;

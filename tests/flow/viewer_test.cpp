@@ -139,10 +139,10 @@ class Schedule : Viewer::Host {
     });
   }
   void ask_hints(std::vector<std::string> names,
-                 std::function<void(std::span<const ScanHint>)> done) override {
+                 std::function<void(std::span<const catalog::ScanHint>)> done) override {
     const catalog::ScanRecord& latest = history_.back()->record;
-    const std::vector<ScanHint> hints(calm_ || roll(4) != 0 ? names.size() : 0,
-                                      {latest.info.version, latest.layout_epoch});
+    const std::vector<catalog::ScanHint> hints(calm_ || roll(4) != 0 ? names.size() : 0,
+                                               {latest.info.version, latest.layout_epoch});
     after(roll(50) * 1ms, [done = std::move(done), hints] { done(hints); });
   }
 

@@ -2,12 +2,12 @@
 #include <cmath>
 #include <limits>
 
-#include "bench/reference/phantom.h"
-#include "bench/reference/reference.h"
 #include "geometry/levels.h"
 #include "geometry/pyramid.h"
 #include "geometry/resolve.h"
 #include "geometry/support.h"
+#include "reference/phantom.h"
+#include "reference/reference.h"
 
 namespace microtome::geometry {
 namespace {

@@ -1,6 +1,6 @@
 #include "base/checksum.h"
-#include "bench/reference/phantom.h"
 #include "geometry/support.h"
+#include "reference/phantom.h"
 
 namespace microtome::geometry {
 namespace {

@@ -5,13 +5,13 @@
 #include <cmath>
 #include <ranges>
 
-#include "bench/reference/phantom.h"
-#include "bench/reference/reference.h"
 #include "geometry/lattice.h"
 #include "geometry/pyramid.h"
 #include "geometry/reformat.h"
 #include "geometry/resolve.h"
 #include "geometry/support.h"
+#include "reference/phantom.h"
+#include "reference/reference.h"
 
 namespace microtome::geometry {
 namespace {

@@ -4,12 +4,12 @@
 #include <cmath>
 #include <set>
 
-#include "bench/reference/reference.h"
 #include "geometry/cut_code.h"
 #include "geometry/levels.h"
 #include "geometry/reformat.h"
 #include "geometry/resolve.h"
 #include "geometry/support.h"
+#include "reference/reference.h"
 
 namespace microtome::geometry {
 namespace {

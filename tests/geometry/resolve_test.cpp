@@ -4,10 +4,10 @@
 
 #include <cmath>
 
-#include "bench/reference/reference.h"
 #include "geometry/lattice.h"
 #include "geometry/levels.h"
 #include "geometry/support.h"
+#include "reference/reference.h"
 
 namespace microtome::geometry {
 namespace {

@@ -3,9 +3,9 @@
 
 #include "base/checksum.h"
 #include "base/json.h"
-#include "bench/reference/phantom.h"
-#include "bench/reference/reference.h"
 #include "geometry/support.h"
+#include "reference/phantom.h"
+#include "reference/reference.h"
 
 namespace microtome::geometry {
 namespace {

@@ -1,1 +1,1 @@
-microtome_tests(node mt_node)
+microtome_tests(node mt_node mt_client)

@@ -1,4 +1,4 @@
-"""Scans outlast the loss of the catalog and of every marker, and ingests outlast a catalog that stands still."""
+"""Scans outlast the loss of the catalog and of every commit record, and ingests a catalog that stands still."""
 
 import os
 import shutil

@@ -48,8 +48,8 @@ def test_a_purge_erases_a_scans_attributes_from_the_nodes_files(cluster):
         pytest.fail("a file still has the tag")
 
 
-@known_issue("a disk's reserve is kept for markers")
-def test_a_keeper_with_no_free_byte_stores_the_record_of_a_removal(start_cluster, mount):  # noqa: F811
+@known_issue("a disk's reserve is kept for commit records")
+def test_a_replica_with_no_free_byte_stores_the_record_of_a_removal(start_cluster, mount):  # noqa: F811
     cluster = start_cluster(nodes=3, disks=1)
     cluster.down()
     disk = cluster.disk_dir(2, 0)
@@ -60,4 +60,4 @@ def test_a_keeper_with_no_free_byte_stores_the_record_of_a_removal(start_cluster
     ingest(cluster, "a")
     cluster("rm", "a")
     if not any(disk.glob("records/*")):
-        pytest.fail("the keeper has no record")
+        pytest.fail("the metadata replica has no record")

@@ -9,11 +9,11 @@
 
 #include "base/checksum.h"
 #include "base/result.h"
-#include "bench/reference/phantom.h"
 #include "client/blocks.h"
 #include "client/voxel_summary.h"
 #include "geometry/extent.h"
 #include "geometry/levels.h"
+#include "reference/phantom.h"
 
 namespace microtome::client {
 namespace {

@@ -7,21 +7,21 @@
 
 #include "base/checksum.h"
 #include "catalog/fill.h"
-#include "client/blob_batch.h"
+#include "ops/blob_batch.h"
 
 namespace microtome::node {
 namespace {
 
 // A catalog that knows only whether the ingest is pending, and no node's address.
-struct FakeDirectory final : client::Directory {
-  std::unique_ptr<client::Directory> through(wire::Rpc& /*rpc*/) override { return nullptr; }
-  std::unique_ptr<client::Directory> within(const CallOptions& /*request*/) override { return nullptr; }
+struct FakeDirectory final : catalog::Directory {
+  std::unique_ptr<catalog::Directory> through(wire::Rpc& /*rpc*/) override { return nullptr; }
+  std::unique_ptr<catalog::Directory> within(const CallOptions& /*request*/) override { return nullptr; }
   void close() override {}
   bool pending = true;
   catalog::Layout needed;  // By the last request for a roster.
 
   static auto unused() { return fail(Code::internal, "unused"); }
-  Result<> renew_ingest(const client::PendingIngest&) override {
+  Result<> renew_ingest(const catalog::PendingIngest&) override {
     return pending ? Result<>() : fail(Code::conflict, "ended");
   }
   Result<catalog::Roster> roster_for(const catalog::Layout& layout) override {
@@ -29,16 +29,16 @@ struct FakeDirectory final : client::Directory {
     return fail(Code::unavailable, "a node is too new to be known");
   }
   Result<catalog::ScanRecord> open(const std::string&) override { return unused(); }
-  Result<std::vector<client::ScanHint>> hints(const std::vector<std::string>&) override { return unused(); }
+  Result<std::vector<catalog::ScanHint>> hints(const std::vector<std::string>&) override { return unused(); }
   Result<ScanPage> list(const ListOptions&) override { return unused(); }
   Result<> remove(const std::string&) override { return unused(); }
-  Result<client::PendingIngest> begin_ingest(const std::string&, bool, const client::IngestPlan&) override {
+  Result<catalog::PendingIngest> begin_ingest(const std::string&, bool, const catalog::IngestPlan&) override {
     return unused();
   }
-  Result<catalog::ScanRecord> commit_ingest(const client::PendingIngest&, const ScanInfo&) override {
+  Result<catalog::ScanRecord> commit_ingest(const catalog::PendingIngest&, const ScanInfo&) override {
     return unused();
   }
-  Result<> abandon_ingest(const client::PendingIngest&) override { return unused(); }
+  Result<> abandon_ingest(const catalog::PendingIngest&) override { return unused(); }
   Result<Json> call(const std::string&, const Json&) override { return unused(); }
   [[nodiscard]] Duration round_trip() const override { return {}; }
   [[nodiscard]] Time heard_out_at(Time began) const override { return began; }
@@ -71,7 +71,7 @@ class Transfer : public testing::Test, public wire::Router {
 
   static wire::Message batch(ExtentId extent) {
     wire::Message put;
-    client::append_blob(put.data, extent, bytes_of("a blob"));
+    ops::append_blob(put.data, extent, bytes_of("a blob"));
     put.fields["crc32"] = crc32(put.data.view());
     return put;
   }
@@ -110,7 +110,7 @@ TEST_F(Transfer, InAWideLayoutBothCopiesGoToDisksOfTheSameNumber) {
     EXPECT_EQ(call("ingest.open"), "ok");
     for (ExtentId extent = 0; extent < 64; ++extent) {
       wire::Message put;
-      client::append_blob(put.data, extent, bytes_of(std::string((extent + 1) * 512UL, 'x')));
+      ops::append_blob(put.data, extent, bytes_of(std::string((extent + 1) * 512UL, 'x')));
       put.fields["crc32"] = crc32(put.data.view());
       EXPECT_EQ(call("ingest.put", std::move(put)), "ok");
     }

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 #include <openssl/ssl.h>
 
-#include "cluster/certificates.h"
+#include "access/certificates.h"
 #include "wire/knock.h"
 #include "wire/socket.h"
 
@@ -14,7 +14,7 @@ namespace {
 class LobbyTest : public testing::Test {
  protected:
   void SetUp() override {
-    const cluster::Identity node = cluster::issue_certificate(authority, {"127.0.0.1"}).value();
+    const access::Identity node = access::issue_certificate(authority, {"127.0.0.1"}).value();
     const TlsContext tls = make_server_context({"", "", node.cert_pem, node.key_pem}).value();
     const auto hold = [](SSL*, int*, void* test) {
       ++static_cast<LobbyTest*>(test)->exchanges;
@@ -62,7 +62,7 @@ class LobbyTest : public testing::Test {
     loop->stop();
   }
 
-  const cluster::Identity authority = cluster::make_authority("ours").value();
+  const access::Identity authority = access::make_authority("ours").value();
   std::atomic<bool> released = false;
   std::atomic<int> exchanges = 0;
   std::atomic<int> admitted = 0;

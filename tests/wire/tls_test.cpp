@@ -5,13 +5,13 @@
 
 #include <random>
 
-#include "cluster/certificates.h"
+#include "access/certificates.h"
 
 namespace microtome::wire {
 namespace {
 
-TlsContext node_of(const cluster::Identity& authority, const std::string& ticket_secret) {
-  const cluster::Identity node = cluster::issue_certificate(authority, {"127.0.0.1"}).value();
+TlsContext node_of(const access::Identity& authority, const std::string& ticket_secret) {
+  const access::Identity node = access::issue_certificate(authority, {"127.0.0.1"}).value();
   return make_tls_context({"", authority.cert_pem, node.cert_pem, node.key_pem, ticket_secret}, Side::server)
       .value();
 }
@@ -38,20 +38,20 @@ Result<bool> greet(const TlsContext& client_context, const TlsContext& server_co
 }
 
 TEST(Tls, OneSessionIsResumedWithEveryNodeOfItsClusterAndNoOther) {
-  const cluster::Identity authority = cluster::make_authority("ours").value();
+  const access::Identity authority = access::make_authority("ours").value();
   const auto client = [&] { return make_tls_context({.ca_pem = authority.cert_pem}, Side::client).value(); };
   const TlsContext first = client();
   EXPECT_EQ(greet(first, node_of(authority, "secret")).value(), false);
   for (int node = 0; node < 3; ++node) EXPECT_EQ(greet(client(), node_of(authority, "secret")).value(), true);
 
   EXPECT_EQ(greet(first, node_of(authority, "")).value(), false);  // As a node that issues no tickets.
-  EXPECT_FALSE(greet(first, node_of(cluster::make_authority("theirs").value(), "their secret")).has_value());
+  EXPECT_FALSE(greet(first, node_of(access::make_authority("theirs").value(), "their secret")).has_value());
   EXPECT_EQ(greet(first, node_of(authority, "secret")).value(), true);
 }
 
 // The node takes no curve that the client's first hello has a key for, so it asks for another hello.
 TEST(Tls, RecordsAreNumberedRightAfterARetriedHello) {
-  const cluster::Identity authority = cluster::make_authority("ours").value();
+  const access::Identity authority = access::make_authority("ours").value();
   const TlsContext client = make_tls_context({.ca_pem = authority.cert_pem}, Side::client).value();
   const TlsContext node = node_of(authority, "secret");
   ASSERT_EQ(SSL_CTX_set1_groups_list(node.get(), "P-384"), 1);
@@ -60,8 +60,8 @@ TEST(Tls, RecordsAreNumberedRightAfterARetriedHello) {
 }
 
 TEST(Tls, AGatewaysCertificateDoesNotPassForANode) {
-  const cluster::Identity authority = cluster::make_authority("ours").value();
-  const cluster::Identity gateway = cluster::issue_gateway_certificate(authority, {{"127.0.0.1"}}).value();
+  const access::Identity authority = access::make_authority("ours").value();
+  const access::Identity gateway = access::issue_gateway_certificate(authority, {{"127.0.0.1"}}).value();
   const TlsContext impostor =
       make_tls_context(
           {.ca_pem = authority.cert_pem, .cert_pem = gateway.cert_pem, .key_pem = gateway.key_pem},
@@ -126,7 +126,7 @@ struct Conversation {
     return {};
   }
 
-  cluster::Identity authority = cluster::make_authority("ours").value();
+  access::Identity authority = access::make_authority("ours").value();
   Tls ours;
   Peer theirs;
   Bytes to_them;

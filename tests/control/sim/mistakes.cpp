@@ -64,10 +64,10 @@ class Mistakes {
     if (kind == 0) reinstall();
     if (kind == 1) lose_rack();
     if (kind == 2) restore_backup();
-    if (kind == 3) {  // A change that has reached only its keepers cannot outlast them all.
+    if (kind == 3) {  // A change that has reached only its metadata replicas cannot outlast them all.
       workload.reset();
       rest();
-      lose_markers();
+      lose_commits();
       workload.emplace(world_, oracle_, false);
     }
     if (kind == 4) drain_at_once();
@@ -131,8 +131,8 @@ class Mistakes {
     start(seeds_and_some());
   }
 
-  void lose_markers() {
-    note("lose every marker");
+  void lose_commits() {
+    note("lose every commit record");
     stop_all();
     for (const NodeId node : nodes_) world_.machines[node].disks.notes.clear();
     oracle_.forget_abandonments();
@@ -146,7 +146,7 @@ class Mistakes {
     world_.found();
   }
 
-  bool set_duty(client::Directory& directory, NodeId node, control::Duty duty) {
+  bool set_duty(catalog::Directory& directory, NodeId node, control::Duty duty) {
     confirmed_.erase(node);  // A change that fails may still have been made.
     if (!directory.call("cluster.drain", {{"node", node}, {"duty", duty}})) return false;
     confirmed_[node] = duty;
@@ -250,7 +250,7 @@ class Mistakes {
     if (auto reason = oracle_.unrest(nodes_)) return reason;
     for (const auto& [key, row] : world_.catalog.entries) {
       if (!key.starts_with(control::key::kScans)) continue;
-      const auto record = Json::parse(row.value).get<control::ScanEntry>().marker.record;
+      const auto record = Json::parse(row.value).get<control::ScanEntry>().commit.record;
       if (!record) continue;
       const auto placement = record->placement();
       for (ExtentId extent = 0; extent < geometry::extent_count(geometry::shape_of(record->info)); ++extent) {

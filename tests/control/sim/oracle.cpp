@@ -32,29 +32,29 @@ void Oracle::wrote(const std::string& key, const std::string& value) {
   }
   if (!key.starts_with(key::kScans)) return;
   const control::ScanEntry entry = Json::parse(value);
-  if (entry.marker.record && !entry.marker.record->stored_as.empty()) violate("only_a_rival_is_renamed", key);
-  Name& name = names_[entry.marker.name];
-  if (!entry.marker.record) name.tombstones.insert(entry.marker.version);
-  if (entry.marker.rank() <= name.marked.rank()) return;
-  for (const auto* record : entry.marker.stored()) {
-    const auto* before = name.marked.stored(record->id());
-    if (record->layout_epoch == 0 && entry.marker.is_current(record->id())) check_synced(*record);
+  if (entry.commit.record && !entry.commit.record->stored_as.empty()) violate("only_a_rival_is_renamed", key);
+  Name& name = names_[entry.commit.name];
+  if (!entry.commit.record) name.tombstones.insert(entry.commit.version);
+  if (entry.commit.rank() <= name.replicated.rank()) return;
+  for (const auto* record : entry.commit.stored()) {
+    const auto* before = name.replicated.stored(record->id());
+    if (record->layout_epoch == 0 && entry.commit.is_current(record->id())) check_synced(*record);
     if (before != nullptr && before->layout != record->layout &&
         switches_.emplace(record->id(), record->layout_epoch).second)
       check_switch(*before, *record);
   }
-  if (!entry.marked) return;
-  check_marked(name.marked, entry.marker);
-  const auto but_for_abandonments = [](const control::Marker& marker) {
-    Json fields = marker;
+  if (!entry.replicated) return;
+  check_replicated(name.replicated, entry.commit);
+  const auto but_for_abandonments = [](const control::CommitRecord& commit) {
+    Json fields = commit;
     for (const char* field : {"name", "stamp_ms", "serial", "ended", "ended_as"}) fields.erase(field);
     return fields;
   };
-  if (but_for_abandonments(entry.marker) != but_for_abandonments(name.changed)) name.changed = entry.marker;
-  name.marked = entry.marker;
+  if (but_for_abandonments(entry.commit) != but_for_abandonments(name.changed)) name.changed = entry.commit;
+  name.replicated = entry.commit;
 }
 
-void Oracle::check_marked(const control::Marker& before, const control::Marker& after) {
+void Oracle::check_replicated(const control::CommitRecord& before, const control::CommitRecord& after) {
   for (const auto* record : after.stored()) named_.insert(record->id());
   for (const VersionId id : after.ended) named_.erase(id);
   if (before.record && before.record->info.is_protected && (!after.record || after.version != before.version))
@@ -62,8 +62,8 @@ void Oracle::check_marked(const control::Marker& before, const control::Marker& 
 }
 
 void Oracle::overwrote(const std::string& before, const std::string& after) {
-  const auto was = Json::parse(before).get<control::ScanEntry>().marker.record;
-  const auto record = Json::parse(after).get<control::ScanEntry>().marker.record;
+  const auto was = Json::parse(before).get<control::ScanEntry>().commit.record;
+  const auto record = Json::parse(after).get<control::ScanEntry>().commit.record;
   // Rot changes only one of the two.
   if (was && record && was->id() != record->id() && was->info.version != record->info.version)
     replacers_.insert(record->id());
@@ -120,7 +120,7 @@ bool Oracle::is_third_copy_of_full_node(NodeId node, VersionId id, ExtentId exte
 void Oracle::freed(NodeId node, VersionId id, ExtentId extent) {
   ++world_.counts["freed"];
   for (const auto& [text, name] : names_) {
-    const auto* record = name.marked.stored(id);
+    const auto* record = name.replicated.stored(id);
     if (record == nullptr) continue;
     if (std::ranges::count(share_of(*record, record->layout, node), extent) > 0) {
       violate("needed_copy_is_never_freed", fmt::format("node {} freed extent {} of {} version {}", node,
@@ -165,8 +165,8 @@ void Oracle::saw(const catalog::ScanRecord& record, Floor before) {
     const auto& notes = machine.second.disks.notes;
     return damaged.contains(machine.first) || std::ranges::any_of(notes, [&](const auto& note) {
              if (!note.first.starts_with("marker-")) return false;
-             const Json marker = Json::parse(note.second);
-             return marker.at("name") == record.info.name && marker.at("version") >= record.info.version;
+             const Json commit = Json::parse(note.second);
+             return commit.at("name") == record.info.name && commit.at("version") >= record.info.version;
            });
   };
   if (first && std::ranges::count_if(world_.machines, remembers) < 2) {
@@ -194,9 +194,9 @@ void Oracle::removed(const std::string& name, Floor before) {
 std::set<Oracle::Gap> Oracle::gaps() const {
   std::set<Gap> gaps;
   for (const auto& [text, name] : names_) {
-    const auto& record = name.marked.record;
+    const auto& record = name.replicated.record;
     const auto entry = world_.entry(text);
-    if (!record || !entry || entry->marker.rank() != name.marked.rank()) continue;
+    if (!record || !entry || entry->commit.rank() != name.replicated.rank()) continue;
     const VersionId id = record->id();
     for (const auto& member : record->layout.members) {
       for (const ExtentId extent : share_of(*record, record->layout, member.node)) {
@@ -225,10 +225,11 @@ std::optional<std::string> Oracle::unrest(const NodeSet& serving) const {
   }
   std::map<VersionId, int> owners;
   for (const auto& [text, name] : names_) {
-    auto entry = world_.entry(text).value_or(control::ScanEntry{.marked = true});
-    if (!entry.marked || entry.marker.rank() < name.marked.rank()) return text + " is unmarked or behind";
-    if (entry.marker.renaming()) return text + " is still being renamed";
-    for (const auto* record : entry.marker.stored()) {
+    auto entry = world_.entry(text).value_or(control::ScanEntry{.replicated = true});
+    if (!entry.replicated || entry.commit.rank() < name.replicated.rank())
+      return text + " is unmarked or behind";
+    if (entry.commit.renaming()) return text + " is still being renamed";
+    for (const auto* record : entry.commit.stored()) {
       const VersionId id = record->id();
       if (*entry.stored(id).target || !entry.stored(id).strays->empty()) return text + " is still moving";
       if (control::nodes_of(record->layout) != serving) return text + " is not on every node";
@@ -239,15 +240,15 @@ std::optional<std::string> Oracle::unrest(const NodeSet& serving) const {
       }
       ++owners[id];
     }
-    const auto lacks = [&](NodeId node) { return lacks_record(*entry.marker.record, node); };
-    if (entry.marker.record && std::ranges::any_of(serving, lacks)) return text + " lacks a holder's record";
+    const auto lacks = [&](NodeId node) { return lacks_record(*entry.commit.record, node); };
+    if (entry.commit.record && std::ranges::any_of(serving, lacks)) return text + " lacks a holder's record";
     const auto keeps = [&](NodeId node) {
       const auto& notes = world_.machines.at(node).disks.notes;
-      return std::ranges::any_of(notes, [&](const auto& note) { return note.second == dump(entry.marker); });
+      return std::ranges::any_of(notes, [&](const auto& note) { return note.second == dump(entry.commit); });
     };
-    if (!entry.marker.name.empty() &&
+    if (!entry.commit.name.empty() &&
         std::ranges::count_if(serving, keeps) < std::min<std::ptrdiff_t>(3, std::ssize(serving))) {
-      return text + " has too few markers";
+      return text + " has too few commit records";
     }
   }
   for (const VersionId id : named_) {
@@ -264,7 +265,7 @@ std::size_t Oracle::orphans() const {
     for (const auto& [id, extents] : machine.disks.extents) held.insert(id);
   }
   for (const auto& [text, name] : names_) {
-    for (const auto* record : name.marked.stored()) held.erase(record->id());
+    for (const auto* record : name.replicated.stored()) held.erase(record->id());
   }
   return held.size();
 }

@@ -33,9 +33,10 @@ class Oracle final : public Witness {
   void committed(const catalog::ScanRecord& record, Floor before, bool replace);
   void removed(const std::string& name, Floor before);
 
-  // Only markers tell of abandoned ingests, so a test that destroys them all may not expect those back.
+  // Only commit records tell of abandoned ingests, so a test that destroys them all may not expect those
+  // back.
   void forget_abandonments() {
-    for (auto& [text, name] : names_) name.marked = name.changed;
+    for (auto& [text, name] : names_) name.replicated = name.changed;
   }
 
   [[nodiscard]] std::set<Gap> gaps() const;
@@ -57,12 +58,12 @@ class Oracle final : public Witness {
     std::map<std::uint64_t, std::pair<VersionId, std::string>>
         contents;                        // Id and digest by version, as shown.
     std::set<std::uint64_t> tombstones;  // Versions that the catalog ever held as removed.
-    control::Marker marked;              // The newest that the catalog ever held as marked.
-    control::Marker changed;             // The same, leaving out those that only abandoned an ingest.
+    control::CommitRecord replicated;    // The newest that the catalog ever held as replicated.
+    control::CommitRecord changed;       // The same, leaving out those that only abandoned an ingest.
   };
 
   [[nodiscard]] bool lacks_record(const catalog::ScanRecord& record, NodeId node) const;
-  void check_marked(const control::Marker& before, const control::Marker& after);
+  void check_replicated(const control::CommitRecord& before, const control::CommitRecord& after);
   void check_synced(const catalog::ScanRecord& record);
   [[nodiscard]] bool excused(NodeId node) const;
   [[nodiscard]] bool is_third_copy_of_full_node(NodeId node, VersionId id, ExtentId extent) const;
@@ -75,7 +76,7 @@ class Oracle final : public Witness {
   std::set<VersionId> replacers_;   // Those whose commit took the place of a live version.
   std::set<VersionId> settled_;     // Those whose pending record a commit or an abandonment has erased.
   std::set<std::pair<VersionId, std::uint64_t /*layout epoch*/>> switches_;
-  std::set<VersionId> named_;      // Those that a marked entry has stored, and none has ended.
+  std::set<VersionId> named_;      // Those that a replicated entry has stored, and none has ended.
   std::set<VersionId> condemned_;  // Those that an order to free was ever written for.
 };
 

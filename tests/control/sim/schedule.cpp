@@ -22,7 +22,7 @@ class Schedule {
         admin_(world_, {"admin", wire::Role::admin}) {}
 
   Outcome run() {
-    for (NodeId node = 0; node < world_.founders; ++node) nodes_.push_back(node);
+    for (NodeId node = 0; node < world_.initial_nodes; ++node) nodes_.push_back(node);
     if (scheduler_.chance(0.3)) {
       note("clocks differ", 0);
       for (const NodeId node : nodes_) world_.machines[node].clock_ahead = scheduler_.between(0s, 1h);

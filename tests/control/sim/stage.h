@@ -13,17 +13,17 @@ struct Stage {
       : clock(clock), world(clock, nodes), oracle(world), admin(world, {"admin", wire::Role::admin}) {}
 
   void start_all() {
-    for (NodeId node = 0; node < world.founders; ++node) world.start(node);
+    for (NodeId node = 0; node < world.initial_nodes; ++node) world.start(node);
     clock.sleep(5s);
   }
 
-  Result<catalog::ScanRecord> ingest_as(client::Directory& directory, const std::string& name) {
+  Result<catalog::ScanRecord> ingest_as(catalog::Directory& directory, const std::string& name) {
     const auto pending = MT_TRY(directory.begin_ingest(name, true));
     EXPECT_TRUE(world.upload(pending, small_scan()));
     return directory.commit_ingest(pending, small_scan());
   }
   catalog::ScanRecord ingest(const std::string& name) { return ingest_as(directory(), name).value(); }
-  [[nodiscard]] client::Directory& directory() const { return *admin.directory; }
+  [[nodiscard]] catalog::Directory& directory() const { return *admin.directory; }
   Json status() { return directory().call("cluster.status", Json::object()).value(); }
 
   // The calls made during the next `duration`.

@@ -1,6 +1,6 @@
 #include "sim/workload.h"
 
-#include "client/edits.h"
+#include "catalog/edits.h"
 
 namespace microtome::sim {
 
@@ -31,7 +31,7 @@ Workload::Workload(World& world, Oracle& oracle, bool honest_status) : world_(wo
   if (honest_status) repeat(&Workload::status, 3s);
 }
 
-void Workload::ingest(client::Directory& directory, const std::string& name) {
+void Workload::ingest(catalog::Directory& directory, const std::string& name) {
   Scheduler& scheduler = world_.scheduler;
   const auto before = oracle_.floor(name);
   const bool replace = scheduler.chance(0.8);
@@ -49,13 +49,13 @@ void Workload::ingest(client::Directory& directory, const std::string& name) {
     oracle_.committed(*record, before, replace);
 }
 
-void Workload::remove(client::Directory& directory, const std::string& name) {
+void Workload::remove(catalog::Directory& directory, const std::string& name) {
   const auto before = oracle_.floor(name);
   if (directory.remove(name)) oracle_.removed(name, before);
 }
 
-void Workload::edit(client::Directory& directory, const std::string& name) {
-  using enum client::Edit::Kind;
+void Workload::edit(catalog::Directory& directory, const std::string& name) {
+  using enum catalog::Edit::Kind;
   Scheduler& scheduler = world_.scheduler;
   const std::array kinds{std::pair{purge, "purged"},          std::pair{undelete, "undeleted"},
                          std::pair{undelete, "undeleted"},    std::pair{protect, "protected"},
@@ -63,13 +63,13 @@ void Workload::edit(client::Directory& directory, const std::string& name) {
                          std::pair{rename, "renamed"},        std::pair{rename, "renamed"},
                          std::pair{rename, "renamed"},        std::pair{correct, "corrected"}};
   const auto [kind, event] = kinds.at(scheduler.below(kinds.size()));
-  client::Edit edit{.kind = kind, .new_name = std::string(1, static_cast<char>('a' + scheduler.below(4)))};
+  catalog::Edit edit{.kind = kind, .new_name = std::string(1, static_cast<char>('a' + scheduler.below(4)))};
   edit.changes.tags["note"] = std::to_string(scheduler.below(1000));
   if (scheduler.chance(0.7))
     edit.changes.spacing_mm = {1, 1, 1.0 + static_cast<double>(scheduler.below(1000))};
   const auto before = oracle_.floor(name);
   const auto at_new_name = oracle_.floor(edit.new_name);
-  const auto edited = client::edit_scan(directory, name, edit);
+  const auto edited = catalog::edit_scan(directory, name, edit);
   if (!edited) return;
   ++world_.counts[event];
   if (kind == purge || kind == rename) oracle_.removed(name, before);
@@ -78,12 +78,12 @@ void Workload::edit(client::Directory& directory, const std::string& name) {
   oracle_.saw(**edited, kind == rename || kind == undelete ? Oracle::Floor{floor.version + 1} : floor);
 }
 
-void Workload::reserve(client::Directory& directory, const std::string& name) {
+void Workload::reserve(catalog::Directory& directory, const std::string& name) {
   const Json request{{"name", name}, {"up_to", oracle_.floor(name).version + world_.scheduler.below(4)}};
   if (directory.call("scan.reserve", request)) ++world_.counts["reserved"];
 }
 
-void Workload::open(client::Directory& directory, const std::string& name) {
+void Workload::open(catalog::Directory& directory, const std::string& name) {
   const auto before = oracle_.floor(name);
   const Time start = world_.scheduler.now();
   const auto record = directory.open(name);
@@ -93,7 +93,7 @@ void Workload::open(client::Directory& directory, const std::string& name) {
   if (world_.scheduler.now() - start > 2s) oracle_.violate("open_ends_within_2_s", name);
 }
 
-void Workload::list(client::Directory& directory, const std::string& name) {
+void Workload::list(catalog::Directory& directory, const std::string& name) {
   const auto before = oracle_.floor(name);
   const auto page = directory.list(world_.scheduler.chance(0.5) ? ListOptions{.prefix = name}
                                                                 : ListOptions{.where = {"*=" + name}});
@@ -102,7 +102,7 @@ void Workload::list(client::Directory& directory, const std::string& name) {
                 page->scans.empty() ? std::nullopt : std::optional(page->scans.front().version));
 }
 
-void Workload::status(client::Directory& directory, const std::string& /*name*/) {
+void Workload::status(catalog::Directory& directory, const std::string& /*name*/) {
   // Gaps that last through the whole call, sampled more often than a node can restart.
   auto lasting = oracle_.gaps();
   bool answered = false;
@@ -123,7 +123,7 @@ void Workload::status(client::Directory& directory, const std::string& /*name*/)
   if (status->at("under_replicated") == 0) oracle_.violate("status_is_never_falsely_zero", dump(*status));
 }
 
-void check_space(World& world, Oracle& oracle, client::Directory& admin) {
+void check_space(World& world, Oracle& oracle, catalog::Directory& admin) {
   const auto wait_until = [&](const char* invariant, const auto& holds) {
     for (int minute = 0; minute < 12 && !holds(); ++minute) world.scheduler.sleep(1min);
     if (!holds()) oracle.violate(invariant, fmt::format("{} versions stay", oracle.orphans()));

@@ -17,13 +17,13 @@ class Workload {
   Workload& operator=(const Workload&) = delete;
 
  private:
-  void ingest(client::Directory& directory, const std::string& name);
-  void remove(client::Directory& directory, const std::string& name);
-  void edit(client::Directory& directory, const std::string& name);
-  void reserve(client::Directory& directory, const std::string& name);
-  void open(client::Directory& directory, const std::string& name);
-  void list(client::Directory& directory, const std::string& name);
-  void status(client::Directory& directory, const std::string& name);
+  void ingest(catalog::Directory& directory, const std::string& name);
+  void remove(catalog::Directory& directory, const std::string& name);
+  void edit(catalog::Directory& directory, const std::string& name);
+  void reserve(catalog::Directory& directory, const std::string& name);
+  void open(catalog::Directory& directory, const std::string& name);
+  void list(catalog::Directory& directory, const std::string& name);
+  void status(catalog::Directory& directory, const std::string& name);
 
   World& world_;
   Oracle& oracle_;
@@ -34,6 +34,6 @@ class Workload {
 
 // For a cluster at rest. Dead data must be freed unaided, unless a catalog or a disk has gone back. Then
 // `status` must list what stays, and an operator's command must free it.
-void check_space(World& world, Oracle& oracle, client::Directory& admin);
+void check_space(World& world, Oracle& oracle, catalog::Directory& admin);
 
 }  // namespace microtome::sim

@@ -2,8 +2,8 @@
 
 #include <cstdlib>
 
-#include "control/newcomer.h"
-#include "control/table.h"
+#include "control/kv/table.h"
+#include "control/members/newcomer.h"
 #include "geometry/grid.h"
 
 namespace microtome::sim {
@@ -21,11 +21,11 @@ Client::Client(World& world, wire::Principal who)
     : process(world.scheduler), principal(std::move(who)), rpc(make_rpc(world, process, kAnyNode)) {
   world.principals[&process] = principal;
   std::vector<std::string> seeds;
-  for (const auto& node : first_nodes(world.founders)) seeds.push_back(node.address);
-  directory = client::Directory::make(*rpc, seeds, process);
+  for (const auto& node : first_nodes(world.initial_nodes)) seeds.push_back(node.address);
+  directory = catalog::Directory::make(*rpc, seeds, process);
 }
 
-World::World(Scheduler& clock, NodeId founders) : scheduler(clock), founders(founders) {
+World::World(Scheduler& clock, NodeId initial_nodes) : scheduler(clock), initial_nodes(initial_nodes) {
   std::string pattern = "/dev/shm/microtome-simulation-XXXXXX";  // Rosters are synced often.
   MT_CHECK(::mkdtemp(pattern.data()) != nullptr);
   dir_ = pattern;
@@ -49,7 +49,7 @@ void World::start(NodeId node, NodeId id) {
   Machine& machine = machines[node];
   if (machine.running) return;
   machine.loss_stamp = scheduler.random();
-  if (std::filesystem::create_directory(dir(node)) && id >= founders)
+  if (std::filesystem::create_directory(dir(node)) && id >= initial_nodes)
     MT_CHECK(control::flag_newcomer(dir(node)));
   machine.running = std::make_shared<Incarnation>(scheduler);
   Incarnation& run = *machine.running;
@@ -64,7 +64,7 @@ void World::start(NodeId node, NodeId id) {
        .address = std::to_string(id),
        .rack = machine.rack,
        .dir = dir(node),
-       .known = first_nodes(founders),
+       .known = first_nodes(initial_nodes),
        .runtime = &run.process,
        .has_catalog = machine.has_catalog,
        .catalog_run = [this, node, start = scheduler.random()] { return catalog_run(node, start); },
@@ -130,7 +130,7 @@ std::optional<control::ScanEntry> World::entry(const std::string& name) const {
   return Json::parse(found->second.value).get<control::ScanEntry>();
 }
 
-bool World::upload(const client::PendingIngest& ingest, const ScanInfo& info) {
+bool World::upload(const catalog::PendingIngest& ingest, const ScanInfo& info) {
   catalog::ScanRecord record{info, ingest.nonce, ingest.layout};
   record.info.name = ingest.name;
   for (const auto& member : ingest.layout.members) {

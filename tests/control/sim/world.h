@@ -4,9 +4,9 @@
 #include <deque>
 #include <set>
 
-#include "client/directory.h"
+#include "catalog/directory.h"
 #include "control/agent.h"
-#include "control/schema.h"
+#include "control/kv/schema.h"
 #include "sim/scheduler.h"
 
 namespace microtome::sim {
@@ -125,14 +125,14 @@ struct Client {
   Process process;
   wire::Principal principal;
   std::unique_ptr<wire::Rpc> rpc;
-  std::unique_ptr<client::Directory> directory;
+  std::unique_ptr<catalog::Directory> directory;
 };
 
 // Make it, use it and destroy it inside a fiber.
 class World {
  public:
   // The first `founders` nodes are in every node's configuration. Nothing is started.
-  World(Scheduler& clock, NodeId founders);
+  World(Scheduler& clock, NodeId initial_nodes);
   ~World();
   World(const World&) = delete;
   World& operator=(const World&) = delete;
@@ -162,10 +162,10 @@ class World {
   [[nodiscard]] std::optional<control::ScanEntry> entry(const std::string& name) const;
 
   // Writes an ingest's extents to each of its nodes. False if one is out of reach.
-  bool upload(const client::PendingIngest& ingest, const ScanInfo& info);
+  bool upload(const catalog::PendingIngest& ingest, const ScanInfo& info);
 
   Scheduler& scheduler;
-  const NodeId founders;
+  const NodeId initial_nodes;
   std::map<NodeId, Machine> machines;
   Catalog catalog;
   std::uint64_t catalog_life = 0;

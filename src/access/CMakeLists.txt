@@ -1,0 +1,1 @@
+microtome_module(access mt_store mt_wire OpenSSL::SSL)

@@ -1,0 +1,155 @@
+#include "access/token_book.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "base/checksum.h"
+#include "base/json_file.h"
+
+namespace microtome::access {
+
+// A node whose clock is behind still accepts an expired token, so it stays listed for a while.
+constexpr std::int64_t kKeepExpiredS = 7LL * 24 * 3600;
+
+constexpr const char* kNote = "tokens";
+
+// None shows a scan or its name, or lets a token make a change that outlasts the news that it was revoked.
+constexpr std::array<std::string_view, 7> kRecoveryMethods{
+    "cluster.hello",  "cluster.status", "cluster.rebuild", "catalog.card",
+    "catalog.health", "catalog.reset",  "token.notify"};
+
+namespace {
+
+// The audit log learns whose token it was from the message.
+std::unexpected<Error> refused(const Grant& grant, const char* why) {
+  return fail(Code::denied, "the {} {} (name {}, id {})", grant.linked_version == 0 ? "token" : "link", why,
+              dump(grant.name), grant.id);
+}
+
+}  // namespace
+
+TokenBook::TokenBook(Path file, std::string key, const std::vector<Grant>& first, Duration patience)
+    : file_(std::move(file)), key_(std::move(key)), patience_(patience) {
+  absorb(first);
+  if (const auto text = read_file(file_)) recall(*text);
+}
+
+void TokenBook::recall(const std::string& text) {
+  const Json saved = parse_json(text).value_or(Json());
+  const auto grants = decode<std::vector<Grant>>(saved.contains("grants") ? saved.at("grants") : Json());
+  if (!grants) return spdlog::warn("ignoring an unreadable copy of the tokens");
+  absorb(*grants);
+}
+
+Result<> TokenBook::keep_on(store::Store& store) {
+  {
+    const std::scoped_lock lock(saving_);
+    store_ = &store;
+  }
+  return merge({});
+}
+
+Result<wire::Principal> TokenBook::authenticate(const std::string& token) {
+  const Grant grant = MT_TRY(read_token(token, key_));
+  if (!parse_role(grant.role)) return refused(grant, "has an unknown role");
+  if (grant.expired(unix_seconds())) return refused(grant, "has expired");
+  const bool of_node = grant.role == name_of(wire::Role::node);
+  if (!of_node && grant.linked_version == 0 && !lists(grant.id)) absorb({grant});
+  const bool doubted = doubtful_ && !of_node;  // Read first: a merge comes before the doubt's end.
+  if (revoked(grant.id)) return refused(grant, "has been revoked");
+  if (doubted && grant.role != name_of(wire::Role::admin)) return wire::token_in_doubt();
+  wire::Principal who{grant.name, MT_TRY(parse_role(grant.role)), grant.prefix, grant.id};
+  who.expires_unix_s = grant.expires_unix_s;
+  who.linked_version = grant.linked_version;
+  if (doubted) who.only_methods = kRecoveryMethods;
+  return who;
+}
+
+bool TokenBook::lists(const std::string& id) const {
+  const std::scoped_lock lock(mutex_);
+  return grants_.contains(id);
+}
+
+bool TokenBook::revoked(const std::string& id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto known = grants_.find(id);
+  return known != grants_.end() && known->second.revoked;
+}
+
+Result<> TokenBook::merge(const std::vector<Grant>& grants) {
+  absorb(grants);
+  // By the system clock, because ThreadSanitizer does not know the call that waits by the steady one.
+  const std::unique_lock lock(saving_, std::chrono::system_clock::now() + patience_);
+  if (!lock) return fail(Code::unavailable, "an earlier save of the tokens has not ended");
+  if (store_ != nullptr && loss_stamp_ != store_->loss_stamp()) {
+    loss_stamp_ = store_->loss_stamp();
+    for (const auto& [key, text] : store_->notes()) {
+      if (key == kNote) recall(text);
+    }
+    unsaved_ = true;
+  }
+  if (!unsaved_.exchange(false)) return {};
+  const Json book{{"grants", this->grants()}};
+  const Result<> filed = save_json(file_, book);
+  const bool noted = store_ != nullptr && store_->put_note(kNote, dump(book));
+  if (!filed || (store_ != nullptr && !noted)) unsaved_ = true;
+  return noted ? Result<>() : filed;
+}
+
+Result<> TokenBook::spares_an_admin(const std::vector<Grant>& revoked) const {
+  for (const Grant& grant : grants()) {
+    const bool valid = !grant.revoked && !grant.expired(unix_seconds());
+    if (grant.manages() && valid && std::ranges::count(revoked, grant.id, &Grant::id) == 0) return {};
+  }
+  return fail(Code::conflict, "that would leave no admin token; create another first");
+}
+
+Result<> TokenBook::revoke(const std::vector<Grant>& revoked) {
+  const std::scoped_lock lock(revoking_);
+  MT_TRY(spares_an_admin(revoked));
+  absorb(revoked);
+  return {};
+}
+
+// This clock may be wrong, and a revocation that it dropped would be gone when it is put right. So those go
+// only to make room for a new token, the oldest first.
+void TokenBook::forget_expired() {
+  const std::int64_t long_ago = unix_seconds() - kKeepExpiredS;
+  std::erase_if(grants_,
+                [&](const auto& entry) { return entry.second.expired(long_ago) && !entry.second.revoked; });
+  if (grants_.size() < kMaxGrants) return;
+  std::set<std::pair<std::int64_t, std::string>> expired;
+  for (const auto& [id, grant] : grants_) {
+    if (grant.expired(long_ago)) expired.emplace(grant.expires_unix_s, id);
+  }
+  for (const auto& [time, id] : expired) {
+    if (grants_.size() >= kMaxGrants) grants_.erase(id);
+  }
+}
+
+void TokenBook::absorb(const std::vector<Grant>& grants) {
+  const std::scoped_lock lock(mutex_);
+  for (const Grant& grant : grants)
+    grants_.try_emplace(grant.id, grant).first->second.revoked |= grant.revoked;
+  forget_expired();
+  std::uint64_t digest = 0;
+  for (const auto& [id, grant] : grants_)
+    digest = mix64(digest + crc32(bytes_of(id))) + (grant.revoked ? 1 : 0);
+  if (std::exchange(digest_, digest) != digest) unsaved_ = true;
+}
+
+std::vector<Grant> TokenBook::grants() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Grant> all;
+  all.reserve(grants_.size());
+  for (const auto& [id, grant] : grants_) all.push_back(grant);
+  return all;
+}
+
+std::uint64_t TokenBook::digest() const {
+  const std::scoped_lock lock(mutex_);
+  return digest_;
+}
+
+}  // namespace microtome::access

@@ -1,0 +1,82 @@
+#include "access/tokens.h"
+
+#include <openssl/crypto.h>
+
+#include <array>
+#include <jwt/jwt.hpp>
+
+#include "access/certificates.h"
+
+namespace microtome::access {
+namespace {
+
+constexpr std::size_t kMaxTokenBytes = 4096;
+
+// Checked before the library parses anything, so that a stranger's bytes reach only the hash.
+bool is_signed(const std::string& token, const std::string& key) {
+  const auto dot = token.rfind('.');
+  if (token.size() > kMaxTokenBytes || dot == std::string::npos) return false;
+  const auto [digest, error] = jwt::HMACSign<jwt::algo::HS256>::sign(key, token.substr(0, dot));
+  std::string expected = jwt::base64_encode(digest.data(), digest.size());
+  expected.resize(jwt::base64_uri_encode(expected.data(), expected.size()));
+  const std::string given = token.substr(dot + 1);
+  return !error && given.size() == expected.size() &&
+         CRYPTO_memcmp(given.data(), expected.data(), given.size()) == 0;
+}
+
+std::string notice_key(const std::string& key) { return "revoked " + key; }
+
+}  // namespace
+
+Grant new_grant(const std::string& name, const std::string& role) {
+  return {.id = random_hex(8), .name = name, .role = role};
+}
+
+Result<wire::Role> parse_role(std::string_view name) {
+  const auto* found = std::ranges::find(wire::kRoleNames, name);
+  if (found == wire::kRoleNames.end()) return fail(Code::invalid, "{:?} is not a role", name);
+  return static_cast<wire::Role>(found - wire::kRoleNames.begin());
+}
+
+std::string sign_token(const Grant& grant, const std::string& key) {
+  jwt::jwt_object token(jwt::params::algorithm("HS256"), jwt::params::secret(key));
+  token.add_claim("jti", grant.id).add_claim("sub", grant.name).add_claim("role", grant.role);
+  if (!grant.prefix.empty()) token.add_claim("prefix", grant.prefix);
+  if (grant.expires_unix_s != 0) token.add_claim("exp", grant.expires_unix_s);
+  if (grant.linked_version != 0) token.add_claim("link", grant.linked_version);
+  return token.signature();
+}
+
+Result<Grant> read_token(const std::string& token, const std::string& key) {
+  if (token.empty()) return fail(Code::denied, "a token is required");
+  if (!is_signed(token, key)) return fail(Code::denied, "the token is not from this cluster");
+  std::error_code error;
+  const auto decoded = jwt::decode(token, jwt::params::algorithms({"HS256"}), error, jwt::params::secret(key),
+                                   jwt::params::verify(false));
+  if (error) return fail(Code::denied, "the token is malformed");
+  const Json& claims = decoded.payload().create_json_obj();
+  return Grant{.id = claims.value("jti", ""),
+               .name = claims.value("sub", ""),
+               .role = claims.value("role", ""),
+               .prefix = claims.value("prefix", ""),
+               .expires_unix_s = claims.value("exp", std::int64_t{0}),
+               .linked_version = claims.value("link", std::uint64_t{0})};
+}
+
+std::string sign_notice(const Grant& grant, const std::string& key) {
+  return sign_token(grant, notice_key(key));
+}
+
+Result<Grant> read_notice(const std::string& notice, const std::string& key) {
+  auto grant = read_token(notice, notice_key(key));
+  if (!grant) return fail(Code::invalid, "the notice is not from this cluster");
+  grant->revoked = true;
+  return grant;
+}
+
+std::int64_t unix_seconds() {
+  return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now().time_since_epoch())
+      .count();
+}
+
+}  // namespace microtome::access

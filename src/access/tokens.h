@@ -1,0 +1,48 @@
+// Tokens: JSON Web Tokens signed with the cluster's key, which any node checks by itself.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/json.h"
+#include "wire/rpc.h"
+
+namespace microtome::access {
+
+// What a token allows. It is not secret, and does not contain the token.
+struct Grant {
+  std::string id;
+  std::string name;  // Whom the logs name.
+  std::string role;  // metrics, read, ingest, admin or node
+  std::string prefix;
+  std::int64_t expires_unix_s = 0;  // 0 is never.
+  bool revoked = false;
+  // As in wire::Principal. A link has the id of the token that made it, so it is revoked with that token, and
+  // no book lists it.
+  std::uint64_t linked_version = 0;
+
+  bool operator==(const Grant&) const = default;
+  [[nodiscard]] bool manages() const { return role == "admin" && prefix.empty(); }
+  [[nodiscard]] bool expired(std::int64_t now_unix_s) const {
+    return expires_unix_s != 0 && now_unix_s >= expires_unix_s;
+  }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Grant, id, name, role, prefix, expires_unix_s, revoked)
+
+// With a fresh id, and no prefix or expiry.
+Grant new_grant(const std::string& name, const std::string& role);
+
+Result<wire::Role> parse_role(std::string_view name);
+
+std::string sign_token(const Grant& grant, const std::string& key);
+
+// Checks the signature alone. Fails as `denied`.
+Result<Grant> read_token(const std::string& token, const std::string& key);
+
+// A notice says that a grant is revoked. It is signed, so anyone may carry it to a node, and is no token.
+std::string sign_notice(const Grant& grant, const std::string& key);
+Result<Grant> read_notice(const std::string& notice, const std::string& key);
+
+std::int64_t unix_seconds();
+
+}  // namespace microtome::access

@@ -1,1 +1,0 @@
-microtome_module(reference mt_base)

@@ -1,0 +1,518 @@
+#include "catalog/directory.h"
+
+#include <algorithm>
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <random>
+#include <ranges>
+#include <set>
+
+#include "wire/calls.h"
+
+namespace microtome::catalog {
+namespace {
+
+constexpr Duration kHedgeDelay = 100ms;
+constexpr Duration kBusyDelay = 400ms;  // In its place, for a node that answers a hello meanwhile.
+constexpr Duration kBriefCall = 1700ms;
+// A process that has been held up this long cannot keep a request's 2 s, so no step of that request hurries.
+constexpr Duration kStarved = 500ms;
+constexpr Duration kWriteTime = 10s;  // Outlasts an election in the catalog.
+constexpr Duration kLongestRush = 30s;
+constexpr Duration kLongCall = 10min;
+constexpr std::size_t kHintBytes =
+    4 * kKiB;  // Of names in one call. A node takes little from a new connection.
+constexpr std::size_t kMaxHedged = 12;
+constexpr std::ptrdiff_t kMaxBusy = 3;    // Of those, known to be alive.
+constexpr std::ptrdiff_t kMaxSilent = 2;  // Of those, given work without a sign of life.
+
+// A node that is up and cannot use the catalog says so in a reply, to tell it from one that is down.
+std::optional<Error> excuse_in(const Json& reply) {
+  const auto found = reply.find("catalog_unavailable");
+  if (found == reply.end() || !found->is_string()) return std::nullopt;
+  return Error{Code::unavailable, found->get<std::string>()};
+}
+
+// A node's hello says if it hears no controller. Either there is none, or the node is cut off from the rest.
+bool lacks_controller(const wire::Calls::Answer& hello) {
+  return hello.fields && hello.fields->contains("controller_silent");
+}
+
+// Empty if the node is of an earlier release.
+std::vector<std::string> voters_in(const wire::Calls::Answer& hello) {
+  using Addresses = std::vector<std::string>;
+  if (!hello.fields->contains("voters")) return {};
+  return decode<Addresses>(hello.fields->at("voters")).value_or(Addresses());
+}
+
+bool another_node_may_help(const Error& error) {
+  return error.code == Code::unavailable || error.code == Code::overloaded;
+}
+
+template <class T>
+Result<T> field(const Result<Json>& reply, const char* name) {
+  if (!reply) return std::unexpected(reply.error());
+  const auto found = reply->find(name);
+  auto value = decode<T>(found == reply->end() ? Json() : *found);
+  if (!value) return fail(Code::internal, "a node sent a malformed reply: {}", value.error().message);
+  return value;
+}
+
+// Requests a stop when either of two others does.
+class EitherStop {
+ public:
+  EitherStop(const std::stop_token& one, const std::stop_token& other)
+      : one_(one, Forward{source_}), other_(other, Forward{source_}) {}
+  [[nodiscard]] std::stop_token token() const { return source_.get_token(); }
+
+ private:
+  struct Forward {
+    std::stop_source to;
+    void operator()() { to.request_stop(); }
+  };
+
+  std::stop_source source_;
+  std::stop_callback<Forward> one_;
+  std::stop_callback<Forward> other_;
+};
+
+// One request, as put to several nodes. It tells a node that is silent from one that is alive and slow. The
+// second is most likely waiting for a busy catalog, and each further node that is asked adds to that load.
+// But nodes that are adrift may be cut off together, so it looks past them for one that is not. Seeds may be
+// too, before they are adrift. So the catalog's voters come next: of any two, one is on the quorum's side.
+// A silent node carries out all that it was sent when it wakes, so most must first answer a hello.
+class Attempts {
+ public:
+  Attempts(wire::Rpc& rpc, Runtime& runtime, std::deque<std::string> addresses,
+           const std::vector<std::string>& seeds, std::stop_token stop)
+      : runtime_(runtime),
+        calls_(rpc, runtime),
+        probes_(rpc, runtime),
+        seeds_(seeds),
+        untried_(std::move(addresses)),
+        stop_(std::move(stop)) {}
+
+  [[nodiscard]] bool any() const { return !asked_.empty(); }
+  [[nodiscard]] bool exhausted() const { return asked_.empty() && untried_.empty(); }
+  void try_again(const std::string& address) { untried_.push_back(address); }
+
+  [[nodiscard]] bool heard() const { return heard_; }
+  // Whether a node has answered a hello, and has yet to be sent the request.
+  [[nodiscard]] bool has_awake() const { return !awake_.empty(); }
+  [[nodiscard]] bool any_silent() const { return count(Sign::greeted) + count(Sign::probed) > 0; }
+
+  // Turns to one more node, if there is room.
+  void start(const std::string& method, const Json& fields, Duration timeout, std::ptrdiff_t max_silent) {
+    if (untried_.empty() || runtime_.now() < patient_until_ || asked_.size() + passed_over_ >= kMaxHedged ||
+        (full() && count(Sign::alive) > 0))
+      return;
+    const wire::Peer peer{kAnyNode, untried_.front()};
+    untried_.pop_front();
+    placed_.insert(peer.address);
+    const bool light = method.starts_with("cluster.");  // It costs a node no more than a hello.
+    Sign sign = light || count(Sign::none) + count(Sign::probed) < max_silent ? Sign::none : Sign::greeted;
+    if (full()) sign = Sign::greeted;
+    if (const auto awake = awake_.extract(peer.address)) sign = awake.mapped();
+    if (sign == Sign::alive) patient_until_ = runtime_.now() + kBusyDelay;
+    asked_[peer.address] = sign;
+    sign == Sign::greeted ? greet(calls_, peer, timeout) : calls_.start(peer, method, fields, timeout);
+  }
+
+  // The next answer, if it comes within the hedge's delay.
+  std::optional<wire::Calls::Answer> await(Time deadline) {
+    const Time start = runtime_.now();
+    const auto within = [&](Duration delay) { return calls_.next(std::min(deadline, start + delay), stop_); };
+    auto answer = within(kHedgeDelay / 2);
+    if (!answer) {
+      probe();
+      answer = within(kHedgeDelay);
+    }
+    heard_ |= answer && answer->fields;
+    if (answer && (asked_.extract(answer->peer.address).mapped() != Sign::greeted || !answer->fields)) {
+      patient_until_ = {};
+      return answer;
+    }
+    if (answer) bring_forward_voters(*answer);
+    if (answer && lacks_controller(*answer) && full()) {
+      ++passed_over_;
+    } else if (answer) {
+      untried_.push_front(answer->peer.address);
+      awake_[answer->peer.address] = sign_in(*answer);
+    }
+    if (hear_probes()) patient_until_ = start + kBusyDelay;
+    return std::nullopt;
+  }
+
+ private:
+  // A node that is `greeted` has been sent only a hello. The others have the request.
+  enum class Sign : std::uint8_t { greeted, none, probed, alive, adrift };
+
+  static Sign sign_in(const wire::Calls::Answer& hello) {
+    return lacks_controller(hello) ? Sign::adrift : Sign::alive;
+  }
+
+  static void greet(wire::Calls& calls, const wire::Peer& peer, Duration timeout) {
+    calls.start(peer, "cluster.hello", Json::object(), timeout);
+  }
+
+  [[nodiscard]] std::ptrdiff_t count(Sign sign) const {
+    return std::ranges::count(asked_ | std::views::values, sign);
+  }
+
+  [[nodiscard]] bool full() const { return count(Sign::alive) + count(Sign::adrift) >= kMaxBusy; }
+
+  // Those that are seeds have their turn soon enough.
+  void bring_forward_voters(const wire::Calls::Answer& hello) {
+    for (const std::string& voter : voters_in(hello) | std::views::reverse) {
+      if (std::ranges::count(seeds_, voter) > 0 || !placed_.insert(voter).second) continue;
+      std::erase(untried_, voter);
+      untried_.push_front(voter);
+    }
+  }
+
+  void probe() {
+    for (auto& [address, sign] : asked_) {
+      if (sign != Sign::none) continue;
+      greet(probes_, {kAnyNode, address}, kBriefCall);
+      sign = Sign::probed;
+    }
+  }
+
+  // Whether one more node has turned out to be alive.
+  bool hear_probes() {
+    bool heard = false;
+    while (const auto probe = probes_.next(runtime_.now())) {
+      const auto found = asked_.find(probe->peer.address);
+      if (!probe->fields || found == asked_.end() || found->second == Sign::greeted) continue;
+      found->second = sign_in(*probe);
+      bring_forward_voters(*probe);
+      heard |= found->second == Sign::alive;
+      heard_ = true;
+    }
+    return heard;
+  }
+
+  Runtime& runtime_;
+  wire::Calls calls_;
+  wire::Calls probes_;
+  const std::vector<std::string>& seeds_;
+  std::set<std::string> placed_;  // Those that have been turned to, or brought forward.
+  std::deque<std::string> untried_;
+  std::map<std::string, Sign> awake_;  // Those of them that have answered a hello.
+  std::map<std::string, Sign> asked_;  // Those that have yet to answer, by address.
+  const std::stop_token stop_;
+  Time patient_until_;
+  std::size_t passed_over_ = 0;
+  bool heard_ = false;  // Any node has answered anything.
+};
+
+class AnyNodeDirectory final : public Directory {
+ public:
+  AnyNodeDirectory(wire::Rpc& rpc, std::vector<std::string> seeds, Runtime& runtime, Duration patience,
+                   const std::vector<std::string>& spare_seeds)
+      : rpc_(rpc),
+        runtime_(runtime),
+        patience_(patience),
+        nodes_(std::make_shared<Nodes>(rpc, std::move(seeds))) {
+    Roster spares;
+    for (const std::string& address : spare_seeds) spares.push_back({kAnyNode, address});
+    learn(spares);
+  }
+
+  AnyNodeDirectory(const AnyNodeDirectory& other, wire::Rpc& rpc, CallOptions request)
+      : rpc_(rpc),
+        runtime_(other.runtime_),
+        patience_(other.patience_),
+        nodes_(other.nodes_),
+        request_(std::move(request)) {}
+
+  std::unique_ptr<Directory> through(wire::Rpc& rpc) override {
+    return std::make_unique<AnyNodeDirectory>(*this, rpc, request_);
+  }
+
+  std::unique_ptr<Directory> within(const CallOptions& request) override {
+    return std::make_unique<AnyNodeDirectory>(*this, rpc_, request);
+  }
+
+  [[nodiscard]] Duration round_trip() const override { return nodes_->connections.delays().round_trip; }
+
+  [[nodiscard]] Time heard_out_at(Time began) const override {
+    const wire::Delays delays = nodes_->connections.delays();
+    return std::max(began + flow::Deadline::least_proof(2 * delays.round_trip),
+                    std::min(delays.awaited_until, began + kLongestRush));
+  }
+
+  Result<Roster> roster_for(const Layout& layout) override {
+    std::vector<NodeId> needs(layout.members.size());
+    std::ranges::transform(layout.members, needs.begin(), &Layout::Member::node);
+    auto nodes = MT_TRY(field<Roster>(read("cluster.roster", {{"needs", needs}}), "nodes"));
+    learn(nodes);
+    return nodes;
+  }
+
+  Result<ScanRecord> open(const std::string& name) override {
+    MT_TRY(check_scan_name(name));
+    return field<ScanRecord>(read("scan.open", {{"name", name}}), "record");
+  }
+
+  Result<std::vector<ScanHint>> hints(const std::vector<std::string>& names) override {
+    if (names.empty()) MT_TRY(read("cluster.roster", {{"brief", true}}));
+    std::vector<ScanHint> hints;
+    for (auto next = names.begin(); next != names.end();) {
+      Json batch = Json::array();
+      for (std::size_t bytes = 0; next != names.end() && bytes < kHintBytes; ++next)
+        bytes += dump(batch.emplace_back(*next)).size();
+      const Result<Json> reply = read("scan.hints", {{"names", std::move(batch)}});
+      std::ranges::copy(MT_TRY(field<std::vector<ScanHint>>(reply, "hints")), std::back_inserter(hints));
+      hints.resize(next - names.begin(), {.unsure = true});
+    }
+    return hints;
+  }
+
+  Result<ScanPage> list(const ListOptions& options) override {
+    const auto reply = call("scan.list", {{"prefix", options.prefix},
+                                          {"contains", options.contains},
+                                          {"where", options.where},
+                                          {"deleted", options.deleted},
+                                          {"after", options.after},
+                                          {"limit", options.limit}});
+    return ScanPage{MT_TRY(field<std::vector<ScanInfo>>(reply, "scans")), MT_TRY(field<bool>(reply, "more"))};
+  }
+
+  // It names the version, so that a repeated request cannot remove a later one.
+  Result<> remove(const std::string& name) override {
+    MT_TRY(check_scan_name(name));
+    Json version = MT_TRY(call("scan.version", {{"name", name}}));
+    version["name"] = name;
+    MT_TRY(call("scan.remove", version));
+    return {};
+  }
+
+  Result<PendingIngest> begin_ingest(const std::string& name, bool replace, const IngestPlan& plan) override {
+    MT_TRY(check_scan_name(name));
+    return field<PendingIngest>(
+        write("ingest.begin", {{"name", name}, {"replace", replace}, {"plan", plan}}, kIngestPatience),
+        "ingest");
+  }
+
+  Result<> renew_ingest(const PendingIngest& ingest) override {
+    MT_TRY(call("ingest.renew", {{"ingest", ingest}}));
+    return {};
+  }
+
+  Result<ScanRecord> commit_ingest(const PendingIngest& ingest, const ScanInfo& info) override {
+    const auto reply = write("ingest.commit", {{"ingest", ingest}, {"info", info}}, kIngestPatience);
+    if (!reply && another_node_may_help(reply.error())) {
+      return fail(Code::unavailable, "cannot tell whether {} was committed: {}", dump(ingest.name),
+                  reply.error().message);
+    }
+    return field<ScanRecord>(reply, "record");
+  }
+
+  Result<> abandon_ingest(const PendingIngest& ingest) override {
+    MT_TRY(write("ingest.abandon", {{"ingest", ingest}}, kBriefCall));
+    return {};
+  }
+
+  Result<Json> call(const std::string& method, const Json& fields) override {
+    return write(method, fields, kWriteTime);
+  }
+
+  void close() override { nodes_->closing.request_stop(); }
+
+ private:
+  [[nodiscard]] Result<> check_stop() const {
+    if (nodes_->closing.stop_requested()) return fail(Code::superseded, "the client is closing");
+    if (request_.stop.stop_requested()) return fail(Code::superseded, "cancelled");
+    return {};
+  }
+
+  void pause_until(Time time) const {
+    const auto stopped = runtime_.signal();
+    const std::stop_callback on_stop(stop_.token(), [&] { stopped->notify(); });
+    stopped->wait_until(time);
+  }
+
+  // Keeps the node in use first. The others are shuffled, so that clients spread out when it fails. Seeds
+  // come before the rest, since a node that no client uses must first connect to the catalog and to the
+  // metadata replicas.
+  void learn(const Roster& roster) {
+    std::vector<std::string> addresses = nodes_->seeds;
+    for (const auto& node : roster) addresses.push_back(node.address);
+    std::ranges::sort(addresses);
+    addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
+    std::ranges::shuffle(addresses, std::mt19937_64(runtime_.random()));
+    std::ranges::partition(
+        addresses, [&](const auto& address) { return std::ranges::count(nodes_->seeds, address) > 0; });
+    const std::scoped_lock lock(nodes_->mutex);
+    const auto in_use =
+        nodes_->addresses.empty() ? addresses.end() : std::ranges::find(addresses, nodes_->addresses.front());
+    if (in_use != addresses.end()) std::rotate(addresses.begin(), in_use, in_use + 1);
+    nodes_->addresses = std::move(addresses);
+  }
+
+  void move_to(const std::string& address, bool front) {
+    const std::scoped_lock lock(nodes_->mutex);
+    const auto found = std::ranges::find(nodes_->addresses, address);
+    if (found == nodes_->addresses.end()) return;
+    if (front) {
+      std::rotate(nodes_->addresses.begin(), found, found + 1);
+    } else {
+      std::rotate(found, found + 1, nodes_->addresses.end());
+    }
+  }
+
+  std::deque<std::string> in_order() {
+    const std::scoped_lock lock(nodes_->mutex);
+    return {nodes_->addresses.begin(), nodes_->addresses.end()};
+  }
+
+  // Asks one more node at each failure, and after each short silence. The first real answer wins.
+  Result<wire::Calls::Answer> hedge(const std::string& method, const Json& fields) {
+    const Time start = runtime_.now();
+    const Time asked_at = request_.asked_at.value_or(start);
+    Time deadline = give_up_at(asked_at, start, patience_);
+    const Time proven_at = std::min(deadline, start + flow::Deadline::kProof);
+    // Connecting has no earlier step, so any time that it has lost went into starting this process.
+    const bool first_contact = !nodes_->contacted.exchange(true) && method == "cluster.roster";
+    Duration held_up{};
+    Attempts attempts(rpc_, runtime_, in_order(), nodes_->seeds, stop_.token());
+    std::optional<Error> excuse;
+    std::optional<Error> shortage;
+    std::string failure = attempts.exhausted() ? "it has no addresses" : "the nodes are silent";
+    while (!attempts.exhausted()) {
+      deadline = std::max(deadline, heard_out_at(start));
+      // What the request has lost was not lost to the cluster, if this is its first word with it or a node
+      // runs.
+      if ((first_contact || attempts.heard()) && nodes_->troubled_at.load() < asked_at)
+        deadline = std::max(deadline, start + std::min(patience_, flow::Deadline::kProof));
+      const Time turn_began = runtime_.now();
+      if (turn_began >= deadline) break;
+      MT_TRY(check_stop());
+      // More handshakes would only lengthen the queues, and no answer is late before its round trip.
+      const wire::Delays delays = nodes_->connections.delays();
+      if (!attempts.any() || attempts.has_awake() ||
+          runtime_.now() >= std::max(delays.queued_until, start + delays.round_trip))
+        attempts.start(method, fields, kLongestRush + patience_, nodes_->all_silent ? 0 : kMaxSilent);
+      auto answer = attempts.await(deadline);
+      if (attempts.heard()) nodes_->all_silent = false;
+      if (!answer) {
+        // Silence means nothing while this process is too starved to listen.
+        const Duration overslept = std::max(runtime_.now() - turn_began - kHedgeDelay, Duration{});
+        if (const Duration deaf = overslept + rpc_.catch_up(); deaf > kHedgeDelay / 2) held_up += deaf;
+        if (held_up >= kStarved) nodes_->starved_at = runtime_.now();
+        const bool starved = nodes_->starved_at.load() > asked_at;
+        deadline = std::max(deadline, (starved ? start + patience_ : proven_at) + held_up);
+        continue;
+      }
+      if (!answer->fields && another_node_may_help(answer->fields.error())) {
+        failure = answer->fields.error().message;
+        if (answer->fields.error().code == Code::overloaded) shortage = answer->fields.error();
+      } else if (auto error = answer->fields ? excuse_in(*answer->fields) : std::nullopt) {
+        excuse = std::move(error);
+        attempts.try_again(answer->peer.address);
+        pause_until(std::min(deadline, runtime_.now() + (kHedgeDelay / 2)));
+      } else {
+        if (attempts.any_silent() && delays.queued_until < start) nodes_->troubled_at = runtime_.now();
+        move_to(answer->peer.address, true);
+        return *std::move(answer);
+      }
+    }
+    MT_TRY(check_stop());
+    nodes_->troubled_at = runtime_.now();
+    if (attempts.any() && !attempts.heard()) nodes_->all_silent = true;
+    // The next request starts elsewhere, in case these nodes are cut off from the catalog together.
+    if (const auto order = in_order(); !order.empty()) move_to(order.front(), false);
+    if (excuse) return std::unexpected(*excuse);
+    if (heard_out_at(start) == start + kLongestRush)
+      return fail(Code::overloaded, "the nodes have too many new connections waiting");
+    if (shortage) return std::unexpected(*shortage);
+    if (attempts.any()) {
+      return fail(Code::unavailable,
+                  "no node answered within {} ms: the nodes are silent, or the catalog has no quorum",
+                  patience_ / 1ms);
+    }
+    return fail(Code::unavailable, "cannot reach the cluster: {}", failure);
+  }
+
+  Result<Json> read(const std::string& method, const Json& fields) {
+    return MT_TRY(hedge(method, fields)).fields;
+  }
+
+  Result<Json> ask(const wire::Peer& peer, const std::string& method, const Json& fields) {
+    wire::Calls calls(rpc_, runtime_);
+    calls.start(peer, method, fields, kLongCall);
+    auto answer = calls.next(Time::max(), stop_.token());
+    if (!answer) return std::unexpected(check_stop().error());
+    return std::move(answer->fields);
+  }
+
+  // A node that is not adrift, if one soon answers. Otherwise the one that has answered already.
+  wire::Peer better_than(const wire::Calls::Answer& hello) {
+    if (!lacks_controller(hello)) return hello.peer;
+    wire::Calls calls(rpc_, runtime_);
+    for (const std::string& address : in_order()) {
+      if (address != hello.peer.address && calls.in_flight() < kMaxHedged)
+        calls.start({kAnyNode, address}, "cluster.hello", Json::object(), kBusyDelay);
+    }
+    while (const auto other = calls.next(Time::max(), stop_.token())) {
+      if (!other->fields || lacks_controller(*other)) continue;
+      move_to(other->peer.address, true);
+      return other->peer;
+    }
+    return hello.peer;
+  }
+
+  // One node at a time, and only one that has just answered. No new attempt starts after `patience`.
+  Result<Json> write(const std::string& method, const Json& fields, Duration patience) {
+    const Time deadline = request_.asked_at.value_or(runtime_.now()) + patience;
+    if (runtime_.now() >= deadline) return std::unexpected(cluster_is_silent());
+    for (bool first = true;; first = false) {
+      const auto live = hedge("cluster.hello", Json::object());
+      if (!live && first) return std::unexpected(live.error());
+      Error error = live ? Error{} : live.error();
+      if (live) {
+        const wire::Peer peer = better_than(*live);
+        MT_TRY(check_stop());
+        Result<Json> reply = ask(peer, method, fields);
+        const auto excuse = reply ? excuse_in(*reply) : reply.error();
+        if (!excuse) return reply;
+        error = *excuse;
+        move_to(peer.address, false);
+      }
+      if (!another_node_may_help(error) || runtime_.now() >= deadline) return std::unexpected(error);
+      pause_until(runtime_.now() + kHedgeDelay);
+    }
+  }
+
+  struct Nodes {
+    Nodes(const wire::Rpc& rpc, std::vector<std::string> first) : connections(rpc), seeds(std::move(first)) {}
+
+    const wire::Rpc& connections;  // Any other Rpc in use only passes calls on to this one.
+    const std::vector<std::string> seeds;
+    std::stop_source closing;
+    std::atomic<bool> contacted = false;
+    std::atomic<Time> starved_at{};
+    std::atomic<Time> troubled_at{};       // A read last failed, or had to pass silent nodes.
+    std::atomic<bool> all_silent = false;  // Throughout a request, and since.
+    std::mutex mutex;
+    std::vector<std::string> addresses;  // In the order in which to ask them.
+  };
+
+  wire::Rpc& rpc_;
+  Runtime& runtime_;
+  const Duration patience_;
+  const std::shared_ptr<Nodes> nodes_;
+  const CallOptions request_;
+  const EitherStop stop_{nodes_->closing.get_token(), request_.stop};
+};
+
+}  // namespace
+
+std::unique_ptr<Directory> Directory::make(wire::Rpc& rpc, std::vector<std::string> seeds, Runtime& runtime,
+                                           Duration patience, const std::vector<std::string>& spare_seeds) {
+  return std::make_unique<AnyNodeDirectory>(rpc, std::move(seeds), runtime, patience, spare_seeds);
+}
+
+}  // namespace microtome::catalog

@@ -1,0 +1,111 @@
+// The catalog as a client sees it: calls to whichever node answers. Thread-safe; every call blocks.
+// With no node or no quorum in reach, a call fails as `unavailable`.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "catalog/record.h"
+#include "flow/deadline.h"
+#include "microtome/client.h"
+#include "wire/request.h"
+
+namespace microtome::catalog {
+
+// How long each step of an ingest waits for the catalog. It outlasts 30 s without a leader, and the election.
+inline constexpr Duration kIngestPatience = 40s;
+
+inline Error cluster_is_silent() { return {Code::unavailable, "the cluster did not answer in time"}; }
+
+// When a request that starts to wait for the catalog at `now` gives up. Its earlier steps count against it.
+inline Time give_up_at(Time asked_at, Time now, Duration patience) {
+  const Time last_chance = flow::Deadline{asked_at, flow::Deadline::kEarlier}.give_up_at({}, now);
+  return std::max(asked_at + patience, std::min(now + patience, last_chance));
+}
+
+// An ingest that has begun. It is abandoned unless it is renewed every few seconds.
+struct PendingIngest {
+  std::string name;
+  std::uint64_t nonce = 0;
+  Layout layout;         // The live nodes of one stripe group.
+  bool surplus = false;  // At the commit: they may also hold extents that are not their share.
+  // At the commit: the version that must be current, or 0 if none may be. If another is, the commit fails as
+  // `conflict` and the ingest stays pending.
+  std::optional<std::uint64_t> replaces{};
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PendingIngest, name, nonce, layout, surplus, replaces)
+
+// What is known of an ingest before it begins.
+struct IngestPlan {
+  std::uint64_t bytes = 0;  // Of its voxels. Deleted versions are freed to make room for them.
+  bool mends = false;  // It may repeat the current version, so a protection is checked only at the commit.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IngestPlan, bytes, mends)
+
+// What a name's metadata replicas say of it.
+struct ScanHint {
+  std::uint64_t version = 0;
+  std::uint64_t layout_epoch = 0;
+  bool removed = false;
+  bool unsure = false;  // Too few of them answered, so there may be a later change.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanHint, version, layout_epoch, removed, unsure)
+
+class Directory {
+ public:
+  // `rpc` must outlive it. A read gives up after `patience`. Until it has a roster, it asks `spare_seeds`
+  // after the seeds.
+  static std::unique_ptr<Directory> make(wire::Rpc& rpc, std::vector<std::string> seeds,
+                                         Runtime& runtime = Runtime::real(),
+                                         Duration patience = ClientOptions().open_patience,
+                                         const std::vector<std::string>& spare_seeds = {});
+  virtual ~Directory() = default;
+
+  // One that calls through another `rpc`, and shares what this one knows of the nodes.
+  virtual std::unique_ptr<Directory> through(wire::Rpc& rpc) = 0;
+  // The same for one request: all of its calls count from `asked_at`, and end within a moment of a stop.
+  virtual std::unique_ptr<Directory> within(const CallOptions& request) = 0;
+
+  // These two do not block.
+  [[nodiscard]] virtual Duration round_trip() const = 0;
+  // Busy or far is not dead. So however late its request is, a read that `began` then is awaited until this
+  // time. That moves on while nodes say that handshakes are queueing, for up to 30 s.
+  [[nodiscard]] virtual Time heard_out_at(Time began) const = 0;
+
+  // Needs no quorum. Afterwards the directory uses all of these nodes, not just the seeds.
+  Result<Roster> roster() { return roster_for({}); }
+  // The same, from a node that has heard of every node of the layout. New nodes take seconds to be known.
+  virtual Result<Roster> roster_for(const Layout& layout) = 0;
+  // Linearizable. A silent node costs a read only a short delay before another is asked.
+  virtual Result<ScanRecord> open(const std::string& name) = 0;
+  // Cheap enough for every client to ask twice a second. One for each name. With no names it
+  // only checks the token, and waits behind no other call.
+  virtual Result<std::vector<ScanHint>> hints(const std::vector<std::string>& names) = 0;
+  virtual Result<ScanPage> list(const ListOptions& options) = 0;
+  virtual Result<> remove(const std::string& name) = 0;
+
+  // Fails as `conflict` if the name exists and `replace` is false.
+  virtual Result<PendingIngest> begin_ingest(const std::string& name, bool replace,
+                                             const IngestPlan& plan = {}) = 0;
+  // Fails as `conflict` once the ingest has been abandoned.
+  virtual Result<> renew_ingest(const PendingIngest& ingest) = 0;
+  // Every node of `ingest.layout` has sealed its share. The catalog sets the version and the time.
+  // Repeating it is safe, and it settles an unclear outcome by itself where it can.
+  virtual Result<ScanRecord> commit_ingest(const PendingIngest& ingest, const ScanInfo& info) = 0;
+  virtual Result<> abandon_ingest(const PendingIngest& ingest) = 0;
+
+  // Any other method, on any node that answers.
+  virtual Result<Json> call(const std::string& method, const Json& fields) = 0;
+  template <wire::Request R>
+  Result<typename R::Reply> call(const R& request) {
+    return wire::reply_to<R>(call(R::kMethod, request.to_fields()));
+  }
+
+  // Makes calls give up within a moment, now and from now on, also in the directories made from this one.
+  virtual void close() = 0;
+};
+
+}  // namespace microtome::catalog

@@ -1,0 +1,532 @@
+#include "cluster/etcd/supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "base/json_file.h"
+#include "catalog/etcd.h"
+#include "cluster/call_all.h"
+#include "control/names/names.h"
+#include "wire/audit.h"
+
+namespace microtome::cluster {
+namespace {
+
+constexpr Duration kBusyPause = 50ms;
+constexpr Duration kBeatPeriod = 1s;
+constexpr Duration kSearchPause = 250ms;
+constexpr Duration kIdlePause = 3s;
+constexpr Duration kExchangeTimeout = 1s;
+constexpr Duration kInviteTimeout = 5s;
+constexpr Duration kHasteLimit = 15s;
+constexpr Duration kFreeingPeriod = 3s;
+constexpr Duration kComparePeriod = 10s;
+constexpr int kCompareShare =
+    100;  // A large catalog is compared so seldom that it takes a hundredth of the time.
+constexpr std::size_t kSampleNodes = 8;
+constexpr Duration kSampleLife = 20s;
+
+std::set<std::string> joined(std::set<std::string> some, const auto& others) {
+  some.insert(others.begin(), others.end());
+  return some;
+}
+
+}  // namespace
+
+EtcdSupervisor::EtcdSupervisor(const Path& dir, const NodeConfig& config, const Path& etcd, wire::Rpc& rpc,
+                               catalog::EtcdHttp& http)
+    : dir_(dir),
+      view_file_(dir / fmt::format("members-{}.json", config.cluster_id)),
+      config_(config),
+      rpc_(rpc),
+      http_(http),
+      view_(load_json<Membership>(view_file_).value_or(Membership())),
+      member_(dir, config, etcd),
+      etcd_(http, member_.endpoint()),
+      reconciler_(etcd_, std::chrono::seconds(config.replace_after_s),
+                  {.hosts = [this] { return known_hosts(); },
+                   .find_host =
+                       [this](const std::vector<std::string>& ranked) {
+                         return choose_host(ranked, exchange_with_best(ranked));
+                       },
+                   .invite = [this](const Membership& view, const Seat& seat) { return invite(view, seat); },
+                   .publish = [this](const Membership& view) { learn(view); }}),
+      turn_(config.id) {
+  const auto& seat = member_.seat();
+  if (seat && seat->mark.generation > view_.generation) view_ = {seat->mark.generation, 0, seat->first_peers};
+}
+
+void EtcdSupervisor::install(wire::Router& router) {
+  using wire::Lane, wire::Message, wire::Principal, wire::Role;
+  // On the bulk lane, so that they are answered while the control lane waits for the catalog.
+  router.on("catalog.meet", Role::node, Lane::bulk,
+            [this](const Principal&, const Message& request) -> Result<Message> {
+              return Message{receive(request.fields.get<MemberStatus>())};
+            });
+  router.on("catalog.card", Role::admin, Lane::bulk,
+            [this](const Principal&, const Message&) { return Message{own_status()}; });
+  router.on("catalog.health", Role::admin, Lane::control,
+            [this](const Principal&, const Message&) { return Message{health()}; });
+  router.on("catalog.invite", Role::node, Lane::bulk,
+            [this](const Principal&, const Message& request) -> Result<Message> {
+              MT_TRY(accept(request.fields.at("view"), request.fields.at("seat")));
+              return Message{};
+            });
+  router.on("catalog.found", Role::node, Lane::control,
+            [this](const Principal& who, const Message& request) -> Result<Message> {
+              return Message{MT_TRY(found(who, request.fields.get<FoundingOrder>()))};
+            });
+  router.on("catalog.reset", Role::admin, Lane::control,
+            [this](const Principal& who, const Message&) -> Result<Message> {
+              return Message{MT_TRY(found(who, {.force = true})).created};
+            });
+}
+
+void EtcdSupervisor::start() {
+  ticker_.start([this] { return step(); },
+                [this] {
+                  const std::scoped_lock lock(member_mutex_);
+                  member_.stop();
+                });
+}
+
+void EtcdSupervisor::stop() { ticker_.stop(); }
+
+Result<> EtcdSupervisor::check_catalog() {
+  {
+    const std::scoped_lock lock(view_mutex_);
+    if (view_ != lost_view_) return {};
+  }
+  const control::Agent* agent = agent_;
+  if (agent == nullptr || !agent->founded()) return control::unfounded();
+  return fail(Code::unavailable,
+              "this node finds no catalog; if it is lost, run `microtome catalog found --dir NODE_DIR` on "
+              "any node's machine");
+}
+
+Duration EtcdSupervisor::step() {
+  {
+    const std::scoped_lock lock(member_mutex_);
+    member_.supervise();
+    if (member_.running() || !member_.seat()) waiting_since_ = Clock::now();
+    if (!member_.running()) unsettled_since_ = Clock::now();
+  }
+  const Situation now = exchange_with_contacts();
+  note_loss(now);
+  const Step next = choose_step(now, Clock::now() - waiting_since_);
+  if (next.act == Act::rest) return kIdlePause;
+  if (next.act != Act::search) return step_seated(now, next);
+  ++turn_;
+  return kSearchPause;
+}
+
+Situation EtcdSupervisor::exchange_with_contacts() {
+  const bool first =
+      last_statuses_.empty();  // If every node sampled at its start, handshakes would slow them all.
+  Situation known{config_.address, std::move(last_statuses_), known_hosts()};
+  known.statuses[config_.address] = own_status();
+  auto [asked, told, sample] = choose_contacts(known, turn_);
+  for (const std::string& address : told)
+    rpc_.call_async({.address = address}, "catalog.meet", {known.own()}, kExchangeTimeout,
+                    [](const auto&) {});
+  if (sample && (!first || known.own().seat)) asked.merge(some_nodes());
+  if (known.own().seat) look_around(asked);
+  last_statuses_ = known.statuses = exchange_status(asked);
+  return known;
+}
+
+void EtcdSupervisor::note_loss(const Situation& now) {
+  {
+    const std::scoped_lock lock(view_mutex_);
+    lost_view_ = quorum_is_lost(now.own().view, now.statuses) ? now.own().view : Membership();
+    gone_ = now.own().view.voters;
+    std::erase_if(gone_, [&](const std::string& voter) {
+      return !now.hosts.contains(voter) || !now.hosts.at(voter).forgotten;
+    });
+  }
+  const Result<> usable = check_catalog();
+  if (!std::exchange(told_to_found_, !usable) && !usable)
+    spdlog::warn("waiting: {}. NODE_DIR is {} here", usable.error().message, dir_.string());
+}
+
+Duration EtcdSupervisor::step_seated(const Situation& now, const Step& next) {
+  std::unique_lock lock(member_mutex_);
+  const auto& seat = member_.seat();
+  const auto& decided_on = now.own().seat;
+  if (!seat || !decided_on || seat->mark != decided_on->mark) return 0s;  // An invitation came in between.
+  if (next.act == Act::give_up_seat) {
+    member_.give_up_seat(next.reason);
+    return 0s;
+  }
+  if (next.act == Act::tend_member && (Clock::now() >= next_beat_ || !seat->has_log)) {
+    if (const auto saved = member_.beat(); !saved) spdlog::error("catalog: {}", saved.error().message);
+    next_beat_ = Clock::now() + kBeatPeriod * 9 / 10;
+  }
+  lock.unlock();
+  if (next.act == Act::tend_member) return tend_member(decided_on->mark.generation, now.statuses);
+  if (next.act == Act::start_member) start_member(now.statuses);
+  return now.own().failing || Clock::now() - waiting_since_ > 2 * kPeerPatience ? kBeatPeriod : kBusyPause;
+}
+
+// Members that were cut off during a reset keep their quorum, and may share no node with the new catalog's.
+// So now and then one more node is met, without waiting for it.
+void EtcdSupervisor::look_around(const std::set<std::string>& peers) {
+  if (Clock::now() < next_look_) return;
+  next_look_ = Clock::now() + kIdlePause;
+  if (look_.valid() && look_.wait_for(0s) == std::future_status::ready) {
+    if (const auto answer = look_.get())
+      learn(decode<MemberStatus>(answer->fields).value_or(MemberStatus()).view);
+  }
+  std::vector<std::string> others;
+  std::ranges::set_difference(some_nodes(), peers, std::back_inserter(others));
+  if (others.empty()) return;
+  look_ = start_call(rpc_, others[turn_++ % others.size()], "catalog.meet", own_status(), kExchangeTimeout);
+}
+
+Duration EtcdSupervisor::tend_member(std::uint64_t generation, const MemberStatuses& statuses) {
+  const auto status = etcd_.status();
+  {
+    const std::scoped_lock lock(member_mutex_);
+    member_.note_status(status);
+  }
+  if (status && status->alarms.contains("NOSPACE")) free_space();
+  if (status && status->leader != 0) compare_member(statuses);
+  if (const Membership known = view();
+      status && status->leader == status->self && log_is_rewound(*status, known)) {
+    const std::scoped_lock lock(view_mutex_);
+    rewound_view_ = known;
+  }
+  const bool busy =
+      !status || run() == 0 || reconciler_.step(*status, generation, view(), statuses).value_or(true);
+  if (!busy) unsettled_since_ = Clock::now();
+  // Trouble that lasts is not worth haste.
+  return busy && Clock::now() - unsettled_since_ < kHasteLimit ? kBusyPause : kBeatPeriod;
+}
+
+// The barrier rules out a leader that has been deposed, whose log only lags.
+bool EtcdSupervisor::log_is_rewound(const catalog::EtcdStatus& status, const Membership& known) {
+  if (known.index <= status.committed || !catalog::pass_barrier(http_, member_.endpoint())) return false;
+  const auto now = etcd_.status();
+  const auto seat = own_status().seat;
+  return now && known.index > now->committed && seat && seat->mark.generation == known.generation;
+}
+
+void EtcdSupervisor::compare_member(const MemberStatuses& statuses) {
+  const Membership known = view();
+  const Time start = Clock::now();
+  if (run() != 0 && start < next_comparison_) return;
+  Membership asked =
+      known;  // A learner may have been promoted after the view. One that has not cannot be compared.
+  asked.voters.insert(config_.address);
+  std::unique_lock lock(member_mutex_);
+  if (!member_.seat()) return;
+  const Incarnation mark = member_.seat()->mark;
+  lock.unlock();
+  const std::set<std::string> members = hubs();
+  std::vector<std::string> others(members.begin(), members.end());
+  std::erase(others, config_.address);
+  std::ranges::partition(others, [&](const std::string& voter) {
+    return statuses.contains(voter) && statuses.at(voter).running;
+  });
+  std::map<std::string, bool> agrees;
+  for (const std::string& other : others) {
+    const auto address = Address::parse(other);
+    if (!address || accord_of(asked, statuses, agrees) == Accord::agreed) continue;
+    if (const auto same = catalog::members_agree(http_, member_.endpoint(), address->text(Service::catalog)))
+      agrees[other] = *same;
+  }
+  next_comparison_ = start + std::max(kComparePeriod, (Clock::now() - start) * kCompareShare);
+  lock.lock();
+  // Any of them may have taken a seat in another catalog meanwhile.
+  if (member_.seat() && member_.seat()->mark == mark && view() == known)
+    member_.note_accord(accord_of(asked, statuses, agrees));
+}
+
+void EtcdSupervisor::free_space() {
+  if (Clock::now() < next_freeing_) return;
+  const Result<> freed = etcd_.free_space();
+  next_freeing_ = Clock::now() + kFreeingPeriod;
+  spdlog::warn("catalog: etcd ran out of space; {}", freed ? "it has room again" : freed.error().message);
+}
+
+void EtcdSupervisor::start_member(const MemberStatuses& statuses) {
+  const auto attempt = [&]() -> Result<> {
+    std::unique_lock lock(member_mutex_);
+    MT_TRY(member_.beat());
+    lock.unlock();
+    // Peers sync the new incarnation before they answer, so from here on any earlier copy of the folder is
+    // old.
+    std::set<std::string> witnesses;
+    for (const std::string& hub : hubs()) {
+      if (statuses.contains(hub)) witnesses.insert(hub);
+    }
+    const bool witnessed = may_start(view(), exchange_status(witnesses), true);
+    lock.lock();
+    return witnessed ? member_.start() : Result<>();
+  };
+  if (const auto started = attempt(); !started) spdlog::error("catalog: {}", started.error().message);
+}
+
+// No member will answer again at an address that its node has left. The roster has a node's former address if
+// it moved without a quorum, and otherwise only its present one.
+void EtcdSupervisor::mark_moved_voters(Hosts& hosts) {
+  const std::scoped_lock lock(view_mutex_);
+  for (const std::string& voter : view_.voters) {
+    const bool listed = hosts.contains(voter) && hosts.at(voter).registered;
+    if (!listed && !ids_.contains(voter)) continue;
+    const NodeId id = listed ? hosts.at(voter).id : ids_.at(voter);
+    const auto is_new_address = [&](const std::string& address) {
+      return address != voter && (!ids_.contains(address) || ids_.at(address) == id);
+    };
+    const auto lists_it = [&](const auto& entry) {
+      return entry.second.registered && entry.second.id == id && is_new_address(entry.first);
+    };
+    if ((met_.contains(id) && is_new_address(met_.at(id))) ||
+        (!listed && std::ranges::any_of(hosts, lists_it)))
+      hosts[voter].forgotten = true;
+  }
+}
+
+// Meets the hubs and `others`, and again if they tell of other hubs.
+Situation EtcdSupervisor::survey(const std::set<std::string>& others) {
+  const Membership before = view();
+  MemberStatuses statuses = exchange_status(joined(hubs(), others));
+  if (view() != before) statuses = exchange_status(joined(hubs(), others));
+  return {config_.address, std::move(statuses), known_hosts()};
+}
+
+CatalogHealth EtcdSupervisor::health() {
+  // Without a catalog the hubs may all be blank, while other nodes remember the cluster.
+  const Situation now = survey(check_catalog() ? std::set<std::string>() : some_nodes());
+  return catalog_health(now.own().view, now.hosts, now.statuses);
+}
+
+// Members with logs that Raft cannot join answer, and commit nothing.
+bool EtcdSupervisor::commits(const Situation& now) {
+  const Membership& known = now.own().view;
+  const auto runs = [&](const std::string& voter) {
+    return now.statuses.contains(voter) && now.statuses.at(voter).ready && !now.statuses.at(voter).failing;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(known.voters, runs), known.quorum()) &&
+         std::ranges::any_of(endpoints(), [&](const std::string& endpoint) {
+           return catalog::pass_barrier(http_, endpoint).has_value();
+         });
+}
+
+Result<Founding> EtcdSupervisor::found(const wire::Principal& who, const FoundingOrder& order) {
+  const std::scoped_lock founding(founding_mutex_);
+  std::set<std::string> nodes = joined(joined({}, config_.seeds), config_.founders);
+  for (const auto& [address, host] : known_hosts()) {
+    if (!host.forgotten) nodes.insert(address);
+  }
+  {
+    const std::scoped_lock lock(view_mutex_);
+    nodes = joined(nodes, met_ | std::views::values);
+  }
+  // A local cluster's nodes all know one another from the start, so none has to be listened for.
+  const Duration uptime = config_.local ? Duration::max() : Clock::now() - born_;
+  const Situation now = survey(nodes);
+  // A node that is alone, or among blank ones, would not know that the token is revoked.
+  if (who.role != wire::Role::node &&
+      (who.doubted() || now.statuses.size() < 2 ||
+       std::ranges::none_of(now.statuses | std::views::values, &MemberStatus::remembers))) {
+    return fail(
+        Code::unavailable,
+        "too few nodes that remember the cluster answer, to learn which tokens are revoked; run `microtome "
+        "catalog reset --dir NODE_DIR` on a node's machine");
+  }
+  Founding plan = MT_TRY(plan_founding(order, now, commits(now), uptime, Runtime::real().unix_ms()));
+  if (plan.declares_new) {
+    wire::audit_change(who, "declared the cluster new");
+    MT_TRY(agent_.load()->found());
+  }
+  if (!plan.created) return plan;
+  if (view() != now.own().view) return fail(Code::unavailable, "the catalog's members have just changed");
+  const Membership& next = *plan.created;
+  wire::audit_change(who, "asked for an empty catalog");
+  spdlog::warn("catalog: founding an empty catalog on {}", dump(next.voters));
+  Result<> outcome;
+  for (const std::string& host : next.voters) {
+    auto invited = invite(next, {.address = host, .mark = {next.generation}, .first_peers = next.voters});
+    if (!invited) outcome = std::move(invited);
+  }
+  MT_TRY(outcome);
+  learn(next);
+  exchange_status(nodes);  // Resting nodes would hear of it only after seconds.
+  return plan;
+}
+
+MemberStatuses EtcdSupervisor::exchange_status(std::set<std::string> addresses) {
+  addresses.erase(config_.address);
+  MemberStatuses statuses;
+  for (const auto& [address, answer] :
+       call_all(rpc_, addresses, "catalog.meet", own_status(), kExchangeTimeout)) {
+    auto theirs = decode<MemberStatus>(answer);
+    if (!theirs || theirs->address != address) continue;
+    receive(*theirs);
+    statuses[address] = *std::move(theirs);
+  }
+  statuses[config_.address] = own_status();
+  return statuses;
+}
+
+MemberStatus EtcdSupervisor::receive(const MemberStatus& member_status) {
+  learn(member_status.view);
+  {
+    const std::scoped_lock lock(view_mutex_);
+    met_[member_status.id] = member_status.address;
+    ids_[member_status.address] = member_status.id;
+  }
+  if (member_status.seat) {
+    const std::scoped_lock lock(member_mutex_);
+    member_.witness(*member_status.seat);
+    if (!member_status.running) std::ignore = member_.save();  // Otherwise the next beat saves it.
+  }
+  return this->own_status();
+}
+
+void EtcdSupervisor::learn(const Membership& view) {
+  const std::scoped_lock saving(member_mutex_);
+  if (!view.newer_than(this->view()) || view.voters.empty()) return;
+  if (const auto saved = save_json(view_file_, view); !saved) spdlog::error("{}", saved.error().message);
+  spdlog::info("catalog: the voters are {} and the learners {}", dump(view.voters), dump(view.learners));
+  const std::scoped_lock lock(view_mutex_);
+  view_ = view;
+  ticker_.hurry();
+}
+
+Result<> EtcdSupervisor::invite(const Membership& view, Seat seat) {
+  seat.cluster_id = config_.cluster_id;
+  if (seat.address == config_.address) return accept(view, seat);
+  MT_TRY(rpc_.call({.address = seat.address}, "catalog.invite", {{{"view", view}, {"seat", seat}}},
+                   kInviteTimeout));
+  return {};
+}
+
+Result<> EtcdSupervisor::accept(const Membership& view, const Seat& seat) {
+  {
+    const std::scoped_lock lock(member_mutex_);
+    if (!accepts({.address = config_.address, .view = this->view(), .seat = member_.seat()}, seat)) {
+      return fail(Code::conflict, "the invitation to the catalog is out of date");
+    }
+    MT_TRY(member_.take_seat(seat));
+  }
+  learn(view);
+  ticker_.hurry();
+  return {};
+}
+
+bool EtcdSupervisor::run_is_recorded() const {
+  const control::Agent* agent = agent_;
+  const control::Runs runs = agent != nullptr ? agent->recorded_runs() : control::Runs();
+  return runs.contains(config_.id) && runs.at(config_.id) == run();
+}
+
+MemberStatus EtcdSupervisor::own_status() {
+  const bool recorded = run_is_recorded();
+  const control::Agent* agent = agent_;
+  const bool remembers = agent != nullptr && agent->founded();
+  const std::scoped_lock lock(member_mutex_);
+  MemberStatus own{config_.address,  config_.id,       config_.rack.value_or(0),
+                   view(),           member_.seat(),   member_.running(),
+                   member_.ready(),  member_.unborn(), member_.failing(),
+                   member_.alarms(), recorded,         remembers};
+  const std::scoped_lock viewing(view_mutex_);
+  own.rewound = rewound_view_ == own.view;
+  own.gone = gone_;
+  return own;
+}
+
+Membership EtcdSupervisor::view() {
+  const std::scoped_lock lock(view_mutex_);
+  return view_;
+}
+
+std::set<std::string> EtcdSupervisor::hubs() { return hubs_of(view(), joined({}, config_.founders)); }
+
+// This node comes first if it is one of them.
+std::vector<std::string> EtcdSupervisor::voters() {
+  const Membership known = view();
+  const std::set<std::string> all = known.generation == 0 ? hubs() : known.voters;
+  std::vector<std::string> order(all.begin(), all.end());
+  const auto own = all.find(config_.address);
+  const auto first = own == all.end() ? config_.id : std::distance(all.begin(), own);
+  if (!order.empty()) std::ranges::rotate(order, order.begin() + first % std::ssize(order));
+  return order;
+}
+
+std::vector<std::string> EtcdSupervisor::endpoints() {
+  std::vector<std::string> endpoints;
+  for (const std::string& voter : voters()) {
+    if (const auto address = Address::parse(voter)) endpoints.push_back(address->text(Service::catalog));
+  }
+  return endpoints;
+}
+
+bool EtcdSupervisor::may_answer(const std::string& endpoint, Duration timeout) {
+  for (const std::string& voter : voters()) {
+    const auto address = Address::parse(voter);
+    if (!address || address->text(Service::catalog) != endpoint) continue;
+    if (voter == config_.address) return run() != 0;
+    const auto vitals = rpc_.call({.address = voter}, "node.ping", {Json::object()}, timeout);
+    return vitals && vitals->fields.value("catalog_run", std::uint64_t{0}) != 0;
+  }
+  return false;
+}
+
+// A crowded node that called new ones at each try would add handshakes faster than it could end them.
+std::set<std::string> EtcdSupervisor::some_nodes() {
+  const std::scoped_lock lock(sample_mutex_);
+  if (sample_.size() < kSampleNodes || Clock::now() - sampled_at_ > kSampleLife) {
+    sample_ = draw_nodes();
+    sampled_at_ = Clock::now();
+  }
+  return sample_;
+}
+
+std::set<std::string> EtcdSupervisor::draw_nodes() {
+  std::vector<std::string> nodes;
+  for (const auto& [address, host] : known_hosts()) {
+    if (!host.forgotten) nodes.push_back(address);
+  }
+  std::set<std::string> drawn = joined({}, config_.seeds);
+  const std::scoped_lock lock(view_mutex_);
+  std::ranges::sample(nodes, std::inserter(drawn, drawn.end()), kSampleNodes, random_);
+  return drawn;
+}
+
+// The best few may all be down, so some others are asked too.
+MemberStatuses EtcdSupervisor::exchange_with_best(const std::vector<std::string>& ranked) {
+  std::set<std::string> asked = joined({}, ranked | std::views::take(kSampleNodes));
+  std::unique_lock lock(view_mutex_);
+  std::ranges::sample(ranked, std::inserter(asked, asked.end()), kSampleNodes, random_);
+  lock.unlock();
+  return exchange_status(asked);
+}
+
+// It has every seed's address. One at which no node is known counts as a forgotten node's, and so does an
+// address that a voter's node has left.
+Hosts EtcdSupervisor::known_hosts() {
+  using control::Duty;
+  std::vector<control::Member> members;
+  for (const catalog::NodeAddress& node : config_.known) members.push_back({node.id, node.address});
+  if (const control::Agent* agent = agent_) members = agent->members();
+  Hosts hosts;
+  for (const control::Member& member : members) {
+    const bool forgotten = member.duty == Duty::forgotten;
+    if (forgotten && hosts.contains(member.address)) continue;
+    hosts[member.address] = {.id = member.id,
+                             .rack = member.rack,
+                             .present = member.duty != Duty::unregistered && !forgotten && !member.lost,
+                             .leaving = member.duty >= Duty::draining,
+                             .forgotten = forgotten,
+                             .registered = member.duty != Duty::unregistered};
+  }
+  for (const std::string& seed : config_.founders)
+    hosts.try_emplace(seed, Host{.forgotten = true}).first->second.seed = true;
+  mark_moved_voters(hosts);
+  return hosts;
+}
+
+}  // namespace microtome::cluster

@@ -1,0 +1,146 @@
+#include "cluster/etcd/voters.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace microtome::cluster {
+namespace {
+
+using Addresses = std::set<std::string>;
+
+// How badly voters are placed. Less is better.
+struct Crowding {
+  int on_leaving_nodes = 0;
+  int sharing_racks = 0;  // Those beyond the first in each rack.
+
+  auto operator<=>(const Crowding&) const = default;
+};
+
+Addresses addresses_where(const Hosts& hosts, bool Host::* flag) {
+  Addresses found;
+  for (const auto& [address, host] : hosts) {
+    if (host.*flag) found.insert(address);
+  }
+  return found;
+}
+
+Host host_at(const std::string& address, const Hosts& hosts) {
+  const auto found = hosts.find(address);
+  return found == hosts.end() ? Host() : found->second;
+}
+
+Crowding crowding(const Addresses& voters, const Hosts& hosts, const std::string& without = "") {
+  Crowding total;
+  std::set<std::uint32_t> racks;
+  for (const std::string& voter : voters) {
+    if (voter == without) continue;
+    const Host host = host_at(voter, hosts);
+    total.on_leaving_nodes += host.leaving ? 1 : 0;
+    total.sharing_racks += host.rack != 0 && !racks.insert(host.rack).second ? 1 : 0;
+  }
+  return total;
+}
+
+// Once `address` votes, and any surplus voter has gone.
+Crowding crowding_with(const std::string& address, Addresses voters, const Hosts& hosts) {
+  voters.insert(address);
+  Crowding least = crowding(voters, hosts);
+  if (voters.size() <= kCatalogMembers) return least;
+  for (const std::string& voter : voters) least = std::min(least, crowding(voters, hosts, voter));
+  return least;
+}
+
+}  // namespace
+
+std::set<std::string> first_nodes(const Hosts& hosts) { return addresses_where(hosts, &Host::seed); }
+
+bool catalog_is_lost(Membership view, const Hosts& hosts, const MemberStatuses& statuses) {
+  if (view.generation == 0) view.voters = first_nodes(hosts);
+  Addresses gone = addresses_where(hosts, &Host::forgotten);
+  for (const auto& [address, member_status] : statuses)
+    gone.insert(member_status.gone.begin(), member_status.gone.end());
+  return quorum_is_lost(view, statuses, gone) || is_rewound(view, statuses);
+}
+
+std::vector<std::string> rank_hosts(const Membership& view, const Hosts& hosts) {
+  const bool full = view.voters.size() >= kCatalogMembers;
+  const Crowding now = crowding(view.voters, hosts);
+  if (full && now == Crowding()) return {};
+  std::vector<std::tuple<unsigned, Crowding, bool, NodeId, std::string>> costs;
+  for (const auto& [address, host] : hosts) {
+    if (view.has(address)) continue;
+    const Crowding then = crowding_with(address, view.voters, hosts);
+    if (!full || (host.present && then < now))
+      costs.emplace_back(host.failures, then, !host.seed, host.id, address);
+  }
+  std::ranges::sort(costs);
+  const auto addresses = costs | std::views::elements<4>;
+  return {addresses.begin(), addresses.end()};
+}
+
+std::optional<std::string> choose_host(const std::vector<std::string>& ranked,
+                                       const MemberStatuses& statuses) {
+  const auto found =
+      std::ranges::find_if(ranked, [&](const std::string& host) { return statuses.contains(host); });
+  return found == ranked.end() ? std::nullopt : std::optional(*found);
+}
+
+std::string surplus_voter(const Membership& view, const Hosts& hosts, const MemberStatuses& statuses,
+                          const std::string& leader) {
+  return *std::ranges::min_element(view.voters, {}, [&](const std::string& voter) {
+    const auto member_status = statuses.find(voter);
+    return std::tuple(member_status != statuses.end() && member_status->second.ready,
+                      crowding(view.voters, hosts, voter), voter == leader, host_at(voter, hosts).seed);
+  });
+}
+
+CatalogHealth catalog_health(const Membership& view, const Hosts& hosts, const MemberStatuses& statuses) {
+  const auto nodes = std::ranges::count(hosts | std::views::values, false, &Host::forgotten);
+  CatalogHealth health{ready_voters(view, statuses), std::min<std::size_t>(kCatalogMembers, nodes)};
+  // Nodes that remember no cluster may be blank replacements, and `status` has other advice for those.
+  if ((view.generation == 0 || catalog_is_lost(view, hosts, statuses)) &&
+      std::ranges::any_of(statuses | std::views::values, &MemberStatus::remembers)) {
+    health.lost = true;
+    health.problems.emplace_back(
+        "The catalog is lost. Run `microtome catalog found --dir NODE_DIR` on any node's machine, to make it "
+        "again from the disks.");
+  }
+  // While a voter moves there are four, and their quorum is three.
+  if (view.voters.size() > kCatalogMembers && health.voters < view.voters.size())
+    health.wanted_voters = view.voters.size();
+  if (health.voters < health.wanted_voters) {
+    std::string text = fmt::format("The catalog has {} running voters, and should have {}.", health.voters,
+                                   health.wanted_voters);
+    for (const std::string& voter : view.voters) {
+      if (const std::string_view state = state_of(voter, statuses); state != "running")
+        text += fmt::format(" The one on {} is {}.", voter, state);
+    }
+    if (view.generation != 0 && view.voters.size() < health.wanted_voters)
+      text += " No other node has yet managed to run one; see etcd.log in their folders.";
+    health.problems.push_back(std::move(text));
+  }
+  for (const auto& [address, member_status] : statuses) {
+    if (view.has(address)) health.alarms.insert(member_status.alarms.begin(), member_status.alarms.end());
+  }
+  for (const std::string& alarm : health.alarms)
+    health.problems.push_back(
+        fmt::format("The catalog takes no changes, since etcd has raised its {} alarm.", alarm));
+  const int sharing = crowding(view.voters, hosts).sharing_racks;
+  const auto spreads = [&](const std::string& host) {
+    return crowding_with(host, view.voters, hosts).sharing_racks < sharing;
+  };
+  if (view.voters.size() == kCatalogMembers && std::ranges::any_of(rank_hosts(view, hosts), spreads))
+    health.problems.emplace_back("Some of the catalog's voters share a rack, while another rack has none.");
+  return health;
+}
+
+const char* state_of(const std::string& address, const MemberStatuses& statuses) {
+  const auto member_status = statuses.find(address);
+  if (member_status == statuses.end()) return "silent";
+  if (!member_status->second.seat) return "lost";
+  if (member_status->second.ready) return "running";
+  if (member_status->second.failing) return "failing";
+  return member_status->second.running ? "waiting" : "stopped";
+}
+
+}  // namespace microtome::cluster

@@ -1,0 +1,139 @@
+#include "cluster/monitoring/problems.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "store/store.h"
+
+namespace microtome::cluster {
+namespace {
+
+using Kind = Problem::Kind;
+
+constexpr std::size_t kMaxListedNames = 10;
+
+std::string some_of(const Json& items) {
+  std::vector<std::string> shown;
+  for (const Json& item : items) {
+    if (shown.size() < kMaxListedNames) shown.push_back(dump(item));
+  }
+  const std::size_t rest = items.size() - shown.size();
+  return fmt::format("{}{}", fmt::join(shown, ", "), rest > 0 ? fmt::format(" and {} more", rest) : "");
+}
+
+// Whether a new scan can be stored, and the copies of any one node made again.
+void check_room(const Json& nodes, std::vector<Problem>& problems) {
+  struct Use {
+    NodeId id = 0;
+    std::uint64_t used_bytes = 0;
+    std::uint64_t free_bytes = 0;  // Before its disks are full.
+  };
+  std::vector<Use> serving;
+  std::uint64_t free_bytes = 0;
+  for (const Json& node : nodes) {
+    if (node.at("state") != "up") continue;
+    Use& use = serving.emplace_back(node.at("id").get<NodeId>());
+    for (const Json& disk : node.at("disk_status")) {
+      use.used_bytes += disk.at("used_bytes").get<std::uint64_t>();
+      use.free_bytes += disk.value("room_bytes", disk.at("free_bytes").get<std::uint64_t>());
+    }
+    free_bytes += use.free_bytes;
+  }
+  const auto too_large = std::ranges::find_if(
+      serving, [&](const Use& use) { return use.used_bytes > free_bytes - use.free_bytes; });
+  if (serving.size() >= 2 &&
+      std::ranges::count_if(serving, [](const Use& use) { return use.free_bytes > 0; }) < 2) {
+    problems.emplace_back(Kind::room, "fewer than two nodes have room, so no scan can be stored or repaired");
+  } else if (serving.size() > 2 && too_large != serving.end()) {
+    problems.emplace_back(
+        Kind::room, fmt::format("the other nodes have no room to repair the loss of node {}", too_large->id));
+  }
+}
+
+// A node remembers the cluster by its disks, so one that cannot read them is no sign of a new cluster.
+std::string advise_unfounded(const Json& nodes) {
+  Json diskless = Json::array();
+  for (const Json& node : nodes) {
+    const auto unread = [](const Json& disk) {
+      return !store::DiskStatus{.state = disk.at("state")}.readable();
+    };
+    const Json& disks = node.at("disk_status");
+    if (!disks.empty() && std::all_of(disks.begin(), disks.end(), unread)) diskless.push_back(node.at("id"));
+  }
+  if (!diskless.empty())
+    return "mount the disks of these nodes, which may remember the cluster: " + some_of(diskless);
+  return "if the cluster is new, run `microtome catalog found --dir NODE_DIR` on a first node's machine; "
+         "otherwise start its other nodes";
+}
+
+}  // namespace
+
+bool lacks_controller(const Json& status) {
+  return status.at("catalog") == "ok" && status.at("controller").is_null();
+}
+
+std::vector<Problem> find_problems(const Json& status, const Result<Json>& catalog) {
+  std::vector<Problem> problems;
+  const auto count = [&](Kind kind, const char* key, std::string_view what) {
+    if (status.at(key) != 0) problems.emplace_back(kind, fmt::format("{} {}", dump(status.at(key)), what));
+  };
+  const auto name = [&](Kind kind, const char* key, std::string_view what) {
+    // Nodes of an earlier release lack some of the lists.
+    if (!status.value(key, Json()).empty())
+      problems.emplace_back(kind, fmt::format("{}: {}", what, some_of(status.at(key))));
+  };
+  name(Kind::damaged, "damaged_scans",
+       "these scans are damaged, and `microtome ls --damaged` lists them all");
+  count(Kind::damaged, "lost", "extents are lost: no node has a good copy");
+  name(Kind::unreachable, "unreachable_scans", "parts of these scans cannot be read for now");
+  count(Kind::unreachable, "unreachable",
+        "extents are out of reach until a node returns or repair moves them");
+  Json needed = Json::array();
+  for (const Json& node : status.at("nodes")) {
+    if (node.at("needed_by") != 0) needed.push_back(node.at("id"));
+  }
+  if (!needed.empty())
+    problems.emplace_back(Kind::unreachable, "their only copies may be on these nodes: " + some_of(needed));
+  count(Kind::unassessed, "unassessed_scans",
+        "scans have not been examined yet, and may be damaged; run `microtome status` again");
+  count(Kind::one_copy, "one_copy", "extents have one copy");
+  name(Kind::rack, "racks_with_both_copies", "the loss of one of these racks would lose data");
+  if (status.at("catalog") == "not founded")
+    problems.emplace_back(Kind::catalog, advise_unfounded(status.at("nodes")));
+  if (status.at("catalog") != "ok")
+    problems.emplace_back(Kind::catalog,
+                          "the catalog's state is: " + status.at("catalog").get<std::string>());
+  if (status.at("catalog") == "no quorum" && catalog && !catalog->value("lost", false)) {
+    problems.emplace_back(Kind::catalog,
+                          "start the catalog's voters; if its quorum does not return, run `microtome catalog "
+                          "reset --dir NODE_DIR`");
+  }
+  name(
+      Kind::awaited_nodes, "awaited_nodes",
+      "scans cannot be listed, opened or stored until these nodes are back with their disks, or are given up "
+      "with `microtome drain NODE --forget`");
+  if (!catalog)
+    problems.emplace_back(Kind::voters,
+                          "the catalog's voters could not be counted: " + catalog.error().message);
+  for (const Json& problem : catalog ? catalog->at("problems") : Json::array())
+    problems.emplace_back(Kind::voters, problem.get<std::string>());
+  if (lacks_controller(status))
+    problems.emplace_back(Kind::controller, "no node is the controller, so nothing is repaired or freed");
+  if (const Json& repair = status.at("repair"); !repair.is_null() && repair.value("stuck", 0) != 0) {
+    problems.emplace_back(Kind::stuck_jobs,
+                          fmt::format("{} jobs are stuck, such as {}", dump(repair.at("stuck")),
+                                      repair.at("error").get<std::string>()));
+  }
+  check_room(status.at("nodes"), problems);
+  if (const Json versions = status.value("unaccounted_versions", Json()); !versions.empty()) {
+    problems.emplace_back(
+        Kind::unaccounted,
+        fmt::format(
+            "{} versions on the disks belong to no scan; `microtome rebuild --discard-unmarked` frees them",
+            versions.size()));
+  }
+  return problems;
+}
+
+}  // namespace microtome::cluster

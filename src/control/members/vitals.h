@@ -1,0 +1,36 @@
+// A node's answer to a heartbeat.
+#pragma once
+
+#include <cstdint>
+
+#include "base/json.h"
+
+namespace microtome::control {
+
+struct Vitals {
+  std::uint64_t loss_stamp = 0;   // See Store::loss_stamp.
+  std::uint64_t view_digest = 0;  // See ClusterView::digest.
+  bool readable = false;          // It has a disk that works.
+  bool writable = false;          // It has one with room.
+  std::uint64_t catalog_run = 0;  // See AgentOptions.
+  bool newcomer = false;          // See Newcomer.
+  bool read_only = false;    // It has a disk that works, and none that takes even a note, as a full one does.
+  bool failed_disk = false;  // It has a disk that it cannot read.
+  std::int64_t unix_ms = 0;  // By its own clock. Earlier releases tell none.
+  std::uint64_t discards = 0;    // See CommitStore::discards.
+  std::uint64_t used_bytes = 0;  // On the disks that can free anything.
+  std::uint64_t room_bytes = 0;
+
+  // The room for which deleted versions give way: a tenth of the node, or what is about to be written to it.
+  [[nodiscard]] std::uint64_t wanted_room(std::uint64_t coming_bytes) const {
+    return read_only || !readable ? 0 : std::max((used_bytes + room_bytes) / 10, coming_bytes);
+  }
+  [[nodiscard]] bool cramped(std::uint64_t coming_bytes = 0) const {
+    return room_bytes < wanted_room(coming_bytes);
+  }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Vitals, loss_stamp, view_digest, readable, writable,
+                                                catalog_run, newcomer, read_only, failed_disk, unix_ms,
+                                                discards, used_bytes, room_bytes)
+
+}  // namespace microtome::control

@@ -1,0 +1,97 @@
+// The commit records that this node keeps, as notes in its store.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "control/names/version_records.h"
+
+namespace microtome::control {
+
+// One page of a node's commit records.
+struct RankPage {
+  std::map<std::string, Rank> ranks;
+  bool more = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RankPage, ranks, more)
+
+// The latest versions that an operator has asked to discard.
+struct Fence {
+  std::vector<VersionId> swept;  // They may not commit, even if a catalog that has them pending is put back.
+  std::vector<VersionId>
+      discarded;  // No node had a commit record of these, so one that turns up later is void.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Fence, swept, discarded)
+
+// Takes in the members that a reply of marker.ranks or marker.list adds for an asker that knows of fewer.
+void learn_members(SharedView& view, const Json& reply);
+
+// How far a node that has joined has got. See Newcomer.
+enum class Standing : std::uint8_t { stranger, introduced, settled };
+
+// Serves marker.put, marker.ranks, marker.list, marker.get, marker.fence, marker.fenced and marker.fences.
+// A commit record is only ever replaced by a newer one. Asked about a name, the node answers from its records
+// too. It tells no ranks while disks that it has yet to read may hide a commit record, and so counts as
+// silent. Thread-safe.
+class CommitStore {
+ public:
+  CommitStore(wire::Router& router, store::Store& store, VersionRecords& records, const SharedView& view);
+
+  // Keeps the commit record unless the node has a newer one, and answers with the rank now held. `first` is
+  // for a change that has never been replicated.
+  Result<Json> offer(const CommitRecord& commit, bool first);
+  // Takes in the commit records of disks that have returned, and writes again those that the disks have lost,
+  // and the fence. It then notes which disks it does without, so that the next run does not wait for them.
+  void mend();
+  // Call it once nothing on the unread disks is needed. A node with any disk then counts as having lost them.
+  // Returns whether that is news, and so calls for `mend`.
+  bool give_up_unread() { return sight_ == Sight::some && !unread_given_up_.exchange(true); }
+  // A digest of the versions that it knows to be discarded.
+  std::uint64_t discards();
+  [[nodiscard]] Standing standing() const { return standing_; }
+  void set_standing(Standing standing) { standing_ = standing; }
+
+ private:
+  struct Kept {
+    Rank rank;
+    std::string text;
+  };
+
+  // How many of its commit records the disks have shown in this run. A note is on two of them.
+  enum class Sight : std::uint8_t { none, some, all };
+
+  using Paths = std::multiset<std::string>;
+
+  // The disks that hold no commit record that is needed. A disk that could not be written keeps an older copy
+  // of this note, so the highest serial counts.
+  struct Spared {
+    std::uint64_t serial = 0;
+    Paths disks;
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Spared, serial, disks)
+  };
+
+  [[nodiscard]] Sight sight_of(const std::vector<store::DiskStatus>& disks) const;
+  [[nodiscard]] Result<> check_sight() const;
+  // Returns the disks that it could not read.
+  Paths load();
+  void note_spared(const Paths& unread);
+  Result<> fence_off(const Fence& more);
+  RankPage ranks(const std::vector<std::string>& names);
+  RankPage list(const std::string& prefix, const std::string& after);
+  Json get(const std::vector<std::string>& names);
+
+  store::Store& store_;
+  VersionRecords& records_;
+  const SharedView& view_;
+  std::atomic<Standing> standing_ = Standing::settled;
+  std::atomic<Sight> sight_ = Sight::none;
+  std::atomic<bool> unread_given_up_ = false;
+  std::mutex writing_;  // Held while a note is written. Taken before `mutex_`.
+  std::mutex mutex_;    // `kept_` and `fence_` change only under both.
+  std::map<std::string, Kept> kept_;
+  Fence fence_;
+  Spared spared_;  // Under `writing_`.
+};
+
+}  // namespace microtome::control

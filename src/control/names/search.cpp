@@ -1,0 +1,121 @@
+#include "control/names/search.h"
+
+#include <algorithm>
+
+#include "control/names/versions.h"
+#include "control/names/witnesses.h"
+#include "control/recovery/continuity.h"
+#include "control/recovery/rebuild.h"
+
+namespace microtome::control {
+namespace {
+
+constexpr Duration kSearchTime = 1s;
+constexpr std::size_t kMaxPageBytes = 4 * kMiB;
+
+using Visit = std::function<Result<bool>(const catalog::Entry&)>;
+
+// Visits at least the entries that the search wants, in order, until `visit` returns false.
+Result<> scan_candidates(const Context& context, Search search, const Visit& visit) {
+  ++search.limit;  // One more tells whether there is another page.
+  const NodeId controller = context.view.last_heartbeat().controller;
+  const bool narrow =
+      !search.contains.empty() || !search.where.empty() || search.deleted || search.former_import != 0;
+  while (narrow && controller != kAnyNode) {
+    const auto replies = context.ask<Candidates>({controller}, "controller.search", search, kSearchTime);
+    if (replies.empty() || replies.at(controller).epoch != context.kv.epoch()) break;
+    const std::vector<std::string>& names = replies.at(controller).names;
+    std::vector<std::string> keys(names.size());
+    std::ranges::transform(names, keys.begin(), key::scan);
+    const auto entries = MT_TRY(context.kv.read_keys(keys));
+    MT_TRY(check_entries(context.kv, entries));
+    for (const catalog::Entry& entry : entries) {
+      if (!MT_TRY(visit(entry))) return {};
+    }
+    if (names.size() < search.limit) return {};
+    search.after = names.back();
+    search.limit = std::max(search.limit, 128U);
+  }
+  // No UTF-8 text holds the byte 0xFF.
+  const catalog::Range range{std::max(key::scan(search.prefix), key::scan(search.after) + '\0'),
+                             key::scan(search.prefix) + '\xFF', search.limit};
+  return range.from < range.to ? scan_range(context.kv, range, Freshness::linearizable, visit) : Result<>();
+}
+
+}  // namespace
+
+Result<Selection> Selection::of(const Search& search) {
+  return Selection(MT_TRY(Filter::parse(search.contains, search.where)), search);
+}
+
+// The last change to an entry that is not yet replicated may still be withdrawn.
+bool Selection::may_take(const Mirror& mirror, const std::string& name, const ScanState& scan) const {
+  if (scan.deleted_stamp_ms) return false;
+  if (!scan.replicated) return true;
+  if (former_import_ == kAnyImport) return !scan.former_imports.empty();
+  if (former_import_ != 0) return std::ranges::count(scan.former_imports, former_import_) > 0;
+  if (deleted_) return mirror.deletions.contains(name) && takes_name(name);
+  return scan.layout && filter_.takes(name, scan.attributes);
+}
+
+bool Selection::takes(const CommitRecord& commit) const {
+  if (former_import_ == kAnyImport) return !commit.former_imports.empty();
+  if (former_import_ != 0) {
+    return std::ranges::count(commit.former_imports, former_import_) > 0 &&
+           !(commit.record && import_hash(*commit.record) == former_import_);
+  }
+  if (deleted_)
+    return std::ranges::any_of(commit.deleted, [&](const Deleted& old) { return takes(old.record); });
+  return commit.record && takes(*commit.record);
+}
+
+bool Selection::takes(const catalog::ScanRecord& record) const {
+  const ScanInfo& info = record.info;
+  return by_attributes_ ? filter_.takes(info.name, PackedAttributes(info.attributes)) : takes_name(info.name);
+}
+
+std::vector<std::string> find_candidates(const Mirror& mirror, const Search& search,
+                                         const Selection& selection) {
+  std::vector<std::string> names;
+  auto next = search.after < search.prefix ? mirror.scans.lower_bound(search.prefix)
+                                           : mirror.scans.upper_bound(search.after);
+  for (; next != mirror.scans.end() && next->first.starts_with(search.prefix) && names.size() < search.limit;
+       ++next) {
+    if (selection.may_take(mirror, next->first, next->second)) names.push_back(next->first);
+  }
+  return names;
+}
+
+Result<Found> find_names(const Context& context, const Search& search, const Selection& selection) {
+  const auto meta = MT_TRY(read_sound_meta(context));
+  const std::uint64_t epoch = context.kv.epoch();
+  const auto runs = read_row<Runs>(context.kv, key::kRuns);
+  Found found;
+  std::size_t bytes = 0;
+  MT_TRY(scan_candidates(context, search, [&](const catalog::Entry& entry) -> Result<bool> {
+    if (!selection.takes_name(std::string_view(entry.key).substr(key::scan("").size()))) return true;
+    ScanRow row = MT_TRY(parse_row<ScanEntry>(entry));
+    if (!row.value.replicated || row.value.commit.renaming()) MT_TRY(confirm_names(context, {&row, 1}));
+    if (!selection.takes(row.value.commit)) return true;
+    found.more = found.rows.size() == search.limit || bytes > kMaxPageBytes;
+    bytes += entry.value.size();
+    if (!found.more) found.rows.push_back(std::move(row));
+    return !found.more;
+  }));
+  // Metadata replicas speak only for the names that are listed, and not for one that the catalog has
+  // forgotten.
+  const bool unbroken = runs && etcd_ran_continuously(context, runs->value, kRunsTime);
+  if (!unbroken) {
+    const auto assurance = seek_assurance(context, {});
+    if (!assurance || assurance->epoch != epoch) MT_TRY(check_names(context, search.prefix, search.after));
+  }
+  // A damaged entry may have been deleted meanwhile.
+  if (MT_TRY(read_sound_meta(context)).modified != meta.modified)
+    return fail(Code::unavailable, "the catalog was rebuilt or its settings changed during the listing");
+  if (context.kv.epoch() != epoch)
+    return fail(Code::unavailable, "the catalog held an election during the listing");
+  MT_TRY(confirm_names(context, found.rows, unbroken));
+  return found;
+}
+
+}  // namespace microtome::control

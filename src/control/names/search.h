@@ -1,0 +1,69 @@
+// Finding the entries that a listing wants, without reading every entry.
+//
+// The controller's mirror has each scan's attributes, so it can name the candidates. They are then read from
+// the catalog and checked, as in any other listing. If the controller does not answer, every entry is read.
+#pragma once
+
+#include "base/attributes.h"
+#include "control/names/names.h"
+#include "control/repair/mirror.h"
+
+namespace microtome::control {
+
+inline constexpr std::uint64_t kAnyImport = UINT64_MAX;
+
+// The first `limit` names with the prefix that come after `after`. See ListOptions.
+struct Search {
+  std::string prefix;
+  std::string after{};
+  std::uint32_t limit = 1;
+  std::string contains{};
+  std::vector<std::string> where{};
+  bool deleted = false;
+  std::uint64_t former_import = 0;  // If not 0, it wants the names that list this, or any for kAnyImport.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Search, prefix, after, limit, contains, where, deleted, former_import)
+
+// The conditions of a Search.
+class Selection {
+ public:
+  static Result<Selection> of(const Search& search);
+
+  [[nodiscard]] bool takes_name(std::string_view name) const { return filter_.takes_name(name); }
+  // True at least whenever `takes` is.
+  [[nodiscard]] bool may_take(const Mirror& mirror, const std::string& name, const ScanState& scan) const;
+  [[nodiscard]] bool takes(const CommitRecord& commit) const;
+  [[nodiscard]] bool takes(const catalog::ScanRecord& record) const;
+
+ private:
+  Selection(Filter filter, const Search& search)
+      : filter_(std::move(filter)),
+        by_attributes_(!search.where.empty()),
+        deleted_(search.deleted),
+        former_import_(search.former_import) {}
+
+  Filter filter_;
+  bool by_attributes_;
+  bool deleted_;
+  std::uint64_t former_import_;
+};
+
+struct Candidates {
+  std::uint64_t epoch = 0;  // See Kv::epoch.
+  std::vector<std::string> names;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Candidates, epoch, names)
+
+// The controller's part.
+std::vector<std::string> find_candidates(const Mirror& mirror, const Search& search,
+                                         const Selection& selection);
+
+struct Found {
+  std::vector<ScanRow> rows;  // Each as read_name gives it. It may have changed since it was selected.
+  bool more = false;
+};
+
+// Fails as `unavailable` if the catalog may have forgotten a name.
+Result<Found> find_names(const Context& context, const Search& search, const Selection& selection);
+
+}  // namespace microtome::control

@@ -1,0 +1,73 @@
+#include "control/recovery/lost_changes.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/names/names.h"
+#include "control/names/versions.h"
+
+namespace microtome::control {
+namespace {
+
+// The name's numbers go on from the tombstone's. A version that stays, as one that a second founding has
+// numbered below it, gets the next. Returns whether the entry has changed.
+bool repeat_removal(const Context& context, const Settings& settings, const CommitRecord& tombstone,
+                    ScanEntry& entry, Change& change) {
+  CommitRecord& commit = entry.commit;
+  const VersionId id = commit.record ? commit.record->id() : 0;
+  if (!tombstone.ends(commit)) {
+    if (commit.record ? commit.version > tombstone.version || commit.origin_ms == tombstone.origin_ms
+                      : commit.version >= tombstone.version)
+      return false;
+  } else if (tombstone.has_departed(id)) {
+    let_go(entry, id);
+  } else if (check_unprotected(commit)) {
+    succeed(context, settings, entry, std::nullopt, change);
+    if (tombstone.stored(id) == nullptr) expire(entry, commit.deleted.size(), change);
+  }
+  commit.version = std::max(commit.version, tombstone.version);
+  if (commit.record) commit.record->info.version = ++commit.version;
+  return true;
+}
+
+}  // namespace
+
+Result<> replay_lost_change(const Context& context, Change guards, const CommitRecord& record,
+                            const std::function<bool(VersionId)>& has_arrived) {
+  const auto meta = MT_TRY(read_sound_meta(context));
+  ScanRow row = MT_TRY(read_name(context, record.name));
+  const CommitRecord& commit = row.value.commit;
+  stamp_change(context, row.value);
+  if (record.record) {
+    const catalog::ScanRecord* stored = commit.stored(record.record->id());
+    if (stored == nullptr || record.version <= commit.version || !check_unprotected(commit)) return {};
+    succeed(context, meta.value.settings, row.value, revived(*record.record, *stored), guards);
+  } else {
+    if (commit.record && record.has_departed(commit.record->id()) && !has_arrived(commit.record->id()))
+      return {};
+    if (!repeat_removal(context, meta.value.settings, record, row.value, guards)) return {};
+  }
+  MT_TRY(guards.require(meta).put(row).commit(context.kv));
+  spdlog::warn("{} version {} was {}, as a node remembers", dump(record.name), record.version,
+               record.record ? "committed" : "removed");
+  return {};
+}
+
+// The audits find any copies that only the loser's layout names.
+Result<> part_twins(const Context& context, Change guards, VersionId id,
+                    const std::array<std::string, 2>& names) {
+  guards.require(MT_TRY(read_sound_meta(context)));
+  ScanRow loser = MT_TRY(read_name(context, names[0]));
+  ScanRow winner = MT_TRY(read_name(context, names[1]));
+  if (!loser.value.stored(id) || !winner.value.stored(id)) return {};
+  const auto claim = [&](const ScanRow& row) {
+    return std::pair(row.value.commit.stored(id)->renames, row.value.commit.is_current(id));
+  };
+  if (claim(loser) > claim(winner)) std::swap(loser, winner);
+  stamp_change(context, loser.value);
+  let_go(loser.value, id);
+  MT_TRY(guards.require(winner).put(loser).commit(context.kv));
+  spdlog::warn("{} had been renamed to {}", dump(loser.value.commit.name), dump(winner.value.commit.name));
+  return {};
+}
+
+}  // namespace microtome::control

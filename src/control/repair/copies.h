@@ -1,0 +1,92 @@
+// Where the good copies of one version's extents really are, and what follows from that. Pure logic.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <span>
+
+#include "catalog/fill.h"
+#include "control/kv/schema.h"
+
+namespace microtome::control {
+
+// How what a node has of a version differs from its share under a layout.
+struct Holding {
+  catalog::ExtentList lacks;
+  catalog::ExtentList spares;   // Good copies outside its share. Clients search for them as a last resort.
+  catalog::ExtentList at_risk;  // Those of `lacks` that it still serves, and such spares. See store::Held.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Holding, lacks, spares, at_risk)
+
+// The extents to copy, by the node that takes them and then by source. See catalog::Pull.
+using Pulls = std::map<NodeId, std::map<NodeId, catalog::ExtentList>>;
+
+// The extents of a version that lack a copy on a holder that answers.
+struct Condition {
+  std::uint64_t one_copy = 0;
+  std::uint64_t unreachable = 0;  // No holder offers one. There is a spare, or a silent node may have one.
+  std::uint64_t lost = 0;         // No member of the cluster is known or expected to have one.
+  bool damaged = false;           // An extent is lost, or only a lost node may have it.
+  NodeSet needed;                 // The nodes that have, or may have, the only copies of extents.
+};
+
+class Copies {
+ public:
+  // `found` has an entry for each node that answered.
+  Copies(const catalog::Placed& version, const std::map<NodeId, Holding>& found);
+
+  [[nodiscard]] const NodeSet& answered() const { return answered_; }
+  [[nodiscard]] bool lacks_some(NodeId node) const { return lacking_.contains(node); }
+
+  // For each copy that `target` gives to one of the `takers` and that it lacks, a source that has not been
+  // `tried` for it: the holders first, and then each node with a spare.
+  [[nodiscard]] Pulls pulls(const catalog::Layout& target, const NodeSet& takers,
+                            std::span<const Pulls> tried = {}) const;
+  // The part of `pulls` that is for extents with fewer than two copies anywhere that are not at risk.
+  [[nodiscard]] Pulls most_urgent(const Pulls& pulls) const;
+  // The nodes that have a copy of any of these extents.
+  [[nodiscard]] NodeSet sources_of(const Pulls::mapped_type& wanted) const;
+  // The extents that would have fewer copies on their holders under `target`. A silent holder is taken to
+  // have its share, unless it is among the `gone`.
+  [[nodiscard]] std::size_t weakened_by(const catalog::Layout& target, const NodeSet& gone) const;
+  // The extents of which no copy was found, and that clients on the other side of a split may be reading:
+  // a holder is among the nodes that `cut_off` gives, if it has to be asked. 0 if a move would bring back an
+  // extent that no client can reach. If it would bring back one whose holders are both silent, only other
+  // such extents count.
+  [[nodiscard]] std::size_t hidden_by_a_move(const std::function<NodeSet()>& cut_off) const;
+  // The nodes that have a copy which `target` does not give them.
+  [[nodiscard]] NodeSet strays_of(const catalog::Layout& target) const;
+  // The extents that a holder has not confirmed.
+  [[nodiscard]] catalog::ExtentList unconfirmed() const;
+  // Those of which the last of `nodes` must keep its spare, though it is short of room. It need not if the
+  // holders and the nodes before it have two copies that are not at risk, unless those are all in one other
+  // rack. So, whichever of the nodes free theirs, two copies stay, and two racks if there were two.
+  [[nodiscard]] catalog::ExtentList still_needed(std::span<const NodeId> nodes,
+                                                 const std::function<std::uint32_t(NodeId)>& rack_of) const;
+  // The nodes that have a spare of one of the extents.
+  [[nodiscard]] NodeSet with_spares_of(const catalog::ExtentList& extents) const;
+  // Of the silent nodes, the `away` are expected back, and the `lost` have not been forgotten. The `diskless`
+  // answer, but cannot read their disks. Any of the `strays` may have any extent.
+  [[nodiscard]] Condition condition(const NodeSet& away = {}, const NodeSet& lost = {},
+                                    const NodeSet& diskless = {}, const NodeSet& strays = {}) const;
+
+ private:
+  using Spare = std::pair<ExtentId, NodeId>;
+
+  [[nodiscard]] std::span<const Spare> spares_of(ExtentId extent) const;
+  [[nodiscard]] bool has(NodeId node, ExtentId extent) const;
+  [[nodiscard]] bool serves(NodeId node, ExtentId extent) const;  // Be it from a copy that is at risk.
+
+  VersionId id_;
+  geometry::Shape shape_;
+  std::shared_ptr<const catalog::Placement> placement_;
+  NodeSet answered_;
+  NodeSet lacking_;
+  std::vector<std::uint8_t> held_;    // By extent: bit k is set if holder k has confirmed its copy.
+  std::vector<std::uint8_t> served_;  // The same, and for the copies that are at risk.
+  std::vector<Spare> spares_;         // Sorted.
+  std::set<Spare> spares_at_risk_;
+};
+
+}  // namespace microtome::control

@@ -1,0 +1,240 @@
+#include "control/repair/filler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace microtome::control {
+namespace {
+
+constexpr Duration kTurn = 60s;
+constexpr Duration kSurveyTime = 10s;
+constexpr Duration kFillTime = 120s;  // A call to a frozen node fails much sooner.
+constexpr Duration kCheckInterval = 500ms;
+constexpr std::size_t kOrderExtents = 32768;  // More than a node copies in one call.
+
+// A node is passed over once it has failed every call for this long, or has been copying for this long at a
+// fraction of the others' pace.
+constexpr Duration kPatience = 10s;
+constexpr double kStragglerPace = 0.1;
+constexpr std::size_t kUnseenExtents = 128;  // About so many may be copied and not yet reported.
+
+double per_second(std::size_t extents, Duration time) {
+  return static_cast<double>(extents) / std::chrono::duration<double>(std::max<Duration>(time, 1ms)).count();
+}
+
+}  // namespace
+
+// One node's part of a round.
+struct Filler::Transfer {
+  // The next extents to ask for.
+  [[nodiscard]] std::vector<catalog::Pull> next() const {
+    std::vector<catalog::Pull> pulls;
+    std::size_t skip = tried;
+    std::size_t room = kOrderExtents;
+    for (const auto& [source, extents] : *sources) {
+      const auto rest = std::span(extents.ids).subspan(std::min(skip, extents.ids.size()));
+      const auto part = rest.first(std::min(room, rest.size()));
+      skip -= extents.ids.size() - rest.size();
+      room -= part.size();
+      if (!part.empty()) pulls.push_back({source, {{part.begin(), part.end()}}});
+    }
+    return pulls;
+  }
+
+  const Pulls::mapped_type* sources = nullptr;
+  std::size_t total = 0;
+  std::size_t tried = 0;
+  std::optional<Time> ended;
+};
+
+Filler::Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
+               std::atomic<std::uint64_t>& copied, std::function<bool()> current)
+    : context_(context),
+      audit_(audit),
+      record_(record),
+      copied_(copied),
+      current_(std::move(current)),
+      end_(context.runtime.now() + kTurn) {}
+
+Copies Filler::survey(const NodeSet& afresh) {
+  const auto version = catalog::Placed::of(record_);
+  std::map<NodeId, Duration> waits;
+  std::map<NodeId, Holding> found;
+  audit_.with([&](Mirror& mirror) {
+    const ScanState& scan = mirror.scan(record_);
+    const bool current = scan.id == version.id && *scan.layout == version.layout;
+    for (const auto& [id, node] : mirror.nodes) {
+      if (!node.up) continue;
+      const bool audited =
+          current && node.audited >= scan.serial && node.audit_stamp == node.vitals.loss_stamp;
+      if (audited && !afresh.contains(id) && !scan.missing.contains(id) && !scan.spares.contains(id)) {
+        found.try_emplace(id);
+      } else {
+        waits[id] = node.failing_since.contains(Call::survey) ? kSilence : kSurveyTime;
+      }
+    }
+  });
+  found.merge(locate(context_, {version}, waits));
+  for (const auto& [node, wait] : waits) note_answer(node, Call::survey, found.contains(node));
+  return {version, found};
+}
+
+NodeSet Filler::takers(NodeSet nodes) {
+  audit_.with([&](const Mirror& mirror) {
+    std::erase_if(nodes, [&](NodeId node) { return !mirror.node(node).takes(context_.runtime.now()); });
+  });
+  return nodes;
+}
+
+// Each round starts from what the nodes say that they have, since reading a copy can show that it is bad.
+Result<Copies> Filler::fill(const catalog::Layout& target, NodeSet nodes, NodeSet afresh) {
+  bool relayed = false;
+  for (std::vector<Pulls> tried;;) {
+    Copies copies = survey(afresh);
+    Pulls pulls = copies.pulls(target, takers(nodes), tried);
+    if (pulls.empty() && !tried.empty() && !std::exchange(relayed, true)) {
+      pulls = relay(copies, target, takers(nodes));
+      for (const auto& [node, sources] : pulls) afresh.insert(node);
+    }
+    if (pulls.empty()) {
+      // One bad source can fail any node. One that fails with several sources is probably cut off itself.
+      for (const auto& [node, left] : tried.empty() ? Pulls() : copies.pulls(target, takers(nodes))) {
+        if (copies.sources_of(left).size() > 1 && !blames_another(node))
+          note_answer(node, Call::fetch, false);
+      }
+      return copies;
+    }
+    // There may not be room for all.
+    if (Pulls urgent = copies.most_urgent(pulls); !urgent.empty()) pulls = std::move(urgent);
+    for (const NodeId node : MT_TRY(pull(pulls, target.members.size()))) nodes.erase(node);
+    tried.push_back(std::move(pulls));
+  }
+}
+
+// The link between a taker and the only source may be what has failed. A third node then takes a spare, which
+// is the taker's next source. It is chosen afresh in each job, since its own link may be no better.
+Pulls Filler::relay(const Copies& copies, const catalog::Layout& target, const NodeSet& nodes) {
+  Pulls relayed;
+  for (const auto& [taker, failed] : copies.most_urgent(copies.pulls(target, nodes))) {
+    NodeSet others = takers(nodes_of(target));  // A small scan may be shared by those two alone.
+    for (const NodeId source : copies.sources_of(failed)) others.erase(source);
+    std::erase_if(others, [&](NodeId node) {
+      return node == taker || relayed.contains(node) || !copies.answered().contains(node);
+    });
+    if (others.empty()) continue;
+    const auto choice = static_cast<std::ptrdiff_t>(context_.runtime.random() % others.size());
+    relayed[*std::next(others.begin(), choice)] = failed;
+  }
+  return relayed;
+}
+
+Result<NodeSet> Filler::pull(const Pulls& pulls, std::size_t nodes) {
+  const auto view = context_.view.get();
+  const Time start = context_.runtime.now();
+  auto calls = context_.calls();
+  std::map<NodeId, Transfer> transfers;
+  const auto ask = [&](NodeId node) {
+    calls.start(view->peer(node), "version.fill",
+                catalog::FillOrder{record_, nodes, transfers.at(node).next()}, kFillTime);
+  };
+  for (const auto& [node, sources] : pulls) {
+    Transfer& transfer = transfers[node] = {&sources};
+    for (const auto& [source, extents] : sources) transfer.total += extents.ids.size();
+    ask(node);
+  }
+  NodeSet gave_up;
+  const auto give_up = [&](NodeId node) {
+    gave_up.insert(node);
+    transfers.erase(node);
+  };
+  const auto busy = [](const auto& transfer) { return !transfer.second.ended; };
+  for (Time check = start + kCheckInterval; std::ranges::any_of(transfers, busy);) {
+    const auto answer = calls.next(check);
+    const Time now = context_.runtime.now();
+    if (answer && transfers.contains(answer->peer.id)) {
+      Transfer& transfer = transfers.at(answer->peer.id);
+      if (!take_reply(*answer, transfer)) {
+        give_up(answer->peer.id);
+      } else if (transfer.tried < transfer.total) {
+        ask(answer->peer.id);
+      } else {
+        transfer.ended = now;
+      }
+    }
+    if (now < check) continue;
+    check = now + kCheckInterval;
+    if (!current_()) return fail(Code::superseded, "the scan or the cluster has changed");
+    if (now >= end_) return fail(Code::overloaded, "other scans have their turn");
+    if (const auto node = straggler(transfers, start)) {
+      pass_over(*node, "it copies far more slowly than the others", true);
+      give_up(*node);
+    }
+  }
+  return gave_up;
+}
+
+bool Filler::take_reply(const wire::Calls::Answer& answer, Transfer& transfer) {
+  const auto reply = Context::reply_as<catalog::FillReply>(answer);
+  note_answer(answer.peer.id, Call::fill, reply.has_value());
+  if (!reply) return false;
+  if (reply->unwritable) pass_over(answer.peer.id, *reply->unwritable, false);
+  if (reply->copied > 0) note_answer(answer.peer.id, Call::fetch, true);
+  copied_ += reply->copied;
+  transfer.tried += reply->tried;
+  return !reply->unwritable && reply->tried > 0;
+}
+
+// A slow or failing source makes its takers look the same, so only one node at a time is blamed on suspicion.
+bool Filler::blames_another(NodeId node) const {
+  const Time now = context_.runtime.now();
+  return audit_.with([&](const Mirror& mirror) {
+    return std::ranges::any_of(mirror.nodes, [&](const auto& other) {
+      return other.first != node && other.second.suspected && now < other.second.passed_over_until;
+    });
+  });
+}
+
+std::optional<NodeId> Filler::straggler(const std::map<NodeId, Transfer>& transfers, Time start) const {
+  const Time now = context_.runtime.now();
+  if (now - start < kPatience || transfers.size() < 2) return std::nullopt;
+  std::vector<double> paces;
+  paces.reserve(transfers.size());
+  for (const auto& [node, transfer] : transfers)
+    paces.push_back(per_second(transfer.tried, transfer.ended.value_or(now) - start));
+  std::ranges::sort(paces);
+  for (const auto& [node, transfer] : transfers) {
+    const double at_best = per_second(std::min(transfer.total, transfer.tried + kUnseenExtents), now - start);
+    if (!transfer.ended && at_best < kStragglerPace * paces[paces.size() / 2] && !blames_another(node))
+      return node;
+  }
+  return std::nullopt;
+}
+
+void Filler::note_answer(NodeId node, Call call, bool answered) {
+  const Time now = context_.runtime.now();
+  const bool lasting = audit_.with([&](Mirror& mirror) {
+    NodeState& state = mirror.nodes[node];
+    if (answered || !state.up) {
+      state.failing_since.erase(call);
+      return false;
+    }
+    // A node that has been down since its first failure starts afresh.
+    return now - std::max(state.failing_since.try_emplace(call, now).first->second,
+                          state.since.value_or(now)) >=
+           kPatience;
+  });
+  if (lasting)
+    pass_over(node, call == Call::fetch ? "it cannot read from other nodes" : "it answers only heartbeats",
+              call == Call::fetch);
+}
+
+void Filler::pass_over(NodeId node, const std::string& why, bool on_suspicion) {
+  const bool news = audit_.with([&](Mirror& mirror) {
+    mirror.nodes[node].suspected = on_suspicion;
+    return mirror.nodes[node].pass_over(context_.runtime.now());
+  });
+  if (news) spdlog::warn("node {} is given no data for a while: {}", node, why);
+}
+
+}  // namespace microtome::control

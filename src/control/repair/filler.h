@@ -1,0 +1,52 @@
+// Has nodes copy every extent that they lack and can get, from wherever a good copy is.
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "control/repair/replica_audit.h"
+
+namespace microtome::control {
+
+// Serves one turn of one job. A node that does not take its share is passed over, and holds up no other.
+class Filler {
+ public:
+  // All must outlive it. `current` is asked twice a second, and false ends the turn as `superseded`.
+  Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
+         std::atomic<std::uint64_t>& copied, std::function<bool()> current);
+
+  // Asks the nodes that are up what they have. A node outside `afresh` is not asked if its audit is current
+  // and found exactly its share.
+  Copies survey(const NodeSet& afresh);
+  // Those of the nodes that are up and can write.
+  NodeSet takers(NodeSet nodes);
+  // Copies until each missing copy of `nodes` under `target` is made or has failed from every source. Returns
+  // where the copies then are. Fails as `overloaded` if the turn ends first.
+  Result<Copies> fill(const catalog::Layout& target, NodeSet nodes, NodeSet afresh);
+
+ private:
+  struct Transfer;
+  using Call = NodeState::Call;
+
+  // Has other nodes of `target` take the extents with one copy that those among the `nodes` could not get.
+  Pulls relay(const Copies& copies, const catalog::Layout& target, const NodeSet& nodes);
+  // Returns the nodes that gave up.
+  Result<NodeSet> pull(const Pulls& pulls, std::size_t nodes);
+  // Returns whether the node can go on.
+  bool take_reply(const wire::Calls::Answer& answer, Transfer& transfer);
+  [[nodiscard]] std::optional<NodeId> straggler(const std::map<NodeId, Transfer>& transfers,
+                                                Time start) const;
+  // Whether some other node is passed over on suspicion.
+  [[nodiscard]] bool blames_another(NodeId node) const;
+  void note_answer(NodeId node, Call call, bool answered);
+  void pass_over(NodeId node, const std::string& why, bool on_suspicion);
+
+  const Context& context_;
+  ReplicaAudit& audit_;
+  const catalog::ScanRecord& record_;
+  std::atomic<std::uint64_t>& copied_;
+  const std::function<bool()> current_;
+  const Time end_;
+};
+
+}  // namespace microtome::control

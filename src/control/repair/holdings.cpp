@@ -1,0 +1,202 @@
+#include "control/repair/holdings.h"
+
+#include <algorithm>
+
+namespace microtome::control {
+namespace {
+
+std::uint64_t hash_layout(const catalog::Layout& layout) {
+  std::uint64_t hash = 0;
+  for (const auto& member : layout.members) {
+    for (const std::uint32_t field : {member.node, member.rack, member.seat ? *member.seat + 1U : 0})
+      hash = mix64(hash + field + 1);
+  }
+  for (const NodeId founder : layout.initial_nodes) hash = mix64(hash + founder + 1);
+  return hash;
+}
+
+bool holds(const catalog::Placement& placement, NodeId node, ExtentId extent) {
+  const auto holders = placement.holders(extent);
+  return holders[0] == node || holders[1] == node;
+}
+
+}  // namespace
+
+std::uint64_t hash_shortfall(const catalog::ExtentList& unconfirmed) {
+  std::uint64_t hash = 0;
+  for (const ExtentId extent : unconfirmed.ids) hash = mix64(hash + extent + 1);
+  return hash;
+}
+
+std::map<NodeId, Holding> locate(const Context& context, LocateRequest request,
+                                 const std::map<NodeId, Duration>& waits) {
+  const auto view = context.view.get();
+  auto calls = context.calls();
+  const Json first = request;
+  for (const auto& [node, wait] : waits) calls.start(view->peer(node), "holdings.locate", first, wait);
+  std::map<NodeId, Holding> found;
+  while (const auto answer = calls.next()) {
+    const NodeId node = answer->peer.id;
+    const auto reply = Context::reply_as<LocateReply>(*answer);
+    if (!reply) {
+      found.erase(node);
+      continue;
+    }
+    std::ranges::copy(reply->holding.lacks.ids, std::back_inserter(found[node].lacks.ids));
+    std::ranges::copy(reply->holding.spares.ids, std::back_inserter(found[node].spares.ids));
+    std::ranges::copy(reply->holding.at_risk.ids, std::back_inserter(found[node].at_risk.ids));
+    request.from = reply->end;
+    if (request.from < request.version.extents())
+      calls.start(answer->peer, "holdings.locate", request, waits.at(node));
+  }
+  return found;
+}
+
+Holdings::Holdings(wire::Router& router, const Context& context, store::Store& store, VersionRecords& records)
+    : context_(context), store_(store), records_(records) {
+  const auto add = [&](const char* name, wire::Lane lane, std::function<Result<Json>(const Json&)> method) {
+    serve(router, name, wire::Role::node, lane,
+          [method = std::move(method)](const auto&, const Json& in) { return method(in); });
+  };
+  add("holdings.audit", wire::Lane::bulk,
+      [this](const Json& in) -> Result<Json> { return MT_TRY(audit(in)); });
+  add("holdings.locate", wire::Lane::bulk, [this](const Json& in) -> Result<Json> {
+    LocateReply reply = compare(in);
+    if (!reply.holding.lacks.ids.empty() || !reply.holding.spares.ids.empty() || reply.duplicates > 0) {
+      const std::scoped_lock lock(mutex_);
+      complete_.erase(in.at("version").at("id").get<VersionId>());
+    }
+    return reply;
+  });
+  add("holdings.room", wire::Lane::bulk, [this](const Json& in) -> Result<Json> {
+    const store::Held held = store_.held(in.at("id"));
+    Room room{0, held.bytes, held.extents.size() + held.at_risk.size()};
+    for (const store::DiskStatus& disk : store_.status()) room.room_bytes += disk.room_bytes;
+    return room;
+  });
+  add("holdings.claim", wire::Lane::quick,
+      [this](const Json& in) -> Result<Json> { return Json{{"ticket", MT_TRY(claim(in.at("id")))}}; });
+  add("holdings.shortfall", wire::Lane::quick, [this](const Json& in) -> Result<Json> {
+    stop_outdated_trim(in.at("id"), in.at("shortfall"));
+    return Json::object();
+  });
+  add("holdings.trim", wire::Lane::bulk, [this](const Json& in) -> Result<Json> {
+    MT_TRY(trim(in));
+    return Json::object();
+  });
+  add("holdings.discard", wire::Lane::bulk, [this](const Json& in) -> Result<Json> {
+    const auto removed = store_.remove(in.at("id"));
+    forget(in.at("id"));
+    MT_TRY(removed);
+    records_.release(in.at("id"));
+    return Json::object();
+  });
+}
+
+// Versions that matched their layouts are remembered, so a new controller's audit costs the disks nothing.
+Result<AuditReply> Holdings::audit(const AuditRequest& request) {
+  AuditReply reply{store_.loss_stamp()};
+  std::vector<std::uint64_t> hashes(request.layouts.size());
+  std::ranges::transform(request.layouts, hashes.begin(), hash_layout);
+  for (const auto& version : request.versions) {
+    if (version.layout >= hashes.size()) return fail(Code::invalid, "an audit names a layout that it lacks");
+    std::uint32_t& missing = reply.missing.emplace_back();
+    std::uint32_t& spares = reply.spares.emplace_back();
+    std::unique_lock lock(mutex_);
+    if (std::exchange(stamp_, reply.loss_stamp) != reply.loss_stamp) complete_.clear();
+    if (const auto known = complete_.find(version.id);
+        known != complete_.end() && known->second == hashes[version.layout]) {
+      continue;
+    }
+    const std::uint64_t frees = frees_;
+    lock.unlock();
+    for (LocateRequest page{{version.id, version.shape, request.layouts[version.layout]}};
+         page.from < page.version.extents();) {
+      const LocateReply found = compare(page);
+      missing += found.holding.lacks.ids.size();
+      spares += found.holding.spares.ids.size() + (page.from == 0 ? found.duplicates : 0);
+      page.from = found.end;
+    }
+    lock.lock();
+    if (missing == 0 && spares == 0 && stamp_ == reply.loss_stamp && frees_ == frees) {
+      complete_[version.id] = hashes[version.layout];
+    }
+  }
+  return reply;
+}
+
+LocateReply Holdings::compare(const LocateRequest& request) {
+  const store::Held held = store_.held(request.version.id);
+  const bool none = held.extents.empty() && held.at_risk.empty();
+  const ExtentId extents = request.version.extents();
+  if (none && !nodes_of(request.version.layout).contains(context_.self)) return {.end = extents};
+  const auto placement = request.version.placement();
+  if (none && !std::ranges::binary_search(placement->nodes(), context_.self)) return {.end = extents};
+  LocateReply reply{.end = request.from, .duplicates = static_cast<std::uint32_t>(held.duplicates)};
+  auto next = std::ranges::lower_bound(held.extents, request.from);
+  for (std::size_t listed = 0; reply.end < extents && listed < catalog::ExtentList::kMaxSent; ++reply.end) {
+    const bool has = next != held.extents.end() && *next == reply.end;
+    if (has) ++next;
+    const bool at_risk = !has && std::ranges::binary_search(held.at_risk, reply.end);
+    const auto list = [&](catalog::ExtentList& extent_list) {
+      extent_list.ids.push_back(reply.end);
+      ++listed;
+    };
+    if (!holds(*placement, context_.self, reply.end)) {
+      if (has || at_risk) list(reply.holding.spares);
+      if (at_risk) list(reply.holding.at_risk);
+    } else if (!has) {
+      list(reply.holding.lacks);
+      if (at_risk) list(reply.holding.at_risk);
+    }
+  }
+  return reply;
+}
+
+Result<std::uint64_t> Holdings::claim(VersionId id) {
+  const std::scoped_lock lock(mutex_);
+  Slot& slot = slots_.at(id % slots_.size());
+  if (slot.trimming) return fail(Code::overloaded, "node {} is still trimming", context_.self);
+  return slot.ticket = context_.runtime.random() | 1;
+}
+
+void Holdings::stop_outdated_trim(VersionId id, std::uint64_t shortfall) {
+  const std::scoped_lock lock(mutex_);
+  const Slot& slot = slots_.at(id % slots_.size());
+  if (slot.trimming == id && slot.shortfall != shortfall) slot.stop.request_stop();
+}
+
+Result<> Holdings::trim(const TrimRequest& request) {
+  const VersionId id = request.version.id;
+  const std::uint64_t ticket = request.ticket;
+  Slot& slot = slots_.at(id % slots_.size());
+  const std::stop_source stop;
+  const std::uint64_t shortfall = hash_shortfall(request.unconfirmed);
+  {
+    const std::scoped_lock lock(mutex_);
+    if (ticket == 0 || slot.ticket != ticket)
+      return fail(Code::conflict, "a later claim has voided this trim");
+    slot = {0, id, stop, shortfall};
+  }
+  const auto placement = request.version.placement();
+  const auto unconfirmed = [&](ExtentId extent) { return request.unconfirmed.contains(extent); };
+  const auto keep = [&](ExtentId extent) {
+    return holds(*placement, context_.self, extent) || unconfirmed(extent);
+  };
+  const bool keeps_none =
+      request.unconfirmed.ids.empty() && !std::ranges::binary_search(placement->nodes(), context_.self);
+  auto result = keeps_none ? store_.remove(id) : store_.trim(id, keep, unconfirmed, stop.get_token());
+  if (result && std::ranges::count(store_.versions(), id) == 0) records_.release(id);
+  forget(id);
+  const std::scoped_lock lock(mutex_);
+  slot.trimming.reset();
+  return result;
+}
+
+void Holdings::forget(VersionId id) {
+  const std::scoped_lock lock(mutex_);
+  complete_.erase(id);
+  ++frees_;
+}
+
+}  // namespace microtome::control

@@ -1,0 +1,112 @@
+// The controller's hands on a node's store: counting, trimming and discarding versions.
+#pragma once
+
+#include <array>
+#include <map>
+#include <mutex>
+#include <stop_token>
+
+#include "control/context.h"
+#include "control/names/version_records.h"
+#include "control/repair/copies.h"
+#include "store/store.h"
+
+namespace microtome::control {
+
+// Asks how many extents of its share a node lacks, and how many copies it has that it does not need.
+struct AuditRequest {
+  struct Version {
+    VersionId id = 0;
+    geometry::Shape shape;
+    std::uint32_t layout = 0;  // An index into `layouts`.
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Version, id, shape, layout)
+  };
+  std::vector<catalog::Layout> layouts;
+  std::vector<Version> versions;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditRequest, layouts, versions)
+
+struct AuditReply {
+  std::uint64_t loss_stamp = 0;  // Taken before counting.
+  std::vector<std::uint32_t> missing;
+  std::vector<std::uint32_t> spares;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditReply, loss_stamp, missing, spares)
+
+// Asks which extents those are, for one version.
+struct LocateRequest {
+  catalog::Placed version;
+  ExtentId from = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocateRequest, version, from)
+
+struct LocateReply {
+  Holding holding;
+  ExtentId end = 0;              // It says nothing of the extents from here on.
+  std::uint32_t duplicates = 0;  // Of the whole version. See store::Held.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocateReply, holding, end, duplicates)
+
+// Stands for the set of a version's extents that are not on both of their holders.
+std::uint64_t hash_shortfall(const catalog::ExtentList& unconfirmed);
+
+// Asks the nodes at once, waiting as long as `waits` says for each. Returns the answers that are complete.
+std::map<NodeId, Holding> locate(const Context& context, LocateRequest request,
+                                 const std::map<NodeId, Duration>& waits);
+
+// The reply of holdings.room.
+struct Room {
+  std::uint64_t room_bytes = 0;  // What the node can take before it is full.
+  std::uint64_t held_bytes = 0;  // Of the version that was named.
+  std::uint64_t held_extents = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Room, room_bytes, held_bytes, held_extents)
+
+// Frees what a node has outside its share.
+struct TrimRequest {
+  catalog::Placed version;
+  catalog::ExtentList unconfirmed;  // These stay.
+  std::uint64_t ticket = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TrimRequest, version, unconfirmed, ticket)
+
+// Serves holdings.audit, .locate, .room, .claim, .trim and .discard. Thread-safe.
+//
+// A trim needs the ticket from the node's latest claim of that version. A controller claims, confirms in the
+// catalog that no move is announced, and then trims. A move is announced, then claims, and then copies. So a
+// trim that was decided before a move either ends before the move's claim or is refused, however late it is.
+// In the same way, a trim may count on a spare only if it has claimed that spare's node.
+// No claim is granted while a trim runs. A trim can take minutes, and relies on what the holders had at its
+// start. So a repair tells the nodes which extents are short of copies now, and a trim stops if that has
+// changed.
+class Holdings {
+ public:
+  Holdings(wire::Router& router, const Context& context, store::Store& store, VersionRecords& records);
+
+ private:
+  // Versions share slots. That can only refuse a trim, which is then tried again.
+  struct Slot {
+    std::uint64_t ticket = 0;
+    std::optional<VersionId> trimming{};
+    std::stop_source stop{std::nostopstate};  // Of that trim.
+    std::uint64_t shortfall = 0;              // When that trim began.
+  };
+
+  Result<AuditReply> audit(const AuditRequest& request);
+  LocateReply compare(const LocateRequest& request);
+  Result<std::uint64_t> claim(VersionId id);
+  void stop_outdated_trim(VersionId id, std::uint64_t shortfall);
+  Result<> trim(const TrimRequest& request);
+  void forget(VersionId id);
+
+  const Context& context_;
+  store::Store& store_;
+  VersionRecords& records_;
+  std::mutex mutex_;
+  std::array<Slot, 256> slots_{};
+  std::uint64_t stamp_ = 0;
+  std::uint64_t frees_ = 0;                      // Counts trims and discards, to spot one during an audit.
+  std::map<VersionId, std::uint64_t> complete_;  // Under `stamp_`: the hash of a layout that it matched.
+};
+
+}  // namespace microtome::control

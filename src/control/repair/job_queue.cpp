@@ -1,0 +1,88 @@
+#include "control/repair/job_queue.h"
+
+#include <algorithm>
+
+namespace microtome::control {
+namespace {
+
+constexpr Duration kMirrorLag = 700ms;  // The time for a job's own writes to reach the planner.
+constexpr int kMaxDoublings = 4;
+constexpr int kFailuresWhenStuck = 4;
+
+JobQueue::Pool pool_of(ControllerJob::Kind kind) {
+  if (kind == ControllerJob::Kind::place) return JobQueue::Pool::copying;
+  const bool frees = kind == ControllerJob::Kind::trim || kind == ControllerJob::Kind::reclaim ||
+                     kind == ControllerJob::Kind::make_room;
+  return frees ? JobQueue::Pool::freeing : JobQueue::Pool::bookkeeping;
+}
+
+}  // namespace
+
+void JobQueue::refill(std::vector<ControllerJob> jobs, Time now) {
+  const std::scoped_lock lock(mutex_);
+  waiting_.clear();
+  planned_ = jobs.size();
+  decltype(resting_) still_resting;
+  std::vector<std::pair<std::pair<bool, double>, ControllerJob*>> ranked;
+  for (ControllerJob& job : jobs) {
+    const auto kept = still_resting.insert(resting_.extract({job.kind, job.subject}));
+    const Rest rest = kept.inserted ? kept.position->second : Rest{};
+    ranked.emplace_back(std::pair(rest.failures > 0, -job.danger / (1 + rest.turns)), &job);
+  }
+  std::ranges::sort(ranked);
+  for (const auto& [rank, job] : ranked) waiting_[pool_of(job->kind)].push_back(std::move(*job));
+  std::erase_if(resting_,
+                [&](const auto& rest) { return rest.second.failures > 0 || rest.second.until <= now; });
+  resting_.merge(still_resting);
+}
+
+std::optional<ControllerJob> JobQueue::take(Pool pool, Time now) {
+  const std::scoped_lock lock(mutex_);
+  for (auto& waiting = waiting_[pool]; !waiting.empty();) {
+    ControllerJob job = std::move(waiting.front());
+    waiting.pop_front();
+    const auto rest = resting_.find({job.kind, job.subject});
+    if (rest != resting_.end() && now < rest->second.until) continue;
+    if (running_.try_emplace(job.key(), job.kind).second) return job;
+  }
+  return std::nullopt;
+}
+
+bool JobQueue::finish(const ControllerJob& job, const Result<>& outcome, Time now) {
+  const std::scoped_lock lock(mutex_);
+  running_.erase(job.key());
+  Rest& rest = resting_[{job.kind, job.subject}];
+  if (outcome || outcome.error().code == Code::superseded || outcome.error().code == Code::conflict) {
+    rest = {now + kMirrorLag};
+    return false;
+  }
+  if (job.kind == ControllerJob::Kind::place && outcome.error().code == Code::overloaded) {
+    rest = {.until = now + kMirrorLag, .turns = rest.turns + 1};
+    return false;
+  }
+  if (job.kind == ControllerJob::Kind::trim && outcome.error().code == Code::overloaded) {
+    rest = {now + (kMirrorLag * (1 << kMaxDoublings))};
+    return false;
+  }
+  rest.until = now + kMirrorLag * (1 << std::min(rest.failures, kMaxDoublings));
+  rest.error = fmt::format("{}: {}", dump(job.subject), outcome.error().message);
+  return ++rest.failures == 1;
+}
+
+Json JobQueue::progress() const {
+  const std::scoped_lock lock(mutex_);
+  std::size_t failing = 0;
+  std::size_t stuck = 0;
+  Json error;
+  for (const auto& [job, rest] : resting_) {
+    if (rest.failures > 0 && ++failing == 1) error = rest.error;
+    if (rest.failures >= kFailuresWhenStuck && ++stuck == 1) error = rest.error;
+  }
+  return {{"jobs", planned_},
+          {"running", running_.size()},
+          {"failing", failing},
+          {"stuck", stuck},
+          {"error", error}};
+}
+
+}  // namespace microtome::control

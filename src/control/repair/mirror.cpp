@@ -1,0 +1,186 @@
+#include "control/repair/mirror.h"
+
+#include <algorithm>
+
+#include "geometry/grid.h"
+
+namespace microtome::control {
+namespace {
+
+constexpr Duration kShortestPassOver = 30s;
+constexpr Duration kLongestPassOver = 1h;
+
+std::shared_ptr<const catalog::Layout> share(std::vector<std::weak_ptr<const catalog::Layout>>& known,
+                                             const catalog::Layout& layout) {
+  for (const auto& candidate : known) {
+    if (auto shared = candidate.lock(); shared && *shared == layout) return shared;
+  }
+  std::erase_if(known, [](const auto& candidate) { return candidate.expired(); });
+  auto shared = std::make_shared<const catalog::Layout>(layout);
+  known.push_back(shared);
+  return shared;
+}
+
+// `record` is null for a tombstone.
+void place(Mirror& mirror, const std::string& subject, const catalog::ScanRecord* record,
+           const Whereabouts& where, Time now) {
+  ScanState& scan = mirror.scans[subject];
+  const auto layout = record != nullptr ? share(mirror.layouts, record->layout) : nullptr;
+  const VersionId id = record != nullptr ? record->id() : 0;
+  const bool placed_anew = layout != scan.layout || id != scan.id;
+  if (placed_anew || (scan.target != nullptr) != where.target.has_value()) scan.placed = now;
+  scan.layout = layout;
+  if (std::exchange(scan.id, id) != id) scan.lost_extents = 0;
+  scan.shape = record != nullptr ? record->shape() : geometry::Shape{};
+  scan.extents = record != nullptr ? geometry::extent_count(scan.shape) : 0;
+  scan.target = where.target ? share(mirror.layouts, *where.target) : nullptr;
+  scan.strays.assign(where.strays.begin(), where.strays.end());
+  if (placed_anew) {
+    scan.holders = record != nullptr ? record->placement()->nodes() : std::vector<NodeId>();
+    scan.missing.clear();
+    scan.spares.clear();
+    scan.stall.reset();
+    mirror.reaudit(subject);
+  }
+  mirror.attention.insert(subject);
+}
+
+void place_deleted(Mirror& mirror, const ScanEntry& entry, Time now) {
+  const CommitRecord& commit = entry.commit;
+  auto extracted = mirror.deletions.extract(commit.name);
+  const std::vector<Deletion> before = extracted ? std::move(extracted.mapped()) : std::vector<Deletion>();
+  for (const Deleted& old : commit.deleted) {
+    const VersionId id = old.record.id();
+    const Deletion news{id, old.record.info.version, now,
+                        old.own_clock ? std::nullopt : std::optional(old.unix_ms)};
+    const auto known = std::ranges::find_if(
+        before, [&](const Deletion& one) { return one.id == id && one.version == news.version; });
+    mirror.deletions[commit.name].push_back(known == before.end() ? news : *known);
+    if (commit.stored(id) != &old.record) continue;
+    const std::string subject = deleted_subject(commit.name, id);
+    const auto where = entry.whereabouts.find(id);
+    place(mirror, subject, &old.record, where == entry.whereabouts.end() ? Whereabouts() : where->second,
+          now);
+    mirror.scans[subject].rank = commit.rank();
+    mirror.scans[subject].deleted_stamp_ms = old.stamp_ms;
+  }
+  for (const Deletion& one : before) {
+    if (commit.stored(one.id) != nullptr && !commit.is_current(one.id)) continue;
+    const std::string subject = deleted_subject(commit.name, one.id);
+    mirror.by_serial.erase(mirror.scan(subject).serial);
+    mirror.attention.erase(subject);
+    mirror.scans.erase(subject);
+  }
+}
+
+}  // namespace
+
+bool names_node(const catalog::Layout& layout, NodeId node) {
+  return std::ranges::binary_search(layout.members, node, {}, &catalog::Layout::Member::node);
+}
+
+bool ScanState::may_be_mended() const {
+  std::uint64_t copies = 0;
+  for (const auto& [node, count] : missing) copies += count;
+  const auto unexpected = [&](const auto& spare) { return !std::ranges::binary_search(strays, spare.first); };
+  return copies > 0 && (copies != 2 * lost_extents || std::ranges::any_of(spares, unexpected));
+}
+
+bool NodeState::pass_over(Time now) {
+  if (now < passed_over_until) return false;
+  const bool again = passed_over_for > 0s && now - passed_over_until < kLongestPassOver;
+  passed_over_for = again ? std::min(2 * passed_over_for, kLongestPassOver) : kShortestPassOver;
+  passed_over_until = now + passed_over_for;
+  return true;
+}
+
+Result<> Mirror::apply(const catalog::Entry& entry, Time now) {
+  const std::string& key = entry.key;
+  if (entry.value.empty()) {
+    pending.erase(key);
+    garbage.erase(key);
+  } else if (key.starts_with(key::kScans)) {
+    apply_scan(MT_TRY(parse_row<ScanEntry>(entry)).value, now);
+  } else if (key.starts_with(key::kPending)) {
+    pending[key] = {MT_TRY(parse_row<Pending>(entry)), now};
+  } else if (key.starts_with(key::kGarbage)) {
+    auto row = MT_TRY(parse_row<Garbage>(entry));
+    garbage.try_emplace(key, Aged<Garbage>{{}, now}).first->second.row = std::move(row);
+  } else if (key.starts_with(key::kMembers)) {
+    const auto row = MT_TRY(parse_row<Member>(entry));
+    members[row.value.id] = row;
+  } else if (key.starts_with(key::kDecisions)) {
+    decisions[key] = MT_TRY(parse_row<Decision>(entry));
+  } else if (key == key::kMeta) {
+    meta = MT_TRY(parse_row<Meta>(entry));
+  }
+  return {};
+}
+
+void Mirror::apply_scan(const ScanEntry& entry, Time now) {
+  const CommitRecord& commit = entry.commit;
+  ScanState& scan = scans[commit.name];
+  scan.replicated = entry.replicated && !commit.renaming();
+  scan.ended = commit.ended;
+  scan.former_imports = commit.former_imports;
+  scan.replicas.assign(entry.replicas.begin(), entry.replicas.end());
+  scan.attributes = commit.record ? PackedAttributes(commit.record->info.attributes) : PackedAttributes();
+  if (scan.rebalance != entry.wants_rebalance()) {
+    scan.stall.reset();
+    scan.rebalance_refused = false;
+  }
+  scan.rebalance = entry.wants_rebalance();
+  place(*this, commit.name, commit.record ? &*commit.record : nullptr, {entry.target, entry.strays}, now);
+  if (std::exchange(scan.rank, commit.rank()).layout_epoch != commit.rank().layout_epoch)
+    reaudit(commit.name);
+  place_deleted(*this, entry, now);
+}
+
+void Mirror::reaudit(const std::string& subject) {
+  ScanState& state = scan(subject);
+  by_serial.erase(state.serial);
+  state.serial = ++last_serial;
+  if (state.layout) by_serial[state.serial] = subject;
+}
+
+ScanState& Mirror::scan(const std::string& subject) {
+  const auto found = scans.find(subject);
+  return found == scans.end() ? blank = {} : found->second;
+}
+
+ScanState& Mirror::scan(const catalog::ScanRecord& record) {
+  ScanState& current = scan(record.info.name);
+  return current.id == record.id() ? current : scan(deleted_subject(record.info.name, record.id()));
+}
+
+void Mirror::date_deletions(std::int64_t agreed_ms, Time now) {
+  for (auto& [name, list] : deletions) {
+    for (Deletion& one : list) {
+      if (const auto then_ms = std::exchange(one.unix_ms, std::nullopt))
+        one.since = std::min<Time>(one.since, now - (1ms * (agreed_ms - *then_ms)));
+    }
+  }
+}
+
+void Mirror::enter(std::uint64_t catalog_epoch) {
+  if (std::exchange(epoch, catalog_epoch) == catalog_epoch) return;
+  proven = false;
+  for (auto& [id, node] : nodes) node.survey_stamp.reset();
+}
+
+std::uint64_t Mirror::findings(const ScanState& scan) const {
+  std::uint64_t digest = 0;
+  for (const auto* counts : {&scan.missing, &scan.spares}) {
+    for (const auto& [id, count] : *counts) digest = mix64(mix64(digest + id + node(id).audit_stamp) + count);
+    ++digest;
+  }
+  return digest;
+}
+
+const NodeState& Mirror::node(NodeId id) const {
+  static const NodeState kUnknown;
+  const auto found = nodes.find(id);
+  return found == nodes.end() ? kUnknown : found->second;
+}
+
+}  // namespace microtome::control

@@ -1,0 +1,148 @@
+// A compact copy of the catalog, with what is known of the nodes. It only tells the controller what to look
+// at: each job reads the catalog afresh. Plain data, with no locks, clock or I/O.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/attributes.h"
+#include "control/kv/table.h"
+#include "control/members/vitals.h"
+#include "control/repair/copies.h"
+
+namespace microtome::control {
+
+// Repair has done what it can for a version, and looks again only when its circumstances change or time is
+// up.
+struct Stall {
+  std::uint64_t circumstances = 0;
+  Time until;
+  std::string reason;  // Empty if nothing is wrong, as when a move waits for room that is about to be freed.
+};
+
+// The mirror files a name and its current version under the name, and the extents of a deleted version under
+// NAME/ID. Either is a subject.
+inline std::string name_in(const std::string& subject) { return subject.substr(0, subject.find('/')); }
+inline std::string deleted_subject(const std::string& name, VersionId id) {
+  return fmt::format("{}/{:016x}", name, id);
+}
+
+// One of CommitRecord::deleted.
+struct Deletion {
+  VersionId id = 0;
+  std::uint64_t version = 0;
+  // When the mirror first saw it. Mirror::date_deletions moves that back, once, by `unix_ms`. From then on
+  // only the monotonic clock counts, so a clock that is set ahead ends no undo.
+  Time since;
+  std::optional<std::int64_t> unix_ms;
+};
+
+struct ScanState {
+  [[nodiscard]] catalog::Placed version() const { return {id, shape, *layout}; }
+  // Whether the audits show more missing than the two copies of each lost extent, or a copy that is news.
+  [[nodiscard]] bool may_be_mended() const;
+
+  Rank rank;
+  std::optional<std::int64_t>
+      deleted_stamp_ms;      // See Deleted::stamp_ms. If it is set, the next six are unused.
+  bool replicated = false;   // And no rename is under way.
+  bool commit_lost = false;  // One of the metadata replicas lacks the commit record.
+  std::vector<NodeId> replicas;
+  std::vector<VersionId> ended;  // See CommitRecord.
+  std::vector<std::uint64_t> former_imports;
+  PackedAttributes attributes;
+
+  std::shared_ptr<const catalog::Layout> layout;  // Null for a tombstone. Equal layouts are shared.
+  VersionId id = 0;
+  geometry::Shape shape;
+  std::uint32_t extents = 0;
+  std::vector<NodeId> holders;                    // See Placement::nodes.
+  std::shared_ptr<const catalog::Layout> target;  // Null unless a move is announced.
+  bool rebalance = false;
+  bool rebalance_refused = false;  // Since it was asked for, it has once found no room.
+  std::vector<NodeId> strays;
+  Time placed;                              // When the layout or the move last changed.
+  std::uint64_t serial = 0;                 // Its place in the order of audits.
+  std::map<NodeId, std::uint32_t> missing;  // Extents that a node lacked at its last audit.
+  std::map<NodeId, std::uint32_t> spares;   // Those that it had outside its share.
+  std::uint64_t lost_extents = 0;  // Of which repair last found no copy, once it had made all the others.
+  std::optional<Stall> stall;
+  std::uint64_t trimmed =
+      0;  // The findings when it was last trimmed. A disk that is read-only keeps its spares.
+  Condition condition;
+  std::uint64_t assessed = 0;  // A digest of the audits and the silent nodes that `condition` follows from.
+};
+
+struct NodeState {
+  enum class Call : std::uint8_t { survey, fill, fetch };
+
+  // Whether it can be given extents to store.
+  [[nodiscard]] bool takes(Time now) const { return up && vitals.writable && now >= passed_over_until; }
+  // Gives it none for a while, and for longer each time that it soon fails again. False if that was so
+  // already.
+  bool pass_over(Time now);
+
+  Time passed_over_until;
+  Duration passed_over_for{};
+  bool suspected = false;  // It was passed over for what may be the fault of its sources.
+  std::map<Call, Time> failing_since;
+  std::uint64_t booked_bytes = 0;  // See Booking.
+  bool up = false;
+  std::optional<Time> since;  // When `up` last changed. Absent before the first heartbeat.
+  Vitals vitals;
+  std::uint64_t audit_stamp = 0;
+  std::uint64_t audited = 0;                  // Under that loss stamp, every scan up to this serial.
+  std::uint64_t audit_cursor = 0;             // How far the present pass has got, under any stamp.
+  bool settled = false;                       // A newcomer, and no commit record is waiting to be moved.
+  std::optional<std::uint64_t> survey_stamp;  // The loss stamp under which its commit records were compared.
+};
+
+template <class T>
+struct Aged {
+  Row<T> row;
+  Time since;
+};
+
+struct Mirror {
+  // Takes in one key of the catalog. An empty value is a deletion.
+  Result<> apply(const catalog::Entry& entry, Time now);
+  void apply_scan(const ScanEntry& entry, Time now);
+  // Queues the version for an audit on all of its nodes, and has their records brought up to date.
+  void reaudit(const std::string& subject);
+  // A blank state if the subject has gone, as a deleted version does.
+  ScanState& scan(const std::string& subject);
+  ScanState& scan(const catalog::ScanRecord& record);
+  // `agreed_ms` is the time by most nodes' clocks.
+  void date_deletions(std::int64_t agreed_ms, Time now);
+  // Notes the catalog's epoch. In a new one the commit records must be compared again.
+  void enter(std::uint64_t catalog_epoch);
+
+  [[nodiscard]] bool sound() const {
+    return meta.exists() && meta.value.format <= kCatalogFormat && !meta.value.behind;
+  }
+  [[nodiscard]] const NodeState& node(NodeId id) const;
+  // Changes with what the audits have found of the scan.
+  [[nodiscard]] std::uint64_t findings(const ScanState& scan) const;
+
+  Row<Meta> meta;
+  std::uint64_t epoch = 0;  // See Kv::epoch.
+  bool proven = false;      // In this epoch, the catalog is known to have forgotten nothing.
+  Runs recorded_runs;       // As this controller last wrote them.
+  std::map<NodeId, Row<Member>> members;
+  std::map<std::string, Row<Decision>> decisions;          // By key.
+  std::map<std::string, ScanState> scans;                  // By subject.
+  ScanState blank;                                         // What `scan` returns for a subject that has gone.
+  std::map<std::string, std::vector<Deletion>> deletions;  // By name, for those that have any.
+  std::map<std::string, Aged<Pending>> pending;            // By key, aged from the last renewal.
+  std::map<std::string, Aged<Garbage>> garbage;            // By key, aged from first sight.
+  std::map<NodeId, NodeState> nodes;
+  std::map<std::uint64_t, std::string> by_serial;
+  std::uint64_t last_serial = 0;
+  std::set<std::string> attention;  // The names that may need work. The rest cost nothing on a tick.
+  std::uint64_t outlook = 0;        // A digest of the nodes' states when every name last got attention.
+  std::vector<std::weak_ptr<const catalog::Layout>> layouts;
+};
+
+bool names_node(const catalog::Layout& layout, NodeId node);
+
+}  // namespace microtome::control

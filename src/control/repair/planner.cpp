@@ -1,0 +1,229 @@
+#include "control/repair/planner.h"
+
+#include <algorithm>
+
+#include "catalog/sides.h"
+
+namespace microtome::control {
+namespace {
+
+// A node that has come up is given data only after this long, so that nodes added together move data once.
+constexpr Duration kSettleTime = 2s;
+
+}  // namespace
+
+Planner::Planner(Mirror& mirror, const ClusterView& view, Time now)
+    : mirror_(mirror), view_(view), now_(now), outlook_(view.digest) {
+  for (const auto& [id, member] : view.members) {
+    const NodeState& node = mirror.node(id);
+    if (!node.up && member.duty != Duty::forgotten) down_.insert(id);
+    if (down_.contains(id) || node.vitals.read_only) unable_to_keep_.insert(id);
+    const bool settled = node.up && node.since && now - *node.since >= kSettleTime;
+    const bool open = settled && node.takes(now) && member.duty == Duty::active && !member.lost;
+    if (open) open_[group_of(id)].push_back({id, member.rack});
+    outlook_ = mix64(outlook_ + (node.takes(now) ? 1 : 0) + (open ? 2 : 0) + (node.vitals.read_only ? 4 : 0) +
+                     mix64(node.since.value_or(Time()).time_since_epoch().count()));
+  }
+  verified_ = verified();
+}
+
+bool Planner::verified() const {
+  const auto unseen = [&](const auto& entry) {
+    const Member& member = entry.second;
+    const bool expected = (member.duty == Duty::active || member.duty == Duty::draining) && !member.lost;
+    return expected && !mirror_.node(member.id).survey_stamp;
+  };
+  return mirror_.sound() && std::ranges::count_if(view_.members, unseen) <= 1;
+}
+
+std::uint32_t Planner::rack_of(NodeId node) const {
+  const auto member = view_.members.find(node);
+  return member == view_.members.end() ? 0 : member->second.rack;
+}
+
+bool Planner::all_up(const catalog::Layout& layout) const {
+  return std::ranges::all_of(layout.members,
+                             [&](const auto& member) { return mirror_.node(member.node).up; });
+}
+
+void Planner::follow_racks(catalog::Layout& layout) const {
+  for (auto& member : layout.members) {
+    const catalog::Layout::Member racked{member.node, rack_of(member.node)};
+    if (member.rack != (member.seat ? catalog::side_of(racked) : racked.rack)) member = racked;
+  }
+}
+
+void Planner::add_open_nodes(catalog::Layout& layout, NodeId group, const NodeSet& unfit) const {
+  const auto add = [&](const std::vector<catalog::Layout::Member>& nodes) {
+    NodeSet skip = nodes_of(layout);
+    skip.insert(unfit.begin(), unfit.end());
+    std::ranges::copy_if(nodes, std::back_inserter(layout.members),
+                         [&](const auto& node) { return !skip.contains(node.node); });
+  };
+  if (const auto own = open_.find(group); own != open_.end()) add(own->second);
+  if (layout.members.size() < 2 && !open_.empty()) {  // Its group is gone, so it moves to the largest.
+    layout.members.clear();
+    add(std::ranges::max_element(open_, {}, [](const auto& other) { return other.second.size(); })->second);
+  }
+  std::ranges::sort(layout.members, {}, &catalog::Layout::Member::node);
+}
+
+catalog::Layout Planner::wanted(const catalog::Layout& layout, bool afresh, const NodeSet& unfit) const {
+  const auto leaves = [&](const catalog::Layout::Member& placed) {
+    const auto member = view_.members.find(placed.node);
+    if (member == view_.members.end()) return false;
+    return mirror_.node(placed.node).up ? member->second.duty > Duty::active : !member->second.serves();
+  };
+  catalog::Layout wanted = layout;
+  const bool repairs = std::erase_if(wanted.members, [&](const auto& placed) {
+                         return !mirror_.node(placed.node).up && leaves(placed);
+                       }) > 0;
+  if (!repairs && !all_up(layout)) return layout;  // It will be back, or lost, soon.
+  std::erase_if(wanted.members, [&](const auto& placed) { return unfit.contains(placed.node); });
+  const bool reshapes = !repairs || wanted.members.size() < 2;
+  if (reshapes) {
+    std::erase_if(wanted.members, leaves);
+    follow_racks(wanted);
+    add_open_nodes(wanted, group_of(layout.members.front().node), unfit);
+  }
+  if (wanted.members.size() < 2) return layout;
+  if (!reshapes || !(afresh || wanted.outgrown())) {
+    if (!layout.has_sides()) return wanted;
+    if (auto sided = catalog::keeping_sides(wanted)) return *std::move(sided);
+  }
+  for (auto& member : wanted.members) member = {member.node, rack_of(member.node)};
+  return catalog::founded_on(std::move(wanted.members));
+}
+
+// Metadata replicas that are only down or read-only stay metadata replicas, so that a reboot rewrites
+// nothing.
+bool Planner::needs_replicating(const std::string& name, const ScanState& scan) const {
+  if (!scan.replicated || scan.commit_lost) return true;
+  NodeSet skip = unable_to_keep_;
+  for (const NodeId node : scan.replicas) skip.erase(node);
+  const auto replicas = view_.replicas(name, kMetadataReplicas, skip);
+  return replicas.size() >= 2 && !std::ranges::is_permutation(replicas, scan.replicas);
+}
+
+// How many of its nodes are short of copies, since the odds of a loss grow with the square of that.
+// Among equals, the smallest goes first and is safe soonest. Extents that are lost are in no more danger.
+double Planner::danger(const ScanState& scan) const {
+  const bool mendable = scan.may_be_mended();
+  const auto short_of_copies = std::ranges::count_if(scan.holders, [&](NodeId node) {
+    return !mirror_.node(node).up || (mendable && scan.missing.contains(node));
+  });
+  const double danger = static_cast<double>(short_of_copies) + (1.0 / (scan.extents + 1));
+  return scan.deleted_stamp_ms ? danger / (2 * kGroupNodes) : danger;  // After every scan that is short.
+}
+
+bool Planner::needs_placing(const ScanState& scan) {
+  const auto [moves, first] = moves_.try_emplace({scan.layout.get(), scan.rebalance});
+  if (first) moves->second = wanted(*scan.layout, scan.rebalance) != *scan.layout;
+  const auto refillable = [&](const auto& missing) { return mirror_.node(missing.first).up; };
+  const bool cancels = scan.target && all_up(*scan.layout);
+  return moves->second || cancels || std::ranges::any_of(scan.missing, refillable);
+}
+
+bool Planner::plan_scan(const std::string& name, ScanState& scan, std::vector<ControllerJob>& jobs) {
+  const bool marking = !scan.deleted_stamp_ms && needs_replicating(name, scan);
+  if (marking) jobs.push_back({ControllerJob::Kind::replicate, name, scan.replicated ? 1.0 : 2.0});
+  if (!scan.layout) return marking;
+  const bool placing = needs_placing(scan);
+  const std::uint64_t findings = mirror_.findings(scan);
+  const std::uint64_t circumstances = mix64(outlook_ + findings);
+  if (scan.stall && (!placing || scan.stall->circumstances != circumstances || now_ >= scan.stall->until))
+    scan.stall.reset();
+  if (placing && !scan.stall) {
+    jobs.push_back({.kind = ControllerJob::Kind::place,
+                    .subject = name,
+                    .danger = danger(scan),
+                    .circumstances = circumstances,
+                    .id = scan.id});
+    return true;
+  }
+  const auto up = [&](const auto& spares) { return mirror_.node(spares.first).up; };
+  const bool surplus = std::ranges::any_of(scan.strays, [&](NodeId node) { return can_free(node); }) ||
+                       (scan.trimmed != findings && std::ranges::any_of(scan.spares, up));
+  if (scan.target || !surplus) return marking || placing;
+  if (verified_ && older(scan.placed, view_.settings.grace_s) && all_up(*scan.layout)) {
+    jobs.push_back({.kind = ControllerJob::Kind::trim,
+                    .subject = name,
+                    .rank = scan.rank,
+                    .circumstances = findings,
+                    .id = scan.id});
+  }
+  return true;
+}
+
+// A node that is lost beside others, or from a catalog in doubt, is awaited until its commit records are
+// elsewhere.
+Member Planner::judged(Member member, bool may_lose) const {
+  const NodeState& node = mirror_.node(member.id);
+  if (node.up) {
+    member.returns += std::exchange(member.lost, false) ? 1 : 0;
+    member.awaited = false;
+  } else if (!member.lost && may_lose && older(node.since.value_or(now_), view_.settings.lost_after_s)) {
+    const auto silent = [&](NodeId other) { return !mirror_.node(other).up; };
+    member.lost = true;
+    member.awaited = !mirror_.proven || std::ranges::count_if(view_.witnesses(), silent) > 1;
+  } else if (member.awaited && mirror_.proven) {
+    member.awaited = std::ranges::any_of(mirror_.scans, [&](const auto& scan) {
+      return std::ranges::binary_search(scan.second.replicas, member.id);
+    });
+  }
+  return member;
+}
+
+// When most nodes seem down, the fault is more likely near the controller, and repair could not help.
+void Planner::plan_members(std::vector<ControllerJob>& jobs) const {
+  std::ptrdiff_t majority = 0;
+  for (const auto& [id, member] : view_.members) {
+    if (member.duty == Duty::active && !member.lost) majority += mirror_.node(id).up ? 1 : -1;
+  }
+  for (auto [id, member] : view_.members) {
+    if (member.duty == Duty::unregistered) continue;
+    const auto row = mirror_.members.find(id);
+    const bool known = row != mirror_.members.end();
+    if (known) member = row->second.value;
+    member.catch_up(view_.members.at(id));
+    if (mirror_.node(id).since && member.duty != Duty::forgotten) member = judged(member, majority >= 0);
+    if (known && member == row->second.value) continue;
+    jobs.push_back(
+        {ControllerJob::Kind::enrol, key::member(id), 3, {}, known ? row->second.modified : 0, member});
+  }
+}
+
+void Planner::plan_garbage(std::vector<ControllerJob>& jobs) const {
+  for (const auto& [key, pending] : mirror_.pending) {
+    if (older(pending.since, view_.settings.abandon_after_s)) {
+      jobs.push_back(
+          {.kind = ControllerJob::Kind::abandon, .subject = key, .revision = pending.row.modified});
+    }
+  }
+  for (const auto& [key, garbage] : mirror_.garbage) {
+    const NodeSet& nodes = garbage.row.value.nodes;  // Empty if a job stopped just before its end.
+    if (older(garbage.since, view_.settings.grace_s) &&
+        (nodes.empty() || std::ranges::any_of(nodes, [&](NodeId node) { return can_free(node); }))) {
+      jobs.push_back({ControllerJob::Kind::reclaim, key, 0.5});
+    }
+  }
+}
+
+std::vector<ControllerJob> Planner::jobs() {
+  std::vector<ControllerJob> jobs;
+  if (!mirror_.sound()) return jobs;
+  if (std::exchange(mirror_.outlook, outlook_) != outlook_) {
+    for (const auto& [name, scan] : mirror_.scans) mirror_.attention.insert(mirror_.attention.end(), name);
+  }
+  plan_members(jobs);
+  if (verified_) plan_garbage(jobs);
+  if (verified_) plan_expiry(jobs);
+  std::erase_if(mirror_.attention,
+                [&](const std::string& name) { return !plan_scan(name, mirror_.scans.at(name), jobs); });
+  const bool replicated =
+      mirror_.proven && std::ranges::count(jobs, ControllerJob::Kind::replicate, &ControllerJob::kind) == 0;
+  for (auto& [id, node] : mirror_.nodes) node.settled = replicated && node.up && node.vitals.newcomer;
+  return jobs;
+}
+
+}  // namespace microtome::control

@@ -1,0 +1,90 @@
+// Decides what the controller should do next. Pure logic over a Mirror.
+#pragma once
+
+#include "control/members/cluster_view.h"
+#include "control/repair/mirror.h"
+
+namespace microtome::control {
+
+struct ControllerJob {
+  enum class Kind : std::uint8_t {
+    place,      // Move a version to its wanted layout, or refill the one it has.
+    replicate,  // Sync a commit record on the nodes that should keep it.
+    trim,       // Free the copies that a version's layout no longer needs.
+    reclaim,    // Free a version.
+    expire,     // End the deleted versions of a name whose time is up.
+    make_room,  // End and free the oldest deleted versions on nodes that are nearly full.
+    abandon,    // End an ingest that has gone silent.
+    enrol,      // Write a member's row: it is lost, it is back, or the catalog forgot it.
+  };
+  Kind kind = Kind::place;
+  std::string subject;  // A subject of the Mirror, or a catalog key.
+  double danger = 0;    // The highest goes first.
+
+  Rank rank{};                      // For trim: the state whose grace period has passed.
+  catalog::Revision revision = 0;   // For abandon and enrol: the row's, when this was decided.
+  Member member{};                  // For enrol.
+  std::uint64_t circumstances = 0;  // For place, see Stall. For trim, Mirror::findings.
+  VersionId id = 0;                 // For place and trim. For expire, that of the last version to end.
+  std::uint64_t version = 0;        // For expire: its number.
+
+  // Jobs with the same key never run at once.
+  [[nodiscard]] std::string key() const { return kind <= Kind::trim ? key::scan(subject) : subject; }
+};
+
+class Planner {
+ public:
+  // Both must outlive it, unchanged except by `jobs`.
+  Planner(Mirror& mirror, const ClusterView& view, Time now);
+
+  // Also drops from the mirror's attention the names that need nothing until something changes.
+  std::vector<ControllerJob> jobs();
+
+  // The next layout for a version. One that names nodes which are gone only drops them, so that no other
+  // change can hold up a repair. Otherwise it drops the nodes that are draining, follows their racks, and
+  // takes in the nodes of its group that have room, unless one of its nodes is down. It also drops the
+  // `unfit`, if two nodes remain. With `afresh`, or once it is outgrown, it deals the cubes again.
+  [[nodiscard]] catalog::Layout wanted(const catalog::Layout& layout, bool afresh,
+                                       const NodeSet& unfit = {}) const;
+
+  // The commit records of all nodes but one, and but those that are lost, have been compared with the
+  // catalog. Nothing is freed or abandoned before then.
+  [[nodiscard]] bool verified() const;
+  // The jobs that would expire the deleted versions which have extents on the nodes, the oldest first. Those
+  // that are within their grace period are left out.
+  [[nodiscard]] std::vector<ControllerJob> expendable_on(const NodeSet& nodes) const;
+  // The nodes that are up and short of room, if each is to be sent that much.
+  [[nodiscard]] NodeSet cramped(std::uint64_t coming_bytes = 0) const;
+
+  [[nodiscard]] const NodeSet& down() const { return down_; }
+
+ private:
+  // Returns whether the name still needs watching.
+  bool plan_scan(const std::string& name, ScanState& scan, std::vector<ControllerJob>& jobs);
+  void plan_members(std::vector<ControllerJob>& jobs) const;
+  // The member as its row should be.
+  [[nodiscard]] Member judged(Member member, bool may_lose) const;
+  void plan_garbage(std::vector<ControllerJob>& jobs) const;
+  void plan_expiry(std::vector<ControllerJob>& jobs) const;
+  [[nodiscard]] bool needs_replicating(const std::string& name, const ScanState& scan) const;
+  [[nodiscard]] double danger(const ScanState& scan) const;
+  [[nodiscard]] bool needs_placing(const ScanState& scan);
+  [[nodiscard]] bool all_up(const catalog::Layout& layout) const;
+  [[nodiscard]] std::uint32_t rack_of(NodeId node) const;
+  void follow_racks(catalog::Layout& layout) const;
+  void add_open_nodes(catalog::Layout& layout, NodeId group, const NodeSet& unfit) const;
+  [[nodiscard]] bool can_free(NodeId node) const { return mirror_.node(node).up || view_.forgotten(node); }
+  [[nodiscard]] bool older(Time since, std::uint32_t seconds) const { return now_ - since >= 1s * seconds; }
+
+  Mirror& mirror_;
+  const ClusterView& view_;
+  const Time now_;
+  std::uint64_t outlook_;
+  NodeSet down_;
+  NodeSet unable_to_keep_;  // Down or read-only, so no commit record can be sent to them.
+  std::map<NodeId, std::vector<catalog::Layout::Member>> open_;    // By group: nodes that can take more data.
+  std::map<std::pair<const catalog::Layout*, bool>, bool> moves_;  // Whether `wanted` differs.
+  bool verified_ = false;
+};
+
+}  // namespace microtome::control

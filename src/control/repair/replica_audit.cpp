@@ -1,0 +1,146 @@
+#include "control/repair/replica_audit.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "control/kv/seal.h"
+#include "control/recovery/rebuild.h"
+
+namespace microtome::control {
+namespace {
+
+constexpr std::size_t kBatchScans = 256;
+
+// Returns whether the scan needs looking at.
+bool note_count(std::map<NodeId, std::uint32_t>& counts, NodeId node, std::uint32_t count) {
+  if (count > 0) counts[node] = count;
+  return count > 0 || counts.erase(node) > 0;
+}
+
+}  // namespace
+
+Result<> ReplicaAudit::load(catalog::Revision revision) {
+  with([&](Mirror&) { followed_ = revision; });
+  const auto apply = [&](const catalog::Entry& entry) -> Result<bool> {
+    const std::scoped_lock lock(mutex_);
+    if (const auto applied = mirror_.apply(entry, context_.runtime.now()); !applied)
+      spdlog::error("{}", applied.error().message);
+    // An earlier release's entry is replicated again, which compares it with its commit records and adds its
+    // checksum.
+    if (entry.key.starts_with(key::kScans) && !is_sealed(entry.value)) {
+      const auto scan = mirror_.scans.find(entry.key.substr(key::scan("").size()));
+      if (scan != mirror_.scans.end()) scan->second.commit_lost = true;
+    }
+    return true;
+  };
+  MT_TRY(scan_range(context_.kv, {key::kMeta}, Freshness::linearizable, apply));
+  for (const char* prefix : {key::kMembers, key::kDecisions, key::kPending, key::kScans, key::kGarbage}) {
+    MT_TRY(scan_range(context_.kv, catalog::Range::under(prefix), Freshness::linearizable, apply));
+  }
+  return {};
+}
+
+Result<> ReplicaAudit::load_commits(const NodeSet& nodes) {
+  const auto live = [](const std::string&, const Rank& rank) { return !rank.removed; };
+  return visit_newest(context_, survey_commits(context_, nodes), live,
+                      [&](const ScanEntry& entry) -> Result<> {
+                        with([&](Mirror& mirror) { mirror.apply_scan(entry, context_.runtime.now()); });
+                        return {};
+                      });
+}
+
+// One read is one snapshot, so whatever is no newer than the last snapshot's newest has been applied.
+Result<std::vector<catalog::Entry>> ReplicaAudit::follow(Freshness freshness) {
+  const auto range = catalog::Range::under(key::kChanges);
+  auto changes = MT_TRY(freshness == Freshness::any ? context_.kv.peek(range) : context_.kv.read(range));
+  MT_TRY(check_entries(context_.kv, changes));
+  const std::scoped_lock lock(mutex_);
+  const catalog::Revision before = followed_;
+  for (const auto& change : changes) {
+    if (change.modified <= before) continue;
+    followed_ = std::max(followed_, change.modified);
+    const auto applied = mirror_.apply({change.key.substr(range.from.size()), change.value, change.modified},
+                                       context_.runtime.now());
+    if (!applied) spdlog::error("{}", applied.error().message);
+  }
+  return changes;
+}
+
+// A pass that a new loss stamp has voided still goes on to its end. Or a disk on which flaws keep turning up
+// would keep the later scans from ever being audited.
+std::optional<ReplicaAudit::Batch> ReplicaAudit::next_batch(NodeId node, std::uint64_t goal) {
+  const std::scoped_lock lock(mutex_);
+  NodeState& state = mirror_.nodes[node];
+  const auto following = mirror_.by_serial.upper_bound(state.audit_cursor);
+  const bool at_end = following == mirror_.by_serial.end() || following->first > goal;
+  state.audit_cursor = at_end ? state.audited : std::max(state.audit_cursor, state.audited);
+  Batch batch{state.audit_cursor, goal};
+  std::map<const catalog::Layout*, std::uint32_t> layouts;
+  for (auto next = mirror_.by_serial.upper_bound(batch.after);
+       next != mirror_.by_serial.end() && next->first <= goal; ++next) {
+    const ScanState& scan = mirror_.scans.at(next->second);
+    const auto [layout, first] = layouts.try_emplace(scan.layout.get(), layouts.size());
+    if (first) batch.request.layouts.push_back(*scan.layout);
+    batch.request.versions.push_back({scan.id, scan.shape, layout->second});
+    batch.serials.push_back(next->first);
+    if (batch.serials.size() == kBatchScans) {
+      batch.last = next->first;
+      break;
+    }
+  }
+  if (!batch.serials.empty()) return batch;
+  state.audited = std::max(state.audited, goal);
+  return std::nullopt;
+}
+
+void ReplicaAudit::record(NodeId node, const Batch& batch, const AuditReply& reply) {
+  const std::scoped_lock lock(mutex_);
+  NodeState& state = mirror_.nodes[node];
+  if (std::exchange(state.audit_stamp, reply.loss_stamp) != reply.loss_stamp) state.audited = 0;
+  if (state.audited >= batch.after) state.audited = std::max(state.audited, batch.last);
+  if (state.audit_cursor == batch.after) state.audit_cursor = batch.last;
+  for (std::size_t k = 0; k < batch.serials.size(); ++k) {
+    const auto name = mirror_.by_serial.find(batch.serials[k]);
+    if (name == mirror_.by_serial.end()) continue;
+    ScanState& scan = mirror_.scans.at(name->second);
+    const bool lacks = note_count(scan.missing, node, reply.missing[k]);
+    if (note_count(scan.spares, node, reply.spares[k]) || lacks) mirror_.attention.insert(name->second);
+  }
+}
+
+NodeSet ReplicaAudit::audit(const LiveNodes& live, Duration budget) {
+  const Time deadline = context_.runtime.now() + budget;
+  const std::uint64_t goal = with([&](Mirror& mirror) {
+    for (const auto& [node, vitals] : live) {
+      NodeState& state = mirror.nodes[node];
+      if (std::exchange(state.audit_stamp, vitals.loss_stamp) != vitals.loss_stamp) state.audited = 0;
+    }
+    return mirror.last_serial;
+  });
+  const auto view = context_.view.get();
+  auto calls = context_.calls();
+  std::map<NodeId, Batch> unfinished;
+  const auto ask = [&](NodeId node) {
+    unfinished.erase(node);
+    if (auto batch = next_batch(node, goal)) {
+      calls.start(view->peer(node), "holdings.audit", std::exchange(batch->request, {}), budget);
+      unfinished[node] = *std::move(batch);
+    }
+  };
+  for (const auto& [node, vitals] : live) ask(node);
+  while (const auto answer = calls.next(deadline)) {
+    const auto reply = Context::reply_as<AuditReply>(*answer);
+    const Batch& batch = unfinished.at(answer->peer.id);
+    if (!reply || reply->missing.size() != batch.serials.size() ||
+        reply->spares.size() != batch.serials.size())
+      continue;
+    record(answer->peer.id, batch, *reply);
+    if (context_.runtime.now() < deadline) ask(answer->peer.id);
+  }
+  NodeSet late;
+  for (const auto& [node, batch] : unfinished) late.insert(node);
+  return late;
+}
+
+}  // namespace microtome::control

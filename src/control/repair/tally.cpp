@@ -1,0 +1,196 @@
+#include <algorithm>
+#include <cmath>
+
+#include "control/repair/replica_audit.h"
+
+namespace microtome::control {
+namespace {
+
+constexpr Duration kAuditTime = 5s;
+constexpr Duration kAssessTime = 4s;
+constexpr std::uint64_t kMaxCountedExtents = 50'000'000;  // Past this, one dead node's share is estimated.
+
+// Every member is in one of the first three, unless it is forgotten.
+struct Attendance {
+  NodeSet present;
+  NodeSet away;
+  NodeSet lost;
+  NodeSet diskless;           // Among the present.
+  NodeSet with_failed_disks;  // The others of them that cannot read a disk.
+  std::uint64_t digest = 0;
+};
+
+Attendance take_attendance(const ClusterView& view, const LiveNodes& live, const NodeSet& unaudited) {
+  Attendance nodes;
+  for (const auto& [node, vitals] : live) {
+    if (unaudited.contains(node)) continue;
+    nodes.present.insert(node);
+    if (vitals.readable && vitals.failed_disk) nodes.with_failed_disks.insert(node);
+    if (vitals.readable) continue;
+    nodes.diskless.insert(node);
+    nodes.digest = mix64(nodes.digest - node - 1);
+  }
+  for (const NodeId node : view.nodes()) {
+    if (nodes.present.contains(node)) continue;
+    const bool lost = view.members.at(node).lost && !live.contains(node);
+    (lost ? nodes.lost : nodes.away).insert(node);
+    nodes.digest = mix64(nodes.digest + (2ULL * node) + (lost ? 1 : 2));
+  }
+  return nodes;
+}
+
+// Placement::shares_among. Without cubes it takes milliseconds, and is the same for all versions of a layout.
+class Shares {
+ public:
+  std::array<double, 3> among(const ScanState& scan, const std::vector<NodeId>& nodes) {
+    if (scan.layout->has_cubes()) return scan.version().placement()->shares_among(nodes);
+    const auto [known, first] = known_.try_emplace({scan.layout.get(), nodes});
+    if (first) known->second = scan.version().placement()->shares_among(nodes);
+    return known->second;
+  }
+
+ private:
+  std::map<std::pair<const catalog::Layout*, std::vector<NodeId>>, std::array<double, 3>> known_;
+};
+
+// A version that is short of copies, taken out of the mirror so that nodes can be asked about it.
+struct DegradedScan {
+  std::string name;
+  ScanState scan;
+  std::uint64_t digest = 0;    // See ScanState::assessed.
+  std::vector<NodeId> absent;  // Of its holders.
+};
+
+// Absent if a node did not answer. Nodes of which the audits found nothing to say are not asked.
+std::optional<Condition> assess(const Context& context, const ScanState& scan, const Attendance& nodes) {
+  std::map<NodeId, Duration> waits;
+  for (const auto* counts : {&scan.missing, &scan.spares}) {
+    for (const auto& [node, count] : *counts) waits[node] = kAssessTime;
+  }
+  NodeSet strays(scan.strays.begin(), scan.strays.end());
+  if (scan.target) strays.merge(nodes_of(*scan.target));
+  for (const NodeId node : strays) waits[node] = kAssessTime;
+  std::erase_if(waits, [&](const auto& wait) { return !nodes.present.contains(wait.first); });
+  auto found = locate(context, {scan.version()}, waits);
+  if (found.size() < waits.size()) return std::nullopt;
+  for (const NodeId node : nodes.present) found.try_emplace(node);
+  // A silent holder has its own share. Taking it for a stray too would make it needed for every other extent.
+  std::erase_if(strays, [&](NodeId node) { return names_node(*scan.layout, node); });
+  return Copies(scan.version(), found).condition(nodes.away, nodes.lost, nodes.diskless, strays);
+}
+
+// From counts alone, so it takes no extent to be missing on two nodes that answer.
+Condition estimate(const ScanState& scan, const std::array<double, 3>& absent) {
+  const auto part = [&](double share) { return static_cast<std::uint64_t>(std::ceil(scan.extents * share)); };
+  Condition condition{.one_copy = part(absent[1]), .unreachable = part(absent[2])};
+  for (const auto& [node, missing] : scan.missing) condition.one_copy += missing;
+  condition.one_copy = std::min(condition.one_copy, scan.extents - condition.unreachable);
+  return condition;
+}
+
+void add(Tally& tally, const std::string& name, const Condition& condition, const Attendance& nodes) {
+  const std::uint64_t short_of_copies = condition.one_copy + condition.unreachable + condition.lost;
+  tally.under_replicated += short_of_copies;
+  tally.one_copy += condition.one_copy;
+  tally.unreachable += condition.unreachable;
+  tally.lost += condition.lost;
+  tally.degraded_scans += short_of_copies > 0 ? 1 : 0;
+  if (condition.damaged) tally.damaged_scans.push_back(name);
+  if (!condition.damaged && condition.unreachable > 0) tally.unreachable_scans.push_back(name);
+  for (const NodeId node : condition.needed) {
+    ++tally.needed_by[node];
+    tally.in_use.insert(node);
+  }
+  // Nothing remembers what a failed disk holds. It does not keep its node in use, or no drain would end.
+  for (const NodeId node : nodes.with_failed_disks) {
+    if (condition.damaged && !condition.needed.contains(node)) ++tally.needed_by[node];
+  }
+}
+
+void check_racks(Tally& tally, const ClusterView& view, const catalog::Layout& layout) {
+  std::map<std::uint32_t, std::vector<NodeId>> racks;
+  for (const auto& placed : layout.members) {
+    const auto member = view.members.find(placed.node);
+    if (member != view.members.end() && member->second.rack != 0)
+      racks[member->second.rack].push_back(placed.node);
+  }
+  for (const auto& [rack, nodes] : racks) {
+    if (!layout.separates(nodes)) tally.racks_with_both_copies.insert(rack);
+  }
+}
+
+// Counts what needs no call, and returns the versions that are short of copies.
+std::vector<DegradedScan> count(Tally& tally, const Mirror& mirror, const Attendance& nodes,
+                                const ClusterView& view) {
+  tally.pending_ingests = mirror.pending.size();
+  tally.garbage_versions = mirror.garbage.size();
+  for (const auto& [key, pending] : mirror.pending)
+    tally.in_use.insert(pending.row.value.nodes.begin(), pending.row.value.nodes.end());
+  std::vector<DegradedScan> degraded_scans;
+  std::set<const catalog::Layout*> seen;
+  for (const auto& [name, scan] : mirror.scans) {
+    tally.in_use.insert(scan.replicas.begin(), scan.replicas.end());
+    if (!scan.layout) continue;
+    ++(scan.deleted_stamp_ms ? tally.deleted_versions : tally.scans);
+    tally.extents += scan.deleted_stamp_ms ? 0 : scan.extents;
+    tally.moving_scans += scan.target ? 1 : 0;
+    if (scan.target) tally.in_use.merge(nodes_of(*scan.target));
+    if (seen.insert(scan.layout.get()).second) {
+      tally.in_use.merge(nodes_of(*scan.layout));
+      check_racks(tally, view, *scan.layout);
+    }
+    std::vector<NodeId> absent;
+    std::ranges::set_difference(scan.holders, nodes.present, std::back_inserter(absent));
+    if (absent.empty() && scan.missing.empty()) continue;
+    const std::uint64_t digest = mix64(mix64(nodes.digest + scan.serial) + mirror.findings(scan));
+    DegradedScan& degraded = degraded_scans.emplace_back(name, scan, digest, std::move(absent));
+    std::erase_if(degraded.scan.missing,
+                  [&](const auto& missing) { return !nodes.present.contains(missing.first); });
+  }
+  return degraded_scans;
+}
+
+}  // namespace
+
+// Where no extent has both of its holders among the nodes that are short, counts are enough.
+Tally ReplicaAudit::tally(const LiveNodes& live) {
+  Tally tally{.unaudited = audit(live, kAuditTime)};
+  const auto view = context_.view.get();
+  const Attendance nodes = take_attendance(*view, live, tally.unaudited);
+  Shares shares;
+  const auto degraded_scans = with([&](const Mirror& mirror) { return count(tally, mirror, nodes, *view); });
+  const Time deadline = context_.runtime.now() + kAssessTime;
+  for (const DegradedScan& degraded : degraded_scans) {
+    const ScanState& scan = degraded.scan;
+    std::vector<NodeId> short_nodes = degraded.absent;
+    for (const auto& [node, missing] : scan.missing) short_nodes.push_back(node);
+    std::ranges::sort(short_nodes);
+    const bool in_doubt =
+        short_nodes.size() > 1 && (!scan.layout->has_cubes() || shares.among(scan, short_nodes)[2] > 0);
+    const bool worth_counting = !degraded.absent.empty() && tally.extents <= kMaxCountedExtents;
+    std::optional<Condition> condition;
+    if (scan.assessed == degraded.digest) {
+      condition = scan.condition;
+    } else if ((in_doubt || worth_counting) && context_.runtime.now() < deadline) {
+      condition = assess(context_, scan, nodes);
+    }
+    if (condition) {
+      with([&](Mirror& mirror) {
+        ScanState& kept = mirror.scan(degraded.name);
+        kept.condition = *condition;
+        kept.assessed = degraded.digest;
+      });
+    }
+    tally.unassessed_scans += in_doubt && !condition && !scan.deleted_stamp_ms ? 1 : 0;
+    const Condition found = condition ? *condition : estimate(scan, shares.among(scan, degraded.absent));
+    if (!scan.deleted_stamp_ms) {
+      add(tally, degraded.name, found, nodes);
+    } else if (found.unreachable + found.lost == 0) {  // Removing a damaged scan ends the alarm.
+      tally.under_replicated += found.one_copy;
+      tally.one_copy += found.one_copy;
+    }
+  }
+  return tally;
+}
+
+}  // namespace microtome::control

@@ -1,0 +1,298 @@
+#include "control/services/admin_service.h"
+
+#include <algorithm>
+
+#include "control/members/decisions.h"
+#include "control/names/names.h"
+#include "control/names/witnesses.h"
+#include "control/recovery/orphan_scan.h"
+#include "control/recovery/rebuild.h"
+#include "control/services/settings_service.h"
+#include "wire/audit.h"
+
+namespace microtome::control {
+namespace {
+
+constexpr Duration kReportTime = 15s;
+constexpr std::uint64_t kRetrySpreadMs = 100;
+
+// Without a controller this node reads what it can: the catalog, a stale copy of it, or the commit records.
+Result<Json> own_report(const Context& context, const LiveNodes& live) {
+  const auto meta = read_row<Meta>(context.kv, key::kMeta);
+  const bool sound = meta && meta->exists() && !meta->value.behind;
+  std::optional<ReplicaAudit> audit(context);
+  const bool loaded = sound && audit->load();
+  if (!loaded) {
+    NodeSet nodes;
+    for (const auto& [node, vitals] : live) nodes.insert(node);
+    MT_TRY(audit.emplace(context).load_commits(nodes));
+  }
+  const char* unsound = meta && !sound ? "needs rebuild" : "no quorum";
+  if (meta && !meta->exists() && context.view.get()->settings.stamp_ms == 0) unsound = "not founded";
+  return Json{{"catalog", loaded ? "ok" : unsound}, {"tally", audit->tally(live)}, {"repair", nullptr}};
+}
+
+// A node that is new, forgotten or cut off from the controller has heard no heartbeat lately.
+NodeId find_controller(const Context& context) {
+  const auto heard = context.view.last_heard();
+  if (heard && context.runtime.now() - *heard < kSilence) return context.view.last_heartbeat().controller;
+  const auto entries = context.kv.peek({key::kController});
+  if (!entries || entries->empty()) return context.view.last_heartbeat().controller;
+  return parse_row<NodeId>(entries->front()).value_or(Row<NodeId>{"", kAnyNode}).value;
+}
+
+Result<Json> report(const Context& context, const LiveNodes& live) {
+  if (const NodeId controller = find_controller(context); live.contains(controller)) {
+    auto replies = context.ask({controller}, "controller.report", {{"live", live}}, kReportTime);
+    if (!replies.empty()) {
+      replies[controller]["controller"] = controller;
+      return std::move(replies[controller]);
+    }
+  }
+  return own_report(context, live);
+}
+
+std::string state_of(const Member& member, const Json* reply, bool in_use) {
+  if (reply == nullptr) return member.lost ? "lost" : "down";
+  if (!reply->at("registered").get<bool>()) return "starting";
+  if (member.duty != Duty::draining) return "up";
+  return in_use ? "draining" : "drained";
+}
+
+Json describe_node(const Member& member, const Json* reply, bool in_use) {
+  Json node{{"id", member.id},
+            {"state", state_of(member, reply, in_use)},
+            {"address", member.address},
+            {"rack", member.rack},
+            {"group", group_of(member.id)},
+            {"duty", member.duty},
+            {"pid", nullptr},
+            {"dir", nullptr},
+            {"disks", Json::array()},
+            {"disk_status", Json::array()}};
+  if (reply == nullptr) return node;
+  node.update(reply->at("local"));
+  node["disk_status"] = reply->at("disks");
+  node["disks"] = Json::array();
+  for (const Json& disk : reply->at("disks")) node["disks"].push_back(disk.at("path"));
+  return node;
+}
+
+// Every node is asked now, so a death or a wipe shows at once. With `brief`, extents are not counted.
+Result<Json> status(const Context& context, const wire::Principal& who, const Json& in) {
+  (void)context.read_members(Freshness::any);
+  const auto view = context.view.get();
+  const auto replies = context.probe(view->nodes(), "node.status");
+  Settings settings = view->settings;  // A blank node must not take them in before it knows the members.
+  for (const auto& [node, reply] : replies) settings.catch_up(reply.at("settings"));
+  Json out{{"reporter", context.self},        {"controller", nullptr},
+           {"unaccounted_versions", nullptr}, {"awaited_nodes", Json::array()},
+           {"settings", settings.shown()},    {"nodes", Json::array()}};
+  NodeSet in_use = view->nodes();
+  std::map<NodeId, std::uint64_t> needed_by;
+  if (!in.value("brief", false)) {
+    LiveNodes live;
+    for (const auto& [node, reply] : replies) live[node] = reply.at("vitals");
+    out.update(MT_TRY(report(context, live)));
+    out.update(Json(out.at("tally")));
+    // The commit records know of no ingest or move in progress.
+    if (out.at("catalog") == "ok") out.at("in_use").get_to(in_use);
+    out.at("needed_by").get_to(needed_by);
+    // The nodes that are awaited may all run, and it is unknown ones that are missing.
+    if ((context.view.in_doubt() || settings.stamp_ms == 0) && !out.at("awaited_nodes").empty())
+      out.update({{"catalog", "not founded"}, {"awaited_nodes", Json::array()}});
+    if (settings.stamp_ms == 0 && out.at("catalog") == "no quorum") out["catalog"] = "not founded";
+    for (const char* inner : {"tally", "in_use", "needed_by"}) out.erase(inner);
+    // The token may have been revoked, so it is told no name.
+    if (who.doubted()) out["damaged_scans"] = out["unreachable_scans"] = Json::array();
+  }
+  for (const NodeId node : view->nodes()) {
+    const auto reply = replies.find(node);
+    out["nodes"].push_back(describe_node(
+        view->members.at(node), reply == replies.end() ? nullptr : &reply->second, in_use.contains(node)));
+    out["nodes"].back()["needed_by"] = needed_by[node];
+  }
+  return out;
+}
+
+// Call it before giving up silent nodes that may know more than the catalog. A commit takes over a
+// millisecond, so the time is above any number that they can have seen. The step covers a clock that is
+// behind.
+Result<> skip_version_numbers(const Context& context) {
+  for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
+    auto meta = MT_TRY(read_row<Meta>(context.kv, key::kMeta));
+    if (meta.exists() && !meta.value.behind && is_assured(context)) return {};
+    Settings& settings = meta.value.settings;
+    settings.catch_up(context.view.get()->settings);
+    settings.stamp_ms = std::max(settings.stamp_ms, kFounded);  // Or the catalog would still wait for them.
+    settings.version_floor =
+        std::max<std::uint64_t>(settings.version_floor + kLeastSkip, context.runtime.unix_ms());
+    (void)teach_nodes(context, {}, settings);  // There may be only one.
+    if (!meta.exists() || MT_TRY(Change().put(meta).attempt(context.kv))) return {};
+  }
+  return contended(key::kMeta);
+}
+
+// Returns the number of scans whose only copies the node may have.
+Result<std::uint64_t> check_may_forget(const Context& context, const Member& member) {
+  const LiveNodes live = context.probe<Vitals>(context.view.get()->nodes(), "node.ping");
+  Tally tally = MT_TRY(report(context, live)).at("tally");
+  const bool up = live.contains(member.id) && live.at(member.id).readable;
+  if (up && (member.duty == Duty::active || tally.in_use.contains(member.id)))
+    return fail(Code::invalid, "node {} is up and in use; drain it first", member.id);
+  const NodeSet witnesses = context.view.get()->witnesses();
+  NodeSet running = witnesses;  // One that runs without its disks is silent too.
+  std::erase_if(running, [&](NodeId node) { return !live.contains(node); });
+  const std::size_t heard = context.probe(running, "marker.ranks", {{"names", Json::array()}}).size();
+  if (heard + 1 < witnesses.size() && witnesses.contains(member.id)) MT_TRY(skip_version_numbers(context));
+  // Once layouts have dropped a node, only its own disks tell what it has.
+  return std::max<std::uint64_t>(tally.needed_by[member.id], up ? 0 : tally.damaged_scans.size());
+}
+
+// The catalog's row, with whatever this node knows to be later.
+Result<Row<Member>> read_member(const Context& context, const ClusterView& view, NodeId node) {
+  if (!view.members.contains(node)) return fail(Code::invalid, "the cluster has no node {}", node);
+  auto row = MT_TRY(read_row<Member>(context.kv, key::member(node)));
+  if (!row.exists()) row.value = view.members.at(node);
+  row.value.catch_up(view.members.at(node));
+  return row;
+}
+
+// The stamp of a node's duty, or without `node` that of the settings. A command passes it back as `after`, so
+// that a request which a paused node takes up late cannot undo what was confirmed meanwhile.
+Result<Json> stamp(const Context& context, const wire::Principal&, const Json& in) {
+  if (!in.contains("node"))
+    return Json{{"after", MT_TRY(read_settings(context)).value.settings.last_change_ms()}};
+  const ClusterView view = MT_TRY(context.current_view());
+  return Json{{"after", MT_TRY(read_member(context, view, in.at("node"))).value.duty_stamp_ms}};
+}
+
+// Every change of duty rewrites the membership row. It, an ingest that begins and a move that takes in a node
+// each read that row first and require it unchanged, so none of them is decided on members that have changed.
+Result<Json> drain(const Context& context, const wire::Principal& who, const Json& in) {
+  const NodeId node = in.at("node");
+  const Duty duty = in.at("duty");
+  if (duty == Duty::unregistered) return fail(Code::invalid, "a node is active, draining or forgotten");
+  auto after = in.value("after", std::optional<std::int64_t>());
+  for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
+    if (attempt > 0) context.runtime.sleep(1ms * (context.runtime.random() % (kRetrySpreadMs * attempt)));
+    auto membership = MT_TRY(read_row<NodeId>(context.kv, key::kMembership));
+    const ClusterView view = MT_TRY(context.current_view());
+    const auto& members = view.members;
+    auto row = MT_TRY(read_member(context, view, node));
+    if (!after) after = row.value.duty_stamp_ms;
+    if (row.value.duty_stamp_ms > *after && row.value.duty != duty) return overtaken_change();
+    if (row.value.duty == Duty::forgotten && duty == Duty::draining)
+      return fail(Code::invalid, "node {0} has been forgotten; `microtome drain {0} --undo` takes it back",
+                  node);
+    const auto stays = [&](const auto& other) {
+      return other.first != node && other.second.duty == Duty::active && !other.second.lost;
+    };
+    if (duty != Duty::active && std::ranges::count_if(members, stays) < 2)
+      return fail(Code::invalid, "node {} cannot leave: two other nodes must remain", node);
+    const std::uint64_t needed_by =
+        duty == Duty::forgotten ? MT_TRY(check_may_forget(context, row.value)) : 0;
+    const Decision decision = decide(context, std::to_underlying(duty), row.value.duty_stamp_ms);
+    row.value.apply(decision);
+    membership.value = node;
+    if (!MT_TRY(make_change(context, who, fmt::format("made node {} {}", node, dump(duty)),
+                            Change().put(membership).put(row).put(key::decision(node), decision))))
+      continue;
+    MT_TRY(teach_nodes(context, {row.value}, std::nullopt));
+    return Json{{"node", node}, {"duty", duty}, {"needed_by", needed_by}};
+  }
+  return contended(key::member(node));
+}
+
+// Asks for the scan to be moved to a fresh layout, unless it has one.
+Result<Json> rebalance(const Context& context, const wire::Principal& who, const Json& in) {
+  const std::string name = in.at("name");
+  MT_TRY(check_scan_name(name));
+  for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
+    ScanRow row = MT_TRY(read_name(context, name));
+    const auto& record = row.value.commit.record;
+    if (!record) return fail(Code::not_found, "no scan is named {}", dump(name));
+    const bool done = record->layout.fresh();
+    if (done || row.value.wants_rebalance()) return Json{{"done", done}};
+    row.value.rebalance = record->info.version;
+    if (!MT_TRY(
+            make_change(context, who, fmt::format("asked to rebalance {}", dump(name)), Change().put(row))))
+      continue;
+    return Json{{"done", false}};
+  }
+  return contended(name);
+}
+
+// Makes the nodes lost and not awaited, so that no reader waits for their commit records until they are back.
+Result<> give_up_commits(const Context& context, const NodeSet& nodes) {
+  std::vector<Member> members;
+  for (const NodeId node : nodes) {
+    for (int attempt = 0;; ++attempt) {
+      if (attempt == kSwapAttempts) return contended(key::member(node));
+      auto row = MT_TRY(read_row<Member>(context.kv, key::member(node)));
+      const Member known = context.view.get()->members.at(node);
+      if (!row.exists()) row.value = known;
+      row.value.catch_up(known);
+      row.value.duty = std::max(row.value.duty, Duty::active);
+      row.value.lost = true;
+      row.value.awaited = false;
+      if (!MT_TRY(Change().put(row).attempt(context.kv))) continue;
+      members.push_back(row.value);
+      break;
+    }
+  }
+  (void)teach_nodes(context, members, std::nullopt);  // A forced rebuild may have only one node.
+  return {};
+}
+
+Result<Json> rebuild_now(const Context& context, const wire::Principal& who, const Json& in) {
+  const bool discard = in.value("discard_unmarked", false);
+  if (discard && who.doubted()) return wire::token_in_doubt();
+  const bool force = in.value("force", false);
+  if (force && who.doubted() && context.view.get()->settings.stamp_ms == 0) return wire::token_in_doubt();
+  wire::audit_change(who, fmt::format("asked for a rebuild with {}", dump(in)));
+  auto rebuilt = rebuild(context, false);
+  if (force && (!rebuilt || rebuilt->silent.size() > 1)) {
+    if (!who.doubted()) MT_TRY(skip_version_numbers(context));  // A doubted token gives up no node.
+    rebuilt = rebuild(context, true);
+  }
+  const RebuildReport report = MT_TRY(std::move(rebuilt));
+  if (!force && report.silent.size() > 1) return too_silent(*context.view.get(), report.silent);
+  if (force && report.silent.size() > 1 && !who.doubted()) MT_TRY(give_up_commits(context, report.silent));
+  Json out = report;
+  out["unmarked_versions"] = MT_TRY(find_unaccounted(context, discard)).size();
+  return out;
+}
+
+}  // namespace
+
+void serve_admin(wire::Router& router, const Context& context, const Election& election) {
+  const auto add = [&](const char* name, auto method) {
+    serve(router, name, wire::Role::admin, wire::Lane::control, std::bind_front(method, std::cref(context)));
+  };
+  add("cluster.status", status);
+  add("cluster.stamp", stamp);
+  add("cluster.drain", drain);
+  add("cluster.rebalance", rebalance);
+  add("cluster.rebuild", rebuild_now);
+  serve_settings(router, context);
+  const auto add_for_nodes = [&](const char* name, auto method) {
+    serve(router, name, wire::Role::node, wire::Lane::control,
+          [&election, method](const wire::Principal&, const Json& in) -> Result<Json> {
+            const auto controller = election.controller();
+            if (!controller) return fail(Code::unavailable, "this node is not the controller");
+            return MT_TRY(method(*controller, in));
+          });
+  };
+  add_for_nodes("controller.report",
+                [](Controller& self, const Json& in) { return self.report(in.at("live")); });
+  add_for_nodes("controller.search", [](Controller& self, const Json& in) { return self.search(in); });
+  add_for_nodes("controller.make_room", [](Controller& self, const Json& in) -> Result<Json> {
+    MT_TRY(self.make_room(in.at("needs")));
+    return Json::object();
+  });
+  add_for_nodes("controller.vouch",
+                [](Controller& self, const Json& in) { return self.vouch(in.at("names")); });
+}
+
+}  // namespace microtome::control

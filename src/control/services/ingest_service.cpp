@@ -1,0 +1,317 @@
+#include <algorithm>
+
+#include "catalog/directory.h"
+#include "control/members/vitals.h"
+#include "control/names/names.h"
+#include "control/names/pseudonyms.h"
+#include "control/names/version_records.h"
+#include "control/names/versions.h"
+#include "control/services/scan_service.h"
+#include "geometry/grid.h"
+
+namespace microtome::control {
+namespace {
+
+constexpr Duration kStartTime = 4s;  // How long after this node's start the others may still be starting.
+constexpr std::size_t kMostHandshakes = 32;
+// Of voxels for one node. While more than this arrives, there is time to free room as it runs short.
+constexpr std::uint64_t kMostAwaitedBytes = 4096 * kMiB;
+
+// The stripe groups in the order to try them: at random, weighted by size. A group that is much smaller
+// than the largest would serve slices slowly, so it comes last.
+std::vector<NodeSet> groups_to_try(const Context& context, const ClusterView& view) {
+  std::map<NodeId, NodeSet> by_number;
+  for (const auto& [id, member] : view.members) {
+    if (member.duty <= Duty::active) by_number[group_of(id)].insert(id);
+  }
+  std::vector<NodeSet> groups;
+  for (auto& [number, nodes] : by_number) groups.push_back(std::move(nodes));
+  std::ranges::sort(groups, std::greater(), &NodeSet::size);
+  std::size_t weight = 0;
+  std::size_t chosen = 0;
+  for (std::size_t k = 0; k < groups.size() && groups[k].size() * 4 >= groups[0].size(); ++k) {
+    weight += groups[k].size();
+    if (context.runtime.random() % weight < groups[k].size()) chosen = k;
+  }
+  if (!groups.empty()) std::swap(groups[0], groups[chosen]);
+  return groups;
+}
+
+using Writable = std::map<NodeId, Vitals>;
+
+// Asks the nodes themselves, since the controller's word may be a second old or not yet given.
+Writable find_writable(const Context& context, const NodeSet& nodes) {
+  Writable writable = context.probe<Vitals>(nodes, "node.ping");
+  std::erase_if(writable, [](const auto& node) { return !node.second.writable; });
+  return writable;
+}
+
+// The handshakes with a wide group can outlast the wait for its answers. The controller needs none.
+Writable writable_in(const Context& context, const ClusterView& view, const NodeSet& group) {
+  const NodeId controller = context.view.last_heartbeat().controller;
+  if (group.size() > kMostHandshakes && controller != context.self && view.members.contains(controller)) {
+    auto calls = context.calls();
+    calls.start(view.peer(controller), "nodes.writable", {{"nodes", group}}, kSilence + 500ms);
+    Writable found = Context::gather<Writable>(calls)[controller];
+    if (found.size() > group.size() / 2) return found;  // With fewer, the controller may be cut off.
+  }
+  return find_writable(context, group);
+}
+
+// Waits while the controller frees deleted versions for voxels of that size. The ingest goes ahead in any
+// case.
+void await_room(const Context& context, const Writable& writable, std::uint64_t voxel_bytes) {
+  // Two copies with their overlaps and levels, if nothing compresses.
+  const std::uint64_t share = 3 * std::min(voxel_bytes / writable.size(), kMostAwaitedBytes);
+  Needs needs;
+  for (const auto& [node, vitals] : writable) {
+    if (vitals.cramped(share)) needs[node] = share;
+  }
+  const NodeId controller = context.view.last_heartbeat().controller;
+  if (needs.empty() || controller == kAnyNode) return;
+  std::ignore = context.ask({controller}, "controller.make_room", {{"needs", needs}}, kMakeRoomTime);
+}
+
+// A node that is only down or full is a founder too, so that all versions come to the same layout.
+catalog::Layout live_nodes(const ClusterView& view, const NodeSet& group, const Writable& writable) {
+  catalog::Layout layout;
+  for (const NodeId node : group) {
+    const Member& member = view.members.at(node);
+    if (member.duty != Duty::active) continue;
+    if (writable.contains(node)) layout.members.push_back({node, member.rack});
+    if (writable.contains(node) || !member.lost) layout.initial_nodes.push_back(node);
+  }
+  return layout.outgrown() ? catalog::founded_on(layout.members) : layout;
+}
+
+Result<catalog::Layout> choose_layout(const Context& context, std::uint64_t voxel_bytes) {
+  while (true) {
+    const ClusterView view = MT_TRY(context.current_view());
+    const bool early = context.uptime() < kStartTime;
+    const bool starting = early && !context.view.ever_verified();
+    for (const NodeSet& group : groups_to_try(context, view)) {
+      const Writable writable = writable_in(context, view, group);
+      catalog::Layout layout = live_nodes(view, group, writable);
+      const auto unregistered = [&](NodeId node) { return view.members.at(node).duty == Duty::unregistered; };
+      const bool joining = early && std::ranges::any_of(group, unregistered);
+      if ((starting || joining) && layout.members.size() < group.size()) break;
+      if (layout.members.size() < 2) continue;
+      await_room(context, writable, voxel_bytes);
+      return layout;
+    }
+    if (!early) {
+      return fail(Code::unavailable, "an ingest needs two live nodes with free space in one stripe group");
+    }
+    context.runtime.sleep(100ms);
+  }
+}
+
+std::unexpected<Error> name_taken(const std::string& name) {
+  return fail(Code::conflict, "a scan named {} exists; use --replace to give it a new version", dump(name));
+}
+
+std::unexpected<Error> abandoned(const std::string& name) {
+  return fail(Code::conflict, "the ingest of {} was abandoned; start it again", dump(name));
+}
+
+// The nonce is drawn here, so that a repeated request cannot revive an ingest that has ended.
+Result<Json> begin(const Context& context, const wire::Principal& who, const Json& in) {
+  const std::string name = MT_TRY(permitted_name(who, in.at("name")));
+  const bool replace = in.at("replace");
+  const std::uint64_t floor = MT_TRY(read_sound_meta(context)).value.settings.version_floor;
+  const auto plan = in.value("plan", catalog::IngestPlan());
+  const bool mends = plan.mends && who.role >= wire::Role::admin;
+  const CommitRecord commit = MT_TRY(read_name(context, name)).value.commit;
+  if (!mends && commit.version == 0) MT_TRY(check_new_name(name));
+  if (!mends) MT_TRY(check_unprotected(commit));
+  if (commit.record && !replace) return name_taken(name);
+  for (int attempt = 0; attempt < kSwapAttempts;
+       ++attempt) {  // A drain either sees this ingest or is seen by it.
+    const auto membership = MT_TRY(read_row<NodeId>(context.kv, key::kMembership));
+    const catalog::PendingIngest ingest{name, context.runtime.random(),
+                                        MT_TRY(choose_layout(context, plan.bytes))};
+    const Row<Pending> pending{key::pending(catalog::version_id(name, ingest.nonce)),
+                               {name, ingest.nonce, replace, nodes_of(ingest.layout), floor, mends}};
+    if (MT_TRY(Change().require(membership).put(pending).attempt(context.kv)))
+      return Json{{"ingest", ingest}};
+  }
+  return contended(key::kMembership);
+}
+
+Result<Row<Pending>> read_pending(const Context& context, const wire::Principal& who, const Json& in) {
+  const Json& ingest = in.at("ingest");
+  const std::string name = MT_TRY(permitted_name(who, ingest.at("name")));
+  return read_row<Pending>(context.kv, key::pending(catalog::version_id(name, ingest.at("nonce"))));
+}
+
+// The controller watches the row's revision. Every node of an ingest asks this too, only to learn whether it
+// is still pending, so a node's call writes nothing.
+Result<Json> renew(RelayedKv& relay, const Context& context, const wire::Principal& who, const Json& in) {
+  if (who.role == wire::Role::node) {
+    const std::string name = in.at("ingest").at("name");
+    if (!MT_TRY(relay.is_pending(catalog::version_id(name, in.at("ingest").at("nonce")))))
+      return abandoned(name);
+    return Json::object();
+  }
+  for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
+    const auto pending = MT_TRY(read_pending(context, who, in));
+    if (!pending.exists()) return abandoned(in.at("ingest").at("name"));
+    if (MT_TRY(Change().put(pending).attempt(context.kv))) break;
+  }
+  return Json::object();
+}
+
+Result<Json> give_up(const Context& context, const wire::Principal& who, const Json& in) {
+  for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
+    const auto pending = MT_TRY(read_pending(context, who, in));
+    if (!pending.exists() || MT_TRY(abandon(context, pending, {}))) return Json::object();
+  }
+  return contended(in.at("ingest").at("name"));
+}
+
+Result<catalog::ScanRecord> proposed_record(const Context& context, const Json& in) {
+  const catalog::PendingIngest ingest = in.at("ingest");
+  catalog::ScanRecord record{in.at("info"), ingest.nonce, ingest.layout};
+  record.info.name = ingest.name;
+  record.info.version = 0;
+  record.info.deleted_unix_ms.reset();
+  MT_TRY(check_description(record.info));
+  record.info.attributes = MT_TRY(with_pseudonym(context, std::move(record.info.attributes)));
+  return record;
+}
+
+// Swaps the pending record for the name's next version, unless a rival gets there first.
+Result<> try_commit(const Context& context, const wire::Principal& who, const Row<Pending>& pending,
+                    ScanRow row, catalog::ScanRecord record, bool surplus) {
+  const auto meta = MT_TRY(read_sound_meta(context));
+  const NodeSet used = nodes_of(record.layout);
+  if (!std::ranges::includes(pending.value.nodes, used)) {
+    return fail(Code::invalid, "the layout names nodes that the ingest was not given");
+  }
+  const auto view = context.view.get();
+  if (const auto gone = std::ranges::find_if(used, [&](NodeId node) { return view->forgotten(node); });
+      gone != used.end())
+    return fail(Code::conflict, "node {} was forgotten during the ingest of {}; start it again", *gone,
+                dump(record.info.name));
+  ScanEntry& entry = row.value;
+  Change change = Change().require(meta);
+  record.info.created_unix_ms = context.runtime.unix_ms();
+  record.info.is_protected |= !check_unprotected(entry.commit);
+  stamp_change(context, entry);
+  succeed(context, meta.value.settings, entry, std::move(record), change);
+  std::ranges::set_difference(pending.value.nodes, used, std::inserter(entry.strays, entry.strays.end()));
+  if (surplus) entry.strays = pending.value.nodes;
+  // First, since a write that times out, or that this node does not outlive, may still take effect.
+  audit(who, "ingested", entry.commit.name, entry.commit.version);
+  if (!MT_TRY(change.erase(pending).put(row).attempt(context.kv)))
+    audit(who, "lost a race for", entry.commit.name, entry.commit.version);
+  return {};
+}
+
+// The same scan may take a protected one's place, which is how a backup mends it.
+Result<> check_replaceable(const CommitRecord& commit, ScanInfo next, bool mends) {
+  if (!commit.record || !mends) return check_unprotected(commit);
+  if (commit.record->info.voxels_hash.empty()) next.voxels_hash.clear();
+  return scan_digest(next) == scan_digest(commit.record->info) ? Result<>() : check_unprotected(commit);
+}
+
+// Whether an operator discarded its data while another catalog stood in this one's place.
+bool was_discarded(const Context& context, const catalog::ScanRecord& record) {
+  const auto view = context.view.get();
+  auto calls = context.calls();
+  for (const NodeId node :
+       view->replicas(record.info.name, kMetadataReplicas, context.view.last_heartbeat().down))
+    calls.start(view->peer(node), "marker.fenced", {{"id", record.id()}}, kSilence);
+  for (int answers = 0; const auto answer = answers < 2 ? calls.next() : std::nullopt;) {
+    if (answer->fields && answer->fields->value("discarded", false)) return true;
+    answers += answer->fields ? 1 : 0;
+  }
+  return false;
+}
+
+// See CommitRecord::number_of.
+Result<std::uint64_t> ended_as(const Context& context, const CommitRecord& commit, VersionId id) {
+  const auto order = MT_TRY(read_row<Garbage>(context.kv, key::garbage(id)));
+  if (order.value.version != 0) return order.value.version;
+  if (const auto number = commit.number_of(id)) return *number;
+  return fail(Code::unavailable, "the ingest has ended, and too much has happened to the name since");
+}
+
+// It answers only from what it reads back, so a repeat, or a write that timed out, is settled by the nonce.
+Result<Json> commit(const Context& context, const wire::Principal& who, const Json& in) {
+  catalog::ScanRecord record = MT_TRY(proposed_record(context, in));
+  const std::string name = record.info.name;
+  const auto replaces = in.at("ingest").get<catalog::PendingIngest>().replaces;
+  std::optional<catalog::ScanRecord> replaced;
+  for (int attempt = 0; attempt < 4 * kSwapAttempts; ++attempt) {
+    const auto pending = MT_TRY(read_pending(context, who, in));
+    const ScanRow row = MT_TRY(read_name(context, name));
+    const auto& current = row.value.commit.record;
+    const auto& renumbered = row.value.commit.renumbered;
+    if (const auto first = std::ranges::find(renumbered, record.id(), &Numbered::id);
+        first != renumbered.end()) {
+      record.info.version = first->version;
+    } else if (const auto* stored = row.value.commit.stored(record.id())) {
+      record = *stored;
+      tell_holders(context, replaced, row.value);
+    } else if (!pending.exists() || row.value.commit.number_of(record.id()).value_or(0) != 0) {
+      // It may have been committed, and already have expired or been renamed.
+      record.info.version = MT_TRY(ended_as(context, row.value.commit, record.id()));
+      if (record.info.version == 0) return abandoned(name);
+    } else if (current && !pending.value.replace) {
+      if (MT_TRY(abandon(context, pending, Change().require(row)))) return name_taken(name);
+      continue;
+    } else if (replaces && *replaces != (current ? current->info.version : 0)) {
+      if (*replaces == 0) return name_taken(name);
+      return fail(Code::conflict, "{} is no longer at version {}", dump(name), *replaces);
+    } else if (const auto allowed = check_replaceable(row.value.commit, record.info, pending.value.mends);
+               !allowed) {
+      if (MT_TRY(abandon(context, pending, Change().require(row)))) return std::unexpected(allowed.error());
+      continue;
+    } else if (was_discarded(context, record)) {
+      std::ignore = MT_TRY(abandon(context, pending, {}));
+      continue;
+    } else {
+      replaced = current;
+      MT_TRY(try_commit(context, who, pending, row, record, in.at("ingest").at("surplus")));
+      continue;
+    }
+    return Json{{"record", record}};
+  }
+  return contended(name);
+}
+
+}  // namespace
+
+Result<bool> abandon(const Context& context, const Row<Pending>& pending, Change change) {
+  const Pending& ingest = pending.value;
+  const auto meta = MT_TRY(read_sound_meta(context));
+  change.require(meta).erase(pending);
+  // Its data then stays as unaccounted, and gets its name back if a record of it turns up.
+  if (ingest.version_floor < meta.value.settings.version_floor) return change.attempt(context.kv);
+  ScanRow row = MT_TRY(read_name(context, ingest.name));
+  const VersionId id = catalog::version_id(ingest.name, ingest.nonce);
+  // A catalog that fell back and was rebuilt can hold an ingest as both pending and committed.
+  if (row.value.commit.stored(id) != nullptr || row.value.commit.has_departed(id))
+    return change.attempt(context.kv);
+  // The name gets a new stamp, to outrank any stray commit record of this ingest before its data is freed.
+  row.value.commit.end(id, 0);
+  stamp_change(context, row.value);
+  return change.put(row).put(key::garbage(id), Garbage{id, ingest.name, 0, ingest.nodes}).attempt(context.kv);
+}
+
+void serve_ingests(wire::Router& router, const Context& context, RelayedKv& relay) {
+  const auto add = [&](const char* name, auto method) {
+    serve(router, name, wire::Role::ingest, wire::Lane::control, std::bind_front(method, std::cref(context)));
+  };
+  add("ingest.begin", begin);
+  add("ingest.renew", std::bind_front(renew, std::ref(relay)));
+  add("ingest.commit", commit);
+  add("ingest.abandon", give_up);
+  serve(router, "nodes.writable", wire::Role::node, wire::Lane::control,
+        [&context](const wire::Principal&, const Json& in) -> Result<Json> {
+          return find_writable(context, in.at("nodes"));
+        });
+}
+
+}  // namespace microtome::control

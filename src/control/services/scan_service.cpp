@@ -1,0 +1,243 @@
+#include "control/services/scan_service.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "catalog/directory.h"
+#include "catalog/edits.h"
+#include "control/names/names.h"
+#include "control/names/pseudonyms.h"
+#include "control/names/search.h"
+#include "control/names/version_records.h"
+#include "control/names/versions.h"
+#include "control/names/witnesses.h"
+#include "control/repair/holdings.h"
+#include "wire/audit.h"
+
+namespace microtome::control {
+namespace {
+
+constexpr std::size_t kMaxNames = 10'000;  // In one request for hints.
+constexpr std::uint32_t kMaxPage = 1000;
+constexpr std::uint64_t kMaxReservedVersion = 1ULL << 48;  // Well within what JavaScript counts exactly.
+constexpr Duration kLocateTime = 5s;
+constexpr Duration kSharingPatience = 300ms;  // The most that an open waits for another of the same name.
+
+using Records = SharedReads<Result<catalog::ScanRecord>>;
+
+Result<catalog::ScanRecord> current_record(const Context& context, const std::string& name) {
+  CommitRecord commit = MT_TRY(read_name(context, name)).value.commit;
+  if (!commit.record) return no_such_scan(commit);
+  commit.record->add_pass(context.pass_key);
+  return *std::move(commit.record);
+}
+
+// All who view a scan open its new version together. If each had a read of its own, those reads could outlast
+// the callers' patience, and the callers would ask again without end.
+std::shared_ptr<Records> share_records(const Context& context) {
+  const auto read = [&context](const std::string& name) -> Result<catalog::ScanRecord> {
+    try {
+      return current_record(context, name);
+    } catch (const std::exception& error) {  // Others wait for the outcome.
+      return fail(Code::internal, "{}", error.what());
+    }
+  };
+  return std::make_shared<Records>(context.runtime, read, kSharingPatience);
+}
+
+Result<Json> open(const std::shared_ptr<Records>& records, const Context& context, const wire::Principal& who,
+                  const Json& in) {
+  const std::string name = MT_TRY(permitted_name(who, in.at("name")));
+  auto record = MT_TRY(records->get(name));
+  if (who.linked_version != 0) record.info.attributes = without_patient(std::move(record.info.attributes));
+  if (who.linked_version != 0 && who.linked_version != record.info.version)
+    return fail(Code::not_found, "the link is to version {} of {}, which is gone", who.linked_version,
+                dump(name));
+  // The client asks this node for the roster next.
+  const auto view = context.view.get();
+  const auto known = [&](const auto& member) { return view->members.contains(member.node); };
+  if (!std::ranges::all_of(record.layout.members, known)) MT_TRY(context.read_members());
+  wire::audit_reading(who, fmt::format("opened {} version {}", dump(name), record.info.version));
+  return Json{{"record", record}};
+}
+
+Result<Json> version(const Context& context, const wire::Principal& who, const Json& in) {
+  const std::string name = MT_TRY(permitted_name(who, in.at("name")));
+  const auto record = MT_TRY(current_record(context, name));
+  return Json{{"version", record.info.version}, {"id", record.id()}};
+}
+
+Result<Json> hints(const Context& context, const wire::Principal& who, const Json& in) {
+  const auto names = in.at("names").get<std::vector<std::string>>();
+  if (names.size() > kMaxNames) return fail(Code::invalid, "hints are limited to {} names", kMaxNames);
+  for (const auto& name : names) MT_TRY(who.may_touch(name));
+  return Json{{"hints", ask_hints(context, names)}};
+}
+
+Result<Json> list(const Context& context, const wire::Principal& who, const Json& in) {
+  const std::string asked = in.at("prefix");
+  const Search search{
+      .prefix = asked.size() > who.prefix.size() ? asked : who.prefix,
+      .after = in.at("after"),
+      .limit = std::clamp(in.at("limit").get<std::uint32_t>(), 1U, kMaxPage),
+      .contains = in.at("contains"),
+      .where = MT_TRY(pseudonymous_filters(context, who, in.value("where", std::vector<std::string>()))),
+      .deleted = in.value("deleted", false)};
+  const Selection selection = MT_TRY(Selection::of(search));
+  Found found;
+  if (search.prefix.starts_with(asked) && search.prefix.starts_with(who.prefix))
+    found = MT_TRY(find_names(context, search, selection));
+  wire::audit_reading(who, "listed the scans");
+  const std::int64_t keep_ms = 1000LL * context.view.get()->settings.keep_deleted_s;
+  Json scans = Json::array();
+  for (ScanRow& row : found.rows) {
+    CommitRecord& commit = row.value.commit;
+    if (!search.deleted && commit.record && selection.takes(*commit.record))
+      scans.push_back(commit.record->info);
+    for (Deleted& old : commit.deleted) {
+      if (!search.deleted || !selection.takes(old.record)) continue;
+      old.record.info.deleted_unix_ms = old.unix_ms;
+      old.record.info.kept_until_unix_ms = old.unix_ms + keep_ms;
+      scans.push_back(old.record.info);
+    }
+  }
+  return Json{{"scans", std::move(scans)}, {"more", found.more}};
+}
+
+Result<Json> former_name(const Context& context, const wire::Principal& who, const Json& in) {
+  const Search search{.prefix = who.prefix, .former_import = name_hash(in.at("import_id"))};
+  const Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
+  return catalog::FormerName(found.rows.empty() ? std::nullopt
+                                                : std::optional(found.rows[0].value.commit.name));
+}
+
+// CommitRecord::former_imports, without that of the current version.
+std::vector<std::uint64_t> ended_imports(const CommitRecord& commit) {
+  std::vector<std::uint64_t> hashes = commit.former_imports;
+  if (commit.record) std::erase(hashes, import_hash(*commit.record));
+  return hashes;
+}
+
+// A page of every name's `ended_imports`, which a backup gives back through scan.reserve.
+Result<Json> former_imports(const Context& context, const wire::Principal& who, const Json& in) {
+  const Search search{
+      .prefix = who.prefix, .after = in.at("after"), .limit = kMaxPage, .former_import = kAnyImport};
+  const Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
+  Json names = Json::object();
+  for (const ScanRow& row : found.rows) names[row.value.commit.name] = ended_imports(row.value.commit);
+  return Json{{"names", std::move(names)}, {"more", found.more}};
+}
+
+Result<Json> state(const Context& context, const wire::Principal& who, const Json& in) {
+  const CommitRecord commit =
+      MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.commit;
+  if (commit.record) return catalog::NameState(commit.version, 0, false, ended_imports(commit));
+  const std::uint64_t last = commit.skipped(commit.version) ? commit.skips.rbegin()->first : commit.version;
+  const bool renamed = !commit.departed.empty() && commit.departed.back().version == last;
+  return catalog::NameState(commit.version, last, renamed, ended_imports(commit));
+}
+
+// Whether the version is current, and every holder says now that it has a good copy of all its share.
+Result<Json> copies(const Context& context, const wire::Principal& who, const Json& in) {
+  const auto record =
+      MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.commit.record;
+  if (!record || record->info.version != in.at("version").get<std::uint64_t>()) return Json{{"whole", false}};
+  const auto placement = record->placement();
+  std::map<NodeId, Duration> waits;
+  for (const NodeId node : placement->nodes()) waits[node] = kLocateTime;
+  const auto held = locate(context, {catalog::Placed::of(*record)}, waits);
+  const auto complete = [](const auto& node) { return node.second.lacks.ids.empty(); };
+  return Json{{"whole", held.size() == waits.size() && std::ranges::all_of(held, complete)}};
+}
+
+// It is done once a replicated entry shows that the version was deleted, whoever made it so. A correction or
+// a rename also ends a version, but its scan lives on.
+Result<Json> remove(const Context& context, const wire::Principal& who, const Json& in) {
+  const std::string name = MT_TRY(permitted_name(who, in.at("name")));
+  const std::uint64_t version = in.at("version");
+  const VersionId id = in.value("id", VersionId{0});
+  std::optional<catalog::ScanRecord> removed;
+  for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
+    const auto meta = MT_TRY(read_sound_meta(context));
+    ScanRow row = MT_TRY(read_name(context, name));
+    const CommitRecord& commit = row.value.commit;
+    if (commit.version < version) return fail(Code::not_found, "{} has no version {}", dump(name), version);
+    if (!commit.record || commit.version > version) {
+      if (commit.is_current(id)) return changed_meanwhile(name);
+      if (commit.has_departed(id))
+        return fail(Code::not_found, "that scan is no longer named {}", dump(name));
+      if (removed) tell_holders(context, removed, row.value);
+      return Json::object();
+    }
+    MT_TRY(check_unprotected(commit));
+    removed = commit.record;
+    Change change;
+    stamp_change(context, row.value);
+    succeed(context, meta.value.settings, row.value, std::nullopt, change);
+    audit(who, "deleted", name, version);  // First, since a write that times out may still take effect.
+    std::ignore = MT_TRY(change.require(meta).put(row).attempt(context.kv));
+  }
+  return contended(name);
+}
+
+// If no scan has the name, makes its next version higher than `up_to`. Answers with the name's last number.
+Result<Json> reserve(const Context& context, const wire::Principal& who, const Json& in) {
+  const std::string name = MT_TRY(permitted_name(who, in.at("name")));
+  const std::uint64_t up_to = in.at("up_to");
+  const auto hashes = in.value("former_imports", std::vector<std::uint64_t>());
+  if (up_to > kMaxReservedVersion) return fail(Code::invalid, "version {} is too high", up_to);
+  for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
+    const auto meta = MT_TRY(read_sound_meta(context));
+    ScanRow row = MT_TRY(read_name(context, name));
+    CommitRecord& commit = row.value.commit;
+    const std::vector<std::uint64_t> known = commit.former_imports;
+    // They are older than the name's own, and so give way to those.
+    for (const std::uint64_t hash : hashes | std::views::reverse) {
+      auto& listed = commit.former_imports;
+      if (listed.size() < kMostEnded && std::ranges::count(listed, hash) == 0)
+        listed.insert(listed.begin(), hash);
+    }
+    const bool skips = !commit.record && commit.version < up_to;
+    if (!skips && commit.former_imports == known) {
+      if (attempt > 0) tell_holders(context, std::nullopt, row.value);
+      return Json{{"version", commit.version}};
+    }
+    stamp_change(context, row.value);
+    if (skips) commit.skip_to(up_to);
+    audit(who, "reserved", name, up_to);
+    std::ignore = MT_TRY(Change().require(meta).put(row).attempt(context.kv));
+  }
+  return contended(name);
+}
+
+}  // namespace
+
+Result<std::string> permitted_name(const wire::Principal& who, const Json& name) {
+  std::string text = name;
+  MT_TRY(check_scan_name(text));
+  MT_TRY(who.may_touch(text));
+  return text;
+}
+
+void audit(const wire::Principal& who, std::string_view action, const std::string& name,
+           std::uint64_t version) {
+  wire::audit_change(who, fmt::format("{} {} version {}", action, dump(name), version));
+}
+
+void serve_scans(wire::Router& router, const Context& context) {
+  const auto add = [&](const char* name, wire::Role role, const auto& method) {
+    serve(router, name, role, wire::Lane::control, std::bind_front(method, std::cref(context)));
+  };
+  add("scan.open", wire::Role::read, std::bind_front(open, share_records(context)));
+  add("scan.version", wire::Role::ingest, version);
+  add("scan.hints", wire::Role::read, hints);
+  add("scan.list", wire::Role::read, list);
+  add("scan.former_name", wire::Role::ingest, former_name);
+  add("scan.former_imports", wire::Role::admin, former_imports);
+  add("scan.state", wire::Role::read, state);
+  add("scan.copies", wire::Role::ingest, copies);
+  add("scan.remove", wire::Role::ingest, remove);
+  add("scan.reserve", wire::Role::admin, reserve);
+}
+
+}  // namespace microtome::control

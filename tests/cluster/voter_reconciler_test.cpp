@@ -1,0 +1,109 @@
+#include "cluster/etcd/voter_reconciler.h"
+
+#include <gtest/gtest.h>
+
+#include "base/address.h"
+
+namespace microtome::cluster {
+namespace {
+
+using Ids = std::vector<std::uint64_t>;
+
+constexpr Duration kReplaceAfter = 120s;
+
+std::string address_of(std::uint64_t member) { return fmt::format("node-{}:7000", member); }
+
+struct FakeEtcd final : catalog::EtcdAdmin {
+  using EtcdAdmin::EtcdAdmin;
+
+  Result<std::vector<catalog::EtcdMember>> members() override {
+    std::vector<catalog::EtcdMember> all;
+    all.reserve(voters.size());
+    for (const std::uint64_t id : voters)
+      all.push_back({id, Address::parse(address_of(id)).value().url(Service::catalog_peer)});
+    return all;
+  }
+  Result<> remove(std::uint64_t id) override {
+    std::erase(voters, id);
+    return {};
+  }
+
+  Ids voters{1, 2, 3};
+};
+
+// LocalMember 1 leads, and no other node could take a seat.
+struct Reconciling : testing::Test {
+  Reconciling() {
+    for (const std::uint64_t id : etcd.voters) set_status(id, true);
+  }
+
+  void set_status(std::uint64_t member, bool ready) {
+    statuses[address_of(member)] = {.seat = Seat{.mark = {1}}, .running = true, .ready = ready};
+  }
+
+  // Looks at the members after a wait, and returns those that remain.
+  Ids look_after(Duration wait) {
+    now += wait;
+    Membership view{.generation = 1};
+    for (const std::uint64_t id : etcd.voters) view.voters.insert(address_of(id));
+    EXPECT_TRUE(reconciler.step({.self = 1, .leader = 1}, 1, view, statuses));
+    return etcd.voters;
+  }
+
+  Time now;
+  MemberStatuses statuses;
+  Hosts hosts;
+  catalog::EtcdHttp http{{}};
+  FakeEtcd etcd{http, ""};
+  VoterReconciler reconciler{etcd,
+                             kReplaceAfter,
+                             {.hosts = [this] { return hosts; },
+                              .find_host = [](const auto&) { return std::nullopt; },
+                              .now = [this] { return now; }}};
+};
+
+TEST_F(Reconciling, AnOldLeaderThatHasJustHeardOfANewCatalogPublishesNothing) {
+  std::vector<Membership> published;
+  VoterReconciler old(etcd, kReplaceAfter,
+                      {.publish = [&](const Membership& view) { published.push_back(view); }});
+  const Membership known{.generation = 2, .voters = {address_of(3), address_of(4), address_of(5)}};
+  EXPECT_TRUE(old.step({.self = 1, .leader = 1}, 1, known, statuses));
+  EXPECT_TRUE(published.empty());
+  EXPECT_TRUE(old.step({.self = 1, .leader = 1}, 2, known, statuses));
+  EXPECT_EQ(published.size(), 1);
+}
+
+TEST_F(Reconciling, NoRemovalLeavesOneVoter) {
+  for (const std::uint64_t id : {2, 3}) statuses[address_of(id)].failing = true;
+  EXPECT_EQ(look_after(1s), (Ids{1, 3}));
+  EXPECT_EQ(look_after(1s), (Ids{1, 3}));
+}
+
+TEST_F(Reconciling, TheLeadersOwnPauseCountsAgainstNoVoter) {
+  look_after(1s);
+  set_status(3, false);
+  EXPECT_EQ(look_after(2 * kReplaceAfter), (Ids{1, 2, 3}));
+}
+
+TEST_F(Reconciling, AVoterWhoseNodeReturnsAfterALongSilenceHasTimeToRejoin) {
+  statuses.erase(address_of(3));
+  look_after(1s);
+  look_after(2 * kReplaceAfter);
+  set_status(3, false);
+  EXPECT_EQ(look_after(1s), (Ids{1, 2, 3}));
+  statuses.erase(address_of(3));  // A node that comes and goes gains no more time.
+  look_after(kReplaceAfter);
+  set_status(3, false);
+  EXPECT_EQ(look_after(1s), (Ids{1, 2}));
+}
+
+TEST_F(Reconciling, ASilentVoterGoesWithoutASuccessorOnlyIfItIsForgotten) {
+  statuses.erase(address_of(3));
+  look_after(1s);
+  EXPECT_EQ(look_after(2 * kReplaceAfter), (Ids{1, 2, 3}));
+  hosts[address_of(3)].forgotten = true;
+  EXPECT_EQ(look_after(1s), (Ids{1, 2}));
+}
+
+}  // namespace
+}  // namespace microtome::cluster
