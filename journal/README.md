@@ -16,6 +16,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 ## Placement
 
+- [One design of storage for repair, huge scans, edits and frames](storage-design.md)
 - [Placing cubes of extents](cubes.md)
 - [Each version names its own nodes](placement-by-version.md)
 - [Sides and partners](partners.md)
