@@ -60,9 +60,9 @@ void run(NodeId nodes, std::uint32_t racks, std::uint32_t order, std::uint32_t s
       const Holders holders = placement.holders(extent);
       const std::size_t disk = mix64(mix64(id) ^ extent) % kDisks;  // As store/writer.cpp chooses it.
       for (const std::size_t k : {0, 1}) {
-        ++on_node[holders.at(k)];
-        ++on_disk[(holders.at(k) * kDisks) + disk];
-        share[(holders.at(k) * nodes) + holders.at(1 - k)] = 1;
+        ++on_node[holders[k]];
+        ++on_disk[(holders[k] * kDisks) + disk];
+        share[(holders[k] * nodes) + holders[1 - k]] = 1;
       }
     }
   }

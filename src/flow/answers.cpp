@@ -101,8 +101,8 @@ Result<> Gather::on_answers(Peer& peer, ByteView body, Time now) {
 void Gather::settle(Run& run, std::uint32_t index, const Ask& ask, wire::Answer answer,
                     const std::byte* bytes) {
   Token& token = run.tokens[index];
-  const Peer& peer = *ask.peer;
-  const int bit = ask.searches ? 0 : 1 << token.side_of(peer);
+  const Place place = token.place_of(ask.peer->id);
+  const unsigned bit = ask.searches ? 0 : Token::bit(place);
   token.out &= ~bit;
   if (token.done) return;
   if (answer.bytes < wire::Answer::kLate) {
@@ -121,7 +121,7 @@ void Gather::settle(Run& run, std::uint32_t index, const Ask& ask, wire::Answer 
     token.lacks |= bit;
     token.lacked = run.lacked = true;
     run.retried_at = now_;
-    if (!can_give(token, 1 - token.side_of(peer))) run.screened_at.reset();
+    if (!some_holder_can_give(token)) run.screened_at.reset();
   }
   if (token.out == 0) run.again.push_back(index);
 }
@@ -147,9 +147,8 @@ void Gather::pass_over(Run& run, const Ask& ask, const Error& refusal) {
   for (const std::uint32_t index : ask.tokens) {
     if (index == Ask::kAnswered || run.tokens[index].done) continue;
     Token& token = run.tokens[index];
-    const int side = token.side_of(*ask.peer);
-    token.lacks |= 1 << side;
-    if (!can_give(token, 1 - side)) return run.fail(refusal);
+    token.lacks |= Token::bit(token.place_of(ask.peer->id));
+    if (!some_holder_can_give(token)) return run.fail(refusal);
   }
   run.lacked = true;
 }
@@ -158,7 +157,7 @@ void Gather::pass_over(Run& run, const Ask& ask, const Error& refusal) {
 bool Gather::needs_answer(const Ask& ask) const {
   const Run* run = running(ask.job);
   return run != nullptr && std::ranges::any_of(ask.tokens, [&](std::uint32_t index) {
-           return index != Ask::kAnswered && !run->tokens[index].done && run->tokens[index].out != 3;
+           return index != Ask::kAnswered && !run->tokens[index].done && !run->tokens[index].is_hedged();
          });
 }
 
@@ -198,7 +197,7 @@ void Gather::close(AskId id) {
   for (const std::uint32_t index : ask->tokens) {
     if (index == Ask::kAnswered) continue;
     Token& token = run->tokens[index];
-    token.out &= ~(1 << token.side_of(*ask->peer));
+    token.out &= ~Token::bit(token.place_of(ask->peer->id));
     if (!token.done && token.out == 0) run->again.push_back(index);
   }
 }

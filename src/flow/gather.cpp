@@ -1,4 +1,4 @@
-// The life of a job: when it begins, which node is asked for each extent, and how it ends.
+// The life of a job: when it begins, when its extents are asked for, and how it ends.
 #include "flow/gather.h"
 
 #include <fmt/format.h>
@@ -16,8 +16,7 @@ constexpr std::size_t kLeastRunning = 3;
 constexpr std::size_t kMaxRunning = 64;
 constexpr std::size_t kWaiterEvery = 8;         // Of the grants of credit.
 constexpr std::size_t kLeastAnswerCost = 1024;  // Bounds the extents that a window can put on one node.
-constexpr std::uint64_t kLots = 1024;
-constexpr Duration kQueued = 50ms;  // A job that begins later than this has been in a backlog.
+constexpr Duration kQueued = 50ms;              // A job that begins later than this has been in a backlog.
 
 }  // namespace
 
@@ -115,7 +114,7 @@ void Gather::list(Run& run) const {
   if (run.planning) return;
   run.extents = job.split();
   run.tokens.reserve(run.extents.size());
-  for (const Route& route : job.route(run.extents)) run.tokens.push_back({route});
+  for (const Route& route : job.route(run.extents)) run.tokens.emplace_back(route);
   run.remaining = job.stats.extents = run.extents.size();
   job.answer_cost = std::max(job.answer_cost, kLeastAnswerCost);
   if (job.traced) job.trace.push_back({"plan", kAnyNode, now_, Clock::now(), job.stats.extents});
@@ -169,33 +168,15 @@ void Gather::begin(Run& run) {
   if (now_ - run.job->deadline.asked_at < kQueued && !run.job->pacer->congested(now_)) read_ahead(run, ahead);
 }
 
-// The holder to ask, if either can be. An extent stays with the first, so that it is cached once, unless the
-// second has a greater share. A client draws one lot for each unit, so what has moved stays where it is.
-std::optional<int> Gather::choose(const Token& token) {
-  const Peer& first = peers_[token.route.holders[0]];
-  const bool first_can = !first.down && (token.lacks & 1) == 0;
-  if (first_can && token.late == 0 && first.share() == 1) return 0;
-  const Peer& second = peers_[token.route.holders[1]];
-  const bool second_can = !second.down && (token.lacks & 2) == 0;
-  if (!first_can || !second_can) return first_can ? 0 : second_can ? std::optional(1) : std::nullopt;
-  if (first.silent != second.silent) return first.silent ? 1 : 0;
-  if (token.late != 0) return token.late & 1;
-  if (!options_.shift_replicas && !first.avoided) return 0;
-  const auto lot = static_cast<float>(mix64(options_.seed + token.route.unit) % kLots + 1) / kLots;
-  return first.share() < lot * second.share() ? 1 : 0;
-}
-
 // Asks for the extents that must be asked for again, and then for new ones, `count` in all at most.
 void Gather::release(Run& run, std::size_t count) {
   for (; count > 0 && run.unreleased() > 0; --count) {
     const bool repeated = !run.again.empty();
     const std::uint32_t index = repeated ? run.again.back() : run.released++;
     if (repeated) run.again.pop_back();
-    const Token& token = run.tokens[index];
-    if (token.done) continue;
-    if (const std::optional<int> side = choose(token)) {
+    if (run.tokens[index].done) continue;
+    if (route(run, index)) {
       run.job->stats.moved_extents += repeated ? 1 : 0;
-      assign(run, index, *side);
     } else {
       run.parked.push_back(index);
       run.screened_at.reset();
@@ -218,20 +199,6 @@ Gather::Ask& Gather::open_ask(Run& run, Peer& peer, Mode mode) {
                 .mode = mode};
 }
 
-void Gather::assign(Run& run, std::uint32_t index, int side) {
-  Token& token = run.tokens[index];
-  const NodeId node = token.route.holders[side];
-  // A node may decline only what has somewhere else to go.
-  const bool last_resort = !options_.shift_replicas || (token.out | token.late | token.lacks) != 0 ||
-                           (peers_.out_of_reach() > 0 && !can_give(token, 1 - side));
-  const Mode mode = last_resort ? Mode::must_answer : Mode::may_decline;
-  Ask*& ask = filling_[(std::uint64_t{node} << 8) | std::to_underlying(mode)];
-  if (ask == nullptr || ask->tokens.size() == wire::Ask::kMaxExtents)
-    ask = &open_ask(run, peers_[node], mode);
-  ask->tokens.push_back(index);
-  token.out |= 1 << side;
-}
-
 // Sends the asks that `assign` has made since the last call. They are all the job's, and the newest.
 void Gather::send(Run& run) {
   for (const auto& [id, ask] : std::ranges::subrange(asks_.lower_bound(first_unsent_), asks_.end())) {
@@ -245,20 +212,6 @@ void Gather::send(Run& run) {
   }
   first_unsent_ = next_ask_;
   filling_.clear();
-}
-
-// A node starts only a few thousand reads ahead, so it is sent one ask of them at most.
-void Gather::read_ahead(const Run& run, std::span<const ExtentId> extents) {
-  boost::unordered_flat_map<NodeId, std::vector<ExtentId>> by_node;
-  for (auto extent = extents.begin(); const Route& route : run.job->route(extents)) {
-    const std::optional<int> side = choose({route});
-    if (side && peers_[route.holders[*side]].in_reach()) by_node[route.holders[*side]].push_back(*extent);
-    ++extent;
-  }
-  for (auto& [node, batch] : by_node) {
-    batch.resize(std::min(batch.size(), wire::Ask::kMaxExtents));
-    wire::Ask::append(port_.outbox(node), 0, Mode::prefetch, run.job->order, batch);
-  }
 }
 
 void Gather::end(Run& run) {

@@ -17,6 +17,7 @@
 #include "flow/congestion_window.h"
 #include "flow/job.h"
 #include "flow/peers.h"
+#include "flow/token.h"
 
 namespace microtome::flow {
 
@@ -97,7 +98,6 @@ class Gather {
     JobId screened_to = 0;          // The last job that has been screened since that change.
   };
   using Queues = std::map<std::tuple<const User*, const Pacer*, const NodeId*>, Queue>;
-  struct Token;
   struct Ask;
   // Ids only rise. The wire carries their low 32 bits, which a busy client uses up in days.
   using AskId = std::uint64_t;
@@ -114,12 +114,20 @@ class Gather {
   bool share_credit();
   void begin(Run& run);
   void release(Run& run, std::size_t count);
-  [[nodiscard]] std::optional<int> choose(const Token& token);
   Ask& open_ask(Run& run, Peer& peer, wire::Ask::Mode mode);
-  void assign(Run& run, std::uint32_t index, int side);
   void send(Run& run);
-  void read_ahead(const Run& run, std::span<const ExtentId> extents);
   void end(Run& run);
+
+  // routes.cpp: which node is asked for an extent.
+  [[nodiscard]] bool can_give(const Token& token, Place place);
+  [[nodiscard]] bool some_holder_can_give(const Token& token, Place except = kCachingPlace);
+  [[nodiscard]] bool prefers_later(const Token& token, Place earlier, Place later);
+  [[nodiscard]] std::optional<Source> choose_holder(const Token& token);
+  [[nodiscard]] bool route(Run& run, std::uint32_t index);
+  void assign(Run& run, std::uint32_t index, Source source);
+  [[nodiscard]] bool is_covered(const Token& token, NodeId node);
+  void read_ahead(const Run& run, std::span<const ExtentId> extents);
+  [[nodiscard]] std::string excuses(const Token& token);
 
   // answers.cpp: the life of an ask.
   Result<> on_answers(Peer& peer, ByteView body, Time now);
@@ -150,7 +158,6 @@ class Gather {
   void watch_job(Run& run);
   void judge(Run& run);
   void screen(Run& run);
-  [[nodiscard]] bool can_give(const Token& token, int side);
   [[nodiscard]] bool hopeless(const Run& run, const Token& token);
   [[nodiscard]] Error unavailable(const Run& run, std::uint32_t index);
 

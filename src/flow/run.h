@@ -13,20 +13,7 @@ inline constexpr double kMostHedgeBudget = 4096;  // Extents.
 // Whether a request has waited so long that its nodes must be watched.
 inline bool lingers(const Deadline& deadline, Time now) { return now - deadline.asked_at >= Peers::kSilence; }
 
-// One extent of one job. The first answer for it counts, and any other is dropped.
-struct Gather::Token {
-  Route route;
-  // Each of these has a bit for each holder.
-  std::uint8_t out : 2 = 0;    // It has been asked, and has not answered.
-  std::uint8_t lacks : 2 = 0;  // It said so.
-  std::uint8_t late : 2 = 0;   // Its disk is slow.
-  bool done : 1 = false;
-  bool lacked : 1 = false;  // Some holder has lacked it, though `lacks` may have been cleared to try again.
-
-  [[nodiscard]] int side_of(const Peer& peer) const { return route.holders[1] == peer.id ? 1 : 0; }
-};
-
-// An extent is unreleased, out in one or two asks, waiting in `again`, parked, or done.
+// An extent is unreleased, out in one or more asks, waiting in `again`, parked, or done.
 struct Gather::Run {
   JobId id = 0;
   std::unique_ptr<Job> job;
@@ -78,7 +65,7 @@ struct Gather::Run {
     if (listed_holders.empty()) {
       boost::unordered_flat_set<NodeId> found;
       for (const Token& token : tokens) {
-        if (!token.done) found.insert(token.route.holders.begin(), token.route.holders.end());
+        if (!token.done) found.insert(token.holders.begin(), token.holders.end());
       }
       listed_holders.assign(found.begin(), found.end());
     }

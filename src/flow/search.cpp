@@ -28,9 +28,7 @@ void Gather::search(Run& run) {
     if (run.searched.contains(node)) continue;
     Peer& peer = peers_[node];
     std::vector<std::uint32_t> tokens = run.sought;
-    std::erase_if(tokens, [&](std::uint32_t index) {
-      return std::ranges::count(run.tokens[index].route.holders, node) > 0;
-    });
+    std::erase_if(tokens, [&](std::uint32_t index) { return run.tokens[index].holders.contains(node); });
     if (!peer.in_reach() || tokens.empty()) continue;
     Ask& ask = open_ask(run, peer, wire::Ask::Mode::must_answer);
     ask.tokens = std::move(tokens);

@@ -161,12 +161,17 @@ void Gather::hedge(Run& run, Ask& ask, Trouble trouble) {
   std::size_t twins = 0;
   std::size_t uncovered = 0;
   for (const std::uint32_t index : ask.tokens) {
-    if (index == Ask::kAnswered || run.tokens[index].done || run.tokens[index].out == 3) continue;
-    const int side = 1 - run.tokens[index].side_of(peer);
-    Peer& other = peers_[run.tokens[index].route.holders[side]];
-    const bool moves = does_better(other) && can_give(run.tokens[index], side);
-    if (moves) assign(run, index, side);
-    ++(moves ? twins : uncovered);
+    if (index == Ask::kAnswered || run.tokens[index].done) continue;
+    const Token& token = run.tokens[index];
+    if (trouble != Trouble::stalled && is_covered(token, peer.id)) continue;
+    for (Place place = 0; place < token.holders.size(); ++place) {
+      const NodeId other = token.holders[place];
+      if (token.is_out_at(place) || !does_better(peers_[other]) || !can_give(token, place)) continue;
+      assign(run, index, {other, place});
+      ++twins;
+      break;
+    }
+    uncovered += token.is_hedged() ? 0 : 1;
   }
   if (uncovered == 0 || peer.silent) refund(ask);
   if (twins == 0) return;
@@ -177,24 +182,20 @@ void Gather::hedge(Run& run, Ask& ask, Trouble trouble) {
   if (!std::exchange(ask.hedged, true)) peers_.on_ask_ended(peer, ask.sent_clock, clock_, std::nullopt);
 }
 
-bool Gather::can_give(const Token& token, int side) {
-  return (token.lacks & (1 << side)) == 0 && peers_[token.route.holders[side]].in_reach();
-}
-
 // Finds the extents that no holder can give, asked for or not, so that the job is held and fails in time.
 void Gather::screen(Run& run) {
   if (run.screened_at == peers_.changes()) return;
   run.screened_at = peers_.changes();
   if (peers_.out_of_reach() < 2 && !run.lacked && run.stuck.empty() && run.parked.empty()) return;
   std::erase_if(run.parked, [&](std::uint32_t index) {
-    const bool askable = choose(run.tokens[index]).has_value();
+    const bool askable = choose_holder(run.tokens[index]).has_value();
     if (askable) run.again.push_back(index);
     return askable || run.tokens[index].done;
   });
   const bool was_stuck = !std::exchange(run.stuck, {}).empty();
   for (std::uint32_t index = 0; index < run.tokens.size(); ++index) {
     Token& token = run.tokens[index];
-    if (token.done || can_give(token, 0) || can_give(token, 1)) continue;
+    if (token.done || some_holder_can_give(token)) continue;
     if (run.job->needs(run.extents[index])) {
       run.stuck.push_back(index);
       if (token.lacks != 0 && !run.lacking_since) run.lacking_since = now_;
@@ -213,10 +214,10 @@ void Gather::screen(Run& run) {
 // A job that salvages does not wait for repair to bring what a holder lacks.
 bool Gather::hopeless(const Run& run, const Token& token) {
   const Deadline& deadline = run.job->deadline;
-  return std::ranges::all_of(std::array{0, 1}, [&](int side) {
-    return (token.lacks & (1 << side)) != 0
+  return std::ranges::all_of(std::views::iota(Place{0}, token.holders.size()), [&](Place place) {
+    return token.is_lacked_at(place)
                ? run.job->salvages || now_ >= deadline.give_up_at({}, run.lacking_since.value_or(now_))
-               : peers_.given_up(peers_[token.route.holders[side]], deadline, now_);
+               : peers_.given_up(peers_[token.holders[place]], deadline, now_);
   });
 }
 
@@ -277,18 +278,13 @@ void Gather::watch_job(Run& run) {
 
 Error Gather::unavailable(const Run& run, std::uint32_t index) {
   const Token& token = run.tokens[index];
-  for (const NodeId id : token.route.holders) {
+  for (const NodeId id : token.holders) {
     if (const Peer& peer = peers_[id]; peer.down && !peer.shortage.empty())
       return {Code::overloaded, peer.shortage};
   }
-  const auto excuse = [&](int side) {
-    const Peer& peer = peers_[token.route.holders[side]];
-    const char* reason = peer.down ? "is down" : "does not answer";
-    return fmt::format("node {} {}", peer.id, (token.lacks & (1 << side)) != 0 ? "lacks it" : reason);
-  };
-  return {Code::unavailable, fmt::format("extents of {} are unavailable; for extent {}, {} and {}",
+  return {Code::unavailable, fmt::format("extents of {} are unavailable; for extent {}, {}",
                                          dump(run.job->order.scan.substr(0, run.job->order.scan.find('/'))),
-                                         run.extents[index], excuse(0), excuse(1))};
+                                         run.extents[index], excuses(token))};
 }
 
 std::vector<NodeId> Gather::watch(std::span<const NodeId> nodes, const Deadline& deadline, Time now) {

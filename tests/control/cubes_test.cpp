@@ -49,7 +49,7 @@ double moved(const Layout& before, const Layout& after) {
 TEST(Cubes, TheRuleIsFixed) {
   const auto digest = [](const Layout& layout, const geometry::Shape& of) {
     std::uint64_t hash = 0;
-    for (const auto [first, second] : all_holders(layout, of)) hash = mix64(mix64(hash + first) + second);
+    for (const Holders& pair : all_holders(layout, of)) hash = mix64(mix64(hash + pair[0]) + pair[1]);
     return hash;
   };
   Layout changed = fresh(240, 12);
@@ -75,7 +75,8 @@ TEST(Cubes, EveryExtentOfEveryLevelHasTwoMembersInDifferentRacks) {
       const std::vector<NodeId> used = Placement(layout, 7, of).nodes();
       ASSERT_TRUE(std::ranges::includes(layout.nodes(), used));
       const bool racked = layout.members.front().rack != layout.members.back().rack;
-      for (const auto [first, second] : all_holders(layout, of)) {
+      for (const Holders& holders : all_holders(layout, of)) {
+        const auto [first, second] = holders.first_two();
         ASSERT_NE(first, second);
         ASSERT_TRUE(std::ranges::binary_search(used, first) && std::ranges::binary_search(used, second));
         ASSERT_TRUE(!racked || founded.members[first].rack != founded.members[second].rack);
@@ -93,7 +94,7 @@ TEST(Cubes, ACubeHasOneFirstHolderAndItsSecondCopyIsSpread) {
   std::size_t next = 0;
   placement.route(extents, 0, [&](Holders holders, std::uint32_t unit) {
     EXPECT_EQ(holders, placement.holders(extents[next++]));
-    for (const std::size_t k : {0, 1}) cubes[unit].at(k).insert(holders.at(k));
+    for (const std::size_t k : {0, 1}) cubes[unit].at(k).insert(holders[k]);
   });
   EXPECT_EQ(cubes.size(), 6 * 6 * 2);
   std::size_t seconds = 0;

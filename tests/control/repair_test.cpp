@@ -223,7 +223,7 @@ TEST(Repair, OneLatentErrorCostsOneExtent) {
   play(6, [](Stage& stage) {
     stage.start_all();
     const auto record = stage.ingest("a");
-    const auto [dead, partner] = holders_of(record, 0);
+    const auto [dead, partner] = holders_of(record, 0).first_two();
     stage.world.machines[partner].disks.rotten.emplace(record.id(), 0);
     stage.world.kill(dead);
     stage.clock.sleep(45s);
@@ -410,7 +410,7 @@ TEST(Repair, ADrainDoesNotSwitchAwayFromACopyThatItCouldNotRead) {
   play(4, [](Stage& stage) {
     stage.start_all();
     const auto record = stage.ingest("a");
-    const auto [leaving, partner] = holders_of(record, 0);
+    const auto [leaving, partner] = holders_of(record, 0).first_two();
     stage.world.machines[leaving].ailments.read_errors = 1;
     harm(stage, partner).disks.extents.at(record.id()).erase(0);
     EXPECT_TRUE(set_duty(stage, leaving, "draining"));
@@ -427,7 +427,7 @@ TEST(Repair, EmptiesANodeThatHasTurnedReadOnlyAndReadsItMeanwhile) {
   play(6, [](Stage& stage) {
     stage.start_all();
     const auto record = stage.ingest("a");
-    const auto [sick, partner] = holders_of(record, 0);
+    const auto [sick, partner] = holders_of(record, 0).first_two();
     harm(stage, partner).disks.extents.clear();
     harm(stage, sick).ailments.read_only = true;
     const Json status = stage.status();
@@ -586,7 +586,7 @@ TEST(Repair, OneBadCopyBesideASilentNodeDoesNotLetASecondLossCostMore) {
   play(7, [](Stage& stage) {
     stage.start_all();
     const auto record = stage.ingest("a");
-    const auto [first, partner] = holders_of(record, 0);
+    const auto [first, partner] = holders_of(record, 0).first_two();
     NodeSet others;
     for (ExtentId extent = 0; extent < kExtents; ++extent) {
       const Holders holders = holders_of(record, extent);
@@ -927,7 +927,7 @@ TEST(Status, SeparatesOneCopyFromOutOfReachFromLost) {
   play(6, [](Stage& stage) {
     stage.start_all();
     const auto record = stage.ingest("a");
-    const auto [one, other] = holders_of(record, 0);
+    const auto [one, other] = holders_of(record, 0).first_two();
     std::size_t both = 0;
     for (ExtentId extent = 0; extent < kExtents; ++extent)
       both += std::ranges::is_permutation(holders_of(record, extent), Holders{one, other}) ? 1 : 0;
@@ -963,7 +963,7 @@ TEST(Racks, StoredScansFollowThemAndStatusWarnsUntilThen) {
       EXPECT_EQ(stage.status().at("racks_with_both_copies"), Json::array());
       const auto record = record_of(stage, "a");
       for (ExtentId extent = 0; extent < kExtents; ++extent) {
-        const auto [first, second] = holders_of(record, extent);
+        const auto [first, second] = holders_of(record, extent).first_two();
         EXPECT_NE(first < nodes / 2, second < nodes / 2);
       }
     });

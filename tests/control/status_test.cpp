@@ -143,7 +143,7 @@ TEST(NodeWithAFailedDisk, IsForgottenWithAWarningIfExtentsAreLost) {
     play(5, [&](Stage& stage) {
       stage.start_all();
       const auto record = stage.ingest("a");
-      const auto [node, partner] = record.placement()->holders(0);
+      const auto [node, partner] = record.placement()->holders(0).first_two();
       stage.world.machines[node].ailments.absent_disks = 1;
       for (const NodeId holder : loses ? NodeSet{node, partner} : NodeSet{node}) {
         stage.oracle.damaged.insert(holder);

@@ -440,8 +440,10 @@ TEST(Gather, TooManyJobsAreRefused) {
 // Random faults and jobs. Whatever happens, a job ends once, soon, and either whole or for a true reason.
 class Schedule {
  public:
-  Schedule(std::uint64_t seed, std::size_t nodes)
-      : cluster_(seed, nodes, (seed % 3 == 0 ? 40 : 4000) * kKiB), failed_at_(cluster_.nodes.size()) {}
+  Schedule(std::uint64_t seed, std::size_t nodes, int copies = 2)
+      : cluster_(seed, nodes, (seed % 3 == 0 ? 40 : 4000) * kKiB), failed_at_(cluster_.nodes.size()) {
+    cluster_.copies = copies;
+  }
 
   void run(std::map<Code, int>& endings) {
     for (int step = 0; step < 30; ++step) {
@@ -493,9 +495,8 @@ class Schedule {
       } else if (error_of(record).code != Code::superseded) {
         EXPECT_EQ(error_of(record).code, Code::unavailable);
         EXPECT_TRUE(std::ranges::any_of(record.extents, [&](ExtentId extent) {
-          const auto [first, second] = cluster_.holders(extent);
-          return !record.merges.contains(extent) &&
-                 std::min(failed_at_[first], failed_at_[second]) >= record.started;
+          const auto failed = [&](NodeId id) { return failed_at_[id] >= record.started; };
+          return !record.merges.contains(extent) && std::ranges::all_of(cluster_.holders(extent), failed);
         })) << error_of(record).message;
       }
       return true;
@@ -512,6 +513,7 @@ TEST(Gather, SurvivesRandomSchedules) {
   for (std::uint64_t seed = 0; seed < 3000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Schedule(seed, 3 + (seed % 6)).run(endings);
+    if (seed % 5 == 0) Schedule(seed, 3 + (seed % 6), 3).run(endings);
     if (seed % 4 == 0) Schedule(seed, 20 + (seed % 29)).run(endings);  // Enough nodes to have stragglers.
   }
   for (const Code code : {Code::internal, Code::unavailable, Code::superseded})

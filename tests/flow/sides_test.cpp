@@ -39,6 +39,12 @@ std::vector<Holders> route(const Layout& layout, std::uint16_t lot) {
   return Table::of(layout)->holders(7, extents, side_to_read(layout, lot));
 }
 
+std::vector<std::array<NodeId, 2>> pairs_of(const Layout& layout) {
+  std::vector<std::array<NodeId, 2>> pairs;
+  for (const Holders& holders : route(layout, 0)) pairs.push_back(holders.first_two());
+  return pairs;
+}
+
 TEST(Sides, AReaderAsksHalfOfTheNodesEvenly) {
   const Layout layout = with_sides(racked(240, 0));
   std::set<NodeId> all;
@@ -65,7 +71,7 @@ TEST(Sides, NoRackHoldsBothCopies) {
   for (std::uint32_t racks = 2; racks <= 12; ++racks) {
     const Layout real = racked(240, racks);
     const Layout layout = with_sides(real);
-    for (const auto [first, second] : route(layout, 0))
+    for (const auto [first, second] : pairs_of(layout))
       ASSERT_NE(real.members[first].rack, real.members[second].rack) << racks;
   }
 }
@@ -75,7 +81,7 @@ TEST(Sides, ANodeSharesNearlyAllOfItsExtentsWithItsBench) {
     const Layout layout = with_sides(racked(240, racks));
     int shared = 0;
     std::set<NodeId> partners_of_a_rack;
-    for (const auto [first, second] : route(layout, 0)) {
+    for (const auto [first, second] : pairs_of(layout)) {
       const auto bench = [&](NodeId node) { return layout.members[node].seat.value() / Layout::kBench; };
       if (bench(first) != bench(second)) continue;
       ++shared;
@@ -117,7 +123,7 @@ TEST(Sides, NodesOfOneSideShareNothingAndPartnersShareMuch) {
 TEST(Sides, TheTablesAreFixed) {
   const auto digest = [](const Layout& layout) {
     std::uint64_t hash = 0;
-    for (const auto [first, second] : route(layout, 0)) hash = mix64(mix64(hash + first) + second);
+    for (const auto [first, second] : pairs_of(layout)) hash = mix64(mix64(hash + first) + second);
     return hash;
   };
   EXPECT_EQ(digest(racked(240, 12)), 17208649614292427373U);

@@ -80,7 +80,10 @@ class SimCluster : public Port {
   [[nodiscard]] Holders holders(ExtentId extent) const {
     const std::uint64_t hash = mix64(extent + 1);
     const auto first = static_cast<NodeId>(hash % ids_.size());
-    return {first, static_cast<NodeId>((first + 1 + (hash >> 32) % (ids_.size() - 1)) % ids_.size())};
+    const auto other = [&](std::uint64_t step) {
+      return static_cast<NodeId>((first + 1 + (((hash >> 32) + step) % (ids_.size() - 1))) % ids_.size());
+    };
+    return {first, other(0), copies == 3 ? other(1) : kAnyNode};
   }
 
   // `spent` has passed since the user asked.
@@ -110,6 +113,7 @@ class SimCluster : public Port {
   // The replies of all nodes share one link. Each connection has its own queue, and they take turns.
   double link_bytes_per_s = 1e9;
   Duration one_way{};
+  int copies = 2;
   bool slow_start = false;  // A connection sends ten packets in its first round trip, and then twice as many.
   bool kernels_run = false;       // What a node wrote before it froze still arrives.
   int handshake_round_trips = 0;  // Before the hello: 2 with TCP and TLS.

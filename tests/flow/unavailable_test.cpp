@@ -9,7 +9,7 @@ namespace {
 TEST(Gather, TwoLostHoldersFailOnlyTheJobsThatNeedThemAndAreNamed) {
   for (const bool by_silence : {false, true}) {
     const auto cluster = warm_cluster(6);
-    const auto [first, second] = cluster->holders(0);
+    const auto [first, second] = cluster->holders(0).first_two();
     for (const NodeId id : {first, second})
       by_silence ? void(cluster->nodes[id].frozen = true) : cluster->kill(id);
     ExtentId elsewhere = 1;
