@@ -97,6 +97,23 @@ struct StatedDefaults {
   bool labels = false;
 };
 
+// One of several ingests that store one scan together. Each is given the whole source, and reads its part.
+struct IngestShare {
+  std::uint32_t index = 0;  // From 0.
+  std::uint32_t count = 1;  // At most 1,024.
+};
+
+// An ingest that has not been committed.
+struct DraftInfo {
+  std::string name;
+  std::uint64_t total_bytes = 0;  // Of voxels.
+  std::uint64_t saved_bytes = 0;  // Those that an ingest which resumes the draft does not read again.
+  std::uint32_t shares = 1;
+  std::vector<std::uint32_t> missing_shares{};  // Those that have not ended.
+  std::int64_t active_unix_ms = 0;              // When a client last worked on it.
+  std::int64_t kept_until_unix_ms = 0;          // Unless the cluster needs the room.
+};
+
 struct IngestOptions : TransferOptions {
   bool replace = false;
   // Its threads, which also call the source, yield the processor to all others. On a busy machine they may
@@ -112,6 +129,10 @@ struct IngestOptions : TransferOptions {
   Metadata metadata = Metadata::refuse_loss;
   StatedDefaults stated{};
   bool protect = false;  // The commit itself protects the scan, so it is never stored unprotected.
+  // The share that ends last commits the scan. The others return version 0.
+  IngestShare share{};
+  // Called when the ingest joins a draft and whenever it has saved its progress, by one thread at a time.
+  std::function<void(const DraftInfo&)> on_draft{};
 };
 
 struct ExportOptions : TransferOptions {
@@ -142,7 +163,7 @@ class Client {
 
   // The version is kept for a day, or as the cluster's settings say, unless the cluster needs the room.
   Result<> remove(const std::string& name, const CallOptions& call = {});
-  // Removes the scan, and its deleted versions, for good.
+  // Removes the scan, its deleted versions and its drafts for good.
   Result<> purge(const std::string& name, const CallOptions& call = {});
   // Brings a deleted version back under a new number: by default the latest. It replaces the current version.
   Result<ScanInfo> undelete(const std::string& name, std::uint64_t version = 0, const CallOptions& call = {});
@@ -166,6 +187,10 @@ class Client {
   // Returns once every extent is synced on two nodes and the version is committed. A stop that comes too late
   // to prevent the commit gives the new version, or an `unavailable` that says that it cannot tell.
   Result<ScanInfo> ingest(const std::string& name, Source& source, const IngestOptions& options = {});
+  // The ingests that have saved their progress and not committed, by name. Repeating one resumes it.
+  Result<std::vector<DraftInfo>> drafts(const std::string& prefix = {}, const CallOptions& call = {});
+  // Frees the name's drafts, and leaves its scan alone. Fails as `not_found` if it has none.
+  Result<> remove_drafts(const std::string& name, const CallOptions& call = {});
 
   // Streams one version into the sink that `make_sink` returns for it. Fails as `conflict` if this client has
   // shown a newer version meanwhile.

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string>
 
 #include "microtome/scan.h"
 
@@ -26,6 +27,10 @@ class Source {
   // Called after the last read. If it fails, as when a file has changed meanwhile, nothing is stored.
   // It may add to the volume's doubts.
   virtual Result<> finish() { return {}; }
+  // Stands for the voxels: two sources with one fingerprint, in any process on any machine, must have the
+  // same. Without one, an ingest can be neither resumed nor shared. With one, `planes_in_order` must also be
+  // able to skip planes, and to start again at an earlier one.
+  [[nodiscard]] virtual std::string fingerprint() const { return {}; }
 };
 
 // Where an export goes. Destroying it before `finish` succeeds leaves no output.

@@ -35,15 +35,25 @@ struct PendingIngest {
   // At the commit: the version that must be current, or 0 if none may be. If another is, the commit fails as
   // `conflict` and the ingest stays pending.
   std::optional<std::uint64_t> replaces{};
+  std::uint64_t base = 0;       // Stands for the name's version when the ingest began.
+  bool is_draft = false;        // The catalog holds its progress. See drafts.h.
+  bool committed = false;       // It is a share of the current version, so there is nothing to do.
+  std::vector<NodeId> unfit{};  // Members of a draft's layout that have since been lost or drained.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PendingIngest, name, nonce, layout, surplus, replaces)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PendingIngest, name, nonce, layout, surplus, replaces, base,
+                                                is_draft, committed, unfit)
 
 // What is known of an ingest before it begins.
 struct IngestPlan {
   std::uint64_t bytes = 0;  // Of its voxels. Deleted versions are freed to make room for them.
   bool mends = false;  // It may repeat the current version, so a protection is checked only at the commit.
+  std::string key{};   // A hash of its source and options. It joins the name's draft with that key, if any.
+  std::uint32_t shares = 1;
+  // For a second attempt. It fails as `conflict` unless the name still has this PendingIngest::base.
+  std::optional<std::uint64_t> base{};
+  bool must_join = false;  // It fails as `conflict` unless the draft is still there.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IngestPlan, bytes, mends)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IngestPlan, bytes, mends, key, shares, base, must_join)
 
 // What a name's metadata replicas say of it.
 struct ScanHint {

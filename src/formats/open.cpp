@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/json.h"
 #include "formats/archive.h"
 #include "formats/reader.h"
 #include "formats/space.h"
@@ -24,9 +25,17 @@ constexpr std::array kFormats{
     Format{is_tiff, open_tiff}, Format{is_pictures, open_pictures},
 };
 
+// The options that decide which voxels the files give.
+std::string choices_in(const OpenOptions& options) {
+  return dump(Json::array({options.dims, options.type, options.spacing_mm, options.series, options.time,
+                           options.channel, options.resample, options.round, options.labels,
+                           options.keep_patient, options.depth, options.order, options.absent_is_blank}));
+}
+
 class ReaderSource final : public Source {
  public:
-  ReaderSource(Reader reader, Watch watch) : reader_(std::move(reader)), watch_(std::move(watch)) {}
+  ReaderSource(Reader reader, Watch watch, std::string choices)
+      : reader_(std::move(reader)), watch_(std::move(watch)), choices_(std::move(choices)) {}
 
   [[nodiscard]] const Volume& volume() const override { return reader_.volume; }
   [[nodiscard]] Attributes attributes() const override { return reader_.attributes; }
@@ -47,9 +56,15 @@ class ReaderSource final : public Source {
     return reader_.finish ? reader_.finish(reader_.volume) : Result<>();
   }
 
+  [[nodiscard]] std::string fingerprint() const override {
+    const std::optional<Stamp> files = watch_.fingerprint();
+    return files ? fmt::format("{:016x} {}", *files, choices_) : "";
+  }
+
  private:
   Reader reader_;
   const Watch watch_;
+  const std::string choices_;
 };
 
 // The one thing in a folder, as unpacking an archive leaves it.
@@ -228,7 +243,9 @@ Opened open_volume(const Path& path, const OpenOptions& options) {
   }
   opened.files = watch.paths();
   opened.stamp = watch.stamp();
-  opened.source = std::make_unique<ReaderSource>(*std::move(reader), std::move(watch));
+  std::error_code ignored;  // The path may pick one of the volumes in a zip file.
+  std::string choices = choices_in(options) + (absolute(path, ignored) / "").lexically_normal().native();
+  opened.source = std::make_unique<ReaderSource>(*std::move(reader), std::move(watch), std::move(choices));
   return opened;
 }
 

@@ -19,6 +19,7 @@ class PhantomSource final : public Source {
 
   [[nodiscard]] const Volume& volume() const override { return volume_; }
   [[nodiscard]] Access access() const override { return Access::any_box; }
+  [[nodiscard]] std::string fingerprint() const override { return volume_.source; }
   Result<> read(const Box& box, std::span<std::byte> voxels) override {
     reference::fill_phantom(seed_, box, voxels);
     return {};

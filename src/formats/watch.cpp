@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/checksum.h"
+#include "base/types.h"
 
 namespace microtome::formats {
 namespace {
@@ -107,6 +108,22 @@ Stamp Watch::stamp() const {
   Stamp sum = 0;
   for (const Entry& entry : entries_) sum += entry.stamp;
   return sum;
+}
+
+std::optional<Stamp> Watch::fingerprint() const {
+  Stamp hash = 0;
+  for (auto [path, stamp, tree] : entries_) {
+    std::error_code error;
+    const Path name = absolute(Path(path), error).lexically_normal();
+    if (error) return std::nullopt;
+    // A file's stamp covers its path as it was spelled.
+    if (!tree && name.native() != path) {
+      const Stamp as_added = std::exchange(stamp, stamp_as(path, name));
+      if (as_added != stamp_of(path)) return std::nullopt;
+    }
+    hash = mix64(mix64(hash + stamp) + std::hash<std::string>()(name.native()));
+  }
+  return hash;
 }
 
 std::unexpected<Error> refuse_changed(const Path& path) {

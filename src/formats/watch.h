@@ -1,6 +1,7 @@
 // Finding out whether the user's files changed while they were being read.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,9 @@ class Watch {
   // The files and trees, in the order in which they were added, and the sum of their stamps.
   [[nodiscard]] std::vector<Path> paths() const;
   [[nodiscard]] Stamp stamp() const;
+  // A hash of their absolute paths, stamps and order, whatever the working folder is. Absent if a file is
+  // found to have changed.
+  [[nodiscard]] std::optional<Stamp> fingerprint() const;
 
  private:
   struct Entry {

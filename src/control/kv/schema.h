@@ -92,6 +92,8 @@ struct CommitRecord {
   std::string renaming_to{};                    // See rename.h.
   std::string renaming_from{};
 
+  // Rises whenever the name gets a version or loses it, and stays the same when extents move.
+  [[nodiscard]] std::uint64_t state() const { return (2 * version) + (record ? 0 : 1); }
   [[nodiscard]] bool renaming() const { return !renaming_to.empty() || !renaming_from.empty(); }
   [[nodiscard]] bool is_current(VersionId id) const { return record && record->id() == id; }
   [[nodiscard]] bool has_departed(VersionId id) const;
@@ -171,9 +173,15 @@ struct Pending {
   NodeSet nodes;
   // When it began. If nodes were given up since, it may have committed in a change that only they know of.
   std::uint64_t version_floor = 0;
-  bool mends = false;  // It is an admin's restore. See catalog::IngestPlan.
+  bool mends = false;           // It is an admin's restore. See catalog::IngestPlan.
+  std::uint64_t bytes = 0;      // Of its voxels.
+  std::int64_t renewed_ms = 0;  // By the clock of the node that was asked.
+  std::uint64_t base = 0;       // The name's CommitRecord::state when it began.
+  bool bound = false;           // It commits only if that is still the name's state.
+  std::string draft{};          // The key of its saved progress, if it has any. See names/drafts.h.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Pending, name, nonce, replace, nodes, version_floor, mends)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Pending, name, nonce, replace, nodes, version_floor, mends,
+                                                bytes, renewed_ms, base, bound, draft)
 
 // The order to free a version. Nothing else ever deletes one.
 struct Garbage {
@@ -264,6 +272,7 @@ struct Settings {
   std::uint32_t abandon_after_s = 30;        // An ingest's silence before it is abandoned.
   std::uint32_t grace_s = 60;                // How long unneeded copies stay readable.
   std::uint32_t keep_deleted_s = 24 * 3600;  // How long a deleted version can be brought back.
+  std::uint32_t keep_drafts_s = 24 * 3600;   // In place of `abandon_after_s`, if it has saved its progress.
   // Orders two accounts of a setting that has no `changed_ms`. It is 0 until the cluster is founded, and on a
   // node that does not remember that.
   std::int64_t stamp_ms = 0;
