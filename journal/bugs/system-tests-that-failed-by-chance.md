@@ -19,5 +19,9 @@ With the cores many times oversubscribed, a command that must fail within 2 s to
 **Wrong guesses.** A stopped node's ports seemed free for another cluster to take, but its closed connections hold them for a minute. A collection of garbage, forced while
 a test had no descriptors to spare, did not fail that test.
 
+**A cache hit is no certainty.** `test_a_sparse_grid_reads_few_extents_and_a_box_is_cached` wanted one of three repeats to miss no cache. On a busy
+machine the client asks the other holder of a few extents each time, and each such first ask is a miss. It passed here and failed on the next machine. What
+holds under any scheduling is that each of the two copies is read from its disk at most once, so the test now counts disk reads over ten repeats.
+
 **One more,** from repeated runs of the whole suite. `test_metrics_off_loopback_are_served_over_tls` was refused its connection once: its two nodes share a machine, and raced for one metrics port. The second
 now joins once the first serves.

@@ -8,7 +8,7 @@ namespace {
 using Kind = Outcome::Kind;
 using Scans = std::map<std::string, ScanInfo>;
 
-constexpr int kMostAttempts = 5;  // At a scan that keeps being replaced.
+constexpr int kMostAttempts = 5;  // At a scan that keeps being replaced or renamed.
 
 // A damaged record is made anew only on request, since it may have described the only sound copy.
 Result<Record> record_for(const Path& home, const BackupOptions& options, const ScanInfo& scan) {
@@ -72,12 +72,10 @@ Result<Outcome> save_current(const BackupOptions& options, ScanInfo scan, const 
   }
 }
 
-Result<bool> save_all(const Job& job, const BackupOptions& options, const Scans& scans, const Scans& except) {
+Result<bool> save_all(const Job& job, const BackupOptions& options, const Scans& scans) {
   std::vector<Job::Task> tasks;
-  for (const auto& [name, scan] : scans) {
-    if (!except.contains(name))
-      tasks.push_back({name, bytes_in(scan), std::bind_front(save_current, options, std::cref(scan))});
-  }
+  for (const auto& [name, scan] : scans)
+    tasks.push_back({name, bytes_in(scan), std::bind_front(save_current, options, std::cref(scan))});
   return job.run(std::move(tasks));
 }
 
@@ -114,40 +112,87 @@ Result<> note_removal(const Job& job, const BackupOptions& options, Record recor
                        [&](const Path& copy) { return options.prune || copy.extension() != ".zarr"; });
 }
 
-}  // namespace
+// One backup, in passes over listings of the cluster.
+class Run {
+ public:
+  Run(const Job& job, const BackupOptions& options) : job_(job), options_(options) {
+    job_.report = [this, &job](const Outcome& outcome) {
+      if (outcome.kind != Kind::failed) saved_[outcome.name] = outcome.version;
+      job.report(outcome);
+    };
+  }
 
-Result<> back_up(const Job& given, const BackupOptions& options) {
-  std::map<std::string, std::uint64_t> saved;  // The version of each name that has a sound copy.
-  Job job = given;
-  job.report = [&](const Outcome& outcome) {
-    saved[outcome.name] = outcome.version;
-    given.report(outcome);
-  };
-  MT_TRY(save_origin(job, options.adopt));
-  const Scans first = MT_TRY(job.list());
-  bool all_saved = MT_TRY(save_all(job, options, first, {}));
-  const std::vector<Removal> removals = MT_TRY(find_removals(job, first));
-  // This listing has the names that have come since the first, and so the new name of each renamed scan.
-  const Scans second = MT_TRY(job.list());
-  all_saved &= MT_TRY(save_all(job, options, second, first));
+  // The second pass takes the names that have come during the first. A scan that left its name before it was
+  // copied may have another by then, so a further pass looks for its voxels under every name.
+  Result<> save() {
+    Scans wanted = listed_ = MT_TRY(job_.list());
+    for (int pass = 1; pass <= kMostAttempts; ++pass) {
+      for (const auto& [name, scan] : wanted) saved_.erase(name);
+      all_saved_ &= MT_TRY(save_all(job_, options_, wanted));
+      std::set<std::string> missed;
+      std::set<std::string> vacated;
+      for (const auto& [name, scan] : wanted) {
+        if (!saved_.contains(name) || is_saved(scan)) continue;
+        missed.insert(voxels_of(scan));
+        if (saved_.at(name) == 0) vacated.insert(listed_.extract(name).key());
+      }
+      if (pass > 1 && missed.empty()) return {};
+      // The listing comes after the removals, so that it has the new name of each that was a rename.
+      removals_ = MT_TRY(find_removals(job_, listed_));
+      const Scans before = std::exchange(listed_, MT_TRY(job_.list()));
+      wanted.clear();
+      for (const auto& [name, scan] : listed_) {
+        if ((pass == 1 && !before.contains(name)) || vacated.contains(name) ||
+            (missed.contains(voxels_of(scan)) && !is_saved(scan)))
+          wanted.emplace(name, scan);
+      }
+    }
+    return fail(Code::overloaded, "a scan was renamed or replaced faster than it could be copied; try again");
+  }
 
   // A scan that could not be saved may have its only copy under an earlier name or number.
-  std::set<std::string> needed;
-  for (const auto& [name, scan] : second) {
-    if (saved[name] != scan.version) needed.insert(voxels_of_copy(job.folder.copy_of(scan)));
+  [[nodiscard]] Result<> tidy() const {
+    std::set<std::string> needed;
+    for (const auto& [name, scan] : listed_) {
+      if (!is_saved(scan)) needed.insert(voxels_of(scan));
+    }
+    const auto is_needed = [&](const Path& copy) { return needed.contains(voxels_of_copy(copy)); };
+    for (const auto& [name, scan] : listed_) {
+      if (!options_.prune || !is_saved(scan)) continue;
+      MT_TRY(delete_copies(job_.folder.home_of(name),
+                           [&](const Path& copy) { return replaces(scan, copy) && !is_needed(copy); }));
+    }
+    for (const auto& [record, state] : removals_) {
+      if (listed_.contains(record.name) || (state.renamed && !all_saved_)) continue;
+      if (std::ranges::none_of(MT_TRY(copies_in(job_.folder.home_of(record.name))), is_needed))
+        MT_TRY(note_removal(job_, options_, record, state.removed_version));
+    }
+    return {};
   }
-  const auto is_needed = [&](const Path& copy) { return needed.contains(voxels_of_copy(copy)); };
-  for (const auto& [name, scan] : second) {
-    if (!options.prune || saved[name] != scan.version) continue;
-    MT_TRY(delete_copies(job.folder.home_of(name),
-                         [&](const Path& copy) { return replaces(scan, copy) && !is_needed(copy); }));
+
+ private:
+  [[nodiscard]] std::string voxels_of(const ScanInfo& scan) const {
+    return voxels_of_copy(job_.folder.copy_of(scan));
   }
-  for (const auto& [record, state] : removals) {
-    if (second.contains(record.name) || (state.renamed && !all_saved)) continue;
-    if (std::ranges::none_of(MT_TRY(copies_in(job.folder.home_of(record.name))), is_needed))
-      MT_TRY(note_removal(job, options, record, state.removed_version));
+  [[nodiscard]] bool is_saved(const ScanInfo& scan) const {
+    return saved_.contains(scan.name) && saved_.at(scan.name) == scan.version;
   }
-  return {};
+
+  Job job_;
+  const BackupOptions& options_;
+  std::map<std::string, std::uint64_t> saved_;  // Each name's version that has a sound copy, or 0 if it went.
+  bool all_saved_ = true;
+  Scans listed_;
+  std::vector<Removal> removals_;
+};
+
+}  // namespace
+
+Result<> back_up(const Job& job, const BackupOptions& options) {
+  MT_TRY(save_origin(job, options.adopt));
+  Run run(job, options);
+  MT_TRY(run.save());
+  return run.tidy();
 }
 
 }  // namespace microtome::backup

@@ -118,8 +118,12 @@ Result<> restore(const Job& job, const RestoreOptions& options) {
       if (auto mended = mends ? mend(share, copies, *current) : std::nullopt) return *std::move(mended);
       if (!record)
         return record.error().code == Code::not_found ? no_copy() : std::unexpected(record.error());
-      if (current == nullptr) return restore_absent(share, *record, !options.names.empty());
-      return restore_present(share, options, *record, *current);
+      if (current != nullptr) return restore_present(share, options, *record, *current);
+      Result<Outcome> restored = restore_absent(share, *record, !options.names.empty());
+      if (restored || restored.error().code != Code::conflict) return restored;
+      // The name may have been taken since the listing, as by the last commit of a restore that was killed.
+      const Result<ScanInfo> now = share.client.open(record->name);
+      return now ? restore_present(share, options, *record, *now) : restored;
     };
     const std::uint64_t copied_bytes = record && record->scan ? bytes_in(*record->scan) : 0;
     tasks.push_back({name, mends ? bytes_in(*current) : copied_bytes, run});

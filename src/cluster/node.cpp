@@ -74,7 +74,7 @@ class Node {
         http_({config.ca_pem, config.identity.cert_pem, config.identity.key_pem}),
         book_(dir / "tokens.json", config.token_key, config.grants),
         supervisor_(dir, config, etcd, *rpc_, http_),
-        tokens_(book_, config, supervisor_, *rpc_),
+        tokens_(book_, config, supervisor_, *rpc_, [this] { return agent_->roster(); }),
         kv_([this] { return supervisor_.check_catalog(); },
             catalog::make_etcd_kv(
                 http_, [this] { return supervisor_.endpoints(); },
@@ -129,7 +129,7 @@ class Node {
     supervisor_.set_agent(*agent_);
     server_->start();
     supervisor_.start();
-    tokens_.start([this] { return agent_->roster().size(); });
+    tokens_.start();
     agent_->start();
     return {};
   }

@@ -128,11 +128,29 @@ Result<Json> TokenService::create(const wire::Principal& who, const Json& fields
   return answer;
 }
 
+// A new token may be known to just two nodes, so it takes all nodes but one to deny that it exists.
+Result<std::vector<access::Grant>> TokenService::find(const std::string& id_or_name) {
+  const auto known = [&] {
+    std::vector<access::Grant> grants = book_.grants();
+    std::erase_if(grants, [&](const access::Grant& grant) {
+      return grant.id != id_or_name && grant.name != id_or_name;
+    });
+    return grants;
+  };
+  if (auto grants = known(); !grants.empty()) return grants;
+  std::set<std::string> others;
+  for (const auto& node : roster_()) others.insert(node.address);
+  others.erase(config_.address);
+  const std::size_t silent = others.size() - compare(others, kRecordTimeout);
+  if (auto grants = known(); !grants.empty()) return grants;
+  if (silent <= 1) return fail(Code::invalid, "no token has the id or name {:?}", id_or_name);
+  return fail(Code::unavailable,
+              "{} nodes are silent, and no other knows of a token with the id or name {:?}", silent,
+              id_or_name);
+}
+
 Result<Json> TokenService::revoke(const wire::Principal& who, const std::string& id_or_name) {
-  std::vector<access::Grant> grants = book_.grants();
-  std::erase_if(
-      grants, [&](const access::Grant& grant) { return grant.id != id_or_name && grant.name != id_or_name; });
-  if (grants.empty()) return fail(Code::invalid, "no token has the id or name {:?}", id_or_name);
+  std::vector<access::Grant> grants = MT_TRY(find(id_or_name));
   const bool of_admin = std::ranges::any_of(grants, &access::Grant::manages);
   if (of_admin) MT_TRY(book_.spares_an_admin(grants));
   for (access::Grant& grant : grants) grant.revoked = true;
@@ -175,9 +193,9 @@ std::map<std::string, Json> TokenService::sync(std::set<std::string> addresses, 
   return call_all(rpc_, addresses, "token.sync", fields, timeout);
 }
 
-// Returns whether any node answered.
-bool TokenService::compare(const std::set<std::string>& addresses) {
-  const auto answers = sync(addresses, {{"digest", book_.digest()}}, kCompareTimeout);
+// Returns how many nodes answered.
+std::size_t TokenService::compare(const std::set<std::string>& addresses, Duration timeout) {
+  const auto answers = sync(addresses, {{"digest", book_.digest()}}, timeout);
   for (const auto& [address, answer] : answers) {
     const auto theirs = decode<std::vector<access::Grant>>(answer.value("grants", Json()));
     if (!theirs) continue;
@@ -188,7 +206,7 @@ bool TokenService::compare(const std::set<std::string>& addresses) {
     }
   }
   if (!answers.empty()) note_company();
-  return !answers.empty();
+  return answers.size();
 }
 
 void TokenService::note_company() {
@@ -196,20 +214,22 @@ void TokenService::note_company() {
   book_.set_doubtful(false);
 }
 
-bool TokenService::catch_up() { return compare(supervisor_.hubs()) || compare(supervisor_.some_nodes()); }
+bool TokenService::catch_up() {
+  return compare(supervisor_.hubs(), kCompareTimeout) > 0 ||
+         compare(supervisor_.some_nodes(), kCompareTimeout) > 0;
+}
 
 void TokenService::step() {
   std::set<std::string> hubs = supervisor_.hubs();
   if (!hubs.contains(config_.address)) {
     hubs = {*std::next(hubs.begin(), static_cast<std::ptrdiff_t>(turn_ % hubs.size()))};
   }
-  if (compare(hubs)) return;
+  if (compare(hubs, kCompareTimeout) > 0) return;
   ++turn_;
   catch_up();
 }
 
-void TokenService::start(const std::function<std::size_t()>& count_nodes) {
-  count_nodes_ = count_nodes;
+void TokenService::start() {
   saver_.start(
       [this, failing = false]() mutable {
         const auto saved =
@@ -221,7 +241,7 @@ void TokenService::start(const std::function<std::size_t()>& count_nodes) {
   ticker_.start([this] {
     step();
     // A revocation takes two nodes, so the survivor of two has missed none.
-    if (!book_.doubtful() && Clock::now() - last_company_.load() > kLongestAlone && count_nodes_() > 2) {
+    if (!book_.doubtful() && Clock::now() - last_company_.load() > kLongestAlone && roster_().size() > 2) {
       book_.set_doubtful(true);  // First, since the log may hang.
       spdlog::warn("no other node answers, so tokens are refused until one does");
     }

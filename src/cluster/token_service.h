@@ -12,8 +12,15 @@ namespace microtome::cluster {
 // argument must outlive it.
 class TokenService {
  public:
-  TokenService(access::TokenBook& book, const NodeConfig& config, EtcdSupervisor& supervisor, wire::Rpc& rpc)
-      : book_(book), config_(config), supervisor_(supervisor), rpc_(rpc), turn_(config.id) {
+  // `roster` includes this node, and lost ones, which may have returned. It must not block.
+  TokenService(access::TokenBook& book, const NodeConfig& config, EtcdSupervisor& supervisor, wire::Rpc& rpc,
+               std::function<catalog::Roster()> roster)
+      : book_(book),
+        config_(config),
+        supervisor_(supervisor),
+        rpc_(rpc),
+        turn_(config.id),
+        roster_(std::move(roster)) {
     book.set_doubtful(true);
   }
 
@@ -21,8 +28,7 @@ class TokenService {
   // Returns whether any node answered.
   bool catch_up();
   void install(wire::Router& router);
-  // `count_nodes` includes this one, and lost ones, which may have returned. It must not block.
-  void start(const std::function<std::size_t()>& count_nodes);
+  void start();
   void stop() {
     ticker_.stop();
     saver_.stop();
@@ -30,12 +36,13 @@ class TokenService {
 
  private:
   Result<Json> create(const wire::Principal& who, const Json& fields);
+  Result<std::vector<access::Grant>> find(const std::string& id_or_name);
   Result<Json> revoke(const wire::Principal& who, const std::string& id_or_name);
   Result<> decide(const std::vector<access::Grant>& revoked);
   Result<> record(const std::vector<access::Grant>& grants);
   void step();
   std::map<std::string, Json> sync(std::set<std::string> addresses, Json fields, Duration timeout);
-  bool compare(const std::set<std::string>& addresses);
+  std::size_t compare(const std::set<std::string>& addresses, Duration timeout);
   void note_company();
 
   access::TokenBook& book_;
@@ -43,7 +50,7 @@ class TokenService {
   EtcdSupervisor& supervisor_;
   wire::Rpc& rpc_;
   std::size_t turn_;
-  std::function<std::size_t()> count_nodes_;
+  const std::function<catalog::Roster()> roster_;
   std::atomic<Time> last_company_{};
   Ticker saver_;  // Apart, so that a disk that hangs keeps no revocation from this node.
   Ticker ticker_;

@@ -63,8 +63,8 @@ TEST_F(HungSave, KeepsNoRevocationFromTheNode) {
   const auto rpc = wire::Rpc::start(config.credentials()).value();
   catalog::EtcdHttp http({});
   EtcdSupervisor supervisor(scratch.path, config, {}, *rpc, http);
-  TokenService service(book, config, supervisor, *rpc);
-  service.start([] { return 3; });
+  TokenService service(book, config, supervisor, *rpc, [] { return catalog::Roster(3); });
+  service.start();
 
   EXPECT_TRUE(eventually([&] { return filed_as_revoked(ann); }));  // The note comes next, and hangs.
   EXPECT_TRUE(theirs.merge({revoked(bo)}));

@@ -17,6 +17,10 @@ STATUSES = {0: "ok", 3: "unavailable", 4: "not_found", -9: "killed"}
 NAMING = ("--name", "ct-{series_number}")
 
 
+def lists_of(printed):
+    return {key: printed[key] for key in ("restored", "failed")}
+
+
 class Archives:
     def __init__(self, workload):
         self.workload, self.cluster = workload, workload.cluster
@@ -67,7 +71,7 @@ class Archives:
                 subprocess.run(["rm", "-rf", dropped], check=True)
             if rng.random() < 0.5:
                 outcome, lists = self.job("restore", folder)
-                self.workload.begin(me, "needless restore", "", restored=lists["restored"], **outcome)
+                self.workload.begin(me, "needless restore", "", **outcome | lists_of(lists))
 
     def backups_restore(self):
         """The record's checks then judge each scan, as a read that took as long as its backup. One that ended
@@ -105,7 +109,9 @@ class Archives:
             new = [each for each in lists["restored"] if each["name"] in contents and each["version"] == 1]
             if op == "restore":  # It also looks at the scans that it has restored before.
                 again = [each for each in lists["restored"] if each not in new]
-                self.workload.begin(me, "needless restore", "", restored=again, **outcome)
+                self.workload.begin(
+                    me, "needless restore", "", **outcome | lists_of(lists) | {"restored": again}
+                )
             stored = {each["name"]: each["version"] for each in lists["imported"] + new}
             for name in contents.keys() | stored.keys():
                 entry = self.workload.begin(me, op, name, content=contents.get(name), **outcome)

@@ -46,11 +46,12 @@ class Record:
         return [op for op in restores if len(self.impaired(op["start"], op["end"])) > 1]
 
     def mendings_of(self, name, before=math.inf):
-        """A restore that ended well has named every scan that it stored."""
+        """A restore that ran to its end has named every scan that it stored, or tried to."""
         return [
             op
             for op in self.mendings(before)
-            if op["status"] != "ok" or any(each["name"] == name for each in op["restored"])
+            if (op["status"] != "ok" and not op["failed"])
+            or any(each["name"] == name for each in op["restored"] + op["failed"])
         ]
 
     def calm_s(self, start, end):

@@ -302,6 +302,19 @@ def test_a_scan_may_change_during_its_backup(old, new, folder, change):
     assert described(new) == described(old)
 
 
+def test_a_scan_that_is_renamed_during_its_backup_is_copied_under_its_new_name(old, new, folder):
+    ingest_array(old, "taken", SMALL)
+    old("ingest", "phantom:1", "--name", "first", "--dims", LARGE)
+    old("ingest", "phantom:2", "--name", "leaving", "--dims", "256,256,960")
+    with midway(old, "first", folder) as backup:
+        old("rm", "taken")
+        old("rename", "leaving", "taken")
+        backup.send_signal(signal.SIGCONT)
+        assert not json.loads(backup.communicate()[0])["failed"]
+    new("restore", folder)
+    assert described(new) == described(old)
+
+
 def test_a_scan_that_comes_back_during_a_backup_is_copied(old, new, folder):
     ingest_array(old, "returns", SMALL)
     old("backup", folder)
@@ -332,7 +345,14 @@ def test_a_restore_that_is_killed_or_overtaken_changes_nothing(old, new, folder)
         with restore_midway() as restore:
             restore.kill()
         new("info", "big", status=4)
-    assert versions(new.json("restore", folder), "restored") == {"big": 1}
+        pending = new.status()["pending_ingests"]
+        overtaken = restore_midway()
+    try:
+        assert versions(new.json("restore", folder), "restored") == {"big": 1}
+    finally:
+        overtaken.send_signal(signal.SIGCONT)
+    message = overtaken.communicate()[1]
+    assert overtaken.returncode == 0, message
     with viewed(new, "seen"):
         pending = new.status()["pending_ingests"]
         restore = restore_midway("big", "--replace")

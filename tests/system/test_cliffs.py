@@ -13,7 +13,6 @@ import pytest
 from protocol import call
 from scans import exported
 from test_python import mt
-from web import Gateway
 
 
 def write_zarr(folder, volume, chunk):
@@ -87,25 +86,21 @@ def test_long_json_and_long_file_patterns_are_cheap(microtome, tmp_path):
 def test_a_sparse_grid_reads_few_extents_and_a_box_is_cached(cluster):
     cluster("ingest", "phantom:1", "--name", "wide", "--dims", "410,410,210")
     scan = mt.connect(cluster.dir).open("wide")
-    config = json.loads((cluster.dir / "client.json").read_text())
-    nodes = [
-        Gateway(f"http://127.0.0.1:{int(seed.split(':')[1]) + 3}", config["token"])
-        for seed in config["seeds"]
-    ]
 
-    def cost(key):
-        def counters():
-            texts = "".join(node.get("/metrics").body.decode() for node in nodes)
-            patterns = r"^microtome_tiles_total (\d+)", r"^microtome_cache_misses_total (\d+)"
-            return np.array([sum(map(int, re.findall(each, texts, re.MULTILINE))) for each in patterns])
+    def counters(node):
+        text = call(cluster, node, "node.metrics", {})["text"]
+        names = "tiles", "cache_hits", "cache_misses"
+        return np.array(
+            [sum(map(int, re.findall(rf"(?m)^microtome_{name}_total (\d+)", text))) for name in names]
+        )
 
-        before = counters()
-        return scan[key].size, *(counters() - before)
-
-    voxels, extents, reads = cost(np.s_[::100, ::100, ::100])
-    assert voxels <= extents < 2 * voxels  # A slow node's extents may be asked of another too.
-    assert reads > 0
-    assert min(cost(np.s_[::100, ::100, ::100])[2] for _ in range(3)) == 0
+    before = sum(map(counters, range(cluster.nodes)))
+    (voxels,) = {scan[::100, ::100, ::100].size for _ in range(10)}
+    extents, hits, misses = sum(map(counters, range(cluster.nodes))) - before
+    # The scan has 18 times as many extents as the grid has voxels. Either holder of each may be asked, or both.
+    assert 10 * voxels <= extents <= 2 * 10 * voxels
+    assert misses >= voxels
+    assert hits >= (10 - 2) * voxels
 
 
 @pytest.mark.parametrize("control", "\x1b\n\x9b\x85\u2028\u202e")

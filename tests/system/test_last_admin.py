@@ -33,6 +33,14 @@ def test_two_admins_cannot_both_be_revoked_at_once(start_cluster):
         survivor = names[codes.index(2)]
 
 
+def test_two_silent_nodes_may_know_a_token_that_the_others_do_not(start_cluster):
+    cluster = start_cluster(nodes=4)
+    cluster.kill(3)
+    assert "no token has" in cluster("token", "revoke", "ann", status=2).stderr
+    cluster.kill(2)
+    assert "nodes are silent" in cluster("token", "revoke", "ann", status=3).stderr
+
+
 def test_no_output_replaces_a_file_of_keys(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3)
     cluster("ingest", "phantom:1", "--name", "a", "--dims", "8,8,8")
