@@ -44,7 +44,10 @@ struct CallOptions {
 };
 
 struct SliceOptions {
-  bool supersede = false;         // Cancel this client's older slices that have not been started.
+  // For a person's viewer. Older slices of the same `view` that cannot start in time end as `superseded`, so
+  // the rest stay timely on a slow link or an overloaded cluster. It is off because a script needs every
+  // slice. journal/admission.md has the measurements.
+  bool supersede = false;
   std::uint64_t min_version = 0;  // A version that the caller has seen elsewhere. Raises the floor.
   bool trace = false;
   std::stop_token stop;  // Ends the request as `superseded`.
@@ -60,6 +63,13 @@ struct SliceOptions {
   // If not 0, the slice fails as `conflict` unless it is of this version. `slice` asks the catalog first, and
   // `slice_async` goes by the newest version that the client has heard of.
   std::uint64_t expected_version = 0;
+  // The pane of a viewer that has several. Panes take turns, and supersede only their own slices.
+  std::uint8_t view = 0;
+  // For a caller that keeps its newest request to itself until this one has ended. A stop here has the effect
+  // of a newer slice with `supersede`.
+  std::stop_token replaced{};
+  // Nobody is watching, as when loading ahead or training a model. The slice takes what viewers leave.
+  bool background = false;
 };
 
 struct ListOptions {

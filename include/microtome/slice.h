@@ -86,6 +86,7 @@ struct Slice {
   // A slab given by thickness does not take in every stored layer: it is of a reduced level, or has more
   // layers than a slab may have samples.
   bool coarse = false;
+  bool cluster_busy = false;  // The cluster is past its capacity, so this client's slices are being rationed.
 };
 
 // Maps (column, row, 0) of a slice to LPS millimetres, if its version has an affine. The third column is

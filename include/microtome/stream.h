@@ -51,6 +51,8 @@ class Sink {
   virtual void interrupt() {}
   // Whether it owns all that its methods and its destructor use. An export that fails as `unavailable` then
   // does not wait for a write that hangs. The sink is destroyed on that write's thread, once it returns.
+  // It is off because a sink that borrows from its caller would outlive the loan. See
+  // journal/bugs/53-a-blocked-export.md.
   [[nodiscard]] virtual bool self_contained() const { return false; }
 };
 

@@ -29,6 +29,9 @@ Result<> Gather::on_frame(NodeId node, wire::Kind kind, ByteView body, Time now)
     case wire::Kind::pong:
       Peers::on_pong(peer, wire::Pong::parse(body), now);
       return {};
+    case wire::Kind::leaving:
+      peer.leaving = true;
+      return {};
     case wire::Kind::failure:
       on_failure(peer, MT_TRY(wire::Failure::parse(body)));
       return {};
@@ -213,6 +216,7 @@ void Gather::close_asks(NodeId node) {
 
 void Gather::on_reconnected(NodeId node) {
   peers_[node].successor_bytes = 0;
+  peers_[node].leaving = false;
   close_asks(node);
 }
 

@@ -105,6 +105,7 @@ void Peers::on_lost(Peer& peer, const Error& reason, Time now) {
   peer.lost_at = peer.lost_at.value_or(now);
   peer.dialled_at = now;
   peer.refused = true;
+  peer.leaving = false;
   peer.successor_bytes.reset();
   peer.weight = kLeastWeight;  // It will probably come back with an empty cache.
   peer.shortage = reason.code == Code::overloaded ? reason.message : "";
@@ -183,6 +184,7 @@ bool Peers::is_behind(const Peer& peer, Time sent_at, Time now) const {
 
 void Peers::reconnect(Peer& peer, Time now) {
   port_.hang_up(peer.id);
+  peer.leaving = false;
   backlogged_at_ = {};
   peer.knocked_at = now;
   peer.probed_at.reset();

@@ -8,6 +8,8 @@ constexpr int kShared = 1;
 constexpr int kTestsPath = 2;
 // Those of a pong.
 constexpr int kRushed = 1;
+// Those of an ask.
+constexpr int kBackground = 1;
 
 std::unexpected<Error> malformed() { return fail(Code::damaged, "malformed frame"); }
 
@@ -132,7 +134,7 @@ Result<Failure> Failure::parse(ByteView body) {
 }
 
 void Ask::append(Bytes& out, std::uint32_t id, Mode mode, const Order& order,
-                 std::span<const ExtentId> extents) {
+                 std::span<const ExtentId> extents, std::uint16_t dropped) {
   if (order.caller) order.caller->append_to(out);
   const Frame frame(out, Kind::ask);
   out.put(id);
@@ -142,7 +144,12 @@ void Ask::append(Bytes& out, std::uint32_t id, Mode mode, const Order& order,
   put_text(out, order.scan);
   out.put(order.nonce);
   out.put(order.needs);
-  put_text(out, "");  // Later fields go in here, since the extents take the rest of the frame.
+  // Later fields go in this counted block, since the extents take the rest of the frame.
+  const std::size_t block = out.size();
+  out.put(std::uint32_t{0});
+  out.put(static_cast<std::uint16_t>(order.background ? kBackground : 0));
+  out.put(dropped);
+  out.patch(block, static_cast<std::uint32_t>(out.size() - block - sizeof(std::uint32_t)));
   out.append(std::as_bytes(extents));
 }
 
@@ -153,7 +160,9 @@ Result<Ask> Ask::parse(ByteView body) {
           {std::string(get_text(in)), std::string(get_text(in)), std::string(get_text(in)),
            in.get<std::uint64_t>()}};
   ask.order.needs = in.get<Revision>();
-  get_text(in);
+  ByteReader block(bytes_of(get_text(in)));
+  ask.order.background = (block.get<std::uint16_t>() & kBackground) != 0;
+  ask.dropped = block.get<std::uint16_t>();
   if (!in.ok() || in.rest().size() % sizeof(ExtentId) != 0) return malformed();
   ask.extents.resize(in.rest().size() / sizeof(ExtentId));
   std::copy_n(in.rest().data(), in.rest().size(), std::as_writable_bytes(std::span(ask.extents)).data());

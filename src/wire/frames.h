@@ -25,14 +25,15 @@ enum class Kind : std::uint8_t {
   reply,
   failure,  // Ends a call or an ask.
   ask,
-  cancel,   // An ask's number. The node ends that ask at once.
-  answers,  // An Answers, then an Answer and its bytes for each of some extents.
-  caller,   // On a shared connection, precedes each call and ask.
+  cancel,         // An ask's number. The node ends that ask at once.
+  answers,        // An Answers, then an Answer and its bytes for each of some extents.
+  caller,         // On a shared connection, precedes each call and ask.
+  leaving = 128,  // The node will soon stop. It still answers, but the other holders are to be asked first.
 };
 
 // Kinds from 128 up are for notices, which a peer that does not know them skips. Any other new kind would
 // close the connection, so it is sent only to a peer whose revision has it.
-inline bool is_unknown_notice(Kind kind) { return std::to_underlying(kind) >= 128; }
+inline bool is_unknown_notice(Kind kind) { return kind > Kind::leaving; }
 
 // A frame is 24 bits of length, 8 bits of kind, and the body.
 inline constexpr std::size_t kHeaderBytes = 4;
@@ -94,7 +95,8 @@ struct Order {
   std::string scan;
   std::uint64_t nonce = 0;
   std::shared_ptr<const Caller> caller{};  // On a shared connection.
-  Revision needs = 0;  // A node of an earlier revision refuses the ask, and the other holder is asked.
+  Revision needs = 0;       // A node of an earlier revision refuses the ask, and the other holder is asked.
+  bool background = false;  // It takes what viewers leave.
 };
 
 // Some of a job's extents, put to one node. It is also the credit: the node sends one answer for each and no
@@ -113,9 +115,11 @@ struct Ask {
   Mode mode = Mode::may_decline;
   Order order;
   std::vector<ExtentId> extents;
+  // Slices that the client has dropped because the cluster was busy. It tells each drop to one node.
+  std::uint16_t dropped = 0;
 
   static void append(Bytes& out, std::uint32_t id, Mode mode, const Order& order,
-                     std::span<const ExtentId> extents);
+                     std::span<const ExtentId> extents, std::uint16_t dropped = 0);
   static Result<Ask> parse(ByteView body);
 };
 

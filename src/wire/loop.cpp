@@ -53,28 +53,38 @@ Event::Event(Loop& loop, int fd, On on, std::function<void()> callback)
                        this)) {}
 
 Event::~Event() {
-  if (queued_) std::erase(loop_.queued_, this);
+  if (queued_in_ != nullptr) std::erase(*queued_in_, this);
   event_free(event_);
 }
 
-void Event::enqueue() {
+void Event::enqueue(bool background) {
   enable(false);
-  if (std::exchange(queued_, true)) return;
-  if (loop_.queued_.empty()) loop_.working_.after(0s);
-  loop_.queued_.push_back(this);
+  std::deque<Event*>& queue = background ? loop_.background_ : loop_.queued_;
+  if (queued_in_ == &queue) return;
+  if (queued_in_ != nullptr) std::erase(*queued_in_, this);
+  if (loop_.queued_.empty() && loop_.background_.empty()) loop_.working_.after(0s);
+  queued_in_ = &queue;
+  queue.push_back(this);
 }
 
 // An event that queues itself again waits for the sockets, which may bring others their first turn.
 void Loop::run_queued() {
-  const Time until = Clock::now() + 1ms;
-  for (std::size_t left = queued_.size(); left > 0 && !queued_.empty(); --left) {
-    Event& next = *queued_.front();
-    queued_.pop_front();
-    next.queued_ = false;
+  constexpr int kForegroundPerBackground = 3;
+  const auto waiting = [this] { return queued_.size() + background_.size(); };
+  Time now = Clock::now();
+  const Time until = now + 1ms;
+  for (std::size_t left = waiting(); left > 0 && waiting() > 0 && now < until; --left) {
+    const bool contended = !queued_.empty() && !background_.empty();
+    const bool background = contended ? background_credit_ > 0s : queued_.empty();
+    std::deque<Event*>& queue = background ? background_ : queued_;
+    Event& next = *queue.front();
+    queue.pop_front();
+    next.queued_in_ = nullptr;
     next.callback_();
-    if (Clock::now() >= until) break;
+    const Time start = std::exchange(now, Clock::now());
+    if (contended) background_credit_ += background ? start - now : (now - start) / kForegroundPerBackground;
   }
-  if (!queued_.empty()) working_.after(0s);
+  if (waiting() > 0) working_.after(0s);
 }
 
 void Event::after(Duration delay) {

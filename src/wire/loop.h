@@ -36,7 +36,8 @@ class Event {
   void after(Duration delay);
   // Runs the callback once, as long work: behind the events that were queued before it, with the sockets read
   // after each millisecond of them. So no amount of such work delays the answer to a ping.
-  void enqueue();
+  // `background` work waits for all other, but gets a quarter of the time while both kinds wait.
+  void enqueue(bool background = false);
   // Runs the callback whenever the socket is ready, or cancels it or the timer.
   void enable(bool enabled);
   [[nodiscard]] bool pending() const;
@@ -48,7 +49,7 @@ class Event {
   Loop& loop_;
   std::function<void()> callback_;
   event* event_;
-  bool queued_ = false;
+  std::deque<Event*>* queued_in_ = nullptr;
 };
 
 class Loop {
@@ -89,6 +90,8 @@ class Loop {
   Fd bell_;
   Event rung_;
   std::deque<Event*> queued_;
+  std::deque<Event*> background_;
+  Duration background_credit_{};  // The time that background work has earned by waiting.
   Event working_{*this, [this] { run_queued(); }};
   std::mutex mutex_;
   std::vector<Task> posted_;

@@ -113,5 +113,26 @@ TEST_F(LoopTest, ASocketWaitsForOneLongTurnAndNotForAllThatAreQueued) {
   loop->stop();
 }
 
+TEST(Loop, BackgroundWorkGoesLastAndIsNeverStarved) {
+  const auto loop = Loop::start("test").value();
+  int turns = 0;
+  bool served = false;
+  std::promise<int> turns_before;
+  Event background(*loop, [&] {
+    served = true;
+    turns_before.set_value(turns);
+  });
+  Event greedy(*loop, [&] {
+    ++turns;
+    if (!served) greedy.enqueue();
+  });
+  loop->run([&] {
+    background.enqueue(true);
+    greedy.enqueue();
+  });
+  EXPECT_GE(turns_before.get_future().get(), 1);
+  loop->stop();
+}
+
 }  // namespace
 }  // namespace microtome::wire

@@ -48,13 +48,18 @@ TEST(Revision, LaterFieldsAndFlagsChangeNoKnownOne) {
 TEST(Revision, AnAsksLaterFieldsAreNotTakenForExtents) {
   const std::vector<ExtentId> extents{4, 5, 6};
   Bytes frame;
-  Ask::append(frame, 1, Ask::Mode::must_answer, {.operation = "slice", .nonce = 8, .needs = 1}, {});
-  frame.patch(frame.size() - sizeof(std::uint32_t), static_cast<std::uint32_t>(kLater.size()));
+  Ask::append(frame, 1, Ask::Mode::must_answer,
+              {.operation = "slice", .nonce = 8, .needs = 1, .background = true}, {}, 3);
+  constexpr std::size_t kKnownBytes = 4;  // Of the counted block.
+  frame.patch(frame.size() - kKnownBytes - sizeof(std::uint32_t),
+              static_cast<std::uint32_t>(kKnownBytes + kLater.size()));
   frame.append(bytes_of(kLater));
   frame.append(std::as_bytes(std::span(extents)));
   const Ask ask = Ask::parse(body_of(frame)).value();
   EXPECT_EQ(ask.extents, extents);
   EXPECT_EQ(ask.order.needs, 1);
+  EXPECT_TRUE(ask.order.background);
+  EXPECT_EQ(ask.dropped, 3);
 }
 
 // A caller of a later release, which keeps the frames that it gets until it has four.
