@@ -37,6 +37,7 @@ Action declare(CLI::App& app) {
   app.add_option("--add-nodes", options->added_nodes, "Grow an existing cluster by this many nodes");
   app.option_defaults()->always_capture_default()->group("Settings, saved when the cluster is made");
   app.add_option("--nodes", settings.nodes, "Node processes");
+  app.add_option("--racks", settings.racks, "Racks, which the nodes take in turn; 0 is none");
   app.add_option("--disks", settings.disks, "Disk folders of each node");
   app.add_option("--cache-mb", settings.cache_mb, "Each node's extent cache");
   app.add_option("--disk-mb-per-s", settings.throttle.mb_per_s, "Each disk's bandwidth; 0 is unlimited");

@@ -23,6 +23,7 @@ struct LocalSettings {
   bool tls = false;      // The catalog always uses TLS. This is for the nodes' own connections.
   bool gateway = true;
   std::uint32_t replace_after_s = 30;  // A catalog member that is silent for this long is replaced.
+  std::uint32_t racks = 0;             // If not 0, node k is in rack 1 + k mod this.
 };
 
 // A handle on the folder. The processes outlive it, until `down`. Every method is thread-safe.

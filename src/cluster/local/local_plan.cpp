@@ -69,6 +69,7 @@ NodeConfig LocalPlan::node_config(NodeId node) const {
   config.listen_ip = config.metrics_ip = kHost;
   for (std::uint32_t disk = 0; disk < settings.disks; ++disk)
     config.disks.push_back(fmt::format("disk-{}", disk));
+  if (settings.racks != 0) config.rack = 1 + (node % settings.racks);
   config.cache_mb = settings.cache_mb;
   config.threads = settings.threads != 0 ? settings.threads : share_of_cores(settings.nodes);
   config.throttle = settings.throttle;

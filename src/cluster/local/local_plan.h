@@ -6,8 +6,8 @@
 
 namespace microtome::cluster {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalSettings, nodes, disks, cache_mb, throttle, threads, tls, gateway,
-                                   replace_after_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalSettings, nodes, disks, cache_mb, throttle, threads, tls,
+                                                gateway, replace_after_s, racks)
 
 inline constexpr const char* kGatewayLock = "gateway.lock";
 
