@@ -15,7 +15,7 @@ inline constexpr std::uint32_t kExtentStep = 31;  // Neighbours overlap by one v
 
 inline constexpr std::uint32_t kMaxSide = 1U << 20;
 inline constexpr std::uint32_t kMaxLevels = 16;
-inline constexpr std::uint32_t kMaxExtents = 1U << 28;  // 16 TiB at 16 bits.
+inline constexpr std::uint32_t kMaxExtents = 1U << 29;  // A cube of 24,000 voxels a side, with its levels.
 
 // An extent's size in memory.
 constexpr std::size_t extent_bytes(VoxelType type) {

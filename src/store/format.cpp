@@ -17,11 +17,6 @@ constexpr std::uint64_t kMaxBlobs = std::uint64_t{1} << 27;
 
 static_assert(sizeof(IndexEntry) == 8 && sizeof(SegmentName) == 32);
 
-std::uint32_t crc32c(ByteView bytes, std::uint32_t crc = 0) {
-  auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
-  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~crc);
-}
-
 void put_text(Bytes& out, std::string_view text) {
   out.put(static_cast<std::uint32_t>(text.size()));
   out.append(bytes_of(text));
@@ -74,6 +69,11 @@ std::string SegmentName::text() const {
 }
 
 std::uint64_t SegmentName::tail_bytes() const { return blobs * sizeof(IndexEntry) + kFooterBytes; }
+
+std::uint32_t crc32c(ByteView bytes, std::uint32_t crc) {
+  auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
+  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~crc);
+}
 
 std::uint32_t blob_checksum(VersionId version, ExtentId extent, ByteView blob) {
   const std::array<std::uint64_t, 2> identity{version, extent};

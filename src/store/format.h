@@ -37,6 +37,7 @@ struct IndexEntry {
   bool operator==(const IndexEntry&) const = default;
 };
 
+std::uint32_t crc32c(ByteView bytes, std::uint32_t crc = 0);
 std::uint32_t blob_checksum(VersionId version, ExtentId extent, ByteView blob);
 // The record's blob, if it is intact and is this extent's.
 std::optional<ByteView> parse_record(VersionId version, ExtentId extent, ByteView record);

@@ -5,25 +5,13 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "store/index_reads.h"
+#include "store/radix_sort.h"
+
 namespace microtome::store {
 namespace {
 
 constexpr std::size_t kBulkBatch = 32;
-constexpr std::uint64_t kIndexClient = ~std::uint64_t{0};
-
-Operation read_range(const Index::Source& source, std::uint64_t offset, std::uint64_t bytes) {
-  Operation read{.file = source.file, .offset = block_floor(offset)};
-  read.disk = source.segment->disk;
-  read.bytes = block_ceil(offset + bytes) - read.offset;
-  return read;
-}
-
-// The bytes that `read_range` asked for, or none.
-ByteView range_of(Operation& read, std::uint64_t offset, std::uint64_t bytes) {
-  const std::uint64_t skip = offset - read.offset;
-  if (read.late || std::cmp_less(read.result, skip + bytes)) return {};
-  return read.data().subspan(skip, bytes);
-}
 
 // Copies the entries of those of the segments that `earlier` has, and takes those out of `segments`.
 void carry_over(const Index& earlier, Index& index, std::vector<SegmentPtr>& segments, bool doubts_too) {
@@ -45,39 +33,10 @@ void carry_over(const Index& earlier, Index& index, std::vector<SegmentPtr>& seg
   std::erase_if(segments, [&](const SegmentPtr& segment) { return places.contains(segment.get()); });
 }
 
-using Opened = Result<std::shared_ptr<File>>;
-
-std::vector<Opened> open_all(Context& context, Disks& disks, const std::vector<SegmentPtr>& segments) {
-  const auto open_each = [&disks, segments](auto open) {
-    std::vector<Opened> files;
-    for (const SegmentPtr& segment : segments) {
-      Disk& disk = disks[segment->disk];
-      files.push_back(open(disk, disk.path_of(segment->name)));
-    }
-    return files;
-  };
-  const auto failed = [&](const SegmentPtr& segment) {
-    return disks[segment->disk].state() == Disk::State::failed;
-  };
-  if (!segments.empty() && std::ranges::none_of(segments, failed)) {
-    auto files = try_at_once(context.file_calls, [open_each, &context] {
-      return open_each(
-          [&](Disk& disk, const Path& path) { return disk.files().adopt(context.files->open(path)); });
-    });
-    if (files) return *std::move(files);
-  }
-  return open_each([](Disk& disk, const Path& path) { return disk.files().open(path); });
-}
-
 void add_entries(Index& index, Index::Source source, std::span<const PlacedEntry> entries) {
   for (const auto& [entry, offset] : entries)
     index.entries.push_back({entry.extent, entry.blob_bytes, offset, index.sources.size()});
   index.sources.push_back(std::move(source));
-}
-
-void note_bad_index(Context& context, Disks& disks, const SegmentPtr& segment, std::string_view why) {
-  if (context.inventory.note_read(segment, kIndexPart, false))
-    spdlog::error("segment {}: {}", disks[segment->disk].path_of(segment->name).string(), why);
 }
 
 // Adds the segments to the index. Returns those of which nothing could be read.
@@ -85,50 +44,30 @@ std::vector<SegmentPtr> read_indexes(Context& context, Disks& disks, const std::
                                      Index& index) {
   std::vector<SegmentPtr> unread;
   std::vector<Index::Source> opened;
-  std::vector<Operation> reads;
+  IndexReads tails;
   std::size_t blobs = 0;
-  std::vector<std::uint64_t> stamps(segments.size());
-  std::ranges::transform(segments, stamps.begin(), &Segment::file_stamp);
-  std::vector<Opened> files = open_all(context, disks, segments);
+  auto sources = open_sources(context, disks, segments);
   for (std::size_t i = 0; i < segments.size(); ++i) {
-    const SegmentPtr& segment = segments[i];
-    const SegmentName& name = segment->name;
-    Opened& file = files[i];
-    if (file && (*file)->size_when_opened() >= name.record_bytes + name.tail_bytes()) {
-      context.inventory.note_released(*segment, (*file)->released_bytes());
-      opened.push_back({segment, *std::move(file), false, stamps[i]});
-      reads.push_back(read_range(opened.back(), name.record_bytes, name.tail_bytes()));
-      reads.back().priority = Priority::slice;
-      reads.back().client = kIndexClient;
-      blobs += name.blobs;
-      continue;
-    }
-    unread.push_back(segment);
-    if (!file && file.error().code == Code::unavailable) disks[segment->disk].observe(file.error());
-    if (!file && file.error().code == Code::overloaded) {
-      index.retry_at = Time{};
+    if (sources[i]) {
+      tails.add_tail(opened.emplace_back(*std::move(sources[i])));
+      blobs += segments[i]->name.blobs;
     } else {
-      note_bad_index(context, disks, segment, file ? "it is cut short" : file.error().message);
+      unread.push_back(segments[i]);
+      if (sources[i].error().code == Code::overloaded) index.freshness.retry_at = Time{};
     }
   }
-  context.io.run(reads);
+  tails.run(context, disks);
 
   index.entries.reserve(index.entries.size() + blobs);
   for (std::size_t i = 0; i < opened.size(); ++i) {
     Index::Source& source = opened[i];
-    const SegmentName& name = source.segment->name;
-    disks[source.segment->disk].observe(reads[i]);
-    const ByteView tail = range_of(reads[i], name.record_bytes, name.tail_bytes());
-    if (tail.empty()) {
-      unread.push_back(source.segment);
-      note_bad_index(context, disks, source.segment, "its index could not be read");
-    } else if (const auto entries = parse_tail(name, tail)) {
-      context.inventory.note_read(source.segment, kIndexPart, true);
+    if (const auto entries = check_tail(context, disks, source.segment, tails[i])) {
       add_entries(index, source, place_entries(*entries));
+    } else if (tails[i].empty()) {
+      unread.push_back(source.segment);
     } else {
-      note_bad_index(context, disks, source.segment, entries.error().message);
       source.salvaged = true;
-      add_entries(index, source, salvage_tail(name, tail));
+      add_entries(index, source, salvage_tail(source.segment->name, tails[i]));
     }
   }
   return unread;
@@ -138,22 +77,32 @@ std::vector<SegmentPtr> read_indexes(Context& context, Disks& disks, const std::
 
 std::shared_ptr<const Index> Index::load(Context& context, Disks& disks, const Inventory::Version& version,
                                          const Index* earlier) {
-  auto index = std::make_shared<Index>(Index{.revision = version.revision});
+  auto index = std::make_shared<Index>(Index{{version.revision}});
   std::vector<SegmentPtr> wanted = version.segments;
   if (earlier != nullptr) carry_over(*earlier, *index, wanted, false);
   std::vector<SegmentPtr> unread = read_indexes(context, disks, wanted, *index);
-  if (!index->retry_at && (!unread.empty() || std::ranges::any_of(index->sources, &Source::salvaged)))
-    index->retry_at = Clock::now() + kLeastBetweenReads;
+  std::optional<Time>& retry_at = index->freshness.retry_at;
+  if (!retry_at && (!unread.empty() || std::ranges::any_of(index->sources, &Source::salvaged)))
+    retry_at = Clock::now() + kLeastBetweenReads;
   if (earlier != nullptr && !unread.empty()) carry_over(*earlier, *index, unread, true);
-  std::ranges::sort(index->entries, [&](const Entry& a, const Entry& b) {
-    if (a.extent != b.extent) return a.extent < b.extent;
-    const auto age = [&](const Entry& entry) {
-      const Segment& segment = *index->sources[entry.source].segment;
-      return std::tuple(segment.name.serial, segment.disk, std::uint64_t{entry.offset});
-    };
-    return age(a) > age(b);
-  });
+  index->sort();
   return index;
+}
+
+void Index::sort() {
+  radix_sort(entries, &Entry::extent);
+  entries.shrink_to_fit();
+  const auto age = [&](const Entry& entry) {
+    const Segment& segment = *sources[entry.source].segment;
+    return std::tuple(segment.name.serial, segment.disk, std::uint64_t{entry.offset});
+  };
+  for (auto next = entries.begin();;) {
+    const auto first = std::ranges::adjacent_find(next, entries.end(), {}, &Entry::extent);
+    if (first == entries.end()) return;
+    next =
+        std::find_if(first, entries.end(), [&](const Entry& entry) { return entry.extent != first->extent; });
+    std::ranges::sort(first, next, std::greater(), age);
+  }
 }
 
 const Index::Entry* Index::find(ExtentId extent, Condition worst) const {

@@ -1,4 +1,5 @@
-// Where each extent of one version lies on this node, with the files open. Immutable once loaded.
+// Where the extents of one version, or of a range of it, lie on this node, with the files open. Immutable
+// once loaded.
 #pragma once
 
 #include <memory>
@@ -8,11 +9,21 @@
 
 namespace microtome::store {
 
+// Whether what was loaded from a version's segments still tells all that they hold.
+struct Freshness {
+  [[nodiscard]] bool current(std::uint64_t inventory_revision) const {
+    return revision == inventory_revision && (!retry_at || Clock::now() < *retry_at);
+  }
+
+  std::uint64_t revision = 0;    // The inventory's.
+  std::optional<Time> retry_at;  // Set if a segment's index could not be read whole.
+};
+
 struct Index {
   struct Source {
     SegmentPtr segment;
     std::shared_ptr<File> file;
-    bool salvaged = false;         // Its entries are guesses from a damaged index.
+    bool salvaged = false;         // Its entries are guesses from a damaged index, or incomplete.
     std::uint64_t file_stamp = 0;  // The segment's, from before the file was opened.
 
     [[nodiscard]] bool outdated() const { return !segment->usable() || file_stamp != segment->file_stamp(); }
@@ -31,9 +42,9 @@ struct Index {
   static std::shared_ptr<const Index> load(Context& context, Disks& disks, const Inventory::Version& version,
                                            const Index* earlier);
 
-  [[nodiscard]] bool current(std::uint64_t inventory_revision) const {
-    return revision == inventory_revision && (!retry_at || Clock::now() < *retry_at);
-  }
+  // Puts the entries in their order. It is the last step of a load.
+  void sort();
+
   // The extent's entries, newest first.
   [[nodiscard]] std::span<const Entry> copies_of(ExtentId extent) const;
   // The newest of the copies that are in the best condition, or null if that is worse than `worst`.
@@ -46,8 +57,7 @@ struct Index {
   // The read of an entry's record, without a priority or a callback.
   [[nodiscard]] Operation read_of(const Entry& entry) const;
 
-  std::uint64_t revision = 0;    // The inventory's.
-  std::optional<Time> retry_at;  // Set if a segment's index could not be read whole.
+  Freshness freshness;
   std::vector<Source> sources;
   std::vector<Entry> entries;  // By extent, then newest first.
 };

@@ -1,12 +1,11 @@
 // Turns reads of extents into reads of files, through a bounded cache of indexes. Thread-safe.
 #pragma once
 
-#include <list>
 #include <mutex>
 #include <unordered_map>
 
 #include "base/pool.h"
-#include "store/index.h"
+#include "store/index_cache.h"
 
 namespace microtome::store {
 
@@ -22,8 +21,15 @@ class Reader {
   void abandon(Mailbox& port);
   void hurry(VersionId version, ExtentId extent);
 
-  // Blocks. Covers every segment that was sealed before the call.
-  std::shared_ptr<const Index> index(VersionId version);
+  // These two block, and cover every segment that was sealed before the call. They leave the windows that
+  // reads have cached alone.
+  //
+  // An index that has at least the range. It takes 16 bytes for each of the node's extents in it.
+  std::shared_ptr<const Index> index(VersionId version, ExtentRange range = {});
+  // Shows `visit` the entries of the range in rising order, about a megabyte at a time, each with its index.
+  // All copies of an extent are shown together.
+  void for_each_piece(VersionId version, ExtentRange range,
+                      const std::function<void(const Index&, std::span<const Index::Entry>)>& visit);
   // Closes the files of segments that have left the inventory, so that their space is freed, and any that
   // may have been replaced.
   void drop_retired();
@@ -31,35 +37,34 @@ class Reader {
   void stop();
 
  private:
-  struct Cached {
-    std::shared_ptr<const Index> index;
-    std::list<VersionId>::iterator place;  // In `recent_`.
-  };
   struct Waiter {
     Read read;
     Mailbox* port;
     Condition worst;
   };
-  using Garbage = std::vector<std::shared_ptr<const Index>>;  // Freed once the mutex is released.
+  // A small version has no pages, and one whole index.
+  struct Loaded {
+    std::shared_ptr<const PagedIndex> pages;
+    std::vector<std::pair<ExtentId, std::shared_ptr<const Index>>> indexes;  // Each with its first extent.
+  };
+  using ChooseRanges = std::function<std::vector<ExtentRange>(const PagedIndex&)>;
 
   // These need the mutex.
+  void keep(VersionId version, const Loaded& loaded, IndexCache::Garbage& garbage);
   void route(Read read, Mailbox& port, Condition worst, bool may_load, std::vector<OperationPtr>& operations);
-  std::shared_ptr<const Index> touch(VersionId version);
-  void evict(VersionId version, Garbage& garbage);
-
   OperationPtr fetch(Read read, Mailbox& port, const Index& index, const Index::Entry& entry);
+
+  // These block.
+  Loaded open(VersionId version);
+  Loaded load(VersionId version, const ChooseRanges& choose);
+  std::vector<ExtentRange> awaited_windows(VersionId version, const PagedIndex& pages);
   void load_for_waiters(VersionId version);
 
   Context& context_;
   Disks& disks_;
-  const std::size_t max_bytes_;
-  const std::size_t max_files_;
 
   std::mutex mutex_;
-  std::unordered_map<VersionId, Cached> cache_;
-  std::list<VersionId> recent_;  // The most recently used first.
-  std::size_t bytes_ = 0;
-  std::size_t files_ = 0;
+  IndexCache cache_;
   std::unordered_map<VersionId, std::vector<Waiter>> waiting_;  // For a load that is under way.
   std::size_t waiting_reads_ = 0;
   bool stopped_ = false;

@@ -187,23 +187,27 @@ class DiskStore final : public Store {
     return ids;
   }
 
-  Held held(VersionId version) override {
+  Held held(VersionId version, ExtentRange range) override {
     refresh(Disk::Look::glance);
-    const auto index = reader_.index(version);
-    const auto dependable = [&](const Index::Entry& entry) { return index->dependable(entry, disks_); };
-    const auto sound = [&](const Index::Entry& entry) { return index->condition(entry) == Condition::sound; };
-    const auto duplicate = [&](const Index::Entry& entry) { return is_duplicate(*index, entry, disks_); };
     Held held;
-    for (std::span<const Index::Entry> rest = index->entries; !rest.empty();) {
-      const ExtentId extent = rest.front().extent;
-      const auto end = std::ranges::find_if(rest, [&](const auto& entry) { return entry.extent != extent; });
-      const std::span copies(rest.begin(), end);
-      rest = rest.subspan(copies.size());
-      if (std::ranges::none_of(copies, sound)) continue;
-      (std::ranges::any_of(copies, dependable) ? held.extents : held.at_risk).push_back(extent);
-      if (copies.size() > 1) held.duplicates += std::ranges::count_if(copies, duplicate);
-      held.bytes += kChecksumBytes + copies.front().blob_bytes + sizeof(IndexEntry);
-    }
+    reader_.for_each_piece(version, range, [&](const Index& index, std::span<const Index::Entry> rest) {
+      const auto dependable = [&](const Index::Entry& entry) { return index.dependable(entry, disks_); };
+      const auto sound = [&](const Index::Entry& entry) {
+        return index.condition(entry) == Condition::sound;
+      };
+      const auto duplicate = [&](const Index::Entry& entry) { return is_duplicate(index, entry, disks_); };
+      while (!rest.empty()) {
+        const ExtentId extent = rest.front().extent;
+        const auto end =
+            std::ranges::find_if(rest, [&](const auto& entry) { return entry.extent != extent; });
+        const std::span copies(rest.begin(), end);
+        rest = rest.subspan(copies.size());
+        if (std::ranges::none_of(copies, sound)) continue;
+        (std::ranges::any_of(copies, dependable) ? held.extents : held.at_risk).push_back(extent);
+        if (copies.size() > 1) held.duplicates += std::ranges::count_if(copies, duplicate);
+        held.bytes += kChecksumBytes + copies.front().blob_bytes + sizeof(IndexEntry);
+      }
+    });
     return held;
   }
 

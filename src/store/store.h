@@ -47,7 +47,7 @@ struct StoreOptions {
   Duration retry_failed_after = 1s;  // Grows each time that a disk fails again.
   Duration hung_after = 10s;         // A disk that keeps a call this long has failed, until it answers.
   Duration label_interval = 30s;     // Between reads of a disk's label, which show that an idle one has died.
-  std::size_t index_cache_bytes = 64 * kMiB;
+  std::size_t index_cache_bytes = 128 * kMiB;
   IoMethod io_method = IoMethod::io_uring;  // If the kernel refuses it, the next is tried.
   std::shared_ptr<FileSystem> files;        // The real one if null.
   // When `disks` was chosen. If one of them has a later list of this node's disks, that is used instead.
@@ -136,7 +136,17 @@ struct DiskStatus {
 
 using ExtentTest = std::function<bool(ExtentId)>;
 
-// What a node has of a version. The lists are in rising order, and have no extent in common.
+// The extents from `first` up to, and not including, `end`. By default, all.
+struct ExtentRange {
+  std::uint64_t first = 0;
+  std::uint64_t end = std::uint64_t{1} << 32;
+
+  [[nodiscard]] bool contains(ExtentId extent) const { return first <= extent && extent < end; }
+  auto operator<=>(const ExtentRange&) const = default;
+};
+
+// What a node has of a version, or of a range of it. The lists are in rising order, and have no extent in
+// common.
 struct Held {
   // Those with a copy that is durable, and whose last read did not fail.
   std::vector<ExtentId> extents;
@@ -175,7 +185,9 @@ class Store {
   virtual std::vector<VersionId> versions() = 0;
   // Those of which `remove` would free something.
   virtual std::vector<VersionId> freeable_versions() = 0;
-  virtual Held held(VersionId version) = 0;
+  // Its time and memory follow what the node has of the range.
+  virtual Held held(VersionId version, ExtentRange range) = 0;
+  Held held(VersionId version) { return held(version, {}); }
   std::vector<ExtentId> extents(VersionId version) { return held(version).extents; }
   // Frees duplicates, and the extents that `keep` rejects, durably and even on full disks. A segment stays if
   // an extent in it that must stay cannot be read or written again, and the call then fails.

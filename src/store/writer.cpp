@@ -4,6 +4,8 @@
 #include <cstring>
 #include <future>
 
+#include "store/page_table.h"
+
 namespace microtome::store {
 namespace {
 
@@ -63,6 +65,7 @@ class Stream {
     name_.record_bytes = written_ + filled_;
     name_.blobs = index_.size();
     MT_TRY(put(encode_tail(name_, index_).view()));
+    MT_TRY(put(encode_page_table(name_, index_).view()));
     if (filled_ > 0) MT_TRY(flush());
     MT_TRY(wait_until_below(1));
     return disk_.publish(*draft_, name_);

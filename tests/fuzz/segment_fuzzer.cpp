@@ -1,5 +1,5 @@
 // Feeds any bytes to the parsers of stored files.
-#include "store/format.h"
+#include "store/page_table.h"
 
 namespace microtome::store {
 namespace {
@@ -15,6 +15,16 @@ void check_accepted(const SegmentName& name, ByteView tail) {
   MT_CHECK(std::ranges::equal(encode_tail(name, *index).view(), tail));
 }
 
+void check_pages(const SegmentName& name, const PageTable& table, ByteView index) {
+  std::vector<PlacedEntry> entries;
+  for (const PageTable::Range& range : table.ranges) {
+    const std::size_t skipped = std::min(index.size(), std::size_t{range.page} * PageTable::kPageBytes);
+    if (!table.parse_page(name, range.page, index.subspan(skipped), entries)) continue;
+    for (const auto& [entry, offset] : entries)
+      MT_CHECK(offset + kChecksumBytes + entry.blob_bytes <= name.record_bytes);
+  }
+}
+
 void fuzz(ByteView bytes) {
   if (const auto name = SegmentName::parse(text_of(bytes))) MT_CHECK(name->text() == text_of(bytes));
   if (const auto note = parse_note(bytes))
@@ -23,12 +33,15 @@ void fuzz(ByteView bytes) {
   if (const auto blob = parse_record(1, 2, bytes)) MT_CHECK(blob->size() + kChecksumBytes == bytes.size());
 
   ByteReader in(bytes);
-  const auto name = in.get<SegmentName>();
+  auto name = in.get<SegmentName>();
+  if (const auto table = PageTable::parse(name, in.rest())) check_pages(name, *table, in.rest());
   check_accepted(name, in.rest());
   // The fuzzer seldom guesses a checksum, so its entries are also given a right one.
   std::vector<IndexEntry> index(in.rest().size() / sizeof(IndexEntry));
   for (IndexEntry& entry : index) entry = in.get<IndexEntry>();
   check_accepted(name, encode_tail(name, index).view());
+  name.blobs = index.size();
+  check_pages(name, PageTable::of(index), std::as_bytes(std::span(index)));
 }
 
 }  // namespace

@@ -76,11 +76,12 @@ class Store final : public store::Store {
     return machine_.ailments.read_only ? std::vector<VersionId>() : versions();
   }
 
-  store::Held held(VersionId version) override {
+  store::Held held(VersionId version, store::ExtentRange range) override {
     const auto found = machine_.disks.extents.find(version);
     store::Held held;
     auto& list = machine_.ailments.read_only ? held.at_risk : held.extents;
     if (found != machine_.disks.extents.end()) list.assign(found->second.begin(), found->second.end());
+    std::erase_if(list, [&](ExtentId extent) { return !range.contains(extent); });
     for (const ExtentId extent : held.extents) machine_.confirmed.emplace(version, extent);
     held.bytes = list.size() * kExtentBytes;
     world_.scheduler.sleep(world_.scheduler.between(0ms, 2ms) + machine_.ailments.listing_time);
