@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "bench/overload.h"
 #include "bench/summary.h"
 
 namespace microtome::bench {
@@ -54,6 +55,7 @@ std::string describe(const Json& summary) {
       "p99\n",
       figure("viewers"), figure("slices_per_s"), figure("requests_per_s"), figure("ingest_mb_per_s"),
       figure("send_lag_p99_ms"));
+  text += describe_overload(summary);
   double most_stolen = 0;
   for (const Json& machine : summary["client_machines"])
     most_stolen = std::max(most_stolen, number(machine, "stolen_share"));
@@ -77,8 +79,8 @@ std::string describe(const Json& summary) {
   if (!summary["repairs_s"].empty()) text += fmt::format("repairs  {} s\n", dump(summary["repairs_s"]));
   text += fmt::format("events   {}, {} after the last request\n", dump(summary["events"]),
                       figure("events_after_trace"));
-  return text + fmt::format("checked  {} requests: {} wrong, errors {}", figure("requests"),
-                            figure("wrong_slices"), dump(summary["errors"]));
+  return text + fmt::format("checked  {} requests: {} wrong, {} dropped, errors {}", figure("requests"),
+                            figure("wrong_slices"), figure("dropped"), dump(summary["errors"]));
 }
 
 }  // namespace microtome::bench

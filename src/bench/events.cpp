@@ -81,6 +81,8 @@ class Player {
         return remove_scan(stage_.testbed, record);
       case Action::audit:
         return audit_scan(stage_.testbed, record, clock_.stop);
+      case Action::bulk_read:
+        return read_in_bulk(stage_.testbed, record, clock_.stop);
       case Action::await_repair:
         return await_repair(record);
       case Action::stall_viewer:
@@ -131,7 +133,7 @@ class Player {
     const auto is = [&](std::initializer_list<Action> actions) {
       return std::ranges::count(actions, event.action) > 0;
     };
-    const bool goes = is({Action::kill, Action::kill_all, Action::pause, Action::cut});
+    const bool goes = is({Action::kill, Action::stop, Action::kill_all, Action::pause, Action::cut});
     if (!goes && !is({Action::restart, Action::restart_all, Action::resume, Action::heal})) return {};
     const double deadline_ms = record.start_ms + kOperatorPatienceMs;
     return on_each_node(event, [&](NodeId node) -> Result<> {

@@ -84,6 +84,11 @@ Result<> enter_private_network() {
   return run_tool({"ip", "link", "set", "lo", "up"});
 }
 
+Result<> limit_private_network(double mbit_per_s) {
+  return run_tool({"tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate",
+                   fmt::format("{}mbit", mbit_per_s), "burst", "256kb", "latency", "500ms"});
+}
+
 Result<> Faults::start(NodeId node) const {
   if (!cuttable_) return cluster_.start_node(node);
   // The system call, unlike the C library's wrapper, changes only the calling thread and its children.
@@ -148,6 +153,8 @@ Result<> Faults::inject(const Event& event) const {
   switch (event.action) {
     case Action::kill:
       return cluster_.kill_node(event.node);
+    case Action::stop:
+      return cluster_.stop_node(event.node);
     case Action::restart:
       return start(event.node);
     case Action::pause:

@@ -9,6 +9,8 @@ namespace microtome::bench {
 // Moves this process to a network of its own, where cuts harm nobody else. Call it before starting any
 // thread. It needs root, and `ip` and `nft` on the path.
 Result<> enter_private_network();
+// After that, makes all its packets share one link.
+Result<> limit_private_network(double mbit_per_s);
 
 class Faults {
  public:

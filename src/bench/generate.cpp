@@ -92,10 +92,12 @@ Result<Scenario> generate(const Recipe& recipe) {
   Random random(recipe.seed);
   Scenario scenario{.nodes = recipe.nodes.value_or(preset->nodes),
                     .disks_per_node = preset->disks,
+                    .racks = recipe.racks,
                     .disk = {recipe.disk_mb_per_s.value_or(preset->disk_mb_per_s), kDiskLatencyMs},
                     .cache_mb_per_node = recipe.cache_mb.value_or(preset->cache_mb),
                     .threads_per_node = preset->threads,
                     .warmup_ms = preset->warmup_s * 1000,
+                    .network_mbit_per_s = recipe.network_mbit_per_s,
                     .scans = make_scans(*preset, recipe, random)};
   const auto [width, height] = recipe.size.value_or(preset->size);
   if (std::min(width, height) == 0 || std::max(width, height) > 8192) {

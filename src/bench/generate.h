@@ -17,6 +17,10 @@ struct Recipe {
   double gap_s = 8;
   std::string habits = "reader";
   std::optional<std::uint32_t> viewers;
+  std::optional<std::uint32_t> peak_viewers;  // Of a surge or a ramp. By default four times `viewers`.
+  double surge_s = 60;
+  double network_mbit_per_s = 0;
+  std::uint32_t racks = 0;
   std::optional<double> seconds;
   std::optional<std::array<std::uint32_t, 2>> size;
   double step = 1;

@@ -30,6 +30,9 @@ struct SliceRecord : Outcome {
   std::size_t line = 0;  // Of the trace.
   std::uint32_t level = 0;
   SliceStats stats;
+
+  // A newer request of its viewer took its place.
+  [[nodiscard]] bool dropped() const { return status == "superseded"; }
 };
 
 // The status of an event that whoever operates the cluster was seen to make happen.
@@ -37,7 +40,8 @@ inline constexpr std::string_view kLeftToOperator = "operator";
 
 struct EventRecord : Outcome {
   Event event;
-  double cpu_s = 0;  // Of an ingest's process.
+  double cpu_s = 0;    // Of an ingest's process.
+  double read_mb = 0;  // The voxels that a bulk read got.
 
   [[nodiscard]] bool happened() const { return ok() || status == kLeftToOperator; }
 };

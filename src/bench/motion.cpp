@@ -48,9 +48,16 @@ class Person {
         random_(seed + mix64(viewer)) {}
 
   void play(std::vector<Request>& trace) {
-    double now_ms = random_.between(0, std::min(2000.0, audience_.end_ms / 10));
+    play(trace, random_.between(0, std::min(audience_.arrival_ms, audience_.end_ms / 10)), audience_.end_ms);
+  }
+  void visit(std::vector<Request>& trace, const Newcomers& group) {
+    play(trace, group.start_ms + random_.between(0, 1000), std::min(group.end_ms, audience_.end_ms));
+  }
+
+ private:
+  void play(std::vector<Request>& trace, double now_ms, double end_ms) {
     jump(popular_scan());
-    for (const char* motion = "jump"; now_ms < audience_.end_ms;) {
+    for (const char* motion = "jump"; now_ms < end_ms;) {
       trace.push_back({std::round(now_ms * 10) / 10, viewer_, scans_[scan_].name,
                        pose_.request(audience_.viewport), motion});
       const double before_ms = now_ms;
@@ -61,7 +68,6 @@ class Person {
     }
   }
 
- private:
   // A little shorter than 1/15 s, to make up for the rests.
   [[nodiscard]] double frame_ms() const { return kFrameMs * (1 - (0.65 / habits_.frames)); }
 
@@ -193,6 +199,10 @@ std::vector<Request> make_trace(const Audience& audience, const std::vector<Phan
   std::vector<Request> trace;
   for (std::uint32_t viewer = 0; viewer < audience.viewers; ++viewer) {
     Person(audience, scans, viewer, mix64(seed)).play(trace);
+  }
+  for (std::uint32_t next = audience.viewers; const Newcomers& group : audience.newcomers) {
+    for (std::uint32_t k = 0; k < group.viewers; ++k)
+      Person(audience, scans, next++, mix64(seed)).visit(trace, group);
   }
   Random random(~seed);
   for (const Crowd& crowd : audience.crowds) {

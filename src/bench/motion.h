@@ -21,12 +21,21 @@ struct Crowd {
   }
 };
 
+// Viewers who all arrive within a second of `start_ms`, and leave together.
+struct Newcomers {
+  std::uint32_t viewers = 0;
+  double start_ms = 0;
+  double end_ms = kNoLimit;
+};
+
 struct Audience {
   std::uint32_t viewers = 0;
   double end_ms = 0;
   Viewport viewport;
   std::string habits = "reader";  // One of habit_names().
+  double arrival_ms = 2000;       // The `viewers` have all begun by then.
   std::vector<Crowd> crowds;
+  std::vector<Newcomers> newcomers;  // They are numbered on from `viewers`.
 };
 
 std::vector<std::string> habit_names();

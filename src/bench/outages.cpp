@@ -33,6 +33,7 @@ Outages::Outages(const Scenario& scenario, const History& history) {
 void Outages::apply(NodeId node, const EventRecord& record) {
   switch (const Action action = record.event.action) {
     case Action::kill:
+    case Action::stop:
     case Action::kill_all:
       begin(node, Action::kill, record);
       end(node, Action::pause, record);

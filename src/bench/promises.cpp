@@ -93,14 +93,18 @@ class Limits {
   std::vector<Stretch> stretches_;
 };
 
-// What is wrong with how a slice failed, or with its not failing.
-std::optional<std::string> bad_failure(const SliceRecord& slice, const Outages& outages, bool limited) {
+// What is wrong with how a slice failed, or with its not failing. Its viewer next asked at `next_ms`.
+std::optional<std::string> bad_failure(const SliceRecord& slice, const Outages& outages, bool limited,
+                                       double next_ms) {
   const double due_ms = outages.last_onset(slice.start_ms, slice.end_ms) + kUnavailableWithinMs;
   const bool late = !limited && slice.end_ms > due_ms;
   if (slice.status == "unavailable") {
     if (!outages.first_double(slice.start_ms, slice.end_ms))
       return "failed while at most one node was impaired";
     if (late) return "took over 2 s to fail";
+  } else if (slice.dropped()) {
+    if (slice.end_ms < next_ms) return "was dropped before its viewer asked for another";
+    if (late) return "took over 2 s to be dropped";
   } else if (!slice.ok() && slice.status != "not_found") {  // check_durable judges that one.
     return "failed as " + slice.status;
   } else if (late && outages.unreachable(due_ms - kUnavailableWithinMs, due_ms) >= 2 &&
@@ -274,11 +278,17 @@ Verdict check_unavailable(const Scenario& scenario, const History& history) {
   Verdict verdict{"unavailable"};
   const Outages outages(scenario, history);
   const Limits limits(history);
+  std::vector<double> next_ms(scenario.trace.size(), kNoLimit);
+  std::map<std::uint32_t, std::size_t> last_lines;
+  for (const SliceRecord& slice : history.slices) {
+    const auto [last, first] = last_lines.try_emplace(scenario.trace.at(slice.line).viewer, slice.line);
+    if (!first) next_ms[std::exchange(last->second, slice.line)] = slice.start_ms;
+  }
   for (const SliceRecord& slice : history.slices) {
     if (slice.ok() && slice.end_ms - slice.start_ms <= kUnavailableWithinMs) continue;
     ++verdict.checked;
     const bool limited = limits.during(slice.start_ms, slice.end_ms, scenario.trace.at(slice.line).viewer);
-    if (const auto fault = bad_failure(slice, outages, limited)) {
+    if (const auto fault = bad_failure(slice, outages, limited, next_ms[slice.line])) {
       verdict.violations.push_back(
           fmt::format("{} {}: {}", name_of(scenario, slice), *fault, slice.ok() ? "ok" : slice.message));
     }

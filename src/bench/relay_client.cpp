@@ -23,8 +23,8 @@ namespace beast = boost::beast;
 using asio::ip::tcp;
 using TlsSocket = asio::ssl::stream<tcp::socket>;
 
-constexpr std::uint32_t kPanes = 8;            // Each has one request out, so that the gateway replaces none.
-constexpr std::size_t kPartBytes = 64 * kKiB;  // As the viewer asks.
+constexpr std::uint32_t kCredit = 8;            // Slices.
+constexpr std::size_t kPartBytes = 256 * kKiB;  // As the viewer asks on a fast link.
 constexpr std::size_t kSlackBytes = 64;
 
 Json message_for(const SliceRequest& request) {
@@ -55,7 +55,6 @@ struct Pending {
   std::string name;
   SliceRequest request;
   RelayClient::Done done;
-  Time asked_at = Clock::now();
   std::optional<geometry::Cut> cut{};
   std::optional<geometry::Canvas> canvas{};
   Slice slice{};
@@ -113,7 +112,7 @@ class SocketClient final : public RelayClient {
     socket_.read(incoming_);
     const Json greeting = Json::parse(text_of(received()));
     if (greeting.at("type") != "ready") return std::unexpected(error_in(greeting));
-    send({{"type", "credit"}, {"slices", kPanes}});
+    send({{"type", "credit"}, {"slices", kCredit}});
     read();
     thread_ = std::jthread([this] {
       const auto work = asio::make_work_guard(io_);
@@ -125,8 +124,10 @@ class SocketClient final : public RelayClient {
   void slice_async(const std::string& name, const SliceRequest& request, Done done) override {
     asio::post(io_, [this, name, request, done = std::move(done)] {
       if (closed_) return done(std::unexpected(*closed_));
-      waiting_.push_back(std::make_unique<Pending>(name, request, done));
-      ask();
+      pending_[++last_id_] = std::make_unique<Pending>(name, request, done);
+      Json message = message_for(request);
+      message.update({{"id", last_id_}, {"scan", name}, {"min_version", floors_[name]}});
+      send(message);
     });
   }
 
@@ -145,20 +146,6 @@ class SocketClient final : public RelayClient {
   ByteView received() {
     incoming_.prepare(kSlackBytes);
     return {static_cast<const std::byte*>(incoming_.data().data()), incoming_.size()};
-  }
-
-  void ask() {
-    for (std::uint32_t pane = 0; pane < kPanes && !waiting_.empty(); ++pane) {
-      if (panes_.at(pane)) continue;
-      const Pending& next = *(panes_.at(pane) = std::move(waiting_.front()));
-      waiting_.pop_front();
-      Json message = message_for(next.request);
-      message.update({{"pane", pane},
-                      {"scan", next.name},
-                      {"waited_ms", (Clock::now() - next.asked_at) / 1ms},
-                      {"min_version", floors_[next.name]}});
-      send(message);
-    }
   }
 
   void send(const Json& message) {
@@ -195,34 +182,25 @@ class SocketClient final : public RelayClient {
         Json::parse(text_of(socket_.got_binary() ? in.take(in.get<std::uint32_t>()) : message));
     const bool failed = fields.contains("error");
     if (!fields.contains("pane")) return failed ? close(error_in(fields)) : void();
-    std::unique_ptr<Pending>& pane = panes_.at(fields.at("pane"));
-    if (!pane) return close({Code::damaged, "a pane that asked for nothing was answered"});
+    const auto asked = pending_.find(fields.at("id"));
+    if (asked == pending_.end()) return close({Code::damaged, "a request that was not made was answered"});
     if (!failed) {
-      if (const Result<> taken = pane->take(fields, in.rest(), *images_); !taken) return close(taken.error());
+      if (const Result<> taken = asked->second->take(fields, in.rest(), *images_); !taken)
+        return close(taken.error());
       if (!fields.at("last").get<bool>()) return;
       send({{"type", "credit"}, {"slices", 1}});
     }
-    std::unique_ptr<Pending> ended = std::move(pane);
-    std::uint64_t& floor = floors_[ended->name];
-    if (failed) {
-      ended->done(std::unexpected(error_in(fields)));
-    } else if (ended->slice.scan->version < floor) {  // Another pane has overtaken it.
-      waiting_.push_front(std::move(ended));
-    } else {
-      floor = ended->slice.scan->version;
-      ended->done(std::move(ended->slice));
-    }
-    ask();
+    const std::unique_ptr<Pending> ended = std::move(pending_.extract(asked).mapped());
+    if (failed) return ended->done(std::unexpected(error_in(fields)));
+    floors_[ended->name] = ended->slice.scan->version;
+    ended->done(std::move(ended->slice));
   }
 
   void close(const Error& reason) {
     if (!closed_) closed_ = reason;
     beast::error_code ignored;
     std::ignore = socket_.next_layer().lowest_layer().close(ignored);
-    std::ranges::move(panes_, std::back_inserter(waiting_));
-    for (const auto& pending : std::exchange(waiting_, {})) {
-      if (pending) pending->done(std::unexpected(*closed_));
-    }
+    for (const auto& [id, pending] : std::exchange(pending_, {})) pending->done(std::unexpected(*closed_));
   }
 
   asio::io_context io_{1};
@@ -231,8 +209,8 @@ class SocketClient final : public RelayClient {
   beast::flat_buffer incoming_;
   std::deque<std::string> unsent_;
   std::shared_ptr<ops::ImagePool> images_ = ops::ImagePool::join();
-  std::array<std::unique_ptr<Pending>, kPanes> panes_;
-  std::deque<std::unique_ptr<Pending>> waiting_;
+  std::uint64_t last_id_ = 0;
+  std::map<std::uint64_t, std::unique_ptr<Pending>> pending_;  // All are of one pane.
   std::map<std::string, std::uint64_t> floors_;
   double bytes_per_s_ = std::numeric_limits<double>::infinity();
   std::optional<Error> closed_;

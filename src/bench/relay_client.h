@@ -24,7 +24,7 @@ class RelayClient {
                                                       const std::string& token);
   virtual ~RelayClient() = default;  // Ends unfinished slices as `superseded`.
 
-  // These are as in Client. A slice's `scan` has only its name and version.
+  // These are as in Client, with `supersede`. A slice's `scan` has only its name and version.
   virtual void slice_async(const std::string& name, const SliceRequest& request, Done done) = 0;
   virtual void limit_reading(double bytes_per_s) = 0;
   Result<Slice> slice(const std::string& name, const SliceRequest& request);

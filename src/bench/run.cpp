@@ -136,7 +136,7 @@ class Scratch {
 
 Result<History> run_locally(const Scenario& scenario, const LocalOptions& local, const RunOptions& options) {
   const bool cuttable = scenario.has(Action::cut);
-  if (cuttable) MT_TRY(enter_private_network());
+  if (cuttable || scenario.network_mbit_per_s > 0) MT_TRY(enter_private_network());
   fs::create_directories(local.work);
   std::string dir = fs::absolute(local.work / "cluster-XXXXXX");
   if (::mkdtemp(dir.data()) == nullptr) return fail_errno(Code::invalid, "cannot make " + dir);
@@ -148,7 +148,8 @@ Result<History> run_locally(const Scenario& scenario, const LocalOptions& local,
                                           .throttle = scenario.disk,
                                           .threads = local.node_threads.value_or(scenario.threads_per_node),
                                           .tls = local.tls,
-                                          .gateway = false}));
+                                          .gateway = false,
+                                          .racks = scenario.racks}));
   const Faults faults(cluster, cuttable);
   MT_TRY(faults.start_all());
   Testbed testbed = MT_TRY(Testbed::reach(dir));
@@ -162,6 +163,7 @@ Result<History> run_locally(const Scenario& scenario, const LocalOptions& local,
   LocalGateways gateways;
   RunOptions routed = options;
   if (local.gateways > 0) routed.gateways = MT_TRY(gateways.start(dir, local.gateways, local.tls));
+  if (scenario.network_mbit_per_s > 0) MT_TRY(limit_private_network(scenario.network_mbit_per_s));
   History replayed = MT_TRY(replay(scenario, testbed, &faults, {}, zero, routed));
   if (local.gateways > 0) {
     options.say(fmt::format("the gateways took {:.2f} ms of CPU a slice",

@@ -3,11 +3,16 @@
 #include <fmt/ranges.h>
 
 #include "base/checksum.h"
+#include "base/parallel.h"
 #include "bench/child.h"
+#include "bench/random.h"
 #include "bench/timeline.h"
 
 namespace microtome::bench {
 namespace {
+
+constexpr std::size_t kBoxesAtOnce = 8;
+constexpr std::uint32_t kBoxSide = 96;  // A usual patch for training a 3-D network.
 
 class ChecksumSink : public Sink {
  public:
@@ -65,6 +70,40 @@ Result<> audit_scan(const Testbed& testbed, EventRecord& record, const std::stop
   options.stop = stop;
   const std::unique_ptr<Client> client = MT_TRY(Client::connect(testbed.config));
   record.version = MT_TRY(client->export_scan(record.event.scan.name, make_sink, options)).version;
+  return {};
+}
+
+Result<> read_in_bulk(const Testbed& testbed, EventRecord& record, const std::stop_token& stop) {
+  const Event& event = record.event;
+  const Time end = Clock::now() + from_ms(event.for_ms);
+  const std::unique_ptr<Client> client = MT_TRY(Client::connect(testbed.config));
+  std::atomic<std::size_t> read_bytes = 0;
+  const auto read_boxes = [&](std::size_t worker) -> Result<> {
+    Random random(std::bit_cast<std::uint64_t>(event.t_ms) + worker);
+    ScanInfo scan = MT_TRY(client->open(event.scan.name));
+    Bytes voxels;
+    while (Clock::now() < end || read_bytes == 0) {
+      Box box;
+      for (std::size_t axis = 0; axis < 3; ++axis) {
+        box.size.at(axis) = std::min(kBoxSide, scan.volume.dims.at(axis));
+        box.start.at(axis) = random.below(scan.volume.dims.at(axis) - box.size.at(axis) + 1);
+      }
+      voxels.resize(box.voxels() * voxel_bytes(scan.volume.type));
+      if (const Result<> read = client->read_box(scan, 0, box, voxels.span(), stop)) {
+        read_bytes += voxels.size();
+      } else if (read.error().code == Code::conflict) {
+        scan = MT_TRY(client->open(scan.name));
+      } else {
+        return std::unexpected(read.error());
+      }
+    }
+    return {};
+  };
+  std::vector<Result<>> results(kBoxesAtOnce);
+  parallel_each(kBoxesAtOnce, kBoxesAtOnce,
+                [&](std::size_t worker) { results[worker] = read_boxes(worker); });
+  record.read_mb = static_cast<double>(read_bytes) / 1e6;
+  for (const Result<>& result : results) MT_TRY(result);
   return {};
 }
 

@@ -16,4 +16,7 @@ Result<> remove_scan(const Testbed& testbed, const EventRecord& record);
 // Reads every voxel through a new client.
 Result<> audit_scan(const Testbed& testbed, EventRecord& record, const std::stop_token& stop);
 
+// Reads random boxes through a new client, as a training job does, until the event's time is up.
+Result<> read_in_bulk(const Testbed& testbed, EventRecord& record, const std::stop_token& stop);
+
 }  // namespace microtome::bench

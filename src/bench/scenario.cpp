@@ -10,7 +10,7 @@
 namespace microtome::bench {
 namespace {
 
-constexpr std::array<std::string_view, 27> kActions{"ingest",
+constexpr std::array<std::string_view, 29> kActions{"ingest",
                                                     "rm",
                                                     "audit",
                                                     "slow_disk",
@@ -19,6 +19,7 @@ constexpr std::array<std::string_view, 27> kActions{"ingest",
                                                     "fail_reads",
                                                     "mend_reads",
                                                     "kill",
+                                                    "stop",
                                                     "restart",
                                                     "pause",
                                                     "resume",
@@ -36,11 +37,12 @@ constexpr std::array<std::string_view, 27> kActions{"ingest",
                                                     "check_reachable",
                                                     "stall_viewer",
                                                     "throttle_viewer",
+                                                    "bulk_read",
                                                     "mark"};
 constexpr std::array<std::string_view, 3> kInterps{"linear", "nearest", "auto"};
 constexpr std::array<std::string_view, 4> kSlabs{"none", "max", "min", "mean"};
 
-bool names_scan(Action action) { return action <= Action::audit; }
+bool names_scan(Action action) { return action <= Action::audit || action == Action::bulk_read; }
 bool names_viewer(Action action) {
   return action == Action::stall_viewer || action == Action::throttle_viewer;
 }
@@ -48,6 +50,7 @@ bool names_viewer(Action action) {
 Request read_request(const Json& in) {
   Request request{.t_ms = in.at("t_ms"), .viewer = in.at("viewer"), .scan = in.at("scan")};
   request.motion = in.value("motion", "");
+  request.view = in.value("view", request.view);
   SliceRequest& plane = request.plane;
   plane = {.origin = in.at("origin"), .u = in.at("u"), .v = in.at("v")};
   plane.width = in.at("size").at(0);
@@ -72,6 +75,7 @@ Json write_request(const Request& request) {
            {"size", {plane.width, plane.height}},
            {"interp", kInterps.at(std::to_underlying(plane.interp))}};
   if (!request.motion.empty()) out["motion"] = request.motion;
+  if (request.view != 0) out["view"] = request.view;
   if (plane.fill != 0) out["fill"] = plane.fill;
   if (plane.level != 0) out["level"] = plane.level;
   if (plane.slab != SlabMode::none) {
@@ -139,6 +143,9 @@ static void from_json(const Json& in, Scenario& scenario) {
   scenario.settings = in.value("settings", Json::object());
   scenario.warmup_ms = in.value("warmup_ms", 0.0);
   scenario.open_late = in.value("open_late", false);
+  scenario.racks = in.value("racks", 0U);
+  scenario.connect_late_from = in.value("connect_late_from", std::optional<std::uint32_t>());
+  scenario.network_mbit_per_s = in.value("network_mbit_per_s", 0.0);
   for (const Json& scan : in.value("scans", Json::array())) {
     scenario.scans.push_back({scan.at("name"), scan.at("dims"), scan.at("seed")});
   }
@@ -187,6 +194,9 @@ Result<> save_scenario(const Scenario& scenario, const Path& folder) {
            {"scans", Json::array()},
            {"events", scenario.events}};
   if (scenario.open_late) out["open_late"] = true;
+  if (scenario.racks != 0) out["racks"] = scenario.racks;
+  if (scenario.connect_late_from) out["connect_late_from"] = scenario.connect_late_from;
+  if (scenario.network_mbit_per_s > 0) out["network_mbit_per_s"] = scenario.network_mbit_per_s;
   if (scenario.threads_per_node != 0) out["threads_per_node"] = scenario.threads_per_node;
   if (!scenario.settings.empty()) out["settings"] = scenario.settings;
   if (scenario.disk.serial) out["disk"]["serial"] = true;

@@ -36,6 +36,7 @@ enum class Action : std::uint8_t {
   fail_reads,  // Every read of the node's disks fails.
   mend_reads,
   kill,
+  stop,  // SIGTERM, as for an upgrade.
   restart,
   pause,
   resume,
@@ -53,7 +54,8 @@ enum class Action : std::uint8_t {
   check_reachable,
   stall_viewer,
   throttle_viewer,
-  mark,  // Does nothing. Names a moment to score, such as the start of a crowd in the trace.
+  bulk_read,  // Another client reads random boxes as fast as it can.
+  mark,       // Does nothing. Names a moment to score, such as the start of a crowd in the trace.
 };
 
 std::string_view action_name(Action action);
@@ -71,7 +73,7 @@ struct Event {
   std::uint32_t disk = 0;
   double speed = 1;
   std::uint32_t viewer = 0;
-  double for_ms = 0;  // Of a stall. An ingest that lasts this long is killed, and a check fails.
+  double for_ms = 0;  // Of a stall or a bulk read. After so long an ingest is killed, and a check fails.
   double mb_per_s = kNoLimit;
   bool one_way = false;
   bool hold = false;  // Later events wait until this one is done, and keep their spacing.
@@ -84,18 +86,23 @@ struct Request {
   std::uint32_t viewer = 0;
   std::string scan;
   SliceRequest plane;
-  std::string motion;  // Optional. Slices are also scored by motion.
+  std::string motion;     // Optional. Slices are also scored by motion.
+  std::uint8_t view = 0;  // As in SliceOptions. A viewer behind a gateway has only one.
 };
 
 struct Scenario {
   std::uint32_t nodes = 0;
   std::uint32_t disks_per_node = 1;
+  std::uint32_t racks = 0;  // If not 0, node k is in rack 1 + k mod `racks`.
   store::Throttle disk;
   std::uint32_t cache_mb_per_node = 256;
   unsigned threads_per_node = 0;   // 0 shares out the machine's cores.
   Json settings = Json::object();  // For `cluster.settings`, if the run makes the cluster.
   double warmup_ms = 0;
   bool open_late = false;  // A viewer's first slice of each scan has to open it.
+  // Viewers from this number up connect only at their first request.
+  std::optional<std::uint32_t> connect_late_from;
+  double network_mbit_per_s = 0;  // If not 0, all processes share one link of this speed during the trace.
   std::vector<Phantom> scans;
   std::vector<Event> events;  // In time order.
   std::vector<Request> trace;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "bench/latency.h"
+#include "bench/overload.h"
 
 namespace microtome::bench {
 namespace {
@@ -136,7 +137,7 @@ double add_slices(const Scenario& scenario, const History& history, Json& out) {
   int wrong = 0;
   for (const SliceRecord& slice : history.slices) {
     const Request& request = scenario.trace.at(slice.line);
-    if (!slice.ok()) ++errors[slice.status];
+    if (!slice.ok() && !slice.dropped()) ++errors[slice.status];
     if (slice.ok() && !slice.exact()) ++wrong;
     if (request.t_ms >= scenario.warmup_ms) ++asked;
     if (slice.ok() && slice.end_ms >= scenario.warmup_ms && slice.end_ms <= scenario.end_ms()) ++arrived;
@@ -156,6 +157,7 @@ double add_slices(const Scenario& scenario, const History& history, Json& out) {
   const double seconds = (scenario.end_ms() - scenario.warmup_ms) / 1000;
   out.update({{"requests", history.slices.size()},
               {"errors", errors},
+              {"dropped", std::ranges::count_if(history.slices, &SliceRecord::dropped)},
               {"wrong_slices", wrong},
               {"requests_per_s", ratio(asked, seconds)},
               {"slices_per_s", ratio(arrived, seconds)},
@@ -219,6 +221,7 @@ Json summarise(const Scenario& scenario, const History& history, std::vector<Sha
   add_starved(scenario, history, std::move(also_starved), out);
   add_costs(scenario, history, add_slices(scenario, history, out), out);
   add_events(scenario, history, out);
+  add_overload(scenario, history, out);
   return out;
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "bench/overload.h"
+
 namespace microtome::bench {
 namespace {
 
@@ -14,6 +16,7 @@ constexpr double kReingestMbPerS = 85;  // Only to guess how long the trace must
 
 // One variant's turn, from `start_ms`.
 struct Turn {
+  const Recipe& recipe;
   Scenario& scenario;
   Audience& audience;
   Random& random;
@@ -25,6 +28,14 @@ struct Turn {
 
   [[nodiscard]] double undo_ms() const { return last ? kNoLimit : start_ms + gap_ms - kUndoBeforeNextMs; }
 
+  // The viewers who come in a surge or a ramp.
+  [[nodiscard]] std::uint32_t newcomers() const {
+    return std::max(recipe.peak_viewers.value_or(4 * audience.viewers), audience.viewers) - audience.viewers;
+  }
+
+  void mark(double t_ms, const char* label) {
+    scenario.events.push_back({.t_ms = t_ms, .action = Action::mark, .label = label});
+  }
   void begin(Event event) {
     event.t_ms = start_ms;
     event.label = name;
@@ -108,12 +119,61 @@ void hard_disks(Turn& turn) {
   turn.start_ms -= turn.gap_ms;  // It lasts throughout, and takes no turn.
 }
 
+void stop(Turn& turn) {
+  turn.begin({.action = Action::stop, .node = turn.node});
+  turn.then(Action::restart, "cold-return");
+}
+
+void ramp(Turn& turn) {
+  constexpr std::uint32_t kSteps = 10;
+  const auto arrived = [&](std::uint32_t steps) { return turn.newcomers() * steps / kSteps; };
+  for (std::uint32_t step = 0; step < kSteps; ++step) {
+    if (step > 0) turn.start_ms += turn.gap_ms;
+    turn.mark(turn.start_ms, kRampMark);
+    turn.audience.newcomers.push_back({arrived(step + 1) - arrived(step), turn.start_ms});
+  }
+}
+
+// The recovery takes a turn of its own.
+void surge(Turn& turn) {
+  const double end_ms = turn.start_ms + (turn.recipe.surge_s * 1000);
+  turn.audience.newcomers.push_back({turn.newcomers(), turn.start_ms, end_ms});
+  turn.mark(std::exchange(turn.start_ms, end_ms), kSurgeMark);
+  turn.mark(end_ms, kSurgeEndMark);
+}
+
+void surge_and_kill(Turn& turn) {
+  const double t_ms = turn.start_ms + (turn.recipe.surge_s * 1000 / 2);
+  turn.scenario.events.push_back({.t_ms = t_ms, .action = Action::kill, .label = "kill", .node = turn.node});
+  surge(turn);
+}
+
+void rush(Turn& turn) {
+  turn.scenario.connect_late_from = turn.scenario.connect_late_from.value_or(turn.audience.viewers);
+  surge(turn);
+}
+
+// It is over by the end of the warm-up, and takes no turn.
+void cold_start(Turn& turn) {
+  turn.scenario.connect_late_from = 0;
+  turn.scenario.warmup_ms = 2000;
+  turn.audience.arrival_ms = 1000;
+  turn.start_ms -= turn.gap_ms;
+}
+
+// It reads the least popular scan.
+void training(Turn& turn) {
+  turn.begin({.action = Action::bulk_read,
+              .scan = {turn.scenario.scans.back().name},
+              .for_ms = turn.gap_ms - kUndoBeforeNextMs});
+}
+
 struct Variant {
   const char* name;
   void (*add)(Turn&);
 };
 
-constexpr std::array<Variant, 12> kVariants{{
+constexpr std::array<Variant, 19> kVariants{{
     {"slow-disk", [](Turn& turn) { slow_disk(turn, 0.2); }},
     {"very-slow-disk", [](Turn& turn) { slow_disk(turn, 0.02); }},
     {"hot-scan", [](Turn& turn) { crowd(turn, false); }},
@@ -126,6 +186,13 @@ constexpr std::array<Variant, 12> kVariants{{
     {"re-ingest", reingest},
     {"repair", repair},
     {"hard-disks", hard_disks},
+    {"stop", stop},
+    {"ramp", ramp},
+    {"surge", surge},
+    {"surge-kill", surge_and_kill},
+    {"rush", rush},
+    {"cold-start", cold_start},
+    {"training", training},
 }};
 
 }  // namespace
@@ -142,7 +209,8 @@ Result<double> add_variants(Scenario& scenario, Audience& audience, const Recipe
   for (const std::string& name : recipe.variants) {
     const auto* variant = std::ranges::find(kVariants, name, &Variant::name);
     if (variant == kVariants.end()) return fail(Code::invalid, "there is no variant {}", name);
-    Turn turn{scenario,
+    Turn turn{recipe,
+              scenario,
               audience,
               random,
               name,

@@ -30,31 +30,45 @@ Viewers::Viewers(const Scenario& scenario, const Share& share)
   }
 }
 
+Result<> Viewers::dial(std::uint32_t id) {
+  Viewer& viewer = viewers_.at(id);
+  if (viewer.relay || viewer.client) return {};
+  auto relay = viewer.gateway ? MT_TRY(RelayClient::connect(*viewer.gateway, config_.token)) : nullptr;
+  auto client = relay ? nullptr : MT_TRY(Client::connect(config_, options_));
+  const std::scoped_lock lock(mutex_);
+  viewer.relay = std::move(relay);
+  viewer.client = std::move(client);
+  apply_limit(id);
+  return {};
+}
+
 Result<> Viewers::connect(const ClientConfig& config, const ClientOptions& options,
                           std::span<const GatewayAddress> gateways) {
-  const auto connect_one = [&](Viewer& viewer, std::size_t index) -> Result<> {
+  config_ = config;
+  options_ = options;
+  const auto connect_one = [&](std::size_t index) -> Result<> {
+    auto& [id, viewer] = *std::next(viewers_.begin(), static_cast<std::ptrdiff_t>(index));
+    if (!gateways.empty()) viewer.gateway = gateways[index % gateways.size()];
+    if (scenario_.connect_late_from && id >= *scenario_.connect_late_from) return {};
+    MT_TRY(dial(id));
     std::set<std::string> wanted;
     for (const std::size_t record : viewer.records)
       wanted.insert(scenario_.trace[records_[record].line].scan);
     std::erase_if(wanted, [&](const std::string& name) {
       return scenario_.open_late || std::ranges::count(scenario_.scans, name, &Phantom::name) == 0;
     });
-    if (!gateways.empty()) {
-      viewer.relay = MT_TRY(RelayClient::connect(gateways[index % gateways.size()], config.token));
+    if (viewer.relay) {
       for (const std::string& name : wanted) MT_TRY(viewer.relay->slice(name, kOutside));
       if (!wanted.empty()) (void)viewer.relay->slice(*wanted.begin(), kFirstFace);
       return {};
     }
-    viewer.client = MT_TRY(Client::connect(config, options));
     for (const std::string& name : wanted) MT_TRY(viewer.client->open(name));
     // Opening only starts the handshakes. A slice from outside the trace waits for them.
     if (!wanted.empty()) (void)viewer.client->slice(*wanted.begin(), kFirstFace);
     return {};
   };
   std::vector<Result<>> results(viewers_.size());
-  parallel_each(viewers_.size(), kConnectsAtOnce, [&](std::size_t i) {
-    results[i] = connect_one(std::next(viewers_.begin(), static_cast<std::ptrdiff_t>(i))->second, i);
-  });
+  parallel_each(viewers_.size(), kConnectsAtOnce, [&](std::size_t i) { results[i] = connect_one(i); });
   for (const Result<>& result : results) MT_TRY(result);
   return {};
 }
@@ -63,9 +77,10 @@ std::vector<SliceRecord> Viewers::replay(const Timeline& timeline) {
   {
     std::vector<std::jthread> senders;
     senders.reserve(viewers_.size());
-    for (const auto& [id, viewer] : viewers_) senders.emplace_back([&] { send_requests(viewer, timeline); });
+    for (const auto& [id, viewer] : viewers_) senders.emplace_back([&] { send_requests(id, timeline); });
   }
   drain(timeline);
+  closing_ = true;
   for (auto& [id, viewer] : viewers_) {
     viewer.client.reset();
     viewer.relay.reset();
@@ -74,7 +89,8 @@ std::vector<SliceRecord> Viewers::replay(const Timeline& timeline) {
   return std::move(records_);
 }
 
-void Viewers::send_requests(const Viewer& viewer, const Timeline& timeline) {
+void Viewers::send_requests(std::uint32_t id, const Timeline& timeline) {
+  const Viewer& viewer = viewers_.at(id);
   for (const std::size_t index : viewer.records) {
     SliceRecord& record = records_[index];
     const Request& request = scenario_.trace[record.line];
@@ -85,14 +101,20 @@ void Viewers::send_requests(const Viewer& viewer, const Timeline& timeline) {
       record.end_ms = timeline.now_ms();
       receive(record, std::move(slice));
     };
-    viewer.relay ? viewer.relay->slice_async(request.scan, request.plane, done)
-                 : viewer.client->slice_async(request.scan, request.plane, {}, done);
+    if (const Result<> connected = dial(id); !connected) {
+      done(std::unexpected(connected.error()));
+    } else if (viewer.relay) {
+      viewer.relay->slice_async(request.scan, request.plane, done);
+    } else {
+      viewer.client->slice_async(request.scan, request.plane, {.supersede = true, .view = request.view},
+                                 done);
+    }
   }
 }
 
 void Viewers::receive(SliceRecord& record, Result<Slice> slice) {
   if (!slice) {
-    record.set_error(slice.error());
+    record.set_error(closing_ ? Error{Code::internal, "the slice never ended"} : slice.error());
     --unfinished_;
   } else if (!checksums_.submit([this, &record, whole = *slice] { checksum(record, whole); })) {
     checksum(record, *slice);

@@ -50,6 +50,13 @@ Action declare_generate(CLI::App& app) {
       ->capture_default_str()
       ->check(CLI::IsMember(bench::habit_names()));
   app.add_option("--viewers", recipe->viewers)->check(CLI::Range(1, 10'000));
+  app.add_option("--peak-viewers", recipe->peak_viewers, "Of a surge or a ramp; by default 4 times --viewers")
+      ->check(CLI::Range(1, 40'000));
+  app.add_option("--surge-s", recipe->surge_s)->capture_default_str()->check(CLI::Range(1.0, 3600.0));
+  app.add_option("--network-mbit-per-s", recipe->network_mbit_per_s,
+                 "One link that all processes share. The run then needs root and tc")
+      ->check(CLI::Range(1.0, 1e6));
+  app.add_option("--racks", recipe->racks)->check(CLI::Range(1, 2000));
   app.add_option("--seconds", recipe->seconds)->check(CLI::Range(1.0, 86'400.0));
   add_numbers(app, "--size", "WxH", recipe->size, "The viewport");
   app.add_option("--step", recipe->step, "Voxels a pixel")

@@ -94,6 +94,22 @@ TEST(Generate, EachVariantIsUndoneBeforeTheNext) {
   EXPECT_GT(scenario.end_ms(), 44000);
 }
 
+TEST(Generate, ASurgesViewersComeWithinASecondAndLeaveTogether) {
+  const Scenario scenario =
+      generate({.scenario = "small", .variants = {"rush"}, .viewers = 4, .peak_viewers = 20, .surge_s = 5})
+          .value();
+  EXPECT_EQ(scenario.connect_late_from, 4);
+  std::map<std::uint32_t, double> first_ms;
+  for (const Request& request : scenario.trace) {
+    if (request.viewer < 4) continue;
+    first_ms.try_emplace(request.viewer, request.t_ms);
+    EXPECT_LE(request.t_ms, 12'000);
+  }
+  EXPECT_EQ(first_ms.size(), 16);
+  for (const auto& [viewer, t_ms] : first_ms) EXPECT_NEAR(t_ms, 7500, 500);
+  EXPECT_GT(scenario.end_ms(), 19'000);
+}
+
 TEST(Share, IsParsedStrictly) {
   EXPECT_EQ(Share::parse("3/80").value().index, 3);
   for (const char* text : {"", "3", "3/", "/3", "3/3", "1/2x", "-1/2", "0/0"})

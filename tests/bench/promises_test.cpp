@@ -192,6 +192,38 @@ TEST_F(Promises, UnavailableCatchesAnyOtherRefusalEvenInAnOutage) {
   }
 }
 
+TEST_F(Promises, ASliceMayBeDroppedOnlyForANewerOneAndOnlyPromptly) {
+  refuse(5000, "superseded", 25);
+  EXPECT_EQ(broken(), Names{});
+  const Json summary = summarise(scenario_, history_);
+  EXPECT_EQ(summary["dropped"], 1);
+  EXPECT_EQ(summary["latency"]["over_200_ms"], 1);
+  for (const double after_ms : {15, 2100}) {
+    refuse(5000, "superseded", after_ms);
+    EXPECT_EQ(broken(), Names{"unavailable"}) << after_ms;
+  }
+}
+
+TEST_F(Promises, ASurgeIsScoredByItsTimelySlicesAndItsWorstViewer) {
+  happen({.label = "surge"}, 10'000, 10'000);
+  happen({.label = "surge-end"}, 14'000, 14'000);
+  for (int t_ms = 10'000; t_ms < 15'000; t_ms += 40) refuse(t_ms, "superseded", 30);
+  const Json surge = summarise(scenario_, history_)["surge"];
+  EXPECT_EQ(surge["timely_per_s"], 75);
+  EXPECT_EQ(surge["least_share"], 0.67);
+  EXPECT_EQ(surge["slowest_end_ms"], 30);
+  EXPECT_EQ(surge["recovered"]["p99_ms"], 5);
+}
+
+TEST_F(Promises, CapacityIsTheRateOfTheLastStepBeforeALateOne) {
+  for (const double t_ms : {4000, 10'000, 16'000}) happen({.label = "ramp"}, t_ms, t_ms);
+  EXPECT_EQ(summarise(scenario_, history_)["capacity_per_s"], 100);
+  for (int t_ms = 7000; t_ms < 7100; t_ms += 10) refuse(t_ms, "superseded", 30);
+  const Json summary = summarise(scenario_, history_);
+  EXPECT_EQ(summary["capacity_per_s"], 0);
+  EXPECT_EQ(summary["capacity_reached"], true);
+}
+
 TEST_F(Promises, UnavailableCatchesAFailureWithOneNodeDown) {
   kill(0, 4000, 9000);
   refuse(5000, "unavailable", 10);

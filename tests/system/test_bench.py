@@ -57,6 +57,18 @@ def assert_cleaned_up(work):
             continue
 
 
+def assert_exact_or_replaced(scenario, history):
+    """On a busy machine a viewer may skip a slice, but only after it has asked for a newer one."""
+    slices = [record for record in history if record["op"] == "slice"]
+    next_start_ms = {}
+    for record, request in reversed(list(zip(slices, lines(scenario / "trace.jsonl"), strict=True))):
+        if record["status"] == "superseded":
+            assert next_start_ms[request["viewer"]] <= record["end_ms"]
+        else:
+            assert (record["status"], record["crc32"]) == ("ok", record["reference_crc32"])
+        next_start_ms[request["viewer"]] = record["start_ms"]
+
+
 def test_small_delivers_every_slice_exactly(microtome, tmp_path):
     scenario = tmp_path / "small"
     microtome("bench", "generate", "small", "--seed", 1, "--seconds", 4, "--viewers", 2, "--out", scenario)
@@ -67,7 +79,7 @@ def test_small_delivers_every_slice_exactly(microtome, tmp_path):
     assert [record["line"] for record in slices] == list(range(len(trace)))
     for record, request in zip(slices, trace, strict=True):
         assert request["t_ms"] <= record["start_ms"] <= record["end_ms"]
-        assert (record["status"], record["crc32"]) == ("ok", record["reference_crc32"])
+    assert_exact_or_replaced(scenario, history)
     ingests = [record for record in history if record["op"] == "ingest"]
     assert [record["end_ms"] < 0 for record in ingests] == [True, True, False]
     for key in ("cpu_ms", "extents", "inside_pixels", "disk_reads", "wire_bytes", "nodes"):
@@ -92,7 +104,22 @@ def test_each_event_takes_effect(microtome, tmp_path):
     assert summary["errors"] == {}
     assert all(list(statuses) == ["ok"] for statuses in summary["events"].values()), summary["events"]
     assert {record["version"] for record in history if record["op"] == "slice"} == {1, 2}
-    assert summary["limited_viewers"][1]["max_ms"] > 2000
+    stalled = [record for record in history if record["op"] == "slice" and record["line"] % 3 == 2]
+    assert max(each["end_ms"] - each["line"] * 100 / 3 for each in stalled if each["status"] == "ok") > 2000
+
+
+def test_a_stop_and_a_bulk_read_in_racks_with_viewers_who_connect_late(microtome, tmp_path):
+    events = [
+        {"t_ms": 0, "do": "bulk_read", "scan": "a", "for_ms": 300, "hold": True},
+        {"t_ms": 100, "do": "stop", "node": 3, "hold": True},
+        {"t_ms": 200, "do": "restart", "node": 3},
+    ]
+    scenario = write_scenario(tmp_path / "scenario", events, seconds=2, racks=2, connect_late_from=1)
+    summary, history = run(microtome, tmp_path, scenario)
+
+    assert_exact_or_replaced(scenario, history)
+    assert summary["events"] == {action: {"ok": 1} for action in ("ingest", "bulk_read", "stop", "restart")}
+    assert lines(tmp_path / "out/events.jsonl")[0]["read_mb"] > 0
 
 
 def test_check_finds_a_slice_that_was_changed(microtome, tmp_path):
@@ -116,7 +143,7 @@ def test_viewers_behind_gateways_merge_exact_slices_through_faults(microtome, tm
     _, history = run(microtome, tmp_path, scenario, "--tls", "--gateways", 2)
     slices = [record for record in history if record["op"] == "slice"]
     assert len(slices) == 90
-    assert all((each["status"], each["crc32"]) == ("ok", each["reference_crc32"]) for each in slices)
+    assert_exact_or_replaced(scenario, history)
 
 
 def test_an_interrupted_run_leaves_nothing(microtome, tmp_path):

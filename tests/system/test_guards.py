@@ -68,7 +68,8 @@ def test_reading_ahead_is_no_faster_than_the_throttle(microtome, tmp_path):
     plane = {"viewer": 0, "scan": "a", "u": [4, 0, 0], "v": [0, 4, 0], "size": [63, 63]}
     # The first slices are slow, so that the viewer is in step when the scrub gathers speed.
     times_ms = [500 + 300 * min(i, 4) + 20 * max(i - 4, 0) for i in range(54)]
-    trace = [plane | {"t_ms": t_ms, "origin": [0, 0, 8 * i]} for i, t_ms in enumerate(times_ms)]
+    # Each has a view of its own, so that none is skipped.
+    trace = [plane | {"t_ms": t_ms, "origin": [0, 0, 8 * i], "view": i} for i, t_ms in enumerate(times_ms)]
     (scenario / "trace.jsonl").write_text("\n".join(map(json.dumps, trace)))
     summary, history = run(microtome, tmp_path, scenario)
 

@@ -176,6 +176,11 @@ Result<> LocalCluster::kill_node(NodeId node) const {
   return end_holders({node_dir(node) / kNodeLock, node_dir(node) / kEtcdLock}, SIGKILL, 0s);
 }
 
+Result<> LocalCluster::stop_node(NodeId node) const {
+  MT_TRY(end_holders({node_dir(node) / kNodeLock}, SIGTERM, kStopPatience));
+  return kill_node(node);
+}
+
 std::optional<pid_t> LocalCluster::node_pid(NodeId node) const {
   return lock_holder(node_dir(node) / kNodeLock);
 }

@@ -48,6 +48,8 @@ class LocalCluster {
   [[nodiscard]] Result<> start_node(NodeId node) const;
   // Sends SIGKILL and waits until the node and its catalog member have ended.
   [[nodiscard]] Result<> kill_node(NodeId node) const;
+  // The same with SIGTERM, as for an upgrade.
+  [[nodiscard]] Result<> stop_node(NodeId node) const;
 
   // Empty if it is not running.
   [[nodiscard]] std::optional<pid_t> node_pid(NodeId node) const;
