@@ -3,7 +3,7 @@
 #include "client/voxel_summary.h"
 #include "flow/pipeline.h"
 #include "formats/writer.h"
-#include "formats/zarr/view.h"
+#include "formats/zarr/array.h"
 
 namespace microtome::backup {
 namespace {
@@ -100,7 +100,7 @@ Result<formats::Reader> open_array(const Job& job, const Volume& volume, const P
   std::vector<formats::Series> series;
   formats::Watch watch;
   reader.read = MT_TRY(
-      formats::zarr::box_reader({copy, options, series, watch}, std::move(view), options.memory_bytes));
+      formats::chunks::box_reader({copy, options, series, watch}, std::move(view), options.memory_bytes));
   return reader;
 }
 

@@ -1,6 +1,7 @@
 #include "formats/decompress.h"
 
 #include <blosc.h>
+#include <bzlib.h>
 #include <isa-l/igzip_lib.h>
 #include <lz4.h>
 #include <lzma.h>
@@ -41,6 +42,13 @@ std::optional<std::size_t> decode_xz(ByteView in, std::span<std::byte> out) {
   return status == LZMA_OK ? std::optional(made) : std::nullopt;
 }
 
+std::optional<std::size_t> decode_bzip2(std::span<std::byte> in, std::span<std::byte> out) {
+  unsigned made = out.size();
+  const int status = BZ2_bzBuffToBuffDecompress(reinterpret_cast<char*>(out.data()), &made,
+                                                reinterpret_cast<char*>(in.data()), in.size(), 0, 0);
+  return status == BZ_OK ? std::optional(made) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<std::size_t> decompress(Compression method, std::span<std::byte> in, std::span<std::byte> out) {
@@ -50,6 +58,8 @@ std::optional<std::size_t> decompress(Compression method, std::span<std::byte> i
       return inflate(in, out);
     case Compression::xz:
       return decode_xz(in, out);
+    case Compression::bzip2:
+      return decode_bzip2(in, out);
     case Compression::zstd:
       size = ZSTD_decompress(out.data(), out.size(), in.data(), in.size());
       return ZSTD_isError(size) != 0 ? std::nullopt : std::optional(size);
@@ -63,6 +73,13 @@ std::optional<std::size_t> decompress(Compression method, std::span<std::byte> i
           static_cast<int>(in.size() - 4), static_cast<int>(out.size())));
   }
   return std::nullopt;
+}
+
+bool decompress_exactly(std::optional<Compression> method, std::span<std::byte> in,
+                        std::span<std::byte> out) {
+  if (method) return decompress(*method, in, out) == out.size();
+  if (in.size() == out.size()) std::ranges::copy(in, out.begin());
+  return in.size() == out.size();
 }
 
 }  // namespace microtome::formats

@@ -41,7 +41,7 @@ Identity identify(const Path& file) {
                                                                          : FileKind::other};
 }
 
-bool is_volume_folder(const Path& folder) { return is_zarr(folder) || unread_format(folder); }
+bool is_volume_folder(const Path& folder) { return is_chunked(folder) || unread_format(folder); }
 
 std::vector<std::string> attribute_keys() {
   Attributes all = dicom::attributes_of({}, true);

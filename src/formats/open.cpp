@@ -19,10 +19,16 @@ struct Format {
 
 // The first that recognises a path opens it.
 constexpr std::array kFormats{
-    Format{is_raw, open_raw},   Format{is_nifti, open_nifti},
-    Format{is_nrrd, open_nrrd}, Format{is_metaimage, open_metaimage},
-    Format{is_zarr, open_zarr}, Format{is_dicom, open_dicom},
-    Format{is_tiff, open_tiff}, Format{is_pictures, open_pictures},
+    Format{is_raw, open_raw},
+    Format{is_nifti, open_nifti},
+    Format{is_nrrd, open_nrrd},
+    Format{is_metaimage, open_metaimage},
+    Format{is_zarr, open_zarr},
+    Format{is_n5, open_n5},
+    Format{is_precomputed, open_precomputed},
+    Format{is_dicom, open_dicom},
+    Format{is_tiff, open_tiff},
+    Format{is_pictures, open_pictures},
 };
 
 // The options that decide which voxels the files give.
@@ -158,10 +164,9 @@ Result<Reader> open_any_format(const Opening& opening, bool zipped) {
   const bool folder = std::filesystem::is_directory(path, error);
   if (!folder) MT_TRY(InputFile::open(path));
   if (!folder) watch.add(path);
-  // An N5 folder is too large to search for DICOM.
   if (const std::optional<Error> named = folder ? unread_format(path) : std::nullopt)
     return std::unexpected(*named);
-  if (folder && !is_zarr(path)) MT_TRY(check_listing_fits(path, options.memory_bytes));
+  if (folder && !is_chunked(path)) MT_TRY(check_listing_fits(path, options.memory_bytes));
   if (folder && named_as_picture(options.series)) return open_pictures(opening);
   const auto* format = std::ranges::find_if(kFormats, [&](const Format& f) { return f.recognises(path); });
   if (const std::optional<Path> inner = format == kFormats.end() ? only_entry(path) : std::nullopt)

@@ -6,8 +6,9 @@
 namespace microtome::formats {
 namespace {
 constexpr std::int64_t kMaxSide = 1 << 20;
-constexpr std::int64_t kMaxVoxels = std::int64_t{1} << 42;
+constexpr std::int64_t kMaxVoxels = std::int64_t{1} << 44;
 constexpr std::int64_t kMaxChoices = 1 << 18;
+constexpr std::uint64_t kMaxValues = std::uint64_t{1} << 60;  // So that their bytes can be counted.
 constexpr std::size_t kMaxSeriesInMessage = 12;
 
 Result<std::uint32_t> choose_one(const Path& path, std::string_view noun, std::string_view option,
@@ -106,7 +107,7 @@ void restore_values(const Volume& exported, Reader& reader) {
 
 Result<Dims> check_dims(const Path& path, std::int64_t x, std::int64_t y, std::int64_t z) {
   if (std::min({x, y, z}) < 1 || std::max({x, y, z}) > kMaxSide || x * y * z > kMaxVoxels) {
-    return refuse(path, "the size {} x {} x {} is out of range: 1 to {} voxels a side, and 2^42 in all", x, y,
+    return refuse(path, "the size {} x {} x {} is out of range: 1 to {} voxels a side, and 2^44 in all", x, y,
                   z, kMaxSide);
   }
   return Dims{static_cast<std::uint32_t>(x), static_cast<std::uint32_t>(y), static_cast<std::uint32_t>(z)};
@@ -114,7 +115,8 @@ Result<Dims> check_dims(const Path& path, std::int64_t x, std::int64_t y, std::i
 
 Result<Choice> choose(const Opening& opening, std::int64_t times, std::int64_t channels, Volume& volume) {
   const auto& [path, options, series, watch] = opening;
-  if (std::min(times, channels) < 1 || times > kMaxChoices / channels) {
+  if (std::min(times, channels) < 1 || times > kMaxChoices / channels ||
+      Box{{}, volume.dims}.voxels() > kMaxValues / (times * channels)) {
     return refuse(path, "claims {} time points and {} channels, which is out of range", times, channels);
   }
   const std::uint32_t time = MT_TRY(choose_one(path, "time point", "--time", options.time, times, volume));

@@ -42,6 +42,10 @@ bool is_nrrd(const Path& path);
 Result<Reader> open_nrrd(const Opening& opening);
 bool is_zarr(const Path& path);
 Result<Reader> open_zarr(const Opening& opening);
+bool is_n5(const Path& path);
+Result<Reader> open_n5(const Opening& opening);
+bool is_precomputed(const Path& path);
+Result<Reader> open_precomputed(const Opening& opening);
 bool is_dicom(const Path& path);
 Result<Reader> open_dicom(const Opening& opening);
 bool is_tiff(const Path& path);
@@ -51,6 +55,9 @@ bool is_metaimage(const Path& path);
 Result<Reader> open_metaimage(const Opening& opening);
 bool is_pictures(const Path& path);
 Result<Reader> open_pictures(const Opening& opening);
+
+// Such a folder is one input, and too large to search for others.
+inline bool is_chunked(const Path& path) { return is_zarr(path) || is_n5(path) || is_precomputed(path); }
 
 // Whether it has the extension of a PNG, BMP, JPEG or JPEG 2000 file.
 bool named_as_picture(const Path& path);

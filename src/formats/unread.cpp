@@ -28,7 +28,6 @@ constexpr std::array kUnread{
            "write its dataset as bare voxels with `h5dump -d DATASET -b LE -o OUT.raw IN`, and give --dims "
            "and --type"},
     Unread{"MRC", ".mrc .mrcs .mrc.gz .ccp4", "MAP ", 208, kBioFormats},
-    Unread{"N5", ".n5", "", 0, "open it in Fiji, and use Save As, HDF5/N5/Zarr/OME-NGFF to write OME-Zarr"},
     Unread{"a microscope maker's format", ".czi .nd2 .lif .oib .oir .vsi .dm3 .dm4", "ZISRAWFILE", 0,
            kBioFormats},
     Unread{"Philips' PAR/REC", ".par", "", 0, "convert it to NIfTI with nibabel's `parrec2nii IN`"},
@@ -39,9 +38,7 @@ constexpr std::array kUnread{
 }  // namespace
 
 std::optional<Error> unread_format(const Path& path) {
-  const bool n5 = first_bytes(path / "attributes.json", 4 * kKiB).contains("\"n5\"") ||
-                  first_bytes(path / "attributes.json", 4 * kKiB).contains("\"blockSize\"");
-  const Path name = n5 ? ".n5" : path.has_filename() ? path : path.parent_path();
+  const Path name = path.has_filename() ? path : path.parent_path();
   const auto* found = std::ranges::find_if(kUnread, [&](const Unread& format) {
     return std::ranges::any_of(split(format.extensions), std::bind_front(has_extension, name));
   });

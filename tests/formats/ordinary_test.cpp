@@ -158,7 +158,7 @@ TEST_F(OrdinaryTest, NamesFormatsThatItDoesNotRead) {
   EXPECT_TRUE(refused(put("a.data", hdf5), {"HDF5", "h5dump"}));
   EXPECT_TRUE(refused(put("a.MGZ", gzipped("x")), {"MGZ", "nib-convert"}));
   EXPECT_TRUE(refused(put("a.rec", std::string(208, '\1') + "MAP "), {"MRC", "bfconvert"}));
-  EXPECT_TRUE(refused(put("n/attributes.json", R"({"n5": "2.0.0"})").parent_path(), {"N5", "OME-Zarr"}));
+  EXPECT_TRUE(refused(put("n/attributes.json", R"({"n5": "2.0.0"})").parent_path(), {"no N5 dataset"}));
   EXPECT_TRUE(refused(put("a.zip", zip_file({{"b.mgz", "x"}})), {"a.zip/b.mgz", "MGZ"}));
 }
 

@@ -19,6 +19,7 @@ import numcodecs
 import numpy as np
 import pydicom
 import SimpleITK
+import tensorstore
 import tifffile
 import zarr
 from PIL import Image
@@ -185,6 +186,102 @@ def write_zarr():
             # Here the blank corner ends on a chunk's face, as a lost chunk would.
             blank = ["--absent-is-blank"] if axes == "ctxyz" else []
             expect(path, voxels[1, 2], "--time=1", "--channel=2", *blank, spacing_mm=[2e-3, 3e-3, 4e-3])
+
+
+def store(driver, path, voxels, **spec):
+    """TensorStore's first axis is x."""
+    tensorstore.open(
+        {"driver": driver, "kvstore": {"driver": "file", "path": path}, **spec}, create=True
+    ).result().write(voxels.T).result()
+
+
+def write_n5():
+    blosc = {"type": "blosc", "cname": "lz4", "clevel": 5, "shuffle": 1}
+    codecs = [
+        *({"type": name} for name in ("raw", "gzip", "bzip2", "xz", "zstd")),
+        {"type": "gzip", "useZlib": True},
+        blosc,
+    ]
+    for number, (codec, dtype) in enumerate(
+        zip(codecs, ["u2", "i2", "u1", "f4", "u8", "f8", "u2"], strict=True)
+    ):
+        voxels = noise(dtype)
+        metadata = {
+            "dimensions": SHAPE[::-1],
+            "blockSize": (16, 8, 3),
+            "dataType": voxels.dtype.name,
+            "compression": codec,
+        }
+        store(
+            "n5",
+            f"{number}.n5/raw/s0",
+            voxels,
+            metadata=metadata | {"resolution": [4, 5, 6], "units": ["um", "um", "mm"]},
+        )
+        expect(f"{number}.n5", voxels, spacing_mm=[4e-3, 5e-3, 6], affine=None)
+    voxels = noise("u2", (5, 2, 37, 41))
+    metadata |= {"dimensions": voxels.shape[::-1], "blockSize": (16, 8, 2, 3), "axes": [*"xycz"]}
+    store("n5", "channels-n5", voxels, metadata=metadata)
+    expect("channels-n5", voxels[:, 1], "--channel=1", spacing_mm=None)
+
+
+def write_precomputed():
+    shards = {
+        "@type": "neuroglancer_uint64_sharded_v1",
+        "preshift_bits": 1,
+        "minishard_bits": 2,
+        "shard_bits": 5,
+    }
+    gzipped = {"minishard_index_encoding": "gzip", "data_encoding": "gzip"}
+    layouts = {
+        "files": None,
+        "identity": shards | {"hash": "identity"},
+        "murmur": shards | gzipped | {"hash": "murmurhash3_x86_128"},
+        "one-shard": shards | {"hash": "murmurhash3_x86_128", "minishard_bits": 0, "shard_bits": 0},
+    }
+    for name, sharding in layouts.items():
+        for dtype, channels in [("u2", 1), ("f4", 2)]:
+            voxels, path = noise(dtype, (channels, *SHAPE)), f"precomputed-{name}-{dtype}"
+            scale = {
+                "size": SHAPE[::-1],
+                "chunk_size": (8, 16, 2),
+                "resolution": (4000, 5000, 6000),
+                "voxel_offset": (-9, 3, 0),
+            }
+            store(
+                "neuroglancer_precomputed",
+                path,
+                voxels,
+                multiscale_metadata={
+                    "type": "image",
+                    "data_type": voxels.dtype.name,
+                    "num_channels": channels,
+                },
+                scale_metadata=scale | {"encoding": "raw", "sharding": sharding},
+            )
+            expect(path, voxels[-1], f"--channel={channels - 1}", spacing_mm=[4e-3, 5e-3, 6e-3])
+
+
+def write_wide_stacks():
+    """With so little memory, these are read by strips and tiles."""
+    voxels = noise("u2", (2, 1030, 1100), bits=3) + np.arange(1100, dtype="u2")
+
+    def jpeg_2000(path, plane, **options):
+        Image.fromarray(plane).save(path, **options)
+
+    writers = {
+        "flat.tif": partial(tifffile.imwrite, byteorder=">"),
+        "strips.tif": partial(tifffile.imwrite, compression="lzw", rowsperstrip=7, predictor=True),
+        "tiles.tif": partial(tifffile.imwrite, compression="zlib", tile=(256, 208)),
+        "packed.tif": partial(tifffile.imwrite, bitspersample=12, rowsperstrip=50),
+        "tiles.jp2": partial(jpeg_2000, tile_size=(300, 256)),
+    }
+    for name, write in writers.items():
+        (folder := Path(f"wide-{name}-stack")).mkdir()
+        for z, plane in enumerate(voxels):
+            write(folder / f"{z}-{name}", plane)
+        read = [imagecodecs.imread(folder / f"{z}-{name}") for z in range(2)] if "jp2" in name else voxels
+        expect(str(folder), np.array(read), "--memory-mb=100")
 
 
 def dicom_image(pixels, bits, syntax, photometric):
@@ -472,6 +569,9 @@ if __name__ == "__main__":
             write_tiff,
             write_shuffled_ome,
             write_zarr,
+            write_n5,
+            write_precomputed,
+            write_wide_stacks,
             write_dicom,
             write_luts,
             write_pictures,

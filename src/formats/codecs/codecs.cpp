@@ -1,7 +1,6 @@
 #include "formats/codecs/codecs.h"
 
 #include <charls/charls.h>
-#include <openjpeg.h>
 
 #include <cmath>
 
@@ -53,51 +52,6 @@ Result<> check_end(ByteView in, bool needs_marker) {
   return whole ? Result<>() : fail(Code::invalid, "its compressed image is damaged: it has no end marker");
 }
 
-// Whether a JPEG 2000 stream has its own colour transform, which the decoder undoes. The flag is in the
-// COD segment, whose marker cannot occur in the SIZ segment of an image that DICOM allows.
-bool has_colour_transform(std::string_view stream) {
-  const std::size_t segment = stream.find("\xFF\x52");
-  return segment != std::string_view::npos && segment + 8 < stream.size() && stream[segment + 8] != 0;
-}
-
-// Lets OpenJPEG read `source`, which must outlive the stream.
-struct MemorySource {
-  ByteView bytes;
-  std::size_t position = 0;
-
-  opj_stream_t* open() {
-    opj_stream_t* stream = opj_stream_create(1 << 16, OPJ_TRUE);
-    opj_stream_set_user_data(stream, this, nullptr);
-    opj_stream_set_user_data_length(stream, bytes.size());
-    opj_stream_set_read_function(stream, [](void* out, OPJ_SIZE_T count, void* data) -> OPJ_SIZE_T {
-      auto& self = *static_cast<MemorySource*>(data);
-      if (self.position >= self.bytes.size()) return -1;
-      count = std::min(count, self.bytes.size() - self.position);
-      std::memcpy(out, &self.bytes[std::exchange(self.position, self.position + count)], count);
-      return count;
-    });
-    opj_stream_set_skip_function(stream, [](OPJ_OFF_T count, void* data) {
-      static_cast<MemorySource*>(data)->position += count;
-      return count;
-    });
-    opj_stream_set_seek_function(stream, [](OPJ_OFF_T offset, void* data) -> OPJ_BOOL {
-      static_cast<MemorySource*>(data)->position = offset;
-      return OPJ_TRUE;
-    });
-    return stream;
-  }
-};
-
-template <class T>
-using Owner = std::unique_ptr<T, void (*)(T*)>;
-
-Result<> expect_components(const opj_image_t& image, const Raster& raster) {
-  for (const opj_image_comp_t& component : std::span(image.comps, image.numcomps)) {
-    MT_TRY(raster.expect(component.w, component.h, image.numcomps, component.prec));
-  }
-  return {};
-}
-
 Result<Precision> decode_with_charls(ByteView in, const Raster& raster, std::span<std::byte> out) try {
   const charls::jpegls_decoder decoder(in, true);
   const charls::frame_info& frame = decoder.frame_info();
@@ -142,21 +96,6 @@ Result<std::pair<Raster, bool>> describe_jpeg(ByteView in) {
 }
 
 // The SIZ segment follows the marker that starts the code stream.
-Result<std::pair<Raster, bool>> describe_jpeg_2000(ByteView in) {
-  ByteReader segment(in);
-  segment.take(text_of(in).find("\xFF\x4F\xFF\x51"));
-  segment.take(8);
-  auto sizes = segment.get<std::array<std::uint32_t, 8>>();  // The far corner, the near one, and the tiles.
-  for (std::uint32_t& size : sizes) size = std::byteswap(size);
-  const std::uint32_t samples = std::byteswap(segment.get<std::uint16_t>());
-  const auto depth = segment.get<std::uint8_t>();
-  if (!segment.ok() || sizes[0] <= sizes[2] || sizes[1] <= sizes[3] || samples == 0)
-    return fail(Code::invalid, "its JPEG 2000 header is damaged");
-  return std::pair(
-      Raster{sizes[0] - sizes[2], sizes[1] - sizes[3], samples, std::bit_ceil((depth & 0x7FU) / 8 + 1)},
-      depth > 0x7F);
-}
-
 // PS3.3, C.7.6.3.1.2.
 void ybr_to_rgb(std::span<std::byte> pixels) {
   const auto byte = [](float value) {
@@ -208,38 +147,11 @@ Result<Precision> decode_jpeg_ls(ByteView in, const Raster& raster, std::span<st
 
 Result<Precision> decode_jpeg_2000(ByteView in, const Raster& raster, std::span<std::byte> out) {
   MT_TRY(check_end(in, true));
-  MemorySource source{in};
-  const Owner<opj_stream_t> stream(source.open(), opj_stream_destroy);
-  const bool bare = text_of(in).starts_with("\xFF\x4F");
-  const Owner<opj_codec_t> codec(opj_create_decompress(bare ? OPJ_CODEC_J2K : OPJ_CODEC_JP2),
-                                 opj_destroy_codec);
-  std::string cause;
-  const auto keep_first = [](const char* message, void* text) {
-    if (auto& kept = *static_cast<std::string*>(text); kept.empty()) kept = trim(message);
+  const auto read = [&](std::uint64_t offset, std::span<std::byte> part) {
+    std::ranges::copy(in.subspan(offset, part.size()), part.begin());
+    return true;
   };
-  opj_set_error_handler(codec.get(), keep_first, &cause);
-  opj_dparameters_t parameters;
-  opj_set_default_decoder_parameters(&parameters);
-  opj_image_t* header = nullptr;
-  bool ok = opj_setup_decoder(codec.get(), &parameters) &&
-            opj_decoder_set_strict_mode(codec.get(), OPJ_TRUE) &&
-            opj_read_header(stream.get(), codec.get(), &header);
-  const Owner<opj_image_t> image(header, opj_image_destroy);
-  if (ok) MT_TRY(expect_components(*image, raster));
-  ok = ok && opj_decode(codec.get(), stream.get(), image.get()) &&
-       opj_end_decompress(codec.get(), stream.get());
-  if (!ok || image->comps[0].data == nullptr) {
-    return fail(Code::invalid, "its JPEG 2000 data is damaged: {}", cause);
-  }
-  MT_TRY(expect_components(*image, raster));
-  for (std::size_t c = 0; c < raster.samples; ++c) {
-    const std::span values(image->comps[c].data, raster.pixels());
-    for (std::size_t i = 0; i < values.size(); ++i) raster.put(out, i * raster.samples + c, values[i]);
-  }
-  Precision precision{image->comps[0].prec, image->comps[0].sgnd != 0};
-  if (!bare && image->color_space == OPJ_CLRSPC_SYCC) precision.ybr = true;
-  if (has_colour_transform(text_of(in))) precision.ybr = false;
-  return precision;
+  return decode_jpeg_2000_part({in.size(), read}, raster, {{}, {raster.columns, raster.rows, 1}}, out);
 }
 
 }  // namespace microtome::formats

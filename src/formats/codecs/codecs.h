@@ -3,10 +3,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "microtome/scan.h"
 
 namespace microtome::formats {
 
@@ -48,6 +50,18 @@ Decoder decode_rle, decode_jpeg, decode_jpeg_ls, decode_jpeg_2000;
 // From the start of a stream: what it decodes to, and whether the samples are signed.
 Result<std::pair<Raster, bool>> describe_jpeg(ByteView in);
 Result<std::pair<Raster, bool>> describe_jpeg_2000(ByteView in);
+
+// The columns and rows of a tile. Zero if the header is damaged.
+std::array<std::uint32_t, 2> jpeg_2000_tile(ByteView in);
+
+// A stream that need not be in memory.
+struct CodedStream {
+  std::uint64_t bytes = 0;
+  std::function<bool(std::uint64_t offset, std::span<std::byte> part)> read;
+};
+// Decodes the box's columns and rows, and reads only the tiles that they lie in.
+Result<Precision> decode_jpeg_2000_part(const CodedStream& in, const Raster& raster, const Box& box,
+                                        std::span<std::byte> out);
 
 // For pixels of three bytes.
 void ybr_to_rgb(std::span<std::byte> pixels);

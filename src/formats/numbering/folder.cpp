@@ -129,14 +129,16 @@ std::unexpected<Error> refuse_turned(const Path& file, const Path& first) {
 }
 
 Result<> read_stack(const Opening& opening, const numbering::Stack& stack, Reader& reader,
-                    std::size_t scratch_bytes, PlaneDecoder decode) {
-  return read_by_planes(
-      opening, reader, scratch_bytes,
-      [planes = stack.planes, decode = std::move(decode)](std::uint32_t z, std::span<std::byte> plane) {
-        if (planes[z]) return decode(*planes[z], plane);
-        std::ranges::fill(plane, std::byte{});
-        return Result<>();
-      });
+                    SliceDecoder files) {
+  files.decode = [planes = stack.planes, decode = std::move(files.decode)](const Box& box,
+                                                                           std::span<std::byte> voxels) {
+    const auto file = planes[box.start[2]];
+    if (file)
+      return decode({{box.start[0], box.start[1], static_cast<std::uint32_t>(*file)}, box.size}, voxels);
+    std::ranges::fill(voxels, std::byte{});
+    return Result<>();
+  };
+  return read_slices(opening, reader, std::move(files));
 }
 
 }  // namespace microtome::formats

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "formats/numbering/order.h"
+#include "formats/slices.h"
 
 namespace microtome::formats {
 
@@ -11,9 +12,9 @@ bool has_numbered_series(const std::vector<Path>& files);
 
 Result<Reader> open_numbered(const Opening& opening);
 
-// As read_by_planes, but `decode` is given the index of a file of the stack.
+// As read_slices, but a box starts at the index of a file of the stack.
 Result<> read_stack(const Opening& opening, const numbering::Stack& stack, Reader& reader,
-                    std::size_t scratch_bytes, PlaneDecoder decode);
+                    SliceDecoder files);
 
 // For a slice whose orientation tag is not that of the first.
 std::unexpected<Error> refuse_turned(const Path& file, const Path& first);

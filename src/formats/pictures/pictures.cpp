@@ -9,14 +9,19 @@ namespace microtome::formats {
 namespace {
 
 constexpr std::size_t kUsualHeaderBytes = 16 * kKiB;
+// JPEG 2000 tiles that are larger are decoded in bands, each of which reads the whole tile's code.
+constexpr std::uint32_t kMostBandPixels = 1 << 22;
+
+void to_rgb(const Raster& raster, std::span<std::byte> ybr) {
+  if (raster.samples == 3 && raster.sample_bytes == 1) ybr_to_rgb(ybr);
+}
 
 template <auto Describe, Decoder Decode, bool Lossy>
 Result<Picture> read_coded(ByteView file, Bytes* pixels) {
   const auto [raster, is_signed] = MT_TRY(Describe(file));
   if (pixels != nullptr) {
     pixels->resize(raster.bytes());
-    const bool ybr = MT_TRY(Decode(file, raster, pixels->span())).ybr.value_or(Lossy);
-    if (ybr && raster.samples == 3 && raster.sample_bytes == 1) ybr_to_rgb(pixels->span());
+    if (MT_TRY(Decode(file, raster, pixels->span())).ybr.value_or(Lossy)) to_rgb(raster, pixels->span());
   }
   if (Lossy && raster.samples == 4) return fail(Code::invalid, "is a CMYK JPEG, which is not read");
   return Picture{raster, is_signed, Lossy};
@@ -42,6 +47,7 @@ struct File {
   Picture picture;
   std::uint64_t bytes = 0;
   std::uint16_t orientation = 1;
+  std::optional<SliceSize> tile{};  // Of JPEG 2000, the only kind of which a part can be decoded.
 };
 
 // From the Exif data near the start of a PNG or JPEG, which is laid out as a TIFF is. 1 is upright.
@@ -67,9 +73,40 @@ Result<File> describe_file(const Path& path) {
   if (kind == kKinds.end()) return refuse(path, "is empty or damaged, or is not PNG, BMP, JPEG or JPEG 2000");
   if (kind->name == "PNG" && start.substr(0, start.find("IDAT")).contains("acTL"))
     return refuse(path, "is an animation: save each frame as a file of its own");
-  Result<Picture> picture = kind->read(bytes_of(start), nullptr);
-  if (!picture) picture = kind->read(bytes_of(first_bytes(path, 1024 * kUsualHeaderBytes)), nullptr);
-  return File{path, kind, MT_TRY(naming(path, std::move(picture))), input.size(), orientation_in(start)};
+  const std::string head =
+      kind->read(bytes_of(start), nullptr) ? start : first_bytes(path, 1024 * kUsualHeaderBytes);
+  const Picture picture = MT_TRY(naming(path, kind->read(bytes_of(head), nullptr)));
+  File file{path, kind, picture, input.size(), orientation_in(start)};
+  if (kind->name == "JPEG 2000") {
+    const auto [columns, rows] = jpeg_2000_tile(bytes_of(head));
+    file.tile = {std::clamp(columns, 1U, picture.raster.columns), std::clamp(rows, 1U, picture.raster.rows)};
+  }
+  return file;
+}
+
+Result<Bytes> decode_pixels(const File& file, const Box& box) {
+  const InputFile input = MT_TRY(InputFile::open(file.path));
+  const Raster& raster = file.picture.raster;
+  Bytes pixels;
+  if (box.voxels() == raster.pixels()) {
+    const Bytes coded = MT_TRY(input.read(0, file.bytes));
+    if (file.kind->read(coded.view(), nullptr) != file.picture) return refuse_changed(file.path);
+    MT_TRY(naming(file.path, file.kind->read(coded.view(), &pixels)));
+    return pixels;
+  }
+  // The decoder takes zeros for data. Boxes may follow the marker, which cannot occur in the coded data.
+  const std::uint64_t tail = std::min<std::uint64_t>(file.bytes, 64 * kUsualHeaderBytes);
+  if (box.start[0] + box.start[1] == 0 &&
+      !text_of(MT_TRY(input.read(file.bytes - tail, tail)).view()).contains("\xFF\xD9"))
+    return refuse(file.path, "is damaged: it has no end marker");
+  const auto read = [&](std::uint64_t offset, std::span<std::byte> part) {
+    return input.read(offset, part).has_value();
+  };
+  pixels.resize(box.voxels() * raster.samples * raster.sample_bytes);
+  const Precision found =
+      MT_TRY(naming(file.path, decode_jpeg_2000_part({file.bytes, read}, raster, box, pixels.span())));
+  if (found.ybr == true) to_rgb(raster, pixels.span());
+  return pixels;
 }
 
 // What is taken from each pixel, after its palette if it has one.
@@ -81,18 +118,16 @@ struct Selection {
   bool one_channel = false;  // The user chose it, so the others need no check.
 };
 
-Result<> read_plane(const File& file, const Selection& wanted, Alpha& alpha, std::span<std::byte> plane) {
-  const Bytes coded = MT_TRY(MT_TRY(InputFile::open(file.path)).read(0, file.bytes));
-  if (file.kind->read(coded.view(), nullptr) != file.picture) return refuse_changed(file.path);
-  Bytes pixels;
-  MT_TRY(naming(file.path, file.kind->read(coded.view(), &pixels)));
+Result<> read_part(const File& file, const Box& box, const Selection& wanted, Alpha& alpha,
+                   std::span<std::byte> plane) {
+  Bytes pixels = MT_TRY(decode_pixels(file, box));
   const auto& [raster, is_signed, lossy, palette] = file.picture;
   const std::size_t width = raster.sample_bytes;
   if (!palette.empty() && !wanted.indices)
     return look_up(file.path, palette, pixels.view(), 1, wanted.first_sample, wanted.samples, plane);
   std::size_t samples = raster.samples;
   if (samples % 2 == 0 && !wanted.one_channel) {
-    Bytes opaque(raster.pixels() * --samples * width);
+    Bytes opaque(box.voxels() * --samples * width);
     MT_TRY(alpha.drop(file.path, pixels.view(), width, samples + 1, samples, opaque.span()));
     pixels = std::move(opaque);
   }
@@ -160,15 +195,22 @@ Result<Reader> open_picture_stack(const Opening& opening, const numbering::Stack
   };
   const Raster raster = files[0].picture.raster;
   volume.dims = MT_TRY(check_dims(opening.path, raster.columns, raster.rows, std::ssize(stack.planes)));
-  std::size_t scratch_bytes = 0;
+  SliceDecoder slices{.block = {1, 1}};
   for (const File& file : files) {
     if (shape(file.picture) != shape(files[0].picture))
       return refuse(file.path, "differs from {} in size or type", paths[0].filename().string());
     if (file.orientation != files[0].orientation) return refuse_turned(file.path, paths[0]);
-    // OpenJPEG works on two 32-bit numbers for each sample.
+    const auto [columns, rows] = file.tile.value_or(SliceSize{raster.columns, raster.rows});
+    const std::uint32_t band = file.tile ? std::min(rows, std::bit_floor(kMostBandPixels / columns)) : rows;
+    slices.block = {std::max(slices.block[0], columns), std::max(slices.block[1], band)};
     const Raster& own = file.picture.raster;
-    const std::size_t working = file.kind->name == "JPEG 2000" ? 8 * own.pixels() * own.samples : 0;
-    scratch_bytes = std::max(scratch_bytes, file.bytes + (2 * own.bytes()) + working);
+    const std::size_t pixel_bytes = std::size_t{own.samples} * own.sample_bytes;
+    const std::size_t code_bytes =
+        file.tile ? std::min(file.bytes, 2 * pixel_bytes * columns * rows) : file.bytes;
+    slices.scratch_bytes = std::max(slices.scratch_bytes, code_bytes);
+    // OpenJPEG works on two 32-bit numbers for each sample.
+    slices.pixel_scratch_bytes =
+        std::max(slices.pixel_scratch_bytes, (2 * pixel_bytes) + (file.tile ? 8 * own.samples : 0));
   }
   volume.source = fmt::format("{}, {} files{}", files[0].kind->name, files.size(), volume.source);
   if (files[0].orientation > 1)
@@ -176,10 +218,10 @@ Result<Reader> open_picture_stack(const Opening& opening, const numbering::Stack
         "the pictures ask to be shown turned or mirrored, and were stored as they are");
   const Selection wanted = MT_TRY(select(opening, files, reader));
   const auto alpha = std::make_shared<Alpha>(opening.options);
-  MT_TRY(read_stack(opening, stack, reader, scratch_bytes,
-                    [files = std::move(files), wanted, alpha](std::uint32_t i, std::span<std::byte> plane) {
-                      return read_plane(files[i], wanted, *alpha, plane);
-                    }));
+  slices.decode = [files = std::move(files), wanted, alpha](const Box& box, std::span<std::byte> voxels) {
+    return read_part(files[box.start[2]], box, wanted, *alpha, voxels);
+  };
+  MT_TRY(read_stack(opening, stack, reader, std::move(slices)));
   return reader;
 }
 

@@ -27,7 +27,9 @@ struct ArrayPlanes {
   [[nodiscard]] std::size_t plane_bytes() const { return axes[0].size * axes[1].size * width; }
 
   Result<> decode(const Place& page, std::span<std::byte> out) const {
-    if (!page.flat_offset) return read_page(contents.path, page, 0, page.format.samples, out);
+    if (!page.flat_offset)
+      return read_page(contents.path, page, {{}, {page.format.width, page.format.height, 1}}, 0,
+                       page.format.samples, out);
     MT_TRY(file.read(*page.flat_offset, out));
     if (contents.big_endian) swap_bytes(out, width);
     return {};

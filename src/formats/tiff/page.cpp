@@ -341,23 +341,29 @@ class BlockReader {
   const Place& page_;
 };
 
-// Decodes the blocks of one plane, and calls `use(first pixel, pixels, their samples)` for each row of each.
+// Decodes the blocks of one plane that the box touches, and calls `use(first pixel in the box, pixels, their
+// samples)` for each row of each.
 template <class Use>
 Result<> for_each_row(const BlockReader& reader, const Blocks& blocks, const PageFormat& format,
-                      std::uint16_t plane, const Use& use) {
+                      const Box& box, std::uint16_t plane, const Use& use) {
   const std::size_t width = sample_bytes(format.sample);
   Bytes block(blocks.row_bytes * blocks.height);
   Bytes unpacked(format.bits % 8 == 0 ? 0 : blocks.width * blocks.samples * width);
-  for (std::size_t y = 0; y < format.height; y += blocks.height) {
+  const std::size_t left = box.start[0];
+  const std::size_t top = box.start[1];
+  const std::size_t right = left + box.size[0];
+  const std::size_t bottom = top + box.size[1];
+  for (std::size_t y = top - (top % blocks.height); y < bottom; y += blocks.height) {
     const std::size_t rows = std::min(blocks.height, format.height - y);
-    for (std::size_t x = 0; x < format.width; x += blocks.width) {
+    for (std::size_t x = left - (left % blocks.width); x < right; x += blocks.width) {
       MT_TRY(reader.read(x, y, plane,
                          blocks.tiled ? block.span() : block.span().first(rows * blocks.row_bytes)));
-      for (std::size_t row = 0; row < rows; ++row) {
-        const std::byte* samples = block.data() + row * blocks.row_bytes;
+      const std::size_t column = std::max(x, left);
+      for (std::size_t row = std::max(y, top); row < std::min(y + rows, bottom); ++row) {
+        const std::byte* samples = block.data() + ((row - y) * blocks.row_bytes);
         if (!unpacked.empty()) unpack_row(samples, format.bits, width, unpacked.span());
-        use((y + row) * format.width + x, std::min(blocks.width, format.width - x),
-            unpacked.empty() ? samples : unpacked.data());
+        use(((row - top) * box.size[0]) + column - left, std::min(x + blocks.width, right) - column,
+            (unpacked.empty() ? samples : unpacked.data()) + ((column - x) * blocks.samples * width));
       }
     }
   }
@@ -397,6 +403,10 @@ Result<Contents> read_contents(const Path& path) {
       contents.pages.push_back({offset, format, MT_TRY(predictor_of(file, directory, format)),
                                 MT_TRY(check_blocks(file, bytes, format, end)), number - 1,
                                 palette_of(file, format)});
+      const Blocks blocks(file, format);
+      contents.pages.back().block = {
+          static_cast<std::uint32_t>(blocks.width),
+          contents.pages.back().flat_offset ? 1 : static_cast<std::uint32_t>(blocks.height)};
       share_palette(contents.pages[0], contents.pages.back());
       std::string second = MT_TRY(second_description(bytes, directory));
       if (contents.pages.size() == 1) {
@@ -432,15 +442,18 @@ Result<Contents> read_contents(const Path& path) {
   return contents;
 }
 
-Result<> read_page(const Path& path, const Place& page, std::uint32_t first, std::uint32_t count,
-                   std::span<std::byte> out) {
+Result<> read_page(const Path& path, const Place& page, const Box& box, std::uint32_t first,
+                   std::uint32_t count, std::span<std::byte> out) {
   const PageFormat& format = page.format;
   const InputFile bytes = MT_TRY(InputFile::open(path));
-  Handle file(path, "rmh");
+  Handle file(path, "rmhO");
   if (file.get() == nullptr || TIFFSetSubDirectory(file.get(), page.directory) == 0) return file.damaged();
   if (MT_TRY(format_of(file)) != format) return refuse_changed(path);
-  if (page.flat_offset && count == format.samples) {
-    MT_TRY(bytes.read(*page.flat_offset, out));
+  const bool whole_rows = count == format.samples && box.size[0] == format.width;
+  const std::size_t top = box.start[1];
+  const std::size_t bottom = top + box.size[1];
+  if (page.flat_offset && whole_rows) {
+    MT_TRY(bytes.read(*page.flat_offset + (top * (out.size() / box.size[1])), out));
     if (TIFFIsBigEndian(file.get()) != 0) swap_bytes(out, sample_bytes(format.sample));
     return {};
   }
@@ -451,24 +464,25 @@ Result<> read_page(const Path& path, const Place& page, std::uint32_t first, std
   file.forget_complaints();
   const BlockReader reader(file, bytes, blocks, page);
   const std::size_t width = sample_bytes(format.sample);
-  if (!blocks.tiled && !blocks.planar && count == format.samples && format.bits % 8 == 0) {
+  if (!blocks.tiled && !blocks.planar && whole_rows && format.bits % 8 == 0 && top % blocks.height == 0 &&
+      (bottom % blocks.height == 0 || bottom == format.height)) {
     // The strips hold just what is wanted, so they are decoded in place.
-    for (std::size_t y = 0; y < format.height; y += blocks.height) {
+    for (std::size_t y = top; y < bottom; y += blocks.height) {
       const std::size_t rows = std::min(blocks.height, format.height - y);
-      MT_TRY(reader.read(0, y, 0, out.subspan(y * blocks.row_bytes, rows * blocks.row_bytes)));
+      MT_TRY(reader.read(0, y, 0, out.subspan((y - top) * blocks.row_bytes, rows * blocks.row_bytes)));
     }
     return {};
   }
   if (!blocks.planar || count == 1) {
     const std::size_t skipped = blocks.planar ? 0 : first * width;
-    return for_each_row(reader, blocks, format, blocks.planar ? first : 0,
+    return for_each_row(reader, blocks, format, box, blocks.planar ? first : 0,
                         [&](std::size_t at, std::size_t pixels, const std::byte* row) {
                           gather(row + skipped, blocks.samples * width, count * width,
                                  out.subspan(at * count * width, pixels * count * width));
                         });
   }
   for (std::size_t c = 0; c < count; ++c) {
-    MT_TRY(for_each_row(reader, blocks, format, first + c,
+    MT_TRY(for_each_row(reader, blocks, format, box, first + c,
                         [&](std::size_t at, std::size_t pixels, const std::byte* row) {
                           for (std::size_t i = 0; i < pixels; ++i)
                             std::copy_n(row + i * width, width, &out[((at + i) * count + c) * width]);

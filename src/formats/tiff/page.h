@@ -35,6 +35,7 @@ struct Place {
   std::optional<std::uint64_t> flat_offset;  // Of the pixels, if they are uncompressed and in one run.
   std::int64_t number = 0;                   // Of its directory, from 0. Thumbnails count.
   std::shared_ptr<const Palette> palette;    // Null if it has none, or each index stands for itself.
+  std::array<std::uint32_t, 2> block{};      // The columns and rows that must be decoded together.
 };
 
 // Saves memory if the two have equal palettes.
@@ -66,8 +67,9 @@ struct Contents {
 // Fails if any page reaches past the end of the file.
 Result<Contents> read_contents(const Path& path);
 
-// Decodes `count` samples of each pixel from `first` on, interleaved and little-endian.
-Result<> read_page(const Path& path, const Place& page, std::uint32_t first, std::uint32_t count,
-                   std::span<std::byte> out);
+// Decodes `count` samples of each pixel in the box's columns and rows, from `first` on, interleaved and
+// little-endian.
+Result<> read_page(const Path& path, const Place& page, const Box& box, std::uint32_t first,
+                   std::uint32_t count, std::span<std::byte> out);
 
 }  // namespace microtome::formats::tiff

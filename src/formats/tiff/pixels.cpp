@@ -43,23 +43,26 @@ Result<PageDecoder> decoder_of(const Opening& opening, const Contents& contents,
     return refuse(opening.path, "its slices have different palettes: save them all as RGB");
   if (coloured) reader.sample = Sample::rgb8;
   const bool has_alpha = selection.samples == 3 && format.samples > 3;
-  const std::size_t page_bytes =
-      mapped || has_alpha ? width * format.width * format.height * format.samples : 0;
+  const std::size_t pixel_bytes = mapped || has_alpha ? width * format.samples : 0;
   const auto alpha = std::make_shared<Alpha>(opening.options);
-  auto decode = [=, pages = std::move(pages)](std::uint32_t z, std::span<std::byte> plane) -> Result<> {
+  std::array<std::uint32_t, 2> block{1, 1};
+  for (const Page& page : pages)
+    block = {std::max(block[0], page.place.block[0]), std::max(block[1], page.place.block[1])};
+  auto decode = [=, pages = std::move(pages)](const Box& box, std::span<std::byte> voxels) -> Result<> {
+    const std::uint32_t z = box.start[2];
     if (selection.samples_are_depth && format.samples > 1)
-      return read_page(pages[0].path, pages[0].place, z, 1, plane);
+      return read_page(pages[0].path, pages[0].place, box, z, 1, voxels);
     const auto& [path, place] = pages[z];
     if (!has_alpha && !(mapped && place.palette))
-      return read_page(path, place, selection.first_sample, selection.samples, plane);
-    Bytes pixels(page_bytes);
-    MT_TRY(read_page(path, place, 0, format.samples, pixels.span()));
-    return has_alpha ? alpha->drop(path, pixels.view(), width, format.samples, 3, plane)
-                     : look_up(path, *place.palette, pixels.view(), width, 0, coloured ? 3 : 1, plane);
+      return read_page(path, place, box, selection.first_sample, selection.samples, voxels);
+    Bytes pixels(pixel_bytes * box.voxels());
+    MT_TRY(read_page(path, place, box, 0, format.samples, pixels.span()));
+    return has_alpha ? alpha->drop(path, pixels.view(), width, format.samples, 3, voxels)
+                     : look_up(path, *place.palette, pixels.view(), width, 0, coloured ? 3 : 1, voxels);
   };
   // libtiff holds a block compressed, and we hold it decoded.
-  return PageDecoder{std::move(decode), (2 * contents.block_bytes) + page_bytes,
-                     page_bytes == 0 && !selection.samples_are_depth};
+  return PageDecoder{{std::move(decode), block, 2 * contents.block_bytes, pixel_bytes},
+                     pixel_bytes == 0 && !selection.samples_are_depth};
 }
 
 }  // namespace microtome::formats::tiff

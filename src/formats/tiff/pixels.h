@@ -1,6 +1,7 @@
 // Which samples of a TIFF's pixels become voxels, and what their palettes make of them.
 #pragma once
 
+#include "formats/slices.h"
 #include "formats/tiff/description.h"
 
 namespace microtome::formats::tiff {
@@ -23,8 +24,7 @@ struct Page {
 };
 
 struct PageDecoder {
-  PlaneDecoder decode;  // Takes the index of a page.
-  std::size_t scratch_bytes = 0;
+  SliceDecoder slices;   // A box starts at the index of a page.
   bool verbatim = true;  // The voxels are the samples that are in the file, and nothing needs checking.
 };
 

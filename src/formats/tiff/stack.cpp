@@ -128,7 +128,7 @@ Result<Reader> open_tiff_stack(const Opening& opening, const numbering::Stack& s
   const tiff::Selection selection =
       MT_TRY(tiff::select(opening, first, {.z = {std::ssize(stack.planes)}}, reader));
   tiff::PageDecoder decoder = MT_TRY(tiff::decoder_of(opening, first, selection, std::move(pages), reader));
-  MT_TRY(read_stack(opening, stack, reader, decoder.scratch_bytes, std::move(decoder.decode)));
+  MT_TRY(read_stack(opening, stack, reader, std::move(decoder.slices)));
   return reader;
 }
 

@@ -131,7 +131,7 @@ Result<Reader> open_file(const Opening& opening, Contents contents, Reader reade
       MT_TRY(tiff::decoder_of(opening, contents, selection, std::move(planes), reader));
   MT_TRY(flat && decoder.verbatim
              ? read_flat_pages(path, contents, selection, std::move(flat_offsets), reader)
-             : read_by_planes(opening, reader, decoder.scratch_bytes, std::move(decoder.decode)));
+             : read_slices(opening, reader, std::move(decoder.slices)));
   return reader;
 }
 

@@ -2,53 +2,21 @@
 
 #include <cmath>
 #include <limits>
-#include <numeric>
 
-#include "base/types.h"
 #include "formats/text.h"
 
 namespace microtome::formats::zarr {
 namespace {
 
-constexpr std::size_t kMaxMetadataBytes = 16 * kMiB;
-constexpr std::size_t kMaxAxes = 8;
-constexpr double kMaxChunkValues = 0x1p30;
-constexpr double kMaxChunksInShard = 0x1p20;
+using chunks::c_order;
+using chunks::product;
+using chunks::shape_of;
 
-// Python writes NaN and Infinity bare, which JSON forbids. Zarr's own spelling has quotes.
-std::string quote_non_finite(std::string_view json) {
-  std::string out;
-  for (bool in_string = false; !json.empty();) {
-    std::size_t length = in_string && json[0] == '\\' ? 2 : 1;
-    in_string ^= json[0] == '"';
-    for (const std::string_view word : {"NaN", "Infinity", "-Infinity"}) {
-      if (!in_string && json.starts_with(word)) length = word.size();
-    }
-    const std::string_view piece = json.substr(0, length);
-    out += length > 2 ? fmt::format("\"{}\"", piece) : std::string(piece);
-    json.remove_prefix(piece.size());
-  }
-  return out;
-}
+constexpr double kMaxChunksInShard = 0x1p20;
 
 // The functions below may throw Json::exception, and their errors do not name the file.
 
-Result<Shape> shape_of(const Json& list) {
-  const auto whole = [](const Json& side) {
-    return side.is_number_unsigned() && side > 0 && side < (1ULL << 40);
-  };
-  if (list.is_array() && !list.empty() && list.size() <= kMaxAxes &&
-      std::all_of(list.begin(), list.end(), whole)) {
-    return list.get<Shape>();
-  }
-  return fail(Code::invalid, "the shape {:.80} is not 1 to 8 whole numbers from 1 to 2^40", dump(list));
-}
-
-double product(const Shape& shape) {
-  return std::accumulate(shape.begin(), shape.end(), 1.0, std::multiplies());
-}
-
-Result<> add_codec(const std::string& name, Array& array) {
+Result<> add_codec(const std::string& name, StoredArray& array) {
   constexpr std::array<std::string_view, 6> kNames{"gzip", "zlib", "zstd", "blosc", "lz4", "crc32c"};
   const auto* found = std::ranges::find(kNames, name.starts_with("numcodecs.") ? name.substr(10) : name);
   if (found == kNames.end()) return fail(Code::invalid, "the codec {:.40} is not supported", name);
@@ -59,7 +27,7 @@ Result<> add_codec(const std::string& name, Array& array) {
   return {};
 }
 
-Result<> set_fill(const Json& value, Array& array) {
+Result<> set_fill(const Json& value, StoredArray& array) {
   const std::string text = value.is_string() ? value.get<std::string>() : "";
   std::optional<double> fill = value.is_number() ? value.get<double>() : parse_number(text);
   if (value.is_null() || value.is_boolean()) fill = value == true ? 1 : 0;
@@ -78,7 +46,7 @@ Result<> set_fill(const Json& value, Array& array) {
   return {};
 }
 
-Result<> set_sample(std::string_view name, char kind, std::optional<std::size_t> bytes, Array& array) {
+Result<> set_sample(std::string_view name, char kind, std::optional<std::size_t> bytes, StoredArray& array) {
   const std::optional<Sample> sample = kind == 'b' ? Sample::uint8 : find_sample(kind, bytes.value_or(0));
   if (!sample || kind == 'V') return fail(Code::invalid, "the data type {:.40} cannot be stored", name);
   array.sample = *sample;
@@ -86,33 +54,17 @@ Result<> set_sample(std::string_view name, char kind, std::optional<std::size_t>
 }
 
 // `order` lists the axes as a chunk stores them, slowest first.
-Result<> finish(const Shape& order, Array& array) {
-  const std::size_t axes = array.shape.size();
-  if (array.chunk.size() != axes || array.file.size() != axes || order.size() != axes) {
-    return fail(Code::invalid, "the array and its chunks have different numbers of axes");
-  }
-  if (product(array.chunk) > kMaxChunkValues ||
-      product(array.file) / product(array.chunk) > kMaxChunksInShard) {
-    return fail(Code::invalid, "the size of its chunks or shards is out of range");
-  }
-  array.chunk_strides.assign(axes, 0);
-  std::uint64_t stride = 1;
-  for (std::size_t i = axes; i-- > 0;) {
-    if (order[i] >= axes || array.chunk_strides[order[i]] != 0 || array.file[i] % array.chunk[i] != 0) {
-      return fail(Code::invalid, "its axis order or shard shape is not valid");
-    }
-    array.chunk_strides[order[i]] = std::exchange(stride, stride * array.chunk[order[i]]);
-  }
+Result<> finish(const Shape& order, StoredArray& array) {
+  MT_TRY(array.set_order(order));
+  const auto divides = [](std::uint64_t chunk, std::uint64_t file) { return file % chunk == 0; };
+  if (!std::ranges::equal(array.chunk, array.file, divides))
+    return fail(Code::invalid, "its shard shape is not valid");
+  if (product(array.file) / product(array.chunk) > kMaxChunksInShard)
+    return fail(Code::invalid, "the size of its shards is out of range");
   return {};
 }
 
-Shape c_order(std::size_t axes) {
-  Shape order(axes);
-  std::iota(order.begin(), order.end(), 0);
-  return order;
-}
-
-Result<> set_separator(const std::string& separator, Array& array) {
+Result<> set_separator(const std::string& separator, StoredArray& array) {
   if (separator != "." && separator != "/") return fail(Code::invalid, "its key separator is not . or /");
   array.key_separator = separator[0];
   return {};
@@ -129,7 +81,7 @@ bool has_nested_chunks(const Path& folder) {
   return false;
 }
 
-Result<> read_version_2(const Json& metadata, Array& array) {
+Result<> read_version_2(const Json& metadata, StoredArray& array) {
   array.shape = MT_TRY(shape_of(metadata.at("shape")));
   array.file = array.chunk = MT_TRY(shape_of(metadata.at("chunks")));
   const std::string type = metadata.at("dtype").get<std::string>() + "  ";
@@ -155,7 +107,7 @@ Json configuration(const Json& part) {
 std::string name_of(const Json& part) { return part.is_string() ? part : part.at("name"); }
 
 // Returns the codecs of the chunks inside.
-Result<Json> read_sharding(const Json& settings, Array& array) {
+Result<Json> read_sharding(const Json& settings, StoredArray& array) {
   array.sharded = true;
   array.chunk = MT_TRY(shape_of(settings.at("chunk_shape")));
   array.index_first = settings.value("index_location", "end") == "start";
@@ -169,19 +121,14 @@ Result<Json> read_sharding(const Json& settings, Array& array) {
   return settings.at("codecs");
 }
 
-Result<> read_version_3(const Json& metadata, Array& array) {
+Result<> read_version_3(const Json& metadata, StoredArray& array) {
   array.shape = MT_TRY(shape_of(metadata.at("shape")));
   if (name_of(metadata.at("chunk_grid")) != "regular" ||
       !metadata.value("storage_transformers", Json()).empty()) {
     return fail(Code::invalid, "only regular chunk grids without storage transformers are supported");
   }
   array.file = array.chunk = MT_TRY(shape_of(configuration(metadata.at("chunk_grid")).at("chunk_shape")));
-  const std::string type = name_of(metadata.at("data_type"));
-  const std::size_t digits = std::min(type.find_first_of("0123456789"), type.size());
-  const std::string family = type.substr(0, digits);
-  const bool known = family == "int" || family == "uint" || family == "float" || family == "bool";
-  MT_TRY(set_sample(type, known ? type[0] : '?',
-                    parse_number<std::size_t>(type.substr(digits)).value_or(0) / 8, array));
+  array.sample = MT_TRY(chunks::sample_named(name_of(metadata.at("data_type"))));
   MT_TRY(set_fill(metadata.at("fill_value"), array));
   const Json& keys = metadata.at("chunk_key_encoding");
   const bool prefixed = name_of(keys) == "default";
@@ -209,24 +156,6 @@ Result<> read_version_3(const Json& metadata, Array& array) {
 
 }  // namespace
 
-double Array::values() const { return product(shape); }
-
-std::size_t Array::chunk_bytes() const {
-  return static_cast<std::size_t>(product(chunk)) * sample_bytes(sample);
-}
-
-Result<Json> read_metadata(const Path& file) {
-  std::error_code ignored;
-  if (!exists(file, ignored))
-    return std::unexpected(Error{Code::not_found, refuse(file, "is missing").error().message});
-  const InputFile input = MT_TRY(InputFile::open(file));
-  if (input.size() > kMaxMetadataBytes) return refuse(file, "is over {} MiB", kMaxMetadataBytes / kMiB);
-  const Bytes text = MT_TRY(input.read(0, input.size()));
-  Json json = MT_TRY(naming(file, parse_json(quote_non_finite(text_of(text.view())))));
-  if (!json.is_object()) return refuse(file, "is not a JSON object");
-  return json;
-}
-
 Result<Array> read_array(const Path& folder) {
   std::error_code ignored;
   const bool version_3 = exists(folder / "zarr.json", ignored);
@@ -234,13 +163,13 @@ Result<Array> read_array(const Path& folder) {
   if (!exists(file, ignored))
     return refuse(folder, "has no .zarray or zarr.json: the copy may be incomplete");
   const Json metadata = MT_TRY(read_metadata(file));
-  Array array{folder};
+  StoredArray array{{folder}};
   try {
     MT_TRY(naming(file, version_3 ? read_version_3(metadata, array) : read_version_2(metadata, array)));
   } catch (const Json::exception& error) {
     return refuse(file, "is not valid Zarr metadata: {}", error.what());
   }
-  return array;
+  return with_chunks(array);
 }
 
 }  // namespace microtome::formats::zarr

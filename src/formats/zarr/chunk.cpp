@@ -8,6 +8,8 @@
 namespace microtome::formats::zarr {
 namespace {
 
+using chunks::ChunkVisitor;
+
 // A shard's index has one for each chunk.
 struct Range {
   std::uint64_t offset = 0;
@@ -31,9 +33,9 @@ Compression compression_of(Codec codec) {
   return codec == Codec::lz4 ? Compression::lz4 : Compression::deflate;
 }
 
-Result<Bytes> decode_chunk(const Array& array, const InputFile& file, const Range& range, Bytes room) {
+Result<Bytes> decode_chunk(const StoredArray& array, const InputFile& file, const Range& range, Bytes room) {
   const std::size_t size = array.chunk_bytes();
-  if (range.bytes > size + size / 8 + 4096) return refuse(file.path(), "is too large for one chunk");
+  if (range.bytes > most_compressed(size)) return refuse(file.path(), "is too large for one chunk");
   const bool compressed =
       std::ranges::any_of(array.codecs, [](Codec codec) { return codec != Codec::crc32c; });
   Bytes bytes = compressed ? Bytes() : std::exchange(room, {});
@@ -57,27 +59,28 @@ Result<Bytes> decode_chunk(const Array& array, const InputFile& file, const Rang
   return bytes;
 }
 
-std::uint64_t chunks_along(const Array& array, std::size_t axis) {
+std::uint64_t chunks_along(const StoredArray& array, std::size_t axis) {
   return array.file[axis] / array.chunk[axis];
 }
 
-std::uint64_t chunks_in_file(const Array& array) {
+std::uint64_t chunks_in_file(const StoredArray& array) {
   std::uint64_t count = 1;
   for (std::size_t axis = 0; axis < array.shape.size(); ++axis) count *= chunks_along(array, axis);
   return count;
 }
 
-std::uint64_t index_bytes(const Array& array) {
+std::uint64_t index_bytes(const StoredArray& array) {
   return chunks_in_file(array) * sizeof(Range) + (array.index_checked ? 4 : 0);
 }
 
-Result<std::uint64_t> index_offset(const Array& array, const InputFile& shard) {
+Result<std::uint64_t> index_offset(const StoredArray& array, const InputFile& shard) {
   MT_TRY(shard.expect(0, index_bytes(array)));
   return array.index_first ? 0 : shard.size() - index_bytes(array);
 }
 
 // Checks a shard's index, and visits the chunks in it.
-Result<> visit_shard(const Array& array, const Path& path, const Shape& key, const ChunkVisitor& visit) {
+Result<> visit_shard(const StoredArray& array, const Path& path, const Shape& key,
+                     const ChunkVisitor& visit) {
   const InputFile shard = MT_TRY(InputFile::open(path));
   Bytes index = MT_TRY(shard.read(MT_TRY(index_offset(array, shard)), index_bytes(array)));
   if (array.index_checked && !strip_checksum(index)) {
@@ -96,7 +99,7 @@ Result<> visit_shard(const Array& array, const Path& path, const Shape& key, con
   return {};
 }
 
-std::string key_text(const Array& array, const Shape& key) {
+std::string key_text(const StoredArray& array, const Shape& key) {
   std::string text = array.key_prefix;
   for (const std::uint64_t coordinate : key) text += fmt::format("{}{}", coordinate, array.key_separator);
   text.pop_back();
@@ -109,7 +112,7 @@ struct Stored {
 };
 
 // Nothing if the chunk is absent.
-Result<std::optional<Stored>> find_chunk(const Array& array, const Shape& position) {
+Result<std::optional<Stored>> find_chunk(const StoredArray& array, const Shape& position) {
   Shape key(position.size());
   std::uint64_t slot = 0;
   for (std::size_t axis = 0; axis < key.size(); ++axis) {
@@ -117,7 +120,7 @@ Result<std::optional<Stored>> find_chunk(const Array& array, const Shape& positi
     slot = slot * chunks_along(array, axis) + position[axis] % chunks_along(array, axis);
   }
   const Path path = array.folder / key_text(array, key);
-  if (std::error_code error; !exists(path, error) && !error) return std::nullopt;
+  if (!chunks::may_exist(path)) return std::nullopt;
   InputFile file = MT_TRY(InputFile::open(path));
   Range range{0, file.size()};
   if (array.sharded) {
@@ -128,38 +131,31 @@ Result<std::optional<Stored>> find_chunk(const Array& array, const Shape& positi
   return Stored{std::move(file), range};
 }
 
-}  // namespace
-
-Result<Bytes> read_chunk(const Array& array, const Shape& position, Bytes room) {
+Result<Bytes> read_chunk(const StoredArray& array, const Shape& position, Bytes room) {
   const std::optional<Stored> stored = MT_TRY(find_chunk(array, position));
   return stored ? decode_chunk(array, stored->file, stored->range, std::move(room)) : Bytes();
 }
 
-Result<bool> has_chunk(const Array& array, const Shape& position) {
+Result<bool> has_chunk(const StoredArray& array, const Shape& position) {
   return MT_TRY(find_chunk(array, position)).has_value();
 }
 
-Result<> for_each_chunk(const Array& array, const Shape& first, const Shape& last,
-                        const ChunkVisitor& visit) try {
-  const ChunkVisitor if_wanted = [&](const Shape& position) {
-    const bool wanted = std::ranges::equal(first, position, std::less_equal()) &&
-                        std::ranges::equal(position, last, std::less_equal());
-    return wanted ? visit(position) : Result<>();
-  };
-  const std::size_t folder_length = (array.folder / "").native().size();
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(
-           array.folder, std::filesystem::directory_options::follow_directory_symlink)) {
-    // git-annex leaves such links for files that it has not fetched.
-    if (entry.is_symlink() && !exists(entry.path()))
-      return refuse(entry.path(), "is a link to a file that is not there");
-    const std::string_view name = std::string_view(entry.path().native()).substr(folder_length);
+Result<> for_each_chunk(const StoredArray& array, const ChunkVisitor& visit) {
+  return chunks::for_each_file(array.folder, [&](std::string_view name) {
     const Shape key = parse_numbers<std::uint64_t>(name, "c./");
-    if (key.size() != first.size() || name != key_text(array, key) || !entry.is_regular_file()) continue;
-    MT_TRY(array.sharded ? visit_shard(array, entry.path(), key, if_wanted) : if_wanted(key));
-  }
-  return {};
-} catch (const std::filesystem::filesystem_error& error) {
-  return refusal(array.folder, error.code().message());
+    if (key.size() != array.shape.size() || name != key_text(array, key)) return Result<>();
+    return array.sharded ? visit_shard(array, array.folder / name, key, visit) : visit(key);
+  });
+}
+
+}  // namespace
+
+Array with_chunks(const StoredArray& stored) {
+  Array array = static_cast<const Array&>(stored);
+  array.read_chunk = std::bind_front(read_chunk, stored);
+  array.has_chunk = std::bind_front(has_chunk, stored);
+  array.for_each_chunk = std::bind_front(for_each_chunk, stored);
+  return array;
 }
 
 }  // namespace microtome::formats::zarr

@@ -1,7 +1,7 @@
 // What the attributes of a Zarr say of its geometry and values. These may throw Json::exception.
 #pragma once
 
-#include "formats/zarr/view.h"
+#include "formats/zarr/array.h"
 
 namespace microtome::formats::zarr {
 

@@ -1,13 +1,15 @@
 // OME-Zarr 0.1 to 0.6, and bare Zarr arrays: which array is the image, and what its axes mean.
 #include <map>
 
+#include "formats/chunks/absent.h"
+#include "formats/chunks/axes.h"
 #include "formats/text.h"
-#include "formats/zarr/absent.h"
 #include "formats/zarr/metadata.h"
 
 namespace microtome::formats {
 namespace {
 
+using chunks::axis_letters;
 using zarr::Array;
 using zarr::View;
 
@@ -35,49 +37,6 @@ Result<Path> image_group(const Opening& opening) {
   }
   if (opening.series.empty()) return refuse(opening.path, "holds no image: name the folder of one");
   return opening.path / opening.series[MT_TRY(choose_series(opening))].id;
-}
-
-// One letter for each axis: x, y, z, t or c, or ? for any other.
-Result<std::string> axis_letters(const Path& folder, const Json& axes, const Array& array, Volume& volume) {
-  std::string letters;
-  for (const Json& axis : axes) {
-    const std::string name =
-        lower(axis.is_string() ? axis.get<std::string>() : axis.at("name").get<std::string>());
-    const Json type = axis.is_object() ? axis.value("type", Json()) : Json();
-    if ((name == "x" || name == "y" || name == "z") && (type == "time" || type == "channel"))
-      return refuse(folder, "its axis {} is said not to be one of space", name);
-    letters += name == "x" || name == "y" || name == "z"               ? name[0]
-               : type == "time" || name == "t" || name == "time"       ? 't'
-               : type == "channel" || name == "c" || name == "channel" ? 'c'
-               : type == "space"                                       ? 's'
-                                                                       : '?';
-  }
-  // Space axes may have any names, and then the last is x.
-  if (letters.contains('s'))
-    volume.doubts.emplace_back("the space axes have other names, and were taken as z, y and x");
-  for (const char letter : {'x', 'y', 'z'}) {
-    if (!letters.contains(letter) && letters.contains('s')) letters[letters.rfind('s')] = letter;
-  }
-  std::ranges::replace(letters, 's', '?');
-  if (axes.empty() && array.shape.size() > 3 && array.shape.back() <= 4) {
-    return refuse(folder,
-                  "does not say which of its {} axes are space: name them in the attribute _ARRAY_DIMENSIONS",
-                  array.shape.size());
-  }
-  if (axes.empty() && array.shape.size() >= 2 && array.shape.size() <= 5) {
-    letters = std::string("tczyx").substr(5 - array.shape.size());
-    volume.doubts.push_back(fmt::format("the axes have no names, and were taken as {}", letters));
-  }
-  if (letters.size() != array.shape.size()) {
-    return refuse(folder, "names {} axes, but its array has {}", letters.size(), array.shape.size());
-  }
-  for (std::size_t i = 0; i < letters.size(); ++i) {
-    if (letters[i] == '?' ? array.shape[i] > 1 : letters.find(letters[i]) != i) {
-      return refuse(folder, "axis {} is not one of x, y, z, time and channel, or repeats one", i + 1);
-    }
-  }
-  if (!letters.contains('x') || !letters.contains('y')) return refuse(folder, "has no axes named x and y");
-  return letters;
 }
 
 Result<Path> level_folder(const Path& folder, const Json& dataset) {
@@ -153,49 +112,36 @@ Result<Reader> open_image(const Opening& opening, const Path& folder) {
   reader.sample = array.sample;
   const Json of_array = MT_TRY(attributes_of(array.folder));
   const Json names = axes.is_null() ? of_array.value("_ARRAY_DIMENSIONS", Json(array.axis_names)) : axes;
-  std::string letters = MT_TRY(axis_letters(folder, names, array, volume));
+  const std::string letters = MT_TRY(axis_letters(folder, names, array, volume));
   if (!axes.is_null()) {
     Volume unused;
     const Json own_names = of_array.value("_ARRAY_DIMENSIONS", Json(array.axis_names));
     if (!own_names.empty() && axis_letters(folder, own_names, array, unused).value_or(letters) != letters)
       return refuse(folder, "the image and its array name their axes in different orders");
   }
-  const auto axis = [&](char letter) {
-    return letters.contains(letter) ? std::optional(letters.find(letter)) : std::nullopt;
-  };
-  const auto size = [&](char letter) {
-    return letters.contains(letter) ? static_cast<std::int64_t>(array.shape[letters.find(letter)]) : 1;
-  };
-  const bool moved = moves_depth(opening, size('t'), size('c'));
-  if (moved) {
-    const char depth = opening.options.depth == DepthAxis::time ? 't' : 'c';
-    for (char& letter : letters) letter = letter == depth ? 'z' : letter == 'z' ? depth : letter;
-  }
-  view.axes = {axis('x'), axis('y'), axis('z')};
-  volume.dims = MT_TRY(check_dims(folder, size('x'), size('y'), size('z')));
+  const chunks::Axes named(opening, letters, array.shape);
+  MT_TRY(named.set_space(folder, view, volume));
   // A level may be named without its group, which is what says that it holds labels.
   const Json group = image.empty() ? attributes_of(folder / "..").value_or(Json::object()) : attributes;
   volume.labels = group.contains("image-label");
   if (image.empty() && group.contains("multiscales")) {
     volume.doubts.emplace_back("this is one level of an image; name the folder above it for its geometry");
   }
-  const bool forwards = !moved && MT_TRY(zarr::read_placement(opening, image, axes, view, volume));
+  const bool forwards = !named.moved() && MT_TRY(zarr::read_placement(opening, image, axes, view, volume));
   const std::optional<Volume> own = zarr::read_own_attribute(attributes, image, view, reader);
   if (!volume.affine) zarr::read_orientation(opening, axes, view, forwards, volume);
   MT_TRY(zarr::read_values(array, of_array, volume));
 
   const bool colour = own && own->type == VoxelType::rgb8 && array.sample == Sample::uint8 &&
-                      size('c') == 3 && !opening.options.channel;
+                      named.size('c') == 3 && !opening.options.channel;
   if (colour) {
     reader.sample = Sample::rgb8;
-    view.axes[3] = axis('c');
+    view.axes[3] = named.find('c');
   }
-  const Choice choice = MT_TRY(choose(opening, size('t'), colour ? 1 : size('c'), volume));
-  for (const char letter : letters)
-    view.corner.push_back(letter == 't' ? choice.time : letter == 'c' ? choice.channel : 0);
-  MT_TRY(zarr::check_chunks(opening, view, std::span(levels).subspan(levels.empty() ? 0 : 1), own.has_value(),
-                            volume));
-  MT_TRY(zarr::read_view(opening, std::move(view), reader));
+  MT_TRY(named.set_corner(opening, view, volume));
+  MT_TRY(chunks::check_chunks(opening, view, std::span(levels).subspan(levels.empty() ? 0 : 1),
+                              own.has_value(), volume));
+  MT_TRY(chunks::read_view(opening, std::move(view), reader));
   return reader;
 }
 

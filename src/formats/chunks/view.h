@@ -1,10 +1,10 @@
-// Three axes of a Zarr array, read as a volume.
+// Three axes of an array of chunks, read as a volume.
 #pragma once
 
+#include "formats/chunks/array.h"
 #include "formats/reader.h"
-#include "formats/zarr/array.h"
 
-namespace microtome::formats::zarr {
+namespace microtome::formats::chunks {
 
 struct View {
   Array array;
@@ -21,7 +21,11 @@ struct View {
 // Reads any box, and keeps decoded chunks for the next within `memory_bytes`. The function is thread-safe.
 Result<ReadBox> box_reader(const Opening& opening, View view, std::size_t memory_bytes);
 
+// Whether the planes that one of ingest's boxes spans do not fit in memory, and blocks of so many rows let
+// it be read without them.
+bool is_wide_plane(const Opening& opening, const Reader& reader, std::uint32_t block_rows);
+
 // Sets the reader's `access` and `read`, so that no chunk is decoded more than a few times.
 Result<> read_view(const Opening& opening, View view, Reader& reader);
 
-}  // namespace microtome::formats::zarr
+}  // namespace microtome::formats::chunks

@@ -1,10 +1,10 @@
-#include "formats/zarr/absent.h"
+#include "formats/chunks/absent.h"
 
 #include <cmath>
 
 #include "base/parallel.h"
 
-namespace microtome::formats::zarr {
+namespace microtome::formats::chunks {
 namespace {
 
 // A grid of more chunks than this is taken for a wrong shape, and is not searched.
@@ -25,7 +25,10 @@ Result<> for_each_present(const View& view, const Dims& dims,
                           const std::function<Result<>(const Box&)>& visit) {
   const auto [first, last] = view.chunks_of({{}, dims});
   const Dims chunk = view.chunk_dims(dims);
-  return for_each_chunk(view.array, first, last, [&](const Shape& position) {
+  return view.array.for_each_chunk([&](const Shape& position) {
+    if (!std::ranges::equal(first, position, std::less_equal()) ||
+        !std::ranges::equal(position, last, std::less_equal()))
+      return Result<>();
     Box box;
     for (std::size_t i = 0; i < 3; ++i) {
       const std::optional<std::size_t> axis = view.axes[i];
@@ -61,7 +64,7 @@ Result<> add_faces(const View& view, const Dims& dims, const Box& chunk, std::ve
     };
     for (const std::int64_t way : {-1, 1}) {
       const std::int64_t edge = chunk.start[i] + (way < 0 ? 0 : chunk.size[i] - 1);
-      if (MT_TRY(has_chunk(view.array, view.chunks_of(plane(edge + way)).first))) continue;
+      if (MT_TRY(view.array.has_chunk(view.chunks_of(plane(edge + way)).first))) continue;
       faces.push_back({plane(edge), plane(edge - (way * kTaperPlanes))});
     }
   }
@@ -199,7 +202,7 @@ Result<bool> shows_data(const Opening& opening, const View& view, const View& le
   };
   bool found = false;
   const Dims chunk = view.chunk_dims(dims);
-  const auto exists = [&](const Box& box) { return has_chunk(array, view.chunks_of(box).first); };
+  const auto exists = [&](const Box& box) { return array.has_chunk(view.chunks_of(box).first); };
   const auto judge = [&](const Box& box) -> Result<> {
     if (found || MT_TRY(exists(box))) return {};
     Box inner = made_from(box, chunk, dims, coarse);
@@ -265,4 +268,4 @@ Result<> check_chunks(const Opening& opening, const View& view, std::span<const 
   return {};
 }
 
-}  // namespace microtome::formats::zarr
+}  // namespace microtome::formats::chunks

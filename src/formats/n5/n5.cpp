@@ -1,0 +1,225 @@
+// An N5 container: which dataset is the image, and what its writers' conventions say of its axes.
+#include <ranges>
+
+#include "formats/chunks/absent.h"
+#include "formats/chunks/axes.h"
+#include "formats/n5/dataset.h"
+#include "formats/space.h"
+#include "formats/spacing.h"
+#include "formats/text.h"
+
+namespace microtome::formats {
+namespace {
+
+using chunks::may_exist;
+using n5::kAttributes;
+
+constexpr int kDeepestGroup = 8;
+constexpr std::size_t kMostGroups = 100'000;
+constexpr std::size_t kMostLevels = 64;
+
+// The functions here may throw Json::exception.
+
+Result<Json> attributes_of(const Path& group) {
+  return may_exist(group / kAttributes) ? chunks::read_metadata(group / kAttributes) : Json::object();
+}
+
+// An image's levels are the datasets s0, s1 and so on.
+std::optional<std::size_t> level_of(const Path& folder) {
+  const std::string name = (folder / "").lexically_normal().parent_path().filename();
+  return name.starts_with('s') ? parse_number<std::size_t>(name.substr(1)) : std::nullopt;
+}
+
+// Adds each dataset, or for a group of levels, its s0.
+Result<> find_images(const Path& group, int depth, std::size_t& groups, std::vector<Path>& images) {
+  if (MT_TRY(attributes_of(group)).contains("dimensions")) {
+    images.push_back(group);
+    return {};
+  }
+  if (++groups > kMostGroups)
+    return refuse(group, "is among too many N5 groups: name the folder of one dataset");
+  std::vector<Path> inner;
+  for (const auto& entry : std::filesystem::directory_iterator(group)) {
+    if (entry.is_directory() && !is_litter(entry) && depth < kDeepestGroup) inner.push_back(entry);
+  }
+  if (std::ranges::any_of(inner, [](const Path& folder) { return level_of(folder).has_value(); })) {
+    images.push_back(group / "s0");
+    return {};
+  }
+  std::ranges::sort(inner);
+  for (const Path& folder : inner) MT_TRY(find_images(folder, depth + 1, groups, images));
+  return {};
+}
+
+Result<Path> choose_dataset(const Opening& opening) {
+  std::vector<Path> images;
+  std::size_t groups = 0;
+  MT_TRY(find_images(opening.path, 0, groups, images));
+  if (images.empty()) return refuse(opening.path, "holds no N5 dataset: the copy may be incomplete");
+  for (const Path& image : images) {
+    if (image != opening.path)
+      opening.series.push_back({image.lexically_relative(opening.path), "N5 dataset"});
+  }
+  const Path& chosen = images[opening.series.empty() ? 0 : MT_TRY(choose_series(opening))];
+  if (!may_exist(chosen / kAttributes))
+    return refuse(chosen / kAttributes, "is missing: the copy may be incomplete");
+  return chosen;
+}
+
+// A group's attributes hold for the datasets in it, unless those have their own.
+Result<Json> inherited_attributes(const Path& dataset, Watch& watch) {
+  Json all = Json::object();
+  Path group = canonical(dataset);
+  for (int depth = 0; depth < 4 && !all.contains("n5"); ++depth, group = group.parent_path()) {
+    if (depth > 0 && may_exist(group / kAttributes)) watch.add(group / kAttributes);
+    Json outer = MT_TRY(attributes_of(group));
+    outer.update(all);
+    all = std::move(outer);
+  }
+  return all;
+}
+
+// COSEM's transform lists the slowest axis first, unlike all else in N5.
+Json reversed(const Json& list) {
+  auto items = list.get<Json::array_t>();
+  std::ranges::reverse(items);
+  return items;
+}
+
+Result<Json> axis_names(const chunks::Array& array, const Json& attributes) {
+  const std::size_t axes = array.shape.size();
+  std::vector<Json> stated;
+  if (attributes.contains("axes")) stated.push_back(attributes["axes"]);
+  if (attributes.value("transform", Json()).contains("axes"))
+    stated.push_back(reversed(attributes["transform"]["axes"]));
+  if (attributes.contains("numSlices")) {  // ImageJ leaves out the axes of length 1.
+    Json& names = stated.emplace_back(Json::array({"x", "y"}));
+    for (const auto& [count, name] :
+         {std::pair("numChannels", "c"), {"numSlices", "z"}, {"numFrames", "t"}}) {
+      if (attributes.value(count, 1) > 1) names.push_back(name);
+    }
+  }
+  std::erase(stated, Json(std::vector<std::string>(axes)));  // TensorStore's way to name none.
+  std::erase_if(stated, [](const Json& names) { return names.empty(); });
+  if (std::ranges::adjacent_find(stated, std::not_equal_to()) != stated.end())
+    return refuse(array.folder, "its attributes name its axes in different orders");
+  if (!stated.empty()) return stated[0];
+  if (std::ranges::any_of(array.shape | std::views::drop(3), [](std::uint64_t side) { return side > 1; }))
+    return refuse(array.folder,
+                  "does not say which of its {} axes are space: name them in the attribute axes", axes);
+  std::vector<std::string> usual{"x", "y", "z"};
+  usual.resize(axes);
+  return usual;
+}
+
+// One statement of the voxel's size, with an item for each axis.
+struct Resolution {
+  Json steps;
+  Json units;  // Or one for all.
+  Json origin{};
+  bool space_only = false;  // The items are of x, y and z, whatever the axes are.
+
+  [[nodiscard]] std::optional<Lattice> lattice(const chunks::View& view) const {
+    Vec3 spacing{};
+    Vec3 start{};
+    for (std::size_t i = 0; i < 3; ++i) {
+      const auto at = space_only || steps.size() < view.array.shape.size() ? i : view.axes[i];
+      if (!at || *at >= steps.size()) return std::nullopt;
+      const Json& name = units.is_array() ? units.at(*at) : units;
+      const auto mm = name.is_string() ? millimetres_in(name.get<std::string>()) : std::nullopt;
+      if (!mm) return std::nullopt;
+      spacing[i] = steps.at(*at).get<double>() * *mm;
+      start[i] = origin.empty() ? 0 : origin.at(*at).get<double>() * *mm;
+    }
+    Lattice lattice = Lattice{}.scaled(spacing);
+    lattice.origin = start;
+    return lattice;
+  }
+};
+
+// On a coarser level, only COSEM's transform is known to be of that level and not of s0.
+std::vector<Resolution> resolutions(const Json& attributes, bool coarser) {
+  std::vector<Resolution> stated;
+  if (const Json own = attributes.value("transform", Json()); own.contains("scale")) {
+    stated.push_back(
+        {reversed(own["scale"]), reversed(own.at("units")), reversed(own.value("translate", Json::array()))});
+  }
+  if (coarser) return stated;
+  if (const Json own = attributes.value("pixelResolution", Json()); own.is_object())
+    stated.push_back({own.at("dimensions"), own.value("unit", Json())});
+  if (attributes.contains("resolution"))
+    stated.push_back({attributes["resolution"], attributes.value("units", Json())});
+  if (attributes.contains("pixelWidth")) {
+    stated.push_back({.steps = Json::array({attributes["pixelWidth"], attributes.at("pixelHeight"),
+                                            attributes.at("pixelDepth")}),
+                      .units = attributes.value("pixelUnit", attributes.value("unit", Json())),
+                      .space_only = true});
+  }
+  return stated;
+}
+
+Result<> read_geometry(const Opening& opening, const Json& attributes, const chunks::View& view,
+                       Volume& volume) {
+  const bool coarser = level_of(view.array.folder) > 0;
+  if (coarser) volume.doubts.emplace_back("this is a coarser level of an image; s0 is the finest");
+  std::optional<Lattice> first;
+  for (const Resolution& resolution : resolutions(attributes, coarser)) {
+    std::optional<Lattice> lattice = resolution.lattice(view);
+    if (!first) first = lattice;
+    if (!first || !lattice) continue;
+    lattice->origin = first->origin;
+    if (!places_alike(*first, *lattice, volume.dims))
+      return require_spacing(opening, "its attributes give the voxel two sizes");
+  }
+  if (first) set_unoriented(volume, *first);
+  if (!first && !opening.options.spacing_mm)
+    volume.doubts.emplace_back("the attributes give no voxel size with a unit; --spacing states one");
+  if (attributes.contains("affineTransform"))
+    volume.doubts.emplace_back("the affineTransform was not applied");
+  return {};
+}
+
+std::vector<Result<chunks::Array>> coarser_levels(const Path& dataset) {
+  std::vector<Result<chunks::Array>> levels;
+  for (std::size_t level = 1; level_of(dataset) == 0 && level < kMostLevels; ++level) {
+    const Path folder = (dataset / ".." / fmt::format("s{}", level)).lexically_normal();
+    if (may_exist(folder)) levels.push_back(n5::read_dataset(folder));
+  }
+  return levels;
+}
+
+}  // namespace
+
+bool is_n5(const Path& path) {
+  std::error_code ignored;
+  const auto says_so = [](const Path& group) {
+    const std::string text = first_bytes(group / kAttributes, 64 * kKiB);
+    return text.contains("\"n5\"") || text.contains("\"dataType\"");
+  };
+  return says_so(path) || says_so(path / "s0") ||
+         (has_extension((path / "").parent_path(), ".n5") && is_directory(path, ignored));
+}
+
+Result<Reader> open_n5(const Opening& opening) try {
+  const Path dataset = MT_TRY(choose_dataset(opening));
+  opening.watch.add_tree(dataset);
+  const Json attributes = MT_TRY(inherited_attributes(dataset, opening.watch));
+  chunks::View view{MT_TRY(n5::read_dataset(dataset))};
+  Reader reader{{.source = "N5"}, view.array.sample};
+  Volume& volume = reader.volume;
+  const Json names = MT_TRY(axis_names(view.array, attributes));
+  const chunks::Axes axes(opening, MT_TRY(chunks::axis_letters(dataset, names, view.array, volume)),
+                          view.array.shape);
+  MT_TRY(axes.set_space(dataset, view, volume));
+  if (!axes.moved()) MT_TRY(read_geometry(opening, attributes, view, volume));
+  MT_TRY(axes.set_corner(opening, view, volume));
+  MT_TRY(chunks::check_chunks(opening, view, coarser_levels(dataset), false, volume));
+  MT_TRY(chunks::read_view(opening, std::move(view), reader));
+  return reader;
+} catch (const Json::exception& error) {
+  return refuse(opening.path, "its N5 attributes are not valid: {}", error.what());
+} catch (const std::filesystem::filesystem_error& error) {
+  return refusal(error.path1(), error.code().message());
+}
+
+}  // namespace microtome::formats

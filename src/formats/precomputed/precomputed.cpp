@@ -1,0 +1,54 @@
+// Neuroglancer's precomputed volumes. The file `info` lists their scales, of which the finest is read.
+#include "formats/chunks/absent.h"
+#include "formats/chunks/axes.h"
+#include "formats/precomputed/scale.h"
+#include "formats/space.h"
+
+namespace microtome::formats {
+namespace {
+constexpr std::size_t kMostScales = 64;
+}  // namespace
+
+bool is_precomputed(const Path& path) {
+  const std::string info = first_bytes(path / "info", 64 * kKiB);
+  return info.contains("\"scales\"") && info.contains("\"chunk_sizes\"");
+}
+
+Result<Reader> open_precomputed(const Opening& opening) try {
+  const Path file = opening.path / "info";
+  opening.watch.add(file);
+  const Json info = MT_TRY(chunks::read_metadata(file));
+  auto scales = info.at("scales").get<Json::array_t>();
+  if (scales.empty() || scales.size() > kMostScales) return refuse(file, "lists {} scales", scales.size());
+  std::ranges::sort(scales, {}, [](const Json& scale) { return scale.at("resolution").get<Vec3>(); });
+  chunks::View view{MT_TRY(naming(file, precomputed::read_scale(opening.path, info, scales[0])))};
+  if (!chunks::may_exist(view.array.folder))
+    return refuse(view.array.folder, "is missing, and is the finest scale: the copy may be incomplete");
+  opening.watch.add_tree(view.array.folder);
+
+  Reader reader{{.source = "Neuroglancer precomputed"}, view.array.sample};
+  Volume& volume = reader.volume;
+  volume.labels = info.value("type", "") == "segmentation";
+  const chunks::Axes axes(opening, "xyzc", view.array.shape);
+  MT_TRY(axes.set_space(opening.path, view, volume));
+  if (!axes.moved()) {
+    constexpr double kNanometreMm = 1e-6;
+    const Vec3 spacing = scales[0]["resolution"].get<Vec3>() * kNanometreMm;
+    Lattice lattice = Lattice{}.scaled(spacing);
+    for (std::size_t i = 0; i < 3; ++i)
+      lattice.origin[i] = scales[0].value("voxel_offset", Vec3())[i] * spacing[i];
+    set_unoriented(volume, lattice);
+  }
+  MT_TRY(axes.set_corner(opening, view, volume));
+  // A scale in another encoding says nothing of absent chunks.
+  std::vector<Result<chunks::Array>> coarser;
+  if (scales.size() > 1) coarser.push_back(precomputed::read_scale(opening.path, info, scales[1]));
+  std::erase_if(coarser, [](const Result<chunks::Array>& scale) { return !scale; });
+  MT_TRY(chunks::check_chunks(opening, view, coarser, false, volume));
+  MT_TRY(chunks::read_view(opening, std::move(view), reader));
+  return reader;
+} catch (const Json::exception& error) {
+  return refuse(opening.path / "info", "does not describe a precomputed volume: {}", error.what());
+}
+
+}  // namespace microtome::formats

@@ -1,0 +1,129 @@
+#include "formats/precomputed/scale.h"
+
+#include "formats/byte_stream.h"
+#include "formats/text.h"
+
+namespace microtome::formats::precomputed {
+namespace {
+
+using chunks::Array;
+using chunks::Shape;
+
+constexpr std::int64_t kFarthestOffset = std::int64_t{1} << 40;
+
+// A web server compresses chunks as it sends them. On a disk, CloudVolume adds one of these endings instead.
+constexpr std::array<std::pair<std::string_view, std::optional<Compression>>, 5> kEndings{{
+    {"", std::nullopt},
+    {".gz", Compression::deflate},
+    {".zstd", Compression::zstd},
+    {".xz", Compression::xz},
+    {".bz2", Compression::bzip2},
+}};
+
+// Each chunk is a file that is named after its bounds, such as 0-64_64-128_0-20.
+struct Files {
+  Array array;
+  std::array<std::int64_t, 3> offset;
+
+  [[nodiscard]] std::string name_of(const Shape& position) const {
+    const Shape size = array.size_at(position);
+    std::string name;
+    for (std::size_t i = 0; i < 3; ++i) {
+      const std::int64_t start = offset[i] + static_cast<std::int64_t>(position[i] * array.chunk[i]);
+      name += fmt::format("{}{}-{}", i == 0 ? "" : "_", start, start + static_cast<std::int64_t>(size[i]));
+    }
+    return name;
+  }
+
+  [[nodiscard]] std::optional<Shape> position_of(std::string_view name) const {
+    const std::vector<std::string_view> bounds = split(name, "_");
+    if (bounds.size() != 3) return std::nullopt;
+    Shape position(4);
+    for (std::size_t i = 0; i < 3; ++i) {
+      const auto start = parse_number<std::int64_t>(bounds[i].substr(0, bounds[i].find('-', 1)));
+      if (!start || *start < offset[i] || *start >= offset[i] + static_cast<std::int64_t>(array.shape[i]))
+        return std::nullopt;
+      position[i] = (*start - offset[i]) / array.chunk[i];
+    }
+    return name == name_of(position) ? std::optional(position) : std::nullopt;
+  }
+
+  [[nodiscard]] std::optional<Place> find(const Shape& position) const {
+    for (const auto& [ending, compression] : kEndings) {
+      Path file = array.folder / name_of(position).append(ending);
+      if (chunks::may_exist(file)) return Place{std::move(file), compression};
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] Result<> for_each(const chunks::ChunkVisitor& visit) const {
+    return chunks::for_each_file(array.folder, [&](std::string_view name) -> Result<> {
+      const std::optional<Shape> position = position_of(name.substr(0, name.find('.')));
+      if (!position) return {};
+      const std::optional<Place> place = find(*position);
+      if (!place)
+        return refuse(array.folder / name, "has an ending that is not read; .gz, .zstd, .xz and .bz2 are");
+      if (place->file.filename() != name)
+        return refuse(array.folder / name, "and {} are the same chunk: keep one",
+                      place->file.filename().string());
+      return visit(*position);
+    });
+  }
+};
+
+Result<Bytes> read_chunk(const Array& array, const Finder& find, const Shape& position, Bytes values) {
+  const std::optional<Place> place = MT_TRY(find(position));
+  if (!place) return Bytes();
+  const InputFile file = MT_TRY(InputFile::open(place->file));
+  const std::uint64_t bytes = place->bytes.value_or(file.size());
+  if (bytes > most_compressed(array.chunk_bytes())) return refuse(place->file, "is too large for one chunk");
+  Bytes stored = MT_TRY(file.read(place->offset, bytes));
+  const Shape size = array.size_at(position);
+  values.resize(static_cast<std::size_t>(chunks::product(size)) * sample_bytes(array.sample));
+  // A chunk that was downloaded from a bucket may be gzipped under its plain name.
+  const bool unzipped = !place->compression && is_gzip(text_of(stored.view())) &&
+                        decompress_exactly(Compression::deflate, stored.span(), values.span());
+  if (!unzipped && !decompress_exactly(place->compression, stored.span(), values.span()))
+    return refuse(place->file, "is damaged or truncated: a chunk does not hold its values");
+  return array.padded(size, std::move(values));
+}
+
+Result<Finder> find_in_files(Array& array, const Json& scale) {
+  const Files files{array, scale.value("voxel_offset", std::array<std::int64_t, 3>())};
+  if (std::ranges::any_of(files.offset,
+                          [](std::int64_t at) { return at < -kFarthestOffset || at > kFarthestOffset; }))
+    return fail(Code::invalid, "its voxel_offset is out of range");
+  array.for_each_chunk = std::bind_front(&Files::for_each, files);
+  return std::bind_front(&Files::find, files);
+}
+
+}  // namespace
+
+Result<Array> read_scale(const Path& folder, const Json& info, const Json& scale) {
+  if (const std::string encoding = lower(scale.at("encoding").get<std::string>()); encoding != "raw") {
+    return fail(
+        Code::invalid,
+        "Neuroglancer's encoding {:.40} is not read: convert it to raw or to Zarr, as TensorStore can",
+        encoding);
+  }
+  const Path key = Path(scale.at("key").get<std::string>()).lexically_normal();
+  if (key.is_absolute() || key.native().starts_with(".."))
+    return fail(Code::invalid, "the key of a scale leads outside its folder");
+  Json shape = scale.at("size");
+  Json chunk = scale.at("chunk_sizes").at(0);
+  for (Json* sides : {&shape, &chunk}) sides->push_back(info.at("num_channels"));
+  Array array{folder / key, MT_TRY(chunks::shape_of(shape))};
+  array.chunk = MT_TRY(chunks::shape_of(chunk));
+  array.sample = MT_TRY(chunks::sample_named(lower(info.at("data_type").get<std::string>())));
+  MT_TRY(array.set_order(chunks::fortran_order(4)));
+  const Json sharding = scale.value("sharding", Json());
+  const Finder find =
+      MT_TRY(sharding.is_null() ? find_in_files(array, scale) : find_in_shards(array, sharding));
+  array.read_chunk = std::bind_front(read_chunk, array, find);
+  array.has_chunk = [find](const Shape& position) -> Result<bool> {
+    return MT_TRY(find(position)).has_value();
+  };
+  return array;
+}
+
+}  // namespace microtome::formats::precomputed
