@@ -2,17 +2,24 @@
 //
 //   catalog_bench CLUSTER fill FIRST END    ingests the scans numbered from FIRST up to END
 //   catalog_bench CLUSTER spread SCANS      the same from 0, with enough extents for a segment on every disk
-//   catalog_bench CLUSTER plant SCANS NODE  writes scans and commit records straight to a stopped local
-//   node's
-//                                           disks, so that its next start rebuilds the catalog from them
-//   catalog_bench CLUSTER time SCANS        times open, list and status, and the nodes' CPU at rest
+//   catalog_bench CLUSTER plant SCANS NODE  writes scans and commit records straight to a stopped node's
+//   disks,
+//                                           so that its next start rebuilds the catalog from them
+//   catalog_bench CLUSTER entries SCANS     writes entries straight to etcd. No node has anything of them
+//   catalog_bench CLUSTER cube NAME SIDE    plants a blank scan of SIDE³ voxels in a stopped cluster
+//   catalog_bench CLUSTER find SCANS        times opens, searches and pages of the list
+//   catalog_bench CLUSTER time SCANS        the same, with status, the whole list and the nodes' CPU at rest
 //   catalog_bench CLUSTER rush SCANS        400 new clients, which know three seeds, each open ten scans
 #include <algorithm>
 #include <atomic>
 #include <latch>
 #include <thread>
 
+#include "../store/planting.h"
 #include "catalog/directory.h"
+#include "catalog/etcd.h"
+#include "cluster/config.h"
+#include "control/kv/seal.h"
 #include "control/members/cluster_view.h"
 #include "control/names/commit_store.h"
 #include "formats/phantom_source.h"
@@ -93,41 +100,107 @@ struct NoRouter final : wire::Router {
           Handler /*handler*/) override {}
 };
 
-// Each scan has one extent, whose bytes are never read.
-void plant(const Path& cluster, std::uint32_t scans, NodeId node) {
-  const NodeId nodes = Json::parse(must(read_file(cluster / "client.json"))).at("seeds").size();
+Path node_folder(const Path& cluster, NodeId node) { return cluster / fmt::format("node-{}", node); }
+
+Json node_config(const Path& cluster, NodeId node) {
+  return Json::parse(must(read_file(node_folder(cluster, node) / "node.json")));
+}
+
+control::ClusterView view_of(const Path& cluster) {
   control::ClusterView view;
-  catalog::Layout layout;
-  for (NodeId member = 0; member < nodes; ++member) {
-    view.members[member] = {member};
-    layout.members.push_back({member});
+  for (NodeId node = 0; std::filesystem::exists(node_folder(cluster, node)); ++node)
+    view.members[node] = {node};
+  view.settings = Json::parse(must(read_file(node_folder(cluster, 0) / "roster.json"))).at("settings");
+  return view;
+}
+
+std::unique_ptr<store::Store> open_store(const Path& cluster, NodeId node) {
+  const Json config = node_config(cluster, node);
+  store::StoreOptions options{.cluster_id = config.at("cluster_id"), .node = node, .scrub_mb_per_s = 0};
+  for (const std::string disk : config.at("disks"))
+    options.disks.push_back(node_folder(cluster, node) / disk);
+  return must(store::Store::open(options));
+}
+
+control::ScanEntry entry_of(const catalog::ScanRecord& record, const control::ClusterView& view) {
+  const auto replicas = view.replicas(record.info.name, control::kMetadataReplicas);
+  return {{.name = record.info.name, .stamp_ms = 1, .version = 1, .record = record},
+          true,
+          {replicas.begin(), replicas.end()}};
+}
+
+catalog::ScanRecord small_scan(std::uint32_t number, const control::ClusterView& view) {
+  catalog::ScanRecord record = blank_cube(scan_name(number), 8, view.members.size());
+  record.info.attributes = attributes_of(number);
+  return record;
+}
+
+// Stores commit records and records on a stopped node.
+class Committer {
+ public:
+  Committer(store::Store& store, NodeId node)
+      : node_(node), records_(router_, store), commits_(router_, store, records_, nobody_) {}
+
+  void commit(const catalog::ScanRecord& record, const control::ClusterView& view) {
+    const control::ScanEntry entry = entry_of(record, view);
+    if (entry.replicas.contains(node_)) must(commits_.offer(entry.commit, false));
+    MT_CHECK(records_.put(record.id(), entry.commit, false));
   }
 
-  const Path dir = cluster / fmt::format("node-{}", node);
-  const Json config = Json::parse(must(read_file(dir / "node.json")));
-  store::StoreOptions options{config.at("cluster_id"), node};
-  for (const std::string disk : config.at("disks")) options.disks.push_back(dir / disk);
-  const auto store = must(store::Store::open(options));
-  NoRouter router;
-  const control::SharedView nobody({}, {});
-  control::VersionRecords records(router, *store);
-  control::CommitStore commits(router, *store, records, nobody);
+ private:
+  NodeId node_;
+  NoRouter router_;
+  control::SharedView nobody_{{}, {}};
+  control::VersionRecords records_;
+  control::CommitStore commits_;
+};
+
+// Each scan has one extent, whose bytes are never read.
+void plant(const Path& cluster, std::uint32_t scans, NodeId node) {
+  const control::ClusterView view = view_of(cluster);
+  const auto store = open_store(cluster, node);
+  Committer committer(*store, node);
   for (std::uint32_t number = 0; number < scans; ++number) {
-    const catalog::ScanRecord record{{.name = scan_name(number),
-                                      .version = 1,
-                                      .volume = {.dims = {8, 8, 8}},
-                                      .attributes = attributes_of(number)},
-                                     number,
-                                     layout};
-    if (std::ranges::count(view.replicas(record.info.name, control::kMetadataReplicas), node) > 0) {
-      must(commits.offer({.name = record.info.name, .stamp_ms = 1, .version = 1, .record = record}, false));
+    const catalog::ScanRecord record = small_scan(number, view);
+    if (std::ranges::count(record.placement()->holders(0), node) > 0) {
+      const auto writer = must(store->write(record.id(), record.layout.members.size()));
+      must(writer->append(std::array{store::Blob{0, bytes_of("voxels")}}));
+      must(writer->seal());
     }
-    if (std::ranges::count(record.placement()->holders(0), node) == 0) continue;
-    if (!store->extents(record.id()).empty()) continue;
-    const auto writer = must(store->write(record.id(), record.layout.members.size()));
-    must(writer->append(std::array{store::Blob{0, bytes_of("voxels")}}));
-    must(writer->seal());
+    committer.commit(record, view);
   }
+}
+
+void plant_cube(const Path& cluster, const std::string& name, std::uint32_t side) {
+  const control::ClusterView view = view_of(cluster);
+  const catalog::ScanRecord record = blank_cube(name, side, view.members.size());
+  std::vector<std::unique_ptr<store::Store>> stores;
+  while (stores.size() < view.members.size()) stores.push_back(open_store(cluster, stores.size()));
+  plant_extents(record, stores);
+  for (NodeId node = 0; node < stores.size(); ++node) Committer(*stores[node], node).commit(record, view);
+}
+
+// The controller is not told, and so learns of them at its next start.
+void plant_entries(const Path& cluster, std::uint32_t scans) {
+  constexpr std::uint32_t kBatch = 125;
+  const control::ClusterView view = view_of(cluster);
+  const auto pem = [&](const char* file) { return must(read_file(node_folder(cluster, 0) / file)); };
+  catalog::EtcdHttp http({pem(cluster::kCaFile), pem(cluster::kCertFile), pem(cluster::kKeyFile)});
+  const Address voter = must(Address::parse(node_config(cluster, 0).at("address").get<std::string>()));
+  const auto kv = catalog::make_etcd_kv(
+      http, [&] { return std::vector{voter.text(Service::catalog)}; },
+      [](const std::string&, Duration) { return true; });
+  std::atomic<std::uint32_t> next = 0;
+  in_parallel(4, [&](int /*thread*/) {
+    for (std::uint32_t first = next.fetch_add(kBatch); first < scans; first = next.fetch_add(kBatch)) {
+      catalog::Transaction batch;
+      for (std::uint32_t number = first; number < std::min(scans, first + kBatch); ++number) {
+        const std::string key = control::key::scan(scan_name(number));
+        batch.puts.emplace_back(key, control::seal(key, entry_of(small_scan(number, view), view)));
+      }
+      for (int attempt = 0; !kv->commit(batch); ++attempt) MT_CHECK(attempt < 20);
+    }
+  });
 }
 
 void time_rest(wire::Rpc& rpc, const catalog::Roster& roster, NodeId controller) {
@@ -158,6 +231,7 @@ void time_searches(catalog::Directory& directory, std::uint32_t scans) {
       {.where = {"*=*protocol 999*"}},
       {.limit = 100, .where = {"modality=MR"}},
       {.where = {"body_part=knee", "modality=MR"}},
+      {.limit = 100},
       {}};
   for (const ListOptions& options : searches) {
     std::vector<double> times_ms(kSearches);
@@ -169,6 +243,16 @@ void time_searches(catalog::Directory& directory, std::uint32_t scans) {
   }
 }
 
+void time_finding(const ClientConfig& config, std::uint32_t scans) {
+  const auto rpc = must(wire::Rpc::start({config.token, config.ca_pem}));
+  const auto directory = catalog::Directory::make(*rpc, config.seeds);
+  std::vector<double> times_ms(kOpens);
+  for (int k = 0; k < kOpens; ++k)
+    times_ms[k] = time_ms([&] { must(directory->open(scan_name(mix64(k) % scans))); });
+  print_spread("open", times_ms);
+  time_searches(*directory, scans);
+}
+
 void time_all(const ClientConfig& config, std::uint32_t scans) {
   const auto rpc = must(wire::Rpc::start({config.token, config.ca_pem}));
   const auto directory = catalog::Directory::make(*rpc, config.seeds);
@@ -176,18 +260,13 @@ void time_all(const ClientConfig& config, std::uint32_t scans) {
   fmt::print("status: {:.0f} ms\n",
              time_ms([&] { status = must(directory->call("cluster.status", Json::object())); }));
   time_rest(*rpc, must(directory->roster()), status.at("controller"));
-  std::vector<double> times_ms(kOpens);
-  for (int k = 0; k < kOpens; ++k)
-    times_ms[k] = time_ms([&] { must(directory->open(scan_name(mix64(k) % scans))); });
-  print_spread("open", times_ms);
-  times_ms.resize(kCrowd);
+  time_finding(config, scans);
+  std::vector<double> times_ms(kCrowd);
   in_parallel(kCrowd, [&](int k) {
     times_ms[k] = time_ms(
         [&] { must(catalog::Directory::make(*rpc, config.seeds)->open(scan_name(mix64(k) % scans))); });
   });
   print_spread("400 opens at once", times_ms);
-  fmt::print("first 100 names: {:.0f} ms\n", time_ms([&] { must(directory->list({.limit = 100})); }));
-  time_searches(*directory, scans);
   fmt::print("list of all: {:.0f} ms\n", time_ms([&] {
                for (ScanPage page{.more = true}; page.more;) {
                  page = must(directory->list({.after = page.scans.empty() ? "" : page.scans.back().name}));
@@ -228,11 +307,19 @@ int main(int argc, char** argv) try {
     microtome::plant(words.at(0), std::stoul(words.at(2)), std::stoul(words.at(3)));
     return 0;
   }
+  if (words.at(1) == "cube") {
+    microtome::plant_cube(words.at(0), words.at(2), std::stoul(words.at(3)));
+    return 0;
+  }
   const auto config = microtome::must(microtome::ClientConfig::load(words.at(0)));
   if (words.at(1) == "fill") {
     microtome::fill(config, std::stoul(words.at(2)), std::stoul(words.at(3)));
   } else if (words.at(1) == "spread") {
     microtome::fill(config, 0, std::stoul(words.at(2)), 1024);
+  } else if (words.at(1) == "entries") {
+    microtome::plant_entries(words.at(0), std::stoul(words.at(2)));
+  } else if (words.at(1) == "find") {
+    microtome::time_finding(config, std::stoul(words.at(2)));
   } else if (words.at(1) == "rush") {
     microtome::rush(config, std::stoul(words.at(2)));
   } else {

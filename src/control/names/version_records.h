@@ -35,6 +35,8 @@ class VersionRecords {
  public:
   VersionRecords(wire::Router& router, store::Store& store);
 
+  // What records.put does.
+  Result<> put(VersionId id, const CommitRecord& commit, bool as_replica);
   // Lists the disks again, as after one has failed or returned.
   void reload();
   // Call it once the version's extents are freed. A tombstone stays, so that its number is not given again.
@@ -47,7 +49,6 @@ class VersionRecords {
   std::optional<CommitRecord> latest();
 
  private:
-  Result<> put(VersionId id, const CommitRecord& commit, bool as_replica);
   std::optional<CommitRecord> read(VersionId id);
   Json list(VersionId first);
   std::optional<RecordTag> tag_of(VersionId id);
