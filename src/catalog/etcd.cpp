@@ -7,7 +7,10 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <future>
 #include <thread>
+
+#include "catalog/paging.h"
 
 namespace microtome::catalog {
 namespace {
@@ -17,7 +20,8 @@ constexpr Duration kReadBarrierTimeout = 1600ms;
 constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kPeekTimeout = 1s;
 constexpr Duration kDoubtPause = 20ms;
-constexpr std::uint32_t kComparedRows = 1024;
+constexpr Duration kHashTimeout = 10s;
+constexpr std::size_t kRowsInPart = 2048;
 constexpr std::uint32_t kFewerRows = 32;
 constexpr std::size_t kMaxRoundKeys = 64;  // A transaction has at most 128 steps.
 
@@ -142,6 +146,31 @@ Result<Json> read_range(Range range, const Ask& ask) {
   return all;
 }
 
+// What one member has answered.
+struct Reading {
+  std::vector<Entry> entries;
+  Revision revision = 0;  // The lowest of its answers'.
+};
+
+// Keys whose entries are too large together are read in smaller groups.
+Result<Reading> read_each(std::span<const std::string> keys, std::size_t most, const Ask& ask) {
+  Reading reading{.revision = std::numeric_limits<Revision>::max()};
+  while (!keys.empty()) {
+    const auto some = keys.first(std::min(keys.size(), most));
+    auto reply = ask({.path = "/v3/kv/txn", .body = {{"success", range_steps(some)}}, .harmless = true});
+    if (too_large(reply) && some.size() > 1) {
+      most = some.size() / 2;
+      continue;
+    }
+    const Json answer = MT_TRY(std::move(reply));
+    for (std::size_t step = 0; step < some.size(); ++step)
+      std::ranges::move(MT_TRY(entries_of_step(answer, step)), std::back_inserter(reading.entries));
+    reading.revision = std::min(reading.revision, revision_of(answer));
+    keys = keys.subspan(some.size());
+  }
+  return reading;
+}
+
 class EtcdKv final : public Kv {
  public:
   EtcdKv(EtcdHttp& http, std::function<std::vector<std::string>()> endpoints, MayAnswer may_answer)
@@ -150,31 +179,15 @@ class EtcdKv final : public Kv {
   Result<std::vector<Entry>> read(const Range& range) override {
     const bool one_key = range.to.empty() && range.modified_after == 0;
     if (one_key) return read_with_barrier(range.from);
-    return entries_of(MT_TRY(read_after_barrier([&](const Ask& ask) { return read_range(range, ask); })));
+    return read_after_barrier([&](const Ask& ask) -> Result<Reading> {
+      const Json answer = MT_TRY(read_range(range, ask));
+      return Reading{MT_TRY(entries_of(answer)), revision_of(answer)};
+    });
   }
 
   Result<std::vector<Entry>> read_keys(std::span<const std::string> keys) override {
-    std::vector<Entry> entries;
-    if (keys.empty()) return entries;
-    std::ignore = MT_TRY(read_after_barrier([&](const Ask& ask) -> Result<Json> {
-      entries.clear();
-      Json oldest;
-      for (std::size_t first = 0, most = kMaxRoundKeys; first < keys.size();) {
-        const auto some = keys.subspan(first, std::min(keys.size() - first, most));
-        auto reply = ask({.path = "/v3/kv/txn", .body = {{"success", range_steps(some)}}, .harmless = true});
-        if (too_large(reply) && some.size() > 1) {
-          most = some.size() / 2;
-          continue;
-        }
-        Json answer = MT_TRY(std::move(reply));
-        for (std::size_t step = 0; step < some.size(); ++step)
-          std::ranges::move(MT_TRY(entries_of_step(answer, step)), std::back_inserter(entries));
-        if (first == 0 || revision_of(answer) < revision_of(oldest)) oldest = std::move(answer);
-        first += some.size();
-      }
-      return oldest;
-    }));
-    return entries;
+    if (keys.empty()) return std::vector<Entry>();
+    return read_after_barrier(std::bind_front(read_each, keys, kMaxRoundKeys));
   }
 
   Result<std::vector<Entry>> peek(const Range& range) override {
@@ -190,8 +203,7 @@ class EtcdKv final : public Kv {
   Result<Revision> commit(const Transaction& transaction) override {
     const auto passed = barrier(Clock::now() + kRequestTimeout);
     if (!passed) return catalog_failed(passed.error());
-    const auto answer =
-        http_.post(passed->answer->endpoint, transaction_request(transaction), kRequestTimeout);
+    const auto answer = http_.post((*passed)->endpoint, transaction_request(transaction), kRequestTimeout);
     if (!answer) return catalog_failed(answer.error());
     if (!answer->value("succeeded", false)) return fail(Code::conflict, "a rival change to the catalog won");
     return revision_of(*answer);
@@ -201,62 +213,66 @@ class EtcdKv final : public Kv {
   [[nodiscard]] std::uint64_t epoch() const override { return epoch_; }
 
  private:
+  using Read = std::function<Result<Reading>(const Ask&)>;
+
+  struct Passed {
+    std::string endpoint;  // Of the member that has applied the barrier.
+    Revision revision = 0;
+    std::vector<Entry> entries{};  // Of those of the round's keys that exist.
+  };
+
   // One barrier, and the keys that are read with it.
   struct Round {
     std::vector<std::string> keys;
     bool ended = false;
-    bool too_large = false;
-    std::shared_ptr<const EtcdHttp::Answer> answer;  // Null if it failed.
-  };
-
-  struct Passed {
-    std::shared_ptr<const EtcdHttp::Answer> answer;
-    std::size_t step = 0;  // Of the transaction, that read the caller's key.
+    std::shared_ptr<const Passed> passed;  // Null if it failed.
   };
 
   // etcd runs the read in its apply loop, so it is only for single keys.
   Result<std::vector<Entry>> read_with_barrier(const std::string& key) {
     const auto passed = barrier(Clock::now() + kReadBarrierTimeout, key);
-    if (too_large(passed)) return read_keys({&key, 1});
     if (!passed) return catalog_failed(passed.error());
-    return entries_of_step(passed->answer->body, passed->step);
+    std::vector<Entry> own;
+    std::ranges::copy_if((*passed)->entries, std::back_inserter(own),
+                         [&](const Entry& entry) { return entry.key == key; });
+    return own;
   }
 
-  // `read` returns the answer with the lowest revision of those that it got.
-  Result<Json> read_after_barrier(const std::function<Result<Json>(const Ask&)>& read) {
+  Result<std::vector<Entry>> read_after_barrier(const Read& read) {
     const auto passed = barrier(Clock::now() + kReadBarrierTimeout);
     if (!passed) return catalog_failed(passed.error());
-    const auto read_from = [&](const Passed& member) {
-      return read([&](const EtcdHttp::Request& request) {
-        return http_.post(member.answer->endpoint, request, kRequestTimeout);
-      });
-    };
-    auto answer = read_from(*passed);
-    if (!answer && answer.error().code == Code::unavailable) {  // The member failed after the barrier.
+    auto entries = read_from(**passed, read);
+    if (!entries && entries.error().code == Code::unavailable) {  // The member failed after the barrier.
       const auto again = barrier(Clock::now() + kReadBarrierTimeout);
-      if (again) answer = read_from(*again);
+      if (again) entries = read_from(**again, read);
     }
-    if (!answer) return catalog_failed(answer.error());
-    if (revision_of(*answer) < revision_of(passed->answer->body)) {
-      return catalog_failed({Code::unavailable, "a member went back during a read"});
-    }
-    return answer;
+    if (!entries) return catalog_failed(entries.error());
+    return entries;
+  }
+
+  Result<std::vector<Entry>> read_from(const Passed& member, const Read& read, Time deadline = Time::max()) {
+    Reading reading = MT_TRY(read([&](const EtcdHttp::Request& request) -> Result<Json> {
+      const Duration left = deadline - Clock::now();
+      if (left <= 0s) return fail(Code::unavailable, "{}: no answer in time", member.endpoint);
+      return http_.post(member.endpoint, request, std::min(left, kRequestTimeout));
+    }));
+    if (reading.revision < member.revision)
+      return fail(Code::unavailable, "a member went back during a read");
+    return std::move(reading.entries);
   }
 
   // Waits for a barrier that began after this call. One is in flight at a time, and all who arrive
   // meanwhile share the next, so a crowd costs etcd one connection and few requests.
-  Result<Passed> barrier(Time deadline, const std::optional<std::string>& key = std::nullopt) {
+  Result<std::shared_ptr<const Passed>> barrier(Time deadline,
+                                                const std::optional<std::string>& key = std::nullopt) {
     std::unique_lock lock(mutex_);
     while (Clock::now() < deadline) {
       if (!open_round_ || open_round_->keys.size() == kMaxRoundKeys) open_round_ = std::make_shared<Round>();
       const auto round = open_round_;
-      const std::size_t place = key ? std::ranges::find(round->keys, *key) - round->keys.begin() : 0;
-      if (key && place == round->keys.size()) round->keys.push_back(*key);
+      if (key && std::ranges::count(round->keys, *key) == 0) round->keys.push_back(*key);
       if (!finished_.wait_until(lock, deadline, [&] { return round->ended || !in_flight_; })) break;
       if (!round->ended) MT_TRY(send(*round, deadline, lock));
-      if (round->answer) return Passed{round->answer, place + 1};
-      if (key && round->too_large)
-        return fail(Code::overloaded, "the entries are too large to read together");
+      if (round->passed) return round->passed;
     }
     return fail(Code::unavailable, "no quorum answered");
   }
@@ -265,15 +281,31 @@ class EtcdKv final : public Kv {
     if (open_round_.get() == &round) open_round_.reset();
     in_flight_ = true;
     lock.unlock();
-    auto answer = race(barrier_request(round.keys), deadline - Clock::now());
+    auto passed = pass(round.keys, deadline);
     lock.lock();
     in_flight_ = false;
     round.ended = true;
     finished_.notify_all();
-    round.too_large = !round.keys.empty() && too_large(answer);
-    if (round.too_large) return {};
-    round.answer = std::make_shared<const EtcdHttp::Answer>(MT_TRY(std::move(answer)));
+    round.passed = std::make_shared<const Passed>(MT_TRY(std::move(passed)));
     return {};
+  }
+
+  // Entries that are too large for one answer are read after a bare barrier: once for the whole round, and
+  // within the same deadline.
+  Result<Passed> pass(const std::vector<std::string>& keys, Time deadline) {
+    auto raced = race(barrier_request(keys), deadline - Clock::now());
+    const bool apart = keys.size() > 1 && too_large(raced);
+    if (apart) raced = race(barrier_request({}), deadline - Clock::now());
+    const EtcdHttp::Answer answer = MT_TRY(std::move(raced));
+    Passed passed{answer.endpoint, revision_of(answer.body)};
+    if (apart) {
+      passed.entries =
+          MT_TRY(read_from(passed, std::bind_front(read_each, std::span(keys), keys.size() / 2), deadline));
+      return passed;
+    }
+    for (std::size_t step = 1; step <= keys.size(); ++step)
+      std::ranges::move(MT_TRY(entries_of_step(answer.body, step)), std::back_inserter(passed.entries));
+    return passed;
   }
 
   // Starts with the member that last answered, and puts last any that may not answer.
@@ -312,32 +344,99 @@ class EtcdKv final : public Kv {
   std::atomic<std::uint64_t> epoch_ = 0;
 };
 
+// A checksum of the member's keys and their histories up to the revision, with the revision from which it
+// keeps histories. The gateway of 3.4 has no route to HashKV, but a member's peers have one.
+Result<std::pair<Json, Json>> hash_of(EtcdHttp& http, const Address& member, Revision revision) {
+  const Json answer = MT_TRY(http.post(
+      member.text(Service::catalog_peer),
+      {.path = "/members/hashkv", .body = {{"revision", revision}}, .harmless = true, .method = "GET"},
+      kHashTimeout));
+  if (!answer.contains("hash")) return fail(Code::unavailable, "a member sent no hash");
+  return std::pair(answer.at("hash"), answer.value("compact_revision", Json()));
+}
+
+bool hashes_agree(EtcdHttp& http, const Address& one, const Address& other, Revision revision) {
+  auto others = std::async(std::launch::async, [&] { return hash_of(http, other, revision); });
+  const auto own = hash_of(http, one, revision);
+  const auto theirs = others.get();
+  return own && theirs && *own == *theirs;
+}
+
+// Two voters, at one revision.
+class Comparison {
+ public:
+  Comparison(EtcdHttp& http, const Address& one, const Address& other)
+      : http_(http), one_(one.text(Service::catalog)), other_(other.text(Service::catalog)) {}
+
+  // Call it first. etcd's own checks take a member with another revision for one that lags, which the
+  // barriers rule out.
+  Result<bool> revisions_agree() {
+    const Revision before = MT_TRY(pass_barrier(http_, one_));
+    revision_ = MT_TRY(pass_barrier(http_, other_));
+    return before <= revision_ && revision_ <= MT_TRY(pass_barrier(http_, one_));
+  }
+
+  // Compares a few thousand keys. If they agree, `from` moves past them, or becomes empty after the last.
+  Result<bool> part_agrees(std::string& from) {
+    const std::string lowest(1, '\0');   // As the end of a range, it means no end.
+    const std::string highest = "\xFF";  // Only a damaged key begins with it.
+    Paging paging({std::max(from, lowest), highest});
+    for (std::size_t compared = 0; compared < kRowsInPart;) {
+      Range page = paging.page();
+      if (page.to == highest) page.to = lowest;
+      const Json rows = MT_TRY(rows_of(one_, page));
+      if (rows != MT_TRY(rows_of(other_, page))) return false;
+      const std::string first = MT_TRY(from_base64(rows.empty() ? "" : rows.front().value("key", "")));
+      const std::string last = MT_TRY(from_base64(rows.empty() ? "" : rows.back().value("key", "")));
+      if (!paging.advance(rows.size(), first, last)) {
+        from.clear();
+        return true;
+      }
+      compared += rows.size();
+    }
+    from = paging.page().from;
+    return true;
+  }
+
+  [[nodiscard]] Revision revision() const { return revision_; }
+
+ private:
+  Result<Json> rows_of(const std::string& member, const Range& range) {
+    const auto ask = [&](EtcdHttp::Request request) {
+      request.body["revision"] = std::to_string(revision_);
+      return http_.post(member, request, kRequestTimeout);
+    };
+    return MT_TRY(read_range(range, ask)).value("kvs", Json::array());
+  }
+
+  EtcdHttp& http_;
+  const std::string one_;
+  const std::string other_;
+  Revision revision_ = 0;
+};
+
 }  // namespace
 
 Result<Revision> pass_barrier(EtcdHttp& http, const std::string& member) {
   return revision_of(MT_TRY(http.post(member, barrier_request({}), kPeekTimeout)));
 }
 
-// etcd's own checks take a member with another revision for one that lags, which the barriers rule out. The
-// gateway of 3.4 has no route to HashKV.
-Result<bool> members_agree(EtcdHttp& http, const std::string& one, const std::string& other) {
-  const Revision before = MT_TRY(pass_barrier(http, one));
-  const Revision revision = MT_TRY(pass_barrier(http, other));
-  if (revision < before || revision > MT_TRY(pass_barrier(http, one))) return false;
-  const std::string lowest(1, '\0');  // As the end of a range, it means no end.
-  for (Range range{lowest, lowest, kComparedRows};;) {
-    const auto page_of = [&](const std::string& member) -> Result<Json> {
-      const auto ask = [&](EtcdHttp::Request request) {
-        request.body["revision"] = std::to_string(revision);
-        return http.post(member, request, kRequestTimeout);
-      };
-      return MT_TRY(read_range(range, ask)).value("kvs", Json::array());
-    };
-    const Json rows = MT_TRY(page_of(one));
-    if (rows != MT_TRY(page_of(other))) return false;
-    if (rows.size() < range.limit) return true;
-    range.from = MT_TRY(from_base64(rows.back().value("key", ""))) + '\0';
+// Hashes may also differ because a compaction came between them, so only keys can show a disagreement.
+Result<bool> members_agree(EtcdHttp& http, const Address& one, const Address& other) {
+  Comparison comparison(http, one, other);
+  std::string from;
+  if (!MT_TRY(comparison.revisions_agree()) || !MT_TRY(comparison.part_agrees(from))) return false;
+  if (!from.empty() && hashes_agree(http, one, other, comparison.revision())) return true;
+  while (!from.empty()) {
+    if (!MT_TRY(comparison.part_agrees(from))) return false;
   }
+  return true;
+}
+
+Result<bool> members_agree_in_part(EtcdHttp& http, const Address& one, const Address& other,
+                                   std::string& from) {
+  Comparison comparison(http, one, other);
+  return MT_TRY(comparison.revisions_agree()) && MT_TRY(comparison.part_agrees(from));
 }
 
 std::unique_ptr<Kv> make_etcd_kv(EtcdHttp& http, std::function<std::vector<std::string>()> endpoints,

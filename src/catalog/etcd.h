@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/address.h"
 #include "catalog/etcd_http.h"
 #include "catalog/kv.h"
 
@@ -21,8 +22,12 @@ std::unique_ptr<Kv> make_etcd_kv(EtcdHttp& http, std::function<std::vector<std::
 // Has the voter apply an entry of the log, and returns its revision then.
 Result<Revision> pass_barrier(EtcdHttp& http, const std::string& member);
 
-// Whether two voters have made the same of the log: the same revision, keys and values. It reads all of both,
-// and fails if that cannot be done just now.
-Result<bool> members_agree(EtcdHttp& http, const std::string& one, const std::string& other);
+// Whether two voters have made the same of the log: the same revision, keys and values. It fails if that
+// cannot be told just now. In a large catalog each hashes its keys, and applies no write meanwhile.
+Result<bool> members_agree(EtcdHttp& http, const Address& one, const Address& other);
+// The same for a few thousand keys from `from` on, which holds up neither voter. If they agree, `from` moves
+// past them, or becomes empty after the last.
+Result<bool> members_agree_in_part(EtcdHttp& http, const Address& one, const Address& other,
+                                   std::string& from);
 
 }  // namespace microtome::catalog

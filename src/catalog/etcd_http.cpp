@@ -127,6 +127,7 @@ class EtcdHttp::Lane {
     curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
     curl_easy_setopt(handle, CURLOPT_HTTPHEADER, attempt.headers.get());
     curl_easy_setopt(handle, CURLOPT_POST, 1L);
+    curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method);
     curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(attempt.body.size()));
     curl_easy_setopt(handle, CURLOPT_READFUNCTION, supply);
     curl_easy_setopt(handle, CURLOPT_READDATA, &attempt);

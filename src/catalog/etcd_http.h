@@ -34,6 +34,7 @@ class EtcdHttp {
     Json body = Json::object();
     bool needs_leader = false;  // A member that has none refuses at once.
     bool harmless = false;      // It may run on after its caller has given up.
+    const char* method = "POST";
   };
 
   explicit EtcdHttp(EtcdCredentials credentials);

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <list>
 #include <thread>
 
@@ -62,6 +63,9 @@ class Etcd : public testing::Test {
 
   std::unique_ptr<catalog::Kv> through(const std::string& endpoint) {
     return catalog::make_etcd_kv(http_, [endpoint] { return std::vector{endpoint}; }, anyone);
+  }
+  [[nodiscard]] Address address(int member) const {
+    return Address::parse(std::next(configs_.begin(), member)->address).value();
   }
   void signal(std::size_t member, int number) const {
     if (const auto pid = lock_holder(scratch_.path / std::to_string(member) / kEtcdLock))
@@ -163,7 +167,7 @@ TEST_F(Etcd, MembersAgreeWhileTheyChangeAndOneThatMayNotAnswerIsNotBelieved) {
   });
   int compared = 0;
   for (int round = 0; round < 30; ++round) {
-    const auto same = catalog::members_agree(http_, endpoints_[round % 3], endpoints_[(round + 1) % 3]);
+    const auto same = catalog::members_agree(http_, address(round % 3), address((round + 1) % 3));
     EXPECT_TRUE(same.value_or(true));
     compared += same ? 1 : 0;
   }
@@ -177,6 +181,48 @@ TEST_F(Etcd, MembersAgreeWhileTheyChangeAndOneThatMayNotAnswerIsNotBelieved) {
   EXPECT_FALSE(kv->commit({.puts = {{"x", "1"}}}));
   trusted = endpoints_[2];
   EXPECT_TRUE(wait_until([&] { return kv->commit({.guards = {{"x", 0}}}).has_value(); }, 30s));
+}
+
+TEST_F(Etcd, OneChangedByteInALargeCatalogIsFoundAtOnceAndByPartsInTurn) {
+  for (int batch = 0; batch < 40; ++batch) {
+    catalog::Transaction fill;
+    for (int k = 0; k < 120; ++k) fill.puts.emplace_back(fmt::format("scan/{:02}-{}", batch, k), "value");
+    ASSERT_TRUE(wait_until([&] { return kv_->commit(fill).has_value(); }, 30s));
+  }
+  const std::string text = "the last value";
+  ASSERT_TRUE(put("scan/last", text));
+  const auto verdict = [](const auto& compare) {
+    Result<bool> same;
+    EXPECT_TRUE(wait_until([&] { return (same = compare()).has_value(); }, 60s));
+    return same.value_or(false);
+  };
+  const auto whole = [&] { return catalog::members_agree(http_, address(0), address(1)); };
+  std::string from;
+  const auto agreeing_parts = [&] {
+    int parts = 0;
+    while ((parts == 0 || !from.empty()) &&
+           verdict([&] { return catalog::members_agree_in_part(http_, address(0), address(1), from); }))
+      ++parts;
+    return parts;
+  };
+  EXPECT_TRUE(verdict(whole));
+  const int parts = agreeing_parts();
+  EXPECT_GT(parts, 1);
+  EXPECT_EQ(from, "");
+
+  // etcd maps its file, and so sees a change at once. It writes a new value there a little after the commit.
+  const Path file = scratch_.path / "0/catalog/member/snap/db";
+  ASSERT_TRUE(wait_until(
+      [&] {
+        const std::string bytes = read_file(file).value();
+        std::fstream stream(file, std::ios::in | std::ios::out | std::ios::binary);
+        for (auto at = bytes.find(text); at != std::string::npos; at = bytes.find(text, at + 1))
+          stream.seekp(static_cast<std::streamoff>(at)).put('T').flush();
+        return !verdict(whole);
+      },
+      30s));
+  EXPECT_LT(agreeing_parts(), parts);
+  EXPECT_NE(from, "");
 }
 
 TEST_F(Etcd, MembersThatAreAllInDoubtAreAskedLessAndLessOften) {

@@ -229,12 +229,17 @@ void EtcdSupervisor::compare_member(const MemberStatuses& statuses) {
   std::ranges::partition(others, [&](const std::string& voter) {
     return statuses.contains(voter) && statuses.at(voter).running;
   });
+  const auto own = Address::parse(config_.address);
+  const std::string part = next_compared_key_;
   std::map<std::string, bool> agrees;
   for (const std::string& other : others) {
     const auto address = Address::parse(other);
-    if (!address || accord_of(asked, statuses, agrees) == Accord::agreed) continue;
-    if (const auto same = catalog::members_agree(http_, member_.endpoint(), address->text(Service::catalog)))
-      agrees[other] = *same;
+    if (!own || !address || accord_of(asked, statuses, agrees) == Accord::agreed) continue;
+    std::string from = part;
+    const auto same = member_.run() == 0 ? catalog::members_agree(http_, *own, *address)
+                                         : catalog::members_agree_in_part(http_, *own, *address, from);
+    if (same) agrees[other] = *same;
+    if (same.value_or(false)) next_compared_key_ = from;
   }
   next_comparison_ = start + std::max(kComparePeriod, (Clock::now() - start) * kCompareShare);
   lock.lock();

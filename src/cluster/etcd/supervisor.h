@@ -114,6 +114,7 @@ class EtcdSupervisor {
   Time next_beat_;
   Time next_freeing_;
   Time next_comparison_;
+  std::string next_compared_key_;
   Time next_look_;
   std::future<Result<wire::Message>> look_;
   std::size_t turn_ = 0;

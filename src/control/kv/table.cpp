@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/paging.h"
 #include "control/kv/seal.h"
 
 namespace microtome::control {
@@ -48,17 +49,15 @@ Result<> check_entries(catalog::Kv& kv, const std::vector<catalog::Entry>& entri
 
 Result<> scan_range(catalog::Kv& kv, catalog::Range range, Freshness freshness,
                     const std::function<Result<bool>(const catalog::Entry&)>& visit) {
-  constexpr std::uint32_t kPageRows = 1024;
-  range.limit = range.limit == 0 ? kPageRows : std::min(range.limit, kPageRows);
-  while (true) {
-    const auto page = MT_TRY(freshness == Freshness::any ? kv.peek(range) : kv.read(range));
+  for (catalog::Paging paging(std::move(range));;) {
+    const auto page = MT_TRY(freshness == Freshness::any ? kv.peek(paging.page()) : kv.read(paging.page()));
     MT_TRY(check_entries(kv, page));
     for (const auto& entry : page) {
       if (!MT_TRY(visit(entry))) return {};
     }
-    if (page.size() < range.limit) return {};
-    range.from = page.back().key + '\0';
-    range.limit = kPageRows;
+    const bool more = page.empty() ? paging.advance(0, "", "")
+                                   : paging.advance(page.size(), page.front().key, page.back().key);
+    if (!more) return {};
   }
 }
 
