@@ -62,11 +62,6 @@ std::string_view longest_literal(std::string_view pattern) {
   return star > later.size() ? pattern.substr(0, star) : later;
 }
 
-std::size_t find_text(std::string_view text, std::string_view part) {
-  const void* found = ::memmem(text.data(), text.size(), part.data(), part.size());
-  return found == nullptr ? kNowhere : static_cast<const char*>(found) - text.data();
-}
-
 }  // namespace
 
 Result<> check_attributes(const Attributes& attributes) {
@@ -110,11 +105,7 @@ Result<Attributes> parse_tags(std::span<const std::string> texts) {
   return tags;
 }
 
-PackedAttributes::PackedAttributes(const Attributes& attributes) {
-  std::string lines;
-  for (const auto& [key, value] : attributes) lines.append("\n").append(key).append("=").append(value);
-  lines_ = lowered(lines);
-}
+std::string Filter::fold(std::string_view text) { return lowered(text); }
 
 Result<Filter> Filter::parse(std::string_view contains, std::span<const std::string> where) {
   if (where.size() > kMaxConditions) return fail(Code::invalid, "give at most {} filters", kMaxConditions);
@@ -125,7 +116,7 @@ Result<Filter> Filter::parse(std::string_view contains, std::span<const std::str
     if (key != "*") MT_TRY(check_key(key));
     if (value.size() > kMaxValueBytes)
       return fail(Code::invalid, "a filter's value may have at most {} bytes", kMaxValueBytes);
-    filter.conditions_.push_back({.line_start = key == "*" ? "" : '\n' + key + '=',
+    filter.conditions_.push_back({.key = key == "*" ? "" : key,
                                   .pattern = lowered(value),
                                   .literal = lowered(longest_literal(value)),
                                   .range = key.ends_with("date") && value.contains("..")});
@@ -141,30 +132,25 @@ bool Filter::Condition::fits(std::string_view value) const {
   return value >= std::string_view(pattern).substr(0, dots) && value.substr(0, last.size()) <= last;
 }
 
-bool Filter::Condition::holds(std::string_view name, std::string_view lines) const {
-  const auto value_at = [&](std::size_t start) {
-    return lines.substr(start, lines.find('\n', start) - start);
-  };
-  if (!line_start.empty()) {
-    const std::size_t line = find_text(lines, line_start);
-    return fits(line == kNowhere ? "" : value_at(line + line_start.size()));
-  }
-  if (find_text(lines, literal) == kNowhere) lines = {};
-  for (std::size_t at = lines.find('='); at != kNowhere; at = lines.find('=', lines.find('\n', at))) {
-    const std::string_view key = lines.substr(0, at).substr(lines.rfind('\n', at) + 1);
-    const bool serial = key.ends_with("_uid") || key.starts_with("import_");
-    if ((!serial || literal.size() >= kTellingBytes) && fits(value_at(at + 1))) return true;
-  }
-  return fits(lowered(name));
+bool Filter::Condition::looks_at(std::string_view attribute) const {
+  return literal.size() >= kTellingBytes ||
+         !(attribute.ends_with("_uid") || attribute.starts_with("import_"));
+}
+
+bool Filter::Condition::holds(std::string_view name, const Attributes& attributes) const {
+  if (!key.empty()) return fits(attributes.contains(key) ? lowered(attributes.at(key)) : "");
+  return fits(lowered(name)) || std::ranges::any_of(attributes, [&](const auto& attribute) {
+           return looks_at(attribute.first) && fits(lowered(attribute.second));
+         });
 }
 
 bool Filter::takes_name(std::string_view name) const {
   return contains_.empty() || lowered(name).contains(contains_);
 }
 
-bool Filter::takes(std::string_view name, const PackedAttributes& attributes) const {
+bool Filter::takes(std::string_view name, const Attributes& attributes) const {
   return takes_name(name) && std::ranges::all_of(conditions_, [&](const Condition& condition) {
-           return condition.holds(name, attributes.lines_);
+           return condition.holds(name, attributes);
          });
 }
 

@@ -12,36 +12,35 @@ namespace microtome {
 // Each text is KEY=VALUE. Keys are put in lower case. No message repeats a value, which may name a patient.
 Result<Attributes> parse_tags(std::span<const std::string> texts);
 
-// A scan's attributes in one string, which takes a fraction of a map's memory and is quicker to search.
-class PackedAttributes {
- public:
-  PackedAttributes() = default;
-  explicit PackedAttributes(const Attributes& attributes);
-
- private:
-  friend class Filter;
-  std::string lines_;  // "\nKEY=VALUE" for each, in lower case.
-};
-
 // Chooses scans as ListOptions::contains and ListOptions::where say.
 class Filter {
  public:
-  static Result<Filter> parse(std::string_view contains, std::span<const std::string> where);
-
-  [[nodiscard]] bool takes_name(std::string_view name) const;
-  [[nodiscard]] bool takes(std::string_view name, const PackedAttributes& attributes) const;
-
- private:
+  // Its texts are folded, as must be the values that it is given.
   struct Condition {
-    std::string line_start;  // "\nKEY=", or empty for any key.
+    std::string key;  // Empty for the name and any attribute.
     std::string pattern;
-    std::string literal;  // Text that any value which fits must hold.
+    std::string literal;  // Text that any value which fits must hold, unless it is a range.
     bool range = false;
 
+    // An empty value stands for an absent one.
     [[nodiscard]] bool fits(std::string_view value) const;
-    [[nodiscard]] bool holds(std::string_view name, std::string_view lines) const;
+    // Whether a condition without a key applies to this attribute.
+    [[nodiscard]] bool looks_at(std::string_view attribute) const;
+    [[nodiscard]] bool holds(std::string_view name, const Attributes& attributes) const;
   };
 
+  static Result<Filter> parse(std::string_view contains, std::span<const std::string> where);
+  // Removes differences of case.
+  static std::string fold(std::string_view text);
+
+  [[nodiscard]] bool takes_name(std::string_view name) const;
+  [[nodiscard]] bool takes(std::string_view name, const Attributes& attributes) const;
+
+  // What the folded name must contain.
+  [[nodiscard]] const std::string& name_part() const { return contains_; }
+  [[nodiscard]] std::span<const Condition> conditions() const { return conditions_; }
+
+ private:
   std::string contains_;
   std::vector<Condition> conditions_;
 };

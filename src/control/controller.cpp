@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "control/members/decisions.h"
 #include "control/recovery/continuity.h"
@@ -99,8 +100,12 @@ Result<Assurance> Controller::vouch(const std::vector<std::string>& names) {
 Result<Candidates> Controller::search(const Search& search) {
   const std::uint64_t epoch = MT_TRY(vouch({})).epoch;
   const Selection selection = MT_TRY(Selection::of(search));
-  return Candidates{
-      epoch, audit_.with([&](const Mirror& mirror) { return find_candidates(mirror, search, selection); })};
+  return Candidates{epoch, audit_.search_index().find(search, selection)};
+}
+
+Result<PageEnd> Controller::page_end(const Search& search) {
+  const auto names = audit_.search_index().find(search, MT_TRY(Selection::of(search)));
+  return PageEnd{names.empty() || names.size() < search.limit ? "" : names.back()};
 }
 
 Result<Json> Controller::report(const LiveNodes& live) {
@@ -372,28 +377,30 @@ Result<> Controller::compare_commits(const LiveNodes& live) {
   if (due.empty()) return {};
   const Survey survey = survey_commits(context_, due);
   std::ignore = MT_TRY(audit_.follow(Freshness::linearizable));
-  const auto ahead = audit_.with([&](Mirror& mirror) -> std::optional<std::string> {
-    for (const auto& [node, ranks] : survey) {
-      for (const auto& [name, rank] : ranks) {
-        const auto scan = mirror.scans.find(name);
-        if (scan == mirror.scans.end() || scan->second.rank < rank) return name;
-      }
+  for (const auto& ranks : survey | std::views::values) {
+    const auto ahead = audit_.with([&](const Mirror& mirror) {
+      return std::ranges::find_if(ranks, [&](const auto& kept) {
+        const auto scan = mirror.scans.find(kept.first);
+        return scan == mirror.scans.end() || scan->second.rank < kept.second;
+      });
+    });
+    if (ahead != ranks.end())
+      return raise_behind(context_, ahead->first, Change().require(term_guard(term_)));
+  }
+  audit_.for_each_scan([&](Mirror& mirror, const std::string& name, ScanState& scan) {
+    for (const NodeId replica : scan.replicas) {
+      const auto ranks = survey.find(replica);
+      if (ranks == survey.end()) continue;
+      const auto kept = ranks->second.find(name);
+      scan.commit_lost |= kept == ranks->second.end() || kept->second < scan.rank;
     }
-    for (auto& [name, scan] : mirror.scans) {
-      for (const NodeId replica : scan.replicas) {
-        const auto ranks = survey.find(replica);
-        if (ranks == survey.end()) continue;
-        const auto kept = ranks->second.find(name);
-        scan.commit_lost |= kept == ranks->second.end() || kept->second < scan.rank;
-      }
-      if (scan.commit_lost) mirror.attention.insert(name);
-    }
-    mirror.enter(context_.kv.epoch());
-    if (mirror.epoch != epoch) return std::nullopt;
-    for (const auto& [node, ranks] : survey) mirror.nodes[node].survey_stamp = live.at(node).loss_stamp;
-    return std::nullopt;
+    if (scan.commit_lost) mirror.attention.insert(name);
   });
-  if (ahead) return raise_behind(context_, *ahead, Change().require(term_guard(term_)));
+  audit_.with([&](Mirror& mirror) {
+    mirror.enter(context_.kv.epoch());
+    if (mirror.epoch != epoch) return;
+    for (const auto& [node, ranks] : survey) mirror.nodes[node].survey_stamp = live.at(node).loss_stamp;
+  });
   return {};
 }
 

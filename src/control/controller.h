@@ -27,6 +27,7 @@ class Controller {
   Result<Assurance> vouch(const std::vector<std::string>& names);
   // It fails as `vouch` does.
   Result<Candidates> search(const Search& search);
+  Result<PageEnd> page_end(const Search& search);
   // See Jobs.
   Result<> make_room(const Needs& needs) { return jobs_.make_room(needs); }
   // Call after each write of the pulse.

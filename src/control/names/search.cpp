@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/names/names.h"
 #include "control/names/versions.h"
 #include "control/names/witnesses.h"
 #include "control/recovery/continuity.h"
@@ -11,9 +12,26 @@ namespace microtome::control {
 namespace {
 
 constexpr Duration kSearchTime = 1s;
+constexpr Duration kHintTime = 100ms;
 constexpr std::size_t kMaxPageBytes = 4 * kMiB;
 
 using Visit = std::function<Result<bool>(const catalog::Entry&)>;
+
+// Visits every entry of the search's range. etcd's time follows the length of a range and not its limit, so
+// the part that should fill the page is read first.
+Result<> scan_entries(const Context& context, const Search& search, const PageEnd& hint, const Visit& visit) {
+  // No UTF-8 text holds the byte 0xFF.
+  const std::string end = key::scan(search.prefix) + '\xFF';
+  std::string from = std::max(key::scan(search.prefix), key::scan(search.after) + '\0');
+  bool wanted = true;
+  for (const std::string& to : {std::min(key::scan(hint.name) + '\0', end), end}) {
+    if (!wanted || to <= from) continue;
+    MT_TRY(scan_range(
+        context.kv, {std::exchange(from, to), to, search.limit}, Freshness::linearizable,
+        [&](const catalog::Entry& entry) -> Result<bool> { return wanted = MT_TRY(visit(entry)); }));
+  }
+  return {};
+}
 
 // Visits at least the entries that the search wants, in order, until `visit` returns false.
 Result<> scan_candidates(const Context& context, Search search, const Visit& visit) {
@@ -36,26 +54,16 @@ Result<> scan_candidates(const Context& context, Search search, const Visit& vis
     search.after = names.back();
     search.limit = std::max(search.limit, 128U);
   }
-  // No UTF-8 text holds the byte 0xFF.
-  const catalog::Range range{std::max(key::scan(search.prefix), key::scan(search.after) + '\0'),
-                             key::scan(search.prefix) + '\xFF', search.limit};
-  return range.from < range.to ? scan_range(context.kv, range, Freshness::linearizable, visit) : Result<>();
+  PageEnd hint;
+  if (!narrow && controller != kAnyNode)
+    hint = context.ask<PageEnd>({controller}, "controller.page_end", search, kHintTime)[controller];
+  return scan_entries(context, search, hint, visit);
 }
 
 }  // namespace
 
 Result<Selection> Selection::of(const Search& search) {
   return Selection(MT_TRY(Filter::parse(search.contains, search.where)), search);
-}
-
-// The last change to an entry that is not yet replicated may still be withdrawn.
-bool Selection::may_take(const Mirror& mirror, const std::string& name, const ScanState& scan) const {
-  if (scan.deleted_stamp_ms) return false;
-  if (!scan.replicated) return true;
-  if (former_import_ == kAnyImport) return !scan.former_imports.empty();
-  if (former_import_ != 0) return std::ranges::count(scan.former_imports, former_import_) > 0;
-  if (deleted_) return mirror.deletions.contains(name) && takes_name(name);
-  return scan.layout && filter_.takes(name, scan.attributes);
 }
 
 bool Selection::takes(const CommitRecord& commit) const {
@@ -70,20 +78,7 @@ bool Selection::takes(const CommitRecord& commit) const {
 }
 
 bool Selection::takes(const catalog::ScanRecord& record) const {
-  const ScanInfo& info = record.info;
-  return by_attributes_ ? filter_.takes(info.name, PackedAttributes(info.attributes)) : takes_name(info.name);
-}
-
-std::vector<std::string> find_candidates(const Mirror& mirror, const Search& search,
-                                         const Selection& selection) {
-  std::vector<std::string> names;
-  auto next = search.after < search.prefix ? mirror.scans.lower_bound(search.prefix)
-                                           : mirror.scans.upper_bound(search.after);
-  for (; next != mirror.scans.end() && next->first.starts_with(search.prefix) && names.size() < search.limit;
-       ++next) {
-    if (selection.may_take(mirror, next->first, next->second)) names.push_back(next->first);
-  }
-  return names;
+  return filter_.takes(record.info.name, record.info.attributes);
 }
 
 Result<Found> find_names(const Context& context, const Search& search, const Selection& selection) {

@@ -1,14 +1,16 @@
 // Finding the entries that a listing wants, without reading every entry.
 //
-// The controller's mirror has each scan's attributes, so it can name the candidates. They are then read from
-// the catalog and checked, as in any other listing. If the controller does not answer, every entry is read.
+// The controller's SearchIndex has each scan's attributes, so it can name the candidates. They are then read
+// from the catalog and checked, as in any other listing. If the controller does not answer, every entry is
+// read.
 #pragma once
 
 #include "base/attributes.h"
-#include "control/names/names.h"
-#include "control/repair/mirror.h"
+#include "control/kv/table.h"
 
 namespace microtome::control {
+
+struct Context;
 
 inline constexpr std::uint64_t kAnyImport = UINT64_MAX;
 
@@ -29,21 +31,16 @@ class Selection {
  public:
   static Result<Selection> of(const Search& search);
 
+  [[nodiscard]] const Filter& filter() const { return filter_; }
   [[nodiscard]] bool takes_name(std::string_view name) const { return filter_.takes_name(name); }
-  // True at least whenever `takes` is.
-  [[nodiscard]] bool may_take(const Mirror& mirror, const std::string& name, const ScanState& scan) const;
   [[nodiscard]] bool takes(const CommitRecord& commit) const;
   [[nodiscard]] bool takes(const catalog::ScanRecord& record) const;
 
  private:
   Selection(Filter filter, const Search& search)
-      : filter_(std::move(filter)),
-        by_attributes_(!search.where.empty()),
-        deleted_(search.deleted),
-        former_import_(search.former_import) {}
+      : filter_(std::move(filter)), deleted_(search.deleted), former_import_(search.former_import) {}
 
   Filter filter_;
-  bool by_attributes_;
   bool deleted_;
   std::uint64_t former_import_;
 };
@@ -54,12 +51,15 @@ struct Candidates {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Candidates, epoch, names)
 
-// The controller's part.
-std::vector<std::string> find_candidates(const Mirror& mirror, const Search& search,
-                                         const Selection& selection);
+// The reply of controller.page_end: the last name of the page that a Search asks for. It is only a hint, and
+// is empty if the page is not full.
+struct PageEnd {
+  std::string name;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PageEnd, name)
 
 struct Found {
-  std::vector<ScanRow> rows;  // Each as read_name gives it. It may have changed since it was selected.
+  std::vector<Row<ScanEntry>> rows;  // Each as read_name gives it. It may have changed since it was selected.
   bool more = false;
 };
 

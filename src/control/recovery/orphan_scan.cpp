@@ -236,39 +236,32 @@ Result<> OrphanScan::visit(const LiveNodes& nodes) {
 }
 
 OrphanScan::Findings OrphanScan::compare(const Mirror& mirror, const Held& held) {
-  std::unordered_map<std::uint64_t, Rank> ranks;
-  std::unordered_map<VersionId, const std::string*> names;  // The subjects of stored and of ended versions.
   Findings found;
-  for (const auto& [subject, scan] : mirror.scans) {
-    if (!scan.deleted_stamp_ms) ranks[name_hash(subject)] = scan.rank;
-    if (!scan.layout) continue;
-    if (const std::string* other = std::exchange(names[scan.id], &subject))
-      found.twins[scan.id] = {name_in(*other), name_in(subject)};
-  }
-  for (const auto& [subject, scan] : mirror.scans) {
-    for (const VersionId id : scan.ended) names.try_emplace(id, &subject);
+  for (const VersionId id : mirror.twins) {
+    const std::vector<std::string> subjects = mirror.storing(id);
+    found.twins[id] = {name_in(subjects.at(subjects.size() - 2)), name_in(subjects.back())};
   }
   for (const auto& [node, versions] : held) {
     for (const auto& [id, has_extents, record] : versions) {
       if (record) {
-        const Rank& known = ranks[record->name_hash];
+        const Rank known = mirror.rank_of(record->name_hash);
         if (record->rank > known) found.ahead = id;
         if (std::pair(record->rank.version, record->rank.removed) > std::pair(known.version, known.removed))
           found.further_on[id] = node;
       }
       if (!has_extents) continue;
-      const auto name = names.find(id);
-      const ScanState* scan = name == names.end() ? nullptr : &mirror.scans.at(*name->second);
+      const auto name = mirror.subject_of(id);
+      const ScanState* scan = name ? &mirror.scans.at(*name) : nullptr;
       if (scan != nullptr && scan->id == id) {
-        const bool lacks = !record || is_outdated(*record, *name->second, *scan);
+        const bool lacks = !record || is_outdated(*record, *name, *scan);
         if (lacks && !mirror.node(node).vitals.read_only && names_node(*scan->layout, node))
-          unsent_.insert(*name->second);
+          unsent_.insert(*name);
         continue;
       }
       const auto order = mirror.garbage.find(key::garbage(id));
       if (order != mirror.garbage.end() && order->second.row.value.nodes.contains(node)) continue;
       if (scan != nullptr) {
-        found.ended.try_emplace(id, Garbage{id, *name->second}).first->second.nodes.insert(node);
+        found.ended.try_emplace(id, Garbage{id, *name}).first->second.nodes.insert(node);
       } else if (!mirror.pending.contains(key::pending(id))) {
         found.unaccounted[node].push_back(id);
         if (record) found.recorded.insert(id);

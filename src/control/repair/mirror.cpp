@@ -21,12 +21,41 @@ std::shared_ptr<const catalog::Layout> share(std::vector<std::weak_ptr<const cat
   return shared;
 }
 
+using Subjects = std::unordered_multimap<VersionId, std::string>;
+
+std::vector<std::string> subjects_of(const Subjects& subjects, VersionId id) {
+  std::vector<std::string> found;
+  for (auto [next, end] = subjects.equal_range(id); next != end; ++next) found.push_back(next->second);
+  std::ranges::sort(found);
+  return found;
+}
+
+void unlist(Subjects& subjects, VersionId id, const std::string& subject) {
+  const auto [first, end] = subjects.equal_range(id);
+  const auto listed = std::ranges::find(first, end, subject, &Subjects::value_type::second);
+  MT_CHECK(listed != end);
+  subjects.erase(listed);
+}
+
+// Call it before `scan`, the subject's state, changes. `id` is what the subject is to store.
+void note_stored(Mirror& mirror, const std::string& subject, const ScanState& scan,
+                 std::optional<VersionId> id) {
+  if (scan.layout) {
+    unlist(mirror.stored_by, scan.id, subject);
+    if (mirror.stored_by.count(scan.id) < 2) mirror.twins.erase(scan.id);
+  }
+  if (!id) return;
+  if (mirror.stored_by.contains(*id)) mirror.twins.insert(*id);
+  mirror.stored_by.emplace(*id, subject);
+}
+
 // `record` is null for a tombstone.
 void place(Mirror& mirror, const std::string& subject, const catalog::ScanRecord* record,
            const Whereabouts& where, Time now) {
   ScanState& scan = mirror.scans[subject];
   const auto layout = record != nullptr ? share(mirror.layouts, record->layout) : nullptr;
   const VersionId id = record != nullptr ? record->id() : 0;
+  note_stored(mirror, subject, scan, record != nullptr ? std::optional(id) : std::nullopt);
   const bool placed_anew = layout != scan.layout || id != scan.id;
   if (placed_anew || (scan.target != nullptr) != where.target.has_value()) scan.placed = now;
   scan.layout = layout;
@@ -67,6 +96,7 @@ void place_deleted(Mirror& mirror, const ScanEntry& entry, Time now) {
   for (const Deletion& one : before) {
     if (commit.stored(one.id) != nullptr && !commit.is_current(one.id)) continue;
     const std::string subject = deleted_subject(commit.name, one.id);
+    note_stored(mirror, subject, mirror.scan(subject), std::nullopt);
     mirror.by_serial.erase(mirror.scan(subject).serial);
     mirror.attention.erase(subject);
     mirror.scans.erase(subject);
@@ -121,10 +151,11 @@ void Mirror::apply_scan(const ScanEntry& entry, Time now) {
   const CommitRecord& commit = entry.commit;
   ScanState& scan = scans[commit.name];
   scan.replicated = entry.replicated && !commit.renaming();
-  scan.ended = commit.ended;
-  scan.former_imports = commit.former_imports;
+  for (const VersionId id : std::exchange(scan.ended, commit.ended)) unlist(ended_by, id, commit.name);
+  for (const VersionId id : scan.ended) ended_by.emplace(id, commit.name);
+  ranks_by_hash[name_hash(commit.name)] = commit.rank();
+  search_index.put(entry);
   scan.replicas.assign(entry.replicas.begin(), entry.replicas.end());
-  scan.attributes = commit.record ? PackedAttributes(commit.record->info.attributes) : PackedAttributes();
   if (scan.rebalance != entry.wants_rebalance()) {
     scan.stall.reset();
     scan.rebalance_refused = false;
@@ -166,6 +197,19 @@ void Mirror::enter(std::uint64_t catalog_epoch) {
   if (std::exchange(epoch, catalog_epoch) == catalog_epoch) return;
   proven = false;
   for (auto& [id, node] : nodes) node.survey_stamp.reset();
+}
+
+Rank Mirror::rank_of(std::uint64_t hash) const {
+  const auto found = ranks_by_hash.find(hash);
+  return found == ranks_by_hash.end() ? Rank() : found->second;
+}
+
+std::vector<std::string> Mirror::storing(VersionId id) const { return subjects_of(stored_by, id); }
+
+std::optional<std::string> Mirror::subject_of(VersionId id) const {
+  if (auto subjects = storing(id); !subjects.empty()) return std::move(subjects.back());
+  if (auto names = subjects_of(ended_by, id); !names.empty()) return std::move(names.front());
+  return std::nullopt;
 }
 
 std::uint64_t Mirror::findings(const ScanState& scan) const {

@@ -4,10 +4,11 @@
 
 #include <map>
 #include <memory>
+#include <unordered_map>
 
-#include "base/attributes.h"
 #include "control/kv/table.h"
 #include "control/members/vitals.h"
+#include "control/names/search_index.h"
 #include "control/repair/copies.h"
 
 namespace microtome::control {
@@ -44,13 +45,11 @@ struct ScanState {
 
   Rank rank;
   std::optional<std::int64_t>
-      deleted_stamp_ms;      // See Deleted::stamp_ms. If it is set, the next six are unused.
+      deleted_stamp_ms;      // See Deleted::stamp_ms. If it is set, the next four are unused.
   bool replicated = false;   // And no rename is under way.
   bool commit_lost = false;  // One of the metadata replicas lacks the commit record.
   std::vector<NodeId> replicas;
   std::vector<VersionId> ended;  // See CommitRecord.
-  std::vector<std::uint64_t> former_imports;
-  PackedAttributes attributes;
 
   std::shared_ptr<const catalog::Layout> layout;  // Null for a tombstone. Equal layouts are shared.
   VersionId id = 0;
@@ -121,6 +120,12 @@ struct Mirror {
     return meta.exists() && meta.value.format <= kCatalogFormat && !meta.value.behind;
   }
   [[nodiscard]] const NodeState& node(NodeId id) const;
+  // That of the name with this `name_hash`, or the lowest if there is none.
+  [[nodiscard]] Rank rank_of(std::uint64_t hash) const;
+  // The subjects that store the version, in rising order. Two are twins, which must be parted.
+  [[nodiscard]] std::vector<std::string> storing(VersionId id) const;
+  // The last of those, or else the first name that lists the version as ended.
+  [[nodiscard]] std::optional<std::string> subject_of(VersionId id) const;
   // Changes with what the audits have found of the scan.
   [[nodiscard]] std::uint64_t findings(const ScanState& scan) const;
 
@@ -136,6 +141,12 @@ struct Mirror {
   std::map<std::string, Aged<Pending>> pending;            // By key, aged from the last renewal.
   std::map<std::string, Aged<Garbage>> garbage;            // By key, aged from first sight.
   std::map<NodeId, NodeState> nodes;
+  // These five follow `scans`, and spare a pass over it.
+  SearchIndex search_index;
+  std::unordered_map<std::uint64_t, Rank> ranks_by_hash;
+  std::unordered_multimap<VersionId, std::string> stored_by;
+  std::unordered_multimap<VersionId, std::string> ended_by;
+  std::set<VersionId> twins;
   std::map<std::uint64_t, std::string> by_serial;
   std::uint64_t last_serial = 0;
   std::set<std::string> attention;  // The names that may need work. The rest cost nothing on a tick.

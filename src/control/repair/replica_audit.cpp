@@ -11,6 +11,7 @@ namespace microtome::control {
 namespace {
 
 constexpr std::size_t kBatchScans = 256;
+constexpr std::size_t kScansAtOnce = 8192;  // Under the lock.
 
 // Returns whether the scan needs looking at.
 bool note_count(std::map<NodeId, std::uint32_t>& counts, NodeId node, std::uint32_t count) {
@@ -48,6 +49,17 @@ Result<> ReplicaAudit::load_commits(const NodeSet& nodes) {
                         with([&](Mirror& mirror) { mirror.apply_scan(entry, context_.runtime.now()); });
                         return {};
                       });
+}
+
+void ReplicaAudit::for_each_scan(const std::function<void(Mirror&, const std::string&, ScanState&)>& visit) {
+  for (std::string from;;) {
+    const std::scoped_lock lock(mutex_);
+    auto next = mirror_.scans.lower_bound(from);
+    for (std::size_t visited = 0; next != mirror_.scans.end() && visited < kScansAtOnce; ++next, ++visited)
+      visit(mirror_, next->first, next->second);
+    if (next == mirror_.scans.end()) return;
+    from = next->first;
+  }
 }
 
 // One read is one snapshot, so whatever is no newer than the last snapshot's newest has been applied.

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "control/context.h"
+#include "control/fair_mutex.h"
 #include "control/repair/holdings.h"
 #include "control/repair/mirror.h"
 
@@ -66,6 +67,12 @@ class ReplicaAudit {
     const std::scoped_lock lock(mutex_);
     return use(mirror_);
   }
+  // Runs `visit` on every subject. It lets go of the lock now and then, so that a large catalog holds up no
+  // heartbeat.
+  void for_each_scan(const std::function<void(Mirror&, const std::string& subject, ScanState&)>& visit);
+  SearchIndex::Snapshot search_index() {
+    return with([](Mirror& mirror) { return mirror.search_index.snapshot(); });
+  }
 
  private:
   struct Batch {
@@ -80,7 +87,7 @@ class ReplicaAudit {
   void record(NodeId node, const Batch& batch, const AuditReply& reply);
 
   const Context& context_;
-  std::mutex mutex_;
+  FairMutex mutex_;
   Mirror mirror_;
   catalog::Revision followed_ = 0;
 };

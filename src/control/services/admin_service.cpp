@@ -287,6 +287,7 @@ void serve_admin(wire::Router& router, const Context& context, const Election& e
   add_for_nodes("controller.report",
                 [](Controller& self, const Json& in) { return self.report(in.at("live")); });
   add_for_nodes("controller.search", [](Controller& self, const Json& in) { return self.search(in); });
+  add_for_nodes("controller.page_end", [](Controller& self, const Json& in) { return self.page_end(in); });
   add_for_nodes("controller.make_room", [](Controller& self, const Json& in) -> Result<Json> {
     MT_TRY(self.make_room(in.at("needs")));
     return Json::object();
