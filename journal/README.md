@@ -25,6 +25,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 ## Cutting and coding
 
 - [The kernel](kernel.md)
+- [What the cache evicts](cache-replacement.md)
 - [Where the rest of a slice's CPU goes](kernel-overheads.md)
 - [Bricks of bytes: a smaller extent in memory](bricks.md)
 - [The order of voxels in memory](voxel-order.md)

@@ -35,6 +35,7 @@ struct Demand {
   std::uint64_t client = 0;
   std::uint64_t task = 0;
   std::weak_ptr<Waiter> waiter;
+  bool bulk = false;  // It is read as bulk work, and leaves viewers' recent extents in the cache.
 };
 
 // One thread's access. No method blocks.

@@ -80,6 +80,28 @@ TEST_F(ExtentCacheTest, OneReadServesAPrefetchAndEveryWaiter) {
   EXPECT_EQ(get(demand(), extent).size(), 1);
 }
 
+TEST_F(ExtentCacheTest, AViewerWhoJoinsABulkReadHurriesIt) {
+  Demand bulk = demand();
+  bulk.bulk = true;
+  get(bulk, 1);
+  get(bulk, 1);
+  EXPECT_EQ(store.held.at(0).priority, store::Priority::bulk);
+  EXPECT_TRUE(store.hurried.empty());
+  get(demand(), 1);
+  get(demand(), 1);
+  EXPECT_EQ(store.hurried.size(), 1);
+  EXPECT_EQ(store.held.size(), 1);
+}
+
+TEST_F(ExtentCacheTest, AnExtentIsForgottenOnlyOnceItIsUnpinned) {
+  get(demand(), 1);
+  store.answer();
+  EXPECT_FALSE(cache->forget(demand().version, VoxelType::uint16, 1));
+  cache->unpin({&waiter->arrivals.at(0).extent, 1});
+  EXPECT_TRUE(cache->forget(demand().version, VoxelType::uint16, 1));
+  EXPECT_TRUE(get(demand(), 1).empty());
+}
+
 TEST_F(ExtentCacheTest, OneWhoInsistsIsNotTurnedAwayWithAnothersRead) {
   get(demand(), 1);
   get(demand(VoxelType::uint16, true), 1);
@@ -107,7 +129,7 @@ TEST_F(ExtentCacheTest, BackingKeepsWhatIsCachedAndMakesTheRestResident) {
   const ByteView packed = geometry::decode_extent(VoxelType::uint16, blob_of(VoxelType::uint16, 1)).value();
   EXPECT_EQ(std::memcmp(voxels, packed.data(), packed.size()), 0);
   std::vector<unsigned char> resident(cache->bytes() / ::getpagesize());
-  auto* arena = const_cast<std::byte*>(voxels - geometry::kLineBytes);
+  auto* arena = const_cast<std::byte*>(voxels);
   ASSERT_EQ(::mincore(arena, cache->bytes(), resident.data()), 0);
   EXPECT_EQ(std::ranges::count(resident, 0), 0);
 }
