@@ -2,7 +2,7 @@
 
 from microtome._client import Client, connect
 from microtome._scan import Scan
-from microtome._types import ArrayOptions, FileOptions, Plane, ScanInfo, Slice
+from microtome._types import ArrayOptions, DraftInfo, FileOptions, Plane, ScanInfo, Slice
 from microtome.errors import (
     BadIndexError,
     ConflictError,
@@ -27,6 +27,7 @@ __all__ = [
     "DamagedError",
     "DeniedError",
     "DoubtWarning",
+    "DraftInfo",
     "Error",
     "FileOptions",
     "InternalError",

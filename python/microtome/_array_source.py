@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from microtome._scan import Scan
-from microtome._types import DTYPES, ArrayOptions, channel_axis, display_window, refusing
+from microtome._types import DTYPES, ArrayOptions, channel_axis, display_window, refusing, text
 from microtome.errors import InvalidError
 
 _WIDENED = {"bool": "uint8", "int8": "int16", "float16": "float32"}
@@ -116,6 +116,7 @@ class ArraySource:
             raise InvalidError(f"an array's sides can be at most {_LONGEST_SIDE} voxels, not {shape}")
         volume |= {"dims": shape[2::-1], "type": self._type}
         self.any_box = isinstance(array, np.ndarray)  # Others may not be thread-safe.
+        self.fingerprint = text(options.get("fingerprint") or "", "fingerprint")
         self._failure: BaseException | None = None
         try:
             self.volume = json.dumps(volume, allow_nan=False)

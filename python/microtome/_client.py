@@ -18,6 +18,7 @@ from microtome._scan import Scan
 from microtome._transport import Part, Progress, Transfer
 from microtome._types import (
     ArrayOptions,
+    DraftInfo,
     FileOptions,
     Metadata,
     ScanInfo,
@@ -70,6 +71,12 @@ def _corner(what: str, given: Sequence[int] | None) -> list[int] | None:
     with refusing(f"{what} must be three whole numbers"):
         x, y, z = given
     return [whole(number, what) for number in (x, y, z)]
+
+
+def _share(given: tuple[int, int]) -> list[int]:
+    with refusing("share must be a pair, (k, n)"):
+        index, count = given
+    return [whole(index, "a share's k"), whole(count, "a share's n", least=1)]
 
 
 def _attributes(what: str, given: Mapping[str, object] | None) -> dict[str, str]:
@@ -154,9 +161,18 @@ class Client:
         return Scan(self._connection, newest, pinned=expected is not None)
 
     def remove(self, name: str, *, purge: bool = False) -> None:
-        """`undelete` can bring it back for a day. With `purge`, it and its deleted versions go for good."""
+        """`undelete` can bring it back for a day. With `purge`, it, its deleted versions and drafts go."""
         native = self._connection.nodes.client
         (native.purge if flag(purge, "purge") else native.remove)(_name(name))
+
+    def drafts(self, prefix: str = "") -> builtins.list[DraftInfo]:
+        """The unfinished ingests that can be resumed, or that lack shares."""
+        listed = json.loads(self._connection.nodes.client.drafts(text(prefix, "prefix")))
+        return [DraftInfo.of(fields) for fields in listed]
+
+    def remove_drafts(self, name: str) -> None:
+        """Discards the name's unfinished ingests, and leaves its scan alone."""
+        self._connection.nodes.client.remove_drafts(_name(name))
 
     def undelete(self, name: str, *, version: int | None = None) -> Scan:
         """Brings back one of `list(deleted=True)`, by default the latest, under a new number."""
@@ -228,18 +244,24 @@ class Client:
         **options: Unpack[ArrayOptions],
     ) -> Scan: ...
 
+    @overload
+    def ingest(
+        self, name: str, data: Path | Array, *, share: tuple[int, int], **options: Any
+    ) -> Scan | None: ...
+
     def ingest(
         self,
         name: str,
         data: Path | Array,
         *,
+        share: tuple[int, int] = (0, 1),
         replace: bool = False,
         metadata: Metadata | None = None,
         tags: Mapping[str, object] | None = None,
         memory_mb: int = 1000,
         progress: Progress | None = None,
         **options: Any,
-    ) -> Scan:
+    ) -> Scan | None:
         """Stores a file, a folder, a Scan, or an array indexed [z, y, x].
 
         Returns once it is durable on two nodes. Each doubt about the input is a DoubtWarning.
@@ -247,6 +269,9 @@ class Client:
 
         An array or a raw file that would replace a scan and lose its scaling, geometry or labels flag is refused,
         unless `metadata` says to "keep" or "drop" them.
+
+        Repeating an ingest that was cut short resumes it. With `share=(k, n)`, it is one of n calls that store the
+        scan together. The last to end commits it, and the others return None. An array needs a `fingerprint` for both.
         """
         nodes, name, transfer = self._connection.nodes, _name(name), _transfer(memory_mb, progress)
         if metadata is not None and text(metadata, "metadata") not in get_args(Metadata):
@@ -254,6 +279,7 @@ class Client:
         how = nodes.ingest_options(
             {
                 "replace": flag(replace, "replace"),
+                "share": _share(share),
                 "tags": _attributes("tags", tags),
                 "stated": [options.get(key) is not None for key in ("slope", "intercept", "labels")],
                 "metadata": metadata or ("drop" if isinstance(data, Scan) else None),  # A Scan has its own.
@@ -269,8 +295,10 @@ class Client:
             source = ArraySource(data, options)  # type: ignore[arg-type]
             with source.raising_its_failure(), _naming_keywords():
                 stored, _held = nodes.client.ingest_array(
-                    name, source.volume, source.any_box, source.read, how, *transfer
+                    name, source.volume, source.any_box, source.fingerprint, source.read, how, *transfer
                 )
+        if stored.version == 0:
+            return None
         scan = Scan(self._connection, nodes.describe(stored))
         for doubt in scan.info.doubts:
             warnings.warn(f"{name}: {doubt}", DoubtWarning, stacklevel=2)

@@ -164,6 +164,7 @@ class Gateway:
 
     def start_slice(self, order: Order, _known: int, floor: int, /) -> _PendingSlice:
         params = {"viewport" if key == "size" else key: value for key, value in order.plane.items()}
+        params.pop("background", None)  # A gateway decides that itself.
         params |= {"min_version": floor, "in_level": order.level, "waited_ms": _waited_ms(order.asked_at)}
         params |= {"accept": order.extension and MEDIA_TYPES[order.extension], "window": order.window}
         with_rows = "path" in order.plane and not order.extension

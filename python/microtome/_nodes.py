@@ -78,8 +78,9 @@ class Nodes:
         if options.get("level") == "auto":
             options["level"] = _AUTO_LEVEL
         like = self.client.open(options.pop("like"), order.asked_at) if "like" in options else None
+        background = bool(options.pop("background", False))
         spec = filled(_native.PlaneSpec(), options)
-        pending = _native.PendingSlice(self.client, order.name, floor, spec, like, order.asked_at)
+        pending = _native.PendingSlice(self.client, order.name, floor, spec, like, order.asked_at, background)
         return _PendingSlice(pending, order, known)
 
     def export(

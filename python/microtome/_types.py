@@ -67,6 +67,7 @@ class Plane(TypedDict, total=False):
     w: Vector
     thickness: float  # In millimetres.
     thickness_voxels: float
+    background: bool  # For bulk work such as training: it yields to people who are viewing.
 
 
 class FileOptions(TypedDict, total=False):
@@ -97,6 +98,33 @@ class ArrayOptions(TypedDict, total=False):
     unit: str  # Of real values, such as "HU".
     window: tuple[float, float]  # centre, width
     labels: bool
+    # Text that differs whenever the voxels do. Without it, an ingest can be neither resumed nor shared.
+    fingerprint: str
+
+
+@dataclass(frozen=True)
+class DraftInfo:
+    """An ingest that has saved its progress, and has not been committed."""
+
+    name: str
+    total_bytes: int  # Of voxels.
+    saved_bytes: int  # Those that an ingest which resumes the draft does not read again.
+    shares: int
+    missing_shares: tuple[int, ...]  # Those that have not ended.
+    active: datetime  # When a client last worked on it.
+    kept_until: datetime  # Unless the cluster needs the room.
+
+    @classmethod
+    def of(cls, fields: Mapping[str, Any]) -> Self:
+        return cls(
+            fields["name"],
+            fields["total_bytes"],
+            fields["saved_bytes"],
+            fields["shares"],
+            tuple(fields["missing_shares"]),
+            datetime.fromtimestamp(fields["active_unix_ms"] / 1000, UTC),
+            datetime.fromtimestamp(fields["kept_until_unix_ms"] / 1000, UTC),
+        )
 
 
 Native = TypeVar("Native")
@@ -166,7 +194,7 @@ _PLAIN_FORMS: dict[str, Callable[[Any], object]] = {
     "size": _size,
     "samples": partial(whole, what="samples"),
     "path": lambda points: list(map(_vector, np.asarray(points).tolist())),
-    "mm": lambda value: bool(_real(value)),
+    **dict.fromkeys(("mm", "background"), lambda value: bool(_real(value))),
     "level": lambda value: "auto" if str(value) == "auto" else whole(value, 'level, if not "auto",', bits=8),
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/json.h"
 #include "base/shared_state.h"
+#include "catalog/drafts.h"
 #include "catalog/edits.h"
 #include "formats/image.h"
 #include "formats/levels.h"
@@ -43,7 +44,7 @@ class PendingSlice {
  public:
   // With `like`, the plane is laid out in that scan.
   PendingSlice(Client& client, const std::string& name, std::uint64_t floor, const PlaneSpec& plane,
-               const std::optional<ScanInfo>& like, double asked_s) {
+               const std::optional<ScanInfo>& like, double asked_s, bool background) {
     const auto place = [plane, like](const ScanInfo& version) -> Result<SliceRequest> {
       if (!like) return plane.resolve_in(version);
       return MT_TRY(plane.on_grid_of(like->volume, version.volume)).resolve_in(version);
@@ -52,13 +53,16 @@ class PendingSlice {
     const auto promise = std::make_shared<std::promise<Result<Slice>>>();
     future_ = promise->get_future();
     const WithoutGil unlocked;
-    client.slice_async(
-        name, {},
-        {.min_version = floor, .stop = stop_.get_token(), .asked_at = time_of(asked_s), .place = place},
-        [promise, ended_at = ended_at_](Result<Slice> slice) {
-          *ended_at = Clock::now();
-          promise->set_value(std::move(slice));
-        });
+    client.slice_async(name, {},
+                       {.min_version = floor,
+                        .stop = stop_.get_token(),
+                        .asked_at = time_of(asked_s),
+                        .place = place,
+                        .background = background},
+                       [promise, ended_at = ended_at_](Result<Slice> slice) {
+                         *ended_at = Clock::now();
+                         promise->set_value(std::move(slice));
+                       });
   }
   // A stop takes the client's locks, which a forked child may have inherited locked.
   ~PendingSlice() {
@@ -85,11 +89,15 @@ class PendingSlice {
 // Python never sees the ingest's own memory, so no traceback can keep a view of it.
 class CallbackSource final : public Source {
  public:
-  CallbackSource(Volume volume, Access access, py::function read)
-      : volume_(std::move(volume)), access_(access), read_(std::move(read)) {}
+  CallbackSource(Volume volume, Access access, std::string fingerprint, py::function read)
+      : volume_(std::move(volume)),
+        access_(access),
+        fingerprint_(std::move(fingerprint)),
+        read_(std::move(read)) {}
 
   [[nodiscard]] const Volume& volume() const override { return volume_; }
   [[nodiscard]] Access access() const override { return access_; }
+  [[nodiscard]] std::string fingerprint() const override { return fingerprint_; }
   Result<> read(const Box& box, std::span<std::byte> voxels) override {
     const WithGil locked;
     const py::object bytes = call(read_, box.start, box.size);
@@ -104,6 +112,7 @@ class CallbackSource final : public Source {
  private:
   Volume volume_;
   Access access_;
+  std::string fingerprint_;
   py::function read_;
 };
 
@@ -154,16 +163,18 @@ Stored settle(Outcome<ScanInfo> outcome) {
     throw *std::move(interruption);
   }
   call(exception.attr("add_note"),
-       fmt::format("{} was already committed as version {}", dump(result->name), result->version));
+       result->version == 0
+           ? "the share was already stored"
+           : fmt::format("{} was already committed as version {}", dump(result->name), result->version));
   if (!interruption->matches(PyExc_KeyboardInterrupt)) throw *std::move(interruption);
   return {*std::move(result), hold_back(exception)};
 }
 
 Stored ingest_array(Client& client, const std::string& name, const std::string& volume, bool any_box,
-                    const py::function& read, IngestOptions how, std::size_t memory_bytes,
-                    const py::object& progress) {
+                    const std::string& fingerprint, const py::function& read, IngestOptions how,
+                    std::size_t memory_bytes, const py::object& progress) {
   CallbackSource source(unwrap(decode<Volume>(unwrap(parse_json(volume)))),
-                        any_box ? Access::any_box : Access::planes_in_order, read);
+                        any_box ? Access::any_box : Access::planes_in_order, fingerprint, read);
   return settle(transfer(memory_bytes, progress, [&](const TransferOptions& options) {
     static_cast<TransferOptions&>(how) = options;
     return client.ingest(name, source, how);
@@ -260,6 +271,9 @@ void bind_options(py::module_& module) {
       .def(py::init())
       .def_readwrite("replace", &IngestOptions::replace)
       .def_readwrite("tags", &IngestOptions::tags)
+      .def_property(
+          "share", nullptr,
+          [](IngestOptions& how, std::array<std::uint32_t, 2> share) { how.share = {share[0], share[1]}; })
       .def_property("stated", nullptr,
                     [](IngestOptions& how, std::array<bool, 3> stated) {
                       how.stated = {stated[0], stated[1], stated[2]};
@@ -329,7 +343,7 @@ void bind_results(py::module_& module) {
       .def("scan", [](const Slice& slice) { return *slice.scan; });
   py::class_<PendingSlice>(module, "PendingSlice")
       .def(py::init<Client&, const std::string&, std::uint64_t, const PlaneSpec&,
-                    const std::optional<ScanInfo>&, double>(),
+                    const std::optional<ScanInfo>&, double, bool>(),
            py::keep_alive<1, 2>())
       .def("wait", &PendingSlice::wait)
       .def("ended_s", &PendingSlice::ended_s);
@@ -360,6 +374,11 @@ void bind_client(py::module_& module) {
              return without_gil([&] { return std::pair(dump(page.scans), page.more); });
            })
       .def("remove", blocking<string>(&Client::remove))
+      .def("drafts",
+           [](Client& client, const string& prefix) {
+             return dump(blocking<string>(&Client::drafts)(client, prefix));
+           })
+      .def("remove_drafts", blocking<string>(&Client::remove_drafts))
       .def("purge", blocking<string>(&Client::purge))
       .def("undelete", blocking<string, uint64_t>(&Client::undelete))
       .def("protect", blocking<string, bool, uint64_t>(&Client::protect))

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "bench/lines.h"
+#include "client/ingest_passes.h"
 
 namespace microtome::bench {
 namespace {
@@ -211,14 +212,8 @@ Result<> save_scenario(const Scenario& scenario, const Path& folder) {
 }
 
 Result<Share> Share::parse(const std::string& text) {
-  Share share;
-  const char* end = text.data() + text.size();
-  const auto [slash, error] = std::from_chars(text.data(), end, share.index);
-  if (error != std::errc() || *slash != '/' || slash + 1 == end ||
-      std::from_chars(slash + 1, end, share.count).ptr != end || share.index >= share.count) {
-    return fail(Code::invalid, "a share is K/N, with K from 0 to N - 1, not {}", text);
-  }
-  return share;
+  const auto [index, count] = MT_TRY(client::parse_share(text));
+  return Share{.index = index, .count = count};
 }
 
 }  // namespace microtome::bench

@@ -1,8 +1,11 @@
+#include <fmt/ranges.h>
+
 #include "base/attributes.h"
 #include "base/printable.h"
 #include "cli/long_job.h"
 #include "cli/numbers.h"
 #include "cli/reading_options.h"
+#include "client/ingest_passes.h"
 #include "formats/input.h"
 #include "formats/phantom_source.h"
 #include "geometry/grid.h"
@@ -18,6 +21,7 @@ struct Arguments {
   std::vector<std::string> tags;
   bool replace = false;
   std::string metadata;
+  std::string share = "0/1";
   bool dry_run = false;
   std::size_t memory_mb = 0;
   formats::OpenOptions open;
@@ -58,11 +62,39 @@ Result<> dry_run(const Arguments& arguments, const Globals& globals) {
   return {};
 }
 
+// Such as "0, 2-7".
+std::string list_shares(const std::vector<std::uint32_t>& shares) {
+  Ranges ranges;
+  for (const std::uint32_t share : shares) ranges.add(share, share + 1);
+  std::vector<std::string> runs;
+  for (const auto& [first, end] : ranges.runs())
+    runs.push_back(end - first == 1 ? std::to_string(first) : fmt::format("{}-{}", first, end - 1));
+  return fmt::format("{}", fmt::join(runs, ", "));
+}
+
+void report_share(Client& client, const std::string& share, const DraftInfo& draft,
+                  const std::string& summary, const Globals& globals) {
+  const auto drafts = client.drafts(draft.name).value_or(std::vector<DraftInfo>());
+  if (std::ranges::count(drafts, draft.name, &DraftInfo::name) > 1) {
+    remark(
+        "note: {} has several drafts. Shares join one only if they have the same options, and the same "
+        "unchanged files at the same path\n",
+        printable(dump(draft.name)));
+  }
+  globals.print({{"name", draft.name},
+                 {"version", nullptr},
+                 {"committed", false},
+                 {"missing_shares", draft.missing_shares}},
+                fmt::format("{} share {}: {}. Nothing is committed yet; shares still to end: {}", draft.name,
+                            share, summary, list_shares(draft.missing_shares)));
+}
+
 Result<> ingest(Arguments arguments, const Globals& globals) {
   const std::size_t memory_bytes = arguments.memory_mb * 1'000'000;
   arguments.open.memory_bytes = memory_bytes / 4;  // The part of the budget that Client::ingest leaves.
   if (arguments.type) arguments.open.type = MT_TRY(parse_type(*arguments.type));
   if (arguments.name) MT_TRY(check_new_name(*arguments.name));
+  const IngestShare share = MT_TRY(client::parse_share(arguments.share));
   if (arguments.dry_run) return dry_run(arguments, globals);
   if (!arguments.name) return fail(Code::invalid, "--name is required");
 
@@ -74,13 +106,28 @@ Result<> ingest(Arguments arguments, const Globals& globals) {
   options.stated.labels = arguments.open.labels;
   if (!arguments.metadata.empty() || !formats::is_bare(arguments.input, arguments.open))
     options.metadata = arguments.metadata == "keep" ? Metadata::keep : Metadata::drop;
-  const ScanInfo scan = MT_TRY(client->ingest(*arguments.name, *source, options));
+  options.share = share;
+  std::optional<DraftInfo> draft;
+  options.on_draft = [&](const DraftInfo& now) { draft = now; };
+  Result<ScanInfo> stored = client->ingest(*arguments.name, *source, options);
   const std::string summary = job->summary();
   job.reset();
+  if (!stored && draft &&
+      (stored.error().code == Code::unavailable || stored.error().code == Code::superseded)) {
+    stored.error().message += fmt::format("; {} are saved, and the same command resumes from there",
+                                          format_bytes(static_cast<double>(draft->saved_bytes)));
+  }
+  const ScanInfo scan = MT_TRY(std::move(stored));
+  if (scan.version == 0 && draft) {
+    report_share(*client, arguments.share, *draft, summary, globals);
+    return {};
+  }
 
+  Json object = scan;
+  if (share.count > 1) object["committed"] = true;
   const Volume& volume = scan.volume;
   for (const std::string& doubt : volume.doubts) remark("note: {}\n", printable(doubt));
-  globals.print(scan,
+  globals.print(object,
                 fmt::format("{} version {}: {} x {} x {} {}, {}", scan.name, scan.version, volume.dims[0],
                             volume.dims[1], volume.dims[2], type_name(volume.type), summary));
   return {};
@@ -100,6 +147,10 @@ Action declare(CLI::App& app) {
          "What becomes of the replaced version's scaling, geometry, labels flag and attributes, where the "
          "input has none")
       ->check(CLI::IsMember({"keep", "drop"}));
+  app.add_option(
+         "--share", arguments->share,
+         "Store part K, from 0, of the scan that N such commands store together. The last to end commits it")
+      ->type_name("K/N");
   app.add_flag("--dry-run", arguments->dry_run, "Print what would be stored, and store nothing");
   add_numbers(app, "--dims", "X,Y,Z", open.dims, "The size of a raw file or a phantom, in voxels");
   app.add_option("--type", arguments->type,

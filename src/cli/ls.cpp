@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/printable.h"
+#include "catalog/drafts.h"
 #include "cli/admin.h"
 #include "cli/long_job.h"
 
@@ -13,6 +14,7 @@ struct Arguments {
   ListOptions list;
   std::optional<std::uint32_t> limit;
   bool damaged = false;
+  bool drafts = false;
 };
 
 using Names = std::set<std::string>;
@@ -59,8 +61,30 @@ std::string table(const std::vector<ScanInfo>& scans, bool deleted) {
   return text;
 }
 
+std::string table(const std::vector<DraftInfo>& drafts) {
+  constexpr std::string_view kRow = "{:<{}}  {:>8}  {:>8}  {:>12}  {:<16}  {}";
+  std::size_t width = 4;
+  for (const DraftInfo& draft : drafts) width = std::max(width, printable(draft.name).size());
+  std::string text =
+      fmt::format(kRow, "NAME", width, "SIZE", "SAVED", "SHARES ENDED", "ACTIVE (UTC)", "KEPT UNTIL");
+  for (const DraftInfo& draft : drafts) {
+    text +=
+        '\n' + fmt::format(kRow, printable(draft.name), width,
+                           format_bytes(static_cast<double>(draft.total_bytes)),
+                           format_bytes(static_cast<double>(draft.saved_bytes)),
+                           fmt::format("{} of {}", draft.shares - draft.missing_shares.size(), draft.shares),
+                           minute(draft.active_unix_ms), minute(draft.kept_until_unix_ms));
+  }
+  return text;
+}
+
 Result<> list(const Arguments& arguments, const Globals& globals) {
   const auto client = MT_TRY(globals.connect());
+  if (arguments.drafts) {
+    const std::vector<DraftInfo> drafts = MT_TRY(client->drafts(arguments.list.prefix));
+    globals.print({{"drafts", drafts}}, table(drafts));
+    return {};
+  }
   std::optional<Names> only;
   if (arguments.damaged) only = MT_TRY(MT_TRY(Admin::connect(globals)).damaged_scans());
   const ScanPage page =
@@ -88,6 +112,9 @@ Action declare(CLI::App& app) {
   app.add_flag("--deleted", arguments->list.deleted,
                "The removed and replaced versions that `undelete` can bring back")
       ->excludes(damaged);
+  app.add_flag("--drafts", arguments->drafts,
+               "The unfinished ingests that can be resumed, or that lack shares")
+      ->excludes("--damaged", "--deleted", "--contains", "--where", "--limit", "--after");
   return [arguments](const Globals& globals) { return list(*arguments, globals); };
 }
 

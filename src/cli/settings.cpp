@@ -10,12 +10,14 @@ struct Setting {
   const char* meaning;
 };
 
-constexpr std::array<Setting, 4> kSettings{{
+constexpr std::array<Setting, 5> kSettings{{
     {"lost_after_s", "--lost-after-s", "Seconds of silence before a node's data is copied elsewhere"},
     {"abandon_after_s", "--abandon-after-s", "Seconds of silence before an ingest is abandoned"},
     {"grace_s", "--grace-s", "Seconds before expired, purged or moved data is freed"},
     {"keep_deleted_s", "--keep-deleted-s",
      "Seconds for which a removed or replaced version can be brought back"},
+    {"keep_drafts_s", "--keep-drafts-s",
+     "Seconds for which an ingest that has saved its progress can be resumed"},
 }};
 
 Result<> change_settings(const Json& changes, const Globals& globals) {
@@ -82,6 +84,9 @@ Action declare(CLI::App& app) {
   return [options](const Globals& globals) {
     if (options->save_key) return save_pseudonym_key(*options->save_key, globals);
     if (options->load_key) return load_pseudonym_key(*options->load_key, options->force, globals);
+    // By itself it limits every silent ingest, whether or not that has a draft.
+    if (const Json seconds = options->changes.value("abandon_after_s", Json()); !seconds.is_null())
+      options->changes.emplace("keep_drafts_s", seconds);
     return change_settings(options->changes, globals);
   };
 }

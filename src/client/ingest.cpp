@@ -6,22 +6,21 @@
 #include "base/shared_state.h"
 #include "base/sleep.h"
 #include "client/blocks.h"
-#include "client/ingest_graph.h"
+#include "client/ingest_upload.h"
 #include "client/parts.h"
+#include "client/patience.h"
 #include "client/replacement.h"
-#include "client/uploader.h"
-#include "client/voxel_summary.h"
 #include "flow/group.h"
 #include "geometry/grid.h"
+#include "geometry/pyramid.h"
 
 namespace microtome {
 namespace {
 
-constexpr Duration kRenewalPeriod = 1s;
 constexpr Duration kSettlingTime = 4s;  // For a stop to learn what became of a commit.
 constexpr Duration kTidyingTime = 2s;
 constexpr int kMostAttempts = 3;
-constexpr std::size_t kMostSenders = 4;
+constexpr std::size_t kKeyDigits = 32;
 constexpr std::size_t kLeastMemoryBytes = 16 * kMiB;
 
 // Requests a stop once its time has passed.
@@ -38,50 +37,41 @@ class TimeLimit {
   std::jthread timer_;
 };
 
-// Keeps the ingest pending until `done`. If the catalog has abandoned it, stops the work early.
-void renew(catalog::Directory& directory, const catalog::PendingIngest& ingest, client::Uploader& uploader,
-           flow::Group& work, const std::stop_token& done) {
-  while (sleep_for(kRenewalPeriod, done)) {
-    uploader.keep_alive();
-    const Result<> renewed = directory.renew_ingest(ingest);
-    if (!renewed && renewed.error().code == Code::conflict) work.abort(renewed.error());
-  }
+// Two ingests with one key store the same bytes under the same description.
+std::string draft_key(const std::string& fingerprint, const Volume& volume, const IngestOptions& options) {
+  const ScanInfo stored = options.copy_of.value_or(geometry::with_levels(volume));
+  const Json facts =
+      Json::array({fingerprint, volume, stored, options.share.count, options.replace, options.tags,
+                   options.only_replace_version, options.metadata, options.stated.slope,
+                   options.stated.intercept, options.stated.labels, options.protect});
+  // Unlike JSON's text, this keeps the bytes of a path that is not UTF-8.
+  std::string bytes;
+  Json::to_cbor(facts, bytes);
+  return catalog::keyed_hash("draft 1", bytes).substr(0, kKeyDigits);
 }
 
-// Afterwards `ingest.layout` names the nodes that hold the scan.
-Result<ScanInfo> store(Client::Parts& parts, catalog::PendingIngest& ingest, Source& source,
-                       const ScanInfo& blank, IngestOptions options) {
-  const catalog::Roster roster =
-      MT_TRY(parts.host->opener().read_roster(*parts.directory->within({options.stop}), ingest.layout));
-  // One thread cannot write both copies to the sockets as fast as the others encode them.
-  std::vector<std::unique_ptr<wire::Rpc>> senders(std::min(ingest.layout.members.size(), kMostSenders));
-  for (auto& sender : senders) sender = MT_TRY(wire::Rpc::start(parts.credentials));
-  client::Uploader uploader(senders, ingest, blank, roster, options.memory_bytes / 12);
-  flow::Group work(options.stop);
-  options.stop = work.stop();
-  const std::jthread renewer = start_thread([&, ingest](const std::stop_token& done) {
-    renew(*parts.directory->within({done}), ingest, uploader, work, done);
-  });
-
-  const Result<ScanInfo> stored = [&]() -> Result<ScanInfo> {
-    MT_TRY(uploader.open(options.stop));
-    ScanInfo info = MT_TRY(
-        client::encode_scan(source, blank, std::bind_front(&client::Uploader::send, &uploader), options));
-    MT_TRY(source.finish());
-    if (options.copy_of && !client::same_voxels(*options.copy_of, info))
-      return fail(Code::damaged, "the source is damaged: its voxels do not have the expected checksum");
-    for (const std::string& doubt : source.volume().doubts) {
-      if (std::ranges::count(blank.volume.doubts, doubt) == 0) info.volume.doubts.push_back(doubt);
-    }
-    // A scan that was stored without a hash keeps its digest.
-    if (options.copy_of) info.voxels_hash = options.copy_of->voxels_hash;
-    info.is_protected = options.protect;
-    ingest.layout = MT_TRY(uploader.finish(options.stop));
-    ingest.surplus = uploader.left_surplus();
-    return info;
-  }();
-  MT_TRY(work.wait());  // Why it was stopped, if it was.
-  return stored;
+Result<catalog::IngestPlan> plan_for(const ScanInfo& given, const Source& source,
+                                     const IngestOptions& options) {
+  // A stored scan may have a name that only an earlier release accepted.
+  MT_TRY(options.copy_of ? check_scan_name(given.name) : check_new_name(given.name));
+  MT_TRY(geometry::check_shape({given.volume.dims, given.volume.type}));
+  MT_TRY(client::check_numbers(given.volume));
+  MT_TRY(with_tags(given.attributes, options.tags));
+  if (options.memory_bytes < kLeastMemoryBytes) {
+    return fail(Code::invalid, "the memory budget must be at least {} MiB", kLeastMemoryBytes / kMiB);
+  }
+  const auto [index, shares] = options.share;
+  if (index >= shares || shares > catalog::kMostShares) {
+    return fail(Code::invalid, "a share is K/N, with K from 0 to N - 1 and N at most {}, not {}/{}",
+                catalog::kMostShares, index, shares);
+  }
+  const std::string fingerprint = source.fingerprint();
+  if (fingerprint.empty() && shares > 1)
+    return fail(Code::invalid,
+                "a share needs a fingerprint of its source, which shows that all have the same");
+  return catalog::IngestPlan{
+      client::box_bytes(given.volume.type, {{}, given.volume.dims}), options.copy_of.has_value(),
+      fingerprint.empty() ? "" : draft_key(fingerprint, given.volume, options), shares};
 }
 
 // A commit that has been sent may land whatever its sender does next. So a stop races it with an order to
@@ -96,7 +86,7 @@ Result<catalog::ScanRecord> commit(catalog::Directory& directory, const catalog:
   Result<> abandoned;
   do {
     abandoned = briefly->abandon_ingest(ingest);
-  } while (!abandoned && sleep_for(kRenewalPeriod / 10, limit.stop()));
+  } while (!abandoned && sleep_for(100ms, limit.stop()));
   if (abandoned) record = briefly->commit_ingest(ingest, info);
   if (record) return record;
   if (record.error().code == Code::conflict) return flow::cancelled();
@@ -116,6 +106,32 @@ Result<catalog::ScanRecord> commit_over_rivals(catalog::Directory& directory, ca
     if (record || record.error().code != Code::conflict) return record;
     MT_TRY(replacement.follow_rival(record.error(), info));
   }
+}
+
+Result<ScanInfo> store_and_commit(client::Upload& upload, catalog::PendingIngest ingest,
+                                  client::Replacement& replacement) {
+  const std::optional<ScanInfo> stored = MT_TRY(upload.run(ingest));
+  if (!stored)
+    return ScanInfo{.name = ingest.name, .volume = upload.blank.volume, .levels = upload.blank.levels};
+  Client::Parts& parts = upload.parts;
+  const catalog::ScanRecord record =
+      MT_TRY(commit_over_rivals(*parts.directory, ingest, *stored, replacement, upload.options.stop));
+  const ops::Version version = parts.host->version_of(record);
+  parts.engine->loop().run([&] { std::ignore = parts.viewer->show(version); });
+  return record.info;
+}
+
+Result<ScanInfo> committed_by_other_share(const Client::Parts& parts, const catalog::PendingIngest& ingest,
+                                          const std::stop_token& stop) {
+  const catalog::ScanRecord record =
+      MT_TRY(client::patiently(stop, [&] { return parts.open(ingest.name, {stop}); }));
+  if (record.id() == catalog::version_id(ingest.name, ingest.nonce)) return record.info;
+  return fail(Code::conflict, "{} was committed, and has been replaced since", dump(ingest.name));
+}
+
+// This cannot undo a commit that did land. If it fails, the ingest lapses by itself.
+void abandon(catalog::Directory& directory, const catalog::PendingIngest& ingest) {
+  std::ignore = directory.within({TimeLimit(kTidyingTime).stop()})->abandon_ingest(ingest);
 }
 
 }  // namespace
@@ -139,38 +155,44 @@ Result<> client::check_numbers(const Volume& volume) {
 Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const IngestOptions& options) {
   const DefaultFloatingPoint exact;
   const ScanInfo given{.name = name, .volume = source.volume(), .attributes = source.attributes()};
-  // A stored scan may have a name that only an earlier release accepted.
-  MT_TRY(options.copy_of ? check_scan_name(name) : check_new_name(name));
-  MT_TRY(geometry::check_shape({given.volume.dims, given.volume.type}));
-  MT_TRY(client::check_numbers(given.volume));
-  MT_TRY(with_tags(given.attributes, options.tags));
-  if (options.memory_bytes < kLeastMemoryBytes) {
-    return fail(Code::invalid, "the memory budget must be at least {} MiB", kLeastMemoryBytes / kMiB);
-  }
-
-  const catalog::IngestPlan plan{client::box_bytes(given.volume.type, {{}, given.volume.dims}),
-                                 options.copy_of.has_value()};
+  catalog::IngestPlan plan = MT_TRY(plan_for(given, source, options));
+  std::optional<Error> conflict;
   for (int attempt = 1;; ++attempt) {
-    catalog::PendingIngest ingest =
-        MT_TRY(parts_->directory->within({options.stop})->begin_ingest(name, options.replace, plan));
+    auto begun = parts_->directory->within({options.stop})->begin_ingest(name, options.replace, plan);
+    if (!begun && conflict && begun.error().code == Code::conflict) return std::unexpected(*conflict);
+    catalog::PendingIngest ingest = MT_TRY(std::move(begun));
+    if (ingest.committed) return committed_by_other_share(*parts_, ingest, options.stop);
+
     client::Replacement replacement(*parts_->directory, given, options);
     const Result<ScanInfo> blank = replacement.describe();
-    const Result<ScanInfo> stored = blank ? store(*parts_, ingest, source, *blank, options) : blank;
-    const Result<catalog::ScanRecord> record =
-        stored ? commit_over_rivals(*parts_->directory, ingest, *stored, replacement, options.stop)
-               : std::unexpected(stored.error());
-    if (record) {
-      const ops::Version version = parts_->host->version_of(*record);
-      parts_->engine->loop().run([&] { std::ignore = parts_->viewer->show(version); });
-      return record->info;
+    if (!blank) {
+      if (!ingest.is_draft || blank.error().code == Code::invalid) abandon(*parts_->directory, ingest);
+      return blank;
     }
-    // This cannot undo a commit that did land. If it fails, the ingest lapses by itself.
-    (void)parts_->directory->within({TimeLimit(kTidyingTime).stop()})->abandon_ingest(ingest);
-    // Nodes that fail together take both copies of some extents. Only the source still has those.
-    const bool lost = blank && !stored && stored.error().code == Code::unavailable;
-    if (!lost || source.access() != Access::any_box || attempt == kMostAttempts)
-      return std::unexpected(record.error());
+    catalog::Draft draft(ingest, plan.key);
+    client::Upload upload{*parts_, source, options, *blank, draft, !plan.key.empty()};
+    const Result<ScanInfo> scan = store_and_commit(upload, ingest, replacement);
+    if (scan) return scan;
+    if (!draft.in_catalog() || upload.spoiled) abandon(*parts_->directory, ingest);
+    if (scan.error().code != Code::conflict || upload.spoiled || !upload.rewinds() ||
+        attempt == kMostAttempts)
+      return scan;
+    // The client may have slept, or another share may have committed. A second begin tells those from a
+    // rival.
+    conflict = scan.error();
+    plan.base = ingest.base;
+    plan.must_join = draft.in_catalog();
   }
+}
+
+Result<std::vector<DraftInfo>> Client::drafts(const std::string& prefix, const CallOptions& call) {
+  return MT_TRY(parts_->directory->within(call)->call(catalog::ListDrafts(prefix))).drafts;
+}
+
+Result<> Client::remove_drafts(const std::string& name, const CallOptions& call) {
+  MT_TRY(check_scan_name(name));
+  std::ignore = MT_TRY(parts_->directory->within(call)->call(catalog::RemoveDrafts(name)));
+  return {};
 }
 
 }  // namespace microtome

@@ -29,12 +29,19 @@ Result<catalog::Roster> Opener::read_roster(catalog::Directory& directory, const
   on_roster_(roster);
   std::unique_lock lock(mutex_);
   for (const auto& node : roster) known_nodes_.insert(node.id);
+  roster_ = roster;
   roster_at_ = Clock::now();
   const std::vector<std::string> before = std::exchange(remembered_, spread_of(roster));
   const bool changed = before != remembered_;
   lock.unlock();
   if (changed) remember_nodes(ca_pem_, roster);
   return roster;
+}
+
+Result<catalog::Roster> Opener::recent_roster(catalog::Directory& directory, const catalog::Layout& layout) {
+  if (roster_is_due(layout)) return read_roster(directory, layout);
+  const std::scoped_lock lock(mutex_);
+  return roster_;
 }
 
 bool Opener::roster_is_due(const catalog::Layout& layout) {

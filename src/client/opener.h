@@ -22,6 +22,8 @@ class Opener {
   std::vector<catalog::ScanHint> hints(catalog::Directory& directory, const std::vector<std::string>& names);
 
   Result<catalog::Roster> read_roster(catalog::Directory& directory, const catalog::Layout& layout = {});
+  // The same, unless the last one is recent and has the layout's nodes.
+  Result<catalog::Roster> recent_roster(catalog::Directory& directory, const catalog::Layout& layout);
   // Whether the caller is to read the roster, which it then counts as read.
   bool roster_is_due(const catalog::Layout& layout = {});
 
@@ -31,6 +33,7 @@ class Opener {
   std::mutex mutex_;
   std::set<NodeId> known_nodes_;
   std::vector<std::string> remembered_;
+  catalog::Roster roster_;
   Time roster_at_;
 };
 

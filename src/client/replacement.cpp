@@ -4,9 +4,8 @@
 
 #include <cmath>
 
-#include "base/sleep.h"
 #include "client/parts.h"
-#include "flow/group.h"
+#include "client/patience.h"
 #include "geometry/grid.h"
 #include "geometry/pyramid.h"
 
@@ -81,19 +80,6 @@ bool has_other_values(const Volume& old, const Volume& volume) {
          volume.affine && volume.affine != old.affine;
 }
 
-// An ingest outlasts an election, so this does too.
-Result<catalog::ScanRecord> read_current(catalog::Directory& directory, const std::string& name,
-                                         const std::stop_token& stop) {
-  const Time end = Clock::now() + catalog::kIngestPatience;
-  for (;;) {
-    auto record = directory.within({stop})->open(name);
-    const bool passing =
-        !record && (record.error().code == Code::unavailable || record.error().code == Code::overloaded);
-    if (!passing || Clock::now() > end) return record;
-    if (!sleep_for(100ms, stop)) return flow::cancelled();
-  }
-}
-
 }  // namespace
 
 Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const IngestOptions& options) {
@@ -150,7 +136,8 @@ Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const Inge
 Result<ScanInfo> Replacement::describe() {
   ScanInfo scan = given_;
   if (options_.replace && options_.metadata != Metadata::drop) {
-    const auto current = read_current(directory_, given_.name, options_.stop);
+    const auto current =
+        patiently(options_.stop, [&] { return directory_.within({options_.stop})->open(given_.name); });
     if (!current && current.error().code != Code::not_found) return std::unexpected(current.error());
     seen_version_ = current ? current->info.version : 0;
     if (current) {

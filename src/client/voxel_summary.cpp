@@ -5,17 +5,23 @@
 #include <xxhash.h>
 #include <zlib.h>
 
+#include <algorithm>
 #include <bit>
+#include <cmath>
 #include <cstring>
 #include <limits>
 
 #include "base/checksum.h"
+#include "base/types.h"
 #include "base/vectorise.h"
 
 namespace microtome::client {
 namespace {
 
 constexpr std::uint32_t kSamplesPerAxis = 64;
+constexpr std::size_t kSamplesPerOutlier = 200;  // At each end.
+constexpr std::size_t kKeptAtEachEnd =
+    (kSamplesPerAxis * kSamplesPerAxis * kSamplesPerAxis / kSamplesPerOutlier) + 1;
 constexpr double kGreys = 255;
 constexpr double kUsualLabelSpread = 16;  // A usual label is at most this many times the lower quartile.
 
@@ -62,16 +68,26 @@ MT_VECTORISE ValueRange finite_range(VoxelType type, ByteView voxels) {
   return type == VoxelType::float32 ? float_range(voxels) : integer_range<std::uint8_t>(voxels);
 }
 
+double value_at(VoxelType type, ByteView voxels, std::size_t index) {
+  const auto load = [&](auto value) {
+    std::memcpy(&value, &voxels[index * sizeof value], sizeof value);
+    return static_cast<double>(value);
+  };
+  if (type == VoxelType::int16) return load(std::int16_t{});
+  if (type == VoxelType::uint16) return load(std::uint16_t{});
+  if (type == VoxelType::uint32) return load(std::uint32_t{});
+  return type == VoxelType::float32 ? load(float{}) : load(std::uint8_t{});
+}
+
 std::size_t index_in(const Box& box, const Dims& point) {
   const std::size_t row = (std::size_t{point[2] - box.start[2]} * box.size[1]) + point[1] - box.start[1];
   return (row * box.size[0]) + point[0] - box.start[0];
 }
 
 // The greatest label that a window should span. Atlases have a few ids in the hundreds of millions, and a
-// window up to those shows all the others as black. `samples` are in order.
+// window up to those shows all the others as black. `samples` are distinct and positive.
 double greatest_usual_label(std::vector<double> samples, double greatest) {
-  std::erase_if(samples, [](double id) { return id <= 0; });
-  samples.erase(std::ranges::unique(samples).begin(), samples.end());
+  std::ranges::sort(samples);
   if (samples.empty()) return greatest;
   const double quartile = samples[samples.size() / 4];
   if (greatest <= kGreys * quartile) return greatest;
@@ -108,56 +124,94 @@ bool same_voxels(const ScanInfo& a, const ScanInfo& b) {
   return a.voxels_crc32 == b.voxels_crc32 && a.volume.dims == b.volume.dims && a.volume.type == b.volume.type;
 }
 
-void VolumeHash::add(std::uint64_t extent, ByteView voxels) {
-  const XXH128_hash_t hash = XXH3_128bits_withSeed(voxels.data(), voxels.size(), extent);
-  high_ += hash.high64;
-  low_ += hash.low64;
-}
+catalog::VoxelSummary summarise(const Volume& volume, ByteView voxels, const Box& box, const Box& part) {
+  VolumeCrc crc(volume);
+  crc.add(voxels, box, part);
+  catalog::VoxelSummary summary{box_bytes(volume.type, part), crc.value()};
+  if (volume.window || volume.type == VoxelType::rgb8) return summary;
 
-std::string VolumeHash::value() const { return fmt::format("{:016x}{:016x}", high_.load(), low_.load()); }
-
-WindowFinder::WindowFinder(const Volume& volume) : volume_(volume) {
-  for (std::size_t axis = 0; axis < 3; ++axis)
-    stride_[axis] = ((volume.dims[axis] - 1) / kSamplesPerAxis) + 1;
-}
-
-void WindowFinder::add(ByteView voxels, const Box& box, const Box& part) {
-  if (volume_.type == VoxelType::rgb8) return;
-  const std::size_t bytes = voxel_bytes(volume_.type);
+  catalog::WindowSamples& samples = summary.samples;
   // The voxels that neighbouring boxes share cannot change the range, so the box is taken in one piece.
-  const ValueRange range = finite_range(volume_.type, voxels.first(box_bytes(volume_.type, box)));
+  const ValueRange range = finite_range(volume.type, voxels.first(box_bytes(volume.type, box)));
+  samples.least = std::min(samples.least, range.least);
+  samples.greatest = std::max(samples.greatest, range.greatest);
+  Dims stride{};
   Box lattice;
   for (std::size_t axis = 0; axis < 3; ++axis) {
-    lattice.start[axis] = (part.start[axis] + stride_[axis] - 1) / stride_[axis];
-    lattice.size[axis] = ((end_of(part, axis) + stride_[axis] - 1) / stride_[axis]) - lattice.start[axis];
+    stride[axis] = ((volume.dims[axis] - 1) / kSamplesPerAxis) + 1;
+    lattice.start[axis] = (part.start[axis] + stride[axis] - 1) / stride[axis];
+    lattice.size[axis] = ((end_of(part, axis) + stride[axis] - 1) / stride[axis]) - lattice.start[axis];
   }
-  const std::scoped_lock lock(mutex_);
-  least_ = std::min(least_, range.least);
-  greatest_ = std::max(greatest_, range.greatest);
+  samples.values.reserve(lattice.voxels());
   for_each_point(lattice, [&](const Dims& at) {
-    const std::size_t index = index_in(box, {at[0] * stride_[0], at[1] * stride_[1], at[2] * stride_[2]});
-    const double value = finite_range(volume_.type, voxels.subspan(index * bytes, bytes)).least;
-    if (std::isfinite(value)) samples_.push_back(value);
+    const std::size_t index = index_in(box, {at[0] * stride[0], at[1] * stride[1], at[2] * stride[2]});
+    if (const double value = value_at(volume.type, voxels, index); std::isfinite(value))
+      samples.values.push_back(value);
   });
+  samples.count = samples.values.size();
+  return summary;
 }
 
-DisplayWindow WindowFinder::value() {
-  if (volume_.type == VoxelType::rgb8) return {127.5, 255};
-  if (least_ > greatest_) return {};
-  const std::size_t skip = volume_.labels ? 0 : samples_.size() / 200;
-  if (volume_.labels) std::ranges::sort(samples_);
-  ValueRange shown{least_, volume_.labels ? greatest_usual_label(samples_, greatest_) : greatest_};
-  if (skip > 0) {
-    const auto ranked = [&](std::size_t rank) {
-      std::ranges::nth_element(samples_, samples_.begin() + static_cast<std::ptrdiff_t>(rank));
-      return samples_[rank];
-    };
-    const ValueRange inner{ranked(skip), ranked(samples_.size() - 1 - skip)};
+// Each half is summed alone.
+void add_extent(catalog::VoxelSummary& summary, std::uint64_t extent, ByteView voxels) {
+  const XXH128_hash_t hash = XXH3_128bits_withSeed(voxels.data(), voxels.size(), extent);
+  summary.hash[0] += hash.high64;
+  summary.hash[1] += hash.low64;
+}
+
+void add_summary(catalog::VoxelSummary& sum, const catalog::VoxelSummary& more) {
+  sum.bytes += more.bytes;
+  sum.crc ^= more.crc;
+  sum.hash = {sum.hash[0] + more.hash[0], sum.hash[1] + more.hash[1]};
+  catalog::WindowSamples& samples = sum.samples;
+  samples.least = std::min(samples.least, more.samples.least);
+  samples.greatest = std::max(samples.greatest, more.samples.greatest);
+  samples.count += more.samples.count;
+  samples.values.insert(samples.values.end(), more.samples.values.begin(), more.samples.values.end());
+}
+
+void drop_needless_samples(const Volume& volume, catalog::WindowSamples& samples) {
+  std::vector<double>& values = samples.values;
+  if (volume.labels) {
+    std::erase_if(values, [](double id) { return id <= 0; });
+    std::ranges::sort(values);
+    values.erase(std::ranges::unique(values).begin(), values.end());
+  }
+  if (values.size() <= 2 * kKeptAtEachEnd) return;
+  if (volume.labels) {  // Those with the lowest hashes are a fair sample, and the same in any order.
+    std::ranges::nth_element(values, values.begin() + (2 * kKeptAtEachEnd), {},
+                             [](double id) { return mix64(std::bit_cast<std::uint64_t>(id)); });
+  } else {
+    const auto brightest = values.begin() + kKeptAtEachEnd;
+    std::partial_sort(values.begin(), brightest, values.end());
+    std::partial_sort(brightest, brightest + kKeptAtEachEnd, values.end(), std::greater());
+  }
+  values.resize(2 * kKeptAtEachEnd);
+}
+
+DisplayWindow window_of(const Volume& volume, catalog::WindowSamples samples) {
+  if (volume.type == VoxelType::rgb8) return {127.5, 255};
+  if (samples.least > samples.greatest) return {};
+  drop_needless_samples(volume, samples);
+  std::vector<double>& values = samples.values;
+  ValueRange shown{samples.least, samples.greatest};
+  if (volume.labels) {
+    shown.greatest = greatest_usual_label(values, samples.greatest);
+  } else if (const std::size_t skip = samples.count / kSamplesPerOutlier; skip > 0 && skip < values.size()) {
+    std::ranges::sort(values);
+    const ValueRange inner{values[skip], values[values.size() - 1 - skip]};
     if (inner.least < inner.greatest) shown = inner;
   }
-  const double low = (shown.least * volume_.slope) + volume_.intercept;
-  const double high = (shown.greatest * volume_.slope) + volume_.intercept;
+  const double low = (shown.least * volume.slope) + volume.intercept;
+  const double high = (shown.greatest * volume.slope) + volume.intercept;
   return {(low + high) / 2, low == high ? 1 : std::abs(high - low)};
+}
+
+ScanInfo with_summary(ScanInfo info, const catalog::VoxelSummary& whole) {
+  info.voxels_crc32 = whole.crc;
+  info.voxels_hash = fmt::format("{:016x}{:016x}", whole.hash[0], whole.hash[1]);
+  if (!info.volume.window) info.volume.window = window_of(info.volume, whole.samples);
+  return info;
 }
 
 }  // namespace microtome::client

@@ -2,10 +2,8 @@
 #pragma once
 
 #include <atomic>
-#include <cmath>
-#include <mutex>
-#include <vector>
 
+#include "catalog/voxel_summary.h"
 #include "client/blocks.h"
 
 namespace microtome::client {
@@ -13,14 +11,12 @@ namespace microtome::client {
 // Compares shapes, types and checksums. Scans stored before release 0.5 have only the CRC.
 bool same_voxels(const ScanInfo& a, const ScanInfo& b);
 
-// Each voxel must be added exactly once. In each class `add` is thread-safe, and takes the `part` of the
-// dense `voxels` of `box`.
-
-// zlib's CRC-32 of the voxels in raw order.
+// zlib's CRC-32 of the voxels in raw order. Each voxel must be added exactly once.
 class VolumeCrc {
  public:
   explicit VolumeCrc(const Volume& volume) : dims_(volume.dims), type_(volume.type) {}
 
+  // Thread-safe. It takes the `part` of the dense `voxels` of `box`.
   void add(ByteView voxels, const Box& box, const Box& part);
   [[nodiscard]] std::uint32_t value() const { return crc_; }
 
@@ -30,36 +26,25 @@ class VolumeCrc {
   std::atomic<std::uint32_t> crc_ = 0;
 };
 
-// The sum of the 128-bit XXH3 of each full-resolution extent's voxels, seeded with the extent's number.
-// Unlike a CRC it is not linear in the voxels, so no regular pattern of changes cancels out.
-class VolumeHash {
- public:
-  // Here each extent is added once, with its dense voxels.
-  void add(std::uint64_t extent, ByteView voxels);
-  [[nodiscard]] std::string value() const;
+// All but the hash, of the `part` of the dense `voxels` of `box`.
+catalog::VoxelSummary summarise(const Volume& volume, ByteView voxels, const Box& box, const Box& part);
 
- private:
-  std::atomic<std::uint64_t> high_ = 0;  // Each half is summed alone.
-  std::atomic<std::uint64_t> low_ = 0;
-};
+// The hash is the sum of the 128-bit XXH3 of each full-resolution extent's dense voxels, seeded with the
+// extent's number. Unlike a CRC it is not linear in the voxels, so no regular pattern of changes cancels out.
+void add_extent(catalog::VoxelSummary& summary, std::uint64_t extent, ByteView voxels);
+
+// The two must have no voxel in common.
+void add_summary(catalog::VoxelSummary& sum, const catalog::VoxelSummary& more);
+
+// Keeps a few thousand samples. The window is the same whenever, and however often, this is done.
+void drop_needless_samples(const Volume& volume, catalog::WindowSamples& samples);
 
 // A display window that leaves out the darkest and the brightest 0.5% of a lattice of samples. If that
 // leaves one value, or the lattice is nearly all NaN, it spans every finite voxel. Of labels it spans all but
 // those that are so large that they would leave the others black.
-class WindowFinder {
- public:
-  explicit WindowFinder(const Volume& volume);
+DisplayWindow window_of(const Volume& volume, catalog::WindowSamples samples);
 
-  void add(ByteView voxels, const Box& box, const Box& part);
-  [[nodiscard]] DisplayWindow value();
-
- private:
-  const Volume volume_;
-  Dims stride_{};
-  std::mutex mutex_;
-  std::vector<double> samples_;  // Finite stored values: at most 64 along each axis.
-  double least_ = INFINITY;      // Of all finite stored values.
-  double greatest_ = -INFINITY;
-};
+// `info` with the checksums of all its voxels, and with a display window if it had none.
+ScanInfo with_summary(ScanInfo info, const catalog::VoxelSummary& whole);
 
 }  // namespace microtome::client

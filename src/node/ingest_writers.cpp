@@ -1,6 +1,5 @@
 #include "node/ingest_writers.h"
 
-#include <atomic>
 #include <shared_mutex>
 
 #include "base/sleep.h"
@@ -10,11 +9,12 @@ namespace microtome::node {
 namespace {
 
 constexpr std::size_t kMostWriters = 64;
-constexpr Duration kIdleLimit = 30s;
-
-VersionId id_of(const catalog::PendingIngest& ingest) {
-  return catalog::version_id(ingest.name, ingest.nonce);
-}
+constexpr std::size_t kMostQueued = 4096;  // Any more wait too, but get no place yet.
+constexpr Duration kIdleAfter = 30s;
+constexpr Duration kPlaceKept = 3s;  // For a queued client that has stopped asking.
+// The catalog is asked about an idle writer after a tenth of its silence, within these bounds.
+constexpr Duration kShortestCheckPeriod = 3s;
+constexpr Duration kLongestCheckPeriod = 30s;
 
 std::unexpected<Error> not_open() {
   return fail(Code::not_found, "the node restarted or gave up waiting during the ingest");
@@ -31,20 +31,22 @@ Result<> append_batch(store::Writer& writer, ByteView batch) {
   return blobs.empty() ? Result<>() : writer.append(blobs);
 }
 
+// Destroying a writer waits for the disks, so no entry is destroyed under the map's mutex.
 struct IngestWriters::Entry {
   std::shared_mutex mutex;                // Shared while appending.
-  std::unique_ptr<store::Writer> writer;  // Null once sealing has begun.
-  std::atomic<bool> failed = false;       // An append has, so the writer will seal nothing.
-  Time heard = Clock::now();              // Under the map's mutex.
+  std::unique_ptr<store::Writer> writer;  // Null while it only holds a place, and once sealing has begun.
+  std::size_t nodes = 0;
+  Time heard = Clock::now();  // Under the map's mutex, as is the next.
+  Time checked{};
 };
 
 IngestWriters::IngestWriters(store::Store& store, catalog::Directory& directory)
-    : store_(store), directory_(directory), reaper_(std::bind_front(&IngestWriters::discard_idle, this)) {}
+    : store_(store), directory_(directory), reaper_(std::bind_front(&IngestWriters::discard_ended, this)) {}
 
-Result<> IngestWriters::check_pending(const catalog::PendingIngest& ingest) {
+Result<> IngestWriters::check_pending(const ops::WriterId& id) {
   const Time deadline = Clock::now() + catalog::kIngestPatience;
   for (;; std::this_thread::sleep_for(100ms)) {
-    Result<> pending = directory_.renew_ingest(ingest);
+    Result<> pending = directory_.renew_ingest({id.name, id.nonce});
     if (!pending && pending.error().code == Code::superseded)
       return fail(Code::unavailable, "the node is stopping");
     const bool passing =
@@ -52,25 +54,60 @@ Result<> IngestWriters::check_pending(const catalog::PendingIngest& ingest) {
     if (!passing || Clock::now() > deadline) return pending;
     // The clients' signs of life may be queued behind the calls that wait here.
     const std::scoped_lock lock(mutex_);
-    for (const auto& [id, entry] : entries_) entry->heard = Clock::now();
+    for (const auto& [other, entry] : entries_) entry->heard = Clock::now();
   }
 }
 
-Result<> IngestWriters::open(const catalog::PendingIngest& ingest) {
-  MT_TRY(check_pending(ingest));
+Result<std::shared_ptr<IngestWriters::Entry>> IngestWriters::make_entry(const ops::WriterId& id,
+                                                                        std::size_t nodes) {
   auto entry = std::make_shared<Entry>();
-  entry->writer = MT_TRY(store_.write(id_of(ingest), ingest.layout.members.size()));
-  const std::scoped_lock lock(mutex_);
-  if (entries_.size() >= kMostWriters)
-    return fail(Code::overloaded, "{} ingests are already running", kMostWriters);
-  // The client takes back a node whose writer has failed. The old one is destroyed after the lock.
-  if (const auto [kept, added] = entries_.try_emplace(id_of(ingest), entry); !added && kept->second->failed)
-    kept->second.swap(entry);
-  return {};
+  entry->writer = MT_TRY(store_.write(catalog::version_id(id.name, id.nonce), nodes));
+  entry->nodes = nodes;
+  return entry;
 }
 
-Result<std::shared_ptr<IngestWriters::Entry>> IngestWriters::find(const catalog::PendingIngest& ingest) {
-  const VersionId id = id_of(ingest);
+// Gives the writer one of the places, or else notes that it is waiting.
+bool IngestWriters::admit(const ops::WriterId& id, Entries& evicted) {
+  const std::scoped_lock lock(mutex_);
+  if (entries_.contains(id)) return true;
+  const Time now = Clock::now();
+  std::erase_if(queue_,
+                [&](const Waiter& waiter) { return waiter.id != id && now - waiter.asked > kPlaceKept; });
+  const auto place = std::ranges::find(queue_, id, &Waiter::id);
+  const auto has_room = [&] { return entries_.size() + (place - queue_.begin()) < kMostWriters; };
+  std::erase_if(entries_, [&](const auto& item) {
+    if (has_room() || now - item.second->heard < kIdleAfter) return false;
+    evicted.push_back(item.second);
+    return true;
+  });
+  if (has_room()) {
+    if (place != queue_.end()) queue_.erase(place);
+    entries_[id] = std::make_shared<Entry>();
+    MT_CHECK(entries_.size() <= kMostWriters);
+    return true;
+  }
+  if (place != queue_.end()) {
+    place->asked = now;
+  } else if (queue_.size() < kMostQueued) {
+    queue_.push_back({id, now});
+  }
+  return false;
+}
+
+// A client opens a writer again only after it has given up the last, whose unsealed batches go.
+Result<ops::Admission> IngestWriters::open(const ops::OpenWriter& request) {
+  const ops::WriterId& id = request.writer;
+  if (Entries evicted; !admit(id, evicted)) return ops::Admission(true);
+  const auto opened = [&]() -> Result<std::shared_ptr<Entry>> {
+    MT_TRY(check_pending(id));
+    return replace(id, MT_TRY(make_entry(id, request.nodes)));
+  }();
+  if (opened) return ops::Admission(false);
+  discard(id);
+  return std::unexpected(opened.error());
+}
+
+Result<std::shared_ptr<IngestWriters::Entry>> IngestWriters::find(const ops::WriterId& id) {
   const std::scoped_lock lock(mutex_);
   const auto found = entries_.find(id);
   if (found == entries_.end()) return not_open();
@@ -78,42 +115,63 @@ Result<std::shared_ptr<IngestWriters::Entry>> IngestWriters::find(const catalog:
   return found->second;
 }
 
-Result<> IngestWriters::put(const catalog::PendingIngest& ingest, ByteView batch) {
-  const std::shared_ptr<Entry> entry = MT_TRY(find(ingest));
-  const std::shared_lock lock(entry->mutex);
-  if (!entry->writer) return not_open();
-  Result<> appended = append_batch(*entry->writer, batch);
-  if (!appended) entry->failed = true;
-  return appended;
+// Returns the entry that was in the writer's place. Without a `next`, the place is given up.
+Result<std::shared_ptr<IngestWriters::Entry>> IngestWriters::replace(const ops::WriterId& id,
+                                                                     std::shared_ptr<Entry> next) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return not_open();
+  found->second.swap(next);
+  if (!found->second) entries_.erase(found);
+  return next;
 }
 
-Result<> IngestWriters::seal(const catalog::PendingIngest& ingest) {
-  const std::shared_ptr<Entry> entry = MT_TRY(find(ingest));
-  discard(ingest);
+Result<> IngestWriters::put(const ops::WriterId& id, ByteView batch) {
+  // An entry that is being sealed may have a successor.
+  for (std::shared_ptr<Entry> tried;;) {
+    const std::shared_ptr<Entry> entry = MT_TRY(find(id));
+    if (std::exchange(tried, entry) == entry) return not_open();
+    const std::shared_lock lock(entry->mutex);
+    if (entry->writer) return append_batch(*entry->writer, batch);
+  }
+}
+
+Result<> IngestWriters::seal(const ops::SealWriter& request) {
+  const ops::WriterId& id = request.writer;
+  const auto next = request.keep_open ? make_entry(id, MT_TRY(find(id))->nodes) : nullptr;
+  const std::shared_ptr<Entry> entry = MT_TRY(replace(id, next.value_or(nullptr)));
   std::unique_lock lock(entry->mutex);
   const std::unique_ptr<store::Writer> writer = std::move(entry->writer);
   lock.unlock();
   if (!writer) return not_open();
-  MT_TRY(check_pending(ingest));
-  return writer->seal();
+  MT_TRY(check_pending(id));
+  MT_TRY(writer->seal());
+  return next ? Result<>() : std::unexpected(next.error());
 }
 
-void IngestWriters::discard(const catalog::PendingIngest& ingest) {
-  std::unique_lock lock(mutex_);
-  const auto removed = entries_.extract(id_of(ingest));
-  lock.unlock();  // Destroying a writer waits for the disks.
+void IngestWriters::discard(const ops::WriterId& id) {
+  std::ignore = replace(id, nullptr);
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(queue_, [&](const Waiter& waiter) { return waiter.id == id; });
 }
 
-void IngestWriters::discard_idle(const std::stop_token& stop) {
-  while (!stop.stop_requested()) {
-    std::vector<std::shared_ptr<Entry>> idle;  // Destroyed after the lock.
-    sleep_for(kIdleLimit / 10, stop);
-    const std::scoped_lock lock(mutex_);
-    std::erase_if(entries_, [&](const auto& item) {
-      if (Clock::now() - item.second->heard < kIdleLimit) return false;
-      idle.push_back(item.second);
-      return true;
-    });
+void IngestWriters::discard_ended(const std::stop_token& stop) {
+  while (sleep_for(kShortestCheckPeriod, stop)) {
+    std::vector<ops::WriterId> due;
+    std::unique_lock lock(mutex_);
+    for (const Time now = Clock::now(); const auto& [id, entry] : entries_) {
+      const Duration silence = now - entry->heard;
+      if (silence < kIdleAfter || now - entry->checked < std::min(silence / 10, kLongestCheckPeriod))
+        continue;
+      entry->checked = now;
+      due.push_back(id);
+    }
+    lock.unlock();
+    for (const ops::WriterId& id : due) {
+      if (stop.stop_requested()) return;
+      const Result<> pending = directory_.renew_ingest({id.name, id.nonce});
+      if (!pending && pending.error().code == Code::conflict) discard(id);
+    }
   }
 }
 

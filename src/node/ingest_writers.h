@@ -1,12 +1,14 @@
 // The store's writers for the ingests that are sending to this node.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <thread>
 
 #include "catalog/directory.h"
+#include "ops/ingest_calls.h"
 #include "store/store.h"
 
 namespace microtome::node {
@@ -15,30 +17,39 @@ namespace microtome::node {
 Result<> append_batch(store::Writer& writer, ByteView batch);
 
 // Thread-safe; every method may block. A writer is opened and sealed only while the catalog says that its
-// ingest is pending, so a committed version cannot be altered. One that hears nothing for 30 s is
-// discarded, since its client is gone.
+// ingest is pending, so a committed version cannot be altered. One that hears nothing for 30 s is idle. Its
+// client may only be asleep, so it stays until its ingest ends or another needs its place.
 class IngestWriters {
  public:
   IngestWriters(store::Store& store, catalog::Directory& directory);
 
-  // Fails as `overloaded` if too many are open.
-  Result<> open(const catalog::PendingIngest& ingest);
+  // Writers past the limit are admitted in the order in which they first asked.
+  Result<ops::Admission> open(const ops::OpenWriter& request);
   // These two fail as `not_found` if the writer is not open, as after a restart.
-  Result<> put(const catalog::PendingIngest& ingest, ByteView batch);
-  Result<> seal(const catalog::PendingIngest& ingest);
-  void discard(const catalog::PendingIngest& ingest);
+  Result<> put(const ops::WriterId& id, ByteView batch);
+  Result<> seal(const ops::SealWriter& request);
+  void discard(const ops::WriterId& id);
 
  private:
   struct Entry;
+  struct Waiter {
+    ops::WriterId id;
+    Time asked;
+  };
+  using Entries = std::vector<std::shared_ptr<Entry>>;
 
-  Result<> check_pending(const catalog::PendingIngest& ingest);
-  Result<std::shared_ptr<Entry>> find(const catalog::PendingIngest& ingest);
-  void discard_idle(const std::stop_token& stop);
+  Result<> check_pending(const ops::WriterId& id);
+  Result<std::shared_ptr<Entry>> make_entry(const ops::WriterId& id, std::size_t nodes);
+  bool admit(const ops::WriterId& id, Entries& evicted);
+  Result<std::shared_ptr<Entry>> find(const ops::WriterId& id);
+  Result<std::shared_ptr<Entry>> replace(const ops::WriterId& id, std::shared_ptr<Entry> next);
+  void discard_ended(const std::stop_token& stop);
 
   store::Store& store_;
   catalog::Directory& directory_;
   std::mutex mutex_;
-  std::map<VersionId, std::shared_ptr<Entry>> entries_;
+  std::map<ops::WriterId, std::shared_ptr<Entry>> entries_;
+  std::deque<Waiter> queue_;
   std::jthread reaper_;
 };
 

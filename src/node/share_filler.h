@@ -45,6 +45,8 @@ class ShareFiller {
         directory_(directory),
         courtesy_(courtesy) {}
 
+  // Those of the share that this node has no good copy of, in rising order.
+  std::vector<ExtentId> missing(const Share& share);
   // Copies and seals missing extents for about two seconds.
   Result<Progress> fill(const Share& share);
   // The same for the extents of an order, first to last. One that cannot be read is passed over.
@@ -63,7 +65,6 @@ class ShareFiller {
   };
 
   Result<Copied> copy(std::span<const Source> sources, std::size_t nodes, StalledSources& stalled);
-  std::vector<ExtentId> missing(const Share& share);
   Result<ops::Engine*> engine(const catalog::Layout& sources);
 
   store::Store& store_;

@@ -14,12 +14,6 @@ using wire::Message;
 using wire::Principal;
 using wire::Role;
 
-Result<catalog::PendingIngest> ingest_of(const Principal& caller, const Message& request) {
-  catalog::PendingIngest ingest{request.fields.at("name"), request.fields.at("nonce")};
-  MT_TRY(caller.may_touch(ingest.name));
-  return ingest;
-}
-
 class Service final : public TransferService {
  public:
   Service(wire::Router& router, store::Store& store, NodeId self, const wire::Credentials& credentials,
@@ -28,41 +22,37 @@ class Service final : public TransferService {
     const auto serve = [&](const char* method, Role role, auto handler) {
       router.on(method, role, wire::Lane::bulk, std::bind_front(handler, this));
     };
-    serve("ingest.open", Role::ingest, &Service::open);
-    serve("ingest.put", Role::ingest, &Service::put);
-    serve("ingest.seal", Role::ingest, &Service::seal);
-    serve("ingest.discard", Role::ingest, &Service::discard);
-    serve("ingest.fill", Role::ingest, &Service::fill);
+    serve_writer<ops::OpenWriter>(router,
+                                  [this](const auto& request, ByteView) { return writers_.open(request); });
+    serve_writer<ops::PutBatch>(router, std::bind_front(&Service::put, this));
+    serve_writer<ops::SealWriter>(router,
+                                  [this](const auto& request, ByteView) { return writers_.seal(request); });
+    serve_writer<ops::DiscardWriter>(router, [this](const auto& request, ByteView) {
+      writers_.discard(request.writer);
+      return Result<>();
+    });
+    serve(ops::TopUp::kMethod, Role::ingest, &Service::fill);
     serve("version.fill", Role::node, &Service::pull);
   }
 
  private:
-  Result<Message> open(const Principal& caller, const Message& request) {
-    catalog::PendingIngest ingest = MT_TRY(ingest_of(caller, request));
-    ingest.layout = request.fields.at("layout");  // Its size decides how the store deals extents to disks.
-    MT_TRY(writers_.open(ingest));
-    return Message{};
+  template <wire::Request R>
+  static void serve_writer(wire::Router& router, auto handler) {
+    wire::serve<R>(router, Role::ingest, wire::Lane::bulk,
+                   [handler](const Principal& caller, const R& request,
+                             ByteView data) -> decltype(handler(request, data)) {
+                     MT_TRY(caller.may_touch(request.writer.name));
+                     return handler(request, data);
+                   });
   }
 
-  Result<Message> put(const Principal& caller, const Message& request) {
-    const catalog::PendingIngest ingest = MT_TRY(ingest_of(caller, request));
-    if (request.fields.at("crc32") != crc32(request.data.view())) {
+  Result<> put(const ops::PutBatch& request, ByteView batch) {
+    if (request.crc32 != crc32(batch))
       return fail(Code::damaged, "a batch of extents was damaged on its way");
-    }
-    std::this_thread::sleep_for(courtesy_.before_ingest(request.data.size(), Clock::now()));
-    MT_TRY(writers_.put(ingest, request.data.view()));
-    ingested_bytes_ += std::ssize(request.data);
-    return Message{};
-  }
-
-  Result<Message> seal(const Principal& caller, const Message& request) {
-    MT_TRY(writers_.seal(MT_TRY(ingest_of(caller, request))));
-    return Message{};
-  }
-
-  Result<Message> discard(const Principal& caller, const Message& request) {
-    writers_.discard(MT_TRY(ingest_of(caller, request)));
-    return Message{};
+    std::this_thread::sleep_for(courtesy_.before_ingest(batch.size(), Clock::now()));
+    MT_TRY(writers_.put(request.writer, batch));
+    ingested_bytes_ += std::ssize(batch);
+    return {};
   }
 
   // An ingest drops a node whose call fails, so extents that are out of reach are part of the answer.
@@ -73,9 +63,13 @@ class Service final : public TransferService {
       return fail(Code::invalid, "that is not the record of an ingest");
     const ShareFiller::Progress progress = MT_TRY(filler_.fill(share));
     filled_extents_ += static_cast<std::int64_t>(progress.copied);
-    Message reply{{{"missing", progress.missing}, {"copied", progress.copied}}};
-    if (progress.stuck) reply.fields["stuck"] = progress.stuck->message;
-    return reply;
+    Ranges lacking;
+    if (progress.missing > 0 && progress.copied == 0) {
+      for (const ExtentId extent : filler_.missing(share)) lacking.add(extent, extent + 1);
+    }
+    return Message{ops::TopUpReply(progress.missing, progress.copied,
+                                   progress.stuck.value_or(Error()).message,
+                                   lacking.coarsened(ops::kMostLackingRuns))};
   }
 
   Result<Message> pull(const Principal& /*caller*/, const Message& request) {

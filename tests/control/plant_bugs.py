@@ -74,6 +74,30 @@ BUGS = [
         "current && !pending.value.replace",
         "false",
     ),
+    (
+        "commit a draft over a later version",
+        "services/ingest_service.cpp",
+        "pending.value.base != row.value.commit.state()",
+        "false",
+    ),
+    (
+        "join the draft of another source",
+        "services/draft_service.cpp",
+        "drafts_of(name) + key",
+        "drafts_of(name)",
+    ),
+    (
+        "save over another share's progress",
+        "services/draft_service.cpp",
+        "request.serial == draft.serial",
+        "true",
+    ),
+    (
+        "commit copies that were confirmed before a sleep",
+        "services/ingest_service.cpp",
+        "lapsed && !pending.value.draft.empty()",
+        "false",
+    ),
     ("trim without a ticket", "repair/holdings.cpp", "ticket == 0 || slot.ticket != ticket", "ticket == 0"),
     ("claim while a trim runs", "repair/holdings.cpp", "if (slot.trimming)", "if (false)"),
     (

@@ -126,7 +126,7 @@ def test_ingest_starts_again_after_losing_both_copies(start_cluster, volume):
     assert_two_copies(cluster, "a", volume, [0, 1, 2])
 
 
-def test_losing_both_copies_of_a_stream_is_never_acknowledged(start_cluster, volume, tmp_path):
+def test_a_stream_is_read_again_after_losing_both_copies(start_cluster, volume, tmp_path):
     header = b"NRRD0004\ntype: uint16\ndimension: 3\nsizes: 300 280 600\nendian: little\nencoding: gzip\n\n"
     (tmp_path / "a.nrrd").write_bytes(header + gzip.compress(volume.tobytes(), 0))
     cluster = start_cluster(*SLOW_DISKS, nodes=5)
@@ -136,14 +136,14 @@ def test_losing_both_copies_of_a_stream_is_never_acknowledged(start_cluster, vol
         wait_for_more_data(cluster, ingest)
         cluster.kill(3, 4)
         status, answer = outcome(ingest)
-    assert (status, answer["error"]) == (3, "unavailable")
-    assert "3 4" in answer["message"]
-    assert cluster.json("ls")["scans"] == []
+    assert (status, answer.get("version")) == (0, 1), answer
+    assert_two_copies(cluster, "a", volume, [0, 1, 2])
 
 
 @pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGKILL])
 def test_a_stopped_ingest_leaves_no_version_and_later_no_data(start_cluster, how):
     cluster = start_cluster(*SLOW_DISKS)
+    cluster("settings", "--keep-drafts-s", 30)  # On a busy machine it may have saved a draft.
     with running(cluster, *INGEST, "a") as ingest:
         wait_for_more_data(cluster, ingest)
         ingest.send_signal(how)

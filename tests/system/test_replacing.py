@@ -169,7 +169,7 @@ def test_python_takes_every_reading_option_of_the_command(microtome, client, tmp
         for word in microtome("ingest", "--help").stdout.split()
         if word.startswith("--")
     }
-    of_the_job = {"name", "replace", "metadata", "dry_run", "tag", "memory_mb"}
+    of_the_job = {"share", "name", "replace", "metadata", "dry_run", "tag", "memory_mb"}
     assert words - of_the_job == mt.FileOptions.__optional_keys__
     assert mt.FileOptions.__optional_keys__ <= set(dir(mt._native.OpenOptions))
     VOXELS.tofile(tmp_path / "a.raw")

@@ -27,56 +27,132 @@ class NoiseSource final : public Source {
   Result<> read(const Box& box, std::span<std::byte> voxels) override {
     if (end_of(box, 2) > readable_planes) return fail(Code::invalid, "truncated");
     if (access_ == Access::planes_in_order) {
-      EXPECT_EQ(box.start, (Dims{0, 0, next_plane_}));
+      EXPECT_EQ(box.start, (Dims{0, 0, next_plane}));
       EXPECT_EQ(box.size, (Dims{volume_.dims[0], volume_.dims[1], box.size[2]}));
-      next_plane_ = end_of(box, 2);
+      next_plane = end_of(box, 2);
     }
     reference::fill_noise(volume_.type, 1, box, voxels);
     return {};
   }
 
   std::uint32_t readable_planes = UINT32_MAX;
+  std::uint32_t next_plane = 0;
 
  private:
   Volume volume_;
   Access access_;
-  std::uint32_t next_plane_ = 0;
 };
 
 ScanInfo blank(const Volume& volume) { return geometry::with_levels(volume); }
 
 std::string plain_hash(const Volume& volume) {
   const geometry::Grid grid = geometry::grid_of({volume.dims, volume.type}, 0);
-  VolumeHash hash;
+  catalog::VoxelSummary summary;
   for (ExtentId extent = 0; extent < grid.size(); ++extent) {
     const Box box = grid.box(grid.cell(extent));
     Bytes voxels(box_bytes(volume.type, box));
     reference::fill_noise(volume.type, 1, box, voxels.span());
-    hash.add(extent, voxels.view());
+    add_extent(summary, extent, voxels.view());
   }
-  return hash.value();
+  return with_summary({}, summary).voxels_hash;
 }
 
-void expect_model(const Volume& volume, Access access, std::size_t memory_bytes) {
-  SCOPED_TRACE(fmt::format("{} x {} x {} {}, access {}, {} bytes", volume.dims[0], volume.dims[1],
-                           volume.dims[2], type_name(volume.type), static_cast<int>(access), memory_bytes));
+// One pass over the whole source.
+Result<ScanInfo> encode_scan(Source& source, const ScanInfo& info, decltype(PassOutput::route) route,
+                             const IngestOptions& options) {
+  std::mutex mutex;
+  catalog::VoxelSummary sum;
+  const auto add = [&](std::uint32_t, const catalog::VoxelSummary& summary) {
+    const std::scoped_lock lock(mutex);
+    add_summary(sum, summary);
+  };
+  MT_TRY(encode_pass(source, info, {0, 0, info.volume.dims[2]}, {.route = std::move(route), .on_layer = add},
+                     options));
+  return with_summary(info, sum);
+}
+
+using Blobs = std::map<ExtentId, std::string>;
+
+// Decodes a level from just the extents that a box needs.
+class StoredSource final : public Source {
+ public:
+  StoredSource(Blobs blobs, VoxelType type, const geometry::Grid& grid)
+      : blobs_(std::move(blobs)), grid_(grid), volume_{.dims = grid.dims, .type = type} {}
+
+  [[nodiscard]] const Volume& volume() const override { return volume_; }
+  [[nodiscard]] Access access() const override { return Access::any_box; }
+  Result<> read(const Box& box, std::span<std::byte> voxels) override {
+    for (const auto& [extent, text] : blobs_) {
+      if (!grid_.holds(extent)) continue;
+      const Box held = grid_.box(grid_.cell(extent));
+      const auto meets = [&](std::size_t axis) {
+        return held.start[axis] < end_of(box, axis) && box.start[axis] < end_of(held, axis);
+      };
+      if (!meets(0) || !meets(1) || !meets(2)) continue;
+      Bytes blob(bytes_of(text));
+      blob.spare(64);
+      MT_TRY(geometry::copy_extent(volume_.type, blob.view(), held, voxels, box));
+    }
+    return {};
+  }
+
+ private:
+  Blobs blobs_;
+  geometry::Grid grid_;
+  Volume volume_;
+};
+
+// The shares run from last to first. With `lost`, that run of extents is then lost and made again.
+void expect_model(const Volume& volume, Access access, std::size_t memory_bytes, std::uint32_t shares = 1,
+                  const Ranges& lost = {}) {
+  SCOPED_TRACE(fmt::format("{} x {} x {} {}, access {}, {} bytes, {} shares", volume.dims[0], volume.dims[1],
+                           volume.dims[2], type_name(volume.type), static_cast<int>(access), memory_bytes,
+                           shares));
+  const geometry::Shape shape = geometry::shape_of(blank(volume));
+  const PassPlanner planner(shape, shares);
   NoiseSource source(volume, access);
   std::mutex mutex;
-  std::map<ExtentId, std::string> blobs;
+  Blobs blobs;
+  Ranges made;
+  std::map<std::uint32_t, catalog::VoxelSummary> layers;
   const auto keep = [&](ExtentId extent, ByteView blob, const std::stop_token&) {
     const std::scoped_lock lock(mutex);
     EXPECT_TRUE(blobs.emplace(extent, text_of(blob)).second);
+    made.add(extent, extent + 1);
     return Result<>();
   };
-  const Result<ScanInfo> info = encode_scan(source, blank(volume), keep, {{.memory_bytes = memory_bytes}});
-  ASSERT_TRUE(info) << info.error().message;
-  EXPECT_EQ(info->voxels_hash, plain_hash(volume));
-  const geometry::Shape shape = geometry::shape_of(*info);
+  const auto note = [&](std::uint32_t layer, const catalog::VoxelSummary& summary) {
+    const std::scoped_lock lock(mutex);
+    EXPECT_EQ(summary.bytes, owned_bytes(shape, {layer, layer + 1}));
+    layers[layer] = summary;
+  };
+  const auto complete = [&](const Ranges& wanted) {
+    for (std::uint32_t steps = 0; !wanted.without(made).empty(); ++steps) {
+      ASSERT_LT(steps, shape.levels);
+      const PassPlanner::Step step = planner.next_step(wanted.without(made));
+      for (const Planes& pass : step.passes) {
+        source.next_plane = pass.first;
+        StoredSource stored(blobs, volume.type, geometry::grid_of(shape, pass.level));
+        Source& from = step.level == 0 ? static_cast<Source&>(source) : stored;
+        ASSERT_TRUE(
+            encode_pass(from, blank(volume), pass, {keep, made, note}, {{.memory_bytes = memory_bytes}}));
+      }
+    }
+  };
+  for (std::uint32_t share = shares; share-- > 0;) complete(planner.extents_of_share(share));
+  EXPECT_EQ(layers.size(), geometry::grid_of(shape, 0).counts[2]);
+  made = made.without(lost);
+  std::erase_if(blobs, [&](const auto& blob) { return lost.contains(blob.first); });
+  complete(Ranges(0, geometry::extent_count(shape)));
   ASSERT_EQ(blobs.size(), geometry::extent_count(shape));
+  catalog::VoxelSummary sum;
+  for (const auto& [layer, summary] : layers) add_summary(sum, summary);
+  const ScanInfo info = with_summary(blank(volume), sum);
+  EXPECT_EQ(info.voxels_hash, plain_hash(volume));
 
   Bytes voxels(box_bytes(volume.type, {{}, volume.dims}));
   reference::fill_noise(volume.type, 1, {{}, volume.dims}, voxels.span());
-  EXPECT_EQ(info->voxels_crc32, crc32(voxels.view()));
+  EXPECT_EQ(info.voxels_crc32, crc32(voxels.view()));
   for (std::uint32_t level = 0; level < shape.levels; ++level) {
     const geometry::Grid grid = geometry::grid_of(shape, level);
     for_each_point({{}, grid.counts}, [&](const Dims& cell) {
@@ -102,6 +178,49 @@ TEST(IngestGraph, MatchesTheModelForRandomShapes) {
                         .labels = round % 7 == 0};
     expect_model(volume, static_cast<Access>(random() % 2), random() % 2 == 0 ? kMiB : 1024 * kMiB);
   }
+}
+
+TEST(IngestGraph, SharesAndRemadeExtentsMatchTheModel) {
+  std::mt19937 random(2);  // NOLINT(cert-msc51-cpp)
+  const auto below = [&](std::uint32_t limit) { return static_cast<std::uint32_t>(random() % limit); };
+  constexpr std::array<Vec3, 3> kSpacings{{{1, 1, 1}, {1, 1, 5}, {4, 4, 1}}};
+  for (int round = 0; round < 150; ++round) {
+    // Depths near a multiple of the extents' step leave the thinnest last layers.
+    const std::uint32_t depth = round % 2 == 0 ? 1 + below(1200) : (31 * below(36)) + 1 + below(5);
+    const Volume volume{.dims = {1 + below(140), 1 + below(5), depth},
+                        .type = static_cast<VoxelType>(below(6)),
+                        .spacing_mm = kSpacings.at(below(3)),
+                        .labels = round % 7 == 0};
+    const std::uint32_t first_lost = below(geometry::extent_count(geometry::shape_of(blank(volume))));
+    expect_model(volume, static_cast<Access>(below(2)), below(2) == 0 ? 64 * kKiB : 1024 * kMiB, 1 + below(9),
+                 Ranges(first_lost, first_lost + below(12)));
+  }
+}
+
+TEST(PassPlanner, EightSharesOfSixteenTerabytesLeaveTheLastLittleMoreThanItsOwn) {
+  const geometry::Shape shape = geometry::shape_of(blank({.dims = {20000, 20000, 20000}}));
+  const PassPlanner planner(shape, 8);
+  const auto voxels_read = [&](const PassPlanner::Step& step) {
+    std::uint64_t voxels = 0;
+    for (const Planes& pass : step.passes) {
+      const Dims dims = geometry::grid_of(shape, pass.level).dims;
+      voxels += Box{.size = {dims[0], dims[1], pass.end - pass.first}}.voxels();
+    }
+    return voxels;
+  };
+  Ranges missing(0, geometry::extent_count(shape));
+  std::uint64_t longest = 0;
+  for (std::uint32_t share = 0; share < 8; ++share) {
+    longest = std::max(longest, voxels_read(planner.next_step(planner.extents_of_share(share))));
+    missing = missing.without(planner.extents_of_share(share));
+  }
+  while (!missing.empty()) {
+    const PassPlanner::Step step = planner.next_step(missing);
+    ASSERT_GT(step.level, 0);
+    longest += voxels_read(step);
+    missing = missing.without(planner.extents_in(step.level, planner.layers_with(step.level, missing)));
+  }
+  EXPECT_LT(longest, Box{.size = shape.dims}.voxels() / 7);
 }
 
 // The small budget splits the rows, and puts the first rings in files.

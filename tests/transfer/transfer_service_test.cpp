@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "catalog/fill.h"
 #include "ops/blob_batch.h"
+#include "ops/ingest_calls.h"
 
 namespace microtome::node {
 namespace {
@@ -62,11 +63,13 @@ class Transfer : public testing::Test, public wire::Router {
     handlers_[method] = std::move(handler);
   }
 
-  // The error's name, or "ok".
+  // The error's name, or "queued", or "ok".
   std::string_view call(const std::string& method, wire::Message request = {}) {
-    request.fields.update({{"name", "ct-1"}, {"nonce", nonce_}, {"layout", layout_}});
+    request.fields.update(
+        {{"writer", ops::WriterId{"ct-1", nonce_, session_}}, {"nodes", layout_.members.size()}});
     const Result<wire::Message> reply = handlers_.at(method)(caller_, std::move(request));
-    return reply ? "ok" : code_name(reply.error().code);
+    if (!reply) return code_name(reply.error().code);
+    return reply->fields.value("queued", false) ? "queued" : "ok";
   }
 
   static wire::Message batch(ExtentId extent) {
@@ -80,6 +83,7 @@ class Transfer : public testing::Test, public wire::Router {
 
   std::string folder_ = testing::TempDir() + "transfer-XXXXXX";
   std::uint64_t nonce_ = 7;
+  std::uint64_t session_ = 1;
   catalog::Layout layout_{{{0}, {1}}};
   wire::Principal caller_{"user", wire::Role::ingest, "ct-"};
   FakeDirectory directory_;
@@ -160,12 +164,35 @@ TEST_F(Transfer, AFillWantsARosterThatKnowsItsSources) {
   EXPECT_EQ(directory_.needed, record.layout);
 }
 
-TEST_F(Transfer, OpenWritersAreBounded) {
-  for (nonce_ = 0; nonce_ < 64; ++nonce_) ASSERT_EQ(call("ingest.open"), "ok");
-  EXPECT_EQ(call("ingest.open"), "overloaded");
-  nonce_ = 0;
-  ASSERT_EQ(call("ingest.discard"), "ok");
-  EXPECT_EQ(call("ingest.open"), "ok");
+TEST_F(Transfer, WritersPastTheLimitAreAdmittedInTurn) {
+  const auto as = [&](std::uint64_t nonce, const std::string& method) {
+    nonce_ = nonce;
+    return call(method, batch(1));
+  };
+  for (int nonce = 0; nonce < 64; ++nonce) ASSERT_EQ(as(nonce, "ingest.open"), "ok");
+  EXPECT_EQ(as(64, "ingest.open"), "queued");
+  EXPECT_EQ(as(64, "ingest.put"), "not_found");
+  EXPECT_EQ(as(65, "ingest.open"), "queued");
+  ASSERT_EQ(as(0, "ingest.discard"), "ok");
+  EXPECT_EQ(as(65, "ingest.open"), "queued");
+  EXPECT_EQ(as(64, "ingest.open"), "ok");
+  ASSERT_EQ(as(1, "ingest.seal"), "ok");
+  EXPECT_EQ(as(65, "ingest.open"), "ok");
+}
+
+TEST_F(Transfer, SessionsOfOneVersionSealApartAndMayGoOn) {
+  for (session_ = 1; session_ <= 2; ++session_) {
+    ASSERT_EQ(call("ingest.open"), "ok");
+    ASSERT_EQ(call("ingest.put", batch(session_)), "ok");
+  }
+  session_ = 1;
+  ASSERT_EQ(call("ingest.seal", {{{"keep_open", true}}}), "ok");
+  ASSERT_EQ(call("ingest.put", batch(3)), "ok");
+  EXPECT_EQ(sealed(), std::vector<ExtentId>{1});
+  ASSERT_EQ(call("ingest.seal"), "ok");
+  session_ = 2;
+  ASSERT_EQ(call("ingest.seal"), "ok");
+  EXPECT_EQ(sealed(), (std::vector<ExtentId>{1, 2, 3}));
 }
 
 }  // namespace

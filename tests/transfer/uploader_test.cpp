@@ -28,11 +28,10 @@ struct Nodes final : wire::Rpc {
 };
 
 Result<catalog::Layout> ingest_beside_a_cut(bool data_is_lost) {
-  auto made = std::make_unique<Nodes>();
-  Nodes& nodes = *made;
-  const std::array<std::unique_ptr<wire::Rpc>, 1> senders{std::move(made)};
+  Nodes nodes;
+  const std::array<wire::Rpc*, 1> senders{&nodes};
   const ScanInfo info{.name = "a", .volume = {.dims = {200, 200, 200}}};
-  Uploader uploader(senders, {"a", 7, {{{0}, {1}, {kCutOff}, {3}}}}, info, {}, 64 * kMiB);
+  Uploader uploader(senders, {"a", 7, {{{0}, {1}, {kCutOff}, {3}}}}, info, {}, 64 * kMiB, false);
   MT_TRY(uploader.open({}));
   for (ExtentId extent = 0; extent < geometry::extent_count(geometry::shape_of(info)); ++extent)
     MT_TRY(uploader.send(extent, bytes_of("a blob"), {}));
@@ -43,7 +42,8 @@ Result<catalog::Layout> ingest_beside_a_cut(bool data_is_lost) {
     nodes.client_reaches_it = true;
     uploader.keep_alive();
   };
-  return uploader.finish({});
+  MT_TRY(uploader.confirm({}));
+  return uploader.record().layout;
 }
 
 TEST(Uploader, GoesOnWithoutANodeThatReturnsButCannotFetchItsShare) {

@@ -13,9 +13,8 @@ std::pair<double, double> shown(Volume volume, T background, T focus) {
   const Box whole{.size = volume.dims};
   std::vector<T> voxels(whole.voxels(), background);
   voxels[131] = focus;
-  WindowFinder finder(volume);
-  finder.add(std::as_bytes(std::span(voxels)), whole, whole);
-  const DisplayWindow window = finder.value();
+  const DisplayWindow window =
+      window_of(volume, summarise(volume, std::as_bytes(std::span(voxels)), whole, whole).samples);
   return {window.centre - (window.width / 2), window.centre + (window.width / 2)};
 }
 
@@ -34,13 +33,32 @@ TEST(Window, ShowsOneSmallFocus) {
 TEST(Window, AFewHugeLabelsLeaveTheOthersVisible) {
   const auto white = [](const std::vector<std::uint32_t>& ids) {
     const Volume volume{.dims = {std::uint32_t(ids.size()), 1, 1}, .type = VoxelType::uint32, .labels = true};
-    WindowFinder finder(volume);
-    finder.add(std::as_bytes(std::span(ids)), {.size = volume.dims}, {.size = volume.dims});
-    return finder.value().width;
+    const Box whole{.size = volume.dims};
+    return window_of(volume, summarise(volume, std::as_bytes(std::span(ids)), whole, whole).samples).width;
   };
   EXPECT_EQ(white({0, 10, 20, 30, 40, 50, 60, 70, 182'305'689, 614'454'277}), 70);
   EXPECT_EQ(white({0, 2, 41, 53, 1001, 1035, 2001, 2035}), 2035);
   EXPECT_EQ(white({0, 182'305'689, 614'454'277}), 614'454'277);
+}
+
+TEST(Window, LeavesOutHalfAPercentHoweverItsSamplesAreThinnedAndMerged) {
+  constexpr std::uint32_t kCount = 64 * 64 * 64;
+  for (const bool labels : {false, true}) {
+    const Volume volume{.type = VoxelType::uint32, .labels = labels};
+    const auto window = [&](std::uint32_t parts) {
+      catalog::VoxelSummary sum;
+      for (std::uint32_t part = 0; part < parts; ++part) {
+        catalog::VoxelSummary more{.samples = {0, 4e9, kCount / parts}};
+        for (std::uint32_t k = part; k < kCount; k += parts) more.samples.values.push_back(k * 7919 % kCount);
+        add_summary(sum, more);
+        drop_needless_samples(volume, sum.samples);
+        EXPECT_LT(sum.samples.values.size(), 3000);
+      }
+      return window_of(volume, sum.samples).width;
+    };
+    EXPECT_EQ(window(1), window(16));
+    if (!labels) EXPECT_EQ(window(16), kCount - 1 - (2 * (kCount / 200)));
+  }
 }
 
 }  // namespace

@@ -11,7 +11,8 @@ constexpr std::size_t kMostReplaced = 8;
 constexpr std::array kSettings{std::pair{"lost_after_s", &Settings::lost_after_s},
                                std::pair{"abandon_after_s", &Settings::abandon_after_s},
                                std::pair{"grace_s", &Settings::grace_s},
-                               std::pair{"keep_deleted_s", &Settings::keep_deleted_s}};
+                               std::pair{"keep_deleted_s", &Settings::keep_deleted_s},
+                               std::pair{"keep_drafts_s", &Settings::keep_drafts_s}};
 
 NodeSet nodes_of(const catalog::Layout& layout) {
   NodeSet nodes;

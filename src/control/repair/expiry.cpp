@@ -1,4 +1,5 @@
-// When deleted versions end: once their time is up, or sooner if their nodes need the room.
+// When deleted versions end: once their time is up, or sooner if their nodes need the room. Idle drafts give
+// way after them.
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include "control/names/versions.h"
 #include "control/repair/holdings.h"
 #include "control/repair/jobs.h"
+#include "control/services/scan_service.h"
 
 namespace microtome::control {
 namespace {
@@ -31,6 +33,11 @@ bool lies_on(const ScanState& scan, const NodeSet& nodes) {
   return std::ranges::any_of(scan.holders, [&](NodeId node) { return nodes.contains(node); });
 }
 
+// A draft may be only waiting for its next share, so it is given up later than a deleted version is.
+bool nearly_full(const Vitals& vitals, std::uint64_t room_bytes, std::uint64_t coming_bytes) {
+  return room_bytes < std::max(vitals.wanted_room(0) / 5, coming_bytes);
+}
+
 }  // namespace
 
 void Planner::plan_expiry(std::vector<ControllerJob>& jobs) const {
@@ -39,7 +46,13 @@ void Planner::plan_expiry(std::vector<ControllerJob>& jobs) const {
     if (const auto kept = std::ranges::find_if_not(list, due); kept != list.begin())
       jobs.push_back(expiry_of(name, *std::prev(kept)));
   }
-  if (!expendable_on(cramped()).empty()) jobs.push_back({ControllerJob::Kind::make_room, "/room", 1});
+  NodeSet full = cramped();
+  std::erase_if(full, [&](NodeId node) {
+    const Vitals& vitals = mirror_.node(node).vitals;
+    return !nearly_full(vitals, vitals.room_bytes, 0);
+  });
+  if (!expendable_on(cramped()).empty() || !idle_drafts_on(full).empty())
+    jobs.push_back({ControllerJob::Kind::make_room, "/room", 1});
 }
 
 NodeSet Planner::cramped(std::uint64_t coming_bytes) const {
@@ -62,6 +75,24 @@ std::vector<ControllerJob> Planner::expendable_on(const NodeSet& nodes) const {
   }
   std::vector<ControllerJob> jobs;
   for (auto& [since, job] : by_age) jobs.push_back(std::move(job));
+  return jobs;
+}
+
+std::vector<ControllerJob> Planner::idle_drafts_on(const NodeSet& nodes) const {
+  std::vector<ControllerJob> jobs;
+  for (const auto& [key, pending] : mirror_.pending) {
+    const Pending& ingest = pending.row.value;
+    const auto used = [&](NodeId node) { return ingest.nodes.contains(node); };
+    if (!verified_ || !is_idle_draft(pending, view_.settings, now_) || std::ranges::none_of(nodes, used))
+      continue;
+    jobs.push_back({.kind = ControllerJob::Kind::abandon,
+                    .subject = key,
+                    .revision = pending.row.modified,
+                    .id = catalog::version_id(ingest.name, ingest.nonce)});
+  }
+  std::ranges::sort(jobs, {}, [&](const ControllerJob& job) {
+    return mirror_.pending.at(job.subject).row.value.renewed_ms;
+  });
   return jobs;
 }
 
@@ -88,9 +119,10 @@ void Jobs::make_room_for(const catalog::ScanRecord& record, Filler& filler) {
   const geometry::Shape shape = record.shape();
   const std::uint64_t most_bytes = geometry::extent_count(shape) * geometry::extent_bytes(shape.type);
   const bool may_help = audit_.with([&](Mirror& mirror) {
-    if (mirror.deletions.empty()) return false;
+    if (mirror.deletions.empty() && mirror.pending.empty()) return false;
     const Planner planner(mirror, *view, context_.runtime.now());
-    return !planner.expendable_on(planner.cramped(most_bytes)).empty();
+    const NodeSet cramped = planner.cramped(most_bytes);
+    return !planner.expendable_on(cramped).empty() || !planner.idle_drafts_on(cramped).empty();
   });
   if (!may_help) return;
   const catalog::Layout target = wanted(record, {});
@@ -106,7 +138,10 @@ Result<> Jobs::make_room(Needs needs) {
     std::erase_if(needs, [&](const auto& need) {
       return need.second == 0 && !mirror.node(need.first).vitals.cramped();
     });
-    return Planner(mirror, *view, context_.runtime.now()).expendable_on(nodes_in(needs));
+    const Planner planner(mirror, *view, context_.runtime.now());
+    std::vector<ControllerJob> all = planner.expendable_on(nodes_in(needs));
+    std::ranges::move(planner.idle_drafts_on(nodes_in(needs)), std::back_inserter(all));
+    return all;
   });
   for (const ControllerJob& job : jobs) {
     // Callers take turns, or each would give up a version for the same want of room.
@@ -130,12 +165,21 @@ Result<> Jobs::give_up(const ControllerJob& expiry, Needs& needs) {
              rooms.at(node).room_bytes >= mirror.node(node).vitals.wanted_room(bytes);
     });
   });
-  const auto holder =
-      std::ranges::find_if(needs, [&](const auto& need) { return rooms.at(need.first).held_extents > 0; });
+  const bool is_draft = expiry.kind == ControllerJob::Kind::abandon;
+  const auto holder = audit_.with([&](const Mirror& mirror) {
+    return std::ranges::find_if(needs, [&](const auto& need) {
+      const auto& [node, bytes] = need;
+      const Room& room = rooms.at(node);
+      return room.held_extents > 0 &&
+             (!is_draft || nearly_full(mirror.node(node).vitals, room.room_bytes, bytes));
+    });
+  });
   if (holder == needs.end()) return {};
-  spdlog::info("giving up the deleted version {} of {}, since node {} needs the room", expiry.version,
-               dump(expiry.subject), holder->first);
-  MT_TRY(end_deleted(expiry));
+  spdlog::info("giving up {}, since node {} needs the room",
+               is_draft ? "an idle draft"
+                        : fmt::format("the deleted version {} of {}", expiry.version, dump(expiry.subject)),
+               holder->first);
+  MT_TRY(is_draft ? abandon_silent(expiry) : end_deleted(expiry));
   std::ignore = MT_TRY(audit_.follow(Freshness::linearizable));
   return reclaim(key::garbage(expiry.id));
 }

@@ -102,6 +102,11 @@ struct Aged {
   Time since;
 };
 
+// A draft that no client is working on. It holds up no drain, and gives way when its nodes fill.
+inline bool is_idle_draft(const Aged<Pending>& pending, const Settings& settings, Time now) {
+  return !pending.row.value.draft.empty() && now - pending.since >= 1s * settings.abandon_after_s;
+}
+
 struct Mirror {
   // Takes in one key of the catalog. An empty value is a deletion.
   Result<> apply(const catalog::Entry& entry, Time now);

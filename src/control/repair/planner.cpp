@@ -195,7 +195,8 @@ void Planner::plan_members(std::vector<ControllerJob>& jobs) const {
 
 void Planner::plan_garbage(std::vector<ControllerJob>& jobs) const {
   for (const auto& [key, pending] : mirror_.pending) {
-    if (older(pending.since, view_.settings.abandon_after_s)) {
+    const bool is_draft = !pending.row.value.draft.empty();
+    if (older(pending.since, is_draft ? view_.settings.keep_drafts_s : view_.settings.abandon_after_s)) {
       jobs.push_back(
           {.kind = ControllerJob::Kind::abandon, .subject = key, .revision = pending.row.modified});
     }

@@ -53,6 +53,8 @@ class Planner {
   // The jobs that would expire the deleted versions which have extents on the nodes, the oldest first. Those
   // that are within their grace period are left out.
   [[nodiscard]] std::vector<ControllerJob> expendable_on(const NodeSet& nodes) const;
+  // The jobs that would abandon the idle drafts which may have extents on the nodes, the longest idle first.
+  [[nodiscard]] std::vector<ControllerJob> idle_drafts_on(const NodeSet& nodes) const;
   // The nodes that are up and short of room, if each is to be sent that much.
   [[nodiscard]] NodeSet cramped(std::uint64_t coming_bytes = 0) const;
 

@@ -121,11 +121,13 @@ void check_racks(Tally& tally, const ClusterView& view, const catalog::Layout& l
 
 // Counts what needs no call, and returns the versions that are short of copies.
 std::vector<DegradedScan> count(Tally& tally, const Mirror& mirror, const Attendance& nodes,
-                                const ClusterView& view) {
-  tally.pending_ingests = mirror.pending.size();
+                                const ClusterView& view, Time now) {
   tally.garbage_versions = mirror.garbage.size();
-  for (const auto& [key, pending] : mirror.pending)
+  for (const auto& [key, pending] : mirror.pending) {
+    if (is_idle_draft(pending, view.settings, now)) continue;
+    ++tally.pending_ingests;
     tally.in_use.insert(pending.row.value.nodes.begin(), pending.row.value.nodes.end());
+  }
   std::vector<DegradedScan> degraded_scans;
   std::set<const catalog::Layout*> seen;
   for (const auto& [name, scan] : mirror.scans) {
@@ -158,7 +160,8 @@ Tally ReplicaAudit::tally(const LiveNodes& live) {
   const auto view = context_.view.get();
   const Attendance nodes = take_attendance(*view, live, tally.unaudited);
   Shares shares;
-  const auto degraded_scans = with([&](const Mirror& mirror) { return count(tally, mirror, nodes, *view); });
+  const auto degraded_scans =
+      with([&](const Mirror& mirror) { return count(tally, mirror, nodes, *view, context_.runtime.now()); });
   const Time deadline = context_.runtime.now() + kAssessTime;
   for (const DegradedScan& degraded : degraded_scans) {
     const ScanState& scan = degraded.scan;

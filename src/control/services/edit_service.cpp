@@ -7,6 +7,7 @@
 #include "control/names/pseudonyms.h"
 #include "control/names/version_records.h"
 #include "control/names/versions.h"
+#include "control/services/draft_service.h"
 #include "control/services/scan_service.h"
 
 namespace microtome::control {
@@ -167,6 +168,14 @@ Result<Json> edit(const Context& context, const wire::Principal& who, const Json
     if (std::ranges::count(commit.edits, in.ticket.edit) > 0)
       return report(context, in.edit, before, row.value);
     MT_TRY(check_ticket(commit, in.ticket));
+    if (in.edit.kind == Edit::Kind::purge) {
+      MT_TRY(check_unprotected(commit));
+      if (MT_TRY(remove_drafts(context, name)) > 0) {
+        audit(who, "removed the drafts of", name, commit.version);
+        if (commit.stored().empty()) return reply_with(context, std::nullopt);
+        continue;  // That has changed the row.
+      }
+    }
     if (const auto stored = commit.stored(); !stored.empty()) before = *stored.front();
     Change change;
     stamp_change(context, row.value);

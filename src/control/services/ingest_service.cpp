@@ -6,6 +6,7 @@
 #include "control/names/pseudonyms.h"
 #include "control/names/version_records.h"
 #include "control/names/versions.h"
+#include "control/services/draft_service.h"
 #include "control/services/scan_service.h"
 #include "geometry/grid.h"
 
@@ -14,6 +15,8 @@ namespace {
 
 constexpr Duration kStartTime = 4s;  // How long after this node's start the others may still be starting.
 constexpr std::size_t kMostHandshakes = 32;
+constexpr int kSurveysPerSecond = 2;
+constexpr Duration kSurveyLife = 3s;
 // Of voxels for one node. While more than this arrives, there is time to free room as it runs short.
 constexpr std::uint64_t kMostAwaitedBytes = 4096 * kMiB;
 
@@ -58,6 +61,63 @@ Writable writable_in(const Context& context, const ClusterView& view, const Node
   return find_writable(context, group);
 }
 
+// Reading the members and asking the nodes costs as much as the cluster is large. So on a large cluster only
+// the first few ingests of each second do so, and the others use their findings. An uploader does without a
+// node that has failed since.
+class Surveys {
+ public:
+  // Its duties are at least as new as that revision of the key `membership`.
+  Result<std::shared_ptr<const ClusterView>> view(const Context& context, catalog::Revision membership) {
+    std::unique_lock lock(mutex_);
+    if (members_.is_due(context) || membership != membership_) {
+      lock.unlock();
+      MT_TRY(context.read_members());
+      lock.lock();
+      membership_ = membership;
+      members_.made = context.runtime.now();
+    }
+    return context.view.get();
+  }
+
+  Writable writable(const Context& context, const ClusterView& view, const NodeSet& group) {
+    std::unique_lock lock(mutex_);
+    Group& last = groups_[group_of(*group.begin())];
+    if (!last.limit.is_due(context) && last.nodes == group && last.writable.size() > group.size() / 2)
+      return last.writable;
+    lock.unlock();
+    Writable found = writable_in(context, view, group);
+    lock.lock();
+    last.nodes = group;
+    last.writable = found;
+    last.limit.made = context.runtime.now();
+    return found;
+  }
+
+ private:
+  struct RateLimit {
+    bool is_due(const Context& context) {
+      const Time now = context.runtime.now();
+      if (now - second_began >= 1s) std::tie(second_began, asks) = std::pair(now, 0);
+      return ++asks <= kSurveysPerSecond || now - made > kSurveyLife || context.uptime() < kStartTime ||
+             context.view.get()->members.size() <= kMostHandshakes;
+    }
+
+    Time made;  // When the last survey ended.
+    Time second_began;
+    int asks = 0;
+  };
+  struct Group {
+    NodeSet nodes;
+    Writable writable;
+    RateLimit limit;
+  };
+
+  std::mutex mutex_;
+  catalog::Revision membership_ = -1;
+  RateLimit members_;
+  std::map<NodeId, Group> groups_;
+};
+
 // Waits while the controller frees deleted versions for voxels of that size. The ingest goes ahead in any
 // case.
 void await_room(const Context& context, const Writable& writable, std::uint64_t voxel_bytes) {
@@ -84,13 +144,15 @@ catalog::Layout live_nodes(const ClusterView& view, const NodeSet& group, const 
   return layout.outgrown() ? catalog::founded_on(layout.members) : layout;
 }
 
-Result<catalog::Layout> choose_layout(const Context& context, std::uint64_t voxel_bytes) {
+Result<catalog::Layout> choose_layout(const Context& context, Surveys& surveys, catalog::Revision membership,
+                                      std::uint64_t voxel_bytes) {
   while (true) {
-    const ClusterView view = MT_TRY(context.current_view());
+    const auto current = MT_TRY(surveys.view(context, membership));
+    const ClusterView& view = *current;
     const bool early = context.uptime() < kStartTime;
     const bool starting = early && !context.view.ever_verified();
     for (const NodeSet& group : groups_to_try(context, view)) {
-      const Writable writable = writable_in(context, view, group);
+      const Writable writable = surveys.writable(context, view, group);
       catalog::Layout layout = live_nodes(view, group, writable);
       const auto unregistered = [&](NodeId node) { return view.members.at(node).duty == Duty::unregistered; };
       const bool joining = early && std::ranges::any_of(group, unregistered);
@@ -110,32 +172,64 @@ std::unexpected<Error> name_taken(const std::string& name) {
   return fail(Code::conflict, "a scan named {} exists; use --replace to give it a new version", dump(name));
 }
 
-std::unexpected<Error> abandoned(const std::string& name) {
-  return fail(Code::conflict, "the ingest of {} was abandoned; start it again", dump(name));
+// Gives nothing if a row has changed meanwhile. `pending` has all that the request decides.
+// The nonce is drawn here, so that a repeated request cannot revive an ingest that has ended.
+Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, Surveys& surveys,
+                                                        Pending pending, const catalog::IngestPlan& plan) {
+  const std::string name = pending.name;
+  // A draft ends in the change that commits it, so reading in this order cannot miss that commit.
+  FoundDraft found = plan.key.empty() ? FoundDraft() : MT_TRY(find_draft(context, name, plan.key));
+  const CommitRecord commit = MT_TRY(read_name(context, name)).value.commit;
+  const std::uint64_t found_nonce = found.draft.value.nonce;
+  if (plan.shares > 1 && found.draft.exists() && commit.is_current(catalog::version_id(name, found_nonce)))
+    return catalog::PendingIngest{
+        .name = name, .nonce = found_nonce, .layout = commit.record->layout, .committed = true};
+  if (!pending.mends && commit.version == 0) MT_TRY(check_new_name(name));
+  if (!pending.mends) MT_TRY(check_unprotected(commit));
+  if (found.pending.exists()) return join_draft(context, std::move(found), commit);
+  if (commit.record && !pending.replace) return name_taken(name);
+  if (plan.must_join) return abandoned(name);
+  pending.base = commit.state();
+  if (plan.base.value_or(pending.base) != pending.base) return base_changed(name);
+
+  // A drain either sees this ingest or is seen by it.
+  const auto membership = MT_TRY(read_row<NodeId>(context.kv, key::kMembership));
+  const catalog::PendingIngest ingest{
+      .name = name,
+      .nonce = context.runtime.random(),
+      .layout = MT_TRY(choose_layout(context, surveys, membership.modified, plan.bytes)),
+      .base = pending.base,
+      .is_draft = plan.shares > 1 && !plan.key.empty()};
+  pending.nonce = ingest.nonce;
+  pending.nodes = nodes_of(ingest.layout);
+  pending.renewed_ms = context.view.clock().unix_ms(context.runtime);
+  pending.bound = ingest.is_draft || plan.base;
+  Change change = Change().require(membership);
+  if (ingest.is_draft) {  // Of shares that begin together, one wins this row and the others join it.
+    found.draft.value = {ingest.nonce, plan.shares, ingest.layout};
+    pending.draft = found.draft.key;
+    change.put(found.draft);
+  }
+  change.put(Row<Pending>{key::pending(catalog::version_id(name, ingest.nonce)), pending});
+  return MT_TRY(change.attempt(context.kv)) ? std::optional(ingest) : std::nullopt;
 }
 
-// The nonce is drawn here, so that a repeated request cannot revive an ingest that has ended.
-Result<Json> begin(const Context& context, const wire::Principal& who, const Json& in) {
+Result<Json> begin(const std::shared_ptr<Surveys>& surveys, const Context& context,
+                   const wire::Principal& who, const Json& in) {
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
-  const bool replace = in.at("replace");
-  const std::uint64_t floor = MT_TRY(read_sound_meta(context)).value.settings.version_floor;
   const auto plan = in.value("plan", catalog::IngestPlan());
-  const bool mends = plan.mends && who.role >= wire::Role::admin;
-  const CommitRecord commit = MT_TRY(read_name(context, name)).value.commit;
-  if (!mends && commit.version == 0) MT_TRY(check_new_name(name));
-  if (!mends) MT_TRY(check_unprotected(commit));
-  if (commit.record && !replace) return name_taken(name);
-  for (int attempt = 0; attempt < kSwapAttempts;
-       ++attempt) {  // A drain either sees this ingest or is seen by it.
-    const auto membership = MT_TRY(read_row<NodeId>(context.kv, key::kMembership));
-    const catalog::PendingIngest ingest{name, context.runtime.random(),
-                                        MT_TRY(choose_layout(context, plan.bytes))};
-    const Row<Pending> pending{key::pending(catalog::version_id(name, ingest.nonce)),
-                               {name, ingest.nonce, replace, nodes_of(ingest.layout), floor, mends}};
-    if (MT_TRY(Change().require(membership).put(pending).attempt(context.kv)))
-      return Json{{"ingest", ingest}};
+  if (plan.shares == 0 || plan.shares > catalog::kMostShares)
+    return fail(Code::invalid, "an ingest has 1 to {} shares", catalog::kMostShares);
+  const Pending pending{.name = name,
+                        .replace = in.at("replace"),
+                        .version_floor = MT_TRY(read_sound_meta(context)).value.settings.version_floor,
+                        .mends = plan.mends && who.role >= wire::Role::admin,
+                        .bytes = plan.bytes};
+  for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
+    if (const auto ingest = MT_TRY(try_begin(context, *surveys, pending, plan)))
+      return Json{{"ingest", *ingest}};
   }
-  return contended(key::kMembership);
+  return contended(name);
 }
 
 Result<Row<Pending>> read_pending(const Context& context, const wire::Principal& who, const Json& in) {
@@ -154,9 +248,9 @@ Result<Json> renew(RelayedKv& relay, const Context& context, const wire::Princip
     return Json::object();
   }
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
-    const auto pending = MT_TRY(read_pending(context, who, in));
+    auto pending = MT_TRY(read_pending(context, who, in));
     if (!pending.exists()) return abandoned(in.at("ingest").at("name"));
-    if (MT_TRY(Change().put(pending).attempt(context.kv))) break;
+    if (!note_renewal(context, pending.value) || MT_TRY(Change().put(pending).attempt(context.kv))) break;
   }
   return Json::object();
 }
@@ -195,6 +289,7 @@ Result<> try_commit(const Context& context, const wire::Principal& who, const Ro
                 dump(record.info.name));
   ScanEntry& entry = row.value;
   Change change = Change().require(meta);
+  MT_TRY(close_draft(context, pending.value, true, change));
   record.info.created_unix_ms = context.runtime.unix_ms();
   record.info.is_protected |= !check_unprotected(entry.commit);
   stamp_change(context, entry);
@@ -246,6 +341,7 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
   for (int attempt = 0; attempt < 4 * kSwapAttempts; ++attempt) {
     const auto pending = MT_TRY(read_pending(context, who, in));
     const ScanRow row = MT_TRY(read_name(context, name));
+    const bool lapsed = has_lapsed(context, pending.value);
     const auto& current = row.value.commit.record;
     const auto& renumbered = row.value.commit.renumbered;
     if (const auto first = std::ranges::find(renumbered, record.id(), &Numbered::id);
@@ -261,6 +357,13 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
     } else if (current && !pending.value.replace) {
       if (MT_TRY(abandon(context, pending, Change().require(row)))) return name_taken(name);
       continue;
+    } else if ((pending.value.bound || lapsed) && pending.value.base != row.value.commit.state()) {
+      if (MT_TRY(abandon(context, pending, Change().require(row)))) return base_changed(name);
+      continue;
+    } else if (lapsed && !pending.value.draft.empty()) {
+      // Nodes may have lost copies since the client confirmed them. It joins the draft anew, and asks again.
+      return fail(Code::conflict, "the ingest of {} was silent for too long before its commit; repeat it",
+                  dump(name));
     } else if (replaces && *replaces != (current ? current->info.version : 0)) {
       if (*replaces == 0) return name_taken(name);
       return fail(Code::conflict, "{} is no longer at version {}", dump(name), *replaces);
@@ -287,6 +390,7 @@ Result<bool> abandon(const Context& context, const Row<Pending>& pending, Change
   const Pending& ingest = pending.value;
   const auto meta = MT_TRY(read_sound_meta(context));
   change.require(meta).erase(pending);
+  MT_TRY(close_draft(context, ingest, false, change));
   // Its data then stays as unaccounted, and gets its name back if a record of it turns up.
   if (ingest.version_floor < meta.value.settings.version_floor) return change.attempt(context.kv);
   ScanRow row = MT_TRY(read_name(context, ingest.name));
@@ -304,7 +408,8 @@ void serve_ingests(wire::Router& router, const Context& context, RelayedKv& rela
   const auto add = [&](const char* name, auto method) {
     serve(router, name, wire::Role::ingest, wire::Lane::control, std::bind_front(method, std::cref(context)));
   };
-  add("ingest.begin", begin);
+  serve_drafts(router, context);
+  add("ingest.begin", std::bind_front(begin, std::make_shared<Surveys>()));
   add("ingest.renew", std::bind_front(renew, std::ref(relay)));
   add("ingest.commit", commit);
   add("ingest.abandon", give_up);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sim/draft_workload.h"
 #include "sim/workload.h"
 
 namespace microtome::sim {
@@ -15,8 +16,9 @@ constexpr Duration kHealTime = 120s;
 // Anything else may happen to any number at once.
 class Schedule {
  public:
-  explicit Schedule(Scheduler& scheduler)
-      : scheduler_(scheduler),
+  explicit Schedule(Scheduler& scheduler, bool drafts = false)
+      : drafts_(drafts),
+        scheduler_(scheduler),
         world_(scheduler, 4 + scheduler.below(3)),
         oracle_(world_),
         admin_(world_, {"admin", wire::Role::admin}) {}
@@ -30,6 +32,7 @@ class Schedule {
     heal();
     insist("cluster.settings", {{"lost_after_s", 6},
                                 {"abandon_after_s", 6},
+                                {"keep_drafts_s", 25},
                                 {"grace_s", 2},
                                 {"keep_deleted_s", 20 * scheduler_.below(3)}});
     scheduler_.sleep(3s);
@@ -75,6 +78,7 @@ class Schedule {
     if (!loses_catalog) world_.weather.late_request = world_.weather.lost_reply = level / 3;
     const bool restarts = scheduler_.chance(0.5);
     const Workload workload(world_, oracle_, !loses_catalog);
+    const DraftWorkload sharers(world_, oracle_, drafts_ ? 3 : 0);
     for (const Time end = scheduler_.now() + kRoundTime; scheduler_.now() < end && !oracle_.violation;) {
       scheduler_.sleep(scheduler_.between(0s, 4s));
       const NodeId node = victim();
@@ -240,6 +244,7 @@ class Schedule {
     }
   }
 
+  const bool drafts_;
   Scheduler& scheduler_;
   World world_;
   Oracle oracle_;
@@ -258,6 +263,13 @@ Outcome run_schedule(std::uint64_t seed) {
   Scheduler scheduler(seed);
   Outcome outcome;
   scheduler.run([&] { outcome = Schedule(scheduler).run(); });
+  return outcome;
+}
+
+Outcome run_schedule_with_drafts(std::uint64_t seed) {
+  Scheduler scheduler(seed);
+  Outcome outcome;
+  scheduler.run([&] { outcome = Schedule(scheduler, true).run(); });
   return outcome;
 }
 

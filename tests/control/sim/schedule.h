@@ -15,5 +15,7 @@ struct Outcome {
 };
 
 Outcome run_schedule(std::uint64_t seed);
+// The same, with clients that also save, resume and share drafts.
+Outcome run_schedule_with_drafts(std::uint64_t seed);
 
 }  // namespace microtome::sim

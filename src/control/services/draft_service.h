@@ -1,0 +1,50 @@
+// Drafts in the catalog. See catalog/drafts.h.
+#pragma once
+
+#include "catalog/drafts.h"
+#include "control/context.h"
+
+namespace microtome::control {
+
+// The row lives as long as its pending ingest. After the commit of a shared draft it stays as a receipt with
+// only the nonce, from which a repeated share learns that its work is done.
+struct DraftRow {
+  std::uint64_t nonce = 0;
+  std::uint32_t shares = 1;
+  std::optional<catalog::Layout> layout{};
+  std::uint64_t serial = 0;  // Counts the saves.
+  catalog::DraftProgress progress{};
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DraftRow, nonce, shares, layout, serial, progress)
+
+// The draft of a name that has an IngestPlan::key. Either row may be absent.
+struct FoundDraft {
+  Row<DraftRow> draft;
+  Row<Pending> pending;
+};
+Result<FoundDraft> find_draft(const Context& context, const std::string& name, const std::string& key);
+
+// Lets one more client work on a pending draft. `commit` must have been read after it. Gives nothing if the
+// rows have changed, or if the draft was of no use and has been abandoned.
+Result<std::optional<catalog::PendingIngest>> join_draft(const Context& context, FoundDraft found,
+                                                         const CommitRecord& commit);
+
+// Adds the end of the ingest's draft, if it has one, to the change that erases its pending row.
+Result<> close_draft(const Context& context, const Pending& pending, bool commits, Change& change);
+
+// Abandons the name's drafts and erases its receipts. Returns how many drafts there were.
+Result<std::size_t> remove_drafts(const Context& context, const std::string& name);
+
+// Whether its clients have been silent for so long that they must have been asleep or cut off.
+bool has_lapsed(const Context& context, const Pending& pending);
+// Notes that a client is at work on it. False if another has just done so: hundreds of shares would
+// otherwise contend for the row.
+bool note_renewal(const Context& context, Pending& pending);
+
+std::unexpected<Error> abandoned(const std::string& name);
+std::unexpected<Error> base_changed(const std::string& name);
+
+// draft.save, draft.list and draft.remove.
+void serve_drafts(wire::Router& router, const Context& context);
+
+}  // namespace microtome::control
