@@ -18,6 +18,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 - [One design of storage for repair, huge scans, edits and frames](storage-design.md)
 - [Placing cubes of extents](cubes.md)
+- [Letting the whole cluster serve a hot scan](hot-scans.md)
 - [Each version names its own nodes](placement-by-version.md)
 - [Sides and partners](partners.md)
 - [Placing single extents, or runs of four](unit-of-placement.md)
