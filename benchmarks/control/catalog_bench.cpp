@@ -7,12 +7,14 @@
 //                                           so that its next start rebuilds the catalog from them
 //   catalog_bench CLUSTER entries SCANS     writes entries straight to etcd. No node has anything of them
 //   catalog_bench CLUSTER cube NAME SIDE    plants a blank scan of SIDE³ voxels in a stopped cluster
+//   catalog_bench CLUSTER slices NAME...    times slices of 2,048² that go to such scans in turn
 //   catalog_bench CLUSTER find SCANS        times opens, searches and pages of the list
 //   catalog_bench CLUSTER time SCANS        the same, with status, the whole list and the nodes' CPU at rest
 //   catalog_bench CLUSTER rush SCANS        400 new clients, which know three seeds, each open ten scans
 #include <algorithm>
 #include <atomic>
 #include <latch>
+#include <random>
 #include <thread>
 
 #include "../store/planting.h"
@@ -274,6 +276,36 @@ void time_all(const ClientConfig& config, std::uint32_t scans) {
              }));
 }
 
+// Each slice enters new extents, so none is served from what the last one left in a cache.
+void time_slices(const ClientConfig& config, std::span<const std::string> names) {
+  constexpr std::uint32_t kSide = 2048;
+  constexpr std::size_t kSlices = 36;
+  const auto client = must(Client::connect(config));
+  const std::uint32_t voxels = must(client->open(names[0])).volume.dims[0];
+  std::mt19937 random(std::random_device{}());
+  const auto cut = [&](const std::string& name, const Vec3& origin, std::size_t normal) {
+    SliceRequest request{.origin = origin, .u = {}, .v = {}, .width = kSide, .height = kSide};
+    request.u.at(normal == 0 ? 1 : 0) = request.v.at(normal == 2 ? 1 : 2) = 1;
+    return time_ms([&] { must(client->slice(name, request)); });
+  };
+  for (const std::string& name : names) fmt::print("first slice: {:.1f} ms\n", cut(name, {}, 2));
+  for (const bool jumps : {true, false}) {
+    for (std::size_t normal = 0; normal < 3; ++normal) {
+      std::vector<Vec3> origins(names.size());
+      std::vector<double> times_ms;
+      for (std::size_t slice = 0; slice < kSlices; ++slice) {
+        Vec3& origin = origins[slice % names.size()];
+        if (jumps || slice < names.size())
+          std::ranges::generate(origin, [&] { return random() % (voxels - kSide); });
+        origin.at(normal) =
+            jumps ? static_cast<double>(random() % voxels) : origin.at(normal) + geometry::kExtentStep;
+        times_ms.push_back(cut(names[slice % names.size()], origin, normal));
+      }
+      print_spread(fmt::format("{} along {}", jumps ? "jumps" : "scrubs", "xyz"[normal]).c_str(), times_ms);
+    }
+  }
+}
+
 void rush(ClientConfig config, std::uint32_t scans) {
   config.seeds.resize(3);
   std::latch ready(kCrowd);
@@ -318,6 +350,8 @@ int main(int argc, char** argv) try {
     microtome::fill(config, 0, std::stoul(words.at(2)), 1024);
   } else if (words.at(1) == "entries") {
     microtome::plant_entries(words.at(0), std::stoul(words.at(2)));
+  } else if (words.at(1) == "slices") {
+    microtome::time_slices(config, std::span(words).subspan(2));
   } else if (words.at(1) == "find") {
     microtome::time_finding(config, std::stoul(words.at(2)));
   } else if (words.at(1) == "rush") {
