@@ -18,6 +18,7 @@ constexpr Duration kStartTick = 20ms;
 constexpr Duration kAuditTime = 10s;
 constexpr Duration kIsolationTime = 5s;
 constexpr std::size_t kViewsPerHeartbeat = 64;
+constexpr std::size_t kLargeCatalog = 1024;  // Names. `status` waits for their load, rather than repeat it.
 constexpr std::size_t kDropsPerTransaction = 60;
 constexpr int kCrewSize = 4;  // So many versions are copied at once, each by all of its nodes.
 
@@ -109,6 +110,8 @@ Result<PageEnd> Controller::page_end(const Search& search) {
 }
 
 Result<Json> Controller::report(const LiveNodes& live) {
+  const std::size_t subjects = audit_.with([](const Mirror& mirror) { return mirror.scans.size(); });
+  if (!loaded_ && subjects >= kLargeCatalog) return Json{{"loading", subjects}};
   MT_TRY(confirm_term());
   const std::uint64_t epoch = context_.kv.epoch();
   MT_TRY(compare_commits(live));

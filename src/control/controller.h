@@ -20,7 +20,8 @@ class Controller {
   Controller(const Controller&) = delete;
   Controller& operator=(const Controller&) = delete;
 
-  // The catalog's state, a Tally and the progress of repair, given which nodes have just answered.
+  // The catalog's state, a Tally and the progress of repair, given which nodes have just answered. While a
+  // large catalog is being read, it has only `loading`, the count so far.
   Result<Json> report(const LiveNodes& live);
   // Confirms that the catalog has forgotten nothing, and gives the names' ranks. It fails unless
   // that was proved in this term, and the catalog has run without a break since.

@@ -89,7 +89,7 @@ CommitStore::CommitStore(wire::Router& router, store::Store& store, VersionRecor
     // A catalog that has gone back lacks the latest change. So a survey finds that out even if all of the
     // name's metadata replicas have lost their disks.
     if (const auto latest = records_.latest()) std::ignore = offer(*latest, false);
-    return with_members(list(in.value("prefix", ""), in.at("after")), *view_.get(), in);
+    return with_members(list(in), *view_.get(), in);
   });
   serve(router, "marker.get", role, Lane::bulk,
         [this](const auto&, const Json& in) { return get(in.at("names")); });
@@ -202,11 +202,14 @@ RankPage CommitStore::ranks(const std::vector<std::string>& names) {
   return page;
 }
 
-RankPage CommitStore::list(const std::string& prefix, const std::string& after) {
+RankPage CommitStore::list(const NameRange& names) {
   RankPage page;
   const std::scoped_lock lock(mutex_);
-  auto next = after < prefix ? kept_.lower_bound(prefix) : kept_.upper_bound(after);
-  const auto in_range = [&] { return next != kept_.end() && next->first.starts_with(prefix); };
+  auto next = names.after < names.prefix ? kept_.lower_bound(names.prefix) : kept_.upper_bound(names.after);
+  const auto in_range = [&] {
+    return next != kept_.end() && next->first.starts_with(names.prefix) &&
+           (names.last.empty() || next->first <= names.last);
+  };
   for (; in_range() && page.ranks.size() < kPageCommitRecords; ++next)
     page.ranks[next->first] = next->second.rank;
   page.more = in_range();

@@ -9,6 +9,14 @@
 
 namespace microtome::control {
 
+// The names that start with `prefix` and come after `after`, up to `last` unless that is empty.
+struct NameRange {
+  std::string prefix{};
+  std::string after{};
+  std::string last{};
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NameRange, prefix, after, last)
+
 // One page of a node's commit records.
 struct RankPage {
   std::map<std::string, Rank> ranks;
@@ -78,7 +86,7 @@ class CommitStore {
   void note_spared(const Paths& unread);
   Result<> fence_off(const Fence& more);
   RankPage ranks(const std::vector<std::string>& names);
-  RankPage list(const std::string& prefix, const std::string& after);
+  RankPage list(const NameRange& names);
   Json get(const std::vector<std::string>& names);
 
   store::Store& store_;

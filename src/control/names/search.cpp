@@ -102,7 +102,8 @@ Result<Found> find_names(const Context& context, const Search& search, const Sel
   const bool unbroken = runs && etcd_ran_continuously(context, runs->value, kRunsTime);
   if (!unbroken) {
     const auto assurance = seek_assurance(context, {});
-    if (!assurance || assurance->epoch != epoch) MT_TRY(check_names(context, search.prefix, search.after));
+    const NameRange page{search.prefix, search.after, found.more ? found.rows.back().value.commit.name : ""};
+    if (!assurance || assurance->epoch != epoch) MT_TRY(check_names(context, page));
   }
   // A damaged entry may have been deleted meanwhile.
   if (MT_TRY(read_sound_meta(context)).modified != meta.modified)

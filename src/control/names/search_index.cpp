@@ -23,11 +23,13 @@ class Column {
     if (const std::uint8_t old = std::exchange(numbers_[row], 0);
         old != 0 && std::ranges::count(numbers_, old) == 0)
       forget(old);
+    // Names and UIDs differ at their ends, and comparing one byte there spares most full comparisons.
+    const auto matches = [&](std::string_view known) {
+      return known.size() == text.size() && (text.empty() || known.back() == text.back()) && known == text;
+    };
     std::size_t number = 0;
-    while (number < ends_.size() && value(number) != text) ++number;
-    if (number == ends_.size()) ends_.push_back(texts_.append(text).size());
-    MT_CHECK(number <= kMaxRows);
-    numbers_[row] = number;
+    while (number < ends_.size() && !matches(value(number))) ++number;
+    numbers_[row] = number < ends_.size() ? number : add(text);
   }
 
   [[nodiscard]] std::string_view get(std::size_t row) const { return value(numbers_[row]); }
@@ -51,7 +53,12 @@ class Column {
 
   [[nodiscard]] Column part(std::size_t first, std::size_t end) const {
     Column part(end - first);
-    for (std::size_t row = first; row < end; ++row) part.set(row - first, get(row));
+    std::array<std::uint8_t, kMaxRows + 1> renumbered{};
+    for (std::size_t row = first; row < end; ++row) {
+      const std::uint8_t old = numbers_[row];
+      if (old != 0 && renumbered.at(old) == 0) renumbered.at(old) = part.add(value(old));
+      part.numbers_[row - first] = renumbered.at(old);
+    }
     part.texts_.shrink_to_fit();
     part.ends_.shrink_to_fit();
     return part;
@@ -61,6 +68,12 @@ class Column {
   [[nodiscard]] std::string_view value(std::size_t number) const {
     const std::uint32_t start = number == 0 ? 0 : ends_[number - 1];
     return std::string_view(texts_).substr(start, ends_[number] - start);
+  }
+
+  std::uint8_t add(std::string_view text) {
+    MT_CHECK(ends_.size() <= kMaxRows);
+    ends_.push_back(texts_.append(text).size());
+    return ends_.size() - 1;
   }
 
   void forget(std::uint8_t number) {

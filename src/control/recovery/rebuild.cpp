@@ -240,15 +240,16 @@ std::unexpected<Error> too_silent(const ClusterView& view, const NodeSet& nodes)
               fmt::join(nodes, ", "));
 }
 
-Survey survey_commits(const Context& context, const NodeSet& nodes, const std::string& prefix,
-                      const std::string& after) {
+Survey survey_commits(const Context& context, const NodeSet& nodes, const NameRange& names) {
   const auto view = context.view.get();
   auto calls = context.calls();
-  const auto ask = [&](NodeId node, const std::string& last) {
-    calls.start(view->peer(node), "marker.list",
-                {{"prefix", prefix}, {"after", last}, {"nodes", view->members.size()}}, kCallTime);
+  const auto ask = [&](NodeId node, const std::string& after) {
+    calls.start(
+        view->peer(node), "marker.list",
+        {{"prefix", names.prefix}, {"after", after}, {"last", names.last}, {"nodes", view->members.size()}},
+        kCallTime);
   };
-  for (const NodeId node : nodes) ask(node, after);
+  for (const NodeId node : nodes) ask(node, names.after);
   Survey survey;
   while (const auto answer = calls.next()) {
     auto page = Context::reply_as<RankPage>(*answer);
@@ -288,12 +289,12 @@ Result<RebuildReport> rebuild(const Context& context, bool force) {
   return contended("the catalog");
 }
 
-Result<> check_names(const Context& context, const std::string& prefix, const std::string& after) {
+Result<> check_names(const Context& context, const NameRange& names) {
   MT_TRY(context.read_members());
   NodeSet live;  // A frozen node is passed over sooner than a survey would give up on it.
   for (const auto& [node, vitals] : context.probe(context.view.get()->nodes(), "node.ping"))
     live.insert(node);
-  const Survey survey = survey_commits(context, live, prefix, after);
+  const Survey survey = survey_commits(context, live, names);
   if (const auto stale = MT_TRY(find_stale(context, survey)); !stale.empty())
     return raise_behind(context, stale.begin()->first);
   if (const NodeSet silent = silent_nodes(*context.view.get(), survey, false); silent.size() > 1)

@@ -2,15 +2,14 @@
 #pragma once
 
 #include "control/context.h"
+#include "control/names/commit_store.h"
 
 namespace microtome::control {
 
 using Survey = std::map<NodeId, std::map<std::string, Rank>>;
 
-// The ranks of the commit records on each of the nodes that answer, for names with `prefix` that come after
-// `after`.
-Survey survey_commits(const Context& context, const NodeSet& nodes, const std::string& prefix = "",
-                      const std::string& after = "");
+// The ranks of the commit records on each of the nodes that answer.
+Survey survey_commits(const Context& context, const NodeSet& nodes, const NameRange& names = {});
 
 // Fetches the newest surveyed commit record of each name that `wanted` accepts, as an entry with its metadata
 // replicas.
@@ -36,7 +35,7 @@ std::unexpected<Error> too_silent(const ClusterView& view, const NodeSet& nodes)
 Result<RebuildReport> rebuild(const Context& context, bool force);
 
 // Fails as `unavailable` unless the commit records of all witnesses but one agree with the catalog, for the
-// names that start with `prefix` and come after `after`.
-Result<> check_names(const Context& context, const std::string& prefix, const std::string& after);
+// names in the range.
+Result<> check_names(const Context& context, const NameRange& names);
 
 }  // namespace microtome::control

@@ -51,7 +51,7 @@ void note_stored(Mirror& mirror, const std::string& subject, const ScanState& sc
 
 // `record` is null for a tombstone.
 void place(Mirror& mirror, const std::string& subject, const catalog::ScanRecord* record,
-           const Whereabouts& where, Time now) {
+           const Whereabouts& where, Time now, const catalog::Placement* placement = nullptr) {
   ScanState& scan = mirror.scans[subject];
   const auto layout = record != nullptr ? share(mirror.layouts, record->layout) : nullptr;
   const VersionId id = record != nullptr ? record->id() : 0;
@@ -65,7 +65,9 @@ void place(Mirror& mirror, const std::string& subject, const catalog::ScanRecord
   scan.target = where.target ? share(mirror.layouts, *where.target) : nullptr;
   scan.strays.assign(where.strays.begin(), where.strays.end());
   if (placed_anew) {
-    scan.holders = record != nullptr ? record->placement()->nodes() : std::vector<NodeId>();
+    scan.holders.clear();
+    if (record != nullptr)
+      scan.holders = placement != nullptr ? placement->nodes() : record->placement()->nodes();
     scan.missing.clear();
     scan.spares.clear();
     scan.stall.reset();
@@ -147,7 +149,7 @@ Result<> Mirror::apply(const catalog::Entry& entry, Time now) {
   return {};
 }
 
-void Mirror::apply_scan(const ScanEntry& entry, Time now) {
+void Mirror::apply_scan(const ScanEntry& entry, Time now, const catalog::Placement* placement) {
   const CommitRecord& commit = entry.commit;
   ScanState& scan = scans[commit.name];
   scan.replicated = entry.replicated && !commit.renaming();
@@ -161,7 +163,8 @@ void Mirror::apply_scan(const ScanEntry& entry, Time now) {
     scan.rebalance_refused = false;
   }
   scan.rebalance = entry.wants_rebalance();
-  place(*this, commit.name, commit.record ? &*commit.record : nullptr, {entry.target, entry.strays}, now);
+  place(*this, commit.name, commit.record ? &*commit.record : nullptr, {entry.target, entry.strays}, now,
+        placement);
   if (std::exchange(scan.rank, commit.rank()).layout_epoch != commit.rank().layout_epoch)
     reaudit(commit.name);
   place_deleted(*this, entry, now);

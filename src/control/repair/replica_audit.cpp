@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/parallel.h"
 #include "control/kv/seal.h"
 #include "control/recovery/rebuild.h"
 
@@ -12,6 +13,8 @@ namespace {
 
 constexpr std::size_t kBatchScans = 256;
 constexpr std::size_t kScansAtOnce = 8192;  // Under the lock.
+constexpr std::size_t kLoadedAtOnce = 1024;
+constexpr std::size_t kLoadThreads = 4;
 
 // Returns whether the scan needs looking at.
 bool note_count(std::map<NodeId, std::uint32_t>& counts, NodeId node, std::uint32_t count) {
@@ -27,19 +30,61 @@ Result<> ReplicaAudit::load(catalog::Revision revision) {
     const std::scoped_lock lock(mutex_);
     if (const auto applied = mirror_.apply(entry, context_.runtime.now()); !applied)
       spdlog::error("{}", applied.error().message);
-    // An earlier release's entry is replicated again, which compares it with its commit records and adds its
-    // checksum.
-    if (entry.key.starts_with(key::kScans) && !is_sealed(entry.value)) {
-      const auto scan = mirror_.scans.find(entry.key.substr(key::scan("").size()));
-      if (scan != mirror_.scans.end()) scan->second.commit_lost = true;
-    }
     return true;
   };
   MT_TRY(scan_range(context_.kv, {key::kMeta}, Freshness::linearizable, apply));
-  for (const char* prefix : {key::kMembers, key::kDecisions, key::kPending, key::kScans, key::kGarbage}) {
+  for (const char* prefix : {key::kMembers, key::kDecisions, key::kPending})
     MT_TRY(scan_range(context_.kv, catalog::Range::under(prefix), Freshness::linearizable, apply));
-  }
+  MT_TRY(load_scans());
+  return scan_range(context_.kv, catalog::Range::under(key::kGarbage), Freshness::linearizable, apply);
+}
+
+// Repair waits for the load, so one batch is taken in while the next is read.
+Result<> ReplicaAudit::load_scans() {
+  std::vector<catalog::Entry> batch;
+  std::future<void> taking_in;
+  const auto wait = [&] {
+    if (taking_in.valid()) taking_in.get();
+  };
+  MT_TRY(scan_range(context_.kv, catalog::Range::under(key::kScans), Freshness::linearizable,
+                    [&](const catalog::Entry& entry) {
+                      batch.push_back(entry);
+                      if (batch.size() < kLoadedAtOnce) return true;
+                      wait();
+                      taking_in = std::async(std::launch::async, &ReplicaAudit::take_in_scans, this,
+                                             std::exchange(batch, {}), context_.runtime.now());
+                      return true;
+                    }));
+  wait();
+  take_in_scans(batch, context_.runtime.now());
   return {};
+}
+
+void ReplicaAudit::take_in_scans(const std::vector<catalog::Entry>& entries, Time now) {
+  std::vector<Result<Row<ScanEntry>>> rows(entries.size());
+  std::vector<std::shared_ptr<const catalog::Placement>> placements(entries.size());
+  const auto prepare = [&](std::size_t k) -> Result<> {
+    rows[k] = parse_row<ScanEntry>(entries[k]);
+    if (!rows[k]) return {};
+    if (const auto& record = rows[k]->value.commit.record) placements[k] = record->placement();
+    return {};
+  };
+  if (entries.size() == kLoadedAtOnce) {
+    std::ignore = parallel_for(entries.size(), kLoadThreads, prepare);
+  } else {
+    for (std::size_t k = 0; k < entries.size(); ++k) std::ignore = prepare(k);
+  }
+  const std::scoped_lock lock(mutex_);
+  for (std::size_t k = 0; k < entries.size(); ++k) {
+    if (!rows[k]) {
+      spdlog::error("{}", rows[k].error().message);
+      continue;
+    }
+    mirror_.apply_scan(rows[k]->value, now, placements[k].get());
+    // An earlier release's entry is replicated again, which compares it with its commit records and adds its
+    // checksum.
+    if (!is_sealed(entries[k].value)) mirror_.scan(rows[k]->value.commit.name).commit_lost = true;
+  }
 }
 
 Result<> ReplicaAudit::load_commits(const NodeSet& nodes) {

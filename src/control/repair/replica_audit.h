@@ -82,6 +82,8 @@ class ReplicaAudit {
     AuditRequest request;
   };
 
+  Result<> load_scans();
+  void take_in_scans(const std::vector<catalog::Entry>& entries, Time now);
   // Absent once the node has been audited up to `goal`.
   std::optional<Batch> next_batch(NodeId node, std::uint64_t goal);
   void record(NodeId node, const Batch& batch, const AuditReply& reply);

@@ -14,6 +14,7 @@ namespace microtome::control {
 namespace {
 
 constexpr Duration kReportTime = 15s;
+constexpr Duration kLoadPoll = 250ms;
 constexpr std::uint64_t kRetrySpreadMs = 100;
 
 // Without a controller this node reads what it can: the catalog, a stale copy of it, or the commit records.
@@ -42,12 +43,17 @@ NodeId find_controller(const Context& context) {
 }
 
 Result<Json> report(const Context& context, const LiveNodes& live) {
-  if (const NodeId controller = find_controller(context); live.contains(controller)) {
+  const NodeId controller = find_controller(context);
+  Json loaded;
+  for (Time advanced = context.runtime.now();
+       live.contains(controller) && context.runtime.now() < advanced + kReportTime;) {
     auto replies = context.ask({controller}, "controller.report", {{"live", live}}, kReportTime);
-    if (!replies.empty()) {
-      replies[controller]["controller"] = controller;
-      return std::move(replies[controller]);
-    }
+    if (replies.empty()) break;
+    Json& reply = replies[controller];
+    reply["controller"] = controller;
+    if (!reply.contains("loading")) return std::move(reply);
+    if (std::exchange(loaded, reply["loading"]) != reply["loading"]) advanced = context.runtime.now();
+    context.runtime.sleep(kLoadPoll);
   }
   return own_report(context, live);
 }
