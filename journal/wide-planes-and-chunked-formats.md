@@ -27,7 +27,11 @@ lossy 5,000² slice, the bands gave the same bytes as imagecodecs gives for the 
 | Deflated strips | 17.9, 18.4 | 5.3, 9.6 |
 | 512² tiles in zstd | 14.3, 15.9 | 5.3, 9.3 |
 
-The client's peak memory rose from 0.34 GB to 0.73 GB, within its budget of 1 GB.
+The client's peak memory rose from 0.34 GB to 0.73 GB, within its budget of 1 GB. Eight planes of 20,000² took 0.41 GB uncompressed, and 0.31 GB in tiles.
+
+**A wrong guess.** An untiled 20,000² JPEG 2000 slice was expected to cost its code and one band. Two of them took 2.2 GB. OpenJPEG describes the whole
+tile in small allocations, and each thread's heap kept its peak: with one arena the run took 0.55 GB. Returning free pages after each such band gives 0.65 GB. It
+doubles the system time, and the run took 78 s against 75. That is only 20 MB/s, so such a stack needs `--share`.
 
 **What still spools.** The coarser levels are built from rings of whole planes, which take about 15 GB of temporary space at 20,000², and pass a seventh of the
 voxels. Visiting slabs eight layers deep, row by row, would keep them in 300 MB, for 3% of repeated reads. But a tiled source would then need eight times the spool.

@@ -1,4 +1,5 @@
 // A folder with a numbered PNG, BMP, JPEG or JPEG 2000 file for each slice.
+#include "base/heap.h"
 #include "base/parallel.h"
 #include "formats/dense.h"
 #include "formats/numbering/folder.h"
@@ -105,6 +106,9 @@ Result<Bytes> decode_pixels(const File& file, const Box& box) {
   pixels.resize(box.voxels() * raster.samples * raster.sample_bytes);
   const Precision found =
       MT_TRY(naming(file.path, decode_jpeg_2000_part({file.bytes, read}, raster, box, pixels.span())));
+  // OpenJPEG describes a whole tile in small allocations, which each thread's heap would keep.
+  if (file.tile && std::size_t{(*file.tile)[0]} * (*file.tile)[1] > kMostBandPixels)
+    std::ignore = tidy_heap();
   if (found.ybr == true) to_rgb(raster, pixels.span());
   return pixels;
 }
