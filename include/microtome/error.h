@@ -22,6 +22,7 @@ enum class Code : std::uint8_t {
 struct Error {
   Code code = Code::internal;
   std::string message;  // One line that names the cause.
+  int os_error = 0;     // The errno, if a system call of this process failed. Otherwise 0.
 };
 
 // Expected failures are values. No function of the library throws for them.

@@ -21,7 +21,9 @@ Code parse_code(std::string_view name) {
 }
 
 std::unexpected<Error> fail_errno(Code code, std::string_view what) {
-  return fail(code, "{}: {}", what, std::generic_category().message(errno));
+  const int number = errno;
+  return std::unexpected(
+      Error{code, fmt::format("{}: {}", what, std::generic_category().message(number)), number});
 }
 
 void broken_invariant(const char* condition, std::source_location where) {

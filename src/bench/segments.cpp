@@ -1,6 +1,6 @@
 #include "bench/segments.h"
 
-#include "store/format.h"
+#include "store/freed.h"
 
 namespace microtome::bench {
 namespace {
@@ -14,12 +14,16 @@ void visit_segment(const Path& file, const std::function<void(const StoredBlob&)
   if (content.size() < name->record_bytes + name->tail_bytes()) return;
   const ByteView bytes = bytes_of(content);
   const auto index = store::parse_tail(*name, bytes.subspan(name->record_bytes, name->tail_bytes()));
-  if (!index) return;
+  const auto freed =
+      store::parse_freed_lists(*name, bytes.subspan(std::min(bytes.size(), name->freed_offset())));
+  if (!index || !freed) return;
   std::uint64_t offset = 0;
   for (const auto [extent, blob_bytes] : *index) {
     const ByteView record = bytes.subspan(offset, store::kChecksumBytes + blob_bytes);
-    visit({file, offset, name->version, extent,
-           store::parse_record(name->version, extent, record).has_value()});
+    if (!freed->contains(offset)) {
+      visit({file, offset, name->version, extent,
+             store::parse_record(name->version, extent, record).has_value()});
+    }
     offset += record.size();
   }
 }

@@ -90,8 +90,12 @@ class Disk {
   Result<> publish(Draft& draft, const SegmentName& name);
   Result<> remove(std::span<const SegmentPtr> segments);  // Of these, the ones that it has and can remove.
   Result<> remove(const SegmentPtr& segment) { return remove({&segment, 1}); }
-  // Frees the segment's records before that offset, or at least their whole blocks.
-  Result<> release_start(const SegmentPtr& segment, std::uint64_t offset);
+  // Durably lists the ranges of records as freed, and then gives their whole blocks back to the file system.
+  // It also finishes an earlier call that was cut short.
+  Result<> free_records(const SegmentPtr& segment, std::vector<ByteRange> ranges);
+  // Tells the inventory which of the segment's records are freed. Call it whenever its file has been opened.
+  // If it fails, any record may be.
+  Result<FreedRanges> read_freed_lists(const SegmentPtr& segment, const std::shared_ptr<File>& file);
   // Replaces a small file atomically and durably. On a full disk it draws on the reserve.
   Result<> write_note(const Path& path, const Note& note);
   // Not durably. Its space goes to the reserve, if that is short.

@@ -6,6 +6,7 @@ namespace microtome::store {
 namespace {
 
 constexpr std::uint64_t kMaxNoteBytes = 4 * kMiB;
+constexpr std::uint64_t kMaxFreedListBytes = 64 * kMiB;
 constexpr std::size_t kMostSavedFlaws = 100'000;  // So many fit in a note. The scrub finds any others again.
 
 using FlawsByFile = std::map<std::string, std::vector<Part>>;
@@ -89,12 +90,50 @@ Result<> Disk::remove(std::span<const SegmentPtr> segments) {
   return removed;
 }
 
-Result<> Disk::release_start(const SegmentPtr& segment, std::uint64_t offset) {
-  const std::uint64_t bytes = block_floor(offset);
-  const std::lock_guard lock(mutex_);
-  if (bytes == 0 || !segment->usable()) return {};
-  MT_TRY(files_.release_start(path_of(segment->name), bytes));
-  context_.inventory.note_released(*segment, bytes);
+Result<FreedRanges> Disk::read_freed_lists(const SegmentPtr& segment, const std::shared_ptr<File>& file) {
+  const SegmentName& name = segment->name;
+  FreedRanges freed;
+  if (const std::uint64_t offset = name.freed_offset(); file->size_when_opened() > offset) {
+    const std::uint64_t bytes = file->size_when_opened() - offset;
+    if (bytes > kMaxFreedListBytes) return fail(Code::damaged, "it is longer than its name says");
+    Operation read{.file = file, .offset = offset};
+    read.disk = number_;
+    read.priority = Priority::slice;  // A first read of the version waits for it.
+    read.bytes = block_ceil(bytes);
+    context_.io.run({&read, 1});
+    observe(read);
+    if (read.late || std::cmp_less(read.result, bytes))
+      return fail(Code::damaged, "its list of freed records could not be read");
+    freed = MT_TRY(parse_freed_lists(name, read.data().first(bytes)));
+  }
+  if (const ByteRange start{0, std::min(file->released_bytes(), name.record_bytes)}; start.end > 0)
+    freed.add({&start, 1});
+  context_.inventory.note_freed(*segment, freed.ranges());
+  return freed;
+}
+
+// The lists are read afresh, since the file may have been restored from a backup that lacks some.
+Result<> Disk::free_records(const SegmentPtr& segment, std::vector<ByteRange> ranges) {
+  const Path path = path_of(segment->name);
+  const auto file = MT_TRY(files_.open(path));
+  FreedRanges freed = MT_TRY(read_freed_lists(segment, file));
+  std::erase_if(ranges, [&](const ByteRange& range) { return freed.contains(range.begin); });
+  const Bytes list = ranges.empty() ? Bytes() : encode_freed_list(segment->name, ranges);
+  const std::uint64_t start = segment->name.freed_offset();
+  const std::uint64_t end = std::max(block_ceil(file->size_when_opened()), start);
+  if (end + list.size() - start > kMaxFreedListBytes || !segment->usable())
+    return fail(Code::unavailable, "{} takes no more lists of freed records", path.string());
+  MT_TRY(
+      files_.punch_holes(path, std::array{ByteRange{end, end + kBlockBytes}}));  // Past the end, as a trial.
+  // Even with nothing to add, a list that a killed process left must be synced before its holes are punched.
+  if (auto appended = files_.append(path, end, list.view()); !appended) {
+    observe(appended.error());
+    return appended;
+  }
+  context_.inventory.note_freed(*segment, ranges);
+  freed.add(ranges);
+  MT_TRY(files_.punch_holes(path, freed.holes()));
+  check_space();
   return {};
 }
 

@@ -1,37 +1,10 @@
 #include "store/disk_list.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <set>
 #include <utility>
 
-#include "store/file_system.h"
-#include "store/format.h"
-
 namespace microtome::store {
-
-std::vector<LabelledDisk> labelled_neighbours(std::span<const Path> disks, const std::string& cluster_id,
-                                              NodeId node) {
-  std::set<Path> parents;
-  for (const Path& disk : disks) parents.insert((disk / "..").lexically_normal());
-  std::vector<LabelledDisk> found;
-  for (const Path& parent : parents) {
-    for (const std::string& name : FileSystem::real()->list(parent).value_or(std::vector<std::string>())) {
-      const Path file = parent / name / "label";
-      struct stat about{};
-      // Anything may lie there, so only a small file of the node's own user counts.
-      if (::lstat(file.c_str(), &about) != 0 || !S_ISREG(about.st_mode) || about.st_uid != ::geteuid() ||
-          std::cmp_greater(about.st_size, kMiB))
-        continue;
-      const auto label = parse_label(bytes_of(read_file(file).value_or("")));
-      if (label && label->cluster_id == cluster_id && label->node == node)
-        found.push_back({parent / name, label->disk_id, label->disks});
-    }
-  }
-  return found;
-}
 
 DiskList latest_list(const DiskList& given, std::span<const LabelledDisk> disks) {
   // A list that has taken in other paths keeps its stamp.

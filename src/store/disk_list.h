@@ -30,11 +30,6 @@ struct LabelledDisk {
   DiskList list;
 };
 
-// This node's labelled folders among the siblings of `disks`. A restored node's own disks may all be blank,
-// or have been dropped, and then only the others have the later list. It waits for any folder that hangs.
-std::vector<LabelledDisk> labelled_neighbours(std::span<const Path> disks, const std::string& cluster_id,
-                                              NodeId node);
-
 // The latest of `given` and the lists in the labels.
 DiskList latest_list(const DiskList& given, std::span<const LabelledDisk> disks);
 

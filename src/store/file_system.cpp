@@ -96,11 +96,24 @@ class RealFileSystem final : public FileSystem {
   Result<std::shared_ptr<File>> open_reserved(const Path& path) override {
     return open_file(path, O_RDWR | O_NOFOLLOW);
   }
-  Result<> release_start(const Path& path, std::uint64_t bytes) override {
+  Result<> append(const Path& path, std::uint64_t offset, ByteView bytes) override {
+    const Fd file(::open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
+    const off_t size = file ? ::lseek(file.get(), 0, SEEK_END) : -1;
+    if (size < 0) return file_error(errno, path);
+    if (std::cmp_greater(size, offset)) return file_error(EEXIST, path);
+    const ssize_t count = ::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (count == std::ssize(bytes)) return check(::fdatasync(file.get()), path);
+    const auto error = file_error(count < 0 ? errno : ENOSPC, path);
+    MT_TRY(check(::ftruncate(file.get(), size), path));  // A part of the bytes would look like damage.
+    return error;
+  }
+  Result<> punch_holes(const Path& path, std::span<const ByteRange> holes) override {
     const Fd file(::open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
     constexpr int kMode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
     if (!file) return file_error(errno, path);
-    MT_TRY(check(::fallocate(file.get(), kMode, 0, static_cast<off_t>(bytes)), path));
+    for (const auto [begin, end] : holes)
+      MT_TRY(check(::fallocate(file.get(), kMode, static_cast<off_t>(begin), static_cast<off_t>(end - begin)),
+                   path));
     return check(::fsync(file.get()), path);  // A journal may keep freed space until it is committed.
   }
   Result<> rename(const Path& from, const Path& to) override {

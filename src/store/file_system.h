@@ -23,6 +23,12 @@ inline constexpr std::size_t kBlockBytes = 4096;
 constexpr std::uint64_t block_floor(std::uint64_t bytes) { return bytes / kBlockBytes * kBlockBytes; }
 constexpr std::uint64_t block_ceil(std::uint64_t bytes) { return block_floor(bytes + kBlockBytes - 1); }
 
+struct ByteRange {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+  bool operator==(const ByteRange&) const = default;
+};
+
 // The wait for a silent disk is counted in this many looks, so that a pause of the process counts as one.
 inline constexpr int kLooksBeforeHung = 10;
 
@@ -36,7 +42,7 @@ class File {
   [[nodiscard]] virtual std::uint64_t size_when_opened() const = 0;
   // Tells it from other files, and from what it was before a change.
   [[nodiscard]] virtual std::uint64_t stamp_when_opened() const = 0;
-  // The length of the hole at its start when it was opened. See `FileSystem::release_start`.
+  // The length of the hole at its start when it was opened. Release 0.4 freed records that way.
   [[nodiscard]] virtual std::uint64_t released_bytes() const = 0;
   // For asynchronous I/O. -1 if the file is in memory, where `read` and `write` never wait.
   [[nodiscard]] virtual int descriptor() const = 0;
@@ -66,8 +72,10 @@ class FileSystem {
   virtual Result<std::shared_ptr<File>> create(const Path& path) = 0;
   // Opens a file that `reserve` made, for writing.
   virtual Result<std::shared_ptr<File>> open_reserved(const Path& path) = 0;
-  // Frees the space of the file's first bytes, which then read as zeros. Not every file system can.
-  virtual Result<> release_start(const Path& path, std::uint64_t bytes) = 0;
+  // Writes the bytes at `offset`, which is at or past the file's end, and syncs the file.
+  virtual Result<> append(const Path& path, std::uint64_t offset, ByteView bytes) = 0;
+  // Frees the space of the ranges, which then read as zeros. Not every file system can.
+  virtual Result<> punch_holes(const Path& path, std::span<const ByteRange> holes) = 0;
   virtual Result<> rename(const Path& from, const Path& to) = 0;
   // Swaps two files' names in one step. Not every file system can.
   virtual Result<> exchange(const Path& one, const Path& other) = 0;

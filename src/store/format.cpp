@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "store/file_system.h"
+
 namespace microtome::store {
 namespace {
 
@@ -69,6 +71,11 @@ std::string SegmentName::text() const {
 }
 
 std::uint64_t SegmentName::tail_bytes() const { return blobs * sizeof(IndexEntry) + kFooterBytes; }
+
+// A large segment may have a table of its index's pages after the footer.
+std::uint64_t SegmentName::freed_offset() const {
+  return block_ceil(record_bytes + tail_bytes() + (blobs > 4096 ? (blobs / 4) + 256 : 0));
+}
 
 std::uint32_t crc32c(ByteView bytes, std::uint32_t crc) {
   auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));

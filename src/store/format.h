@@ -27,6 +27,8 @@ struct SegmentName {
   [[nodiscard]] std::string text() const;
   // The tail follows the records. It is the index and a footer.
   [[nodiscard]] std::uint64_t tail_bytes() const;
+  // Where the lists of freed ranges begin, if the file has any. See freed.h.
+  [[nodiscard]] std::uint64_t freed_offset() const;
   auto operator<=>(const SegmentName&) const = default;
 };
 

@@ -61,7 +61,7 @@ std::vector<SegmentPtr> read_indexes(Context& context, Disks& disks, const std::
   index.entries.reserve(index.entries.size() + blobs);
   for (std::size_t i = 0; i < opened.size(); ++i) {
     Index::Source& source = opened[i];
-    if (const auto entries = check_tail(context, disks, source.segment, tails[i])) {
+    if (const auto entries = check_tail(context, disks, source, tails[i])) {
       add_entries(index, source, place_entries(*entries));
     } else if (tails[i].empty()) {
       unread.push_back(source.segment);

@@ -63,8 +63,9 @@ std::vector<Result<Index::Source>> open_sources(Context& context, Disks& disks,
     if (file && (*file)->size_when_opened() < segment->name.record_bytes + segment->name.tail_bytes())
       file = fail(Code::damaged, "it is cut short");
     if (file) {
-      context.inventory.note_released(*segment, (*file)->released_bytes());
-      sources.emplace_back(Index::Source{segment, *std::move(file), false, stamps[i]});
+      const auto freed = disks[segment->disk].read_freed_lists(segment, *file);
+      if (!freed) note_bad_index(context, disks, segment, freed.error().message);
+      sources.emplace_back(Index::Source{segment, *std::move(file), !freed, stamps[i]});
       continue;
     }
     if (file.error().code == Code::unavailable) disks[segment->disk].observe(file.error());
@@ -98,8 +99,10 @@ ByteView IndexReads::operator[](std::size_t number) {
   return range_of(reads_.at(number), wanted_.at(number).offset, wanted_.at(number).bytes);
 }
 
-std::optional<std::vector<IndexEntry>> check_tail(Context& context, Disks& disks, const SegmentPtr& segment,
+std::optional<std::vector<IndexEntry>> check_tail(Context& context, Disks& disks, const Index::Source& source,
                                                   ByteView tail) {
+  if (source.salvaged) return std::nullopt;  // Nothing tells which of its records are freed.
+  const SegmentPtr& segment = source.segment;
   auto entries = parse_tail(segment->name, tail);
   if (!entries) {
     note_bad_index(context, disks, segment,

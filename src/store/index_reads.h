@@ -39,7 +39,7 @@ class IndexReads {
 };
 
 // The entries in what `add_tail` read. Tells the inventory whether the index is intact.
-std::optional<std::vector<IndexEntry>> check_tail(Context& context, Disks& disks, const SegmentPtr& segment,
+std::optional<std::vector<IndexEntry>> check_tail(Context& context, Disks& disks, const Index::Source& source,
                                                   ByteView tail);
 
 }  // namespace microtome::store

@@ -24,13 +24,19 @@ std::uint64_t first_loss_stamp() {
 }  // namespace
 
 Condition Segment::condition(Part part) const {
-  if (!usable_ || part.first < released_bytes_) return Condition::lost;
-  if (!flawed_) return Condition::sound;
+  if (!usable_) return Condition::lost;
+  if (!flawed_ && !has_freed_) return Condition::sound;
   const std::lock_guard lock(mutex_);
+  if (freed_.contains(part.first)) return Condition::lost;
   const auto flaw = flaws_.find(part);
   if (flaw == flaws_.end()) return Condition::sound;
   return Clock::now() - flaw->second.last_failed < kLeastBetweenReads ? Condition::unreadable
                                                                       : Condition::doubtful;
+}
+
+FreedRanges Segment::freed() const {
+  const std::lock_guard lock(mutex_);
+  return freed_;
 }
 
 Inventory::Inventory(std::size_t disks)
@@ -62,7 +68,7 @@ void Inventory::retire_locked(const SegmentPtr& segment) {
   if (version == versions_.end() || std::erase(version->second.segments, segment) == 0) return;
   segment->usable_ = false;
   flaws_revisions_.at(segment->disk) += in_doubt_.erase(segment);
-  used_bytes_.at(segment->disk) -= file_bytes(segment->name) - segment->released_bytes_;
+  used_bytes_.at(segment->disk) -= file_bytes(segment->name) - segment->freed_.hole_bytes();
   version->second.revision = ++revision_;
   if (version->second.segments.empty()) versions_.erase(version);
 }
@@ -105,17 +111,22 @@ bool Inventory::has_all(std::uint32_t disk, std::span<const SegmentName> names) 
                              [&](const SegmentName& name) { return find_locked(disk, name) != nullptr; });
 }
 
-void Inventory::note_released(Segment& segment, std::uint64_t bytes) {
-  const std::lock_guard lock(mutex_);
-  bytes = std::min(bytes, segment.name.record_bytes);
-  if (!segment.usable_ || bytes <= segment.released_bytes_) return;
-  used_bytes_.at(segment.disk) -= bytes - segment.released_bytes_.exchange(bytes);
+void Inventory::note_freed(Segment& segment, std::span<const ByteRange> ranges) {
+  if (ranges.empty()) return;
+  const std::scoped_lock lock(mutex_, segment.mutex_);
+  if (!segment.usable_) return;
+  used_bytes_.at(segment.disk) += segment.freed_.hole_bytes();
+  segment.freed_.add(ranges);
+  segment.has_freed_ = true;
+  used_bytes_.at(segment.disk) -= segment.freed_.hole_bytes();
+  flaws_revisions_.at(segment.disk) += std::erase_if(
+      segment.flaws_, [&](const auto& flaw) { return segment.freed_.contains(flaw.first.first); });
 }
 
 bool Inventory::note_read(const SegmentPtr& segment, Part part, bool succeeded) {
   if (succeeded && !segment->flawed_) return false;
   const std::scoped_lock lock(mutex_, segment->mutex_);
-  if (!segment->usable_ || part.first < segment->released_bytes_) return false;
+  if (!segment->usable_ || segment->freed_.contains(part.first)) return false;
   if (succeeded) {
     if (segment->flaws_.erase(part) == 0) return false;
   } else {

@@ -10,7 +10,7 @@
 #include <span>
 #include <vector>
 
-#include "store/format.h"
+#include "store/freed.h"
 
 namespace microtome::store {
 
@@ -38,6 +38,7 @@ class Segment {
       : name(segment_name), disk(disk_number) {}
 
   [[nodiscard]] Condition condition(Part part) const;
+  [[nodiscard]] FreedRanges freed() const;
   // False once the segment has left the inventory.
   [[nodiscard]] bool usable() const { return usable_; }
   // Changes when the file of a flawed segment may have been replaced, so that it must be opened again.
@@ -56,9 +57,10 @@ class Segment {
 
   std::atomic<bool> usable_ = true;
   std::atomic<bool> flawed_ = false;
-  std::atomic<std::uint64_t> released_bytes_ = 0;
+  std::atomic<bool> has_freed_ = false;
   std::atomic<std::uint64_t> file_stamp_ = 0;
   mutable std::mutex mutex_;
+  FreedRanges freed_;  // Changed only under both mutexes, this one and the inventory's.
   std::map<Part, Flaw> flaws_;
   Time retry_at_{};  // No flaw's is earlier.
 };
@@ -80,8 +82,8 @@ class Inventory {
   // Makes the disk's segments these. One that has vanished or appeared changes the loss stamp.
   void reconcile(std::uint32_t disk, std::vector<SegmentName> names);
   [[nodiscard]] bool has_all(std::uint32_t disk, std::span<const SegmentName> names) const;
-  // The records that begin within the segment's first bytes have been freed.
-  void note_released(Segment& segment, std::uint64_t bytes);
+  // The records that begin within the ranges have been freed.
+  void note_freed(Segment& segment, std::span<const ByteRange> ranges);
 
   // A bad read does not prove that a copy is gone for good. The copy counts as lost, so that repair writes
   // another, but only until a read of it succeeds. Returns whether its condition has changed.

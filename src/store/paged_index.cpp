@@ -184,7 +184,7 @@ void PagedIndex::read_listings(Context& context, Disks& disks, std::span<Listing
   tails.run(context, disks);
   for (std::size_t i = 0; i < asked.size(); ++i) {
     const std::size_t k = asked[i];
-    if (const auto entries = check_tail(context, disks, segments[k], tails[i])) {
+    if (const auto entries = check_tail(context, disks, *sources[k], tails[i])) {
       take_table(k, PageTable::of(*entries));
     } else if (!tails[i].empty()) {
       std::vector<PlacedEntry> guesses = salvage_tail(segments[k]->name, tails[i]);
@@ -260,7 +260,7 @@ std::map<std::uint32_t, Result<Index::Source>> PagedIndex::open(Context& context
   lock.lock();
   for (std::size_t k = 0; k < closed.size(); ++k) {
     if (opened[k]) {
-      opened[k]->salvaged = listings_[closed[k]].source.salvaged;
+      opened[k]->salvaged |= listings_[closed[k]].source.salvaged;
       files_[closed[k]] = opened[k]->file;
     }
     sources.at(closed[k]) = std::move(opened[k]);

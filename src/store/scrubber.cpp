@@ -10,6 +10,8 @@ namespace {
 // Opening a segment and reading its index count as this much, or many small scans would keep a node busy.
 constexpr std::size_t kSegmentCostBytes = 256 * kKiB;
 constexpr std::size_t kSmallFileCostBytes = 32 * kKiB;
+constexpr std::size_t kSmallFilesPerVersion = 4;  // A record and a note, on two disks each.
+constexpr int kRestsInAPeriod = 7;
 constexpr Duration kReturnTime = 2min;  // For a drive to give up on a sector.
 
 }  // namespace
@@ -27,8 +29,9 @@ Scrubber::Scrubber(Context& context, Disks& disks, Notes& notes, DiskRecords& re
 void Scrubber::run(const std::stop_token& stop) {
   static auto& passes = metrics::number("scrub_passes_total", "Finished checks of all blobs.");
   std::mt19937_64 random(std::random_device{}());
-  for (Duration rest = rest_; sleep_for(rest, stop); ++passes) {
-    const Time began = Clock::now();
+  for (bool due = sleep_for(rest_, stop); due;) {
+    const Time began = paced_until_ = Clock::now();
+    pass_bytes_ = estimate_pass_bytes();
     for (Disk& disk : disks_) scrub_small_files(disk, stop);
     // A random order is fair to every version even if the node restarts more often than a pass ends.
     std::vector<VersionId> versions = context_.inventory.versions();
@@ -40,12 +43,37 @@ void Scrubber::run(const std::stop_token& stop) {
       }
     }
     if (stop.stop_requested()) return;
-    rest = std::max<Duration>(rest_, std::min<Duration>(10 * (Clock::now() - began), 24h));
+    ++passes;
+    due = rest_after(began, stop);
   }
 }
 
-bool Scrubber::pace(std::size_t bytes, const std::stop_token& stop) const {
-  return sleep_for(1us * static_cast<std::int64_t>(static_cast<double>(bytes) / mb_per_s_), stop);
+bool Scrubber::rest_after(Time began, const std::stop_token& stop) const {
+  const Time ended = Clock::now();
+  while (sleep_for(rest_, stop)) {
+    if (Clock::now() - ended >= std::min(10 * (ended - began), period_.load() / kRestsInAPeriod)) return true;
+  }
+  return false;
+}
+
+std::uint64_t Scrubber::estimate_pass_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const VersionId version : context_.inventory.versions()) {
+    bytes += kSmallFilesPerVersion * kSmallFileCostBytes;
+    for (const SegmentPtr& segment : context_.inventory.version(version).segments)
+      bytes += kSegmentCostBytes + segment->name.record_bytes + (segment->name.blobs * kBlockBytes);
+  }
+  return bytes;
+}
+
+// The time that the reads took counts towards the wait.
+bool Scrubber::pace(std::size_t bytes, const std::stop_token& stop) {
+  const double pass_us = 1000 * to_ms(period_) * (kRestsInAPeriod - 1) / kRestsInAPeriod;
+  const double mb_per_s = std::max(mb_per_s_, static_cast<double>(pass_bytes_) / pass_us);
+  const Time now = Clock::now();
+  paced_until_ = std::max<Time>(
+      now, paced_until_ + (1us * static_cast<std::int64_t>(static_cast<double>(bytes) / mb_per_s)));
+  return sleep_for(paced_until_ - now, stop);
 }
 
 // The index is read from the disk, not taken from the cache, so that it is checked too.
@@ -53,8 +81,11 @@ void Scrubber::scrub(const SegmentPtr& segment, const std::stop_token& stop) {
   static auto& scrubbed_bytes = metrics::number("scrub_bytes_total", "Bytes checked.");
   if (!pace(kSegmentCostBytes, stop)) return;
   const auto index = Index::load(context_, disks_, {{segment}}, nullptr);
+  std::vector<Index::Entry> entries = index->entries;
+  std::erase_if(entries,
+                [&](const Index::Entry& entry) { return index->condition(entry) == Condition::lost; });
   std::ignore =
-      for_each_blob(context_, disks_, *index, index->entries, [&](std::span<const Blob> blobs) -> Result<> {
+      for_each_blob(context_, disks_, *index, entries, [&](std::span<const Blob> blobs) -> Result<> {
         std::size_t bytes = kBlockBytes;
         for (const Blob& blob : blobs) bytes += std::max(blob.bytes.size(), kBlockBytes);
         scrubbed_bytes += static_cast<std::int64_t>(bytes);

@@ -15,12 +15,18 @@ class Scrubber {
   Scrubber(Context& context, Disks& disks, Notes& notes, DiskRecords& records, double mb_per_s,
            Duration rest);
 
+  // Thread-safe. It applies to the pass or the rest that is under way too.
+  void set_period(Duration period) { period_ = period; }
+
  private:
   void run(const std::stop_token& stop);
+  // Waits until the next pass is due. False if the scrub is to stop.
+  bool rest_after(Time began, const std::stop_token& stop) const;
+  [[nodiscard]] std::uint64_t estimate_pass_bytes() const;
   void scrub(const SegmentPtr& segment, const std::stop_token& stop);
   void scrub_small_files(Disk& disk, const std::stop_token& stop);
   // Waits as long as so many bytes may take. False if the scrub is to stop.
-  [[nodiscard]] bool pace(std::size_t bytes, const std::stop_token& stop) const;
+  [[nodiscard]] bool pace(std::size_t bytes, const std::stop_token& stop);
 
   Context& context_;
   Disks& disks_;
@@ -28,6 +34,9 @@ class Scrubber {
   DiskRecords& records_;
   const double mb_per_s_;
   const Duration rest_;
+  std::atomic<Duration> period_{7 * 24h};
+  std::uint64_t pass_bytes_ = 0;
+  Time paced_until_;
   std::jthread thread_;
 };
 

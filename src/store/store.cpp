@@ -9,6 +9,7 @@
 
 #include "store/covered_folders.h"
 #include "store/disk_records.h"
+#include "store/neighbours.h"
 #include "store/notes.h"
 #include "store/reader.h"
 #include "store/scrubber.h"
@@ -133,10 +134,12 @@ class DiskStore final : public Store {
     return found;
   }
   std::vector<LabelledDisk> identify_neighbours(const StoreOptions& options) {
-    const auto look = [options] {
-      return labelled_neighbours(options.disks, options.cluster_id, options.node);
-    };
-    return try_at_once(context_.file_calls, look, kNeighbourPatience).value_or(std::vector<LabelledDisk>());
+    neighbours_.emplace(options.disks, options.cluster_id, options.node);
+    Neighbours::Survey survey = neighbours_->survey(context_.file_calls, kNeighbourPatience);
+    for (const Error& error : survey.unread)
+      spdlog::warn("cannot tell whether this is a disk of the node: {}", error.message);
+    if (survey.unread.empty()) neighbours_.reset();
+    return std::move(survey.disks);
   }
   // Destroys it in the background, since that waits for any disk that hangs.
   void retire(std::unique_ptr<DiskStore> other) {
@@ -233,7 +236,7 @@ class DiskStore final : public Store {
 
   bool all_disks_listed() override {
     notes();
-    return std::ranges::all_of(own_disks(), [&](Disk& disk) {
+    return !may_have_overlooked_disks() && std::ranges::all_of(own_disks(), [&](Disk& disk) {
       return notes_.all_read(disk) && disk.listed() && !context_.mounts.covered(disk.root()) &&
              DiskRecords::files_of(disk).has_value();
     });
@@ -270,6 +273,10 @@ class DiskStore final : public Store {
     return all;
   }
 
+  void set_scrub_period(Duration period) override {
+    if (scrubber_) scrubber_->set_period(period);
+  }
+
   Result<> set_throttle(std::size_t disk, const Throttle& throttle) override {
     const auto disks = own_disks();
     if (disk >= disks.size()) return fail(Code::invalid, "the node has no disk {}", disk);
@@ -285,6 +292,13 @@ class DiskStore final : public Store {
       disks.emplace_back(context, disks.size(), root, options);
     }
     return disks;
+  }
+
+  // Whether a folder beside the disks still cannot be read, or has turned out to have a later list of them.
+  bool may_have_overlooked_disks() {
+    if (!neighbours_) return false;
+    const Neighbours::Survey survey = neighbours_->survey(context_.file_calls, kLockPatience);
+    return !survey.unread.empty() || latest_list(context_.disks, survey.disks).paths != context_.disks.paths;
   }
 
   // A late disk of a restored node is awaited at each path where it may be. Once the node has found all the
@@ -343,6 +357,7 @@ class DiskStore final : public Store {
   Reader reader_;
   Notes notes_;
   DiskRecords records_{context_, disks_};
+  std::optional<Neighbours> neighbours_;  // Kept if one of them could not be read at the start.
   std::optional<Scrubber> scrubber_;
   CoveredFolders covered_{context_};
   VersionLocks changes_;

@@ -42,7 +42,7 @@ struct StoreOptions {
   // Where the node remembers its disks' mounts. With it, a disk whose folder is absent has failed. Without
   // it the store is for scratch use, and makes the folders.
   Path mounts_file;
-  double scrub_mb_per_s = 4;         // For the whole node.
+  double scrub_mb_per_s = 4;         // The least pace, for the whole node.
   Duration scrub_rest = 30s;         // Before the first pass, and the least between two.
   Duration retry_failed_after = 1s;  // Grows each time that a disk fails again.
   Duration hung_after = 10s;         // A disk that keeps a call this long has failed, until it answers.
@@ -219,6 +219,8 @@ class Store {
   virtual Records& records() = 0;
 
   virtual std::vector<DiskStatus> status() = 0;
+  // The scrub speeds up, and rests less, so that its passes start at most this far apart.
+  virtual void set_scrub_period(Duration period) = 0;
   virtual Result<> set_throttle(std::size_t disk, const Throttle& throttle) = 0;
 };
 

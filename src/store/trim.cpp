@@ -14,6 +14,12 @@ std::uint64_t stored_bytes(const Entry& entry) {
   return kChecksumBytes + entry.blob_bytes + sizeof(IndexEntry);
 }
 
+std::uint64_t stored_bytes(std::span<const Entry> entries) {
+  std::uint64_t bytes = 0;
+  for (const Entry& entry : entries) bytes += stored_bytes(entry);
+  return bytes;
+}
+
 // Nothing is known for sure of what a segment with a bad index holds.
 bool may_free(const Index& index, const Entry& entry, const Disks& disks) {
   const Index::Source& source = index.sources[entry.source];
@@ -48,14 +54,25 @@ class Trim {
   // A segment that cannot be freed holds up no other.
   Result<> run() {
     Result<> outcome;
+    load_index();
     for (const SegmentPtr& segment : candidates()) {
       if (auto freed = free_surplus(segment); !freed) outcome = std::move(freed);
     }
+    index_.reset();
     reader_.drop_retired();
     return outcome;
   }
 
  private:
+  // An index sees records being freed and segments being removed, so only a new segment calls for another.
+  void load_index() {
+    index_ = reader_.index(version_);
+    entries_.clear();
+    for (const Entry& entry : index_->entries)
+      entries_[index_->sources[entry.source].segment].push_back(&entry);
+  }
+
+  // A record that was freed earlier counts too, since its hole may not have been punched.
   [[nodiscard]] bool is_surplus(const Index& index, const Entry& entry) const {
     if (!keep_(entry.extent) || index.condition(entry) == Condition::lost)
       return may_free(index, entry, disks_);
@@ -64,7 +81,7 @@ class Trim {
 
   // Those with the least to copy go first, and make room for the rest.
   std::vector<SegmentPtr> candidates() {
-    const auto index = reader_.index(version_);
+    const auto& index = index_;
     std::vector<std::uint64_t> staying_bytes(index->sources.size());
     std::set<std::size_t> sources;
     for (const Entry& entry : index->entries) {
@@ -82,46 +99,60 @@ class Trim {
     return segments;
   }
 
-  // If the rest does not fit beside the segment, it is copied a piece at a time, from the start, and the
-  // space of each piece is released for the next.
   Result<> free_surplus(const SegmentPtr& segment) {
     MT_TRY(check_stop());
-    const auto index = reader_.index(version_);
-    std::vector<Entry> wanted;
-    bool has_surplus = false;
-    for (const Entry& entry : index->entries) {
-      if (index->sources[entry.source].segment != segment) continue;
-      has_surplus = has_surplus || is_surplus(*index, entry);
-      if (keep_(entry.extent)) wanted.push_back(entry);
-    }
+    const auto index = index_;
+    const std::vector<const Entry*> entries = std::move(entries_[segment]);
     if (segment->condition(kIndexPart) > Condition::sound && segment->usable())
       return fail(Code::unavailable, "the index of {} could not be read", segment->name.text());
-    if (!has_surplus) return {};
-    std::vector<Entry> only = MT_TRY(only_copies(*index, std::move(wanted)));
-    const auto bad = std::ranges::count_if(
-        only, [&](const Entry& entry) { return index->condition(entry) != Condition::sound; });
-    if (bad > 0) return unread(bad);
-    std::ranges::sort(only, {}, &Entry::part);
+    if (std::ranges::none_of(entries, [&](const Entry* entry) { return is_surplus(*index, *entry); }))
+      return {};
+    std::vector<Entry> wanted;
+    for (const Entry* entry : entries) {
+      if (keep_(entry->extent) && index->condition(*entry) != Condition::lost) wanted.push_back(*entry);
+    }
+    std::vector<Entry> staying = MT_TRY(only_copies(*index, std::move(wanted)));
+    std::ranges::sort(staying, {}, &Entry::part);
+    std::vector<ByteRange> surplus;
+    for (const Entry* entry : entries) {
+      const std::uint64_t begin = entry->offset;
+      if (!std::ranges::binary_search(staying, entry->part(), {}, &Entry::part))
+        surplus.push_back({begin, begin + kChecksumBytes + entry->blob_bytes});
+    }
+    MT_TRY(check_stop());
+    if (staying.empty()) return disks_[segment->disk].remove(segment);
+    if (mostly_waste(segment->name, staying, surplus) && rewrite(*index, segment, staying)) return {};
+    MT_TRY(check_stop());
+    if (disks_[segment->disk].free_records(segment, std::move(surplus))) return {};
+    return rewrite(*index, segment, staying);  // The file system may have no holes.
+  }
 
+  // Whether holes would leave the file at least twice as large as a copy of what stays. Records that are
+  // smaller than a block leave no hole.
+  static bool mostly_waste(const SegmentName& name, std::span<const Entry> staying,
+                           std::span<const ByteRange> surplus) {
+    FreedRanges freed;
+    freed.add(surplus);
+    const std::uint64_t list_bytes = block_ceil(surplus.size_bytes());
+    return name.freed_offset() + list_bytes - freed.hole_bytes() >= 2 * block_ceil(stored_bytes(staying));
+  }
+
+  Result<> rewrite(const Index& index, const SegmentPtr& segment, std::span<const Entry> staying) {
+    const auto bad = std::ranges::count_if(
+        staying, [&](const Entry& entry) { return index.condition(entry) != Condition::sound; });
+    if (bad > 0) return unread(bad);
     Disk& own = disks_[segment->disk];
     own.check_space();
     // Two replicas of an extent must not be brought together on one disk.
-    const bool has_twins = std::ranges::any_of(only, [&](const Entry& entry) {
-      return scarce_(entry.extent) && index->copies_of(entry.extent).size() > 1;
+    const bool has_twins = std::ranges::any_of(staying, [&](const Entry& entry) {
+      return scarce_(entry.extent) && index.copies_of(entry.extent).size() > 1;
     });
-    for (std::span<const Entry> rest = only; !rest.empty();) {
-      Disk& disk = has_twins ? own : disk_for(own, rest);
-      // A file system that cannot release a part still has its room on the node's other disks to offer.
-      if (count_fitting(disk, rest) < rest.size()) {
-        std::ignore = own.release_start(segment, rest.front().offset);
-        own.check_space();
-      }
-      const std::size_t count = count_fitting(disk, rest);
-      if (count == 0) return fail(Code::overloaded, "no disk has room for the extents that must stay");
-      MT_TRY(copy(*index, rest.first(count), disk));
-      rest = rest.subspan(count);
-    }
-    return own.remove(segment);
+    Disk& disk = has_twins ? own : disk_for(own, staying);
+    if (!fit(disk, staying)) return fail(Code::overloaded, "no disk has room for the extents that must stay");
+    MT_TRY(copy(index, staying, disk));
+    MT_TRY(own.remove(segment));
+    load_index();
+    return {};
   }
 
   // Leaves out the entries whose extents can be read from another file just now. `entries` are by extent.
@@ -141,17 +172,13 @@ class Trim {
   }
 
   // Half of the free space is left for notes, and for other trims.
-  static std::size_t count_fitting(const Disk& disk, std::span<const Entry> entries) {
-    std::uint64_t bytes = 0;
-    const auto end = std::ranges::find_if(
-        entries, [&](const Entry& entry) { return (bytes += stored_bytes(entry)) > disk.free_bytes() / 2; });
-    return end - entries.begin();
+  static bool fit(const Disk& disk, std::span<const Entry> entries) {
+    return stored_bytes(entries) <= disk.free_bytes() / 2;
   }
 
   // The segment's own, if they fit there, so that extents stay spread as they were.
   Disk& disk_for(Disk& own, std::span<const Entry> entries) {
-    own.check_space();
-    if (own.dependable() && count_fitting(own, entries) == entries.size()) return own;
+    if (own.dependable() && fit(own, entries)) return own;
     return *std::ranges::max_element(disks_, {}, [&](const Disk& disk) {
       return std::tuple(disk.dependable(), disk.free_bytes(), &disk == &own);
     });
@@ -187,12 +214,15 @@ class Trim {
   const ExtentTest& keep_;
   const ExtentTest& scarce_;
   const std::stop_token& stop_;
+  std::shared_ptr<const Index> index_;
+  std::map<SegmentPtr, std::vector<const Entry*>> entries_;  // Those of `index_`, by extent.
 };
 
 }  // namespace
 
 // The newest of the dependable copies stays.
 bool is_duplicate(const Index& index, const Entry& entry, const Disks& disks, bool scarce) {
+  if (index.condition(entry) == Condition::lost) return false;
   const Entry* other = copy_elsewhere(index, entry, disks, scarce);
   return other != nullptr && (other < &entry || !index.dependable(entry, disks)) &&
          may_free(index, entry, disks);

@@ -72,8 +72,22 @@ Result<std::shared_ptr<File>> WatchedFiles::open_reserved(const Path& path) {
   return watch(path, [this, path] { return adopt(files_.open_reserved(path)); });
 }
 
-Result<> WatchedFiles::release_start(const Path& path, std::uint64_t bytes) {
-  return watch(path, [this, path, bytes] { return files_.release_start(path, bytes); });
+Result<> WatchedFiles::append(const Path& path, std::uint64_t offset, ByteView bytes) {
+  return watch(path,
+               [this, path, offset, own = Bytes(bytes)] { return files_.append(path, offset, own.view()); });
+}
+
+// A large segment has so many holes that one call for all of them would look like a hang.
+Result<> WatchedFiles::punch_holes(const Path& path, std::span<const ByteRange> holes) {
+  constexpr std::size_t kAtOnce = 256;
+  while (!holes.empty()) {
+    const auto some = holes.first(std::min(kAtOnce, holes.size()));
+    holes = holes.subspan(some.size());
+    MT_TRY(watch(path, [this, path, own = std::vector(some.begin(), some.end())] {
+      return files_.punch_holes(path, own);
+    }));
+  }
+  return {};
 }
 
 Result<> WatchedFiles::rename(const Path& from, const Path& to) {

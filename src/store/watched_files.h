@@ -45,7 +45,8 @@ class WatchedFiles final : public FileSystem {
   Result<std::shared_ptr<File>> open(const Path& path) override;
   Result<std::shared_ptr<File>> create(const Path& path) override;
   Result<std::shared_ptr<File>> open_reserved(const Path& path) override;
-  Result<> release_start(const Path& path, std::uint64_t bytes) override;
+  Result<> append(const Path& path, std::uint64_t offset, ByteView bytes) override;
+  Result<> punch_holes(const Path& path, std::span<const ByteRange> holes) override;
   Result<> rename(const Path& from, const Path& to) override;
   Result<> exchange(const Path& one, const Path& other) override;
   Result<> unlink(const Path& path) override;

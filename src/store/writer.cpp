@@ -4,6 +4,7 @@
 #include <cstring>
 #include <future>
 
+#include "base/dealing.h"
 #include "store/page_table.h"
 
 namespace microtome::store {
@@ -136,10 +137,10 @@ class Stream {
 class SegmentWriter final : public Writer {
  public:
   SegmentWriter(Context& context, Disks& disks, VersionId version, std::uint64_t salt)
-      : version_(version), seed_(mix64(version + salt)) {
+      : version_(version), salt_(salt) {
     for (Disk& disk : disks) streams_.emplace_back(context, disk, version, false);
   }
-  SegmentWriter(Context& context, Disk& disk, VersionId version) : version_(version), seed_(0) {
+  SegmentWriter(Context& context, Disk& disk, VersionId version) : version_(version), salt_(0) {
     streams_.emplace_back(context, disk, version, true);
   }
 
@@ -186,10 +187,10 @@ class SegmentWriter final : public Writer {
   Result<> add(const Blob& blob, std::uint32_t checksum) {
     for (const Stream& stream : streams_) MT_TRY(stream.check_draft());
     const std::size_t disks = streams_.size();
-    std::uint64_t hash = seed_ ^ blob.extent;
+    std::uint64_t hash = disk_hash(version_, salt_, blob.extent);
     for (std::size_t attempt = 0; attempt < 4 * disks; ++attempt) {
       const bool choosy = attempt < 3 * disks;
-      hash = choosy ? mix64(hash + attempt) : attempt;
+      if (attempt > 0) hash = choosy ? mix64(hash + attempt) : attempt;
       Stream& stream = streams_[hash % disks];
       if ((!choosy || !stream.lagging()) && stream.open()) {
         ++blobs_;
@@ -201,7 +202,7 @@ class SegmentWriter final : public Writer {
   }
 
   const VersionId version_;
-  const std::uint64_t seed_;
+  const std::uint64_t salt_;
   std::mutex mutex_;
   std::deque<Stream> streams_;
   Result<> health_;

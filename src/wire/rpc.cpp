@@ -123,7 +123,7 @@ class Channel : public Connection::Owner {
   [[nodiscard]] Error blame(const Error& error) const {
     if (error.code == Code::denied) return error;
     const std::string node = peer_.id == kAnyNode ? "" : fmt::format("node {} at ", peer_.id);
-    return {error.code, fmt::format("{}{}: {}", node, peer_.address, error.message)};
+    return {error.code, fmt::format("{}{}: {}", node, peer_.address, error.message), error.os_error};
   }
 
   void finish(std::uint32_t id, Result<Message> result) {

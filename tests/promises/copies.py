@@ -1,10 +1,11 @@
 """Counts copies in the nodes' files, as docs/stored-formats.md describes them, without asking any node."""
 
 import collections
-import contextlib
 import hashlib
 import math
 import struct
+
+from segments import extents_in
 
 
 def version_id(name, nonce):
@@ -18,13 +19,7 @@ def extent_count(dims):
 
 
 def held(folder, version):
-    extents = set()
-    for path in folder.glob(f"disk-*/segments/{version:016x}-*.seg"):
-        _, _, size, count = (int(field, 16) for field in path.stem.split("-"))
-        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
-            file.seek(size)
-            extents |= {extent for extent, _ in struct.iter_unpack("<II", file.read(8 * count))}
-    return extents
+    return {e for path in folder.glob(f"disk-*/segments/{version:016x}-*.seg") for e in extents_in(path)}
 
 
 def short_of_two(cluster, nodes, version, dims):

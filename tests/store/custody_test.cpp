@@ -10,6 +10,7 @@
 #include "store/fixture.h"
 #include "store/format.h"
 #include "store/memory_files.h"
+#include "store/neighbours.h"
 
 namespace microtome::store {
 namespace {
@@ -253,10 +254,34 @@ TEST_F(RealDisks, ANeighbourThatWasDroppedOrIsAnotherNodesIsLeftAlone) {
 
 TEST_F(RealDisks, ALargeFileBesideTheDisksIsNotReadAsALabel) {
   open(1, {"a", "b"}, 2);
-  const std::vector disks{root / "a"};
-  ASSERT_EQ(labelled_neighbours(disks, "c", 1).size(), 2);
+  Pool workers(8);
+  Neighbours neighbours(std::vector{root / "a"}, "c", 1);
+  ASSERT_EQ(neighbours.survey(workers, 1h).disks.size(), 2);
   fs::resize_file(root / "b/label", 8 * kMiB);
-  EXPECT_EQ(labelled_neighbours(disks, "c", 1).size(), 1);
+  EXPECT_EQ(neighbours.survey(workers, 1h).disks.size(), 1);
+  EXPECT_TRUE(neighbours.survey(workers, 1h).unread.empty());
+}
+
+TEST_F(RealDisks, ANeighbourThatHangsOrFailsIsReportedAndHidesNoOther) {
+  for (const char* folder : {"hangs", "fails"}) fs::create_directory(root / folder);
+  open(1, {"a", "b"}, 2);
+  std::atomic<bool> released = false;
+  std::atomic<int> hung_reads = 0;
+  Pool workers(8);
+  Neighbours neighbours(std::vector{root / "a"}, "c", 1, [&](const Path& folder) -> Result<std::string> {
+    if (folder.filename() == "hangs" && ++hung_reads == 1) released.wait(false);
+    if (folder.filename() == "fails") return file_error(EIO, folder);
+    return Neighbours::read_label(folder);
+  });
+  for (int survey = 0; survey < 2; ++survey) {
+    EXPECT_TRUE(eventually([&] {
+      const Neighbours::Survey found = neighbours.survey(workers, 100ms);
+      return found.disks.size() == 2 && found.unread.size() == 2 && hung_reads == 1;
+    }));
+  }
+  released = true;
+  released.notify_all();
+  EXPECT_EQ(neighbours.survey(workers, 1h).unread.size(), 1);
 }
 
 // It is expected to fail. No label has a list, so "b" may as well be a disk that was dropped, or a backup.
@@ -464,7 +489,8 @@ TEST_F(RealDisks, TheStartOfAFileCanBeReleased) {
   const auto files = FileSystem::real();
   ASSERT_TRUE(write_file_durably(root / "file", std::string(8 * kMiB, 'x')));
   EXPECT_EQ(files->open(root / "file").value()->released_bytes(), 0);
-  if (!files->release_start(root / "file", 4 * kMiB)) GTEST_SKIP() << "the file system has no holes";
+  if (!files->punch_holes(root / "file", std::array{ByteRange{0, 4 * kMiB}}))
+    GTEST_SKIP() << "the file system has no holes";
   EXPECT_EQ(files->open(root / "file").value()->released_bytes(), 4 * kMiB);
   EXPECT_EQ(read_file(root / "file").value().find('x'), 4 * kMiB);
 }
@@ -752,6 +778,7 @@ TEST_F(FailingDisks, ANoteThatCouldNotBeReadIsReadAgain) {
 }
 
 TEST_F(FailingDisks, ATrimThatCannotReadFreesNothing) {
+  files->has_holes = false;  // So it must copy what stays.
   const auto keep = [](ExtentId extent) { return extent % 4 != 0; };
   ASSERT_EQ(store->extents(1), all);
   files->fail_reads("b");
@@ -769,6 +796,7 @@ TEST_F(FailingDisks, ATrimThatCannotReadFreesNothing) {
 
 // A disk that cannot be read must not keep a full one beside it from being emptied.
 TEST_F(FailingDisks, ATrimFreesNothingOfADiskThatItCannotRead) {
+  files->has_holes = false;  // So it must copy what stays.
   const auto keep = [](ExtentId extent) { return extent % 4 != 0; };
   const auto on_a = extents_on("a");
   ASSERT_EQ(store->extents(1), all);

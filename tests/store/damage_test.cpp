@@ -401,6 +401,19 @@ TEST_F(Damage, ADiskThatHangsOnlyWhenAskedForItsSpaceKeepsNoMoreThreadsOnceItHas
   EXPECT_TRUE(eventually([&] { return state(1) == "ok"; }));
 }
 
+using Scrub = MemoryStore;
+
+TEST_F(Scrub, SpeedsUpToKeepItsPeriod) {
+  ASSERT_TRUE(put(*store, 1, range(0, 400)));
+  options.scrub_rest = 1ms;
+  options.scrub_mb_per_s = 0.1;  // A pass would take 100 s.
+  restart();
+  const auto& passes = metrics::number("scrub_passes_total", "");
+  const std::int64_t before = passes;
+  store->set_scrub_period(100ms);
+  EXPECT_TRUE(eventually([&] { return passes >= before + 2; }));
+}
+
 // Faults, writes and trims in any order. What must stay is judged by the files that a power cut would leave.
 class Weather : public MemoryStore, public testing::WithParamInterface<int> {
  protected:

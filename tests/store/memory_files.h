@@ -143,6 +143,8 @@ class MemoryFiles final : public FileSystem {
   }
   std::atomic<bool> threaded = false;
   std::atomic<bool> greedy = false;  // Another program takes all free space whenever a folder is synced.
+  std::atomic<bool> has_holes = true;
+  std::atomic<std::uint64_t> written_bytes = 0;  // To new files.
   std::atomic<int> listings = 0;
   std::atomic<int> bad_reads = 0;
   std::atomic<int> space_calls = 0;  // That have not returned.
@@ -161,12 +163,31 @@ class MemoryFiles final : public FileSystem {
     return std::make_shared<Handle>(*this, path, live_[path] = std::make_shared<Content>());
   }
   Result<std::shared_ptr<File>> open_reserved(const Path& path) override { return open(path); }
-  Result<> release_start(const Path& path, std::uint64_t bytes) override {
+  Result<> append(const Path& path, std::uint64_t offset, ByteView bytes) override {
     const std::lock_guard lock(mutex_);
+    const Path disk = *path.begin();
     MT_TRY(step(path));
+    if (!live_.contains(path)) return file_error(ENOENT, path);
+    if (disk == unwritable_ || errors_[disk] != 0) return file_error(EIO, path);
+    if (space_of(disk).free_bytes < bytes.size()) return file_error(ENOSPC, path);
     Content& content = *live_.at(path);
-    content.released = std::max(content.released, bytes);
-    for (std::string* text : {&content.bytes, &content.synced}) text->replace(0, bytes, bytes, '\0');
+    content.bytes.resize(offset);
+    content.bytes += text_of(bytes);
+    MT_TRY(step(path));
+    content.synced = content.bytes;
+    return {};
+  }
+  Result<> punch_holes(const Path& path, std::span<const ByteRange> holes) override {
+    const std::lock_guard lock(mutex_);
+    if (!has_holes || !live_.contains(path)) return file_error(EOPNOTSUPP, path);
+    Content& content = *live_.at(path);
+    for (const auto [begin, end] : holes) {
+      if (begin >= content.bytes.size()) continue;
+      MT_TRY(step(path));
+      for (std::uint64_t block = begin; block < end; block += kBlockBytes) content.holes.insert(block);
+      for (std::string* text : {&content.bytes, &content.synced})
+        text->replace(begin, end - begin, end - begin, '\0');
+    }
     return {};
   }
   Result<> rename(const Path& from, const Path& to) override {
@@ -252,7 +273,7 @@ class MemoryFiles final : public FileSystem {
     std::string synced;
     std::uint64_t stamp = 1;
     std::uint64_t reserved = 0;
-    std::uint64_t released = 0;
+    std::set<std::uint64_t> holes{};
     std::set<std::uint64_t> bad_blocks{};
   };
 
@@ -263,8 +284,9 @@ class MemoryFiles final : public FileSystem {
           disk_(*path.begin()),
           content_(std::move(content)),
           size_(content_->bytes.size()),
-          stamp_(content_->stamp),
-          released_(content_->released) {}
+          stamp_(content_->stamp) {
+      while (content_->holes.contains(released_)) released_ += kBlockBytes;
+    }
 
     ~Handle() override { std::ignore = files_.enter(disk_, Hang::closes); }
     Handle(const Handle&) = delete;
@@ -295,6 +317,7 @@ class MemoryFiles final : public FileSystem {
       content_->bytes.resize(std::max(content_->bytes.size(), offset + bytes.size()));
       content_->bytes.replace(offset, bytes.size(), text_of(bytes));
       content_->stamp = files_.stamp_;
+      files_.written_bytes += bytes.size();
       return std::ssize(bytes);
     }
     Result<> sync() override {
@@ -315,7 +338,7 @@ class MemoryFiles final : public FileSystem {
     std::shared_ptr<Content> content_;
     std::uint64_t size_;
     std::uint64_t stamp_;
-    std::uint64_t released_;
+    std::uint64_t released_ = 0;
   };
 
   std::unique_lock<std::mutex> enter(const Path& path, Hang call) {
@@ -334,8 +357,9 @@ class MemoryFiles final : public FileSystem {
     const std::uint64_t total = capacities_.emplace(disk, std::uint64_t{1} << 40).first->second;
     std::uint64_t used = 0;
     for (const auto& [path, content] : live_)
-      used +=
-          *path.begin() == disk ? std::max(content->bytes.size(), content->reserved) - content->released : 0;
+      used += *path.begin() == disk
+                  ? std::max(content->bytes.size(), content->reserved) - (content->holes.size() * kBlockBytes)
+                  : 0;
     Space space = spaces_[disk];
     space.total_bytes = total;
     space.free_bytes = total - std::min(total, used);

@@ -5,7 +5,7 @@
 
 #include "base/metrics.h"
 #include "store/fixture.h"
-#include "store/format.h"
+#include "store/freed.h"
 #include "store/memory_files.h"
 
 namespace microtome::store {
@@ -44,7 +44,7 @@ class MemoryStore : public testing::Test {
     return SegmentName::parse(path.filename().string()).value();
   }
 
-  // An entry for each intact copy that a power cut would leave.
+  // An entry for each intact copy, not freed, that a power cut would leave.
   std::multiset<ExtentId> stored(VersionId version) {
     std::multiset<ExtentId> extents;
     for (const Path& disk : options.disks) {
@@ -52,9 +52,13 @@ class MemoryStore : public testing::Test {
         const SegmentName name = name_of(path);
         const ByteView bytes = bytes_of(text);
         const auto index = parse_tail(name, bytes.subspan(name.record_bytes, name.tail_bytes()));
+        const FreedRanges freed =
+            parse_freed_lists(name, bytes.subspan(std::min(bytes.size(), name.freed_offset())))
+                .value_or(FreedRanges());
         std::uint64_t offset = 0;
         for (const auto [extent, blob_bytes] : index.value_or(std::vector<IndexEntry>())) {
-          if (parse_record(version, extent, bytes.subspan(offset, kChecksumBytes + blob_bytes)))
+          if (!freed.contains(offset) &&
+              parse_record(version, extent, bytes.subspan(offset, kChecksumBytes + blob_bytes)))
             extents.insert(extent);
           offset += kChecksumBytes + blob_bytes;
         }

@@ -29,6 +29,71 @@ class Trim : public MemoryStore {
   }
 };
 
+TEST_F(Trim, CopiesNothingAndGivesTheSpaceBack) {
+  const auto many = range(0, 200);
+  fill_with(many);
+  std::uint64_t surplus_bytes = 0;
+  for (const ExtentId extent : many) surplus_bytes += kKeepMost(extent) ? 0 : blob_of(1, extent).size();
+  const DiskStatus before = store->status()[0];
+  files->written_bytes = 0;
+  ASSERT_TRUE(store->trim(1, kKeepMost));
+  EXPECT_EQ(files->written_bytes, 0);
+  for (int start = 0; start < 2; ++start, restart()) {
+    EXPECT_EQ(store->extents(1), most_of(many));
+    EXPECT_EQ(readable(*store, 1, many), most_of(many));
+    EXPECT_GT(store->status()[0].free_bytes - before.free_bytes, surplus_bytes * 8 / 10);
+    EXPECT_GT(before.used_bytes - store->status()[0].used_bytes, surplus_bytes * 8 / 10);
+  }
+}
+
+TEST_F(Trim, AFreedExtentIsNoDamageAndCanBeStoredAgain) {
+  ASSERT_TRUE(put(*store, 1, all));
+  ASSERT_TRUE(store->trim(1, [](ExtentId extent) { return extent % 8 != 0; }));
+  ASSERT_TRUE(store->trim(1, kKeepMost));
+  const std::int64_t damaged = metrics::number("disk_damaged_blobs_total", "");
+  restart_and_scrub();
+  EXPECT_EQ(metrics::number("disk_damaged_blobs_total", ""), damaged);
+  EXPECT_EQ(store->extents(1), most_of(all));
+  ASSERT_TRUE(put(*store, 1, range(4, 5)));
+  EXPECT_EQ(readable(*store, 1, range(4, 5)).size(), 1);
+  EXPECT_EQ(store->held(1).duplicates, 0);
+}
+
+TEST_F(Trim, ASegmentWhoseListIsDamagedClaimsNoCopyAndServesWhatItHas) {
+  fill_with(all);
+  ASSERT_TRUE(store->trim(1, kKeepMost));
+  const Path path = segment("a");
+  for (const int byte : {0, 4, 9, 30}) {
+    files->flip(path, name_of(path).freed_offset() + byte);
+    restart();
+    EXPECT_TRUE(store->extents(1).empty());
+    EXPECT_TRUE(std::ranges::includes(readable(*store, 1, all), most_of(all)));
+    files->flip(path, name_of(path).freed_offset() + byte);
+  }
+}
+
+TEST_F(Trim, RewritesASegmentOfRecordsThatAreTooSmallToLeaveHoles) {
+  ASSERT_TRUE(put(*store, 1, tiny(8000)));
+  const std::uint64_t before = store->status()[0].used_bytes;
+  ASSERT_TRUE(store->trim(1, std::not_fn(kKeepMost)));
+  EXPECT_LT(store->status()[0].used_bytes, before / 2);
+  EXPECT_EQ(copies().size(), 2000);
+}
+
+TEST_F(Trim, ReadsTheHoleThatRelease04LeftAtASegmentsStart) {
+  fill_with(all);
+  const Path path = segment("a");
+  ASSERT_TRUE(
+      files->punch_holes(path, std::array{ByteRange{0, block_floor(name_of(path).record_bytes / 2)}}));
+  restart();
+  const std::vector<ExtentId> left = copies();
+  ASSERT_LT(left.size(), all.size());
+  EXPECT_EQ(store->extents(1), left);
+  ASSERT_TRUE(store->trim(1, kKeepMost));
+  restart();
+  EXPECT_EQ(store->extents(1), most_of(left));
+}
+
 TEST_F(Trim, CanBeStoppedAnywhereAndTheNextOneFinishes) {
   const auto extents = range(0, 200);
   int stopped = 0;
@@ -51,7 +116,8 @@ TEST_F(Trim, CanBeStoppedAnywhereAndTheNextOneFinishes) {
   EXPECT_GT(stopped, 2);
 }
 
-TEST_F(Trim, KeepsASegmentWhoseReadsComeBackShort) {
+TEST_F(Trim, WithoutHolesKeepsASegmentWhoseReadsComeBackShort) {
+  files->has_holes = false;
   ASSERT_TRUE(put(*store, 1, all));
   ASSERT_EQ(store->extents(1), all);
   files->cut_reads("b");
@@ -62,7 +128,8 @@ TEST_F(Trim, KeepsASegmentWhoseReadsComeBackShort) {
   EXPECT_EQ(copies(), most_of(all));
 }
 
-TEST_F(Trim, KeepsASegmentWithABadBlobThatMustStayUntilThatIsWrittenAgain) {
+TEST_F(Trim, WithoutHolesKeepsASegmentWithABadBlobThatMustStayUntilThatIsWrittenAgain) {
+  files->has_holes = false;
   options.disks = {"a"};
   restart();
   ASSERT_TRUE(put(*store, 1, all));

@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 from conftest import wait_until
 from scans import exported, ingest_array
+from segments import extents_in
 from test_control import noise
 from test_disks import copy_counts
 
@@ -42,7 +43,7 @@ def test_a_disk_that_was_away_leaves_no_duplicates(start_cluster):
     ingest_array(cluster, "a", volume)
 
     def blobs():
-        return sum(int(path.stem.split("-")[3], 16) for path in cluster.dir.glob("node-*/disk-*/segments/*"))
+        return sum(len(extents_in(path)) for path in cluster.dir.glob("node-*/disk-*/segments/*"))
 
     before = blobs()
     disk = next(cluster.dir.glob("node-3/disk-*/segments/*")).parents[1]

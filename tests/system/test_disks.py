@@ -1,19 +1,18 @@
 """Disks that are absent or shared, and ingests that span a rolling restart."""
 
 import gzip
-import struct
 import subprocess
 import sys
 import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import numpy_model
 import pytest
 from conftest import BINARY, wait_until
 from scans import exported
+from segments import extents_in
 
 
 def disk(cluster, node):
@@ -28,10 +27,7 @@ def copy_counts(cluster):
     """The different numbers of copies that extents have, by the segments' indexes."""
     copies = Counter()
     for path in cluster.dir.glob("node-*/disk-*/segments/*.seg"):
-        _, _, offset, count = (int(field, 16) for field in path.stem.split("-"))
-        with suppress(FileNotFoundError):
-            index = path.read_bytes()[offset : offset + 8 * count]
-            copies.update(extent for extent, _ in struct.iter_unpack("<II", index))
+        copies.update(extents_in(path))
     return set(copies.values())
 
 

@@ -9,6 +9,7 @@ import numpy_model
 import pytest
 from conftest import wait_until
 from scans import ingest_array, oblique_plane
+from segments import extents_in
 from test_control import wait_for_rest
 from test_python import mt
 
@@ -54,8 +55,7 @@ def segments(cluster, node, disk="*"):
 
 
 def extents(files):
-    """A segment's name ends in the number of its records."""
-    return sum(int(file.stem.split("-")[-1], 16) for file in files)
+    return sum(len(extents_in(file)) for file in files)
 
 
 def held(cluster):

@@ -47,7 +47,8 @@ void deliver(World& world, const std::shared_ptr<Call>& call) {
   if (cut && !world.weather.cuts_refuse) return break_off(world, call);
   const auto machine = world.machines.find(call->to);
   if (cut || machine == world.machines.end() || !machine->second.running) {
-    return call->finish(fail(Code::unavailable, "node {}: Connection refused", call->to));
+    return call->finish(
+        std::unexpected(Error{Code::unavailable, fmt::format("node {} refuses", call->to), ECONNREFUSED}));
   }
   const auto run = machine->second.running;
   ++run->running_handlers;

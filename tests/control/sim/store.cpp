@@ -62,6 +62,7 @@ class Store final : public store::Store {
     return unused();
   }
   Result<> remove_note(const std::string& /*key*/) override { return unused(); }
+  void set_scrub_period(Duration /*period*/) override {}
   Result<> set_throttle(std::size_t /*disk*/, const store::Throttle& /*throttle*/) override {
     return unused();
   }
@@ -145,6 +146,7 @@ class Store final : public store::Store {
       disks[0].used_bytes += extents.size() * kExtentBytes;
     if (machine_.ailments.unmounted) disks.clear();
     disks.resize(1 + machine_.ailments.absent_disks, {"absent", "failed"});
+    disks.resize(std::max<std::size_t>(disks.size(), machine_.ailments.disks), {"other", state});
     return disks;
   }
 
@@ -188,7 +190,7 @@ class Store final : public store::Store {
         if (reply.tried == kExtentsPerFill) break;
         ++reply.tried;
         const Holders from = source == kAnyNode ? placement->holders(extent) : Holders{source, node_};
-        if (!read_from(from[0], id, extent) && !read_from(from[1], id, extent)) continue;
+        if (std::ranges::none_of(from, [&](NodeId node) { return read_from(node, id, extent); })) continue;
         pulled.push_back(extent);
         if (source != kAnyNode) ++world_.counts["copied from a spare"];
       }

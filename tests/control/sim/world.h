@@ -103,6 +103,7 @@ struct Ailments {
   std::size_t capacity = 1 << 20;  // The extents at which it is full.
   Duration listing_time{};         // For each version, to tell what it holds.
   Duration send_time{};            // For each extent that repair reads from it.
+  int disks = 1;                   // In all. Those that are not absent count as one.
   Duration trim_time{};            // To rewrite what stays.
 };
 
