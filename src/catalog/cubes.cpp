@@ -2,16 +2,17 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 #include <optional>
 #include <ranges>
+
+#include "catalog/cells.h"
 
 namespace microtome::catalog {
 namespace {
 
 constexpr std::uint32_t kLongestSide = 12;  // In extents.
 constexpr std::uint64_t kLeastCubes = 48;   // A smaller scan gets smaller cubes, so that it is still spread.
-constexpr std::size_t kLeastCell = 12;      // Founders in a cell, unless there is only one.
-constexpr std::uint32_t kMostCells = 16;
 constexpr std::uint64_t kSliceExtentsPerCell = 500;  // A scan whose slices are small keeps to a few cells.
 
 std::uint32_t pieces(std::uint32_t extents, std::uint32_t side) { return (extents + side - 1) / side; }
@@ -25,28 +26,16 @@ std::uint32_t side_for(const Dims& counts) {
   return side;
 }
 
-// Of the candidates, the one whose hash with `key` is highest. Adding or removing another changes nothing.
-template <class Nodes>
-std::optional<NodeId> rendezvous(std::uint64_t key, Nodes&& candidates) {
-  std::optional<NodeId> best;
-  std::uint64_t best_score = 0;
-  for (const NodeId node : candidates) {
-    const std::uint64_t score = mix64(key + mix64(node + 1ULL));
-    if (!best || score > best_score) best = node;
-    best_score = std::max(best_score, score);
-  }
-  return best;
+std::uint64_t cells_wanted(Dims counts) {
+  std::ranges::sort(counts);
+  return ((std::uint64_t{counts[1]} * counts[2]) + kSliceExtentsPerCell - 1) / kSliceExtentsPerCell;
 }
 
 // A layout's nodes, divided into cells.
 class Cells {
  public:
   explicit Cells(const Layout& layout)
-      : layout_(layout),
-        count_(std::clamp<std::uint32_t>(std::bit_floor(layout.initial_nodes.size() / kLeastCell), 1,
-                                         kMostCells)),
-        members_(count_),
-        entrants_(count_) {
+      : layout_(layout), count_(cell_count(layout)), members_(count_), entrants_(count_) {
     const bool one_rack = std::ranges::all_of(
         layout.members, [&](const auto& member) { return member.rack == layout.members[0].rack; });
     for (const auto& member : layout.members) {
@@ -58,15 +47,17 @@ class Cells {
     for (const NodeId initial : layout.initial_nodes) entrants_[of(initial)].push_back(initial);
   }
 
-  // Nodes whose ids are consecutive, or a few apart as when racks are numbered in turn, are likely to share a
-  // rack. The ids of a cell are mostly 17 apart, so it gets some of each rack either way.
-  [[nodiscard]] std::uint32_t of(NodeId node) const { return (node - (node / kMostCells)) % count_; }
+  [[nodiscard]] std::uint32_t of(NodeId node) const { return cell_of(node, count_); }
 
   // The initial nodes of `wanted` cells that the version draws, in the order in which its cubes are dealt to
   // them.
   [[nodiscard]] std::vector<NodeId> deal(VersionId version, std::uint64_t wanted) const {
-    std::vector<NodeId> order = layout_.initial_nodes;
-    std::ranges::sort(order, {}, [&](NodeId node) { return mix64(version + mix64(node + 1ULL)); });
+    std::vector<std::pair<std::uint64_t, NodeId>> lots;
+    lots.reserve(layout_.initial_nodes.size());
+    for (const NodeId node : layout_.initial_nodes) lots.emplace_back(lot_of(version, node), node);
+    std::ranges::sort(lots);
+    std::vector<NodeId> order(lots.size());
+    std::ranges::copy(lots | std::views::values, order.begin());
     std::uint32_t drawn = 0;
     for (const NodeId node : order) {
       if (std::cmp_less(std::popcount(drawn), wanted)) drawn |= 1U << of(node);
@@ -96,12 +87,9 @@ class Cells {
     const std::vector<Seat>& cell = members_[of(first)];
     const std::uint64_t others = std::ranges::count_if(cell, apart);
     const bool stays = (key >> 48) * 2 * (cell.size() - others) < (3 * others) << 16;
-    std::vector<NodeId> nodes;
-    nodes.reserve(cell.size());
-    for (const Seat& seat : stays ? cell : everyone_) {
-      if (apart(seat)) nodes.push_back(seat.node);
-    }
-    return rendezvous(key, nodes).value_or(first);
+    const std::vector<Seat>& seats = stays ? cell : everyone_;
+    return rendezvous(key, seats | std::views::filter(apart) | std::views::transform(&Seat::node))
+        .value_or(first);
   }
 
  private:
@@ -123,8 +111,8 @@ class Cells {
 
 }  // namespace
 
-Cubes::Cubes(const Layout& layout, VersionId version, const geometry::Shape& shape) {
-  Dims counts = geometry::grid_of(shape, 0).counts;
+Cubes::Cubes(const Layout& layout, VersionId version, const geometry::Shape& shape) : version_(version) {
+  const Dims counts = geometry::grid_of(shape, 0).counts;
   const std::uint32_t side = side_for(counts);
   std::uint32_t cubes = 0;
   for (std::uint32_t level = 0; level < shape.levels; ++level) {
@@ -141,10 +129,11 @@ Cubes::Cubes(const Layout& layout, VersionId version, const geometry::Shape& sha
     cubes += stride;
   }
 
-  std::ranges::sort(counts);
-  const Cells cells(layout);
-  const std::vector<NodeId> order = cells.deal(
-      version, ((std::uint64_t{counts[1]} * counts[2]) + kSliceExtentsPerCell - 1) / kSliceExtentsPerCell);
+  const Layout before_steps{layout.steps.empty() ? layout.members : layout.first_members().value(),
+                            layout.initial_nodes};
+  const Cells cells(before_steps);
+  const std::vector<NodeId> order = cells.deal(version, cells_wanted(counts));
+  const std::optional<Steps> steps = layout.steps.empty() ? std::nullopt : std::optional(Steps(layout));
   holders_.resize(cubes);
   for (std::uint32_t cube = 0; cube < cubes; ++cube) {
     // Each round of the deal starts somewhere else, or a whole column of cubes could fall to one node.
@@ -154,7 +143,120 @@ Cubes::Cubes(const Layout& layout, VersionId version, const geometry::Shape& sha
     holders.first = cells.first_holder(key, order[turn % order.size()]);
     for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe)
       holders.stripes[stripe] = cells.second_holder(mix64(key + stripe + 1), holders.first);
+    if (steps) amend(holders, key, *steps);
   }
+}
+
+std::size_t Cubes::width_of(const geometry::Shape& shape) {
+  return kMostCells * std::min<std::size_t>(cells_wanted(geometry::grid_of(shape, 0).counts), kMostCells);
+}
+
+void Cubes::amend(CubeHolders& cube, std::uint64_t key, const Steps& steps) {
+  std::array<Outcome, kStripes> outcomes;
+  bool changed = false;
+  for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe) {
+    const Holders dealt{cube.first, cube.stripes[stripe]};
+    outcomes[stripe] = follow(steps, {key, stripe, dealt});
+    changed = changed || outcomes[stripe].fork != kNone || outcomes[stripe].holders != dealt;
+  }
+  if (!changed) return;
+  cube.amended = amended_.size();
+  amended_.push_back(outcomes);
+}
+
+Cubes::Outcome Cubes::follow(const Steps& steps, Steps::Stripe stripe,
+                             int forks) {  // NOLINT(misc-no-recursion)
+  const Layout::DiskSet* disks = steps.advance(stripe);
+  for (; disks != nullptr && forks == kMostForks; disks = steps.advance(stripe)) steps.branch(stripe, false);
+  if (disks == nullptr) return {stripe.holders};
+  Fork fork{*disks};
+  for (const bool on_disks : {true, false}) {
+    Steps::Stripe side = stripe;
+    steps.branch(side, on_disks);
+    fork.sides[on_disks ? 1 : 0] = follow(steps, side, forks + 1);
+    if (std::cmp_greater_equal(std::countr_one(disks->mask), disks->count)) return fork.sides[1];
+  }
+  forks_.push_back(fork);
+  return {{}, static_cast<std::uint32_t>(forks_.size() - 1)};
+}
+
+Holders Cubes::resolve(Outcome outcome, ExtentId extent) const {
+  while (outcome.fork != kNone) {
+    const Fork& fork = forks_[outcome.fork];
+    outcome = fork.sides[fork.disks.contains(version_, extent) ? 1 : 0];
+  }
+  return outcome.holders;
+}
+
+template <class Visit>
+void Cubes::visit_leaves(const Outcome& outcome, double share,
+                         const Visit& visit) const {  // NOLINT(misc-no-recursion)
+  if (outcome.fork == kNone) return visit(outcome.holders, share);
+  const Fork& fork = forks_[outcome.fork];
+  const double on_disks = static_cast<double>(std::popcount(fork.disks.mask)) / fork.disks.count;
+  visit_leaves(fork.sides[0], share * (1 - on_disks), visit);
+  visit_leaves(fork.sides[1], share * on_disks, visit);
+}
+
+template <class Visit>
+void Cubes::visit_holders(std::uint32_t cube, const Visit& visit) const {
+  for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe)
+    visit_leaves(outcome(cube, stripe), 1.0 / kStripes, visit);
+}
+
+// A row of extents crosses the same cubes as most of its neighbours, so the stretches of a row that lie in
+// wanted cubes are worked out once for all of them.
+template <class CubeTest, class ExtentTest>
+std::vector<ExtentId> Cubes::select(ExtentId first, ExtentId end, const CubeTest& cube_wanted,
+                                    const ExtentTest& wanted) const {
+  std::vector<ExtentId> found;
+  for (const auto& [grid, steps] : levels_) {
+    if (first >= grid.first + grid.size() || end <= grid.first) continue;
+    const std::uint32_t width = grid.counts[0];
+    std::map<std::uint32_t, std::vector<std::uint32_t>> columns;  // By what y and z add to a cube's number.
+    const ExtentId last = std::min(end, grid.first + grid.size()) - 1;
+    for (std::uint32_t row = (std::max(first, grid.first) - grid.first) / width;
+         row <= (last - grid.first) / width; ++row) {
+      const std::uint32_t base = steps[1][row % grid.counts[1]] + steps[2][row / grid.counts[1]];
+      const auto [known, added] = columns.try_emplace(base);
+      bool inside = false;
+      for (std::uint32_t x = 0; added && x < width; ++x) {
+        if (x == 0 || steps[0][x] != steps[0][x - 1]) inside = cube_wanted(base + steps[0][x]);
+        if (inside) known->second.push_back(x);
+      }
+      for (const std::uint32_t x : known->second) {
+        const ExtentId extent = grid.first + (row * width) + x;
+        if (extent >= first && extent < end && wanted(base + steps[0][x], extent)) found.push_back(extent);
+      }
+    }
+  }
+  return found;
+}
+
+std::vector<ExtentId> Cubes::share(std::span<const NodeId> nodes, ExtentId first, ExtentId end) const {
+  const auto named = [&](const Holders& holders) {
+    return std::ranges::any_of(holders, [&](NodeId node) { return std::ranges::binary_search(nodes, node); });
+  };
+  const auto touched = [&](std::uint32_t cube) {
+    bool any = false;
+    visit_holders(cube, [&](const Holders& holders, double) { any = any || named(holders); });
+    return any;
+  };
+  return select(first, end, touched,
+                [&](std::uint32_t cube, ExtentId extent) { return named(holders(cube, extent)); });
+}
+
+std::vector<ExtentId> Cubes::moved_in(const Cubes& other) const {
+  const auto differs = [&](std::uint32_t cube) {
+    return std::ranges::any_of(std::views::iota(0U, kStripes), [&](std::uint32_t stripe) {
+      const Outcome mine = outcome(cube, stripe);
+      const Outcome theirs = other.outcome(cube, stripe);
+      return mine.fork != kNone || theirs.fork != kNone || mine.holders != theirs.holders;
+    });
+  };
+  return select(0, ~ExtentId{0}, differs, [&](std::uint32_t cube, ExtentId extent) {
+    return !std::ranges::is_permutation(holders(cube, extent), other.holders(cube, extent));
+  });
 }
 
 std::uint32_t Cubes::cube(ExtentId extent) const {
@@ -167,17 +269,17 @@ std::uint32_t Cubes::cube(ExtentId extent) const {
 }
 
 // The cubes of a level count as equal, as they nearly are.
-std::array<double, 3> Cubes::shares_among(std::span<const NodeId> nodes) const {
+Shares Cubes::shares_among(std::span<const NodeId> nodes) const {
   const auto among = [&](NodeId node) { return std::ranges::binary_search(nodes, node); };
   const double extents = levels_.back().grid.first + levels_.back().grid.size();
-  std::array<double, 3> shares{};
+  Shares shares{};
   for (const Level& level : levels_) {
     const std::uint32_t first = cube(level.grid.first);
     const std::uint32_t cubes = cube(level.grid.first + level.grid.size() - 1) + 1 - first;
-    const double stripe = level.grid.size() / extents / cubes / kStripes;
-    for (const CubeHolders& holders : std::span(holders_).subspan(first, cubes)) {
-      const std::size_t own = among(holders.first) ? 1 : 0;
-      for (const NodeId second : holders.stripes) shares.at(own + (among(second) ? 1 : 0)) += stripe;
+    for (std::uint32_t number = first; number < first + cubes; ++number) {
+      visit_holders(number, [&](const Holders& holders, double share) {
+        shares.at(std::ranges::count_if(holders, among)) += share * level.grid.size() / extents / cubes;
+      });
     }
   }
   return shares;
@@ -185,12 +287,14 @@ std::array<double, 3> Cubes::shares_among(std::span<const NodeId> nodes) const {
 
 std::vector<NodeId> Cubes::nodes() const {
   std::vector<NodeId> nodes;
-  for (const CubeHolders& holders : holders_) {
-    nodes.push_back(holders.first);
-    nodes.insert(nodes.end(), holders.stripes.begin(), holders.stripes.end());
+  for (std::uint32_t cube = 0; cube < holders_.size(); ++cube) {
+    visit_holders(cube, [&](const Holders& holders, double) {
+      for (const NodeId node : holders) {
+        const auto place = std::ranges::lower_bound(nodes, node);
+        if (place == nodes.end() || *place != node) nodes.insert(place, node);
+      }
+    });
   }
-  std::ranges::sort(nodes);
-  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
   return nodes;
 }
 

@@ -1,9 +1,9 @@
-// Placement by cubes, the rule of layouts of format 3. It is part of the stored format, and
+// Placement by cubes, the rule of layouts of formats 3 and 4. It is part of the stored format, and
 // docs/catalog-format.md states it.
 //
 // A cube of neighbouring extents has its first copy on one node, so that a slice asks few nodes. Its second
 // copy is striped over several others, so that a crowd or a lost node spreads. Both stay within one small
-// cell of nodes, so that few pairs of disks share any extent.
+// cell of nodes, so that few pairs of disks share any extent. The steps of a layout then amend that.
 #pragma once
 
 #include <array>
@@ -11,10 +11,13 @@
 #include <vector>
 
 #include "base/types.h"
-#include "catalog/layout.h"
+#include "catalog/steps.h"
 #include "geometry/grid.h"
 
 namespace microtome::catalog {
+
+// Element k is the share of a version's extents that have k holders among some nodes.
+using Shares = std::array<double, Holders::kMaxCopies + 1>;
 
 // One version's cubes and their holders. Immutable.
 class Cubes {
@@ -23,17 +26,28 @@ class Cubes {
 
   Cubes(const Layout& layout, VersionId version, const geometry::Shape& shape);
 
+  // About how many nodes a scan of this shape uses in a full stripe group.
+  static std::size_t width_of(const geometry::Shape& shape);
+
   // The number of the extent's cube. An extent that the version lacks counts as its last.
   [[nodiscard]] std::uint32_t cube(ExtentId extent) const;
   [[nodiscard]] Holders holders(std::uint32_t cube, ExtentId extent) const {
-    return {holders_[cube].first, holders_[cube].stripes[(mix64(extent) >> 32) * kStripes >> 32]};
+    const Outcome found = outcome(cube, (mix64(extent) >> 32) * kStripes >> 32);
+    return found.fork == kNone ? found.holders : resolve(found, extent);
   }
   // The nodes that may hold something, in rising order.
   [[nodiscard]] std::vector<NodeId> nodes() const;
   // See Placement.
-  [[nodiscard]] std::array<double, 3> shares_among(std::span<const NodeId> nodes) const;
+  [[nodiscard]] Shares shares_among(std::span<const NodeId> nodes) const;
+  [[nodiscard]] std::vector<ExtentId> share(std::span<const NodeId> nodes, ExtentId first,
+                                            ExtentId end) const;
+  [[nodiscard]] std::vector<ExtentId> moved_in(const Cubes& other) const;
 
  private:
+  static constexpr std::uint32_t kNone = ~0U;
+  // Further hand-overs leave a stripe as it is, which bounds the work that any layout can cause.
+  static constexpr int kMostForks = 8;
+
   struct Level {
     geometry::Grid grid;
     std::array<std::vector<std::uint32_t>, 3> steps;  // What each coordinate adds to the number of a cube.
@@ -41,10 +55,40 @@ class Cubes {
   struct CubeHolders {
     NodeId first = 0;
     std::array<NodeId, kStripes> stripes{};
+    std::uint32_t amended = kNone;  // Its place in `amended_`, if the steps have changed the above.
+  };
+  // The holders of a stripe, unless they depend on the disk that an extent was dealt to.
+  struct Outcome {
+    Holders holders;
+    std::uint32_t fork = kNone;  // A place in `forks_`.
+  };
+  struct Fork {
+    Layout::DiskSet disks;
+    std::array<Outcome, 2> sides{};  // For the extents that are not on those disks, and for those that are.
   };
 
+  [[nodiscard]] Outcome outcome(std::uint32_t cube, std::uint32_t stripe) const {
+    const CubeHolders& dealt = holders_[cube];
+    return dealt.amended == kNone ? Outcome{{dealt.first, dealt.stripes[stripe]}}
+                                  : amended_[dealt.amended][stripe];
+  }
+  [[nodiscard]] Holders resolve(Outcome outcome, ExtentId extent) const;
+  void amend(CubeHolders& cube, std::uint64_t key, const Steps& steps);
+  Outcome follow(const Steps& steps, Steps::Stripe stripe, int forks = 0);
+  // These call visit(holders, share of the cube's extents) for each set of holders.
+  template <class Visit>
+  void visit_leaves(const Outcome& outcome, double share, const Visit& visit) const;
+  template <class Visit>
+  void visit_holders(std::uint32_t cube, const Visit& visit) const;
+  template <class CubeTest, class ExtentTest>
+  std::vector<ExtentId> select(ExtentId first, ExtentId end, const CubeTest& cube_wanted,
+                               const ExtentTest& wanted) const;
+
+  VersionId version_;
   std::vector<Level> levels_;
   std::vector<CubeHolders> holders_;
+  std::vector<std::array<Outcome, kStripes>> amended_;
+  std::vector<Fork> forks_;
 };
 
 }  // namespace microtome::catalog

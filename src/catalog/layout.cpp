@@ -1,64 +1,31 @@
 #include "catalog/layout.h"
 
 #include <algorithm>
-#include <array>
+#include <ranges>
+
+#include "base/dealing.h"
 
 namespace microtome::catalog {
-namespace {
 
-using Sides = std::array<std::vector<std::optional<NodeId>>, 2>;  // By seat.
+using Kind = Layout::Step::Kind;
 
-Json describe_sides(const Layout& layout) {
-  Sides sides;
-  for (const auto& member : layout.members) {
-    auto& side = sides.at(member.rack - 1);
-    side.resize(std::max<std::size_t>(side.size(), member.seat.value() + 1));
-    side[member.seat.value()] = member.node;
-  }
-  return {{"sides", sides}};
+bool Layout::DiskSet::contains(VersionId version, ExtentId extent) const {
+  return ((mask >> (disk_hash(version, salt, extent) % count)) & 1) != 0;
 }
-
-Json describe_racks(const Layout& layout) {
-  std::vector<NodeId> nodes;
-  std::vector<std::uint32_t> racks;
-  for (const auto& member : layout.members) {
-    nodes.push_back(member.node);
-    racks.push_back(member.rack);
-  }
-  Json out = {{"nodes", nodes}};
-  if (std::ranges::any_of(racks, std::identity())) out["racks"] = racks;
-  return out;
-}
-
-// These two give no members if the lists are malformed.
-std::vector<Layout::Member> parse_sides(const Sides& sides) {
-  std::vector<Layout::Member> members;
-  for (const std::uint32_t side : {1, 2}) {
-    const auto& seats = sides.at(side - 1);
-    if (seats.size() > Layout::kMaxMembers) return {};
-    for (std::size_t seat = 0; seat < seats.size(); ++seat) {
-      if (const auto node = seats[seat]) members.push_back({*node, side, seat});
-    }
-  }
-  std::ranges::sort(members);
-  return members;
-}
-
-std::vector<Layout::Member> parse_racks(const Json& in) {
-  const auto nodes = in.at("nodes").get<std::vector<NodeId>>();
-  const auto racks = in.value("racks", std::vector<std::uint32_t>(nodes.size()));
-  if (racks.size() != nodes.size()) return {};
-  std::vector<Layout::Member> members(nodes.size());
-  for (std::size_t k = 0; k < nodes.size(); ++k) members[k] = {nodes[k], racks[k]};
-  return members;
-}
-
-}  // namespace
 
 std::vector<NodeId> Layout::nodes() const {
   std::vector<NodeId> all(members.size());
   std::ranges::transform(members, all.begin(), &Member::node);
   return all;
+}
+
+std::size_t Layout::copies() const {
+  return 2 + std::ranges::count(steps, Kind::add_third, &Step::kind) -
+         std::ranges::count(steps, Kind::drop_third, &Step::kind);
+}
+
+bool Layout::fresh() const {
+  return initial_nodes == nodes() && (steps.empty() || steps == std::vector{Step{Kind::add_third}});
 }
 
 bool Layout::outgrown() const {
@@ -74,39 +41,63 @@ bool Layout::separates(std::span<const NodeId> some) const {
   for (const Member& member : members) {
     if (std::ranges::binary_search(some, member.node)) racks.push_back(member.rack);
   }
-  if (racks.size() < 2) return true;
+  if (racks.size() < copies()) return true;
   const auto same = [&](std::uint32_t rack) { return rack == racks[0]; };
   return racks[0] != 0 && std::ranges::all_of(racks, same) &&
          !std::ranges::all_of(members, same, &Member::rack);
 }
 
-Layout founded_on(std::vector<Layout::Member> members) {
+std::size_t Layout::racks_spanned() const { return count_racks(members, copies()); }
+
+std::optional<std::vector<Layout::Member>> Layout::first_members() const {
+  std::vector<Member> then = members;
+  std::size_t count = copies();
+  const auto possible = [&] { return count >= 2 && count <= Holders::kMaxCopies && then.size() >= count; };
+  for (const Step& step : steps | std::views::reverse) {
+    if (!possible()) return std::nullopt;
+    if (step.kind == Kind::hand_over && (step.nodes.size() != 1 || then.size() == count)) return std::nullopt;
+    count += (step.kind == Kind::drop_third ? 1 : 0) - (step.kind == Kind::add_third ? 1 : 0);
+    for (const Member& member : step.nodes) {
+      const auto place = std::ranges::lower_bound(then, member.node, {}, &Member::node);
+      const bool present = place != then.end() && place->node == member.node;
+      if (present == (step.kind == Kind::leave)) return std::nullopt;
+      if (step.kind == Kind::leave) {
+        then.insert(place, member);
+      } else if (step.kind == Kind::join) {
+        then.erase(place);
+      }
+    }
+  }
+  return possible() ? std::optional(std::move(then)) : std::nullopt;
+}
+
+std::uint64_t Layout::hash() const {
+  std::uint64_t hash = 0;
+  const auto add = [&](auto... fields) { ((hash = mix64(hash + fields + 1)), ...); };
+  for (const Member& member : members) add(member.node, member.rack, member.seat ? *member.seat + 1U : 0);
+  for (const NodeId node : initial_nodes) add(node);
+  for (const auto& [kind, nodes, avoided, disks] : steps) {
+    add(std::to_underlying(kind), nodes.size(), avoided.size(), disks.count, disks.mask, disks.salt);
+    for (const Member& member : nodes) add(member.node, member.rack);
+    for (const NodeId node : avoided) add(node);
+  }
+  return hash;
+}
+
+Layout founded_on(std::vector<Layout::Member> members, std::size_t copies) {
   Layout layout{std::move(members)};
   layout.initial_nodes = layout.nodes();
+  if (copies > 2) layout.steps.push_back({Kind::add_third});
   return layout;
 }
 
-void to_json(Json& out, const Layout& layout) {
-  out = layout.has_sides() ? describe_sides(layout) : describe_racks(layout);
-  if (!layout.has_cubes()) return;
-  if (!layout.fresh()) out["founders"] = layout.initial_nodes;
-  out = {{"cubes", std::move(out)}};  // No earlier release can take it for a layout that it knows.
-}
-
-void from_json(const Json& in, Layout& layout) {
-  const bool cubes = in.contains("cubes");
-  if (cubes) {
-    layout = founded_on(parse_racks(in.at("cubes")));
-    layout.initial_nodes = in.at("cubes").value("founders", layout.initial_nodes);
-  } else {
-    layout = {in.contains("sides") ? parse_sides(in.at("sides")) : parse_racks(in)};
+std::size_t count_racks(std::span<const Layout::Member> members, std::size_t most) {
+  std::vector<std::uint32_t> racks;
+  for (const auto& member : members) {
+    if (racks.size() == most) break;
+    if (member.rack == 0 || std::ranges::count(racks, member.rack) == 0) racks.push_back(member.rack);
   }
-  const auto sound = [](const std::vector<NodeId>& nodes) {
-    return nodes.size() >= 2 && nodes.size() <= Layout::kMaxMembers &&
-           std::ranges::adjacent_find(nodes, std::greater_equal()) == nodes.end();
-  };
-  if (!sound(layout.nodes()) || (cubes && !sound(layout.initial_nodes)))
-    throw Json::other_error::create(501, "a layout needs at least two nodes, in rising order", &in);
+  return racks.size();
 }
 
 }  // namespace microtome::catalog

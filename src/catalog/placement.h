@@ -1,4 +1,4 @@
-// Which two nodes hold each extent of one version.
+// Which nodes hold each extent of one version.
 #pragma once
 
 #include <memory>
@@ -36,11 +36,14 @@ class Placement {
   }
   // The members that may hold something, in rising order.
   [[nodiscard]] const std::vector<NodeId>& nodes() const { return nodes_; }
-  // About what shares of the extents have no holder, one and both among `some`, which are in rising order. A
-  // share of 0 is exact.
-  [[nodiscard]] std::array<double, 3> shares_among(std::span<const NodeId> some) const {
-    return cubes_ ? cubes_->shares_among(some) : table_->shares_among(some);
-  }
+  // An estimate, but a share of 0 is exact. `some` are in rising order, here and below.
+  [[nodiscard]] Shares shares_among(std::span<const NodeId> some) const;
+  // The extents from `first` to before `end` that one of the nodes holds, in rising order. With cubes, only
+  // the nodes' own cubes are visited.
+  [[nodiscard]] std::vector<ExtentId> share(std::span<const NodeId> some, ExtentId first = 0,
+                                            ExtentId end = ~ExtentId{0}) const;
+  // The extents that another placement of the same version gives to other nodes, in rising order.
+  [[nodiscard]] std::vector<ExtentId> moved_in(const Placement& other) const;
 
  private:
   Layout layout_;

@@ -10,7 +10,7 @@ struct Setting {
   const char* meaning;
 };
 
-constexpr std::array<Setting, 5> kSettings{{
+constexpr std::array<Setting, 7> kSettings{{
     {"lost_after_s", "--lost-after-s", "Seconds of silence before a node's data is copied elsewhere"},
     {"abandon_after_s", "--abandon-after-s", "Seconds of silence before an ingest is abandoned"},
     {"grace_s", "--grace-s", "Seconds before expired, purged or moved data is freed"},
@@ -18,6 +18,8 @@ constexpr std::array<Setting, 5> kSettings{{
      "Seconds for which a removed or replaced version can be brought back"},
     {"keep_drafts_s", "--keep-drafts-s",
      "Seconds for which an ingest that has saved its progress can be resumed"},
+    {"scrub_period_s", "--scrub-period-s", "Seconds within which each node reads all that it stores"},
+    {"copies", "--copies", "Copies of each extent, 2 or 3"},
 }};
 
 Result<> change_settings(const Json& changes, const Globals& globals) {
@@ -91,8 +93,10 @@ Action declare(CLI::App& app) {
   };
 }
 
-const Command kCommand("settings",
-                       "Show or change the cluster's delays, or carry over its key for pseudonyms", declare);
+const Command kCommand(
+    "settings",
+    "Show or change the cluster's delays and number of copies, or carry over its key for pseudonyms",
+    declare);
 
 }  // namespace
 }  // namespace microtome::cli

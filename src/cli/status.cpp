@@ -89,6 +89,8 @@ std::string describe(const Json& status) {
     lines.push_back("viewer:   " + status.at("gateway").get<std::string>());
   for (const Json& problem : status.at("problems"))
     lines.push_back("problem:  " + problem.get<std::string>());
+  for (const Json& warning : status.at("warnings"))
+    lines.push_back("warning:  " + warning.get<std::string>());
   return fmt::format("{}", fmt::join(lines, "\n"));
 }
 
@@ -118,6 +120,7 @@ Result<> show_status(const Globals& globals, bool check) {
   }
   status["catalog_health"] = health.value_or(Json());
   status["problems"] = problems;
+  status["warnings"] = cluster::find_warnings(status);
   add_local_facts(status, globals.cluster);
   globals.print(status, describe(status));
   if (check && !problems.empty()) return fail(Code::damaged, "the check failed: {}", problems.front());

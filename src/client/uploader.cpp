@@ -437,8 +437,9 @@ Result<catalog::Layout> Uploader::survivors() const {
     const SharedStateUse logging;
     spdlog::debug("ingest drops {}", last->message);
   }
-  if (last && layout.members.size() < 2) {
-    return fail(last->code, "fewer than two nodes can store the scan; {}", last->message);
+  if (last && layout.members.size() < layout.copies()) {
+    return fail(last->code, "fewer than {} nodes can store the scan; {}",
+                layout.copies() == 3 ? "three" : "two", last->message);
   }
   return layout;
 }

@@ -178,6 +178,7 @@ class NodeAgent final : public Agent {
       vitals.used_bytes += disk.changeable() ? disk.used_bytes : 0;
       vitals.room_bytes += disk.room_bytes;
     }
+    vitals.disks = disks.size();
     vitals.read_only = vitals.readable && std::ranges::none_of(disks, &store::DiskStatus::changeable);
     const std::scoped_lock lock(mutex_);
     vitals_ = vitals;
@@ -205,6 +206,7 @@ class NodeAgent final : public Agent {
     if (const auto saved = view_.save(); !saved)
       spdlog::warn("cannot remember the roster: {}", saved.error().message);
     announce();
+    store_.set_scrub_period(1s * view_.get()->settings.scrub_period_s);
     return kUpkeepInterval;
   }
 

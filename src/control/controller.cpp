@@ -20,7 +20,6 @@ constexpr Duration kIsolationTime = 5s;
 constexpr std::size_t kViewsPerHeartbeat = 64;
 constexpr std::size_t kLargeCatalog = 1024;  // Names. `status` waits for their load, rather than repeat it.
 constexpr std::size_t kDropsPerTransaction = 60;
-constexpr int kCrewSize = 4;  // So many versions are copied at once, each by all of its nodes.
 
 Runs runs_of(const LiveNodes& nodes) {
   Runs runs;
@@ -48,7 +47,7 @@ Controller::Controller(const Context& context, const Row<NodeId>& term)
       orphan_scan_(context, audit_, term),
       last_company_(context.runtime.now()) {
   for (const auto pool : {JobQueue::Pool::copying, JobQueue::Pool::freeing, JobQueue::Pool::bookkeeping}) {
-    for (int k = 0; k < kCrewSize; ++k)
+    for (int k = 0; k < JobQueue::workers(pool); ++k)
       workers_.emplace_back(context.runtime, [this, pool] { return work(pool); });
   }
   for (const auto step : {&Controller::heartbeat, &Controller::plan, &Controller::inspect}) {
@@ -119,6 +118,7 @@ Result<Json> Controller::report(const LiveNodes& live) {
   if (context_.kv.epoch() != epoch) awaited.clear();  // An election has voided the comparison.
   Json repair = queue_.progress();
   repair["copied_extents"] = jobs_.copied_extents();
+  repair["without_room"] = 0;
   audit_.with([&](const Mirror& mirror) {
     const auto drains = [&](const catalog::Layout::Member& placed) {
       return mirror.members.contains(placed.node) &&
@@ -129,6 +129,7 @@ Result<Json> Controller::report(const LiveNodes& live) {
       // Removing a damaged scan ends the alarm, unless a drain waits for it.
       if (scan.deleted_stamp_ms && std::ranges::none_of(scan.layout->members, drains)) continue;
       for (const char* count : {"failing", "stuck"}) repair[count] = repair[count].get<std::size_t>() + 1;
+      if (scan.stall->no_room) repair["without_room"] = repair["without_room"].get<std::size_t>() + 1;
       if (repair["stuck"] != 1) continue;
       repair["error"] = fmt::format("{}{}: {}", scan.deleted_stamp_ms ? "a deleted version of " : "",
                                     dump(name_in(name)), scan.stall->reason);
@@ -174,15 +175,14 @@ Duration Controller::heartbeat() {
 
 void Controller::note_liveness(const NodeSet& asked, const LiveNodes& answered) {
   const Time now = context_.runtime.now();
+  const Duration lost_after = 1s * context_.view.get()->settings.lost_after_s;
   audit_.with([&](Mirror& mirror) {
     for (const NodeId node : asked) mirror.nodes.try_emplace(node);
 
     for (auto& [id, node] : mirror.nodes) {
       const auto found = answered.find(id);
       const Vitals vitals = found == answered.end() ? Vitals{} : found->second;
-      if (!node.since || node.up != vitals.readable) node.since = now;
-
-      node.up = vitals.readable;
+      node.set_up(vitals.readable, now, lost_after);
       node.vitals = vitals;
       // A node that knows that it cannot write also says when it can again.
       if (vitals.readable && !vitals.writable) {

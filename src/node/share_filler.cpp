@@ -35,15 +35,10 @@ std::vector<ExtentId> ShareFiller::missing(const Share& share) {
   const VersionId id = share.record.id();
   const auto placement = share.record.placement(share.target);
   if (!std::ranges::binary_search(placement->nodes(), self_)) return {};
-  const std::vector<ExtentId> held = store_.extents(id);
   std::vector<ExtentId> missing;
   for (const auto& [first, end] : share.ranges) {
-    for (ExtentId extent = first; extent < end; ++extent) {
-      const auto holders = placement->holders(extent);
-      if ((holders[0] == self_ || holders[1] == self_) && !std::ranges::binary_search(held, extent)) {
-        missing.push_back(extent);
-      }
-    }
+    std::ranges::set_difference(placement->share({&self_, 1}, first, end),
+                                store_.held(id, {first, end}).extents, std::back_inserter(missing));
   }
   return missing;
 }

@@ -36,6 +36,28 @@ TEST(Problems, NodesOfAnEarlierReleaseAreJudgedByWhatTheyReport) {
             Problems{"fewer than two nodes have room, so no scan can be stored or repaired"});
 }
 
+TEST(Problems, AWarningOfRoomComesBeforeAnyProblem) {
+  const auto warnings_at = [](int percent, int racks) {
+    Json status = status_of_0_3_0();
+    const Json disk{{"state", "ok"}, {"used_bytes", 100 * percent}, {"free_bytes", 100 * (100 - percent)}};
+    status["nodes"].clear();
+    for (int id = 0; id < 30; ++id) {
+      status["nodes"].push_back({{"id", id},
+                                 {"rack", racks == 0 ? 0 : 1 + (id % racks)},
+                                 {"state", "up"},
+                                 {"needed_by", 0},
+                                 {"disk_status", {disk, disk}}});
+    }
+    EXPECT_EQ(problems_of(status), Problems());
+    return find_warnings(status);
+  };
+  EXPECT_EQ(warnings_at(77, 5), Problems());
+  EXPECT_EQ(warnings_at(79, 5),
+            Problems{"the cluster is 79% full, and has no room to repair the loss of rack 1; add room"});
+  EXPECT_EQ(warnings_at(79, 0), Problems());
+  EXPECT_EQ(warnings_at(90, 0), Problems{"the cluster is 90% full; add room"});
+}
+
 TEST(Problems, NoFoundingIsAdvisedWhileANodeCanReadNoDisk) {
   Json status = status_of_0_3_0();
   status["catalog"] = "not founded";

@@ -110,11 +110,7 @@ TEST(LateDecisions, ASettingOutlastsAChangeOfAnotherWhileAllDisksAreLate) {
         ++machine.loss_stamp;
       }
       stage.clock.sleep(15s);
-      const Json both{{"lost_after_s", 600},
-                      {"abandon_after_s", 30},
-                      {"grace_s", 777},
-                      {"keep_deleted_s", 86400},
-                      {"keep_drafts_s", 86400}};
+      const Json both = control::Settings{.lost_after_s = 600, .grace_s = 777}.shown();
       EXPECT_EQ(stage.status().at("settings"), both) << fault;
     });
   }

@@ -1,7 +1,5 @@
 // Repair under full, failing and slow nodes, latent bit errors and damaged scans: stories, and then seeded
 // schedules. MICROTOME_SEEDS=FIRST:COUNT picks the schedules.
-#include <gtest/gtest-spi.h>
-
 #include "control/kv/table.h"
 #include "seeds.h"
 #include "sim/stage.h"
@@ -185,11 +183,11 @@ TEST(Repair, GoesRoundTheLinkBetweenTheOnlyTwoNodesThatShareAScan) {
   });
 }
 
-// Expected to fail: the scans that need that source keep all the movers for their whole turns.
+// More scans need that source than can move at once.
 TEST(Repair, OfOtherScansDoesNotWaitBehindASourceThatCrawls) {
   play(4, [](Stage& stage) {
     stage.start_all();
-    const auto names = ingest_many(stage, 5);
+    const auto names = ingest_many(stage, 41);
     const auto lose_those_shared_with = [&](NodeId source, const std::string& name) {
       const auto record = record_of(stage, name);
       std::erase_if(harm(stage, 0).disks.extents.at(record.id()), [&](ExtentId extent) {
@@ -197,12 +195,11 @@ TEST(Repair, OfOtherScansDoesNotWaitBehindASourceThatCrawls) {
       });
     };
     stage.world.machines[1].ailments.send_time = 20s;
-    for (const std::string& name : std::span(names).first(4)) lose_those_shared_with(1, name);
+    for (const std::string& name : std::span(names).first(40)) lose_those_shared_with(1, name);
     stage.clock.sleep(5s);
     lose_those_shared_with(2, names.back());
     stage.clock.sleep(30s);
-    const std::size_t undone = truth_of(stage, {names.back()}).undone;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(undone, 0), "undone");
+    EXPECT_EQ(truth_of(stage, {names.back()}).undone, 0);
     stage.clock.sleep(10min);
     EXPECT_EQ(truth_of(stage, names).undone, 0);
   });
@@ -854,7 +851,9 @@ TEST(Room, OneBadCopyInAFullRackDoesNotCostItTheOthers) {
     stage.clock.sleep(200s);
     const std::size_t left = stored_on(stage.world.machines[2]) + stored_on(stage.world.machines[3]);
     EXPECT_EQ(left, kExtents - 1);
-    EXPECT_EQ(truth_of(stage, {"a"}).undone, 0);
+    EXPECT_EQ(running_copies(stage, record, 0), 2);
+    EXPECT_EQ(stage.world.counts["copied"], 1);
+    EXPECT_EQ(stage.status().at("one_copy"), 1);
     for (const NodeId node : {2, 3}) stage.world.machines[node].ailments = {};
     stage.clock.sleep(200s);
     EXPECT_EQ(stage.oracle.unrest({0, 1, 2, 3}), std::nullopt);

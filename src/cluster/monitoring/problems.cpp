@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/members/vitals.h"
 #include "store/store.h"
 
 namespace microtome::cluster {
@@ -22,24 +23,33 @@ std::string some_of(const Json& items) {
   return fmt::format("{}{}", fmt::join(shown, ", "), rest > 0 ? fmt::format(" and {} more", rest) : "");
 }
 
-// Whether a new scan can be stored, and the copies of any one node made again.
-void check_room(const Json& nodes, std::vector<Problem>& problems) {
-  struct Use {
-    NodeId id = 0;
-    std::uint64_t used_bytes = 0;
-    std::uint64_t free_bytes = 0;  // Before its disks are full.
-  };
+struct Use {
+  NodeId id = 0;
+  std::uint32_t rack = 0;
+  NodeId group = 0;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t free_bytes = 0;  // Before its disks are full.
+};
+
+std::vector<Use> uses_of(const Json& nodes) {
   std::vector<Use> serving;
-  std::uint64_t free_bytes = 0;
   for (const Json& node : nodes) {
     if (node.at("state") != "up") continue;
-    Use& use = serving.emplace_back(node.at("id").get<NodeId>());
+    Use& use =
+        serving.emplace_back(node.at("id").get<NodeId>(), node.value("rack", 0U), node.value("group", 0U));
     for (const Json& disk : node.at("disk_status")) {
       use.used_bytes += disk.at("used_bytes").get<std::uint64_t>();
       use.free_bytes += disk.value("room_bytes", disk.at("free_bytes").get<std::uint64_t>());
     }
-    free_bytes += use.free_bytes;
   }
+  return serving;
+}
+
+// Whether a new scan can be stored, and the copies of any one node made again.
+void check_room(const Json& nodes, std::vector<Problem>& problems) {
+  const std::vector<Use> serving = uses_of(nodes);
+  std::uint64_t free_bytes = 0;
+  for (const Use& use : serving) free_bytes += use.free_bytes;
   const auto too_large = std::ranges::find_if(
       serving, [&](const Use& use) { return use.used_bytes > free_bytes - use.free_bytes; });
   if (serving.size() >= 2 &&
@@ -69,6 +79,39 @@ std::string advise_unfounded(const Json& nodes) {
 
 }  // namespace
 
+std::vector<std::string> find_warnings(const Json& status) {
+  constexpr double kNearlyFull = 0.8;
+  std::map<NodeId, std::map<std::uint32_t, control::Vitals>> groups;  // Sums, by group and rack.
+  for (const Use& use : uses_of(status.at("nodes"))) {
+    groups[use.group][use.rack].used_bytes += use.used_bytes;
+    groups[use.group][use.rack].room_bytes += use.free_bytes;
+  }
+  const auto usable = [](const control::Vitals& rack) {
+    return rack.used_bytes + rack.room_bytes - rack.room_for_ingests();
+  };
+  std::vector<std::string> warnings;
+  for (const auto& [group, racks] : groups) {
+    control::Vitals all;
+    for (const auto& [number, rack] : racks) {
+      all.used_bytes += rack.used_bytes;
+      all.room_bytes += rack.room_bytes;
+    }
+    const auto needed = std::ranges::find_if(racks, [&](const auto& rack) {
+      return rack.first != 0 && racks.size() > 1 && all.used_bytes + usable(rack.second) > usable(all);
+    });
+    const double used =
+        static_cast<double>(all.used_bytes) / static_cast<double>(all.used_bytes + all.room_bytes + 1);
+    if (used < kNearlyFull && needed == racks.end()) continue;
+    warnings.push_back(
+        fmt::format("{} is {:.0f}% full{}; add room",
+                    groups.size() > 1 ? fmt::format("stripe group {}", group) : "the cluster", 100 * used,
+                    needed == racks.end()
+                        ? ""
+                        : fmt::format(", and has no room to repair the loss of rack {}", needed->first)));
+  }
+  return warnings;
+}
+
 bool lacks_controller(const Json& status) {
   return status.at("catalog") == "ok" && status.at("controller").is_null();
 }
@@ -76,7 +119,8 @@ bool lacks_controller(const Json& status) {
 std::vector<Problem> find_problems(const Json& status, const Result<Json>& catalog) {
   std::vector<Problem> problems;
   const auto count = [&](Kind kind, const char* key, std::string_view what) {
-    if (status.at(key) != 0) problems.emplace_back(kind, fmt::format("{} {}", dump(status.at(key)), what));
+    if (status.value(key, Json(0)) != 0)
+      problems.emplace_back(kind, fmt::format("{} {}", dump(status.at(key)), what));
   };
   const auto name = [&](Kind kind, const char* key, std::string_view what) {
     // Nodes of an earlier release lack some of the lists.
@@ -98,6 +142,8 @@ std::vector<Problem> find_problems(const Json& status, const Result<Json>& catal
   count(Kind::unassessed, "unassessed_scans",
         "scans have not been examined yet, and may be damaged; run `microtome status` again");
   count(Kind::one_copy, "one_copy", "extents have one copy");
+  count(Kind::one_copy, "two_copies", "extents have two copies of three");
+  count(Kind::rack, "scans_in_two_racks", "scans have extents whose three copies are not in three racks");
   name(Kind::rack, "racks_with_both_copies", "the loss of one of these racks would lose data");
   if (status.at("catalog") == "not founded")
     problems.emplace_back(Kind::catalog, advise_unfounded(status.at("nodes")));
@@ -124,6 +170,11 @@ std::vector<Problem> find_problems(const Json& status, const Result<Json>& catal
     problems.emplace_back(Kind::stuck_jobs,
                           fmt::format("{} jobs are stuck, such as {}", dump(repair.at("stuck")),
                                       repair.at("error").get<std::string>()));
+  }
+  if (const Json& repair = status.at("repair"); !repair.is_null() && repair.value("without_room", 0) != 0) {
+    problems.emplace_back(Kind::room, fmt::format("there is no room to repair or move {} scans without "
+                                                  "closing ingests; add nodes or disks, or remove scans",
+                                                  dump(repair.at("without_room"))));
   }
   check_room(status.at("nodes"), problems);
   if (const Json versions = status.value("unaccounted_versions", Json()); !versions.empty()) {

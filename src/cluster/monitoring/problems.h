@@ -36,6 +36,9 @@ inline constexpr std::array<std::string_view, 12> kProblemKinds{
     "awaited_nodes", "voters",      "controller", "stuck_jobs", "room", "unaccounted"};
 static_assert(kProblemKinds.size() == std::to_underlying(Problem::Kind::unaccounted) + 1);
 
+// What needs an operator soon, and does not fail `status --check`.
+std::vector<std::string> find_warnings(const Json& status);
+
 bool lacks_controller(const Json& status);
 
 // Every reason for `status --check` to fail, the worst first. `catalog` is the reply to "catalog.health".

@@ -10,6 +10,8 @@ constexpr std::size_t kMostSkips = 8;
 constexpr std::size_t kMostReplaced = 8;
 constexpr std::array kSettings{std::pair{"lost_after_s", &Settings::lost_after_s},
                                std::pair{"abandon_after_s", &Settings::abandon_after_s},
+                               std::pair{"copies", &Settings::copies},
+                               std::pair{"scrub_period_s", &Settings::scrub_period_s},
                                std::pair{"grace_s", &Settings::grace_s},
                                std::pair{"keep_deleted_s", &Settings::keep_deleted_s},
                                std::pair{"keep_drafts_s", &Settings::keep_drafts_s}};

@@ -273,6 +273,8 @@ struct Settings {
   std::uint32_t grace_s = 60;                // How long unneeded copies stay readable.
   std::uint32_t keep_deleted_s = 24 * 3600;  // How long a deleted version can be brought back.
   std::uint32_t keep_drafts_s = 24 * 3600;   // In place of `abandon_after_s`, if it has saved its progress.
+  std::uint32_t scrub_period_s = 7 * 24 * 3600;  // The longest between two starts of a node's scrub.
+  std::uint32_t copies = 2;                      // Of each extent: 2 or 3.
   // Orders two accounts of a setting that has no `changed_ms`. It is 0 until the cluster is founded, and on a
   // node that does not remember that.
   std::int64_t stamp_ms = 0;

@@ -20,7 +20,10 @@ struct Vitals {
   std::uint64_t discards = 0;    // See CommitStore::discards.
   std::uint64_t used_bytes = 0;  // On the disks that can free anything.
   std::uint64_t room_bytes = 0;
+  std::uint32_t disks = 0;  // Whatever their state.
 
+  // Moves and repairs leave this much, so that they never close the cluster to ingests.
+  [[nodiscard]] std::uint64_t room_for_ingests() const { return (used_bytes + room_bytes) / 50; }
   // The room for which deleted versions give way: a tenth of the node, or what is about to be written to it.
   [[nodiscard]] std::uint64_t wanted_room(std::uint64_t coming_bytes) const {
     return read_only || !readable ? 0 : std::max((used_bytes + room_bytes) / 10, coming_bytes);
@@ -31,6 +34,6 @@ struct Vitals {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Vitals, loss_stamp, view_digest, readable, writable,
                                                 catalog_run, newcomer, read_only, failed_disk, unix_ms,
-                                                discards, used_bytes, room_bytes)
+                                                discards, used_bytes, room_bytes, disks)
 
 }  // namespace microtome::control

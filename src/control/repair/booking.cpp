@@ -8,21 +8,24 @@ namespace {
 constexpr Duration kAskTime = 10s;
 // Copies that are still there so long after their grace period are not about to be freed.
 constexpr Duration kTrimPatience = 5min;
+// A heartbeat is up to 2 s old, and no node writes this much in that time.
+constexpr std::uint64_t kAmpleBytes = 4096 * kMiB;
+
+std::uint64_t count(const Pulls::mapped_type& sources) {
+  std::uint64_t extents = 0;
+  for (const auto& [source, list] : sources) extents += list.ids.size();
+  return extents;
+}
 
 }  // namespace
 
-Booking::Booking(const Context& context, ReplicaAudit& audit, VersionId id, const NodeSet& nodes)
+Booking::Booking(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
+                 NodeSet holders)
     : context_(context),
       audit_(audit),
-      rooms_(context.ask<Room>(nodes, "holdings.room", {{"id", id}}, kAskTime)) {
-  std::uint64_t bytes = 0;
-  std::uint64_t extents = 0;
-  for (const auto& [node, room] : rooms_) {
-    bytes += room.held_bytes;
-    extents += room.held_extents;
-  }
-  extent_bytes_ = bytes / std::max<std::uint64_t>(extents, 1);
-}
+      id_(record.id()),
+      holders_(std::move(holders)),
+      extent_bytes_(geometry::extent_bytes(record.info.volume.type)) {}
 
 Booking::~Booking() {
   audit_.with([&](Mirror& mirror) {
@@ -30,34 +33,74 @@ Booking::~Booking() {
   });
 }
 
-Needs Booking::needs_of(const Pulls& pulls) const {
-  Needs needs;
-  for (const auto& [node, sources] : pulls) {
-    for (const auto& [source, extents] : sources) needs[node] += extents.ids.size() * extent_bytes_;
+void Booking::learn(NodeSet nodes) {
+  nodes.insert(holders_.begin(), holders_.end());
+  std::erase_if(nodes, [&](NodeId node) { return !asked_.insert(node).second; });
+  rooms_.merge(ask_each(context_, nodes, AskRoom(id_), kAskTime));
+  std::uint64_t bytes = 0;
+  std::uint64_t extents = 0;
+  for (const auto& [node, room] : rooms_) {
+    bytes += room.held_bytes;
+    extents += room.held_extents;
   }
+  extent_bytes_ = std::max<std::uint64_t>(bytes / std::max<std::uint64_t>(extents, 1), 1);
+}
+
+Needs Booking::needs_of(const Pulls& pulls) {
+  learn({});
+  Needs needs;
+  for (const auto& [node, sources] : pulls) needs[node] = count(sources) * extent_bytes_;
   return needs;
 }
 
-// A node that did not answer is left to the copying, which passes it over if it fails.
-NodeSet Booking::book(const Pulls& pulls) {
-  const Needs needs = needs_of(pulls);
+// A node that did not answer is judged by its last heartbeat.
+std::uint64_t Booking::room_in_extents(NodeId id, const NodeState& node) const {
+  const std::uint64_t bytes = rooms_.contains(id) ? rooms_.at(id).room_bytes : node.vitals.room_bytes;
+  const std::uint64_t extents = (bytes - std::min(bytes, node.booked_bytes)) / extent_bytes_;
+  return extents - std::min(extents, node.vitals.room_for_ingests() / extent_bytes_);
+}
+
+std::map<NodeId, std::uint64_t> Booking::room_in_extents(const NodeSet& nodes) {
+  NodeSet roomy = nodes;
+  audit_.with([&](const Mirror& mirror) {
+    std::erase_if(roomy, [&](NodeId node) { return room_in_extents(node, mirror.node(node)) == 0; });
+  });
+  std::map<NodeId, std::uint64_t> room;
+  if (roomy.empty()) return room;
+  learn(roomy);
+  audit_.with([&](const Mirror& mirror) {
+    for (const NodeId node : roomy) room[node] = room_in_extents(node, mirror.node(node));
+  });
+  return room;
+}
+
+NodeSet Booking::book(const Pulls& pulls, bool hurry) {
+  NodeSet takers;
+  const bool ample = audit_.with([&](const Mirror& mirror) {
+    bool all = hurry;
+    for (const auto& [node, sources] : pulls) {
+      takers.insert(node);
+      all = all && room_in_extents(node, mirror.node(node)) >= count(sources) + (kAmpleBytes / extent_bytes_);
+    }
+    return all;
+  });
+  if (!ample) learn(takers);
   return audit_.with([&](Mirror& mirror) {
     NodeSet cramped;
-    for (const auto& [node, bytes] : needs) {
-      const auto room = rooms_.find(node);
-      if (room != rooms_.end() && mirror.node(node).booked_bytes + bytes > room->second.room_bytes)
-        cramped.insert(node);
+    for (const auto& [node, sources] : pulls) {
+      if (count(sources) > room_in_extents(node, mirror.node(node))) cramped.insert(node);
     }
     if (!cramped.empty()) return cramped;
-    for (const auto& [node, bytes] : needs) {
-      mirror.nodes[node].booked_bytes += bytes;
-      booked_[node] += bytes;
+    for (const auto& [node, sources] : pulls) {
+      mirror.nodes[node].booked_bytes += count(sources) * extent_bytes_;
+      booked_[node] += count(sources) * extent_bytes_;
     }
     return cramped;
   });
 }
 
 bool Booking::worth_waiting_for(const NodeSet& nodes) {
+  if (nodes.empty()) return false;
   const Time since = context_.runtime.now() - (1s * context_.view.get()->settings.grace_s) - kTrimPatience;
   const auto named = [&](NodeId node) { return nodes.contains(node); };
   return audit_.with([&](const Mirror& mirror) {

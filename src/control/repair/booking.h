@@ -5,26 +5,36 @@
 
 namespace microtome::control {
 
-// What it books counts against other moves until it is destroyed.
+// What it books counts against other moves until it is destroyed. It leaves each node its room for ingests.
 class Booking {
  public:
-  // Asks the nodes how much room they have, and how large the version's extents are.
-  Booking(const Context& context, ReplicaAudit& audit, VersionId id, const NodeSet& nodes);
+  // `holders` can tell how large the version's extents are.
+  Booking(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record, NodeSet holders);
   ~Booking();
   Booking(const Booking&) = delete;
   Booking& operator=(const Booking&) = delete;
 
-  [[nodiscard]] Needs needs_of(const Pulls& pulls) const;
+  Needs needs_of(const Pulls& pulls);
+  // How many of the version's extents each of the nodes can be given.
+  std::map<NodeId, std::uint64_t> room_in_extents(const NodeSet& nodes);
   // Returns the nodes that lack room for their pulls. If there are none, it has booked the room.
-  NodeSet book(const Pulls& pulls);
+  // In a `hurry`, no node is asked if all had ample room at their last heartbeat.
+  NodeSet book(const Pulls& pulls, bool hurry = false);
   // Whether one of the nodes may soon have more room: a move to it is running, or it has copies that moved.
   bool worth_waiting_for(const NodeSet& nodes);
 
  private:
+  // Asks each node once.
+  void learn(NodeSet nodes);
+  [[nodiscard]] std::uint64_t room_in_extents(NodeId id, const NodeState& node) const;
+
   const Context& context_;
   ReplicaAudit& audit_;
+  const VersionId id_;
+  const NodeSet holders_;
+  NodeSet asked_;
   std::map<NodeId, Room> rooms_;
-  std::uint64_t extent_bytes_ = 0;  // On average.
+  std::uint64_t extent_bytes_;  // On average. Until the nodes are asked, that of an uncompressed extent.
   std::map<NodeId, std::uint64_t> booked_;
 };
 

@@ -2,14 +2,15 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
+
+#include "base/dealing.h"
 
 namespace microtome::control {
 namespace {
 
-constexpr std::uint8_t kBoth = 0b11;
-
 std::uint8_t bit_of(const Holders& holders, NodeId node) {
-  return (holders[0] == node ? 1 : 0) | (holders[1] == node ? 2 : 0);
+  return holders.contains(node) ? 1U << holders.index_of(node) : 0;
 }
 
 bool lists(const Pulls& pulls, NodeId taker, NodeId source, ExtentId extent) {
@@ -25,34 +26,48 @@ Copies::Copies(const catalog::Placed& version, const std::map<NodeId, Holding>& 
     : id_(version.id),
       shape_(version.shape),
       placement_(version.placement()),
-      held_(version.extents(), kBoth) {
-  const std::size_t extents = held_.size();
+      all_((1U << version.layout.copies()) - 1) {
+  const ExtentId extents = version.extents();
+  std::vector<ExtentId> short_extents;
   for (const auto& [node, holding] : found) {
-    answered_.insert(node);
+    answered_.insert(answered_.end(), node);
     if (!holding.lacks.ids.empty()) lacking_.insert(node);
-    for (const ExtentId extent : holding.lacks.ids) {
-      if (extent < extents) held_[extent] &= ~bit_of(placement_->holders(extent), node);
-    }
+    short_extents.insert(short_extents.end(), holding.lacks.ids.begin(), holding.lacks.ids.end());
     for (const ExtentId extent : holding.spares.ids) {
       if (extent < extents) spares_.emplace_back(extent, node);
+      if (holding.at_risk.contains(extent)) spares_at_risk_.emplace(extent, node);
     }
   }
   std::ranges::sort(spares_);
   std::vector<NodeId> silent;
   std::ranges::set_difference(placement_->nodes(), answered_, std::back_inserter(silent));
-  for (ExtentId extent = 0; extent < extents && !silent.empty(); ++extent) {
+  std::ranges::copy(placement_->share(silent), std::back_inserter(short_extents));
+  std::ranges::sort(short_extents);
+  for (const ExtentId extent : short_extents) {
+    if (extent >= extents || (!short_.empty() && short_.back().extent == extent)) continue;
+    State& state = short_.emplace_back(extent);
     const Holders holders = placement_->holders(extent);
     for (const NodeId holder : holders) {
-      if (std::ranges::binary_search(silent, holder)) held_[extent] &= ~bit_of(holders, holder);
+      const auto holding = found.find(holder);
+      if (holding == found.end()) continue;
+      if (!holding->second.lacks.contains(extent)) state.held |= bit_of(holders, holder);
+      if (holding->second.at_risk.contains(extent)) state.served |= bit_of(holders, holder);
     }
+    state.served |= state.held;
   }
-  served_ = held_;
-  for (const auto& [node, holding] : found) {
-    for (const ExtentId extent : holding.at_risk.ids) {
-      if (extent < extents) served_[extent] |= bit_of(placement_->holders(extent), node);
-      if (holding.spares.contains(extent)) spares_at_risk_.emplace(extent, node);
-    }
+}
+
+Copies::State Copies::state_of(ExtentId extent) const {
+  const auto state = std::ranges::lower_bound(short_, extent, {}, &State::extent);
+  return state != short_.end() && state->extent == extent ? *state : State{extent, all_, all_};
+}
+
+const Copies::Move& Copies::move_to(const catalog::Layout& target) const {
+  if (!last_move_.placement || last_move_.target != target) {
+    const auto placement = catalog::Placement::of(target, id_, shape_);
+    last_move_ = {target, placement, placement_->moved_in(*placement)};
   }
+  return last_move_;
 }
 
 std::span<const Copies::Spare> Copies::spares_of(ExtentId extent) const {
@@ -61,47 +76,87 @@ std::span<const Copies::Spare> Copies::spares_of(ExtentId extent) const {
 
 bool Copies::has(NodeId node, ExtentId extent) const {
   const std::uint8_t bit = bit_of(placement_->holders(extent), node);
-  return bit != 0 ? (held_[extent] & bit) != 0 : std::ranges::binary_search(spares_, Spare(extent, node));
+  return bit != 0 ? (state_of(extent).held & bit) != 0
+                  : std::ranges::binary_search(spares_, Spare(extent, node));
 }
 
 bool Copies::serves(NodeId node, ExtentId extent) const {
-  return has(node, extent) || (served_[extent] & bit_of(placement_->holders(extent), node)) != 0;
+  return has(node, extent) || (state_of(extent).served & bit_of(placement_->holders(extent), node)) != 0;
+}
+
+std::vector<NodeId> Copies::sound_copies(ExtentId extent) const {
+  std::vector<NodeId> nodes;
+  std::ranges::copy_if(placement_->holders(extent), std::back_inserter(nodes),
+                       [&](NodeId holder) { return has(holder, extent); });
+  for (const Spare& spare : spares_of(extent)) {
+    if (!spares_at_risk_.contains(spare)) nodes.push_back(spare.second);
+  }
+  return nodes;
+}
+
+void Copies::add_pull(Pulls& pulls, NodeId taker, ExtentId extent, std::span<const Pulls> tried) const {
+  const auto offer = [&](NodeId source) {
+    const auto was_tried = [&](const Pulls& round) { return lists(round, taker, source, extent); };
+    if (std::ranges::any_of(tried, was_tried)) return false;
+    pulls[taker][source].ids.push_back(extent);
+    return true;
+  };
+  if (state_of(extent).served != 0 && offer(kAnyNode)) return;
+  for (const Spare& spare : spares_of(extent)) {
+    if (offer(spare.second)) break;
+  }
 }
 
 Pulls Copies::pulls(const catalog::Layout& target, const NodeSet& takers,
                     std::span<const Pulls> tried) const {
-  const auto wanted = catalog::Placement::of(target, id_, shape_);
+  const Move& move = move_to(target);
+  std::vector<ExtentId> extents;
+  std::ranges::set_union(move.extents, short_ | std::views::transform(&State::extent),
+                         std::back_inserter(extents));
   Pulls pulls;
-  for (ExtentId extent = 0; extent < held_.size(); ++extent) {
-    for (const NodeId taker : wanted->holders(extent)) {
-      if (has(taker, extent) || !takers.contains(taker) || !answered_.contains(taker)) continue;
-      const auto offer = [&](NodeId source) {
-        const auto was_tried = [&](const Pulls& round) { return lists(round, taker, source, extent); };
-        if (std::ranges::any_of(tried, was_tried)) return false;
-        pulls[taker][source].ids.push_back(extent);
-        return true;
-      };
-      if (served_[extent] != 0 && offer(kAnyNode)) continue;
-      for (const Spare& spare : spares_of(extent)) {
-        if (offer(spare.second)) break;
-      }
+  for (const ExtentId extent : extents) {
+    for (const NodeId taker : move.placement->holders(extent)) {
+      if (!has(taker, extent) && takers.contains(taker) && answered_.contains(taker))
+        add_pull(pulls, taker, extent, tried);
     }
   }
   return pulls;
 }
 
 Pulls Copies::most_urgent(const Pulls& pulls) const {
-  const auto is_sound = [&](const Spare& spare) { return !spares_at_risk_.contains(spare); };
   Pulls urgent;
   for (const auto& [taker, sources] : pulls) {
     for (const auto& [source, extents] : sources) {
       for (const ExtentId extent : extents.ids) {
-        if (std::popcount(held_[extent]) + std::ranges::count_if(spares_of(extent), is_sound) < 2)
-          urgent[taker][source].ids.push_back(extent);
+        if (sound_copies(extent).size() < 2) urgent[taker][source].ids.push_back(extent);
       }
     }
   }
   return urgent;
+}
+
+Pulls Copies::spares_for_last_copies(const catalog::Layout& target, std::map<NodeId, std::uint64_t> room,
+                                     const RackOf& rack_of) const {
+  const Move& move = move_to(target);
+  std::erase_if(room, [&](const auto& node) { return node.second == 0 || !answered_.contains(node.first); });
+  Pulls pulls;
+  for (const auto& [extent, held, served] : short_) {
+    if (room.empty()) break;
+    const std::vector<NodeId> sound = sound_copies(extent);
+    if (sound.size() >= 2 || (served == 0 && spares_of(extent).empty())) continue;
+    const Holders heirs = move.placement->holders(extent);
+    const std::uint32_t rack = sound.empty() ? 0 : rack_of(sound[0]);
+    std::optional<std::tuple<bool, bool, std::uint64_t, NodeId>> best;
+    for (const auto& [node, left] : room) {
+      const std::tuple merit{rack == 0 || rack_of(node) != rack, heirs.contains(node), left, node};
+      if (best < merit && !serves(node, extent)) best = merit;
+    }
+    if (!best) continue;
+    const NodeId taker = std::get<NodeId>(*best);
+    add_pull(pulls, taker, extent, {});
+    if (--room.at(taker) == 0) room.erase(taker);
+  }
+  return pulls;
 }
 
 NodeSet Copies::sources_of(const Pulls::mapped_type& wanted) const {
@@ -117,19 +172,54 @@ NodeSet Copies::sources_of(const Pulls::mapped_type& wanted) const {
   return sources;
 }
 
-std::size_t Copies::weakened_by(const catalog::Layout& target, const NodeSet& gone) const {
-  const auto wanted = catalog::Placement::of(target, id_, shape_);
-  std::size_t weakened = 0;
-  for (ExtentId extent = 0; extent < held_.size(); ++extent) {
+NodeSet Copies::gainers(const catalog::Layout& target) const {
+  const Move& move = move_to(target);
+  NodeSet nodes;
+  for (const ExtentId extent : move.extents) {
     const Holders before = placement_->holders(extent);
-    const Holders after = wanted->holders(extent);
+    for (const NodeId node : move.placement->holders(extent)) {
+      if (!before.contains(node)) nodes.insert(node);
+    }
+  }
+  return nodes;
+}
+
+// The store salts its hash in a small layout, and the layout's size may have changed since. So both are
+// tried.
+std::optional<catalog::Layout::DiskSet> Copies::emptied_disks(NodeId node, std::uint32_t disks) const {
+  if (disks == 0 || disks > catalog::Layout::DiskSet::kMaxDisks) disks = 1;
+  const std::vector<ExtentId> share = placement_->share({&node, 1});
+  std::optional<catalog::Layout::DiskSet> best;
+  std::size_t most_covered = 0;
+  for (const std::uint32_t salt : {0U, node}) {
+    std::vector<std::array<std::size_t, 2>> counts(disks);  // Of the extents that it lacks, and that it has.
+    for (const ExtentId extent : share)
+      ++counts[disk_hash(id_, salt, extent) % disks][has(node, extent) ? 1 : 0];
+    catalog::Layout::DiskSet found{disks, 0, salt};
+    std::size_t covered = 0;
+    for (std::uint32_t disk = 0; disk < disks; ++disk) {
+      const auto [lacked, kept] = counts[disk];
+      if (lacked <= 4 * kept) continue;  // What it has kept would move too.
+      found.mask |= std::uint64_t{1} << disk;
+      covered += lacked;
+    }
+    if (covered > std::exchange(most_covered, std::max(most_covered, covered))) best = found;
+  }
+  return best;
+}
+
+std::size_t Copies::weakened_by(const catalog::Layout& target, const NodeSet& gone) const {
+  const Move& move = move_to(target);
+  return std::ranges::count_if(move.extents, [&](ExtentId extent) {
+    const Holders before = placement_->holders(extent);
+    const Holders after = move.placement->holders(extent);
     const auto counts = [&](NodeId node) {
       return serves(node, extent) ||
-             (bit_of(before, node) != 0 && !answered_.contains(node) && !gone.contains(node));
+             (before.contains(node) && !answered_.contains(node) && !gone.contains(node));
     };
-    if (std::ranges::count_if(after, counts) < std::ranges::count_if(before, counts)) ++weakened;
-  }
-  return weakened;
+    return std::ranges::count_if(after, counts) <
+           std::min(std::ranges::count_if(before, counts), std::ssize(after));
+  });
 }
 
 std::size_t Copies::hidden_by_a_move(const std::function<NodeSet()>& cut_off) const {
@@ -137,8 +227,8 @@ std::size_t Copies::hidden_by_a_move(const std::function<NodeSet()>& cut_off) co
   const auto all_silent = [&](const Holders& holders) { return std::ranges::all_of(holders, silent); };
   std::vector<Holders> hidden;
   std::vector<Holders> with_spares;
-  for (ExtentId extent = 0; extent < held_.size(); ++extent) {
-    if (served_[extent] != 0) continue;
+  for (const auto& [extent, held, served] : short_) {
+    if (served != 0) continue;
     const Holders holders = placement_->holders(extent);
     if (!spares_of(extent).empty()) {
       with_spares.push_back(holders);
@@ -146,54 +236,51 @@ std::size_t Copies::hidden_by_a_move(const std::function<NodeSet()>& cut_off) co
       hidden.push_back(holders);
     }
   }
-  // Or a bad copy beside a machine without power would make the next loss close many extents.
+  // If the move restores extents whose holders are all silent, only other such extents may block it.
   if (std::ranges::any_of(with_spares, all_silent)) std::erase_if(hidden, std::not_fn(all_silent));
   if (hidden.empty()) return 0;
   const NodeSet nodes = cut_off();
   const auto may_be_in_reach = [&](const Holders& holders) {
-    return nodes.contains(holders[0]) || nodes.contains(holders[1]);
+    return std::ranges::any_of(holders, [&](NodeId holder) { return nodes.contains(holder); });
   };
   return std::ranges::all_of(with_spares, may_be_in_reach) ? std::ranges::count_if(hidden, may_be_in_reach)
                                                            : 0;
 }
 
 NodeSet Copies::strays_of(const catalog::Layout& target) const {
-  const auto wanted = catalog::Placement::of(target, id_, shape_);
+  const Move& move = move_to(target);
   NodeSet strays;
   for (const auto& [extent, node] : spares_) {
-    if (bit_of(wanted->holders(extent), node) == 0) strays.insert(node);
+    if (!move.placement->holders(extent).contains(node)) strays.insert(node);
   }
-  for (ExtentId extent = 0; extent < held_.size(); ++extent) {
+  for (const ExtentId extent : move.extents) {
+    const Holders after = move.placement->holders(extent);
     for (const NodeId holder : placement_->holders(extent)) {
-      if (bit_of(wanted->holders(extent), holder) == 0) strays.insert(holder);
+      if (!after.contains(holder)) strays.insert(holder);
     }
   }
   return strays;
 }
 
 catalog::ExtentList Copies::unconfirmed() const {
-  catalog::ExtentList extents;
-  for (ExtentId extent = 0; extent < held_.size(); ++extent) {
-    if (held_[extent] != kBoth) extents.ids.push_back(extent);
-  }
+  catalog::ExtentList extents{std::vector<ExtentId>(short_.size())};
+  std::ranges::transform(short_, extents.ids.begin(), &State::extent);
   return extents;
 }
 
-catalog::ExtentList Copies::still_needed(std::span<const NodeId> nodes,
-                                         const std::function<std::uint32_t(NodeId)>& rack_of) const {
+catalog::ExtentList Copies::still_needed(std::span<const NodeId> nodes, const RackOf& rack_of) const {
   const NodeSet before(nodes.begin(), nodes.end() - 1);
+  const auto wanted = static_cast<std::size_t>(std::popcount(all_));
   catalog::ExtentList extents = unconfirmed();
   std::erase_if(extents.ids, [&](ExtentId extent) {
     if (!std::ranges::binary_search(spares_, Spare(extent, nodes.back()))) return false;
-    std::multiset<std::uint32_t> racks;  // One for each copy that counts.
-    for (const NodeId holder : placement_->holders(extent)) {
-      if (has(holder, extent)) racks.insert(rack_of(holder));
-    }
-    for (const Spare& spare : spares_of(extent)) {
-      if (before.contains(spare.second) && !spares_at_risk_.contains(spare))
-        racks.insert(rack_of(spare.second));
-    }
-    return racks.size() >= 2 && (*racks.begin() != *racks.rbegin() || racks.contains(rack_of(nodes.back())));
+    std::vector<NodeId> others = sound_copies(extent);
+    std::erase_if(others, [&](NodeId node) {
+      return !before.contains(node) && !placement_->holders(extent).contains(node);
+    });
+    std::set<std::uint32_t> racks;
+    for (const NodeId node : others) racks.insert(rack_of(node));
+    return others.size() >= wanted && (racks.size() >= wanted || racks.contains(rack_of(nodes.back())));
   });
   return extents;
 }
@@ -216,9 +303,9 @@ Condition Copies::condition(const NodeSet& away, const NodeSet& lost, const Node
   const bool stray_is_away = std::ranges::any_of(silent_strays, is_away);
   Condition condition;
   bool needs_strays = false;
-  for (ExtentId extent = 0; extent < held_.size(); ++extent) {
-    if (served_[extent] != 0) {
-      condition.one_copy += held_[extent] != kBoth ? 1 : 0;
+  for (const auto& [extent, held, served] : short_) {
+    if (served != 0) {
+      ++(std::popcount(held) < 2 ? condition.one_copy : condition.two_copies);
     } else if (const auto spares = spares_of(extent); !spares.empty()) {
       ++condition.unreachable;
       for (const Spare& spare : spares) condition.needed.insert(spare.second);

@@ -24,6 +24,7 @@ using Pulls = std::map<NodeId, std::map<NodeId, catalog::ExtentList>>;
 
 // The extents of a version that lack a copy on a holder that answers.
 struct Condition {
+  std::uint64_t two_copies = 0;  // Of three.
   std::uint64_t one_copy = 0;
   std::uint64_t unreachable = 0;  // No holder offers one. There is a spare, or a silent node may have one.
   std::uint64_t lost = 0;         // No member of the cluster is known or expected to have one.
@@ -31,8 +32,11 @@ struct Condition {
   NodeSet needed;                 // The nodes that have, or may have, the only copies of extents.
 };
 
+// Its size and its work follow the extents that lack a copy, have a spare or move. Not thread-safe.
 class Copies {
  public:
+  using RackOf = std::function<std::uint32_t(NodeId)>;
+
   // `found` has an entry for each node that answered.
   Copies(const catalog::Placed& version, const std::map<NodeId, Holding>& found);
 
@@ -45,10 +49,19 @@ class Copies {
                             std::span<const Pulls> tried = {}) const;
   // The part of `pulls` that is for extents with fewer than two copies anywhere that are not at risk.
   [[nodiscard]] Pulls most_urgent(const Pulls& pulls) const;
+  // A second copy of each extent that has only one, as far as the nodes have `room`, which counts extents. A
+  // node in another rack is preferred, and then a holder under `target`.
+  [[nodiscard]] Pulls spares_for_last_copies(const catalog::Layout& target,
+                                             std::map<NodeId, std::uint64_t> room,
+                                             const RackOf& rack_of) const;
+  // The nodes that `target` gives an extent outside their present share.
+  [[nodiscard]] NodeSet gainers(const catalog::Layout& target) const;
+  // Those of the node's disks of whose extents it lacks nearly all. Absent if there are none.
+  [[nodiscard]] std::optional<catalog::Layout::DiskSet> emptied_disks(NodeId node, std::uint32_t disks) const;
   // The nodes that have a copy of any of these extents.
   [[nodiscard]] NodeSet sources_of(const Pulls::mapped_type& wanted) const;
-  // The extents that would have fewer copies on their holders under `target`. A silent holder is taken to
-  // have its share, unless it is among the `gone`.
+  // The extents that would have fewer copies on their holders under `target`, and not all. A silent holder is
+  // taken to have its share, unless it is among the `gone`.
   [[nodiscard]] std::size_t weakened_by(const catalog::Layout& target, const NodeSet& gone) const;
   // The extents of which no copy was found, and that clients on the other side of a split may be reading:
   // a holder is among the nodes that `cut_off` gives, if it has to be asked. 0 if a move would bring back an
@@ -60,10 +73,9 @@ class Copies {
   // The extents that a holder has not confirmed.
   [[nodiscard]] catalog::ExtentList unconfirmed() const;
   // Those of which the last of `nodes` must keep its spare, though it is short of room. It need not if the
-  // holders and the nodes before it have two copies that are not at risk, unless those are all in one other
-  // rack. So, whichever of the nodes free theirs, two copies stay, and two racks if there were two.
-  [[nodiscard]] catalog::ExtentList still_needed(std::span<const NodeId> nodes,
-                                                 const std::function<std::uint32_t(NodeId)>& rack_of) const;
+  // holders and the nodes before it have as many sound copies as the layout wants, unless the spare is in a
+  // rack that those lack. So, whichever of the nodes free theirs, no copy and no rack that counts is lost.
+  [[nodiscard]] catalog::ExtentList still_needed(std::span<const NodeId> nodes, const RackOf& rack_of) const;
   // The nodes that have a spare of one of the extents.
   [[nodiscard]] NodeSet with_spares_of(const catalog::ExtentList& extents) const;
   // Of the silent nodes, the `away` are expected back, and the `lost` have not been forgotten. The `diskless`
@@ -73,7 +85,23 @@ class Copies {
 
  private:
   using Spare = std::pair<ExtentId, NodeId>;
+  struct State {
+    ExtentId extent = 0;
+    std::uint8_t held = 0;    // Bit k is set if holder k has confirmed its copy.
+    std::uint8_t served = 0;  // The same, and for the copies that are at risk.
+  };
+  struct Move {
+    catalog::Layout target;
+    std::shared_ptr<const catalog::Placement> placement;
+    std::vector<ExtentId> extents;  // Those whose holders change.
+  };
 
+  [[nodiscard]] State state_of(ExtentId extent) const;
+  // Valid until it is called with another layout.
+  [[nodiscard]] const Move& move_to(const catalog::Layout& target) const;
+  // The nodes with a copy that is not at risk.
+  [[nodiscard]] std::vector<NodeId> sound_copies(ExtentId extent) const;
+  void add_pull(Pulls& pulls, NodeId taker, ExtentId extent, std::span<const Pulls> tried) const;
   [[nodiscard]] std::span<const Spare> spares_of(ExtentId extent) const;
   [[nodiscard]] bool has(NodeId node, ExtentId extent) const;
   [[nodiscard]] bool serves(NodeId node, ExtentId extent) const;  // Be it from a copy that is at risk.
@@ -83,10 +111,11 @@ class Copies {
   std::shared_ptr<const catalog::Placement> placement_;
   NodeSet answered_;
   NodeSet lacking_;
-  std::vector<std::uint8_t> held_;    // By extent: bit k is set if holder k has confirmed its copy.
-  std::vector<std::uint8_t> served_;  // The same, and for the copies that are at risk.
-  std::vector<Spare> spares_;         // Sorted.
+  std::uint8_t all_;           // The bits of all holders.
+  std::vector<State> short_;   // By extent, those that a holder has not confirmed.
+  std::vector<Spare> spares_;  // Sorted.
   std::set<Spare> spares_at_risk_;
+  mutable Move last_move_;
 };
 
 }  // namespace microtome::control

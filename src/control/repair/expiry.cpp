@@ -113,21 +113,14 @@ Result<> Jobs::end_deleted(const ControllerJob& job) {
   return {};
 }
 
-// The copying goes ahead whatever comes of this.
-void Jobs::make_room_for(const catalog::ScanRecord& record, Filler& filler) {
+bool Jobs::may_make_room(std::uint64_t most_bytes) {
   const auto view = context_.view.get();
-  const geometry::Shape shape = record.shape();
-  const std::uint64_t most_bytes = geometry::extent_count(shape) * geometry::extent_bytes(shape.type);
-  const bool may_help = audit_.with([&](Mirror& mirror) {
+  return audit_.with([&](Mirror& mirror) {
     if (mirror.deletions.empty() && mirror.pending.empty()) return false;
     const Planner planner(mirror, *view, context_.runtime.now());
     const NodeSet cramped = planner.cramped(most_bytes);
     return !planner.expendable_on(cramped).empty() || !planner.idle_drafts_on(cramped).empty();
   });
-  if (!may_help) return;
-  const catalog::Layout target = wanted(record, {});
-  const Booking sizes(context_, audit_, record.id(), live(nodes_of(record.layout)));
-  (void)make_room(sizes.needs_of(filler.survey({}).pulls(target, nodes_of(target))));
 }
 
 // The nodes are asked again after each version, so no more is given up than is needed.
@@ -157,7 +150,7 @@ Result<> Jobs::make_room(Needs needs) {
 }
 
 Result<> Jobs::give_up(const ControllerJob& expiry, Needs& needs) {
-  const auto rooms = context_.ask<Room>(nodes_in(needs), "holdings.room", {{"id", expiry.id}}, kSilence);
+  const auto rooms = ask_each(context_, nodes_in(needs), AskRoom(expiry.id), kSilence);
   audit_.with([&](const Mirror& mirror) {
     std::erase_if(needs, [&](const auto& need) {
       const auto& [node, bytes] = need;

@@ -7,7 +7,6 @@
 namespace microtome::control {
 namespace {
 
-constexpr Duration kTurn = 60s;
 constexpr Duration kSurveyTime = 10s;
 constexpr Duration kFillTime = 120s;  // A call to a frozen node fails much sooner.
 constexpr Duration kCheckInterval = 500ms;
@@ -49,13 +48,13 @@ struct Filler::Transfer {
 };
 
 Filler::Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
-               std::atomic<std::uint64_t>& copied, std::function<bool()> current)
+               std::atomic<std::uint64_t>& copied, Duration turn, std::function<bool()> current)
     : context_(context),
       audit_(audit),
       record_(record),
       copied_(copied),
       current_(std::move(current)),
-      end_(context.runtime.now() + kTurn) {}
+      end_(context.runtime.now() + turn) {}
 
 Copies Filler::survey(const NodeSet& afresh) {
   const auto version = catalog::Placed::of(record_);
@@ -88,15 +87,18 @@ NodeSet Filler::takers(NodeSet nodes) {
 }
 
 // Each round starts from what the nodes say that they have, since reading a copy can show that it is bad.
-Result<Copies> Filler::fill(const catalog::Layout& target, NodeSet nodes, NodeSet afresh) {
+Result<Copies> Filler::fill(const catalog::Layout& target, NodeSet nodes, Distrust distrust,
+                            std::optional<Copies> known) {
+  NodeSet& afresh = distrust.always;
   bool relayed = false;
-  for (std::vector<Pulls> tried;;) {
-    Copies copies = survey(afresh);
+  for (std::vector<Pulls> tried;; known.reset()) {
+    if (has_failed_) afresh.merge(distrust.after_a_failure);
+    Copies copies = known ? std::move(*known) : survey(afresh);
     Pulls pulls = copies.pulls(target, takers(nodes), tried);
-    if (pulls.empty() && !tried.empty() && !std::exchange(relayed, true)) {
+    if (pulls.empty() && known && !afresh.empty()) continue;
+    if (pulls.empty() && !tried.empty() && !std::exchange(relayed, true))
       pulls = relay(copies, target, takers(nodes));
-      for (const auto& [node, sources] : pulls) afresh.insert(node);
-    }
+    for (const auto& [node, sources] : pulls) afresh.insert(node);
     if (pulls.empty()) {
       // One bad source can fail any node. One that fails with several sources is probably cut off itself.
       for (const auto& [node, left] : tried.empty() ? Pulls() : copies.pulls(target, takers(nodes))) {
@@ -166,10 +168,14 @@ Result<NodeSet> Filler::pull(const Pulls& pulls, std::size_t nodes) {
     check = now + kCheckInterval;
     if (!current_()) return fail(Code::superseded, "the scan or the cluster has changed");
     if (now >= end_) return fail(Code::overloaded, "other scans have their turn");
-    if (const auto node = straggler(transfers, start)) {
+    if (const auto node = straggler(transfers, start))
       pass_over(*node, "it copies far more slowly than the others", true);
-      give_up(*node);
-    }
+    // Another job may have found the fault.
+    audit_.with([&](const Mirror& mirror) {
+      for (const auto& [node, sources] : pulls) {
+        if (now < mirror.node(node).passed_over_until) give_up(node);
+      }
+    });
   }
   return gave_up;
 }
@@ -177,7 +183,9 @@ Result<NodeSet> Filler::pull(const Pulls& pulls, std::size_t nodes) {
 bool Filler::take_reply(const wire::Calls::Answer& answer, Transfer& transfer) {
   const auto reply = Context::reply_as<catalog::FillReply>(answer);
   note_answer(answer.peer.id, Call::fill, reply.has_value());
+  has_failed_ = has_failed_ || !reply || reply->copied < reply->tried || reply->unwritable;
   if (!reply) return false;
+  has_copied_ = has_copied_ || reply->copied > 0;
   if (reply->unwritable) pass_over(answer.peer.id, *reply->unwritable, false);
   if (reply->copied > 0) note_answer(answer.peer.id, Call::fetch, true);
   copied_ += reply->copied;

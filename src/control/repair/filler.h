@@ -11,9 +11,15 @@ namespace microtome::control {
 // Serves one turn of one job. A node that does not take its share is passed over, and holds up no other.
 class Filler {
  public:
+  // The nodes whose audits a survey does not trust.
+  struct Distrust {
+    NodeSet always{};
+    NodeSet after_a_failure{};  // Once an extent could not be copied.
+  };
+
   // All must outlive it. `current` is asked twice a second, and false ends the turn as `superseded`.
   Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
-         std::atomic<std::uint64_t>& copied, std::function<bool()> current);
+         std::atomic<std::uint64_t>& copied, Duration turn, std::function<bool()> current);
 
   // Asks the nodes that are up what they have. A node outside `afresh` is not asked if its audit is current
   // and found exactly its share.
@@ -21,8 +27,12 @@ class Filler {
   // Those of the nodes that are up and can write.
   NodeSet takers(NodeSet nodes);
   // Copies until each missing copy of `nodes` under `target` is made or has failed from every source. Returns
-  // where the copies then are. Fails as `overloaded` if the turn ends first.
-  Result<Copies> fill(const catalog::Layout& target, NodeSet nodes, NodeSet afresh);
+  // where the copies then are. `known` spares the first survey. Fails as `overloaded` if the turn ends first.
+  Result<Copies> fill(const catalog::Layout& target, NodeSet nodes, Distrust distrust,
+                      std::optional<Copies> known = std::nullopt);
+  // One round of that, for a layout of so many `nodes`. Returns the nodes that gave up.
+  Result<NodeSet> pull(const Pulls& pulls, std::size_t nodes);
+  [[nodiscard]] bool has_copied() const { return has_copied_; }
 
  private:
   struct Transfer;
@@ -30,8 +40,6 @@ class Filler {
 
   // Has other nodes of `target` take the extents with one copy that those among the `nodes` could not get.
   Pulls relay(const Copies& copies, const catalog::Layout& target, const NodeSet& nodes);
-  // Returns the nodes that gave up.
-  Result<NodeSet> pull(const Pulls& pulls, std::size_t nodes);
   // Returns whether the node can go on.
   bool take_reply(const wire::Calls::Answer& answer, Transfer& transfer);
   [[nodiscard]] std::optional<NodeId> straggler(const std::map<NodeId, Transfer>& transfers,
@@ -47,6 +55,8 @@ class Filler {
   std::atomic<std::uint64_t>& copied_;
   const std::function<bool()> current_;
   const Time end_;
+  bool has_copied_ = false;
+  bool has_failed_ = false;  // To copy an extent.
 };
 
 }  // namespace microtome::control

@@ -3,24 +3,6 @@
 #include <algorithm>
 
 namespace microtome::control {
-namespace {
-
-std::uint64_t hash_layout(const catalog::Layout& layout) {
-  std::uint64_t hash = 0;
-  for (const auto& member : layout.members) {
-    for (const std::uint32_t field : {member.node, member.rack, member.seat ? *member.seat + 1U : 0})
-      hash = mix64(hash + field + 1);
-  }
-  for (const NodeId founder : layout.initial_nodes) hash = mix64(hash + founder + 1);
-  return hash;
-}
-
-bool holds(const catalog::Placement& placement, NodeId node, ExtentId extent) {
-  const auto holders = placement.holders(extent);
-  return holders[0] == node || holders[1] == node;
-}
-
-}  // namespace
 
 std::uint64_t hash_shortfall(const catalog::ExtentList& unconfirmed) {
   std::uint64_t hash = 0;
@@ -68,18 +50,21 @@ Holdings::Holdings(wire::Router& router, const Context& context, store::Store& s
     }
     return reply;
   });
-  add("holdings.room", wire::Lane::bulk, [this](const Json& in) -> Result<Json> {
-    const store::Held held = store_.held(in.at("id"));
+  using wire::Lane;
+  wire::serve<AskRoom>(router, wire::Role::node, Lane::bulk, [this](const auto&, const AskRoom& in) {
+    const store::Held held = store_.held(in.id);
     Room room{0, held.bytes, held.extents.size() + held.at_risk.size()};
     for (const store::DiskStatus& disk : store_.status()) room.room_bytes += disk.room_bytes;
     return room;
   });
-  add("holdings.claim", wire::Lane::quick,
-      [this](const Json& in) -> Result<Json> { return Json{{"ticket", MT_TRY(claim(in.at("id")))}}; });
-  add("holdings.shortfall", wire::Lane::quick, [this](const Json& in) -> Result<Json> {
-    stop_outdated_trim(in.at("id"), in.at("shortfall"));
-    return Json::object();
-  });
+  wire::serve<ClaimVersion>(
+      router, wire::Role::node, Lane::quick,
+      [this](const auto&, const ClaimVersion& in) -> Result<Claim> { return Claim(MT_TRY(claim(in.id))); });
+  wire::serve<TellShortfall>(router, wire::Role::node, Lane::quick,
+                             [this](const auto&, const TellShortfall& in) {
+                               stop_outdated_trim(in.id, in.shortfall);
+                               return Result<>();
+                             });
   add("holdings.trim", wire::Lane::bulk, [this](const Json& in) -> Result<Json> {
     MT_TRY(trim(in));
     return Json::object();
@@ -97,20 +82,24 @@ Holdings::Holdings(wire::Router& router, const Context& context, store::Store& s
 Result<AuditReply> Holdings::audit(const AuditRequest& request) {
   AuditReply reply{store_.loss_stamp()};
   std::vector<std::uint64_t> hashes(request.layouts.size());
-  std::ranges::transform(request.layouts, hashes.begin(), hash_layout);
+  std::ranges::transform(request.layouts, hashes.begin(), &catalog::Layout::hash);
   for (const auto& version : request.versions) {
-    if (version.layout >= hashes.size()) return fail(Code::invalid, "an audit names a layout that it lacks");
+    const bool shares = version.layout != AuditRequest::kNoShare;
+    if (shares && version.layout >= hashes.size())
+      return fail(Code::invalid, "an audit names a layout that it lacks");
+    const std::uint64_t layout_hash = shares ? hashes[version.layout] : 0;
     std::uint32_t& missing = reply.missing.emplace_back();
     std::uint32_t& spares = reply.spares.emplace_back();
     std::unique_lock lock(mutex_);
     if (std::exchange(stamp_, reply.loss_stamp) != reply.loss_stamp) complete_.clear();
     if (const auto known = complete_.find(version.id);
-        known != complete_.end() && known->second == hashes[version.layout]) {
+        known != complete_.end() && known->second == layout_hash) {
       continue;
     }
     const std::uint64_t frees = frees_;
     lock.unlock();
-    for (LocateRequest page{{version.id, version.shape, request.layouts[version.layout]}};
+    for (LocateRequest page{
+             {version.id, version.shape, shares ? request.layouts[version.layout] : catalog::Layout()}};
          page.from < page.version.extents();) {
       const LocateReply found = compare(page);
       missing += found.holding.lacks.ids.size();
@@ -119,7 +108,7 @@ Result<AuditReply> Holdings::audit(const AuditRequest& request) {
     }
     lock.lock();
     if (missing == 0 && spares == 0 && stamp_ == reply.loss_stamp && frees_ == frees) {
-      complete_[version.id] = hashes[version.layout];
+      complete_[version.id] = layout_hash;
     }
   }
   return reply;
@@ -127,29 +116,25 @@ Result<AuditReply> Holdings::audit(const AuditRequest& request) {
 
 LocateReply Holdings::compare(const LocateRequest& request) {
   const store::Held held = store_.held(request.version.id);
-  const bool none = held.extents.empty() && held.at_risk.empty();
-  const ExtentId extents = request.version.extents();
-  if (none && !nodes_of(request.version.layout).contains(context_.self)) return {.end = extents};
-  const auto placement = request.version.placement();
-  if (none && !std::ranges::binary_search(placement->nodes(), context_.self)) return {.end = extents};
-  LocateReply reply{.end = request.from, .duplicates = static_cast<std::uint32_t>(held.duplicates)};
-  auto next = std::ranges::lower_bound(held.extents, request.from);
-  for (std::size_t listed = 0; reply.end < extents && listed < catalog::ExtentList::kMaxSent; ++reply.end) {
-    const bool has = next != held.extents.end() && *next == reply.end;
-    if (has) ++next;
-    const bool at_risk = !has && std::ranges::binary_search(held.at_risk, reply.end);
-    const auto list = [&](catalog::ExtentList& extent_list) {
-      extent_list.ids.push_back(reply.end);
-      ++listed;
-    };
-    if (!holds(*placement, context_.self, reply.end)) {
-      if (has || at_risk) list(reply.holding.spares);
-      if (at_risk) list(reply.holding.at_risk);
-    } else if (!has) {
-      list(reply.holding.lacks);
-      if (at_risk) list(reply.holding.at_risk);
-    }
+  const catalog::Placed& version = request.version;
+  const std::vector<ExtentId> share =
+      std::ranges::binary_search(version.layout.members, context_.self, {}, &catalog::Layout::Member::node)
+          ? version.placement()->share({&context_.self, 1}, request.from)
+          : std::vector<ExtentId>();
+  LocateReply reply{.end = version.extents(), .duplicates = static_cast<std::uint32_t>(held.duplicates)};
+  auto& [lacks, spares, at_risk] = reply.holding;
+  std::vector<ExtentId> readable;
+  std::ranges::merge(held.extents, held.at_risk, std::back_inserter(readable));
+  std::ranges::set_difference(share, held.extents, std::back_inserter(lacks.ids));
+  std::ranges::set_difference(readable, share, std::back_inserter(spares.ids));
+  at_risk.ids = held.at_risk;
+  constexpr std::size_t kLongestList = catalog::ExtentList::kMaxSent / 3;
+  for (std::vector<ExtentId>* ids : {&lacks.ids, &spares.ids, &at_risk.ids}) {
+    ids->erase(ids->begin(), std::ranges::lower_bound(*ids, request.from));
+    if (ids->size() > kLongestList) reply.end = std::min(reply.end, (*ids)[kLongestList]);
   }
+  for (std::vector<ExtentId>* ids : {&lacks.ids, &spares.ids, &at_risk.ids})
+    ids->erase(std::ranges::lower_bound(*ids, reply.end), ids->end());
   return reply;
 }
 
@@ -181,7 +166,7 @@ Result<> Holdings::trim(const TrimRequest& request) {
   const auto placement = request.version.placement();
   const auto unconfirmed = [&](ExtentId extent) { return request.unconfirmed.contains(extent); };
   const auto keep = [&](ExtentId extent) {
-    return holds(*placement, context_.self, extent) || unconfirmed(extent);
+    return placement->holders(extent).contains(context_.self) || unconfirmed(extent);
   };
   const bool keeps_none =
       request.unconfirmed.ids.empty() && !std::ranges::binary_search(placement->nodes(), context_.self);

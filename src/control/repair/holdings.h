@@ -10,15 +10,18 @@
 #include "control/names/version_records.h"
 #include "control/repair/copies.h"
 #include "store/store.h"
+#include "wire/request.h"
 
 namespace microtome::control {
 
 // Asks how many extents of its share a node lacks, and how many copies it has that it does not need.
 struct AuditRequest {
+  static constexpr std::uint32_t kNoShare = ~0U;
+
   struct Version {
     VersionId id = 0;
     geometry::Shape shape;
-    std::uint32_t layout = 0;  // An index into `layouts`.
+    std::uint32_t layout = 0;  // An index into `layouts`, or kNoShare if it gives the node nothing.
     NLOHMANN_DEFINE_TYPE_INTRUSIVE(Version, id, shape, layout)
   };
   std::vector<catalog::Layout> layouts;
@@ -47,20 +50,47 @@ struct LocateReply {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocateReply, holding, end, duplicates)
 
-// Stands for the set of a version's extents that are not on both of their holders.
+// Stands for the set of a version's extents that are not on all of their holders.
 std::uint64_t hash_shortfall(const catalog::ExtentList& unconfirmed);
 
 // Asks the nodes at once, waiting as long as `waits` says for each. Returns the answers that are complete.
 std::map<NodeId, Holding> locate(const Context& context, LocateRequest request,
                                  const std::map<NodeId, Duration>& waits);
 
-// The reply of holdings.room.
 struct Room {
   std::uint64_t room_bytes = 0;  // What the node can take before it is full.
   std::uint64_t held_bytes = 0;  // Of the version that was named.
   std::uint64_t held_extents = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Room, room_bytes, held_bytes, held_extents)
+
+struct AskRoom {
+  VersionId id;
+  MT_REQUEST(AskRoom, "holdings.room", Room, id)
+};
+
+struct Claim {
+  std::uint64_t ticket;
+  MT_FIELDS(Claim, ticket)
+};
+
+// See Holdings for these two.
+struct ClaimVersion {
+  VersionId id;
+  MT_REQUEST(ClaimVersion, "holdings.claim", Claim, id)
+};
+
+struct TellShortfall {
+  VersionId id;
+  std::uint64_t shortfall;
+  MT_REQUEST(TellShortfall, "holdings.shortfall", wire::Done, id, shortfall)
+};
+
+// See Context::ask.
+template <wire::Request R>
+auto ask_each(const Context& context, const NodeSet& nodes, const R& request, Duration timeout) {
+  return context.ask<typename R::Reply>(nodes, R::kMethod, request.to_fields(), timeout);
+}
 
 // Frees what a node has outside its share.
 struct TrimRequest {

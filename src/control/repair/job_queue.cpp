@@ -8,6 +8,17 @@ namespace {
 constexpr Duration kMirrorLag = 700ms;  // The time for a job's own writes to reach the planner.
 constexpr int kMaxDoublings = 4;
 constexpr int kFailuresWhenStuck = 4;
+constexpr int kMostLoad = 16;  // Each move can hold one of a node's threads for bulk calls.
+constexpr std::ptrdiff_t kLookAhead = 256;
+constexpr Duration kShortTurn = 4s;
+constexpr Duration kLongTurn = 60s;
+
+// A small version's move mostly waits for syncs and round trips, so many can overlap. Four large ones keep a
+// node's disks and link busy.
+int weight_of(const ControllerJob& job) {
+  return static_cast<int>(
+      std::clamp<std::size_t>(job.extents / (job.nodes.size() + 1) / 256, 1, kMostLoad / 4));
+}
 
 JobQueue::Pool pool_of(ControllerJob::Kind kind) {
   if (kind == ControllerJob::Kind::place) return JobQueue::Pool::copying;
@@ -36,14 +47,33 @@ void JobQueue::refill(std::vector<ControllerJob> jobs, Time now) {
   resting_.merge(still_resting);
 }
 
+int JobQueue::busiest(const ControllerJob& job) const {
+  int most = 0;
+  for (const NodeId node : job.nodes) {
+    if (const auto load = loads_.find(node); load != loads_.end()) most = std::max(most, load->second);
+  }
+  return most;
+}
+
+// A move that starts on busy nodes gets a short turn at first, so those that crawl cannot keep every place.
 std::optional<ControllerJob> JobQueue::take(Pool pool, Time now) {
   const std::scoped_lock lock(mutex_);
-  for (auto& waiting = waiting_[pool]; !waiting.empty();) {
-    ControllerJob job = std::move(waiting.front());
-    waiting.pop_front();
+  auto& waiting = waiting_[pool];
+  for (auto next = waiting.begin(); next != waiting.end() && next - waiting.begin() < kLookAhead;) {
+    const int load = busiest(*next);
+    if (load >= kMostLoad) {
+      ++next;
+      continue;
+    }
+    ControllerJob job = std::move(*next);
+    next = waiting.erase(next);
     const auto rest = resting_.find({job.kind, job.subject});
     if (rest != resting_.end() && now < rest->second.until) continue;
-    if (running_.try_emplace(job.key(), job.kind).second) return job;
+    if (!running_.try_emplace(job.key(), job.kind).second) continue;
+    const int turns = rest == resting_.end() ? 0 : std::min(rest->second.turns, kMaxDoublings);
+    job.turn = load < kMostLoad / 2 ? kLongTurn : std::min(kShortTurn * (1 << turns), kLongTurn);
+    for (const NodeId node : job.nodes) loads_[node] += weight_of(job);
+    return job;
   }
   return std::nullopt;
 }
@@ -51,6 +81,10 @@ std::optional<ControllerJob> JobQueue::take(Pool pool, Time now) {
 bool JobQueue::finish(const ControllerJob& job, const Result<>& outcome, Time now) {
   const std::scoped_lock lock(mutex_);
   running_.erase(job.key());
+  for (const NodeId node : job.nodes) {
+    loads_[node] -= weight_of(job);
+    MT_CHECK(loads_[node] >= 0);
+  }
   Rest& rest = resting_[{job.kind, job.subject}];
   if (outcome || outcome.error().code == Code::superseded || outcome.error().code == Code::conflict) {
     rest = {now + kMirrorLag};

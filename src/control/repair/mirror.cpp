@@ -115,7 +115,7 @@ bool ScanState::may_be_mended() const {
   std::uint64_t copies = 0;
   for (const auto& [node, count] : missing) copies += count;
   const auto unexpected = [&](const auto& spare) { return !std::ranges::binary_search(strays, spare.first); };
-  return copies > 0 && (copies != 2 * lost_extents || std::ranges::any_of(spares, unexpected));
+  return copies > 0 && (copies != layout->copies() * lost_extents || std::ranges::any_of(spares, unexpected));
 }
 
 bool NodeState::pass_over(Time now) {
@@ -124,6 +124,21 @@ bool NodeState::pass_over(Time now) {
   passed_over_for = again ? std::min(2 * passed_over_for, kLongestPassOver) : kShortestPassOver;
   passed_over_until = now + passed_over_for;
   return true;
+}
+
+Duration NodeState::absence(Time now) const {
+  const Duration elapsed = now - since.value_or(now);
+  return up ? std::max<Duration>(earlier_absence - elapsed, 0s) : earlier_absence + elapsed;
+}
+
+// One long absence is not held against a node, or a restart just after its return would lose it again.
+void NodeState::set_up(bool is_up, Time now, Duration lost_after) {
+  if (since && up == is_up) return;
+  const Duration total = absence(now);
+  if (is_up) flaps = earlier_absence > 0s && (flaps || total >= lost_after);
+  earlier_absence = total < lost_after ? total : flaps ? lost_after : 0s;
+  up = is_up;
+  since = now;
 }
 
 Result<> Mirror::apply(const catalog::Entry& entry, Time now) {

@@ -19,6 +19,7 @@ struct Stall {
   std::uint64_t circumstances = 0;
   Time until;
   std::string reason;  // Empty if nothing is wrong, as when a move waits for room that is about to be freed.
+  bool no_room = false;
 };
 
 // The mirror files a name and its current version under the name, and the extents of a deleted version under
@@ -40,7 +41,7 @@ struct Deletion {
 
 struct ScanState {
   [[nodiscard]] catalog::Placed version() const { return {id, shape, *layout}; }
-  // Whether the audits show more missing than the two copies of each lost extent, or a copy that is news.
+  // Whether the audits show more missing than the copies of each lost extent, or a copy that is news.
   [[nodiscard]] bool may_be_mended() const;
 
   Rank rank;
@@ -80,6 +81,10 @@ struct NodeState {
   // Gives it none for a while, and for longer each time that it soon fails again. False if that was so
   // already.
   bool pass_over(Time now);
+  // Its time down, less its time up since then. So a node that is mostly away is lost in the end.
+  [[nodiscard]] Duration absence(Time now) const;
+  // `lost_after` bounds the absence that is remembered.
+  void set_up(bool is_up, Time now, Duration lost_after);
 
   Time passed_over_until;
   Duration passed_over_for{};
@@ -87,7 +92,12 @@ struct NodeState {
   std::map<Call, Time> failing_since;
   std::uint64_t booked_bytes = 0;  // See Booking.
   bool up = false;
-  std::optional<Time> since;  // When `up` last changed. Absent before the first heartbeat.
+  std::optional<Time> since;   // When `up` last changed. Absent before the first heartbeat.
+  Duration earlier_absence{};  // As of `since`.
+  bool flaps = false;  // It was lost by several absences together, and gets no data until they have faded.
+  // It has lacked many extents at once, and still lacks some. Its cell then takes them over.
+  bool backlog = false;
+  std::optional<Time> backlog_seen;
   Vitals vitals;
   std::uint64_t audit_stamp = 0;
   std::uint64_t audited = 0;                  // Under that loss stamp, every scan up to this serial.

@@ -2,13 +2,12 @@
 
 #include <algorithm>
 
-#include "catalog/sides.h"
-
 namespace microtome::control {
 namespace {
 
 // A node that has come up is given data only after this long, so that nodes added together move data once.
 constexpr Duration kSettleTime = 2s;
+constexpr std::uint64_t kBacklogExtents = 256;  // See NodeState::backlog.
 
 }  // namespace
 
@@ -18,11 +17,14 @@ Planner::Planner(Mirror& mirror, const ClusterView& view, Time now)
     const NodeState& node = mirror.node(id);
     if (!node.up && member.duty != Duty::forgotten) down_.insert(id);
     if (down_.contains(id) || node.vitals.read_only) unable_to_keep_.insert(id);
-    const bool settled = node.up && node.since && now - *node.since >= kSettleTime;
+    const bool settled =
+        node.up && node.since && now - *node.since >= kSettleTime && (!node.flaps || node.absence(now) == 0s);
     const bool open = settled && node.takes(now) && member.duty == Duty::active && !member.lost;
+    if (node.up && (!settled || member.lost) && member.duty == Duty::active) returning_.insert(id);
     if (open) open_[group_of(id)].push_back({id, member.rack});
-    outlook_ = mix64(outlook_ + (node.takes(now) ? 1 : 0) + (open ? 2 : 0) + (node.vitals.read_only ? 4 : 0) +
-                     mix64(node.since.value_or(Time()).time_since_epoch().count()));
+    outlook_ =
+        mix64(outlook_ + (node.takes(now) ? 1 : 0) + (open ? 2 : 0) + (node.vitals.read_only ? 4 : 0) +
+              (has_proven_disks(id) ? 8 : 0) + mix64(node.since.value_or(Time()).time_since_epoch().count()));
   }
   verified_ = verified();
 }
@@ -36,63 +38,22 @@ bool Planner::verified() const {
   return mirror_.sound() && std::ranges::count_if(view_.members, unseen) <= 1;
 }
 
-std::uint32_t Planner::rack_of(NodeId node) const {
-  const auto member = view_.members.find(node);
-  return member == view_.members.end() ? 0 : member->second.rack;
+bool Planner::all_up(const ScanState& scan) const {
+  return std::ranges::all_of(scan.holders, [&](NodeId node) { return mirror_.node(node).up; });
 }
 
-bool Planner::all_up(const catalog::Layout& layout) const {
-  return std::ranges::all_of(layout.members,
-                             [&](const auto& member) { return mirror_.node(member.node).up; });
-}
-
-void Planner::follow_racks(catalog::Layout& layout) const {
-  for (auto& member : layout.members) {
-    const catalog::Layout::Member racked{member.node, rack_of(member.node)};
-    if (member.rack != (member.seat ? catalog::side_of(racked) : racked.rack)) member = racked;
+// Extents that repair can do nothing about are no backlog.
+void Planner::note_backlogs() {
+  std::map<NodeId, std::uint64_t> lacked;
+  for (const std::string& name : mirror_.attention) {
+    const ScanState& scan = mirror_.scans.at(name);
+    if (scan.stall || !scan.may_be_mended()) continue;
+    for (const auto& [node, extents] : scan.missing) lacked[node] += extents;
   }
-}
-
-void Planner::add_open_nodes(catalog::Layout& layout, NodeId group, const NodeSet& unfit) const {
-  const auto add = [&](const std::vector<catalog::Layout::Member>& nodes) {
-    NodeSet skip = nodes_of(layout);
-    skip.insert(unfit.begin(), unfit.end());
-    std::ranges::copy_if(nodes, std::back_inserter(layout.members),
-                         [&](const auto& node) { return !skip.contains(node.node); });
-  };
-  if (const auto own = open_.find(group); own != open_.end()) add(own->second);
-  if (layout.members.size() < 2 && !open_.empty()) {  // Its group is gone, so it moves to the largest.
-    layout.members.clear();
-    add(std::ranges::max_element(open_, {}, [](const auto& other) { return other.second.size(); })->second);
+  for (auto& [id, node] : mirror_.nodes) {
+    node.backlog = lacked[id] >= (node.backlog ? 1 : kBacklogExtents);
+    if (node.backlog) node.backlog_seen = now_;
   }
-  std::ranges::sort(layout.members, {}, &catalog::Layout::Member::node);
-}
-
-catalog::Layout Planner::wanted(const catalog::Layout& layout, bool afresh, const NodeSet& unfit) const {
-  const auto leaves = [&](const catalog::Layout::Member& placed) {
-    const auto member = view_.members.find(placed.node);
-    if (member == view_.members.end()) return false;
-    return mirror_.node(placed.node).up ? member->second.duty > Duty::active : !member->second.serves();
-  };
-  catalog::Layout wanted = layout;
-  const bool repairs = std::erase_if(wanted.members, [&](const auto& placed) {
-                         return !mirror_.node(placed.node).up && leaves(placed);
-                       }) > 0;
-  if (!repairs && !all_up(layout)) return layout;  // It will be back, or lost, soon.
-  std::erase_if(wanted.members, [&](const auto& placed) { return unfit.contains(placed.node); });
-  const bool reshapes = !repairs || wanted.members.size() < 2;
-  if (reshapes) {
-    std::erase_if(wanted.members, leaves);
-    follow_racks(wanted);
-    add_open_nodes(wanted, group_of(layout.members.front().node), unfit);
-  }
-  if (wanted.members.size() < 2) return layout;
-  if (!reshapes || !(afresh || wanted.outgrown())) {
-    if (!layout.has_sides()) return wanted;
-    if (auto sided = catalog::keeping_sides(wanted)) return *std::move(sided);
-  }
-  for (auto& member : wanted.members) member = {member.node, rack_of(member.node)};
-  return catalog::founded_on(std::move(wanted.members));
 }
 
 // Metadata replicas that are only down or read-only stay metadata replicas, so that a reboot rewrites
@@ -117,10 +78,10 @@ double Planner::danger(const ScanState& scan) const {
 }
 
 bool Planner::needs_placing(const ScanState& scan) {
-  const auto [moves, first] = moves_.try_emplace({scan.layout.get(), scan.rebalance});
-  if (first) moves->second = wanted(*scan.layout, scan.rebalance) != *scan.layout;
+  const auto [moves, first] = moves_.try_emplace({scan.layout.get(), situation_of(scan)});
+  if (first) moves->second = wanted(*scan.layout, moves->first.second, {}) != *scan.layout;
   const auto refillable = [&](const auto& missing) { return mirror_.node(missing.first).up; };
-  const bool cancels = scan.target && all_up(*scan.layout);
+  const bool cancels = scan.target && all_up(scan);
   return moves->second || cancels || std::ranges::any_of(scan.missing, refillable);
 }
 
@@ -138,14 +99,19 @@ bool Planner::plan_scan(const std::string& name, ScanState& scan, std::vector<Co
                     .subject = name,
                     .danger = danger(scan),
                     .circumstances = circumstances,
-                    .id = scan.id});
+                    .id = scan.id,
+                    .nodes = scan.holders,
+                    .extents = scan.extents});
     return true;
   }
   const auto up = [&](const auto& spares) { return mirror_.node(spares.first).up; };
   const bool surplus = std::ranges::any_of(scan.strays, [&](NodeId node) { return can_free(node); }) ||
                        (scan.trimmed != findings && std::ranges::any_of(scan.spares, up));
   if (scan.target || !surplus) return marking || placing;
-  if (verified_ && older(scan.placed, view_.settings.grace_s) && all_up(*scan.layout)) {
+  // A node that is about to get its share back may still have it.
+  const bool awaits =
+      std::ranges::any_of(scan.strays, [&](NodeId node) { return returning_.contains(node); });
+  if (!awaits && verified_ && older(scan.placed, view_.settings.grace_s) && all_up(scan)) {
     jobs.push_back({.kind = ControllerJob::Kind::trim,
                     .subject = name,
                     .rank = scan.rank,
@@ -162,7 +128,7 @@ Member Planner::judged(Member member, bool may_lose) const {
   if (node.up) {
     member.returns += std::exchange(member.lost, false) ? 1 : 0;
     member.awaited = false;
-  } else if (!member.lost && may_lose && older(node.since.value_or(now_), view_.settings.lost_after_s)) {
+  } else if (!member.lost && may_lose && node.absence(now_) >= 1s * view_.settings.lost_after_s) {
     const auto silent = [&](NodeId other) { return !mirror_.node(other).up; };
     member.lost = true;
     member.awaited = !mirror_.proven || std::ranges::count_if(view_.witnesses(), silent) > 1;
@@ -216,6 +182,7 @@ std::vector<ControllerJob> Planner::jobs() {
   if (std::exchange(mirror_.outlook, outlook_) != outlook_) {
     for (const auto& [name, scan] : mirror_.scans) mirror_.attention.insert(mirror_.attention.end(), name);
   }
+  note_backlogs();
   plan_members(jobs);
   if (verified_) plan_garbage(jobs);
   if (verified_) plan_expiry(jobs);

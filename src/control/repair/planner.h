@@ -27,25 +27,51 @@ struct ControllerJob {
   std::uint64_t circumstances = 0;  // For place, see Stall. For trim, Mirror::findings.
   VersionId id = 0;                 // For place and trim. For expire, that of the last version to end.
   std::uint64_t version = 0;        // For expire: its number.
+  std::vector<NodeId> nodes{};      // For place: the version's holders.
+  std::uint32_t extents = 0;        // For place.
+  Duration turn{};                  // For place: how long it may copy. JobQueue sets it.
 
   // Jobs with the same key never run at once.
   [[nodiscard]] std::string key() const { return kind <= Kind::trim ? key::scan(subject) : subject; }
 };
 
+inline std::uint32_t rack_in(const ClusterView& view, NodeId node) {
+  const auto member = view.members.find(node);
+  return member == view.members.end() ? 0 : member->second.rack;
+}
+
 class Planner {
  public:
+  // All that a version's next layout depends on, beside its layout and the cluster.
+  struct Situation {
+    bool repairs = false;              // One of its holders is gone.
+    bool all_up = false;               // Its holders are.
+    std::optional<NodeId> new_home{};  // The group in which an operator wants its cubes dealt again.
+    std::vector<NodeId> refillable{};  // The nodes that can take back what they handed over.
+    auto operator<=>(const Situation&) const = default;
+  };
+  // What a job has found out about the nodes.
+  struct Limits {
+    NodeSet avoided;                                     // These can take no more of the version.
+    NodeSet unfit;                                       // Those of them that must leave its layout.
+    std::map<NodeId, catalog::Layout::DiskSet> emptied;  // These hand the extents of those disks over.
+    bool refills = false;                                // The above make up for copies that are missing.
+  };
+
   // Both must outlive it, unchanged except by `jobs`.
   Planner(Mirror& mirror, const ClusterView& view, Time now);
 
   // Also drops from the mirror's attention the names that need nothing until something changes.
   std::vector<ControllerJob> jobs();
 
-  // The next layout for a version. One that names nodes which are gone only drops them, so that no other
-  // change can hold up a repair. Otherwise it drops the nodes that are draining, follows their racks, and
-  // takes in the nodes of its group that have room, unless one of its nodes is down. It also drops the
-  // `unfit`, if two nodes remain. With `afresh`, or once it is outgrown, it deals the cubes again.
-  [[nodiscard]] catalog::Layout wanted(const catalog::Layout& layout, bool afresh,
-                                       const NodeSet& unfit = {}) const;
+  // The scan must have a layout.
+  [[nodiscard]] Situation situation_of(const ScanState& scan) const;
+  // The next layout for a version. A repair only makes up for the missing copies, so that no other change can
+  // hold it up. Any other move drops the nodes that are draining, follows their racks and the number of
+  // copies, and takes in the nodes of its group that have room. Once it is outgrown, it deals the cubes
+  // again.
+  [[nodiscard]] catalog::Layout wanted(const catalog::Layout& layout, const Situation& situation,
+                                       const Limits& limits) const;
 
   // The commit records of all nodes but one, and but those that are lost, have been compared with the
   // catalog. Nothing is freed or abandoned before then.
@@ -71,10 +97,19 @@ class Planner {
   [[nodiscard]] bool needs_replicating(const std::string& name, const ScanState& scan) const;
   [[nodiscard]] double danger(const ScanState& scan) const;
   [[nodiscard]] bool needs_placing(const ScanState& scan);
-  [[nodiscard]] bool all_up(const catalog::Layout& layout) const;
-  [[nodiscard]] std::uint32_t rack_of(NodeId node) const;
+  void note_backlogs();
+  [[nodiscard]] bool all_up(const ScanState& scan) const;
+  [[nodiscard]] std::uint32_t rack_of(NodeId node) const { return rack_in(view_, node); }
+  [[nodiscard]] bool is_gone(NodeId node) const;
+  [[nodiscard]] bool is_retiring(NodeId node) const;
+  [[nodiscard]] bool has_proven_disks(NodeId id) const;
+  [[nodiscard]] std::vector<catalog::Layout::Member> wanted_members(const catalog::Layout& layout,
+                                                                    const Situation& situation,
+                                                                    const Limits& limits,
+                                                                    bool reshapes) const;
+  static catalog::Layout stepped(catalog::Layout layout, const std::vector<catalog::Layout::Member>& members,
+                                 std::size_t copies, const Limits& limits);
   void follow_racks(catalog::Layout& layout) const;
-  void add_open_nodes(catalog::Layout& layout, NodeId group, const NodeSet& unfit) const;
   [[nodiscard]] bool can_free(NodeId node) const { return mirror_.node(node).up || view_.forgotten(node); }
   [[nodiscard]] bool older(Time since, std::uint32_t seconds) const { return now_ - since >= 1s * seconds; }
 
@@ -83,9 +118,10 @@ class Planner {
   const Time now_;
   std::uint64_t outlook_;
   NodeSet down_;
+  NodeSet returning_;       // Up, and not yet given data.
   NodeSet unable_to_keep_;  // Down or read-only, so no commit record can be sent to them.
-  std::map<NodeId, std::vector<catalog::Layout::Member>> open_;    // By group: nodes that can take more data.
-  std::map<std::pair<const catalog::Layout*, bool>, bool> moves_;  // Whether `wanted` differs.
+  std::map<NodeId, std::vector<catalog::Layout::Member>> open_;  // By group: nodes that can take more data.
+  std::map<std::pair<const catalog::Layout*, Situation>, bool> moves_;  // Whether `wanted` differs.
   bool verified_ = false;
 };
 

@@ -137,9 +137,12 @@ std::optional<ReplicaAudit::Batch> ReplicaAudit::next_batch(NodeId node, std::ui
   for (auto next = mirror_.by_serial.upper_bound(batch.after);
        next != mirror_.by_serial.end() && next->first <= goal; ++next) {
     const ScanState& scan = mirror_.scans.at(next->second);
-    const auto [layout, first] = layouts.try_emplace(scan.layout.get(), layouts.size());
-    if (first) batch.request.layouts.push_back(*scan.layout);
-    batch.request.versions.push_back({scan.id, scan.shape, layout->second});
+    auto& version = batch.request.versions.emplace_back(scan.id, scan.shape, AuditRequest::kNoShare);
+    if (std::ranges::binary_search(scan.holders, node)) {
+      const auto [layout, first] = layouts.try_emplace(scan.layout.get(), layouts.size());
+      if (first) batch.request.layouts.push_back(*scan.layout);
+      version.layout = layout->second;
+    }
     batch.serials.push_back(next->first);
     if (batch.serials.size() == kBatchScans) {
       batch.last = next->first;

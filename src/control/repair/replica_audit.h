@@ -15,7 +15,8 @@ using LiveNodes = std::map<NodeId, Vitals>;
 struct Tally {
   std::uint64_t scans = 0;
   std::uint64_t extents = 0;
-  std::uint64_t under_replicated = 0;  // Extents: the sum of the next three. See Condition.
+  std::uint64_t under_replicated = 0;  // Extents: the sum of the next four. See Condition.
+  std::uint64_t two_copies = 0;        // Where three are wanted.
   std::uint64_t one_copy = 0;
   std::uint64_t unreachable = 0;
   std::uint64_t lost = 0;
@@ -28,15 +29,17 @@ struct Tally {
   std::uint64_t garbage_versions = 0;
   std::uint64_t deleted_versions = 0;
   std::set<std::uint32_t> racks_with_both_copies;  // Of some extents.
+  std::uint64_t scans_in_two_racks = 0;            // With three copies, though there are three racks.
   NodeSet unaudited;                               // They count as down.
   NodeSet
       in_use;  // Nodes that a layout, a move, an ingest or a commit record names, or that have an only copy.
   std::map<NodeId, std::uint64_t> needed_by;  // The scans whose only copies a node has, or may have.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, scans, extents, under_replicated, one_copy, unreachable, lost,
-                                   damaged_scans, unreachable_scans, unassessed_scans, degraded_scans,
-                                   moving_scans, pending_ingests, garbage_versions, deleted_versions,
-                                   racks_with_both_copies, unaudited, in_use, needed_by)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, scans, extents, under_replicated, two_copies, scans_in_two_racks,
+                                   one_copy, unreachable, lost, damaged_scans, unreachable_scans,
+                                   unassessed_scans, degraded_scans, moving_scans, pending_ingests,
+                                   garbage_versions, deleted_versions, racks_with_both_copies, unaudited,
+                                   in_use, needed_by)
 
 // The controller keeps one. Without a controller, `status` makes one for itself. Thread-safe.
 class ReplicaAudit {

@@ -42,7 +42,7 @@ Attendance take_attendance(const ClusterView& view, const LiveNodes& live, const
 // Placement::shares_among. Without cubes it takes milliseconds, and is the same for all versions of a layout.
 class Shares {
  public:
-  std::array<double, 3> among(const ScanState& scan, const std::vector<NodeId>& nodes) {
+  catalog::Shares among(const ScanState& scan, const std::vector<NodeId>& nodes) {
     if (scan.layout->has_cubes()) return scan.version().placement()->shares_among(nodes);
     const auto [known, first] = known_.try_emplace({scan.layout.get(), nodes});
     if (first) known->second = scan.version().placement()->shares_among(nodes);
@@ -50,8 +50,10 @@ class Shares {
   }
 
  private:
-  std::map<std::pair<const catalog::Layout*, std::vector<NodeId>>, std::array<double, 3>> known_;
+  std::map<std::pair<const catalog::Layout*, std::vector<NodeId>>, catalog::Shares> known_;
 };
+
+bool overlap(const catalog::Shares& shares) { return shares[2] + shares[3] > 0; }
 
 // A version that is short of copies, taken out of the mirror so that nodes can be asked about it.
 struct DegradedScan {
@@ -80,17 +82,23 @@ std::optional<Condition> assess(const Context& context, const ScanState& scan, c
 }
 
 // From counts alone, so it takes no extent to be missing on two nodes that answer.
-Condition estimate(const ScanState& scan, const std::array<double, 3>& absent) {
+Condition estimate(const ScanState& scan, const catalog::Shares& absent) {
   const auto part = [&](double share) { return static_cast<std::uint64_t>(std::ceil(scan.extents * share)); };
-  Condition condition{.one_copy = part(absent[1]), .unreachable = part(absent[2])};
-  for (const auto& [node, missing] : scan.missing) condition.one_copy += missing;
-  condition.one_copy = std::min(condition.one_copy, scan.extents - condition.unreachable);
+  const bool three = scan.layout->copies() == 3;
+  Condition condition{.one_copy = three ? part(absent[2]) : 0, .unreachable = part(absent[three ? 3 : 2])};
+  std::uint64_t lack_one = part(absent[1]);
+  for (const auto& [node, missing] : scan.missing) lack_one += missing;
+  const std::uint64_t rest =
+      scan.extents - std::min<std::uint64_t>(scan.extents, condition.one_copy + condition.unreachable);
+  (three ? condition.two_copies : condition.one_copy) = std::min(lack_one, rest);
   return condition;
 }
 
 void add(Tally& tally, const std::string& name, const Condition& condition, const Attendance& nodes) {
-  const std::uint64_t short_of_copies = condition.one_copy + condition.unreachable + condition.lost;
+  const std::uint64_t short_of_copies =
+      condition.two_copies + condition.one_copy + condition.unreachable + condition.lost;
   tally.under_replicated += short_of_copies;
+  tally.two_copies += condition.two_copies;
   tally.one_copy += condition.one_copy;
   tally.unreachable += condition.unreachable;
   tally.lost += condition.lost;
@@ -119,6 +127,20 @@ void check_racks(Tally& tally, const ClusterView& view, const catalog::Layout& l
   }
 }
 
+// Whether some of its extents may have three copies in fewer racks, though the cluster has three.
+bool lacks_third_rack(const ClusterView& view, const catalog::Layout& layout) {
+  if (layout.copies() < 3) return false;
+  std::vector<catalog::Layout::Member> all;
+  for (const auto& [id, member] : view.members) {
+    if (member.duty == Duty::active) all.push_back({id, member.rack});
+  }
+  const auto moved = [&](const catalog::Layout::Member& placed) {
+    return view.members.contains(placed.node) && view.members.at(placed.node).rack != placed.rack;
+  };
+  return catalog::count_racks(all, 3) == 3 &&
+         (layout.racks_spanned() < 3 || std::ranges::any_of(layout.members, moved));
+}
+
 // Counts what needs no call, and returns the versions that are short of copies.
 std::vector<DegradedScan> count(Tally& tally, const Mirror& mirror, const Attendance& nodes,
                                 const ClusterView& view, Time now) {
@@ -130,6 +152,7 @@ std::vector<DegradedScan> count(Tally& tally, const Mirror& mirror, const Attend
   }
   std::vector<DegradedScan> degraded_scans;
   std::set<const catalog::Layout*> seen;
+  std::set<const catalog::Layout*> in_two_racks;
   for (const auto& [name, scan] : mirror.scans) {
     tally.in_use.insert(scan.replicas.begin(), scan.replicas.end());
     if (!scan.layout) continue;
@@ -140,10 +163,12 @@ std::vector<DegradedScan> count(Tally& tally, const Mirror& mirror, const Attend
     if (seen.insert(scan.layout.get()).second) {
       tally.in_use.merge(nodes_of(*scan.layout));
       check_racks(tally, view, *scan.layout);
+      if (lacks_third_rack(view, *scan.layout)) in_two_racks.insert(scan.layout.get());
     }
+    tally.scans_in_two_racks += in_two_racks.count(scan.layout.get());
     std::vector<NodeId> absent;
     std::ranges::set_difference(scan.holders, nodes.present, std::back_inserter(absent));
-    if (absent.empty() && scan.missing.empty()) continue;
+    if (absent.empty() && scan.missing.empty() && scan.layout->copies() >= view.settings.copies) continue;
     const std::uint64_t digest = mix64(mix64(nodes.digest + scan.serial) + mirror.findings(scan));
     DegradedScan& degraded = degraded_scans.emplace_back(name, scan, digest, std::move(absent));
     std::erase_if(degraded.scan.missing,
@@ -154,7 +179,7 @@ std::vector<DegradedScan> count(Tally& tally, const Mirror& mirror, const Attend
 
 }  // namespace
 
-// Where no extent has both of its holders among the nodes that are short, counts are enough.
+// Where no extent has two of its holders among the nodes that are short, counts are enough.
 Tally ReplicaAudit::tally(const LiveNodes& live) {
   Tally tally{.unaudited = audit(live, kAuditTime)};
   const auto view = context_.view.get();
@@ -169,7 +194,7 @@ Tally ReplicaAudit::tally(const LiveNodes& live) {
     for (const auto& [node, missing] : scan.missing) short_nodes.push_back(node);
     std::ranges::sort(short_nodes);
     const bool in_doubt =
-        short_nodes.size() > 1 && (!scan.layout->has_cubes() || shares.among(scan, short_nodes)[2] > 0);
+        short_nodes.size() > 1 && (!scan.layout->has_cubes() || overlap(shares.among(scan, short_nodes)));
     const bool worth_counting = !degraded.absent.empty() && tally.extents <= kMaxCountedExtents;
     std::optional<Condition> condition;
     if (scan.assessed == degraded.digest) {
@@ -185,11 +210,14 @@ Tally ReplicaAudit::tally(const LiveNodes& live) {
       });
     }
     tally.unassessed_scans += in_doubt && !condition && !scan.deleted_stamp_ms ? 1 : 0;
-    const Condition found = condition ? *condition : estimate(scan, shares.among(scan, degraded.absent));
+    Condition found = condition ? *condition : estimate(scan, shares.among(scan, degraded.absent));
+    if (scan.layout->copies() < view->settings.copies)
+      found.two_copies = scan.extents - found.one_copy - found.unreachable - found.lost;
     if (!scan.deleted_stamp_ms) {
       add(tally, degraded.name, found, nodes);
     } else if (found.unreachable + found.lost == 0) {  // Removing a damaged scan ends the alarm.
-      tally.under_replicated += found.one_copy;
+      tally.under_replicated += found.one_copy + found.two_copies;
+      tally.two_copies += found.two_copies;
       tally.one_copy += found.one_copy;
     }
   }

@@ -7,6 +7,7 @@
 #include "control/names/witnesses.h"
 #include "control/recovery/orphan_scan.h"
 #include "control/recovery/rebuild.h"
+#include "control/repair/groups.h"
 #include "control/services/settings_service.h"
 #include "wire/audit.h"
 
@@ -194,8 +195,11 @@ Result<Json> drain(const Context& context, const wire::Principal& who, const Jso
     const auto stays = [&](const auto& other) {
       return other.first != node && other.second.duty == Duty::active && !other.second.lost;
     };
-    if (duty != Duty::active && std::ranges::count_if(members, stays) < 2)
+    const auto others = std::ranges::count_if(members, stays);
+    if (duty != Duty::active && others < 2)
       return fail(Code::invalid, "node {} cannot leave: two other nodes must remain", node);
+    if (duty == Duty::draining && std::cmp_less(others, view.settings.copies))
+      return fail(Code::invalid, "node {} cannot leave: three copies need three other nodes", node);
     const std::uint64_t needed_by =
         duty == Duty::forgotten ? MT_TRY(check_may_forget(context, row.value)) : 0;
     const Decision decision = decide(context, std::to_underlying(duty), row.value.duty_stamp_ms);
@@ -210,7 +214,7 @@ Result<Json> drain(const Context& context, const wire::Principal& who, const Jso
   return contended(key::member(node));
 }
 
-// Asks for the scan to be moved to a fresh layout, unless it has one.
+// Asks for the scan to be moved to a fresh layout in its home group, unless it has one.
 Result<Json> rebalance(const Context& context, const wire::Principal& who, const Json& in) {
   const std::string name = in.at("name");
   MT_TRY(check_scan_name(name));
@@ -218,7 +222,9 @@ Result<Json> rebalance(const Context& context, const wire::Principal& who, const
     ScanRow row = MT_TRY(read_name(context, name));
     const auto& record = row.value.commit.record;
     if (!record) return fail(Code::not_found, "no scan is named {}", dump(name));
-    const bool done = record->layout.fresh();
+    const bool done = record->layout.fresh() && group_of(record->layout.members[0].node) ==
+                                                    home_group(*context.view.get(), record->id(),
+                                                               catalog::Cubes::width_of(record->shape()));
     if (done || row.value.wants_rebalance()) return Json{{"done", done}};
     row.value.rebalance = record->info.version;
     if (!MT_TRY(

@@ -122,7 +122,7 @@ Result<std::optional<catalog::PendingIngest>> join_draft(const Context& context,
     const auto member = view.members.find(node);
     if (member == view.members.end() || member->second.duty > Duty::active) ingest.unfit.push_back(node);
   }
-  if (ingest.layout.members.size() < ingest.unfit.size() + 2) {
+  if (ingest.layout.members.size() < ingest.unfit.size() + ingest.layout.copies()) {
     std::ignore = MT_TRY(abandon(context, found.pending, {}));
     return std::nullopt;
   }

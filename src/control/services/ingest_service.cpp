@@ -1,11 +1,13 @@
 #include <algorithm>
 
 #include "catalog/directory.h"
+#include "catalog/layout_changes.h"
 #include "control/members/vitals.h"
 #include "control/names/names.h"
 #include "control/names/pseudonyms.h"
 #include "control/names/version_records.h"
 #include "control/names/versions.h"
+#include "control/repair/groups.h"
 #include "control/services/draft_service.h"
 #include "control/services/scan_service.h"
 #include "geometry/grid.h"
@@ -20,23 +22,18 @@ constexpr Duration kSurveyLife = 3s;
 // Of voxels for one node. While more than this arrives, there is time to free room as it runs short.
 constexpr std::uint64_t kMostAwaitedBytes = 4096 * kMiB;
 
-// The stripe groups in the order to try them: at random, weighted by size. A group that is much smaller
-// than the largest would serve slices slowly, so it comes last.
-std::vector<NodeSet> groups_to_try(const Context& context, const ClusterView& view) {
+// The stripe groups in the order to try them: the version's home, and then the largest.
+std::vector<NodeSet> groups_to_try(const ClusterView& view, VersionId version) {
   std::map<NodeId, NodeSet> by_number;
   for (const auto& [id, member] : view.members) {
     if (member.duty <= Duty::active) by_number[group_of(id)].insert(id);
   }
   std::vector<NodeSet> groups;
   for (auto& [number, nodes] : by_number) groups.push_back(std::move(nodes));
-  std::ranges::sort(groups, std::greater(), &NodeSet::size);
-  std::size_t weight = 0;
-  std::size_t chosen = 0;
-  for (std::size_t k = 0; k < groups.size() && groups[k].size() * 4 >= groups[0].size(); ++k) {
-    weight += groups[k].size();
-    if (context.runtime.random() % weight < groups[k].size()) chosen = k;
-  }
-  if (!groups.empty()) std::swap(groups[0], groups[chosen]);
+  const NodeId home = home_group(view, version);
+  std::ranges::sort(groups, std::greater(), [&](const NodeSet& nodes) {
+    return std::pair(group_of(*nodes.begin()) == home, nodes.size());
+  });
   return groups;
 }
 
@@ -145,24 +142,27 @@ catalog::Layout live_nodes(const ClusterView& view, const NodeSet& group, const 
 }
 
 Result<catalog::Layout> choose_layout(const Context& context, Surveys& surveys, catalog::Revision membership,
-                                      std::uint64_t voxel_bytes) {
+                                      VersionId id, std::uint64_t voxel_bytes) {
+  const std::size_t copies = context.view.get()->settings.copies;
   while (true) {
     const auto current = MT_TRY(surveys.view(context, membership));
     const ClusterView& view = *current;
     const bool early = context.uptime() < kStartTime;
     const bool starting = early && !context.view.ever_verified();
-    for (const NodeSet& group : groups_to_try(context, view)) {
+    for (const NodeSet& group : groups_to_try(view, id)) {
       const Writable writable = surveys.writable(context, view, group);
       catalog::Layout layout = live_nodes(view, group, writable);
       const auto unregistered = [&](NodeId node) { return view.members.at(node).duty == Duty::unregistered; };
       const bool joining = early && std::ranges::any_of(group, unregistered);
       if ((starting || joining) && layout.members.size() < group.size()) break;
-      if (layout.members.size() < 2) continue;
+      if (layout.members.size() < copies) continue;
+      catalog::set_copies(layout, copies, {});
       await_room(context, writable, voxel_bytes);
       return layout;
     }
     if (!early) {
-      return fail(Code::unavailable, "an ingest needs two live nodes with free space in one stripe group");
+      return fail(Code::unavailable, "an ingest needs {} live nodes with free space in one stripe group",
+                  copies == 3 ? "three" : "two");
     }
     context.runtime.sleep(100ms);
   }
@@ -194,10 +194,12 @@ Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, 
 
   // A drain either sees this ingest or is seen by it.
   const auto membership = MT_TRY(read_row<NodeId>(context.kv, key::kMembership));
+  const std::uint64_t nonce = context.runtime.random();
   const catalog::PendingIngest ingest{
       .name = name,
-      .nonce = context.runtime.random(),
-      .layout = MT_TRY(choose_layout(context, surveys, membership.modified, plan.bytes)),
+      .nonce = nonce,
+      .layout = MT_TRY(
+          choose_layout(context, surveys, membership.modified, catalog::version_id(name, nonce), plan.bytes)),
       .base = pending.base,
       .is_draft = plan.shares > 1 && !plan.key.empty()};
   pending.nonce = ingest.nonce;
@@ -220,9 +222,12 @@ Result<Json> begin(const std::shared_ptr<Surveys>& surveys, const Context& conte
   const auto plan = in.value("plan", catalog::IngestPlan());
   if (plan.shares == 0 || plan.shares > catalog::kMostShares)
     return fail(Code::invalid, "an ingest has 1 to {} shares", catalog::kMostShares);
+  const Settings settings = MT_TRY(read_sound_meta(context)).value.settings;
+  // This node may not have heard of the change yet.
+  if (settings.copies != context.view.get()->settings.copies) context.view.heed_catalog(settings, false);
   const Pending pending{.name = name,
                         .replace = in.at("replace"),
-                        .version_floor = MT_TRY(read_sound_meta(context)).value.settings.version_floor,
+                        .version_floor = settings.version_floor,
                         .mends = plan.mends && who.role >= wire::Role::admin,
                         .bytes = plan.bytes};
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {

@@ -97,11 +97,20 @@ void Oracle::check_switch(const catalog::ScanRecord& before, const catalog::Scan
     };
     const auto has = [&](NodeId node) { return world_.holds(node, id, extent) || excused(node); };
     if (std::ranges::count_if(new_placement->holders(extent), has) <
-        std::ranges::count_if(old_placement->holders(extent), had)) {
+        std::min<std::ptrdiff_t>(std::ranges::count_if(old_placement->holders(extent), had),
+                                 after.layout.copies())) {
       violate("good_copy_stays_in_reach", fmt::format("extent {} of {} has fewer copies in layout {}", extent,
                                                       after.info.name, after.layout_epoch));
     }
+    std::vector<catalog::Layout::Member> holders = after.layout.members;
+    std::erase_if(holders,
+                  [&](const auto& member) { return !new_placement->holders(extent).contains(member.node); });
+    if (holders.size() != after.layout.copies() ||
+        catalog::count_racks(holders, 3) != after.layout.racks_spanned())
+      violate("copies_stay_apart", fmt::format("extent {} of {}", extent, dump(after.layout)));
   }
+  using Step = catalog::Layout::Step;
+  world_.counts["handed over"] += std::ranges::count(after.layout.steps, Step::Kind::hand_over, &Step::kind);
 }
 
 // The node is short of room, and two good copies stay, which are not all in one other rack.

@@ -196,6 +196,11 @@ class Schedule {
       nodes_.push_back(world_.machines.size());
       return world_.start(nodes_.back());
     }
+    if (scheduler_.chance(0.15)) {
+      note("change the copies", 0);
+      std::ignore = admin_.directory->call("cluster.settings", {{"copies", 2 + scheduler_.below(2)}});
+      return;
+    }
     const bool drains = !draining_;
     const NodeId node = draining_.value_or(any_node());
     note(drains ? "drain" : "undrain", node);

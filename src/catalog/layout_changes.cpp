@@ -1,0 +1,123 @@
+#include "catalog/layout_changes.h"
+
+#include <algorithm>
+
+namespace microtome::catalog {
+namespace {
+
+using Member = Layout::Member;
+using Step = Layout::Step;
+using Kind = Step::Kind;
+
+constexpr std::size_t kMostSteps = 256;  // Every record carries them, and every reader replays them.
+
+void insert(std::vector<Member>& members, const Member& member) {
+  members.insert(std::ranges::lower_bound(members, member), member);
+}
+
+void erase(std::vector<Member>& members, NodeId node) {
+  std::erase_if(members, [&](const Member& member) { return member.node == node; });
+}
+
+std::vector<NodeId> members_among(const Layout& layout, std::span<const NodeId> nodes) {
+  std::vector<NodeId> found;
+  std::ranges::set_intersection(layout.nodes(), nodes, std::back_inserter(found));
+  return found;
+}
+
+// Makes the steps such that the node has been a member all along, or since it last joined.
+bool undo_absence(Layout& layout, NodeId node) {
+  for (auto step = layout.steps.end(); step != layout.steps.begin();) {
+    if (std::ranges::count((--step)->nodes, node, &Member::node) == 0) continue;
+    MT_CHECK(step->kind == Kind::leave);
+    erase(step->nodes, node);
+    if (step->nodes.empty()) layout.steps.erase(step);
+    return true;
+  }
+  return std::ranges::binary_search(layout.initial_nodes, node);
+}
+
+// The fewest racks that any extent can be in after the steps.
+std::size_t racks_kept(const Layout& layout) {
+  std::vector<Member> members = layout.first_members().value();
+  std::size_t racks = count_racks(members, 2);
+  for (const Step& step : layout.steps) {
+    std::vector<Member> takers = members;
+    for (const Member& member : step.nodes)
+      step.kind == Kind::join ? insert(takers, member) : erase(takers, member.node);
+    if (step.kind == Kind::add_third) ++racks;
+    racks = count_racks(takers, step.kind == Kind::drop_third ? std::min<std::size_t>(racks, 2) : racks);
+    if (step.kind != Kind::hand_over) members = std::move(takers);
+  }
+  return racks;
+}
+
+// A node's rack may have been corrected since a step named it.
+void follow_racks(Layout& layout) {
+  for (Step& step : layout.steps) {
+    for (Member& named : step.nodes) {
+      const auto member = std::ranges::lower_bound(layout.members, named.node, {}, &Member::node);
+      if (member != layout.members.end() && member->node == named.node) named = *member;
+    }
+  }
+}
+
+}  // namespace
+
+void remove_nodes(Layout& layout, std::span<const NodeId> nodes, std::span<const NodeId> avoided) {
+  const auto leaves = [&](const Member& member) { return std::ranges::binary_search(nodes, member.node); };
+  Step step{Kind::leave};
+  std::ranges::copy_if(layout.members, std::back_inserter(step.nodes), leaves);
+  std::erase_if(layout.members, leaves);
+  MT_CHECK(layout.members.size() >= layout.copies());
+  step.avoided = members_among(layout, avoided);
+  if (layout.has_cubes() && !step.nodes.empty()) layout.steps.push_back(std::move(step));
+}
+
+void add_nodes(Layout& layout, std::span<const Member> nodes, bool restore) {
+  for (const Member& member : nodes) {
+    insert(layout.members, member);
+    if (!layout.has_cubes() || (restore && undo_absence(layout, member.node))) continue;
+    std::vector<Step>& steps = layout.steps;
+    // The nodes of a step join one by one, so a higher id can be added to the last such step.
+    if (steps.empty() || steps.back().kind != Kind::join || steps.back().nodes.back() > member)
+      steps.push_back({Kind::join});
+    steps.back().nodes.push_back(member);
+  }
+}
+
+void set_copies(Layout& layout, std::size_t copies, std::span<const NodeId> avoided) {
+  if (copies == layout.copies()) return;
+  MT_CHECK(layout.has_cubes() && layout.members.size() >= copies);
+  const bool raises = copies > layout.copies();
+  const Kind opposite = raises ? Kind::drop_third : Kind::add_third;
+  if (!layout.steps.empty() && layout.steps.back().kind == opposite && (!raises || avoided.empty())) {
+    layout.steps.pop_back();
+  } else {
+    layout.steps.push_back(raises ? Step{Kind::add_third, {}, members_among(layout, avoided)}
+                                  : Step{Kind::drop_third});
+  }
+}
+
+void hand_over(Layout& layout, NodeId node, const Layout::DiskSet& disks, std::span<const NodeId> avoided) {
+  const auto member = std::ranges::find(layout.members, node, &Member::node);
+  std::vector<Member> others = layout.members;
+  erase(others, node);
+  if (layout.has_cubes() && member != layout.members.end() && others.size() >= layout.copies() &&
+      count_racks(others, layout.copies()) == layout.racks_spanned())
+    layout.steps.push_back({Kind::hand_over, {*member}, members_among(layout, avoided), disks});
+}
+
+void take_back(Layout& layout, NodeId node) {
+  std::erase_if(layout.steps,
+                [&](const Step& step) { return step.kind == Kind::hand_over && step.nodes[0].node == node; });
+}
+
+void settle_steps(Layout& layout) {
+  if (layout.steps.empty()) return;
+  follow_racks(layout);
+  if (layout.steps.size() > kMostSteps || racks_kept(layout) < layout.racks_spanned())
+    layout.steps = founded_on(layout.members, layout.copies()).steps;
+}
+
+}  // namespace microtome::catalog

@@ -1,0 +1,27 @@
+// The changes that repair makes to a layout. Each adds a step to a layout of cubes, or takes one back, and
+// only changes the members of any other. Lists of nodes are in rising order.
+#pragma once
+
+#include "catalog/layout.h"
+
+namespace microtome::catalog {
+
+// At least `layout.copies()` members must remain.
+void remove_nodes(Layout& layout, std::span<const NodeId> nodes, std::span<const NodeId> avoided);
+
+// With `restore`, a node that was a member before gets its old share back, which it may still have. That can
+// also move a few copies between other nodes.
+void add_nodes(Layout& layout, std::span<const Layout::Member> nodes, bool restore);
+
+// The layout must have cubes, and that many members.
+void set_copies(Layout& layout, std::size_t copies, std::span<const NodeId> avoided);
+
+// Does nothing unless the layout has cubes, and the other members span as many racks.
+void hand_over(Layout& layout, NodeId node, const Layout::DiskSet& disks, std::span<const NodeId> avoided);
+void take_back(Layout& layout, NodeId node);
+
+// Call it after the other changes. A step keeps copies in as many racks as they were in. So once there are
+// racks to spread them further, or very many steps, the members are placed as if there had been none.
+void settle_steps(Layout& layout);
+
+}  // namespace microtome::catalog

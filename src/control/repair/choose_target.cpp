@@ -1,0 +1,132 @@
+// How a move finds a layout that fits. journal/moving-only-what-must-move.md has the reasons.
+#include <algorithm>
+
+#include "control/repair/place_job.h"
+
+namespace microtome::control {
+namespace {
+
+constexpr Duration kRoomWait = 5s;
+constexpr Duration kNoRoomTime = 30s;  // Nothing tells the planner when a disk gains room.
+// With fewer members, sharing the work gains too little to pay for copying the extents back later.
+constexpr std::size_t kLeastToHandOver = 8;
+
+}  // namespace
+
+// The mirror may not have seen the record's layout yet.
+catalog::Layout Jobs::Place::wanted() {
+  const auto view = context_.view.get();
+  ScanState scan;
+  scan.layout = std::make_shared<const catalog::Layout>(record_.layout);
+  scan.id = job_.id;
+  scan.shape = record_.shape();
+  scan.holders.assign(holders_.begin(), holders_.end());
+  return audit_.with([&](Mirror& mirror) {
+    if (const ScanState& known = mirror.scan(job_.subject); known.id == job_.id) {
+      scan.rebalance = known.rebalance;
+      scan.spares = known.spares;
+    }
+    const Planner planner(mirror, *view, context_.runtime.now());
+    return planner.wanted(record_.layout, planner.situation_of(scan), limits_);
+  });
+}
+
+// The copying goes ahead whatever comes of this.
+void Jobs::Place::make_room(const Copies& copies) {
+  const geometry::Shape shape = record_.shape();
+  if (!jobs_.may_make_room(geometry::extent_count(shape) * geometry::extent_bytes(shape.type))) return;
+  const catalog::Layout target = wanted();
+  Booking sizes(context_, audit_, record_, jobs_.live(holders_));
+  (void)jobs_.make_room(sizes.needs_of(copies.pulls(target, nodes_of(target))));
+}
+
+// One node would need as long to refill a disk as its link takes to carry it, so its cell shares the work.
+void Jobs::Place::find_emptied_disks(const Copies& copies) {
+  if (!record_.layout.has_cubes()) return;
+  for (const NodeId id : holders_) {
+    if (!copies.lacks_some(id)) continue;
+    const NodeState node = audit_.with([&](const Mirror& mirror) { return mirror.node(id); });
+    const bool slow =
+        (node.backlog || node.vitals.failed_disk) && record_.layout.members.size() >= kLeastToHandOver;
+    if (!slow && node.takes(context_.runtime.now())) continue;
+    if (const auto disks = copies.emptied_disks(id, node.vitals.disks)) {
+      limits_.emptied[id] = *disks;
+      limits_.avoided.insert(id);
+      limits_.refills = true;
+    }
+  }
+}
+
+// A node that cannot write keeps its place while it has all that the layout asks of it.
+NodeSet Jobs::Place::unable(const Copies& copies, const Pulls& pulls) {
+  NodeSet nodes = sharers(record_, target_);
+  for (const NodeId node : filler_.takers(nodes)) nodes.erase(node);
+  if (nodes.empty()) return nodes;
+  const NodeSet up = jobs_.live(nodes);
+  const NodeSet gainers = copies.gainers(target_);
+  std::erase_if(nodes, [&](NodeId node) {
+    return up.contains(node) ? !pulls.contains(node) && copies.answered().contains(node)
+                             : !gainers.contains(node);
+  });
+  return nodes;
+}
+
+// A node is first only given nothing more. It leaves the layout if that is not enough, as when it lacks a
+// part of its present share.
+bool Jobs::Place::exclude(const NodeSet& nodes, const Copies& copies) {
+  NodeSet& list = std::ranges::includes(limits_.avoided, nodes) ? limits_.unfit : limits_.avoided;
+  if (std::ranges::includes(list, nodes)) return false;
+  list.insert(nodes.begin(), nodes.end());
+  limits_.refills |= std::ranges::any_of(limits_.unfit, [&](NodeId node) { return copies.lacks_some(node); });
+  return true;
+}
+
+void Jobs::Place::choose_target(const Copies& copies) {
+  find_emptied_disks(copies);
+  target_ = wanted();
+  const std::size_t racks = target_.racks_spanned();
+  NodeSet cramped;
+  for (; target_.racks_spanned() >= std::min(racks, record_.layout.racks_spanned()) &&
+         (target_.copies() <= record_.layout.copies() || target_.racks_spanned() >= racks);
+       target_ = wanted()) {
+    const Pulls pulls = copies.pulls(target_, nodes_of(target_));
+    NodeSet blocked = unable(copies, pulls);
+    if (blocked.empty() && target_ == record_.layout) {
+      if (limits_.avoided.size() == limits_.emptied.size()) return;
+      break;
+    }
+    if (blocked.empty()) {
+      blocked = booking_.book(pulls, repairs_);
+      if (blocked.empty()) return;
+      cramped.insert(blocked.begin(), blocked.end());
+      // Room that is about to be freed is cheaper than moving a node's whole share.
+      if (!repairs_ && std::ranges::includes(limits_.avoided, blocked) && booking_.worth_waiting_for(blocked))
+        break;
+    }
+    if (!exclude(blocked, copies)) break;
+  }
+  stall_ = explain_stall(cramped);
+  target_ = record_.layout;
+}
+
+Stall Jobs::Place::explain_stall(const NodeSet& cramped) {
+  const Time now = context_.runtime.now();
+  const bool soon = booking_.worth_waiting_for(cramped);
+  if (soon && !repairs_) return {.until = now + kRoomWait};
+  const Time until = now + (soon ? kRoomWait : kNoRoomTime);
+  const bool asked = audit_.with([&](Mirror& mirror) { return mirror.scan(job_.subject).rebalance; });
+  const NodeSet& blocked = cramped.empty() ? limits_.avoided : cramped;
+  const auto blocker =
+      std::ranges::find_if(blocked, [&](NodeId node) { return asked || names_node(record_.layout, node); });
+  // A new node that cannot take its share of a version is only left out of it.
+  if (blocker == blocked.end()) return {.until = repairs_ ? until : now + kStallTime};
+  if (cramped.empty() &&
+      audit_.with([&](const Mirror& mirror) { return !mirror.node(*blocker).vitals.cramped(); }))
+    return {.until = until, .reason = fmt::format("node {} cannot store its share", *blocker)};
+  return {
+      .until = until,
+      .reason = fmt::format("node {} has no room for its share, beside what is left for ingests", *blocker),
+      .no_room = true};
+}
+
+}  // namespace microtome::control

@@ -1,0 +1,60 @@
+// One turn of the job that moves a version to its wanted layout, or refills the one that it has.
+#pragma once
+
+#include "control/names/names.h"
+#include "control/repair/booking.h"
+#include "control/repair/filler.h"
+#include "control/repair/jobs.h"
+
+namespace microtome::control {
+
+class Jobs::Place {
+ public:
+  // `row` must store the job's version.
+  Place(Jobs& jobs, const ControllerJob& job, ScanRow row);
+
+  Result<> run();
+
+ private:
+  // Why a move or a refill is incomplete, though nothing failed. Absent if it is complete.
+  using Obstacle = std::optional<std::string>;
+
+  // These are in choose_target.cpp.
+  catalog::Layout wanted();
+  void make_room(const Copies& copies);
+  // Sets `target_` to a layout whose nodes can take all that it gives them, and books the room. If there is
+  // none, the version keeps its layout and `stall_` says why.
+  void choose_target(const Copies& copies);
+  void find_emptied_disks(const Copies& copies);
+  // The nodes that would have to copy under `target_`, and cannot.
+  NodeSet unable(const Copies& copies, const Pulls& pulls);
+  // Makes `wanted` spare those nodes. False if nothing more can be tried.
+  bool exclude(const NodeSet& nodes, const Copies& copies);
+  Stall explain_stall(const NodeSet& cramped);
+
+  Result<> stop_outdated_trims(const Copies& copies);
+  Result<> drop_hopeless_rebalance();
+  Result<> copy_last_copies(const Copies& copies);
+  Result<Obstacle> move(Copies copies);
+  Result<Obstacle> refill(std::optional<Copies> known);
+  Result<Obstacle> obstacle(const catalog::Layout& layout, const Copies& copies);
+  Result<> announce(const std::optional<catalog::Layout>& target);
+  Result<> switch_layout(const Copies& copies);
+  NodeSet may_be_cut_off(NodeSet nodes);
+
+  Jobs& jobs_;
+  const Context& context_;
+  ReplicaAudit& audit_;
+  const ControllerJob& job_;
+  ScanRow row_;
+  const catalog::ScanRecord record_;
+  const NodeSet holders_;
+  Filler filler_;
+  Booking booking_;
+  bool repairs_ = false;  // Some extents lack a copy, and may be given one.
+  Planner::Limits limits_;
+  catalog::Layout target_;
+  std::optional<Stall> stall_;
+};
+
+}  // namespace microtome::control
