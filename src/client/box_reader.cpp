@@ -1,5 +1,7 @@
 #include "client/box_reader.h"
 
+#include <fmt/ranges.h>
+
 #include "flow/pipeline.h"
 #include "geometry/levels.h"
 #include "ops/blob_batch.h"
@@ -176,14 +178,14 @@ Result<> BoxReader::watch() {
   const std::optional<Holders> pair = find_pair(used, gone);
   harmless_ = pair ? std::vector<NodeId>() : gone;
   if (!pair) return {};
-  return follow(used,
-                {Code::unavailable,
-                 fmt::format("extents of {} are unavailable: nodes {} and {} hold them, and do not answer",
-                             dump(used.info.name), (*pair)[0], (*pair)[1])},
-                true);
+  return follow(
+      used,
+      {Code::unavailable, fmt::format("extents of {} are unavailable: nodes {} hold them, and do not answer",
+                                      dump(used.info.name), fmt::join(*pair, " and "))},
+      true);
 }
 
-// Two of the `nodes`, which are in rising order, that are the holders of an extent yet to be fetched.
+// Those of the `nodes`, which are in rising order, that are the holders of an extent yet to be fetched.
 std::optional<Holders> BoxReader::find_pair(const catalog::ScanRecord& record,
                                             const std::vector<NodeId>& nodes) const {
   const auto placement = record.placement();

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy_model
 import pytest
 from conftest import wait_until
-from scans import ingest_array, oblique_plane
+from scans import exported, ingest_array, oblique_plane
 from segments import extents_in
 from test_control import wait_for_rest
 from test_python import mt
@@ -101,3 +101,24 @@ def test_restarting_every_node_in_turn(cluster):
             cluster.up()
             wait_for_rest(cluster)
     assert [segments(cluster, node) for node in range(NODES)] == before
+
+
+def test_a_third_copy_outlasts_two_nodes_and_can_be_dropped(cluster):
+    def rest_with(copies):
+        wait_until(
+            lambda: sum(held(cluster)) == copies * wait_for_rest(cluster)["extents"], 60, f"{copies} copies"
+        )
+
+    cluster("settings", "--copies", 4, status=2)
+    with viewers(cluster):
+        cluster("settings", "--copies", 3)
+        ingest_array(cluster, "b", VOLUME)
+        rest_with(3)
+    cluster.wipe(3, 4)
+    for name in "ab":
+        assert exported(cluster, name) == VOLUME.tobytes()
+    cluster.up()
+    rest_with(3)
+    with viewers(cluster):
+        cluster("settings", "--copies", 2)
+        rest_with(2)
