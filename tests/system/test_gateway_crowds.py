@@ -36,16 +36,18 @@ def seeds(cluster):
 @contextlib.contextmanager
 def far_from(port, delay_s):
     """Yields a port that leads to that one, and holds back each of its answers."""
-    loop, writers = asyncio.new_event_loop(), []
+    loop, writers, serving = asyncio.new_event_loop(), [], []
 
     async def relay(reader, writer, delay):
         writers.append(writer)
-        while data := await reader.read(1 << 16):
-            loop.call_later(delay, writer.write, data)
+        with contextlib.suppress(ConnectionResetError, BrokenPipeError):  # A reset, met by a read or a write.
+            while data := await reader.read(1 << 16):
+                loop.call_later(delay, writer.write, data)
 
     async def serve(reader, writer):
+        serving.append(asyncio.current_task())
         answers, asks = await asyncio.open_connection("127.0.0.1", port)
-        await asyncio.gather(relay(reader, asks, 0), relay(answers, writer, delay_s), return_exceptions=True)
+        await asyncio.gather(relay(reader, asks, 0), relay(answers, writer, delay_s))
 
     server = loop.run_until_complete(asyncio.start_server(serve, "127.0.0.1", 0))
     thread = threading.Thread(target=loop.run_forever)
@@ -58,9 +60,7 @@ def far_from(port, delay_s):
         for each in (server, *writers):
             each.close()
         loop.run_until_complete(
-            asyncio.gather(
-                *asyncio.all_tasks(loop), loop.create_task(asyncio.sleep(0)), return_exceptions=True
-            )
+            asyncio.gather(*serving, *asyncio.all_tasks(loop), loop.create_task(asyncio.sleep(0)))
         )
         loop.close()
 
