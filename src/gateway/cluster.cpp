@@ -2,7 +2,9 @@
 
 #include "base/parallel.h"
 #include "client/known_nodes.h"
+#include "client/viewer.h"
 #include "gateway/links.h"
+#include "gateway/ticks.h"
 
 namespace microtome::gateway {
 namespace {
@@ -12,6 +14,7 @@ constexpr Duration kCallPatience = Cluster::kPatience - 150ms;
 constexpr std::size_t kMaxOpened = 4096;
 constexpr std::size_t kMaxOpeningAhead = 8;
 constexpr Duration kJudgePatience = 50ms;
+constexpr Duration kConfirmPatience = 100ms;
 constexpr const char* kRosterMethod = "cluster.roster";
 
 bool judges_token(const Result<wire::Message>& reply) { return reply || reply.error().code == Code::denied; }
@@ -54,7 +57,10 @@ User::User(Cluster& cluster, wire::Caller caller)
       directory_(cluster.directory_->through(*this)) {}
 
 const std::string& User::account() {
-  std::call_once(account_read_, [this] { account_ = account_of(caller_->token); });
+  std::call_once(account_read_, [this] {
+    account_ = account_of(caller_->token);
+    prefix_ = prefix_of(caller_->token);
+  });
   return account_;
 }
 
@@ -175,8 +181,25 @@ Result<Json> User::ask(const std::string& method, const Json& fields, Time asked
   return directory_->within({.asked_at = asked_at})->call(method, fields);
 }
 
-std::vector<catalog::ScanHint> User::hints(const std::vector<std::string>& names) {
-  return cluster_.opener_.hints(*directory_, names);
+void User::poll(std::vector<std::string> names, std::function<void(Polls::Hints)> done) {
+  account();
+  const auto call = [this, self = shared_from_this()](const Polls::Names& all) {
+    return cluster_.opener_.hints(*directory_, all);
+  };
+  cluster_.polls.add({caller_->token, std::move(names), call, std::move(done), prefix_});
+}
+
+Async<bool> User::confirm(std::shared_ptr<const ScanInfo> scan) {
+  const Time since = Clock::now() - client::Viewer::kPollInterval;
+  auto hint = cluster_.polls.recall(scan->name, since);
+  if (!hint) {
+    Future<Polls::Hints> polled(co_await own_executor());
+    co_await polled.until(Clock::now() + until_tick(kTick));
+    poll({scan->name}, polled.setter());
+    co_await polled.until(Clock::now() + kConfirmPatience);
+    hint = cluster_.polls.recall(scan->name, since);
+  }
+  co_return hint && hint->version == scan->version && !hint->removed && !hint->unsure;
 }
 
 }  // namespace microtome::gateway

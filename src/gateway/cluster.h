@@ -94,11 +94,16 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
   // The catalog's `not_found`, if that is its last word on the name and came after `since`.
   std::optional<Error> missing(const std::string& name, Time since);
 
+  // Whether a hint that is as fresh as a reader's says that this is the scan's newest version. It is false if
+  // none can be had quickly.
+  Async<bool> confirm(std::shared_ptr<const ScanInfo> scan);
+  // Asks for version hints, in a call that other users may share. `done` runs once, on any thread.
+  void poll(std::vector<std::string> names, std::function<void(Polls::Hints)> done);
+
   // These block.
   Result<ops::Version> open(const std::string& name, Time asked_at);
   Result<ScanPage> list(const ListOptions& options, Time asked_at);
   Result<Json> ask(const std::string& method, const Json& fields, Time asked_at);
-  std::vector<catalog::ScanHint> hints(const std::vector<std::string>& names);
 
  private:
   void call_async(const wire::Peer& peer, const std::string& method, wire::Message request, Duration timeout,
@@ -113,6 +118,7 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
   std::atomic<Time> accepted_at_{};
   std::once_flag account_read_;
   std::string account_;
+  std::optional<std::string> prefix_;  // Read with the account.
   std::mutex mutex_;
   std::map<std::string, std::pair<Time, Result<ops::Version>>> opened_;  // With the time of each open.
   std::set<std::string> opening_ahead_;

@@ -21,7 +21,7 @@ struct Commons {
   Visitors visitors{cluster};
   Turns connections{16384, 1};  // Their tokens are not known yet, so together they get half.
   Idlers idlers{};
-  Turns streams{2048, 1};
+  Turns streams{10240, 1};
   Turns requests{2048, 1};     // HTTP requests, until their answers are ready.
   Turns forms{128 * kMiB, 1};  // The large bodies of requests, in bytes. As with connections, all get half.
   // Light slices that are being cut, in bytes. They fit the lanes' windows, so none waits inside a lane.

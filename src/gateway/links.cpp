@@ -9,6 +9,17 @@
 
 namespace microtome::gateway {
 
+namespace {
+
+// A token is a JSON Web Token: a header, claims and a signature, joined by dots.
+Result<Json> claims_of(const std::string& token) {
+  const std::size_t start = token.find('.') + 1;
+  const std::string coded = token.substr(start, token.rfind('.') - start);
+  return parse_json(jwt::base64_uri_decode(coded.data(), coded.size()));
+}
+
+}  // namespace
+
 using boost::urls::unreserved_chars;
 
 Result<> check_site(std::string_view what, const std::string& text) {
@@ -38,12 +49,15 @@ Json describe_link(Json link, const ScanInfo& scan, const LinkSites& sites) {
   return link;
 }
 
-// A token is a JSON Web Token: a header, claims and a signature, joined by dots.
 std::string account_of(const std::string& token) {
-  const std::size_t start = token.find('.') + 1;
-  const std::string coded = token.substr(start, token.rfind('.') - start);
-  const auto claims = parse_json(jwt::base64_uri_decode(coded.data(), coded.size()));
+  const auto claims = claims_of(token);
   return claims && claims->contains("jti") ? dump(claims->at("jti")) : token;
+}
+
+std::optional<std::string> prefix_of(const std::string& token) {
+  const auto claims = claims_of(token);
+  if (!claims || !claims->is_object() || claims->contains("link")) return std::nullopt;
+  return claims->value("prefix", "");
 }
 
 }  // namespace microtome::gateway

@@ -34,6 +34,7 @@ std::string first_head(const Wanted& wanted, const Parcel& parcel) {
     fields["inside"] = cut->inside_columns();
   }
   if (slice.request.curve) fields["curved"] = true;
+  if (slice.cluster_busy) fields["busy"] = true;
   if (!parcel.tiles) {
     fields["pixel_bytes"] = slice.pixels.size();
     return head_of(fields);
@@ -71,6 +72,12 @@ void Outbox::cancel_all() {
   items_.remove_if([](const Item& item) { return !item.holds_the_line(); });
 }
 
+void Outbox::hurry(std::uint64_t id) {
+  for (Item& item : items_) {
+    if (item.wanted.id == id) item.wanted.urgency = Urgency::foreground;
+  }
+}
+
 std::uint64_t Outbox::floor(const std::string& scan) const {
   const auto found = floors_.find(scan);
   return found == floors_.end() ? 0 : found->second;
@@ -85,12 +92,17 @@ bool Outbox::is_outdated(const Item& item) const {
 }
 
 // Of a pane's slices only the oldest can be chosen, and it is as urgent as any that waits behind it.
+Urgency Outbox::urgency_of(std::uint32_t pane) const {
+  Urgency most = Urgency::bulk;
+  for (const Item& item : items_) {
+    if (item.wanted.pane == pane) most = std::min(most, item.wanted.urgency);
+  }
+  return most;
+}
+
 Outbox::Items::iterator Outbox::choose() {
-  std::bitset<kMaxPanes> urgent;
-  for (const Item& item : items_)
-    urgent[item.wanted.pane] = urgent[item.wanted.pane] || !item.wanted.background;
   return std::ranges::min_element(items_, {}, [&](const Item& item) {
-    return std::tuple(!item.holds_the_line(), !urgent[item.wanted.pane], served_at_.at(item.wanted.pane));
+    return std::tuple(!item.holds_the_line(), urgency_of(item.wanted.pane), served_at_.at(item.wanted.pane));
   });
 }
 
@@ -103,6 +115,9 @@ std::optional<Outbox::Message> Outbox::next() {
   }
   if (item == items_.end() || is_outdated(*item)) return std::nullopt;
   const Wanted& wanted = item->wanted;
+  if (sent_bytes_ >= allowed_bytes_ && !item->holds_the_line() &&
+      urgency_of(wanted.pane) != Urgency::foreground)
+    return std::nullopt;
   const auto& scan = item->parcel->slice.scan;
   const bool first = item->sent == 0;
   if (first && (!described_ || described_->name != scan->name || described_->version != scan->version)) {
@@ -111,12 +126,17 @@ std::optional<Outbox::Message> Outbox::next() {
     return Message{dump({{"type", "scan"}, {"scan", *scan}})};
   }
   Message message{.payload = item->parts[item->sent++], .parcel = item->parcel};
+  std::string joined;  // Tiles that were reordered are a part each, and are copied into larger messages.
+  while (wanted.focus && !first && item->sent < item->parts.size() &&
+         joined.size() + message.payload.size() < item->parcel->tiles->part_bytes)
+    joined += text_of(std::exchange(message.payload, item->parts[item->sent++]));
   const bool last = item->sent == item->parts.size();
   if (first) {
     message.head = std::move(item->head);
   } else if (item->parcel->tiles) {
-    message.head = head_of({{"id", wanted.id}, {"pane", wanted.pane}, {"last", last}});
+    message.head = head_of({{"id", wanted.id}, {"pane", wanted.pane}, {"last", last}}) + joined;
   }
+  sent_bytes_ += message.head.size() + message.payload.size();
   served_at_.at(wanted.pane) = ++turn_;
   if (last) message.ends = remove(item);
   return message;

@@ -11,7 +11,7 @@
 namespace microtome::gateway {
 
 // Text goes first. Then panes take turns, message by message for tiles and slice by slice for pixels, and
-// background requests wait for all others. The versions of the slices that it starts never fall.
+// less urgent requests wait for all others. The versions of the slices that it starts never fall.
 class Outbox {
  public:
   struct Message {
@@ -28,6 +28,12 @@ class Outbox {
   // Removes what is left of a slice. Pixels that have begun cannot be stopped.
   std::optional<Wanted> cancel(std::uint64_t id);
   void cancel_all();
+  // Moves a slice to the foreground.
+  void hurry(std::uint64_t id);
+  // Once the binary messages so far add up to this many bytes, only slices in the foreground are sent. A
+  // reader who raises it as they arrive keeps the rest out of the buffers on the way, where nothing can
+  // overtake them.
+  void allow_until(std::uint64_t bytes) { allowed_bytes_ = bytes; }
   // Removes a slice that has not begun, and is older than one that has. `next` never gives such a slice.
   std::optional<Wanted> take_outdated();
   std::optional<Message> next();
@@ -49,6 +55,7 @@ class Outbox {
   using Items = std::list<Item>;
 
   [[nodiscard]] bool is_outdated(const Item& item) const;
+  [[nodiscard]] Urgency urgency_of(std::uint32_t pane) const;
   Items::iterator choose();
   std::optional<Wanted> remove(Items::iterator item);
 
@@ -56,6 +63,8 @@ class Outbox {
   Items items_;  // The oldest first.
   std::array<std::uint64_t, kMaxPanes> served_at_{};
   std::uint64_t turn_ = 0;
+  std::uint64_t sent_bytes_ = 0;
+  std::uint64_t allowed_bytes_ = UINT64_MAX;
   std::map<std::string, std::uint64_t> floors_;
   std::shared_ptr<const ScanInfo> described_;
 };

@@ -1,10 +1,14 @@
 #include "gateway/readers.h"
 
+#include "gateway/ticks.h"
+
 namespace microtome::gateway {
 namespace {
 
 constexpr std::size_t kMaxVisits = 2048;
 constexpr Duration kMaxIdleTime = 60s;
+// A reader with no request for this long polls only this often. Its next request then checks its scan first.
+constexpr Duration kRestTime = 5s;
 constexpr Duration kTrustTime = 1s;  // Nodes check each ask too. This covers requests that need none.
 
 }  // namespace
@@ -32,6 +36,8 @@ class Readers::Reader final : client::Viewer::Host, public std::enable_shared_fr
     ++unfinished;
     ++lane.load;
     lane.engine->loop().post([self = shared_from_this(), errand = std::move(errand), done = std::move(done)] {
+      self->used_at_ = Clock::now();
+      if (self->resting_) self->schedule_poll();
       if (errand.opened) std::ignore = self->viewer_.show(errand.opened, errand.options.asked_at);
       if (const ops::Version opened = self->user_->opened(errand.scan)) self->viewer_.adopt(opened);
       const auto finish = [&reader = *self, done](Result<Slice> slice) {
@@ -63,7 +69,10 @@ class Readers::Reader final : client::Viewer::Host, public std::enable_shared_fr
   void post(Task task) override { poster()(std::move(task)); }
   void cancel(flow::JobId job, const Error& reason) override { lane.engine->cancel(job, reason); }
   [[nodiscard]] Time heard_out_at(Time began) const override { return user_->cluster().heard_out_at(began); }
-  void schedule_poll() override { poll_.after(client::Viewer::kPollInterval); }
+  void schedule_poll() override {
+    resting_ = unfinished == 0 && now() - used_at_ > kRestTime;
+    poll_.after(until_tick(resting_ ? kRestTime : client::Viewer::kPollInterval));
+  }
   void schedule_wake(Time time) override { wake_.after(std::max<Duration>(time - now(), 0s)); }
 
   flow::JobId run(std::unique_ptr<flow::Job> job) override {
@@ -89,17 +98,19 @@ class Readers::Reader final : client::Viewer::Host, public std::enable_shared_fr
   void ask_hints(std::vector<std::string> names,
                  std::function<void(std::span<const catalog::ScanHint>)> done) override {
     if (names.empty()) return post([done = std::move(done)] { done({}); });
-    user_->cluster().polls.add(
-        {.token = user_->caller()->token,
-         .names = std::move(names),
-         .call = [user = user_](const Polls::Names& all) { return user->hints(all); },
-         .done = [done = std::move(done), post = poster()](
-                     Polls::Hints hints) { post([done, hints = std::move(hints)] { done(hints); }); }});
+    user_->poll(std::move(names), [done = std::move(done), post = poster()](Polls::Hints hints) {
+      post([done, hints = std::move(hints)] { done(hints); });
+    });
   }
 
   const std::shared_ptr<User> user_;
+  Time used_at_ = Clock::now();
+  bool resting_ = false;  // It is waiting kRestTime for its next poll.
   client::Viewer viewer_{*this, ClientOptions().prefetch_steps, Cluster::kPatience};
-  wire::Event poll_{lane.engine->loop(), [this] { viewer_.poll(); }};
+  wire::Event poll_{lane.engine->loop(), [this] {
+                      resting_ = false;
+                      viewer_.poll();
+                    }};
   wire::Event wake_{lane.engine->loop(), [this] { viewer_.wake(); }};
 };
 

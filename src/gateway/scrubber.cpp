@@ -6,6 +6,11 @@
 #include "geometry/cut_code.h"
 
 namespace microtome::gateway {
+namespace {
+
+constexpr std::size_t kLeastTilePartBytes = 4 * kKiB;
+
+}  // namespace
 
 Result<Wanted> Wanted::parse(const Json& message, Time now) {
   Params params = Params::from_json(message);
@@ -14,12 +19,20 @@ Result<Wanted> Wanted::parse(const Json& message, Time now) {
                 .pane = params.number<std::uint32_t>("pane").value_or(0),
                 .scan = params.text("scan").value_or(""),
                 .min_version = params.number<std::uint64_t>("min_version").value_or(0),
-                .inside = params.choice<bool>("inside", {"false", "true"}).value_or(false),
-                .background = params.choice<bool>("background", {"false", "true"}).value_or(false)};
+                .inside = params.choice<bool>("inside", {"false", "true"}).value_or(false)};
+  if (params.choice<bool>("background", {"false", "true"}).value_or(false))
+    wanted.urgency = Urgency::background;
+  wanted.queued = params.choice<bool>("bulk", {"false", "true"}).value_or(false);
+  if (wanted.queued) wanted.urgency = Urgency::bulk;
   wanted.arrived_at = now;
   wanted.asked_at = now - (params.number<std::uint32_t>("waited_ms").value_or(0) * 1ms);
   const auto format = params.number<std::uint32_t>("tiles");
   wanted.tiles = format.has_value();
+  if (wanted.tiles) {
+    wanted.focus = params.numbers<double, 3>("focus");
+    if (const auto bytes = params.number<std::size_t>("part_bytes"))
+      wanted.part_bytes = std::max(*bytes, kLeastTilePartBytes);
+  }
   const PlaneSpec plane = read_plane(params);
   MT_TRY(params.finish());
   if (format && format != geometry::kTileFormat)
@@ -36,10 +49,24 @@ Result<Wanted> Wanted::parse(const Json& message, Time now) {
 }
 
 std::optional<Wanted> Scrubber::want(Wanted wanted) {
-  const auto older = std::ranges::find(waiting_, wanted.pane, &Wanted::pane);
-  if (older != waiting_.end()) return std::exchange(*older, std::move(wanted));
+  const auto older = std::ranges::find_if(waiting_, [&](const Wanted& each) {
+    return each.queued == wanted.queued && (wanted.queued || each.pane == wanted.pane);
+  });
+  if (older != waiting_.end() && !wanted.queued) return std::exchange(*older, std::move(wanted));
+  std::optional<Wanted> removed;
+  if (wanted.queued && std::ranges::count(waiting_, true, &Wanted::queued) >= kMaxWaitingQueued) {
+    removed = std::move(*older);
+    waiting_.erase(older);
+  }
   waiting_.push_back(std::move(wanted));
-  return std::nullopt;
+  return removed;
+}
+
+std::optional<std::uint32_t> Scrubber::hurry(std::uint64_t id) {
+  const auto found = std::ranges::find(waiting_, id, &Wanted::id);
+  if (found == waiting_.end()) return std::nullopt;
+  found->urgency = Urgency::foreground;
+  return found->pane;
 }
 
 std::optional<Wanted> Scrubber::cancel(std::uint64_t id) {
@@ -51,17 +78,20 @@ std::optional<Wanted> Scrubber::cancel(std::uint64_t id) {
 }
 
 std::optional<Wanted> Scrubber::next() {
+  const auto blocked = [&](const Wanted& each) {
+    const std::uint32_t most = each.urgency == Urgency::bulk ? kMaxHeldQueued : kMaxHeld;
+    return cutting_.test(each.pane) || (each.queued ? held_queued_ : held_) >= most;
+  };
   const auto turn = std::ranges::min_element(
-      waiting_, {}, [&](const Wanted& each) { return std::pair(cutting_.test(each.pane), each.background); });
-  if (turn == waiting_.end() || cutting_[turn->pane] || credit_ == 0 || held_ == kMaxHeld)
-    return std::nullopt;
+      waiting_, {}, [&](const Wanted& each) { return std::pair(blocked(each), each.urgency); });
+  if (turn == waiting_.end() || blocked(*turn) || credit_ == 0) return std::nullopt;
   const std::size_t bytes = most_bytes(turn->request);
-  if (held_ > 0 && held_bytes_ + bytes > kMaxHeldBytes) return std::nullopt;
+  if (held_ + held_queued_ > 0 && held_bytes_ + bytes > kMaxHeldBytes) return std::nullopt;
   Wanted wanted = std::move(*turn);
   waiting_.erase(turn);
   cutting_.set(wanted.pane);
   --credit_;
-  ++held_;
+  ++(wanted.queued ? held_queued_ : held_);
   held_bytes_ += bytes;
   return wanted;
 }
@@ -77,7 +107,7 @@ void Scrubber::unsent(const Wanted& wanted) {
 }
 
 void Scrubber::sent(const Wanted& wanted) {
-  --held_;
+  --(wanted.queued ? held_queued_ : held_);
   held_bytes_ -= most_bytes(wanted.request);
 }
 

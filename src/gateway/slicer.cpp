@@ -36,7 +36,7 @@ Async<Turns::Turn> take_turn(Turns& turns, User& user, const SliceOrder& order) 
   user.open_ahead(order.scan, order.min_version);
   const Stopwatch waiting(meters().wait_for_turn);
   Future<Turns::Turn> granted(co_await own_executor());
-  turns.wait(token, cost, Clock::now(), granted.setter());
+  turns.wait(token, cost, Clock::now(), granted.setter(), order.has_waited);
   for (;;) {
     if (auto turn = co_await granted.until(Clock::now() + Turns::kPatience)) co_return *std::move(turn);
     if (order.stop.stop_requested()) co_return nullptr;
@@ -55,7 +55,10 @@ Errand errand_for(const SliceOrder& order, const std::shared_ptr<Budget::Lease>&
                 .options = {.min_version = order.min_version,
                             .stop = order.stop,
                             .asked_at = order.asked_at,
-                            .admit = admit},
+                            .admit = admit,
+                            .view = order.pane,
+                            .replaced = order.replaced,
+                            .background = order.bulk},
                 .opened = order.opened,
                 .box = order.box};
   if (order.tile_part_bytes) {

@@ -12,6 +12,13 @@ struct SliceOrder {
   ops::Version opened{};  // As in Errand.
   Time asked_at = Clock::now();
   std::stop_token stop{};
+  // As in SliceOptions. A slice that has been `replaced` is dropped if it has not begun and cannot be timely.
+  std::uint8_t pane = 0;
+  std::stop_token replaced{};
+  // The request that this one replaced was dropped after it had waited for its turn. If this one waited as
+  // long, it would be dropped too, and so on.
+  bool has_waited = false;
+  bool bulk = false;                             // It takes what viewers leave.
   std::optional<std::size_t> tile_part_bytes{};  // If set, the tiles are kept and not merged.
   // Encoding the slice will take this many further images, and so many bytes more.
   std::size_t copies = 0;

@@ -28,7 +28,8 @@ Turns::Turn Turns::take(const std::string& token, std::size_t cost) {
   return account->second.line.empty() && has_room(account->second) ? grant(account, cost) : nullptr;
 }
 
-void Turns::wait(const std::string& token, std::size_t cost, Time now, std::function<void(Turn)> start) {
+void Turns::wait(const std::string& token, std::size_t cost, Time now, std::function<void(Turn)> start,
+                 bool first) {
   std::unique_lock lock(mutex_);
   const auto account = accounts_.try_emplace(token).first;
   auto& line = account->second.line;
@@ -38,7 +39,7 @@ void Turns::wait(const std::string& token, std::size_t cost, Time now, std::func
     return start(std::move(turn));
   }
   if (line.empty()) account->second.moved_at = now;
-  line.push_back({cost, std::move(start)});
+  line.insert(first ? line.begin() : line.end(), {cost, std::move(start)});
   ++waiting_;
 }
 

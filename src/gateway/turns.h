@@ -27,8 +27,10 @@ class Turns {
   // Null if the token must wait.
   Turn take(const std::string& token, std::size_t cost = 1);
 
-  // A token's waiters are served in order. `start` runs on any thread, under no lock.
-  void wait(const std::string& token, std::size_t cost, Time now, std::function<void(Turn)> start);
+  // A token's waiters are served in order, but for one that goes `first`. `start` runs on any thread, under
+  // no lock.
+  void wait(const std::string& token, std::size_t cost, Time now, std::function<void(Turn)> start,
+            bool first = false);
   void note_success(const std::string& token, Time now);
   // Starts the waiters of a line that has stood still. A waiter calls it after each kPatience.
   void unstick(const std::string& token, Time now);

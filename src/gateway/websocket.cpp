@@ -9,7 +9,11 @@
 #include <boost/beast/websocket/stream.hpp>
 
 #include "gateway/api.h"
+#include "gateway/focus.h"
 #include "gateway/outbox.h"
+#include "gateway/repeats.h"
+#include "gateway/ticks.h"
+#include "geometry/cut_code.h"
 
 namespace microtome::gateway {
 namespace {
@@ -97,11 +101,14 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
       co_return hang_up(checked.error());
     seat_ = commons_.streams.take(user->account());
     if (!seat_) co_return hang_up({Code::overloaded, "the gateway has too many viewers"});
+    guest_.place.reset();  // The seat counts it from now on.
     readers_ = std::make_shared<Readers>(user, false);
-    send({{"type", "ready"}});
+    Json ready({{"type", "ready"}});
+    if (hello.text("tiles")) ready["tiles"] = geometry::kTileFormat;
+    send(ready);
     read();
     while (!closing_) {
-      deadline_.expires_after(kTokenCheckInterval);
+      deadline_.expires_after(until_tick(kTokenCheckInterval));
       co_await deadline_.async_wait(asio::as_tuple(asio::use_awaitable));
       if (!closing_) keep_alive();
       if (closing_) break;
@@ -128,19 +135,26 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
   Result<> obey(const Json& message) {
     const Json type = message.value("type", Json());
     if (type == "credit") {
-      const auto slices = Params::from_json(message).number<std::uint16_t>("slices");
-      if (!slices) return fail(Code::invalid, "a credit must have slices, from 0 to 65535");
-      scrubber_.grant(*slices);
-    } else if (type == "cancel") {
+      Params params = Params::from_json(message);
+      const auto slices = params.number<std::uint16_t>("slices");
+      const auto until_bytes = params.number<std::uint64_t>("until_bytes");
+      if (!slices && (!until_bytes || message.contains("slices")))
+        return fail(Code::invalid, "a credit must have slices, from 0 to 65535, or until_bytes");
+      scrubber_.grant(slices.value_or(0));
+      if (until_bytes) outbox_.allow_until(*until_bytes);
+    } else if (type == "cancel" || type == "hurry") {
       const auto id = Params::from_json(message).number<std::uint64_t>("id");
-      if (!id) return fail(Code::invalid, "a cancel must have an id");
-      cancel(*id);
+      if (!id) return fail(Code::invalid, "a {} must have an id", type.get<std::string>());
+      type == "cancel" ? cancel(*id) : hurry(*id);
     } else if (type == "ping") {
       if (!writing_) send({{"type", "pong"}});  // Any message is an answer.
     } else if (type != "slice") {
-      return fail(Code::invalid, "a message's type must be slice, credit, cancel or ping");
+      return fail(Code::invalid, "a message's type must be slice, credit, cancel, hurry or ping");
     } else if (auto wanted = Wanted::parse(message, Clock::now())) {
-      wanted->serial = ++newest_.at(wanted->pane);
+      if (!wanted->queued) {
+        wanted->serial = ++newest_.at(wanted->pane);
+        cutting_.at(wanted->pane).replaced.request_stop();
+      }
       const std::string scan = wanted->scan;
       const std::uint32_t pane = wanted->pane;
       const std::uint64_t min_version = wanted->min_version;
@@ -159,7 +173,23 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     if (!removed && (removed = outbox_.cancel(id))) scrubber_.unsent(*removed);
     if (removed) return answer_error(*removed, {Code::superseded, "cancelled"});
     for (Cutting& each : cutting_) {
-      if (each.id == id) each.stop.request_stop();
+      if (each.id != id) continue;
+      each.bulk = false;
+      each.again.reset();
+      each.stop.request_stop();
+    }
+  }
+
+  // Busy nodes may keep a bulk slice waiting. So if one is being cut, and is this request or holds it up, it
+  // is stopped and put back in the queue.
+  void hurry(std::uint64_t id) {
+    const std::optional<std::uint32_t> waits_for = scrubber_.hurry(id);
+    outbox_.hurry(id);
+    for (std::uint32_t pane = 0; pane < kMaxPanes; ++pane) {
+      Cutting& each = cutting_.at(pane);
+      if (!each.bulk || (each.id != id && pane != waits_for)) continue;
+      each.again = each.id == id ? Urgency::foreground : each.again.value_or(Urgency::bulk);
+      each.stop.request_stop();
     }
   }
 
@@ -168,34 +198,61 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
   }
 
   // Starts whatever can start now. A wait behind another slice counts towards a request's 2 s. One that ends
-  // with the reader's credit, or with its link, says nothing of the nodes, and does not.
+  // with the reader's credit, or with its link, says nothing of the nodes, and does not. Nor does one in the
+  // queue.
   void advance(bool behind_slice = false) {
     // A socket's heavy and light slices have different readers, and its panes overtake one another.
     while (auto outdated = outbox_.take_outdated()) {
       scrubber_.unsent(*outdated);
-      if (outdated->serial == newest_.at(outdated->pane)) {
+      if (outdated->queued || outdated->serial == newest_.at(outdated->pane)) {
         scrubber_.want(*std::move(outdated));
       } else {
         pass_over(*outdated);
       }
     }
     while (auto wanted = closing_ ? std::nullopt : scrubber_.next()) {
-      if (!behind_slice) wanted->asked_at += Clock::now() - wanted->arrived_at;
-      const Cutting& cutting = cutting_.at(wanted->pane) = {wanted->id, std::stop_source()};
+      const Time now = Clock::now();
+      if (!behind_slice || wanted->queued) wanted->asked_at += now - std::exchange(wanted->arrived_at, now);
+      const Cutting& cutting = cutting_.at(wanted->pane) = {.id = wanted->id,
+                                                            .stop = std::stop_source(),
+                                                            .bulk = wanted->urgency == Urgency::bulk,
+                                                            .replaced = std::stop_source()};
       spawn(cut(*std::move(wanted), cutting.stop.get_token()));
     }
     write();
   }
 
+  Async<Result<Parcel>> fetch(const Wanted* wanted, std::stop_token stop) {
+    const std::uint64_t floor = std::max(wanted->min_version, outbox_.floor(wanted->scan));
+    if (const Parcel* last = repeats_.find(*wanted); last != nullptr && last->slice.scan->version >= floor) {
+      if (co_await readers_->user()->confirm(last->slice.scan)) co_return *last;
+    }
+    SliceOrder order{.scan = wanted->scan,
+                     .request = wanted->request,
+                     .min_version = floor,
+                     .asked_at = wanted->asked_at,
+                     .stop = std::move(stop),
+                     .pane = static_cast<std::uint8_t>(wanted->pane),
+                     .has_waited = dropped_[wanted->pane],
+                     .bulk = wanted->urgency == Urgency::bulk,
+                     .extra_bytes = inside_bytes(*wanted)};
+    if (!wanted->queued) order.replaced = cutting_.at(wanted->pane).replaced.get_token();
+    if (wanted->tiles)
+      order.tile_part_bytes = wanted->part_bytes.value_or(part_bytes_.value_or(kTilePartBytes));
+    Parcel parcel = MT_CO_TRY(co_await cut_slice(commons_, readers_, guest_.id, std::move(order)));
+    repeats_.keep(*wanted, parcel);
+    if (wanted->focus && parcel.weight == Weight::light) {
+      const auto sort = [&]() -> Result<std::shared_ptr<ops::Tiles>> {
+        return std::make_shared<ops::Tiles>(
+            nearest_first(*parcel.tiles, *parcel.slice.scan, parcel.slice.level, *wanted->focus));
+      };
+      parcel.tiles = MT_CO_TRY(co_await on_pool(commons_.light_encoders, Time::max(), sort));
+    }
+    co_return parcel;
+  }
+
   Async<> cut(Wanted wanted, std::stop_token stop) {
-    SliceOrder order{.scan = wanted.scan,
-                     .request = wanted.request,
-                     .min_version = std::max(wanted.min_version, outbox_.floor(wanted.scan)),
-                     .asked_at = wanted.asked_at,
-                     .stop = stop,
-                     .extra_bytes = inside_bytes(wanted)};
-    if (wanted.tiles) order.tile_part_bytes = part_bytes_.value_or(kTilePartBytes);
-    Result<Parcel> parcel = co_await cut_slice(commons_, readers_, guest_.id, std::move(order));
+    Result<Parcel> parcel = co_await fetch(&wanted, stop);
     Result<std::string> head = std::unexpected(parcel ? Error() : parcel.error());
     if (parcel && wanted.inside) {
       head = co_await on_pool(commons_.encoders(parcel->weight), Time::max(),
@@ -203,17 +260,22 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     } else if (parcel) {
       head = first_head(wanted, *parcel);
     }
+    dropped_[wanted.pane] = !head && head.error().code == Code::superseded && !stop.stop_requested();
     if (stop.stop_requested()) head = fail(Code::superseded, "cancelled");
     if (head) {
       scrubber_.cut(wanted);
       const std::size_t bytes =
           wanted.tiles ? SIZE_MAX : mapped_bytes(parcel->slice.pixels.size()) + head->capacity();
-      parcel->lease->await_reader(bytes, Clock::now(), evictor());
+      if (parcel->lease) parcel->lease->await_reader(bytes, Clock::now(), evictor());
       outbox_.add_slice(std::move(wanted), *std::move(parcel), *std::move(head),
                         part_bytes_.value_or(SIZE_MAX));
+    } else if (const std::optional<Urgency> again = cutting_.at(wanted.pane).again) {
+      scrubber_.failed(wanted);
+      wanted.urgency = *again;
+      scrubber_.put_back(std::move(wanted));
     } else {
       scrubber_.failed(wanted);
-      answer_error(wanted, head.error());
+      dropped_[wanted.pane] ? pass_over(wanted) : answer_error(wanted, head.error());
     }
     advance(/*behind_slice=*/true);
   }
@@ -290,6 +352,9 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
   struct Cutting {
     std::uint64_t id = 0;
     std::stop_source stop{std::nostopstate};
+    bool bulk = false;
+    std::optional<Urgency> again{};  // It has been stopped, and is to be put back with this urgency.
+    std::stop_source replaced{std::nostopstate};  // Stopped when a newer request waits for the pane.
   };
 
   beast::websocket::stream<Stream, /*deflateSupported=*/false> socket_;
@@ -302,7 +367,9 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
   Scrubber scrubber_;
   std::array<std::uint64_t, kMaxPanes> newest_{};  // The serial of each pane's newest request.
   std::array<Cutting, kMaxPanes> cutting_;
+  std::bitset<kMaxPanes> dropped_;  // The panes whose last cut was dropped as too late.
   Outbox outbox_;
+  Repeats repeats_;
   std::optional<Outbox::Message> writing_;
   beast::flat_buffer incoming_;
   std::optional<std::size_t> part_bytes_;

@@ -10,7 +10,8 @@ namespace {
 // One thread, whose first call waits to be let through. A name's version is its length.
 class Backlog : public testing::Test {
  protected:
-  void add(const std::string& token, const Polls::Names& names) {
+  void add(const std::string& token, const Polls::Names& names,
+           const std::optional<std::string>& prefix = {}) {
     const auto call = [this, token](const Polls::Names& all) {
       calls.push_back(token);
       if (calls.size() == 1) {
@@ -26,7 +27,7 @@ class Backlog : public testing::Test {
       for (std::size_t k = 0; k < hints.size(); ++k) EXPECT_EQ(hints[k].version, names[k].size());
       answer.set_value();
     };
-    polls.add({token, names, call, done});
+    polls.add({token, names, call, done, prefix});
     if (answered.size() == 1) begun.get_future().wait();
   }
 
@@ -50,6 +51,14 @@ TEST_F(Backlog, PollsShareACallButNeverOneThatBeganBeforeThem) {
   add("1", {"bb", "a"});
   add("2", {"dddd"});
   EXPECT_EQ(finish(), (std::vector<std::string>{"first", "0", "2"}));
+}
+
+TEST_F(Backlog, TokensOfOnePrefixAskForOneAnotherUnlessRefused) {
+  add("first", {"a"});
+  add("revoked", {"a"}, "");
+  for (int k = 0; k < 100; ++k) add(std::to_string(k), {std::to_string(k)}, "");
+  add("narrow", {"lab-a"}, "lab-");
+  EXPECT_EQ(finish(), (std::vector<std::string>{"first", "revoked", "0", "narrow"}));
 }
 
 TEST_F(Backlog, OneTokensFailureIsNoOthers) {

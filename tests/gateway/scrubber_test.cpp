@@ -43,9 +43,28 @@ TEST(Scrubber, ABusyPaneWaitsForItsOwnSliceAndStarvesNoOther) {
   EXPECT_EQ(started(scrubber).id, 5);
 }
 
+TEST(Scrubber, BulkRequestsQueueInOrderWithinBoundsAndHoldUpNoOther) {
+  Scrubber scrubber;
+  scrubber.grant(100);
+  const auto bulk = [&](std::uint64_t id) {
+    return scrubber.want({.id = id, .urgency = Urgency::bulk, .queued = true});
+  };
+  for (std::uint64_t id = 1; id <= Scrubber::kMaxWaitingQueued; ++id) EXPECT_FALSE(bulk(id));
+  EXPECT_EQ(bulk(99).value_or(Wanted()).id, 1);
+  std::vector<std::uint64_t> ids;
+  for (std::optional<Wanted> next; (next = scrubber.next()); scrubber.cut(*next)) ids.push_back(next->id);
+  EXPECT_EQ(ids, (std::vector<std::uint64_t>{2, 3, 4, 5}));
+  EXPECT_EQ(scrubber.hurry(9), 0);
+  EXPECT_EQ(started(scrubber).id, 9);
+  for (std::uint32_t pane = 1; pane <= Scrubber::kMaxHeld; ++pane) {
+    scrubber.want(wanted(100, pane));
+    EXPECT_EQ(started(scrubber).id, 100);
+  }
+}
+
 TEST(Scrubber, BackgroundRequestsGoLastAndWaitingOnesCanBeCancelled) {
   Scrubber scrubber;
-  scrubber.want({.id = 1, .pane = 0, .background = true});
+  scrubber.want({.id = 1, .pane = 0, .urgency = Urgency::background});
   scrubber.want(wanted(2, 1));
   scrubber.want(wanted(3, 2));
   EXPECT_EQ(scrubber.want(wanted(4, 2)).value_or(Wanted()).id, 3);

@@ -58,6 +58,15 @@ TEST_F(Lines, BusyTokensGetEqualSharesHoweverLongTheirLines) {
   EXPECT_NEAR(others, 500, 20);
 }
 
+TEST_F(Lines, AWaiterThatGoesFirstGetsTheNextTurn) {
+  wait("a", 40);
+  bool started = false;
+  turns.wait("a", 1, kStart, [&](const Turns::Turn&) { started = true; }, /*first=*/true);
+  EXPECT_FALSE(started);
+  end_oldest();
+  EXPECT_TRUE(started);
+}
+
 TEST_F(Lines, ALineGoesAheadOnlyOnceItHasStoodStill) {
   wait("a", 40);
   turns.note_success("a", kStart + Turns::kPatience);

@@ -96,18 +96,19 @@ def test_every_route_tells_of_an_outage_within_the_time_that_is_left(start_clust
             cluster.resume(0, 1, 2)
 
 
-@pytest.mark.skipif(MOST_FILES < 2000, reason="too few descriptors")
+@pytest.mark.skipif(MOST_FILES < 6000, reason="too few descriptors")
 def test_links_gain_their_maker_no_larger_share(cluster, gateway):
     resource.setrlimit(resource.RLIMIT_NOFILE, (MOST_FILES, MOST_FILES))
     maker = cluster.json("token", "create", "maker")["token"]
     links = [gateway.get(f"/v1/scans/a/link?expires_s={1000 * k}", maker) for k in range(1, 12)]
     with another_gateway(cluster, gateway.token) as own, contextlib.ExitStack() as stack:
         greetings = []
-        for link in links * 100:
-            stream = stack.enter_context(RawStream(own))
-            stream.send(type="hello", token=json.loads(link.body)["token"])
-            greetings.append(stream.receive()["type"])
-        assert greetings.count("ready") == 1024
+        for _ in range(470):
+            streams = [stack.enter_context(RawStream(own)) for _ in links]
+            for stream, link in zip(streams, links, strict=True):
+                stream.send(type="hello", token=json.loads(link.body)["token"])
+            greetings += [stream.receive()["type"] for stream in streams]
+        assert greetings.count("ready") == 5120
         with own.stream() as stream:
             assert stream.greeting == {"type": "ready"}
 

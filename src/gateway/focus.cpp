@@ -1,0 +1,38 @@
+#include "gateway/focus.h"
+
+#include "geometry/cut.h"
+#include "geometry/lattice.h"
+
+namespace microtome::gateway {
+
+ops::Tiles nearest_first(const ops::Tiles& tiles, const ScanInfo& scan, std::uint32_t level,
+                         const Vec3& focus) {
+  const geometry::Grid grid = geometry::grid_of(geometry::shape_of(scan), level);
+  const auto lattice = geometry::Lattice::of(scan.volume);
+  const Vec3 factors = level_factors(scan, level);
+  const auto distance = [&](ExtentId extent) {
+    constexpr double kFar = 1e9;  // Beyond any scan. A larger focus could overflow.
+    const Dims cell = grid.cell(extent);
+    Vec3 offset{};
+    for (std::size_t axis = 0; axis < 3; ++axis)
+      offset[axis] =
+          ((cell[axis] + 0.5) * geometry::kExtentStep * factors[axis]) - std::clamp(focus[axis], -kFar, kFar);
+    return geometry::length(lattice.step_mm(offset));
+  };
+
+  std::vector<std::pair<double, ByteView>> found;
+  for (ByteView rest : tiles.parts) {
+    while (!rest.empty()) {
+      const auto header = ByteReader(rest).get<geometry::TileHeader>();
+      found.emplace_back(distance(header.extent), rest.first(sizeof header + header.bytes));
+      rest = rest.subspan(sizeof header + header.bytes);
+    }
+  }
+  std::ranges::sort(found, {}, [](const auto& tile) { return tile.first; });
+  ops::Tiles sorted = tiles;
+  sorted.parts.clear();
+  for (const auto& tile : found) sorted.parts.push_back(tile.second);
+  return sorted;
+}
+
+}  // namespace microtome::gateway
