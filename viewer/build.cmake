@@ -8,8 +8,8 @@ set(built ${CMAKE_CURRENT_BINARY_DIR})
 
 file(GLOB_RECURSE scripts CONFIGURE_DEPENDS ${viewer}/src/*)
 add_custom_command(
-  OUTPUT ${built}/viewer.js ${built}/worker.js ${built}/viewer.css
-  COMMAND ${ESBUILD} viewer=src/main.ts worker=src/worker/main.ts --bundle --minify --target=es2021
+  OUTPUT ${built}/start.js ${built}/viewer.js ${built}/worker.js ${built}/viewer.css
+  COMMAND ${ESBUILD} start=src/start.ts viewer=src/main.ts worker=src/worker/main.ts --bundle --minify --target=es2021
           --log-level=warning --outdir=${built}
   COMMAND ${ESBUILD} src/style.css --minify --log-level=warning --outfile=${built}/viewer.css
   WORKING_DIRECTORY ${viewer}
@@ -44,4 +44,4 @@ add_custom_command(
   VERBATIM)
 
 set(viewer_files ${viewer}/index.html ${viewer}/icon.svg ${built}/viewer.js ${built}/worker.js ${built}/viewer.css
-                 ${built}/merge.wasm)
+                 ${built}/start.js ${built}/merge.wasm)

@@ -13,6 +13,7 @@ import heapq
 import json
 import multiprocessing
 import os
+import random
 import select
 import struct
 import subprocess
@@ -43,6 +44,7 @@ class Link(NamedTuple):
     mbit: float
     round_trip_ms: float
     packet_bytes: int
+    loss: float = 0  # The share of packets that are lost, each way.
 
 
 class Row(NamedTuple):
@@ -86,7 +88,7 @@ def mirror(link: Link, device: int) -> None:
         with contextlib.suppress(BlockingIOError):
             while packet := os.read(device, 65536):
                 way, now = int(packet[20:22] == PORT.to_bytes(2)), time.monotonic()
-                if packet[0] >> 4 != 4 or free_at[way] - now > QUEUE_S:
+                if packet[0] >> 4 != 4 or free_at[way] - now > QUEUE_S or random.random() < link.loss:
                     continue
                 free_at[way] = max(free_at[way], now) + len(packet) * 8e-6 / link.mbit
                 swapped = packet[:12] + packet[16:20] + packet[12:16] + packet[20:]
@@ -212,9 +214,7 @@ def measure(cluster: Cluster, name: str, row: Row) -> None:
             "pane": painted[-1]["request"]["viewport"],
             "frames_per_s": round(1000 * (len(firsts) - 1) / span_ms, 1),
             "p50_p99_ms": np.percentile(waits, [50, 99]).round().tolist(),
-            "exact_preview_half_quarter": np.bincount(
-                [each["quality"] for each in firsts], minlength=4
-            ).tolist(),
+            "exact_preview_coarser": np.bincount([each["quality"] for each in firsts], minlength=6).tolist(),
             "exact_after_ms": round(painted[-1]["ms"] - stop),
             "opening_ms": round(opening_ms),
             "load": round(os.getloadavg()[0]),

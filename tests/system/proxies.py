@@ -21,15 +21,31 @@ DOCS = Path(__file__).parents[2] / "docs/viewer.md"
 PROBE_PANE = 4
 
 
+def nginx_folder(cluster, host="127.0.0.1"):
+    """It holds a certificate, which serves the gateways behind nginx too."""
+    folder = cluster.dir.with_name("nginx")
+    cluster("certificate", "--host", host, "--host", "viewer.example.org", "--dir", folder)
+    return folder
+
+
+def balanced_gateway(cluster, folder, **options):
+    tls = "--tls-cert", folder / "server.pem", "--tls-key", folder / "server-key.pem"
+    return another_gateway(cluster, Gateway.of(cluster).token, *tls, **options)
+
+
 @contextlib.contextmanager
-def behind_nginx(cluster):
-    """The cluster's gateway, through nginx with the settings that the docs give."""
-    gateway, folder = Gateway.of(cluster), cluster.dir.with_name("nginx")
-    cluster("certificate", "--host", "127.0.0.1", "--dir", folder)
-    with socket.create_server(("127.0.0.1", 0)) as free:
+def behind_nginx(cluster, balanced=(), host="127.0.0.1", port=0):
+    """The cluster's gateway, or several from `balanced_gateway`, through nginx with the settings that the docs give."""
+    gateway, folder = Gateway.of(cluster), nginx_folder(cluster, host)
+    with socket.create_server((host, port)) as free:
         port = free.getsockname()[1]
-    settings = re.search(r"```nginx\n(.*?)```", DOCS.read_text(), re.DOTALL)[1]
-    settings = settings.replace("listen 443", f"listen 127.0.0.1:{port}").replace(
+    settings, several = re.findall(r"```nginx\n(.*?)```", DOCS.read_text(), re.DOTALL)
+    if balanced:
+        for number, each in enumerate(balanced, 11):
+            several = several.replace(f"10.0.0.{number}:8080", "{}:{}".format(*each.address))
+        upstream, passing = several.split("\n", 1)
+        settings = upstream + re.sub(r"proxy_pass .*", passing, settings)
+    settings = settings.replace("listen 443", f"listen {host}:{port}").replace(
         "/etc/microtome/tls", str(folder)
     )
     settings = settings.replace("/var/log/nginx", str(folder))
@@ -42,7 +58,7 @@ def behind_nginx(cluster):
         try:
             wait_until(lambda: (folder / "pid").exists() or nginx.poll(), what="nginx's start")
             tls = ssl.create_default_context(cafile=folder / "ca.pem")
-            yield Gateway(f"https://127.0.0.1:{port}/", gateway.token, tls=tls)
+            yield Gateway(f"https://{host}:{port}/", gateway.token, tls=tls)
         finally:
             nginx.kill()
 
@@ -75,6 +91,11 @@ class Line:
         self.hold = lambda _path: False  # While it is true of a path, the answer for that path waits.
         self.held = []
         self.sockets = set()
+        self.dead = set()  # Those of `sockets` on which nothing more passes.
+        self.stall_after = float("inf")  # Bytes of a socket's answers. The rest wait until it is raised.
+        self.rewrite = lambda text: text  # Each text that the gateway sends.
+        self.listing = None  # An answer in place of the list of scans.
+        self.fetched = []
         self.worker_prelude = ""  # A script that the worker runs before its own.
         self.delayed = None  # If it is a list, requests that are not previews wait in it until `release`.
 
@@ -111,6 +132,9 @@ class Line:
     async def fetch(self, path, _headers):
         if path == "/v1/stream":
             return None
+        self.fetched.append(path)
+        if self.listing and path.startswith("/v1/scans?"):
+            return http.HTTPStatus(self.listing[0]), *self.listing[1:]
         status, headers, body = await asyncio.to_thread(self.gateway.get, path)
         if self.hold(path):
             self.held.append(path)
@@ -122,10 +146,14 @@ class Line:
 
     async def relay(self, viewer):
         async def answer():
+            passed = 0
             with contextlib.suppress(websockets.ConnectionClosed):
                 async for message in gateway:
                     await asyncio.sleep(len(message) / self.bytes_per_s)
-                    await viewer.send(message)
+                    passed += len(message)
+                    while passed > self.stall_after or viewer in self.dead:
+                        await asyncio.sleep(0.02)
+                    await viewer.send(self.rewrite(message) if isinstance(message, str) else message)
 
         async def ask():
             with contextlib.suppress(websockets.ConnectionClosed):

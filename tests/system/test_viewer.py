@@ -17,6 +17,7 @@ from web import another_gateway
 
 TEMPLATES = Path("/usr/share/mricron/templates")
 PLAIN = {"flags": ""}  # No crosshair and no interpolation.
+UNLOADED = {"slab": "mean", "thickness": 0.1}  # Slabs are not loaded ahead until they have been scrolled.
 
 
 def write_nifti(path, voxels, ras_rows):
@@ -249,7 +250,7 @@ def test_a_new_version_and_a_removal_reach_a_viewer_at_rest(cluster, gateway, br
 
 def test_a_late_or_failed_frame_is_marked_and_recovers(cluster, gateway, browser):
     with another_gateway(cluster, gateway.token) as own:
-        browser.show(own, "cube", only="axial", window=[-500, 100], **PLAIN)
+        browser.show(own, "cube", only="axial", window=[-500, 100], **PLAIN, **UNLOADED)
         os.kill(own.pid, signal.SIGSTOP)
         browser.mouse(
             "mouseWheel", "axial", 100, 100, deltaX=0, deltaY=-120, modifiers=SHIFT
@@ -274,3 +275,41 @@ def test_signing_in_and_out(gateway, browser):
     browser.by_id("sign-out").click()
     wait_until(lambda: browser.execute_script("return document.getElementById('login')?.open"))
     assert browser.states() == {"empty"}
+
+
+def test_a_ruler_whose_plane_was_tilted_away_can_be_found_and_removed(gateway, browser):
+    browser.show(gateway, "cube")
+    browser.press("m")
+    browser.drag("oblique", (250, 150), (330, 220))
+    browser.press("n")
+    browser.drag("oblique", (300, 200), (360, 240))
+    browser.press("\ue017")  # Delete
+    assert "ruler" in browser.link()
+    browser.press("j")
+    browser.press("\ue017")
+    assert "ruler" not in browser.link()
+
+
+def test_a_double_click_only_enlarges_and_a_reload_keeps_the_active_pane(gateway, browser):
+    browser.show(gateway, "cube")
+    before = browser.link()
+    for kind in ("mouseMoved", *["mousePressed", "mouseReleased"] * 2):
+        browser.mouse(kind, "coronal", 230, 150, button="left", clickCount=1)
+    # Whether a browser joins two clicks depends on the time between them.
+    browser.execute_script(
+        "if (!document.querySelector('.single')) coronal.dispatchEvent(new Event('dblclick'))"
+    )
+    assert browser.link() == before | {"only": "coronal"}
+    for keys, only in ("ff", "coronal"), ("f", None), ("f", "coronal"):
+        browser.refresh()
+        browser.settle()
+        browser.press(keys)
+        assert browser.link().get("only") == only
+
+
+def test_enter_opens_the_sole_match(cluster, gateway, browser):
+    for name in "study-437-knee", "study-437-hip":
+        cluster("ingest", "phantom:1", "--name", name, "--dims", "8,8,8")
+    browser.show(gateway, "cube")
+    browser.by_id("search").send_keys("437 knee\ue007")
+    wait_until(lambda: browser.text("details-name") == "study-437-knee")

@@ -12,7 +12,7 @@ from conftest import wait_until
 from proxies import behind_nginx, line_to_gateway, viewers_gateway, with_own_tls
 from scans import ingest_array
 from selenium.webdriver import ActionChains
-from test_viewer import numbers
+from test_viewer import UNLOADED, numbers
 from test_viewer_pictures import PAGE_UP, UP, centre
 from web import Gateway
 
@@ -168,10 +168,13 @@ def test_a_slow_link_gets_labelled_coarse_previews_and_then_the_exact_slice(clus
 
 def test_a_slow_link_is_noticed_from_small_slices(line, browser):
     line.bytes_per_s = 2e5
-    browser.show(line, "noise", only="axial")
+    browser.show(line, "noise", only="oblique")
+    line.asked.clear()
     for _ in range(15):
-        browser.press(UP)
-        if any(each["u"][0] > 1 for each in line.asked):
+        browser.drag(
+            "oblique", (300, 200), (305, 200)
+        )  # Unlike a step through a stack, a tilt may be coarse.
+        if any(np.linalg.norm(each["u"]) > 1.5 for each in line.asked):
             return
     pytest.fail("no coarse preview was asked for")
 
@@ -273,7 +276,7 @@ def test_a_kept_slice_of_a_removed_scan_is_not_shown(cluster, gateway, browser):
 def test_unreachable_extents_fail_the_pane_and_it_recovers(start_cluster, browser):
     own = start_cluster(nodes=3, gateway=True)
     ingest_array(own, "layers", layers(60))
-    browser.show(Gateway.of(own), "layers", only="axial", window=[127.5, 255], flags="smooth")
+    browser.show(Gateway.of(own), "layers", only="axial", window=[127.5, 255], flags="smooth", **UNLOADED)
     own.pause(0, 1, 2)
     browser.mouse("mouseWheel", "axial", 100, 100, deltaX=0, deltaY=-120, modifiers=SHIFT)
     browser.settle("failed")

@@ -164,3 +164,14 @@ def test_copies_of_a_tab_at_the_sign_in_box_are_told_apart(user, browser):
     assert links[0] != links[1]
     open_row_in_new_tab(browser, NAME)
     assert token_of(browser) == bo.token
+
+
+def test_a_mistyped_token_is_not_a_second_user(user, browser):
+    ann = user()
+    browser.get(f"{ann.url}#token={ann.token[:-3]}&scan={NAME}")
+    wait_until(lambda: browser.text("login-reason"))
+    browser.by_id("token").send_keys(ann.token + "\ue007")
+    browser.settle()
+    browser.switch_to.new_window("tab")
+    browser.get(f"{ann.url}#scan={NAME}")
+    browser.settle()

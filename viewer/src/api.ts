@@ -74,6 +74,12 @@ export interface Failure {
   pane?: number;
 }
 
+/** The cluster's account of an outage is for its administrators, and may advise a command that discards data. */
+export function forReaders(failure: Failure): Failure {
+  if (failure.error !== "unavailable") return failure;
+  return { ...failure, message: "some of the cluster's nodes are not answering" };
+}
+
 export interface ScanPage {
   scans: Scan[];
   more: boolean;
@@ -86,17 +92,20 @@ export interface Link {
   expires_unix_s: number;
 }
 
+const UNREACHABLE = "the gateway cannot be reached";
+
 async function ask<T>(token: string, path: string, form: URLSearchParams | null = null): Promise<T> {
   const response = await fetch(path, {
     method: form ? "POST" : "GET",
     headers: { Authorization: `Bearer ${token}` },
     body: form,
     signal: AbortSignal.timeout(15_000),
-  });
+  }).catch(() => Promise.reject(new Error(UNREACHABLE)));
   if (!response.headers.get("Content-Type")?.startsWith("application/json"))
-    throw new Error(`the gateway cannot be reached (status ${response.status})`);
-  const body: unknown = await response.json();
-  if (!response.ok) throw new Error((body as Failure).message);
+    throw new Error(`${UNREACHABLE} (status ${response.status})`);
+  const body: unknown = await response.json().catch(() => Promise.reject(new Error(UNREACHABLE)));
+  if (!response.ok)
+    throw new Error(forReaders({ error: "", message: UNREACHABLE, ...(body as object) }).message);
   return body as T;
 }
 

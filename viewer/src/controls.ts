@@ -5,6 +5,7 @@ import { find, setText, toast } from "./dom";
 import type { Pane } from "./pane";
 import { removePoint, stepAlongPath } from "./path";
 import { TOOLS, addPoint, type Tool } from "./pointer";
+import { goToRuler } from "./rulers";
 import type { Space } from "./space";
 import { shows } from "./shot";
 import { short, windowText } from "./text";
@@ -45,6 +46,7 @@ const TOOL_KEYS: Record<string, Tool> = {
 const BUTTON_KEYS: Record<string, string> = {
   a: "as-stored",
   i: "invert",
+  j: "next-ruler",
   x: "crosshair",
   f: "enlarge",
   r: "reset",
@@ -145,6 +147,15 @@ export class Controls {
     this.onNumber("angle", -Infinity, (view, angle) => turnRoundPath(view, angle - view.angle));
     this.on("remove-point", "click", removePoint);
     this.on("clear-path", "click", (view) => Object.assign(view, { path: [], chosen: 0 }));
+    // The ruler that is shown becomes the last, which is the one that Delete removes.
+    this.on("next-ruler", "click", (view, space) => {
+      const ruler = view.rulers.shift();
+      if (!ruler) return;
+      view.rulers.push(ruler);
+      const holder = goToRuler(view, space, ruler);
+      viewer.active = viewer.panes.find(({ name }) => name === holder);
+    });
+    this.on("clear-rulers", "click", (view) => (view.rulers = []));
     this.on("opacity", "input", (view) => (view.opacity = this.opacity.valueAsNumber));
     this.on("clear-labels", "click", (view) => (view.labels = null));
     this.on("enlarge", "click", (view, _, pane) => (view.only = view.only ? null : pane.name));
@@ -191,8 +202,9 @@ export class Controls {
     for (const tool of TOOLS) press(`tool-${tool}`, tool === this.viewer.tool);
     find("panes", HTMLElement).dataset.tool = this.viewer.tool;
     find("tools", HTMLFieldSetElement).disabled = !this.viewer.open;
-    const { path = [], labels = null } = this.viewer.open?.view ?? {};
+    const { path = [], rulers = [], labels = null } = this.viewer.open?.view ?? {};
     find("path-tools", HTMLElement).hidden = this.viewer.tool !== "path" && path.length === 0;
+    find("ruler-tools", HTMLElement).hidden = this.viewer.tool !== "ruler" && rulers.length === 0;
     for (const id of ["labels-tools", "label-reading"]) find(id, HTMLElement).hidden = labels === null;
     if (!this.viewer.open) {
       for (const id of ["width", "centre", "thickness"]) find(id, HTMLInputElement).value = "";

@@ -22,8 +22,8 @@ export function setText(id: string, text: string): void {
   if (element.textContent !== text) element.textContent = text;
 }
 
-export function context2d(canvas: HTMLCanvasElement): CanvasRenderingContext2D {
-  const context = canvas.getContext("2d", { alpha: false });
+export function context2d(canvas: HTMLCanvasElement, alpha = false): CanvasRenderingContext2D {
+  const context = canvas.getContext("2d", { alpha });
   if (!context) throw new Error("the browser has no 2-D canvas");
   return context;
 }

@@ -16,6 +16,7 @@ import {
   slabModes,
   squared,
   turnRoundPath,
+  type PaneName,
   type View,
 } from "./view";
 
@@ -26,7 +27,7 @@ const SQUARE_WITHIN = 1e-14;
 // Every digit counts: a crosshair can lie exactly between two layers.
 const join = (...numbers: number[]): string => numbers.join(",");
 
-export function encodeLink(scan: Scan, view: View): string {
+export function encodeLink(scan: Scan, view: View, active: PaneName = "axial"): string {
   const link = new URLSearchParams({
     scan: scan.name,
     version: String(scan.version),
@@ -42,6 +43,7 @@ export function encodeLink(scan: Scan, view: View): string {
     link.set("thickness", join(view.thickness));
   }
   if (view.only) link.set("only", view.only);
+  else if (active !== "axial") link.set("active", active);
   for (const [from, to] of view.rulers) link.append("ruler", join(...from, ...to));
   if (view.path.length > 0) {
     link.set("path", join(...view.path.flat()));

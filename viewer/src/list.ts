@@ -9,6 +9,9 @@ import { dimensions, nameText, sentence, short } from "./text";
 
 const TYPING_PAUSE_MS = 150;
 const REFRESH_MS = 15_000;
+const UNATTENDED_REFRESH_MS = 120_000; // A listing costs a gateway more than all else that an idle viewer does.
+const ATTENDED_MS = 60_000; // After the reader's last input.
+const RETRY_MS = 2000;
 const PAGE = 100;
 const MAX_PAGE = 1000;
 const MAX_CONDITIONS = 16;
@@ -28,6 +31,8 @@ export class ScanList {
   private selected: string | null = null;
   private latestLoad = 0;
   private renderedKey = "";
+  private loadedMs = 0; // When the latest load began or failed.
+  private failed = false;
 
   constructor(
     private readonly login: Pick<Login, "token" | "visit">,
@@ -38,11 +43,21 @@ export class ScanList {
       clearTimeout(pause);
       pause = setTimeout(this.reload.bind(this), TYPING_PAUSE_MS);
     };
+    this.search.onkeydown = ({ key, isComposing }) => {
+      if (key !== "Enter" || isComposing) return;
+      clearTimeout(pause);
+      void this.openSoleMatch();
+    };
     this.more.onclick = () => void this.load(this.scans);
     find("refresh", HTMLButtonElement).onclick = this.reload.bind(this);
+    let inputMs = 0;
+    for (const type of ["pointermove", "pointerdown", "keydown", "wheel", "focus"])
+      addEventListener(type, () => (inputMs = performance.now()), { passive: true });
     setInterval(() => {
-      if (!document.hidden) this.refresh();
-    }, REFRESH_MS);
+      const now = performance.now();
+      const usualMs = now - inputMs < ATTENDED_MS ? REFRESH_MS : UNATTENDED_REFRESH_MS;
+      if (!document.hidden && now - this.loadedMs >= (this.failed ? RETRY_MS : usualMs)) this.refresh();
+    }, RETRY_MS / 2);
   }
 
   /** Brings the rows up to date, and keeps as many as are shown. */
@@ -102,6 +117,22 @@ export class ScanList {
     void this.load([]);
   }
 
+  /** The rows on screen may be those of an earlier search, so it searches first. */
+  private async openSoleMatch(): Promise<void> {
+    const search = this.search.value;
+    const page = await this.load([]);
+    const [scan, other] = page?.scans ?? [];
+    if (!scan || other || page?.more || search !== this.search.value || !this.login.token) return;
+    this.search.blur();
+    if (scan.name === this.selected) return;
+    this.events.leaving();
+    location.hash = this.linkTo(scan);
+  }
+
+  private linkTo({ name }: Scan): string {
+    return `#${new URLSearchParams({ scan: name, opener: this.login.visit }).toString()}`;
+  }
+
   /** A pasted name is always found, even if it has an equals sign, quotes or very many words. */
   private async find(after: string, limit: number): Promise<ScanPage> {
     const { token } = this.login;
@@ -112,12 +143,14 @@ export class ScanList {
   }
 
   /** Fetches the page that follows `before`. With `keep`, a failure leaves the rows as they are. */
-  private async load(before: Scan[], { limit = PAGE, keep = false } = {}): Promise<void> {
-    if (!this.login.token) return;
+  private async load(before: Scan[], { limit = PAGE, keep = false } = {}): Promise<ScanPage | null> {
+    if (!this.login.token) return null;
     const load = ++this.latestLoad;
+    [this.loadedMs, this.failed] = [performance.now(), false];
+    let page: ScanPage | null = null;
     try {
-      const page = await this.find(before.at(-1)?.name ?? "", limit);
-      if (load !== this.latestLoad) return;
+      page = await this.find(before.at(-1)?.name ?? "", limit);
+      if (load !== this.latestLoad) return page;
       this.scans = [...before, ...page.scans];
       for (const scan of page.scans) {
         this.learn(scan);
@@ -127,11 +160,13 @@ export class ScanList {
       const nothing = this.search.value ? "No scan matches." : "No scans yet. Add one with microtome ingest.";
       setText("list-note", this.scans.length > 0 ? "" : nothing);
     } catch (error) {
-      if (load !== this.latestLoad) return;
+      if (load !== this.latestLoad) return null;
+      [this.loadedMs, this.failed] = [performance.now(), true];
       if (!keep) this.scans = before;
       setText("list-note", `The scans could not be listed. ${sentence(error as Error)}`);
     }
     this.render();
+    return page;
   }
 
   private render(): void {
@@ -139,7 +174,7 @@ export class ScanList {
       const what = description(scan).join(" · ") || `${dimensions(scan)} · ${scan.type}`;
       const summary = `${what} · v${scan.version}`;
       const link = make("a", "", make("span", "name", nameText(scan.name)), make("span", "summary", summary));
-      link.href = `#${new URLSearchParams({ scan: scan.name, opener: this.login.visit }).toString()}`;
+      link.href = this.linkTo(scan);
       link.title = scan.name;
       link.ariaCurrent = String(scan.name === this.selected);
       link.onclick = (event) => {

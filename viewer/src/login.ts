@@ -12,7 +12,8 @@ import { find, setText } from "./dom";
 
 const KEY = "microtome-token";
 const SIGN_IN_KEY = "microtome-sign-in";
-const USED_KEY = "microtome-used"; // In local storage: a mark for each token tried in this sign-in.
+const USED_KEY = "microtome-used"; // In local storage: a mark for each token of this sign-in.
+const ON_TRIAL = "?"; // Ends such a mark until the cluster has taken the token. A mistyped one then leaves none.
 const VISIT_KEY = "microtome-visit";
 const ADMITTED_KEY = "microtome-admitted-until"; // Set once the cluster has taken the token.
 const ENDED_KEY = "microtome-ended"; // Somebody has lost access in this tab, so it borrows no token.
@@ -35,6 +36,11 @@ const randomId = (): string => crypto.getRandomValues(new Uint32Array(4)).join("
 /** Tells tokens apart, and is too short to stand for one. */
 const markOf = (token: string): string => token.slice(-8);
 const usedMarks = (): string[] => JSON.parse(localStorage.getItem(USED_KEY) ?? "[]") as string[];
+
+function changeMarks(added: string[], removed?: string): void {
+  const marks = new Set([...usedMarks().filter((mark) => mark !== removed), ...added]);
+  localStorage.setItem(USED_KEY, JSON.stringify([...marks]));
+}
 
 function isCurrent(signIn: string | null): boolean {
   return signIn !== null && signIn === localStorage.getItem(SIGN_IN_KEY);
@@ -96,7 +102,7 @@ export class Login {
       this.end("That is too long to be a token.");
       return;
     }
-    localStorage.setItem(USED_KEY, JSON.stringify([...new Set([...usedMarks(), markOf(token)])]));
+    changeMarks([markOf(token) + ON_TRIAL]);
     this.dialog.close();
     this.events.began(token);
   }
@@ -125,12 +131,14 @@ export class Login {
    * decides too, unless the cluster has just shown that clock to be wrong.
    */
   admitted(): void {
+    changeMarks([markOf(this.token)], markOf(this.token) + ON_TRIAL);
     const until = expiryMs(this.token);
     sessionStorage.setItem(ADMITTED_KEY, String(until > Date.now() ? until : Infinity));
   }
 
   /** The cluster does not take the token, so no tab may go on with it. */
   refused(reason: string): void {
+    changeMarks([], markOf(this.token) + ON_TRIAL);
     this.tell({ type: "refused", token: this.token, reason });
     this.end(reason);
   }
@@ -161,7 +169,9 @@ export class Login {
   }
 
   private lendsTo(opener: string | null): boolean {
-    return opener === null ? usedMarks().join() === markOf(this.token) : opener === this.visit;
+    return opener === null
+      ? usedMarks().every((mark) => mark.startsWith(markOf(this.token)))
+      : opener === this.visit;
   }
 
   private end(reason: string): void {

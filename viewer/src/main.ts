@@ -9,6 +9,7 @@ import { sentence } from "./text";
 import { Viewer } from "./viewer";
 
 const SAVE_LINK_MS = 500; // Browsers limit how often a page may change its address.
+const MIN_LIFE_MS = 2000; // While gateways of two releases take turns, a page may have to reload again.
 
 const viewer: Viewer = new Viewer({
   connected: () => {
@@ -17,6 +18,10 @@ const viewer: Viewer = new Viewer({
   },
   denied: (reason) => login.refused(sentence(reason)),
   described: (scan) => list.describe(scan),
+  outdated: () => {
+    saveLink();
+    setTimeout(() => location.reload(), MIN_LIFE_MS - performance.now());
+  },
   drawn: () => controls.refresh(),
 });
 const login: Login = new Login({

@@ -1,16 +1,25 @@
 // What the page and its worker say to each other.
 
 import type { AnyRequest, DisplayWindow, Failure, Pixels, Scan, SliceRequest } from "./api";
+import type { Stack } from "./stack";
 import type { Vec } from "./vector";
 
 /**
  * The slices that can stand for one view of a pane, best first: the exact one, a preview with at most one
- * pixel a voxel, and previews of a half and a quarter of that resolution. Neighbours may be equal.
+ * pixel a voxel, and previews whose pixels are larger than that by each of COARSENINGS. Neighbours may be equal.
  */
-export type Qualities = readonly [AnyRequest, AnyRequest, AnyRequest, AnyRequest];
-export type Quality = 0 | 1 | 2 | 3;
+export type Qualities = readonly [AnyRequest, AnyRequest, ...Coarse<AnyRequest>];
+type Coarse<T> = readonly [T, T, T, T];
+export type Quality = (typeof QUALITIES)[number];
+export const QUALITIES = [0, 1, 2, 3, 4, 5] as const;
 export const EXACT = 0;
 export const PREVIEW = 1;
+export const COARSENINGS = [2, 4, 6, 12] as const;
+
+export function coarsened(by: (factor: number) => AnyRequest): Coarse<AnyRequest> {
+  const [a, b, c, d] = COARSENINGS;
+  return [by(a), by(b), by(c), by(d)];
+}
 
 export interface Plan {
   qualities: Qualities;
@@ -22,12 +31,30 @@ export interface Order extends Plan {
   id: number;
   pane: number;
   ahead: Qualities[]; // The views that will probably follow, nearest first.
+  stack: Stack | null;
+  scrolled: boolean; // It differs from the pane's last order only by a move along the normal.
+  focus: Vec; // The voxel that the reader is probably looking at.
 }
 
 export interface Greys {
   window: DisplayWindow;
   invert: boolean;
   opacity: number; // Of the labels.
+}
+
+/** A rectangle of a slice that is still coming. It is transparent where its pixels have not come. */
+export interface Patch {
+  quality: Quality;
+  left: number;
+  top: number;
+  width: number;
+  rgba: ArrayBuffer;
+}
+
+export interface Status {
+  busy: boolean; // The cluster is past its capacity.
+  /** Of the active pane's slices: how many are loaded, how many there is room for, and how many there are. */
+  stack: { loaded: number; wanted: number; count: number } | null;
 }
 
 /** A shaded slice. The worker sends a pane no other until the page has said `drawn`. */
@@ -41,6 +68,7 @@ export interface Picture {
   labels: { name: string; version: number; level: number } | null;
   greys: Greys;
   rgba: ArrayBuffer;
+  patch: Patch | null;
   crc32: number | null; // Of the pixels before shading, if asked for.
 }
 
@@ -59,9 +87,11 @@ export interface Removal {
 }
 
 export type ToWorker =
+  | { type: "module"; compiled: WebAssembly.Module }
   | { type: "connect"; token: string; floors: Map<string, number> }
-  | { type: "open"; scan: Scan | null; labels: Scan | null } // Forgets every order and slice.
+  | { type: "open"; scan: Scan | null; labels: Scan | null } // Forgets every order, and any other version's slices.
   | { type: "order"; order: Order }
+  | { type: "activate"; pane: number | null } // The pane whose stack is to be loaded.
   | { type: "clear"; pane: number }
   | { type: "greys"; greys: Greys }
   | { type: "drawn"; pane: number; spare: ArrayBuffer | null }
@@ -69,7 +99,9 @@ export type ToWorker =
   | { type: "checksums" };
 
 export type FromWorker =
-  | { type: "ready" }
+  | { type: "ready"; answering: boolean } // With `answering`, a probe that came before it will be answered.
+  | { type: "outdated" } // The gateway's tiles need another release of the page.
+  | { type: "status"; status: Status }
   | { type: "lost"; reason: Failure } // Orders so far will get no answer.
   | { type: "silence"; reason: Failure | null } // The gateway may be lost, although the connection is open.
   | { type: "scan"; scan: Scan }

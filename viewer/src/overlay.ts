@@ -3,7 +3,7 @@
 import type { AnyRequest } from "./api";
 import { description } from "./attributes";
 import { wrap } from "./caption";
-import { EXACT, PREVIEW, type Picture } from "./messages";
+import { COARSENINGS, EXACT, PREVIEW, type Picture } from "./messages";
 import { PATH_COLOUR, drawPath } from "./path_drawing";
 import { stroke, type Pen } from "./pen";
 import { lastInPane, rightOf, shows, toPane, type Point, type Shot } from "./shot";
@@ -220,8 +220,8 @@ function displayCaptions(shot: Shot, { level, coarse, quality, greys, labels }: 
     [`W ${width}  L ${centre}${greys.invert ? "  Inverted" : ""}`],
     [`Zoom ${short(shot.zoom, 3)}×`],
   ];
-  if (quality > PREVIEW)
-    lines.push([`Coarse preview: 1/${2 ** (quality - PREVIEW)} of the detail`, { colour: AMBER }]);
+  const coarsening = COARSENINGS[quality - PREVIEW - 1];
+  if (coarsening) lines.push([`Coarse preview: 1/${coarsening} of the detail`, { colour: AMBER }]);
   if (level > 0) lines.push([`Level ${level}: 1/${2 ** level} resolution`, { colour: AMBER }]);
   if (labels?.level) lines.push([`Labels at 1/${2 ** labels.level} resolution`, { colour: AMBER }]);
   if (shot.stretched) lines.push(["Enlarged from fewer pixels", { colour: AMBER }]);

@@ -1,11 +1,20 @@
 // One of the four planes, or the curved reformat. It holds one picture, and knows whether that is still the one wanted.
 
-import type { Failure } from "./api";
+import type { AnyRequest, Failure } from "./api";
 import { context2d, make } from "./dom";
 import { CURVED_PANE, EXACT, type Greys, type Picture } from "./messages";
 import { drawAnnotations, drawWarning, type Warning } from "./overlay";
 import { canTrace, centreline } from "./path";
-import { placePixels, planCurvedShot, planShot, rightOf, type Point, type Shot } from "./shot";
+import {
+  isScroll,
+  toWorld,
+  placePixels,
+  planCurvedShot,
+  planShot,
+  rightOf,
+  type Point,
+  type Shot,
+} from "./shot";
 import type { Source } from "./source";
 import type { Space } from "./space";
 import { sentence } from "./text";
@@ -36,6 +45,7 @@ export class Pane {
 
   private readonly pen = context2d(this.canvas);
   private readonly unscaled = context2d(make("canvas", "")); // A picture that is not of the canvas's size.
+  private readonly translucent = context2d(make("canvas", ""), true); // Its patch.
   private asked: Asked[] = []; // Newer than what is shown, oldest first.
   private askedId = 0;
   private askedKey = "";
@@ -56,7 +66,7 @@ export class Pane {
     this.element.hidden = name === "curved";
     this.canvas.role = "img";
     new ResizeObserver(() => {
-      this.size = [this.element.clientWidth, this.element.clientHeight];
+      this.measure();
       onResize();
     }).observe(this.element);
   }
@@ -69,14 +79,19 @@ export class Pane {
     return !this.element.hidden && Math.min(...this.size) > 0;
   }
 
+  measure(): void {
+    this.size = [this.element.clientWidth, this.element.clientHeight];
+  }
+
   /** A hidden pane gets no slices, so it keeps none that could be old when it is shown again. */
   hide(hidden: boolean): void {
     if (hidden && !this.element.hidden) this.clear();
     this.element.hidden = hidden;
   }
 
-  /** Orders the slice that the view now needs, unless it has done so already. `next` gives the likely next views. */
-  ask(view: View, space: Space, inputMs: number, next: () => View[]): void {
+  /** Orders the slice that the view now needs, unless it has done so already. `next` gives the likely next views, and
+   * `pointer` is where the reader points in the pane. */
+  ask(view: View, space: Space, inputMs: number, next: () => View[], pointer: Point | null): void {
     if (!this.visible) return;
     const line = this.name === "curved" ? centreline(view, space) : null;
     if (typeof line === "string") {
@@ -89,7 +104,7 @@ export class Pane {
         : planShot(each, space, this.name, this.size, devicePixelRatio);
     if (line && !this.wanted) this.element.dataset.hint = this.element.ariaLabel = "";
     const shot = (this.wanted = plan(view));
-    const { qualities, stored } = shot;
+    const { qualities, stored, stack } = shot;
     const key = JSON.stringify([qualities, shot.size]);
     const { failure } = this;
     const retry = failure?.id === this.askedId && performance.now() - failure.atMs > RETRY_AFTER_MS;
@@ -97,7 +112,13 @@ export class Pane {
     this.askedKey = key;
     const id = (this.askedId = this.source.newId());
     const ahead = next().map((each) => plan(each).qualities);
-    this.source.send({ type: "order", order: { id, pane: this.number, qualities, stored, ahead } });
+    const last = (this.asked.at(-1) ?? this.shown)?.shot;
+    const scrolled = last !== undefined && isScroll(last, shot);
+    const focus = space.toVoxel(pointer ? toWorld(shot, pointer) : view.cursor);
+    this.source.send({
+      type: "order",
+      order: { id, pane: this.number, qualities, stored, ahead, stack, scrolled, focus },
+    });
     if (this.asked.push({ id, key, shot, inputMs }) > MAX_ASKED) this.asked.splice(MAX_ASKED / 2, 1);
   }
 
@@ -137,8 +158,7 @@ export class Pane {
     this.shown = this.wanted = this.failure = this.spare = null;
     this.source.send({ type: "clear", pane: this.number });
     [this.drawnKey, this.emptiedMs] = ["", performance.now()];
-    resize(this.canvas, 0, 0);
-    resize(this.unscaled.canvas, 0, 0);
+    for (const { canvas } of [this.pen, this.unscaled, this.translucent]) resize(canvas, 0, 0);
     this.element.dataset.state = "empty";
     this.describe([], null);
   }
@@ -204,7 +224,10 @@ export class Pane {
     const waiting = !this.shown && this.source.started;
     const sinceMs = waiting ? this.emptiedMs : (this.asked[0]?.inputMs ?? Infinity);
     if (performance.now() - sinceMs < STALE_AFTER_MS) return null;
-    return { state: "stale", title: this.shown ? "Out of date" : "Loading", detail: "Waiting for the slice" };
+    const detail = this.source.status.busy
+      ? "The service is busy. Waiting for the slice"
+      : "Waiting for the slice";
+    return { state: "stale", title: this.shown ? "Out of date" : "Loading", detail };
   }
 
   private drawPicture(): void {
@@ -219,13 +242,35 @@ export class Pane {
     pen.fillStyle = "#000";
     pen.fillRect(0, 0, ...this.size);
     if (!shown || !request || !image) return;
-    resize(this.unscaled.canvas, image.width, image.height);
-    this.unscaled.putImageData(image, 0, 0);
-    const [[x, y], across, down] = placePixels(shown.shot, request);
+    this.place(shown.shot, request, image, this.unscaled, [0, 0]);
+    const { patch } = shown.picture;
+    if (!patch) {
+      resize(this.translucent.canvas, 0, 0);
+      return;
+    }
+    const sharp = new ImageData(new Uint8ClampedArray(patch.rgba), patch.width);
+    this.place(shown.shot, shown.shot.qualities[patch.quality], sharp, this.translucent, [
+      patch.left,
+      patch.top,
+    ]);
+  }
+
+  /** Draws a request's pixels from `first` on, by way of a canvas of their own size. */
+  private place(
+    shot: Shot,
+    request: AnyRequest,
+    image: ImageData,
+    via: CanvasRenderingContext2D,
+    first: Point,
+  ): void {
+    const { pen } = this;
+    resize(via.canvas, image.width, image.height);
+    via.putImageData(image, 0, 0);
+    const [[x, y], across, down] = placePixels(shot, request);
     pen.save();
     pen.transform(across[0] - x, across[1] - y, down[0] - x, down[1] - y, x, y);
-    pen.imageSmoothingEnabled = request.interp !== "nearest";
-    pen.drawImage(this.unscaled.canvas, -0.5, -0.5);
+    pen.imageSmoothingEnabled = request.interp !== "nearest" && request.viewport[0] !== this.canvas.width;
+    pen.drawImage(via.canvas, first[0] - 0.5, first[1] - 0.5);
     pen.restore();
   }
 

@@ -1,6 +1,7 @@
 // The reader's path, and the line through it that the curved pane straightens. The cluster's own code traces
 // that line, so what is drawn is what is cut.
 
+import { fetchModule } from "./launch";
 import type { Space } from "./space";
 import { add, along, dot, length, subtract, unit, type Vec } from "./vector";
 import type { View } from "./view";
@@ -83,10 +84,12 @@ export function centreline({ path, angle }: View, space: Space): Centreline | st
     return "Click points along a vessel or a spine, in any pane. D adds one at the crosshair.";
   if (!tracer) {
     tracer = "loading";
-    Merger.load().then(
-      (loaded) => (tracer = loaded),
-      () => setTimeout(() => (tracer = null), 2000),
-    );
+    fetchModule()
+      .then((compiled) => Merger.load(compiled))
+      .then(
+        (loaded) => (tracer = loaded),
+        () => setTimeout(() => (tracer = null), 2000),
+      );
   }
   if (tracer === "loading") return "Loading";
   const key = JSON.stringify([path, angle]);

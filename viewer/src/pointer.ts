@@ -133,7 +133,7 @@ const DRAGS: Record<Tool | "tilt" | "spin" | "orbit", (grip: Grip) => Drag> = {
       return () => null;
     }
     if (view.rulers.length === MAX_RULERS) {
-      toast(`A view holds ${MAX_RULERS} rulers. Delete removes one.`);
+      toast(`A view holds ${MAX_RULERS} rulers. J goes to each in turn, and Delete removes the one in view.`);
       return () => null;
     }
     const anchor = toWorld(shot, start);
@@ -187,12 +187,21 @@ class Gesture {
   private pane: Pane | null = null;
   private held: { grip: Grip; kind: keyof typeof DRAGS; last: Point; drag?: Drag } | null = null;
 
+  private presses: { view: View; cursor: Vec }[] = []; // Where the crosshair was before each of the last two.
+
   constructor(private readonly viewer: Viewer) {}
+
+  /** A double click is only known as one after its clicks have moved the crosshair. */
+  undoClicks(): void {
+    const [first] = this.presses;
+    if (first) first.view.cursor = first.cursor;
+  }
 
   down(touched: Pane, event: PointerEvent): void {
     const { open, tool } = this.viewer;
     this.fingers.delete(event.pointerId);
     const pane = (this.pane = this.fingers.size > 0 && this.pane ? this.pane : touched);
+    this.presses = open ? [...this.presses.slice(-1), { view: open.view, cursor: open.view.cursor }] : [];
     if (!open || !pane.shown) return;
     const start = placeIn(pane, event);
     const reach = event.pointerType === "touch" ? FINGER_REACH : MOUSE_REACH;
@@ -272,8 +281,9 @@ export function listenToPointer(viewer: Viewer): void {
     listenForWheel(viewer, pane);
     pane.element.oncontextmenu = () => false;
     pane.element.ondblclick = () => {
-      if (viewer.open && viewer.tool !== "path")
-        viewer.open.view.only = viewer.open.view.only ? null : pane.name;
+      if (!viewer.open || viewer.tool === "path") return;
+      gesture.undoClicks();
+      viewer.open.view.only = viewer.open.view.only ? null : pane.name;
       viewer.changed();
     };
   }

@@ -1,7 +1,7 @@
 // The slices that stand in for a pane's exact one while the reader moves. None has more than one pixel a voxel.
 
 import { MAX_SIDE, type SliceRequest } from "./api";
-import type { Plan } from "./messages";
+import { coarsened, type Plan } from "./messages";
 import { AXES, along, clamp, cross, length, scale, vec, type Vec } from "./vector";
 
 type Axis = (typeof AXES)[number];
@@ -10,9 +10,15 @@ const FIXED_POINT = 2 ** 24;
 const HAIR = 1e-3; // In voxels.
 
 /** Rounds as the cut will, so that a plane that is reached twice has the same numbers and is found in the cache. */
+export const toFixedPoint = (a: Vec): Vec => vec((i) => Math.round(a[i] * FIXED_POINT) / FIXED_POINT);
+
 function rounded(request: SliceRequest): SliceRequest {
-  const round = (a: Vec): Vec => vec((i) => Math.round(a[i] * FIXED_POINT) / FIXED_POINT);
-  return { ...request, origin: round(request.origin), u: round(request.u), v: round(request.v) };
+  return {
+    ...request,
+    origin: toFixedPoint(request.origin),
+    u: toFixedPoint(request.u),
+    v: toFixedPoint(request.v),
+  };
 }
 
 /** The same rectangle in pixels that are `across` and `down` times as large. */
@@ -77,7 +83,6 @@ export function planQualities(request: SliceRequest, dims: Vec, mayCoarsen: bool
       preview = widened(exact, clamp(across * skew, 1, width), clamp(down * skew, 1, height));
     }
   }
-  const coarser = (factor: number): SliceRequest => widened(preview, factor, factor);
-  const [half, quarter] = mayCoarsen ? [coarser(2), coarser(4)] : [preview, preview];
-  return { qualities: [exact, preview, half, quarter], stored };
+  const coarse = coarsened((factor) => (mayCoarsen ? widened(preview, factor, factor) : preview));
+  return { qualities: [exact, preview, ...coarse], stored };
 }

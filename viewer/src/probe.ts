@@ -44,7 +44,12 @@ export class Probe {
     const now = performance.now();
     if (key !== this.key) this.answer = null;
     const due = !this.unanswered && now - this.askedMs > REPEAT_MS;
-    if (!source.ready || (key === this.key && !due) || (this.bypassing && this.unanswered)) return;
+    if (
+      !(source.ready || source.greeting) ||
+      (key === this.key && !due) ||
+      (this.bypassing && this.unanswered)
+    )
+      return;
     // A read that fails or is overtaken tells no version, so one of no voxel then comes between.
     const untold = (this.unanswered || this.failure !== null) && now - this.toldMs > REPEAT_MS;
     this.bypassing = untold && voxel !== OUTSIDE && !this.bypassing;

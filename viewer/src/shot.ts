@@ -10,11 +10,12 @@ import {
   type SlabMode,
   type SliceRequest,
 } from "./api";
-import type { Plan } from "./messages";
+import { coarsened, type Plan } from "./messages";
 import type { Centreline } from "./path";
 import { planQualities } from "./preview";
 import type { Space } from "./space";
-import { add, along, dot, length, scale, subtract, type Vec } from "./vector";
+import { planStack, type Stack } from "./stack";
+import { add, along, cross, dot, length, scale, subtract, type Vec } from "./vector";
 import { normalOf, planePoint, type Basis, type PaneName, type View } from "./view";
 
 /** CSS pixels from a pane's top left corner. */
@@ -32,6 +33,7 @@ export interface Shot extends Basis, Plan {
   slab: SlabMode;
   thickness: number;
   stretched: boolean; // No slice can have as many pixels as the pane, so even the best is enlarged.
+  stack: Stack | null;
 }
 
 const MARGIN = 1.14; // Room for the orientation letters.
@@ -95,8 +97,8 @@ export function planCurvedShot(
   const preview = (factor: number): CurveRequest =>
     request(Math.max(exact, voxel) * (view.fullResolution ? 1 : factor));
   const place = { space, size, right, down, line, angle: view.angle, middle, pitch, zoom };
-  const qualities = [request(exact), preview(1), preview(2), preview(4)] as const;
-  return { ...place, slab: "none", thickness: 0, stretched, qualities, stored: null };
+  const qualities = [request(exact), preview(1), ...coarsened(preview)] as const;
+  return { ...place, slab: "none", thickness: 0, stretched, qualities, stored: null, stack: null };
 }
 
 export function planShot(view: View, space: Space, pane: PaneName, size: Point, density: number): Shot {
@@ -121,6 +123,8 @@ export function planShot(view: View, space: Space, pane: PaneName, size: Point, 
     ...(slab !== "none" && { slab, [space.unit === "mm" ? "thickness" : "thickness_voxels"]: thickness }),
   };
   const plan = planQualities(request, space.scan.dims, !view.fullResolution);
+  const [axis, forward] = [space.layerAxis(normal), space.directionToVoxels(normal)];
+  const step = scale(forward, axis === undefined ? space.step(normal) : 1 / Math.abs(forward[axis]));
   return {
     space,
     line: null,
@@ -135,9 +139,17 @@ export function planShot(view: View, space: Space, pane: PaneName, size: Point, 
     thickness,
     stretched: width < screen[0] || height < screen[1],
     ...plan,
+    stack: keepsSlicesApart(space, normal) ? planStack(request, planes, step, plan, space.scan.dims) : null,
     // The labels' voxels may be finer than the image's, so the exact slice cannot be made from the preview.
     ...(view.labels !== null && { stored: null }),
   };
+}
+
+/** Whether the plane has moved along its normal, and in no other way. */
+export function isScroll(from: Shot, to: Shot): boolean {
+  const moved = subtract(to.middle, from.middle);
+  const setting = (shot: Shot): string => JSON.stringify([shot.right, shot.down, shot.pitch, shot.size]);
+  return setting(from) === setting(to) && length(cross(moved, normalOf(to))) < 1e-6 * length(moved);
 }
 
 /** The last point of a line that is in the pane, if any is. */

@@ -2,6 +2,7 @@
 // Each sign-in has a worker of its own, so that no slice outlives its token.
 
 import type { Failure, Scan } from "./api";
+import { launch, shared } from "./launch";
 import {
   MAX_SILENCE_MS,
   SILENT,
@@ -10,11 +11,13 @@ import {
   type Picture,
   type Reading,
   type Removal,
+  type Status,
   type ToWorker,
 } from "./messages";
 
 export interface SourceEvents {
-  ready(): void;
+  ready(answering: boolean): void; // As in FromWorker.
+  outdated(): void;
   lost(reason: Failure): void; // Orders so far will get no answer.
   scan(scan: Scan): void; // Comes before the first picture of each version.
   removed(removal: Removal): void;
@@ -25,9 +28,13 @@ export interface SourceEvents {
 }
 
 const RESTART_MS = 2000;
+const IDLE: Status = { busy: false, stack: null };
 
 export class Source {
   ready = false;
+  /** The worker is making its first connection, and takes a probe already. */
+  greeting = false;
+  status = IDLE;
   /** The scan of the latest slice. The gateway describes a scan only when that changes. */
   described: Scan | null = null;
   /** Why the gateway may be lost, although the connection has not ended. */
@@ -52,17 +59,27 @@ export class Source {
     this.stop();
     this.silenceTimer = setTimeout(() => this.events.lost(SILENT), SILENT_AFTER_MS);
     this.restartTimer = setTimeout(() => this.connect(token, 2 * patienceMs), patienceMs);
-    this.worker = new Worker("worker.js");
-    this.worker.onmessage = ({ data }: MessageEvent<FromWorker>) => this.receive(data);
-    this.worker.onerror = (event) => {
-      event.preventDefault();
+    const { worker, module } = shared.ahead ?? launch();
+    [this.worker, shared.ahead] = [worker, null];
+    const fail = (cause?: string): void => {
       this.stop();
       this.restartTimer = setTimeout(() => this.connect(token), RESTART_MS);
-      const message = event.message
-        ? `the decoder failed: ${event.message}`
-        : "the gateway cannot be reached";
-      this.events.lost({ error: "unavailable", message });
+      this.events.lost({
+        error: "unavailable",
+        message: cause ? `the decoder failed: ${cause}` : "the gateway cannot be reached",
+      });
     };
+    worker.onmessage = ({ data }: MessageEvent<FromWorker>) => this.receive(data);
+    worker.onerror = (event) => {
+      event.preventDefault();
+      fail(event.message);
+    };
+    void module.then((compiled) => {
+      if (worker !== this.worker) return;
+      if (compiled) this.send({ type: "module", compiled });
+      else fail();
+    });
+    this.greeting = true;
     this.send({ type: "connect", token, floors: this.floors });
     if ("checksums" in sessionStorage) this.send({ type: "checksums" });
   }
@@ -101,7 +118,8 @@ export class Source {
   }
 
   private disconnected(): void {
-    this.ready = false;
+    this.ready = this.greeting = false;
+    this.status = IDLE;
     this.described = this.silence = null;
   }
 
@@ -110,8 +128,14 @@ export class Source {
     switch (message.type) {
       case "ready":
         clearTimeout(this.restartTimer);
-        this.ready = true;
-        this.events.ready();
+        [this.ready, this.greeting] = [true, false];
+        this.events.ready(message.answering);
+        break;
+      case "outdated":
+        this.events.outdated();
+        break;
+      case "status":
+        this.status = message.status;
         break;
       case "lost":
         this.disconnected();

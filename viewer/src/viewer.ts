@@ -13,6 +13,7 @@ import { Probe } from "./probe";
 import { toWorld, type Point } from "./shot";
 import { Source } from "./source";
 import { Space } from "./space";
+import { drawStatus } from "./status";
 import { nameText } from "./text";
 import type { Vec } from "./vector";
 import { ALL_PANES, carriedOver, initialView, marksOf, viewsAhead, type View } from "./view";
@@ -22,6 +23,7 @@ export interface ViewerEvents {
   denied(reason: Failure): void;
   described(scan: Scan): void;
   drawn(): void;
+  outdated(): void; // The gateway has been upgraded, and needs its own release of the page.
 }
 
 const TICK_MS = 100; // How often lateness is checked while nothing happens.
@@ -48,6 +50,7 @@ function succeed(
 export class Viewer {
   private readonly source = new Source({
     ready: this.onReady.bind(this),
+    outdated: () => this.events.outdated(),
     lost: this.onLost.bind(this),
     scan: (scan) => {
       this.labels.described(scan);
@@ -78,12 +81,14 @@ export class Viewer {
   private readonly probe = new Probe();
   private readonly labels = new Labels(this.askAgain.bind(this));
   private greys: Greys | null = null; // As the worker has them.
+  private activated: number | null | undefined; // Likewise.
   private cursor: Vec | null = null; // Where it was at the last change.
   private name: string | null = null;
   private link = new URLSearchParams();
   private linkedVersion = 0; // Asked for first, although the link may be wrong and the cluster never had it.
   private lost: Failure | null = null;
   private removed: Failure | null = null; // The open scan has been removed, so the next of its name is another scan.
+  private layout = "";
   private drawing = false;
 
   constructor(private readonly events: ViewerEvents) {
@@ -91,11 +96,13 @@ export class Viewer {
     setInterval(() => {
       if (!document.hidden) this.changed();
     }, TICK_MS);
+    document.addEventListener("visibilitychange", () => this.changed());
   }
 
   signIn(token: string): void {
     this.labels.token = token;
     this.source.connect(token);
+    this.changed();
   }
 
   /** Ends the connection, and takes all that it brought off the screen. `link` is shown after signing in. */
@@ -145,7 +152,9 @@ export class Viewer {
 
   /** The fragment that restores what is on screen. */
   fragment(): string {
-    return this.open ? encodeLink(this.open.space.scan, this.open.view) : this.link.toString();
+    return this.open
+      ? encodeLink(this.open.space.scan, this.open.view, this.active?.name)
+      : this.link.toString();
   }
 
   changed(inputMs = performance.now()): void {
@@ -162,14 +171,18 @@ export class Viewer {
       const curved = this.tool === "path" || view.path.length > 0;
       if (!curved && view.only === "curved") view.only = null;
       if (!curved && this.active?.name === "curved") this.active = this.panes[0];
-      this.grid.classList.toggle("curved", curved);
+      this.active = this.panes.find(({ name }) => name === view.only) ?? this.active;
+      // A hidden tab loads nothing ahead, since it shares its link with the one that is being read.
+      const loading = document.hidden ? null : (this.active?.number ?? null);
+      if (loading !== this.activated)
+        this.source.send({ type: "activate", pane: (this.activated = loading) });
+      this.arrange(view.only, curved);
       for (const pane of this.panes) {
-        pane.hide(view.only === null ? pane.name === "curved" && !curved : view.only !== pane.name);
         pane.element.classList.toggle("active", pane === this.active);
-        if (!this.superseded()) pane.ask(view, space, inputMs, next);
+        if (!this.superseded())
+          pane.ask(view, space, inputMs, next, this.pointer?.pane === pane ? this.pointer.at : null);
         else if (pane.wanted) pane.clear();
       }
-      this.grid.classList.toggle("single", view.only !== null);
     }
     if (this.name !== null) {
       const minVersion = Math.max(this.linkedVersion, this.source.floor(this.name));
@@ -187,13 +200,23 @@ export class Viewer {
     requestAnimationFrame(this.draw.bind(this));
   }
 
+  /** The panes are measured at once, so that none orders a slice of its former size. */
+  private arrange(only: View["only"], curved: boolean): void {
+    if (this.layout === (this.layout = JSON.stringify([only, curved]))) return;
+    this.grid.classList.toggle("curved", curved);
+    this.grid.classList.toggle("single", only !== null);
+    for (const pane of this.panes)
+      pane.hide(only === null ? pane.name === "curved" && !curved : only !== pane.name);
+    for (const pane of this.panes) pane.measure();
+  }
+
   /** Whether the reader has been told of a newer version than the open one, which is then shown no more. */
   private superseded(): boolean {
     const scan = this.open?.space.scan;
     return scan !== undefined && scan.version < this.source.floor(scan.name);
   }
 
-  /** Has the worker forget its slices, and work on the scan that is now open. */
+  /** Has the worker forget its orders, and work on the scan that is now open. */
   private reopen(): void {
     this.source.send({
       type: "open",
@@ -201,6 +224,7 @@ export class Viewer {
       labels: this.labels.space?.scan ?? null,
     });
     this.greys = this.cursor = null;
+    this.activated = undefined;
   }
 
   private askAgain(): void {
@@ -241,15 +265,13 @@ export class Viewer {
     const reading = space && point && !trouble ? this.probe.describe(space, point) : null;
     for (const field of ["position", "voxel", "value"] as const) setText(field, reading?.[field] ?? "–");
     this.drawLabels(trouble ? null : point);
-    const connected = this.source.ready && !lost;
-    setText("connection", connected ? "Connected" : "Not connected");
-    find("connection", HTMLElement).classList.toggle("up", connected);
+    drawStatus(this.source.ready && !lost, this.source.status);
     this.events.drawn();
   }
 
-  private onReady(): void {
+  private onReady(answering: boolean): void {
     this.lost = null;
-    this.askAgain();
+    if (this.open || !answering) this.askAgain();
     this.events.connected();
     this.changed();
   }
@@ -266,6 +288,8 @@ export class Viewer {
     const { view, notice } = this.open
       ? succeed(this.open, space, this.removed !== null)
       : followLink(this.link, space);
+    if (!this.open)
+      this.active = this.panes.find(({ name }) => name === this.link.get("active")) ?? this.panes[0];
     for (const pane of this.panes) pane.clear();
     notify(notice);
     [this.open, this.removed] = [{ space, view }, null];

@@ -1,5 +1,6 @@
 // What the viewer's worker calls in the WebAssembly module. src/worker/merger.ts is the other side.
 // A call that fails returns null or false, and `problem` then says why.
+#include <algorithm>
 #include <string>
 
 #include "base/result.h"
@@ -23,7 +24,9 @@ std::vector<geometry::Station> last_stations;
 
 // One slice, from its first tile until its pixels have been copied out.
 struct Merge {
-  explicit Merge(std::size_t image_bytes) : image(image_bytes) {}
+  Merge(std::size_t image_bytes, std::byte blank) : image(image_bytes) {
+    if (blank != std::byte{0}) std::ranges::fill(image.span(), blank);
+  }
   virtual ~Merge() = default;
   virtual Result<std::uint32_t> add(ByteView tiles) = 0;
   virtual Result<> finish() = 0;
@@ -34,7 +37,8 @@ struct Merge {
 
 template <class AnyCut>
 struct MergeOf : Merge {
-  explicit MergeOf(const AnyCut& from) : Merge(from.image_bytes()), cut(from), canvas(cut, image.span()) {}
+  explicit MergeOf(const AnyCut& from, std::byte blank = {})
+      : Merge(from.image_bytes(), blank), cut(from), canvas(cut, image.span()) {}
 
   Result<std::uint32_t> add(ByteView tiles) override { return merge_tiles(canvas, tiles); }
   Result<> finish() override {
@@ -83,9 +87,11 @@ MT_EXPORT(reserve) std::byte* reserve_input(std::size_t bytes) {
   return input.data();
 }
 
-// The input is a cut's code.
-MT_EXPORT(begin) Merge* begin_merge(bool curved) {
-  const auto begin = [](const auto& cut) -> Merge* { return succeeded(cut) ? new MergeOf(*cut) : nullptr; };
+// The input is a cut's code. The image starts with any content, or filled with `blank` if that is not 0.
+MT_EXPORT(begin) Merge* begin_merge(bool curved, std::byte blank) {
+  const auto begin = [blank](const auto& cut) -> Merge* {
+    return succeeded(cut) ? new MergeOf(*cut, blank) : nullptr;
+  };
   return curved ? begin(geometry::Reformat::decode(input.view())) : begin(geometry::decode_cut(input.view()));
 }
 

@@ -5,7 +5,7 @@ import type { Slice } from "./stream";
 const MAX_BYTES = 256 << 20;
 const ENTRY_BYTES = 1 << 10; // The key and the objects, which bound the number of tiny slices.
 
-const weight = (slice: Slice): number =>
+export const weight = (slice: Slice): number =>
   slice.pixels.byteLength + slice.inside.byteLength + (slice.labels ? weight(slice.labels) : ENTRY_BYTES);
 
 export class Cache {

@@ -6,7 +6,7 @@ import { Space } from "../space";
 import { subtract, type Vec } from "../vector";
 import type { Bandwidth } from "./bandwidth";
 import type { Merger } from "./merger";
-import { Stream, type Slice, type StreamEvents } from "./stream";
+import { Stream, type RequestOptions, type Slice, type StreamEvents, type Unfinished } from "./stream";
 
 const FIRST_LABEL_LANE = 16;
 
@@ -58,6 +58,10 @@ export class Layers {
     return this.stream.bandwidth;
   }
 
+  get roundTripMs(): number {
+    return this.stream.roundTripMs;
+  }
+
   open(image: Scan | null, labels: Scan | null): void {
     this.spaces = image && labels && { image: new Space(image), labels: new Space(labels) };
     if (labels) this.floors.set(labels.name, Math.max(labels.version, this.floors.get(labels.name) ?? 0));
@@ -68,16 +72,19 @@ export class Layers {
     lane: number,
     scan: string,
     request: AnyRequest,
-    { background = false, minVersion = 0 } = {},
+    options: RequestOptions,
     ofLabels?: AnyRequest,
   ): number {
-    const id = this.stream.request(lane, scan, request, { background, minVersion });
+    const id = this.stream.request(lane, scan, request, options);
     if (!this.spaces || !this.ready) return id;
     const { image, labels } = this.spaces;
     const other = ofLabels ?? forLabels(request, image, labels);
     const pair: Pair = {
       scan: labels.scan,
-      ids: [id, this.stream.request(FIRST_LABEL_LANE + lane, labels.scan.name, other, { background })],
+      ids: [
+        id,
+        this.stream.request(FIRST_LABEL_LANE + lane, labels.scan.name, other, { urgency: options.urgency }),
+      ],
     };
     for (const each of pair.ids) this.pairs.set(each, pair);
     return id;
@@ -85,6 +92,15 @@ export class Layers {
 
   cancel(id: number): void {
     for (const each of this.pairs.get(id)?.ids ?? [id]) this.stream.cancel(each);
+  }
+
+  hurry(id: number): void {
+    for (const each of this.pairs.get(id)?.ids ?? [id]) this.stream.hurry(each);
+  }
+
+  /** As Stream.unfinished, but nothing where the pixels would lack their labels. */
+  unfinished(id: number): Unfinished | undefined {
+    return this.spaces ? undefined : this.stream.unfinished(id);
   }
 
   private onSlice(slice: Slice): void {
@@ -112,7 +128,8 @@ export class Layers {
     const [id, labelsId] = pair.ids;
     this.cancel(id);
     for (const each of pair.ids) this.pairs.delete(each);
-    if (failure.id !== labelsId || failure.error === "superseded") this.events.failure({ ...failure, id });
+    if (failure.id !== labelsId || ["superseded", "overloaded"].includes(failure.error))
+      this.events.failure({ ...failure, id });
     else if (pair.scan === this.spaces?.labels.scan) this.events.labelsFailed(failure);
   }
 }

@@ -7,10 +7,14 @@ import { Painter } from "./painter";
 import { Scheduler } from "./scheduler";
 
 function post(message: FromWorker): void {
-  postMessage(message, { transfer: message.type === "picture" ? [message.picture.rgba] : [] });
+  const buffers = message.type === "picture" ? [message.picture.rgba, message.picture.patch?.rgba] : [];
+  postMessage(message, { transfer: buffers.filter((each) => each !== undefined) });
 }
 
-const loading = Merger.load();
+let supply: (compiled: WebAssembly.Module) => void;
+const loading = new Promise<WebAssembly.Module>((resolve) => (supply = resolve)).then((compiled) =>
+  Merger.load(compiled),
+);
 const painter = new Painter((picture) => post({ type: "picture", picture }));
 let stream: Layers | undefined;
 let scheduler: Scheduler | undefined; // There before the page is told `ready`, and so before any order.
@@ -18,9 +22,13 @@ let probe = { id: 0, requestId: 0 };
 
 function connect(token: string, floors: Map<string, number>): void {
   const opened = (stream = new Layers(token, floors, loading, {
-    ready: () => post({ type: "ready" }),
+    ready: (answering) => post({ type: "ready", answering }),
+    outdated: () => post({ type: "outdated" }),
     silence: (reason) => post({ type: "silence", reason }),
-    removed: (removal) => post({ type: "removed", removal }),
+    removed: (removal) => {
+      scheduler?.withdrawn(removal);
+      post({ type: "removed", removal });
+    },
     progress: (header, bytesLeft) => scheduler?.progress(header, bytesLeft),
     lost: (reason) => {
       scheduler?.disconnected();
@@ -41,18 +49,24 @@ function connect(token: string, floors: Map<string, number>): void {
     },
     labelsFailed: (failure) => post({ type: "labelsFailed", failure }),
     failure: (failure) => {
-      if (["not_found", "denied"].includes(failure.error)) scheduler?.distrust();
+      if (failure.error === "denied") scheduler?.withdrawn();
       if (failure.id === probe.requestId) post({ type: "failure", failure: { ...failure, id: probe.id } });
       else scheduler?.fail(failure);
     },
   }));
   loading.then((merger) => {
-    scheduler = new Scheduler(opened, merger, painter, (failure) => post({ type: "failure", failure }));
+    scheduler = new Scheduler(opened, merger, painter, {
+      failure: (failure) => post({ type: "failure", failure }),
+      status: (status) => post({ type: "status", status }),
+    });
   }, reportError);
 }
 
 addEventListener("message", ({ data: message }: MessageEvent<ToWorker>) => {
   switch (message.type) {
+    case "module":
+      supply(message.compiled);
+      break;
     case "connect":
       connect(message.token, message.floors);
       break;
@@ -61,6 +75,9 @@ addEventListener("message", ({ data: message }: MessageEvent<ToWorker>) => {
       break;
     case "order":
       scheduler?.order(message.order);
+      break;
+    case "activate":
+      scheduler?.activate(message.pane);
       break;
     case "clear":
       scheduler?.clear(message.pane);

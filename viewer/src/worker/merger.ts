@@ -8,7 +8,7 @@ interface Exports {
   _initialize(): void;
   problem(): number;
   reserve(bytes: number): number;
-  begin(curved: number): number;
+  begin(curved: number, blank: number): number;
   trace(angle: number): number;
   stations(): number;
   resample(...numbers: number[]): number;
@@ -29,7 +29,7 @@ export interface Merged {
 export class MergeError extends Error {}
 
 // In the order of the C++ enumeration.
-const ARRAYS = {
+export const ARRAYS = {
   uint8: Uint8Array,
   int16: Int16Array,
   uint16: Uint16Array,
@@ -37,6 +37,7 @@ const ARRAYS = {
   rgb8: Uint8Array,
   uint32: Uint32Array,
 };
+export const BLANK_BYTE = 0xa5;
 const NO_SUCH_CALL = 52; // WASI's ENOSYS. The module makes system calls only to report that it is aborting.
 
 /** A merge is named by a number, from `begin` until `end`. */
@@ -45,22 +46,29 @@ export class Merger {
     wasm._initialize();
   }
 
-  static async load(): Promise<Merger> {
+  static async load(compiled: WebAssembly.Module): Promise<Merger> {
     const system = new Proxy({}, { get: () => () => NO_SUCH_CALL });
-    const { instance } = await WebAssembly.instantiateStreaming(fetch("merge.wasm"), {
+    const instance = await WebAssembly.instantiate(compiled, {
       wasi_snapshot_preview1: system,
     });
     return new Merger(instance.exports as unknown as Exports);
   }
 
-  begin(cut: Uint8Array, curved: boolean): number {
+  /** A merge must be `watched` for `unfinished` to be called on it. */
+  begin(cut: Uint8Array, curved: boolean, watched: boolean): number {
     this.write(cut);
-    return this.check(this.wasm.begin(Number(curved)));
+    return this.check(this.wasm.begin(Number(curved), watched ? BLANK_BYTE : 0));
   }
 
   add(merge: number, tiles: Uint8Array): void {
     this.write(tiles);
     this.check(this.wasm.add(merge));
+  }
+
+  /** The pixels so far, until the next call. Each byte of those that have not come is BLANK_BYTE. */
+  unfinished(merge: number, type: VoxelType): Pixels {
+    const count = this.wasm.pixelBytes(merge) / ARRAYS[type].BYTES_PER_ELEMENT;
+    return new ARRAYS[type](this.wasm.memory.buffer, this.wasm.pixels(merge) >>> 0, count);
   }
 
   /** Fails unless the tiles held every sample of the slice. */

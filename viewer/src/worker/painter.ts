@@ -2,9 +2,10 @@
 
 import type { Scan } from "../api";
 import { crc32 } from "../crc32";
-import type { Greys, Order, Picture, Quality } from "../messages";
+import { PREVIEW, type Greys, type Order, type Patch, type Picture, type Quality } from "../messages";
+import { patchOf } from "./patch";
 import { Shader, tint } from "./shade";
-import type { Slice } from "./stream";
+import type { Slice, Unfinished } from "./stream";
 
 export interface Shown {
   order: Order;
@@ -14,10 +15,15 @@ export interface Shown {
 
 interface Easel {
   shown: Shown | null;
+  passed: Shown[]; // Slices that were scrolled past before the page could draw them. They go before `shown`.
   due: boolean; // The page has not had `shown` in the present greys.
+  paintedId: number; // The order of the last picture.
   undrawn: boolean; // The page has not drawn the last picture.
   spare: ArrayBuffer | null; // A picture that the page is done with. A fresh one costs as much as shading it.
 }
+
+// Steps and frames are not in time with each other, so even at the screen's rate some frames have several steps.
+const MAX_PASSED = 4;
 
 export class Painter {
   checksums = false;
@@ -47,8 +53,30 @@ export class Painter {
     const easel = this.easel(next.order.pane);
     const lead = easel.shown ? next.order.id - easel.shown.order.id || easel.shown.quality - next.quality : 1;
     if (lead <= 0) return;
+    const { shown, passed } = easel;
+    if (!next.order.scrolled || !next.order.stack) passed.length = 0;
+    else if (
+      shown &&
+      easel.due &&
+      shown.order.id > easel.paintedId &&
+      shown.order !== next.order &&
+      passed.push(shown) > MAX_PASSED
+    )
+      passed.shift();
     [easel.shown, easel.due] = [next, true];
     this.paint(easel);
+  }
+
+  /** Lays what has come of a finer slice over the order's coarse preview. Returns whether it could. */
+  sharpen(order: Order, quality: Quality, unfinished: Unfinished): boolean {
+    const [easel, { scan, greys }] = [this.easel(order.pane), this];
+    if (easel.shown?.order !== order || easel.undrawn || !scan || !greys) return false;
+    if (easel.shown.quality <= PREVIEW || unfinished.version !== easel.shown.slice.version) return false;
+    this.shader.configure(scan, greys);
+    const patch = patchOf(unfinished, quality, (part, out) => this.shader.shade(scan, part, out));
+    easel.due = patch !== null;
+    this.paint(easel, patch);
+    return true;
   }
 
   setGreys(greys: Greys): void {
@@ -66,15 +94,23 @@ export class Painter {
   }
 
   private easel(pane: number): Easel {
-    const easel = this.easels.get(pane) ?? { shown: null, due: false, undrawn: false, spare: null };
+    const easel = this.easels.get(pane) ?? {
+      shown: null,
+      passed: [],
+      paintedId: 0,
+      due: false,
+      undrawn: false,
+      spare: null,
+    };
     this.easels.set(pane, easel);
     return easel;
   }
 
-  private paint(easel: Easel): void {
+  private paint(easel: Easel, patch: Patch | null = null): void {
     const { scan, greys } = this;
     if (!easel.due || easel.undrawn || !easel.shown || !scan || !greys) return;
-    const { order, quality, slice } = easel.shown;
+    const passed = easel.passed.shift();
+    const { order, quality, slice } = passed ?? easel.shown;
     const { version, level, coarse } = slice;
     const bytes = 4 * slice.width * slice.height;
     const rgba = easel.spare?.byteLength === bytes ? easel.spare : new ArrayBuffer(bytes);
@@ -82,7 +118,7 @@ export class Painter {
     this.shader.shade(scan, slice, new Uint32Array(rgba));
     const labels = slice.labels && this.labels;
     if (labels && slice.labels) tint(labels, slice.labels, greys.opacity, new Uint32Array(rgba));
-    [easel.due, easel.undrawn, easel.spare] = [false, true, null];
+    [easel.due, easel.undrawn, easel.spare, easel.paintedId] = [passed !== undefined, true, null, order.id];
     const crc = this.checksums ? crc32(new Uint8Array(slice.pixels.buffer)) : null;
     this.deliver({
       id: order.id,
@@ -97,6 +133,7 @@ export class Painter {
           : null,
       greys,
       rgba,
+      patch,
       crc32: crc,
     });
   }

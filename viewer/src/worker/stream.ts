@@ -1,9 +1,11 @@
-// The WebSocket to the gateway, which merges each slice's tiles as they come. It reconnects by itself, and
-// carries the version floor across.
+// Asks a gateway for slices, and merges their tiles as they come. It carries the version floor from one
+// connection to the next.
 
-import type { AnyRequest, Failure, Scan, VoxelType } from "../api";
-import { MAX_SILENCE_MS, SILENT, SILENT_AFTER_MS, type Removal } from "../messages";
+import { forReaders, type AnyRequest, type Failure, type Scan, type VoxelType } from "../api";
+import type { Removal } from "../messages";
+import type { Vec } from "../vector";
 import { Bandwidth } from "./bandwidth";
+import { Connection } from "./connection";
 import { MergeError, type Merged, type Merger } from "./merger";
 
 export interface SliceHeader {
@@ -14,6 +16,7 @@ export interface SliceHeader {
   level: number;
   coarse: boolean;
   curved?: boolean;
+  busy?: boolean; // The cluster is past its capacity.
   width: number;
   height: number;
   voxel_type: VoxelType;
@@ -23,8 +26,17 @@ export interface SliceHeader {
 
 export type Slice = SliceHeader & Merged & { labels?: Slice };
 
+export type Unfinished = Omit<Slice, "inside">;
+
+export interface RequestOptions {
+  urgency?: "foreground" | "background" | "bulk"; // As in docs/http-api.md.
+  minVersion?: number;
+  focus?: Vec; // The tiles nearest to this voxel come first, and `unfinished` can show them.
+}
+
 export interface StreamEvents {
-  ready(): void;
+  ready(answering: boolean): void; // With `answering`, the requests made before it will be answered.
+  outdated(): void; // The gateway's tiles need another release of this page.
   lost(reason: Failure): void; // Requests in flight will get no answer.
   silence(reason: Failure | null): void;
   scan(scan: Scan): void; // Comes before the first slice of each version.
@@ -34,161 +46,183 @@ export interface StreamEvents {
   failure(failure: Failure): void;
 }
 
-type Notice =
-  { type: "ready" } | { type: "pong" } | { type: "scan"; scan: Scan } | ({ type: "error" } & Failure);
+type Notice = { type: "pong" } | { type: "scan"; scan: Scan } | ({ type: "error" } & Failure);
 type PartHeader = (SliceHeader | { id: number; pane: number }) & { last: boolean };
 
-const LOST: Failure = { error: "unavailable", message: "the gateway cannot be reached" };
+interface Asked extends RequestOptions {
+  atMs: number;
+  scan: string;
+  seen: number; // The newest version that was known to exist by then.
+}
+
 const TILE_FORMAT = 2;
-const MAX_UNSENT_BYTES = 1 << 20;
-const WATCH_MS = 250;
-const PING_MS = 1000;
-// A browser shows nothing of a message until it is whole. Small parts measure a slow link, keep it from
-// being taken for a dead one, and let a cancel bite soon.
-const PART_BYTES = 1 << 16;
+const TICK_MS = 100;
 const MIN_TIMED_BYTES = 1 << 11; // The wait for a smaller message says nothing of the link.
-const CREDIT = 16;
-const CREDIT_BATCH = 4;
+const SMALL_SLICE_BYTES = 1 << 17;
+const CREDIT = 48;
+const CREDIT_BATCH = 16;
 
 export class Stream {
   bandwidth = new Bandwidth();
   ready = false;
-  private socket: WebSocket | null = null;
+  private readonly connection: Connection;
   private merger: Merger | null = null;
-  private retryMs = 250;
+  /** Requests that follow the first hello without waiting for its answer, which saves a round trip. */
+  private early: object[] | null = [];
+  private greeted = 0; // How many of those were made in time for that.
+  /** What has come while the module was still loading. */
+  private unread: (string | ArrayBuffer)[] = [];
   private nextId = 1;
   private creditOwed = 0;
-  private pingedMs = -Infinity;
-  private awaitedSince: number | null = null; // The first ping since anything was heard.
-  private silent = false;
+  private receivedBytes = 0;
+  private allowedBytes = 0;
   private idleSinceMs = 0;
-  /** The requests that have not ended, by id. `seen` is the newest version that was known to exist by then. */
-  private readonly asked = new Map<number, { atMs: number; scan: string; seen: number }>();
+  private readonly asked = new Map<number, Asked>(); // The requests that have not ended, by id.
   private readonly arriving = new Map<number, { header: SliceHeader; merge: number; left: number }>();
 
   /** It connects while the module loads, and is ready when both are. */
   constructor(
-    private readonly token: string,
+    token: string,
     private readonly floors: Map<string, number>,
     private readonly loading: Promise<Merger>,
     private readonly events: StreamEvents,
   ) {
-    this.connect();
-    setInterval(this.watch.bind(this), WATCH_MS);
+    const url = new URL("v1/stream", location.href);
+    url.protocol = url.protocol.replace("http", "ws");
+    this.connection = new Connection(() => new WebSocket(url), {
+      greeting: () => {
+        this.greeted = this.early?.length ?? 0;
+        return [
+          { type: "hello", token, tiles: TILE_FORMAT },
+          { type: "credit", slices: CREDIT },
+          ...(this.early ?? []),
+        ];
+      },
+      ready: (format = TILE_FORMAT) => {
+        if (format === TILE_FORMAT) void this.onReady();
+        else events.outdated();
+      },
+      message: this.onMessage.bind(this),
+      lost: this.onLost.bind(this),
+      silence: (reason) => events.silence(reason),
+    });
+    setInterval(() => this.connection.tick(this.asked.size > 0), TICK_MS);
   }
 
-  /** Asks for a slice, in place of any that still waits for the gateway's pane. Returns its id. */
+  get roundTripMs(): number {
+    return this.connection.roundTripMs;
+  }
+
+  /** Asks for a slice. Unless it is bulk, it replaces any that still waits for the gateway's pane. Returns its id. */
   request(
     pane: number,
     scan: string,
     request: AnyRequest,
-    { background = false, minVersion = 0 } = {},
+    { urgency = "foreground", minVersion = 0, focus }: RequestOptions,
   ): number {
     const id = this.nextId++;
+    if (!this.ready && !this.early) return id;
     const seen = this.floors.get(scan) ?? 0;
-    if (this.ready) this.asked.set(id, { atMs: performance.now(), scan, seen });
-    const min_version = Math.max(seen, minVersion);
-    this.send({ type: "slice", id, pane, scan, min_version, tiles: TILE_FORMAT, background, ...request });
+    this.asked.set(id, { atMs: performance.now(), scan, seen, urgency, focus });
+    const message = {
+      type: "slice",
+      id,
+      pane,
+      scan,
+      min_version: Math.max(seen, minVersion),
+      tiles: TILE_FORMAT,
+      part_bytes: this.bandwidth.partBytes,
+      background: urgency !== "foreground",
+      ...(urgency === "bulk" && { bulk: true }),
+      focus,
+      ...request,
+    };
+    this.openWindow();
+    if (this.early) this.early.push(message);
+    else this.connection.send(message);
     return id;
   }
 
   /** The slice may come all the same. */
   cancel(id: number): void {
-    this.send({ type: "cancel", id });
+    this.connection.send({ type: "cancel", id });
   }
 
-  private connect(): void {
-    const url = new URL("v1/stream", location.href);
-    url.protocol = url.protocol.replace("http", "ws");
-    const socket = (this.socket = new WebSocket(url));
-    let reason = LOST;
-    this.awaitedSince = performance.now();
-    socket.binaryType = "arraybuffer";
-    socket.onopen = () => {
-      socket.send(JSON.stringify({ type: "hello", token: this.token, part_bytes: PART_BYTES }));
-    };
-    socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
-      this.awaitedSince = null;
-      if (typeof data === "string") reason = this.onNotice(JSON.parse(data) as Notice) ?? reason;
-      else if (this.merger) this.onPart(this.merger, data);
-    };
-    socket.onclose = () => this.hangUp(reason);
+  /** Moves a request to the foreground. */
+  hurry(id: number): void {
+    this.connection.send({ type: "hurry", id });
   }
 
-  private hangUp(reason: Failure): void {
-    if (this.socket) this.socket.onclose = this.socket.onmessage = null;
-    this.socket?.close();
-    this.socket = this.awaitedSince = null;
-    this.ready = this.silent = false;
-    for (const id of this.asked.keys()) this.drop(id);
-    this.bandwidth = new Bandwidth();
-    if (reason.error !== "denied") {
-      setTimeout(this.connect.bind(this), this.retryMs);
-      this.retryMs = Math.min(this.retryMs * 2, 4000);
-    }
-    this.events.lost(reason);
+  /** As Merger.unfinished, for a request with a focus. */
+  unfinished(id: number): Unfinished | undefined {
+    const arriving = this.arriving.get(id);
+    if (!arriving || !this.merger) return undefined;
+    return { ...arriving.header, pixels: this.merger.unfinished(arriving.merge, arriving.header.voxel_type) };
   }
 
-  /** Pings the gateway, and connects again if that has long been silent. */
-  private watch(): void {
-    const now = performance.now();
-    const silentMs = now - (this.awaitedSince ?? now);
-    if (silentMs > MAX_SILENCE_MS || (this.socket?.bufferedAmount ?? 0) > MAX_UNSENT_BYTES) {
-      this.hangUp(LOST);
-      return;
-    }
-    if (this.silent !== silentMs > SILENT_AFTER_MS) {
-      this.silent = !this.silent;
-      this.events.silence(this.silent ? SILENT : null);
-    }
-    if (this.ready && now - this.pingedMs > PING_MS) {
-      this.pingedMs = now;
-      this.awaitedSince ??= now;
-      this.send({ type: "ping" });
-    }
-  }
-
-  private send(message: object): void {
-    // A socket is closing for a while before it says so, and the browser logs an error for each send then.
-    if (this.ready && this.socket?.readyState === WebSocket.OPEN) this.socket.send(JSON.stringify(message));
-  }
-
-  /** Returns the reason, if the gateway is about to hang up. */
-  private onNotice(notice: Notice): Failure | null {
-    if (notice.type === "ready") {
-      void this.onReady();
-    } else if (notice.type === "pong") {
-      this.bandwidth.echoed(performance.now() - this.pingedMs);
-    } else if (notice.type === "scan") {
-      this.floors.set(notice.scan.name, notice.scan.version);
-      this.events.scan(notice.scan);
-    } else {
-      if (notice.id === undefined) return notice;
-      const asked = this.asked.get(notice.id);
-      if (asked && notice.error === "not_found")
-        this.events.removed({ scan: asked.scan, version: asked.seen, reason: notice });
-      this.drop(notice.id);
-      this.events.failure(notice);
-    }
-    return null;
+  /** Lets the gateway send more of what is not urgent, as what it has sent arrives. */
+  private openWindow(): void {
+    const window = this.bandwidth.windowBytes(this.roundTripMs);
+    if (this.allowedBytes - this.receivedBytes > (window * 15) / 16) return;
+    if ([...this.asked.values()].every(({ urgency }) => urgency === "foreground")) return;
+    this.allowedBytes = this.receivedBytes + window;
+    this.connection.send({ type: "credit", until_bytes: this.allowedBytes });
   }
 
   private async onReady(): Promise<void> {
-    const { socket } = this;
+    const { unread } = this;
+    const answering = this.greeted > 0 && this.greeted === this.early?.length;
+    const nextId = this.nextId;
+    if (!answering) this.asked.clear();
+    this.early = null;
     this.merger = await this.loading;
-    if (socket !== this.socket) return;
-    [this.ready, this.retryMs, this.creditOwed, this.pingedMs] = [true, 250, 0, -Infinity];
-    this.send({ type: "credit", slices: CREDIT });
-    this.watch();
-    this.events.ready();
+    if (unread !== this.unread) return; // The connection has been lost meanwhile.
+    this.ready = true;
+    this.events.ready(answering && nextId === this.nextId);
+    for (const data of unread.splice(0)) this.onMessage(data);
+  }
+
+  private onLost(reason: Failure): void {
+    for (const id of this.asked.keys()) this.drop(id);
+    [this.ready, this.early, this.unread, this.bandwidth] = [false, null, [], new Bandwidth()];
+    this.creditOwed = this.receivedBytes = this.allowedBytes = 0;
+    this.events.lost(reason);
+  }
+
+  private onMessage(data: string | ArrayBuffer): void {
+    const notice = typeof data === "string" ? (JSON.parse(data) as Notice) : null;
+    if (notice?.type === "pong") {
+      this.connection.ponged();
+    } else if (notice?.type === "error" && notice.id === undefined) {
+      this.connection.hangUp(forReaders(notice));
+    } else if (!this.ready || !this.merger) {
+      this.unread.push(data);
+    } else if (notice?.type === "scan") {
+      this.floors.set(notice.scan.name, notice.scan.version);
+      this.events.scan(notice.scan);
+    } else if (notice) {
+      this.onFailure(notice);
+    } else {
+      this.onPart(this.merger, data as ArrayBuffer);
+    }
+  }
+
+  private onFailure(failure: Failure): void {
+    const asked = this.asked.get(failure.id ?? 0);
+    if (asked && failure.error === "not_found")
+      this.events.removed({ scan: asked.scan, version: asked.seen, reason: failure });
+    this.drop(failure.id ?? 0);
+    this.events.failure(forReaders(failure));
   }
 
   private onPart(merger: Merger, message: ArrayBuffer): void {
     const end = 4 + new DataView(message).getUint32(0, true);
     const part = JSON.parse(new TextDecoder().decode(new Uint8Array(message, 4, end - 4))) as PartHeader;
     this.time(part, message.byteLength);
+    this.receivedBytes += message.byteLength;
+    this.openWindow();
     if (part.last && ++this.creditOwed === CREDIT_BATCH) {
-      this.send({ type: "credit", slices: CREDIT_BATCH });
+      this.connection.send({ type: "credit", slices: CREDIT_BATCH });
       this.creditOwed = 0;
     }
     try {
@@ -198,24 +232,35 @@ export class Stream {
       this.drop(part.id);
       this.events.failure({ error: "damaged", message: error.message, id: part.id, pane: part.pane });
     }
-    if (message.byteLength >= MIN_TIMED_BYTES) this.idleSinceMs = performance.now();
+    if (Math.max(message.byteLength, "tile_bytes" in part ? part.tile_bytes : 0) >= MIN_TIMED_BYTES)
+      this.idleSinceMs = performance.now();
   }
 
   /**
    * The gateway starts to send a slice only when it has all of it, so the wait for a later part is the link's.
    * The wait for the first is partly the cluster's, and counts only in a small slice, which has little else.
+   * Bulk work may wait for the cluster for any time.
    */
   private time(part: PartHeader, bytes: number): void {
-    const opensLarge = this.arriving.size === 0 && "tile_bytes" in part && part.tile_bytes > 2 * PART_BYTES;
-    if (bytes < MIN_TIMED_BYTES || opensLarge) return;
-    const dueMs = (this.asked.get(part.id)?.atMs ?? 0) + this.bandwidth.roundTripMs;
+    const asked = this.asked.get(part.id);
+    const opens = this.arriving.size === 0 && "tile_bytes" in part;
+    if (
+      bytes < MIN_TIMED_BYTES ||
+      (opens && (part.tile_bytes > SMALL_SLICE_BYTES || asked?.urgency === "bulk"))
+    )
+      return;
+    const dueMs = (asked?.atMs ?? 0) + this.roundTripMs;
     this.bandwidth.received(bytes, Math.max(0, performance.now() - Math.max(this.idleSinceMs, dueMs)));
   }
 
   private mergePart(merger: Merger, part: PartHeader, payload: Uint8Array): void {
     let tiles = payload;
     if ("cut_bytes" in part) {
-      const merge = merger.begin(payload.subarray(0, part.cut_bytes), part.curved ?? false);
+      const merge = merger.begin(
+        payload.subarray(0, part.cut_bytes),
+        part.curved ?? false,
+        !!this.asked.get(part.id)?.focus,
+      );
       this.arriving.set(part.id, { header: part, merge, left: part.tile_bytes });
       tiles = payload.subarray(part.cut_bytes);
     }

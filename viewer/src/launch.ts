@@ -1,0 +1,19 @@
+// Starts a worker, and fetches the WebAssembly module for it at the same time.
+
+export interface Launch {
+  worker: Worker;
+  module: Promise<WebAssembly.Module | null>; // Null if it cannot be had.
+}
+
+/** Shared by start.ts and the page's main script. `ahead` is null once the main script has looked for it. */
+export const shared = globalThis as { ahead?: Launch | null };
+
+export const fetchModule = (): Promise<WebAssembly.Module> =>
+  WebAssembly.compileStreaming(fetch("merge.wasm", { cache: "no-store" }));
+
+export function launch(): Launch {
+  return {
+    worker: new Worker("worker.js"),
+    module: fetchModule().catch(() => null),
+  };
+}

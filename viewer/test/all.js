@@ -1,0 +1,5 @@
+import "./connection.test.js";
+import "./patch.test.js";
+import "./rulers.test.js";
+import "./scheduler.test.js";
+import "./stack.test.js";
