@@ -14,7 +14,8 @@ constexpr Duration kCallPatience = Cluster::kPatience - 150ms;
 constexpr std::size_t kMaxOpened = 4096;
 constexpr std::size_t kMaxOpeningAhead = 8;
 constexpr Duration kJudgePatience = 50ms;
-constexpr Duration kConfirmPatience = 100ms;
+// A pixel that is not confirmed is cut again. After a shorter wait, that work kept a busy gateway busy.
+constexpr Duration kConfirmPatience = 600ms;
 constexpr const char* kRosterMethod = "cluster.roster";
 
 bool judges_token(const Result<wire::Message>& reply) { return reply || reply.error().code == Code::denied; }
