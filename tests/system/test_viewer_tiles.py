@@ -143,6 +143,9 @@ def test_a_slow_link_gets_labelled_coarse_previews_and_then_the_exact_slice(clus
     volume = numpy_model.noise("uint16", 3, (700, 700, 40))
     ingest_array(cluster, "heavy", volume)
     line.worker_prelude = SLOW_CLOCK
+    line.fail = lambda request: (
+        request.get("bulk") and request["origin"][2] != 20
+    )  # No other slice is loaded.
     browser.record_frames(line)
     browser.show(line, "heavy", only="axial")
     browser.execute_script(

@@ -277,6 +277,7 @@ export class Viewer {
   }
 
   private onLost(reason: Failure): void {
+    if (reason.error === "superseded") return; // `onReady` follows at once.
     this.lost = reason;
     for (const pane of this.panes) pane.fail(reason);
     if (reason.error === "denied") this.events.denied(reason);

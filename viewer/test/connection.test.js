@@ -42,7 +42,7 @@ test("a dead socket is replaced within 2.5 s, even if the first try meets a froz
   const { run, sockets, events, live } = connect("working", "frozen");
   sockets[0].dead = true;
   run(2500);
-  assert.deepEqual([events, live()], [["ready", "unavailable", "ready"], [sockets[2]]]);
+  assert.deepEqual([events, live()], [["ready", "superseded", "ready"], [sockets[2]]]);
 });
 
 test("a socket that speaks again before another is ready is kept", () => {

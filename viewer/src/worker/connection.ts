@@ -15,6 +15,7 @@ export interface ConnectionEvents {
 type Greeting = { type: "ready"; tiles?: number } | ({ type: "error" } & Failure);
 
 const LOST: Failure = { error: "unavailable", message: "the gateway cannot be reached" };
+const REPLACED: Failure = { error: "superseded", message: "another connection is ready" };
 const MAX_UNSENT_BYTES = 1 << 20;
 const PING_WHEN_WAITING_MS = 250;
 const PING_WHEN_IDLE_MS = 2000;
@@ -137,7 +138,7 @@ export class Connection {
     // If one socket after another falls silent, the link may be too slow for some message, which needs more time.
     const again = this.socket !== null && now - this.readyMs < 10 * this.patienceMs;
     this.patienceMs = again ? 2 * this.patienceMs : PATIENCE_MS;
-    if (this.socket) this.hangUp(SILENT);
+    if (this.socket) this.hangUp(REPLACED);
     [this.socket, this.attempt, this.failures, this.pingedMs] = [socket, null, 0, null];
     [this.readyMs, this.quietSinceMs, this.roundTripMs] = [now, now, roundTripMs];
     socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
