@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A crowd on one plane, on many local nodes that each have a capped link.
 
-    unshare --net benchmarks/crowd.py build/bin/microtome DIR --nodes 64 --viewers 160 --mbit 300
+    unshare --net benchmarks/crowd.py build/bin/microtome DIR --step 0.2
 
 It needs root, ip and tc, and a network namespace of its own. The cap keeps a hot node from borrowing what its
 neighbours leave idle. Outside the crowd all scans are equally popular, so only the crowd is uneven. With
@@ -13,9 +13,11 @@ import json
 import shutil
 import subprocess
 from pathlib import Path
+from typing import Any
 
 SCAN_GB = 0.1764  # Of the scenario `small`.
 ONSET_MS = 5000
+LATE_MS = 200
 
 
 def run(*command: object, text: str | None = None) -> str:
@@ -23,7 +25,7 @@ def run(*command: object, text: str | None = None) -> str:
     return subprocess.run(words, input=text, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def read_lines(path: Path) -> list[dict]:
+def read_lines(path: Path) -> list[dict[str, Any]]:
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 
@@ -41,7 +43,7 @@ def cap_links(ports: list[int], mbit: float) -> None:
 def write_scenario(args: argparse.Namespace, folder: Path) -> float:
     """Returns the time at which the crowd gathers."""
 
-    def generate(*options: object) -> list[dict]:
+    def generate(*options: object) -> list[dict[str, Any]]:
         common = [
             "--seed",
             args.seed,
@@ -64,7 +66,7 @@ def write_scenario(args: argparse.Namespace, folder: Path) -> float:
     crowded = generate("--variant", "crowd", "--step", args.step)
     start_ms = float(json.loads((folder / "scenario.json").read_text())["events"][0]["t_ms"])
 
-    def follows(request: dict) -> bool:
+    def follows(request: dict[str, Any]) -> bool:
         return bool(args.crowd and request["viewer"] % 4 != 3 and request["t_ms"] >= start_ms)
 
     trace = [request for request in usual if not follows(request)] + list(filter(follows, crowded))
@@ -89,10 +91,9 @@ def report(scenario: Path, result: Path, start_ms: float) -> None:
     for group, values in waits.items():
         values.sort()
         if values:
-            print(
-                f"{group}: p50 {values[len(values) // 2]:.0f}, p99 {values[len(values) * 99 // 100]:.0f};",
-                end=" ",
-            )
+            p50, p99 = values[len(values) // 2], values[len(values) * 99 // 100]
+            late = sum(wait > LATE_MS for wait in values) / len(values)
+            print(f"{group}: p50 {p50:.0f} ms, p99 {p99:.0f} ms, {late:.1%} late or dropped")
     summary = json.loads((result / "summary.json").read_text())
     keys = (
         "wrong_slices",
@@ -109,12 +110,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("program", type=Path)
     parser.add_argument("folder", type=Path, help="It must not exist, and is removed afterwards")
-    parser.add_argument("--nodes", type=int, default=64)
-    parser.add_argument("--viewers", type=int, default=160)
-    parser.add_argument("--scans", type=int, default=24, choices=range(3, 97, 3))
-    parser.add_argument("--mbit", type=float, default=300, help="Each node's link; 0 is unlimited")
+    parser.add_argument("--nodes", type=int, default=48)
+    parser.add_argument("--viewers", type=int, default=60)
+    parser.add_argument("--scans", type=int, default=9, choices=range(3, 97, 3))
+    parser.add_argument("--mbit", type=float, default=100, help="Each node's link; 0 is unlimited")
     parser.add_argument("--step", type=float, default=1, help="The crowd's voxels a pixel")
-    parser.add_argument("--seconds", type=float, default=18)
+    parser.add_argument("--seconds", type=float, default=16)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--crowd", action=argparse.BooleanOptionalAction, default=True)
     args = parser.parse_args()

@@ -73,6 +73,7 @@ int main(int argc, char** argv) {
   app.add_option("--seconds", seconds);
   app.add_option("--crowd-seconds", crowd_seconds);
   app.add_option("--threads", options.threads);
+  app.add_option("--width", options.width, "Of a slice");
   app.add_option("--link", options.node_bytes_per_s, "A node's, in bytes a second");
   app.add_option("--disk", options.disk_bytes_per_s, "In bytes a second");
   app.add_option("--coarseness", options.coarseness);

@@ -106,7 +106,9 @@ void Gather::write_ask(const Run& run, AskId id, Ask& ask, std::span<const Exten
     for (const std::uint32_t index : ask.tokens)
       spreading.lenders.push_back(lenders(run.tokens[index], run.extents[index]));
   } else if (ask.mode == Mode::may_decline && !run.deal) {
-    spreading.threshold = ask.decline_from = spread_.decline_from(*run.job, *ask.peer, extents.size());
+    const Duration waited = now_ - asks_.begin()->second->sent_at;
+    spreading.threshold = ask.decline_from =
+        spread_.decline_from(*run.job, *ask.peer, extents.size(), waited);
   }
   wire::Ask::append(port_.outbox(ask.peer->id), number_of(id), ask.mode, run.job->order, extents, 0,
                     spreading);

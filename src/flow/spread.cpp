@@ -95,12 +95,13 @@ std::size_t Spread::teams_for(std::size_t extents) const {
   return std::min(std::bit_ceil(divide_up(members_.size(), largest)), std::bit_floor(members_.size()));
 }
 
-std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size_t extents) const {
+std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size_t extents,
+                                   Duration waited) const {
   if (!may_spread(job)) return 0;
   // A deal helps only a holder that has far more of the crowd's work than the deal would give it.
   const std::size_t teams = teams_for(job.stats.extents);
   if (2 * extents * teams < 3 * divide_up(job.stats.extents * teams, members_.size())) return 0;
-  const bool strained = holder.weight < 1 || peers_.usual_wait() > kSlowAsk;
+  const bool strained = holder.weight < 1 || std::max(waited, peers_.usual_wait()) > kSlowAsk;
   const double bearable = strained ? 0 : kBearableBytesPerS / static_cast<double>(extents * job.answer_cost);
   return static_cast<std::uint32_t>(
       std::max({bearable, kLeastCrowd, kHysteresis * static_cast<double>(teams) * break_even(job)}));

@@ -48,7 +48,9 @@ class Spread {
   void set_members(std::span<const NodeId> nodes);
 
   // The popularity from which a holder is to decline an ask for so many of the job's extents. 0 is never.
-  [[nodiscard]] std::uint32_t decline_from(const Job& job, const Peer& holder, std::size_t extents) const;
+  // The client's oldest open ask has `waited` so long.
+  [[nodiscard]] std::uint32_t decline_from(const Job& job, const Peer& holder, std::size_t extents,
+                                           Duration waited) const;
   // The popularity from which a copy on a caching node pays for its transfer.
   [[nodiscard]] static std::uint32_t borrow_from(const Job& job);
 

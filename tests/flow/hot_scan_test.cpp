@@ -54,6 +54,21 @@ TEST(HotScan, OnOnePlaneOfAHalfBusyClusterKeepsP99UnderASecond) {
   EXPECT_LT(site.wait_ms(0.99, true, 650ms, 750ms), 100);
 }
 
+// Fast links would bear this crowd, so only its waits can show that it must be spread.
+TEST(HotScan, ASmallCrowdOnSlowLinksIsSpreadFromItsSecondSlice) {
+  SiteOptions options = small_site(8, 1900ms);
+  options.width = 640;
+  options.coarseness = 2;
+  options.node_bytes_per_s = 20e6;
+  options.ct_step = 0.5;
+  SimSite site(options);
+  site.run_until(kGathers + 140ms);
+  EXPECT_GT(site.totals.dealt, 3000);
+  site.run_until(4s);
+  expect_no_errors(site);
+  EXPECT_LT(site.wait_ms(0.99, true, 1400ms, 1900ms), 100);
+}
+
 TEST(HotScan, LosingAHolderOrACachingNodeCostsOnlyAMoment) {
   for (std::uint64_t seed = 0; seed < 4; ++seed) {
     SCOPED_TRACE(seed);

@@ -435,6 +435,9 @@ class SimSite::SliceJob : public ops::VersionJob {
   std::vector<ExtentId> split() override {
     std::vector<ExtentId> extents = extents_of(version(), plane_, site_.coarseness_of(*version()));
     answer_cost = memory_bytes * 15 / 16 / std::max(extents.size(), 1UZ);  // The rest is outside the scan.
+    // In a deep zoom a node sends the extent, and not its larger tile.
+    answer_cost =
+        std::min(answer_cost, site_.weight_of(*version()) * geometry::extent_bytes(VoxelType::uint16));
     const auto pixels = static_cast<std::uint32_t>(answer_cost / 2);
     const double cost = order.scan == site_.crowd_scan_ ? site_.options_.crowd_cut_cost : 1;
     const Tile tile{pixels, static_cast<std::uint32_t>(pixels * kCutNsPerPixel * cost)};
@@ -508,7 +511,8 @@ void SimSite::make_trace() {
   }
   const bench::Phantom shared = options_.crowd_on_ct ? bench::Phantom{"ct", {512, 512, 600}} : huge.front();
   crowd_scan_ = shared.name;
-  bench::Audience audience{options_.viewers, to_ms(options_.length), {2560, 2048, 1}};
+  bench::Audience audience{
+      options_.viewers, to_ms(options_.length), {options_.width, options_.width * 4 / 5, 1}};
   trace_ = bench::make_trace(audience, huge, options_.seed);
 
   const bench::Crowd crowd{to_ms(options_.crowd_from), to_ms(options_.crowd_until), true};

@@ -24,6 +24,7 @@ struct SiteOptions {
   double disk_bytes_per_s = 150e6;  // Each of a node's eight.
   Duration handshake = 3ms;         // At each end.
   bool viewers_connected = true;    // Nodes never start with connections to one another.
+  std::uint32_t width = 2560;       // Of a slice, whose height is four fifths of that.
   bool spreads = true;
   // One extent of a huge scan stands for the square of this many, at their cost, which makes a run quicker.
   std::uint32_t coarseness = 1;
