@@ -31,3 +31,5 @@ At 46% and over 5 s, eight seeds gave 2.2 to 2.3 s with the link as the limit, a
 
 **The backlog.** Two things kept a backlog going after its cause had ended, and both are fixed: [the order of slices](47-newest-slice-first.md) and [moves](47-moves-feed-the-overload.md).
 A caller that asks for more than the cluster can give, and supersedes nothing, still waits longer and longer until it has 1,024 slices unfinished. That is by design: each of those slices was asked for.
+
+**Later.** [Caching nodes](../hot-scans.md) mended the crowd in simulation. The expected failure became `HotScan.OnOnePlaneOfAHalfBusyClusterKeepsP99UnderASecond`.
