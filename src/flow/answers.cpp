@@ -43,11 +43,9 @@ Result<> Gather::on_frame(NodeId node, wire::Kind kind, ByteView body, Time now)
 }
 
 Result<> Gather::on_answers(Peer& peer, ByteView body, Time now) {
-  ByteReader in(body);
-  const auto head = in.get<wire::Answers>();
+  const wire::Answers head = MT_TRY(wire::Answers::parse(body));
   const AskId id = id_of(head.ask);
   const auto found = asks_.find(id);
-  if (head.head_bytes < sizeof head || head.head_bytes > body.size()) return malformed();
   if (found == asks_.end() || found->second->peer != &peer || found->second->turned_away) return malformed();
   Ask& ask = *found->second;
   Run* run = running(ask.job);
@@ -93,7 +91,10 @@ Result<> Gather::on_answers(Peer& peer, ByteView body, Time now) {
   peers_.on_answers(peer, static_cast<float>(head.busy_percent) / 100, part_of_wait(head.read_us), queued);
   if (head.last == 0) return {};
   if (run != nullptr) run->queued.push_back(queued);
-  if (timed && ask.open == 0) peers_.on_ask_ended(peer, ask.sent_clock, clock_, held);
+  if (run != nullptr) on_popularity(*run, ask, head.popularity, now);
+  // A caching node is not blamed for its wait for a holder.
+  if (timed && ask.open == 0 && (!ask.dealt || head.read_us == 0))
+    peers_.on_ask_ended(peer, ask.sent_clock, clock_, held);
   close(id);
   ask_again(peer.id, 2, now);
   return {};
@@ -118,7 +119,7 @@ void Gather::settle(Run& run, std::uint32_t index, const Ask& ask, wire::Answer 
     return;
   }
   if (ask.searches) return;
-  if (answer.bytes == wire::Answer::kLate) {
+  if (answer.bytes == wire::Answer::kLate || place == kCachingPlace) {
     token.late = bit;
   } else {
     token.lacks |= bit;
@@ -135,6 +136,7 @@ void Gather::on_failure(const Peer& peer, const wire::Failure& failure) {
   const auto found = asks_.find(id);
   if (found == asks_.end() || found->second->peer != &peer) return;
   Ask& ask = *found->second;
+  if (ask.dealt) return close(id);  // Only a holder's refusal counts.
   if (failure.error.code != Code::overloaded) {
     if (Run* run = running(ask.job); run != nullptr && !ask.searches)
       peer.revision < run->job->order.needs ? pass_over(*run, ask, failure.error) : run->fail(failure.error);

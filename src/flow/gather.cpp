@@ -170,6 +170,7 @@ void Gather::begin(Run& run) {
 
 // Asks for the extents that must be asked for again, and then for new ones, `count` in all at most.
 void Gather::release(Run& run, std::size_t count) {
+  deal_if_hot(run);
   for (; count > 0 && run.unreleased() > 0; --count) {
     const bool repeated = !run.again.empty();
     const std::uint32_t index = repeated ? run.again.back() : run.released++;
@@ -205,7 +206,7 @@ void Gather::send(Run& run) {
     std::vector<ExtentId>& extents = ask->extents;
     extents.reserve(ask->tokens.size());
     for (const std::uint32_t index : ask->tokens) extents.push_back(run.extents[index]);
-    wire::Ask::append(port_.outbox(ask->peer->id), number_of(id), ask->mode, run.job->order, extents);
+    write_ask(run, id, *ask, extents);
     ask->open = extents.size();
     window_.lend(ask->open * ask->cost, now_);
     run.nodes.insert(ask->peer->id);

@@ -17,6 +17,7 @@
 #include "flow/congestion_window.h"
 #include "flow/job.h"
 #include "flow/peers.h"
+#include "flow/spread.h"
 #include "flow/token.h"
 
 namespace microtome::flow {
@@ -123,9 +124,13 @@ class Gather {
   [[nodiscard]] bool some_holder_can_give(const Token& token, Place except = kCachingPlace);
   [[nodiscard]] bool prefers_later(const Token& token, Place earlier, Place later);
   [[nodiscard]] std::optional<Source> choose_holder(const Token& token);
+  [[nodiscard]] std::array<NodeId, 2> lenders(const Token& token, ExtentId extent);
+  void deal_if_hot(Run& run);
   [[nodiscard]] bool route(Run& run, std::uint32_t index);
   void assign(Run& run, std::uint32_t index, Source source);
   [[nodiscard]] bool is_covered(const Token& token, NodeId node);
+  void write_ask(const Run& run, AskId id, Ask& ask, std::span<const ExtentId> extents);
+  void on_popularity(Run& run, const Ask& ask, std::uint32_t popularity, Time now);
   void read_ahead(const Run& run, std::span<const ExtentId> extents);
   [[nodiscard]] std::string excuses(const Token& token);
 
@@ -164,6 +169,7 @@ class Gather {
   Port& port_;
   const GatherOptions options_;
   Peers peers_;
+  Spread spread_{peers_, options_.seed};
   CongestionWindow window_;
   const std::shared_ptr<Pacer> common_pacer_ = std::make_shared<Pacer>();
   JobId next_job_ = 1;

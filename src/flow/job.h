@@ -55,7 +55,7 @@ class Job {
   virtual void catch_up() {}
   virtual bool complete() { return true; }
 
-  // Every node that `route` may name.
+  // Every node that `route` may name, in rising order.
   [[nodiscard]] virtual std::span<const NodeId> nodes() const = 0;
   // False if the job can do without an extent that `split` listed.
   [[nodiscard]] virtual bool needs(ExtentId /*extent*/) const { return true; }
@@ -70,6 +70,7 @@ class Job {
   std::shared_ptr<Pacer> pacer;  // Its viewer's. The jobs that have none share one.
   std::size_t answer_cost = 0;   // The credit that an extent takes, in bytes. `split` may still change it.
   std::size_t memory_bytes = 0;  // What the job holds while it runs.
+  std::size_t loan_cost = 0;     // The credit of a whole extent. With 0, only holders are asked.
   bool salvages = false;         // If it cannot be whole, it still wants all that can be had.
   bool traced = false;
   bool behind = false;  // Meanwhile it gets no credit.

@@ -47,24 +47,75 @@ std::optional<Source> Gather::choose_holder(const Token& token) {
   return best;
 }
 
-// Puts the extent into an ask. Returns false if no holder can be asked.
+// The holders from which a caching node is to borrow the extent, the better one first.
+std::array<NodeId, 2> Gather::lenders(const Token& token, ExtentId extent) {
+  const std::size_t count = token.holders.size();
+  const auto after = [&](Place place) { return place + 1 == count ? 0 : place + 1; };
+  Place first = Deal::lender_of(extent, token.holders);
+  if (peers_.out_of_reach() > 0 || token.lacks != 0) {
+    for (std::size_t tried = 1; tried < count && !can_give(token, first); ++tried) first = after(first);
+  }
+  return {token.holders[first], token.holders[after(first)]};
+}
+
+void Gather::deal_if_hot(Run& run) {
+  if (!run.deal && options_.shift_replicas) run.deal = spread_.deal(*run.job, run.id, now_);
+}
+
+// Puts the extent into an ask. Returns false if no node can be asked.
 bool Gather::route(Run& run, std::uint32_t index) {
-  const std::optional<Source> holder = choose_holder(run.tokens[index]);
-  if (holder) assign(run, index, *holder);
-  return holder.has_value();
+  const Token& token = run.tokens[index];
+  const ExtentId extent = run.extents[index];
+  std::optional<Source> source;
+  if (run.deal) {
+    if (const Peer* caching = token.dealt ? nullptr : run.deal->take(extent, token.holders)) {
+      source = {caching->id, token.place_of(caching->id), true};
+    } else if (const Place lender = Deal::lender_of(extent, token.holders);
+               can_give(token, lender) && !token.is_late_at(lender) &&
+               !peers_[token.holders[lender]].avoided) {
+      source = {token.holders[lender], lender};  // It must read the extent anyway.
+    }
+  }
+  if (!source) source = choose_holder(token);
+  if (source) assign(run, index, *source);
+  return source.has_value();
 }
 
 void Gather::assign(Run& run, std::uint32_t index, Source source) {
   Token& token = run.tokens[index];
+  MT_CHECK(!token.is_out_at(source.place));
   // A node may decline only what has somewhere else to go.
   const bool last_resort = !options_.shift_replicas || (token.out | token.late | token.lacks) != 0 ||
                            (peers_.out_of_reach() > 0 && !some_holder_can_give(token, source.place));
-  const Mode mode = last_resort ? Mode::must_answer : Mode::may_decline;
-  Ask*& ask = filling_[(std::uint64_t{source.node} << 8) | std::to_underlying(mode)];
-  if (ask == nullptr || ask->tokens.size() == wire::Ask::kMaxExtents)
+  const Mode mode = last_resort && !source.dealt ? Mode::must_answer : Mode::may_decline;
+  Ask*& ask = filling_[(std::uint64_t{source.node} << 8) | (source.dealt ? 0x80 : std::to_underlying(mode))];
+  if (ask == nullptr || ask->tokens.size() == wire::Ask::kMaxExtents) {
     ask = &open_ask(run, peers_[source.node], mode);
+    ask->dealt = source.dealt;
+  }
   ask->tokens.push_back(index);
   token.out |= Token::bit(source.place);
+  token.dealt |= source.dealt;
+}
+
+void Gather::write_ask(const Run& run, AskId id, Ask& ask, std::span<const ExtentId> extents) {
+  wire::Spreading spreading;
+  if (ask.dealt) {
+    spreading.threshold = Spread::borrow_from(*run.job);
+    spreading.lenders.reserve(extents.size());
+    for (const std::uint32_t index : ask.tokens)
+      spreading.lenders.push_back(lenders(run.tokens[index], run.extents[index]));
+  } else if (ask.mode == Mode::may_decline && !run.deal) {
+    spreading.threshold = ask.decline_from = spread_.decline_from(*run.job, *ask.peer, extents.size());
+  }
+  wire::Ask::append(port_.outbox(ask.peer->id), number_of(id), ask.mode, run.job->order, extents, 0,
+                    spreading);
+}
+
+// The ask has ended.
+void Gather::on_popularity(Run& run, const Ask& ask, std::uint32_t popularity, Time now) {
+  if (ask.dealt) spread_.on_cached_ask(*run.job, ask.tokens.size(), popularity, now);
+  if (ask.decline_from > 0 && popularity >= ask.decline_from) spread_.on_crowd(*run.job, now);
 }
 
 // Whether a holder other than `node` has been asked for the extent, and still answers.
@@ -78,15 +129,30 @@ bool Gather::is_covered(const Token& token, NodeId node) {
 
 // A node starts only a few thousand reads ahead, so it is sent one ask of them at most.
 void Gather::read_ahead(const Run& run, std::span<const ExtentId> extents) {
-  boost::unordered_flat_map<NodeId, std::vector<ExtentId>> by_node;
-  for (auto extent = extents.begin(); const Route& route : run.job->route(extents)) {
-    const std::optional<Source> holder = choose_holder(Token(route));
-    if (holder && peers_[holder->node].in_reach()) by_node[holder->node].push_back(*extent);
-    ++extent;
+  struct Batch {
+    std::vector<ExtentId> extents;
+    wire::Spreading spreading;
+  };
+  boost::unordered_flat_map<NodeId, Batch> by_node;
+  for (auto next = extents.begin(); const Route& route : run.job->route(extents)) {
+    const ExtentId extent = *next++;
+    const Token token(route);
+    const Peer* peer = nullptr;
+    if (run.deal) {
+      peer = run.deal->foresee(extent, route.holders);
+    } else if (const std::optional<Source> holder = choose_holder(token)) {
+      peer = &peers_[holder->node];
+    }
+    if (peer == nullptr || !peer->in_reach()) continue;
+    Batch& batch = by_node[peer->id];
+    if (batch.extents.size() == wire::Ask::kMaxExtents) continue;
+    batch.extents.push_back(extent);
+    if (run.deal) batch.spreading.lenders.push_back(lenders(token, extent));
   }
   for (auto& [node, batch] : by_node) {
-    batch.resize(std::min(batch.size(), wire::Ask::kMaxExtents));
-    wire::Ask::append(port_.outbox(node), 0, Mode::prefetch, run.job->order, batch);
+    if (run.deal) batch.spreading.threshold = Spread::borrow_from(*run.job);
+    wire::Ask::append(port_.outbox(node), 0, Mode::prefetch, run.job->order, batch.extents, 0,
+                      batch.spreading);
   }
 }
 

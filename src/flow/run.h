@@ -41,6 +41,7 @@ struct Gather::Run {
   Time begun_at;
   std::vector<Duration> queued;  // How long each ask that has ended waited for its node's thread.
   std::vector<AskId> asks;
+  std::unique_ptr<Deal> deal;         // If its version is hot.
   std::vector<std::uint32_t> sought;  // The batch that it asks of other nodes than the holders.
   boost::unordered_flat_map<NodeId, AskId> searched;  // For that batch.
   boost::unordered_flat_set<NodeId> nodes;
@@ -97,6 +98,8 @@ struct Gather::Ask {
   bool hedged = false;
   bool searches = false;  // Its node is no holder of these extents, so only an answer that gives one counts.
   bool turned_away = false;  // The node had no room for it. It waits here, with its credit, to be sent again.
+  bool dealt = false;        // Its node is asked as a caching node.
+  std::uint32_t decline_from = 0;  // A popularity, as Spread gave it.
   Time sent_at;
   Duration sent_clock{};
   Duration progress_at{};            // The node last answered this ask or an older one.

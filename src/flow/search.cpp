@@ -50,6 +50,7 @@ bool Gather::awaits_copies(const Run& run) {
 
 // Those that have had a copy stay at the front.
 void Gather::set_members(std::span<const NodeId> nodes) {
+  spread_.set_members(nodes);
   std::erase_if(members_, [&](NodeId node) { return std::ranges::count(nodes, node) == 0; });
   for (const NodeId node : nodes) {
     if (std::ranges::count(members_, node) == 0) members_.push_back(node);

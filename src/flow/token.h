@@ -16,6 +16,7 @@ inline constexpr Place kCachingPlace = Holders::kMaxCopies;
 struct Source {
   NodeId node = 0;
   Place place = 0;
+  bool dealt = false;  // It is asked as a caching node, though it may happen to be a holder too.
 };
 
 // The first answer for an extent counts, and any other is dropped.
@@ -27,9 +28,10 @@ struct Token {
   // Each of these has a bit for each Place.
   std::uint16_t out : kCachingPlace + 1 = 0;    // It has been asked, and has not answered.
   std::uint16_t lacks : kCachingPlace + 1 = 0;  // It said so.
-  std::uint16_t late : kCachingPlace + 1 = 0;   // Its disk is slow.
+  std::uint16_t late : kCachingPlace + 1 = 0;   // It declined last.
   bool done : 1 = false;
   bool lacked : 1 = false;  // Some holder has lacked it, though `lacks` may have been cleared to try again.
+  bool dealt : 1 = false;   // To a caching node, which happens at most once.
 
   [[nodiscard]] static unsigned bit(Place place) { return 1U << place; }
   [[nodiscard]] Place place_of(NodeId node) const {

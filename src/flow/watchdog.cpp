@@ -134,7 +134,9 @@ void Gather::watch_ask(AskId id, Ask& ask, double price) {
   if (ask.searches) return;
   if (options_.shift_replicas && quiet >= kStall + peers_.usual_wait())
     return hedge(*run, ask, Trouble::stalled);
-  if (options_.shift_replicas && straggles(*run, quiet, price)) hedge(*run, ask, Trouble::straggles);
+  // A caching node that lags mostly waits for the holders, which a whole crowd's hedges would overwhelm.
+  if (options_.shift_replicas && !ask.dealt && straggles(*run, quiet, price))
+    hedge(*run, ask, Trouble::straggles);
   if (unanswering) hedge(*run, ask, Trouble::unanswering);
 }
 

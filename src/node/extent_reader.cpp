@@ -2,14 +2,18 @@
 
 namespace microtome::node {
 
-Result<std::unique_ptr<ExtentReader>> ExtentReader::open(wire::Loop& loop, ExtentCache& cache,
-                                                         store::Store& store) {
-  auto port = MT_TRY(store.open_port());
-  return std::unique_ptr<ExtentReader>(new ExtentReader(loop, cache, std::move(port)));
+Result<std::unique_ptr<ExtentReader>> ExtentReader::open(wire::Loop& loop, const ExtentSources& sources) {
+  auto port = MT_TRY(sources.store.open_port());
+  return std::unique_ptr<ExtentReader>(new ExtentReader(loop, sources, std::move(port)));
 }
 
-ExtentReader::ExtentReader(wire::Loop& loop, ExtentCache& cache, std::unique_ptr<store::ReadPort> port)
-    : loop_(loop), cache_(cache), port_(std::move(port)) {
+ExtentReader::ExtentReader(wire::Loop& loop, const ExtentSources& sources,
+                           std::unique_ptr<store::ReadPort> port)
+    : loop_(loop),
+      cache_(sources.cache),
+      borrower_(sources.borrower),
+      popularity_(sources.popularity),
+      port_(std::move(port)) {
   completions_.emplace(loop, port_->descriptor(), wire::Event::On::readable, [this] { port_->complete(); })
       .enable(true);
   loop.at_stop([this] {
@@ -29,7 +33,12 @@ void ExtentReader::get_stored(const Demand& demand, std::span<const ExtentId> ex
     };
     reads.push_back({demand.version, extent, store::Priority::bulk, false, demand.client, done});
   }
-  read(std::move(reads));
+  port_->read(std::move(reads));
+}
+
+void ExtentReader::read(std::vector<store::Read> reads) {
+  if (asking_->lenders) borrower_.take(*asking_, reads, loop_);
+  if (!reads.empty()) port_->read(std::move(reads));
 }
 
 void ExtentReader::deliver(const Demand& demand, const Arrival& arrival) {

@@ -3,36 +3,52 @@
 
 #include <optional>
 
-#include "node/extent_cache.h"
+#include "node/borrower.h"
+#include "node/popularity.h"
 #include "wire/loop.h"
 
 namespace microtome::node {
 
+// What a node's readers share.
+struct ExtentSources {
+  ExtentCache& cache;
+  store::Store& store;
+  Borrower& borrower;
+  Popularity& popularity;
+};
+
 class ExtentReader : public Extents, ExtentCache::Reader {
  public:
   // Call it on the loop's thread. It must outlive that thread.
-  static Result<std::unique_ptr<ExtentReader>> open(wire::Loop& loop, ExtentCache& cache,
-                                                    store::Store& store);
+  static Result<std::unique_ptr<ExtentReader>> open(wire::Loop& loop, const ExtentSources& sources);
 
   void get(const Demand& demand, std::span<const ExtentId> extents,
            std::vector<geometry::ExtentView>& cached) override {
+    asking_ = &demand;
     cache_.get(*this, demand, extents, cached);
   }
   void unpin(std::span<const geometry::ExtentView> extents) override { cache_.unpin(extents); }
   void prefetch(const Demand& demand, std::span<const ExtentId> extents) override {
+    asking_ = &demand;
     cache_.prefetch(*this, demand, extents);
+  }
+  std::uint32_t count_ask(const Demand& demand, std::span<const ExtentId> extents, Time now) override {
+    return popularity_.count(demand.version, extents, demand.client, now);
   }
   void get_stored(const Demand& demand, std::span<const ExtentId> extents) override;
 
  private:
-  ExtentReader(wire::Loop& loop, ExtentCache& cache, std::unique_ptr<store::ReadPort> port);
+  ExtentReader(wire::Loop& loop, const ExtentSources& sources, std::unique_ptr<store::ReadPort> port);
 
-  void read(std::vector<store::Read> reads) override { port_->read(std::move(reads)); }
+  void read(std::vector<store::Read> reads) override;
   void hurry(VersionId version, ExtentId extent) override { port_->hurry(version, extent); }
   void deliver(const Demand& demand, const Arrival& arrival) override;
 
   wire::Loop& loop_;
   ExtentCache& cache_;
+  Borrower& borrower_;
+  Popularity& popularity_;
+  const Demand* asking_ = nullptr;  // The cache calls `read` only from within `get` and `prefetch`.
   std::unique_ptr<store::ReadPort> port_;
   std::optional<wire::Event> completions_;
 };

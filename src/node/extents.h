@@ -8,6 +8,10 @@
 
 #include "geometry/cut.h"
 
+namespace microtome::ops {
+struct Lenders;
+}
+
 namespace microtome::node {
 
 // How a wait for an extent ended.
@@ -36,6 +40,9 @@ struct Demand {
   std::uint64_t task = 0;
   std::weak_ptr<Waiter> waiter;
   bool bulk = false;  // It is read as bulk work, and leaves viewers' recent extents in the cache.
+  // For a caching node. What it neither holds nor has cached is declined, unless it `may_borrow`.
+  bool may_borrow = false;
+  std::shared_ptr<const ops::Lenders> lenders{};
 };
 
 // One thread's access. No method blocks.
@@ -48,6 +55,11 @@ class Extents {
   virtual void unpin(std::span<const geometry::ExtentView> extents) = 0;
   // Starts low-priority reads into the cache, unless there are many already.
   virtual void prefetch(const Demand& demand, std::span<const ExtentId> extents) = 0;
+  // As Popularity::count, for the whole node.
+  virtual std::uint32_t count_ask(const Demand& /*demand*/, std::span<const ExtentId> /*extents*/,
+                                  Time /*now*/) {
+    return 0;
+  }
   // Reads blobs as bulk work. Each comes as an Arrival.
   virtual void get_stored(const Demand& demand, std::span<const ExtentId> extents) = 0;
 };

@@ -41,9 +41,10 @@ class SocketSession : public wire::Session, TileSession::Host {
 // cache's memory is touched ahead of use, but only as far as the node has data to fill it.
 class BackedCache : public TileService {
  public:
-  BackedCache(std::unique_ptr<ExtentCache> cache, store::Store& store)
+  BackedCache(std::unique_ptr<ExtentCache> cache, store::Store& store, Neighbours neighbours)
       : cache_(std::move(cache)),
         store_(store),
+        borrower_(*cache_, std::move(neighbours)),
         thread_([this](const std::stop_token& stop) { follow(stop); }) {}
 
   [[nodiscard]] ExtentCache& cache() const { return *cache_; }
@@ -52,7 +53,7 @@ class BackedCache : public TileService {
   Result<ExtentReader*> reader_for(wire::Loop& loop) {
     const std::scoped_lock lock(readers_mutex_);
     std::unique_ptr<ExtentReader>& reader = readers_[&loop];
-    if (!reader) reader = MT_TRY(ExtentReader::open(loop, *cache_, store_));
+    if (!reader) reader = MT_TRY(ExtentReader::open(loop, {*cache_, store_, borrower_, popularity_}));
     return reader.get();
   }
 
@@ -74,6 +75,8 @@ class BackedCache : public TileService {
 
   std::unique_ptr<ExtentCache> cache_;
   store::Store& store_;
+  Borrower borrower_;
+  Popularity popularity_;
   std::mutex mutex_;
   std::size_t backed_ = 0;
   std::mutex readers_mutex_;
@@ -85,8 +88,10 @@ class BackedCache : public TileService {
 
 Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, store::Store& store,
                                                           std::size_t cache_bytes,
-                                                          const std::string& pass_key) {
-  auto service = std::make_unique<BackedCache>(MT_TRY(ExtentCache::make(cache_bytes)), store);
+                                                          const std::string& pass_key,
+                                                          Neighbours neighbours) {
+  auto service =
+      std::make_unique<BackedCache>(MT_TRY(ExtentCache::make(cache_bytes)), store, std::move(neighbours));
   ExtentCache& cache = service->cache();
   server.on_stream([&backed = *service, pass_key](
                        wire::Connection& connection,

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <memory>
 
+#include "node/neighbours.h"
 #include "store/store.h"
 #include "wire/server.h"
 
@@ -14,7 +15,8 @@ namespace microtome::node {
 class TileService {
  public:
   static Result<std::unique_ptr<TileService>> install(wire::Server& server, store::Store& store,
-                                                      std::size_t cache_bytes, const std::string& pass_key);
+                                                      std::size_t cache_bytes, const std::string& pass_key,
+                                                      Neighbours neighbours = {});
   virtual ~TileService() = default;
 };
 

@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "catalog/record.h"
 #include "geometry/extent.h"
+#include "ops/loan.h"
 #include "wire/audit.h"
 
 namespace microtome::node {
@@ -128,8 +129,15 @@ Result<> TileSession::admit(wire::Ask ask) {
     const VersionId id = MT_TRY(catalog::identify(order.scan, order.nonce, key));
     last_version_ = {order.scan, order.nonce, id};
   }
-  const Demand demand{last_version_.id, leaf.type,    ask.mode == wire::Ask::Mode::must_answer,
-                      client_,          next_task_++, weak_from_this()};
+  Demand demand{last_version_.id, leaf.type,    ask.mode == wire::Ask::Mode::must_answer,
+                client_,          next_task_++, weak_from_this()};
+  if (leaf.on_voxels && ask.mode != wire::Ask::Mode::prefetch)
+    popularity_ = extents_.count_ask(demand, ask.extents, host_.now());
+  const bool crowded = popularity_ >= ask.spreading.threshold;
+  if (!ask.spreading.lenders.empty()) {
+    demand.may_borrow = crowded;
+    demand.lenders = std::make_shared<const ops::Lenders>(ask);
+  }
   if (ask.mode == wire::Ask::Mode::prefetch) {
     if (leaf.on_voxels && host_.backlog() == 0) extents_.prefetch(demand, ask.extents);
     return {};
@@ -154,7 +162,21 @@ Result<> TileSession::admit(wire::Ask ask) {
                                    .asked_at = host_.now() - host_.unread_for(),
                                    .unread_for = host_.unread_for()});
   ++meters().tasks;
+  Task& task = tasks_.rbegin()->second;
+  task.popularity = popularity_;
+  if (crowded && ask.spreading.threshold > 0 && !demand.lenders) decline_all(task);
   return {};
+}
+
+// It waits for no turn, since the client has other nodes to ask.
+void TileSession::decline_all(Task& task) {
+  answer(task, [&] {
+    for (const ExtentId extent : task.todo | std::views::reverse)
+      out_.put(wire::Answer{extent, wire::Answer::kLate});
+    return task.todo.size();
+  });
+  task.todo.clear();
+  flush();
 }
 
 // The log drops repeated lines itself, and this spares most asks the cost of making one. Repair is not
@@ -196,7 +218,8 @@ void TileSession::answer(Task& task, Fill fill) {
                                  .held_us = micros(end - task.asked_at),
                                  .work_us = micros(end - start),
                                  .read_us = micros(task.read_at - task.asked_at),
-                                 .queued_us = micros(task.unread_for + queued)});
+                                 .queued_us = micros(task.unread_for + queued),
+                                 .popularity = task.popularity});
 }
 
 void TileSession::arrive(const Arrival& arrival) {

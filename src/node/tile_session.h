@@ -61,11 +61,13 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
     Time asked_at;                             // When it reached the socket.
     Duration unread_for{};
     Time read_at;  // When a read last ended.
+    std::uint32_t popularity = 0;
   };
   using Tasks = std::map<std::uint64_t, Task>;  // Oldest first.
 
   Result<> admit(wire::Ask ask);
   void audit(const wire::Order& order, bool copies);
+  void decline_all(Task& task);
   void drop(Tasks::iterator task);
   template <class Fill>
   void answer(Task& task, Fill fill);
@@ -92,8 +94,9 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   Time out_since_;
   bool urgent_ = false;  // `out_` ends an ask, or has something for the client to act on.
   std::optional<Time> turn_due_since_;
-  Duration turn_waited_{};   // The latest turn, behind other sessions.
-  std::int64_t unsent_ = 0;  // Its part of the node's count of bytes that sockets have not taken.
+  Duration turn_waited_{};        // The latest turn, behind other sessions.
+  std::int64_t unsent_ = 0;       // Its part of the node's count of bytes that sockets have not taken.
+  std::uint32_t popularity_ = 0;  // Of the last ask. It stands for that of the read-ahead that follows.
   struct {
     std::string scan;
     std::uint64_t nonce = 0;

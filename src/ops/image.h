@@ -73,6 +73,7 @@ class ImageJob : public VersionJob {
         request_(wanted.request),
         listener_(wanted.listener) {
     memory_bytes = cut_.image_bytes();
+    loan_cost = geometry::extent_bytes(version()->record.info.volume.type);
   }
 
   // With no pixels.

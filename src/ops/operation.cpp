@@ -2,6 +2,7 @@
 
 #include "ops/box.h"
 #include "ops/fetch.h"
+#include "ops/loan.h"
 #include "ops/reformat.h"
 #include "ops/slice.h"
 
@@ -11,6 +12,7 @@ const Operations& all_operations() {
   static const Operations all{{SliceJob::kName, SliceJob::leaf},
                               {ReformatJob::kName, ReformatJob::leaf},
                               {BoxJob::kName, BoxJob::leaf},
+                              {LoanJob::kName, LoanJob::leaf},
                               {FetchJob::kName, FetchJob::leaf}};
   return all;
 }

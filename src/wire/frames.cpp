@@ -134,7 +134,7 @@ Result<Failure> Failure::parse(ByteView body) {
 }
 
 void Ask::append(Bytes& out, std::uint32_t id, Mode mode, const Order& order,
-                 std::span<const ExtentId> extents, std::uint16_t dropped) {
+                 std::span<const ExtentId> extents, std::uint16_t dropped, const Spreading& spreading) {
   if (order.caller) order.caller->append_to(out);
   const Frame frame(out, Kind::ask);
   out.put(id);
@@ -149,6 +149,8 @@ void Ask::append(Bytes& out, std::uint32_t id, Mode mode, const Order& order,
   out.put(std::uint32_t{0});
   out.put(static_cast<std::uint16_t>(order.background ? kBackground : 0));
   out.put(dropped);
+  out.put(spreading.threshold);
+  put_text(out, text_of(std::as_bytes(std::span(spreading.lenders))));
   out.patch(block, static_cast<std::uint32_t>(out.size() - block - sizeof(std::uint32_t)));
   out.append(std::as_bytes(extents));
 }
@@ -163,10 +165,28 @@ Result<Ask> Ask::parse(ByteView body) {
   ByteReader block(bytes_of(get_text(in)));
   ask.order.background = (block.get<std::uint16_t>() & kBackground) != 0;
   ask.dropped = block.get<std::uint16_t>();
+  ask.spreading.threshold = block.get<std::uint32_t>();
+  const ByteView lenders = bytes_of(get_text(block));
   if (!in.ok() || in.rest().size() % sizeof(ExtentId) != 0) return malformed();
   ask.extents.resize(in.rest().size() / sizeof(ExtentId));
   std::copy_n(in.rest().data(), in.rest().size(), std::as_writable_bytes(std::span(ask.extents)).data());
+  if (lenders.empty()) return ask;
+  auto& pairs = ask.spreading.lenders;
+  pairs.resize(ask.extents.size());
+  if (lenders.size() != std::span(pairs).size_bytes()) return malformed();
+  std::memcpy(pairs.data(), lenders.data(), lenders.size());
+  if (std::ranges::any_of(pairs, [](const auto& pair) { return pair[0] == pair[1]; })) return malformed();
   return ask;
+}
+
+Result<Answers> Answers::parse(ByteView body) {
+  constexpr std::size_t kFirstBytes = offsetof(Answers, popularity);  // Of revision 1.
+  if (body.size() < kFirstBytes) return malformed();
+  const auto sent = std::to_integer<std::size_t>(body[offsetof(Answers, head_bytes)]);
+  if (sent < kFirstBytes || sent > body.size()) return malformed();
+  Answers head;
+  std::memcpy(&head, body.data(), std::min(sent, sizeof head));
+  return head;
 }
 
 }  // namespace microtome::wire

@@ -99,6 +99,14 @@ struct Order {
   bool background = false;  // It takes what viewers leave.
 };
 
+// What a node is to do about a crowd. An ask's popularity is how many like it other clients make in a second.
+struct Spreading {
+  // From this popularity a holder declines the whole ask, unless it is 0. A caching node borrows from it.
+  std::uint32_t threshold = 0;
+  // Only for a caching node: two different holders of each extent, of which it asks the first if it can.
+  std::vector<std::array<NodeId, 2>> lenders;
+};
+
 // Some of a job's extents, put to one node. It is also the credit: the node sends one answer for each and no
 // more.
 struct Ask {
@@ -117,9 +125,11 @@ struct Ask {
   std::vector<ExtentId> extents;
   // Slices that the client has dropped because the cluster was busy. It tells each drop to one node.
   std::uint16_t dropped = 0;
+  Spreading spreading{};
 
   static void append(Bytes& out, std::uint32_t id, Mode mode, const Order& order,
-                     std::span<const ExtentId> extents, std::uint16_t dropped = 0);
+                     std::span<const ExtentId> extents, std::uint16_t dropped = 0,
+                     const Spreading& spreading = {});
   static Result<Ask> parse(ByteView body);
 };
 
@@ -131,8 +141,11 @@ struct Answers {
   std::uint16_t busy_percent = 0;  // How much of its time the node's thread has lately spent working.
   std::uint32_t held_us = 0;       // From the ask's arrival until this frame was made.
   std::uint32_t work_us = 0;       // The end of that time, which went into making the frame.
-  std::uint32_t read_us = 0;    // The start of that time, until its extents were read. 0 if all were cached.
-  std::uint32_t queued_us = 0;  // How long the ask lay in the socket, and then waited for its latest turn.
+  std::uint32_t read_us = 0;     // The start of that time, until its extents were read. 0 if all were cached.
+  std::uint32_t queued_us = 0;   // How long the ask lay in the socket, and then waited for its latest turn.
+  std::uint32_t popularity = 0;  // Of the ask. See Spreading.
+
+  static Result<Answers> parse(ByteView body);
 };
 
 // Precedes each extent's bytes in an `answers` frame.

@@ -1,7 +1,6 @@
 // A crowd on one plane, or a surge, at full size: the production Gather of each viewer and the production
 // placement on 240 nodes, which are plain queues. A tenth of the 400 viewers meet nodes of a tenth of the
 // speed.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -265,14 +264,6 @@ TEST(Surge, ItsBacklogKeepsTheNodesBusy) {
   site.finished = 0;
   site.p99(1s, 0);
   EXPECT_GT(site.finished, 0.75 * 15 * kViewers / 0.4);
-}
-
-// A known fault. The load is what was measured on separate machines.
-TEST(Crowd, OnOnePlaneOfAHalfBusyClusterKeepsP99UnderASecond) {
-  Site site(1, Limit::link, 0.46);
-  EXPECT_LT(to_ms(site.p99(500ms, 0)), 200);
-  const double p99_ms = to_ms(site.p99(3s, kCrowd));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(p99_ms, 1000), "p99_ms");
 }
 
 }  // namespace

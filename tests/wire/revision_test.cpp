@@ -50,7 +50,7 @@ TEST(Revision, AnAsksLaterFieldsAreNotTakenForExtents) {
   Bytes frame;
   Ask::append(frame, 1, Ask::Mode::must_answer,
               {.operation = "slice", .nonce = 8, .needs = 1, .background = true}, {}, 3);
-  constexpr std::size_t kKnownBytes = 4;  // Of the counted block.
+  constexpr std::size_t kKnownBytes = 12;  // Of the counted block.
   frame.patch(frame.size() - kKnownBytes - sizeof(std::uint32_t),
               static_cast<std::uint32_t>(kKnownBytes + kLater.size()));
   frame.append(bytes_of(kLater));
@@ -60,6 +60,13 @@ TEST(Revision, AnAsksLaterFieldsAreNotTakenForExtents) {
   EXPECT_EQ(ask.order.needs, 1);
   EXPECT_TRUE(ask.order.background);
   EXPECT_EQ(ask.dropped, 3);
+}
+
+TEST(Revision, AnEarlierNodesAnswersHaveNoPopularity) {
+  Bytes body;
+  body.put(Answers{.head_bytes = offsetof(Answers, popularity), .queued_us = 5, .popularity = 9});
+  const Answers head = Answers::parse(body.view()).value();
+  EXPECT_EQ(std::pair(head.queued_us, head.popularity), std::pair(5U, 0U));
 }
 
 // A caller of a later release, which keeps the frames that it gets until it has four.

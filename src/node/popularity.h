@@ -1,0 +1,32 @@
+// How often the same extents are asked for by different clients, which shows a crowd. Thread-safe.
+#pragma once
+
+#include <array>
+#include <mutex>
+#include <span>
+
+#include "base/types.h"
+
+namespace microtome::node {
+
+// An ask counts only for its extent with the least hash, as in MinHash. Asks that share most of their extents
+// mostly share that one, so an ask costs one look-up.
+class Popularity {
+ public:
+  // Counts an ask, and returns how many others like it have lately come in a second. Asks that one client
+  // makes in a row count once, so no client is a crowd by itself.
+  std::uint32_t count(VersionId version, std::span<const ExtentId> extents, std::uint64_t client, Time now);
+
+ private:
+  struct Slot {
+    std::uint64_t key = 0;
+    std::uint64_t client = 0;  // The last to ask.
+    double asks = 0;           // It decays exponentially.
+    Time at;
+  };
+
+  std::mutex mutex_;
+  std::array<Slot, 1024> slots_;
+};
+
+}  // namespace microtome::node

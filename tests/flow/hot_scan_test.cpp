@@ -1,0 +1,140 @@
+// A crowd on one plane of a small simulated site, with faults. benchmarks/flow/crowd_sim.cpp runs the full
+// size.
+#include <gtest/gtest.h>
+
+#include "flow/sim_site.h"
+
+namespace microtome::flow {
+namespace {
+
+constexpr Duration kGathers = 400ms;
+
+// The links are as busy as at full size. The CT lies on a quarter of the nodes.
+SiteOptions small_site(std::uint64_t seed, Duration length) {
+  return {.seed = seed,
+          .nodes = 48,
+          .viewers = 80,
+          .coarseness = 6,
+          .crowd_on_ct = true,
+          .ct_step = 0.12,
+          .crowd_from = kGathers,
+          .length = length};
+}
+
+void expect_no_errors(const SimSite& site) {
+  for (const SimSite::Outcome& outcome : site.outcomes) {
+    ASSERT_TRUE(outcome.wait.has_value());
+    ASSERT_FALSE(outcome.error.has_value()) << outcome.error.value_or(Error{}).message;
+  }
+}
+
+TEST(HotScan, OverwhelmsItsHoldersUnlessItIsSpread) {
+  for (const bool spreads : {false, true}) {
+    SiteOptions options = small_site(1, 1400ms);
+    options.spreads = spreads;
+    SimSite site(options);
+    site.run_until(2500ms);
+    const double p99_ms = site.wait_ms(0.99, true, kGathers, 1400ms);
+    if (!spreads) {
+      EXPECT_GT(p99_ms, 1000);
+      continue;
+    }
+    expect_no_errors(site);
+    EXPECT_LT(p99_ms, 200);
+    for (const bool of_crowd : {false, true}) EXPECT_LT(site.wait_ms(0.99, of_crowd, 900ms, 1400ms), 40);
+  }
+}
+
+// The one case at full size: 300 of 400 viewers on a huge scan, whose holders are half busy already.
+TEST(HotScan, OnOnePlaneOfAHalfBusyClusterKeepsP99UnderASecond) {
+  SimSite site({.seed = 2, .coarseness = 4, .crowd_from = 150ms, .length = 750ms});
+  site.run_until(2s);
+  expect_no_errors(site);
+  EXPECT_LT(site.wait_ms(0.99, true, 150ms, 750ms), 400);
+  EXPECT_LT(site.wait_ms(0.99, true, 650ms, 750ms), 100);
+}
+
+TEST(HotScan, LosingAHolderOrACachingNodeCostsOnlyAMoment) {
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    SCOPED_TRACE(seed);
+    SimSite site(small_site(10 + seed, 1600ms));
+    site.run_until(900ms);
+    const NodeId lost = seed % 2 == 0 ? site.busiest_holders()[0] : site.busiest_borrower();
+    seed / 2 == 0 ? site.kill(lost) : site.freeze(lost);
+    site.run_until(4s);
+    expect_no_errors(site);
+    EXPECT_LT(site.wait_ms(0.99, true, 900ms, 1600ms), 200);
+  }
+}
+
+// The site checks that each tile is of its slice's version.
+TEST(HotScan, ANewVersionIsSpreadAfreshAndNeverMixedWithTheOld) {
+  SimSite site(small_site(3, 1800ms));
+  site.run_until(900ms);
+  site.replace_scan();
+  site.run_until(4s);
+  expect_no_errors(site);
+  EXPECT_LT(site.wait_ms(0.99, true, 900ms, 1800ms), 200);
+}
+
+TEST(HotScan, CachedCopiesDoNotStandInForLostHolders) {
+  for (const bool by_silence : {false, true}) {
+    SimSite site(small_site(4, 1300ms));
+    site.run_until(800ms);
+    for (const NodeId id : site.busiest_holders()) by_silence ? site.freeze(id) : site.kill(id);
+    site.clear_caches();
+    site.run_until(4s);
+    std::size_t refused = 0;
+    for (const SimSite::Outcome& outcome : site.outcomes) {
+      ASSERT_LT(to_ms(outcome.wait.value_or(1h)), 2000);
+      if (!outcome.error) continue;
+      ASSERT_EQ(outcome.error->code, Code::unavailable);
+      refused += outcome.of_crowd ? 1 : 0;
+    }
+    EXPECT_GT(refused, 100);
+  }
+}
+
+TEST(HotScan, HoldersServeItWhenLoansAreLostOrDamaged) {
+  for (const bool lost : {false, true}) {
+    SiteOptions options = small_site(5, 1400ms);
+    options.viewers = 16;
+    SimSite site(options);
+    lost ? site.cut_nodes_apart() : site.damage_loans(2);
+    site.run_until(4s);
+    expect_no_errors(site);
+    EXPECT_GT(site.totals.handshakes, 0);
+    EXPECT_LT(site.wait_ms(1, true, kGathers, 1400ms), lost ? 1000 : 200);
+  }
+}
+
+TEST(HotScan, BorrowingEndsWithTheCrowd) {
+  SiteOptions options = small_site(6, 2s);
+  options.crowd_on_ct = false;
+  options.crowd_until = 900ms;  // Its viewers then scatter, many of them over the same scan.
+  SimSite site(options);
+  site.run_until(900ms);
+  const std::size_t borrowed = site.totals.borrowed;
+  EXPECT_GT(borrowed, 4000);
+  site.run_until(1700ms);
+  const std::size_t dealt = site.totals.dealt;
+  site.run_until(3s);
+  expect_no_errors(site);
+  EXPECT_LT(site.totals.borrowed - borrowed, 16000);  // Two planes, of the sixty that are viewed.
+  EXPECT_LT(site.totals.dealt - dealt, dealt / 50);
+}
+
+TEST(HotScan, WithNoCrowdNothingChanges) {
+  SiteOptions options = small_site(7, 1s);
+  options.crowd = 0;
+  SimSite with(options);
+  options.spreads = false;
+  SimSite without(options);
+  for (SimSite* site : {&with, &without}) site->run_until(2s);
+  EXPECT_EQ(with.totals.handshakes, 0);
+  EXPECT_EQ(with.totals.cpu, without.totals.cpu);
+  EXPECT_EQ(with.totals.disk_reads, without.totals.disk_reads);
+}
+
+}  // namespace
+}  // namespace microtome::flow
