@@ -52,20 +52,16 @@ std::size_t Deal::lender_of(ExtentId extent, const Holders& holders) {
   return divide_up(mix64(~std::uint64_t{extent}) % (1 + (kStripes * (holders.size() - 1))), kStripes);
 }
 
-// The team is a ring, and each holder lends to one arc of it. So nodes need few connections to one another.
-std::optional<std::size_t> Deal::find(ExtentId extent, const Holders& holders, std::uint32_t max_load) const {
-  const auto lender = std::ranges::lower_bound(holders_, holders[lender_of(extent, holders)]);
-  const auto size = static_cast<std::uint32_t>(team_.size());
-  const auto arc = static_cast<std::uint32_t>((lender - holders_.begin()) * size / holders_.size());
-  std::uint64_t hash = mix64(salt_ + extent);
-  const auto draw = [&] { return static_cast<std::uint32_t>(std::exchange(hash, hash >> 16) & 0xFFFF); };
-  const float lot = static_cast<float>(draw()) / 0x10000;
-  for (std::uint32_t tried = 0; tried < kHashedTries + size; ++tried) {
-    const std::uint32_t at =
-        (arc + (tried < kHashedTries ? draw() * width_ >> 16 : tried - kHashedTries)) % size;
-    if (loads_[at] < max_load && !team_[at]->down && lot < team_[at]->share()) return at;
+// The team is the version's holders. An extent goes to whichever of its own has least of this job so far.
+std::optional<std::size_t> Deal::find(ExtentId /*extent*/, const Holders& holders,
+                                      std::uint32_t /*max_load*/) const {
+  std::optional<std::size_t> best;
+  const auto burden = [&](std::size_t at) { return static_cast<float>(loads_[at] + 1) / team_[at]->share(); };
+  for (const NodeId holder : holders) {
+    const std::size_t at = std::ranges::lower_bound(holders_, holder) - holders_.begin();
+    if (!team_[at]->down && team_[at]->share() > 0 && (!best || burden(at) < burden(*best))) best = at;
   }
-  return std::nullopt;
+  return best;
 }
 
 Peer* Deal::take(ExtentId extent, const Holders& holders) {
@@ -89,11 +85,7 @@ bool Spread::may_spread(const Job& job) const {
   return job.loan_cost > 0 && !job.order.background && members_.size() > kFewMembers;
 }
 
-// A power of two, so that jobs of about one size agree on it.
-std::size_t Spread::teams_for(std::size_t extents) const {
-  const std::size_t largest = std::clamp(extents / kLeastExtentsEach, 1UZ, kMaxTeam);
-  return std::min(std::bit_ceil(divide_up(members_.size(), largest)), std::bit_floor(members_.size()));
-}
+std::size_t Spread::teams_for(std::size_t /*extents*/) const { return 1; }
 
 std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size_t extents) const {
   if (!may_spread(job)) return 0;
@@ -123,22 +115,15 @@ void Spread::on_cached_ask(const Job& job, std::size_t extents, std::uint32_t po
   found->second = {std::min(kMaxCredit, found->second.credit + (crowded ? part : -part)), now};
 }
 
-std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id, Time now) {
+std::unique_ptr<Deal> Spread::deal(const Job& job, JobId /*id*/, Time now) {
   const auto found = may_spread(job) ? hot_.find(job.order.nonce) : hot_.end();
   if (found == hot_.end() || job.stats.extents == 0) return nullptr;
   if (found->second.credit <= 0 || now - found->second.used_at > kLongestRest) {
     hot_.erase(found);
     return nullptr;
   }
-  // A client keeps to one of the largest teams, so that it needs fewer connections, and its small jobs go to
-  // the parts of that in turn. A gateway stands for many viewers, so it goes round all teams.
-  const std::size_t teams = teams_for(job.stats.extents);
-  const std::size_t stride = job.order.caller ? 1 : teams_for(kMaxTeam * kLeastExtentsEach / 2);
   std::vector<Peer*> team;
-  for (std::size_t at = (seed_ + (id * stride)) % teams; at < members_.size(); at += teams) {
-    Peer& peer = *team.emplace_back(&peers_[members_[at]]);
-    peer.bystander |= !std::ranges::binary_search(job.nodes(), peer.id);
-  }
+  for (const NodeId holder : job.nodes()) team.push_back(&peers_[holder]);
   return std::make_unique<Deal>(job, std::move(team));
 }
 
