@@ -2,48 +2,28 @@
 
 #include <algorithm>
 #include <atomic>
-#include <map>
 #include <mutex>
 #include <random>
-#include <ranges>
-#include <set>
 
-#include "wire/calls.h"
+#include "catalog/attempts.h"
 
 namespace microtome::catalog {
 namespace {
 
-constexpr Duration kHedgeDelay = 100ms;
-constexpr Duration kBusyDelay = 400ms;  // In its place, for a node that answers a hello meanwhile.
-constexpr Duration kBriefCall = 1700ms;
 // A process that has been held up this long cannot keep a request's 2 s, so no step of that request hurries.
 constexpr Duration kStarved = 500ms;
 constexpr Duration kWriteTime = 10s;  // Outlasts an election in the catalog.
 constexpr Duration kLongestRush = 30s;
 constexpr Duration kLongCall = 10min;
 constexpr std::size_t kHintBytes =
-    4 * kKiB;  // Of names in one call. A node takes little from a new connection.
-constexpr std::size_t kMaxHedged = 12;
-constexpr std::ptrdiff_t kMaxBusy = 3;    // Of those, known to be alive.
-constexpr std::ptrdiff_t kMaxSilent = 2;  // Of those, given work without a sign of life.
+    4 * kKiB;                             // Of names in one call. A node takes little from a new connection.
+constexpr std::ptrdiff_t kMaxSilent = 2;  // Nodes that are given one request without a sign of life.
 
 // A node that is up and cannot use the catalog says so in a reply, to tell it from one that is down.
 std::optional<Error> excuse_in(const Json& reply) {
   const auto found = reply.find("catalog_unavailable");
   if (found == reply.end() || !found->is_string()) return std::nullopt;
   return Error{Code::unavailable, found->get<std::string>()};
-}
-
-// A node's hello says if it hears no controller. Either there is none, or the node is cut off from the rest.
-bool lacks_controller(const wire::Calls::Answer& hello) {
-  return hello.fields && hello.fields->contains("controller_silent");
-}
-
-// Empty if the node is of an earlier release.
-std::vector<std::string> voters_in(const wire::Calls::Answer& hello) {
-  using Addresses = std::vector<std::string>;
-  if (!hello.fields->contains("voters")) return {};
-  return decode<Addresses>(hello.fields->at("voters")).value_or(Addresses());
 }
 
 bool another_node_may_help(const Error& error) {
@@ -75,136 +55,6 @@ class EitherStop {
   std::stop_source source_;
   std::stop_callback<Forward> one_;
   std::stop_callback<Forward> other_;
-};
-
-// One request, as put to several nodes. It tells a node that is silent from one that is alive and slow. The
-// second is most likely waiting for a busy catalog, and each further node that is asked adds to that load.
-// But nodes that are adrift may be cut off together, so it looks past them for one that is not. Seeds may be
-// too, before they are adrift. So the catalog's voters come next: of any two, one is on the quorum's side.
-// A silent node carries out all that it was sent when it wakes, so most must first answer a hello.
-class Attempts {
- public:
-  Attempts(wire::Rpc& rpc, Runtime& runtime, std::deque<std::string> addresses,
-           const std::vector<std::string>& seeds, std::stop_token stop)
-      : runtime_(runtime),
-        calls_(rpc, runtime),
-        probes_(rpc, runtime),
-        seeds_(seeds),
-        untried_(std::move(addresses)),
-        stop_(std::move(stop)) {}
-
-  [[nodiscard]] bool any() const { return !asked_.empty(); }
-  [[nodiscard]] bool exhausted() const { return asked_.empty() && untried_.empty(); }
-  void try_again(const std::string& address) { untried_.push_back(address); }
-
-  [[nodiscard]] bool heard() const { return heard_; }
-  // Whether a node has answered a hello, and has yet to be sent the request.
-  [[nodiscard]] bool has_awake() const { return !awake_.empty(); }
-  [[nodiscard]] bool any_silent() const { return count(Sign::greeted) + count(Sign::probed) > 0; }
-
-  // Turns to one more node, if there is room.
-  void start(const std::string& method, const Json& fields, Duration timeout, std::ptrdiff_t max_silent) {
-    if (untried_.empty() || runtime_.now() < patient_until_ || asked_.size() + passed_over_ >= kMaxHedged ||
-        (full() && count(Sign::alive) > 0))
-      return;
-    const wire::Peer peer{kAnyNode, untried_.front()};
-    untried_.pop_front();
-    placed_.insert(peer.address);
-    const bool light = method.starts_with("cluster.");  // It costs a node no more than a hello.
-    Sign sign = light || count(Sign::none) + count(Sign::probed) < max_silent ? Sign::none : Sign::greeted;
-    if (full()) sign = Sign::greeted;
-    if (const auto awake = awake_.extract(peer.address)) sign = awake.mapped();
-    if (sign == Sign::alive) patient_until_ = runtime_.now() + kBusyDelay;
-    asked_[peer.address] = sign;
-    sign == Sign::greeted ? greet(calls_, peer, timeout) : calls_.start(peer, method, fields, timeout);
-  }
-
-  // The next answer, if it comes within the hedge's delay.
-  std::optional<wire::Calls::Answer> await(Time deadline) {
-    const Time start = runtime_.now();
-    const auto within = [&](Duration delay) { return calls_.next(std::min(deadline, start + delay), stop_); };
-    auto answer = within(kHedgeDelay / 2);
-    if (!answer) {
-      probe();
-      answer = within(kHedgeDelay);
-    }
-    heard_ |= answer && answer->fields;
-    if (answer && (asked_.extract(answer->peer.address).mapped() != Sign::greeted || !answer->fields)) {
-      patient_until_ = {};
-      return answer;
-    }
-    if (answer) bring_forward_voters(*answer);
-    if (answer && lacks_controller(*answer) && full()) {
-      ++passed_over_;
-    } else if (answer) {
-      untried_.push_front(answer->peer.address);
-      awake_[answer->peer.address] = sign_in(*answer);
-    }
-    if (hear_probes()) patient_until_ = start + kBusyDelay;
-    return std::nullopt;
-  }
-
- private:
-  // A node that is `greeted` has been sent only a hello. The others have the request.
-  enum class Sign : std::uint8_t { greeted, none, probed, alive, adrift };
-
-  static Sign sign_in(const wire::Calls::Answer& hello) {
-    return lacks_controller(hello) ? Sign::adrift : Sign::alive;
-  }
-
-  static void greet(wire::Calls& calls, const wire::Peer& peer, Duration timeout) {
-    calls.start(peer, "cluster.hello", Json::object(), timeout);
-  }
-
-  [[nodiscard]] std::ptrdiff_t count(Sign sign) const {
-    return std::ranges::count(asked_ | std::views::values, sign);
-  }
-
-  [[nodiscard]] bool full() const { return count(Sign::alive) + count(Sign::adrift) >= kMaxBusy; }
-
-  // Those that are seeds have their turn soon enough.
-  void bring_forward_voters(const wire::Calls::Answer& hello) {
-    for (const std::string& voter : voters_in(hello) | std::views::reverse) {
-      if (std::ranges::count(seeds_, voter) > 0 || !placed_.insert(voter).second) continue;
-      std::erase(untried_, voter);
-      untried_.push_front(voter);
-    }
-  }
-
-  void probe() {
-    for (auto& [address, sign] : asked_) {
-      if (sign != Sign::none) continue;
-      greet(probes_, {kAnyNode, address}, kBriefCall);
-      sign = Sign::probed;
-    }
-  }
-
-  // Whether one more node has turned out to be alive.
-  bool hear_probes() {
-    bool heard = false;
-    while (const auto probe = probes_.next(runtime_.now())) {
-      const auto found = asked_.find(probe->peer.address);
-      if (!probe->fields || found == asked_.end() || found->second == Sign::greeted) continue;
-      found->second = sign_in(*probe);
-      bring_forward_voters(*probe);
-      heard |= found->second == Sign::alive;
-      heard_ = true;
-    }
-    return heard;
-  }
-
-  Runtime& runtime_;
-  wire::Calls calls_;
-  wire::Calls probes_;
-  const std::vector<std::string>& seeds_;
-  std::set<std::string> placed_;  // Those that have been turned to, or brought forward.
-  std::deque<std::string> untried_;
-  std::map<std::string, Sign> awake_;  // Those of them that have answered a hello.
-  std::map<std::string, Sign> asked_;  // Those that have yet to answer, by address.
-  const std::stop_token stop_;
-  Time patient_until_;
-  std::size_t passed_over_ = 0;
-  bool heard_ = false;  // Any node has answered anything.
 };
 
 class AnyNodeDirectory final : public Directory {
