@@ -9,12 +9,14 @@
 #include "control/names/commit_store.h"
 #include "control/names/pseudonyms.h"
 #include "control/services/admin_service.h"
+#include "control/services/maintenance_service.h"
 #include "control/services/scan_service.h"
 
 namespace microtome::control {
 namespace {
 
 constexpr Duration kUpkeepInterval = 1s;
+constexpr Duration kAuditSaveInterval = 5min;
 constexpr Duration kRegistrationPoll = 20ms;
 
 constexpr NodeId kSeeds = 3;
@@ -49,6 +51,7 @@ class NodeAgent final : public Agent {
         local_(options.local),
         first_settings_(options.first_settings),
         catalog_run_(std::move(options.catalog_run)),
+        catalog_members_(std::move(options.catalog_members)),
         stalled_(std::move(options.stalled)),
         voters_(options.voters),
         mended_stamp_(store.loss_stamp()),
@@ -59,7 +62,8 @@ class NodeAgent final : public Agent {
         records_(router, store),
         commits_(router, store, records_, view_),
         newcomer_(context_, options.dir, commits_),
-        holdings_(router, context_, store, records_),
+        audited_(options.dir, store),
+        holdings_(router, context_, store, records_, audited_),
         election_(context_, relayed_kv_, options.address, options.rack) {
     examine_disks();
     serve_scans(router, relayed_);
@@ -67,6 +71,11 @@ class NodeAgent final : public Agent {
     serve_edits(router, relayed_);
     serve_pseudonym_key(router, context_);
     serve_admin(router, context_, election_);
+    serve_maintenance(router, context_);
+    serve_rollout(router, view_);
+    election_.serve(router, [this] {
+      if (Loop* loop = election_loop_) loop->wake();
+    });
     using wire::Lane;
     using wire::Role;
     serve(router, "cluster.hello", Role::read, Lane::quick,
@@ -89,13 +98,22 @@ class NodeAgent final : public Agent {
   }
 
   void start() override {
-    loops_.emplace_back(context_.runtime, [this] { return election_.step(stalled_(), vitals().readable); });
+    election_loop_ = &loops_.emplace_back(context_.runtime,
+                                          [this] { return election_.step(stalled_(), vitals().readable); });
     loops_.emplace_back(context_.runtime, [this] { return upkeep(); });
+    loops_.emplace_back(context_.runtime, [this] { return save_audits(); });
     if (commits_.standing() == Standing::settled) return;
     loops_.emplace_back(context_.runtime,
                         [this] { return election_.registered() ? newcomer_.step() : kRegistrationPoll; });
   }
 
+  void leave() override {
+    election_.leave();
+    save_audits();
+  }
+  [[nodiscard]] Result<> check_formats() const override {
+    return check_readable(view_.get()->settings.formats);
+  }
   [[nodiscard]] catalog::Roster roster() const override { return view_.get()->roster(); }
   [[nodiscard]] std::vector<Member> members() const override {
     const auto view = view_.get();
@@ -135,7 +153,7 @@ class NodeAgent final : public Agent {
     if (in.contains("heartbeat")) view_.hear(in.at("heartbeat"), context_.runtime.now());
     const Heartbeat heartbeat = view_.last_heartbeat();
     if (in.contains("heartbeat")) view_.clock().correct(context_.runtime, context_.self, heartbeat.skews);
-    if (heartbeat.proven && commits_.give_up_unread()) mend_due_ = true;
+    if (heartbeat.catalog == CatalogState::proven && commits_.give_up_unread()) mend_due_ = true;
     return vitals();
   }
 
@@ -160,6 +178,8 @@ class NodeAgent final : public Agent {
     for (const auto& disk : examine_disks()) disks.push_back(describe_disk(disk));
     Settings settings = view_.get()->settings;
     settings.pseudonym_key = {};
+    settings.quorums = {};  // These grow with the cluster, and every node is asked.
+    settings.maintenance = {};
     return {{"disks", disks},
             {"vitals", vitals()},
             {"registered", election_.registered()},
@@ -189,6 +209,8 @@ class NodeAgent final : public Agent {
     const std::scoped_lock lock(mutex_);
     vitals_.view_digest = view_.get()->digest;
     vitals_.catalog_run = catalog_run_();
+    vitals_.catalog_members = catalog_members_();
+    vitals_.format_level = readable_format_level();
     vitals_.newcomer = commits_.standing() != Standing::settled;
     vitals_.unix_ms = context_.runtime.unix_ms();
     vitals_.discards = commits_.discards();
@@ -208,6 +230,11 @@ class NodeAgent final : public Agent {
     announce();
     store_.set_scrub_period(1s * view_.get()->settings.scrub_period_s);
     return kUpkeepInterval;
+  }
+
+  Duration save_audits() {
+    if (!stalled_()) std::ignore = audited_.save();  // Otherwise the next run audits more.
+    return kAuditSaveInterval;
   }
 
   // It has heard no controller lately.
@@ -232,6 +259,7 @@ class NodeAgent final : public Agent {
   const Json local_;
   const Settings first_settings_;
   const std::function<std::uint64_t()> catalog_run_;
+  const std::function<std::size_t()> catalog_members_;
   const std::function<bool()> stalled_;
   const std::function<std::vector<std::string>()> voters_;
   std::uint64_t mended_stamp_;  // From before the shelves read the disks.
@@ -243,10 +271,12 @@ class NodeAgent final : public Agent {
   VersionRecords records_;
   CommitStore commits_;
   Newcomer newcomer_;
+  AuditMemo audited_;
   Holdings holdings_;
   Election election_;
   std::mutex mutex_;
   Vitals vitals_;
+  std::atomic<Loop*> election_loop_ = nullptr;
   std::list<Loop> loops_;  // Last, so that they end first.
 };
 

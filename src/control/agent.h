@@ -34,6 +34,9 @@ struct AgentOptions {
   std::function<std::vector<std::string>()> voters = [] { return std::vector<std::string>(); };
   std::string pass_key{};     // See ScanRecord::add_pass.
   Settings first_settings{};  // What a cluster that this node founds starts with.
+  // The number of the catalog's voters and learners, since a learner may just have come to vote. It must not
+  // block.
+  std::function<std::size_t()> catalog_members = [] { return 0; };
 };
 
 class Agent {
@@ -45,6 +48,10 @@ class Agent {
 
   // Starts the background work. Call it once the server listens.
   virtual void start() = 0;
+  // For a planned stop: if this node is the controller, another takes over at once. It blocks for a moment.
+  virtual void leave() = 0;
+  // See check_readable. Never blocks.
+  [[nodiscard]] virtual Result<> check_formats() const = 0;
   // The nodes as last heard. Never blocks.
   [[nodiscard]] virtual catalog::Roster roster() const = 0;
   // Forgotten ones too. From the start it has those that the node's folder or disks remember. Never blocks.

@@ -21,6 +21,11 @@ constexpr std::size_t kViewsPerHeartbeat = 64;
 constexpr std::size_t kLargeCatalog = 1024;  // Names. `status` waits for their load, rather than repeat it.
 constexpr std::size_t kDropsPerTransaction = 60;
 
+CatalogState state_of(const Mirror& mirror) {
+  if (!mirror.sound()) return CatalogState::behind;
+  return mirror.proven ? CatalogState::proven : CatalogState::unproven;
+}
+
 Runs runs_of(const LiveNodes& nodes) {
   Runs runs;
   for (const auto& [node, vitals] : nodes) {
@@ -45,6 +50,7 @@ Controller::Controller(const Context& context, const Row<NodeId>& term)
       audit_(context),
       jobs_(context, audit_, term, stopping_),
       orphan_scan_(context, audit_, term),
+      rollout_(context, audit_, term_),
       last_company_(context.runtime.now()) {
   for (const auto pool : {JobQueue::Pool::copying, JobQueue::Pool::freeing, JobQueue::Pool::bookkeeping}) {
     for (int k = 0; k < JobQueue::workers(pool); ++k)
@@ -54,6 +60,7 @@ Controller::Controller(const Context& context, const Row<NodeId>& term)
     loops_.emplace_back(context.runtime, std::bind_front(step, this));
   }
   loops_.emplace_back(context.runtime, [this] { return orphan_scan_.step(); });
+  loops_.emplace_back(context.runtime, [this] { return rollout_.step(); });
 }
 
 Controller::~Controller() {
@@ -152,12 +159,11 @@ Duration Controller::heartbeat() {
     const Planner planner(mirror, *view, start);
     NodeSet down = planner.down();
     std::erase_if(down, [&](NodeId node) { return !mirror.node(node).since; });
-    Heartbeat word{context_.self, down, loaded_ && planner.verified(), loaded_ && !mirror.sound()};
+    Heartbeat word{context_.self, down, loaded_ ? state_of(mirror) : CatalogState::unknown};
     for (const auto& [id, node] : mirror.nodes) {
       if (node.settled) word.settled.insert(id);
       if (node.vitals.read_only) word.read_only.insert(id);
     }
-    word.proven = mirror.proven && mirror.sound();
     word.runs = mirror.recorded_runs;
     word.skews = skews_;
     return word;
@@ -175,7 +181,9 @@ Duration Controller::heartbeat() {
 
 void Controller::note_liveness(const NodeSet& asked, const LiveNodes& answered) {
   const Time now = context_.runtime.now();
-  const Duration lost_after = 1s * context_.view.get()->settings.lost_after_s;
+  const auto view = context_.view.get();
+  const Duration lost_after = 1s * view->settings.lost_after_s;
+  const std::int64_t unix_ms = context_.view.clock().unix_ms(context_.runtime);
   audit_.with([&](Mirror& mirror) {
     for (const NodeId node : asked) mirror.nodes.try_emplace(node);
 
@@ -184,6 +192,9 @@ void Controller::note_liveness(const NodeSet& asked, const LiveNodes& answered) 
       const Vitals vitals = found == answered.end() ? Vitals{} : found->second;
       node.set_up(vitals.readable, now, lost_after);
       node.vitals = vitals;
+      node.in_maintenance = view->settings.maintenance.covers(id, unix_ms);
+      if (node.in_maintenance) node.excuse_absences();
+      node.in_maintenance = view->settings.maintenance.covers(id, unix_ms);
       // A node that knows that it cannot write also says when it can again.
       if (vitals.readable && !vitals.writable) {
         node.passed_over_until = {};
@@ -282,7 +293,7 @@ Duration Controller::inspect() {
       spdlog::error("cannot rebuild the catalog: {}", last_refusal_);
     }
     if (!rebuilt || !audit_.follow(Freshness::linearizable)) return kHeartbeat;
-    if (rebuilt->silent.size() <= 1) note_proof(epoch);
+    if (context_.view.get()->tolerates(rebuilt->silent)) note_proof(epoch);
   }
   LiveNodes live;
   audit_.with([&](const Mirror& mirror) {
@@ -299,8 +310,7 @@ Duration Controller::inspect() {
   return kTick;
 }
 
-// Either the commit records of all witnesses but one agree with the catalog, or it has run on since that was
-// so.
+// Either the commit records of enough witnesses agree with the catalog, or it has run on since that was so.
 NodeSet Controller::prove() {
   const std::uint64_t epoch = context_.kv.epoch();
   const auto view = context_.view.get();
@@ -311,7 +321,7 @@ NodeSet Controller::prove() {
       if (row.value.witnesses()) unseen.insert(id);  // The view may not have taken it in yet.
     }
     std::erase_if(unseen, [&](NodeId node) { return mirror.node(node).survey_stamp.has_value(); });
-    return mirror.proven = mirror.proven || (mirror.sound() && unseen.size() <= 1);
+    return mirror.proven = mirror.proven || (mirror.sound() && context_.view.get()->tolerates(unseen));
   });
   if (proven) return {};
   const auto then = read_row<Runs>(context_.kv, key::kRuns);

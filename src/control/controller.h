@@ -4,6 +4,7 @@
 #include <list>
 
 #include "control/loop.h"
+#include "control/members/rollout.h"
 #include "control/names/search.h"
 #include "control/names/witnesses.h"
 #include "control/recovery/orphan_scan.h"
@@ -68,6 +69,7 @@ class Controller {
   ReplicaAudit audit_;
   Jobs jobs_;
   OrphanScan orphan_scan_;
+  Rollout rollout_;
   JobQueue queue_;
   Time last_company_;           // The heartbeat's own.
   std::optional<Skews> skews_;  // The same.

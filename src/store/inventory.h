@@ -41,6 +41,8 @@ class Segment {
   [[nodiscard]] FreedRanges freed() const;
   // False once the segment has left the inventory.
   [[nodiscard]] bool usable() const { return usable_; }
+  // Whether the last read of any of its parts failed.
+  [[nodiscard]] bool flawed() const { return flawed_; }
   // Changes when the file of a flawed segment may have been replaced, so that it must be opened again.
   [[nodiscard]] std::uint64_t file_stamp() const { return file_stamp_; }
 

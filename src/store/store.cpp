@@ -222,6 +222,22 @@ class DiskStore final : public Store {
     });
   }
 
+  std::uint64_t fingerprint(VersionId version) override {
+    const auto digest = [this, segments = context_.inventory.version(version).segments] {
+      std::uint64_t sum = 0;
+      for (const SegmentPtr& segment : segments) {
+        const Disk& disk = disks_[segment->disk];
+        if (!disk.dependable() || disk.hung() || segment->flawed()) return std::uint64_t{0};
+        const auto stamp = context_.files->change_stamp(disk.path_of(segment->name));
+        if (!stamp) return std::uint64_t{0};
+        sum += mix64(mix64(*stamp) + segment->name.serial);
+      }
+      return sum;
+    };
+    return context_.inventory.revision(version) == 0 ? 0
+                                                     : try_at_once(context_.file_calls, digest).value_or(0);
+  }
+
   Result<> remove(VersionId version) override {
     return changes_.with(version, [&] {
       const auto segments = context_.inventory.version(version).segments;

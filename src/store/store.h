@@ -188,6 +188,9 @@ class Store {
   // Its time and memory follow what the node has of the range.
   virtual Held held(VersionId version, ExtentRange range) = 0;
   Held held(VersionId version) { return held(version, {}); }
+  // While this stays the same, even over a restart, so does `held`. It reads no index. 0 says nothing, and is
+  // given if any copy is in doubt.
+  virtual std::uint64_t fingerprint(VersionId version) = 0;
   std::vector<ExtentId> extents(VersionId version) { return held(version).extents; }
   // Frees duplicates, and the extents that `keep` rejects, durably and even on full disks. A segment stays if
   // an extent in it that must stay cannot be read or written again, and the call then fails.

@@ -47,39 +47,5 @@ TEST(KnownIssues, ACommandOutlastsATiedElection) {
   });
 }
 
-TEST(KnownIssues, ASmallClusterThatRestartsWithoutTwoNodesOpensItsScans) {
-  play(6, [](Stage& stage) {
-    stage.start_all();
-    stage.ingest("a");
-    for (NodeId node = 0; node < 6; ++node) stage.world.kill(node);
-    for (NodeId node = 0; node < 4; ++node) stage.world.start(node);
-    stage.clock.sleep(10s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown_version(stage), 1), "shown_version");
-  });
-}
-
-// The second voter stops before the first one's new run has been recorded.
-TEST(KnownIssues, TwoVotersThatRestartInQuickTurnBesideTwoSilentNodesCloseNoScan) {
-  const auto shown_after = [](Duration gap) {
-    std::uint64_t version = 0;
-    play(7, [&](Stage& stage) {
-      stage.start_all();
-      stage.ingest("a");
-      for (const NodeId node : {5, 6}) stage.world.kill(node);
-      for (const NodeId node : {0, 1}) {
-        stage.world.kill(node);
-        stage.world.start(node);
-        stage.clock.sleep(gap);
-      }
-      stage.clock.sleep(10s);
-      version = shown_version(stage);
-    });
-    return version;
-  };
-  EXPECT_EQ(shown_after(10s), 1);
-  const std::uint64_t hasty_version = shown_after(0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hasty_version, 1), "hasty_version");
-}
-
 }  // namespace
 }  // namespace microtome::sim

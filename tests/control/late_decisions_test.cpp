@@ -425,15 +425,17 @@ TEST(LateDecisions, AChangeIsLoggedBeforeItTakesEffect) {
   spdlog::set_default_logger(usual);
 }
 
-TEST(LateDecisions, ARebuildRefusesWithTwoNodesSilentThoughItFindsNothing) {
-  play(6, [](Stage& stage) {
-    stage.start_all();
-    for (const NodeId node : {4, 5}) stage.world.kill(node);
-    EXPECT_EQ(code_of(stage.directory().call("cluster.rebuild", Json::object())), Code::unavailable);
-    stage.world.replace_catalog({});
-    stage.clock.sleep(10s);
-    EXPECT_FALSE(stage.world.catalog.entries.contains(control::key::kMeta));
-  });
+TEST(LateDecisions, ARebuildRefusesWithTooManyNodesSilentThoughItFindsNothing) {
+  for (const NodeId nodes : {5, 6}) {
+    play(nodes, [&](Stage& stage) {
+      stage.start_all();
+      for (NodeId node = 3; node < nodes; ++node) stage.world.kill(node);
+      EXPECT_EQ(code_of(stage.directory().call("cluster.rebuild", Json::object())), Code::unavailable);
+      stage.world.replace_catalog({});
+      stage.clock.sleep(10s);
+      EXPECT_FALSE(stage.world.catalog.entries.contains(control::key::kMeta));
+    });
+  }
 }
 
 TEST(LateDecisions, AControllerOfAnEarlierReleaseIsDeposedAndCannotReturn) {

@@ -17,7 +17,7 @@ BATCH = 25
 # What the bug is, its file under src/control, the text to find, and what to put there.
 BUGS = [
     ("show a version before it is replicated", "names/names.cpp", "row.value.replicated ||", "true ||"),
-    ("accept a commit record on one node", "names/names.cpp", "replicas.size() < least", "replicas.empty()"),
+    ("accept a commit record on one node", "names/names.cpp", "MT_TRY(enough);", ""),
     (
         "never ask the metadata replicas",
         "names/names.cpp",
@@ -152,7 +152,7 @@ BUGS = [
         "followed_ = revision;",
         "followed_ = 0;",
     ),
-    ("rebuild with two nodes silent", "recovery/rebuild.cpp", "report.silent.size() > 1 && !force", "false"),
+    ("rebuild with two nodes silent", "recovery/rebuild.cpp", "!heard && !force", "false"),
     ("believe an old account of a duty", "kv/schema.h", "other.duty_stamp_ms <= duty_stamp_ms", "true"),
     ("believe a rotten entry", "kv/table.cpp", "!is_intact(key, entry.value)", "false"),
     (

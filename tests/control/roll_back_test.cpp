@@ -101,7 +101,7 @@ TEST(RollBack, ACopyInTheSameTermDoesNotHideACommitRecordBeyondTheSixthNode) {
       stage.start_all();
       const auto is_member = [](NodeId node) { return node < 3; };
       std::string name = "a";
-      while (std::ranges::any_of(std::span<const NodeId>(order_of(stage, name)).first(9), is_member))
+      while (std::ranges::any_of(std::span<const NodeId>(order_of(stage, name)).first(10), is_member))
         name += "a";
       const auto order = order_of(stage, name);
       stage.ingest(name);
@@ -111,7 +111,7 @@ TEST(RollBack, ACopyInTheSameTermDoesNotHideACommitRecordBeyondTheSixthNode) {
       for (std::size_t k = 0; k < 6; ++k) stage.world.kill(order[k]);
       EXPECT_TRUE(stage.directory().commit_ingest(pending, small_scan()));
       const NodeSet stand_ins = stage.world.entry(name).value().replicas;
-      ASSERT_EQ(stand_ins, (NodeSet{order[6], order[7], order[8]}));
+      ASSERT_EQ(stand_ins, (NodeSet{order[6], order[7], order[8], order[9]}));
       const std::uint64_t term = stage.world.catalog_term;
       stage.world.replace_catalog(backup);
       stage.world.catalog_term = term;

@@ -127,12 +127,12 @@ TEST(Pseudonyms, GetNoSecondKeyWhileTheNodesThatHaveTheFirstAreAway) {
   play(20, [](Stage& stage) {
     stage.start_all();
     const Catalog backup = stage.world.catalog;
-    for (NodeId node = 2; node < 20; ++node) stage.world.kill(node);
+    for (NodeId node = 3; node < 20; ++node) stage.world.kill(node);
     const std::string key(64, 'a');
     EXPECT_EQ(key_after(stage, {{"key", key}}), key);
-    for (const NodeId node : {0, 1}) stage.world.kill(node);
+    for (const NodeId node : {0, 1, 2}) stage.world.kill(node);
     stage.world.replace_catalog(backup);
-    for (NodeId node = 2; node < 20; ++node) stage.world.start(node);
+    for (NodeId node = 3; node < 20; ++node) stage.world.start(node);
     stage.clock.sleep(10s);
     EXPECT_EQ(code_of(stage.directory().list({.where = {"patient_key=1"}})), Code::unavailable);
     EXPECT_EQ(code_of(stage.directory().call("cluster.pseudonym_key", Json::object())), Code::unavailable);

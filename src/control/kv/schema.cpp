@@ -204,7 +204,15 @@ bool Settings::catch_up(const Settings& other) {
   stamp_ms = std::max(before.stamp_ms, other.stamp_ms);
   if (other.pseudonym_key.rank() > pseudonym_key.rank()) pseudonym_key = other.pseudonym_key;
   version_floor = std::max(before.version_floor, other.version_floor);
+  if (other.maintenance.stamp_ms > maintenance.stamp_ms) maintenance = other.maintenance;
+  adopt(other.quorums, other.formats);
   return *this != before;
+}
+
+void Settings::adopt(const Quorums& other_quorums, const FormatLevels& other_formats) {
+  if (other_quorums.stamp_ms > quorums.stamp_ms) quorums = other_quorums;
+  formats = {std::max(formats.required, other_formats.required),
+             std::max(formats.written, other_formats.written)};
 }
 
 void to_json(Json& out, const Settings& settings) {
@@ -214,6 +222,9 @@ void to_json(Json& out, const Settings& settings) {
   if (!settings.provenance.empty()) out["provenance"] = settings.provenance;
   if (!settings.pseudonym_key.secret.empty()) out["pseudonym_key"] = settings.pseudonym_key;
   if (settings.version_floor != 0) out["version_floor"] = settings.version_floor;
+  if (settings.quorums.stamp_ms != 0) out["quorums"] = settings.quorums;
+  if (settings.formats != FormatLevels()) out["formats"] = settings.formats;
+  if (settings.maintenance.stamp_ms != 0) out["maintenance"] = settings.maintenance;
 }
 
 void from_json(const Json& in, Settings& settings) {
@@ -223,6 +234,9 @@ void from_json(const Json& in, Settings& settings) {
   settings.provenance = in.value("provenance", decltype(settings.provenance)());
   settings.pseudonym_key = in.value("pseudonym_key", PseudonymKey());
   settings.version_floor = in.value("version_floor", std::uint64_t{0});
+  settings.quorums = in.value("quorums", Quorums());
+  settings.formats = in.value("formats", FormatLevels());
+  settings.maintenance = in.value("maintenance", Maintenance());
 }
 
 NodeSet StoredVersion::nodes() const {

@@ -11,6 +11,8 @@
 #include <vector>
 
 #include "catalog/record.h"
+#include "control/members/format_levels.h"
+#include "control/members/quorums.h"
 
 namespace microtome::control {
 
@@ -18,8 +20,6 @@ inline constexpr int kFormat = 1;  // Of commit records and rosters.
 // Format 1 is read too, and is raised before any change. Releases before 0.5 then refuse the catalog, whose
 // new fields they would drop.
 inline constexpr int kCatalogFormat = 2;
-
-using NodeSet = std::set<NodeId>;
 
 NodeSet nodes_of(const catalog::Layout& layout);
 
@@ -256,7 +256,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, id, address, rack, duty,
 struct PseudonymKey {
   std::string secret;            // Empty until it is first needed.
   std::uint32_t generation = 0;  // How often an admin has replaced it.
-  bool stored = false;           // Two nodes have stored it, so it may be used.
+  bool stored = false;           // Enough nodes have stored it, so it may be used.
   std::int64_t made_ms = 0;
 
   // Of two that were made apart, as after a second founding, the earlier has the more pseudonyms.
@@ -266,6 +266,19 @@ struct PseudonymKey {
   bool operator==(const PseudonymKey&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PseudonymKey, secret, generation, stored, made_ms)
+
+// The nodes that an operator has announced work on. None of them is declared lost before its time.
+struct Maintenance {
+  std::int64_t stamp_ms = 0;  // Of the last change, and always past the one before.
+  std::map<NodeId, std::int64_t> until_unix_ms{};
+
+  [[nodiscard]] bool covers(NodeId node, std::int64_t unix_ms) const {
+    const auto found = until_unix_ms.find(node);
+    return found != until_unix_ms.end() && unix_ms < found->second;
+  }
+  bool operator==(const Maintenance&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Maintenance, stamp_ms, until_unix_ms)
 
 struct Settings {
   std::uint32_t lost_after_s = 30;           // A node's silence before it is lost.
@@ -285,12 +298,17 @@ struct Settings {
   // New versions get numbers above this, since nodes that were given up may have known of any below it.
   std::uint64_t version_floor = 0;
   PseudonymKey pseudonym_key{};
+  Quorums quorums{};
+  FormatLevels formats{};
+  Maintenance maintenance{};
 
   // Those that users see and set.
   [[nodiscard]] Json shown() const;
   [[nodiscard]] std::int64_t last_change_ms() const;
   // Takes over whatever `other` has that is later, and returns whether there was any.
   bool catch_up(const Settings& other);
+  // The same for these two alone.
+  void adopt(const Quorums& other_quorums, const FormatLevels& other_formats);
   void apply(const std::string& name, const Decision& decision);
   bool operator==(const Settings&) const = default;
 };
@@ -327,7 +345,7 @@ struct Pulse {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pulse, node)
 
 // A run of each of the catalog's members during which it was seen to have forgotten nothing. No member can be
-// put back from a copy while it runs, so that still holds as long as two of these go on.
+// put back from a copy while it runs, so that still holds as long as every quorum includes one of these.
 using Runs = std::map<NodeId, std::uint64_t>;
 
 namespace key {

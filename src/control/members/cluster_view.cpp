@@ -217,6 +217,13 @@ void SharedView::learn_settings(const Json& account) {
   if (Settings known = get()->settings; settings && known.catch_up(*settings)) merge({}, known);
 }
 
+void SharedView::adopt(const Quorums& quorums, const FormatLevels& formats) {
+  const std::scoped_lock lock(mutex_);
+  Settings settings = view_->settings;
+  settings.adopt(quorums, formats);
+  if (settings != view_->settings) view_ = sealed({view_->members, std::move(settings)});
+}
+
 void SharedView::heed_catalog(Settings settings, bool proven) {
   // With no more than one witness, the proof can do without any.
   if (get()->settings.stamp_ms == 0 && (!proven || in_doubt())) settings.stamp_ms = 0;
@@ -246,7 +253,7 @@ Result<> SharedView::save() {
 
 void SharedView::hear(Heartbeat heartbeat, Time now) {
   const std::scoped_lock lock(mutex_);
-  ever_verified_ |= heartbeat.verified;
+  ever_verified_ |= heartbeat.catalog == CatalogState::proven;
   heartbeat_ = std::move(heartbeat);
   last_heard_ = now;
 }

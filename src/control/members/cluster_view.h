@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/files.h"
+#include "control/catalog_state.h"
 #include "control/kv/schema.h"
 #include "control/members/clocks.h"
 #include "store/store.h"
@@ -19,7 +20,7 @@ namespace microtome::control {
 inline constexpr NodeId kGroupNodes = 256;
 inline NodeId group_of(NodeId node) { return node / kGroupNodes; }
 
-// A commit record is synced on this many nodes, or on two if no more are up in a small cluster.
+// The first so many nodes in a name's order keep its commit record under any Quorums, if they are up.
 inline constexpr std::size_t kMetadataReplicas = 3;
 // No node further down a name's order stands in for a metadata replica. A reader asks them all, unless
 // it can show that the catalog has run on.
@@ -34,16 +35,14 @@ inline constexpr const char* kRosterFile = "roster.json";
 struct Heartbeat {
   NodeId controller = kAnyNode;
   NodeSet down;
-  bool verified = false;  // The catalog agrees with the commit records.
-  bool behind = false;    // It does not.
-  NodeSet settled{};      // Newcomers that have been given the commit records which they should keep.
+  CatalogState catalog = CatalogState::unknown;
+  NodeSet settled{};  // Newcomers that have been given the commit records which they should keep.
   Runs runs{};
   NodeSet read_only{};           // Nodes that are up, and can store no commit record.
-  bool proven = false;           // The catalog is known to have forgotten nothing.
   std::optional<Skews> skews{};  // As of the heartbeat before.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Heartbeat, controller, down, verified, behind, settled, runs,
-                                                read_only, proven, skews)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Heartbeat, controller, down, catalog, settled, runs,
+                                                read_only, skews)
 
 struct ClusterView {
   std::map<NodeId, Member> members;
@@ -67,6 +66,11 @@ struct ClusterView {
   [[nodiscard]] NodeSet witnesses() const;
   // Those of them that are not lost.
   [[nodiscard]] NodeSet present() const;
+  // Whether the other nodes are sure to have every acknowledged commit record, even if one has lost its
+  // disks.
+  [[nodiscard]] bool tolerates(const NodeSet& silent) const {
+    return settings.quorums.read.tolerates(silent);
+  }
 };
 
 // The view is remembered both in the node's folder and on its data disks. So a machine that keeps either one
@@ -88,6 +92,8 @@ class SharedView {
   void merge_unknown(const std::vector<Member>& members);
   // Takes in the `settings` of a node's reply or roster, if it has later ones.
   void learn_settings(const Json& account);
+  // See Settings::adopt.
+  void adopt(const Quorums& quorums, const FormatLevels& formats = {});
   // Takes in the catalog's settings. A catalog may be as old as the folder that holds it, so only one that is
   // `proven` shows that the cluster is founded.
   void heed_catalog(Settings settings, bool proven);

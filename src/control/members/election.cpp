@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "wire/request.h"
+
 namespace microtome::control {
 namespace {
 
@@ -14,6 +16,13 @@ constexpr Duration kTurn = 100ms;          // Between one node's attempt and the
 constexpr int kMaxTurns = 20;
 constexpr Duration kRegistrationInterval = 5s;
 constexpr Duration kHoldOff = 10s;  // After resigning for being isolated.
+constexpr Duration kInviteTime = 250ms;
+constexpr std::size_t kMostInvited = 4;
+
+struct Succeed {
+  NodeId predecessor;
+  MT_REQUEST(Succeed, "controller.succeed", wire::Done, predecessor)
+};
 
 }  // namespace
 
@@ -22,8 +31,46 @@ std::shared_ptr<Controller> Election::controller() const {
   return controller_;
 }
 
+void Election::serve(wire::Router& router, std::function<void()> hurry) {
+  wire::serve<Succeed>(
+      router, wire::Role::node, wire::Lane::quick,
+      [this, hurry = std::move(hurry)](const wire::Principal&, const Succeed& request) -> Result<> {
+        if (leaving_ || !registered_) return fail(Code::unavailable, "this node is starting or stopping");
+        {
+          const std::scoped_lock lock(mutex_);
+          predecessor_ = request.predecessor;
+          invited_until_ = context_.runtime.now() + kStillTime;
+        }
+        hurry();
+        return {};
+      });
+}
+
+std::optional<NodeId> Election::predecessor() const {
+  const std::scoped_lock lock(mutex_);
+  return context_.runtime.now() < invited_until_ ? std::optional(predecessor_) : std::nullopt;
+}
+
+// The rest of this rack may be stopping too. Low ids come first, since a restart in turn has passed them.
+void Election::leave() {
+  leaving_ = true;
+  const Heartbeat heartbeat = context_.view.last_heartbeat();
+  if (!controller() && heartbeat.controller != self_.id) return;
+  const auto view = context_.view.get();
+  std::vector<NodeId> successors;
+  std::ranges::set_difference(view->present(), heartbeat.down, std::back_inserter(successors));
+  std::erase(successors, self_.id);
+  std::ranges::sort(successors, {}, [&](NodeId node) {
+    return std::pair(view->members.at(node).rack == view->members.at(self_.id).rack, node);
+  });
+  successors.resize(std::min(successors.size(), kMostInvited));
+  for (const NodeId node : successors) {
+    if (!context_.ask({node}, Succeed::kMethod, Succeed(self_.id), kInviteTime).empty()) return;
+  }
+}
+
 Duration Election::step(bool stalled, bool has_disk) {
-  if (stalled) {
+  if (stalled || leaving_) {
     resign();
     return kPulse;
   }
@@ -49,11 +96,13 @@ Duration Election::step(bool stalled, bool has_disk) {
     resign();
     return kTurn;
   }
-  const bool vacant =
-      unheard || context_.view.last_heartbeat().controller == self_.id;  // It has just resigned.
+  const bool invited = predecessor().has_value();
+  const bool resigned = context_.view.last_heartbeat().controller == self_.id;
+  const bool vacant = unheard || invited || resigned;
   if (!vacant) pulse_seen_.reset();
   if (!vacant || now < next_campaign_) return kPulse;
   (void)campaign();  // Without a quorum, or against a rival, it tries again.
+  if (invited) return kTurn;
   return pulse_.exists() ? kPulse : std::clamp(turn(), kTurn, kPulse);
 }
 
@@ -117,7 +166,7 @@ Result<> Election::campaign() {
   if (!pulse_seen_ || (pulse.modified != pulse_.modified && pulse.value != kAnyNode)) pulse_seen_ = now;
   pulse_ = pulse;
   const Duration patience = (pulse.exists() ? kStillTime : 0s) + turn();
-  if (pulse.value != self_.id && now - *pulse_seen_ < patience) return {};
+  if (pulse.value != self_.id && pulse.value != predecessor() && now - *pulse_seen_ < patience) return {};
   const auto revision = MT_TRY(
       context_.kv.commit({{{pulse.key, pulse.modified}},
                           {{key::kPulse, dump(Pulse{self_.id})}, {key::kController, dump(self_.id)}}}));

@@ -49,8 +49,9 @@ Result<> Newcomer::introduce() {
   }
   std::ignore =
       context_.view.save();  // It is about to keep commit records, so it should remember the cluster.
-  const auto unaware = [&](NodeId node) { return !told_.contains(node); };
-  if (std::ranges::count_if(context_.view.get()->present(), unaware) <= 1) return {};
+  NodeSet unaware = context_.view.get()->present();
+  std::erase_if(unaware, [&](NodeId node) { return told_.contains(node); });
+  if (Tolerance().tolerates(unaware)) return {};
   return fail(Code::unavailable, "two or more nodes have not heard of this one");
 }
 

@@ -20,7 +20,9 @@ struct Vitals {
   std::uint64_t discards = 0;    // See CommitStore::discards.
   std::uint64_t used_bytes = 0;  // On the disks that can free anything.
   std::uint64_t room_bytes = 0;
-  std::uint32_t disks = 0;  // Whatever their state.
+  std::uint32_t disks = 0;          // Whatever their state.
+  std::size_t catalog_members = 0;  // See AgentOptions.
+  std::uint32_t format_level = 0;   // See readable_format_level.
 
   // Moves and repairs leave this much, so that they never close the cluster to ingests.
   [[nodiscard]] std::uint64_t room_for_ingests() const { return (used_bytes + room_bytes) / 50; }
@@ -34,6 +36,7 @@ struct Vitals {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Vitals, loss_stamp, view_digest, readable, writable,
                                                 catalog_run, newcomer, read_only, failed_disk, unix_ms,
-                                                discards, used_bytes, room_bytes, disks)
+                                                discards, used_bytes, room_bytes, disks, catalog_members,
+                                                format_level)
 
 }  // namespace microtome::control

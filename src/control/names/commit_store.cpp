@@ -38,16 +38,25 @@ std::multiset<std::string> unread_among(const std::vector<store::DiskStatus>& di
   return paths;
 }
 
-// An asker that knows of fewer nodes may be asking the wrong ones.
-Json with_members(Json reply, const ClusterView& view, const Json& request) {
+// See `with_known`.
+Json with_news(Json reply, const ClusterView& view, const Json& request) {
   if (request.value("nodes", view.members.size()) < view.members.size())
     reply["members"] = describe(view)["members"];
+  const Quorums& quorums = view.settings.quorums;
+  if (request.value("quorums_ms", quorums.stamp_ms) < quorums.stamp_ms) reply["quorums"] = quorums;
   return reply;
 }
 
 }  // namespace
 
-void learn_members(SharedView& view, const Json& reply) {
+Json with_known(const ClusterView& view, Json request) {
+  request["nodes"] = view.members.size();
+  request["quorums_ms"] = view.settings.quorums.stamp_ms;
+  return request;
+}
+
+void learn_news(SharedView& view, const Json& reply) {
+  if (reply.contains("quorums")) view.adopt(decode<Quorums>(reply.at("quorums")).value_or(Quorums()));
   if (!reply.contains("members")) return;
   if (auto members = decode<std::vector<Member>>(reply.at("members"))) view.merge_unknown(*members);
 }
@@ -61,7 +70,8 @@ CommitStore::CommitStore(wire::Router& router, store::Store& store, VersionRecor
   serve(router, "marker.put", role, Lane::bulk, [this](const auto&, const Json& in) -> Result<Json> {
     if (standing_ == Standing::stranger)
       return fail(Code::unavailable, "the other nodes have not heard of this one");
-    return offer(in.at("marker"), in.value("first", false));
+    Json reply = MT_TRY(offer(in.at("marker"), in.value("first", false)));
+    return with_news(std::move(reply), *view_.get(), in);
   });
   serve(router, "marker.fence", role, Lane::bulk, [this](const auto&, const Json& in) -> Result<Json> {
     MT_TRY(fence_off({in.at("ids"), in.value("discarded", std::vector<VersionId>())}));
@@ -80,7 +90,7 @@ CommitStore::CommitStore(wire::Router& router, store::Store& store, VersionRecor
   });
   serve(router, "marker.ranks", role, Lane::quick, [this](const auto&, const Json& in) -> Result<Json> {
     MT_TRY(check_sight());
-    Json reply = with_members(ranks(in.at("names")), *view_.get(), in);
+    Json reply = with_news(ranks(in.at("names")), *view_.get(), in);
     if (standing_ != Standing::settled) reply["newcomer"] = true;
     return reply;
   });
@@ -89,7 +99,7 @@ CommitStore::CommitStore(wire::Router& router, store::Store& store, VersionRecor
     // A catalog that has gone back lacks the latest change. So a survey finds that out even if all of the
     // name's metadata replicas have lost their disks.
     if (const auto latest = records_.latest()) std::ignore = offer(*latest, false);
-    return with_members(list(in), *view_.get(), in);
+    return with_news(list(in), *view_.get(), in);
   });
   serve(router, "marker.get", role, Lane::bulk,
         [this](const auto&, const Json& in) { return get(in.at("names")); });

@@ -32,8 +32,10 @@ struct Fence {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Fence, swept, discarded)
 
-// Takes in the members that a reply of marker.ranks or marker.list adds for an asker that knows of fewer.
-void learn_members(SharedView& view, const Json& reply);
+// An asker that knows of fewer nodes may ask the wrong ones, and one with earlier Quorums too few. So a
+// request of marker.put, marker.ranks or marker.list says what the asker knows, and the reply adds the rest.
+Json with_known(const ClusterView& view, Json request);
+void learn_news(SharedView& view, const Json& reply);
 
 // How far a node that has joined has got. See Newcomer.
 enum class Standing : std::uint8_t { stranger, introduced, settled };

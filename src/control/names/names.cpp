@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/names/commit_store.h"
 #include "control/names/rename.h"
 #include "control/names/witnesses.h"
 
@@ -20,10 +21,6 @@ std::unexpected<Error> behind_error() {
       Code::unavailable,
       "the catalog is empty or older than the nodes' commit records; it is rebuilt once the nodes are up, "
       "or run `microtome rebuild`");
-}
-
-std::unexpected<Error> too_few_replicas(const std::string& name, std::size_t least) {
-  return fail(Code::unavailable, "cannot sync the commit record of {} on {} nodes", dump(name), least);
 }
 
 Result<ScanRow> read_entry(const Context& context, const std::string& name) {
@@ -54,16 +51,27 @@ struct Synced {
   std::size_t differing = 0;  // Those that hold another record under the same rank.
 };
 
-// A third copy outlasts one silent node together with one that has lost its disks. Two must do where one
-// node's failure leaves no more.
+// Two copies of a commit record must do where one node's failure leaves no more.
 std::size_t least_copies(const Context& context) {
+  const auto view = context.view.get();
+  const Tolerance& tolerance = view->settings.quorums.write;
   const NodeSet read_only = context.view.last_heartbeat().read_only;
   const auto stores = [&](const auto& member) {
     return member.second.serves() && !read_only.contains(member.first);
   };
-  return std::cmp_greater(std::ranges::count_if(context.view.get()->members, stores), kMetadataReplicas)
-             ? kMetadataReplicas
-             : 2;
+  const bool few = std::cmp_less_equal(std::ranges::count_if(view->members, stores), kMetadataReplicas);
+  return few && tolerance == Tolerance() ? 2 : tolerance.copies();
+}
+
+// Fails unless a commit record on these nodes may be acknowledged.
+Result<> check_copies(const Context& context, const std::string& name, const NodeSet& nodes) {
+  const std::size_t least = least_copies(context);
+  if (least == 2 ? nodes.size() >= least : context.view.get()->settings.quorums.write.outlasted_by(nodes))
+    return {};
+  return fail(Code::unavailable,
+              "cannot sync the commit record of {} on {} nodes{}; start more, or give up dead ones with "
+              "`microtome drain NODE --forget`",
+              dump(name), least, nodes.size() < least ? "" : " of which two are outside any one rack");
 }
 
 // The draining nodes that every reader of the name asks.
@@ -82,12 +90,13 @@ Synced sync_commit(const Context& context, const ScanEntry& entry) {
   auto order = view->replicas(entry.commit.name, kAllWitnesses, down);
   const auto witnesses = view->witnesses(entry.commit.name, kAllWitnesses);
   std::erase_if(order, [&](NodeId node) { return std::ranges::count(witnesses, node) == 0; });
-  const bool scarce = order.size() < kMetadataReplicas;
-  for (const NodeId node : view->replicas(entry.commit.name, scarce ? kNearWitnesses : kMetadataReplicas)) {
+  const Tolerance& tolerance = view->settings.quorums.write;
+  const bool scarce = !tolerance.outlasted_by({order.begin(), order.end()});
+  for (const NodeId node : view->replicas(entry.commit.name, scarce ? kNearWitnesses : tolerance.copies())) {
     if (down.contains(node)) order.push_back(node);  // It may be back, or cut off from the controller alone.
   }
   auto calls = context.calls();
-  const Json request{{"marker", entry.commit}, {"first", !entry.replicated}};
+  const Json request = with_known(*view, {{"marker", entry.commit}, {"first", !entry.replicated}});
   NodeSet chosen;
   const auto choose_another = [&] {
     if (chosen.size() == order.size()) return;
@@ -95,7 +104,7 @@ Synced sync_commit(const Context& context, const ScanEntry& entry) {
     chosen.insert(node);
     calls.start(view->peer(node), "marker.put", request, kSyncTime);
   };
-  for (std::size_t k = 0; k < kMetadataReplicas; ++k) choose_another();
+  for (std::size_t k = 0; k < tolerance.copies(); ++k) choose_another();
   // The last metadata replicas are told too: they are the ones that a catalog which falls back would name.
   // So is any draining node among the near witnesses. So that it can leave, it becomes a metadata replica
   // only if there would otherwise not be two.
@@ -112,8 +121,8 @@ Synced sync_commit(const Context& context, const ScanEntry& entry) {
   bool discarded = false;
   std::size_t differing = 0;
   const auto enough = [&] {
-    return synced.size() >= kMetadataReplicas || (synced.size() == least_copies(context) &&
-                                                  chosen.size() == order.size() && calls.in_flight() == 1);
+    return tolerance.outlasted_by(synced) || (synced.size() == 2 && least_copies(context) == 2 &&
+                                              chosen.size() == order.size() && calls.in_flight() == 1);
   };
   for (bool overdue = false; calls.in_flight() > 0 && !(overdue && enough());) {
     const auto answer = calls.next(context.runtime.now() + kSpareDelay);
@@ -123,11 +132,15 @@ Synced sync_commit(const Context& context, const ScanEntry& entry) {
                                                : std::unexpected(Error{});
     const bool wanted = !answer || chosen.contains(answer->peer.id);
     if (rank) newest = std::max(newest, *rank);
+    if (rank) learn_news(context.view, *answer->fields);
     if (rank && wanted) synced.insert(answer->peer.id);
     if (rank && draining.contains(answer->peer.id) && !answer->fields->value("differs", false))
       reserve.insert(answer->peer.id);
     if (rank && wanted && answer->fields->value("differs", false)) ++differing;
-    if (!rank && wanted && !discarded && synced.size() < kMetadataReplicas) choose_another();
+    // A spare may be in a rack that has enough copies already, so that another is needed though none has
+    // failed.
+    const bool short_of_one = (!rank && wanted) || calls.in_flight() == 0;
+    if (short_of_one && !discarded && !tolerance.outlasted_by(synced)) choose_another();
   }
   while (synced.size() < 2 && !reserve.empty()) synced.insert(reserve.extract(reserve.begin()));
   return {synced, newest, discarded, differing};
@@ -158,7 +171,8 @@ Result<> confirm_replicated(const Context& context, std::span<ScanRow> rows, boo
 
 Result<ScanRow> read_replicated(const Context& context, const std::string& name) {
   ScanRow row = MT_TRY(read_entry(context, name));
-  if (!row.exists() || context.view.last_heartbeat().behind) MT_TRY(read_sound_meta(context));
+  if (!row.exists() || context.view.last_heartbeat().catalog == CatalogState::behind)
+    MT_TRY(read_sound_meta(context));
   if (!row.exists()) row = MT_TRY(read_entry(context, name));  // A rebuild may have just ended.
   MT_TRY(confirm_replicated(context, {&row, 1}, false));
   return row;
@@ -189,6 +203,7 @@ Result<> confirm_names(const Context& context, std::span<ScanRow> rows, bool vou
 }
 
 Result<bool> replicate(const Context& context, ScanRow& row) {
+  const std::int64_t rule_ms = context.view.get()->settings.quorums.stamp_ms;
   const auto [replicas, newest, discarded, differing] = sync_commit(context, row.value);
   if (newest > row.value.commit.rank()) {
     const std::string& name = row.value.commit.name;
@@ -199,8 +214,9 @@ Result<bool> replicate(const Context& context, ScanRow& row) {
     MT_TRY(withdraw(context, row));
     return behind_error();
   }
-  if (const std::size_t least = least_copies(context); replicas.size() < least)
-    return too_few_replicas(row.value.commit.name, least);
+  const Result<> enough = check_copies(context, row.value.commit.name, replicas);
+  if (!enough && context.view.get()->settings.quorums.stamp_ms != rule_ms) return false;
+  MT_TRY(enough);
   ScanRow next = row;
   next.value.replicas = replicas;
   next.value.replicated = true;
@@ -216,11 +232,11 @@ Result<> check_replicable(const Context& context, const std::string& name) {
   Heartbeat heartbeat = context.view.last_heartbeat();
   NodeSet& unable = heartbeat.down;
   unable.merge(heartbeat.read_only);
-  const std::size_t serving = view->replicas(name, kMetadataReplicas, unable).size();
-  const std::size_t reserve = std::ranges::count_if(draining_witnesses(*view, name),
-                                                    [&](NodeId node) { return !unable.contains(node); });
-  const std::size_t least = least_copies(context);
-  return serving + (least == 2 ? reserve : 0) >= least ? Result<>() : too_few_replicas(name, least);
+  const auto serving = view->replicas(name, kAllWitnesses, unable);
+  NodeSet able = least_copies(context) == 2 ? draining_witnesses(*view, name) : NodeSet();
+  std::erase_if(able, [&](NodeId node) { return unable.contains(node); });
+  able.insert(serving.begin(), serving.end());
+  return check_copies(context, name, able);
 }
 
 void stamp_change(const Context& context, ScanEntry& entry) {
@@ -247,6 +263,8 @@ Result<Row<Meta>> read_sound_meta(const Context& context) {
     return fail(Code::invalid, "the catalog has format {}, and this program reads format {}",
                 meta.value.format, kCatalogFormat);
   }
+  context.view.adopt(meta.value.settings.quorums, meta.value.settings.formats);
+  MT_TRY(check_readable(meta.value.settings.formats));
   if (!meta.exists() && context.view.get()->settings.stamp_ms == 0) return unfounded();
   // Readers do without one witness, and this is the only one.
   if (context.view.in_doubt() && context.view.get()->witnesses() == NodeSet{context.self}) return unfounded();

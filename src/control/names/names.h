@@ -22,8 +22,8 @@ Result<ScanRow> read_name(const Context& context, const std::string& name);
 // forgotten nothing when they were read.
 Result<> confirm_names(const Context& context, std::span<ScanRow> rows, bool vouched = false);
 
-// Syncs the row's commit record on the nodes that should keep it, and records that. False if the row has
-// changed.
+// Syncs the row's commit record on the nodes that should keep it, and records that. False if the row or
+// the quorums have changed.
 Result<bool> replicate(const Context& context, ScanRow& row);
 
 // Fails as `replicate` would, going by the controller's last word. An entry that cannot be replicated closes

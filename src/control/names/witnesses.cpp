@@ -70,9 +70,16 @@ enum class Purpose : std::uint8_t { hint, proof };
 void ask_replicas(const Context& context, std::span<Inquiry> inquiries, Purpose purpose, std::size_t depth) {
   const auto view = context.view.get();
   const NodeSet down = context.view.last_heartbeat().down;
+  // Of only the first few nodes, all but one must answer.
+  const auto judge = [&](Inquiry& inquiry) {
+    const NodeSet silent = inquiry.silent();
+    inquiry.heard_enough =
+        depth < kNearWitnesses ? Tolerance().tolerates(silent) : context.view.get()->tolerates(silent);
+  };
   std::map<NodeId, std::vector<Inquiry*>> asked;
   for (Inquiry& inquiry : inquiries) {
     inquiry.asked = nodes_to_ask(*view, down, depth, inquiry);
+    judge(inquiry);
     for (const NodeId node : inquiry.asked) asked[node].push_back(&inquiry);
   }
   auto calls = context.calls();
@@ -80,8 +87,7 @@ void ask_replicas(const Context& context, std::span<Inquiry> inquiries, Purpose 
   for (const auto& [node, about] : asked) {
     std::vector<std::string> names;
     for (const Inquiry* inquiry : about) names.push_back(inquiry->name);
-    calls.start(view->peer(node), "marker.ranks", {{"names", names}, {"nodes", view->members.size()}},
-                2 * kAskTime);
+    calls.start(view->peer(node), "marker.ranks", with_known(*view, {{"names", names}}), 2 * kAskTime);
     if (!down.contains(node) || down.size() * 2 > view->members.size()) expected.insert(node);
   }
   Time until = context.runtime.now() + kAskTime;
@@ -94,17 +100,19 @@ void ask_replicas(const Context& context, std::span<Inquiry> inquiries, Purpose 
     }
     expected.erase(answer->peer.id);
     if (const auto page = Context::reply_as<RankPage>(*answer)) {
+      learn_news(context.view, *answer->fields);
       for (Inquiry* inquiry : asked[answer->peer.id]) {
         take(page->ranks, *inquiry);
         inquiry->answered.insert(answer->peer.id);
         if (answer->fields->contains("newcomer")) inquiry->newcomers.insert(answer->peer.id);
+        judge(*inquiry);
       }
-      learn_members(context.view, *answer->fields);
     }
     const bool enough = std::ranges::all_of(inquiries, &Inquiry::conclusive);
     if (enough && expected.empty()) break;
     if (enough || expected.empty()) until = std::min(until, context.runtime.now() + kStragglerTime);
   }
+  if (context.view.get() != view) std::ranges::for_each(inquiries, judge);  // The quorums may be others.
 }
 
 // Asks the near witnesses and the catalog's members. Returns whether that was enough. It spares the nodes of

@@ -31,11 +31,12 @@ struct Inquiry {
   NodeSet newcomers{};  // Among those that answered.
   Rank newest{};
   bool vouched = false;
+  bool heard_enough = false;  // The quorums tolerate those that are silent.
 
   // Those of `replicas` that did not answer.
   [[nodiscard]] NodeSet silent() const;
   // No acknowledged commit record is newer than `newest`, even if one of the nodes has lost its own.
-  [[nodiscard]] bool conclusive() const { return vouched || silent().size() <= 1; }
+  [[nodiscard]] bool conclusive() const { return vouched || heard_enough; }
 };
 
 // Asks the metadata replicas, and then seeks assurance about the names that they leave in doubt.

@@ -12,13 +12,16 @@ wire::Calls ask_runs(const Context& context, const Runs& runs, Duration timeout)
 }
 
 bool etcd_ran_continuously(const Context& context, wire::Calls calls, const Runs& runs) {
-  int unbroken = 0;
+  std::size_t unbroken = 0;
+  std::size_t members =
+      0;  // By the word of those that ran on, since this node may not have heard of new ones.
   bool of_a_member = false;
   while (const auto answer = calls.next()) {
     const auto vitals = Context::reply_as<Vitals>(*answer);
     if (!vitals || vitals->catalog_run != runs.at(answer->peer.id)) continue;
     of_a_member |= !context.view.get()->forgotten(answer->peer.id);
-    if (++unbroken >= 2 && of_a_member) return true;
+    members = std::max(members, vitals->catalog_members);
+    if (++unbroken >= 2 && 2 * unbroken >= members && of_a_member) return true;
   }
   return false;
 }

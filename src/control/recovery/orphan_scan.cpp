@@ -73,6 +73,7 @@ void share_discards(const Context& context, NodeSet nodes) {
   std::ignore = context.ask(nodes, "marker.fence", {{"ids", all}, {"discarded", all}}, kSilence);
 }
 
+// A version may have only two holders, so the rule for their records is "all but one" under any Quorums.
 // A version floor shows that an operator has done without the commit records of lost nodes.
 bool all_but_one(const Context& context, const NodeSet& nodes) {
   const auto view = context.view.get();

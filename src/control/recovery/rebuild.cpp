@@ -46,7 +46,7 @@ Result<std::map<std::string, ScanEntry>> fetch_commits(
       if (commit.rank() < entry.commit.rank()) continue;
       if (entry.commit.rank() < commit.rank()) entry = {std::move(commit)};
       entry.replicas.insert(answer->peer.id);
-      entry.replicated = entry.replicas.size() >= 2;
+      entry.replicated = !view->settings.quorums.write.tolerates(entry.replicas);
     }
   }
   return entries;
@@ -54,7 +54,7 @@ Result<std::map<std::string, ScanEntry>> fetch_commits(
 
 // Adds the records that are newer than any commit record, as they are once a name's metadata replicas have
 // lost their disks. A node that cannot list its records counts as silent.
-Result<> survey_records(const Context& context, Survey& survey, const Voided& voided) {
+Result<> survey_records(const Context& context, Survey& survey, Voided& voided) {
   struct Newest {
     Rank rank;
     std::map<NodeId, VersionId> records;  // Empty if a commit record is as new.
@@ -67,6 +67,7 @@ Result<> survey_records(const Context& context, Survey& survey, const Voided& vo
     for (const auto& [id, has_extents, record] : page) {
       if (!record) continue;
       if (voided.has(record->name_hash, record->rank)) continue;
+      voided.recorded.emplace(record->name_hash, record->rank);
       auto& [rank, records] = newest[record->name_hash];
       if (rank < record->rank) records = {{node, id}};
       if (rank == record->rank && records.size() == 1) records.emplace(node, id);
@@ -173,7 +174,7 @@ Result<RebuildReport> try_rebuild(const Context& context, bool force) {
   const auto view = context.view.get();
   // Listing the records is costly, and a closed catalog that waits for silent nodes tries every second.
   const bool closed = !meta.exists() || meta.value.behind;
-  const bool thorough = force || !closed || silent_nodes(*view, survey, false).size() <= 1;
+  const bool thorough = force || !closed || view->tolerates(silent_nodes(*view, survey, false));
   Voided voided;
   std::map<std::string, ScanRow> stale;
   for (bool again = true; again;) {
@@ -192,8 +193,9 @@ Result<RebuildReport> try_rebuild(const Context& context, bool force) {
     meta.value.behind = true;
     MT_TRY(Change().save(context.kv, meta));
   }
-  if (report.silent.size() > 1 && !force) return too_silent(*view, report.silent);
-  MT_TRY(end_pending(context, meta, report.silent.size() <= 1, stale, voided));
+  const bool heard = view->tolerates(report.silent);
+  if (!heard && !force) return too_silent(*view, report.silent);
+  MT_TRY(end_pending(context, meta, heard, stale, voided));
   Change change;
   std::size_t restored = 0;
   const auto wanted = [&](const std::string& name, const Rank&) { return stale.contains(name); };
@@ -206,7 +208,7 @@ Result<RebuildReport> try_rebuild(const Context& context, bool force) {
     for (const auto* record : entry.commit.stored()) unheard.merge(nodes_of(record->layout));
     std::erase_if(unheard, [&](NodeId node) { return view->members.contains(node); });
     unheard.insert(report.silent.begin(), report.silent.end());
-    if (unheard.size() > 1 && !force) return too_silent(*view, unheard);
+    if (!view->tolerates(unheard) && !force) return too_silent(*view, unheard);
     restore(*view, row, std::move(entry), change);
     ++restored;
     if (change.full()) MT_TRY(std::exchange(change, {}).require(meta).commit(context.kv));
@@ -244,10 +246,9 @@ Survey survey_commits(const Context& context, const NodeSet& nodes, const NameRa
   const auto view = context.view.get();
   auto calls = context.calls();
   const auto ask = [&](NodeId node, const std::string& after) {
-    calls.start(
-        view->peer(node), "marker.list",
-        {{"prefix", names.prefix}, {"after", after}, {"last", names.last}, {"nodes", view->members.size()}},
-        kCallTime);
+    calls.start(view->peer(node), "marker.list",
+                with_known(*view, {{"prefix", names.prefix}, {"after", after}, {"last", names.last}}),
+                kCallTime);
   };
   for (const NodeId node : nodes) ask(node, names.after);
   Survey survey;
@@ -257,7 +258,7 @@ Survey survey_commits(const Context& context, const NodeSet& nodes, const NameRa
       survey.erase(answer->peer.id);
       continue;
     }
-    learn_members(context.view, *answer->fields);
+    learn_news(context.view, *answer->fields);
     if (page->more && !page->ranks.empty()) ask(answer->peer.id, page->ranks.rbegin()->first);
     survey[answer->peer.id].merge(page->ranks);
   }
@@ -297,7 +298,8 @@ Result<> check_names(const Context& context, const NameRange& names) {
   const Survey survey = survey_commits(context, live, names);
   if (const auto stale = MT_TRY(find_stale(context, survey)); !stale.empty())
     return raise_behind(context, stale.begin()->first);
-  if (const NodeSet silent = silent_nodes(*context.view.get(), survey, false); silent.size() > 1)
+  if (const NodeSet silent = silent_nodes(*context.view.get(), survey, false);
+      !context.view.get()->tolerates(silent))
     return unwitnessed(*context.view.get(), "the list of scans", silent);
   return {};
 }

@@ -30,11 +30,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RebuildReport, nodes, silent, restored)
 // The error for a rebuild that these nodes did not answer. See `unwitnessed`.
 std::unexpected<Error> too_silent(const ClusterView& view, const NodeSet& nodes);
 
-// Only ever moves a name forwards, so any node may run it at any time. Two silent nodes could hide a commit
-// record, so unless `force` is set it then fails as `unavailable`, and the catalog stays closed.
+// Only ever moves a name forwards, so any node may run it at any time. If the silent nodes could hide a
+// commit record and `force` is not set, it fails as `unavailable`, and the catalog stays closed.
 Result<RebuildReport> rebuild(const Context& context, bool force);
 
-// Fails as `unavailable` unless the commit records of all witnesses but one agree with the catalog, for the
+// Fails as `unavailable` unless the commit records of enough witnesses agree with the catalog, for the
 // names in the range.
 Result<> check_names(const Context& context, const NameRange& names);
 

@@ -11,7 +11,8 @@ constexpr Duration kCallTime = 10s;
 
 class Judge {
  public:
-  Judge(const Context& context, const Survey& survey) : survey_(survey) {
+  Judge(const Context& context, const Survey& survey, const Voided& voided)
+      : survey_(survey), voided_(voided), view_(context.view.get()) {
     NodeSet nodes;
     for (const auto& [node, ranks] : survey) nodes.insert(node);
     for (const auto& [node, fence] : context.ask<Fence>(nodes, "marker.fences", Json::object(), kCallTime)) {
@@ -23,7 +24,7 @@ class Judge {
   [[nodiscard]] bool may_be_void(const std::string& name, const Rank& rank, const Rank& catalog) const {
     const bool further_on =
         std::pair(catalog.version, catalog.removed) > std::pair(rank.version, rank.removed);
-    return further_on || !discarded_.empty() || holders(name, rank) == 1 || is_given_up(name, rank);
+    return further_on || !discarded_.empty() || !took_effect(name, rank) || is_given_up(name, rank);
   }
 
   [[nodiscard]] bool is_void(const CommitRecord& commit, const ScanEntry& catalog) const {
@@ -32,7 +33,7 @@ class Judge {
     if (catalog.replicated && catalog.commit.ends(commit)) return true;
     if (catalog.replicated && floor_between(commit.version, catalog.commit.version)) return true;
     if (is_given_up(commit.name, commit.rank())) return true;
-    if (holders(commit.name, commit.rank()) > 1) return false;
+    if (took_effect(commit.name, commit.rank())) return false;
     if (record && swept_.contains(record->id()))
       return true;  // The metadata replicas would never let it be replicated.
     if (catalog.replicated && record && std::ranges::count(catalog.commit.ended, record->id()) > 0)
@@ -42,7 +43,7 @@ class Judge {
     if (catalog.replicated && as_far(catalog.commit.rank())) return true;
     return std::ranges::any_of(survey_, [&](const auto& node) {
       const auto held = node.second.find(commit.name);
-      return held != node.second.end() && as_far(held->second) && holders(commit.name, held->second) > 1;
+      return held != node.second.end() && as_far(held->second) && took_effect(commit.name, held->second);
     });
   }
 
@@ -55,14 +56,20 @@ class Judge {
            }) > 1;
   }
 
-  [[nodiscard]] std::ptrdiff_t holders(const std::string& name, const Rank& rank) const {
-    return std::ranges::count_if(survey_, [&](const auto& node) {
-      const auto held = node.second.find(name);
-      return held != node.second.end() && held->second == rank;
-    });
+  // It is on too many nodes for any rebuild to have missed it, or a holder bears two of them out.
+  [[nodiscard]] bool took_effect(const std::string& name, const Rank& rank) const {
+    NodeSet holders;
+    for (const auto& [node, ranks] : survey_) {
+      if (const auto held = ranks.find(name); held != ranks.end() && held->second == rank)
+        holders.insert(node);
+    }
+    return !view_->tolerates(holders) ||
+           (holders.size() > 1 && voided_.recorded.contains({name_hash(name), rank}));
   }
 
   const Survey& survey_;
+  const Voided& voided_;
+  const std::shared_ptr<const ClusterView> view_;
   std::set<VersionId> swept_;
   std::set<VersionId> discarded_;
 };
@@ -72,7 +79,7 @@ class Judge {
 Result<bool> pass_over_void(const Context& context, const std::map<std::string, ScanRow>& stale,
                             Survey& survey, Voided& voided) {
   if (stale.empty()) return false;
-  const Judge judge(context, survey);
+  const Judge judge(context, survey, voided);
   std::map<std::string, Rank> found;
   const auto wanted = [&](const std::string& name, const Rank& rank) {
     return stale.contains(name) && judge.may_be_void(name, rank, stale.at(name).value.commit.rank());

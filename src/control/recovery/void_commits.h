@@ -1,6 +1,6 @@
 // Commit records may outrank the catalog and yet be void. One kind is of a version that an operator discarded
 // while its node was forgotten. Another comes from nodes that were given up, and is of a version that has
-// ended or of a name that has since been numbered above the floor. The third reached a single node before the
+// ended or of a name that has since been numbered above the floor. The third reached too few nodes before the
 // catalog lost its change, and has a later stamp than what was acknowledged since only because clocks differ.
 #pragma once
 
@@ -18,6 +18,8 @@ struct Voided {
 
   std::set<std::pair<std::uint64_t, Rank>> all;  // By the hash of the name.
   std::map<std::string, Rank> ranks;             // The highest of each name.
+  // Those of which a holder has a record, which shows that the change took effect.
+  std::set<std::pair<std::uint64_t, Rank>> recorded;
 };
 
 // Takes void commit records out of the survey where they are the newest of a stale name. Returns whether

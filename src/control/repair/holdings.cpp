@@ -34,8 +34,9 @@ std::map<NodeId, Holding> locate(const Context& context, LocateRequest request,
   return found;
 }
 
-Holdings::Holdings(wire::Router& router, const Context& context, store::Store& store, VersionRecords& records)
-    : context_(context), store_(store), records_(records) {
+Holdings::Holdings(wire::Router& router, const Context& context, store::Store& store, VersionRecords& records,
+                   AuditMemo& memo)
+    : context_(context), store_(store), records_(records), memo_(memo) {
   const auto add = [&](const char* name, wire::Lane lane, std::function<Result<Json>(const Json&)> method) {
     serve(router, name, wire::Role::node, lane,
           [method = std::move(method)](const auto&, const Json& in) { return method(in); });
@@ -98,9 +99,11 @@ Result<AuditReply> Holdings::audit(const AuditRequest& request) {
     }
     const std::uint64_t frees = frees_;
     lock.unlock();
+    const std::uint64_t state = memo_.state_of(version.id, layout_hash + context_.self);
+    const bool unchanged = memo_.was_complete(version.id, state);
     for (LocateRequest page{
              {version.id, version.shape, shares ? request.layouts[version.layout] : catalog::Layout()}};
-         page.from < page.version.extents();) {
+         !unchanged && page.from < page.version.extents();) {
       const LocateReply found = compare(page);
       missing += found.holding.lacks.ids.size();
       spares += found.holding.spares.ids.size() + (page.from == 0 ? found.duplicates : 0);
@@ -109,6 +112,7 @@ Result<AuditReply> Holdings::audit(const AuditRequest& request) {
     lock.lock();
     if (missing == 0 && spares == 0 && stamp_ == reply.loss_stamp && frees_ == frees) {
       complete_[version.id] = layout_hash;
+      memo_.note_complete(version.id, state);
     }
   }
   return reply;
@@ -142,12 +146,14 @@ Result<std::uint64_t> Holdings::claim(VersionId id) {
   const std::scoped_lock lock(mutex_);
   Slot& slot = slots_.at(id % slots_.size());
   if (slot.trimming) return fail(Code::overloaded, "node {} is still trimming", context_.self);
+  slot.told.reset();
   return slot.ticket = context_.runtime.random() | 1;
 }
 
 void Holdings::stop_outdated_trim(VersionId id, std::uint64_t shortfall) {
   const std::scoped_lock lock(mutex_);
-  const Slot& slot = slots_.at(id % slots_.size());
+  Slot& slot = slots_.at(id % slots_.size());
+  slot.told = {id, shortfall};
   if (slot.trimming == id && slot.shortfall != shortfall) slot.stop.request_stop();
 }
 
@@ -161,6 +167,8 @@ Result<> Holdings::trim(const TrimRequest& request) {
     const std::scoped_lock lock(mutex_);
     if (ticket == 0 || slot.ticket != ticket)
       return fail(Code::conflict, "a later claim has voided this trim");
+    if (slot.told && slot.told->first == id && slot.told->second != shortfall)
+      return fail(Code::superseded, "copies have been lost since this trim was decided");
     slot = {0, id, stop, shortfall};
   }
   const auto placement = request.version.placement();

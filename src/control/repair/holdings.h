@@ -8,6 +8,7 @@
 
 #include "control/context.h"
 #include "control/names/version_records.h"
+#include "control/repair/audit_memo.h"
 #include "control/repair/copies.h"
 #include "store/store.h"
 #include "wire/request.h"
@@ -111,7 +112,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TrimRequest, version, unconfirmed, ticket)
 // changed.
 class Holdings {
  public:
-  Holdings(wire::Router& router, const Context& context, store::Store& store, VersionRecords& records);
+  Holdings(wire::Router& router, const Context& context, store::Store& store, VersionRecords& records,
+           AuditMemo& memo);
 
  private:
   // Versions share slots. That can only refuse a trim, which is then tried again.
@@ -120,6 +122,8 @@ class Holdings {
     std::optional<VersionId> trimming{};
     std::stop_source stop{std::nostopstate};  // Of that trim.
     std::uint64_t shortfall = 0;              // When that trim began.
+    // The last that a repair has told since the claim, for a trim that is still on its way.
+    std::optional<std::pair<VersionId, std::uint64_t>> told{};
   };
 
   Result<AuditReply> audit(const AuditRequest& request);
@@ -132,6 +136,7 @@ class Holdings {
   const Context& context_;
   store::Store& store_;
   VersionRecords& records_;
+  AuditMemo& memo_;
   std::mutex mutex_;
   std::array<Slot, 256> slots_{};
   std::uint64_t stamp_ = 0;

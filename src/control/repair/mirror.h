@@ -81,6 +81,11 @@ struct NodeState {
   // Gives it none for a while, and for longer each time that it soon fails again. False if that was so
   // already.
   bool pass_over(Time now);
+  // Those that have ended no longer count towards its being lost.
+  void excuse_absences() {
+    earlier_absence = {};
+    flaps = false;
+  }
   // Its time down, less its time up since then. So a node that is mostly away is lost in the end.
   [[nodiscard]] Duration absence(Time now) const;
   // `lost_after` bounds the absence that is remembered.
@@ -92,6 +97,7 @@ struct NodeState {
   std::map<Call, Time> failing_since;
   std::uint64_t booked_bytes = 0;  // See Booking.
   bool up = false;
+  bool in_maintenance = false;
   std::optional<Time> since;   // When `up` last changed. Absent before the first heartbeat.
   Duration earlier_absence{};  // As of `since`.
   bool flaps = false;  // It was lost by several absences together, and gets no data until they have faded.

@@ -30,12 +30,9 @@ Planner::Planner(Mirror& mirror, const ClusterView& view, Time now)
 }
 
 bool Planner::verified() const {
-  const auto unseen = [&](const auto& entry) {
-    const Member& member = entry.second;
-    const bool expected = (member.duty == Duty::active || member.duty == Duty::draining) && !member.lost;
-    return expected && !mirror_.node(member.id).survey_stamp;
-  };
-  return mirror_.sound() && std::ranges::count_if(view_.members, unseen) <= 1;
+  NodeSet unseen = view_.present();
+  std::erase_if(unseen, [&](NodeId node) { return mirror_.node(node).survey_stamp.has_value(); });
+  return mirror_.sound() && view_.tolerates(unseen);
 }
 
 bool Planner::all_up(const ScanState& scan) const {
@@ -62,7 +59,7 @@ bool Planner::needs_replicating(const std::string& name, const ScanState& scan) 
   if (!scan.replicated || scan.commit_lost) return true;
   NodeSet skip = unable_to_keep_;
   for (const NodeId node : scan.replicas) skip.erase(node);
-  const auto replicas = view_.replicas(name, kMetadataReplicas, skip);
+  const auto replicas = view_.replicas(name, view_.settings.quorums.write.copies(), skip);
   return replicas.size() >= 2 && !std::ranges::is_permutation(replicas, scan.replicas);
 }
 
@@ -128,7 +125,8 @@ Member Planner::judged(Member member, bool may_lose) const {
   if (node.up) {
     member.returns += std::exchange(member.lost, false) ? 1 : 0;
     member.awaited = false;
-  } else if (!member.lost && may_lose && node.absence(now_) >= 1s * view_.settings.lost_after_s) {
+  } else if (!member.lost && may_lose && !node.in_maintenance &&
+             node.absence(now_) >= 1s * view_.settings.lost_after_s) {
     const auto silent = [&](NodeId other) { return !mirror_.node(other).up; };
     member.lost = true;
     member.awaited = !mirror_.proven || std::ranges::count_if(view_.witnesses(), silent) > 1;

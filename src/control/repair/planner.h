@@ -73,7 +73,7 @@ class Planner {
   [[nodiscard]] catalog::Layout wanted(const catalog::Layout& layout, const Situation& situation,
                                        const Limits& limits) const;
 
-  // The commit records of all nodes but one, and but those that are lost, have been compared with the
+  // The commit records of enough of the nodes that are not lost have been compared with the
   // catalog. Nothing is freed or abandoned before then.
   [[nodiscard]] bool verified() const;
   // The jobs that would expire the deleted versions which have extents on the nodes, the oldest first. Those

@@ -29,9 +29,11 @@ Result<Json> own_report(const Context& context, const LiveNodes& live) {
     for (const auto& [node, vitals] : live) nodes.insert(node);
     MT_TRY(audit.emplace(context).load_commits(nodes));
   }
-  const char* unsound = meta && !sound ? "needs rebuild" : "no quorum";
-  if (meta && !meta->exists() && context.view.get()->settings.stamp_ms == 0) unsound = "not founded";
-  return Json{{"catalog", loaded ? "ok" : unsound}, {"tally", audit->tally(live)}, {"repair", nullptr}};
+  CatalogState closed = meta && !sound ? CatalogState::behind : CatalogState::no_quorum;
+  if (meta && !meta->exists() && context.view.get()->settings.stamp_ms == 0)
+    closed = CatalogState::not_founded;
+  return Json{
+      {"catalog", loaded ? Json("ok") : Json(closed)}, {"tally", audit->tally(live)}, {"repair", nullptr}};
 }
 
 // A node that is new, forgotten or cut off from the controller has heard no heartbeat lately.
@@ -73,12 +75,14 @@ Json describe_node(const Member& member, const Json* reply, bool in_use) {
             {"rack", member.rack},
             {"group", group_of(member.id)},
             {"duty", member.duty},
+            {"awaited", member.awaited},
             {"pid", nullptr},
             {"dir", nullptr},
             {"disks", Json::array()},
             {"disk_status", Json::array()}};
   if (reply == nullptr) return node;
   node.update(reply->at("local"));
+  node["format_level"] = reply->at("vitals").get<Vitals>().format_level;
   node["disk_status"] = reply->at("disks");
   node["disks"] = Json::array();
   for (const Json& disk : reply->at("disks")) node["disks"].push_back(disk.at("path"));
@@ -95,6 +99,9 @@ Result<Json> status(const Context& context, const wire::Principal& who, const Js
   Json out{{"reporter", context.self},        {"controller", nullptr},
            {"unaccounted_versions", nullptr}, {"awaited_nodes", Json::array()},
            {"settings", settings.shown()},    {"nodes", Json::array()}};
+  out["quorums"] = settings.quorums;
+  out["format_level"] = settings.formats.written;
+  const std::int64_t unix_ms = context.view.clock().unix_ms(context.runtime);
   NodeSet in_use = view->nodes();
   std::map<NodeId, std::uint64_t> needed_by;
   if (!in.value("brief", false)) {
@@ -107,8 +114,9 @@ Result<Json> status(const Context& context, const wire::Principal& who, const Js
     out.at("needed_by").get_to(needed_by);
     // The nodes that are awaited may all run, and it is unknown ones that are missing.
     if ((context.view.in_doubt() || settings.stamp_ms == 0) && !out.at("awaited_nodes").empty())
-      out.update({{"catalog", "not founded"}, {"awaited_nodes", Json::array()}});
-    if (settings.stamp_ms == 0 && out.at("catalog") == "no quorum") out["catalog"] = "not founded";
+      out.update({{"catalog", CatalogState::not_founded}, {"awaited_nodes", Json::array()}});
+    if (settings.stamp_ms == 0 && out.at("catalog") == Json(CatalogState::no_quorum))
+      out["catalog"] = CatalogState::not_founded;
     for (const char* inner : {"tally", "in_use", "needed_by"}) out.erase(inner);
     // The token may have been revoked, so it is told no name.
     if (who.doubted()) out["damaged_scans"] = out["unreachable_scans"] = Json::array();
@@ -118,6 +126,9 @@ Result<Json> status(const Context& context, const wire::Principal& who, const Js
     out["nodes"].push_back(describe_node(
         view->members.at(node), reply == replies.end() ? nullptr : &reply->second, in_use.contains(node)));
     out["nodes"].back()["needed_by"] = needed_by[node];
+    if (settings.maintenance.covers(node, unix_ms))
+      out["nodes"].back()["maintenance_s"] =
+          (settings.maintenance.until_unix_ms.at(node) - unix_ms + 999) / 1000;
   }
   return out;
 }
@@ -150,8 +161,11 @@ Result<std::uint64_t> check_may_forget(const Context& context, const Member& mem
   const NodeSet witnesses = context.view.get()->witnesses();
   NodeSet running = witnesses;  // One that runs without its disks is silent too.
   std::erase_if(running, [&](NodeId node) { return !live.contains(node); });
-  const std::size_t heard = context.probe(running, "marker.ranks", {{"names", Json::array()}}).size();
-  if (heard + 1 < witnesses.size() && witnesses.contains(member.id)) MT_TRY(skip_version_numbers(context));
+  NodeSet silent = witnesses;
+  for (const auto& [node, reply] : context.probe(running, "marker.ranks", {{"names", Json::array()}}))
+    silent.erase(node);
+  if (!context.view.get()->tolerates(silent) && witnesses.contains(member.id))
+    MT_TRY(skip_version_numbers(context));
   // Once layouts have dropped a node, only its own disks tell what it has.
   return std::max<std::uint64_t>(tally.needed_by[member.id], up ? 0 : tally.damaged_scans.size());
 }
@@ -264,13 +278,14 @@ Result<Json> rebuild_now(const Context& context, const wire::Principal& who, con
   if (force && who.doubted() && context.view.get()->settings.stamp_ms == 0) return wire::token_in_doubt();
   wire::audit_change(who, fmt::format("asked for a rebuild with {}", dump(in)));
   auto rebuilt = rebuild(context, false);
-  if (force && (!rebuilt || rebuilt->silent.size() > 1)) {
+  if (force && (!rebuilt || !context.view.get()->tolerates(rebuilt->silent))) {
     if (!who.doubted()) MT_TRY(skip_version_numbers(context));  // A doubted token gives up no node.
     rebuilt = rebuild(context, true);
   }
   const RebuildReport report = MT_TRY(std::move(rebuilt));
-  if (!force && report.silent.size() > 1) return too_silent(*context.view.get(), report.silent);
-  if (force && report.silent.size() > 1 && !who.doubted()) MT_TRY(give_up_commits(context, report.silent));
+  const bool heard = context.view.get()->tolerates(report.silent);
+  if (!force && !heard) return too_silent(*context.view.get(), report.silent);
+  if (force && !heard && !who.doubted()) MT_TRY(give_up_commits(context, report.silent));
   Json out = report;
   out["unmarked_versions"] = MT_TRY(find_unaccounted(context, discard)).size();
   return out;

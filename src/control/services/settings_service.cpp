@@ -115,14 +115,16 @@ Result<> teach_nodes(const Context& context, const std::vector<Member>& members,
   const Json request{{"members", members}, {"settings", settings}, {"save", true}};
   auto calls = context.calls();
   for (const NodeId node : nodes) calls.start(view->peer(node), "node.learn", request, kLongestSave);
-  std::size_t stored = Context::gather<Json>(calls, context.runtime.now() + kTeachTime).size();
-  while (stored < std::min<std::size_t>(2, nodes.size())) {
+  NodeSet stored;
+  for (const auto& [node, reply] : Context::gather<Json>(calls, context.runtime.now() + kTeachTime))
+    stored.insert(node);
+  while (stored != nodes && view->settings.quorums.write.tolerates(stored)) {
     const auto answer = calls.next();
     if (!answer) {
       return fail(Code::unavailable,
-                  "the change is made, but fewer than two nodes have stored it; start another and repeat it");
+                  "the change is made, but too few nodes have stored it; start more and repeat it");
     }
-    stored += answer->fields ? 1 : 0;
+    if (answer->fields) stored.insert(answer->peer.id);
   }
   return {};
 }

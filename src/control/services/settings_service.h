@@ -17,7 +17,7 @@ Result<bool> make_change(const Context& context, const wire::Principal& who, con
                          const Change& change);
 
 // A rebuild takes the members and settings from the nodes, so they store a change before it is answered.
-// It fails unless two have, since one may be lost with the catalog.
+// It fails unless more have than a rebuild can do without.
 Result<> teach_nodes(const Context& context, const std::vector<Member>& members,
                      const std::optional<Settings>& settings);
 

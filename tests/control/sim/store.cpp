@@ -89,6 +89,8 @@ class Store final : public store::Store {
     return held;
   }
 
+  std::uint64_t fingerprint(VersionId /*version*/) override { return 0; }
+
   bool all_disks_listed() override {
     return machine_.ailments.absent_disks == 0 && !machine_.ailments.unmounted;
   }

@@ -15,14 +15,18 @@ catalog::Roster first_nodes(NodeId count) {
   return roster;
 }
 
+std::vector<std::string> addresses_of(NodeId count) {
+  std::vector<std::string> addresses;
+  for (const auto& node : first_nodes(count)) addresses.push_back(node.address);
+  return addresses;
+}
+
 }  // namespace
 
 Client::Client(World& world, wire::Principal who)
     : process(world.scheduler), principal(std::move(who)), rpc(make_rpc(world, process, kAnyNode)) {
   world.principals[&process] = principal;
-  std::vector<std::string> seeds;
-  for (const auto& node : first_nodes(world.initial_nodes)) seeds.push_back(node.address);
-  directory = catalog::Directory::make(*rpc, seeds, process);
+  directory = catalog::Directory::make(*rpc, addresses_of(world.initial_nodes), process);
 }
 
 World::World(Scheduler& clock, NodeId initial_nodes) : scheduler(clock), initial_nodes(initial_nodes) {
@@ -68,8 +72,9 @@ void World::start(NodeId node, NodeId id) {
        .runtime = &run.process,
        .has_catalog = machine.has_catalog,
        .catalog_run = [this, node, start = scheduler.random()] { return catalog_run(node, start); },
-       .voters = [] { return std::vector<std::string>{"0", "1", "2"}; },
-       .first_settings = first_settings});
+       .voters = [this] { return addresses_of(voters); },
+       .first_settings = first_settings,
+       .catalog_members = [this] { return voters; }});
   MT_CHECK(agent.has_value());
   run.agent = *std::move(agent);
   if (catalog_life == 0 && !catalog.entries.contains(control::key::kMeta)) MT_CHECK(run.agent->found());

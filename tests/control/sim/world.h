@@ -176,6 +176,7 @@ class World {
   std::map<NodeId, std::uint64_t> seats;  // How often each node's member has been replaced.
   Weather weather;
   bool keeps_records = true;
+  NodeId voters = 3;  // The first so many nodes run the catalog's members.
   control::Settings first_settings{.keep_deleted_s = 0};  // Most stories wait for data to be freed.
   Witness nobody;
   Witness* witness = &nobody;
@@ -184,7 +185,7 @@ class World {
 
  private:
   [[nodiscard]] std::uint64_t catalog_run(NodeId node, std::uint64_t start) {
-    const bool counts = node < 3 && (!dissenter || dissenter->node != node || dissenter->believed);
+    const bool counts = node < voters && (!dissenter || dissenter->node != node || dissenter->believed);
     return counts ? start + catalog_life + seats[node] : 0;
   }
 

@@ -1,0 +1,29 @@
+// The gate for new stored formats, by which a cluster is upgraded one node at a time.
+//
+// A release that adds a stored format, or a stored field that earlier releases must not drop, raises
+// `readable_format_level`. It writes the format only while the cluster's `FormatLevels::written` is that
+// high.
+#pragma once
+
+#include <cstdint>
+
+#include "base/json.h"
+
+namespace microtome::control {
+
+// This program reads every format up to this level. Level 1 is all that release 0.5.0 reads.
+std::uint32_t readable_format_level();
+
+// Neither ever falls.
+struct FormatLevels {
+  std::uint32_t required = 1;  // Every node has run a program that reads it, so none may go back.
+  std::uint32_t written = 1;   // Every node has stored that it is required.
+
+  bool operator==(const FormatLevels&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormatLevels, required, written)
+
+// Fails as `invalid` if this program is too old to be a node of that cluster.
+Result<> check_readable(const FormatLevels& levels);
+
+}  // namespace microtome::control
