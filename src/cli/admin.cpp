@@ -61,7 +61,7 @@ Result<ClientConfig> Admin::current_config() {
   config.spare_seeds.clear();
   for (std::string& address : client::spread_of(roster)) {
     if (std::ranges::count(config.seeds, address) > 0) continue;
-    (config.seeds.size() < cluster::kCatalogMembers ? config.seeds : config.spare_seeds)
+    (config.seeds.size() < cluster::kMostSeeds ? config.seeds : config.spare_seeds)
         .push_back(std::move(address));
   }
   return config;

@@ -21,6 +21,7 @@
 #include "cluster/process.h"
 #include "cluster/token_service.h"
 #include "control/agent.h"
+#include "control/members/cluster_view.h"
 #include "node/tile_service.h"
 #include "node/transfer_service.h"
 #include "store/mounts.h"
@@ -32,6 +33,7 @@ namespace {
 constexpr std::size_t kLogFileBytes = 32 * kMiB;
 constexpr std::size_t kOldLogFiles = 8;
 constexpr unsigned kStopSeconds = 20;
+constexpr Duration kLongestHandOver = 1s;  // A client whose other holder is away goes on asking.
 constexpr Duration kClaimPeriod = 3s;
 constexpr Duration kPortPatience = 3s;  // A killed process drops its lock a little before its sockets.
 
@@ -119,6 +121,7 @@ class Node {
     tokens_.catch_up();
     MT_TRY(bind({config_.listen_ip, address.port}));
     MT_TRY(install_services());
+    MT_TRY(check_formats());
     health_.emplace(config_, *store_, *rpc_,
                     Health::Roles{[this] { return agent_->is_controller(); },
                                   [this] { return supervisor_.hubs().contains(config_.address); }});
@@ -133,6 +136,17 @@ class Node {
     agent_->start();
     return {};
   }
+
+  // Hands this node's viewers and any leadership over to other nodes, while it still answers.
+  void leave() {
+    const Time deadline = Clock::now() + kLongestHandOver;
+    server_->announce_leaving();
+    supervisor_.leave();
+    agent_->leave();
+    server_->await_last_ask(deadline);
+  }
+
+  [[nodiscard]] Result<> check_formats() const { return agent_->check_formats(); }
 
   // Asks one of the members' nodes, and another next time if that one is silent.
   Result<> renew_claim() {
@@ -175,6 +189,7 @@ class Node {
                                   dir_,       config_.known};
     options.has_catalog = supervisor_.has_seat();
     options.catalog_run = [this] { return supervisor_.run(); };
+    options.catalog_members = [this] { return supervisor_.hubs().size(); };
     options.stalled = [this] { return watch_.hung(); };
     options.voters = [this] { return supervisor_.voters(); };
     if (config_.local) options.local = {{"pid", ::getpid()}, {"dir", dir_.string()}};
@@ -250,12 +265,14 @@ Result<> serve(const Path& dir, const NodeConfig& config, const Fd& lock) {
   for (Time tidy_at; ::sigtimedwait(&stops, nullptr, &period) < 0;) {
     if (const Time now = Clock::now(); now >= tidy_at) tidy_at = now + tidy_heap();
     if (!still_in_place(lock, dir / kNodeLock)) return fail(Code::internal, "{} was removed", dir.string());
+    MT_TRY(node.check_formats());
     if (Clock::now() < claim_at) continue;
     MT_TRY(node.renew_claim());
     claim_at = Clock::now() + kClaimPeriod;
   }
   spdlog::info("stopping");
   ::alarm(kStopSeconds);  // A disk that hangs would keep the process. A node may be killed at any moment.
+  node.leave();
   return {};
 }
 
@@ -267,7 +284,9 @@ Result<> run_node(const Path& dir) {
   NodeConfig config = MT_TRY(NodeConfig::load(dir));
   const Fd lock = MT_TRY(take_lock(folder / kNodeLock));
   log_to(folder / "node.log");
-  Result<> outcome = confirm_id(config);
+  // Before any disk is opened. A node that has lost its folder learns it from its disks or the other nodes.
+  Result<> outcome = control::check_readable(control::SharedView(folder, {}).get()->settings.formats);
+  if (outcome) outcome = confirm_id(config);
   if (outcome) outcome = config.save(folder);  // In this release's format.
   if (outcome) outcome = serve(folder, config, lock);
   if (!outcome) spdlog::error("{}", outcome.error().message);

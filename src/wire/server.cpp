@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <map>
+#include <thread>
 
 #include "base/metrics.h"
 #include "wire/audit.h"
@@ -18,6 +19,7 @@ constexpr int kHelloTicks = 20;                    // Time allowed to authentica
 constexpr int kLateHelloTicks = 4;                 // A good token that comes later than this shows a rush.
 constexpr int kRushHelloTicks = 120;               // Time allowed to authenticate during one.
 constexpr Duration kRecheckTime = 3s;              // Between checks of a connection's token.
+constexpr Duration kQuietTime = 150ms;             // Without an ask, before a node that is leaving may go.
 constexpr int kStalledTicks = 6;                   // See ServerOptions::stalled.
 constexpr int kUnvouchedTicks = 120;               // A shared connection lasts this long with no good token.
 constexpr std::size_t kHelloBytes = 8 * kKiB;      // The longest frame before authentication.
@@ -51,6 +53,8 @@ struct Shared {
   std::atomic<std::size_t> call_bytes = 0;
   std::atomic<bool> stopped = false;  // No pool may start a call while another is waited for.
   std::atomic<Time> rush_until{};
+  std::atomic<bool> leaving = false;
+  std::atomic<Time> asked_at{};  // Kept only while it is leaving.
   metrics::Number& connections = metrics::number("connections", "Open connections from clients and nodes.");
 
   [[nodiscard]] int hello_ticks() const {
@@ -233,9 +237,15 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
       return {};
     }
     if (!session) session = MT_TRY(shared_.make_session(connection_, principal));
+    if (shared_.leaving) tell_leaving();
     MT_TRY(session->on_frame(kind, body));
     pace();
     return {};
+  }
+
+  void tell_leaving() {
+    shared_.asked_at = Clock::now();
+    if (!std::exchange(told_leaving_, true)) connection_.send(number_frame(Kind::leaving).view());
   }
 
   // It goes by the clock and not by ticks, since a node that was paused may read frames before its next tick.
@@ -353,6 +363,7 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   Time checked_at_ = Clock::now();  // Its token was good then, or has been found so since.
   int ticks_;
   bool mid_frame_ = false;
+  bool told_leaving_ = false;
 };
 
 // One network thread and its guests.
@@ -424,6 +435,14 @@ class SocketServer : public Server {
   }
   void on_stream(SessionMaker maker) override { shared_.make_session = std::move(maker); }
   void start() override { lobby_.start(); }
+  void announce_leaving() override {
+    shared_.asked_at = Clock::now();
+    shared_.leaving = true;
+  }
+  void await_last_ask(Time deadline) override {
+    const auto end = [&] { return std::min(deadline, shared_.asked_at.load() + kQuietTime); };
+    while (Clock::now() < end()) std::this_thread::sleep_until(end());
+  }
   void stop() override {
     lobby_.stop();
     for (Worker& worker : workers_) worker.stop();

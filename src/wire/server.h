@@ -35,6 +35,10 @@ class Server : public Router {
 
   virtual void on_stream(SessionMaker maker) = 0;
   virtual void start() = 0;
+  // From now on, each client that asks for tiles is told to prefer other nodes. It is still answered.
+  virtual void announce_leaving() = 0;
+  // After that, waits until the clients have stopped asking and their last asks have had time to end.
+  virtual void await_last_ask(Time deadline) = 0;
   // Closes every connection and waits for running handlers. Call it before destroying what they use.
   virtual void stop() = 0;
   [[nodiscard]] virtual std::uint16_t port() const = 0;

@@ -169,7 +169,7 @@ class Schedule {
     return view;
   }
 
-  // Three voters follow one leader, no other member runs, and every node knows it.
+  // Three or five voters follow one leader, no other member runs, and every node knows it.
   bool is_whole() {
     const Membership view = newest_view();
     const auto leads_view = [&](const Machine& machine) {
@@ -181,7 +181,8 @@ class Schedule {
       return machine.folder.view == view && machine.remembers &&
              (view.voters.contains(machine.address) ? votes : !machine.runs_member());
     };
-    return view.voters.size() == kCatalogMembers && std::ranges::count_if(site_.machines, leads_view) == 1 &&
+    return view.voters.size() == (site_.machines.size() < 6 ? 3U : 5U) &&
+           std::ranges::count_if(site_.machines, leads_view) == 1 &&
            std::ranges::all_of(site_.machines, plays_its_part);
   }
 
@@ -215,6 +216,7 @@ class Schedule {
     const std::string advice = advice_of_status(seen);
     const bool blank = std::ranges::none_of(seen.statuses | std::views::values, &MemberStatus::remembers);
     const bool resets = !blank && advice.contains("catalog reset");
+    if (resets) ++counts_["a reset is advised"];
     check("StatusNamesTheCommand", blank || resets || advice.contains("catalog found"));
     command(site_.machines[0], {.may_be_new = !resets, .force = resets});
     check("OneCommandMendsAnyLoss", becomes_whole());
@@ -265,11 +267,10 @@ TEST(MemberSimulation, OneCommandMendsMembersThatWereRestoredFromBeforeAChange) 
   play_seeds(&Schedule::play_restore, "1:15", {"a rewound log is reported"});
 }
 
-// A silent voter is removed, and another is lost before that is published. The first returns with its seat,
-// so two members run and elect no leader.
+// In these rare schedules a quorum of members keep their seats and run, and yet elect no leader.
 TEST(MemberSimulation, StatusNamesACommandForMembersThatRaftCannotJoin) {
-  for (const char* seed : {"9268:1", "16803:1"})
-    play_seeds(&Schedule::play_any_faults, seed, {"mended by one command"});
+  for (const char* seed : {"362:1", "497:1"})
+    play_seeds(&Schedule::play_any_faults, seed, {"a reset is advised", "mended by one command"});
 }
 
 }  // namespace

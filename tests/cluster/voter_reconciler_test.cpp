@@ -31,7 +31,7 @@ struct FakeEtcd final : catalog::EtcdAdmin {
   Ids voters{1, 2, 3};
 };
 
-// LocalMember 1 leads, and no other node could take a seat.
+// Member 1 leads, and no node but the `spare` could take a seat.
 struct Reconciling : testing::Test {
   Reconciling() {
     for (const std::uint64_t id : etcd.voters) set_status(id, true);
@@ -53,12 +53,13 @@ struct Reconciling : testing::Test {
   Time now;
   MemberStatuses statuses;
   Hosts hosts;
+  std::optional<std::string> spare;
   catalog::EtcdHttp http{{}};
   FakeEtcd etcd{http, ""};
   VoterReconciler reconciler{etcd,
                              kReplaceAfter,
                              {.hosts = [this] { return hosts; },
-                              .find_host = [](const auto&) { return std::nullopt; },
+                              .find_host = [this](const auto&) { return spare; },
                               .now = [this] { return now; }}};
 };
 
@@ -95,6 +96,16 @@ TEST_F(Reconciling, AVoterWhoseNodeReturnsAfterALongSilenceHasTimeToRejoin) {
   look_after(kReplaceAfter);
   set_status(3, false);
   EXPECT_EQ(look_after(1s), (Ids{1, 2}));
+}
+
+TEST_F(Reconciling, OneOfFiveIsReplacedOnceItsNodeIsLost) {
+  etcd.voters = {1, 2, 3, 4, 5};
+  for (std::uint64_t id = 1; id <= 6; ++id) hosts[address_of(id)] = {.present = true, .registered = true};
+  set_status(4, true);
+  spare = address_of(6);
+  EXPECT_EQ(look_after(1s).size(), 5);
+  hosts[address_of(5)].present = false;
+  EXPECT_EQ(look_after(1s), (Ids{1, 2, 3, 4}));
 }
 
 TEST_F(Reconciling, ASilentVoterGoesWithoutASuccessorOnlyIfItIsForgotten) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <ranges>
 
 namespace microtome::cluster {
 namespace {
@@ -43,9 +44,27 @@ TEST(Voters, ANodeThatFailedToVoteComesLast) {
 TEST(Voters, TheyMoveOnlyForAGain) {
   EXPECT_EQ(rank_hosts(abc(), in_racks({0, 0, 0, 0})), Names());
   EXPECT_EQ(rank_hosts(abc(), in_racks({1, 1, 2, 2})), Names());
-  Hosts hosts = in_racks({1, 1, 2, 2, 3, 3});
-  hosts["f"].present = false;
-  EXPECT_EQ(rank_hosts(abc(), hosts), Names{"e"});
+  Hosts hosts = in_racks({1, 1, 2, 3, 3});
+  hosts["e"].present = false;
+  EXPECT_EQ(rank_hosts(abc(), hosts), Names{"d"});
+}
+
+TEST(Voters, SixNodesHaveFiveWhileFiveAreLeft) {
+  EXPECT_EQ(wanted_voters(in_racks({0, 0, 0, 0, 0})), 3);
+  Hosts hosts = in_racks({0, 0, 0, 0, 0, 0});
+  hosts["a"] = {.registered = true};
+  EXPECT_EQ(wanted_voters(hosts), 5);
+  hosts["b"] = {.registered = true};
+  EXPECT_EQ(wanted_voters(hosts), 3);
+}
+
+TEST(Voters, TheLeadGoesToAnotherRackAndToNoNodeThatIsStopping) {
+  MemberStatuses statuses = running(abc());
+  EXPECT_EQ(next_leader(abc(), in_racks({1, 1, 2}), statuses, "a"), "c");
+  statuses["c"].stopping = true;
+  EXPECT_EQ(next_leader(abc(), in_racks({1, 1, 2}), statuses, "a"), "b");
+  statuses["b"].ready = false;
+  EXPECT_EQ(next_leader(abc(), in_racks({1, 1, 2}), statuses, "a"), std::nullopt);
 }
 
 TEST(Voters, AVoterThatIsNotRunningIsTheSurplusOne) {
@@ -69,19 +88,26 @@ TEST(Voters, MovesEndOnAsManyRacksAsThereAreAndOffLeavingNodes) {
       if (!host.leaving) staying_racks.insert(host.rack);
       staying += host.leaving ? 0 : 1;
     }
+    const std::size_t wanted = staying < 6 ? 3 : 5;
     Membership view = abc();
-    for (int moves = 0; !rank_hosts(view, hosts).empty(); ++moves) {
-      ASSERT_LT(moves, 3) << seed;
+    for (std::size_t moves = 0; !rank_hosts(view, hosts).empty(); ++moves) {
+      ASSERT_LT(moves, wanted) << seed;
       view.voters.insert(rank_hosts(view, hosts).front());
-      view.voters.erase(surplus_voter(view, hosts, running(view), *view.voters.begin()));
+      if (view.voters.size() > wanted)
+        view.voters.erase(surplus_voter(view, hosts, running(view), *view.voters.begin()));
     }
     if (staying < 3) continue;
-    std::set<std::uint32_t> used;
+    std::map<std::uint32_t, int> used;
     for (const std::string& voter : view.voters) {
       EXPECT_FALSE(hosts[voter].leaving) << seed;
-      used.insert(hosts[voter].rack);
+      ++used[hosts[voter].rack];
     }
-    EXPECT_EQ(used.size(), std::min<std::size_t>(3, staying_racks.size())) << seed;
+    EXPECT_EQ(used.size(), std::min(wanted, staying_racks.size())) << seed;
+    EXPECT_EQ(view.voters.size(), wanted) << seed;
+    const int most = std::ranges::max(used | std::views::values);
+    for (const auto& [address, host] : hosts) {
+      if (!host.leaving && !view.has(address)) EXPECT_LE(most, used[host.rack] + 1) << seed;
+    }
     EXPECT_EQ(catalog_health(view, hosts, running(view)).problems, Names()) << seed;
   }
 }

@@ -209,8 +209,9 @@ def a_rush_of_requests_is_served_or_refused(faults):
 
 
 def waiting_requests_are_told_unavailable_in_time(faults):
-    """The brief's 400 viewers, over HTTP. The catalog's members stay."""
-    others = [node for node in faults.everyone if not faults.cluster.etcd_pid(node)]
+    """The brief's 400 viewers, over HTTP. A quorum of the catalog's members stays."""
+    quorum = list(filter(faults.cluster.etcd_pid, faults.everyone))[:3]
+    others = [node for node in faults.everyone if node not in quorum]
     for kind, halt in {"kill": faults.cluster.kill, "freeze": faults.cluster.pause}.items():
         with new_gateway(faults) as caller:
             rush(caller, 400)

@@ -193,7 +193,8 @@ class Faults:
 
     def roll_back_catalog_behind_silent_nodes(self):
         """The old catalog has a quorum, while up to half of the nodes cannot contradict it."""
-        others = [node for node in self.everyone if not (self.old[node] / "catalog").exists()]
+        voters = [node for node in self.everyone if (self.old[node] / "catalog").exists()]
+        others = [node for node in self.everyone if node not in voters[:3]]
         silent = self.rng.sample(others, min(len(others), self.rng.randint(2, len(self.everyone) // 2)))
         with self.fault(f"roll back the catalog without {silent}", self.everyone):
             self.replace_catalog(self.old)

@@ -39,8 +39,8 @@ class Splits(Faults):
         super().run(seconds)
 
     def split(self):
-        """The large side has the whole catalog."""
-        small = [node for node in self.everyone if not self.cluster.etcd_pid(node)][-2:]
+        """The large side has a quorum of the catalog."""
+        small = self.everyone[-2:]
         self.restart_in_groups(self.everyone)
         with self.fault("split", small), network.split(self.cluster, small):
             time.sleep(2)

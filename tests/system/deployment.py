@@ -126,7 +126,7 @@ class Deployment(Program):
             status, catalog, _ = (json.loads(answer.stdout) for answer in answers)
             members = [(member["role"], member["state"]) for member in catalog["members"]]
             states = [node["state"] for node in status["nodes"]]
-            return states == ["up"] * nodes and members == [("voter", "running")] * 3
+            return states == ["up"] * nodes and members == [("voter", "running")] * (3 if nodes < 6 else 5)
 
         wait_until(healthy, timeout=60, what="health")
 

@@ -173,7 +173,7 @@ def test_wiped_catalog_folders_give_an_empty_catalog_to_rebuild(start_cluster):
 
 
 def test_reset_needs_a_lost_quorum_and_outlasts_the_old_members(start_cluster):
-    cluster = start_cluster(nodes=6)
+    cluster = start_cluster(nodes=5)
     ingest(cluster, 1)
     assert "quorum" in cluster("catalog", "reset", status=2).stderr
     cluster.kill(0, 1)

@@ -1,5 +1,6 @@
 """Repair, growth, draining, reclaiming and rebuilding, with real processes."""
 
+import itertools
 import json
 import os
 import shutil
@@ -210,18 +211,18 @@ def test_a_forgetful_catalog_is_rebuilt_and_nothing_goes_back(start_cluster, tmp
     assert ingest_array(cluster, "replaced", noise(13), "--replace")["version"] == 3
 
 
-def test_a_rebuild_waits_for_two_silent_nodes_unless_forced(start_cluster):
+def test_a_rebuild_waits_for_three_silent_nodes_unless_forced(start_cluster):
     cluster = start_cluster(nodes=6)
     ingest_array(cluster, "a", noise(14))
     wait_until(lambda: (cluster.node_dir(0) / "roster.json").read_text().count('"active"') == 6)
     restart_with_catalog(cluster)
-    for node in (4, 5):
+    for node in (3, 4, 5):
         os.rename(cluster.node_dir(node), cluster.dir / f"away-{node}")
         cluster.node_dir(node).touch()
     cluster("up", "--dir", cluster.dir, status=None)
     ingest = cluster.popen("ingest", "phantom:1", "--name", "a", "--dims", "9,9,9", stderr=subprocess.PIPE)
     assert "microtome rebuild" in cluster("info", "a", status=3).stderr
-    assert "4, 5" in cluster("rebuild", status=3).stderr
+    assert "3, 4, 5" in cluster("rebuild", status=3).stderr
     assert "microtome rebuild" in ingest.communicate()[1]
     assert ingest.returncode == 3
     assert cluster.status()["catalog"] == "needs rebuild"
@@ -233,33 +234,36 @@ def test_a_rebuild_waits_for_two_silent_nodes_unless_forced(start_cluster):
 def test_a_rolled_back_catalog_shows_no_old_version_while_the_new_markers_are_away(
     start_cluster, tmp_path, records
 ):
-    cluster = start_cluster(nodes=6)
-    names = [f"scan-{k}" for k in range(40)]
-    for name in names:
+    cluster = start_cluster(nodes=7)
+    for name in map("scan-{}".format, itertools.count()):  # Until the last four nodes keep its commit record.
         cluster("ingest", "phantom:1", "--name", name, "--dims", "9,9,9")
+        kept = b"".join(note.read_bytes() for note in cluster.dir.glob("node-[012]/disk-*/notes/*"))
+        if f'"{name}"'.encode() not in kept:
+            break
     cluster.kill_all()
-    for node in range(3):
+    for node in range(5):
         shutil.copytree(cluster.node_dir(node) / "catalog", tmp_path / str(node))
     cluster.up()
-    kept = b"".join(note.read_bytes() for note in cluster.dir.glob("node-[012]/disk-*/notes/*"))
-    name = next(name for name in names if f'"{name}"'.encode() not in kept)
     cluster("ingest", "phantom:2", "--name", name, "--dims", "9,9,9", "--replace")
 
     restart_with_catalog(cluster, tmp_path)
     if records == "lost":  # Then no holder can give the change away.
         for folder in cluster.dir.glob("node-[012]/disk-*/records"):
             shutil.rmtree(folder)
+        for note in cluster.dir.glob("node-[012]/disk-*/notes/*"):  # One may have stood in for a slow node.
+            if f'"{name}"'.encode() in note.read_bytes():
+                note.unlink()
     first = [cluster.popen("node", "--dir", cluster.node_dir(node)) for node in range(3)]
 
     def refuses_or_knows_the_change():
         answer = cluster("info", name, "--json", status=None)
         assert answer.returncode == 3 or json.loads(answer.stdout)["version"] == 2
         logs = "".join((cluster.node_dir(node) / "node.log").read_text() for node in range(3))
-        return answer.returncode == 0 or "3, 4, 5 are silent" in logs + answer.stdout + answer.stderr
+        return answer.returncode == 0 or "3, 4, 5, 6 are silent" in logs + answer.stdout + answer.stderr
 
     if records == "lost":
         wait_until(lambda: json.loads(cluster("status", "--json", status=None).stdout).get("repair"))
-        assert "nodes 3, 4, 5 are silent" in cluster("info", name, status=3).stderr
+        assert "nodes 3, 4, 5, 6 are silent" in cluster("info", name, status=3).stderr
     else:
         wait_until(refuses_or_knows_the_change)
         refuses_or_knows_the_change()  # Nor does it show the old version afterwards.

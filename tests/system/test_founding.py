@@ -277,6 +277,8 @@ def replace_first_machines(deployment):
     deployment("ingest", "phantom:1", "--name", "a", *SMALL)
     stored = voxels(deployment, "a")
     deployment.kill(3, 4)
+    for machine in (3, 4):  # Given time, the drains move a quorum of the voters here.
+        shutil.rmtree(deployment.home(machine) / "node/catalog", ignore_errors=True)
     for machine in range(3):
         deployment.lose(machine)
     for machine in range(3):
@@ -458,15 +460,15 @@ def test_a_frozen_node_beside_the_leading_member_is_replaced(deployment):
 
 def test_voters_that_missed_a_reset_hear_of_it_though_the_founder_is_retired(deployment):
     deployment.init(founders=1)
-    for machine in range(7):
+    for machine in range(9):
         deployment.join(machine)
-    deployment.await_health(7)
+    deployment.await_health(9)
     deployment("drain", 0)
-    wait_until(lambda: len(voters := deployment.voters()) == 3 and 0 not in voters, timeout=60)
+    wait_until(lambda: len(voters := deployment.voters()) == 5 and 0 not in voters, timeout=60)
     deployment("drain", 0, "--forget")
     deployment.kill(0)
     old = wait_until(deployment.voters)
-    others = sorted(set(range(1, 7)) - old)
+    others = sorted(set(range(1, 9)) - old)
 
     def catalog_at(machine):
         shown = deployment.json("catalog", "--seed", deployment.address(machine), status=None)

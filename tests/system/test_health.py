@@ -172,9 +172,9 @@ def test_the_metrics_count_the_problems_of_the_check_and_every_kind_has_an_alert
         return counts if problems is not None and sum(counts.values()) == len(problems) else {}
 
     kinds = wait_until(lambda: not any((counts := agreed_counts()).values()) and counts, 60)
-    cluster.kill_all()  # A restart without two nodes closes the scans, though the catalog's state is "ok".
+    cluster.kill_all()  # A restart without three nodes closes the scans, though the catalog's state is "ok".
     with contextlib.ExitStack() as running:
-        for node in range(4):
+        for node in range(3):
             process = running.enter_context(cluster.popen("node", "--dir", cluster.node_dir(node)))
             running.callback(process.kill)
             log = cluster.node_dir(node) / "node.log"

@@ -49,7 +49,7 @@ std::set<std::string> choose_voters(const Situation& now) {
     if (member_status.rack != 0) host.rack = member_status.rack;
   }
   Membership view;
-  while (view.voters.size() < kCatalogMembers) {
+  while (view.voters.size() < wanted_voters(hosts)) {
     const auto host = choose_host(rank_hosts(view, hosts), now.statuses);
     if (!host) break;
     view.voters.insert(*host);

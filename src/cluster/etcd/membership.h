@@ -87,9 +87,11 @@ struct MemberStatus {
   bool remembers = false;  // Its folder, its disks or another node have told it of a founded cluster.
   bool rewound = false;    // Its etcd leads, with a log that ends before `view` does.
   std::set<std::string> gone{};  // The voters whose nodes it knows to be forgotten, or to have moved.
+  bool stopping = false;         // Its node has been told to stop.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, address, id, rack, view, seat, running, ready,
-                                                unborn, failing, alarms, recorded, remembers, rewound, gone)
+                                                unborn, failing, alarms, recorded, remembers, rewound, gone,
+                                                stopping)
 
 // Of the nodes that answered, by address. A node's own is among them.
 using MemberStatuses = std::map<std::string, MemberStatus>;

@@ -91,6 +91,22 @@ void EtcdSupervisor::start() {
                 });
 }
 
+void EtcdSupervisor::leave() {
+  stopping_ = true;
+  if (const auto handed = member_.run() != 0 ? hand_over_lead() : Result<>(); !handed)
+    spdlog::warn("catalog: cannot hand over the lead: {}", handed.error().message);
+}
+
+Result<> EtcdSupervisor::hand_over_lead() {
+  const catalog::EtcdStatus status = MT_TRY(etcd_.status());
+  if (status.leader != status.self) return {};
+  const auto successor = next_leader(view(), known_hosts(), exchange_status(hubs()), config_.address);
+  for (const catalog::EtcdMember& member : MT_TRY(etcd_.members())) {
+    if (MT_TRY(Address::of_peer_url(member.peer_url)).text() == successor) return etcd_.hand_over(member.id);
+  }
+  return {};
+}
+
 void EtcdSupervisor::stop() { ticker_.stop(); }
 
 Result<> EtcdSupervisor::check_catalog() {
@@ -198,7 +214,7 @@ Duration EtcdSupervisor::tend_member(std::uint64_t generation, const MemberStatu
     rewound_view_ = known;
   }
   const bool busy =
-      !status || run() == 0 || reconciler_.step(*status, generation, view(), statuses).value_or(true);
+      !status || member_.run() == 0 || reconciler_.step(*status, generation, view(), statuses).value_or(true);
   if (!busy) unsettled_since_ = Clock::now();
   // Trouble that lasts is not worth haste.
   return busy && Clock::now() - unsettled_since_ < kHasteLimit ? kBusyPause : kBeatPeriod;
@@ -215,7 +231,7 @@ bool EtcdSupervisor::log_is_rewound(const catalog::EtcdStatus& status, const Mem
 void EtcdSupervisor::compare_member(const MemberStatuses& statuses) {
   const Membership known = view();
   const Time start = Clock::now();
-  if (run() != 0 && start < next_comparison_) return;
+  if (member_.run() != 0 && start < next_comparison_) return;
   Membership asked =
       known;  // A learner may have been promoted after the view. One that has not cannot be compared.
   asked.voters.insert(config_.address);
@@ -293,7 +309,6 @@ void EtcdSupervisor::mark_moved_voters(Hosts& hosts) {
   }
 }
 
-// Meets the hubs and `others`, and again if they tell of other hubs.
 Situation EtcdSupervisor::survey(const std::set<std::string>& others) {
   const Membership before = view();
   MemberStatuses statuses = exchange_status(joined(hubs(), others));
@@ -440,6 +455,7 @@ MemberStatus EtcdSupervisor::own_status() {
   const std::scoped_lock viewing(view_mutex_);
   own.rewound = rewound_view_ == own.view;
   own.gone = gone_;
+  own.stopping = stopping_;
   return own;
 }
 

@@ -28,7 +28,7 @@ bool keeps_quorum_without(const std::string& address, Membership view, const Mem
   return ready_voters(view, statuses) >= view.quorum();
 }
 
-// While two nodes are silent, names are read on the proof that two recorded runs go on. Removing a running
+// While many nodes are silent, names are read on the proof that the recorded runs go on. Removing a running
 // voter ends its run, so the proof survives one more failure only if the runs of the others are recorded.
 bool keeps_proof_without(const std::string& address, const Membership& view, const MemberStatuses& statuses) {
   const auto covered = [&](const std::string& voter) {
@@ -70,9 +70,10 @@ Result<bool> VoterReconciler::step(const catalog::EtcdStatus& status, std::uint6
     return true;
   }
   if (view.learners.empty()) {
-    if (view.voters.size() > kCatalogMembers) return shrink(view, members, statuses, status.self);
+    const std::size_t wanted = wanted_voters(peers_.hosts());
+    if (view.voters.size() > wanted) return shrink(view, members, statuses, status.self);
     const bool may_move = ready_voters(view, statuses) == view.voters.size();
-    return view.voters.size() < kCatalogMembers || may_move ? grow(view) : false;
+    return view.voters.size() < wanted || may_move ? grow(view) : false;
   }
   const std::string& learner = *view.learners.begin();
   // Until its status shows it running, a new voter would be taken for the surplus one.
@@ -124,9 +125,11 @@ std::optional<std::string> VoterReconciler::why_remove(const std::string& addres
     rest.learners.insert(rest.voters.extract(address));
     const Hosts hosts = peers_.hosts();
     const bool forgotten = hosts.contains(address) && hosts.at(address).forgotten;
-    const bool replace = member.learner
-                             ? unwell > kSilentLearnerLimit
-                             : forgotten || (unwell > replace_after_ && find_host(rest).has_value());
+    // Of five voters, four are left meanwhile, so one need not be awaited once its node's data is not.
+    const bool overdue = unwell > replace_after_ ||
+                         (view.voters.size() >= 5 && hosts.contains(address) && hosts.at(address).lost());
+    const bool replace =
+        member.learner ? unwell > kSilentLearnerLimit : forgotten || (overdue && find_host(rest).has_value());
     return replace ? std::optional<std::string>("its node is silent") : std::nullopt;
   }
   const auto& seat = found->second.seat;

@@ -1,5 +1,5 @@
-// The catalog leader's duty: keep three voters on the nodes that suit them best, changing one member at a
-// time. A voter moves by adding its successor first, so a move never leaves fewer than three.
+// The catalog leader's duty: keep the wanted voters on the nodes that suit them best, changing one member at
+// a time. A voter moves by adding its successor first, so a move never leaves fewer.
 #pragma once
 
 #include <functional>

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "control/members/quorums.h"
+
 namespace microtome::cluster {
 namespace {
 
@@ -11,7 +13,7 @@ using Addresses = std::set<std::string>;
 // How badly voters are placed. Less is better.
 struct Crowding {
   int on_leaving_nodes = 0;
-  int sharing_racks = 0;  // Those beyond the first in each rack.
+  int sharing_racks = 0;  // The pairs of voters that share one.
 
   auto operator<=>(const Crowding&) const = default;
 };
@@ -31,26 +33,37 @@ Host host_at(const std::string& address, const Hosts& hosts) {
 
 Crowding crowding(const Addresses& voters, const Hosts& hosts, const std::string& without = "") {
   Crowding total;
-  std::set<std::uint32_t> racks;
+  std::map<std::uint32_t, int> in_rack;
   for (const std::string& voter : voters) {
     if (voter == without) continue;
     const Host host = host_at(voter, hosts);
     total.on_leaving_nodes += host.leaving ? 1 : 0;
-    total.sharing_racks += host.rack != 0 && !racks.insert(host.rack).second ? 1 : 0;
+    total.sharing_racks += host.rack != 0 ? in_rack[host.rack]++ : 0;
   }
   return total;
 }
 
 // Once `address` votes, and any surplus voter has gone.
-Crowding crowding_with(const std::string& address, Addresses voters, const Hosts& hosts) {
+Crowding crowding_with(const std::string& address, Addresses voters, const Hosts& hosts, std::size_t wanted) {
   voters.insert(address);
   Crowding least = crowding(voters, hosts);
-  if (voters.size() <= kCatalogMembers) return least;
+  if (voters.size() <= wanted) return least;
   for (const std::string& voter : voters) least = std::min(least, crowding(voters, hosts, voter));
   return least;
 }
 
 }  // namespace
+
+std::size_t wanted_voters(const Hosts& hosts) {
+  std::size_t staying = 0;
+  std::size_t lost = 0;
+  for (const auto& [address, host] : hosts) {
+    if (host.leaving || host.forgotten) continue;
+    ++staying;
+    lost += host.lost() ? 1 : 0;
+  }
+  return staying >= control::kNodesToTolerateTwo && staying - lost >= 5 ? 5 : 3;
+}
 
 std::set<std::string> first_nodes(const Hosts& hosts) { return addresses_where(hosts, &Host::seed); }
 
@@ -63,13 +76,14 @@ bool catalog_is_lost(Membership view, const Hosts& hosts, const MemberStatuses& 
 }
 
 std::vector<std::string> rank_hosts(const Membership& view, const Hosts& hosts) {
-  const bool full = view.voters.size() >= kCatalogMembers;
+  const std::size_t wanted = wanted_voters(hosts);
+  const bool full = view.voters.size() >= wanted;
   const Crowding now = crowding(view.voters, hosts);
   if (full && now == Crowding()) return {};
   std::vector<std::tuple<unsigned, Crowding, bool, NodeId, std::string>> costs;
   for (const auto& [address, host] : hosts) {
     if (view.has(address)) continue;
-    const Crowding then = crowding_with(address, view.voters, hosts);
+    const Crowding then = crowding_with(address, view.voters, hosts, wanted);
     if (!full || (host.present && then < now))
       costs.emplace_back(host.failures, then, !host.seed, host.id, address);
   }
@@ -94,9 +108,28 @@ std::string surplus_voter(const Membership& view, const Hosts& hosts, const Memb
   });
 }
 
+std::optional<std::string> next_leader(const Membership& view, const Hosts& hosts,
+                                       const MemberStatuses& statuses, const std::string& self) {
+  std::vector<std::string> able;
+  for (const auto& [address, status] : statuses) {
+    if (address != self && view.voters.contains(address) && status.ready && !status.stopping)
+      able.push_back(address);
+  }
+  if (able.empty()) return std::nullopt;
+  return std::ranges::min(able, {}, [&](const std::string& voter) {
+    const Host host = host_at(voter, hosts);
+    return std::pair(host.rack == host_at(self, hosts).rack, host.id);
+  });
+}
+
 CatalogHealth catalog_health(const Membership& view, const Hosts& hosts, const MemberStatuses& statuses) {
   const auto nodes = std::ranges::count(hosts | std::views::values, false, &Host::forgotten);
-  CatalogHealth health{ready_voters(view, statuses), std::min<std::size_t>(kCatalogMembers, nodes)};
+  const std::size_t wanted = wanted_voters(hosts);
+  CatalogHealth health{ready_voters(view, statuses), std::min<std::size_t>(wanted, nodes)};
+  health.quorum = view.quorum();
+  for (const auto& [address, status] : statuses) {
+    if (view.voters.contains(address) && status.ready) health.running.insert(address);
+  }
   // Nodes that remember no cluster may be blank replacements, and `status` has other advice for those.
   if ((view.generation == 0 || catalog_is_lost(view, hosts, statuses)) &&
       std::ranges::any_of(statuses | std::views::values, &MemberStatus::remembers)) {
@@ -105,8 +138,8 @@ CatalogHealth catalog_health(const Membership& view, const Hosts& hosts, const M
         "The catalog is lost. Run `microtome catalog found --dir NODE_DIR` on any node's machine, to make it "
         "again from the disks.");
   }
-  // While a voter moves there are four, and their quorum is three.
-  if (view.voters.size() > kCatalogMembers && health.voters < view.voters.size())
+  // While a voter moves there is one more, which raises the quorum.
+  if (view.voters.size() > wanted && health.voters < view.voters.size())
     health.wanted_voters = view.voters.size();
   if (health.voters < health.wanted_voters) {
     std::string text = fmt::format("The catalog has {} running voters, and should have {}.", health.voters,
@@ -127,10 +160,10 @@ CatalogHealth catalog_health(const Membership& view, const Hosts& hosts, const M
         fmt::format("The catalog takes no changes, since etcd has raised its {} alarm.", alarm));
   const int sharing = crowding(view.voters, hosts).sharing_racks;
   const auto spreads = [&](const std::string& host) {
-    return crowding_with(host, view.voters, hosts).sharing_racks < sharing;
+    return crowding_with(host, view.voters, hosts, wanted).sharing_racks < sharing;
   };
-  if (view.voters.size() == kCatalogMembers && std::ranges::any_of(rank_hosts(view, hosts), spreads))
-    health.problems.emplace_back("Some of the catalog's voters share a rack, while another rack has none.");
+  if (view.voters.size() == wanted && std::ranges::any_of(rank_hosts(view, hosts), spreads))
+    health.problems.emplace_back("Some of the catalog's voters share a rack, while another rack has fewer.");
   return health;
 }
 

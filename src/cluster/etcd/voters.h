@@ -7,7 +7,8 @@
 
 namespace microtome::cluster {
 
-inline constexpr std::size_t kCatalogMembers = 3;
+// The most first nodes that `init` names.
+inline constexpr std::size_t kMostSeeds = 3;
 
 // A node, as a place for a member.
 struct Host {
@@ -19,10 +20,15 @@ struct Host {
   bool seed = false;
   unsigned failures = 0;  // Seats that it was given lately, and in which it never came to vote.
   bool registered = false;
+
+  [[nodiscard]] bool lost() const { return registered && !present; }
 };
 
 // By address. One that is missing counts as a default Host.
 using Hosts = std::map<std::string, Host>;
+
+// Five in a cluster that does without any two nodes, while five nodes are left to run them. Otherwise three.
+std::size_t wanted_voters(const Hosts& hosts);
 
 // The addresses that `init` named.
 std::set<std::string> first_nodes(const Hosts& hosts);
@@ -32,7 +38,7 @@ std::set<std::string> first_nodes(const Hosts& hosts);
 bool catalog_is_lost(Membership view, const Hosts& hosts, const MemberStatuses& statuses);
 
 // The nodes outside the view that are worth a seat, the best first. While the view lacks a voter that is any
-// node. Otherwise it is one that lets a voter go from a leaving node, or from a rack that has another.
+// node. Otherwise it is one that lets a voter go from a leaving node, or to a rack that has fewer.
 std::vector<std::string> rank_hosts(const Membership& view, const Hosts& hosts);
 
 // The first of `ranked` that answered.
@@ -44,14 +50,22 @@ std::optional<std::string> choose_host(const std::vector<std::string>& ranked,
 std::string surplus_voter(const Membership& view, const Hosts& hosts, const MemberStatuses& statuses,
                           const std::string& leader);
 
+// The voter that should lead once the node at `self` stops: one that runs and stays, in another rack if there
+// is one, since the rest of this rack may be about to stop too.
+std::optional<std::string> next_leader(const Membership& view, const Hosts& hosts,
+                                       const MemberStatuses& statuses, const std::string& self);
+
 struct CatalogHealth {
   std::size_t voters = 0;  // That are running.
   std::size_t wanted_voters = 0;
   std::set<std::string> alarms;
   std::vector<std::string> problems;  // Whole sentences. None means that the catalog is whole.
   bool lost = false;                  // Only `catalog found` can mend it.
+  std::size_t quorum = 0;
+  std::set<std::string> running{};  // The addresses of the voters that are.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogHealth, voters, wanted_voters, alarms, problems, lost)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CatalogHealth, voters, wanted_voters, alarms, problems, lost,
+                                                quorum, running)
 
 CatalogHealth catalog_health(const Membership& view, const Hosts& hosts, const MemberStatuses& statuses);
 

@@ -166,8 +166,8 @@ Result<> check_folder(const NodeConfig& before, const NodeConfig& config, const 
 }  // namespace
 
 Result<Charter> init_cluster(const Path& dir, const std::vector<std::string>& seeds) {
-  if (seeds.empty() || seeds.size() > kCatalogMembers) {
-    return fail(Code::invalid, "name the first one to {} nodes with --seed", kCatalogMembers);
+  if (seeds.empty() || seeds.size() > kMostSeeds) {
+    return fail(Code::invalid, "name the first one to {} nodes with --seed", kMostSeeds);
   }
   Charter charter = MT_TRY(Charter::make(MT_TRY(parse_seeds(seeds))));
   for (const char* file : {"join.json", "admin.json", "viewer.json"}) {

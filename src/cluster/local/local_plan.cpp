@@ -79,7 +79,7 @@ NodeConfig LocalPlan::node_config(NodeId node) const {
   config.identity = identity;
   for (NodeId other = 0; other < ports.size(); ++other) {
     config.known.push_back({other, address(other)});
-    if (other < kCatalogMembers) config.founders.push_back(address(other));
+    if (other < kMostSeeds) config.founders.push_back(address(other));
   }
   return config;
 }

@@ -21,6 +21,23 @@ Result<> check_lists(wire::Rpc& rpc, const std::string& address) {
   return {};
 }
 
+Result<std::size_t> wanted_voters_at(wire::Rpc& rpc, const std::string& address) {
+  const auto reply = MT_TRY(rpc.call({.address = address}, "catalog.health", {Json::object()}, kCallTimeout));
+  return MT_TRY(decode<CatalogHealth>(reply.fields)).wanted_voters;
+}
+
+// Whether the cluster has yet to gain a tolerance that it will. With a node away, that may have to wait.
+bool tolerance_is_rising(const Json& status) {
+  std::map<NodeId, std::uint32_t> racks;
+  for (const Json& node : status.at("nodes")) {
+    const Json& disks = node.at("disk_status");
+    const auto is_ok = [](const Json& disk) { return disk.at("state") == "ok"; };
+    if (node.at("state") != "up" || std::none_of(disks.begin(), disks.end(), is_ok)) return false;
+    racks[node.at("id")] = node.at("rack");
+  }
+  return !status.at("quorums").get<control::Quorums>().settled_at(control::tolerance_of(racks));
+}
+
 // By its own word. The controller does not hear such a node, so it records no run of its member.
 bool is_forgotten(wire::Rpc& rpc, const MemberStatus& member_status) {
   const auto answer =
@@ -108,7 +125,7 @@ Result<> LocalWatch::await_service(const Failures& failures) {
   const auto settled = [&] {
     const bool patient = Clock::now() - start < kSparePatience;
     state = check_catalog(addresses, failures, patient);
-    if (state) state = check_registered(failures);
+    if (state) state = check_registered(failures, patient);
     if (!state) {
       closed_since.reset();
       return false;
@@ -167,9 +184,13 @@ Result<> LocalWatch::check_catalog(const std::set<std::string>& live, const Fail
   MT_TRY(found_if_lost(view, statuses, failures));
   const std::size_t live_voters =
       std::ranges::count_if(view.voters, [&](const std::string& voter) { return live.contains(voter); });
-  // With every voter's node alive, the catalog grows to three by itself.
-  const std::size_t wanted =
-      live_voters < view.voters.size() ? live_voters : std::min(kCatalogMembers, live.size());
+  // With every voter's node alive, the catalog grows by itself.
+  std::size_t wanted = live_voters;
+  if (live_voters == view.voters.size()) {
+    const bool small = plan_.settings.nodes < control::kNodesToTolerateTwo;
+    wanted = std::min(live.size(),
+                      small ? wanted_voters({}) : MT_TRY(wanted_voters_at(*rpc_, statuses.begin()->first)));
+  }
   if (ready_voters(view, statuses) < (patient ? std::max(wanted, view.quorum()) : view.quorum())) {
     return fail(Code::unavailable, "too few catalog members run");
   }
@@ -185,7 +206,7 @@ Result<> LocalWatch::check_catalog(const std::set<std::string>& live, const Fail
   return {};
 }
 
-Result<> LocalWatch::check_registered(const Failures& failures) {
+Result<> LocalWatch::check_registered(const Failures& failures, bool patient) {
   NodeId newest = plan_.settings.nodes - 1;
   while (failures.contains(newest)) --newest;
   const wire::Peer peer{newest, plan_.address(newest)};
@@ -199,6 +220,8 @@ Result<> LocalWatch::check_registered(const Failures& failures) {
       return fail(Code::unavailable, "node {} is {}", id, state);
     }
   }
+  if (patient && tolerance_is_rising(status))
+    return fail(Code::unavailable, "the commit records are being spread");
   return {};
 }
 

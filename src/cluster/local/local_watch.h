@@ -32,7 +32,7 @@ class LocalWatch {
 
   Result<> found_if_lost(const Membership& view, const MemberStatuses& statuses, const Failures& failures);
   Result<> check_catalog(const std::set<std::string>& live, const Failures& failures, bool patient);
-  Result<> check_registered(const Failures& failures);
+  Result<> check_registered(const Failures& failures, bool patient);
   [[nodiscard]] Duration timeout() const;
 
   const LocalCluster& cluster_;

@@ -155,10 +155,10 @@ std::vector<Problem> find_problems(const Json& status, const Result<Json>& catal
                           "start the catalog's voters; if its quorum does not return, run `microtome catalog "
                           "reset --dir NODE_DIR`");
   }
-  name(
-      Kind::awaited_nodes, "awaited_nodes",
-      "scans cannot be listed, opened or stored until these nodes are back with their disks, or are given up "
-      "with `microtome drain NODE --forget`");
+  name(Kind::awaited_nodes, "awaited_nodes",
+       "scans cannot be listed, and some or all cannot be opened or stored, until these nodes are back with "
+       "their disks, or are given up "
+       "with `microtome drain NODE --forget`");
   if (!catalog)
     problems.emplace_back(Kind::voters,
                           "the catalog's voters could not be counted: " + catalog.error().message);
