@@ -40,6 +40,8 @@ void describe_nodes(const Json& nodes, std::vector<std::string>& lines) {
     double used = 0;
     double free = 0;
     std::vector<std::string> troubles;
+    if (node.contains("maintenance_s"))
+      troubles.push_back(fmt::format("       in maintenance for {} s more", dump(node.at("maintenance_s"))));
     for (const Json& disk : node.at("disk_status")) {
       used += disk.at("used_bytes").get<double>() / kGigabyte;
       free += disk.at("free_bytes").get<double>() / kGigabyte;

@@ -1,0 +1,94 @@
+// The commands `maintenance` and `can-stop`, which both name a node or a rack.
+#include <fmt/ranges.h>
+
+#include "cli/admin.h"
+#include "cluster/monitoring/stop_check.h"
+#include "control/services/maintenance_service.h"
+
+namespace microtome::cli {
+namespace {
+
+using control::NodeSet;
+
+struct Options {
+  std::optional<NodeId> node;
+  std::optional<std::uint32_t> rack;
+  std::uint32_t seconds = 0;
+};
+
+std::shared_ptr<Options> declare_nodes(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  auto* node = app.add_option("node", options->node, "The node's id");
+  app.add_option("--rack", options->rack, "Every node of this rack")->excludes(node);
+  return options;
+}
+
+Result<NodeSet> chosen_nodes(const Options& options, const Json& status) {
+  if (!options.node && options.rack.value_or(0) == 0)
+    return fail(Code::invalid, "name a node, or a rack with --rack");
+  const char* field = options.node ? "id" : "rack";
+  const std::uint32_t number = options.node.value_or(options.rack.value_or(0));
+  NodeSet nodes;
+  for (const Json& node : status.at("nodes")) {
+    if (node.at(field) == number) nodes.insert(node.at("id").get<NodeId>());
+  }
+  if (nodes.empty())
+    return fail(Code::invalid, "the cluster has no {} {}", options.node ? "node" : "rack", number);
+  return nodes;
+}
+
+std::string name_of(const NodeSet& nodes) {
+  return fmt::format("{} {}", nodes.size() == 1 ? "node" : "nodes", fmt::join(nodes, ", "));
+}
+
+Result<> announce(const Options& options, const Globals& globals) {
+  Admin admin = MT_TRY(Admin::connect(globals));
+  const Json status = MT_TRY(admin.call("cluster.status", {{"brief", true}}));
+  const NodeSet nodes = MT_TRY(chosen_nodes(options, status));
+  std::ignore = MT_TRY(admin.directory().call(control::SetMaintenance(nodes, options.seconds)));
+  globals.print({{"nodes", nodes}, {"for_s", options.seconds}},
+                options.seconds == 0
+                    ? fmt::format("The maintenance of {} has ended.", name_of(nodes))
+                    : fmt::format("For {} s, no repair starts for {}.", options.seconds, name_of(nodes)));
+  return {};
+}
+
+Result<> can_stop(const Options& options, const Globals& globals) {
+  Admin admin = MT_TRY(Admin::connect(globals));
+  NodeSet nodes;
+  std::vector<std::string> reasons;
+  const Result<> safe = waiting_for(options.seconds).retry([&]() -> Result<> {
+    reasons.clear();
+    const Json status = MT_TRY(admin.status()).report;
+    nodes = MT_TRY(chosen_nodes(options, status));
+    const Json health = MT_TRY(admin.call("catalog.health"));
+    reasons = cluster::reasons_not_to_stop(nodes, status, MT_TRY(decode<cluster::CatalogHealth>(health)));
+    if (reasons.empty()) return {};
+    return fail(Code::unavailable, "{}", fmt::join(reasons, "; "));
+  });
+  if (!safe && reasons.empty()) return safe;
+  globals.print({{"nodes", nodes}, {"safe", safe.has_value()}, {"reasons", reasons}},
+                safe ? fmt::format("It is safe to stop {}.", name_of(nodes)) : "");
+  if (safe) return {};
+  return fail(Code::damaged, "it is not safe to stop {}: {}", name_of(nodes), safe.error().message);
+}
+
+const Command kMaintenance("maintenance", "Start no repair for a node or a rack, for a stated time",
+                           [](CLI::App& app) -> Action {
+                             const auto options = declare_nodes(app);
+                             app.add_option("--for-s", options->seconds, "How long, from now; 0 ends it")
+                                 ->required()
+                                 ->check(CLI::Range(0U, control::kLongestMaintenanceS));
+                             return [options](const Globals& globals) { return announce(*options, globals); };
+                           });
+
+const Command kCanStop("can-stop", "Exit with 0 only if it is safe to stop a node or a rack",
+                       [](CLI::App& app) -> Action {
+                         const auto options = declare_nodes(app);
+                         app.add_option("--wait-s", options->seconds,
+                                        "How long to wait for it to become safe");
+                         return [options](const Globals& globals) { return can_stop(*options, globals); };
+                       });
+
+}  // namespace
+}  // namespace microtome::cli
