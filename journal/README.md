@@ -72,6 +72,8 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 - [Markers, and a catalog that forgets](markers.md)
 - [Doubting the catalog when its witnesses are away](doubting-the-catalog.md)
+- [Doing without two nodes, or a rack](quorums-by-racks.md)
+- [Planned stops and rolling upgrades](planned-stops.md)
 - [Only a record deletes, and data describes itself](only-a-record-deletes.md)
 - [Reading the catalog without going back](reading-the-catalog.md)
 - [Only a command creates a catalog](only-a-command-founds.md)
