@@ -220,6 +220,12 @@ class RandomOutages {
  private:
   NodeId any_node() { return clock_.below(stage_.world.machines.size()); }
 
+  [[nodiscard]] std::map<NodeId, std::uint32_t> racks() const {
+    std::map<NodeId, std::uint32_t> all;
+    for (const auto& [node, machine] : stage_.world.machines) all[node] = machine.rack;
+    return all;
+  }
+
   NodeSet draw_outage() {
     const NodeId node = any_node();
     if (stage_.world.machines[node].rack == 0 || clock_.chance(0.4)) return {node, any_node()};
@@ -253,10 +259,13 @@ class RandomOutages {
     const bool changing = disturb();
     stage_.oracle.damaged.insert(forgetful);
     world.replace_disks(forgetful, {world.machines[forgetful].disks.extents, old.notes, old.records});
-    cut_power(stage_, draw_outage(), backup);
+    const NodeSet missing = draw_outage();
+    cut_power(stage_, missing, backup);
     clock_.sleep(12s);
     workload.reset();
-    if (!changing) check_service("serves_without_two_or_a_rack");
+    // Nodes that change racks can leave one too large to do without.
+    if (!changing && control::tolerance_of(racks()).tolerates(missing))
+      check_service("serves_without_two_or_a_rack");
     for (const NodeId node : all_nodes(stage_)) world.start(node);
     clock_.sleep(30s);
     check_service("cluster_heals");
