@@ -138,9 +138,11 @@ TEST(Moves, ADeadDiskIsRefilledByItsCellAndItsReplacementGetsItsShareBack) {
   play(12, [](Stage& stage) {
     Site site(stage, 0, 0);
     const ScanInfo large{.volume = {.dims = {600, 600, 600}}};
-    const auto pending = stage.directory().begin_ingest(site.names.emplace_back("a"), false).value();
-    ASSERT_TRUE(stage.world.upload(pending, large));
-    ASSERT_TRUE(stage.directory().commit_ingest(pending, large));
+    for (const char* name : {"a", "b"}) {  // The few cubes that one scan has on a disk can fall unevenly.
+      const auto pending = stage.directory().begin_ingest(site.names.emplace_back(name), false).value();
+      ASSERT_TRUE(stage.world.upload(pending, large));
+      ASSERT_TRUE(stage.directory().commit_ingest(pending, large));
+    }
     const std::size_t before = site.stored();
     const std::size_t share = site.stored(5);
     for (auto& [node, machine] : stage.world.machines) machine.ailments.write_time = 500ms;

@@ -510,7 +510,9 @@ TEST(Repair, NorDoesItBecauseOneOfTheirExtentsHasASpareCopy) {
       return count;
     };
     ExtentId extent = 0;
-    while (shared(holders_of(record, extent)) < 2) ++extent;
+    // Without two of the catalog's members, repair would stop for another reason.
+    while (shared(holders_of(record, extent)) < 2 || std::ranges::max(holders_of(record, extent)) < 3)
+      ++extent;
     const Holders silent = holders_of(record, extent);
     NodeSet others{0, 1, 2, 3, 4};
     for (const NodeId node : silent) {
