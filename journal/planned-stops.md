@@ -32,3 +32,19 @@ controller first makes the level *required*, which an older program refuses to r
 A command to finish an upgrade would leave more time to go back, but a forgotten one would leave features off for ever.
 
 The test's second program is the same objects with four sources changed at configuration time (`tests/next_release`), so the product has no switch for it.
+
+## Measured
+
+`benchmarks/outages.py` with 9 nodes in 3 racks, TLS, 12 viewers and an ingest every 4 s. All processes shared two cores, about 58% busy, of a machine at a load of 40 to 65.
+Each row is one run, and there is no run of the earlier code. No request failed. A slice is late if it took over 200 ms or was superseded.
+
+| Fault | Calm p99, ms | p99 meanwhile | Late slices |
+|---|---|---|---|
+| Each node restarts in turn | 21 | 39 | 1 of 6,620 |
+| Each rack | 17 | Late | 72 of 3,633 |
+| Node 0's rack is killed; it starts again | 12 | 25; 67 | None |
+| It is cut off; the cut heals | 23 | 22; late | None; 89 of 926 |
+
+So going costs little, and the aim of 1.5 times the calm p99 is missed on the return. In the run by racks, every late slice came within about a second of a start. We guess that this is the CPU
+of starting nodes and etcd on the viewers' own cores, which separate machines would show. The healed cut starts no process, and has not been traced. With 24 viewers, near the cores'
+limit, 30% of the slices were late. What each step of leaving gains by itself was not measured, nor was a return with a share of 45 TB.
