@@ -26,6 +26,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 ## Cutting and coding
 
 - [The kernel](kernel.md)
+- [Fewer cycles a slice](cycles-a-slice.md)
 - [What the cache evicts](cache-replacement.md)
 - [Where the rest of a slice's CPU goes](kernel-overheads.md)
 - [Bricks of bytes: a smaller extent in memory](bricks.md)

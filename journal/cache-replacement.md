@@ -7,7 +7,7 @@ That was the smaller half. A moving viewer uses its extents in a cycle, once a f
 
 ## The options
 
-We replayed the plans and read-aheads of `archive --seed 5102` through 24 simulated caches of 225 MiB, with the real placement and the phantom's real sizes, and no steering. Reads took no time.
+We replayed the plans and read-aheads of `archive --seed 5102` through 24 simulated caches of 225 MiB, with the real placement and the phantom's real sizes, and no steering (2cc913d). Reads took no time.
 Cells are reads a slice, and then the busiest node's reads a second. A node's disks can do about 25,000.
 
 | Design | 20 viewers | 28 viewers |
@@ -18,7 +18,7 @@ Cells are reads a slice, and then the busiest node's reads a second. A node's di
 | The same with 7% less memory | 266; 21,000 | 792; 52,000 |
 | With no waste, and a full node passes its misses to their second holders | 191; 6,000 | 401; 16,000 |
 | Bound: one cache for the whole cluster | 183; 4,400 | 379; 15,000 |
-| **Built** | 266; 22,000 | 853; 61,000 |
+| **Built** | 252; 22,000 | 814; 60,000 |
 
 So the policy is worth a factor of four or five, and perfect balance another 1.1 to 1.4 after it.
 
@@ -27,14 +27,16 @@ So the policy is worth a factor of four or five, and perfect balance another 1.1
 An insertion looks at the next 128 slots of the arena, and takes the place that evicts the least worth. An extent that has left view is worth less the older it is. One in view is worth more than any of those, and least when it has
 just been used. That one function gives LRU when there is room and MRU when there is none, with no mode and no lists. A hit writes one timestamp.
 
-| One change to it | 20 viewers | 28 viewers |
+| One change to its first form | 20 viewers | 28 viewers |
 |---|---|---|
 | None | 266 | 853 |
 | Sizes rounded to 4 KiB, as before | 335 | 1,048 |
 | No preference for a close fit | 296 | 920 |
-| Three times that preference; we kept twice | 262 | 839 |
+| Three times that preference | 262 | 839 |
 | Charging only for the growth of a gap | 264 | 831 |
 | 64, 256 and 512 slots | 288, 252, 243 | 901, 815, 786 |
+| Staying in a window while it has victims as old. It could stay for ever | 264 | 845 |
+| Kept: up to three windows before evicting what is in view, and twice the preference | 252 | 814 |
 | In view for 1.2 frames, not 1.5 | 259 | 813 |
 
 - **A frame's length is measured**, as the median time between uses of one extent in 64, cached or not. Behind a backlog frames are longer. A fixed time would then protect nothing, and hits alone say nothing once there are none.
@@ -51,6 +53,8 @@ One pair of runs on a quiet 32-vCPU Zen 3, `archive --seed 5103 --viewers 20`, w
 |---|---|---|---|---|---|
 | bd74e83 | 50 | 250 | 87.4 | 602 | 74% |
 | This cache | 18 | 43 | 68.9 | 252 | 36% |
+
+[cycles-a-slice.md](cycles-a-slice.md) has later runs on another seed.
 
 ## Not built
 

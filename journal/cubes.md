@@ -102,4 +102,4 @@ At b7c034a, with the later features, `quarter --seed 9977` gave 25, 58, 101 and 
 
 [On one machine](runs/final-timings.md), `archive` with 20 viewers collapses where the release did not: 2,023 reads a slice against 557. `--no-shift` ends the collapse, at 724 reads. Our guess is that cubes give some nodes more than their caches
 hold, that those nodes then lag, and that steering caches their cubes a second time on nodes that have no room either. The rule takes a lag that is relative to the others as proof that moving helps, which is false when every move costs a read and an eviction.
-**This is not mended.** The next thing to try is to move a unit only to a node whose disks have time to spare.
+The larger cause was [what the cache evicted](cache-replacement.md).
