@@ -7,8 +7,8 @@
 namespace microtome::node {
 namespace {
 
-constexpr std::size_t kUnitBytes = 4 * kKiB;
-constexpr std::size_t kLeastUnits = 512;
+constexpr std::size_t kPageBytes = 4 * kKiB;
+constexpr std::size_t kLeastBytes = 2 * kMiB;
 constexpr std::size_t kMaxPrefetches = 2048;
 
 struct Counters {
@@ -36,53 +36,35 @@ void touch(std::byte* byte) {
 }  // namespace
 
 Result<std::unique_ptr<ExtentCache>> ExtentCache::make(std::size_t bytes) {
-  const std::size_t units = std::max(bytes / kUnitBytes, kLeastUnits);
-  return std::make_unique<ExtentCache>(MT_TRY(map_pages(units * kUnitBytes)), units);
+  bytes = std::max(bytes, kLeastBytes);
+  return std::make_unique<ExtentCache>(MT_TRY(map_pages(bytes)), bytes);
 }
 
-ExtentCache::ExtentCache(Pages arena, std::size_t units) : arena_(std::move(arena)), units_(units) {}
-
-std::byte* ExtentCache::address(std::uint32_t unit) const {
-  return arena_.get() + (unit * kUnitBytes) + geometry::kLineBytes;
-}
-
-ExtentCache::Key& ExtentCache::key_of(std::uint32_t unit) const {
-  return *reinterpret_cast<Key*>(arena_.get() + (unit * kUnitBytes));
-}
-
-ExtentCache::Unit& ExtentCache::unit_of(const geometry::ExtentView& extent) {
-  return units_[(extent.voxels - arena_.get()) / kUnitBytes];
-}
-
-// The table is seldom in the CPU's cache, so a batch's misses are started together.
-void ExtentCache::foresee(const Demand& demand, std::span<const ExtentId> extents) const {
-  for (const ExtentId extent : extents) resident_.prefetch({demand.version, extent, demand.type});
-}
+ExtentCache::ExtentCache(Pages arena, std::size_t bytes) : arena_(std::move(arena)), directory_(bytes) {}
 
 void ExtentCache::get(Reader& reader, const Demand& demand, std::span<const ExtentId> extents,
                       std::vector<geometry::ExtentView>& resident) {
   std::vector<store::Read> reads;
   std::vector<ExtentId> hurried;
   const std::size_t before = resident.size();
+  resident.reserve(before + extents.size());
   {
     const std::scoped_lock lock(mutex_);
-    foresee(demand, extents);
-    for (const ExtentId extent : extents) {
-      const Key key{demand.version, extent, demand.type};
-      if (const auto found = resident_.find(key); found != resident_.end()) {
-        __builtin_prefetch(&units_[found->second]);
-        resident.push_back({extent, address(found->second)});
+    offsets_.resize(extents.size());
+    directory_.find({demand.version, 0, demand.type}, extents, {Clock::now(), demand.bulk}, 1, offsets_);
+    reads.reserve(std::ranges::count(offsets_, CacheDirectory::kAbsent));
+    for (std::size_t index = 0; index < extents.size(); ++index) {
+      const Key key{demand.version, extents[index], demand.type};
+      if (offsets_[index] != CacheDirectory::kAbsent) {
+        resident.push_back({key.extent, arena_.get() + offsets_[index]});
         continue;
       }
-      const auto [load, added] = loading_.try_emplace(key);
-      load->second.demands.emplace_back(&reader, demand);
+      const auto [entry, added] = loading_.try_emplace(key, Load{.insisted = demand.insist, .bulk = true});
+      Load& load = entry->second;
+      load.demands.emplace_back(&reader, demand);
+      load.bulk = load.bulk && demand.bulk;
       if (added) reads.push_back(read_for(key, demand, store::Priority::slice));
-      if (std::exchange(load->second.prefetch, false)) hurried.push_back(extent);
-    }
-    for (const auto& extent : std::span(resident).subspan(before)) {
-      Unit& unit = unit_of(extent);
-      ++unit.pins;
-      unit.used = true;
+      if (std::exchange(load.prefetch, false)) hurried.push_back(key.extent);
     }
   }
   counters().hits += static_cast<std::int64_t>(resident.size() - before);
@@ -95,15 +77,18 @@ void ExtentCache::prefetch(Reader& reader, const Demand& demand, std::span<const
   std::vector<store::Read> reads;
   {
     const std::scoped_lock lock(mutex_);
-    foresee(demand, extents);
-    for (const ExtentId extent : extents) {
-      if (loading_.size() >= kMaxPrefetches) break;
-      const Key key{demand.version, extent, demand.type};
-      if (const auto found = resident_.find(key); found != resident_.end()) {
-        units_[found->second].used = true;
-      } else if (loading_.try_emplace(key, Load{.prefetch = true}).second) {
+    const Time now = Clock::now();
+    offsets_.resize(extents.size());
+    directory_.find({demand.version, 0, demand.type}, extents, {now, demand.bulk}, 0, offsets_);
+    // In a full cache, a guess would evict an extent that is certain to be needed.
+    const std::size_t absent = std::ranges::count(offsets_, CacheDirectory::kAbsent);
+    if (absent == 0 || directory_.full(now)) return;
+    reads.reserve(absent);
+    for (std::size_t index = 0; index < extents.size() && loading_.size() < kMaxPrefetches; ++index) {
+      const Key key{demand.version, extents[index], demand.type};
+      if (offsets_[index] == CacheDirectory::kAbsent &&
+          loading_.try_emplace(key, Load{.prefetch = true, .bulk = demand.bulk}).second)
         reads.push_back(read_for(key, demand, store::Priority::prefetch));
-      }
     }
   }
   counters().prefetches += std::ssize(reads);
@@ -113,22 +98,25 @@ void ExtentCache::prefetch(Reader& reader, const Demand& demand, std::span<const
 void ExtentCache::unpin(std::span<const geometry::ExtentView> extents) {
   if (extents.empty()) return;
   const std::scoped_lock lock(mutex_);
-  for (const auto& extent : extents) --unit_of(extent).pins;
+  for (const auto& extent : extents) directory_.unpin(extent.voxels - arena_.get());
 }
 
 // MADV_POPULATE_WRITE would hold the lock on all of the process's mappings, and so stop every thread whose
 // heap grows. A fault locks only the arena's.
 std::size_t ExtentCache::back_from(std::size_t offset) const {
   const std::size_t end = std::min(offset + kHugePage, bytes());
-  for (; offset < end; offset += kUnitBytes) touch(arena_.get() + offset);
+  for (; offset < end; offset += kPageBytes) touch(arena_.get() + offset);
   return end;
+}
+
+bool ExtentCache::forget(VersionId version, VoxelType type, ExtentId extent) {
+  const std::scoped_lock lock(mutex_);
+  return directory_.forget({version, extent, type});
 }
 
 void ExtentCache::clear() {
   const std::scoped_lock lock(mutex_);
-  for (std::uint32_t unit = 0; unit < units_.size(); ++unit) {
-    if (units_[unit].pins == 0) evict(unit);
-  }
+  directory_.clear();
 }
 
 store::Read ExtentCache::read_for(const Key& key, const Demand& demand, store::Priority priority) {
@@ -137,65 +125,35 @@ store::Read ExtentCache::read_for(const Key& key, const Demand& demand, store::P
           priority,
           !demand.insist,
           demand.client,
-          [this, key, insisted = demand.insist](store::Outcome outcome, ByteView blob) {
-            on_read(key, insisted, outcome, blob);
-          }};
+          [this, key](store::Outcome outcome, ByteView blob) { on_read(key, outcome, blob); }};
 }
 
-void ExtentCache::on_read(const Key& key, bool insisted, store::Outcome outcome, ByteView blob) {
+void ExtentCache::on_read(const Key& key, store::Outcome outcome, ByteView blob) {
   using Kind = Arrival::Kind;
   Kind kind = outcome == store::Outcome::late ? Kind::late : Kind::missing;
   const ByteView packed = outcome == store::Outcome::ok
                               ? geometry::decode_extent(key.type, blob).value_or(ByteView())
                               : ByteView();
   std::unique_lock lock(mutex_);
-  std::optional<std::uint32_t> unit;
+  std::optional<std::size_t> offset;
   if (!packed.empty()) {
-    unit = allocate(geometry::kLineBytes + packed.size());
-    kind = unit ? Kind::ready : Kind::retry;  // The extents that are pinned now will soon have been cut.
+    offset = directory_.reserve(packed.size(), {Clock::now(), loading_.find(key)->second.bulk});
+    kind = offset ? Kind::ready : Kind::retry;  // The extents that are pinned now will soon have been cut.
   }
-  if (unit) {
+  std::byte* const voxels = offset ? arena_.get() + *offset : nullptr;
+  if (offset) {
     lock.unlock();
-    key_of(*unit) = key;
-    geometry::store_extent(packed, address(*unit));
+    geometry::store_extent(packed, voxels);
     lock.lock();
   }
-  const auto load = loading_.find(key);
-  const auto demands = std::move(load->second.demands);
-  loading_.erase(load);
-  if (unit) {
-    units_[*unit].pins = demands.size();
-    resident_.emplace(key, *unit);
-  }
+  const Load load = std::move(loading_.extract(key).mapped());
+  if (offset) directory_.publish(*offset, key, load.demands.size());
   lock.unlock();
-  for (const auto& [reader, demand] : demands) {
+  for (const auto& [reader, demand] : load.demands) {
     // One who insists may have joined a read that was allowed to be late.
-    const Kind own = kind == Kind::late && demand.insist && !insisted ? Kind::retry : kind;
-    reader->deliver(demand, {demand.task, own, {key.extent, unit ? address(*unit) : nullptr}});
+    const Kind own = kind == Kind::late && demand.insist && !load.insisted ? Kind::retry : kind;
+    reader->deliver(demand, {demand.task, own, {key.extent, voxels}});
   }
-}
-
-// CLOCK over a ring of units: the hand frees a run of extents that nobody has used since it last passed.
-std::optional<std::uint32_t> ExtentCache::allocate(std::size_t bytes) {
-  const auto length = static_cast<std::uint32_t>((bytes + kUnitBytes - 1) / kUnitBytes);
-  std::uint32_t start = hand_;
-  for (std::size_t steps = 0; hand_ - start < length; ++steps) {
-    if (steps > 2 * units_.size() + 8) return std::nullopt;
-    if (start + length > units_.size()) start = hand_ = 0;
-    Unit& unit = units_[hand_];
-    hand_ += std::max<std::uint32_t>(unit.length, 1);
-    if (unit.used || unit.pins > 0) start = hand_;
-    unit.used = false;
-  }
-  for (std::uint32_t unit = start; unit < hand_; ++unit) evict(unit);
-  hand_ = start + length;
-  units_[start] = {1, length};
-  return start;
-}
-
-void ExtentCache::evict(std::uint32_t unit) {
-  if (units_[unit].length > 0) resident_.erase(key_of(unit));
-  units_[unit] = {};
 }
 
 }  // namespace microtome::node

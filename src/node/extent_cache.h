@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <memory>
 #include <mutex>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "base/pages.h"
+#include "node/cache_directory.h"
 #include "node/extents.h"
 #include "store/store.h"
 
@@ -33,6 +35,8 @@ class ExtentCache {
            std::vector<geometry::ExtentView>& resident);
   void unpin(std::span<const geometry::ExtentView> extents);
   void prefetch(Reader& reader, const Demand& demand, std::span<const ExtentId> extents);
+  // False if the extent is pinned, and so stays. A read of it that is under way goes on.
+  bool forget(VersionId version, VoxelType type, ExtentId extent);
   // Forgets everything that is not pinned.
   void clear();
 
@@ -40,44 +44,28 @@ class ExtentCache {
   // Has the kernel supply the next huge page of the arena, and returns where that ends.
   [[nodiscard]] std::size_t back_from(std::size_t offset) const;
 
-  ExtentCache(Pages arena, std::size_t units);
+  ExtentCache(Pages arena, std::size_t bytes);
 
  private:
-  struct Key {
-    VersionId version = 0;
-    ExtentId extent = 0;
-    VoxelType type = VoxelType::uint16;
-
-    bool operator==(const Key&) const = default;
-  };
+  using Key = CacheDirectory::Key;
   struct Hash {
     std::size_t operator()(const Key& key) const { return mix64(key.version + key.extent); }
   };
-  // The arena is counted in units. An extent's first unit describes it, and starts with a line for its key.
-  struct Unit {
-    std::uint32_t pins : 24 = 0;
-    std::uint32_t length : 7 = 0;  // 0 if no extent starts here.
-    bool used : 1 = false;         // Since the hand last passed.
-  };
+  // A read that is under way.
   struct Load {
-    std::vector<std::pair<Reader*, Demand>> demands;
+    absl::InlinedVector<std::pair<Reader*, Demand>, 1> demands;
     bool prefetch = false;
+    bool insisted = false;
+    bool bulk = false;  // No viewer has asked for it.
   };
 
-  void foresee(const Demand& demand, std::span<const ExtentId> extents) const;
   store::Read read_for(const Key& key, const Demand& demand, store::Priority priority);
-  void on_read(const Key& key, bool insisted, store::Outcome outcome, ByteView blob);
-  std::optional<std::uint32_t> allocate(std::size_t bytes);
-  Unit& unit_of(const geometry::ExtentView& extent);
-  void evict(std::uint32_t unit);
-  [[nodiscard]] std::byte* address(std::uint32_t unit) const;
-  [[nodiscard]] Key& key_of(std::uint32_t unit) const;
+  void on_read(const Key& key, store::Outcome outcome, ByteView blob);
 
   Pages arena_;
   std::mutex mutex_;
-  std::vector<Unit> units_;  // Small and apart from the arena, as every hit touches one.
-  std::uint32_t hand_ = 0;
-  absl::flat_hash_map<Key, std::uint32_t, Hash> resident_;
+  CacheDirectory directory_;
+  std::vector<std::size_t> offsets_;  // Working memory.
   absl::flat_hash_map<Key, Load, Hash> loading_;
 };
 

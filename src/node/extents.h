@@ -35,6 +35,7 @@ struct Demand {
   std::uint64_t client = 0;
   std::uint64_t task = 0;
   std::weak_ptr<Waiter> waiter;
+  bool bulk = false;  // Its extents are cached only where no viewer has used the room for a while.
 };
 
 // One thread's access. No method blocks.

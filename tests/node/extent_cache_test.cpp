@@ -107,7 +107,7 @@ TEST_F(ExtentCacheTest, BackingKeepsWhatIsCachedAndMakesTheRestResident) {
   const ByteView packed = geometry::decode_extent(VoxelType::uint16, blob_of(VoxelType::uint16, 1)).value();
   EXPECT_EQ(std::memcmp(voxels, packed.data(), packed.size()), 0);
   std::vector<unsigned char> resident(cache->bytes() / ::getpagesize());
-  auto* arena = const_cast<std::byte*>(voxels - geometry::kLineBytes);
+  auto* arena = const_cast<std::byte*>(voxels);
   ASSERT_EQ(::mincore(arena, cache->bytes(), resident.data()), 0);
   EXPECT_EQ(std::ranges::count(resident, 0), 0);
 }
