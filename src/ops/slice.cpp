@@ -1,7 +1,34 @@
 #include "ops/slice.h"
 
+#include <dlfcn.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+#include <random>
+
 namespace microtome::ops {
 namespace {
+
+struct Variant {
+  std::string name;
+  void (*cut)(const geometry::Cut&, std::span<geometry::ExtentView>, geometry::Allowance, Bytes&, geometry::Progress&);
+  long ns = 0, tiles = 0;
+};
+struct Variants : std::vector<Variant> {
+  const char* dir = getenv("MT_VARIANTS");
+  Variants() {
+    if (dir)
+      for (auto& f : std::filesystem::directory_iterator(dir))
+        if (f.path().extension() == ".so")
+          push_back({f.path().stem(), (decltype(Variant::cut))dlsym(dlopen(f.path().c_str(), RTLD_LAZY), "variant_cut")});
+  }
+  void save() {
+    std::ofstream out(fmt::format("{}/times-{}", dir, getpid()));
+    for (auto& v : *this) out << v.name << ' ' << v.ns << ' ' << v.tiles << '\n';
+  }
+};
+
 
 geometry::Shape shape_of(const Version& version) { return geometry::shape_of(version->record.info); }
 
@@ -21,6 +48,22 @@ Bytes SliceJob::parameters_of(const Version& version, const SliceRequest& reques
 
 Result<Leaf> SliceJob::leaf(ByteView parameters) {
   const geometry::Cut cut = MT_TRY(geometry::decode_cut(parameters));
+  static Variants variants;
+  static std::minstd_rand random(getpid());
+  if (!variants.empty()) {
+    if (random() % 100 == 0) variants.save();
+    return Leaf{.type = cut.type(), .work = cut.tile_samples(),
+                .on_voxels = [cut](std::span<geometry::ExtentView> extents, geometry::Allowance allowance, Bytes& out) {
+                  static Variant* v;
+                  if (!v || random() % 4 == 0) v = &variants[random() % variants.size()];
+                  geometry::Progress made;
+                  const Time start = Clock::now();
+                  v->cut(cut, extents, allowance, out, made);
+                  const long ns = (Clock::now() - start) / 1ns;
+                  if (ns < 50000 + 9000 * (long)made.tiles) v->ns += ns, v->tiles += made.tiles;
+                  return made;
+                }};
+  }
   return Leaf{.type = cut.type(),
               .work = cut.tile_samples(),
               .on_voxels = [cut](std::span<geometry::ExtentView> extents, geometry::Allowance allowance,
