@@ -20,6 +20,7 @@ namespace microtome::geometry::HWY_NAMESPACE {
 
 constexpr std::size_t kRun = 32;  // Words that share two bytes of width codes.
 constexpr std::size_t kRunBytes = 2 * kRun;
+constexpr std::size_t kGroupsInRun = kRunBytes / sizeof(Block);
 
 alignas(16) constexpr Block kJoinBytes{0, 8, 1, 9, 2, 10, 3, 11, 4, 12, 5, 13, 6, 14, 7, 15};
 
@@ -41,6 +42,25 @@ HWY_INLINE U8 transpose_bits(U8 bytes) {
   swap = (x ^ hn::ShiftRight<28>(x)) & hn::Set(kU64, 0x00000000F0F0F0F0);
   return hn::BitCast(kU8, x ^ swap ^ hn::ShiftLeft<28>(swap));
 #endif
+}
+
+// One run's groups.
+using Groups = std::array<U8, kRun / kWordLanes>;
+
+// The same for a run. The high bytes of most runs are all zero, and then the low ones of two vectors are
+// transposed as one.
+HWY_INLINE void transpose_bits(Groups& groups) {
+  if constexpr (kWordLanes == kRun) groups[0] = transpose_bits(groups[0]);
+  for (std::size_t at = 0; at + 1 < groups.size(); at += 2) {
+    const U64 first = hn::BitCast(kU64, groups[at]);
+    const U64 second = hn::BitCast(kU64, groups[at + 1]);
+    const U64 lows =
+        hn::BitCast(kU64, transpose_bits(hn::BitCast(kU8, hn::InterleaveLower(kU64, first, second))));
+    U8 highs = hn::BitCast(kU8, hn::InterleaveUpper(kU64, first, second));
+    if (!hn::AllTrue(kU8, highs == hn::Zero(kU8))) highs = transpose_bits(highs);
+    groups[at] = hn::BitCast(kU8, hn::InterleaveLower(kU64, lows, hn::BitCast(kU64, highs)));
+    groups[at + 1] = hn::BitCast(kU8, hn::InterleaveUpper(kU64, lows, hn::BitCast(kU64, highs)));
+  }
 }
 
 // Replaces each of `count` words by the sum of `first` and all words up to it.
@@ -85,11 +105,15 @@ HWY_INLINE U16 residual(const std::uint16_t* words) {
 }
 
 template <Predictor kPredictor, bool kNarrow>
-HWY_INLINE U8 planes_at(const std::uint16_t* words) {
-  auto delta = hn::BitCast(kI16, residual<kPredictor>(words));
-  if constexpr (kNarrow) delta = hn::ShiftRight<8>(hn::ShiftLeft<8>(delta));
-  const U8 zigzag = hn::BitCast(kU8, (delta + delta) ^ hn::ShiftRight<15>(delta));
-  return transpose_bits(shuffle(zigzag, kSplitBytes));
+HWY_INLINE Groups planes_at(const std::uint16_t* words) {
+  Groups groups;
+  for (std::size_t at = 0; at < groups.size(); ++at) {
+    auto delta = hn::BitCast(kI16, residual<kPredictor>(words + (at * kWordLanes)));
+    if constexpr (kNarrow) delta = hn::ShiftRight<8>(hn::ShiftLeft<8>(delta));
+    groups[at] = shuffle(hn::BitCast(kU8, (delta + delta) ^ hn::ShiftRight<15>(delta)), kSplitBytes);
+  }
+  transpose_bits(groups);
+  return groups;
 }
 
 #if HWY_TARGET == HWY_AVX3_DL
@@ -107,38 +131,11 @@ HWY_INLINE std::uint64_t planes_of(std::uint32_t codes) {
   return kPlanesOfCodes[codes & 255] | (std::uint64_t{kPlanesOfCodes[codes >> 8]} << 32);
 }
 
-// Three short loops are quicker than one long one, whose steps would wait for each other.
-template <Predictor kPredictor, bool kNarrow>
-std::uint8_t* encode_runs(const std::uint16_t* words, std::size_t runs, std::uint8_t* codes) {
-  constexpr std::size_t kChunk = 32;
-  std::uint8_t* out = codes + (2 * runs);
-  std::array<U8, kChunk> planes;
-  alignas(64) std::array<std::uint64_t, kChunk> kept{};  // For each group, 16 flags of planes.
-  for (std::size_t first = 0; first < runs; first += kChunk) {
-    const std::size_t count = std::min(kChunk, runs - first);
-    for (std::size_t run = 0; run < count; ++run) {
-      planes[run] = planes_at<kPredictor, kNarrow>(words + ((first + run) * kRun));
-      kept[run] = _mm512_test_epi8_mask(planes[run].raw, planes[run].raw);
-    }
-    HWY_UNROLL(4)
-    for (std::size_t run = 0; run < kChunk; run += 8) {
-      U16 flags = hn::BitCast(kU16, hn::Load(kU64, &kept[run]));
-      flags |= hn::ShiftRight<1>(flags);
-      flags |= hn::ShiftRight<2>(flags);
-      flags |= hn::ShiftRight<4>(flags);
-      flags |= hn::ShiftRight<8>(flags);
-      hn::Store(hn::BitCast(kU64, flags | (hn::ShiftLeft<1>(flags) & hn::Set(kU16, 0x8000))), kU64,
-                &kept[run]);
-      const U32 widths = hn::BitCast(kU32, hn::PopulationCount(flags & hn::Set(kU16, 0x7FFF)));
-      _mm_mask_storeu_epi16(codes + (2 * (first + run)), ((std::uint64_t{1} << count) - 1) >> run,
-                            _mm512_cvtepi32_epi8((widths | hn::ShiftRight<12>(widths)).raw));
-    }
-    for (std::size_t run = 0; run < count; ++run) {
-      _mm512_storeu_si512(out, _mm512_mask_compress_epi8(planes[run].raw, kept[run], planes[run].raw));
-      out += std::popcount(kept[run]);
-    }
-  }
-  return out;
+// `kept` has 16 flags of planes for each group, and `widths` counts them.
+HWY_INLINE void pack_planes(const Groups& planes, std::uint64_t kept, const std::uint16_t* /*widths*/,
+                            std::uint8_t*& out) {
+  _mm512_storeu_si512(out, _mm512_mask_compress_epi8(planes[0].raw, kept, planes[0].raw));
+  out += std::popcount(kept);
 }
 
 HWY_INLINE U8 unpack_planes(std::uint32_t codes, const std::uint8_t*& in) {
@@ -150,52 +147,76 @@ HWY_INLINE U8 unpack_planes(std::uint32_t codes, const std::uint8_t*& in) {
 
 #else
 
-// Writes each block's planes up to its last that is not zero, and returns their width codes.
-HWY_INLINE std::uint32_t pack_planes(U8 planes, std::uint8_t*& out) {
-  std::uint64_t used = 0;
-  hn::StoreMaskBits(kU8, planes != hn::Zero(kU8), as_u8(&used));
-  alignas(64) std::array<Block, kBlocks> blocks;
-  hn::Store(planes, kU8, as_u8(blocks.data()));
-  std::uint32_t codes = 0;
-  for (std::size_t block = 0; block < kBlocks; ++block) {
-    const std::uint32_t flags = (used >> (16 * block)) & 0xFFFF;
-    const auto code = std::min<std::uint32_t>(std::bit_width((2 * flags) + 1) - 1, 15);
-    std::memcpy(out, &blocks[block], 16);
-    out += kWidthOfCode[code];
-    codes |= code << (4 * block);
-  }
-  return codes;
+HWY_INLINE void pack_planes(const Groups& planes, std::uint64_t /*kept*/, const std::uint16_t* widths,
+                            std::uint8_t*& out) {
+  HWY_UNROLL(4)
+  for (std::size_t group = 0; group < kGroupsInRun; ++group)
+    std::memcpy(std::exchange(out, out + widths[group]), as_u8(&planes) + (group * sizeof(Block)),
+                sizeof(Block));
 }
 
 HWY_INLINE U8 unpack_planes(std::uint32_t codes, const std::uint8_t*& in) {
-  alignas(16) static constexpr auto kMaskOfCode = [] {
-    std::array<Block, 16> masks{};
-    for (std::size_t code = 0; code < 16; ++code) std::fill_n(masks[code].begin(), kWidthOfCode[code], 0xFF);
+  // A vector of several groups takes their masks two at a time.
+  constexpr std::size_t kAtOnce = std::min<std::size_t>(kBlocks, 2);
+  constexpr std::size_t kCodes = 1U << (4 * kAtOnce);
+  alignas(32) static constexpr auto kMasks = [] {
+    std::array<std::array<Block, kAtOnce>, kCodes> masks{};
+    for (std::size_t code = 0; code < kCodes; ++code) {
+      for (std::size_t block = 0; block < kAtOnce; ++block)
+        std::fill_n(masks[code][block].begin(), kWidthOfCode[(code >> (4 * block)) % 16], 0xFF);
+    }
     return masks;
   }();
-  const auto code = [&](std::size_t block) { return (codes >> (4 * block)) & 15; };
   std::array<const std::uint8_t*, kBlocks> starts{};
   for (std::size_t block = 0; block < kBlocks; ++block)
-    starts[block] = std::exchange(in, in + kWidthOfCode[code(block)]);
+    starts[block] = std::exchange(in, in + kWidthOfCode[(codes >> (4 * block)) % 16]);
   return load_pieces<16>([&](std::size_t block) { return starts[block]; }) &
-         load_pieces<16>([&](std::size_t block) { return &kMaskOfCode[code(block)]; });
-}
-
-template <Predictor kPredictor, bool kNarrow>
-std::uint8_t* encode_runs(const std::uint16_t* words, std::size_t runs, std::uint8_t* codes) {
-  std::uint8_t* out = codes + (2 * runs);
-  for (std::size_t run = 0; run < runs; ++run) {
-    std::uint32_t run_codes = 0;
-    HWY_UNROLL(4)
-    for (std::size_t at = 0; at < kRun; at += kWordLanes) {
-      run_codes |= pack_planes(planes_at<kPredictor, kNarrow>(words + (run * kRun) + at), out) << (at / 2);
-    }
-    std::memcpy(codes + (2 * run), &run_codes, 2);
-  }
-  return out;
+         load_pieces<16 * kAtOnce>(
+             [&](std::size_t piece) { return &kMasks[(codes >> (8 * piece)) % kCodes]; });
 }
 
 #endif
+
+// Three short loops are quicker than one long one, whose steps would wait for each other.
+template <Predictor kPredictor, bool kNarrow>
+std::uint8_t* encode_runs(const std::uint16_t* words, std::size_t runs, std::uint8_t* codes) {
+  constexpr std::size_t kChunk = 32;
+  constexpr std::size_t kRunsInVector = kWordLanes / kGroupsInRun;
+  std::uint8_t* out = codes + (2 * runs);
+  std::array<Groups, kChunk> planes;
+  alignas(64) std::array<std::uint64_t, kChunk + 1> kept{};  // For each group, 16 flags of planes.
+  alignas(64) std::array<std::uint16_t, kChunk * kGroupsInRun> widths;
+  alignas(64) std::array<std::uint8_t, 2 * kChunk> chunk_codes;
+  for (std::size_t first = 0; first < runs; first += kChunk) {
+    const std::size_t count = std::min(kChunk, runs - first);
+    for (std::size_t run = 0; run < count; ++run) {
+      const Groups groups = planes_at<kPredictor, kNarrow>(words + ((first + run) * kRun));
+      for (std::size_t at = 0; at < groups.size(); ++at) {
+        planes[run][at] = groups[at];
+        hn::StoreMaskBits(kU8, groups[at] == hn::Zero(kU8), as_u8(&kept[run]) + (at * kVectorBytes / 8));
+      }
+    }
+    for (std::size_t run = 0; run < count; run += kRunsInVector) {
+      U16 flags = hn::Not(hn::BitCast(kU16, hn::Load(kU64, &kept[run])));
+      flags |= hn::ShiftRight<1>(flags);
+      flags |= hn::ShiftRight<2>(flags);
+      flags |= hn::ShiftRight<4>(flags);
+      flags |= hn::ShiftRight<8>(flags);
+      const U16 code = hn::PopulationCount(flags & hn::Set(kU16, 0x7FFF));
+      flags |= hn::ShiftLeft<1>(flags) & hn::Set(kU16, 0x8000);
+      hn::Store(hn::BitCast(kU64, flags), kU64, &kept[run]);
+      hn::Store(code + hn::ShiftRight<15>(flags), kU16, &widths[run * kGroupsInRun]);
+      const U32 pairs = hn::BitCast(kU32, code);
+      const hn::Rebind<std::uint8_t, hn::ScalableTag<std::uint32_t>> bytes;
+      hn::Store(hn::U8FromU32((pairs | hn::ShiftRight<12>(pairs)) & hn::Set(kU32, 255)), bytes,
+                &chunk_codes[2 * run]);
+    }
+    for (std::size_t run = 0; run < count; ++run)
+      pack_planes(planes[run], kept[run], &widths[run * kGroupsInRun], out);
+    std::memcpy(codes + (2 * first), chunk_codes.data(), 2 * count);
+  }
+  return out;
+}
 
 using Run = std::array<U16, kRun / kWordLanes>;
 
@@ -205,10 +226,14 @@ template <Predictor kPredictor>
 HWY_INLINE std::size_t decode_run(std::uint32_t codes, const std::uint8_t* in, Run& above,
                                   std::uint16_t* words) {
   const std::uint8_t* next = in;
+  Groups groups;
+  HWY_UNROLL(4)
+  for (std::size_t at = 0; at < kRun; at += kWordLanes)
+    groups[at / kWordLanes] = unpack_planes(codes >> (at / 2), next);
+  transpose_bits(groups);
   HWY_UNROLL(4)
   for (std::size_t at = 0; at < kRun; at += kWordLanes) {
-    const U16 zigzag =
-        hn::BitCast(kU16, shuffle(transpose_bits(unpack_planes(codes >> (at / 2), next)), kJoinBytes));
+    const U16 zigzag = hn::BitCast(kU16, shuffle(groups[at / kWordLanes], kJoinBytes));
     U16 value = hn::ShiftRight<1>(zigzag) ^ (hn::Zero(kU16) - (zigzag & hn::Set(kU16, 1)));
     if constexpr (kPredictor != Predictor::left) value = above[at / kWordLanes] += value;
     hn::StoreU(value, kU16, words + at);
