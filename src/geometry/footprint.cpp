@@ -57,12 +57,17 @@ HWY_INLINE std::uint16_t* append_bits(std::uint64_t bits, std::size_t first, std
     return bits_of;
   }();
   const hn::Full128<std::uint16_t> d;
-  auto firsts = hn::Set(d, first);
-  HWY_UNROLL(8)
-  for (std::size_t at = 0; at < sizeof bits; ++at, firsts += hn::Set(d, 8)) {
-    const auto byte = static_cast<std::uint8_t>(bits >> (8 * at));
-    hn::StoreU(hn::Load(d, kBitsOf[byte].data()) + firsts, d, out);
-    out += std::popcount(byte);
+  HWY_UNROLL(2)
+  for (std::size_t half = 0; half < 64; half += 32) {
+    // A plane misses most groups of 32 bricks, and mostly the same ones as in the tile before.
+    if (static_cast<std::uint32_t>(bits >> half) == 0) continue;
+    auto firsts = hn::Set(d, first + half);
+    HWY_UNROLL(4)
+    for (std::size_t at = 0; at < 32; at += 8, firsts += hn::Set(d, 8)) {
+      const auto byte = static_cast<std::uint8_t>(bits >> (half + at));
+      hn::StoreU(hn::Load(d, kBitsOf[byte].data()) + firsts, d, out);
+      out += std::popcount(byte);
+    }
   }
 #endif
   return out;
@@ -169,7 +174,9 @@ BrickDepths::BrickDepths(const Fixed& origin, const Gauge& depth, Gauge::Reading
   for (std::size_t axis = 0; axis < 3; ++axis) {
     slope[axis] = static_cast<std::int16_t>(std::lrint(depth.slope[axis] * kDepthsAVoxel * kBrickSide / 2));
     spread += std::abs(depth.slope[axis]);
+    if (std::abs(slope[axis]) > std::abs(slope[main_axis_])) main_axis_ = axis;
   }
+  if (slope[main_axis_] != 0) bricks_per_depth_ = 0.5F / static_cast<float>(slope[main_axis_]);
   HWY_DYNAMIC_DISPATCH(gauge_bricks)(slope, depths_.data());
   support_voxels_ = spread * (interp == Interp::nearest ? 2 : 2.5);
   clamp_voxels_ = spread / 2;
@@ -188,8 +195,19 @@ BrickDepths::Reach BrickDepths::reach(const Plane& plane, const Dims& cell) cons
   return {depth(((first + sweep_.low) / kOne) - margin), depth(((first + sweep_.high) / kOne) + margin)};
 }
 
+BrickDepths::Offset BrickDepths::offset(Reach reach) const {
+  const float bricks = static_cast<float>(reach.low + reach.high) / 2 * bricks_per_depth_;
+  const int nearest =
+      static_cast<int>(std::clamp<float>(bricks + kMaxOffset + 0.5F, 0, 2 * kMaxOffset)) - kMaxOffset;
+  const auto along = [&](std::size_t axis) {
+    return static_cast<std::int8_t>(axis == main_axis_ ? nearest : 0);
+  };
+  return {along(0), along(1), along(2)};
+}
+
 void Footprint::find(VoxelType type, const BrickDepths& depths, BrickDepths::Reach reach,
                      const std::byte* extent) {
+  offset_ = depths.offset(reach);
   HWY_DYNAMIC_DISPATCH(list_within)(type, depths.data(), reach, extent, lists_);
 }
 

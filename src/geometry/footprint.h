@@ -25,6 +25,10 @@ class BrickDepths {
     std::int16_t high = 0;
   };
   [[nodiscard]] Reach reach(const Plane& plane, const Dims& cell) const;
+  // How many bricks the middle of the reach lies from the extent's centre, along the axis nearest the normal.
+  using Offset = std::array<std::int8_t, 3>;
+  static constexpr int kMaxOffset = 4;
+  [[nodiscard]] Offset offset(Reach reach) const;
   [[nodiscard]] const std::int16_t* data() const { return depths_.data(); }
 
  private:
@@ -34,6 +38,8 @@ class BrickDepths {
   double support_voxels_;  // The furthest that a brick's centre can be from a sample that reads it.
   double clamp_voxels_;    // The furthest that clamping to the scan moves a sample.
   Gauge::Reading sweep_;   // The depths of a slab's outermost planes.
+  std::size_t main_axis_ = 0;
+  float bricks_per_depth_ = 0;  // Along that axis.
 };
 
 // Whether the samples are so far apart that most bricks within reach are not read.
@@ -61,6 +67,8 @@ class Footprint {
     return {lists_.scattered.data(), lists_.lines};
   }
 
+  [[nodiscard]] BrickDepths::Offset offset() const { return offset_; }
+
   // `rising` has numbers of lines. A brick's number is also that of its line in the first channel.
   struct Lists {
     std::array<std::uint16_t, kMaxPackedLines + 64> rising;
@@ -71,10 +79,11 @@ class Footprint {
 
  private:
   Lists lists_;
+  BrickDepths::Offset offset_{};
 };
 
-// Into the second-level cache, which can wait for more lines at once than the first.
-[[gnu::always_inline]] inline void fetch_line(const void* address) { __builtin_prefetch(address, 0, 2); }
+// Into the first-level cache. A Zen 5 that has just woken drops many prefetches into the second.
+[[gnu::always_inline]] inline void fetch_line(const void* address) { __builtin_prefetch(address, 0, 3); }
 
 // Lines of a later tile, which the kernel prefetches a few at a time between its own steps.
 struct Prefetches {
@@ -88,6 +97,7 @@ struct Prefetches {
     lines = lines.subspan(kCount);
   }
   void issue_all() {
+    while (lines.size() >= 8) issue<8>();
     while (!lines.empty()) issue<1>();
   }
 };

@@ -221,7 +221,7 @@ void Sampler::open(const Plane& plane, const Dims& cell, const std::byte* extent
   plane_ = &plane;
   cell_ = cell;
   packed_ = footprint == nullptr ? extent : nullptr;
-  if (footprint != nullptr) sheet_.unpack(plane.type, extent, footprint->bricks(), prefetches);
+  if (footprint != nullptr) sheet_.unpack(plane.type, extent, *footprint, prefetches);
 }
 
 const Channels& Sampler::sample(std::int32_t k, const Spans& spans, Order order, Prefetches& prefetches) {
@@ -229,7 +229,7 @@ const Channels& Sampler::sample(std::int32_t k, const Spans& spans, Order order,
   if (packed_ != nullptr) {
     round_pixels_.find(*plane_, cell_, k, pixels, packed_);
     Prefetches{packed_, round_pixels_.lines()}.issue_all();
-    sheet_.unpack(plane_->type, packed_, round_pixels_.bricks(), prefetches);
+    sheet_.unpack(plane_->type, packed_, round_pixels_, prefetches);
   }
   values_.reserve(plane_->type, spans.pixels);
   HWY_DYNAMIC_DISPATCH(sample_pixels)(*plane_, cell_, k, pixels, nullptr, sheet_, prefetches, values_);

@@ -69,13 +69,17 @@ namespace microtome::geometry {
 
 HWY_EXPORT(unpack_bricks);
 
-void Sheet::unpack(VoxelType type, const std::byte* extent, std::span<const std::uint16_t> bricks,
+void Sheet::unpack(VoxelType type, const std::byte* extent, const Footprint& footprint,
                    Prefetches& prefetches) {
-  std::byte* const out = bytes_.reserve(channel_count(type) * kChannel);
+  constexpr std::size_t kMargin = BrickDepths::kMaxOffset * kBrickSide * kLayer;
+  constexpr std::array<std::ptrdiff_t, 3> kBrickSteps{2 * kLane, kBrickSide * kRow, kBrickSide * kLayer};
+  std::byte* out = bytes_.reserve((channel_count(type) * kChannel) + (2 * kMargin)) + kMargin;
+  for (std::size_t axis = 0; axis < 3; ++axis) out -= footprint.offset()[axis] * kBrickSteps[axis];
+  origin_ = out;
   steep_ = Bricks(extent, 0).steep();
   for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
-    HWY_DYNAMIC_DISPATCH(unpack_bricks)(Bricks(extent, channel), bricks, out + (channel * kChannel),
-                                        prefetches);
+    HWY_DYNAMIC_DISPATCH(unpack_bricks)(Bricks(extent, channel), footprint.bricks(),
+                                        out + (channel * kChannel), prefetches);
   }
 }
 

@@ -1,5 +1,6 @@
 // The bricks that a tile reads, unpacked into words that stay in the CPU's cache. Bricks keep their places in
-// the extent, and the rest is rubbish that no sample gives any weight.
+// the extent, and the rest is rubbish that no sample gives any weight. The extent's origin moves against the
+// plane's offset, so that all tiles of a plane use nearly the same lines.
 //
 // A lane runs along y, and is four voxels across in x. One starts at every second x. So one 16-byte load
 // holds the four voxels that a sample needs from each z.
@@ -22,15 +23,15 @@ class Sheet {
   static constexpr std::size_t kLayer = (kExtentSide / 2 * kLane) + (5 * kLineBytes);
   static constexpr std::size_t kChannel = (kExtentSide + 1) * kLayer;
 
-  // `bricks` is in rising order. Meanwhile it takes some lines from `prefetches`.
-  void unpack(VoxelType type, const std::byte* extent, std::span<const std::uint16_t> bricks,
-              Prefetches& prefetches);
-  [[nodiscard]] const std::byte* data() const { return bytes_.data(); }
+  // Meanwhile it takes some lines from `prefetches`.
+  void unpack(VoxelType type, const std::byte* extent, const Footprint& footprint, Prefetches& prefetches);
+  [[nodiscard]] const std::byte* data() const { return origin_; }
   // As Bricks::steep, for the first channel.
   [[nodiscard]] bool steep() const { return steep_; }
 
  private:
   Scratch<std::byte> bytes_;
+  std::byte* origin_ = nullptr;
   bool steep_ = false;
 };
 
