@@ -100,50 +100,48 @@ HWY_INLINE U32 join_halves(U16 lows, U16 highs, bool odd) {
 
 // With kCareful, a blend that is not finite gives way to the nearer of its two values.
 template <bool kCareful>
-HWY_INLINE void blend_floats(const Cube& lows, const Cube& highs, const Ring& ring, std::size_t at,
-                             std::uint16_t* low_out, std::uint16_t* high_out) {
+HWY_INLINE U32 blend_floats(U32 a_bits, U32 b_bits, I32 whole_weight) {
   const hn::ScalableTag<float> d;
-  using Floats = hn::Vec<decltype(d)>;
+  const auto a = hn::BitCast(d, a_bits);
+  const auto b = hn::BitCast(d, b_bits);
+  const auto weight = hn::ConvertTo(d, whole_weight) * hn::Set(d, 0.5F / (1 << kWeightBits));
+  const auto blended = hn::IfThenElse(weight == hn::Zero(d), a, a + ((b - a) * weight));
+  if constexpr (!kCareful) return hn::BitCast(kU32, blended);
+  return hn::BitCast(
+      kU32, hn::IfThenElse(hn::IsFinite(blended), blended, hn::IfThenElse(weight < hn::Set(d, 0.5F), a, b)));
+}
+
+// The high halves' difference scales to a whole number, so only the low halves' is rounded. Both fit 32 bits.
+HWY_INLINE U32 blend_uint32(U32 a, U32 b, I32 weight) {
+  const U32 low = hn::Set(kU32, 0xFFFF);
+  const U32 highs = (hn::ShiftRight<16>(b) - hn::ShiftRight<16>(a)) * hn::BitCast(kU32, weight + weight);
+  const I32 lows = (hn::BitCast(kI32, (b & low) - (a & low)) * weight) + hn::Set(kI32, 1 << kWeightBits);
+  return a + highs + hn::BitCast(kU32, hn::ShiftRight<kWeightBits + 1>(lows));
+}
+
+// For the types of 32 bits, whose halves are two channels.
+template <VoxelType kType, bool kCareful>
+HWY_INLINE void blend_halves(const Cube& lows, const Cube& highs, const Ring& ring, std::size_t at,
+                             std::uint16_t* low_out, std::uint16_t* high_out) {
   const auto half = [&](bool odd) HWY_ATTR __attribute__((always_inline)) {
-    std::array<Floats, 8> cube;
+    std::array<U32, 8> cube;
     for (std::size_t corner = 0; corner < 8; ++corner)
-      cube[corner] = hn::BitCast(d, join_halves(lows[corner], highs[corner], odd));
-    const Floats value = blend_cube(cube, [&](Floats a, Floats b,
-                                              std::size_t axis) HWY_ATTR __attribute__((always_inline)) {
-      const U32 whole = join_halves(hn::Load(kU16, &ring.weights[axis][at]), hn::Zero(kU16), odd);
-      const Floats weight =
-          hn::ConvertTo(d, hn::BitCast(kI32, whole)) * hn::Set(d, 0.5F / (1 << kWeightBits));
-      const Floats blended = hn::IfThenElse(weight == hn::Zero(d), a, a + ((b - a) * weight));
-      if constexpr (!kCareful) return blended;
-      return hn::IfThenElse(hn::IsFinite(blended), blended, hn::IfThenElse(weight < hn::Set(d, 0.5F), a, b));
-    });
-    return hn::IfThenElse(hn::RebindMask(kU32, hn::IsNaN(value)), hn::Set(kU32, kNan),
-                          hn::BitCast(kU32, value));
+      cube[corner] = join_halves(lows[corner], highs[corner], odd);
+    const U32 value =
+        blend_cube(cube, [&](U32 a, U32 b, std::size_t axis) HWY_ATTR __attribute__((always_inline)) {
+          const I32 weight =
+              hn::BitCast(kI32, join_halves(hn::Load(kU16, &ring.weights[axis][at]), hn::Zero(kU16), odd));
+          return kType == VoxelType::float32 ? blend_floats<kCareful>(a, b, weight)
+                                             : blend_uint32(a, b, weight);
+        });
+    if constexpr (kType != VoxelType::float32) return value;
+    const auto is_nan = hn::RebindMask(kU32, hn::IsNaN(hn::BitCast(hn::ScalableTag<float>(), value)));
+    return hn::IfThenElse(is_nan, hn::Set(kU32, kNan), value);
   };
   const U32 even = half(false);
   const U32 odd = half(true);
   hn::Store(hn::BitCast(kU16, pair_of(even, hn::ShiftLeft<16>(odd))), kU16, low_out);
   hn::Store(hn::BitCast(kU16, pair_of(hn::ShiftRight<16>(even), odd)), kU16, high_out);
-}
-
-// Plain 64-bit arithmetic: uint32 voxels are labels, which are seldom blended.
-HWY_INLINE void blend_uint32(const Cube& lows, const Cube& highs, const Ring& ring, std::size_t at,
-                             std::uint16_t* low_out, std::uint16_t* high_out) {
-  std::array<std::array<std::array<std::uint16_t, kStep>, 2>, 8> halves;
-  for (std::size_t corner = 0; corner < 8; ++corner) {
-    hn::StoreU(lows[corner], kU16, halves[corner][0].data());
-    hn::StoreU(highs[corner], kU16, halves[corner][1].data());
-  }
-  for (std::size_t pixel = 0; pixel < kStep; ++pixel) {
-    std::array<std::int64_t, 8> cube{};
-    for (std::size_t corner = 0; corner < 8; ++corner)
-      cube[corner] = halves[corner][0][pixel] | (std::int64_t{halves[corner][1][pixel]} << 16);
-    const std::int64_t value = blend_cube(cube, [&](std::int64_t a, std::int64_t b, std::size_t axis) {
-      return a + ((((b - a) * ring.weights[axis][at + pixel]) + (1 << kWeightBits)) >> (kWeightBits + 1));
-    });
-    low_out[pixel] = static_cast<std::uint16_t>(value);
-    high_out[pixel] = static_cast<std::uint16_t>(value >> 16);
-  }
 }
 
 template <VoxelType kType, bool kCareful = false>
@@ -159,10 +157,8 @@ void linear(const Job& job, const std::byte* sheet, const Channels& values) {
         const auto cube = [&](std::size_t channel) HWY_ATTR __attribute__((always_inline)) {
           return load_cube(sheet + (channel * Sheet::kChannel), ring, at);
         };
-        if constexpr (kType == VoxelType::float32) {
-          blend_floats<kCareful>(cube(0), cube(1), ring, at, out[0] + index, out[1] + index);
-        } else if constexpr (kType == VoxelType::uint32) {
-          blend_uint32(cube(0), cube(1), ring, at, out[0] + index, out[1] + index);
+        if constexpr (voxel_bytes(kType) == 4) {
+          blend_halves<kType, kCareful>(cube(0), cube(1), ring, at, out[0] + index, out[1] + index);
         } else {
           for (std::size_t channel = 0; channel < channel_count(kType); ++channel)
             hn::Store(blend_integers<kType, kCareful>(cube(channel), ring, at), kU16, out[channel] + index);
