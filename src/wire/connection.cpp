@@ -4,6 +4,7 @@
 
 #include <cerrno>
 
+#include "base/parallel.h"
 #include "wire/knock.h"
 #include "wire/socket.h"
 
@@ -23,14 +24,26 @@ struct Buffers {
 };
 thread_local Buffers buffers;
 
+// This thread's connections whose steps have not been run.
+thread_local std::vector<Connection*> queued_steps;
+constexpr std::size_t kStepsForAThread = 4;
+constexpr std::size_t kMostStepThreads = 8;
+
 }  // namespace
 
 Connection::Connection(Loop& loop, Fd socket, std::unique_ptr<Tls> tls, Owner& owner)
     : loop_(loop),
       owner_(owner),
       tls_(std::move(tls)),
-      closing_(loop, [this] { owner_.on_closed(Error(closed_.value_or(Error{}))); }) {
+      closing_(loop, [this] { owner_.on_closed(Error(closed_.value_or(Error{}))); }),
+      stepping_(loop, [this] {
+        if (const Result<> result = finish_step(); !result) close(result.error());
+      }) {
   if (socket) adopt(std::move(socket));
+}
+
+Connection::~Connection() {
+  if (step_ && loop_.on_own_thread()) std::erase(queued_steps, this);
 }
 
 void Connection::adopt(Fd socket) {
@@ -49,7 +62,39 @@ void Connection::on_dialled(Result<Fd> socket) {
   adopt(*std::move(socket));
   owner_.on_connected();
   if (!tls_) return write(std::exchange(early_, {}).view());
-  encrypt({});
+  queue_step({});
+}
+
+void Connection::queue_step(ByteView from_peer) {
+  step_ = std::make_unique<Step>(Bytes(from_peer));
+  queued_steps.push_back(this);
+  stepping_.after(0s);
+}
+
+// A new client's first slice needs dozens of key exchanges, of up to 3 ms each, so those that are due
+// together share the cores. The loop waits for them, so their time is never taken for a node's silence.
+void Connection::run_queued_steps() {
+  const std::vector<Connection*> batch = std::exchange(queued_steps, {});
+  const auto run = [&](std::size_t index) {
+    Tls& tls = *batch[index]->tls_;
+    Step& step = *batch[index]->step_;
+    step.outcome = step.from_peer.empty() ? tls.encrypt({}, step.to_peer)
+                                          : tls.decrypt(step.from_peer.view(), step.plain, step.to_peer);
+  };
+  const std::size_t threads = std::min(batch.size() / kStepsForAThread, kMostStepThreads);
+  if (threads > 1) return parallel_each(batch.size(), std::min<std::size_t>(threads, usable_cores()), run);
+  for (std::size_t index = 0; index < batch.size(); ++index) run(index);
+}
+
+Result<> Connection::finish_step() {
+  if (!step_->outcome) run_queued_steps();
+  const std::unique_ptr<Step> step = std::move(step_);
+  if (closed_) return {};
+  const bool first = step->from_peer.empty();
+  if (first) step->to_peer.append(bytes_of(kKnock));
+  write(step->to_peer.view());
+  MT_TRY(step->outcome.value_or(Result<>()));
+  return first ? Result<>() : on_decrypted(step->from_peer.size(), step->plain);
 }
 
 std::unique_ptr<Connection> Connection::open(Loop& loop, const Peer& peer, const TlsContext& tls, Hello hello,
@@ -82,6 +127,7 @@ void Connection::limit_reads(std::size_t bytes) {
 }
 
 Result<> Connection::receive() {
+  if (step_) return {};
   // A long frame gathers in place. A short remainder is cheaper to copy to the warm buffer.
   const bool in_place = partial_.size() > kReadBytes / 2;
   Bytes& plain = in_place ? partial_ : buffers.plain_in;
@@ -97,19 +143,27 @@ Result<> Connection::receive() {
   if (count < 0)
     return errno == EAGAIN || errno == EINTR ? Result<>() : fail_errno(Code::unavailable, "cannot connect");
   raw.resize(raw.size() + count);
-  if (tls_) {
-    buffers.cipher_out.clear();
-    const Result<> decrypted = tls_->decrypt(raw.view(), plain, buffers.cipher_out);
-    write(buffers.cipher_out.view());
-    MT_TRY(decrypted);
-    if (tls_->queued()) {
-      if (Clock::now() - opened_at_ > kLongestQueue)
-        return fail(Code::overloaded, "a node has too many new connections waiting");
-      owner_.on_queued();
-      return {};
-    }
-    if (!early_.empty() && tls_->ready()) encrypt(std::exchange(early_, {}).view());
+  if (!tls_) return on_decrypted(count, plain);
+  if (dialler_ && !tls_->ready()) {
+    queue_step(raw.view());
+    return {};
   }
+  buffers.cipher_out.clear();
+  const Result<> decrypted = tls_->decrypt(raw.view(), plain, buffers.cipher_out);
+  write(buffers.cipher_out.view());
+  MT_TRY(decrypted);
+  return on_decrypted(count, plain);
+}
+
+// `count` bytes came, and what they held is at the end of `plain`.
+Result<> Connection::on_decrypted(std::size_t count, Bytes& plain) {
+  if (tls_ && tls_->queued()) {
+    if (Clock::now() - opened_at_ > kLongestQueue)
+      return fail(Code::overloaded, "a node has too many new connections waiting");
+    owner_.on_queued();
+    return {};
+  }
+  if (tls_ && !early_.empty() && tls_->ready()) encrypt(std::exchange(early_, {}).view());
   owner_.on_heard(count);
   return deliver(plain);
 }
@@ -134,13 +188,12 @@ void Connection::send(ByteView frames) {
   if (closed_) return;
   if (!socket_) return early_.append(frames);
   if (!tls_) return write(frames);
-  tls_->ready() ? encrypt(frames) : early_.append(frames);
+  tls_->ready() && !step_ ? encrypt(frames) : early_.append(frames);
 }
 
 void Connection::encrypt(ByteView frames) {
   buffers.cipher_out.clear();
   if (const Result<> result = tls_->encrypt(frames, buffers.cipher_out); !result) close(result.error());
-  if (!tls_->ready()) buffers.cipher_out.append(bytes_of(kKnock));
   write(buffers.cipher_out.view());
 }
 

@@ -41,6 +41,7 @@ class Connection {
 
   // With an empty `socket`, it waits for `open` to supply one. Without `tls` it is plain.
   Connection(Loop& loop, Fd socket, std::unique_ptr<Tls> tls, Owner& owner);
+  ~Connection();
 
   // Connects to `peer` and says hello. Frames may be sent at once. It never blocks, and a failure to
   // connect comes through on_closed.
@@ -62,9 +63,21 @@ class Connection {
   static constexpr std::size_t kMaxFrameBytes = kMaxMessageBytes + (4 * kKiB);
 
  private:
+  // A step of a client's handshake. With no input it is the first.
+  struct Step {
+    Bytes from_peer;
+    Bytes to_peer;
+    Bytes plain;
+    std::optional<Result<>> outcome;
+  };
+
   void adopt(Fd socket);
   void on_dialled(Result<Fd> socket);
   Result<> receive();
+  void queue_step(ByteView from_peer);
+  static void run_queued_steps();
+  Result<> finish_step();
+  Result<> on_decrypted(std::size_t count, Bytes& plain);
   Result<> deliver(Bytes& plain);
   void encrypt(ByteView frames);
   void write(ByteView bytes);
@@ -79,6 +92,8 @@ class Connection {
   std::unique_ptr<Event> readable_;  // Both are null until there is a socket.
   std::unique_ptr<Event> writable_;
   Event closing_;
+  std::unique_ptr<Step> step_;  // While there is one, nothing is read or encrypted.
+  Event stepping_;
   const Time opened_at_ = Clock::now();
   Duration unread_for_{};
   Bytes partial_;  // The start of the next frame.
