@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <tuple>
 
 #include "geometry/targets.h"
 
@@ -41,11 +42,12 @@ struct Extremes {
   U16 least;
   U16 most;
 
-  [[nodiscard]] HWY_INLINE bool steep() const {
+  HWY_INLINE void add_to(Packer::State& state) const {
     alignas(64) std::array<std::array<std::uint16_t, kWordLanes>, 2> lanes;
     hn::Store(least, kU16, lanes[0].data());
     hn::Store(most, kU16, lanes[1].data());
-    return std::ranges::max(lanes[1]) - std::ranges::min(lanes[0]) > INT16_MAX;
+    for (const std::uint16_t word : lanes[0]) state.least = std::min(state.least, word);
+    for (const std::uint16_t word : lanes[1]) state.most = std::max(state.most, word);
   }
 };
 
@@ -87,10 +89,13 @@ HWY_INLINE void split_run(const std::uint16_t* words, U16 mask, U16 sign, Run& r
   }
 }
 
-std::size_t pack(VoxelType type, const Channels& channels, std::byte* extent) {
+void pack(Packer::State& state, const std::uint16_t* words) {
+  constexpr std::size_t kStepBricks = Packer::kStepWords / kLineBytes;
+  const VoxelType type = state.type;
+  std::byte* const extent = state.extent;
   const U16 mask = hn::Set(kU16, is_narrow(type) ? 0xFF : 0xFFFF);
   const U16 sign = hn::Set(kU16, type == VoxelType::int16 ? 0x8000 : 0);
-  std::size_t lines = channel_count(type) * kChannelLines;
+  std::size_t lines = state.lines;
   Run run;
   const auto write = [&](std::size_t half, std::size_t x, std::size_t line) HWY_ATTR {
     for (std::size_t z = 0; z < kBrickSide; z += kBlocks) {
@@ -99,31 +104,33 @@ std::size_t pack(VoxelType type, const Channels& channels, std::byte* extent) {
           as_u8(extent + (line * kLineBytes) + (z * sizeof(Block))));
     }
   };
-  for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
-    std::byte* const notes = extent + (channel * kChannelBytes) + kExtentVoxels;
-    BrickSet wides{};
-    Extremes extremes{hn::Set(kU16, 0xFFFF), hn::Zero(kU16)};
-    for (std::size_t first = 0; first < kBricks; first += kAcross) {
-      split_run(channels[channel] + (kBrickSide * row_start(brick_y(first), brick_z(first))), mask, sign, run,
-                extremes);
-      HWY_UNROLL(8)
-      for (std::size_t index = 0; index < kAcross; ++index) {
-        const std::size_t brick = first + index;
-        const std::size_t x = brick_x(index);
-        std::uint16_t note = run.notes[x * kBrickSide];
-        write(0, x, (channel * kChannelLines) + brick);
-        write(1, x, lines);  // The next wide brick overwrites it, unless this one is wide.
-        const std::size_t wide = note % 2;
-        note += wide * 2 * lines;
-        lines += wide;
-        wides[first / 64] |= wide << (brick % 64);
-        std::memcpy(notes + (brick * sizeof note), &note, sizeof note);
+  const std::size_t channel = state.steps * kStepBricks / kBricks;
+  const std::size_t start = state.steps++ * kStepBricks % kBricks;
+  std::byte* const notes = extent + (channel * kChannelBytes) + kExtentVoxels;
+  Extremes extremes{hn::Set(kU16, 0xFFFF), hn::Zero(kU16)};
+  for (std::size_t first = 0; first < kStepBricks; first += kAcross) {
+    split_run(words + (kBrickSide * row_start(brick_y(first), brick_z(first))), mask, sign, run, extremes);
+    std::uint8_t wides = 0;
+    HWY_UNROLL(8)
+    for (std::size_t index = 0; index < kAcross; ++index) {
+      const std::size_t brick = start + first + index;
+      const std::size_t x = brick_x(index);
+      std::uint16_t note = run.notes[x * kBrickSide];
+      write(0, x, (channel * kChannelLines) + brick);
+      if (note % 2 != 0) {
+        note += 2 * lines;
+        write(1, x, lines++);
+        wides |= 1U << index;
       }
+      std::memcpy(notes + (brick * sizeof note), &note, sizeof note);
     }
-    std::memcpy(notes + (kNoteLines * kLineBytes), &wides, sizeof wides);
-    std::memset(notes + ((kNoteLines + 1) * kLineBytes), extremes.steep() ? 1 : 0, kLineBytes);
+    notes[(kNoteLines * kLineBytes) + ((start + first) / kAcross)] = std::byte{wides};
   }
-  return lines * kLineBytes;
+  state.lines = lines;
+  if (start == 0) std::tie(state.least, state.most) = std::pair(0xFFFF, 0);
+  extremes.add_to(state);
+  std::memset(notes + ((kNoteLines + 1) * kLineBytes), state.most - state.least > INT16_MAX ? 1 : 0,
+              kLineBytes);
 }
 
 void unpack(VoxelType type, const std::byte* extent, const Channels& channels) {
@@ -157,9 +164,7 @@ HWY_EXPORT(pack);
 HWY_EXPORT(unpack);
 HWY_EXPORT(stream);
 
-std::size_t pack_extent(VoxelType type, const Channels& channels, std::byte* extent) {
-  return HWY_DYNAMIC_DISPATCH(pack)(type, channels, extent);
-}
+void Packer::add(const std::uint16_t* words) { HWY_DYNAMIC_DISPATCH(pack)(state_, words); }
 
 void unpack_extent(VoxelType type, const std::byte* extent, const Channels& channels) {
   HWY_DYNAMIC_DISPATCH(unpack)(type, extent, channels);

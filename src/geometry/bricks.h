@@ -61,9 +61,33 @@ class Bricks {
   const std::byte* first_;
 };
 
-// Between that form and channels of 32^3 words, x fastest. `extent` is aligned to a line and has room for
-// kMaxPackedLines. Returns how many bytes it took.
-std::size_t pack_extent(VoxelType type, const Channels& channels, std::byte* extent);
+// Makes that form from each channel's words in turn, x fastest. It takes a few z planes at a time, so that
+// they can stay in the CPU's first-level cache.
+class Packer {
+ public:
+  static constexpr std::size_t kStepWords = 2 * kBrickSide * kExtentSide * kExtentSide;
+
+  struct State {
+    VoxelType type{};
+    std::byte* extent = nullptr;
+    std::size_t lines = 0;
+    std::size_t steps = 0;
+    std::uint16_t least = 0;  // These two are of the channel's words so far.
+    std::uint16_t most = 0;
+  };
+
+  // `extent` is aligned to a line and has room for kMaxPackedLines.
+  Packer(VoxelType type, std::byte* extent) : state_{type, extent, channel_count(type) * kChannelLines} {}
+
+  // Takes kStepWords.
+  void add(const std::uint16_t* words);
+  [[nodiscard]] ByteView extent() const { return {state_.extent, state_.lines * kLineBytes}; }
+
+ private:
+  State state_;
+};
+
+// Makes channels of 32^3 words.
 void unpack_extent(VoxelType type, const std::byte* extent, const Channels& channels);
 
 // Copies a packed extent to aligned memory that is not in the CPU's cache, without first reading that.

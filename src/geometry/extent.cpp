@@ -97,7 +97,9 @@ void encode_flat(VoxelType type, const Channels& flat, std::uint32_t sheets, Byt
   }
 }
 
-Result<> decode_flat(VoxelType type, ByteView blob, const Channels& flat) {
+// Decodes each channel `step` words at a time, into room_for(channel), and calls `visit` after each step.
+Result<> decode_steps(VoxelType type, ByteView blob, std::size_t step, const auto& room_for,
+                      const auto& visit) {
   ByteReader reader(blob);
   const auto header = reader.get<BlobHeader>();
   if (header.format != kBlobFormat || header.type != type || header.sheets > kExtentSide) {
@@ -105,18 +107,27 @@ Result<> decode_flat(VoxelType type, ByteView blob, const Channels& flat) {
   }
   const std::size_t count = header.sheets * kSheetVoxels;
   for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
-    if (count == 0) {
-      std::fill_n(flat[channel], kExtentVoxels, reader.get<std::uint16_t>());
-      continue;
-    }
-    const auto predictor = reader.get<Predictor>();
+    const std::uint16_t rest = count == 0 ? reader.get<std::uint16_t>() : 0;
+    const Predictor predictor = count == 0 ? Predictor::left : reader.get<Predictor>();
     if (predictor < Predictor::left || predictor > Predictor::both)
       return fail(Code::damaged, "the extent's blob is malformed");
-    reader.take(decode_words(reader.rest(), 0, count, predictor, flat[channel]));
-    std::fill(flat[channel] + count, flat[channel] + kExtentVoxels, 0);
+    WordReader code(reader.rest(), 0, count, predictor);
+    std::uint16_t* const words = room_for(channel);
+    for (std::size_t done = 0; done < kExtentVoxels; done += step) {
+      const std::size_t coded = std::min(step, count - std::min(count, done));
+      code.read(coded, words);
+      std::fill(words + coded, words + step, rest);
+      visit(words);
+    }
+    if (count > 0) reader.take(code.end());
   }
   if (!reader.ok() || !reader.done()) return fail(Code::damaged, "the extent's blob has the wrong length");
   return {};
+}
+
+Result<> decode_flat(VoxelType type, ByteView blob, const Channels& flat) {
+  return decode_steps(
+      type, blob, kExtentVoxels, [&](std::size_t channel) { return flat[channel]; }, [](auto) {});
 }
 
 constexpr std::size_t word_at(std::size_t x, std::size_t y, std::size_t z) {
@@ -173,10 +184,11 @@ void encode_packed_extent(VoxelType type, const std::byte* extent, std::uint32_t
 
 Result<ByteView> decode_extent(VoxelType type, ByteView blob) {
   thread_local Scratch<std::byte> extent;
-  const Channels& flat = flat_extent(type);
-  MT_TRY(decode_flat(type, blob, flat));
-  extent.reserve(kMaxPackedLines * kLineBytes);
-  return ByteView(extent.data(), pack_extent(type, flat, extent.data()));
+  thread_local Scratch<std::uint16_t> words;
+  Packer packer(type, extent.reserve(kMaxPackedLines * kLineBytes));
+  const auto room = [](std::size_t) { return words.reserve(Packer::kStepWords); };
+  MT_TRY(decode_steps(type, blob, Packer::kStepWords, room, [&](const auto* step) { packer.add(step); }));
+  return packer.extent();
 }
 
 Result<> copy_extent(VoxelType type, ByteView blob, const Box& extent_box, std::span<std::byte> voxels,

@@ -18,7 +18,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace microtome::geometry::HWY_NAMESPACE {
 
-constexpr std::size_t kRun = 32;  // Words that share two bytes of width codes.
+constexpr std::size_t kRun = WordReader::kRun;
 constexpr std::size_t kRunBytes = 2 * kRun;
 constexpr std::size_t kGroupsInRun = kRunBytes / sizeof(Block);
 
@@ -63,8 +63,8 @@ HWY_INLINE void transpose_bits(Groups& groups) {
   }
 }
 
-// Replaces each of `count` words by the sum of `first` and all words up to it.
-HWY_INLINE void accumulate(std::uint16_t* words, std::size_t count, std::uint16_t first) {
+// Replaces each of `count` words by the sum of `first` and all words up to it. Returns the last.
+HWY_INLINE std::uint16_t accumulate(std::uint16_t* words, std::size_t count, std::uint16_t first) {
   alignas(16) static constexpr Block kFourthWordOnward{128, 128, 128, 128, 128, 128, 128, 128,
                                                        6,   7,   6,   7,   6,   7,   6,   7};
   const auto last_of_blocks = [](U16 sums) HWY_ATTR {
@@ -94,6 +94,7 @@ HWY_INLINE void accumulate(std::uint16_t* words, std::size_t count, std::uint16_
     hn::StoreU(sums + carry, kU16, words + at);
     carry += total;
   }
+  return hn::GetLane(carry);
 }
 
 template <Predictor kPredictor>
@@ -241,25 +242,31 @@ HWY_INLINE std::size_t decode_run(std::uint32_t codes, const std::uint8_t* in, R
   return next - in;
 }
 
-// Returns how many bytes the runs take. If that is more than there are, the words are wrong.
 template <Predictor kPredictor>
-std::size_t decode_runs(ByteView code, std::size_t runs, std::uint16_t first, std::uint16_t* words) {
+void decode_runs(WordReader::State& state, std::size_t runs, std::uint16_t* words) {
+  constexpr std::size_t kAboveVectors = kPredictor == Predictor::left ? 0 : kRun / kWordLanes;
   Run above;
-  above.fill(hn::Set(kU16, kPredictor == Predictor::above ? first : 0));
-  std::size_t used = 2 * runs;
+  for (std::size_t at = 0; at != kAboveVectors; ++at)
+    above[at] = hn::LoadU(kU16, &state.above[at * kWordLanes]);
+  const ByteView code = state.code;
+  const std::size_t widths_at = std::exchange(state.widths_at, state.widths_at + (2 * runs));
+  std::size_t used = state.planes_at;
   const auto decode_from = [&](std::size_t run, const void* in) HWY_ATTR __attribute__((always_inline)) {
     std::uint16_t codes = 0;
-    std::memcpy(&codes, &code[2 * run], 2);
+    std::memcpy(&codes, &code[widths_at + (2 * run)], 2);
     used += decode_run<kPredictor>(codes, as_u8(in), above, words + (run * kRun));
   };
   std::size_t run = 0;
   for (; run < runs && used + kRunBytes <= code.size(); ++run) decode_from(run, code.data() + used);
-  if (run == runs || used > code.size()) return used;
-  std::array<std::byte, 2 * kRunBytes> tail{};
-  const std::size_t tail_start = used;
-  std::ranges::copy(code.subspan(used), tail.begin());
-  for (; run < runs && used <= code.size(); ++run) decode_from(run, &tail[used - tail_start]);
-  return used;
+  if (run < runs && used <= code.size()) {
+    std::array<std::byte, 2 * kRunBytes> tail{};
+    const std::size_t tail_start = used;
+    std::ranges::copy(code.subspan(used), tail.begin());
+    for (; run < runs && used <= code.size(); ++run) decode_from(run, &tail[used - tail_start]);
+  }
+  state.planes_at = used;
+  for (std::size_t at = 0; at != kAboveVectors; ++at)
+    hn::StoreU(above[at], kU16, &state.above[at * kWordLanes]);
 }
 
 // Calls work.operator()<predictor>().
@@ -282,20 +289,11 @@ void encode(std::uint16_t* words, std::size_t count, Predictor predictor, bool n
   out.resize(out.size() + (end - start));
 }
 
-std::size_t decode(ByteView code, std::size_t start, std::size_t count, Predictor predictor,
-                   std::uint16_t* words) {
-  start += 2;
-  if (start > code.size()) return start;
-  std::uint16_t first = 0;
-  std::memcpy(&first, &code[start - 2], 2);
-
-  const std::size_t runs = (count + kRun - 1) / kRun;
-  const std::size_t end = start + specialise(predictor, [&]<Predictor kPredictor> {
-                            return decode_runs<kPredictor>(code.subspan(start), runs, first, words);
-                          });
+void decode(WordReader::State& state, std::size_t runs, std::uint16_t* words) {
+  specialise(state.predictor, [&]<Predictor kPredictor> { decode_runs<kPredictor>(state, runs, words); });
+  if (state.predictor == Predictor::above) return;
   // The two predictions can be undone in either order, and this one is quicker in a loop of its own.
-  if (predictor != Predictor::above) accumulate(words, runs * kRun, first);
-  return end;
+  state.left = accumulate(words, runs * kRun, state.left);
 }
 
 }  // namespace microtome::geometry::HWY_NAMESPACE
@@ -311,9 +309,21 @@ void encode_words(std::uint16_t* words, std::size_t count, Predictor predictor, 
   HWY_DYNAMIC_DISPATCH(encode)(words, count, predictor, narrow, out);
 }
 
+WordReader::WordReader(ByteView code, std::size_t start, std::size_t count, Predictor predictor)
+    : state_{code, start + 2, start + 2 + (2 * ((count + kRun - 1) / kRun)), predictor} {
+  if (state_.widths_at <= code.size()) std::memcpy(&state_.left, &code[start], 2);
+  if (predictor == Predictor::above) state_.above.fill(state_.left);
+}
+
+void WordReader::read(std::size_t count, std::uint16_t* words) {
+  HWY_DYNAMIC_DISPATCH(decode)(state_, (count + kRun - 1) / kRun, words);
+}
+
 std::size_t decode_words(ByteView code, std::size_t start, std::size_t count, Predictor predictor,
                          std::uint16_t* words) {
-  return HWY_DYNAMIC_DISPATCH(decode)(code, start, count, predictor, words);
+  WordReader reader(code, start, count, predictor);
+  reader.read(count, words);
+  return reader.end();
 }
 
 }  // namespace microtome::geometry

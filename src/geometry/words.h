@@ -2,6 +2,7 @@
 // bytes.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -20,9 +21,33 @@ enum class Predictor : std::uint8_t {
 // `words` is in a Scratch, whose margins are overwritten.
 void encode_words(std::uint16_t* words, std::size_t count, Predictor predictor, bool narrow, Bytes& out);
 
-// Decodes `count` words into a Scratch, from `code` at offset `start`, and returns the offset where their
-// code ends. If that is past the end of `code`, the words are wrong. It is quickest if 64 bytes are left
-// over.
+// Decodes the `count` words whose code begins at offset `start`, some at a time. It is quickest if 64 bytes
+// follow their code.
+class WordReader {
+ public:
+  static constexpr std::size_t kRun = 32;  // Words that share two bytes of width codes.
+
+  struct State {
+    ByteView code;
+    std::size_t widths_at = 0;  // These two are of the next run.
+    std::size_t planes_at = 0;
+    Predictor predictor{};
+    std::uint16_t left = 0;
+    std::array<std::uint16_t, kRun> above;
+  };
+
+  WordReader(ByteView code, std::size_t start, std::size_t count, Predictor predictor);
+
+  // Into a Scratch. Every count but the last is a multiple of kRun.
+  void read(std::size_t count, std::uint16_t* words);
+  // The offset where the code of the words so far ends. If that is past the end of `code`, they are wrong.
+  [[nodiscard]] std::size_t end() const { return state_.planes_at; }
+
+ private:
+  State state_;
+};
+
+// Reads all of the words, and returns WordReader::end.
 std::size_t decode_words(ByteView code, std::size_t start, std::size_t count, Predictor predictor,
                          std::uint16_t* words);
 
