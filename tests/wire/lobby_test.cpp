@@ -5,6 +5,7 @@
 #include <openssl/ssl.h>
 
 #include "access/certificates.h"
+#include "wire/connection.h"
 #include "wire/knock.h"
 #include "wire/socket.h"
 
@@ -95,6 +96,35 @@ TEST_F(LobbyTest, ACallerThatHangsUpInTheQueueCostsNoKeyExchange) {
   release();
   EXPECT_TRUE(eventually([&] { return ended == 5; }));
   EXPECT_EQ(exchanges, 2);
+}
+
+TEST_F(LobbyTest, ConnectionsThatShakeHandsTogetherSurviveTheEndOfSome) {
+  struct Caller : Connection::Owner {
+    Result<> on_frame(Kind /*kind*/, ByteView /*body*/) override { return {}; }
+    void on_connected() override { then(); }
+    void on_heard(std::size_t /*bytes*/) override {}
+    void on_closed(const Error& /*reason*/) override {}
+
+    std::function<void()> then;
+    std::unique_ptr<Connection> connection;
+  };
+  release();
+  const auto loop = Loop::start("callers").value();
+  const TlsContext tls = make_tls_context({.ca_pem = authority.cert_pem}, Side::client).value();
+  std::array<Caller, 32> callers;
+  std::vector<Caller*> connected;
+  loop->run([&] {
+    for (Caller& caller : callers) {
+      // The one before has just queued its first step.
+      caller.then = [&] {
+        if (connected.size() % 4 == 3) connected.back()->connection.reset();
+        connected.push_back(&caller);
+      };
+      caller.connection = Connection::open(*loop, peer, tls, {}, caller);
+    }
+  });
+  EXPECT_TRUE(eventually([&] { return admitted >= 24; }));
+  loop->stop();
 }
 
 }  // namespace
