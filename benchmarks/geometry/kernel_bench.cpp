@@ -81,6 +81,10 @@ std::vector<Case> all_cases() {
           {.name = "slab-axial",
            .request = {.width = 1024, .height = 1024, .slab = SlabMode::max, .samples = 32, .w = {0, 0, 1}},
            .oblique = false},
+          {.name = "slab-voxels",
+           .request = {.width = 1024, .height = 1024, .slab = SlabMode::max, .samples = 33, .w = {0, 0, 1}},
+           .oblique = false,
+           .offset = 0},
           {.name = "slab-float-mean", .request = slab(SlabMode::mean), .type = VoxelType::float32}};
 }
 

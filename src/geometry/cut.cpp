@@ -146,6 +146,15 @@ double lines_in_cell(const Gauge& gauge, double step, std::int32_t count) {
   return high - low < std::abs(step) * (count - 1) ? std::floor((high - low) / std::abs(step)) + 1 : count;
 }
 
+// If every sample is on a voxel's centre, blending would change nothing but a float's NaN.
+Plane without_needless_blending(Plane plane) {
+  std::int64_t bits = 0;
+  for (const Fixed& vector : {plane.origin, plane.u, plane.v, plane.w, plane.extra_origin})
+    bits |= vector[0] | vector[1] | vector[2];
+  if (bits % kOne == 0 && plane.type != VoxelType::float32) plane.interp = Interp::nearest;
+  return plane;
+}
+
 }  // namespace
 
 Result<Cut> Cut::make(const Shape& shape, const SliceRequest& request) {
@@ -214,11 +223,11 @@ std::vector<std::int32_t> Cut::inside_columns() const {
 }
 
 void Cut::cut_tiles(std::span<const ExtentView> extents, Bytes& out) const {
-  own_cutter().cut(plane_, extents, {}, out);
+  own_cutter().cut(without_needless_blending(plane_), extents, {}, out);
 }
 
 Progress Cut::cut_tiles(std::span<ExtentView> extents, Allowance allowance, Bytes& out) const {
-  const Work work = own_cutter().cut(plane_, extents, allowance, out);
+  const Work work = own_cutter().cut(without_needless_blending(plane_), extents, allowance, out);
   return {own_cutter().partition(extents), work};
 }
 

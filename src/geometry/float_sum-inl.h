@@ -75,7 +75,12 @@ inline float float_mean(const std::array<std::uint32_t, 5>& sum) {
   const auto bin_sum = [&](std::size_t low) {
     return static_cast<std::int32_t>(sum[low]) + (static_cast<std::int32_t>(sum[low + 1]) * 0x1p16);
   };
-  return static_cast<float>(std::ldexp(bin_sum(1) + (bin_sum(3) * 0x1p32), (32 * bin) - 181) / count);
+  static constexpr auto kUnits = [] {
+    std::array<double, kInfiniteBin> units{0x1p-181};
+    for (std::size_t next = 1; next < units.size(); ++next) units[next] = units[next - 1] * 0x1p32;
+    return units;
+  }();
+  return static_cast<float>((bin_sum(1) + (bin_sum(3) * 0x1p32)) * kUnits[bin] / count);
 }
 
 }  // namespace microtome::geometry::HWY_NAMESPACE
