@@ -115,6 +115,8 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [What a stalled reader may hold in a gateway](gateway-stalls.md)
 - [Versions through gateways that remember nobody](gateway-versions.md)
 - [Tiles in the browser](tiles-in-the-browser.md)
+- [Reading a CT at home](reading-at-home.md)
+- [What a viewer costs a gateway](resting-viewers.md)
 - [How the viewer draws](viewer-drawing.md)
 - [Binding Python without NumPy's C interface](python-binding.md)
 - [Python through a gateway, and in other processes](python-transports.md)

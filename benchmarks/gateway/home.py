@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Reading a noisy CT at home: through nginx, two gateways and a lossy link. journal/runs/viewer.md explains each part.
+"""Reading a noisy CT at home: through nginx, two gateways and a lossy link. See journal/reading-at-home.md.
 
     unshare --net benchmarks/gateway/home.py DIR --ct DICOM_FOLDER [PART...]
 

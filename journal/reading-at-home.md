@@ -1,0 +1,65 @@
+# Reading a CT at home
+
+**The problem.** At 20 Mbit/s a noisy 512² slice takes the link for 120 ms. A model as tester saw a third to a half of a CT's slices at 30 steps a second, and
+nearly all blurred at 8 a second, which the link can carry. No lossless code halves the bytes, but the link idles while the reader looks, and the stack is only 100 MB.
+
+    sudo unshare --net benchmarks/gateway/home.py DIR --ct DICOM_FOLDER
+
+This runs Chromium through nginx and two gateways, with TLS, at 20 Mbit/s, 40 ms and 0.5% loss each way, with BBR. The scan is a real CT of 54 slices, repeated
+to 324, with noise added. Unless stated, figures are single runs on three cores of a machine whose load average was 43 to 83.
+
+| Part | What it does | Result |
+|---|---|---|
+| `opening` | Follows a link in a new browser | First picture after 763 to 835 ms |
+| `loading` | Loads the stack, and then scrolls it at 60 steps a second | 87% of a plain download. 299 of 301 shown, p99 103 ms; 301 and 54 ms with no shaped link on those cores |
+| `jumping` | Jumps to slices that are not loaded | Median 233 ms and at most 263 while loading; 181 and 237 while not |
+| `scrolling` | Scrolls straight after opening | At 4, 7 and 8 a second, and at 6 in four panes, every slice and none coarse. At 30, 157 of 181, nearly all coarse |
+| `failover` | Freezes, and then kills, the gateway in use | No picture for 1.85 and 1.48 s |
+
+## What is loaded
+
+| Option | Verdict |
+|---|---|
+| The volume, as boxes, cut in the browser | Not built. It serves every direction at once, but nothing is usable until whole extents have come, and it is a second path for every view |
+| A longer list of views ahead with each order | Not built. Planning hundreds of views at each notch is too slow |
+| **A formula for the requests that scrolling leads to** | Chosen. It serves oblique planes and slabs too. A slice is found by its exact request, so a wrong formula costs a fetch and never a wrong picture |
+
+Stored slices that are enlarged on screen are loaded whole and cropped, so zooming and panning keep the stack. A pane that is smaller than its slices has a stack
+of its own pixels, and enlarging it starts another. A wrong guess: that this was rare. Zoom 1 fits the scan's longest side, so it is usual in four panes.
+
+## Never in the way
+
+Priorities in the gateway do nothing once bytes are in nginx or the kernel. Limiting whole slices in flight leaves a slice's worth of queue, which is 120 ms here and more
+on slower links. So the browser grants bytes: a round trip's worth and 50 ms. The 50 ms keep the link busy while a lost packet is sent again, and are the 52 ms that a jump loses.
+The window follows the mean rate, since the second best sample, which chooses previews, is raised by the burst after a loss.
+
+A bulk slice that the reader reaches is hurried, and not asked for again, which would waste what has come. If it is still being cut, it starts again in the foreground.
+
+## Every slice
+
+Coarse previews were chosen for 15 frames a second, whatever the reader did. They now follow the pace of the last six steps. The oblique pane, which moves with any
+other, gets little of the link while the reader is near the end of what is loaded.
+
+Steps and frames are not in time, so up to four slices queue for the screen. The price is that at exactly the screen's rate each frame that the browser drops adds 17 ms until the reader pauses.
+That is the p99 above: the wait stayed at 16 ms until the first dropped frame. Skipping a slice would hide it, and we chose the slice.
+
+## The first picture
+
+It is a chain of about twelve round trips. The first probe now follows `hello` at once, the first picture is of 14 kB, and a script of one packet starts the worker and the module.
+That script moved the worker's start from 345 to 230 ms, but `ready` only from 660 to 590. The others were not timed alone. The next steps would be to open the WebSocket from that script, and to let browsers cache the viewer's files.
+A screenshot showed that a link to one pane first fetched a slice of the four-pane size.
+
+## Sharpening
+
+Asking for rectangles of the exact slice needs nothing of the gateway, but slabs and levels are resolved for each request. So the gateway sorts the tiles by their distance from the
+pointer. The image starts filled with one byte, and pixels that still have it are transparent over the preview.
+
+A quarter of the resolution took 90% of 50 Mbit/s, so a pane that fell behind took several frames to catch up: the p99 was 209 ms and the median 48. Coarse previews now take at most 70%, and can be a sixth or a twelfth.
+
+## Another gateway
+
+A shorter timeout would end a working connection at 8 kB/s, where a message of 64 KiB took 8 s. So messages now follow the link's rate, down to 4 KiB, and silence only opens a second socket.
+Whichever speaks first is kept. Browsers make one handshake at a time, so one that meets a frozen gateway is abandoned. nginx passes over such a gateway by itself if it
+speaks TLS to it, since its connect timeout covers the handshake. Its default `fail_timeout` of 10 s left no gateway when the second failed soon after the first, as in a rolling upgrade.
+
+What is loaded outlasts the connection, but is not shown until the next has named the same version.

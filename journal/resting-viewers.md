@@ -1,0 +1,19 @@
+# What a viewer costs a gateway
+
+    benchmarks/gateway/idle.py NEW_DIR
+
+**The problem.** Each second, a viewer at rest cost a ping, a slice of one pixel, a token check and 2.5 polls for new versions, and every 15 s a listing. A gateway took 2,048 of them. The aim is 5,000 for half a core.
+
+| Step | Result, with 5,000 tokens, on three cores that the nodes and the driver shared, at a load average of 70 to 90 |
+|---|---|
+| Answer the repeated pixel from a copy, let tokens of one prefix share a poll, and align timers | 0.84 cores. Each reader still polled by itself, and the time went to allocation and cold memory |
+| Confirm the copy from hints that all share, and let a resting reader poll every 5 s | It collapsed: 1.01 cores, and a ninth of the pixels failed. A hint that took over 100 ms sent its viewer the costly way, which we think kept hints late |
+| Wait 600 ms for the hint | Kept |
+
+The page now pings only when it has heard nothing, and lists every two minutes while nobody touches it. What is left is a WebSocket message each way and a call to a node, for each viewer and second.
+A call that checks many tokens, and a gateway that announces versions unasked, would remove those.
+
+## Moving viewers
+
+A peak slice took 5.2 and 5.5 ms of a busy core, against 5.4 and 5.9 before, by turns: about 12 viewers a core, where the aim is 20. Messages of 256 KiB in place of 64 are in both.
+The kernel has 36% of that, the ciphers 25%, planning and gathering 21%, and copies 6%. The aim would need nearly all but the kernel and the ciphers to vanish, so nothing was tried.
