@@ -92,7 +92,8 @@ class Line:
         self.held = []
         self.sockets = set()
         self.dead = set()  # Those of `sockets` on which nothing more passes.
-        self.stall_after = float("inf")  # Bytes of a socket's answers. The rest wait until it is raised.
+        self.passed = 0  # Bytes of answers.
+        self.stall_after = float("inf")  # Answers beyond so many bytes wait until it is raised.
         self.rewrite = lambda text: text  # Each text that the gateway sends.
         self.listing = None  # An answer in place of the list of scans.
         self.fetched = []
@@ -146,12 +147,11 @@ class Line:
 
     async def relay(self, viewer):
         async def answer():
-            passed = 0
             with contextlib.suppress(websockets.ConnectionClosed):
                 async for message in gateway:
                     await asyncio.sleep(len(message) / self.bytes_per_s)
-                    passed += len(message)
-                    while passed > self.stall_after or viewer in self.dead:
+                    self.passed += len(message)
+                    while self.passed > self.stall_after or viewer in self.dead:
                         await asyncio.sleep(0.02)
                     await viewer.send(self.rewrite(message) if isinstance(message, str) else message)
 

@@ -12,6 +12,7 @@ from browsers import GECKODRIVER, Firefox, watched_browser
 from conftest import freeze, wait_until
 from proxies import balanced_gateway, behind_nginx, line_to_gateway, nginx_folder, viewers_gateway
 from scans import ingest_array
+from selenium.webdriver import ActionChains
 from test_viewer_pictures import PAGE_UP, UP, centre
 from test_viewer_tiles import DIMS, SLOW_CLOCK, layers
 
@@ -83,23 +84,24 @@ def test_bulk_slices_wait_for_the_readers_window_unless_hurried(gateway):
 
 
 def test_a_slow_slice_sharpens_from_the_crosshair_and_stays_marked(cluster, line, browser):
-    z, y, x = np.indices((1, 700, 700))
+    z, y, x = np.indices((11, 700, 700))
     ingest_array(
         cluster,
         "fine",
         ((x + y + z) % 2 * 30_000 + np.random.default_rng(1).integers(9000, size=x.shape)).astype("u2"),
     )
     line.worker_prelude = SLOW_CLOCK.replace("1500", "300")
-    line.stall_after = 600_000  # Of about 900,000.
-    browser.get("about:blank")
-    browser.get(f"{line.url}#token={line.token}&scan=fine&only=axial&flags=&at=150,350,0&window=19500,39000")
+    line.fail = lambda request: request.get("bulk") and request["origin"][2] > 0  # No other slice is loaded.
+    browser.show(line, "fine", only="axial", flags="", at=[150, 350, 0], window=[19500, 39000])
+    line.stall_after = line.passed + 600_000  # Of about a million.
+    ActionChains(browser).send_keys(PAGE_UP).perform()
 
     def sharp(share):
         picture = browser.picture("axial")[:, :, 0]
         row, column = len(picture) // 2, int(picture.shape[1] / 2 + share * len(picture))
         return np.ptp(picture[row - 9 : row + 9, column - 9 : column + 9]) > 150
 
-    wait_until(lambda: "Coarse preview" in (browser.label("axial") or "") and sharp(-0.25))
+    wait_until(lambda: "Coarse preview" in browser.label("axial") and sharp(-0.25))
     assert not sharp(0.4)
     line.stall_after = float("inf")
     browser.settle()

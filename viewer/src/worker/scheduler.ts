@@ -443,6 +443,7 @@ export class Scheduler {
         urgency === "bulk" && place?.index !== stack.index && !next.includes(place?.index ?? -1),
     );
     for (const index of next.slice(0, depth)) {
+      if (index === stack.index && !this.resting) continue; // At rest it is asked for with a focus.
       const request = sliceOf(stack, index);
       const key = keyOf(request);
       const bulk = this.flights.filter(({ urgency }) => urgency === "bulk");
