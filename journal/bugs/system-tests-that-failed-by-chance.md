@@ -23,5 +23,9 @@ a test had no descriptors to spare, did not fail that test.
 machine the client asks the other holder of a few extents each time, and each such first ask is a miss. It passed here and failed on the next machine. What
 holds under any scheduling is that each of the two copies is read from its disk at most once, so the test now counts disk reads over ten repeats.
 
+**An election has two outcomes.** `test_two_restored_members_that_ran_on_meet_the_third` waited 60 s in vain, once in 22 runs. Usually the third member wins the
+election, and the catalog is reset. If one of the restored two wins, the third's log has forked and its etcd never answers, so it is replaced, but only after
+the default 120 s. Giving the two a higher term made that happen in four runs of four. The test now sets that time to 10 s.
+
 **One more,** from repeated runs of the whole suite. `test_metrics_off_loopback_are_served_over_tls` was refused its connection once: its two nodes share a machine, and raced for one metrics port. The second
 now joins once the first serves.

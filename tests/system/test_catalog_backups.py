@@ -89,8 +89,9 @@ def await_beat(deployment, machine):
 
 @pytest.mark.parametrize("part", ["catalog", "catalog/member"])
 def test_two_restored_members_that_ran_on_meet_the_third(deployment, part):
-    """It has seen more elections, and they have the longer log. Only a whole folder shows that it is old."""
-    grow(deployment, 3)
+    """It has seen more elections, and they have the longer log. Only a whole folder shows that it is old.
+    Otherwise the catalog must be reset if the third is elected, and if it is not, its member is replaced."""
+    grow(deployment, 3, lambda _: ("--replace-after-s", 10))
     ingest(deployment, "a")
     deployment.stop(*ALL)
     for machine in (0, 1):
