@@ -71,6 +71,7 @@ class Viewer::Request : public ops::ImageListener, public std::enable_shared_fro
   void on_end(Result<Slice> slice) override {
     job.reset();
     if (slice && plane) resolved.describe(*slice);
+    if (slice) slice->cluster_busy = viewer.pacer_->congested(viewer.host_.now());
     const bool overtaken = slice && slice->scan->version < viewer.floor(name);
     const Version newest = viewer.newest(name);
     const bool outdated = !slice && slice.error().code == Code::unavailable && newest && newest != version;
@@ -102,6 +103,7 @@ class Viewer::Request : public ops::ImageListener, public std::enable_shared_fro
   bool unchecked = false;                // It was cut while its version was being checked.
   std::optional<Result<Slice>> outcome;  // Of that cut, until the check ends.
   bool begun = false;
+  bool replaced = false;  // By a newer slice of its view.
   bool stuck = false;
   bool restart = false;
   bool paused = false;  // It has been given its time again after a pause.
@@ -115,14 +117,24 @@ void Viewer::stop() {
 
 void Viewer::slice(const std::string& name, const SliceRequest& request, const SliceOptions& options,
                    Done done, std::shared_ptr<ops::Tiles> tiles) {
-  if (options.supersede) {
-    for (const auto& [id, older] : std::map(requests_)) {
-      if (older->plane && !older->begun) abort(older, {Code::superseded, "a newer request took its place"});
-    }
-  }
+  if (options.supersede) supersede(options.view);
   const auto added = std::make_shared<Request>(*this, name, request, options, std::move(done));
   added->tiles = std::move(tiles);
   start(added);
+}
+
+// The runtime drops the replaced slices that have jobs. Of those that wait for the catalog, each scan's oldest
+// stays, so that a viewer in motion learns of a failed open in time.
+void Viewer::supersede(std::uint8_t view) {
+  std::set<std::string_view> opening;
+  std::vector<std::shared_ptr<Request>> late;
+  for (const auto& [id, older] : requests_) {
+    if (!older->plane || older->begun || older->options.view != view || older->options.background) continue;
+    older->replaced = true;
+    if (!older->job && !opening.insert(older->name).second && pacer_->too_late(older->deadline.asked_at, host_.now()))
+      late.push_back(older);
+  }
+  for (const auto& older : late) abort(older, {Code::superseded, "a newer request took its place"});
 }
 
 void Viewer::read(const std::string& name, const ops::BoxOrder& box, SliceOptions options, Done done) {
@@ -236,7 +248,11 @@ void Viewer::cut(const std::shared_ptr<Request>& request, const Version& version
   std::unique_ptr<flow::Job> job = *std::move(made);
   request->stuck = false;
   job->deadline = request->deadline;
-  job->pacer = pacer_;
+  job->order.background |= request->options.background;
+  job->pacer = job->order.background ? background_pacer_ : pacer_;
+  job->watched = request->options.supersede;
+  job->view = request->options.view;
+  job->replaced = [request] { return !request->begun && (request->replaced || request->options.replaced.stop_requested()); };
   job->traced = request->options.trace;
   request->job = host_.run(std::move(job));
 }

@@ -106,6 +106,7 @@ class Viewer {
     }
   };
 
+  void supersede(std::uint8_t view);
   void start(const std::shared_ptr<Request>& request);
   void use(const std::string& name);
   void notice_pause();
@@ -131,6 +132,7 @@ class Viewer {
   const Duration patience_;
   std::shared_ptr<ops::ImagePool> images_ = ops::ImagePool::join();
   const std::shared_ptr<flow::Pacer> pacer_ = std::make_shared<flow::Pacer>();
+  const std::shared_ptr<flow::Pacer> background_pacer_ = std::make_shared<flow::Pacer>();
   std::map<std::string, Scan> scans_;
   std::map<std::string, std::uint64_t> floors_;  // Never forgotten.
   std::multiset<std::string> held_;

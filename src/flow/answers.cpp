@@ -73,6 +73,7 @@ Result<> Gather::on_answers(Peer& peer, ByteView body, Time now) {
   }
   if (run != nullptr) {
     run->job->stats.wire_bytes += body.size();
+    (ask.background ? background_bytes_ : run->job->pacer->received_bytes) += body.size();
     run->on_progress(clock_);
     if (head.last != 0 && ask.mode == wire::Ask::Mode::may_decline) run->ended_at = clock_;
     if (run->job->traced && given > 0) trace(*run->job, peer.id, head, given, ask.sent_at, now);
@@ -83,15 +84,18 @@ Result<> Gather::on_answers(Peer& peer, ByteView body, Time now) {
   Peers::on_alive(peer, ask.sent_at + held);
   const bool timed = ask.sent_at >= woke_at_ && !ask.hedged;
   if (timed && given > 0) window_.deliver(given * ask.cost, ask.delivered_before, now - ask.sent_at, held);
-  window_.refund(count * ask.cost);
+  if (timed && given > 0 && ask.background) background_window_.deliver(given * ask.cost, ask.background_before, now - ask.sent_at, held);
+  refund(ask, count);
   ask.open -= count;
   hedge_budget_ = std::min(kMostHedgeBudget, hedge_budget_ + (given * kHedgesPerAnswer));
   AskId& oldest = oldest_answered_.try_emplace(peer.id, id).first->second;
   oldest = std::min(oldest, id);
   peers_.on_answers(peer, static_cast<float>(head.busy_percent) / 100, part_of_wait(head.read_us), queued);
   if (head.last == 0) return {};
-  if (run != nullptr) run->queued.push_back(queued);
-  if (run != nullptr) on_popularity(*run, ask, head.popularity, now);
+  if (run != nullptr) {
+    run->samples.push_back({.queued = queued, .read = ask.dealt ? 0s : part_of_wait(head.read_us), .transit = ask.sent_at >= woke_at_ ? now - ask.sent_at - held : 0s, .waited = now - ask.sent_at, .load = peer.load});
+    on_popularity(*run, ask, head.popularity, now);
+  }
   // A caching node is not blamed for its wait for a holder.
   if (timed && ask.open == 0 && (!ask.dealt || head.read_us == 0))
     peers_.on_ask_ended(peer, ask.sent_clock, clock_, held);
@@ -110,6 +114,7 @@ void Gather::settle(Run& run, std::uint32_t index, const Ask& ask, wire::Answer 
   token.out &= ~bit;
   if (token.done) return;
   if (answer.bytes < wire::Answer::kLate) {
+    MT_CHECK(run.remaining > 0);
     token.done = true;
     --run.remaining;
     if (token.lacked) run.lacking_since.reset();
@@ -187,11 +192,20 @@ void Gather::ask_again(NodeId node, std::size_t count, Time now) {
     ask.turned_away = false;
     ask.sent_at = now;
     ask.delivered_before = window_.delivered();
+    ask.background_before = background_window_.delivered();
     --count;
   }
 }
 
-void Gather::refund(Ask& ask) { window_.refund(ask.open * std::exchange(ask.cost, 0)); }
+void Gather::refund(const Ask& ask, std::size_t answers) {
+  window_.refund(answers * ask.cost);
+  if (ask.background) background_window_.refund(answers * ask.cost);
+}
+
+void Gather::refund(Ask& ask) {
+  refund(ask, ask.open);
+  ask.cost = 0;
+}
 
 // Every retry but a decline's starts here: an extent that no other ask covers waits to be asked for again.
 void Gather::close(AskId id) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/result.h"
 #include "base/types.h"
 
 namespace microtome::flow {
@@ -16,7 +17,7 @@ class CongestionWindow {
  public:
   static constexpr Duration kQueue = 150ms;
 
-  explicit CongestionWindow(std::size_t most) : most_(most), size_(std::min(most, kFirstSize)) {}
+  explicit CongestionWindow(std::size_t most, std::size_t least = kLeastSize, Duration queue = kQueue) : most_(most), least_(least), queue_(queue), size_(std::min(most, kFirstSize)) {}
 
   [[nodiscard]] std::size_t most() const { return most_; }
   // Waiting for a quarter of the window keeps asks large. The least window waits for all, in case it has
@@ -32,7 +33,7 @@ class CongestionWindow {
     if (out_ == 0) timing_since_ = now;
     out_ += bytes;
   }
-  void refund(std::size_t bytes) { out_ -= bytes; }
+  void refund(std::size_t bytes) { MT_CHECK(bytes <= out_); out_ -= bytes; }
 
   // Bytes came. The first after a start on an empty link have taken a round trip, unless they answer
   // something earlier, such as a ping. So `least` is what else is known of the round trip.
@@ -55,10 +56,10 @@ class CongestionWindow {
     round_trip_ = std::min(round_trip_, in_transit);
     delivered_ += bytes;
     // Part of the window is always waiting to be used, so it must cover more than a round trip.
-    const Duration goal = (round_trip_ * 3 / 2) + kQueue;
+    const Duration goal = (round_trip_ * 3 / 2) + queue_;
     const double gain = std::min(to_ms(goal + held) / to_ms(in_transit + held), kMostGain);
     const auto fitting =
-        std::min(most_, std::max(kLeastSize, static_cast<std::size_t>(gain * double(delivered_ - before))));
+        std::min(most_, std::max(least_, static_cast<std::size_t>(gain * double(delivered_ - before))));
     // A client that asks for little learns nothing of its link's limit.
     if (in_transit <= goal ? fitting > size_ : fitting < out_) size_ = fitting;
   }
@@ -70,6 +71,8 @@ class CongestionWindow {
   static constexpr double kMostGain = 8;  // A link may pass a short burst much faster than it can keep up.
 
   const std::size_t most_;
+  const std::size_t least_;
+  const Duration queue_;
   std::size_t size_;
   std::size_t out_ = 0;
   std::size_t delivered_ = 0;

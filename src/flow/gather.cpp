@@ -12,8 +12,8 @@ namespace {
 
 using Mode = wire::Ask::Mode;
 
-constexpr std::size_t kLeastRunning = 3;
-constexpr std::size_t kMaxRunning = 64;
+constexpr Duration kBackgroundQueue = 20ms;
+constexpr std::size_t kLeastBackgroundWindow = kMiB;
 constexpr std::size_t kWaiterEvery = 8;         // Of the grants of credit.
 constexpr std::size_t kLeastAnswerCost = 1024;  // Bounds the extents that a window can put on one node.
 constexpr Duration kQueued = 50ms;              // A job that begins later than this has been in a backlog.
@@ -25,6 +25,7 @@ Gather::Gather(Port& port, const GatherOptions& options)
       options_(options),
       peers_(port),
       window_(options.window_bytes),
+background_window_(options.window_bytes, kLeastBackgroundWindow, kBackgroundQueue),
       hedge_budget_(kMostHedgeBudget) {}
 
 Gather::~Gather() = default;
@@ -89,7 +90,7 @@ void Gather::take_step() {
 void Gather::file(Run& run) {
   const Job& job = *run.job;
   if (run.waits_to_begin() && !run.queue) {
-    run.queue = queues_.try_emplace({&run.user->second, job.pacer.get(), job.nodes().data()}).first;
+    run.queue = queues_.try_emplace({&run.user->second, job.pacer.get(), job.view, job.nodes().data()}).first;
     Queue& queue = (*run.queue)->second;
     if (queue.runs.empty() || job.deadline.asked_at < queue.deadline.asked_at) queue.deadline = job.deadline;
     queue.urgent |= lingers(job.deadline, now_);
@@ -120,50 +121,18 @@ void Gather::list(Run& run) const {
   if (job.traced) job.trace.push_back({"plan", kAnyNode, now_, Clock::now(), job.stats.extents});
 }
 
-// Jobs begin in order. A viewer's slices share most of their extents with their neighbours in time, so any
-// other order would read more just when the disks have fallen behind.
-Gather::Run* Gather::next_to_begin() {
-  std::size_t running = 0;
-  std::size_t memory_bytes = 0;
-  for (auto& [token, user] : users_) user = {user.jobs, user.begun_at};
-  const auto first_of = [](const auto& entry) { return entry.second.runs.begin()->second; };
-  const auto firsts = queues_ | std::views::transform(first_of);
-  for (const Run* run : firsts) run->job->pacer->running = 0;
-  for (const auto& [id, run] : active_) run->job->pacer->running = 0;
-  for (const auto& [id, run] : active_) {
-    if (run->outcome || !(run->begun || run->planning)) continue;
-    ++running;
-    ++run->user->second.running;
-    // A job that waits for a few nodes holds up no others.
-    if (run->begun && !run->held() && (run->working() || clock_ - run->progress_at < Peers::kSilence)) {
-      memory_bytes += run->job->memory_bytes;
-      ++run->job->pacer->running;
-    }
-  }
-  for (Run* run : firsts) {
-    Run*& oldest = run->user->second.oldest_waiting;
-    if ((oldest == nullptr || run->id < oldest->id) && run->job->pacer->allows(now_)) oldest = run;
-  }
-  if (users_.empty() || (running >= kLeastRunning && memory_bytes > window_.most())) return nullptr;
-  // The user with the fewest running goes first, and up to an equal share is not held up by the others' jobs.
-  const User& user = std::ranges::min_element(users_, {}, [](const auto& entry) {
-                       return std::tuple(entry.second.oldest_waiting == nullptr, entry.second.running,
-                                         entry.second.begun_at);
-                     })->second;
-  return running >= kMaxRunning && user.running * users_.size() >= kMaxRunning ? nullptr
-                                                                               : user.oldest_waiting;
-}
-
 void Gather::begin(Run& run) {
+  MT_CHECK(run.listed && run.waits_to_begin());
   run.begun = true;
   file(run);
-  run.begun_at = now_;
+  run.begun_at = run.job->pacer->begun_at[run.job->view] = now_;
+  run.own_bytes_before = own_bytes(*run.job);
   run.user->second.begun_at = grants_;
   run.ended_at = clock_;
   run.on_progress(clock_);
   run.asked_at = clock_ - std::min(now_ - run.job->deadline.asked_at, Deadline::kWait);
   const std::vector<ExtentId> ahead = run.job->begin(run.extents);
-  release(run, window_.room(run.job->answer_cost));
+  release(run, room_for(*run.job));
   // Behind a backlog, a guess would only take the disks' time and the caches' room from jobs that wait.
   if (now_ - run.job->deadline.asked_at < kQueued && !run.job->pacer->congested(now_)) read_ahead(run, ahead);
 }
@@ -197,7 +166,7 @@ Gather::Ask& Gather::open_ask(Run& run, Peer& peer, Mode mode) {
                 .sent_clock = clock_,
                 .progress_at = clock_,
                 .delivered_before = window_.delivered(),
-                .mode = mode};
+                .background_before = background_window_.delivered(), .background = run.job->order.background, .mode = mode};
 }
 
 // Sends the asks that `assign` has made since the last call. They are all the job's, and the newest.
@@ -209,6 +178,7 @@ void Gather::send(Run& run) {
     write_ask(run, id, *ask, extents);
     ask->open = extents.size();
     window_.lend(ask->open * ask->cost, now_);
+    if (ask->background) background_window_.lend(ask->open * ask->cost, now_);
     run.nodes.insert(ask->peer->id);
   }
   first_unsent_ = next_ask_;
@@ -216,7 +186,9 @@ void Gather::send(Run& run) {
 }
 
 void Gather::end(Run& run) {
-  run.job->pacer->on_job_ended(run.begun_at, now_, run.queued, mix64(options_.seed + run.id));
+  MT_CHECK(run.outcome && !run.queue);
+  MT_CHECK(!run.outcome->has_value() || run.remaining == 0);
+  tell_pacer(run);
   for (const AskId id : run.asks) {
     const auto ask = asks_.find(id);
     if (ask == asks_.end()) continue;
@@ -255,7 +227,8 @@ void Gather::pump(Time now, bool listening) {
       entry = active_.upper_bound(id);
       changed = true;
     }
-    changed = share_credit() || changed;
+    if (drop_late_jobs()) changed = true;
+    changed = changed || share_credit();
   }
   was_idle_ = !has_requests();
 }
@@ -284,11 +257,11 @@ bool Gather::share_credit() {
       if (!next->queue) continue;
     }
     for (const auto& [id, run] : active_ | std::views::reverse) {
-      if (run->wants_credit() && (next == nullptr || rank(*run) <= rank(*next))) next = run;
+      if (run->wants_credit() && room_for(*run->job) > 0 && (next == nullptr || rank(*run) <= rank(*next))) next = run;
     }
     if (next == nullptr) break;
     next->served_at = ++grants_;
-    next->begun ? release(*next, window_.room(next->job->answer_cost)) : begin(*next);
+    next->begun ? release(*next, room_for(*next->job)) : begin(*next);
     changed = true;
   }
   return changed;

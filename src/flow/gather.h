@@ -14,6 +14,7 @@
 #include <tuple>
 #include <vector>
 
+#include "flow/arrivals.h"
 #include "flow/congestion_window.h"
 #include "flow/job.h"
 #include "flow/peers.h"
@@ -56,9 +57,13 @@ class Gather {
   void on_heard(NodeId node, Time now) {
     Peer& peer = peers_[node];
     if (peer.silent) window_.on_held_up();
-    window_.on_heard(now, std::max(peers_.round_trip(), now - peer.probed_at.value_or(now)));
+    const Duration least_round_trip = std::max(peers_.round_trip(), now - peer.probed_at.value_or(now));
+    window_.on_heard(now, least_round_trip);
+    background_window_.on_heard(now, least_round_trip);
     peers_.on_heard(peer, now);
   }
+  // So many bytes came, from any node.
+  void on_received(std::size_t bytes, Time now) { arrivals_.add(bytes, now); }
   // The node has answered something that a new connection sent it at this time.
   void on_alive(NodeId node, Time at) { Peers::on_alive(peers_[node], at); }
   // An error means that the node misbehaves, and that the connection must be closed.
@@ -85,11 +90,11 @@ class Gather {
   struct User {
     std::size_t jobs = 0;
     std::size_t begun_at = 0;  // In grants_: when one of them last began.
-    std::size_t running = 0;   // This and `oldest_waiting` are as next_to_begin last found them.
-    Run* oldest_waiting = nullptr;
+    std::size_t running = 0;   // This and `next` are as next_to_begin last found them.
+    Run* next = nullptr;
   };
   using Users = std::map<std::string, User>;
-  // The jobs that wait to begin, and have one user, pacer and list of nodes. They begin in order and their
+  // The jobs that wait to begin, and have one user, pacer, view and list of nodes. They begin in order and their
   // nodes are watched together, so a pump takes no longer for a long queue than for a short one.
   struct Queue {
     std::map<JobId, Run*> runs;
@@ -98,7 +103,7 @@ class Gather {
     std::uint64_t screened_at = 0;  // In Peers::changes.
     JobId screened_to = 0;          // The last job that has been screened since that change.
   };
-  using Queues = std::map<std::tuple<const User*, const Pacer*, const NodeId*>, Queue>;
+  using Queues = std::map<std::tuple<const User*, const Pacer*, std::uint8_t, const NodeId*>, Queue>;
   struct Ask;
   // Ids only rise. The wire carries their low 32 bits, which a busy client uses up in days.
   using AskId = std::uint64_t;
@@ -111,13 +116,19 @@ class Gather {
   void file(Run& run);
   void list(Run& run) const;
   void take_step();
-  [[nodiscard]] Run* next_to_begin();
   bool share_credit();
   void begin(Run& run);
   void release(Run& run, std::size_t count);
   Ask& open_ask(Run& run, Peer& peer, wire::Ask::Mode mode);
   void send(Run& run);
   void end(Run& run);
+
+  // admission.cpp: which jobs begin.
+  bool drop_late_jobs();
+  [[nodiscard]] Run* next_to_begin();
+  [[nodiscard]] std::size_t room_for(const Job& job) const;
+  [[nodiscard]] std::uint64_t own_bytes(const Job& job) const;
+  void tell_pacer(Run& run);
 
   // routes.cpp: which node is asked for an extent.
   [[nodiscard]] bool can_give(const Token& token, Place place);
@@ -141,6 +152,7 @@ class Gather {
   void settle(Run& run, std::uint32_t index, const Ask& ask, wire::Answer answer, const std::byte* bytes);
   [[nodiscard]] bool needs_answer(const Ask& ask) const;
   void ask_again(NodeId node, std::size_t count, Time now);
+  void refund(const Ask& ask, std::size_t answers);
   void refund(Ask& ask);
   void close(AskId id);
   void close_asks(NodeId node);
@@ -171,6 +183,11 @@ class Gather {
   Peers peers_;
   Spread spread_{peers_, options_.seed};
   CongestionWindow window_;
+  // Background work needs credit from both. This one keeps its queue short on a link that viewers share.
+  CongestionWindow background_window_;
+  Arrivals arrivals_;
+  std::uint64_t background_bytes_ = 0;  // Received.
+  std::uint16_t untold_drops_ = 0;  // The next ask reports them.
   const std::shared_ptr<Pacer> common_pacer_ = std::make_shared<Pacer>();
   JobId next_job_ = 1;
   JobId stepped_ = 0;                         // The last to take a step.

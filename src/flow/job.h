@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -68,6 +69,10 @@ class Job {
   std::string user;  // Users get equal shares of the runtime. Only a gateway has more than one.
   Deadline deadline;
   std::shared_ptr<Pacer> pacer;  // Its viewer's. The jobs that have none share one.
+  std::uint8_t view = 0;  // A viewer's views take turns.
+  bool watched = false;  // A person waits for it, and prefers fewer slices to late ones.
+  // Whether its viewer has asked for a newer one. If so, it is dropped unless it can begin in time.
+  std::function<bool()> replaced;
   std::size_t answer_cost = 0;   // The credit that an extent takes, in bytes. `split` may still change it.
   std::size_t memory_bytes = 0;  // What the job holds while it runs.
   std::size_t loan_cost = 0;     // The credit of a whole extent. With 0, only holders are asked.

@@ -1,37 +1,62 @@
-// Congestion control for the nodes' threads: how many jobs one viewer may run at once, and how long it rests
-// between them. The signal is the time for which nodes say that its asks queued behind other clients' work.
-// Waits for disks and for the viewer's own link are no part of it.
+// Admission control for one viewer: how many jobs it may run at once, and how long it rests between them.
+// The signal is the time for which its asks queue behind other clients' work.
 //
-// While that time is harmless, nothing is held back. Above it, the jobs in flight are cut down to one, and
-// then the viewer rests after each in proportion to the excess. Viewers that meet the same queues therefore
-// rest alike, and the queues never run dry. journal/busy-is-not-dead.md has the measurements.
+// Nothing is held back until that time is about to make slices late. Then the viewer runs one job at a time,
+// and rests after each in proportion to the queues. Viewers that meet the same queues therefore rest alike,
+// and the queues never run dry. journal/admission.md has the measurements.
 #pragma once
 
 #include <cstddef>
-#include <span>
+#include <cstdint>
+#include <map>
+#include <optional>
 
 #include "base/types.h"
 
 namespace microtome::flow {
 
+inline constexpr Duration kTimely = 200ms;  // A person who moves through a scan needs each slice by then.
+
+// What a job that has ended shows of the cluster.
+struct JobSample {
+  Time begun_at;
+  Time ended_at;
+  Duration queued{};      // For the nodes' threads and the network.
+  Duration read{};        // For the disks.
+  std::uint64_t lot = 0;  // Random.
+};
+
+double knob(const char* name, double usual);
+
 class Pacer {
  public:
-  // Whether the nodes have lately kept this viewer waiting.
-  [[nodiscard]] bool congested(Time now) const { return rest_ > 0s && now - adapted_at_ < kMemory; }
+  // Whether the cluster is past its capacity, as far as this viewer has lately seen.
+  [[nodiscard]] bool congested(Time now) const { return (rest_ > 0s || paused_) && now - rests_until_ < kMemory; }
   [[nodiscard]] bool allows(Time now) const {
-    return now - adapted_at_ >= kMemory || (running < limit_ && now >= rests_until_);
+    return (running == 0 && now - rests_until_ >= kMemory) || (running < limit_ && now >= rests_until_);
   }
-  // A job has ended. `queued` has the wait of each ask that was answered, and is reordered. `lot` is random.
-  void on_job_ended(Time begun_at, Time now, std::span<Duration> queued, std::uint64_t lot);
+  // Whether a job that began now would probably end over kTimely after it was asked for.
+  [[nodiscard]] bool too_late(Time asked_at, Time now) const { return now + usual_job_ - asked_at > kTimely; }
+  void on_job_ended(const JobSample& job);
 
-  std::size_t running = 0;  // Jobs, as the runtime last counted them.
+  // The runtime keeps these.
+  std::size_t running = 0;  // Jobs, as it last counted them.
+  std::uint64_t received_bytes = 0;
+  std::map<std::uint8_t, Time> begun_at;  // When each view last began a job.
 
  private:
   static constexpr Duration kMemory = 2s;
   static constexpr std::size_t kNoLimit = 1024;
 
+  Duration pause_for_disks(const JobSample& job);
+
+  bool paused_ = false;
+  Time disks_busy_until_;
+  int long_queues_ = 0;  // Jobs in a row that met one.
+  std::optional<Time> long_reads_since_;
   std::size_t limit_ = kNoLimit;
   Duration rest_{};
+  Duration usual_job_{};
   Time rests_until_;
   Time adapted_at_;
 };

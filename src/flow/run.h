@@ -13,6 +13,15 @@ inline constexpr double kMostHedgeBudget = 4096;  // Extents.
 // Whether a request has waited so long that its nodes must be watched.
 inline bool lingers(const Deadline& deadline, Time now) { return now - deadline.asked_at >= Peers::kSilence; }
 
+// How one ask that has ended spent its time.
+struct AskSample {
+  Duration queued{};  // For its node's thread.
+  Duration read{};
+  Duration transit{};
+  Duration waited{};  // In all.
+  float load = 0;  // Of that thread.
+};
+
 // An extent is unreleased, out in one or more asks, waiting in `again`, parked, or done.
 struct Gather::Run {
   JobId id = 0;
@@ -39,7 +48,8 @@ struct Gather::Run {
   Time retried_at;
   Time started_at;
   Time begun_at;
-  std::vector<Duration> queued;  // How long each ask that has ended waited for its node's thread.
+  std::uint64_t own_bytes_before = 0;  // As Gather::own_bytes was when it began.
+  std::vector<AskSample> samples;
   std::vector<AskId> asks;
   std::unique_ptr<Deal> deal;         // If its version is hot.
   std::vector<std::uint32_t> sought;  // The batch that it asks of other nodes than the holders.
@@ -104,6 +114,8 @@ struct Gather::Ask {
   Duration sent_clock{};
   Duration progress_at{};            // The node last answered this ask or an older one.
   std::size_t delivered_before = 0;  // By the whole link, when it was sent.
+  std::size_t background_before = 0;  // The same for background work alone.
+  bool background = false;
   wire::Ask::Mode mode{};
 
   // The token of an extent that has yet to be answered.

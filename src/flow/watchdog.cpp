@@ -137,7 +137,8 @@ void Gather::watch_ask(AskId id, Ask& ask, double price) {
   // A caching node that lags mostly waits for the holders, which a whole crowd's hedges would overwhelm.
   if (options_.shift_replicas && !ask.dealt && straggles(*run, quiet, price))
     hedge(*run, ask, Trouble::straggles);
-  if (unanswering) hedge(*run, ask, Trouble::unanswering);
+  // Past capacity a ping may only be behind others' answers, and a second ask would add to those.
+  if (unanswering && (peer.silent || !run->job->pacer->congested(now_))) hedge(*run, ask, Trouble::unanswering);
 }
 
 // Whether most of the job is in, and no other ask of its has ended for much longer than the job's own pace

@@ -2,13 +2,40 @@
 
 #include <thread>
 
+#include "base/metrics.h"
 #include "base/sleep.h"
 #include "node/extent_reader.h"
+#include "node/load.h"
 #include "node/tile_session.h"
 #include "wire/connection.h"
 
 namespace microtome::node {
 namespace {
+
+struct ThreadMeters {
+  metrics::Number& count = metrics::number("tile_threads", "Threads that have served tiles.");
+  metrics::Number& busy_us = metrics::number("tile_threads_busy_microseconds_total", "The time for which those threads had work.");
+};
+
+ThreadMeters& thread_meters() {
+  static ThreadMeters all;
+  return all;
+}
+
+// Called on the loop's thread.
+void count_busy_time(const wire::Loop& loop) {
+  thread_local std::int64_t counted_us = (++thread_meters().count, loop.busy_time() / 1us);
+  const std::int64_t busy_us = loop.busy_time() / 1us;
+  if (busy_us - counted_us >= 1000) thread_meters().busy_us += busy_us - std::exchange(counted_us, busy_us);
+}
+
+Load read_load(store::Store& store) {
+  const std::vector<store::DiskStatus> disks = store.status();
+  double disk_busy_s = 0;
+  for (const store::DiskStatus& disk : disks) disk_busy_s += disk.busy_s / static_cast<double>(disks.size());
+  const auto threads = static_cast<double>(std::max<std::int64_t>(thread_meters().count, 1));
+  return Load(to_ms(Clock::now().time_since_epoch()) / 1000, static_cast<double>(thread_meters().busy_us) / 1e6 / threads, disk_busy_s, user_loads());
+}
 
 // A session on a real connection.
 class SocketSession : public wire::Session, TileSession::Host {
@@ -16,7 +43,7 @@ class SocketSession : public wire::Session, TileSession::Host {
   SocketSession(wire::Connection& connection, const wire::Principal& principal, Extents& extents,
                 const std::string& pass_key)
       : connection_(connection),
-        turn_(connection.loop(), [this] { session_->take_turn(); }),
+        turn_(connection.loop(), [this] { session_->take_turn(); count_busy_time(connection_.loop()); }),
         session_(std::make_shared<TileSession>(static_cast<Host&>(*this), principal, extents,
                                                ops::all_operations(), pass_key)) {}
 
@@ -27,7 +54,7 @@ class SocketSession : public wire::Session, TileSession::Host {
  private:
   void send(ByteView frames) override { connection_.send(frames); }
   [[nodiscard]] std::size_t backlog() const override { return connection_.backlog(); }
-  void schedule_turn(Duration delay) override { delay > 0s ? turn_.after(delay) : turn_.enqueue(); }
+  void schedule_turn(Duration delay) override { delay > 0s ? turn_.after(delay) : turn_.enqueue(session_->in_background()); }
   [[nodiscard]] Time now() const override { return Clock::now(); }
   [[nodiscard]] double load() const override { return connection_.loop().load(); }
   [[nodiscard]] Duration unread_for() const override { return connection_.unread_for(); }
@@ -108,6 +135,10 @@ Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, 
   server.on(
       "tiles.count", wire::Role::read, wire::Lane::quick,
       [](const wire::Principal&, const wire::Message&) { return wire::Message{{{"tiles", tiles_cut()}}}; });
+  wire::serve<ReadLoad>(server, wire::Role::admin, wire::Lane::control,
+                        [&store](const wire::Principal&, const ReadLoad&) -> Result<Load> { return read_load(store); });
+  // The metrics are on the page before any client has come.
+  std::ignore = std::pair(thread_meters().count.load(), tiles_cut());
   return service;
 }
 

@@ -10,7 +10,7 @@
 
 namespace microtome::node {
 
-// Serves the server's tile streams, "tiles.count" and the admin method "cache.drop". To shut down, stop the
+// Serves the server's tile streams, "tiles.count" and the admin methods "tiles.load" and "cache.drop". To shut down, stop the
 // server, then destroy this, then the store.
 class TileService {
  public:

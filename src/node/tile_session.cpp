@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "catalog/record.h"
 #include "geometry/extent.h"
+#include "node/load.h"
 #include "ops/loan.h"
 #include "wire/audit.h"
 
@@ -26,6 +27,7 @@ constexpr std::size_t kMaxBlobDepth = 32;
 constexpr std::int64_t kMaxNodeBlobs = 256;
 constexpr std::size_t kMaxTasks = 512;
 constexpr std::size_t kMaxQueuedExtents = 1 << 16;
+constexpr std::uint64_t kBackgroundEvery = 4;  // Of a session's turns, its background work goes first in one.
 constexpr Duration kLinger = 3ms;  // How long part of a reply may wait for the reads of the rest.
 
 // No frame is too long for a connection.
@@ -40,6 +42,8 @@ struct Meters {
   metrics::Number& bounced =
       metrics::number("tiles_bounced_total", "Tiles declined, for the other holder to send.");
   metrics::Number& bytes = metrics::number("tile_bytes_total", "Bytes of tiles sent.");
+  metrics::Number& dropped = metrics::number("slices_dropped_total", "Slices that viewers skipped because the cluster was busy.");
+  metrics::Number& background = metrics::number("background_extents_total", "Extents asked for by exports, boxes, repair and other background work.");
   metrics::Histogram& turn =
       metrics::histogram("cut_turn_seconds", "The length of one client's turn on a core.");
   metrics::Histogram& ask = metrics::histogram("ask_seconds", "From an ask to its last tile.");
@@ -78,7 +82,7 @@ TileSession::TileSession(Host& host, wire::Principal principal, Extents& extents
       operations_(operations),
       pass_key_(std::move(pass_key)),
       client_(next_client()),
-      blob_depth_(kMaxBlobDepth) {}
+      blob_depth_(kMaxBlobDepth), account_(account_of(principal_.name)) {}
 
 TileSession::~TileSession() {
   while (!tasks_.empty()) drop(tasks_.begin());
@@ -116,6 +120,10 @@ Result<> TileSession::admit(wire::Ask ask) {
                         allowed.error());
     return allowed;
   }
+  if (ask.dropped > 0) {
+    meters().dropped += ask.dropped;
+    account_->dropped_slices += ask.dropped;
+  }
   MT_TRY(wire::check_revision(order.needs));
   if (ask.mode > wire::Ask::Mode::prefetch) return fail(Code::invalid, "an ask has an unknown mode");
   const auto operation = operations_.find(order.operation);
@@ -131,6 +139,7 @@ Result<> TileSession::admit(wire::Ask ask) {
   }
   Demand demand{last_version_.id, leaf.type,    ask.mode == wire::Ask::Mode::must_answer,
                 client_,          next_task_++, weak_from_this()};
+  demand.bulk = order.background;
   if (leaf.on_voxels && ask.mode != wire::Ask::Mode::prefetch)
     popularity_ = extents_.count_ask(demand, ask.extents, host_.now());
   const bool crowded = popularity_ >= ask.spreading.threshold;
@@ -153,6 +162,9 @@ Result<> TileSession::admit(wire::Ask ask) {
   std::ranges::reverse(ask.extents);
   const Work work = std::max(leaf.work, kLeastWork);
   const std::size_t count = ask.extents.size();
+  const bool background = order.background || !leaf.on_voxels;
+  (background ? account_->background_extents : account_->viewed_extents) += std::ssize(ask.extents);
+  background ? void(meters().background += std::ssize(ask.extents)) : void(++viewer_tasks_);
   tasks_.emplace(demand.task, Task{.ask = ask.id,
                                    .demand = demand,
                                    .leaf = std::move(leaf),
@@ -160,7 +172,7 @@ Result<> TileSession::admit(wire::Ask ask) {
                                    .todo = std::move(ask.extents),
                                    .unanswered = count,
                                    .asked_at = host_.now() - host_.unread_for(),
-                                   .unread_for = host_.unread_for()});
+                                   .queued = host_.unread_for(), .background = background});
   ++meters().tasks;
   Task& task = tasks_.rbegin()->second;
   task.popularity = popularity_;
@@ -192,7 +204,9 @@ void TileSession::audit(const wire::Order& order, bool copies) {
 
 void TileSession::drop(Tasks::iterator task) {
   extents_.unpin(task->second.pinned);
+  if (!task->second.background) --viewer_tasks_;
   tasks_.erase(task);
+  MT_CHECK(viewer_tasks_ <= tasks_.size());
   --meters().tasks;
 }
 
@@ -208,21 +222,23 @@ void TileSession::answer(Task& task, Fill fill) {
   const wire::Frame frame(out_, wire::Kind::answers);
   const std::size_t head = out_.size();
   out_.put(wire::Answers{});
-  task.unanswered -= fill();
+  const std::size_t answered = fill();
+  MT_CHECK(answered <= task.unanswered);
+  task.unanswered -= answered;
   const Time end = host_.now();
   urgent_ = urgent_ || task.unanswered == 0;
-  const Duration queued = std::max(turn_waited_, start - turn_due_since_.value_or(start));
   out_.patch(head, wire::Answers{.ask = task.ask,
                                  .last = task.unanswered == 0,
                                  .busy_percent = static_cast<std::uint16_t>(100 * host_.load()),
                                  .held_us = micros(end - task.asked_at),
                                  .work_us = micros(end - start),
                                  .read_us = micros(task.read_at - task.asked_at),
-                                 .queued_us = micros(task.unread_for + queued),
+                                 .queued_us = micros(task.queued + start - std::max(task.asked_at, turn_due_since_.value_or(start))),
                                  .popularity = task.popularity});
 }
 
 void TileSession::arrive(const Arrival& arrival) {
+  MT_CHECK(reading_ > 0 && (blobs_ > 0 || !arrival.stored));
   --reading_;
   if (arrival.stored) {
     --blobs_;
@@ -268,19 +284,19 @@ void TileSession::arrive(const Arrival& arrival) {
 }
 
 void TileSession::want_turn() {
-  if (turn_due_since_) return;
+  if (turn_due_since_ && (!in_background_ || viewer_tasks_ == 0)) return;
   turn_due_since_ = host_.now();
+  in_background_ = viewer_tasks_ == 0;
   host_.schedule_turn(0s);
 }
 
-void TileSession::take_turn() {
-  const Time start = host_.now();
-  if (const auto since = std::exchange(turn_due_since_, {})) turn_waited_ = start - *since;
-  Work allowance = kTurnWork;
+// Returns whether those tasks have more that can be done at once.
+bool TileSession::work_on(bool background, Work& allowance) {
   bool more = false;
   for (auto entry = tasks_.begin(); entry != tasks_.end();) {
     const auto current = entry++;
     Task& task = current->second;
+    if (task.background != background) continue;
     if (task.leaf.on_voxels) {
       allowance -= std::min(allowance, run_leaf(task, allowance));
     } else if (host_.backlog() == 0) {
@@ -291,6 +307,20 @@ void TileSession::take_turn() {
     meters().ask.record(host_.now() - task.asked_at);
     drop(current);
   }
+  return more;
+}
+
+void TileSession::take_turn() {
+  const Time start = host_.now();
+  // Earlier waits fade, so that a long ask reports the queue that it meets and not its own length.
+  if (const auto since = std::exchange(turn_due_since_, {})) {
+    for (auto& [id, task] : tasks_)
+      task.queued = std::min((task.queued * 7 / 8) + start - *since, start - task.asked_at);
+  }
+  Work allowance = kTurnWork;
+  const bool background_first = ++turns_ % kBackgroundEvery == 0;
+  bool more = work_on(background_first, allowance);
+  more = work_on(!background_first, allowance) || more;
   // A second message would cost both ends more than a short wait for the disks does.
   const Duration linger = out_since_ + kLinger - host_.now();
   if (urgent_ || more || reading_ == 0 || linger <= 0s || room_to_send() == 0) flush();

@@ -14,6 +14,8 @@
 
 namespace microtome::node {
 
+struct Account;
+
 // By all of this process's sessions, so far.
 std::int64_t tiles_cut();
 
@@ -47,6 +49,8 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   void arrive(const Arrival& arrival) override;
   void take_turn();
   [[nodiscard]] bool idle() const { return tasks_.empty() && out_.empty() && unsent_ == 0; }
+  // Whether the turn that it last asked for may wait for viewers' turns.
+  [[nodiscard]] bool in_background() const { return in_background_; }
 
  private:
   // One ask.
@@ -59,7 +63,8 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
     std::size_t unanswered = 0;
     std::vector<geometry::ExtentView> pinned;  // Until the end of the next turn.
     Time asked_at;                             // When it reached the socket.
-    Duration unread_for{};
+    Duration queued{};  // In the socket, and for its latest turns.
+    bool background = false;
     Time read_at;  // When a read last ended.
     std::uint32_t popularity = 0;
   };
@@ -75,6 +80,7 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   geometry::Work run_leaf(Task& task, geometry::Work allowance);
   [[nodiscard]] std::size_t room_to_read(const Task& task) const;
   [[nodiscard]] std::size_t room_to_send() const;
+  bool work_on(bool background, geometry::Work& allowance);
   void want_turn();
   void count_unsent();
   void flush();
@@ -94,7 +100,10 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   Time out_since_;
   bool urgent_ = false;  // `out_` ends an ask, or has something for the client to act on.
   std::optional<Time> turn_due_since_;
-  Duration turn_waited_{};        // The latest turn, behind other sessions.
+  bool in_background_ = false;
+  std::size_t viewer_tasks_ = 0;  // Those that are not background work.
+  std::uint64_t turns_ = 0;
+  const std::shared_ptr<Account> account_;
   std::int64_t unsent_ = 0;       // Its part of the node's count of bytes that sockets have not taken.
   std::uint32_t popularity_ = 0;  // Of the last ask. It stands for that of the read-ahead that follows.
   struct {

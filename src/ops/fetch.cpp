@@ -17,6 +17,7 @@ FetchJob::FetchJob(const Version& version, std::vector<ExtentId> extents, OnBlob
       extents_(std::move(extents)),
       on_blob_(std::move(on_blob)),
       on_end_(std::move(on_end)) {
+  order.background = true;
   answer_cost = geometry::extent_bytes(version->record.info.volume.type);
 }
 

@@ -54,6 +54,7 @@ void Link::prefer(Attempt& attempt) {
 
 void Link::on_heard(Attempt& attempt, std::size_t bytes) {
   if (attempt.greeted) {
+    context_.gather.on_received(bytes, Clock::now());
     prefer(attempt);
   } else {
     const Time now = Clock::now();

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kLongestFirstBar = 10min;
 constexpr Duration kLongestBar = 30 * 24h;  // One that has ended is remembered for as long.
 
+bool can_hurry(const Operation& operation) { return operation.tag != 0 && operation.priority != Priority::slice; }
+
 }  // namespace
 
 bool DiskQueue::Device::refuses(const Operation& read, Time now) const {
@@ -61,7 +63,7 @@ void DiskQueue::add(Mailbox& port, std::vector<OperationPtr>& operations, Time n
     }
     ++port.queued_;
     Operation* const queued = operation.release();
-    if (queued->priority == Priority::prefetch) prefetches_[queued->tag] = queued;
+    if (can_hurry(*queued)) unhurried_.emplace(queued->tag, queued);
   }
   operations.clear();
 }
@@ -69,9 +71,10 @@ void DiskQueue::add(Mailbox& port, std::vector<OperationPtr>& operations, Time n
 // The job has left the scheduler, and is about to go into its port's mailbox.
 OperationPtr DiskQueue::take(Job* job, const Mailbox* caller) {
   OperationPtr operation(static_cast<Operation*>(job));
-  if (operation->priority == Priority::prefetch) {
-    const auto found = prefetches_.find(operation->tag);
-    if (found != prefetches_.end() && found->second == operation.get()) prefetches_.erase(found);
+  if (can_hurry(*operation)) {
+    const auto [first, last] = unhurried_.equal_range(operation->tag);
+    const auto found = std::find_if(first, last, [&](const auto& entry) { return entry.second == job; });
+    if (found != last) unhurried_.erase(found);
   }
   --operation->port->queued_;
   if (operation->port != caller) operation->port->alarm.ring();
@@ -150,10 +153,10 @@ void DiskQueue::report_slow_failure(const Operation& operation, Time now) {
   bar = {now + length, length, device.good_reads};
 }
 
-// A queued prefetch means a busy disk, whose next completion brings the next decision.
+// A queued read means a busy disk, whose next completion brings the next decision.
 void DiskQueue::hurry(std::uint64_t tag) {
   const std::lock_guard lock(mutex_);
-  if (auto found = prefetches_.extract(tag)) scheduler_.hurry(*found.mapped());
+  while (auto found = unhurried_.extract(tag)) scheduler_.hurry(*found.mapped());
 }
 
 void DiskQueue::set_throttle(std::size_t disk, const Throttle& throttle) {

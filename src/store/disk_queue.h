@@ -108,7 +108,7 @@ class DiskQueue {
   std::mutex mutex_;
   Scheduler scheduler_;  // It owns the operations that it holds.
   Actions actions_;
-  std::unordered_map<std::uint64_t, Operation*> prefetches_;
+  std::unordered_multimap<std::uint64_t, Operation*> unhurried_;  // Queued reads that no slice awaits.
   std::deque<Device> devices_;
 };
 

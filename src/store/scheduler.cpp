@@ -114,7 +114,7 @@ bool Scheduler::add(Job& job) {
 
 void Scheduler::hurry(Job& job) {
   auto& lanes = disks_.at(job.disk).lanes;
-  if (job.priority != Priority::prefetch || !lanes[1].erase(job)) return;
+  if (job.priority == Priority::slice || !lanes.at(lane_of(job.priority)).erase(job)) return;
   job.priority = Priority::slice;
   lanes[0].push(job);
 }

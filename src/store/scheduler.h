@@ -52,7 +52,7 @@ class Scheduler {
 
   // False if the queue is full.
   [[nodiscard]] bool add(Job& job);
-  // Does nothing unless the job is a queued prefetch.
+  // Gives a queued job the priority of a slice.
   void hurry(Job& job);
   void finished(const Job& job, Time when);
   // Call after each batch of the above, and every few milliseconds while `watching`.

@@ -38,6 +38,7 @@ void Loop::run_timed(const std::function<void()>& callback) {
   const Time start = Clock::now();
   callback();
   const Time end = Clock::now();
+  busy_time_ += end - start;
   const double kept = std::exp(-to_ms(end - start) / to_ms(kMemory));
   load_ =
       (load_ * std::exp(-to_ms(start - std::exchange(idle_since_, end)) / to_ms(kMemory)) * kept) + 1 - kept;

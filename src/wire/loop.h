@@ -71,6 +71,8 @@ class Loop {
 
   // The part of the last tenth of a second or so that went into events. For the loop's own thread.
   [[nodiscard]] double load() const { return load_; }
+  // All the time that has gone into events. For the loop's own thread.
+  [[nodiscard]] Duration busy_time() const { return busy_time_; }
   [[nodiscard]] bool on_own_thread() const { return std::this_thread::get_id() == thread_id_; }
 
   // The task runs on the loop's thread just before that ends. Call this on that thread too.
@@ -98,6 +100,7 @@ class Loop {
   std::vector<Task> at_stop_;
   bool stopped_ = false;
   double load_ = 0;
+  Duration busy_time_{};
   Time idle_since_;
   std::atomic<std::thread::id> thread_id_;
   std::thread thread_;

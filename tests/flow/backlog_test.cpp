@@ -55,6 +55,7 @@ TEST(Backlog, ItsLengthAddsNothingToTheCostOfAJob) {
 TEST(Backlog, AJobAtItsEndIsToldOfFrozenHoldersInTimeAndTheRestKeepTheirOrder) {
   for (const Duration spent : {0ms, 250ms, 1200ms}) {
     const auto cluster = slow_cluster();
+    for (auto& node : cluster->nodes) node.turn_wait = 60ms;  // So even small jobs are paced.
     const Holders lost = cluster->holders(0);
     ExtentId elsewhere = 1;
     while (std::ranges::count(lost, cluster->holders(elsewhere)[0]) > 0) ++elsewhere;

@@ -415,6 +415,7 @@ void SimCluster::receive(Connection& connection, ByteView bytes) {
   if (connection.spare) return;
   if (all.front().get() != &connection) gather.on_reconnected(id);
   if (all.size() > 1) close_all_but(id, &connection);
+  gather.on_received(bytes.size(), now);
   gather.on_heard(id, now);
   connection.received.append(bytes);
   const std::size_t used = each_frame(connection.received.view(), [&](Kind kind, ByteView body) {

@@ -116,6 +116,7 @@ class Schedule : Viewer::Host {
     after(roll(30) * 1ms, [this, id] {
       if (!jobs_.contains(id)) return;
       flow::Job& begun = *jobs_[id];
+      if (begun.replaced && begun.replaced()) return end(id, fail(Code::superseded, "dropped"));
       begun.begin({});
       const bool outdated = &version_of(begun) != &history_.back()->record;
       if (calm_ || roll(outdated ? 3 : 30) != 0) return after(roll(200) * 1ms, [this, id] { end(id, {}); });

@@ -1,0 +1,125 @@
+// Admission: which waiting job begins next, which are dropped, and what an ended job tells its pacer.
+#include <ranges>
+
+#include "flow/run.h"
+
+namespace microtome::flow {
+namespace {
+
+constexpr std::size_t kLeastRunning = 3;
+constexpr std::size_t kMaxRunning = 64;
+constexpr Duration kBackgroundWait = 1s;  // Background work gives way to a user's other jobs for so long.
+constexpr std::ptrdiff_t kFewAsks = 2;
+constexpr float kBusyLoad = 0.7F;
+constexpr int kSlowStartTrips = 4;  // Round trips that TCP may need for one ask's answers.
+
+template <class T>
+T percentile(std::span<AskSample> asks, std::ptrdiff_t percent, T AskSample::* field) {
+  const auto chosen = asks.begin() + ((std::ssize(asks) - 1) * percent / 100);
+  std::ranges::nth_element(asks, chosen, {}, field);
+  return (*chosen).*field;
+}
+
+}  // namespace
+
+// A slice is dropped whole and before any node hears of it, so no work is wasted on it. Returns whether any was.
+bool Gather::drop_late_jobs() {
+  bool dropped = false;
+  for (const auto& [key, queue] : queues_) {
+    for (const auto& [id, run] : queue.runs) {
+      const Job& job = *run->job;
+      if (run->outcome) continue;
+      if (!job.replaced || !job.replaced()) break;
+      if (job.pacer->congested(now_)) {
+        untold_drops_ += untold_drops_ < UINT16_MAX ? 1 : 0;
+        cancel(id, {Code::superseded, "the cluster is busy, and a newer request took its place"});
+      } else if (job.pacer->too_late(job.deadline.asked_at, now_)) {
+        cancel(id, {Code::superseded, "a newer request took its place"});
+      }
+      dropped = dropped || run->outcome.has_value();
+    }
+  }
+  return dropped;
+}
+
+// A view's jobs begin in order. Its slices share most of their extents with their neighbours in time, so any
+// other order would read more just when the disks have fallen behind. Views take turns, so one whose jobs
+// replace each other keeps its place.
+Gather::Run* Gather::next_to_begin() {
+  std::size_t running = 0;
+  std::size_t memory_bytes = 0;
+  for (auto& [token, user] : users_) user = {user.jobs, user.begun_at};
+  const auto first_of = [](const auto& entry) { return entry.second.runs.begin()->second; };
+  const auto firsts = queues_ | std::views::transform(first_of);
+  for (const Run* run : firsts) run->job->pacer->running = 0;
+  for (const auto& [id, run] : active_) run->job->pacer->running = 0;
+  for (const auto& [id, run] : active_) {
+    if (run->outcome || !(run->begun || run->planning)) continue;
+    ++running;
+    ++run->user->second.running;
+    if (!run->begun || run->held()) continue;
+    // A job that has stalled on a few nodes holds up no others.
+    const bool stalled = !run->working() && clock_ - run->progress_at >= Peers::kSilence;
+    const auto is_open = [&](AskId ask) { return asks_.contains(ask); };
+    if (!stalled) memory_bytes += run->job->memory_bytes;
+    if (!stalled || std::ranges::count_if(run->asks, is_open) > kFewAsks) ++run->job->pacer->running;
+  }
+  const auto turn = [](const Run& run) {
+    const Job& job = *run.job;
+    const Time since = job.order.background ? run.started_at + kBackgroundWait : job.pacer->begun_at[job.view];
+    return std::pair(since, run.id);
+  };
+  for (Run* run : firsts) {
+    if (!run->job->pacer->allows(now_) || room_for(*run->job) == 0) continue;
+    Run*& next = run->user->second.next;
+    if (next == nullptr || turn(*run) < turn(*next)) next = run;
+  }
+  if (users_.empty() || (running >= kLeastRunning && memory_bytes > window_.most())) return nullptr;
+  // The user with the fewest running goes first, and up to an equal share is not held up by the others' jobs.
+  const User& user = std::ranges::min_element(users_, {}, [](const auto& entry) {
+                       return std::tuple(entry.second.next == nullptr, entry.second.running,
+                                         entry.second.begun_at);
+                     })->second;
+  return running >= kMaxRunning && user.running * users_.size() >= kMaxRunning ? nullptr : user.next;
+}
+
+// In extents.
+std::size_t Gather::room_for(const Job& job) const {
+  const std::size_t each = std::max(job.answer_cost, 1UZ);
+  if (!job.order.background) return window_.room(each);
+  return background_window_.has_room() ? std::min(window_.room(each), background_window_.room(each)) : 0;
+}
+
+// What the job's viewer has been sent, and the background work that shares its link by the caller's choice.
+std::uint64_t Gather::own_bytes(const Job& job) const { return job.pacer->received_bytes + background_bytes_; }
+
+void Gather::tell_pacer(Run& run) {
+  if (run.samples.empty() || !run.outcome.value_or(Result<>())) return;
+  const Job& job = *run.job;
+  // The asks that hedges have overtaken were the slowest of all.
+  for (const AskId id : run.asks) {
+    const auto open = asks_.find(id);
+    if (open != asks_.end())
+      run.samples.push_back({.transit = clock_ - open->second->progress_at, .load = open->second->peer->load});
+  }
+  // A few busy nodes are a matter for steering, unless the others have no time to take over their work.
+  const bool all_busy = percentile(run.samples, 50, &AskSample::load) >= kBusyLoad;
+  static const int high = knob("HIGH", 95), link = knob("LINK", 95), disk = knob("DISK", 75);
+  const Duration at_nodes = percentile(run.samples, all_busy ? high : 75, &AskSample::queued);
+  const Duration transit = percentile(run.samples, link, &AskSample::transit) - (kSlowStartTrips * peers_.round_trip());
+  // A small window releases a job in several rounds, and an ask waits only for the bytes of its own.
+  const double round = to_ms(percentile(run.samples, 100, &AskSample::waited)) / to_ms(now_ - run.begun_at + 1us);
+  const double bytes = round * static_cast<double>(own_bytes(*run.job) - run.own_bytes_before);
+  // Bytes that come slower than they lately did have met either full links at the nodes, or a link of the
+  // client's that has slowed. For a person the first is assumed, since resting then shows which it is.
+  const Arrivals::Cost cost = arrivals_.measure(run.begun_at);
+  const double own_ms = (bytes + 1) * (job.watched ? cost.least_ms : cost.latest_ms);
+  const auto in_network = std::chrono::duration_cast<Duration>(1ms * std::max(to_ms(transit) - own_ms, 0.0));
+  job.pacer->on_job_ended({.begun_at = run.begun_at,
+                           .ended_at = now_,
+                           .queued = at_nodes + in_network,
+                           .read = job.watched ? percentile(run.samples, disk, &AskSample::read) : 0s,
+                           .lot = mix64(options_.seed + run.id)});
+}
+
+}  // namespace microtome::flow

@@ -1,0 +1,48 @@
+// How busy a node is, and on whose behalf.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "wire/request.h"
+
+namespace microtome::node {
+
+// The running totals of one token's name. Thread-safe.
+struct Account {
+  std::atomic<std::int64_t> viewed_extents = 0;
+  std::atomic<std::int64_t> background_extents = 0;
+  std::atomic<std::int64_t> sent_bytes = 0;
+  std::atomic<std::int64_t> dropped_slices = 0;
+};
+
+// Past a thousand names, those that no session uses are forgotten. Thread-safe.
+std::shared_ptr<Account> account_of(const std::string& user);
+
+struct UserLoad {
+  std::string user;
+  std::int64_t viewed_extents;
+  std::int64_t background_extents;
+  std::int64_t sent_bytes;
+  std::int64_t dropped_slices;
+  MT_FIELDS(UserLoad, user, viewed_extents, background_extents, sent_bytes, dropped_slices)
+};
+
+std::vector<UserLoad> user_loads();
+
+// Running totals. Two readings give the rates.
+struct Load {
+  double clock_s;
+  double thread_busy_s;  // These two are means, over the node's threads and disks.
+  double disk_busy_s;
+  std::vector<UserLoad> users;
+  MT_FIELDS(Load, clock_s, thread_busy_s, disk_busy_s, users)
+};
+
+struct ReadLoad {
+  MT_REQUEST(ReadLoad, "tiles.load", Load)
+};
+
+}  // namespace microtome::node
