@@ -53,6 +53,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Making ingest and repair give way](giving-way-to-viewers.md)
 - [Busy or far is not dead](busy-is-not-dead.md)
 - [Draining a backlog](backlogs.md)
+- [Staying useful past capacity](admission.md)
 - [Telling a slow link from a dead node](telling-slow-from-dead.md)
 - [Signs of life on a link with a long queue](signs-of-life.md)
 - [A rush of new clients](a-rush-of-clients.md)

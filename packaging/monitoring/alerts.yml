@@ -112,6 +112,23 @@ groups:
           summary: The {{ $labels.certificate }} certificate of {{ $labels.instance }} ends in {{ $value | humanizeDuration }}.
           description: Renew it. A gateway takes a new certificate without a restart.
 
+  - name: microtome-load
+    rules:
+      - alert: MicrotomeNearCapacity
+        expr: quantile by (job) (0.75, rate(microtome_tile_threads_busy_microseconds_total[5m]) / 1e6 / (microtome_tile_threads > 0)) > 0.7
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A quarter of the nodes are at least {{ $value | humanizePercentage }} busy. From about 85%, viewers skip slices.
+          description: "`microtome load` shows whose work it is. Add nodes, unless it is background work, which gives way."
+      - alert: MicrotomeDroppingSlices
+        expr: sum by (job) (rate(microtome_slices_dropped_total[5m])) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster is past its capacity, and viewers skip {{ $value | humanize }} slices a second.
+          description: "`microtome load` shows whose work it is. If neither threads nor disks are busy, the network is the limit."
+
   - name: microtome-catalog
     rules:
       - alert: MicrotomeCatalogDown

@@ -20,7 +20,14 @@ struct UserRates {
   double sent_mb = 0;
   double dropped_slices = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UserRates, user, viewed_extents, background_extents, sent_mb, dropped_slices)
+
+void to_json(Json& out, const UserRates& rates) {
+  out = {{"user", rates.user},
+         {"viewed_extents", rates.viewed_extents},
+         {"background_extents", rates.background_extents},
+         {"sent_mb", rates.sent_mb},
+         {"dropped_slices", rates.dropped_slices}};
+}
 
 // Busy shares of the time, over the nodes.
 struct Use {
@@ -33,10 +40,14 @@ struct Use {
     if (share >= most) std::tie(most, busiest_node) = std::pair(share, node);
   }
   [[nodiscard]] std::string text() const {
-    return fmt::format("{:.0f}% busy on average, and {:.0f}% on node {}", 100 * mean, 100 * most, busiest_node);
+    return fmt::format("{:.0f}% busy on average, and {:.0f}% on node {}", 100 * mean, 100 * most,
+                       busiest_node);
   }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Use, mean, most, busiest_node)
+
+void to_json(Json& out, const Use& use) {
+  out = {{"mean", use.mean}, {"most", use.most}, {"busiest_node", use.busiest_node}};
+}
 
 using Loads = std::map<NodeId, node::Load>;
 
@@ -89,7 +100,9 @@ Result<> show_load(double seconds, const Globals& globals) {
   std::map<std::string, UserRates> by_name;
   for (const auto& [id, after] : second) {
     const node::Load& before = first.at(id);
-    const auto share = [&](double busy_s) { return std::clamp(busy_s / (after.clock_s - before.clock_s), 0.0, 1.0); };
+    const auto share = [&](double busy_s) {
+      return std::clamp(busy_s / (after.clock_s - before.clock_s), 0.0, 1.0);
+    };
     threads.add(id, share(after.thread_busy_s - before.thread_busy_s), second.size());
     disks.add(id, share(after.disk_busy_s - before.disk_busy_s), second.size());
     add_users(before, after, by_name);
@@ -102,20 +115,23 @@ Result<> show_load(double seconds, const Globals& globals) {
   std::string text = fmt::format("nodes    {} of {} answered\nthreads  {}\ndisks    {}", second.size(),
                                  roster.size(), threads.text(), disks.text());
   if (!users.empty()) {
-    text += fmt::format("\n\n{:>8}{:>20}{:>24}{:>20}  token", "MB/s", "viewed extents/s", "background extents/s",
-                        "dropped slices/s");
+    text += fmt::format("\n\n{:>8}{:>20}{:>24}{:>20}  token", "MB/s", "viewed extents/s",
+                        "background extents/s", "dropped slices/s");
   }
   for (const UserRates& each : std::span(users).first(std::min(users.size(), kUsersShown))) {
     text += fmt::format("\n{:>8.1f}{:>20.0f}{:>24.0f}{:>20.1f}  {}", each.sent_mb, each.viewed_extents,
                         each.background_extents, each.dropped_slices, printable(each.user));
   }
-  globals.print({{"nodes", second.size()}, {"threads", threads}, {"disks", disks}, {"users_per_s", users}}, text);
+  globals.print({{"nodes", second.size()}, {"threads", threads}, {"disks", disks}, {"users_per_s", users}},
+                text);
   return {};
 }
 
 const Command kLoad("load", "Show how busy the nodes are, and whose work it is", [](CLI::App& app) -> Action {
   auto seconds = std::make_shared<double>(2);
-  app.add_option("--seconds", *seconds, "How long to measure")->capture_default_str()->check(CLI::Range(0.1, 3600.0));
+  app.add_option("--seconds", *seconds, "How long to measure")
+      ->capture_default_str()
+      ->check(CLI::Range(0.1, 3600.0));
   return [seconds](const Globals& globals) { return show_load(*seconds, globals); };
 });
 

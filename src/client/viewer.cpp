@@ -123,15 +123,16 @@ void Viewer::slice(const std::string& name, const SliceRequest& request, const S
   start(added);
 }
 
-// The runtime drops the replaced slices that have jobs. Of those that wait for the catalog, each scan's oldest
-// stays, so that a viewer in motion learns of a failed open in time.
+// The runtime drops the replaced slices that have jobs. Of those that wait for the catalog, each scan's
+// oldest stays, so that a viewer in motion learns of a failed open in time.
 void Viewer::supersede(std::uint8_t view) {
   std::set<std::string_view> opening;
   std::vector<std::shared_ptr<Request>> late;
   for (const auto& [id, older] : requests_) {
     if (!older->plane || older->begun || older->options.view != view || older->options.background) continue;
     older->replaced = true;
-    if (!older->job && !opening.insert(older->name).second && pacer_->too_late(older->deadline.asked_at, host_.now()))
+    if (!older->job && !opening.insert(older->name).second &&
+        pacer_->too_late(older->deadline.asked_at, host_.now()))
       late.push_back(older);
   }
   for (const auto& older : late) abort(older, {Code::superseded, "a newer request took its place"});
@@ -252,7 +253,9 @@ void Viewer::cut(const std::shared_ptr<Request>& request, const Version& version
   job->pacer = job->order.background ? background_pacer_ : pacer_;
   job->watched = request->options.supersede;
   job->view = request->options.view;
-  job->replaced = [request] { return !request->begun && (request->replaced || request->options.replaced.stop_requested()); };
+  job->replaced = [request] {
+    return !request->begun && (request->replaced || request->options.replaced.stop_requested());
+  };
   job->traced = request->options.trace;
   request->job = host_.run(std::move(job));
 }

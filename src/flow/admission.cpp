@@ -10,6 +10,11 @@ constexpr std::size_t kLeastRunning = 3;
 constexpr std::size_t kMaxRunning = 64;
 constexpr Duration kBackgroundWait = 1s;  // Background work gives way to a user's other jobs for so long.
 constexpr std::ptrdiff_t kFewAsks = 2;
+// Percentiles of a job's nodes. None picks the slowest of several, so one bad node slows no viewer down.
+constexpr std::ptrdiff_t kMost = 75;
+constexpr std::ptrdiff_t kNearlyAll = 95;
+constexpr std::ptrdiff_t kNearlyAllLinks =
+    98;  // A link's queue is underestimated, so more of the tail counts.
 constexpr float kBusyLoad = 0.7F;
 constexpr int kSlowStartTrips = 4;  // Round trips that TCP may need for one ask's answers.
 
@@ -20,9 +25,17 @@ T percentile(std::span<AskSample> asks, std::ptrdiff_t percent, T AskSample::* f
   return (*chosen).*field;
 }
 
+void keep_slowest_of_each_node(std::vector<AskSample>& asks) {
+  std::ranges::sort(asks, std::greater(), [](const AskSample& ask) {
+    return std::pair(ask.node, std::max(ask.waited, ask.transit));
+  });
+  asks.erase(std::ranges::unique(asks, {}, &AskSample::node).begin(), asks.end());
+}
+
 }  // namespace
 
-// A slice is dropped whole and before any node hears of it, so no work is wasted on it. Returns whether any was.
+// A slice is dropped whole and before any node hears of it, so no work is wasted on it. Returns whether any
+// was.
 bool Gather::drop_late_jobs() {
   bool dropped = false;
   for (const auto& [key, queue] : queues_) {
@@ -66,7 +79,8 @@ Gather::Run* Gather::next_to_begin() {
   }
   const auto turn = [](const Run& run) {
     const Job& job = *run.job;
-    const Time since = job.order.background ? run.started_at + kBackgroundWait : job.pacer->begun_at[job.view];
+    const Time since =
+        job.order.background ? run.started_at + kBackgroundWait : job.pacer->begun_at[job.view];
     return std::pair(since, run.id);
   };
   for (Run* run : firsts) {
@@ -76,10 +90,10 @@ Gather::Run* Gather::next_to_begin() {
   }
   if (users_.empty() || (running >= kLeastRunning && memory_bytes > window_.most())) return nullptr;
   // The user with the fewest running goes first, and up to an equal share is not held up by the others' jobs.
-  const User& user = std::ranges::min_element(users_, {}, [](const auto& entry) {
-                       return std::tuple(entry.second.next == nullptr, entry.second.running,
-                                         entry.second.begun_at);
-                     })->second;
+  const User& user =
+      std::ranges::min_element(users_, {}, [](const auto& entry) {
+        return std::tuple(entry.second.next == nullptr, entry.second.running, entry.second.begun_at);
+      })->second;
   return running >= kMaxRunning && user.running * users_.size() >= kMaxRunning ? nullptr : user.next;
 }
 
@@ -91,24 +105,29 @@ std::size_t Gather::room_for(const Job& job) const {
 }
 
 // What the job's viewer has been sent, and the background work that shares its link by the caller's choice.
-std::uint64_t Gather::own_bytes(const Job& job) const { return job.pacer->received_bytes + background_bytes_; }
+std::uint64_t Gather::own_bytes(const Job& job) const {
+  return job.pacer->received_bytes + background_bytes_;
+}
 
 void Gather::tell_pacer(Run& run) {
   if (run.samples.empty() || !run.outcome.value_or(Result<>())) return;
   const Job& job = *run.job;
-  // The asks that hedges have overtaken were the slowest of all.
+  // An ask that a hedge has overtaken never ends in time to be counted. Its node's unanswered ping stands in.
   for (const AskId id : run.asks) {
     const auto open = asks_.find(id);
-    if (open != asks_.end())
-      run.samples.push_back({.transit = clock_ - open->second->progress_at, .load = open->second->peer->load});
+    if (open == asks_.end()) continue;
+    const Peer& peer = *open->second->peer;
+    run.samples.push_back({.node = peer.id, .transit = peers_.silence(peer, now_), .load = peer.load});
   }
+  keep_slowest_of_each_node(run.samples);
   // A few busy nodes are a matter for steering, unless the others have no time to take over their work.
   const bool all_busy = percentile(run.samples, 50, &AskSample::load) >= kBusyLoad;
-  static const int high = knob("HIGH", 95), link = knob("LINK", 95), disk = knob("DISK", 75);
-  const Duration at_nodes = percentile(run.samples, all_busy ? high : 75, &AskSample::queued);
-  const Duration transit = percentile(run.samples, link, &AskSample::transit) - (kSlowStartTrips * peers_.round_trip());
+  const Duration at_nodes = percentile(run.samples, all_busy ? kNearlyAll : kMost, &AskSample::queued);
+  const Duration transit =
+      percentile(run.samples, kNearlyAllLinks, &AskSample::transit) - (kSlowStartTrips * peers_.round_trip());
   // A small window releases a job in several rounds, and an ask waits only for the bytes of its own.
-  const double round = to_ms(percentile(run.samples, 100, &AskSample::waited)) / to_ms(now_ - run.begun_at + 1us);
+  const double round =
+      to_ms(percentile(run.samples, 100, &AskSample::waited)) / to_ms(now_ - run.begun_at + 1us);
   const double bytes = round * static_cast<double>(own_bytes(*run.job) - run.own_bytes_before);
   // Bytes that come slower than they lately did have met either full links at the nodes, or a link of the
   // client's that has slowed. For a person the first is assumed, since resting then shows which it is.
@@ -118,7 +137,7 @@ void Gather::tell_pacer(Run& run) {
   job.pacer->on_job_ended({.begun_at = run.begun_at,
                            .ended_at = now_,
                            .queued = at_nodes + in_network,
-                           .read = job.watched ? percentile(run.samples, disk, &AskSample::read) : 0s,
+                           .read = job.watched ? percentile(run.samples, kMost, &AskSample::read) : 0s,
                            .lot = mix64(options_.seed + run.id)});
 }
 

@@ -84,7 +84,8 @@ Result<> Gather::on_answers(Peer& peer, ByteView body, Time now) {
   Peers::on_alive(peer, ask.sent_at + held);
   const bool timed = ask.sent_at >= woke_at_ && !ask.hedged;
   if (timed && given > 0) window_.deliver(given * ask.cost, ask.delivered_before, now - ask.sent_at, held);
-  if (timed && given > 0 && ask.background) background_window_.deliver(given * ask.cost, ask.background_before, now - ask.sent_at, held);
+  if (timed && given > 0 && ask.background)
+    background_window_.deliver(given * ask.cost, ask.background_before, now - ask.sent_at, held);
   refund(ask, count);
   ask.open -= count;
   hedge_budget_ = std::min(kMostHedgeBudget, hedge_budget_ + (given * kHedgesPerAnswer));
@@ -93,7 +94,12 @@ Result<> Gather::on_answers(Peer& peer, ByteView body, Time now) {
   peers_.on_answers(peer, static_cast<float>(head.busy_percent) / 100, part_of_wait(head.read_us), queued);
   if (head.last == 0) return {};
   if (run != nullptr) {
-    run->samples.push_back({.queued = queued, .read = ask.dealt ? 0s : part_of_wait(head.read_us), .transit = ask.sent_at >= woke_at_ ? now - ask.sent_at - held : 0s, .waited = now - ask.sent_at, .load = peer.load});
+    run->samples.push_back({.node = peer.id,
+                            .queued = queued,
+                            .read = ask.dealt ? 0s : part_of_wait(head.read_us),
+                            .transit = ask.sent_at >= woke_at_ ? now - ask.sent_at - held : 0s,
+                            .waited = now - ask.sent_at,
+                            .load = peer.load});
     on_popularity(*run, ask, head.popularity, now);
   }
   // A caching node is not blamed for its wait for a holder.

@@ -41,7 +41,8 @@ class Arrivals {
 
   std::deque<Point> points_{Point{}};
   double last_ms_per_byte_ = kUnknown;
-  std::deque<std::pair<Time, double>> best_;  // Rising in both, so the first is the least cost within kMemory.
+  std::deque<std::pair<Time, double>>
+      best_;  // Rising in both, so the first is the least cost within kMemory.
 };
 
 }  // namespace microtome::flow

@@ -17,7 +17,8 @@ class CongestionWindow {
  public:
   static constexpr Duration kQueue = 150ms;
 
-  explicit CongestionWindow(std::size_t most, std::size_t least = kLeastSize, Duration queue = kQueue) : most_(most), least_(least), queue_(queue), size_(std::min(most, kFirstSize)) {}
+  explicit CongestionWindow(std::size_t most, std::size_t least = kLeastSize, Duration queue = kQueue)
+      : most_(most), least_(least), queue_(queue), size_(std::min(most, kFirstSize)) {}
 
   [[nodiscard]] std::size_t most() const { return most_; }
   // Waiting for a quarter of the window keeps asks large. The least window waits for all, in case it has
@@ -33,7 +34,10 @@ class CongestionWindow {
     if (out_ == 0) timing_since_ = now;
     out_ += bytes;
   }
-  void refund(std::size_t bytes) { MT_CHECK(bytes <= out_); out_ -= bytes; }
+  void refund(std::size_t bytes) {
+    MT_CHECK(bytes <= out_);
+    out_ -= bytes;
+  }
 
   // Bytes came. The first after a start on an empty link have taken a round trip, unless they answer
   // something earlier, such as a ping. So `least` is what else is known of the round trip.

@@ -25,7 +25,7 @@ Gather::Gather(Port& port, const GatherOptions& options)
       options_(options),
       peers_(port),
       window_(options.window_bytes),
-background_window_(options.window_bytes, kLeastBackgroundWindow, kBackgroundQueue),
+      background_window_(options.window_bytes, kLeastBackgroundWindow, kBackgroundQueue),
       hedge_budget_(kMostHedgeBudget) {}
 
 Gather::~Gather() = default;
@@ -166,7 +166,9 @@ Gather::Ask& Gather::open_ask(Run& run, Peer& peer, Mode mode) {
                 .sent_clock = clock_,
                 .progress_at = clock_,
                 .delivered_before = window_.delivered(),
-                .background_before = background_window_.delivered(), .background = run.job->order.background, .mode = mode};
+                .background_before = background_window_.delivered(),
+                .background = run.job->order.background,
+                .mode = mode};
 }
 
 // Sends the asks that `assign` has made since the last call. They are all the job's, and the newest.
@@ -257,7 +259,8 @@ bool Gather::share_credit() {
       if (!next->queue) continue;
     }
     for (const auto& [id, run] : active_ | std::views::reverse) {
-      if (run->wants_credit() && room_for(*run->job) > 0 && (next == nullptr || rank(*run) <= rank(*next))) next = run;
+      if (run->wants_credit() && room_for(*run->job) > 0 && (next == nullptr || rank(*run) <= rank(*next)))
+        next = run;
     }
     if (next == nullptr) break;
     next->served_at = ++grants_;

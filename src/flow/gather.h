@@ -94,8 +94,8 @@ class Gather {
     Run* next = nullptr;
   };
   using Users = std::map<std::string, User>;
-  // The jobs that wait to begin, and have one user, pacer, view and list of nodes. They begin in order and their
-  // nodes are watched together, so a pump takes no longer for a long queue than for a short one.
+  // The jobs that wait to begin, and have one user, pacer, view and list of nodes. They begin in order and
+  // their nodes are watched together, so a pump takes no longer for a long queue than for a short one.
   struct Queue {
     std::map<JobId, Run*> runs;
     Deadline deadline;              // The earliest of any job that has joined.
@@ -187,7 +187,7 @@ class Gather {
   CongestionWindow background_window_;
   Arrivals arrivals_;
   std::uint64_t background_bytes_ = 0;  // Received.
-  std::uint16_t untold_drops_ = 0;  // The next ask reports them.
+  std::uint16_t untold_drops_ = 0;      // The next ask reports them.
   const std::shared_ptr<Pacer> common_pacer_ = std::make_shared<Pacer>();
   JobId next_job_ = 1;
   JobId stepped_ = 0;                         // The last to take a step.

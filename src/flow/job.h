@@ -69,8 +69,8 @@ class Job {
   std::string user;  // Users get equal shares of the runtime. Only a gateway has more than one.
   Deadline deadline;
   std::shared_ptr<Pacer> pacer;  // Its viewer's. The jobs that have none share one.
-  std::uint8_t view = 0;  // A viewer's views take turns.
-  bool watched = false;  // A person waits for it, and prefers fewer slices to late ones.
+  std::uint8_t view = 0;         // A viewer's views take turns.
+  bool watched = false;          // A person waits for it, and prefers fewer slices to late ones.
   // Whether its viewer has asked for a newer one. If so, it is dropped unless it can begin in time.
   std::function<bool()> replaced;
   std::size_t answer_cost = 0;   // The credit that an extent takes, in bytes. `split` may still change it.

@@ -3,13 +3,13 @@
 //
 // Nothing is held back until that time is about to make slices late. Then the viewer runs one job at a time,
 // and rests after each in proportion to the queues. Viewers that meet the same queues therefore rest alike,
-// and the queues never run dry. journal/admission.md has the measurements.
+// and the queues never run dry. Slow disks bring no rest, because a moving viewer needs the same extents
+// however few slices it takes. journal/admission.md has the measurements.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <map>
-#include <optional>
 
 #include "base/types.h"
 
@@ -26,12 +26,12 @@ struct JobSample {
   std::uint64_t lot = 0;  // Random.
 };
 
-double knob(const char* name, double usual);
-
 class Pacer {
  public:
   // Whether the cluster is past its capacity, as far as this viewer has lately seen.
-  [[nodiscard]] bool congested(Time now) const { return (rest_ > 0s || paused_) && now - rests_until_ < kMemory; }
+  [[nodiscard]] bool congested(Time now) const {
+    return (rest_ > 0s || late_reads_ == kOnsetJobs) && now - rests_until_ < kMemory;
+  }
   [[nodiscard]] bool allows(Time now) const {
     return (running == 0 && now - rests_until_ >= kMemory) || (running < limit_ && now >= rests_until_);
   }
@@ -47,13 +47,10 @@ class Pacer {
  private:
   static constexpr Duration kMemory = 2s;
   static constexpr std::size_t kNoLimit = 1024;
+  static constexpr int kOnsetJobs = 2;  // One job alone may have met a pause, or have been a jump.
 
-  Duration pause_for_disks(const JobSample& job);
-
-  bool paused_ = false;
-  Time disks_busy_until_;
   int long_queues_ = 0;  // Jobs in a row that met one.
-  std::optional<Time> long_reads_since_;
+  int late_reads_ = 0;   // Jobs in a row that the disks made late.
   std::size_t limit_ = kNoLimit;
   Duration rest_{};
   Duration usual_job_{};

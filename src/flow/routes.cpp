@@ -110,8 +110,8 @@ void Gather::write_ask(const Run& run, AskId id, Ask& ask, std::span<const Exten
     spreading.threshold = ask.decline_from =
         spread_.decline_from(*run.job, *ask.peer, extents.size(), waited);
   }
-  wire::Ask::append(port_.outbox(ask.peer->id), number_of(id), ask.mode, run.job->order, extents, 0,
-                    spreading);
+  wire::Ask::append(port_.outbox(ask.peer->id), number_of(id), ask.mode, run.job->order, extents,
+                    std::exchange(untold_drops_, 0), spreading);
 }
 
 // The ask has ended.

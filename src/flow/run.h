@@ -15,11 +15,12 @@ inline bool lingers(const Deadline& deadline, Time now) { return now - deadline.
 
 // How one ask that has ended spent its time.
 struct AskSample {
+  NodeId node = 0;
   Duration queued{};  // For its node's thread.
   Duration read{};
   Duration transit{};
   Duration waited{};  // In all.
-  float load = 0;  // Of that thread.
+  float load = 0;     // Of that thread.
 };
 
 // An extent is unreleased, out in one or more asks, waiting in `again`, parked, or done.
@@ -112,8 +113,8 @@ struct Gather::Ask {
   std::uint32_t decline_from = 0;  // A popularity, as Spread gave it.
   Time sent_at;
   Duration sent_clock{};
-  Duration progress_at{};            // The node last answered this ask or an older one.
-  std::size_t delivered_before = 0;  // By the whole link, when it was sent.
+  Duration progress_at{};             // The node last answered this ask or an older one.
+  std::size_t delivered_before = 0;   // By the whole link, when it was sent.
   std::size_t background_before = 0;  // The same for background work alone.
   bool background = false;
   wire::Ask::Mode mode{};

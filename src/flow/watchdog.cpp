@@ -138,7 +138,8 @@ void Gather::watch_ask(AskId id, Ask& ask, double price) {
   if (options_.shift_replicas && !ask.dealt && straggles(*run, quiet, price))
     hedge(*run, ask, Trouble::straggles);
   // Past capacity a ping may only be behind others' answers, and a second ask would add to those.
-  if (unanswering && (peer.silent || !run->job->pacer->congested(now_))) hedge(*run, ask, Trouble::unanswering);
+  if (unanswering && (peer.silent || !run->job->pacer->congested(now_)))
+    hedge(*run, ask, Trouble::unanswering);
 }
 
 // Whether most of the job is in, and no other ask of its has ended for much longer than the job's own pace

@@ -14,7 +14,8 @@ namespace {
 
 struct ThreadMeters {
   metrics::Number& count = metrics::number("tile_threads", "Threads that have served tiles.");
-  metrics::Number& busy_us = metrics::number("tile_threads_busy_microseconds_total", "The time for which those threads had work.");
+  metrics::Number& busy_us =
+      metrics::number("tile_threads_busy_microseconds_total", "The time for which those threads had work.");
 };
 
 ThreadMeters& thread_meters() {
@@ -34,7 +35,8 @@ Load read_load(store::Store& store) {
   double disk_busy_s = 0;
   for (const store::DiskStatus& disk : disks) disk_busy_s += disk.busy_s / static_cast<double>(disks.size());
   const auto threads = static_cast<double>(std::max<std::int64_t>(thread_meters().count, 1));
-  return Load(to_ms(Clock::now().time_since_epoch()) / 1000, static_cast<double>(thread_meters().busy_us) / 1e6 / threads, disk_busy_s, user_loads());
+  return Load(to_ms(Clock::now().time_since_epoch()) / 1000,
+              static_cast<double>(thread_meters().busy_us) / 1e6 / threads, disk_busy_s, user_loads());
 }
 
 // A session on a real connection.
@@ -43,7 +45,11 @@ class SocketSession : public wire::Session, TileSession::Host {
   SocketSession(wire::Connection& connection, const wire::Principal& principal, Extents& extents,
                 const std::string& pass_key)
       : connection_(connection),
-        turn_(connection.loop(), [this] { session_->take_turn(); count_busy_time(connection_.loop()); }),
+        turn_(connection.loop(),
+              [this] {
+                session_->take_turn();
+                count_busy_time(connection_.loop());
+              }),
         session_(std::make_shared<TileSession>(static_cast<Host&>(*this), principal, extents,
                                                ops::all_operations(), pass_key)) {}
 
@@ -54,7 +60,9 @@ class SocketSession : public wire::Session, TileSession::Host {
  private:
   void send(ByteView frames) override { connection_.send(frames); }
   [[nodiscard]] std::size_t backlog() const override { return connection_.backlog(); }
-  void schedule_turn(Duration delay) override { delay > 0s ? turn_.after(delay) : turn_.enqueue(session_->in_background()); }
+  void schedule_turn(Duration delay) override {
+    delay > 0s ? turn_.after(delay) : turn_.enqueue(session_->in_background());
+  }
   [[nodiscard]] Time now() const override { return Clock::now(); }
   [[nodiscard]] double load() const override { return connection_.loop().load(); }
   [[nodiscard]] Duration unread_for() const override { return connection_.unread_for(); }
@@ -135,8 +143,9 @@ Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, 
   server.on(
       "tiles.count", wire::Role::read, wire::Lane::quick,
       [](const wire::Principal&, const wire::Message&) { return wire::Message{{{"tiles", tiles_cut()}}}; });
-  wire::serve<ReadLoad>(server, wire::Role::admin, wire::Lane::control,
-                        [&store](const wire::Principal&, const ReadLoad&) -> Result<Load> { return read_load(store); });
+  wire::serve<ReadLoad>(
+      server, wire::Role::admin, wire::Lane::control,
+      [&store](const wire::Principal&, const ReadLoad&) -> Result<Load> { return read_load(store); });
   // The metrics are on the page before any client has come.
   std::ignore = std::pair(thread_meters().count.load(), tiles_cut());
   return service;

@@ -10,8 +10,8 @@
 
 namespace microtome::node {
 
-// Serves the server's tile streams, "tiles.count" and the admin methods "tiles.load" and "cache.drop". To shut down, stop the
-// server, then destroy this, then the store.
+// Serves the server's tile streams, "tiles.count" and the admin methods "tiles.load" and "cache.drop". To
+// shut down, stop the server, then destroy this, then the store.
 class TileService {
  public:
   static Result<std::unique_ptr<TileService>> install(wire::Server& server, store::Store& store,

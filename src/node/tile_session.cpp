@@ -28,7 +28,7 @@ constexpr std::int64_t kMaxNodeBlobs = 256;
 constexpr std::size_t kMaxTasks = 512;
 constexpr std::size_t kMaxQueuedExtents = 1 << 16;
 constexpr std::uint64_t kBackgroundEvery = 4;  // Of a session's turns, its background work goes first in one.
-constexpr Duration kLinger = 3ms;  // How long part of a reply may wait for the reads of the rest.
+constexpr Duration kLinger = 3ms;              // How long part of a reply may wait for the reads of the rest.
 
 // No frame is too long for a connection.
 static_assert(kFrameExtents * (geometry::kMaxBlobBytes + sizeof(wire::Answer)) < wire::kMaxMessageBytes);
@@ -42,8 +42,10 @@ struct Meters {
   metrics::Number& bounced =
       metrics::number("tiles_bounced_total", "Tiles declined, for the other holder to send.");
   metrics::Number& bytes = metrics::number("tile_bytes_total", "Bytes of tiles sent.");
-  metrics::Number& dropped = metrics::number("slices_dropped_total", "Slices that viewers skipped because the cluster was busy.");
-  metrics::Number& background = metrics::number("background_extents_total", "Extents asked for by exports, boxes, repair and other background work.");
+  metrics::Number& dropped =
+      metrics::number("slices_dropped_total", "Slices that viewers skipped because the cluster was busy.");
+  metrics::Number& background = metrics::number(
+      "background_extents_total", "Extents asked for by exports, boxes, repair and other background work.");
   metrics::Histogram& turn =
       metrics::histogram("cut_turn_seconds", "The length of one client's turn on a core.");
   metrics::Histogram& ask = metrics::histogram("ask_seconds", "From an ask to its last tile.");
@@ -82,7 +84,8 @@ TileSession::TileSession(Host& host, wire::Principal principal, Extents& extents
       operations_(operations),
       pass_key_(std::move(pass_key)),
       client_(next_client()),
-      blob_depth_(kMaxBlobDepth), account_(account_of(principal_.name)) {}
+      blob_depth_(kMaxBlobDepth),
+      account_(account_of(principal_.name)) {}
 
 TileSession::~TileSession() {
   while (!tasks_.empty()) drop(tasks_.begin());
@@ -172,7 +175,8 @@ Result<> TileSession::admit(wire::Ask ask) {
                                    .todo = std::move(ask.extents),
                                    .unanswered = count,
                                    .asked_at = host_.now() - host_.unread_for(),
-                                   .queued = host_.unread_for(), .background = background});
+                                   .queued = host_.unread_for(),
+                                   .background = background});
   ++meters().tasks;
   Task& task = tasks_.rbegin()->second;
   task.popularity = popularity_;
@@ -227,14 +231,16 @@ void TileSession::answer(Task& task, Fill fill) {
   task.unanswered -= answered;
   const Time end = host_.now();
   urgent_ = urgent_ || task.unanswered == 0;
-  out_.patch(head, wire::Answers{.ask = task.ask,
-                                 .last = task.unanswered == 0,
-                                 .busy_percent = static_cast<std::uint16_t>(100 * host_.load()),
-                                 .held_us = micros(end - task.asked_at),
-                                 .work_us = micros(end - start),
-                                 .read_us = micros(task.read_at - task.asked_at),
-                                 .queued_us = micros(task.queued + start - std::max(task.asked_at, turn_due_since_.value_or(start))),
-                                 .popularity = task.popularity});
+  out_.patch(head,
+             wire::Answers{.ask = task.ask,
+                           .last = task.unanswered == 0,
+                           .busy_percent = static_cast<std::uint16_t>(100 * host_.load()),
+                           .held_us = micros(end - task.asked_at),
+                           .work_us = micros(end - start),
+                           .read_us = micros(task.read_at - task.asked_at),
+                           .queued_us = micros(task.queued + start -
+                                               std::max(task.asked_at, turn_due_since_.value_or(start))),
+                           .popularity = task.popularity});
 }
 
 void TileSession::arrive(const Arrival& arrival) {
@@ -344,6 +350,7 @@ void TileSession::flush() {
   host_.send(out_.view());
   count_unsent();
   meters().bytes += static_cast<std::int64_t>(out_.size());
+  account_->sent_bytes += static_cast<std::int64_t>(out_.size());
   Bytes used = std::exchange(out_, {});
   used.clear();
   if (spare_buffers.size() < kMostSpareBuffers && used.capacity() <= 4 * kTurnBytes)

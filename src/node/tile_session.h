@@ -63,7 +63,7 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
     std::size_t unanswered = 0;
     std::vector<geometry::ExtentView> pinned;  // Until the end of the next turn.
     Time asked_at;                             // When it reached the socket.
-    Duration queued{};  // In the socket, and for its latest turns.
+    Duration queued{};                         // In the socket, and for its latest turns.
     bool background = false;
     Time read_at;  // When a read last ended.
     std::uint32_t popularity = 0;

@@ -73,7 +73,9 @@ BoxJob::BoxJob(const Version& version, const Crop& crop, bool bulk)
     : VersionJob(version, bulk ? FetchJob::kName : kName, (bulk ? Bytes() : crop.encode()).view()),
       crop_(crop),
       bulk_(bulk),
-      result_{.scan = {version, &version->record.info}} { order.background = bulk; }
+      result_{.scan = {version, &version->record.info}} {
+  order.background = bulk;
+}
 
 bool BoxJob::plan() { return crop_.extend_plan(extents_, kExtentsAStep); }
 

@@ -8,7 +8,9 @@ namespace {
 constexpr Duration kLongestFirstBar = 10min;
 constexpr Duration kLongestBar = 30 * 24h;  // One that has ended is remembered for as long.
 
-bool can_hurry(const Operation& operation) { return operation.tag != 0 && operation.priority != Priority::slice; }
+bool can_hurry(const Operation& operation) {
+  return operation.tag != 0 && operation.priority != Priority::slice;
+}
 
 }  // namespace
 

@@ -101,6 +101,18 @@ TEST(Gather, AViewerStartsLessOnlyWhileManyNodesQueueItBehindOthers) {
   EXPECT_EQ(jobs_at_once(*cluster), 8) << "disks need their queues full";
 }
 
+TEST(Gather, ANodeThatIsLeavingIsAskedOnlyForWhatNoOtherHas) {
+  const auto cluster = warm_cluster(6);
+  EXPECT_TRUE(cluster->gather.on_frame(0, wire::Kind::leaving, {}, cluster->now));
+  for (const bool partner_dead : {false, true}) {
+    if (partner_dead) cluster->kill(1);
+    const auto record = cluster->start(0, 600).second;
+    cluster->run_for(200ms);
+    expect_whole(*record);
+    EXPECT_EQ(cluster->nodes[0].asked > 0, partner_dead);
+  }
+}
+
 std::unique_ptr<SimCluster> far_cluster(NodeId count, Duration round_trip) {
   auto cluster = std::make_unique<SimCluster>(1, count);
   cluster->one_way = round_trip / 2;

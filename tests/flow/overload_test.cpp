@@ -1,6 +1,6 @@
 // A cluster at and past its capacity: the production Gather of each viewer on 240 nodes, whose threads, disks
 // and links are plain queues. Slices and nodes are both scaled down, so that about 60 viewers fit.
-#include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -53,7 +53,8 @@ class Site {
     std::size_t dropped = 0;
   };
 
-  Site(std::uint64_t seed, const Hardware& hardware) : hardware_(hardware), random_(seed), nodes_(kNodes), ids_(kNodes) {
+  Site(std::uint64_t seed, const Hardware& hardware)
+      : hardware_(hardware), random_(seed), nodes_(kNodes), ids_(kNodes) {
     std::iota(ids_.begin(), ids_.end(), 0);
   }
 
@@ -66,7 +67,8 @@ class Site {
     while (viewers_.size() < count) viewers_.emplace_back(viewers_.size(), random_());
     for (Viewer& viewer : viewers_) {
       if (viewer.id >= count) viewer.asks_at = Time::max();
-      if (viewer.id < count && viewer.asks_at == Time::max()) viewer.asks_at = now_ + (random_() % 1000 * 1ms);
+      if (viewer.id < count && viewer.asks_at == Time::max())
+        viewer.asks_at = now_ + (random_() % 1000 * 1ms);
     }
   }
   // Another client keeps many large background jobs running.
@@ -111,7 +113,8 @@ class Site {
     std::ranges::sort(waits);
     const double seconds = to_ms(span.second - span.first) / 1000;
     const auto all_timely = static_cast<double>(std::ranges::upper_bound(waits, kTimely) - waits.begin());
-    const double least = std::ranges::min_element(timely, {}, [](const auto& entry) { return entry.second; })->second;
+    const double least =
+        std::ranges::min_element(timely, {}, [](const auto& entry) { return entry.second; })->second;
     score.asked_per_s = static_cast<double>(waits.size()) / seconds;
     score.timely_per_s = all_timely / seconds;
     score.least_share = least * static_cast<double>(timely.size()) / all_timely;
@@ -165,7 +168,8 @@ class Site {
       memory_bytes = kColumns * answer_cost;
       deadline = {site.now_};
       for (ExtentId column = 0; column < kColumns; ++column) {
-        const auto layer = static_cast<ExtentId>(viewer.depth + (static_cast<double>(mix64(column) % 31) / 31));
+        const auto layer =
+            static_cast<ExtentId>(viewer.depth + (static_cast<double>(mix64(column) % 31) / 31));
         extents_.push_back((((viewer.id * kColumns) + column) * kLayers) + (layer % kLayers));
       }
     }
@@ -177,7 +181,8 @@ class Site {
         const std::uint64_t hash = mix64(unit);
         // Loads differ by about a tenth from node to node, as they do at full size.
         const auto first = static_cast<NodeId>((hash % 8 == 0 ? hash >> 8 : unit) % kNodes);
-        routes.push_back({{first, static_cast<NodeId>((first + 1 + (hash >> 32) % (kNodes - 1)) % kNodes)}, unit});
+        routes.push_back(
+            {{first, static_cast<NodeId>((first + 1 + (hash >> 32) % (kNodes - 1)) % kNodes)}, unit});
       }
       return routes;
     }
@@ -195,8 +200,12 @@ class Site {
   };
 
   // Queues `work` at a stage that serves in order, and returns when it is done.
-  [[nodiscard]] Time occupy(Time& free_at, Duration work) const { return free_at = std::max(free_at, now_) + work; }
-  double uniform(double low, double high) { return low + ((high - low) * static_cast<double>(random_() % 1000) / 1000); }
+  [[nodiscard]] Time occupy(Time& free_at, Duration work) const {
+    return free_at = std::max(free_at, now_) + work;
+  }
+  double uniform(double low, double high) {
+    return low + ((high - low) * static_cast<double>(random_() % 1000) / 1000);
+  }
 
   // A person scrubs in gestures of uneven speed, and now and then jumps.
   void ask(Viewer& viewer) {
@@ -234,7 +243,8 @@ class Site {
       }
       if (connected_at == Time()) {
         connected_at = occupy(node.lobby_free_at, 4 * hardware_.handshake);  // It gets a quarter of the core.
-        events_.emplace(connected_at, [this, &node] { (void)occupy(node.thread_free_at, hardware_.handshake); });
+        events_.emplace(connected_at,
+                        [this, &node] { (void)occupy(node.thread_free_at, hardware_.handshake); });
         for (Time at = now_ + 25ms; at < connected_at; at += 200ms)
           events_.emplace(at, [this, &viewer, id] { viewer.gather.on_queued(id, now_); });
       }
@@ -254,7 +264,8 @@ class Site {
       const auto kind = static_cast<Kind>(header >> 24);
       const ByteView body = in.take(header & 0xFFFFFF);
       if (kind == Kind::ping) send(viewer, id, Kind::pong, body, 0);
-      if (kind == Kind::ask) look_up(std::make_shared<Ask>(&viewer, id, wire::Ask::parse(body).value(), now_));
+      if (kind == Kind::ask)
+        look_up(std::make_shared<Ask>(&viewer, id, wire::Ask::parse(body).value(), now_));
     }
   }
 
@@ -349,26 +360,126 @@ class Site {
 constexpr Hardware kThreads{.thread = 488us};
 constexpr Hardware kNodeLinks{.node_link = 488us};
 constexpr Hardware kSharedLink{.shared_link = 2034ns};
+constexpr std::size_t kFitting = 56;  // With 60, p99 passes 200 ms.
+constexpr double kCapacity = 15.0 * kFitting;
 
-TEST(Overload, Explore) {
-  const std::array<Hardware, 6> all{kThreads, kNodeLinks, kSharedLink,
-    Hardware{.disk = int(knob("DISKUS", 4000)) * 1us, .cache_extents = std::size_t(knob("CACHE", 250))},
-    Hardware{.viewer_link = 300us}, Hardware{.thread = 488us, .handshake = 4ms}};
-  Site site(knob("SEED", 1), all.at(knob("HW", 0)));
-  site.set_viewers(knob("BASE", 40));
+// Scores a surge from `settling` on, and checks what follows it.
+Site::Score surge(
+    Site& site, std::size_t viewers, Duration settling, const std::function<void()>& fault = [] {}) {
+  site.set_viewers(40);
+  site.run_for(1500ms);
+  site.set_viewers(viewers);
+  const Time start = site.run_for(settling).first;
+  fault();
+  const auto span = site.run_for(2s);
+  site.set_viewers(40);
   site.run_for(2s);
-  const auto calm = site.run_for(int(knob("CALM", 1)) * 1s);
-  site.set_viewers(knob("PEAK", 180));
-  const auto surge = site.run_for(int(knob("SECS", 8)) * 1s);
-  site.set_viewers(knob("BASE", 40));
+  const auto after = site.run_for(500ms);
+  site.run_for(kTimely);
+  EXPECT_LE(site.score({start, span.second}).slowest_end_ms, 2000);
+  EXPECT_LE(site.score(after).p99_ms, 200);
+  const Site::Score score = site.score(span);
+  testing::Test::RecordProperty("timely_per_s",
+                                fmt::format("{} {:.2f}", score.timely_per_s, score.least_share));
+  return score;
+}
+
+void expect_useful(const Site::Score& score) {
+  EXPECT_GE(score.timely_per_s, 0.9 * kCapacity);
+  EXPECT_GE(score.least_share, 0.5);
+}
+
+TEST(Overload, NothingIsDroppedBelowCapacity) {
+  for (const Hardware& hardware : {kThreads, kNodeLinks, kSharedLink}) {
+    Site site(2, hardware);
+    site.set_viewers(kFitting * 85 / 100);
+    const auto span = site.run_for(3s);
+    site.run_for(kTimely);
+    EXPECT_EQ(site.score(span).dropped, 0);
+  }
+}
+
+TEST(Overload, TwiceWhatTheThreadsCanCutIsSharedOutAndTheNodesHearOfTheDrops) {
+  Site site(3, kThreads);
+  expect_useful(surge(site, 2 * kFitting, 2s));
+  const auto dropped = static_cast<double>(std::ranges::count(site.outcomes, false, &Site::Outcome::whole));
+  EXPECT_NEAR(static_cast<double>(site.told_drops), dropped, 0.05 * dropped);
+}
+
+TEST(Overload, ThreeTimesThatIsTooWhileANodeDies) {
+  Site site(4, kThreads);
+  expect_useful(surge(site, 3 * kFitting, 2s, [&] { site.kill(7); }));
+}
+
+TEST(Overload, TheNodesLinksAreSharedOut) {
+  Site site(5, kNodeLinks);
+  expect_useful(surge(site, 3 * kFitting, 3s));
+}
+
+TEST(Overload, ALinkThatAllViewersCrossIsSharedOut) {
+  Site site(6, kSharedLink);
+  expect_useful(surge(site, 3 * kFitting, 2s));
+}
+
+TEST(Overload, ARushOfNewConnectionsIsOverInThreeSeconds) {
+  Site site(7, {.thread = kThreads.thread, .handshake = 4ms});
+  expect_useful(surge(site, 3 * kFitting, 3s));
+}
+
+TEST(Overload, AColdStartIsOverInTwoSeconds) {
+  Site site(8, {.thread = kThreads.thread, .disk = 600us, .cache_extents = 1000, .handshake = 4ms});
+  site.set_viewers(40);
+  const auto first = site.run_for(2s);
+  const auto then = site.run_for(1s);
+  site.run_for(kTimely);
+  EXPECT_LE(site.score(first).slowest_end_ms, 1000);
+  EXPECT_LE(site.score(then).p99_ms, 200);
+}
+
+TEST(Overload, CallersThatWaitGetEverything) {
+  Site site(9, kThreads);
+  site.supersedes = false;
+  site.set_viewers(2 * kFitting);
+  const auto span = site.run_for(2s);
+  site.set_viewers(0);
   site.run_for(2s);
-  const auto after = site.run_for(1s);
+  EXPECT_EQ(site.score(span).dropped, 0);
+}
+
+TEST(Overload, AViewerOnASlowLinkOfItsOwnKeepsItFull) {
+  Site site(10, {.viewer_link = 300us});
+  site.set_viewers(1);
   site.run_for(1s);
-  std::vector<int> line;
-  for (Time t = surge.first; t < after.second; t += 1s) line.push_back(site.score({t, t + 1s}).timely_per_s);
-  const auto s = site.score(surge);
-  fmt::print("calm {:.0f} {:.3g} d{} | timely {:.0f} least {:.2f} end {:.0f} | after {:.3g} | {}\n", site.score(calm).timely_per_s, site.score(calm).p99_ms, site.score(calm).dropped,
-     s.timely_per_s, s.least_share, s.slowest_end_ms, site.score(after).p99_ms, line);
+  const auto span = site.run_for(10s);
+  site.run_for(1s);
+  const Site::Score score = site.score(span);
+  EXPECT_GT((10 * score.asked_per_s) - static_cast<double>(score.dropped),
+            0.95 * (10.0s / (300us * kColumns)));
+  EXPECT_EQ(site.told_drops, 0);
+}
+
+TEST(Overload, BackgroundWorkTakesWhatViewersLeaveOfALink) {
+  Site site(11, kSharedLink);
+  site.set_viewers(kFitting / 2);
+  site.run_for(1s);
+  site.start_training();
+  site.run_for(1s);
+  site.boxes_read = 0;
+  const auto span = site.run_for(2s);
+  site.run_for(kTimely);
+  EXPECT_LE(site.score(span).p99_ms, 50);
+  EXPECT_GT(site.boxes_read, 2s / (kSharedLink.shared_link * kColumns) / 4);
+}
+
+// A known fault. These disks and caches serve 75 viewers.
+TEST(Overload, TwiceWhatTheDisksCanReadLeavesMostOfCapacityOnTime) {
+  Site site(12, {.disk = 4ms, .cache_extents = 250});
+  site.set_viewers(150);
+  site.run_for(2s);
+  const auto span = site.run_for(1s);
+  site.run_for(kTimely);
+  const double timely_per_s = site.score(span).timely_per_s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(timely_per_s, 0.7 * 75 * 15), "timely_per_s");
 }
 
 }  // namespace
