@@ -1,8 +1,6 @@
 #include "client/viewer.h"
 
 #include "flow/gather.h"
-#include "geometry/resolve.h"
-#include "ops/reformat.h"
 #include "ops/slice.h"
 
 namespace microtome::client {
@@ -28,33 +26,16 @@ Error went_back(const std::string& name, std::uint64_t floor) {
   return {Code::unavailable, fmt::format("the catalog has no version of {} as new as {}", dump(name), floor)};
 }
 
-template <class Job>
-Result<std::unique_ptr<flow::Job>> image_job(const ops::ImageOrder& order, const SliceOptions& options,
-                                             const std::shared_ptr<ops::Tiles>& tiles) {
-  const Bytes parameters = Job::parameters_of(order.version, order.request);
-  const auto cut = MT_TRY(Job::cut_of(parameters.view()));
-  if (options.admit) MT_TRY(options.admit(cut.image_bytes(), tiles ? 0 : cut.partial_bytes()));
-  if (tiles) return std::make_unique<ops::RelayJob<Job>>(parameters.view(), cut, order, tiles);
-  return std::make_unique<Job>(parameters.view(), cut, order);
-}
-
 }  // namespace
 
 class Viewer::Request : public ops::ImageListener, public std::enable_shared_from_this<Request> {
  public:
-  Request(Viewer& owner, std::string scan, const std::optional<SliceRequest>& asked, SliceOptions how,
-          Done then)
-      : viewer(owner), name(std::move(scan)), plane(asked), options(std::move(how)), done(std::move(then)) {}
-
-  // For one attempt, with `version`.
-  Result<std::unique_ptr<flow::Job>> make_job() {
-    if (box) return ops::BoxJob::make(version, *box, *viewer.images_, shared_from_this(), options.admit);
-    const ScanInfo& info = version->record.info;
-    resolved = MT_TRY(geometry::resolve(info, MT_TRY(options.place ? options.place(info) : plane.value())));
-    const ops::ImageOrder order{version, resolved.order(), *viewer.images_, shared_from_this()};
-    return order.request.curve ? image_job<ops::ReformatJob>(order, options, tiles)
-                               : image_job<ops::SliceJob>(order, options, tiles);
-  }
+  Request(Viewer& owner, std::string scan, std::unique_ptr<Operation> asked, SliceOptions how, Done then)
+      : viewer(owner),
+        name(std::move(scan)),
+        operation(std::move(asked)),
+        options(std::move(how)),
+        done(std::move(then)) {}
 
   std::optional<SliceRequest> on_begin(const SliceRequest& request) override {
     begun = true;
@@ -70,7 +51,7 @@ class Viewer::Request : public ops::ImageListener, public std::enable_shared_fro
   }
   void on_end(Result<Slice> slice) override {
     job.reset();
-    if (slice && plane) resolved.describe(*slice);
+    if (slice && operation) operation->describe(*slice);
     if (slice) slice->cluster_busy = viewer.pacer_->congested(viewer.host_.now());
     const bool overtaken = slice && slice->scan->version < viewer.floor(name);
     const Version newest = viewer.newest(name);
@@ -85,20 +66,17 @@ class Viewer::Request : public ops::ImageListener, public std::enable_shared_fro
   Viewer& viewer;
   const std::uint64_t id = viewer.next_request_++;
   const std::string name;
-  const std::optional<SliceRequest> plane;
-  std::optional<ops::BoxOrder> box;  // With neither, only the version is wanted.
+  const std::unique_ptr<Operation> operation;  // If it is null, only the version is wanted.
   const SliceOptions options;
   const Time began = viewer.host_.now();
   const flow::Deadline deadline{options.asked_at.value_or(began)};
   Time checked_by = viewer.host_.now() + kCheckTime;  // Its wait in a queue does not count.
   Done done;                                          // Empty once it has been called.
-  std::shared_ptr<ops::Tiles> tiles;
   std::optional<std::stop_callback<std::function<void()>>> on_stop;
   std::optional<flow::JobId> job;   // Absent while it waits for the catalog.
   std::optional<Time> gives_up_at;  // Of that wait.
   Time wakes_at = Time::max();
   Version version;
-  geometry::Resolved resolved;           // For that version.
   std::uint64_t opens_before = 0;        // Only a later catalog read can prove that the request must fail.
   bool unchecked = false;                // It was cut while its version was being checked.
   std::optional<Result<Slice>> outcome;  // Of that cut, until the check ends.
@@ -118,9 +96,12 @@ void Viewer::stop() {
 void Viewer::slice(const std::string& name, const SliceRequest& request, const SliceOptions& options,
                    Done done, std::shared_ptr<ops::Tiles> tiles) {
   if (options.supersede) supersede(options.view);
-  const auto added = std::make_shared<Request>(*this, name, request, options, std::move(done));
-  added->tiles = std::move(tiles);
-  start(added);
+  run(name, slice_operation(request, std::move(tiles)), options, std::move(done));
+}
+
+void Viewer::run(const std::string& name, std::unique_ptr<Operation> operation, SliceOptions options,
+                 Done done) {
+  start(std::make_shared<Request>(*this, name, std::move(operation), std::move(options), std::move(done)));
 }
 
 // The runtime drops the replaced slices that have jobs. Of those that wait for the catalog, each scan's
@@ -129,7 +110,8 @@ void Viewer::supersede(std::uint8_t view) {
   std::set<std::string_view> opening;
   std::vector<std::shared_ptr<Request>> late;
   for (const auto& [id, older] : requests_) {
-    if (!older->plane || older->begun || older->options.view != view || older->options.background) continue;
+    if (!older->operation || !older->operation->replaceable()) continue;
+    if (older->begun || older->options.view != view || older->options.background) continue;
     older->replaced = true;
     if (!older->job && !opening.insert(older->name).second &&
         pacer_->too_late(older->deadline.asked_at, host_.now()))
@@ -140,10 +122,7 @@ void Viewer::supersede(std::uint8_t view) {
 
 void Viewer::read(const std::string& name, const ops::BoxOrder& box, SliceOptions options, Done done) {
   options.min_version = std::max(options.min_version, box.version);
-  const auto added =
-      std::make_shared<Request>(*this, name, std::nullopt, std::move(options), std::move(done));
-  added->box = box;
-  start(added);
+  run(name, box_operation(box), std::move(options), std::move(done));
 }
 
 void Viewer::find(const std::string& name, const SliceOptions& options,
@@ -151,7 +130,7 @@ void Viewer::find(const std::string& name, const SliceOptions& options,
   const auto found = [this, name, done = std::move(done)](const Result<Slice>& slice) {
     done(slice ? Result<Version>(newest(name)) : std::unexpected(slice.error()));
   };
-  start(std::make_shared<Request>(*this, name, std::nullopt, options, found));
+  run(name, nullptr, options, found);
 }
 
 void Viewer::start(const std::shared_ptr<Request>& request) {
@@ -243,8 +222,8 @@ void Viewer::cut(const std::shared_ptr<Request>& request, const Version& version
   request->version = version;
   if (const Result<> expected = check_version(info, request->options.expected_version); !expected)
     return settle(request, std::unexpected(expected.error()));
-  if (!request->plane && !request->box) return settle(request, Slice{.scan = {version, &info}});
-  auto made = request->make_job();
+  if (!request->operation) return settle(request, Slice{.scan = {version, &info}});
+  auto made = request->operation->make_job({version, request->options, *images_, request});
   if (!made) return settle(request, std::unexpected(made.error()));
   std::unique_ptr<flow::Job> job = *std::move(made);
   request->stuck = false;

@@ -11,8 +11,7 @@
 #include "base/pool.h"
 #include "catalog/directory.h"
 #include "client/motion.h"
-#include "ops/box.h"
-#include "ops/relay.h"
+#include "client/operation.h"
 
 namespace microtome::client {
 
@@ -56,7 +55,9 @@ class Viewer {
   // Goes on with the requests that have waited for as long as they may.
   void wake();
 
-  // With `tiles`, the slice is not merged: it has no pixels, and its coded tiles are left there.
+  // Runs the operation on the scan's newest version, and again if that is overtaken meanwhile.
+  void run(const std::string& name, std::unique_ptr<Operation> operation, SliceOptions options, Done done);
+  // `tiles` is as in `slice_operation`.
   void slice(const std::string& name, const SliceRequest& request, const SliceOptions& options, Done done,
              std::shared_ptr<ops::Tiles> tiles = nullptr);
   // The voxels of a box come as a slice's `pixels`. A newer slice never supersedes it.
