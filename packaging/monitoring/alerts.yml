@@ -115,7 +115,7 @@ groups:
   - name: microtome-load
     rules:
       - alert: MicrotomeNearCapacity
-        expr: quantile by (job) (0.75, rate(microtome_tile_threads_busy_microseconds_total[5m]) / 1e6 / (microtome_tile_threads > 0)) > 0.7
+        expr: quantile by (job) (0.75, rate(microtome_tile_threads_busy_seconds_total[5m]) / (microtome_tile_threads > 0)) > 0.7
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -14,8 +14,9 @@ constexpr std::ptrdiff_t kFewAsks = 2;
 constexpr std::ptrdiff_t kMost = 75;
 constexpr std::ptrdiff_t kNearlyAll = 95;
 constexpr std::ptrdiff_t kNearlyAllLinks =
-    98;  // A link's queue is underestimated, so more of the tail counts.
-constexpr float kBusyLoad = 0.7F;
+    98;                                // A link's queue is underestimated, so more of the tail counts.
+constexpr std::size_t kFewNodes = 32;  // Among so few, an overload's whole queue can gather at one.
+constexpr float kBusyLoad = 0.5F;
 constexpr int kSlowStartTrips = 4;  // Round trips that TCP may need for one ask's answers.
 
 template <class T>
@@ -121,8 +122,10 @@ void Gather::tell_pacer(Run& run) {
   }
   keep_slowest_of_each_node(run.samples);
   // A few busy nodes are a matter for steering, unless the others have no time to take over their work.
-  const bool all_busy = percentile(run.samples, 50, &AskSample::load) >= kBusyLoad;
-  const Duration at_nodes = percentile(run.samples, all_busy ? kNearlyAll : kMost, &AskSample::queued);
+  const std::ptrdiff_t tail = run.samples.size() < kFewNodes ? 100 : kNearlyAll;
+  const bool all_busy =
+      job.pacer->congested(now_) || percentile(run.samples, 50, &AskSample::load) >= kBusyLoad;
+  const Duration at_nodes = percentile(run.samples, all_busy ? tail : kMost, &AskSample::queued);
   const Duration transit =
       percentile(run.samples, kNearlyAllLinks, &AskSample::transit) - (kSlowStartTrips * peers_.round_trip());
   // A small window releases a job in several rounds, and an ask waits only for the bytes of its own.

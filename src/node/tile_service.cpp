@@ -14,8 +14,9 @@ namespace {
 
 struct ThreadMeters {
   metrics::Number& count = metrics::number("tile_threads", "Threads that have served tiles.");
-  metrics::Number& busy_us =
-      metrics::number("tile_threads_busy_microseconds_total", "The time for which those threads had work.");
+  metrics::Number& busy_s =
+      metrics::number("tile_threads_busy_seconds_total", "The time for which those threads had work.");
+  std::atomic<std::int64_t> busy_us = 0;
 };
 
 ThreadMeters& thread_meters() {
@@ -27,7 +28,10 @@ ThreadMeters& thread_meters() {
 void count_busy_time(const wire::Loop& loop) {
   thread_local std::int64_t counted_us = (++thread_meters().count, loop.busy_time() / 1us);
   const std::int64_t busy_us = loop.busy_time() / 1us;
-  if (busy_us - counted_us >= 1000) thread_meters().busy_us += busy_us - std::exchange(counted_us, busy_us);
+  if (busy_us - counted_us < 1000) return;
+  const std::int64_t more_us = busy_us - std::exchange(counted_us, busy_us);
+  const std::int64_t before_us = thread_meters().busy_us.fetch_add(more_us);
+  thread_meters().busy_s += ((before_us + more_us) * 1us / 1s) - (before_us * 1us / 1s);
 }
 
 Load read_load(store::Store& store) {

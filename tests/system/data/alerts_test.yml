@@ -142,7 +142,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'microtome_tile_threads{job="microtome",instance="n"}', values: '2x40'}
-      - {series: 'microtome_tile_threads_busy_microseconds_total{job="microtome",instance="n"}', values: '0x9 120000000+120000000x30'}
+      - {series: 'microtome_tile_threads_busy_seconds_total{job="microtome",instance="n"}', values: '0x9 120+120x30'}
       - {series: 'microtome_slices_dropped_total{job="microtome",instance="n"}', values: '0x9 600+600x30'}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="MicrotomeNearCapacity", alertstate="firing"})', eval_time: 16m}
