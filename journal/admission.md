@@ -45,6 +45,9 @@ Six TLS nodes and their viewers shared four cores of a machine with a load of 30
 | The same, and newcomers connect; none dies | 730 to 940 | 1,601 | 579 | 0.11 | 8.3 s | 13 ms |
 | CPU, counting the slowest node, at a load of about 100 | 730 to 940, measured earlier | 2,334 | 635 | 0.58 | 3.8 s | 17 ms |
 
+In the last row 898 slices a second arrived once the surge had settled, with a median of 120 ms. The slowest that we looked at began in its first second. A limit of four running slices for each view gave 562 on time
+and 3.9 s in one noisy run, and was not kept.
+
 No slice was wrong or `unavailable`. Thirty viewers who started cold had a p99 of 9 ms from 2 s on. Beside 26 viewers a training job read 642 MB/s, against 1,262 alone, and their p99 rose from 10 to 25 ms.
 The job's own decoding ran on the same four cores, where nothing makes it give way.
 

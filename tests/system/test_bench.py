@@ -103,7 +103,8 @@ def test_each_event_takes_effect(microtome, tmp_path):
 
     assert summary["errors"] == {}
     assert all(list(statuses) == ["ok"] for statuses in summary["events"].values()), summary["events"]
-    assert {record["version"] for record in history if record["op"] == "slice"} == {1, 2}
+    assert_exact_or_replaced(scenario, history)
+    assert {record["version"] for record in history if "crc32" in record} == {1, 2}
     stalled = [record for record in history if record["op"] == "slice" and record["line"] % 3 == 2]
     assert max(each["end_ms"] - each["line"] * 100 / 3 for each in stalled if each["status"] == "ok") > 2000
 
