@@ -8,7 +8,9 @@
 |---|---|
 | Answer the repeated pixel from a copy, let tokens of one prefix share a poll, and align timers | 0.84 cores. Each reader still polled by itself, and the time went to allocation and cold memory |
 | Confirm the copy from hints that all share, and let a resting reader poll every 5 s | It collapsed: 1.01 cores, and a ninth of the pixels failed. A hint that took over 100 ms sent its viewer the costly way, which we think kept hints late |
-| Wait 600 ms for the hint | Kept |
+| Wait 600 ms for the hint | Kept. On 13 shared cores, at a load average of 35: 1.42 cores, with 4,618 pixels a second, of which 0.6% failed. **The aim is missed** |
+
+The first row had another driver, which made too few requests, so the rows do not compare. No run was on a quiet machine, and the last failures were not traced.
 
 The page now pings only when it has heard nothing, and lists every two minutes while nobody touches it. What is left is a WebSocket message each way and a call to a node, for each viewer and second.
 A call that checks many tokens, and a gateway that announces versions unasked, would remove those.

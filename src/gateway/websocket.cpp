@@ -220,7 +220,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
       spawn(cut(*std::move(wanted), cutting.stop.get_token()));
     }
     write();
-  }
+  }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it cannot follow a stop source's count of owners.
 
   Async<Result<Parcel>> fetch(const Wanted* wanted, std::stop_token stop) {
     const std::uint64_t floor = std::max(wanted->min_version, outbox_.floor(wanted->scan));
