@@ -33,6 +33,17 @@ They start at six nodes too, and go back to three once fewer than five are left,
 pairs of voters, since "beyond the first in a rack" scores 3+1+1 and 2+2+1 alike. Continuity needs unbroken runs in every quorum, which is half of the members.
 Those that ran on give the count, since a reader may not have heard that three became five.
 
+## Measured
+
+One run of `benchmarks/outages.py … power --nodes 240`, in three racks with TLS, on 12 shared cores at a load of 57. The commands ran in turn, and the times count from the first node's start.
+
+| Missing | Opened | Listed | Ingested |
+|---|---|---|---|
+| Two voters | 10.3 s | 15.7 s | 16.5 s |
+| A rack of 80 | 5.5 s | 7.4 s | 7.9 s |
+
+The aim is 15 s. The first row's miss has not been traced. It starts 238 processes on those cores, so separate machines should be tried first.
+
 ## What is impossible
 
 **Changes with three of six dead at once.** Suppose that A, B and C accept one. Then A and B are off, C is restored from a backup, and D, E and F start.
