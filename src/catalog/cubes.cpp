@@ -111,6 +111,22 @@ class Cells {
 
 }  // namespace
 
+struct Cubes::Rules {
+  Rules(const Layout& layout, VersionId version, const Dims& counts)
+      : before_steps{layout.steps.empty() ? layout.members : layout.first_members().value(),
+                     layout.initial_nodes},
+        cells(before_steps),
+        order(cells.deal(version, cells_wanted(counts))),
+        steps(layout.steps.empty() ? std::nullopt : std::optional(Steps(layout))),
+        members(layout.members.size()) {}
+
+  Layout before_steps;
+  Cells cells;
+  std::vector<NodeId> order;
+  std::optional<Steps> steps;
+  std::size_t members;
+};
+
 Cubes::Cubes(const Layout& layout, VersionId version, const geometry::Shape& shape) : version_(version) {
   const Dims counts = geometry::grid_of(shape, 0).counts;
   const std::uint32_t side = side_for(counts);
@@ -129,29 +145,38 @@ Cubes::Cubes(const Layout& layout, VersionId version, const geometry::Shape& sha
     cubes += stride;
   }
 
-  const Layout before_steps{layout.steps.empty() ? layout.members : layout.first_members().value(),
-                            layout.initial_nodes};
-  const Cells cells(before_steps);
-  const std::vector<NodeId> order = cells.deal(version, cells_wanted(counts));
-  const std::optional<Steps> steps = layout.steps.empty() ? std::nullopt : std::optional(Steps(layout));
-  holders_.resize(cubes);
-  for (std::uint32_t cube = 0; cube < cubes; ++cube) {
+  count_ = cubes;
+  rules_ = std::make_unique<const Rules>(layout, version, counts);
+  blocks_ = decltype(blocks_)(pieces(cubes, kBlockCubes));
+}
+
+Cubes::~Cubes() {
+  for (const Block* block : blocks_) delete block;
+}
+
+const Cubes::Block& Cubes::deal_block(std::uint32_t number) const {
+  const std::vector<NodeId>& order = rules_->order;
+  auto block = std::make_unique<Block>();
+  for (std::uint32_t cube = number * kBlockCubes; cube < std::min(count_, (number + 1) * kBlockCubes);
+       ++cube) {
     // Each round of the deal starts somewhere else, or a whole column of cubes could fall to one node.
-    const std::uint64_t turn = cube + (mix64(version + (cube / order.size())) % order.size());
-    const std::uint64_t key = mix64(version + mix64(cube + 1ULL));
-    CubeHolders& holders = holders_[cube];
-    holders.first = cells.first_holder(key, order[turn % order.size()]);
+    const std::uint64_t turn = cube + (mix64(version_ + (cube / order.size())) % order.size());
+    const std::uint64_t key = mix64(version_ + mix64(cube + 1ULL));
+    CubeHolders& holders = block->holders[cube % kBlockCubes];
+    holders.first = rules_->cells.first_holder(key, order[turn % order.size()]);
     for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe)
-      holders.stripes[stripe] = cells.second_holder(mix64(key + stripe + 1), holders.first);
-    if (steps) amend(holders, key, *steps);
+      holders.stripes[stripe] = rules_->cells.second_holder(mix64(key + stripe + 1), holders.first);
+    if (const auto& steps = rules_->steps) block->amend(holders, key, *steps);
   }
+  const Block* rival = nullptr;  // Another thread may have dealt the same cubes meanwhile.
+  return blocks_[number].compare_exchange_strong(rival, block.get()) ? *block.release() : *rival;
 }
 
 std::size_t Cubes::width_of(const geometry::Shape& shape) {
   return kMostCells * std::min<std::size_t>(cells_wanted(geometry::grid_of(shape, 0).counts), kMostCells);
 }
 
-void Cubes::amend(CubeHolders& cube, std::uint64_t key, const Steps& steps) {
+void Cubes::Block::amend(CubeHolders& cube, std::uint64_t key, const Steps& steps) {
   std::array<Outcome, kStripes> outcomes;
   bool changed = false;
   for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe) {
@@ -160,39 +185,39 @@ void Cubes::amend(CubeHolders& cube, std::uint64_t key, const Steps& steps) {
     changed = changed || outcomes[stripe].fork != kNone || outcomes[stripe].holders != dealt;
   }
   if (!changed) return;
-  cube.amended = amended_.size();
-  amended_.push_back(outcomes);
+  cube.amended = amended.size();
+  amended.push_back(outcomes);
 }
 
-Cubes::Outcome Cubes::follow(const Steps& steps, Steps::Stripe stripe,
-                             int forks) {  // NOLINT(misc-no-recursion)
+Cubes::Outcome Cubes::Block::follow(const Steps& steps, Steps::Stripe stripe,
+                                    int depth) {  // NOLINT(misc-no-recursion)
   const Layout::DiskSet* disks = steps.advance(stripe);
-  for (; disks != nullptr && forks == kMostForks; disks = steps.advance(stripe)) steps.branch(stripe, false);
+  for (; disks != nullptr && depth == kMostForks; disks = steps.advance(stripe)) steps.branch(stripe, false);
   if (disks == nullptr) return {stripe.holders};
   Fork fork{*disks};
   for (const bool on_disks : {true, false}) {
     Steps::Stripe side = stripe;
     steps.branch(side, on_disks);
-    fork.sides[on_disks ? 1 : 0] = follow(steps, side, forks + 1);
+    fork.sides[on_disks ? 1 : 0] = follow(steps, side, depth + 1);
     if (std::cmp_greater_equal(std::countr_one(disks->mask), disks->count)) return fork.sides[1];
   }
-  forks_.push_back(fork);
-  return {{}, static_cast<std::uint32_t>(forks_.size() - 1)};
+  forks.push_back(fork);
+  return {{}, static_cast<std::uint32_t>(forks.size() - 1)};
 }
 
-Holders Cubes::resolve(Outcome outcome, ExtentId extent) const {
+Holders Cubes::Block::resolve(Outcome outcome, VersionId version, ExtentId extent) const {
   while (outcome.fork != kNone) {
-    const Fork& fork = forks_[outcome.fork];
-    outcome = fork.sides[fork.disks.contains(version_, extent) ? 1 : 0];
+    const Fork& fork = forks[outcome.fork];
+    outcome = fork.sides[fork.disks.contains(version, extent) ? 1 : 0];
   }
   return outcome.holders;
 }
 
 template <class Visit>
-void Cubes::visit_leaves(const Outcome& outcome, double share,
-                         const Visit& visit) const {  // NOLINT(misc-no-recursion)
+void Cubes::Block::visit_leaves(const Outcome& outcome, double share,
+                                const Visit& visit) const {  // NOLINT(misc-no-recursion)
   if (outcome.fork == kNone) return visit(outcome.holders, share);
-  const Fork& fork = forks_[outcome.fork];
+  const Fork& fork = forks[outcome.fork];
   const double on_disks = static_cast<double>(std::popcount(fork.disks.mask)) / fork.disks.count;
   visit_leaves(fork.sides[0], share * (1 - on_disks), visit);
   visit_leaves(fork.sides[1], share * on_disks, visit);
@@ -200,8 +225,9 @@ void Cubes::visit_leaves(const Outcome& outcome, double share,
 
 template <class Visit>
 void Cubes::visit_holders(std::uint32_t cube, const Visit& visit) const {
+  const Block& block = block_of(cube);
   for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe)
-    visit_leaves(outcome(cube, stripe), 1.0 / kStripes, visit);
+    block.visit_leaves(block.outcome(cube, stripe), 1.0 / kStripes, visit);
 }
 
 // A row of extents crosses the same cubes as most of its neighbours, so the stretches of a row that lie in
@@ -249,8 +275,8 @@ std::vector<ExtentId> Cubes::share(std::span<const NodeId> nodes, ExtentId first
 std::vector<ExtentId> Cubes::moved_in(const Cubes& other) const {
   const auto differs = [&](std::uint32_t cube) {
     return std::ranges::any_of(std::views::iota(0U, kStripes), [&](std::uint32_t stripe) {
-      const Outcome mine = outcome(cube, stripe);
-      const Outcome theirs = other.outcome(cube, stripe);
+      const Outcome mine = block_of(cube).outcome(cube, stripe);
+      const Outcome theirs = other.block_of(cube).outcome(cube, stripe);
       return mine.fork != kNone || theirs.fork != kNone || mine.holders != theirs.holders;
     });
   };
@@ -265,7 +291,7 @@ std::uint32_t Cubes::cube(ExtentId extent) const {
     const Dims cell = level.grid.cell(extent);
     return level.steps[0][cell[0]] + level.steps[1][cell[1]] + level.steps[2][cell[2]];
   }
-  return holders_.size() - 1;
+  return count_ - 1;
 }
 
 // The cubes of a level count as equal, as they nearly are.
@@ -287,7 +313,7 @@ Shares Cubes::shares_among(std::span<const NodeId> nodes) const {
 
 std::vector<NodeId> Cubes::nodes() const {
   std::vector<NodeId> nodes;
-  for (std::uint32_t cube = 0; cube < holders_.size(); ++cube) {
+  for (std::uint32_t cube = 0; cube < count_ && nodes.size() < rules_->members; ++cube) {
     visit_holders(cube, [&](const Holders& holders, double) {
       for (const NodeId node : holders) {
         const auto place = std::ranges::lower_bound(nodes, node);

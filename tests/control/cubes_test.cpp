@@ -1,6 +1,7 @@
 // The rule of layouts of format 3.
 #include <gtest/gtest.h>
 
+#include <future>
 #include <map>
 #include <set>
 
@@ -43,6 +44,27 @@ double moved(const Layout& before, const Layout& after) {
     total += 2 * old.size();
   }
   return static_cast<double>(copies * before.members.size()) / static_cast<double>(total);
+}
+
+TEST(Cubes, ThreadsThatLookAtAHugeScanInAnyOrderFindTheSameHolders) {
+  const geometry::Shape huge = shape({20'000, 20'000, 20'000}, 9);
+  ASSERT_TRUE(geometry::check_shape(huge));
+  EXPECT_EQ(geometry::check_shape(shape({25'000, 25'000, 25'000}, 9)).error().code, Code::invalid);
+  const auto look = [&](const Placement& placement, std::uint32_t stride) {
+    std::map<ExtentId, Holders> seen;
+    for (std::uint32_t k = 0; k < 101; ++k) {
+      const ExtentId extent = mix64(k * stride % 101) % geometry::extent_count(huge);
+      seen[extent] = placement.holders(extent);
+    }
+    return seen;
+  };
+  const Placement shared(fresh(240, 12), 7, huge);
+  EXPECT_EQ(shared.nodes().size(), 240);
+  std::vector<std::future<std::map<ExtentId, Holders>>> looks;
+  for (const std::uint32_t stride : {3, 3, 50, 100})
+    looks.push_back(std::async(std::launch::async, look, std::cref(shared), stride));
+  const auto alone = look(Placement(fresh(240, 12), 7, huge), 1);
+  for (auto& seen : looks) EXPECT_EQ(seen.get(), alone);
 }
 
 // Stored data was placed by this rule.
