@@ -106,7 +106,7 @@ Result<AuditReply> Holdings::audit(const AuditRequest& request) {
          !unchanged && page.from < page.version.extents();) {
       const LocateReply found = compare(page);
       missing += found.holding.lacks.ids.size();
-      spares += found.holding.spares.ids.size() + (page.from == 0 ? found.duplicates : 0);
+      spares += found.holding.spares.ids.size() + found.duplicates;
       page.from = found.end;
     }
     lock.lock();
@@ -119,23 +119,28 @@ Result<AuditReply> Holdings::audit(const AuditRequest& request) {
 }
 
 LocateReply Holdings::compare(const LocateRequest& request) {
-  const store::Held held = store_.held(request.version.id);
-  const catalog::Placed& version = request.version;
-  const std::vector<ExtentId> share =
-      std::ranges::binary_search(version.layout.members, context_.self, {}, &catalog::Layout::Member::node)
-          ? version.placement()->share({&context_.self, 1}, request.from)
-          : std::vector<ExtentId>();
-  LocateReply reply{.end = version.extents(), .duplicates = static_cast<std::uint32_t>(held.duplicates)};
-  auto& [lacks, spares, at_risk] = reply.holding;
-  std::vector<ExtentId> readable;
-  std::ranges::merge(held.extents, held.at_risk, std::back_inserter(readable));
-  std::ranges::set_difference(share, held.extents, std::back_inserter(lacks.ids));
-  std::ranges::set_difference(readable, share, std::back_inserter(spares.ids));
-  at_risk.ids = held.at_risk;
   constexpr std::size_t kLongestList = catalog::ExtentList::kMaxSent / 3;
-  for (std::vector<ExtentId>* ids : {&lacks.ids, &spares.ids, &at_risk.ids}) {
-    ids->erase(ids->begin(), std::ranges::lower_bound(*ids, request.from));
-    if (ids->size() > kLongestList) reply.end = std::min(reply.end, (*ids)[kLongestList]);
+  constexpr ExtentId kExtentsAtOnce = 1U
+                                      << 22;  // So that a huge version takes no more memory than this many.
+  const catalog::Placed& version = request.version;
+  const bool member =
+      std::ranges::binary_search(version.layout.members, context_.self, {}, &catalog::Layout::Member::node);
+  const auto placement = member ? version.placement() : nullptr;
+  LocateReply reply{.end = version.extents()};
+  auto& [lacks, spares, at_risk] = reply.holding;
+  for (ExtentId first = request.from; first < reply.end; first += kExtentsAtOnce) {
+    const ExtentId end = first + kExtentsAtOnce;
+    const store::Held held = store_.held(version.id, {first, end});
+    const auto share = member ? placement->share({&context_.self, 1}, first, end) : std::vector<ExtentId>();
+    reply.duplicates += held.duplicates;
+    std::vector<ExtentId> readable;
+    std::ranges::merge(held.extents, held.at_risk, std::back_inserter(readable));
+    std::ranges::set_difference(share, held.extents, std::back_inserter(lacks.ids));
+    std::ranges::set_difference(readable, share, std::back_inserter(spares.ids));
+    std::ranges::copy(held.at_risk, std::back_inserter(at_risk.ids));
+    for (const std::vector<ExtentId>* ids : {&lacks.ids, &spares.ids, &at_risk.ids}) {
+      if (ids->size() > kLongestList) reply.end = std::min(reply.end, (*ids)[kLongestList]);
+    }
   }
   for (std::vector<ExtentId>* ids : {&lacks.ids, &spares.ids, &at_risk.ids})
     ids->erase(std::ranges::lower_bound(*ids, reply.end), ids->end());

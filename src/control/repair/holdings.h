@@ -47,7 +47,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocateRequest, version, from)
 struct LocateReply {
   Holding holding;
   ExtentId end = 0;              // It says nothing of the extents from here on.
-  std::uint32_t duplicates = 0;  // Of the whole version. See store::Held.
+  std::uint32_t duplicates = 0;  // Of these extents, and perhaps of some later ones. See store::Held.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocateReply, holding, end, duplicates)
 
