@@ -126,21 +126,19 @@ Result<Json> Controller::report(const LiveNodes& live) {
   Json repair = queue_.progress();
   repair["copied_extents"] = jobs_.copied_extents();
   repair["without_room"] = 0;
-  audit_.with([&](const Mirror& mirror) {
+  audit_.for_each_scan([&](const Mirror& mirror, const std::string& name, const ScanState& scan) {
     const auto drains = [&](const catalog::Layout::Member& placed) {
       return mirror.members.contains(placed.node) &&
              mirror.members.at(placed.node).value.duty == Duty::draining;
     };
-    for (const auto& [name, scan] : mirror.scans) {
-      if (!scan.stall || scan.stall->reason.empty()) continue;
-      // Removing a damaged scan ends the alarm, unless a drain waits for it.
-      if (scan.deleted_stamp_ms && std::ranges::none_of(scan.layout->members, drains)) continue;
-      for (const char* count : {"failing", "stuck"}) repair[count] = repair[count].get<std::size_t>() + 1;
-      if (scan.stall->no_room) repair["without_room"] = repair["without_room"].get<std::size_t>() + 1;
-      if (repair["stuck"] != 1) continue;
-      repair["error"] = fmt::format("{}{}: {}", scan.deleted_stamp_ms ? "a deleted version of " : "",
-                                    dump(name_in(name)), scan.stall->reason);
-    }
+    if (!scan.stall || scan.stall->reason.empty()) return;
+    // Removing a damaged scan ends the alarm, unless a drain waits for it.
+    if (scan.deleted_stamp_ms && std::ranges::none_of(scan.layout->members, drains)) return;
+    for (const char* count : {"failing", "stuck"}) repair[count] = repair[count].get<std::size_t>() + 1;
+    if (scan.stall->no_room) repair["without_room"] = repair["without_room"].get<std::size_t>() + 1;
+    if (repair["stuck"] != 1) return;
+    repair["error"] = fmt::format("{}{}: {}", scan.deleted_stamp_ms ? "a deleted version of " : "",
+                                  dump(name_in(name)), scan.stall->reason);
   });
   return Json{{"catalog", "ok"},
               {"tally", audit_.tally(live)},

@@ -123,6 +123,14 @@ inline bool is_idle_draft(const Aged<Pending>& pending, const Settings& settings
   return !pending.row.value.draft.empty() && now - pending.since >= 1s * settings.abandon_after_s;
 }
 
+// The planner's way through Mirror::attention. It takes several ticks if that is long.
+struct PlanningPass {
+  std::string next;              // The subject at which it goes on. Empty at its start.
+  std::set<std::string> urgent;  // Those with the most urgent jobs so far. Every tick plans them.
+  bool replicated = true;        // It has met no commit record that must be replicated, in one outlook.
+  std::map<NodeId, std::uint64_t> lacked;  // The extents so far that each node is waiting for.
+};
+
 struct Mirror {
   // Takes in one key of the catalog. An empty value is a deletion.
   Result<> apply(const catalog::Entry& entry, Time now);
@@ -173,6 +181,7 @@ struct Mirror {
   std::uint64_t last_serial = 0;
   std::set<std::string> attention;  // The names that may need work. The rest cost nothing on a tick.
   std::uint64_t outlook = 0;        // A digest of the nodes' states when every name last got attention.
+  PlanningPass pass;
   std::vector<std::weak_ptr<const catalog::Layout>> layouts;
 };
 

@@ -9,6 +9,20 @@ namespace {
 constexpr Duration kSettleTime = 2s;
 constexpr std::uint64_t kBacklogExtents = 256;  // See NodeState::backlog.
 
+// The subjects of the jobs of each kind that are in the most danger: more than can be done in one tick.
+std::set<std::string> most_urgent(std::span<const ControllerJob> jobs) {
+  constexpr std::size_t kOfEachKind = 1024;
+  std::map<ControllerJob::Kind, std::vector<const ControllerJob*>> by_kind;
+  for (const ControllerJob& job : jobs) by_kind[job.kind].push_back(&job);
+  std::set<std::string> subjects;
+  for (auto& [kind, some] : by_kind) {
+    std::ranges::sort(some, {}, [](const ControllerJob* job) { return std::pair(-job->danger, job); });
+    some.resize(std::min(some.size(), kOfEachKind));
+    for (const ControllerJob* job : some) subjects.insert(job->subject);
+  }
+  return subjects;
+}
+
 }  // namespace
 
 Planner::Planner(Mirror& mirror, const ClusterView& view, Time now)
@@ -40,19 +54,6 @@ bool Planner::all_up(const ScanState& scan) const {
 }
 
 // Extents that repair can do nothing about are no backlog.
-void Planner::note_backlogs() {
-  std::map<NodeId, std::uint64_t> lacked;
-  for (const std::string& name : mirror_.attention) {
-    const ScanState& scan = mirror_.scans.at(name);
-    if (scan.stall || !scan.may_be_mended()) continue;
-    for (const auto& [node, extents] : scan.missing) lacked[node] += extents;
-  }
-  for (auto& [id, node] : mirror_.nodes) {
-    node.backlog = lacked[id] >= (node.backlog ? 1 : kBacklogExtents);
-    if (node.backlog) node.backlog_seen = now_;
-  }
-}
-
 // Metadata replicas that are only down or read-only stay metadata replicas, so that a reboot rewrites
 // nothing.
 bool Planner::needs_replicating(const std::string& name, const ScanState& scan) const {
@@ -174,21 +175,58 @@ void Planner::plan_garbage(std::vector<ControllerJob>& jobs) const {
   }
 }
 
+void Planner::note_backlogs() {
+  for (auto& [id, node] : mirror_.nodes) {
+    node.backlog = mirror_.pass.lacked[id] >= (node.backlog ? 1 : kBacklogExtents);
+    if (node.backlog) node.backlog_seen = now_;
+  }
+}
+
+void Planner::plan_scans(std::vector<ControllerJob>& jobs) {
+  std::set<std::string>& attention = mirror_.attention;
+  PlanningPass& pass = mirror_.pass;
+  auto next = attention.lower_bound(pass.next);
+  auto end = next;
+  for (std::size_t taken = 0; end != attention.end() && taken < kSubjectsPerTick; ++taken, ++end) {
+    pass.urgent.erase(*end);
+    const ScanState& scan = mirror_.scans.at(*end);
+    if (scan.stall || !scan.may_be_mended()) continue;
+    for (const auto& [node, extents] : scan.missing) pass.lacked[node] += extents;
+  }
+  const bool ends = end == attention.end();
+  const bool whole = ends && next == attention.begin();
+  if (ends) note_backlogs();
+
+  const std::size_t first_job = jobs.size();
+  while (next != end)
+    next = plan_scan(*next, mirror_.scans.at(*next), jobs) ? std::next(next) : attention.erase(next);
+  for (const std::string& subject : pass.urgent) {
+    if (attention.contains(subject)) plan_scan(subject, mirror_.scans.at(subject), jobs);
+  }
+  const auto planned = std::span(jobs).subspan(first_job);
+  pass.replicated &= std::ranges::count(planned, ControllerJob::Kind::replicate, &ControllerJob::kind) == 0;
+  pass.urgent = whole ? std::set<std::string>() : most_urgent(planned);
+  if (!ends) {
+    pass.next = *end;
+    return;
+  }
+  for (auto& [id, node] : mirror_.nodes)
+    node.settled = mirror_.proven && pass.replicated && node.up && node.vitals.newcomer;
+  pass = {.urgent = std::move(pass.urgent)};
+}
+
 std::vector<ControllerJob> Planner::jobs() {
   std::vector<ControllerJob> jobs;
   if (!mirror_.sound()) return jobs;
   if (std::exchange(mirror_.outlook, outlook_) != outlook_) {
-    for (const auto& [name, scan] : mirror_.scans) mirror_.attention.insert(mirror_.attention.end(), name);
+    auto place = mirror_.attention.begin();
+    for (const auto& [name, scan] : mirror_.scans) place = std::next(mirror_.attention.insert(place, name));
+    mirror_.pass.replicated = mirror_.pass.next.empty();
   }
-  note_backlogs();
   plan_members(jobs);
   if (verified_) plan_garbage(jobs);
   if (verified_) plan_expiry(jobs);
-  std::erase_if(mirror_.attention,
-                [&](const std::string& name) { return !plan_scan(name, mirror_.scans.at(name), jobs); });
-  const bool replicated =
-      mirror_.proven && std::ranges::count(jobs, ControllerJob::Kind::replicate, &ControllerJob::kind) == 0;
-  for (auto& [id, node] : mirror_.nodes) node.settled = replicated && node.up && node.vitals.newcomer;
+  plan_scans(jobs);
   return jobs;
 }
 

@@ -58,6 +58,9 @@ class Planner {
     bool refills = false;                                // The above make up for copies that are missing.
   };
 
+  // The planner holds the mirror's lock, so it looks at no more subjects than this in one tick.
+  static constexpr std::size_t kSubjectsPerTick = 16384;
+
   // Both must outlive it, unchanged except by `jobs`.
   Planner(Mirror& mirror, const ClusterView& view, Time now);
 
@@ -97,6 +100,7 @@ class Planner {
   [[nodiscard]] bool needs_replicating(const std::string& name, const ScanState& scan) const;
   [[nodiscard]] double danger(const ScanState& scan) const;
   [[nodiscard]] bool needs_placing(const ScanState& scan);
+  void plan_scans(std::vector<ControllerJob>& jobs);
   void note_backlogs();
   [[nodiscard]] bool all_up(const ScanState& scan) const;
   [[nodiscard]] std::uint32_t rack_of(NodeId node) const { return rack_in(view_, node); }

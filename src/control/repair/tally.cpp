@@ -1,5 +1,7 @@
 #include <algorithm>
 #include <cmath>
+#include <deque>
+#include <unordered_set>
 
 #include "control/repair/replica_audit.h"
 
@@ -9,6 +11,9 @@ namespace {
 constexpr Duration kAuditTime = 5s;
 constexpr Duration kAssessTime = 4s;
 constexpr std::uint64_t kMaxCountedExtents = 50'000'000;  // Past this, one dead node's share is estimated.
+
+// With more degraded versions than this, shares are estimated as even ones, which needs no placement.
+constexpr std::size_t kMaxPlacedScans = 10'000;
 
 // Every member is in one of the first three, unless it is forgotten.
 struct Attendance {
@@ -141,41 +146,77 @@ bool lacks_third_rack(const ClusterView& view, const catalog::Layout& layout) {
          (layout.racks_spanned() < 3 || std::ranges::any_of(layout.members, moved));
 }
 
-// Counts what needs no call, and returns the versions that are short of copies.
-std::vector<DegradedScan> count(Tally& tally, const Mirror& mirror, const Attendance& nodes,
-                                const ClusterView& view, Time now) {
-  tally.garbage_versions = mirror.garbage.size();
-  for (const auto& [key, pending] : mirror.pending) {
-    if (is_idle_draft(pending, view.settings, now)) continue;
-    ++tally.pending_ingests;
-    tally.in_use.insert(pending.row.value.nodes.begin(), pending.row.value.nodes.end());
-  }
-  std::vector<DegradedScan> degraded_scans;
-  std::set<const catalog::Layout*> seen;
-  std::set<const catalog::Layout*> in_two_racks;
-  for (const auto& [name, scan] : mirror.scans) {
-    tally.in_use.insert(scan.replicas.begin(), scan.replicas.end());
-    if (!scan.layout) continue;
-    ++(scan.deleted_stamp_ms ? tally.deleted_versions : tally.scans);
-    tally.extents += scan.deleted_stamp_ms ? 0 : scan.extents;
-    tally.moving_scans += scan.target ? 1 : 0;
-    if (scan.target) tally.in_use.merge(nodes_of(*scan.target));
-    if (seen.insert(scan.layout.get()).second) {
-      tally.in_use.merge(nodes_of(*scan.layout));
-      check_racks(tally, view, *scan.layout);
-      if (lacks_third_rack(view, *scan.layout)) in_two_racks.insert(scan.layout.get());
-    }
-    tally.scans_in_two_racks += in_two_racks.count(scan.layout.get());
-    std::vector<NodeId> absent;
-    std::ranges::set_difference(scan.holders, nodes.present, std::back_inserter(absent));
-    if (absent.empty() && scan.missing.empty() && scan.layout->copies() >= view.settings.copies) continue;
-    const std::uint64_t digest = mix64(mix64(nodes.digest + scan.serial) + mirror.findings(scan));
-    DegradedScan& degraded = degraded_scans.emplace_back(name, scan, digest, std::move(absent));
-    std::erase_if(degraded.scan.missing,
-                  [&](const auto& missing) { return !nodes.present.contains(missing.first); });
-  }
-  return degraded_scans;
+// As if no extent had two absent holders.
+catalog::Shares even_shares(const DegradedScan& degraded) {
+  const auto copies = static_cast<double>(degraded.scan.layout->copies() * degraded.absent.size());
+  const double share = std::min(1.0, copies / static_cast<double>(degraded.scan.holders.size()));
+  return {1 - share, share};
 }
+
+// Counts what needs no call. A whole version costs it no more than a look at its layout and its replicas.
+class Counter {
+ public:
+  Counter(Tally& tally, const Attendance& nodes, const ClusterView& view)
+      : tally_(tally), nodes_(nodes), view_(view) {}
+
+  void count_pending(const Mirror& mirror, Time now) {
+    for (const auto& [key, pending] : mirror.pending) {
+      if (is_idle_draft(pending, view_.settings, now)) continue;
+      ++tally_.pending_ingests;
+      tally_.in_use.insert(pending.row.value.nodes.begin(), pending.row.value.nodes.end());
+    }
+  }
+
+  void count(const Mirror& mirror, const std::string& name, const ScanState& scan) {
+    for (const NodeId node : scan.replicas) {
+      if (replicas_.insert(node).second) tally_.in_use.insert(node);
+    }
+    if (!scan.layout) return;
+    ++(scan.deleted_stamp_ms ? tally_.deleted_versions : tally_.scans);
+    tally_.extents += scan.deleted_stamp_ms ? 0 : scan.extents;
+    tally_.moving_scans += scan.target ? 1 : 0;
+    if (scan.target) tally_.in_use.merge(nodes_of(*scan.target));
+    const LayoutFacts& layout = facts_of(scan.layout);
+    tally_.scans_in_two_racks += layout.in_two_racks ? 1 : 0;
+    std::vector<NodeId> absent;
+    if (!layout.absent.empty())
+      std::ranges::set_intersection(scan.holders, layout.absent, std::back_inserter(absent));
+    if (absent.empty() && scan.missing.empty() && !layout.lacks_copy) return;
+    const std::uint64_t digest = mix64(mix64(nodes_.digest + scan.serial) + mirror.findings(scan));
+    DegradedScan& added = degraded_.emplace_back(name, scan, digest, std::move(absent));
+    std::erase_if(added.scan.missing,
+                  [&](const auto& missing) { return !nodes_.present.contains(missing.first); });
+  }
+
+  // The versions that are short of copies.
+  [[nodiscard]] const std::deque<DegradedScan>& degraded() const { return degraded_; }
+
+ private:
+  struct LayoutFacts {
+    std::vector<NodeId> absent;
+    bool in_two_racks = false;
+    bool lacks_copy = false;
+  };
+
+  const LayoutFacts& facts_of(const std::shared_ptr<const catalog::Layout>& layout) {
+    const auto [known, first] = layouts_.try_emplace(layout, LayoutFacts{});
+    LayoutFacts& facts = known->second;
+    if (!first) return facts;
+    tally_.in_use.merge(nodes_of(*layout));
+    check_racks(tally_, view_, *layout);
+    std::ranges::set_difference(layout->nodes(), nodes_.present, std::back_inserter(facts.absent));
+    facts.in_two_racks = lacks_third_rack(view_, *layout);
+    facts.lacks_copy = layout->copies() < view_.settings.copies;
+    return facts;
+  }
+
+  Tally& tally_;
+  const Attendance& nodes_;
+  const ClusterView& view_;
+  std::unordered_set<NodeId> replicas_;
+  std::unordered_map<std::shared_ptr<const catalog::Layout>, LayoutFacts> layouts_;
+  std::deque<DegradedScan> degraded_;
+};
 
 }  // namespace
 
@@ -185,17 +226,24 @@ Tally ReplicaAudit::tally(const LiveNodes& live) {
   const auto view = context_.view.get();
   const Attendance nodes = take_attendance(*view, live, tally.unaudited);
   Shares shares;
-  const auto degraded_scans =
-      with([&](const Mirror& mirror) { return count(tally, mirror, nodes, *view, context_.runtime.now()); });
+  Counter counter(tally, nodes, *view);
+  // In this order, a version that is committed or expires meanwhile may be counted twice, and is never left
+  // out.
+  with([&](const Mirror& mirror) { counter.count_pending(mirror, context_.runtime.now()); });
+  for_each_scan(std::bind_front(&Counter::count, &counter));
+  tally.garbage_versions = with([](const Mirror& mirror) { return mirror.garbage.size(); });
+  const bool many = counter.degraded().size() > kMaxPlacedScans;
   const Time deadline = context_.runtime.now() + kAssessTime;
-  for (const DegradedScan& degraded : degraded_scans) {
+  for (const DegradedScan& degraded : counter.degraded()) {
     const ScanState& scan = degraded.scan;
     std::vector<NodeId> short_nodes = degraded.absent;
     for (const auto& [node, missing] : scan.missing) short_nodes.push_back(node);
     std::ranges::sort(short_nodes);
-    const bool in_doubt =
-        short_nodes.size() > 1 && (!scan.layout->has_cubes() || overlap(shares.among(scan, short_nodes)));
-    const bool worth_counting = !degraded.absent.empty() && tally.extents <= kMaxCountedExtents;
+    const bool apart = many && (short_nodes.size() < 2 || (short_nodes.size() >= scan.layout->copies() &&
+                                                           scan.layout->separates(short_nodes)));
+    const bool in_doubt = !apart && short_nodes.size() > 1 &&
+                          (!scan.layout->has_cubes() || overlap(shares.among(scan, short_nodes)));
+    const bool worth_counting = !many && !degraded.absent.empty() && tally.extents <= kMaxCountedExtents;
     std::optional<Condition> condition;
     if (scan.assessed == degraded.digest) {
       condition = scan.condition;
@@ -210,7 +258,10 @@ Tally ReplicaAudit::tally(const LiveNodes& live) {
       });
     }
     tally.unassessed_scans += in_doubt && !condition && !scan.deleted_stamp_ms ? 1 : 0;
-    Condition found = condition ? *condition : estimate(scan, shares.among(scan, degraded.absent));
+    Condition found =
+        condition ? *condition
+                  : estimate(scan, apart || degraded.absent.empty() ? even_shares(degraded)
+                                                                    : shares.among(scan, degraded.absent));
     if (scan.layout->copies() < view->settings.copies)
       found.two_copies = scan.extents - found.one_copy - found.unreachable - found.lost;
     if (!scan.deleted_stamp_ms) {
