@@ -63,6 +63,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 ## Disks
 
 - [Segments that need no opening](segments.md)
+- [Indexes that are read in pages](paged-indexes.md)
 - [One I/O thread on io_uring](disk-io.md)
 - [Reading from the event loop](reading-from-the-loop.md)
 - [Telling a slow disk from a busy one](disk-scheduler.md)
@@ -84,6 +85,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [A controller that is cheap at rest and harmless when late](the-controller.md)
 - [Repairing all that can be repaired](repairing-what-can-be.md)
 - [Attributes, and searching 60,000 scans](searching.md)
+- [A million scans](a-million-scans.md)
 - [Where the key for pseudonyms lives](pseudonyms.md)
 - [Who reports the cluster's health](health-metrics.md)
 - [Backup and restore](backup.md)

@@ -37,4 +37,4 @@ Case was folded only in ASCII, so "übung" did not find "Übung". Names, values 
 | 100 found | 280 | 54 | 324 | 110 |
 | 286 and 1,000 found | 780 | 111 | 3,178 | 383 |
 
-A plain page of 1,000 takes 244 ms. The walk through the mirror takes about 1 µs a scan, so an index would save some 50 ms at 60,000. We built none.
+A plain page of 1,000 takes 244 ms. The walk through the mirror takes about 1 µs a scan, so an index would save some 50 ms at 60,000. We built none then. [A million scans](a-million-scans.md) needed one.
