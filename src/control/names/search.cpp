@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kSearchTime = 1s;
 constexpr Duration kHintTime = 100ms;
+constexpr std::size_t kEntriesInStretch = 8192;
 constexpr std::size_t kMaxPageBytes = 4 * kMiB;
 
 using Visit = std::function<Result<bool>(const catalog::Entry&)>;
@@ -33,31 +34,48 @@ Result<> scan_entries(const Context& context, const Search& search, const PageEn
   return {};
 }
 
-// Visits at least the entries that the search wants, in order, until `visit` returns false.
-Result<> scan_candidates(const Context& context, Search search, const Visit& visit) {
-  ++search.limit;  // One more tells whether there is another page.
+// Visits the controller's candidates, and moves the search past them. False if the controller cannot tell.
+Result<bool> scan_by_controller(const Context& context, Search& search, const Visit& visit) {
   const NodeId controller = context.view.last_heartbeat().controller;
-  const bool narrow =
-      !search.contains.empty() || !search.where.empty() || search.deleted || search.former_import != 0;
-  while (narrow && controller != kAnyNode) {
+  if (controller == kAnyNode) return false;
+  while (true) {
     const auto replies = context.ask<Candidates>({controller}, "controller.search", search, kSearchTime);
-    if (replies.empty() || replies.at(controller).epoch != context.kv.epoch()) break;
+    if (replies.empty() || replies.at(controller).epoch != context.kv.epoch()) return false;
     const std::vector<std::string>& names = replies.at(controller).names;
     std::vector<std::string> keys(names.size());
     std::ranges::transform(names, keys.begin(), key::scan);
     const auto entries = MT_TRY(context.kv.read_keys(keys));
     MT_TRY(check_entries(context.kv, entries));
     for (const catalog::Entry& entry : entries) {
-      if (!MT_TRY(visit(entry))) return {};
+      if (!MT_TRY(visit(entry))) return true;
     }
-    if (names.size() < search.limit) return {};
+    if (names.size() < search.limit) return true;
     search.after = names.back();
     search.limit = std::max(search.limit, 128U);
   }
-  PageEnd hint;
-  if (!narrow && controller != kAnyNode)
-    hint = context.ask<PageEnd>({controller}, "controller.page_end", search, kHintTime)[controller];
-  return scan_entries(context, search, hint, visit);
+}
+
+// Visits at least the entries that the search wants, in order, until `visit` returns false.
+Result<> scan_candidates(const Context& context, Search search, const Visit& visit) {
+  ++search.limit;  // One more tells whether there is another page.
+  if (search.contains.empty() && search.where.empty() && !search.deleted && search.former_import == 0) {
+    PageEnd hint;
+    if (const NodeId controller = context.view.last_heartbeat().controller; controller != kAnyNode)
+      hint = context.ask<PageEnd>({controller}, "controller.page_end", search, kHintTime)[controller];
+    return scan_entries(context, search, hint, visit);
+  }
+  // Reading every entry can take minutes, so the controller is asked again after each stretch of them.
+  while (!MT_TRY(scan_by_controller(context, search, visit))) {
+    std::size_t visited = 0;
+    std::string last_key;
+    MT_TRY(scan_entries(context, search, {}, [&](const catalog::Entry& entry) -> Result<bool> {
+      last_key = entry.key;
+      return MT_TRY(visit(entry)) && ++visited < kEntriesInStretch;
+    }));
+    if (visited < kEntriesInStretch) break;
+    search.after = last_key.substr(key::scan("").size());
+  }
+  return {};
 }
 
 }  // namespace
