@@ -11,6 +11,7 @@
 //   catalog_bench CLUSTER find SCANS        times opens, searches and pages of the list
 //   catalog_bench CLUSTER time SCANS        the same, with status, the whole list and the nodes' CPU at rest
 //   catalog_bench CLUSTER rush SCANS        400 new clients, which know three seeds, each open ten scans
+//   catalog_bench controller NODES SCANS    times the controller's part of searches and of status, alone
 #include <algorithm>
 #include <atomic>
 #include <latch>
@@ -24,6 +25,7 @@
 #include "control/kv/seal.h"
 #include "control/members/cluster_view.h"
 #include "control/names/commit_store.h"
+#include "control/repair/replica_audit.h"
 #include "formats/phantom_source.h"
 
 namespace microtome {
@@ -224,18 +226,21 @@ void time_rest(wire::Rpc& rpc, const catalog::Roster& roster, NodeId controller)
              others_s * percent / static_cast<double>(roster.size() - 1));
 }
 
+std::vector<ListOptions> searches_among(std::uint32_t scans) {
+  return {{.contains = "absent"},
+          {.where = {"study_uid=" + attributes_of(scans - 1).at("study_uid")}},
+          {.where = {"modality=MR", "body_part=knee", "study_date=2020..2020-06"}},
+          {.where = {"*=*protocol 999*"}},
+          {.where = {"*=*1.2.840.113619.2.55.4*"}},
+          {.limit = 100, .where = {"modality=MR"}},
+          {.where = {"body_part=knee", "modality=MR"}},
+          {.limit = 100},
+          {}};
+}
+
 void time_searches(catalog::Directory& directory, std::uint32_t scans) {
   constexpr int kSearches = 15;
-  const std::vector<ListOptions> searches{
-      {.contains = "absent"},
-      {.where = {"study_uid=" + attributes_of(scans - 1).at("study_uid")}},
-      {.where = {"modality=MR", "body_part=knee", "study_date=2020..2020-06"}},
-      {.where = {"*=*protocol 999*"}},
-      {.limit = 100, .where = {"modality=MR"}},
-      {.where = {"body_part=knee", "modality=MR"}},
-      {.limit = 100},
-      {}};
-  for (const ListOptions& options : searches) {
+  for (const ListOptions& options : searches_among(scans)) {
     std::vector<double> times_ms(kSearches);
     std::size_t found = 0;
     for (double& ms : times_ms) ms = time_ms([&] { found = must(directory.list(options)).scans.size(); });
@@ -306,6 +311,44 @@ void time_slices(const ClientConfig& config, std::span<const std::string> names)
   }
 }
 
+// No call leaves the process: every node counts as audited, and nothing reads the catalog.
+void time_controller(NodeId nodes, std::uint32_t scans) {
+  catalog::Roster roster;
+  control::LiveNodes live;
+  for (NodeId node = 0; node < nodes; ++node) {
+    roster.push_back({node});
+    live[node].readable = true;
+  }
+  control::SharedView shared({}, roster);
+  const auto view = shared.get();
+  const auto rpc = must(wire::Rpc::start({}));
+  catalog::EtcdHttp http({});
+  const auto kv = catalog::make_etcd_kv(http, {}, {});
+  const control::Context context{0, Runtime::real(), *kv, *rpc, shared};
+  control::ReplicaAudit audit(context);
+  audit.with([&](control::Mirror& mirror) {
+    for (std::uint32_t number = 0; number < scans; ++number)
+      mirror.apply_scan(entry_of(small_scan(number, *view), *view), {});
+    for (NodeId node = 0; node < nodes; ++node) mirror.nodes[node].audited = mirror.last_serial;
+  });
+  const auto time = [](const std::string& what, const std::function<std::size_t()>& count) {
+    std::vector<double> times_ms(5);
+    std::size_t found = 0;
+    for (double& ms : times_ms) ms = time_ms([&] { found = count(); });
+    print_spread(fmt::format("{}, {} found", what, found).c_str(), times_ms);
+  };
+  for (const ListOptions& options : searches_among(scans)) {
+    const control::Search search{
+        .limit = options.limit, .contains = options.contains, .where = options.where};
+    const auto selection = must(control::Selection::of(search));
+    time(fmt::format("search {} {}", dump(search.contains), dump(search.where)),
+         [&] { return audit.search_index().find(search, selection).size(); });
+  }
+  time("count of scans", [&] { return audit.tally(live).scans; });
+  live.erase(1);
+  time("count of degraded scans, with a node down", [&] { return audit.tally(live).degraded_scans; });
+}
+
 void rush(ClientConfig config, std::uint32_t scans) {
   config.seeds.resize(3);
   std::latch ready(kCrowd);
@@ -337,6 +380,10 @@ int main(int argc, char** argv) try {
   const std::vector<std::string> words(argv + 1, argv + argc);
   if (words.at(1) == "plant") {  // ClientConfig::load refuses a stopped cluster.
     microtome::plant(words.at(0), std::stoul(words.at(2)), std::stoul(words.at(3)));
+    return 0;
+  }
+  if (words.at(0) == "controller") {
+    microtome::time_controller(std::stoul(words.at(1)), std::stoul(words.at(2)));
     return 0;
   }
   if (words.at(1) == "cube") {
