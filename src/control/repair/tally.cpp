@@ -244,10 +244,12 @@ Tally ReplicaAudit::tally(const LiveNodes& live) {
     const bool in_doubt = !apart && short_nodes.size() > 1 &&
                           (!scan.layout->has_cubes() || overlap(shares.among(scan, short_nodes)));
     const bool worth_counting = !many && !degraded.absent.empty() && tally.extents <= kMaxCountedExtents;
+    // An assessment lists every extent of the absent nodes.
+    const bool fits = scan.extents * even_shares(degraded)[1] <= static_cast<double>(kMaxCountedExtents);
     std::optional<Condition> condition;
     if (scan.assessed == degraded.digest) {
       condition = scan.condition;
-    } else if ((in_doubt || worth_counting) && context_.runtime.now() < deadline) {
+    } else if (fits && (in_doubt || worth_counting) && context_.runtime.now() < deadline) {
       condition = assess(context_, scan, nodes);
     }
     if (condition) {
