@@ -56,6 +56,9 @@ pointer. The image starts filled with one byte, and pixels that still have it ar
 
 A quarter of the resolution took 90% of 50 Mbit/s, so a pane that fell behind took several frames to catch up: the p99 was 209 ms and the median 48. Coarse previews now take at most 70%, and can be a sixth or a twelfth.
 
+With that, `browser.py`'s row `large` gave 15.4, 15.4, 15.5 frames a second, with p99s of 110, 91, 155 ms. Its row `peak` gave 11.3, 11.9, 14.6, with 422, 323, 276 ms and some coarse frames, which misses the aim.
+Both used a slab of 2800 × 2400 × 330 at a slight tilt, at a load average of about 90, without the pass that checks pixels. For `peak`, only the size of messages was changed.
+
 ## Another gateway
 
 A shorter timeout would end a working connection at 8 kB/s, where a message of 64 KiB took 8 s. So messages now follow the link's rate, down to 4 KiB, and silence only opens a second socket.
