@@ -20,6 +20,9 @@ namespace {
 constexpr Duration kSettlingTime = 4s;  // For a stop to learn what became of a commit.
 constexpr Duration kTidyingTime = 2s;
 constexpr int kMostAttempts = 3;
+// A client's first ingests leave their scans open. Later ones only raise the floor, since a loader would
+// otherwise poll most nodes twice a second about scans that it never reads.
+constexpr std::uint64_t kMostFollowed = 8;
 constexpr std::size_t kKeyDigits = 32;
 constexpr std::size_t kLeastMemoryBytes = 16 * kMiB;
 
@@ -116,8 +119,12 @@ Result<ScanInfo> store_and_commit(client::Upload& upload, catalog::PendingIngest
   Client::Parts& parts = upload.parts;
   const catalog::ScanRecord record =
       MT_TRY(commit_over_rivals(*parts.directory, ingest, *stored, replacement, upload.options.stop));
-  const ops::Version version = parts.host->version_of(record);
-  parts.engine->loop().run([&] { std::ignore = parts.viewer->show(version); });
+  if (++parts.ingested <= kMostFollowed) {
+    const ops::Version version = parts.host->version_of(record);
+    parts.engine->loop().run([&] { std::ignore = parts.viewer->show(version); });
+  } else {
+    parts.engine->loop().run([&, info = record.info]() mutable { parts.viewer->show(info); });
+  }
   return record.info;
 }
 

@@ -1,6 +1,7 @@
 // What the graphs behind Client share.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "catalog/directory.h"
@@ -16,6 +17,7 @@ struct Client::Parts {
   std::unique_ptr<ops::Engine> engine;
   std::unique_ptr<client::ViewerHost> host;
   client::Viewer* viewer = nullptr;  // The host's.
+  std::atomic<std::uint64_t> ingested = 0;  // Scans that it has committed.
 
   // These block.
 
