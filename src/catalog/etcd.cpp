@@ -17,6 +17,7 @@ namespace {
 
 // Longer than an election, and short enough for an open without a quorum to fail within 2 s.
 constexpr Duration kReadBarrierTimeout = 1600ms;
+constexpr Duration kJustPassed = 20ms;
 constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kPeekTimeout = 1s;
 constexpr Duration kDoubtPause = 20ms;
@@ -201,9 +202,9 @@ class EtcdKv final : public Kv {
   // A transaction is sent once, since a second copy would fail its guards against the first. The
   // barrier finds a member that can commit, so a death or an election beforehand costs only time.
   Result<Revision> commit(const Transaction& transaction) override {
-    const auto passed = barrier(Clock::now() + kRequestTimeout);
-    if (!passed) return catalog_failed(passed.error());
-    const auto answer = http_.post((*passed)->endpoint, transaction_request(transaction), kRequestTimeout);
+    const auto endpoint = able_member();
+    if (!endpoint) return catalog_failed(endpoint.error());
+    const auto answer = http_.post(*endpoint, transaction_request(transaction), kRequestTimeout);
     if (!answer) return catalog_failed(answer.error());
     if (!answer->value("succeeded", false)) return fail(Code::conflict, "a rival change to the catalog won");
     return revision_of(*answer);
@@ -227,6 +228,12 @@ class EtcdKv final : public Kv {
     bool ended = false;
     std::shared_ptr<const Passed> passed;  // Null if it failed.
   };
+
+  // A transaction mostly follows a read, whose barrier has just found such a member.
+  Result<std::string> able_member() {
+    if (const std::scoped_lock lock(mutex_); Clock::now() - passed_at_ < kJustPassed) return passed_by_;
+    return MT_TRY(barrier(Clock::now() + kRequestTimeout))->endpoint;
+  }
 
   // etcd runs the read in its apply loop, so it is only for single keys.
   Result<std::vector<Entry>> read_with_barrier(const std::string& key) {
@@ -287,6 +294,8 @@ class EtcdKv final : public Kv {
     round.ended = true;
     finished_.notify_all();
     round.passed = std::make_shared<const Passed>(MT_TRY(std::move(passed)));
+    passed_by_ = round.passed->endpoint;
+    passed_at_ = Clock::now();
     return {};
   }
 
@@ -338,6 +347,8 @@ class EtcdKv final : public Kv {
   const MayAnswer may_answer_;
   std::mutex mutex_;
   std::condition_variable finished_;
+  std::string passed_by_;  // The member that applied the last barrier.
+  Time passed_at_;
   std::string preferred_;
   bool in_flight_ = false;
   std::shared_ptr<Round> open_round_;  // Not yet sent.

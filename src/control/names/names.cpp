@@ -196,6 +196,12 @@ Result<ScanRow> read_name(const Context& context, const std::string& name) {
   return row;
 }
 
+Result<ScanRow> read_name_after_meta(const Context& context, const std::string& name) {
+  ScanRow row = MT_TRY(read_entry(context, name));
+  MT_TRY(confirm_names(context, {&row, 1}));
+  return row;
+}
+
 Result<> confirm_names(const Context& context, std::span<ScanRow> rows, bool vouched) {
   MT_TRY(confirm_replicated(context, rows, vouched));
   for (ScanRow& row : rows) MT_TRY(finish_rename(context, row));

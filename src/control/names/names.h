@@ -18,6 +18,10 @@ using ScanRow = Row<ScanEntry>;
 // version 0. A rename that is under way is finished first.
 Result<ScanRow> read_name(const Context& context, const std::string& name);
 
+// The same, for a caller that has just called `read_sound_meta`. A new name then takes one read and not
+// three.
+Result<ScanRow> read_name_after_meta(const Context& context, const std::string& name);
+
 // The same for rows that have just been read together. They are `vouched` for if the catalog is known to have
 // forgotten nothing when they were read.
 Result<> confirm_names(const Context& context, std::span<ScanRow> rows, bool vouched = false);

@@ -177,9 +177,13 @@ std::unexpected<Error> name_taken(const std::string& name) {
 Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, Surveys& surveys,
                                                         Pending pending, const catalog::IngestPlan& plan) {
   const std::string name = pending.name;
+  const Settings settings = MT_TRY(read_sound_meta(context)).value.settings;
+  // This node may not have heard of the change yet.
+  if (settings.copies != context.view.get()->settings.copies) context.view.heed_catalog(settings, false);
+  pending.version_floor = settings.version_floor;
   // A draft ends in the change that commits it, so reading in this order cannot miss that commit.
   FoundDraft found = plan.key.empty() ? FoundDraft() : MT_TRY(find_draft(context, name, plan.key));
-  const CommitRecord commit = MT_TRY(read_name(context, name)).value.commit;
+  const CommitRecord commit = MT_TRY(read_name_after_meta(context, name)).value.commit;
   const std::uint64_t found_nonce = found.draft.value.nonce;
   if (plan.shares > 1 && found.draft.exists() && commit.is_current(catalog::version_id(name, found_nonce)))
     return catalog::PendingIngest{
@@ -222,12 +226,8 @@ Result<Json> begin(const std::shared_ptr<Surveys>& surveys, const Context& conte
   const auto plan = in.value("plan", catalog::IngestPlan());
   if (plan.shares == 0 || plan.shares > catalog::kMostShares)
     return fail(Code::invalid, "an ingest has 1 to {} shares", catalog::kMostShares);
-  const Settings settings = MT_TRY(read_sound_meta(context)).value.settings;
-  // This node may not have heard of the change yet.
-  if (settings.copies != context.view.get()->settings.copies) context.view.heed_catalog(settings, false);
   const Pending pending{.name = name,
                         .replace = in.at("replace"),
-                        .version_floor = settings.version_floor,
                         .mends = plan.mends && who.role >= wire::Role::admin,
                         .bytes = plan.bytes};
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
@@ -279,10 +279,9 @@ Result<catalog::ScanRecord> proposed_record(const Context& context, const Json& 
   return record;
 }
 
-// Swaps the pending record for the name's next version, unless a rival gets there first.
-Result<> try_commit(const Context& context, const wire::Principal& who, const Row<Pending>& pending,
-                    ScanRow row, catalog::ScanRecord record, bool surplus) {
-  const auto meta = MT_TRY(read_sound_meta(context));
+// Swaps the pending record for the name's next version, and gives false if a rival gets there first.
+Result<bool> try_commit(const Context& context, const wire::Principal& who, const Row<Meta>& meta,
+                        const Row<Pending>& pending, ScanRow row, catalog::ScanRecord record, bool surplus) {
   const NodeSet used = nodes_of(record.layout);
   if (!std::ranges::includes(pending.value.nodes, used)) {
     return fail(Code::invalid, "the layout names nodes that the ingest was not given");
@@ -303,9 +302,9 @@ Result<> try_commit(const Context& context, const wire::Principal& who, const Ro
   if (surplus) entry.strays = pending.value.nodes;
   // First, since a write that times out, or that this node does not outlive, may still take effect.
   audit(who, "ingested", entry.commit.name, entry.commit.version);
-  if (!MT_TRY(change.erase(pending).put(row).attempt(context.kv)))
-    audit(who, "lost a race for", entry.commit.name, entry.commit.version);
-  return {};
+  const bool swapped = MT_TRY(change.erase(pending).put(row).attempt(context.kv));
+  if (!swapped) audit(who, "lost a race for", entry.commit.name, entry.commit.version);
+  return swapped;
 }
 
 // The same scan may take a protected one's place, which is how a backup mends it.
@@ -343,9 +342,21 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
   const std::string name = record.info.name;
   const auto replaces = in.at("ingest").get<catalog::PendingIngest>().replaces;
   std::optional<catalog::ScanRecord> replaced;
+  bool swapped = false;
   for (int attempt = 0; attempt < 4 * kSwapAttempts; ++attempt) {
+    // After its own swap only the name is read, unless that does not show the commit.
+    if (std::exchange(swapped, false)) {
+      const ScanEntry entry = MT_TRY(read_name(context, name)).value;
+      if (entry.commit.is_current(record.id()) &&
+          std::ranges::count(entry.commit.renumbered, record.id(), &Numbered::id) == 0) {
+        tell_holders(context, replaced, entry);
+        return Json{{"record", entry.commit.record}};
+      }
+    }
     const auto pending = MT_TRY(read_pending(context, who, in));
-    const ScanRow row = MT_TRY(read_name(context, name));
+    const auto meta = pending.exists() ? MT_TRY(read_sound_meta(context)) : Row<Meta>();
+    const ScanRow row =
+        MT_TRY(pending.exists() ? read_name_after_meta(context, name) : read_name(context, name));
     const bool lapsed = has_lapsed(context, pending.value);
     const auto& current = row.value.commit.record;
     const auto& renumbered = row.value.commit.renumbered;
@@ -381,7 +392,7 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
       continue;
     } else {
       replaced = current;
-      MT_TRY(try_commit(context, who, pending, row, record, in.at("ingest").at("surplus")));
+      swapped = MT_TRY(try_commit(context, who, meta, pending, row, record, in.at("ingest").at("surplus")));
       continue;
     }
     return Json{{"record", record}};
