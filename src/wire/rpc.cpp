@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kTick = 500ms;
 constexpr int kSilentTicks = 7;  // Ticks, not time, so that a pause of this process condemns no peer.
+constexpr std::size_t kLeastTailBytes = 128 * kKiB;
 constexpr int kIdleTicks = 120;
 constexpr Duration kLongestRoundTrip = 500ms;
 constexpr Duration kNextKnock = 2 * kKnockInterval;
@@ -44,7 +45,7 @@ class Channel : public Connection::Owner {
     return silent_ticks_ >= kSilentTicks && heard_bytes_ > 0 && heard_bytes_ < kLargePacketsPass;
   }
 
-  void call(std::uint32_t id, ByteView frame, Duration timeout, Rpc::Done done) {
+  void call(std::uint32_t id, ByteView frame, ByteView tail, Duration timeout, Rpc::Done done) {
     if (calls_.empty()) quiet_ticks_ = 0;
     Pending& pending = calls_[id];
     pending.done = std::move(done);
@@ -53,6 +54,7 @@ class Channel : public Connection::Owner {
     pending.timer->after(timeout);
     pending.timeout = timeout;
     connection_->send(frame);
+    if (!tail.empty()) connection_->send(tail);
   }
 
   // Silence adds up over calls that time out, so that a dead connection is never kept.
@@ -179,13 +181,22 @@ class SocketRpc : public Rpc {
                   Done done) override {
     const std::uint32_t id = next_id_++;
     Bytes frame;
+    // Large data ends the frame from its own buffer, since a copy costs more than a second write.
+    Bytes tail;
+    if (request.data.size() >= kLeastTailBytes && !request.caller &&
+        request.data.size() + dump(request.fields).size() <= kMaxMessageBytes)
+      tail = std::move(request.data);
     Result<> encoded = Call{id, method, std::move(request)}.append_to(frame, Kind::call);
-    loop_->post([=, this, frame = std::move(frame), promise = Promise(std::move(done))]() mutable {
+    // The length is in the low bits of the frame's header.
+    if (!tail.empty())
+      frame.patch<std::uint32_t>(0, ByteReader(frame.view()).get<std::uint32_t>() + tail.size());
+    loop_->post([=, this, frame = std::move(frame), tail = std::move(tail),
+                 promise = Promise(std::move(done))]() mutable {
       if (!encoded) {
         promise.take()(std::unexpected(encoded.error()));
         return;
       }
-      channel_to(peer).call(id, frame.view(), timeout, promise.take());
+      channel_to(peer).call(id, frame.view(), tail.view(), timeout, promise.take());
       if (!ticker_.pending()) ticker_.after(kTick);
     });
   }
