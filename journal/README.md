@@ -97,6 +97,8 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Keeping nodes busy when neighbours share a node](ingest-into-cubes.md)
 - [What held ingest to 1.5 GB/s](ingest-speed.md)
 - [Carrying an ingest through a node's failure](ingest-through-failures.md)
+- [Drafts and shares](drafts-and-shares.md)
+- [Committing small scans on a large cluster](small-scans-at-240.md)
 - [What an arriving scan costs 240 nodes](an-arriving-scan-at-240.md)
 - [Reading files on all cores within a budget](reading-files-fast.md)
 - [When an input is refused, and when it gets a doubt](refuse-or-doubt.md)

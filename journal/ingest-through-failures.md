@@ -29,7 +29,8 @@ between two batches has no open writer and refuses the next, so it cannot silent
 - **Single failures are not single for the client.** In a fault run one node was cut off for two seconds, and
   another was killed 0.4 s after the cut healed. The ingest counted both as failed before the first share had been
   copied, and ended as unavailable. That was safe, but needless for a source that can be read again, so such a
-  source now starts over, up to twice. A stream still fails; `test_ingest_faults.py` pins both.
+  source now starts over, up to twice. Since [drafts](drafts-and-shares.md), only the lost extents are sent again, and a
+  compressed stream is read again too.
 - **Keep-alives shared the batches' locks and credit.** Reading the code showed that one slow node, holding up a
   seal, would starve the others of keep-alives until they discarded their writers. They are now empty batches sent
   outside both, and their answers are ignored.

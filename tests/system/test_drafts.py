@@ -67,6 +67,11 @@ def waiting_midway(cluster):
             process.kill()
 
 
+def pending_ingests(cluster):
+    status = cluster.status()
+    return status["pending_ingests"] if status["catalog"] == "ok" else None
+
+
 def stored_bytes(cluster, node):
     total = 0
     for folder in ("drafts", "segments"):
@@ -105,12 +110,15 @@ def test_a_killed_ingest_resumes_after_every_node_has_restarted(start_cluster):
 def test_an_ingest_that_slept_goes_on_unless_the_name_has_changed(start_cluster, replaced):
     cluster = start_cluster(nodes=3)
     with waiting_midway(cluster) as ingest:
+        wait_until(lambda: pending_ingests(cluster) == 1, 60, period=0.2)
         freeze(ingest.pid)
         cluster("settings", "--abandon-after-s", 6, "--keep-drafts-s", 3600)
-        wait_until(lambda: cluster.status()["pending_ingests"] == 0, 60, period=0.5)
+        wait_until(lambda: pending_ingests(cluster) == 0, 60, period=0.5)
         if replaced:
             cluster("ingest", "phantom:1", "--dims", "8,8,8", "--name", "a")
             cluster("rm", "a")
+        else:
+            cluster("settings", "--abandon-after-s", 600)
         ingest.send_signal(signal.SIGCONT)
         ingest.communicate(timeout=120)
     assert ingest.returncode == replaced
@@ -127,7 +135,7 @@ def test_a_restart_of_every_node_is_outlived_if_the_source_can_be_read_again(sta
     with mt.connect(cluster.dir) as client, ThreadPoolExecutor() as pool:
         ingest = pool.submit(client.ingest, "a", Planes(restarted.wait), fingerprint=fingerprint)
         try:
-            wait_until(lambda: all(stored_bytes(cluster, node) > 2e6 for node in range(3)), 120)
+            wait_until(lambda: sum(stored_bytes(cluster, node) for node in range(3)) > 6e6, 120)
             cluster.kill_all()
             cluster.up()
         finally:
