@@ -66,7 +66,8 @@ class Surveys {
   // Its duties are at least as new as that revision of the key `membership`.
   Result<std::shared_ptr<const ClusterView>> view(const Context& context, catalog::Revision membership) {
     std::unique_lock lock(mutex_);
-    if (members_.is_due(context) || membership != membership_) {
+    // The controller spreads every other change of a member by itself.
+    if (members_.is_due(context, 0) || membership != membership_) {
       lock.unlock();
       MT_TRY(context.read_members());
       lock.lock();
@@ -76,13 +77,14 @@ class Surveys {
     return context.view.get();
   }
 
-  Writable writable(const Context& context, const ClusterView& view, const NodeSet& group) {
+  Writable writable(const Context& context, const NodeSet& group, const std::function<Writable()>& ask) {
     std::unique_lock lock(mutex_);
     Group& last = groups_[group_of(*group.begin())];
-    if (!last.limit.is_due(context) && last.nodes == group && last.writable.size() > group.size() / 2)
+    if (!last.limit.is_due(context, kSurveysPerSecond) && last.nodes == group &&
+        last.writable.size() > group.size() / 2)
       return last.writable;
     lock.unlock();
-    Writable found = writable_in(context, view, group);
+    Writable found = ask();
     lock.lock();
     last.nodes = group;
     last.writable = found;
@@ -92,10 +94,10 @@ class Surveys {
 
  private:
   struct RateLimit {
-    bool is_due(const Context& context) {
+    bool is_due(const Context& context, int per_second) {
       const Time now = context.runtime.now();
       if (now - second_began >= 1s) std::tie(second_began, asks) = std::pair(now, 0);
-      return ++asks <= kSurveysPerSecond || now - made > kSurveyLife || context.uptime() < kStartTime ||
+      return ++asks <= per_second || now - made > kSurveyLife || context.uptime() < kStartTime ||
              context.view.get()->members.size() <= kMostHandshakes;
     }
 
@@ -150,7 +152,8 @@ Result<catalog::Layout> choose_layout(const Context& context, Surveys& surveys, 
     const bool early = context.uptime() < kStartTime;
     const bool starting = early && !context.view.ever_verified();
     for (const NodeSet& group : groups_to_try(view, id)) {
-      const Writable writable = surveys.writable(context, view, group);
+      const Writable writable =
+          surveys.writable(context, group, [&] { return writable_in(context, view, group); });
       catalog::Layout layout = live_nodes(view, group, writable);
       const auto unregistered = [&](NodeId node) { return view.members.at(node).duty == Duty::unregistered; };
       const bool joining = early && std::ranges::any_of(group, unregistered);
@@ -425,13 +428,16 @@ void serve_ingests(wire::Router& router, const Context& context, RelayedKv& rela
     serve(router, name, wire::Role::ingest, wire::Lane::control, std::bind_front(method, std::cref(context)));
   };
   serve_drafts(router, context);
-  add("ingest.begin", std::bind_front(begin, std::make_shared<Surveys>()));
+  const auto surveys = std::make_shared<Surveys>();
+  add("ingest.begin", std::bind_front(begin, surveys));
   add("ingest.renew", std::bind_front(renew, std::ref(relay)));
   add("ingest.commit", commit);
   add("ingest.abandon", give_up);
   serve(router, "nodes.writable", wire::Role::node, wire::Lane::control,
-        [&context](const wire::Principal&, const Json& in) -> Result<Json> {
-          return find_writable(context, in.at("nodes"));
+        [&context, surveys](const wire::Principal&, const Json& in) -> Result<Json> {
+          const NodeSet group = in.at("nodes");
+          if (group.empty()) return Writable();
+          return surveys->writable(context, group, [&] { return find_writable(context, group); });
         });
 }
 
