@@ -12,3 +12,12 @@ These are shares of the client's CPU in `perf`, and its median user time against
 The second gained nothing. We had blamed the calls, but the cost is cache misses, and the codec's gather prefetches.
 
 What is left is XXH3 with SSE2, at 3.6% of the client's CPU. Debian 12's library has an AVX2 version, which was not tried.
+
+The cost was then won back elsewhere. Window samples are loaded directly, and a call sends a large batch from its own buffer, which took `memmove` from 9.3% of the client's CPU to 5.9%.
+These are the medians of nine runs by turns, in CPU seconds, on two cores of a busy machine. Single runs differed by up to 25%.
+
+| | 0.4.1 | Before the batches' change | After |
+|---|---|---|---|
+| A raw file of 210 MB | 0.369 | 0.355 | 0.356 |
+| A phantom of that size | 0.311 | 0.324 | 0.315 |
+| A raw file of 5 MB | 0.071 | 0.068 | 0.067 |
