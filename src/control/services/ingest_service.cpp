@@ -425,7 +425,8 @@ Result<bool> abandon(const Context& context, const Row<Pending>& pending, Change
 
 void serve_ingests(wire::Router& router, const Context& context, RelayedKv& relay) {
   const auto add = [&](const char* name, auto method) {
-    serve(router, name, wire::Role::ingest, wire::Lane::control, std::bind_front(method, std::cref(context)));
+    serve(router, name, wire::Role::ingest, wire::Lane::control,
+          std::bind_front(std::move(method), std::cref(context)));
   };
   serve_drafts(router, context);
   const auto surveys = std::make_shared<Surveys>();
