@@ -10,6 +10,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [One runtime for the data path](one-runtime.md)
 - [One event library](one-event-library.md)
 - [One last break of the protocol](protocol-3.md)
+- [Plain names, and folders by job](plain-names.md), with a key to the words in older entries
 - [Typed requests](typed-requests.md)
 - [What we assume of etcd and the kernel](checking-assumptions.md)
 - [The thresholds of the client, the disks and repair](thresholds.md)
@@ -101,6 +102,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Committing small scans on a large cluster](small-scans-at-240.md)
 - [What an arriving scan costs 240 nodes](an-arriving-scan-at-240.md)
 - [Reading files on all cores within a budget](reading-files-fast.md)
+- [Wide planes, N5 and precomputed volumes](wide-planes-and-chunked-formats.md)
 - [When an input is refused, and when it gets a doubt](refuse-or-doubt.md)
 - [A doubt never excuses a wrong scan](never-a-wrong-scan.md)
 - [Ordering slices by their names](slice-names.md)
