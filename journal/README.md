@@ -85,6 +85,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Ids, clones, retired seeds and moving voters](whose-id-is-it.md)
 - [A controller that is cheap at rest and harmless when late](the-controller.md)
 - [Repairing all that can be repaired](repairing-what-can-be.md)
+- [Moving only what must move](moving-only-what-must-move.md)
 - [Attributes, and searching 60,000 scans](searching.md)
 - [A million scans](a-million-scans.md)
 - [Where the key for pseudonyms lives](pseudonyms.md)

@@ -20,6 +20,8 @@ client hears of it; the node's audit reports missing extents and it pulls them a
 
 ## The price
 
+[Steps](moving-only-what-must-move.md) later removed most of it.
+
 A record carries its list of nodes, about 1 KB for 240 of them. The controller shares equal lists in memory.
 
 Losing a node rewrites every record of its group: three catalog writes and three marker syncs for each. With many small

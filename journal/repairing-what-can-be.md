@@ -27,6 +27,8 @@ The other options were weighed on paper:
 
 ## Choices that follow
 
+The first and the fifth were later replaced: see [moving only what must move](moving-only-what-must-move.md).
+
 - **A full node leaves a version's layout only when it would have to write.** Keeping it, and storing its part elsewhere as spares, leaves those copies out of clients' reach.
   The price is that its whole share moves: 2,498 extents were copied where the dead node had about half as many.
 - **A node that fails writes or crawls is treated as full for a while**, and the time doubles. Otherwise a node that has just been emptied is given the same data again.

@@ -21,7 +21,7 @@ class Overlaps(Faults):
         self.kept = {}
 
     def kinds(self):
-        work = [self.during_repair, self.during_rebalance, self.during_ingest]
+        work = [self.during_repair, self.during_rebalance, self.during_ingest, self.during_a_change_of_copies]
         disks = [self.full_disks, self.absent_disk, self.unreadable_disks, self.slow_disks]
         return [*work, *work, *disks, self.lose_for_good]
 
@@ -108,6 +108,16 @@ class Overlaps(Faults):
             self.strike(may_wipe=True)
             self.log[-1]["rebalance"] = answer = first.result()
             assert answer.get("error") in (None, "unavailable"), answer
+
+    def during_a_change_of_copies(self):
+        """Once `status` says that there are three, any node can be spared and two are left in the files."""
+        for count in (3, 2):
+            with self.fault(f"during a change to {count} copies", []), self.slowly():
+                self.cluster("settings", "--copies", count)
+                self.await_jobs()
+                self.strike(may_wipe=True)
+            for node in self.everyone if count == 3 else []:
+                assert not (lacking := self.lacking([node])), f"extents lack a third copy: {lacking}"
 
     def during_ingest(self):
         """An ingest may fail as `unavailable`. If it is acknowledged, it is kept."""

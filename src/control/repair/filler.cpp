@@ -7,6 +7,7 @@
 namespace microtome::control {
 namespace {
 
+constexpr Duration kTurn = 60s;
 constexpr Duration kSurveyTime = 10s;
 constexpr Duration kFillTime = 120s;  // A call to a frozen node fails much sooner.
 constexpr Duration kCheckInterval = 500ms;
@@ -48,13 +49,13 @@ struct Filler::Transfer {
 };
 
 Filler::Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
-               std::atomic<std::uint64_t>& copied, Duration turn, std::function<bool()> current)
+               std::atomic<std::uint64_t>& copied, std::function<bool()> current)
     : context_(context),
       audit_(audit),
       record_(record),
       copied_(copied),
       current_(std::move(current)),
-      end_(context.runtime.now() + turn) {}
+      end_(context.runtime.now() + kTurn) {}
 
 Copies Filler::survey(const NodeSet& afresh) {
   const auto version = catalog::Placed::of(record_);

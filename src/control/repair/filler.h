@@ -19,7 +19,7 @@ class Filler {
 
   // All must outlive it. `current` is asked twice a second, and false ends the turn as `superseded`.
   Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
-         std::atomic<std::uint64_t>& copied, Duration turn, std::function<bool()> current);
+         std::atomic<std::uint64_t>& copied, std::function<bool()> current);
 
   // Asks the nodes that are up what they have. A node outside `afresh` is not asked if its audit is current
   // and found exactly its share.

@@ -10,8 +10,6 @@ constexpr int kMaxDoublings = 4;
 constexpr int kFailuresWhenStuck = 4;
 constexpr int kMostLoad = 16;  // Each move can hold one of a node's threads for bulk calls.
 constexpr std::ptrdiff_t kLookAhead = 256;
-constexpr Duration kShortTurn = 4s;
-constexpr Duration kLongTurn = 60s;
 
 // A small version's move mostly waits for syncs and round trips, so many can overlap. Four large ones keep a
 // node's disks and link busy.
@@ -55,13 +53,11 @@ int JobQueue::busiest(const ControllerJob& job) const {
   return most;
 }
 
-// A move that starts on busy nodes gets a short turn at first, so those that crawl cannot keep every place.
 std::optional<ControllerJob> JobQueue::take(Pool pool, Time now) {
   const std::scoped_lock lock(mutex_);
   auto& waiting = waiting_[pool];
   for (auto next = waiting.begin(); next != waiting.end() && next - waiting.begin() < kLookAhead;) {
-    const int load = busiest(*next);
-    if (load >= kMostLoad) {
+    if (busiest(*next) >= kMostLoad) {
       ++next;
       continue;
     }
@@ -70,8 +66,6 @@ std::optional<ControllerJob> JobQueue::take(Pool pool, Time now) {
     const auto rest = resting_.find({job.kind, job.subject});
     if (rest != resting_.end() && now < rest->second.until) continue;
     if (!running_.try_emplace(job.key(), job.kind).second) continue;
-    const int turns = rest == resting_.end() ? 0 : std::min(rest->second.turns, kMaxDoublings);
-    job.turn = load < kMostLoad / 2 ? kLongTurn : std::min(kShortTurn * (1 << turns), kLongTurn);
     for (const NodeId node : job.nodes) loads_[node] += weight_of(job);
     return job;
   }

@@ -22,7 +22,7 @@ Jobs::Place::Place(Jobs& jobs, const ControllerJob& job, ScanRow row)
       row_(std::move(row)),
       record_(*row_.value.stored(job.id).record),
       holders_(sharers(record_, record_.layout)),
-      filler_(context_, audit_, record_, jobs.copied_extents_, job.turn,
+      filler_(context_, audit_, record_, jobs.copied_extents_,
               [this] {
                 const auto id = audit_.with([&](Mirror& mirror) { return mirror.scan(job_.subject).id; });
                 return !jobs_.stopping_ && id == job_.id && (stall_ || wanted() == target_);
