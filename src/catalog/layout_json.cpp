@@ -40,7 +40,11 @@ Numbers unpack(const Json& in) {
   const auto& text = in.get_ref<const std::string&>();
   const char* next = text.data();
   const char* const end = next + text.size();
-  const auto skip = [&](char sign) { return next != end && *next == sign && ++next != nullptr; };
+  const auto skip = [&](char sign) {
+    const bool found = next != end && *next == sign;
+    if (found) ++next;
+    return found;
+  };
   const auto number = [&]() -> std::uint64_t {
     std::uint32_t value = 0;
     const auto [rest, error] = std::from_chars(next, end, value);

@@ -10,6 +10,8 @@ constexpr Duration kRoomWait = 5s;
 constexpr Duration kNoRoomTime = 30s;  // Nothing tells the planner when a disk gains room.
 // With fewer members, sharing the work gains too little to pay for copying the extents back later.
 constexpr std::size_t kLeastToHandOver = 8;
+// A node that was emptied copies a share of fewer extents sooner than a layout can be switched.
+constexpr std::size_t kSmallShare = 64;
 
 }  // namespace
 
@@ -46,8 +48,13 @@ void Jobs::Place::find_emptied_disks(const Copies& copies) {
   for (const NodeId id : holders_) {
     if (!copies.lacks_some(id)) continue;
     const NodeState node = audit_.with([&](const Mirror& mirror) { return mirror.node(id); });
-    const bool slow =
-        (node.backlog || node.vitals.failed_disk) && record_.layout.members.size() >= kLeastToHandOver;
+    const std::size_t lacked = audit_.with([&](Mirror& mirror) {
+      const auto& missing = mirror.scan(job_.subject).missing;
+      return missing.contains(id) ? missing.at(id) : 0;
+    });
+    const bool small_share = lacked < kSmallShare && lacked == record_.placement()->share({&id, 1}).size();
+    const bool slow = ((node.backlog && !small_share) || node.vitals.failed_disk) &&
+                      record_.layout.members.size() >= kLeastToHandOver;
     if (!slow && node.takes(context_.runtime.now())) continue;
     if (const auto disks = copies.emptied_disks(id, node.vitals.disks)) {
       limits_.emptied[id] = *disks;
