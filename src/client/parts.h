@@ -16,7 +16,7 @@ struct Client::Parts {
   std::unique_ptr<catalog::Directory> directory;
   std::unique_ptr<ops::Engine> engine;
   std::unique_ptr<client::ViewerHost> host;
-  client::Viewer* viewer = nullptr;  // The host's.
+  client::Viewer* viewer = nullptr;         // The host's.
   std::atomic<std::uint64_t> ingested = 0;  // Scans that it has committed.
 
   // These block.
