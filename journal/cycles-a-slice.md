@@ -83,3 +83,6 @@ a hundred second holders: before the change we counted 160 connections and 0.9 s
 - **VAES without AVX-512** would save up to 3% on a Zen 3. Debian 12's libraries lack it.
 - Extents are no longer aligned to pages, so a tile may touch one more. That may be why the Zen 5 shows half of the gain that the variants promised. It was not measured.
 - VTK and TensorStore were not rerun, nor real scans timed through each interface.
+
+**With admission, hot scans and arriving scans** (9d1bafe, a new seed, three turns with bd74e83, TLS, disks in memory). The gains were smaller than above. With 20 viewers,
+`archive` took 0.81, 0.79 and 0.69 times the CPU, and `tenth` 0.94, 0.96 and 1.00. The host took CPU from three of the six runs. Whether the rest is the ingests or the new code was not separated.

@@ -10,6 +10,7 @@ function(microtome_fuzzer name parser)
 endfunction()
 
 microtome_fuzzer(segment store/format.cpp mt_base)
+target_sources(segment_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/store/page_table.cpp)
 microtome_fuzzer(wire wire/frames.cpp mt_ops)
 
 # The readers are too many to compile twice, so a sanitized build gives their library the coverage.

@@ -21,7 +21,8 @@ bool etcd_ran_continuously(const Context& context, wire::Calls calls, const Runs
     if (!vitals || vitals->catalog_run != runs.at(answer->peer.id)) continue;
     of_a_member |= !context.view.get()->forgotten(answer->peer.id);
     members = std::max(members, vitals->catalog_members);
-    if (++unbroken >= 2 && 2 * unbroken >= members && of_a_member) return true;
+    ++unbroken;
+    if (unbroken >= 2 && 2 * unbroken >= members && of_a_member) return true;
   }
   return false;
 }
