@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "catalog/layout_changes.h"
+
 namespace microtome::catalog {
 
 Layout Sealed::layout(Layout of_draft) const {
   std::erase_if(of_draft.members, [&](const Layout::Member& member) {
     return std::ranges::binary_search(absent, member.node);
   });
+  // The extents may have been sealed before the draft was given a third copy.
+  if (of_draft.members.size() == 2) set_copies(of_draft, 2, {});
   return of_draft;
 }
 

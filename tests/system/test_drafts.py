@@ -1,5 +1,6 @@
 """Ingests that resume, and shares of one scan."""
 
+import collections
 import gzip
 import json
 import os
@@ -14,6 +15,7 @@ import numpy as np
 import pytest
 from conftest import freeze, wait_until
 from scans import exported
+from segments import extents_in
 from test_python import mt
 
 SHAPE = (500, 70, 130)
@@ -220,3 +222,17 @@ def test_the_last_share_makes_again_what_the_nodes_have_lost(start_cluster, tmp_
     cluster.up()
     assert cluster.json(*command, "1/2")["version"] == 1
     assert_like_a_single_ingest(cluster, "a", voxels())
+
+
+def test_a_draft_is_acknowledged_with_the_copies_that_are_wanted_now(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=4)
+    command = [*raw_file(tmp_path / "a.raw"), "--name", "a", "--share"]
+    cluster(*command, "0/2")
+    cluster("settings", "--copies", 3)
+    assert cluster.json(*command, "1/2")["version"] == 1
+    cluster.kill_all()
+    folders = map(cluster.node_dir, range(4))
+    held = [{e for path in f.glob("disk-*/segments/*.seg") for e in extents_in(path)} for f in folders]
+    assert min(collections.Counter(e for some in held for e in some).values()) >= 3
+    cluster.up()
+    assert exported(cluster, "a") == voxels().tobytes()

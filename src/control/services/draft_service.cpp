@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/layout_changes.h"
 #include "control/services/scan_service.h"
 
 namespace microtome::control {
@@ -122,10 +123,13 @@ Result<std::optional<catalog::PendingIngest>> join_draft(const Context& context,
     const auto member = view.members.find(node);
     if (member == view.members.end() || member->second.duty > Duty::active) ingest.unfit.push_back(node);
   }
-  if (ingest.layout.members.size() < ingest.unfit.size() + ingest.layout.copies()) {
+  const std::size_t copies = std::max<std::size_t>(ingest.layout.copies(), view.settings.copies);
+  if (ingest.layout.members.size() < ingest.unfit.size() + copies) {
     std::ignore = MT_TRY(abandon(context, found.pending, {}));
     return std::nullopt;
   }
+  // A third copy moves neither of the first two, so the nodes copy it when the client confirms the draft.
+  catalog::set_copies(ingest.layout, copies, {});
   const bool was_bound = std::exchange(pending.bound, true);
   if (!note_renewal(context, pending) && was_bound) return ingest;
   if (!MT_TRY(Change().require(membership).put(found.pending).attempt(context.kv))) return std::nullopt;
