@@ -16,7 +16,8 @@ def lines(path):
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 
-def write_scenario(folder, events=(), seconds=3, viewers=2, **settings):
+def write_scenario(folder, events=(), seconds=3, viewers=2, every_slice=False, **settings):
+    """With `every_slice`, each request has a view of its own, so that no newer one replaces it."""
     folder.mkdir()
     scenario = {
         "nodes": 4,
@@ -33,6 +34,7 @@ def write_scenario(folder, events=(), seconds=3, viewers=2, **settings):
         for i in range(seconds * 10 * viewers):
             plane = {"origin": [0, 0, i % 60], "u": [1, 0, 0.1], "v": [0, 1, 0.1], "size": [160, 128]}
             request = {"t_ms": i * 100 / viewers, "viewer": i % viewers, "scan": "a", "interp": "linear"}
+            request["view"] = i // viewers if every_slice else 0
             print(json.dumps(request | plane), file=trace)
     return folder
 
@@ -98,15 +100,20 @@ def test_each_event_takes_effect(microtome, tmp_path):
         {"t_ms": 3000, "do": "pause", "node": 2},
         {"t_ms": 4000, "do": "resume", "node": 2},
     ]
-    scenario = write_scenario(tmp_path / "scenario", events, seconds=8, viewers=3)
+    scenario = write_scenario(tmp_path / "scenario", events, seconds=8, viewers=3, every_slice=True)
     summary, history = run(microtome, tmp_path, scenario)
 
-    assert summary["errors"] == {}
+    assert (summary["errors"], summary["dropped"]) == ({}, 0)
     assert all(list(statuses) == ["ok"] for statuses in summary["events"].values()), summary["events"]
     assert_exact_or_replaced(scenario, history)
-    assert {record["version"] for record in history if "crc32" in record} == {1, 2}
-    stalled = [record for record in history if record["op"] == "slice" and record["line"] % 3 == 2]
-    assert max(each["end_ms"] - each["line"] * 100 / 3 for each in stalled if each["status"] == "ok") > 2000
+    assert {record["version"] for record in history if record["op"] == "slice"} == {1, 2}
+    assert summary["limited_viewers"][1]["max_ms"] > 2000
+
+
+def test_a_stalled_viewer_skips_only_slices_that_it_has_replaced(microtome, tmp_path):
+    events = [{"t_ms": 0, "do": "stall_viewer", "viewer": 0, "for_ms": 2500}]
+    scenario = write_scenario(tmp_path / "scenario", events, nodes=2)
+    assert_exact_or_replaced(scenario, run(microtome, tmp_path, scenario)[1])
 
 
 def test_a_stop_and_a_bulk_read_in_racks_with_viewers_who_connect_late(microtome, tmp_path):
@@ -124,7 +131,7 @@ def test_a_stop_and_a_bulk_read_in_racks_with_viewers_who_connect_late(microtome
 
 
 def test_check_finds_a_slice_that_was_changed(microtome, tmp_path):
-    scenario = write_scenario(tmp_path / "scenario", seconds=1)
+    scenario = write_scenario(tmp_path / "scenario", seconds=1, every_slice=True)
     _, history = run(microtome, tmp_path, scenario)
     microtome("bench", "check", scenario, tmp_path / "out")
 
@@ -163,7 +170,7 @@ def test_an_interrupted_run_leaves_nothing(microtome, tmp_path):
 def test_shares_merge_into_one_history(start_cluster, tmp_path):
     cluster = start_cluster()
     events = [{"t_ms": 200, "do": "ingest", "scan": "a", "dims": DIMS, "seed": 8}]
-    scenario = write_scenario(tmp_path / "scenario", events, seconds=5, viewers=3)
+    scenario = write_scenario(tmp_path / "scenario", events, seconds=5, viewers=3, every_slice=True)
     parts = tmp_path / "parts"
     cluster("bench", "load", scenario, "--out", parts)
     replay = ["bench", "replay", scenario, "--out", parts, "--start-at", time.time() + 4]
@@ -173,6 +180,7 @@ def test_shares_merge_into_one_history(start_cluster, tmp_path):
 
     summary = cluster.json("bench", "merge", scenario, parts, "--out", tmp_path / "out")
     assert (summary["requests"], summary["errors"], summary["wrong_slices"]) == (150, {}, 0)
+    assert summary["dropped"] == 0
     assert summary["events"] == {"ingest": {"ok": 2}}
     assert summary["cpu_ms_per_slice_of"]["nodes"] > 0
     assert sorted(machine["share"] for machine in summary["client_machines"]) == ["0/2", "1/2"]
