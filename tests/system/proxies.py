@@ -84,6 +84,7 @@ class Line:
         self.gateway, self.token = gateway, gateway.token
         self.asked = []
         self.first_floors = []  # The min_version of each worker's first request.
+        self.new_worker = False  # It has yet to ask. Its first id may never be sent, so ids do not tell.
         self.withhold_slices = False
         self.fail = lambda _request: False  # A slice or probe of which it is true is unavailable.
         self.bytes_per_s = float("inf")
@@ -142,6 +143,7 @@ class Line:
         while self.hold(path) and not self.ended.is_set():
             await asyncio.sleep(0.02)
         if path == "/worker.js":
+            self.new_worker = True
             body = self.worker_prelude.encode() + body
         return http.HTTPStatus(status), [("Content-Type", headers["Content-Type"])], body
 
@@ -174,7 +176,8 @@ class Line:
                         failure = {"type": "error", "error": "unavailable", "message": "no holder answers"}
                         await viewer.send(json.dumps(failure | {key: message[key] for key in ("id", "pane")}))
                         continue
-                    if message["type"] == "slice" and message["id"] == 1:
+                    if message["type"] == "slice" and self.new_worker:
+                        self.new_worker = False
                         self.first_floors.append(message["min_version"])
                     if message["type"] == "slice" and message["pane"] != PROBE_PANE:
                         self.asked.append(message)

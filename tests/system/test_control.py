@@ -240,8 +240,9 @@ def test_a_rolled_back_catalog_shows_no_old_version_while_the_new_markers_are_aw
         kept = b"".join(note.read_bytes() for note in cluster.dir.glob("node-[012]/disk-*/notes/*"))
         if f'"{name}"'.encode() not in kept:
             break
+    voters = list(filter(cluster.etcd_pid, range(7)))
     cluster.kill_all()
-    for node in range(5):
+    for node in voters:
         shutil.copytree(cluster.node_dir(node) / "catalog", tmp_path / str(node))
     cluster.up()
     cluster("ingest", "phantom:2", "--name", name, "--dims", "9,9,9", "--replace")

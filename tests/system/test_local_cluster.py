@@ -33,6 +33,7 @@ def test_the_controller_and_others_may_die_as_soon_as_up_returns(start_cluster):
         cluster.down()
         cluster.up()
         cluster.kill(0, 4, 5)  # Node 0 is nearly always the controller.
+        cluster.await_leader()
         assert [scan["name"] for scan in cluster.json("ls")["scans"]] == ["a", "b"]
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from browsers import CTRL, PANES, SHIFT, watched_browser
-from conftest import wait_until
+from conftest import freeze, wait_until
 from PIL import Image
 from proxies import line_to_gateway, viewers_gateway
 from web import another_gateway
@@ -251,7 +251,7 @@ def test_a_new_version_and_a_removal_reach_a_viewer_at_rest(cluster, gateway, br
 def test_a_late_or_failed_frame_is_marked_and_recovers(cluster, gateway, browser):
     with another_gateway(cluster, gateway.token) as own:
         browser.show(own, "cube", only="axial", window=[-500, 100], **PLAIN, **UNLOADED)
-        os.kill(own.pid, signal.SIGSTOP)
+        freeze(own.pid)
         browser.mouse(
             "mouseWheel", "axial", 100, 100, deltaX=0, deltaY=-120, modifiers=SHIFT
         )  # Past the cache.

@@ -97,7 +97,7 @@ def test_a_silent_gateway_is_not_called_connected_and_signs_nobody_out(cluster, 
         assert "keeps trying" in browser.label("axial")
         os.kill(own.pid, signal.SIGCONT)
         browser.settle()
-        assert browser.text("connection") == "Connected"
+        wait_until(lambda: browser.text("connection") == "Connected")  # It may say "busy" for a while.
 
 
 def test_a_slice_comes_in_parts_with_its_inside(gateway):

@@ -65,6 +65,10 @@ def test_a_loaded_stack_needs_no_gateway_and_has_the_references_pixels(line, bro
             1,
             zlib.crc32(numpy_model.cut(volume, *plane).tobytes()),
         )
+        if frame[
+            "stored"
+        ]:  # While its enlargement waits to be drawn, the next slice's could overtake that slice.
+            browser.settle()
 
 
 def test_bulk_slices_wait_for_the_readers_window_unless_hurried(gateway):
@@ -156,10 +160,9 @@ def test_a_gateway_with_other_tiles_makes_the_page_reload_with_its_view(line, br
     browser.show(line, "layers", **GREYS)
     browser.press(PAGE_UP)
     browser.execute_script("window.old = true")
-    line.rewrite = lambda text: text.replace('"tiles":', '"tiles":9')
+    line.rewrite = lambda text: text if line.fetched.count("/") > 1 else text.replace('"tiles":', '"tiles":9')
     line.hang_up()
     wait_until(lambda: line.fetched.count("/") > 1)
-    line.rewrite = lambda text: text
     wait_until(lambda: line.first_floors[1:] and browser.execute_script("return !window.old"))
     wait_until(lambda: browser.states() == {"current"})
     assert "Slice 41 of 60" in browser.label("axial")
