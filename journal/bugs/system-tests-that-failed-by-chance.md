@@ -21,7 +21,7 @@ a test had no descriptors to spare, did not fail that test.
 
 **A cache hit is no certainty.** `test_a_sparse_grid_reads_few_extents_and_a_box_is_cached` wanted one of three repeats to miss no cache. On a busy
 machine the client asks the other holder of a few extents each time, and each such first ask is a miss. It passed here and failed on the next machine. What
-holds under any scheduling is that each of the two copies is read from its disk at most once, so the test now counts disk reads over ten repeats.
+holds under any scheduling is that each of the two copies is read from its disk at most once, so the test now wants at least eight of ten repeats to hit.
 
 **An election has two outcomes.** `test_two_restored_members_that_ran_on_meet_the_third` waited 60 s in vain, once in 22 runs. Usually the third member wins the
 election, and the catalog is reset. If one of the restored two wins, the third's log has forked and its etcd never answers, so it is replaced, but only after
@@ -29,3 +29,13 @@ the default 120 s. Giving the two a higher term made that happen in four runs of
 
 **One more,** from repeated runs of the whole suite. `test_metrics_off_loopback_are_served_over_tls` was refused its connection once: its two nodes share a machine, and raced for one metrics port. The second
 now joins once the first serves.
+
+**After five voters, dropped slices and loading ahead.** A model that wrote none of those changes read the tests again, and ran seven at a time on three cores.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| The test of a killed restore waited in vain for the count of pending ingests to rise, in 1 of 3 runs | Probably its first reading still counted an ingest that had just ended | It has a cluster of its own, and waits for exact counts |
+| Not seen to fail | Tests of the benchmark had come to accept dropped slices, and a drop after a stall of 2 s breaks `bench check` | Three of them give each request its own view, and again want every slice |
+| Not seen to fail | A worker's request number 1 is never sent if it is made during the greeting, and the tests' proxy knew a new worker by that number | It goes by the fetch of the worker's script |
+| Not seen to fail | A test of a loaded stack scrolled on while a picture waited to be drawn, so the next preview could be skipped | It waits for each enlargement |
+| Not seen to fail | A test took the voters to be the first five nodes, and another listed at once after two voters had died | One looks which nodes vote, and the other waits for a leader |

@@ -329,24 +329,27 @@ def test_a_scan_that_comes_back_during_a_backup_is_copied(old, new, folder):
     assert exported(new, "returns") == OTHER.tobytes()
 
 
-def test_a_restore_that_is_killed_or_overtaken_changes_nothing(old, new, folder):
+def test_a_restore_that_is_killed_or_overtaken_changes_nothing(old, start_cluster, folder):
+    new = start_cluster(nodes=3)
+    new("settings", "--abandon-after-s", 600)  # So the killed restore stays pending.
     old("ingest", "phantom:1", "--name", "big", "--dims", "256,256,384")
     old("backup", folder)
     ingest_array(new, "seen", SMALL)
 
-    def restore_midway(*options):
+    def restore_midway(pending, *options):
+        wait_until(
+            lambda: new.status()["pending_ingests"] == pending
+        )  # The count lags behind an ingest's end.
         restore = new.popen("restore", folder, *options, stderr=subprocess.PIPE)
         wait_until(lambda: new.status()["pending_ingests"] > pending)
         freeze(restore.pid)
         return restore
 
     with viewed(new, "seen"):
-        pending = new.status()["pending_ingests"]
-        with restore_midway() as restore:
+        with restore_midway(0) as restore:
             restore.kill()
         new("info", "big", status=4)
-        pending = new.status()["pending_ingests"]
-        overtaken = restore_midway()
+        overtaken = restore_midway(1)
     try:
         assert versions(new.json("restore", folder), "restored") == {"big": 1}
     finally:
@@ -354,8 +357,7 @@ def test_a_restore_that_is_killed_or_overtaken_changes_nothing(old, new, folder)
     message = overtaken.communicate()[1]
     assert overtaken.returncode == 0, message
     with viewed(new, "seen"):
-        pending = new.status()["pending_ingests"]
-        restore = restore_midway("big", "--replace")
+        restore = restore_midway(1, "big", "--replace")
         try:
             ingest_array(new, "big", OTHER, "--replace")
         finally:
