@@ -51,6 +51,27 @@ and 3.9 s in one noisy run, and was not kept.
 No slice was wrong or `unavailable`. Thirty viewers who started cold had a p99 of 9 ms from 2 s on. Beside 26 viewers a training job read 642 MB/s, against 1,262 alone, and their p99 rose from 10 to 25 ms.
 The job's own decoding ran on the same four cores, where nothing makes it give way.
 
+## Why a surge's first slices take seconds
+
+We replayed one trace with TLS on four cores of a machine with a load of about 100: `bench generate small --variant surge --viewers 24 --peak-viewers 150 --surge-s 6 --gap-s 3 --size 1280x1024 --cache-mb 256 --seed 41`.
+
+The slowest viewer's own thread had stalled. Slices that it dropped, which needs no node, took 3.2 s to end, and 19 of them ended within about a millisecond. Hedges moved at most 3% of extents.
+Samples of `/proc/PID/task/*/wchan` showed about 100 of the 150 merging threads waiting for the process's `mmap_lock`, for the surge's first 4 s. Meanwhile the process grew from 250 to 1,100 MB.
+Others were runnable, so a holder of the lock probably waited for a core. The simulator lacks all this: its clients take no time and share nothing.
+
+Each running slice needs an image, and a pacer limits nothing until a late slice has ended. So we guessed that mapping new images was the cause, and tried carving them from one mapping, with a preloaded library.
+
+| 1,701 slices a second asked | On time | Worst share | Slowest end, s | p99 from 2 s after, ms |
+|---|---|---|---|---|
+| As it is, three runs | 760, 558, 507 | 0.11, 0.20, 0 | 3.5, 4.0, 5.2 | 6, 7, 9 |
+| Images from one mapping, by turns with those | 541, 430, 1,138 | 0.41, 0, 0.56 | 2.8, 4.3, 1.4 | 8, 6, 3 |
+| As it is, through one gateway | 313 | 0.29 | 1.5 | 12 |
+
+The CPU for a slice swung from 3.3 to 6.3 ms between runs, so that shows no gain, and it was not kept. `mprotect` takes the lock too, probably as the threads' heaps grow. No slice was wrong.
+In the first run one was told `unavailable` although every node ran. Through the gateway the median settled at 150 to 210 ms, so half of what arrived was late.
+
+Next, try viewers in separate processes on cores of their own, and a pacer that stops beginning slices once a running one is late.
+
 ## Disks: what failed
 
 A moving viewer needs the same extents however few slices it takes, until it skips a whole extent, which is about 18 frames. So a short rest saves no reads. We tried pausing viewers in turn for 1.5 s
