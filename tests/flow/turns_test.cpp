@@ -20,8 +20,8 @@ class PaneJob : public Job {
     view = pane;
   }
   std::vector<ExtentId> split() override { return first_extents(1); }
-  [[nodiscard]] std::vector<Route> route(std::span<const ExtentId> /*extents*/) const override {
-    return {Route{.holders = {0, 1}}};
+  [[nodiscard]] std::vector<Route> route(std::span<const ExtentId> extents) const override {
+    return std::vector(extents.size(), Route{.holders = {0, 1}});
   }
   [[nodiscard]] std::span<const NodeId> nodes() const override { return kNodes; }
   std::vector<ExtentId> begin(std::span<const ExtentId> /*listed*/) override {
@@ -64,14 +64,15 @@ struct CachedNode : node::TileSession::Host, node::Extents {
   void get_stored(const node::Demand& /*demand*/, std::span<const ExtentId> /*extents*/) override {}
 
   // An operation that adds `letter` to `turns` for each extent.
-  auto logging(char letter) {
-    return [this, letter](ByteView /*parameters*/) -> Result<ops::Leaf> {
-      return ops::Leaf{.on_voxels = [this, letter](std::span<geometry::ExtentView> extents,
-                                                   geometry::Allowance left, Bytes& out) {
-        turns += letter;
-        out.put(wire::Answer{extents.front().id, 0});
-        return geometry::Progress{1, left.work};
-      }};
+  template <char letter>
+  static auto logging() {
+    return [](ByteView /*parameters*/) -> Result<ops::Leaf> {
+      return ops::Leaf{
+          .on_voxels = [](std::span<geometry::ExtentView> extents, geometry::Allowance left, Bytes& out) {
+            turns += letter;
+            out.put(wire::Answer{extents.front().id, 0});
+            return geometry::Progress{1, left.work};
+          }};
     };
   }
   void ask(const std::string& operation, std::size_t extents) {
@@ -83,7 +84,7 @@ struct CachedNode : node::TileSession::Host, node::Extents {
     EXPECT_TRUE(session->on_frame(wire::Kind::ask, frame.view().subspan(sizeof(std::uint32_t))));
   }
 
-  std::string turns;
+  static inline std::string turns;  // An operation is a plain function.
   std::uint32_t asks = 0;
   ops::Operations operations;
   std::shared_ptr<node::TileSession> session =
@@ -92,11 +93,12 @@ struct CachedNode : node::TileSession::Host, node::Extents {
 
 TEST(Turns, BackgroundWorkGetsOneTurnInFourBesideAViewerAndThenAll) {
   CachedNode node;
-  node.operations = {{"bulk", node.logging('b')}, {"view", node.logging('v')}};
+  CachedNode::turns.clear();
+  node.operations = {{"bulk", CachedNode::logging<'b'>()}, {"view", CachedNode::logging<'v'>()}};
   node.ask("bulk", 5);
   node.ask("view", 7);
   for (int turn = 0; turn < 12; ++turn) node.session->take_turn();
-  EXPECT_EQ(node.turns, "vvvbvvvbvbbb");
+  EXPECT_EQ(CachedNode::turns, "vvvbvvvbvbbb");
 }
 
 }  // namespace
