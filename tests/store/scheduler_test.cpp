@@ -79,6 +79,18 @@ TEST(Scheduler, SlicesOvertakePrefetchAndAHurriedPrefetchDoesToo) {
   EXPECT_LT(hurried.wait_ms(), 24);
 }
 
+TEST(Scheduler, AHurriedBulkReadOvertakesTheOthers) {
+  Simulation disk(1, kSsd);
+  for (int i = 0; i < 500; ++i) disk.add({.bytes = kRead, .priority = Priority::bulk});
+  const Request& left = disk.add({.bytes = kRead, .priority = Priority::bulk});
+  Request& hurried = disk.add({.bytes = kRead, .priority = Priority::bulk});
+  disk.run(20ms);
+  disk.scheduler.hurry(hurried);
+  disk.drain();
+  EXPECT_LT(hurried.wait_ms(), 30);
+  EXPECT_GT(left.wait_ms(), 150);
+}
+
 TEST(Scheduler, BulkKeepsAboutAnEighthOfASaturatedDisk) {
   Simulation disk(1, kSsd);
   for (int i = 0; i < 4000; ++i) {
