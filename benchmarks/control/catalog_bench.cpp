@@ -7,6 +7,7 @@
 //                                           so that its next start rebuilds the catalog from them
 //   catalog_bench CLUSTER entries SCANS     writes entries straight to etcd. No node has anything of them
 //   catalog_bench CLUSTER cube NAME SIDE    plants a blank scan of SIDE³ voxels in a stopped cluster
+//   catalog_bench CLUSTER archive           plants 6,000 blank scans there: on each node, a 240th of 45 TB
 //   catalog_bench CLUSTER slices NAME...    times slices of 2,048² that go to such scans in turn
 //   catalog_bench CLUSTER find SCANS        times opens, searches and pages of the list
 //   catalog_bench CLUSTER time SCANS        the same, with status, the whole list and the nodes' CPU at rest
@@ -14,6 +15,8 @@
 //   catalog_bench controller NODES SCANS    times the controller's part of searches and of status, alone
 #include <algorithm>
 #include <atomic>
+#include <cmath>
+#include <deque>
 #include <latch>
 #include <random>
 #include <thread>
@@ -175,13 +178,27 @@ void plant(const Path& cluster, std::uint32_t scans, NodeId node) {
   }
 }
 
-void plant_cube(const Path& cluster, const std::string& name, std::uint32_t side) {
+void plant_cubes(const Path& cluster, const std::map<std::string, std::uint32_t>& sides) {
   const control::ClusterView view = view_of(cluster);
-  const catalog::ScanRecord record = blank_cube(name, side, view.members.size());
   std::vector<std::unique_ptr<store::Store>> stores;
-  while (stores.size() < view.members.size()) stores.push_back(open_store(cluster, stores.size()));
-  plant_extents(record, stores);
-  for (NodeId node = 0; node < stores.size(); ++node) Committer(*stores[node], node).commit(record, view);
+  std::deque<Committer> committers;
+  for (NodeId node = 0; node < view.members.size(); ++node)
+    committers.emplace_back(*stores.emplace_back(open_store(cluster, node)), node);
+  for (const auto& [name, side] : sides) {
+    const catalog::ScanRecord record = blank_cube(name, side, view.members.size());
+    plant_extents(record, stores);
+    for (Committer& committer : committers) committer.commit(record, view);
+  }
+}
+
+// The sizes are those of cubes_balance, scaled to this cluster's part of 240 nodes.
+void plant_archive(const Path& cluster) {
+  constexpr int kScans = 6000;
+  const double most_voxels = 30e9 * static_cast<double>(view_of(cluster).members.size()) / 240;
+  std::map<std::string, std::uint32_t> sides;
+  for (int number = 0; number < kScans; ++number)
+    sides[scan_name(number)] = 1 + std::lround(std::cbrt(most_voxels * std::pow((number + 0.5) / kScans, 7)));
+  plant_cubes(cluster, sides);
 }
 
 // The controller is not told, and so learns of them at its next start.
@@ -387,7 +404,11 @@ int main(int argc, char** argv) try {
     return 0;
   }
   if (words.at(1) == "cube") {
-    microtome::plant_cube(words.at(0), words.at(2), std::stoul(words.at(3)));
+    microtome::plant_cubes(words.at(0), {{words.at(2), std::stoul(words.at(3))}});
+    return 0;
+  }
+  if (words.at(1) == "archive") {
+    microtome::plant_archive(words.at(0));
     return 0;
   }
   const auto config = microtome::must(microtome::ClientConfig::load(words.at(0)));
