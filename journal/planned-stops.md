@@ -45,6 +45,36 @@ Each row is one run, and there is no run of the earlier code. No request failed.
 | Node 0's rack is killed; it starts again | 12 | 25; 67 | None |
 | It is cut off; the cut heals | 23 | 22; late | None; 89 of 926 |
 
-So going costs little, and the aim of 1.5 times the calm p99 is missed on the return. In the run by racks, every late slice came within about a second of a start. We guess that this is the CPU
-of starting nodes and etcd on the viewers' own cores, which separate machines would show. The healed cut starts no process, and has not been traced. With 24 viewers, near the cores'
-limit, 30% of the slices were late. What each step of leaving gains by itself was not measured, nor was a return with a share of 45 TB.
+With 24 viewers, near the cores' limit, 30% of the slices were late.
+
+### The late slices came from sharing cores
+
+We sampled each process's CPU time every 100 ms through a healed cut. Before it, all together took about 1.1 cores. For the half second after it they filled both: nodes and viewers
+each took about twice as much as before, and etcd more too. In another run, 28 of the 35 slow slices began in that half second, and the rest as an ingest started. The work is probably
+every connection to the rack being made again, but it was not profiled.
+
+The benchmark now gives the viewers, the ingests and each rack two cores of their own, and moves etcd's lead into the controller's rack before it takes that rack away.
+The product did not change for this. Each row is one run, at a machine load near 40, with other work free to use the same cores. No request failed and no slice was wrong or late.
+
+| Fault | Calm p99, ms | p99 meanwhile | Worst |
+|---|---|---|---|
+| Each node restarts in turn | 1.9 | 12.3 | 56 |
+| Each rack | 5.8 | 5.1 | 12 |
+| The leading rack is killed; it starts again | 5.5 | 9.8; 23.6 | 54 |
+| It is cut off; the cut heals | 4.8 | 13.0; 4.1 | 21 |
+
+The first row misses 1.5 times the calm p99, and the cause is not known: the calm p99 itself varies threefold between runs. Twelve viewers are far below half of these
+cores' capacity, so the aims are still to be shown at that load, on separate machines. What each step of leaving gains by itself was not measured.
+
+### A return with a share of 45 TB
+
+`benchmarks/outages.py … share --nodes 3` plants 6,000 blank scans, so that each node has about as many extents as one of 240 would. It times from the node's start until `can-stop` agrees.
+The three nodes shared two cores of a machine at a load over 100. Files were in RAM, so a reboot's cold inodes on spinning disks are not in these figures.
+
+| Return | Three runs in order, s |
+|---|---|
+| After SIGTERM | 8.1, 5.3, 3.5 |
+| After SIGKILL, with audits saved earlier | 9.7, 7.0, 3.9 |
+| With the saved audits deleted | 41.5, 14.1, 9.4 |
+
+So the saved audits by themselves gain a factor of 2.7 to 5, and the aim of 10 s is met, narrowly in the worst run.

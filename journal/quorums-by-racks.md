@@ -42,7 +42,26 @@ One run of `benchmarks/outages.py … power --nodes 240`, in three racks with TL
 | Two voters | 10.3 s | 15.7 s | 16.5 s |
 | A rack of 80 | 5.5 s | 7.4 s | 7.9 s |
 
-The aim is 15 s. The first row's miss has not been traced. It starts 238 processes on those cores, so separate machines should be tried first.
+The aim is 15 s. We guessed at a wait peculiar to two missing voters, and found none: 36 nodes ingested after 5.6 s without two, and 5.3 s without a rack.
+But the benchmark was too kind, since a port without a process refuses at once and a machine without power is silent. With silent ports, one run of 240 at a load of 44 gave:
+
+| Missing | Opened | Listed | Ingested |
+|---|---|---|---|
+| Two voters | 7.3 s | 9.1 s | 10.8 s |
+| A rack of 80 | 5.6 s | 8.0 s | 8.4 s |
+
+The logs and CPU samples of the first row divide it as follows. The waits are matched to the code by their lengths.
+
+| Until | What happens | Cores busy |
+|---|---|---|
+| 3 s | The processes start, on about 20 s of CPU | Up to 9 |
+| 5.6 s | Voters wait 3 s for the missing ones, which may know that a folder is old, in rounds that each wait 1 s for silence. The last of the three decides | Under 2 |
+| 7.3 s | etcd starts and elects | 4 |
+| 9.1 s | With no controller yet, the listing asks every node, and gives the silent ones 1.5 s | 2 |
+| 10.8 s | The ingest, which took 0.2 s with all nodes up | 2 |
+
+So after the start it is mostly waiting, and none of that grows with the cluster. The 15.7 s did not recur, and its cause is not known. A listing could stop waiting once the silent nodes are
+tolerable, as an open does, which would save up to 1.5 s. That was not built.
 
 ## What is impossible
 
