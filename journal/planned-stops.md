@@ -62,6 +62,7 @@ The product did not change for this. Each row is one run, at a machine load near
 | Each rack | 5.8 | 5.1 | 12 |
 | The leading rack is killed; it starts again | 5.5 | 9.8; 23.6 | 54 |
 | It is cut off; the cut heals | 4.8 | 13.0; 4.1 | 21 |
+| The same, with another seed | 4.9 | 12.7; 12.9 | 70 |
 
 The first row misses 1.5 times the calm p99, and the cause is not known: the calm p99 itself varies threefold between runs. Twelve viewers are far below half of these
 cores' capacity, so the aims are still to be shown at that load, on separate machines. What each step of leaving gains by itself was not measured.
