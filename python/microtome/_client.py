@@ -29,7 +29,7 @@ from microtome._types import (
     text,
     whole,
 )
-from microtome.errors import ConflictError, DoubtWarning, InvalidError, NotFoundError
+from microtome.errors import ConflictError, DoubtWarning, Error, InvalidError, NotFoundError
 
 Path: TypeAlias = str | os.PathLike[str]
 
@@ -298,11 +298,21 @@ class Client:
                     name, source.volume, source.any_box, source.fingerprint, source.read, how, *transfer
                 )
         if stored.version == 0:
+            self._warn_of_other_drafts(name)
             return None
         scan = Scan(self._connection, nodes.describe(stored))
         for doubt in scan.info.doubts:
             warnings.warn(f"{name}: {doubt}", DoubtWarning, stacklevel=2)
         return scan
+
+    def _warn_of_other_drafts(self, name: str) -> None:
+        with contextlib.suppress(Error):  # The share is saved, whether or not the drafts can be listed.
+            if sum(draft.name == name for draft in self.drafts(name)) > 1:
+                warnings.warn(
+                    f"{name} has several drafts. Shares join one only if they have the same options, and the same "
+                    "fingerprint or the same unchanged files at the same path on every machine",
+                    stacklevel=3,
+                )
 
     def export(
         self,

@@ -72,15 +72,25 @@ std::string list_shares(const std::vector<std::uint32_t>& shares) {
   return fmt::format("{}", fmt::join(runs, ", "));
 }
 
-void report_share(Client& client, const std::string& share, const DraftInfo& draft,
-                  const std::string& summary, const Globals& globals) {
-  const auto drafts = client.drafts(draft.name).value_or(std::vector<DraftInfo>());
-  if (std::ranges::count(drafts, draft.name, &DraftInfo::name) > 1) {
-    remark(
-        "note: {} has several drafts. Shares join one only if they have the same options, and the same "
-        "unchanged files at the same path\n",
-        printable(dump(draft.name)));
-  }
+// Shares that disagree about their source fill separate drafts, none of which ever commits. Returns whether
+// there was anything to say.
+bool note_other_drafts(Client& client, const std::string& name, const std::string& input,
+                       const std::stop_token& stop = {}) {
+  const auto drafts = client.drafts(name, {stop}).value_or(std::vector<DraftInfo>());
+  if (std::ranges::count(drafts, name, &DraftInfo::name) < 2) return false;
+  std::error_code ignored;
+  const std::string source = formats::names_phantom(input)
+                                 ? input
+                                 : std::filesystem::absolute(input, ignored).lexically_normal().native();
+  remark(
+      "note: {} has several drafts. Shares join one only if they have the same options, and the same "
+      "unchanged files at the same path on every machine. This one reads {}\n",
+      printable(dump(name)), printable(source));
+  return true;
+}
+
+void report_share(const std::string& share, const DraftInfo& draft, const std::string& summary,
+                  const Globals& globals) {
   globals.print({{"name", draft.name},
                  {"version", nullptr},
                  {"committed", false},
@@ -108,7 +118,13 @@ Result<> ingest(Arguments arguments, const Globals& globals) {
     options.metadata = arguments.metadata == "keep" ? Metadata::keep : Metadata::drop;
   options.share = share;
   std::optional<DraftInfo> draft;
-  options.on_draft = [&](const DraftInfo& now) { draft = now; };
+  bool noted = false;
+  options.on_draft = [&](const DraftInfo& now) {
+    // A share's first call comes before it sends anything.
+    if (!draft && share.count > 1)
+      noted = note_other_drafts(*client, now.name, arguments.input, options.stop);
+    draft = now;
+  };
   Result<ScanInfo> stored = client->ingest(*arguments.name, *source, options);
   const std::string summary = job->summary();
   job.reset();
@@ -119,7 +135,8 @@ Result<> ingest(Arguments arguments, const Globals& globals) {
   }
   const ScanInfo scan = MT_TRY(std::move(stored));
   if (scan.version == 0 && draft) {
-    report_share(*client, arguments.share, *draft, summary, globals);
+    if (!noted) note_other_drafts(*client, draft->name, arguments.input);
+    report_share(arguments.share, *draft, summary, globals);
     return {};
   }
 
