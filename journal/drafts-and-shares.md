@@ -65,9 +65,22 @@ A phantom of 768 MB went into five nodes with disks of 3 MB/s. Its client was ki
 It committed at 172 s with the right digest, and `status` showed no missing copy. The simulator has its own schedules with drafts, which check `draft_has_one_source`, `saved_share_is_kept` and `draft_commits_on_its_base`.
 It runs the catalog's side only, and not the uploader.
 
+## Checks that need every plane
+
+No process of a resumed or shared ingest sees every plane, so we went through the state that readers keep between reads.
+
+| Check | Finding |
+|---|---|
+| Doubts from decoding DICOM | Lost with a killed run, since only `finish` told them. Each save now asks `Source::doubts_from_reads`. Calling `finish` there would race with reads, and stat every file |
+| A constant alpha | Neighbouring layers share a plane, which carried the check across a cut, unless that plane was a PNG without alpha. Every process now compares with the first file that has one. We expected missing slices to break it too, but `--resample` repeats a neighbour |
+| A stream's checksum and length | Sound. Whoever reads the last plane has decoded from the start |
+| The range of wide values, and absent chunks | Sound. Each process judges all of them when it opens the source |
+
+With three copies on four nodes, N5, precomputed, zipped N5 and DICOM, and tiled 1,500² TIFF and JPEG 2000 stacks each gave the digest, window, doubts and levels of a single ingest, both in three shares and after a kill.
+The six ran together on disks of 4 MB/s, and were killed at 18 s, just after the checkpoint that began at 10 s. Both runs together sent 929 MB, against 746 MB unbroken. So 182 MB went twice, which is about 12 s of work.
+
 ## What is left
 
 - Reading resumes at a layer, which is 25 GB at 20,000². Extents that are sealed are not sent again, but their layer is read again.
 - Wide types are read whole by every share, to choose a voxel type. Every share also reads all DICOM headers, and lists all files.
-- Doubts that decoding raised in a run that was killed are lost, since a source tells them only at its end.
 - Planes that outgrow the memory still go through a temporary file for the coarse levels. Making those from stored extents would read the whole scan back, where the file takes an eighth.

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "microtome/scan.h"
 
@@ -31,6 +32,9 @@ class Source {
   // same. Without one, an ingest can be neither resumed nor shared. With one, `planes_in_order` must also be
   // able to skip planes, and to start again at an earlier one.
   [[nodiscard]] virtual std::string fingerprint() const { return {}; }
+  // The doubts that the reads which have returned so far raised. They are saved with an ingest's progress,
+  // since a resumed ingest does not repeat those reads. It is called on any thread, even during a read.
+  [[nodiscard]] virtual std::vector<std::string> doubts_from_reads() const { return {}; }
 };
 
 // Where an export goes. Destroying it before `finish` succeeds leaves no output.

@@ -33,7 +33,7 @@ struct DraftProgress {
   std::vector<Sealed> sealed;
   std::uint64_t saved_bytes = 0;    // Of the layers that are both summarised and sealed.
   Ranges ended_shares;              // Each has sealed its part, and then found its source unchanged.
-  std::vector<std::string> doubts;  // Those that their sources raised at the end.
+  std::vector<std::string> doubts;  // Those that any client's source has raised.
 
   void add(const Sealed& more);
   void forget(const Ranges& extents);

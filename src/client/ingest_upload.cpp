@@ -30,6 +30,12 @@ std::uint64_t sealed_extents(const catalog::DraftProgress& progress) {
   return count;
 }
 
+void add_doubts(std::vector<std::string>& doubts, const std::vector<std::string>& more) {
+  for (const std::string& doubt : more) {
+    if (std::ranges::count(doubts, doubt) == 0) doubts.push_back(doubt);
+  }
+}
+
 // One uploader's work on the draft.
 class Attempt {
  public:
@@ -110,9 +116,10 @@ class Attempt {
       add_summary(progress.summary, summary);
     }
     drop_needless_samples(upload_.blank.volume, progress.summary.samples);
-    for (const std::string& doubt : doubts_) {
-      if (std::ranges::count(progress.doubts, doubt) == 0) progress.doubts.push_back(doubt);
-    }
+    // A layer has a summary only after its reads have returned, so none is saved without its doubts.
+    add_doubts(progress.doubts, upload_.source.doubts_from_reads());
+    add_doubts(progress.doubts, doubts_);
+    std::ranges::sort(progress.doubts);  // The order in which shares end must not show.
   }
 
   catalog::DraftProgress progress() {
@@ -231,9 +238,7 @@ class Attempt {
       upload_.spoiled = true;
       return fail(Code::damaged, "the source is damaged: its voxels do not have the expected checksum");
     }
-    for (const std::string& doubt : whole.doubts) {
-      if (std::ranges::count(info.volume.doubts, doubt) == 0) info.volume.doubts.push_back(doubt);
-    }
+    add_doubts(info.volume.doubts, whole.doubts);
     // A scan that was stored without a hash keeps its digest.
     if (options_.copy_of) info.voxels_hash = options_.copy_of->voxels_hash;
     info.is_protected = options_.protect;

@@ -122,7 +122,9 @@ void drop_alpha(const Path& path, Reader& reader) {
     return for_each_box(box, {box.size[0], box.size[1], 1}, [&](const Box& part) -> Result<> {
       MT_TRY(read(part, plane.span()));
       const ByteView bytes = plane.view();
-      const int before = seen->exchange(std::to_integer<int>(bytes[3]));
+      int before =
+          kNoneSeen;  // The first value stays, so that no other thread's read passes after a refusal.
+      seen->compare_exchange_strong(before, std::to_integer<int>(bytes[3]));
       bool varies = before != kNoneSeen && before != std::to_integer<int>(bytes[3]);
       for (std::size_t i = 3; i < bytes.size(); i += 4) varies |= bytes[i] != bytes[3];
       if (varies)

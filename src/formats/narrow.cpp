@@ -129,6 +129,7 @@ Result<Reader> narrow(const Opening& opening, Reader wide) {
   const std::optional<Sample> exact = census.smallest_type(labels);
   Reader reader{wide.volume, exact.value_or(Sample::float32), wide.access};
   reader.finish = wide.finish;
+  reader.doubts_from_reads = wide.doubts_from_reads;
   reader.attributes = wide.attributes;
   const std::string_view name = sample_name(wide.sample);
   if (exact) {

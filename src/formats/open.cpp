@@ -59,7 +59,15 @@ class ReaderSource final : public Source {
 
   Result<> finish() override {
     MT_TRY(watch_.check());
-    return reader_.finish ? reader_.finish(reader_.volume) : Result<>();
+    std::vector<std::string>& doubts = reader_.volume.doubts;
+    for (const std::string& doubt : doubts_from_reads()) {
+      if (std::ranges::count(doubts, doubt) == 0) doubts.push_back(doubt);
+    }
+    return reader_.finish ? reader_.finish() : Result<>();
+  }
+
+  [[nodiscard]] std::vector<std::string> doubts_from_reads() const override {
+    return reader_.doubts_from_reads ? reader_.doubts_from_reads() : std::vector<std::string>();
   }
 
   [[nodiscard]] std::string fingerprint() const override {
@@ -149,9 +157,7 @@ Result<Reader> open_zip(const Opening& opening, const Path& zip) {
     return restate(read(box, voxels));
   };
   if (reader.finish)
-    reader.finish = [restate, finish = std::move(reader.finish)](Volume& volume) {
-      return restate(finish(volume));
-    };
+    reader.finish = [restate, finish = std::move(reader.finish)] { return restate(finish()); };
   return reader;
 }
 

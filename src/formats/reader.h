@@ -19,12 +19,14 @@ struct Reader {
   Access access = Access::planes_in_order;
   bool computed = false;    // The values come from arithmetic, so rounding them to float32 needs no consent.
   bool keeps_type = false;  // The user or an export of ours names the type, so uint32 is not narrowed.
-  // As Source::read, except that it may be asked to start again from plane 0.
+  // As Source::read with a fingerprint. A resumed or shared ingest reads only some runs of planes in each
+  // process. Neighbouring runs have a plane in common, so a check that every plane agrees still holds.
   ReadBox read;
   Dims grain{1, 1, 1};  // With `any_box`, the block that is decoded as one.
-  // If set, it is called after the last read. It may refuse the input, or add doubts that decoding raised.
-  std::function<Result<>(Volume&)> finish;
+  // If set, it is called after the last read. It may refuse the input.
+  std::function<Result<>()> finish;
   Attributes attributes{};
+  std::function<std::vector<std::string>()> doubts_from_reads{};  // As in Source. It may be unset.
 };
 
 struct Opening {

@@ -371,11 +371,13 @@ Result<> read_planes(const Opening& opening, Listing listing, std::vector<Frame>
                                                : reader.computed ? decode_real
                                                                  : dicom::decode_frame);
   reader.finish = [planes, path = opening.path, listing = std::move(listing),
-                   listed = !opening.options.files.empty(),
-                   unjudged = opening.options.unjudged](Volume& volume) {
-    for (const std::string& doubt : std::exchange(planes->doubts, {})) volume.doubts.push_back(doubt);
+                   listed = !opening.options.files.empty(), unjudged = opening.options.unjudged] {
     return listed ? check_none_beside(listing, planes->slices, unjudged)
                   : check_nothing_arrived(path, listing, planes->slices);
+  };
+  reader.doubts_from_reads = [planes] {
+    const std::scoped_lock lock(planes->mutex);
+    return std::vector(planes->doubts.begin(), planes->doubts.end());
   };
   return read_by_planes(opening, reader, scratch_bytes, std::bind_front(&Planes::read, planes));
 }

@@ -78,8 +78,7 @@ void watch_folder(const Opening& opening, const std::vector<Path>& listed, const
   std::vector<Path> known;
   std::ranges::copy_if(listed, std::back_inserter(known), numbering::named_as_slice);
   const Stamp unfinished = numbering::stamp_of_newcomers(known, slices[0].path, listed);
-  reader.finish = [folder = opening.path, known = std::move(known), slice = slices[0].path,
-                   unfinished](Volume& /*volume*/) {
+  reader.finish = [folder = opening.path, known = std::move(known), slice = slices[0].path, unfinished] {
     return numbering::stamp_of_newcomers(known, slice, files_in(folder)) == unfinished
                ? Result<>()
                : refuse_changed(folder);

@@ -5,13 +5,10 @@
 #include "formats/dense.h"
 
 namespace microtome::formats {
-namespace {
 
 std::uint32_t sample_at(ByteView samples, std::size_t width, std::size_t index) {
   return width == 1 ? load<std::uint8_t>(samples.data(), index) : load<std::uint16_t>(samples.data(), index);
 }
-
-}  // namespace
 
 bool is_grey(const Palette& palette) {
   return std::ranges::all_of(palette, [](const auto& c) { return c[0] == c[1] && c[1] == c[2]; });
@@ -41,12 +38,16 @@ Result<> look_up(const Path& file, const Palette& palette, ByteView indices, std
   return {};
 }
 
+Result<std::uint32_t> Alpha::first() {
+  const std::scoped_lock lock(mutex_);
+  if (!first_) first_ = MT_TRY(read_first_());
+  return *first_;
+}
+
 Result<> Alpha::drop(const Path& file, ByteView pixels, std::size_t width, std::size_t samples,
                      std::size_t kept, std::span<std::byte> out) {
   gather(pixels.data(), samples * width, kept * width, out);
-  std::uint32_t unseen = kUnseen;
-  value_.compare_exchange_strong(unseen, sample_at(pixels, width, kept));
-  const std::uint32_t usual = value_;
+  const std::uint32_t usual = blanks_ ? 0 : MT_TRY(first());
   for (std::size_t i = 0; i < out.size() / (kept * width); ++i) {
     for (std::size_t c = kept; c < samples; ++c) {
       const std::uint32_t value = sample_at(pixels, width, (i * samples) + c);

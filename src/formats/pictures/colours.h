@@ -1,7 +1,7 @@
 // Palettes and alpha, which TIFF and pictures treat alike.
 #pragma once
 
-#include <atomic>
+#include <mutex>
 
 #include "formats/reader.h"
 
@@ -9,6 +9,9 @@ namespace microtome::formats {
 
 // Red, green and blue for each index. They have as many bytes as the indices have.
 using Palette = std::vector<std::array<std::uint16_t, 3>>;
+
+// Samples have `width` bytes, which is 1 or 2.
+std::uint32_t sample_at(ByteView samples, std::size_t width, std::size_t index);
 
 bool is_grey(const Palette& palette);
 
@@ -25,17 +28,24 @@ Result<> look_up(const Path& file, const Palette& palette, ByteView indices, std
 // pixel. Thread-safe.
 class Alpha {
  public:
-  explicit Alpha(const OpenOptions& options) : blanks_(options.absent_is_blank) {}
+  // Reads the alpha of the scan's first pixel that has one. The shares of an ingest must all compare with
+  // that, since the slice that two of them have in common may have no alpha.
+  using ReadFirst = std::function<Result<std::uint32_t>()>;
+
+  Alpha(const OpenOptions& options, ReadFirst read_first)
+      : blanks_(options.absent_is_blank), read_first_(std::move(read_first)) {}
 
   // Each pixel has `samples` of `width` bytes, of which `kept` go to `out`.
   Result<> drop(const Path& file, ByteView pixels, std::size_t width, std::size_t samples, std::size_t kept,
                 std::span<std::byte> out);
 
  private:
-  static constexpr std::uint32_t kUnseen = UINT32_MAX;
+  Result<std::uint32_t> first();
 
   const bool blanks_;
-  std::atomic<std::uint32_t> value_ = kUnseen;
+  const ReadFirst read_first_;
+  std::mutex mutex_;
+  std::optional<std::uint32_t> first_;
 };
 
 }  // namespace microtome::formats

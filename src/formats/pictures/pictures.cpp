@@ -145,12 +145,23 @@ Result<> read_part(const File& file, const Box& box, const Selection& wanted, Al
   return {};
 }
 
+bool has_alpha(const Picture& picture) { return picture.raster.samples % 2 == 0; }
+
+// `block` is the first part of a slice that can be decoded alone.
+Alpha::ReadFirst first_alpha_in(const std::vector<File>& files, const Box& block) {
+  const auto first = std::ranges::find_if(files, has_alpha, &File::picture);
+  if (first == files.end()) return {};
+  return [file = *first, block]() -> Result<std::uint32_t> {
+    const Bytes pixels = MT_TRY(decode_pixels(file, block));
+    return sample_at(pixels.view(), file.picture.raster.sample_bytes, file.picture.raster.samples - 1);
+  };
+}
+
 // Optimisers save each slice in whichever form is smallest, so grey, palette and RGB files may be mixed.
 Result<Selection> select(const Opening& opening, const std::vector<File>& files, Reader& reader) {
   const Picture& first = files[0].picture;
   Volume& volume = reader.volume;
   const auto any = [&](const auto& test) { return std::ranges::any_of(files, test, &File::picture); };
-  const auto has_alpha = [](const Picture& p) { return p.raster.samples % 2 == 0; };
   const bool chosen = opening.options.channel.has_value();
   if (any(has_alpha) && !chosen) volume.doubts.emplace_back(kAlphaWasDropped);
   if (any(&Picture::lossy)) volume.doubts.emplace_back("JPEG compression may have altered the values");
@@ -221,7 +232,9 @@ Result<Reader> open_picture_stack(const Opening& opening, const numbering::Stack
     volume.doubts.emplace_back(
         "the pictures ask to be shown turned or mirrored, and were stored as they are");
   const Selection wanted = MT_TRY(select(opening, files, reader));
-  const auto alpha = std::make_shared<Alpha>(opening.options);
+  const Box block{{},
+                  {std::min(slices.block[0], volume.dims[0]), std::min(slices.block[1], volume.dims[1]), 1}};
+  const auto alpha = std::make_shared<Alpha>(opening.options, first_alpha_in(files, block));
   slices.decode = [files = std::move(files), wanted, alpha](const Box& box, std::span<std::byte> voxels) {
     return read_part(files[box.start[2]], box, wanted, *alpha, voxels);
   };

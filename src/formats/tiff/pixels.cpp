@@ -44,7 +44,12 @@ Result<PageDecoder> decoder_of(const Opening& opening, const Contents& contents,
   if (coloured) reader.sample = Sample::rgb8;
   const bool has_alpha = selection.samples == 3 && format.samples > 3;
   const std::size_t pixel_bytes = mapped || has_alpha ? width * format.samples : 0;
-  const auto alpha = std::make_shared<Alpha>(opening.options);
+  const auto alpha =
+      std::make_shared<Alpha>(opening.options, [page = pages[0], width]() -> Result<std::uint32_t> {
+        Bytes sample(width);
+        MT_TRY(read_page(page.path, page.place, {{}, {1, 1, 1}}, 3, 1, sample.span()));
+        return sample_at(sample.view(), width, 0);
+      });
   std::array<std::uint32_t, 2> block{1, 1};
   for (const Page& page : pages)
     block = {std::max(block[0], page.place.block[0]), std::max(block[1], page.place.block[1])};
