@@ -78,7 +78,8 @@ Result<catalog::IngestPlan> plan_for(const ScanInfo& given, const Source& source
 }
 
 // A commit that has been sent may land whatever its sender does next. So a stop races it with an order to
-// abandon the ingest, and then repeats the commit, which only reports who won.
+// abandon the ingest, and then repeats the commit, which only reports who won. A draft may be hours of work,
+// so it is not abandoned: its commit either lands, or is left to the next run.
 Result<catalog::ScanRecord> commit(catalog::Directory& directory, const catalog::PendingIngest& ingest,
                                    const ScanInfo& info, const std::stop_token& stop) {
   if (stop.stop_requested()) return flow::cancelled();
@@ -86,11 +87,11 @@ Result<catalog::ScanRecord> commit(catalog::Directory& directory, const catalog:
   if (record || record.error().code != Code::superseded) return record;
   const TimeLimit limit(kSettlingTime);
   const auto briefly = directory.within({limit.stop()});
-  Result<> abandoned;
+  Result<> ready;
   do {
-    abandoned = briefly->abandon_ingest(ingest);
-  } while (!abandoned && sleep_for(100ms, limit.stop()));
-  if (abandoned) record = briefly->commit_ingest(ingest, info);
+    if (!ingest.is_draft) ready = briefly->abandon_ingest(ingest);
+  } while (!ready && sleep_for(100ms, limit.stop()));
+  if (ready) record = briefly->commit_ingest(ingest, info);
   if (record) return record;
   if (record.error().code == Code::conflict) return flow::cancelled();
   return fail(Code::unavailable,
@@ -117,6 +118,7 @@ Result<ScanInfo> store_and_commit(client::Upload& upload, catalog::PendingIngest
   if (!stored)
     return ScanInfo{.name = ingest.name, .volume = upload.blank.volume, .levels = upload.blank.levels};
   Client::Parts& parts = upload.parts;
+  ingest.is_draft = upload.draft.in_catalog();
   const catalog::ScanRecord record =
       MT_TRY(commit_over_rivals(*parts.directory, ingest, *stored, replacement, upload.options.stop));
   if (++parts.ingested <= kMostFollowed) {

@@ -2,6 +2,7 @@
 
 import gzip
 import io
+import os
 import signal
 import struct
 import subprocess
@@ -10,11 +11,10 @@ import time
 import dicoms
 import numpy as np
 import pytest
-from conftest import wait_until
+from conftest import freeze, wait_until
 from PIL import Image
 from test_drafts import drafts
 from test_python import mt
-from test_versions import frozen
 
 
 def slice_deeper_than_its_header(pixels, header):
@@ -96,16 +96,23 @@ def test_a_share_at_another_path_is_told_why_it_joins_no_draft(cluster, tmp_path
 
 
 def test_ctrl_c_near_the_commit_loses_no_share(start_cluster):
-    """Slow disks make it likely that the catalog freezes before the commit, and that the signal comes during it."""
-    cluster = start_cluster("--disk-latency-ms", 100, nodes=3)
-    command = ["ingest", "phantom:1", "--dims", "9,9,9", "--name", "a", "--share"]
+    """A frozen node delays the last share until the catalog is frozen, so that the signal meets its commit."""
+    cluster = start_cluster(nodes=3)
+    command = ["ingest", "phantom:1", "--dims", "200,200,9", "--name", "a", "--share"]
     cluster(*command, "0/2")
-    with cluster.popen(*command, "1/2", stdout=subprocess.PIPE) as last, mt.connect(cluster.dir) as client:
-        wait_until(lambda: not any(draft.missing_shares for draft in client.drafts()), 120, period=0.005)
-        with frozen(cluster, catalog_only=True):
-            time.sleep(2)
+    members = [cluster.etcd_pid(node) for node in range(3)]
+    freeze(cluster.pid(2))
+    with cluster.popen(*command, "1/2", stdout=subprocess.PIPE) as last:
+        try:
+            wait_until(lambda: not any(draft["missing_shares"] for draft in drafts(cluster, "a")), 120)
+            time.sleep(0.1)
+            freeze(*members)
+            os.kill(cluster.pid(2), signal.SIGCONT)
+            time.sleep(1)
             last.send_signal(signal.SIGINT)
             time.sleep(0.5)
+        finally:
+            cluster.resume(0, 1, 2)
         last.communicate(timeout=60)
-    cluster.await_leader()
+    wait_until(lambda: cluster("status", "--check", status=None).returncode == 0, 60)
     assert cluster.json(*command, "1/2")["version"] == 1
