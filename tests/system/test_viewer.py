@@ -130,7 +130,7 @@ def test_the_value_under_the_pointer_is_the_stored_voxels(gateway, browser):
 def test_known_points_of_a_real_ct(cluster, gateway, browser, name):
     samples = Path(os.environ["MICROTOME_SAMPLE_SCANS"])
     cluster("ingest", samples / name, "--name", name)
-    browser.mouse("mouseMoved", "axial", -100, 300)  # Off the panes, so that the crosshair is read.
+    browser.dispatch_mouse("mouseMoved", 1, 1)  # Off the panes, so that the crosshair is read.
     for point in json.loads((samples / "expected.json").read_text())[name]["points"][:3]:
         at, value = point["lps_mm"], point["value"]
         browser.show(gateway, name, at=at, coronal=[*at, 40], window=[value, 2], **PLAIN)

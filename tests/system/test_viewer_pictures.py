@@ -129,7 +129,7 @@ def test_labels_are_not_blended_and_wide_ids_read_whole(client, gateway, browser
 @pytest.mark.parametrize(("unit", "text"), [(None, "7"), ("Bq/ml", "7 Bq/ml")])
 def test_a_unit_is_named_only_if_the_scan_has_one(client, gateway, browser, unit, text):
     client.ingest("units", np.full((8, 8, 8), 7, "u1"), unit=unit, replace=True)
-    browser.mouse("mouseMoved", "axial", -100, 300)
+    browser.dispatch_mouse("mouseMoved", 1, 1)
     browser.show(gateway, "units")
     wait_until(lambda: browser.text("value") == text)
 
