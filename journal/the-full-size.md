@@ -125,6 +125,14 @@ On `quarter` our p99.9 is about 105 ms and the skeleton's 67. Nearly all of the 
 Pacing it by the time at which half of the job was in gave a p99.9 of 78 against 133 on 64 nodes, in one noisy turn each, and nothing beyond the noise at full size. It also let five slices run ahead of a slow node in the simulation, where three are allowed.
 A quarter of that time, in place of a half, hedged in a cluster that was busy everywhere. We kept neither.
 
+## The fourth run
+
+**The question, written before the run.** Admission and borrowed extents were built on the simulator and on one machine, where a hot node takes its neighbours' cores and no link is full.
+`quarter` showed only a seventh of the crowd's delay. Do they hold on 240 machines: in both crowds, at a cold start, beside a bulk reader, and through a rack's loss and repair? And does admission drop slices at the calm peak, where hosts pause nodes at random?
+Nine machines first rehearse each step.
+
+A second question needs about 30 machines, since one has neither the disks nor eight links: do eight clients load one dense scan of 200 GB six times as fast as one, and is it whole if one is killed midway?
+
 ## Next time
 
 - Give each client machine two viewers, and have spares to replace those that the probe shows to be slow.
