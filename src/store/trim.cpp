@@ -1,6 +1,7 @@
 #include "store/trim.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "store/writer.h"
@@ -9,6 +10,17 @@ namespace microtome::store {
 namespace {
 
 using Entry = Index::Entry;
+
+constexpr std::uint64_t kLongestGap =
+    1U << 16;  // In extents. A longer gap between a segment's entries is not read.
+
+// What one pass over the version's index has found of a segment.
+struct Candidate {
+  SegmentPtr segment;
+  std::vector<ExtentRange> ranges{};  // They rise, and cover its entries.
+  std::uint64_t staying_bytes = 0;
+  bool has_surplus = false;
+};
 
 std::uint64_t stored_bytes(const Entry& entry) {
   return kChecksumBytes + entry.blob_bytes + sizeof(IndexEntry);
@@ -54,22 +66,35 @@ class Trim {
   // A segment that cannot be freed holds up no other.
   Result<> run() {
     Result<> outcome;
-    load_index();
-    for (const SegmentPtr& segment : candidates()) {
-      if (auto freed = free_surplus(segment); !freed) outcome = std::move(freed);
+    for (const Candidate& candidate : candidates()) {
+      if (auto freed = free_surplus(candidate); !freed) outcome = std::move(freed);
     }
-    index_.reset();
     reader_.drop_retired();
     return outcome;
   }
 
  private:
-  // An index sees records being freed and segments being removed, so only a new segment calls for another.
-  void load_index() {
-    index_ = reader_.index(version_);
-    entries_.clear();
-    for (const Entry& entry : index_->entries)
-      entries_[index_->sources[entry.source].segment].push_back(&entry);
+  // Every copy of each extent that the segment has. Its size follows the segment's, and not the version's.
+  Index index_around(const Candidate& candidate) {
+    Index around;
+    std::map<SegmentPtr, std::size_t> numbers;
+    const auto add = [&](const Index::Source& source, Entry entry) {
+      const auto [number, first] = numbers.try_emplace(source.segment, numbers.size());
+      if (first) around.sources.push_back(source);
+      around.sources[number->second].salvaged |= source.salvaged;
+      entry.source = number->second;
+      around.entries.push_back(entry);
+    };
+    for (const ExtentRange& range : candidate.ranges) {
+      reader_.for_each_piece(version_, range, [&](const Index& index, std::span<const Entry> entries) {
+        for (const Entry& entry : entries) {
+          if (index.sources[entry.source].segment != candidate.segment) continue;
+          if (!around.entries.empty() && around.entries.back().extent == entry.extent) continue;
+          for (const Entry& other : index.copies_of(entry.extent)) add(index.sources[other.source], other);
+        }
+      });
+    }
+    return around;
   }
 
   // A record that was freed earlier counts too, since its hole may not have been punched.
@@ -80,38 +105,52 @@ class Trim {
   }
 
   // Those with the least to copy go first, and make room for the rest.
-  std::vector<SegmentPtr> candidates() {
-    const auto& index = index_;
-    std::vector<std::uint64_t> staying_bytes(index->sources.size());
-    std::set<std::size_t> sources;
-    for (const Entry& entry : index->entries) {
-      if (is_surplus(*index, entry)) {
-        sources.insert(entry.source);
-      } else {
-        staying_bytes[entry.source] += stored_bytes(entry);
+  std::vector<Candidate> candidates() {
+    std::vector<Candidate> found;
+    std::map<SegmentPtr, std::size_t> numbers;
+    reader_.for_each_piece(version_, {}, [&](const Index& index, std::span<const Entry> entries) {
+      std::vector<std::size_t> by_source;
+      for (const Index::Source& source : index.sources) {
+        const auto [number, first] = numbers.try_emplace(source.segment, found.size());
+        if (first) found.push_back({source.segment});
+        by_source.push_back(number->second);
       }
-    }
-    std::vector<std::size_t> order(sources.begin(), sources.end());
-    std::ranges::sort(order, {}, [&](std::size_t source) { return staying_bytes[source]; });
-    std::vector<SegmentPtr> segments;
-    segments.reserve(order.size());
-    for (const std::size_t source : order) segments.push_back(index->sources[source].segment);
-    return segments;
+      for (const Entry& entry : entries) {
+        auto& [segment, ranges, staying_bytes, has_surplus] = found[by_source[entry.source]];
+        if (ranges.empty() || entry.extent > ranges.back().end + kLongestGap)
+          ranges.push_back({entry.extent});
+        ranges.back().end = entry.extent + std::uint64_t{1};
+        if (is_surplus(index, entry)) {
+          has_surplus = true;
+        } else {
+          staying_bytes += stored_bytes(entry);
+        }
+      }
+    });
+    std::erase_if(found, [](const Candidate& candidate) { return !candidate.has_surplus; });
+    std::ranges::sort(found, {}, &Candidate::staying_bytes);
+    return found;
   }
 
-  Result<> free_surplus(const SegmentPtr& segment) {
+  Result<> free_surplus(const Candidate& candidate) {
     MT_TRY(check_stop());
-    const auto index = index_;
-    const std::vector<const Entry*> entries = std::move(entries_[segment]);
-    if (segment->condition(kIndexPart) > Condition::sound && segment->usable())
+    const SegmentPtr& segment = candidate.segment;
+    const Index index = index_around(candidate);
+    std::vector<const Entry*> entries;
+    for (const Entry& entry : index.entries) {
+      if (index.sources[entry.source].segment == segment) entries.push_back(&entry);
+    }
+    if (!segment->usable()) return {};
+    // A page that failed in either pass hides entries, which would be removed with the segment.
+    if (segment->condition(kIndexPart) > Condition::sound || entries.size() != segment->name.blobs)
       return fail(Code::unavailable, "the index of {} could not be read", segment->name.text());
-    if (std::ranges::none_of(entries, [&](const Entry* entry) { return is_surplus(*index, *entry); }))
+    if (std::ranges::none_of(entries, [&](const Entry* entry) { return is_surplus(index, *entry); }))
       return {};
     std::vector<Entry> wanted;
     for (const Entry* entry : entries) {
-      if (keep_(entry->extent) && index->condition(*entry) != Condition::lost) wanted.push_back(*entry);
+      if (keep_(entry->extent) && index.condition(*entry) != Condition::lost) wanted.push_back(*entry);
     }
-    std::vector<Entry> staying = MT_TRY(only_copies(*index, std::move(wanted)));
+    std::vector<Entry> staying = MT_TRY(only_copies(index, std::move(wanted)));
     std::ranges::sort(staying, {}, &Entry::part);
     std::vector<ByteRange> surplus;
     for (const Entry* entry : entries) {
@@ -121,10 +160,10 @@ class Trim {
     }
     MT_TRY(check_stop());
     if (staying.empty()) return disks_[segment->disk].remove(segment);
-    if (mostly_waste(segment->name, staying, surplus) && rewrite(*index, segment, staying)) return {};
+    if (mostly_waste(segment->name, staying, surplus) && rewrite(index, segment, staying)) return {};
     MT_TRY(check_stop());
     if (disks_[segment->disk].free_records(segment, std::move(surplus))) return {};
-    return rewrite(*index, segment, staying);  // The file system may have no holes.
+    return rewrite(index, segment, staying);  // The file system may have no holes.
   }
 
   // Whether holes would leave the file at least twice as large as a copy of what stays. Records that are
@@ -150,9 +189,7 @@ class Trim {
     Disk& disk = has_twins ? own : disk_for(own, staying);
     if (!fit(disk, staying)) return fail(Code::overloaded, "no disk has room for the extents that must stay");
     MT_TRY(copy(index, staying, disk));
-    MT_TRY(own.remove(segment));
-    load_index();
-    return {};
+    return own.remove(segment);
   }
 
   // Leaves out the entries whose extents can be read from another file just now. `entries` are by extent.
@@ -214,8 +251,6 @@ class Trim {
   const ExtentTest& keep_;
   const ExtentTest& scarce_;
   const std::stop_token& stop_;
-  std::shared_ptr<const Index> index_;
-  std::map<SegmentPtr, std::vector<const Entry*>> entries_;  // Those of `index_`, by extent.
 };
 
 }  // namespace

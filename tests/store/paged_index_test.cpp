@@ -213,6 +213,18 @@ TEST_F(PagedIndexes, AnUnreadablePageIsMissingAndSparesTheRestAndItsSegmentIsNot
   EXPECT_TRUE(eventually([&] { return found(std::array{7000U}).size() == 1; }));
 }
 
+TEST_F(PagedIndexes, ATrimReadsEachSegmentsIndexOnlyAFewTimes) {
+  constexpr ExtentId kSegments = 24;
+  constexpr ExtentId kEach = 2000;
+  options.disks = {"a"};
+  restart();
+  for (ExtentId k = 0; k < kSegments; ++k) write(range(k * kEach, (k + 1) * kEach));
+  const std::int64_t before = index_bytes_read();
+  ASSERT_TRUE(store->trim(kVersion, [](ExtentId extent) { return extent % 8 < 3; }));
+  EXPECT_LT(index_bytes_read() - before, sizeof(IndexEntry) * kSegments * kEach * 5);
+  EXPECT_EQ(store->extents(kVersion).size(), kSegments * kEach / 8 * 3);
+}
+
 TEST_F(PagedIndexes, ALackOfDescriptorsIsNotRememberedAsALoss) {
   const std::vector<ExtentId> extents = ingest_order(20'000, random);
   write(extents);
