@@ -65,6 +65,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 - [Segments that need no opening](segments.md)
 - [Indexes that are read in pages](paged-indexes.md)
+- [Audits, assessments and trims of huge scans](huge-audits.md)
 - [One I/O thread on io_uring](disk-io.md)
 - [Reading from the event loop](reading-from-the-loop.md)
 - [Telling a slow disk from a busy one](disk-scheduler.md)

@@ -364,6 +364,17 @@ void time_controller(NodeId nodes, std::uint32_t scans) {
   time("count of scans", [&] { return audit.tally(live).scans; });
   live.erase(1);
   time("count of degraded scans, with a node down", [&] { return audit.tally(live).degraded_scans; });
+
+  const catalog::ScanRecord huge = blank_cube("huge", 20'000, nodes);
+  audit.with([&](control::Mirror& mirror) {
+    mirror.apply_scan(entry_of(huge, *view), {});
+    for (NodeId node = 0; node < nodes; ++node) mirror.nodes[node].audited = mirror.last_serial;
+  });
+  for (const NodeId node : huge.placement()->holders(0)) live.erase(node);
+  for (control::Tally tally{.unassessed_scans = 1}; tally.unassessed_scans > 0;) {
+    const double ms = time_ms([&] { tally = audit.tally(live); });
+    fmt::print("count with 16 TB in doubt: {:.0f} ms, {} extents left\n", ms, tally.unassessed_extents);
+  }
 }
 
 void rush(ClientConfig config, std::uint32_t scans) {

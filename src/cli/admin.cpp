@@ -43,13 +43,17 @@ Result<Json> Admin::change(const std::string& method, Json fields) {
   }
 }
 
+// Each call of `status` assesses for a few seconds, so it is repeated for as long as that makes progress.
 Result<std::set<std::string>> Admin::damaged_scans() {
-  const Json status = MT_TRY(call("cluster.status"));
-  if (status.at("unassessed_scans") != 0) {
-    return fail(Code::unavailable, "{} scans have not been examined yet; try again",
-                dump(status.at("unassessed_scans")));
+  for (std::uint64_t before = ~std::uint64_t{0};;) {
+    const Json status = MT_TRY(call("cluster.status"));
+    if (status.at("unassessed_scans") == 0) return status.at("damaged_scans").get<std::set<std::string>>();
+    const std::uint64_t left = status.value("unassessed_extents", before);
+    if (left >= std::exchange(before, left)) {
+      return fail(Code::unavailable, "{} scans have not been examined yet; try again",
+                  dump(status.at("unassessed_scans")));
+    }
   }
-  return status.at("damaged_scans").get<std::set<std::string>>();
 }
 
 Result<ClientConfig> Admin::current_config() {

@@ -100,7 +100,7 @@ BUGS = [
     ),
     ("trim without a ticket", "repair/holdings.cpp", "ticket == 0 || slot.ticket != ticket", "ticket == 0"),
     ("claim while a trim runs", "repair/holdings.cpp", "if (slot.trimming)", "if (false)"),
-    ("move without claiming", "repair/place_job.cpp", "ClaimVersion(job_.id)", "AskRoom(job_.id)"),
+    ("move without claiming", "repair/place_job.cpp", "ClaimVersion(job_.id)", "AskRoom(job_.id, 0)"),
     ("switch after a failed fill", "repair/place_job.cpp", "copies.weakened_by(target_, gone) == 0", "true"),
     ("forget an earlier turn's copies", "repair/place_job.cpp", "survey(written)", "survey({})"),
     (

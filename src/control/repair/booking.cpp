@@ -24,6 +24,7 @@ Booking::Booking(const Context& context, ReplicaAudit& audit, const catalog::Sca
     : context_(context),
       audit_(audit),
       id_(record.id()),
+      extents_(geometry::extent_count(record.shape())),
       holders_(std::move(holders)),
       extent_bytes_(geometry::extent_bytes(record.info.volume.type)) {}
 
@@ -36,7 +37,7 @@ Booking::~Booking() {
 void Booking::learn(NodeSet nodes) {
   nodes.insert(holders_.begin(), holders_.end());
   std::erase_if(nodes, [&](NodeId node) { return !asked_.insert(node).second; });
-  rooms_.merge(ask_each(context_, nodes, AskRoom(id_), kAskTime));
+  rooms_.merge(ask_each(context_, nodes, AskRoom(id_, extents_), kAskTime));
   std::uint64_t bytes = 0;
   std::uint64_t extents = 0;
   for (const auto& [node, room] : rooms_) {

@@ -31,6 +31,7 @@ class Booking {
   const Context& context_;
   ReplicaAudit& audit_;
   const VersionId id_;
+  const ExtentId extents_;
   const NodeSet holders_;
   NodeSet asked_;
   std::map<NodeId, Room> rooms_;

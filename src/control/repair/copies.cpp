@@ -22,7 +22,8 @@ bool lists(const Pulls& pulls, NodeId taker, NodeId source, ExtentId extent) {
 
 }  // namespace
 
-Copies::Copies(const catalog::Placed& version, const std::map<NodeId, Holding>& found)
+Copies::Copies(const catalog::Placed& version, const std::map<NodeId, Holding>& found, ExtentId first,
+               ExtentId end)
     : id_(version.id),
       shape_(version.shape),
       placement_(version.placement()),
@@ -41,7 +42,7 @@ Copies::Copies(const catalog::Placed& version, const std::map<NodeId, Holding>& 
   std::ranges::sort(spares_);
   std::vector<NodeId> silent;
   std::ranges::set_difference(placement_->nodes(), answered_, std::back_inserter(silent));
-  std::ranges::copy(placement_->share(silent), std::back_inserter(short_extents));
+  std::ranges::copy(placement_->share(silent, first, end), std::back_inserter(short_extents));
   std::ranges::sort(short_extents);
   for (const ExtentId extent : short_extents) {
     if (extent >= extents || (!short_.empty() && short_.back().extent == extent)) continue;

@@ -37,8 +37,10 @@ class Copies {
  public:
   using RackOf = std::function<std::uint32_t(NodeId)>;
 
-  // `found` has an entry for each node that answered.
-  Copies(const catalog::Placed& version, const std::map<NodeId, Holding>& found);
+  // `found` has an entry for each node that answered. Extents outside `first` to `end` count as whole, and
+  // `found` must list none of them.
+  Copies(const catalog::Placed& version, const std::map<NodeId, Holding>& found, ExtentId first = 0,
+         ExtentId end = ~ExtentId{0});
 
   [[nodiscard]] const NodeSet& answered() const { return answered_; }
   [[nodiscard]] bool lacks_some(NodeId node) const { return lacking_.contains(node); }

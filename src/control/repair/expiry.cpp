@@ -150,7 +150,9 @@ Result<> Jobs::make_room(Needs needs) {
 }
 
 Result<> Jobs::give_up(const ControllerJob& expiry, Needs& needs) {
-  const auto rooms = ask_each(context_, nodes_in(needs), AskRoom(expiry.id), kSilence);
+  const ExtentId extents = audit_.with(
+      [&](Mirror& mirror) { return mirror.scan(mirror.subject_of(expiry.id).value_or("")).extents; });
+  const auto rooms = ask_each(context_, nodes_in(needs), AskRoom(expiry.id, extents), kSilence);
   audit_.with([&](const Mirror& mirror) {
     std::erase_if(needs, [&](const auto& need) {
       const auto& [node, bytes] = need;

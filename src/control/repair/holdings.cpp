@@ -3,6 +3,18 @@
 #include <algorithm>
 
 namespace microtome::control {
+namespace {
+
+constexpr ExtentId kExtentsAtOnce = 1U << 22;  // A huge version takes no more memory than this many.
+constexpr Duration kCallerPatience = 4s;       // The caller of an audit may have given up after this long.
+constexpr Duration kCountPoll = 20ms;
+
+void drop_from(Holding& holding, ExtentId end) {
+  for (std::vector<ExtentId>* ids : {&holding.lacks.ids, &holding.spares.ids, &holding.at_risk.ids})
+    ids->erase(std::ranges::lower_bound(*ids, end), ids->end());
+}
+
+}  // namespace
 
 std::uint64_t hash_shortfall(const catalog::ExtentList& unconfirmed) {
   std::uint64_t hash = 0;
@@ -19,16 +31,17 @@ std::map<NodeId, Holding> locate(const Context& context, LocateRequest request,
   std::map<NodeId, Holding> found;
   while (const auto answer = calls.next()) {
     const NodeId node = answer->peer.id;
-    const auto reply = Context::reply_as<LocateReply>(*answer);
+    auto reply = Context::reply_as<LocateReply>(*answer);
     if (!reply) {
       found.erase(node);
       continue;
     }
+    drop_from(reply->holding, request.end);
     std::ranges::copy(reply->holding.lacks.ids, std::back_inserter(found[node].lacks.ids));
     std::ranges::copy(reply->holding.spares.ids, std::back_inserter(found[node].spares.ids));
     std::ranges::copy(reply->holding.at_risk.ids, std::back_inserter(found[node].at_risk.ids));
     request.from = reply->end;
-    if (request.from < request.version.extents())
+    if (request.from < std::min(request.end, request.version.extents()))
       calls.start(answer->peer, "holdings.locate", request, waits.at(node));
   }
   return found;
@@ -53,8 +66,14 @@ Holdings::Holdings(wire::Router& router, const Context& context, store::Store& s
   });
   using wire::Lane;
   wire::serve<AskRoom>(router, wire::Role::node, Lane::bulk, [this](const auto&, const AskRoom& in) {
-    const store::Held held = store_.held(in.id);
-    Room room{0, held.bytes, held.extents.size() + held.at_risk.size()};
+    Room room;
+    for (std::uint64_t first = 0; first == 0 || first < in.extents; first += kExtentsAtOnce) {
+      store::ExtentRange range{first};
+      if (first + kExtentsAtOnce < in.extents) range.end = first + kExtentsAtOnce;
+      const store::Held held = store_.held(in.id, range);
+      room.held_bytes += held.bytes;
+      room.held_extents += held.extents.size() + held.at_risk.size();
+    }
     for (const store::DiskStatus& disk : store_.status()) room.room_bytes += disk.room_bytes;
     return room;
   });
@@ -81,6 +100,7 @@ Holdings::Holdings(wire::Router& router, const Context& context, store::Store& s
 
 // Versions that matched their layouts are remembered, so a new controller's audit costs the disks nothing.
 Result<AuditReply> Holdings::audit(const AuditRequest& request) {
+  const Time began = context_.runtime.now();
   AuditReply reply{store_.loss_stamp()};
   std::vector<std::uint64_t> hashes(request.layouts.size());
   std::ranges::transform(request.layouts, hashes.begin(), &catalog::Layout::hash);
@@ -100,14 +120,13 @@ Result<AuditReply> Holdings::audit(const AuditRequest& request) {
     const std::uint64_t frees = frees_;
     lock.unlock();
     const std::uint64_t state = memo_.state_of(version.id, layout_hash + context_.self);
-    const bool unchanged = memo_.was_complete(version.id, state);
-    for (LocateRequest page{
-             {version.id, version.shape, shares ? request.layouts[version.layout] : catalog::Layout()}};
-         !unchanged && page.from < page.version.extents();) {
-      const LocateReply found = compare(page);
-      missing += found.holding.lacks.ids.size();
-      spares += found.holding.spares.ids.size() + found.duplicates;
-      page.from = found.end;
+    if (!memo_.was_complete(version.id, state)) {
+      const catalog::Placed placed{version.id, version.shape,
+                                   shares ? request.layouts[version.layout] : catalog::Layout()};
+      const std::uint64_t inputs = mix64(mix64(mix64(layout_hash) + reply.loss_stamp) + frees) + state;
+      const Counts counts = MT_TRY(count_once(placed, inputs));
+      missing = counts.missing;
+      spares = counts.spares;
     }
     lock.lock();
     if (missing == 0 && spares == 0 && stamp_ == reply.loss_stamp && frees_ == frees) {
@@ -115,21 +134,64 @@ Result<AuditReply> Holdings::audit(const AuditRequest& request) {
       memo_.note_complete(version.id, state);
     }
   }
+  if (context_.runtime.now() - began >= kCallerPatience) return reply;
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(long_counts_, [&](const auto& kept) {
+    return kept.second.result &&
+           std::ranges::count(request.versions, kept.first, &AuditRequest::Version::id) > 0;
+  });
   return reply;
+}
+
+Holdings::Counts Holdings::count(const catalog::Placed& version) {
+  Counts counts;
+  for (LocateRequest page{version}; page.from < version.extents();) {
+    const LocateReply found = compare(page);
+    counts.missing += found.holding.lacks.ids.size();
+    counts.spares += found.holding.spares.ids.size() + found.duplicates;
+    page.from = found.end;
+  }
+  return counts;
+}
+
+// A loss or a trim changes `inputs`, so a result that was kept never claims a copy that has gone.
+Result<Holdings::Counts> Holdings::count_once(const catalog::Placed& version, std::uint64_t inputs) {
+  if (version.extents() <= kExtentsAtOnce) return count(version);
+  std::unique_lock lock(mutex_);
+  while (long_counts_.contains(version.id)) {
+    const LongCount other = long_counts_.at(version.id);
+    if (other.result && other.inputs == inputs) return *other.result;
+    if (other.result) break;
+    if (context_.runtime.now() - other.began >= kCallerPatience)
+      return fail(Code::overloaded, "node {} is still counting its extents", context_.self);
+    lock.unlock();
+    context_.runtime.sleep(kCountPoll);
+    lock.lock();
+  }
+  long_counts_[version.id] = {inputs, context_.runtime.now()};
+  lock.unlock();
+  try {
+    const Counts counts = count(version);
+    lock.lock();
+    long_counts_.at(version.id).result = counts;
+    return counts;
+  } catch (...) {
+    if (!lock) lock.lock();
+    long_counts_.erase(version.id);  // Or every later audit would wait for this count.
+    throw;
+  }
 }
 
 LocateReply Holdings::compare(const LocateRequest& request) {
   constexpr std::size_t kLongestList = catalog::ExtentList::kMaxSent / 3;
-  constexpr ExtentId kExtentsAtOnce = 1U
-                                      << 22;  // So that a huge version takes no more memory than this many.
   const catalog::Placed& version = request.version;
   const bool member =
       std::ranges::binary_search(version.layout.members, context_.self, {}, &catalog::Layout::Member::node);
   const auto placement = member ? version.placement() : nullptr;
-  LocateReply reply{.end = version.extents()};
+  LocateReply reply{.end = std::min(request.end, version.extents())};
   auto& [lacks, spares, at_risk] = reply.holding;
   for (ExtentId first = request.from; first < reply.end; first += kExtentsAtOnce) {
-    const ExtentId end = first + kExtentsAtOnce;
+    const ExtentId end = std::min(request.end, first + kExtentsAtOnce);
     const store::Held held = store_.held(version.id, {first, end});
     const auto share = member ? placement->share({&context_.self, 1}, first, end) : std::vector<ExtentId>();
     reply.duplicates += held.duplicates;
@@ -142,8 +204,7 @@ LocateReply Holdings::compare(const LocateRequest& request) {
       if (ids->size() > kLongestList) reply.end = std::min(reply.end, (*ids)[kLongestList]);
     }
   }
-  for (std::vector<ExtentId>* ids : {&lacks.ids, &spares.ids, &at_risk.ids})
-    ids->erase(std::ranges::lower_bound(*ids, reply.end), ids->end());
+  drop_from(reply.holding, reply.end);
   return reply;
 }
 

@@ -41,8 +41,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditReply, loss_stamp, missing, spares)
 struct LocateRequest {
   catalog::Placed version;
   ExtentId from = 0;
+  ExtentId end = ~ExtentId{0};  // A node of release 0.5 ignores it, and may answer for later extents too.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocateRequest, version, from)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocateRequest, version, from, end)
 
 struct LocateReply {
   Holding holding;
@@ -67,7 +68,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Room, room_bytes, held_bytes, held_extents)
 
 struct AskRoom {
   VersionId id;
-  MT_REQUEST(AskRoom, "holdings.room", Room, id)
+  ExtentId extents;  // The version's, so that the node can add them up in ranges. 0 if unknown.
+  MT_REQUEST(AskRoom, "holdings.room", Room, id, extents)
 };
 
 struct Claim {
@@ -126,7 +128,21 @@ class Holdings {
     std::optional<std::pair<VersionId, std::uint64_t>> told{};
   };
 
+  struct Counts {
+    std::uint32_t missing = 0;
+    std::uint32_t spares = 0;
+  };
+  // The count of a huge version, which may outlast the call that started it.
+  struct LongCount {
+    std::uint64_t inputs = 0;  // A digest of the layout and of the store's state at the start.
+    Time began;
+    std::optional<Counts> result{};  // Absent while the count runs.
+  };
+
   Result<AuditReply> audit(const AuditRequest& request);
+  Counts count(const catalog::Placed& version);
+  // Shares one count of a huge version among its callers. Fails as `overloaded` if another's is taking long.
+  Result<Counts> count_once(const catalog::Placed& version, std::uint64_t inputs);
   LocateReply compare(const LocateRequest& request);
   Result<std::uint64_t> claim(VersionId id);
   void stop_outdated_trim(VersionId id, std::uint64_t shortfall);
@@ -142,6 +158,7 @@ class Holdings {
   std::uint64_t stamp_ = 0;
   std::uint64_t frees_ = 0;                      // Counts trims and discards, to spot one during an audit.
   std::map<VersionId, std::uint64_t> complete_;  // Under `stamp_`: the hash of a layout that it matched.
+  std::map<VersionId, LongCount> long_counts_;   // Until a reply that was in time has carried the result.
 };
 
 }  // namespace microtome::control

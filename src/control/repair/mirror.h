@@ -71,6 +71,7 @@ struct ScanState {
       0;  // The findings when it was last trimmed. A disk that is read-only keeps its spares.
   Condition condition;
   std::uint64_t assessed = 0;  // A digest of the audits and the silent nodes that `condition` follows from.
+  ExtentId assessed_end = 0;   // `condition` covers the extents before this one.
 };
 
 struct NodeState {

@@ -22,7 +22,8 @@ struct Tally {
   std::uint64_t lost = 0;
   std::vector<std::string> damaged_scans;
   std::vector<std::string> unreachable_scans;  // The others that have an unreachable extent.
-  std::uint64_t unassessed_scans = 0;  // There was no time to see whether these belong in either list.
+  std::uint64_t unassessed_scans = 0;    // There was no time to see whether these belong in either list.
+  std::uint64_t unassessed_extents = 0;  // What is left of them. The next tally goes on from there.
   std::uint64_t degraded_scans = 0;
   std::uint64_t moving_scans = 0;
   std::uint64_t pending_ingests = 0;
@@ -35,11 +36,12 @@ struct Tally {
       in_use;  // Nodes that a layout, a move, an ingest or a commit record names, or that have an only copy.
   std::map<NodeId, std::uint64_t> needed_by;  // The scans whose only copies a node has, or may have.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, scans, extents, under_replicated, two_copies, scans_in_two_racks,
-                                   one_copy, unreachable, lost, damaged_scans, unreachable_scans,
-                                   unassessed_scans, degraded_scans, moving_scans, pending_ingests,
-                                   garbage_versions, deleted_versions, racks_with_both_copies, unaudited,
-                                   in_use, needed_by)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Tally, scans, extents, under_replicated, two_copies,
+                                                scans_in_two_racks, one_copy, unreachable, lost,
+                                                damaged_scans, unreachable_scans, unassessed_scans,
+                                                unassessed_extents, degraded_scans, moving_scans,
+                                                pending_ingests, garbage_versions, deleted_versions,
+                                                racks_with_both_copies, unaudited, in_use, needed_by)
 
 // The controller keeps one. Without a controller, `status` makes one for itself. Thread-safe.
 class ReplicaAudit {

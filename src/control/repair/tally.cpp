@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kAuditTime = 5s;
 constexpr Duration kAssessTime = 4s;
 constexpr std::uint64_t kMaxCountedExtents = 50'000'000;  // Past this, one dead node's share is estimated.
+constexpr ExtentId kAssessedAtOnce = 1U << 21;            // Bounds the memory of an assessment.
 
 // With more degraded versions than this, shares are estimated as even ones, which needs no placement.
 constexpr std::size_t kMaxPlacedScans = 10'000;
@@ -64,12 +65,13 @@ bool overlap(const catalog::Shares& shares) { return shares[2] + shares[3] > 0; 
 struct DegradedScan {
   std::string name;
   ScanState scan;
-  std::uint64_t digest = 0;    // See ScanState::assessed.
   std::vector<NodeId> absent;  // Of its holders.
 };
 
-// Absent if a node did not answer. Nodes of which the audits found nothing to say are not asked.
-std::optional<Condition> assess(const Context& context, const ScanState& scan, const Attendance& nodes) {
+// The condition of the extents from `first` to before `end`, or nothing if a node did not answer. Nodes of
+// which the audits found nothing to say are not asked.
+std::optional<Condition> assess(const Context& context, const ScanState& scan, const Attendance& nodes,
+                                ExtentId first, ExtentId end) {
   std::map<NodeId, Duration> waits;
   for (const auto* counts : {&scan.missing, &scan.spares}) {
     for (const auto& [node, count] : *counts) waits[node] = kAssessTime;
@@ -78,12 +80,37 @@ std::optional<Condition> assess(const Context& context, const ScanState& scan, c
   if (scan.target) strays.merge(nodes_of(*scan.target));
   for (const NodeId node : strays) waits[node] = kAssessTime;
   std::erase_if(waits, [&](const auto& wait) { return !nodes.present.contains(wait.first); });
-  auto found = locate(context, {scan.version()}, waits);
+  auto found = locate(context, {scan.version(), first, end}, waits);
   if (found.size() < waits.size()) return std::nullopt;
   for (const NodeId node : nodes.present) found.try_emplace(node);
   // A silent holder has its own share. Taking it for a stray too would make it needed for every other extent.
   std::erase_if(strays, [&](NodeId node) { return names_node(*scan.layout, node); });
-  return Copies(scan.version(), found).condition(nodes.away, nodes.lost, nodes.diskless, strays);
+  return Copies(scan.version(), found, first, end).condition(nodes.away, nodes.lost, nodes.diskless, strays);
+}
+
+// Extends the scan's assessment until it is complete, a node fails to answer, or the deadline has passed.
+void assess_further(const Context& context, ScanState& scan, const Attendance& nodes, Time deadline) {
+  while (scan.assessed_end < scan.extents && context.runtime.now() < deadline) {
+    const ExtentId end = std::min(scan.extents, scan.assessed_end + kAssessedAtOnce);
+    auto part = assess(context, scan, nodes, scan.assessed_end, end);
+    if (!part) return;
+    Condition& sum = scan.condition;
+    sum.two_copies += part->two_copies;
+    sum.one_copy += part->one_copy;
+    sum.unreachable += part->unreachable;
+    sum.lost += part->lost;
+    sum.damaged |= part->damaged;
+    sum.needed.merge(part->needed);
+    scan.assessed_end = end;
+  }
+}
+
+// Another tally may have got further meanwhile.
+void keep_assessment(ScanState& kept, const ScanState& scan) {
+  if (kept.assessed == scan.assessed && kept.assessed_end >= scan.assessed_end) return;
+  kept.condition = scan.condition;
+  kept.assessed = scan.assessed;
+  kept.assessed_end = scan.assessed_end;
 }
 
 // From counts alone, so it takes no extent to be missing on two nodes that answer.
@@ -146,11 +173,48 @@ bool lacks_third_rack(const ClusterView& view, const catalog::Layout& layout) {
          (layout.racks_spanned() < 3 || std::ranges::any_of(layout.members, moved));
 }
 
-// As if no extent had two absent holders.
+// Whether one rack may hold two of an extent's three copies.
+bool doubles_in_a_rack(const catalog::Layout& layout) {
+  return layout.copies() == 3 && layout.racks_spanned() < 3;
+}
+
+// For absent holders that are all in one rack, as if every holder had an equal share. Where that rack may
+// hold two copies of an extent, it errs towards too many such extents.
 catalog::Shares even_shares(const DegradedScan& degraded) {
-  const auto copies = static_cast<double>(degraded.scan.layout->copies() * degraded.absent.size());
-  const double share = std::min(1.0, copies / static_cast<double>(degraded.scan.holders.size()));
-  return {1 - share, share};
+  const catalog::Layout& layout = *degraded.scan.layout;
+  const auto absent = static_cast<double>(degraded.absent.size());
+  const auto holders = static_cast<double>(degraded.scan.holders.size());
+  const double copies = static_cast<double>(layout.copies()) * absent / holders;
+  const double any = std::min(1.0, copies);
+  const double two =
+      absent > 1 && doubles_in_a_rack(layout) ? std::min(any, copies * (absent - 1) / (holders - 1)) : 0;
+  return {1 - any, any - two, two};
+}
+
+// The holders that are absent or lack extents, in rising order.
+std::vector<NodeId> short_nodes_of(const DegradedScan& degraded) {
+  std::vector<NodeId> nodes = degraded.absent;
+  for (const auto& [node, missing] : degraded.scan.missing) nodes.push_back(node);
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+// Whether the layout alone shows that every extent has a copy, and `even_shares` can tell how many.
+bool fits_even_shares(const ScanState& scan, const std::vector<NodeId>& short_nodes) {
+  if (short_nodes.size() < 2) return true;
+  return short_nodes.size() >= scan.layout->copies() && scan.layout->separates(short_nodes) &&
+         (scan.missing.empty() || !doubles_in_a_rack(*scan.layout));
+}
+
+// Until the scan has been assessed, any holder that cannot be read may have its only copies.
+void add_unassessed(Tally& tally, const ScanState& scan, const Attendance& nodes) {
+  ++tally.unassessed_scans;
+  tally.unassessed_extents += scan.extents - scan.assessed_end;
+  for (const NodeId node : scan.holders) {
+    if (!nodes.present.contains(node) || nodes.diskless.contains(node) ||
+        nodes.with_failed_disks.contains(node))
+      ++tally.needed_by[node];
+  }
 }
 
 // Counts what needs no call. A whole version costs it no more than a look at its layout and its replicas.
@@ -183,13 +247,17 @@ class Counter {
       std::ranges::set_intersection(scan.holders, layout.absent, std::back_inserter(absent));
     if (absent.empty() && scan.missing.empty() && !layout.lacks_copy) return;
     const std::uint64_t digest = mix64(mix64(nodes_.digest + scan.serial) + mirror.findings(scan));
-    DegradedScan& added = degraded_.emplace_back(name, scan, digest, std::move(absent));
+    DegradedScan& added = degraded_.emplace_back(name, scan, std::move(absent));
+    if (std::exchange(added.scan.assessed, digest) != digest) {
+      added.scan.condition = {};
+      added.scan.assessed_end = 0;
+    }
     std::erase_if(added.scan.missing,
                   [&](const auto& missing) { return !nodes_.present.contains(missing.first); });
   }
 
   // The versions that are short of copies.
-  [[nodiscard]] const std::deque<DegradedScan>& degraded() const { return degraded_; }
+  [[nodiscard]] std::deque<DegradedScan>& degraded() { return degraded_; }
 
  private:
   struct LayoutFacts {
@@ -234,36 +302,24 @@ Tally ReplicaAudit::tally(const LiveNodes& live) {
   tally.garbage_versions = with([](const Mirror& mirror) { return mirror.garbage.size(); });
   const bool many = counter.degraded().size() > kMaxPlacedScans;
   const Time deadline = context_.runtime.now() + kAssessTime;
-  for (const DegradedScan& degraded : counter.degraded()) {
-    const ScanState& scan = degraded.scan;
-    std::vector<NodeId> short_nodes = degraded.absent;
-    for (const auto& [node, missing] : scan.missing) short_nodes.push_back(node);
-    std::ranges::sort(short_nodes);
-    const bool apart = many && (short_nodes.size() < 2 || (short_nodes.size() >= scan.layout->copies() &&
-                                                           scan.layout->separates(short_nodes)));
-    const bool in_doubt = !apart && short_nodes.size() > 1 &&
+  for (DegradedScan& degraded : counter.degraded()) {
+    ScanState& scan = degraded.scan;
+    const std::vector<NodeId> short_nodes = short_nodes_of(degraded);
+    const bool even = many && fits_even_shares(scan, short_nodes);
+    const ExtentId resumed_at = scan.assessed_end;
+    const bool in_doubt = resumed_at < scan.extents && !even && short_nodes.size() > 1 &&
                           (!scan.layout->has_cubes() || overlap(shares.among(scan, short_nodes)));
     const bool worth_counting = !many && !degraded.absent.empty() && tally.extents <= kMaxCountedExtents;
-    // An assessment lists every extent of the absent nodes.
-    const bool fits = scan.extents * even_shares(degraded)[1] <= static_cast<double>(kMaxCountedExtents);
-    std::optional<Condition> condition;
-    if (scan.assessed == degraded.digest) {
-      condition = scan.condition;
-    } else if (fits && (in_doubt || worth_counting) && context_.runtime.now() < deadline) {
-      condition = assess(context_, scan, nodes);
+    if (in_doubt || worth_counting) assess_further(context_, scan, nodes, deadline);
+    if (scan.assessed_end > resumed_at)
+      with([&](Mirror& mirror) { keep_assessment(mirror.scan(degraded.name), scan); });
+    MT_CHECK(scan.assessed_end <= scan.extents);
+    Condition found = scan.condition;
+    if (scan.assessed_end < scan.extents) {
+      found = estimate(scan, even || degraded.absent.empty() ? even_shares(degraded)
+                                                             : shares.among(scan, degraded.absent));
+      if (in_doubt && !scan.deleted_stamp_ms) add_unassessed(tally, scan, nodes);
     }
-    if (condition) {
-      with([&](Mirror& mirror) {
-        ScanState& kept = mirror.scan(degraded.name);
-        kept.condition = *condition;
-        kept.assessed = degraded.digest;
-      });
-    }
-    tally.unassessed_scans += in_doubt && !condition && !scan.deleted_stamp_ms ? 1 : 0;
-    Condition found =
-        condition ? *condition
-                  : estimate(scan, apart || degraded.absent.empty() ? even_shares(degraded)
-                                                                    : shares.among(scan, degraded.absent));
     if (scan.layout->copies() < view->settings.copies)
       found.two_copies = scan.extents - found.one_copy - found.unreachable - found.lost;
     if (!scan.deleted_stamp_ms) {

@@ -167,7 +167,8 @@ Result<std::uint64_t> check_may_forget(const Context& context, const Member& mem
   if (!context.view.get()->tolerates(silent) && witnesses.contains(member.id))
     MT_TRY(skip_version_numbers(context));
   // Once layouts have dropped a node, only its own disks tell what it has.
-  return std::max<std::uint64_t>(tally.needed_by[member.id], up ? 0 : tally.damaged_scans.size());
+  return std::max<std::uint64_t>(tally.needed_by[member.id],
+                                 up ? 0 : tally.damaged_scans.size() + tally.unassessed_scans);
 }
 
 // The catalog's row, with whatever this node knows to be later.
