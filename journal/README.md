@@ -131,6 +131,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Python through a gateway, and in other processes](python-transports.md)
 - [Replacing a scan with bare voxels](replacing-metadata.md)
 - [Reading boxes](boxes.md)
+- [Statistics next to the disks](statistics.md)
 - [OME-Zarr from a gateway, and links](zarr-and-links.md)
 - [A link that Neuroglancer shows rightly](neuroglancer-links.md)
 - [Downloading a scan through a gateway](downloads.md)

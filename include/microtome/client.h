@@ -152,6 +152,9 @@ struct ExportOptions : TransferOptions {
   std::uint64_t expected_version = 0;  // As in `open`.
 };
 
+struct Statistics;  // These two are in statistics.h.
+struct StatisticsOptions;
+
 // One viewer: its own connections, credits, thread and version floor. Every method is thread-safe.
 // Once any method has shown version N of a scan, none shows an older one.
 class Client {
@@ -213,6 +216,10 @@ class Client {
   // `box.size` voxels are that far apart, and only the extents that hold them are read.
   Result<> read_box(const ScanInfo& scan, std::uint32_t level, const Box& box, std::span<std::byte> voxels,
                     const std::stop_token& stop = {}, const Dims& step = {1, 1, 1});
+
+  // Measures real values on the nodes that hold them, as bulk work. Fails as `conflict` if this client has
+  // shown a newer version of either scan meanwhile.
+  Result<Statistics> statistics(const std::string& name, const StatisticsOptions& options);
 
   // Reads the slice connections no faster than this, as a slow viewer would. 0 stops reading.
   void limit_reading(double bytes_per_s = std::numeric_limits<double>::infinity());

@@ -346,6 +346,53 @@ class Client:
         )
         return connection.saw(exported).info(part.level)
 
+    def stats(
+        self,
+        name: str,
+        *,
+        labels: str | None = None,
+        level: int = 0,
+        start: Sequence[int] | None = None,
+        size: Sequence[int] | None = None,
+        bins: int = 0,
+        range: tuple[float, float] | None = None,
+        version: int | None = None,
+        memory_mb: int = 1000,
+        progress: Progress | None = None,
+    ) -> dict[str, Any]:
+        """Measures real values on the nodes: `voxels`, `volume_mm3`, `min`, `max`, `mean` and `deviation`.
+
+        With `labels`, the name of a scan on the same grid, the key `labels` has those of each label by its
+        number. `bins` adds a histogram over `range`. The box and `version` are as in `export`.
+        A gateway reports no progress, and has its own bound on memory.
+        """
+        if start is not None and size is None:
+            raise InvalidError("start needs a size")
+        part = Part(
+            _name(name),
+            whole(level, "level"),
+            _corner("start", start),
+            _corner("size", size),
+            _version(version),
+        )
+        options: dict[str, Any] = {"bins": whole(bins, "bins")}
+        if labels is not None:
+            options["labels"] = _name(labels)
+        if range is not None:
+            with refusing("range must be two numbers"):
+                low, high = map(float, range)
+            options["range"] = low, high
+        connection = self._connection
+        result = connection.transport.stats(part, options, _transfer(memory_mb, progress))
+        measured = [(name, result["version"])]
+        if labels is not None:
+            measured.append((labels, result["labels_version"]))
+            result["labels"] = {int(key): result["labels"][key] for key in sorted(result["labels"], key=int)}
+        for scan, number in measured:
+            if not connection.raise_floor(scan, number):
+                raise ConflictError(f"{scan} was replaced while it was being measured")
+        return result
+
     def close(self) -> None:
         """Its scans stop working. Arrays that they returned stay valid."""
         self._connection.close()

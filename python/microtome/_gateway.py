@@ -7,6 +7,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
+from dataclasses import replace
 from email.message import Message
 from functools import partial
 from typing import Any
@@ -128,8 +129,8 @@ class Gateway:
                 raise ConflictError(str(error)) from None
             raise
 
-    def _json(self, path: str, needed_key: str, **params: Any) -> Fields:
-        _, body = self._get(self._request(path, params))
+    def _json(self, path: str, needed_key: str, lengthy: bool = False, /, **params: Any) -> Fields:
+        _, body = self._get(replace(self._request(path, params), lengthy=lengthy))
         with contextlib.suppress(ValueError):
             if isinstance(answer := json.loads(bytes(body)), dict) and needed_key in answer:
                 return answer
@@ -218,3 +219,7 @@ class Gateway:
             fetch(pieces[0])
         else:
             list(in_order(fetch, pieces, _PIECES_IN_FLIGHT))
+
+    def stats(self, part: Part, options: Mapping[str, Any], _transfer: Transfer, /) -> Fields:
+        where = {"level": part.level, "start": part.start, "size": part.size, "version": part.version or None}
+        return self._json(f"{scan_path(part.name)}/stats", "voxels", True, **where, **options)

@@ -50,6 +50,7 @@ class Request:
     query: str = field(default="", repr=False)
     token: str = field(default="", repr=False)
     in_body: bool = False  # The query goes by POST.
+    lengthy: bool = False  # Its answer may take any time, as long as the gateway answers others.
 
     @classmethod
     def of(cls, token: str, path: str, params: Mapping[str, Any]) -> Self:
@@ -113,8 +114,9 @@ class _Watch:
     """Tells a gateway that is busy or far from one that is out of reach. Only the last is silent on every
     connection, including one that asks for /healthz."""
 
-    def __init__(self, http: "Http", cancelled: threading.Event | None) -> None:
+    def __init__(self, http: "Http", cancelled: threading.Event | None, lengthy: bool) -> None:
         self._http = http
+        self._lengthy = lengthy
         self._cancelled = cancelled
         self._signs = http.signs_of_life
         self._quiet_ticks = 0
@@ -132,7 +134,7 @@ class _Watch:
         signs = self._http.signs_of_life
         self._quiet_ticks = self._quiet_ticks + 1 if ticks > 1 and signs == self._signs else 1
         self._signs = signs
-        if self._quiet_ticks >= _OUTAGE_TICKS or ticks >= _LOST_TICKS:
+        if self._quiet_ticks >= _OUTAGE_TICKS or (ticks >= _LOST_TICKS and not self._lengthy):
             raise TimeoutError("it does not answer")
         if self._quiet_ticks >= _PROBE_TICKS:
             self._http.probe()
@@ -223,7 +225,7 @@ class Http:
         give_up_at = time.monotonic() + _OVERLOAD_PATIENCE_S
         while True:
             with self._reaching():
-                channel, response = self._begin(request, headers, _Watch(self, cancelled))
+                channel, response = self._begin(request, headers, _Watch(self, cancelled, request.lengthy))
             try:
                 if response.status == http.HTTPStatus.OK:
                     yield response

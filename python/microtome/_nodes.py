@@ -94,3 +94,10 @@ class Nodes:
 
     def read(self, version: Version, voxels: Voxels, out: memoryview) -> None:
         self.client.read_box(_native_of(version), voxels.level, voxels.start, voxels.size, voxels.step, out)
+
+    def stats(self, part: Part, options: Mapping[str, Any], transfer: Transfer, /) -> Fields:
+        fields = {**options, "level": part.level, "version": part.version}
+        if part.size is not None:
+            fields["box"] = part.start or (0, 0, 0), part.size
+        how = filled(_native.StatisticsOptions(), fields)
+        return dict(json.loads(self.client.stats(part.name, how, *transfer)))

@@ -32,6 +32,7 @@ from microtome._types import (
 )
 from microtome.errors import DamagedError, InvalidError, UnavailableError
 
+_EXTENT_STEP = 31  # Boxes that meet on this grid read no extent twice.
 _MOST_HTTP_SLICES = 32  # Of one iterator at a time, since each has a connection and a thread.
 
 
@@ -100,6 +101,8 @@ class Scan:
         self.dtype = DTYPES[self._opened.type]
         self.ndim = len(self.shape)
         self.size = math.prod(self.shape)
+        self.nbytes = self.size * self.dtype.itemsize
+        self.chunks = tuple(min(_EXTENT_STEP, length) for length in self.shape)
 
     @property
     def info(self) -> ScanInfo:

@@ -61,7 +61,7 @@ class Voxels:
 
 @dataclass(frozen=True)
 class Part:
-    """What to export: a level, or a box in its voxels as x, y, z."""
+    """What to export or measure: a level, or a box in its voxels as x, y, z."""
 
     name: str
     level: int
@@ -125,3 +125,6 @@ class Transport(Protocol):
 
     def read(self, version: Version, voxels: Voxels, out: memoryview) -> None:
         """Fills the bytes of `out`, or raises ConflictError if the version is not the newest."""
+
+    def stats(self, part: Part, options: Mapping[str, Any], transfer: Transfer, /) -> Fields:
+        """What `microtome stats --json` prints. The options are `labels`, `bins` and `range`."""

@@ -10,6 +10,7 @@
 #include "base/shared_state.h"
 #include "catalog/drafts.h"
 #include "catalog/edits.h"
+#include "client/statistics.h"
 #include "formats/image.h"
 #include "formats/levels.h"
 #include "formats/phantom_source.h"
@@ -119,7 +120,7 @@ class CallbackSource final : public Source {
 // Runs work(TransferOptions), and reports its progress on the calling thread. The work waits for the last
 // report, so that an exception from that one cancels it too.
 template <class Work>
-Outcome<ScanInfo> transfer(std::size_t memory_bytes, const py::object& progress, Work work) {
+auto transfer(std::size_t memory_bytes, const py::object& progress, Work work) {
   using Bytes = std::pair<std::uint64_t, std::uint64_t>;  // Done, and in all.
   std::mutex mutex;
   std::condition_variable_any changed;
@@ -201,6 +202,15 @@ ScanInfo export_path(Client& client, const std::string& name, const std::string&
   return transfer(memory_bytes, progress, work).get();
 }
 
+std::string measure(Client& client, const std::string& name, StatisticsOptions how, std::size_t memory_bytes,
+                    const py::object& progress) {
+  const auto work = [&](const TransferOptions& options) -> Result<std::string> {
+    static_cast<TransferOptions&>(how) = options;
+    return dump(statistics_json(MT_TRY(client.statistics(name, how))));
+  };
+  return transfer(memory_bytes, progress, work).get();
+}
+
 py::bytes encode_slice(const Slice& slice, const std::string& extension,
                        const std::optional<std::pair<double, double>>& range, bool black_outside) {
   const auto window = range ? std::optional(DisplayWindow{range->first, range->second}) : std::nullopt;
@@ -267,6 +277,16 @@ void bind_options(py::module_& module) {
       .def_readwrite("where", &ListOptions::where)
       .def_readwrite("deleted", &ListOptions::deleted)
       .def_readwrite("after", &ListOptions::after);
+  py::class_<StatisticsOptions>(module, "StatisticsOptions")
+      .def(py::init())
+      .def_readwrite("version", &StatisticsOptions::expected_version)
+      .def_readwrite("level", &StatisticsOptions::level)
+      .def_readwrite("labels", &StatisticsOptions::labels)
+      .def_readwrite("bins", &StatisticsOptions::bins)
+      .def_readwrite("range", &StatisticsOptions::range)
+      .def_property("box", nullptr, [](StatisticsOptions& how, const std::array<Dims, 2>& box) {
+        how.box = {box[0], box[1]};
+      });
   py::class_<IngestOptions>(module, "IngestOptions")
       .def(py::init())
       .def_readwrite("replace", &IngestOptions::replace)
@@ -390,6 +410,7 @@ void bind_client(py::module_& module) {
            })
       .def("ingest_array", &ingest_array)
       .def("ingest_path", &ingest_path)
+      .def("stats", &measure)
       .def("export", &export_path)
       .def("read_box", &read_box);
 }

@@ -28,6 +28,8 @@ struct Commons {
   Turns cuts{cluster.lanes(Weight::light).size() * Cluster::kWindowBytes, 3};
   // Bulk boxes and Zarr chunks, until they are coded. They leave most of the heavy lanes to slices.
   Turns copies{cluster.lanes(Weight::heavy).size() * Cluster::kWindowBytes / 2, 3};
+  Turns measurements{8, 1};  // Each has a thread of the next pool.
+  Pool measurers{8};
   Pool light_encoders{std::min(usable_cores(), 16U)};
   Pool heavy_encoders{cluster.lanes(Weight::heavy).size()};
   std::atomic<std::uint64_t> next_connection = 0;

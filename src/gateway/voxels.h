@@ -17,6 +17,9 @@ Async<Result<Reply>> read_zarr(Call call);
 // A level or a box of any size as a file, which is sent while it is read.
 Async<Result<Reply>> export_scan(Call call);
 
+// /v1/scans/NAME/stats
+Async<Result<Reply>> measure_scan(Call call);
+
 // An order for a box of about so many voxels of the call's scan, with the call's deadline and stop. A version
 // that is yet to come is a conflict, and not an outage that a reader would wait out.
 Async<Result<SliceOrder>> box_order(Call call, ops::BoxOrder box, std::size_t voxels);

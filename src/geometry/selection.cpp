@@ -123,6 +123,19 @@ void Crop::cut_piece(ExtentId extent, const std::byte* packed, Bytes& out) const
   sift_extent(type_, packed, sieve, stack_in(type_, box.size, box.size), out.data() + start);
 }
 
+Result<> Crop::cut_blob(ExtentId extent, ByteView blob, Bytes& piece) const {
+  const auto [box, sieve] = piece_of(extent);
+  piece.resize(box.voxels() * voxel_bytes(type_));
+  if (piece.empty()) return {};
+  return sift_blob(type_, blob, sieve, stack_in(type_, box.size, box.size), piece.data());
+}
+
+Box Crop::piece_box(ExtentId extent) const {
+  Box box = piece_of(extent).box;
+  for (std::size_t axis = 0; axis < 3; ++axis) box.start[axis] += selection_.start[axis];
+  return box;
+}
+
 Result<> Crop::paste_piece(ExtentId extent, ByteView piece, std::span<std::byte> voxels) const {
   MT_CHECK(voxels.size() == bytes());
   const Box box = piece_of(extent).box;

@@ -38,6 +38,11 @@ class Crop {
   // Appends the piece of an extent that decode_extent made.
   void cut_piece(ExtentId extent, const std::byte* packed, Bytes& out) const;
 
+  // Replaces `piece` with that of a blob.
+  Result<> cut_blob(ExtentId extent, ByteView blob, Bytes& piece) const;
+  // Where a piece lies among the level's voxels, if the selection has no stride.
+  [[nodiscard]] Box piece_box(ExtentId extent) const;
+
   // These put an extent's voxels in their place among the dense `voxels`, which has `bytes()`.
   Result<> paste_piece(ExtentId extent, ByteView piece, std::span<std::byte> voxels) const;
   Result<> paste_blob(ExtentId extent, ByteView blob, std::span<std::byte> voxels) const;

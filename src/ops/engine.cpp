@@ -56,9 +56,17 @@ Result<> Engine::fetch(const catalog::ScanRecord& record, std::vector<ExtentId> 
       [promise = std::move(promise)](Result<> result) mutable { promise.set_value(std::move(result)); });
   job->deadline = options.deadline.value_or(flow::Deadline{Clock::now()});
   job->salvages = options.salvage;
-  const flow::JobId id = loop_->run([&] { return run(std::move(job)); });
+  return await(std::move(job), std::move(outcome), options.stop);
+}
+
+Result<> Engine::await(std::unique_ptr<flow::Job> job, std::future<Result<>> outcome,
+                       const std::stop_token& stop, const std::function<void(flow::Job&)>& prepare) {
+  const flow::JobId id = loop_->run([&] {
+    if (prepare) prepare(*job);
+    return run(std::move(job));
+  });
   const std::stop_callback on_stop(
-      options.stop, [&] { loop_->post([this, id] { cancel(id, {Code::superseded, "cancelled"}); }); });
+      stop, [&] { loop_->post([this, id] { cancel(id, {Code::superseded, "cancelled"}); }); });
   return outcome.get();
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <memory>
 #include <stop_token>
 #include <unordered_map>
@@ -43,6 +44,10 @@ class Engine : private flow::Port {
   // it fails as `unavailable`.
   Result<> fetch(const catalog::ScanRecord& record, std::vector<ExtentId> extents, const OnBlob& on_blob,
                  const FetchOptions& options);
+
+  // Runs a job whose end sets `outcome`, and blocks until then. `prepare` runs first, on the engine's thread.
+  Result<> await(std::unique_ptr<flow::Job> job, std::future<Result<>> outcome, const std::stop_token& stop,
+                 const std::function<void(flow::Job&)>& prepare = {});
 
   [[nodiscard]] wire::Loop& loop() const { return *loop_; }
 

@@ -5,15 +5,14 @@
 #include "ops/loan.h"
 #include "ops/reformat.h"
 #include "ops/slice.h"
+#include "ops/summary.h"
 
 namespace microtome::ops {
 
 const Operations& all_operations() {
-  static const Operations all{{SliceJob::kName, SliceJob::leaf},
-                              {ReformatJob::kName, ReformatJob::leaf},
-                              {BoxJob::kName, BoxJob::leaf},
-                              {LoanJob::kName, LoanJob::leaf},
-                              {FetchJob::kName, FetchJob::leaf}};
+  static const Operations all{{SliceJob::kName, SliceJob::leaf},     {ReformatJob::kName, ReformatJob::leaf},
+                              {BoxJob::kName, BoxJob::leaf},         {LoanJob::kName, LoanJob::leaf},
+                              {SummaryJob::kName, SummaryJob::leaf}, {FetchJob::kName, FetchJob::leaf}};
   return all;
 }
 

@@ -1,0 +1,66 @@
+// A measurement blocks a thread of its own pool, and runs its jobs on a heavy lane with the caller's token.
+#include "client/statistics.h"
+
+#include "gateway/voxels.h"
+
+namespace microtome::gateway {
+namespace {
+
+constexpr std::size_t kThreads = 4;
+constexpr std::size_t kTableBytes = 256 * kMiB;
+
+Result<Reply> measure_for(User& user, const std::string& name, const StatisticsOptions& options,
+                          const std::shared_ptr<Budget::Lease>& lease) {
+  Lane& lane = *std::ranges::min_element(user.cluster().lanes(Weight::heavy), {},
+                                         [](const Lane& each) { return each.load.load(); });
+  ++lane.load;
+  const std::shared_ptr<Lane> unload(&lane, [](Lane* used) { --used->load; });
+  const client::StatisticsHost host{
+      .engine = *lane.engine,
+      .threads = kThreads,
+      .open =
+          [&](const std::string& scan) { return user.open(scan, options.asked_at.value_or(Clock::now())); },
+      .newest = [&](const std::string& scan) { return user.open(scan, Clock::now()); },
+      .prepare =
+          [&](flow::Job& job) {
+            job.order.caller = user.caller();
+            job.user = user.account();
+            lane.engine->vouch(user.caller()->token);
+          },
+      .grow = [&](std::size_t bytes) { return lease->grow(bytes); }};
+  Reply reply = json_reply(statistics_json(MT_TRY(client::measure(host, name, options))));
+  reply.lease = lease;
+  return reply;
+}
+
+}  // namespace
+
+Async<Result<Reply>> measure_scan(Call call) {
+  Params& params = call.request.params;
+  StatisticsOptions options;
+  options.memory_bytes = kTableBytes;
+  options.stop = call.request.stop;
+  options.asked_at = call.request.asked_at();
+  options.labels = params.text("labels");
+  options.level = params.number<std::uint32_t>("level").value_or(0);
+  options.bins = params.number<std::uint32_t>("bins").value_or(0);
+  options.range = params.numbers<double, 2>("range");
+  options.expected_version = params.number<std::uint64_t>("version").value_or(0);
+  const auto start = params.numbers<std::uint32_t, 3>("start");
+  const auto size = params.numbers<std::uint32_t, 3>("size");
+  if (start && !size) params.reject("start needs a size");
+  if (size) options.box = {start.value_or(Dims{}), *size};
+  MT_CO_TRY(params.finish());
+
+  const std::shared_ptr<User> user = call.readers->user();
+  const Turns::Turn turn = call.commons.measurements.take(user->account());
+  if (!turn) co_return fail(Code::overloaded, "the gateway is taking too many statistics at once");
+  const auto lease =
+      std::make_shared<Budget::Lease>(call.commons.budget, Party{user->account(), call.connection});
+  const auto work = [user, name = call.request.path[2], options, lease] {
+    return measure_for(*user, name, options, lease);
+  };
+  co_return co_await on_pool(call.commons.measurers, Time::max(), work);
+}
+
+}  // namespace microtome::gateway
