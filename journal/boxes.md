@@ -49,3 +49,11 @@ The cost is that a patch is read from disk each time.
 
 At first the native client was slower than the gateway: 178 patches a second against 315, at a load of 104. Each read started a thread so that
 Ctrl-C could end it, which is the one cost that the gateway's way lacked. A short read now runs on the caller's thread.
+
+## Patches from 1,000 scans
+
+`benchmarks/patches.py --scans 1000 --turns 3`, with four nodes and the reader on two cores, disks in memory, and the machine at a load of 10.
+The nodes gave 676 to 701 patches a second as NumPy arrays, and TensorStore 257 to 273 from eight local Zarrs. That is 2.5 times, and misses the target of 3.
+From eight scans the nodes gave 848 to 889, or 3.2 times. Why many scans cost a fifth more was not profiled.
+
+On three nodes, `scan[z]` of a 512² plane takes 1.2 to 1.3 ms, and the same plane by `slice` 0.8 to 0.9 ms.

@@ -37,3 +37,8 @@ The misses have one cause: an extent that a label's surface crosses travels whol
 A histogram divides once for each voxel, in scalar code. A table from stored value to bin should remove most of that for 8 and 16 bits.
 
 Not measured: what a measurement costs viewers' p99, and separate machines. A node sums an extent on its network thread when the blob arrives, outside the accounting of turns.
+
+## Checks
+
+Three nodes were upgraded from 0.5.0 one by one. With none or one upgraded, the command failed as `unavailable` in 0.04 s and said to upgrade the nodes. With two it printed the same figures as with three.
+Two planted bugs, a float's lost sign and a mixed extent taken for one label, failed `tests/system/test_statistics.py`.
