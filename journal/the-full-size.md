@@ -133,8 +133,34 @@ Nine machines first rehearse each step.
 
 A second question needs about 30 machines, since one has neither the disks nor eight links: do eight clients load one dense scan of 200 GB six times as fast as one, and is it whole if one is killed midway?
 
+**The answer to the first is no.** The second was not run. This is 0.5.0 (cd68cf0) in the third run's arrangement, with `full --seed 40913 --disk-mb-per-s 50` and TLS.
+**Every run is void**, since over 8% of the 200 client machines were starved. No earlier release ran by turns, so we cannot divide the loss between hosts and code.
+None of 1.27 million delivered slices was wrong. Drops make every p99 infinite, also without the starved machines.
+
+| Run | Starved | Median, ms; without the starved | Dropped or failed | Those, or over 200 ms |
+|---|---|---|---|---|
+| Calm | 65 | 88; 83 | 4.4% | 7,582 of 108,026 |
+| Calm, `--habits explorer` | 48 | 74; 69 | 3.0% | 5,006 of 107,026 |
+| The first trace again | 56 | 86; 82 | 3.8% | 6,286 of 108,026 |
+| Cold start on 400 MB/s disks, from 2 s | 61 | 110; 106 | 14% | 14,324 of 60,301 |
+| A scattered crowd's first 5 s | 40 | 112; 110 | 9.1% | 3,973 of 22,561 |
+| Those of a crowd on one plane | 40 | Dropped | **78%** | 22,485 of 23,297 |
+| 5 s from a slow disk | 60 | 89; 85 | 5.4% | 2,592 of 27,054 |
+| 5 s from a bulk reader's start | 60 | 85; 81 | 4.9% | 1,967 of 27,055 |
+| 5 s beside stalled viewers | 60 | 78; 73 | 4.4% | 1,656 of 27,026 |
+| A rack's loss and repair | 58 | 170; 177 | 23% | 163,701 of 390,521 |
+
+- A calm slice asked 90 to 93 nodes, where the third run's asked 72, and took 55 to 57 ms of CPU against 46. Borrowing without a crowd is the first suspect.
+- The crowd never settled: over half of all slices were still dropped after 12 s. Six were called `unavailable` with every node up.
+- The rack was repaired 82 s after its loss. From 5 to 25 s into the copying, delivered slices had a p99 of 10 to 17 s, against 0.4 to 0.6 s just before it. In that run 3,834 requests broke the promise on failing; those we read took over 2 s to be dropped.
+- The bench did not see that kill, since it watched node 100, and ids follow the order of joining. `status` showed the 20 nodes lost.
+
+None of these has a traced cause yet.
+
 ## Next time
 
+- Play one short calm trace and read the stolen time before the rest. We played all seven unseen, for 437 core-hours.
+- Bring the last release, and run it by turns.
 - Give each client machine two viewers, and have spares to replace those that the probe shows to be slow.
 - Run the probe first. It takes 5 s.
 - Send a datagram over each link every 15 s, if idle links are slow to wake.
