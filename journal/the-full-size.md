@@ -167,3 +167,8 @@ None of these has a traced cause yet.
 - Run the re-ingest last, in a trace of 110 s: a later scenario does not know the new version's seed, and cannot check its slices.
 - Clients may all be added in one lot. Clear each run's files from the machines once they are copied off.
 - A trial rig needs one run with no fault and no cap before anything is compared on it.
+
+## Hosts or code?
+
+**The question, written before the run.** On one machine 0.5.0 drops nothing at the calm peak, and matches 0.4.1. Does it lose to 0.4.1 on separate machines whose hosts are the same, and does a calm slice there ask more nodes?
+One machine has no tunnels and no host that pauses one node alone. Half of `quarter` is the smallest cluster in which a slice leaves most nodes unasked: 128 nodes on 32 machines, with 54 viewers.
