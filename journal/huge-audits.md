@@ -24,6 +24,11 @@
 `catalog_bench controller 6 10` puts a scan of 20,000³ in a mirror, **with no node and no voxel behind it**, and takes away the holders of its first extent.
 In one run at a load of about 10, its 308 million extents were assessed in six tallies and 21 s, and the process peaked at 65 MB.
 
+A **planted** scan of 15,000³ on four local nodes (65 million copies each, caches of 256 MB) was audited 13 s after the start, in one run at a load of 24. `status` took 7.0, 4.2 and then 0.1 s, and nodes peaked at 367 to 385 MB.
+We have no figure to set against that: under release 0.5.0 the planted scan did not appear within 30 s, and we did not find out why.
+
+With the old code, the tests counted 602 of 6,766 extents that had one copy, and a trim of 24 segments read their indexes 24 times over. It now reads them under 5 times.
+
 ## Open
 
 - A repair still lists a lost node's whole share. `Copies` now takes a range, but `Place` and `Filler` decide on one `Copies`, and would have to sum their decisions over ranges.
