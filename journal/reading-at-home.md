@@ -40,8 +40,11 @@ A bulk slice that the reader reaches is hurried, and not asked for again, which 
 Coarse previews were chosen for 15 frames a second, whatever the reader did. They now follow the pace of the last six steps. The oblique pane, which moves with any
 other, gets little of the link while the reader is near the end of what is loaded.
 
-Steps and frames are not in time, so up to four slices queue for the screen. The price is that at exactly the screen's rate each frame that the browser drops adds 17 ms until the reader pauses.
+Steps and frames are not in time, so slices queue for the screen. The price is that at exactly the screen's rate each frame that the browser drops adds 17 ms until the reader pauses.
 That is the p99 above: the wait stayed at 16 ms until the first dropped frame. Skipping a slice would hide it, and we chose the slice.
+
+The queue held four, so a few dropped frames cost a slice, which probably explains the 299 of 301. It now skips only if steps outrun the screen, or a slice has waited 250 ms.
+A simulated stall of 200 ms loses slices with the old rule and none with the new. `loading` has not been run again.
 
 ## The first picture
 
@@ -58,6 +61,7 @@ A quarter of the resolution took 90% of 50 Mbit/s, so a pane that fell behind to
 
 With that, `browser.py`'s row `large` gave 15.4, 15.4, 15.5 frames a second, with p99s of 110, 91, 155 ms. Its row `peak` gave 11.3, 11.9, 14.6, with 422, 323, 276 ms and some coarse frames, which misses the aim.
 Both used a slab of 2800 × 2400 × 330 at a slight tilt, at a load average of about 90, without the pass that checks pixels. For `peak`, only the size of messages was changed.
+Shading four pixels in each turn of the loop gained nothing in Chromium: medians of 6.6, 8.4 and 8.8 ms for 2560 × 1600, against 7.7, 5.7 and 6.5, by turns.
 
 ## Another gateway
 

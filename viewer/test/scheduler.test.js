@@ -21,6 +21,7 @@ class Reader {
   shots = {};
   orders = 0;
   refuse = () => null; // The error for a request, if any.
+  frozenUntilMs = 0; // The page draws nothing until then.
   starve = false; // The cluster leaves nothing for bulk work.
 
   constructor(...panes) {
@@ -96,8 +97,9 @@ class Reader {
       if (error) this.scheduler.fail({ id: sent.id, error });
       else if (sent) this.scheduler.progress(slice, sent.left);
       if (sent && sent.left <= 0) this.scheduler.receive(slice);
-      for (const { id, pane, quality, rgba } of (now * 60) % 1000 < 60 ? this.undrawn.splice(0) : []) {
-        if (pane === 0 && id !== this.frames.at(-1)?.id) this.frames.push({ id, quality });
+      const frame = (now * 60) % 1000 < 60 && now >= this.frozenUntilMs;
+      for (const { id, pane, quality, rgba } of frame ? this.undrawn.splice(0) : []) {
+        if (pane === 0 && id !== this.frames.at(-1)?.id) this.frames.push({ id, quality, ms: now });
         this.painter.drawn(pane, rgba);
       }
     });
@@ -126,6 +128,28 @@ test("a stack takes the whole link, and then every slice is shown at 60 uneven s
   assert.deepEqual(reader.scroll(90, 3, 9, 38), [90, 0]);
   assert.equal(reader.asked.length, asked);
 });
+
+test("frames that the browser drops cost no slice at 60 steps a second", () => {
+  const reader = new Reader("axial");
+  reader.run(200 * 105);
+  reader.frozenUntilMs = performance.now() + 200;
+  assert.deepEqual(reader.scroll(90, 17, 17, 16), [90, 0]);
+});
+
+for (const [pauseMs, frozenMs, mostBehind] of [
+  [4, 0, 8],
+  [17, 1400, 18],
+]) {
+  test(`a pane stays near a reader who steps each ${pauseMs} ms, after ${frozenMs} ms with no frame`, () => {
+    const reader = new Reader("axial");
+    reader.run(200 * 105);
+    const startMs = performance.now();
+    reader.frozenUntilMs = startMs + frozenMs;
+    reader.scroll(90, pauseMs);
+    assert.ok(reader.frames.filter(({ ms }) => ms > startMs + 90 * pauseMs).length <= mostBehind);
+    assert.equal(reader.frames.at(-1).id, reader.orders);
+  });
+}
 
 for (const starve of [false, true]) {
   for (const [pauseMs, ...panes] of [

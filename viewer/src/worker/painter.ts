@@ -13,9 +13,12 @@ export interface Shown {
   slice: Slice;
 }
 
+/** A slice that was scrolled past before the page could draw it. */
+type Passed = Shown & { atMs: number };
+
 interface Easel {
   shown: Shown | null;
-  passed: Shown[]; // Slices that were scrolled past before the page could draw them. They go before `shown`.
+  passed: Passed[]; // They go before `shown`.
   due: boolean; // The page has not had `shown` in the present greys.
   paintedId: number; // The order of the last picture.
   undrawn: boolean; // The page has not drawn the last picture.
@@ -23,7 +26,20 @@ interface Easel {
 }
 
 // Steps and frames are not in time with each other, so even at the screen's rate some frames have several steps.
-const MAX_PASSED = 4;
+const BURST = 4;
+const SCREEN_MS = 1000 / 60;
+const MAX_BEHIND_MS = 250; // Any longer, and the pane would be marked as out of date.
+
+/** Slices wait out dropped frames. They are skipped only if steps outrun the screen, or the pane is far behind. */
+function enqueue(passed: Passed[], shown: Shown): void {
+  const now = performance.now();
+  passed.push({ ...shown, atMs: now });
+  while (passed.length > BURST) {
+    const waitedMs = now - (passed[0]?.atMs ?? now);
+    if (waitedMs <= MAX_BEHIND_MS && passed.length <= BURST + waitedMs / SCREEN_MS) return;
+    passed.shift();
+  }
+}
 
 export class Painter {
   checksums = false;
@@ -55,14 +71,8 @@ export class Painter {
     if (lead <= 0) return;
     const { shown, passed } = easel;
     if (!next.order.scrolled || !next.order.stack) passed.length = 0;
-    else if (
-      shown &&
-      easel.due &&
-      shown.order.id > easel.paintedId &&
-      shown.order !== next.order &&
-      passed.push(shown) > MAX_PASSED
-    )
-      passed.shift();
+    else if (shown && easel.due && shown.order.id > easel.paintedId && shown.order !== next.order)
+      enqueue(passed, shown);
     [easel.shown, easel.due] = [next, true];
     this.paint(easel);
   }
