@@ -10,10 +10,22 @@
 | Confirm the copy from hints that all share, and let a resting reader poll every 5 s | It collapsed: 1.01 cores, and a ninth of the pixels failed. A hint that took over 100 ms sent its viewer the costly way, which we think kept hints late |
 | Wait 600 ms for the hint | Kept. On 13 shared cores, at a load average of 35: 1.42 cores, with 4,618 pixels a second, of which 0.6% failed. **The aim is missed** |
 
-The first row had another driver, which made too few requests, so the rows do not compare. No run was on a quiet machine, and the last failures were not traced.
+The first row had another driver, which made too few requests, so the rows do not compare. No run was on a quiet machine.
 
 The page now pings only when it has heard nothing, and lists every two minutes while nobody touches it. What is left is a WebSocket message each way and a call to a node, for each viewer and second.
 A call that checks many tokens, and a gateway that announces versions unasked, would remove those.
+
+## The failures, and what is left
+
+The failures that we caught, 3,108 at a load average of 90, all said that the cluster did not answer in time. The driver opens 5,000 scans in one second, and the audit log shows
+140 to 450 opens a second until that run's end. Other runs took 3 to 29 s to open all, and the warm-up was 8 s. The driver now waits 15 s, and tells failed opens from failures at rest.
+It has seen none at rest in ten runs. The rush itself is not cured: a viewer whose open fails asks again after a second.
+
+Two changes followed: a token's sockets share one check a second, and a repeated pixel with a fresh hint starts no coroutine. The first gains nothing if each viewer has its own token.
+Run side by side on a busy machine, the old code took 1.93, 1.51 and 1.08 cores, and the new 1.05, 1.35 and 1.02. In the first pair the old was still opening, so the gain is 6 to 11%. They were not timed apart.
+
+Without the listings, 42 a second of 100 scans on new TLS connections, single runs took 0.47 cores (old) and 0.52 (new), under different loads. So listings are about half of the cost, and come next.
+Our wrong guess was that allocation, at 30% of the profile, came from coroutines: its share did not fall. Turning off glibc's fast bins, with the shared check, gave 1.01 cores against 1.11 with neither.
 
 ## Moving viewers
 

@@ -16,6 +16,7 @@ import ssl
 import struct
 import sys
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -27,7 +28,7 @@ from web import Gateway, another_gateway
 SCANS = 200
 TOKENS = 500
 SECONDS = 10
-WARM_UP_S = 8
+WARM_UP_S = 15  # All open their scans at once, which can take a small cluster over 10 s.
 LISTING_S = 120
 PIXEL = {"type": "slice", "pane": 4, "tiles": 2, "origin": [5, 5, 5], "u": [1, 0, 0], "v": [0, 1, 0]}
 
@@ -73,20 +74,28 @@ def measure(gateway: Gateway, tokens: list[str]) -> None:
         target=list_scans, args=(gateway, tokens[: len(links)]), daemon=True
     )
     lister.start()
+    opened: dict[int, float] = {}  # When each viewer had its first pixel.
     for second in range(-WARM_UP_S, SECONDS):
         begun = time.monotonic()
         if second <= 0:
-            before, start, failed = cpu_s(gateway.pid), begun, 0
+            before, start, failed = cpu_s(gateway.pid), begun, Counter[str]()
         for k, (link, request) in enumerate(zip(links, requests, strict=True)):
             if (early_s := begun + k / len(links) - time.monotonic()) > 0:
                 time.sleep(early_s)
-            failed += second > -WARM_UP_S and b'"error"' in read_until(link, b'"pane"')
+            answer = read_until(link, b'"pane"') if second > -WARM_UP_S else b""
+            if (error := answer.find(b'{"error"')) >= 0:
+                failed[f"{'at rest' if k in opened else 'opening'}: {answer[error:].decode()}"] += 1
+            elif answer:
+                opened.setdefault(k, time.monotonic())
             link.sendall(request)
     seconds = time.monotonic() - start
     print(
         f"{len(links)} viewers: {(cpu_s(gateway.pid) - before) / seconds:.2f} cores, {peak_mb(gateway.pid)} MB,",
-        f"{len(links) * SECONDS / seconds:.0f} pixels a second, {failed} failed",
+        f"{len(links) * SECONDS / seconds:.0f} pixels a second, {failed.total()} failed;",
+        f"{len(opened)} opened in {max(opened.values()) - min(opened.values()):.0f} s",
     )
+    for reason, count in failed.most_common(5):
+        print(count, reason)
     lister.kill()
 
 

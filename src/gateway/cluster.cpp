@@ -20,6 +20,10 @@ constexpr const char* kRosterMethod = "cluster.roster";
 
 bool judges_token(const Result<wire::Message>& reply) { return reply || reply.error().code == Code::denied; }
 
+bool confirms(const std::optional<catalog::ScanHint>& hint, const ScanInfo& scan) {
+  return hint && hint->version == scan.version && !hint->removed && !hint->unsure;
+}
+
 unsigned lane_count(Weight weight) {
   return weight == Weight::light ? std::clamp(usable_cores() / 2, 1U, 8U)
                                  : std::clamp(usable_cores() / 4, 1U, 4U);
@@ -200,7 +204,11 @@ Async<bool> User::confirm(std::shared_ptr<const ScanInfo> scan) {
     co_await polled.until(Clock::now() + kConfirmPatience);
     hint = cluster_.polls.recall(scan->name, since);
   }
-  co_return hint && hint->version == scan->version && !hint->removed && !hint->unsure;
+  co_return confirms(hint, *scan);
+}
+
+bool User::is_confirmed(const ScanInfo& scan) const {
+  return confirms(cluster_.polls.recall(scan.name, Clock::now() - client::Viewer::kPollInterval), scan);
 }
 
 }  // namespace microtome::gateway

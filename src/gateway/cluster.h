@@ -97,6 +97,8 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
   // Whether a hint that is as fresh as a reader's says that this is the scan's newest version. It is false if
   // none can be had quickly.
   Async<bool> confirm(std::shared_ptr<const ScanInfo> scan);
+  // The same, from only the hints that are at hand.
+  [[nodiscard]] bool is_confirmed(const ScanInfo& scan) const;
   // Asks for version hints, in a call that other users may share. `done` runs once, on any thread.
   void poll(std::vector<std::string> names, std::function<void(Polls::Hints)> done);
 

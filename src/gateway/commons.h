@@ -6,6 +6,7 @@
 #include "gateway/idlers.h"
 #include "gateway/origins.h"
 #include "gateway/readers.h"
+#include "gateway/token_watch.h"
 #include "gateway/turns.h"
 
 namespace microtome::gateway {
@@ -21,6 +22,7 @@ struct Commons {
   Visitors visitors{cluster};
   Turns connections{16384, 1};  // Their tokens are not known yet, so together they get half.
   Idlers idlers{};
+  TokenWatch tokens{};
   Turns streams{10240, 1};
   Turns requests{2048, 1};     // HTTP requests, until their answers are ready.
   Turns forms{128 * kMiB, 1};  // The large bodies of requests, in bytes. As with connections, all get half.

@@ -12,7 +12,6 @@
 #include "gateway/focus.h"
 #include "gateway/outbox.h"
 #include "gateway/repeats.h"
-#include "gateway/ticks.h"
 #include "geometry/cut_code.h"
 
 namespace microtome::gateway {
@@ -25,7 +24,6 @@ constexpr std::size_t kMaxMessageBytes = 16 * kKiB;
 constexpr std::size_t kMaxUnsent = 256;  // A reader who lets more answers pile up is cut off.
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kIdleTimeout = 60s;  // Browsers answer the pings that are sent half way.
-constexpr Duration kTokenCheckInterval = 1s;
 constexpr std::size_t kLeastPartBytes = 64 * kKiB;
 constexpr std::size_t kTilePartBytes = 256 * kKiB;
 // What the kernel has taken cannot be cancelled, or overtaken by another pane.
@@ -107,14 +105,23 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     if (hello.text("tiles")) ready["tiles"] = geometry::kTileFormat;
     send(ready);
     read();
+    TokenWatch::Member watch(commons_.tokens, user->caller()->token, Clock::now(), denier());
     while (!closing_) {
-      deadline_.expires_after(until_tick(kTokenCheckInterval));
+      deadline_.expires_at(watch.due());
       co_await deadline_.async_wait(asio::as_tuple(asio::use_awaitable));
       if (!closing_) keep_alive();
-      if (closing_) break;
+      if (closing_ || !watch.claim(Clock::now())) continue;
       const Result<> checked = co_await user->check(0s, Clock::now());
-      if (!checked && checked.error().code == Code::denied) hang_up(checked.error());
+      if (!checked && checked.error().code == Code::denied) watch.deny(checked.error());
     }
+  }
+
+  TokenWatch::Denied denier() {
+    return [weak = this->weak_from_this(), executor = executor_](const Error& error) {
+      asio::post(executor, [weak, error] {
+        if (const auto self = weak.lock()) self->hang_up(error);
+      });
+    };
   }
 
   // A ping cannot overtake a message, so a reader who is taking one counts as alive. The kernel knows that.
@@ -211,6 +218,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
       }
     }
     while (auto wanted = closing_ ? std::nullopt : scrubber_.next()) {
+      if (repeat_at_once(*wanted)) continue;
       const Time now = Clock::now();
       if (!behind_slice || wanted->queued) wanted->asked_at += now - std::exchange(wanted->arrived_at, now);
       const Cutting& cutting = cutting_.at(wanted->pane) = {.id = wanted->id,
@@ -222,9 +230,29 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     write();
   }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it cannot follow a stop source's count of owners.
 
+  [[nodiscard]] std::uint64_t floor_for(const Wanted& wanted) const {
+    return std::max(wanted.min_version, outbox_.floor(wanted.scan));
+  }
+
+  // The last answer to the same request, if it is new enough. Its version has yet to be confirmed.
+  [[nodiscard]] const Parcel* last_answer(const Wanted& wanted) const {
+    const Parcel* last = repeats_.find(wanted);
+    return last != nullptr && last->slice.scan->version >= floor_for(wanted) ? last : nullptr;
+  }
+
+  // Most repeated requests need no wait, and allocating the coroutines' frames would be much of their cost.
+  bool repeat_at_once(const Wanted& wanted) {
+    const Parcel* last = last_answer(wanted);
+    if (last == nullptr || !readers_->user()->is_confirmed(*last->slice.scan)) return false;
+    dropped_[wanted.pane] = false;
+    scrubber_.cut(wanted);
+    outbox_.add_slice(wanted, *last, first_head(wanted, *last), part_bytes_.value_or(SIZE_MAX));
+    return true;
+  }
+
   Async<Result<Parcel>> fetch(const Wanted* wanted, std::stop_token stop) {
-    const std::uint64_t floor = std::max(wanted->min_version, outbox_.floor(wanted->scan));
-    if (const Parcel* last = repeats_.find(*wanted); last != nullptr && last->slice.scan->version >= floor) {
+    const std::uint64_t floor = floor_for(*wanted);
+    if (const Parcel* last = last_answer(*wanted)) {
       if (co_await readers_->user()->confirm(last->slice.scan)) co_return *last;
     }
     SliceOrder order{.scan = wanted->scan,
