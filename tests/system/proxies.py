@@ -17,7 +17,7 @@ from conftest import wait_until
 from web import Gateway, another_gateway
 from websockets.legacy.server import serve  # The one interface that Debian 12 and 13 share.
 
-DOCS = Path(__file__).parents[2] / "docs/viewer.md"
+DOCS = Path(__file__).parents[2] / "docs/gateway.md"
 PROBE_PANE = 4
 
 
