@@ -217,7 +217,7 @@ def test_a_member_with_a_flipped_bit_is_not_believed_and_is_replaced(deployment)
 
 
 def test_nothing_goes_back_with_the_nodes_folders(deployment, tmp_path):
-    """Follows "Back up and restore" in docs/deployment.md."""
+    """Follows "Restore a node's folder" in docs/recovery.md."""
     grow(deployment, 4)
     ingest(deployment, "a")
     deployment("token", "create", "bob", "-o", tmp_path / "bob.json")

@@ -556,7 +556,7 @@ def test_scans_open_after_two_voters_change_their_addresses_in_turn(deployment):
 
 
 def test_a_cluster_of_two_is_mended_with_a_third_machine(deployment):
-    """Follows "The catalog's members" in docs/deployment.md."""
+    """Follows "Restore the catalog" in docs/recovery.md."""
     deployment.init(founders=2)
     for machine in range(2):
         deployment.join(machine)
