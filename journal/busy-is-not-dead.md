@@ -83,3 +83,18 @@ At 2 Mbit/s, with 60% dropped, the first two failed a third of slices, and a new
 
 `ARushIsWaitedOutByAClientThatItHasAlreadyDelayed` played busy nodes as frozen ones. `QueuedHandshakesAreWaitedOutWithoutMoreOfThem` has nodes that say they are busy, a longer rush, every client, and no second dial.
 `ALinkThatIsTooSlowToHearEveryNodeServesOnceItsBacklogHasGone` became `ALinkThatIsTooSlowToHearEveryNodeDropsItsBacklog`, which allows no refusal.
+
+## The rules in detail
+
+These are the rules of 0.5.0.
+
+**Handshakes.** A new connection waits in the node's *lobby*, a thread that does nothing else. Key exchanges run in order of arrival, on threads of lower priority than those that cut tiles.
+A *knock* is the six bytes of a TLS `change_cipher_spec` record. Sent alone on a new connection, it is answered at once, with no handshake. A client also sends one behind its ClientHello,
+and that is answered every 200 ms while the handshake waits. The client then neither gives the node up nor dials it again, and its calls' timeouts do not run.
+While nodes say that handshakes are queueing, an open turns to no further node and waits for up to 30 s. So a catalog that loses its quorum in such a rush is reported when the rush ends.
+
+**Admission.** Each answer says how long its ask waited for the node's thread. The client adds the time in transit that the speed of its own link does not explain. If two slices in a row wait over 55 ms,
+the viewer runs one at a time, reads nothing ahead, and rests after each for about five times the excess. A person's viewer also runs one at a time while the disks make its slices late.
+With `supersede`, a waiting slice is dropped when a newer one comes, before any node hears of it. Without, all are served in order. A gateway paces each WebSocket by itself.
+
+**Background work.** Exports, dense boxes, repair and `background` slices wait behind viewers, but keep a quarter of a node's thread and an eighth of its disks. They queue about 20 ms of bytes on a link, and evict no extents that are in view.

@@ -54,3 +54,22 @@ node that had been wiped, and knew of no catalog, could displace the healthy one
 and the newest version each time, with no new generation and no rebuild:
 
     MICROTOME_MEMBER_FAULTS=45 /usr/bin/python3 -m pytest tests/system/test_catalog_members.py -k random_single
+
+## The rules in detail
+
+These are the rules of 0.5.0.
+
+| Event | Result |
+|---|---|
+| A member restarts | It votes again once it has heard from all members, or from a quorum after 3 s. Its answers count once a quorum is found to hold the same |
+| It holds something else than another voter | `catalog` shows it as `failing`, and its answers do not count. Once most voters differ from it, it sets its folder aside and rejoins as a learner |
+| Its folder is empty, old, damaged or another node's | It does not vote. The leader removes it, adds it as a learner, and promotes it when it has caught up |
+| Its node is silent for `--replace-after-s` (120; 30 in a local cluster), or is one of five and lost | Another node takes its place, on another rack if there is one. If its etcd leads, another takes the lead after half that time |
+| Its node is drained or forgotten | Another node takes its place. The new member votes before the old one is removed. Once a forgotten node is silent, its member is removed even without a successor. So is the member that a node leaves at its former address |
+| A rack has two more voters than another | One moves there in the same way, also after a `join --rack`. With only two racks, losing the one with most voters loses the quorum, but no scan |
+| Its etcd cannot start | Another node takes its place. If there is none, `status` reports the missing voter, and that node is tried again at growing intervals of up to 17 minutes |
+| etcd's file reaches its quota of 8 GB | etcd raises its `NOSPACE` alarm and takes no changes, which `status` and `catalog` show. Each member drops its history and shrinks its file, and the alarm ends if that made room |
+
+A folder is known to be old if another member that answers saw it at a later time. That covers every copy
+taken before the member's last start, and copies of a running member that are more than about 2 s out of date. It holds even if the copy has run on while that member was away.
+If an old folder goes unnoticed and the catalog loses a commit, the commit records restore it.

@@ -48,3 +48,39 @@ recover. Every 100 ms one read is both answered as late and carried out, with no
 
 What remains is the reads that the device already has when it turns slow. They set the worst wait in
 `runs/disks.md`, and are why the depth is kept small.
+
+## The rules in detail
+
+These are the rules of 0.5.0.
+
+A network thread starts its own reads, with `O_DIRECT`, and finishes them itself. It does so through a *port*, which is one
+descriptor in its event loop. A completion wakes nobody: while reads are out, the port's timer goes off about once a millisecond
+and collects them all. One more thread has a port for writes, indexes and the scrub. All ports share one queue for each disk.
+
+| Where | Reads | Writes |
+|---|---|---|
+| io_uring is allowed | io_uring | io_uring |
+| It is forbidden, as in many containers | `io_submit`, and threads for any read that would block | Up to 16 threads a disk |
+| Both are forbidden | Up to 16 threads a disk | The same |
+| tmpfs | Copied directly | Copied, and read back once, because the first read of such a page is slow |
+
+Opens, syncs and folder operations run on a pool of threads, so that no caller is stuck in one. Files are closed on their disk's own threads, and reads
+leave access times alone. A hung disk holds up
+only its own reads.
+
+- A device is given only enough work to cover its latency. The rest waits in the node.
+- Slices go first, then prefetch, then bulk work: ingest, export, repair and scrub. Bulk work keeps about
+  an eighth of a saturated disk. Within a priority, clients take turns.
+- Writes are 128 KiB, and only one is on a device while slices are being read from it.
+- A read that has another replica to try is answered as *late* when its disk is far behind the node's median
+  disk: by 3 ms if the disk is `slow`, and by four times plus at least 25 ms if it takes 1.5 times as long as the
+  others or has stopped completing. A disk that is merely busy keeps a slice's reads. Queued reads are
+  judged again every 2 ms. A slow disk still gets a read every 100 ms, so that its recovery is seen.
+- A disk queues at most 8,192 slice reads, 1,024 prefetches and 8,192 bulk reads. More are answered as late.
+
+The throttle (`up --disk-mb-per-s`, `--disk-latency-ms`, `--disk-serial`) models a device below this queue.
+Every read and write passes through it, rounded out to 4 KiB blocks. Syncs and folder operations do not.
+For fault tests, the admin call `disk.throttle` can also make a disk `unreadable` or `full` until the node restarts.
+
+Indexes are loaded when first needed, a large version's in pages. Their cache takes at most 256 MiB and a quarter of the
+process's descriptors, up to 8,192.

@@ -135,3 +135,21 @@ failed after 2.5 s. It now asks after 250 ms, and the command fails after 1.4 s.
 
 One old story was wrong. It killed a node and at once counted the orders that it was owed, but a controller that has not
 yet noticed may announce a move to it. The story now waits 2 s, and its count is still exact.
+
+## The rules in detail
+
+These are the rules of 0.5.0.
+
+### Two histories of a name
+
+If blank machines are founded again, or the nodes that know a name are given up, that name can be ingested as if it were new. No version is lost when the
+old nodes or their disks return. Once all but one answer, one of the two keeps the name, and the other becomes a scan of its own, named `NAME~ID` with its version's id.
+After a second founding the one that was ingested first, by the nodes' clocks, gets the name back, under a number above both. After nodes were given up, a version that was ingested since keeps it.
+One that merely came back older gives way to the version that had replaced it, and one that had been removed is removed again once one of its holders, or a metadata replica that had any free space, is back. The exception is a removal by release 0.3 of a name that also had an abandoned ingest, or 32 versions: its tombstone does not show which version was removed, so the scan is kept. A lost undelete, correction or rename is repeated in the same way. A second founding numbers its versions from 1, so it can repeat a name's old numbers until the old nodes are back.
+
+### How damage is noticed
+
+Each entry has a checksum. A damaged one is deleted, and the catalog is rebuilt as if it had forgotten it.
+
+A member's answers count only once it has been compared with a quorum since its start. Another 2,048 keys are compared every 10 s, or less
+often if that would take over a hundredth of the time. A member that differs from most others is replaced.

@@ -59,3 +59,67 @@ takes a pass over every page.
 None grows faster than its input. A zip of one large file was again the worst, since one thread inflated it and wrote it in turn. A member of over 64 MiB now has
 a thread for each. Unpacking 1.7 GB fell from 6.9 and 8.2 s to 5.0 and 5.7 with 16 shared cores. On the two busy cores it gained nothing: the medians of six runs were 5.7 and 5.5 s.
 The rest is one deflate stream. Reading the member while it is unpacked would hide the ingest's own 2.8 s, but every reader would have to wait for its bytes, so it was not built.
+
+## The rules in detail
+
+These are the rules of 0.5.0.
+
+### Which files make a volume
+
+Files whose names differ only in their numbers are a series. The first may have no number (`scan`, `scan_1`, `scan_2`).
+These are skipped as previews, with a doubt: a lone file of one page, up to three pictures beside a much longer series, and
+pictures that repeat each slice in another format or a smaller size. A lone file is not skipped if it has the slices' size
+and the next number.
+
+A folder is refused if a subfolder holds another series, other than previews or one mask for each slice. It is also refused
+if a SkyScan `.log`, a Nikon `.xtekct` or a GE `.pca` file is named after the series, which marks it as X-ray projections.
+
+A number that repeats tells volumes apart, even if a count runs on through them (`Ex_488_0011`, `Ex_561_0012`). Beside such a
+count, these are exceptions: a date or a clock, the number of a `slide`, `ribbon`, `wafer`, `block` or `part`, and a setting
+or a reading that wavers.
+
+### Their order
+
+Slices are stacked by the number that differs in every name. If several do, a count by ones is followed before a position,
+and one after `z`, `slice`, `sec` or `plane` before one without. Slices that were taken out of order are placed by their
+positions. Two numbers of equal standing must agree.
+
+| Names | The dash is |
+|---|---|
+| `z-2`, `z-1`, `z0`, `z1` | A minus sign, since other names lack it. One file numbered 0 is not enough to show that |
+| `sec_-199um` | A minus sign, since it stands apart before a length |
+| `img-120`, `brain-1` onwards, `brain-0120` | A hyphen, since the number is plainly a count |
+| `brain-120`, `z-0120`, `sec_-199`, `AP-2.00`, `depth-10um` | Unclear, so give `--order` |
+
+Negative positions that are named just as a count is, such as `sec-24` to `sec-1`, cannot be told from one. Give
+`--order signed` for those.
+
+Positions may be rounded (0, 16, 32, 48, 65), or jitter by a quarter of a step. A wider step is a gap. A point may mark a
+fraction (`z0.5`, `z1.0`) or part two numbers (`block1.008`, `block2.009`). Names never give the spacing; `--spacing` does.
+
+### Pages
+
+The arrangement of pages and the spacing are read from the descriptions of OME-TIFF, ImageJ, SCIFIO, tifffile, Zeiss LSM,
+MetaMorph STK, FluoView and ScanImage. With no description, pages are depth.
+
+tifffile calls the slices of a plain array channels, and ImageJ users often call them frames. Give `--depth channel` or
+`--depth time` for those. Stacks that were appended to one file are joined only with `--depth files`.
+
+An OME description overrules the order of pages and the names of files. For a set of files, name the folder, any of its
+TIFFs, or its `.companion.ome`. A file is refused if it has another UUID than the set gives it, or has none and was renamed.
+If tifffile's `axes` has more or fewer letters than its shape has axes, the shape is followed, with a doubt.
+
+Pixels are stored as they lie in the files. An orientation tag adds a doubt, and slices whose tags differ are refused.
+
+### Palettes and alpha
+
+| The pixels have | What is stored |
+|---|---|
+| A grey palette | The greys that it gives. A full palette that only rises is a display setting, so the indices are stored |
+| One colour palette for all slices | The indices, with a doubt |
+| Colour palettes that differ between slices | RGB |
+| Any palette, and you give `--labels` | The indices |
+| Alpha that is the same everywhere | The pixels without it |
+| Alpha that varies | Nothing, since writers call any fourth channel alpha. Choose one with `--channel`, or give `--absent-is-blank` to store the colours and make wholly transparent pixels black |
+
+A BMP whose fourth byte varies must be saved as PNG or TIFF first. Alpha is checked as the pixels are read, so `--dry-run` does not show that refusal.

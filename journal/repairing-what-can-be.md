@@ -44,3 +44,33 @@ The first and the fifth were later replaced: see [moving only what must move](mo
 
 etcd takes 128 guards in a transaction, so a drain cannot guard on 240 members. Every change of duty rewrites one row instead, and drains, the start of an ingest and the
 announcement of a move all require it unchanged. Six drains at once left two nodes in 10 of 10 tries.
+
+## The rules in detail
+
+These are the rules of 0.5.0.
+
+A loss moves only the copies that were on that node, to the rest of its cell. Drains, new nodes and new racks follow in a second move, so they cannot hold up
+the repair. A node's absences add up, less the time between them, so one that is mostly away is lost too. No node is declared lost while more than half are down.
+
+| Trouble | What repair does |
+|---|---|
+| A node is full, or has under 2% of its room left | It keeps what it has, and other nodes take what it would have been given. That room is left for ingests. If the node has lost copies, the version moves off it |
+| No layout fits, as after the loss of a rack | Copies never move into one rack for want of room. What room there is goes to spares of the extents with one copy, and `status` says how many scans wait |
+| A node is lost while others free a version's old copies | They stop, so that the version can move, and start again after its grace period |
+| A disk is read-only | Its copies are served, and are written again on the node's other disks. If there are none, the versions move off the node |
+| Some extent's only good copies are on lost nodes, and one of those is silent | Clients may still reach it across a split, so the version does not switch. Its other extents get their second copies, which clients use once those nodes return, are forgotten or refuse connections. A firewall that rejects counts as refusing. If the extent's other holder is up, the version also switches when a further loss closes other extents. After a switch, clients that reach the lost nodes still read from them |
+| A node fails a write, fails calls or cannot read from its peers for 10 s, or copies for 10 s at a tenth of the others' pace | It counts as full for 30 s. The time doubles with each relapse, up to an hour |
+| A node cannot read an extent's only copy, as over one bad link | A third node copies it, and the first reads it from there |
+| A node answers, but sends no data for 20 s, as over a faulty link | After a second try it is not asked for 3 minutes, and a third node copies what only it has |
+| Nothing more can be done for a version | It is left alone until a node or a disk changes, or for five minutes |
+| A job fails | It is tried again within 11 s, after all jobs that have not failed |
+
+Up to 48 versions move at a time, and a node takes part in 16 small moves or 4 large ones. Each gives up its turn after a minute, or sooner on busy nodes. Those with the most holders short of copies go first, and then the smallest.
+
+Repair gives way to viewers. Disks serve slices first, and a node that is cutting tiles rests between batches once its
+machine is 30% busy. From 60% it repairs a quarter of the time, so a repair under peak load can take four times as long.
+
+In a group of 8 or more, the whole cell takes over a failed disk's extents, and those of an emptied one that held 256 or more. They move back once the node's disks all work, and no sooner than ten minutes after such a loss. Otherwise the node refills itself, as does a node that has lost all of a small share.
+
+Nodes 0 to 255 form the first stripe group, 256 to 511 the second, and so on. A hash of a version's id picks its group, weighted by
+size. An ingest passes over a group that has under a quarter of the largest's nodes. `rebalance` moves stored scans by the same rule, but gives small scans to a group of as few as four nodes.

@@ -56,3 +56,22 @@ These are milliseconds of CPU for a peak slice, with seven viewers and TLS on bo
 
 Opening a scan is not seeing it, and a client need not open again to export. So the nodes that serve the voxels write the line, each for itself. One line for the whole cluster would need a node
 that the client must tell, and a client could skip that. Repeats are dropped by their text, which covers opens, listings and refusals with one rule.
+
+## The rules in detail
+
+These are the rules of 0.5.0.
+
+All users share the gateway's threads and its connections to the nodes. No thread waits for a reader, so a slow one costs only the memory of its own slices.
+
+| What | How it is shared |
+|---|---|
+| Threads | A heavy slice never shares a thread with a light one. A slice is heavy if it has over 2²³ samples (its pixels times its planes), as tiles or as pixels, if it may cross over 65,536 extents, or if it is a slab so sheared that each tile costs as much as a whole extent. On each thread, the token with the fewest slices under way goes next |
+| Turns | Light slices are cut in turn. One token may have three quarters of an idle gateway, and busy tokens get equal shares. A token's requests start in order of arrival |
+| Bulk reads | Zarr chunks, files and large boxes take turns of their own, on the heavy threads. A file reads ahead only while over half of the memory is free |
+| Unfinished slices | A thread takes 1,024. Beyond that, only a token that has an equal share of them or more gets `overloaded` |
+| Memory | A slice must leave free four times what its connection holds and a sixteenth of what its token holds, up to an eighth of the slices' memory. So a smaller request, or another token's, still finds room |
+| Taking memory back | When a slice has to wait, readers who have left theirs unread for a second are cut off, if that makes enough room. Those who hold the most go first, and never for a token that holds more than theirs |
+
+Slices, with their working memory, get seven eighths of `--memory-mb`. Connections are bounded by their number and not by this option.
+
+A gateway has at most about 110 threads, however many users it has, and at most 13 connections to each node. It needs a descriptor for each of those and for each caller.

@@ -53,3 +53,30 @@ A node now asks one peer that was just told of the ingest, and reads the catalog
 
 The seeds are those of commit 8c980c6; any change to the code reshuffles them. The last bug escapes because random schedules
 keep only one node away for long while the catalog is lost. A scripted story now takes all of a name's keepers away.
+
+## The rules in detail
+
+These are the rules of 0.5.0.
+
+The simulation's invariants are in `tests/control/sim/oracle.cpp`:
+
+| Invariant | It fails if |
+|---|---|
+| `version_never_goes_back` | Any client is shown an older version than any had been shown before it asked |
+| `acknowledged_scan_is_kept` | A scan that was seen, and not removed, is not found |
+| `version_names_one_ingest` | One version number is shown for two ingests, or two geometries |
+| `only_replace_replaces` | An ingest without `--replace` follows a live version |
+| `protected_scan_is_kept` | A protected version is replaced, removed or renamed |
+| `only_a_rival_is_renamed` | A version gets a name of its own, though its name has had one history |
+| `seen_version_is_marked_twice` | A version is shown before two nodes have its commit record |
+| `committed_layout_is_synced` | An ingest commits a layout whose nodes lack their shares |
+| `good_copy_stays_in_reach` | A move leaves an extent with fewer copies on its holders |
+| `copies_stay_apart` | A move puts two copies on one node, or in one rack though there is another |
+| `copy_outlives_its_replacement` | A node frees a good copy of an extent that one of its holders lacks, unless it is short of room and two other nodes have one |
+| `repair_does_what_can_be_done`, `damage_is_named` | Beside full, failing and slow nodes and damaged scans, an extent that has a good copy does not get two, or `status` names the wrong scans. These are in `tests/control/repair_test.cpp` |
+| `needed_copy_is_never_freed`, `freeing_needs_a_record` | A node frees a copy that the current layout needs, or frees a version without an order |
+| `only_an_operator_frees_unknown_data` | A node frees a version that was neither committed nor abandoned, and no operator asked |
+| `unaccounted_data_is_listed` | Data that belongs to no scan stays, and `status` does not list it |
+| `status_is_never_falsely_zero`, `status_is_zero_at_rest` | `under_replicated` disagrees with the disks |
+| `open_ends_within_2_s` | An open takes longer |
+| `cluster_heals`, `deleted_versions_expire`, `space_is_reclaimed` | After the faults end, a copy, a commit record, a record or a move is still wanting, a version has no name or two, or dead data stays |

@@ -142,3 +142,61 @@ The client cannot tell a frozen holder from a live one behind a link that has ju
 The opposite error remains too, and may have grown. When a client machine's link fell to 100 Mbit/s under four viewers, 17 slices failed on a healthy cluster, where 47641ef had none (one run each). We think that
 connections were still backing off when the backlog had drained, and that the 1.7 s deadline then needs only 600 ms of counted silence. The next thing to try is to withhold that deadline for a second after a backlog, or to
 dial a silent holder afresh before the verdict.
+
+## The rules in detail
+
+These are the rules of 0.5.0.
+
+A client judges each node against the others. When every node is slow, or its own link is, it moves nothing, since that would only add
+reads. If the client's own thread is paused or busy for longer than 250 ms, only 250 ms of that count as a node's silence. `src/flow` has all of these rules.
+
+**Hedging.** To hedge an ask is to ask the other holders of its extents too, and to take the first answer. The client does so in three cases.
+
+| The client sees | After |
+|---|---|
+| Most of a request is in, and none of its other asks has ended for a while | 8 ms, plus half of the usual wait for an ask or of the request's own wait so far. An ask that is still making progress gets half as long again |
+| A node does not answer a ping, and the other holder does | Twice the usual time in transit, plus 16 ms; 300 ms at most |
+| A node answers pings, but nothing of this ask or of older ones, as with a hung disk | 1 s more than the usual wait |
+
+In the first case an extent is hedged only once its ask has waited three times as long as
+the other holder's disks or thread have lately kept this client waiting. The same test comes before any cut in weight, and with the thread alone before the other two cases.
+
+A client earns one hedged extent for every 64 answers, and can save up 4,096. As that budget drains, the first delay grows in proportion.
+A node that was hedged gets no new asks until it sends something.
+
+**Steering.** Each node has a weight, which starts at 2. Below 1, it gets only that part of its work, and the rest goes to the second holders.
+The weight is cut, by at most half for each round trip, when the node takes over three times the usual wait. When the node says that it is over 40% busy, and 20 percentage
+points busier than the mean, the weight is cut at once to what the node can bear.
+It also falls while the node is away, and it grows by a factor of e every 1.2 s. So a node that comes back with a cold cache takes its load back in about 3.5 s.
+
+**The window.** A client keeps only as much in flight as its link delivers in 150 ms and one and a half round trips.
+Requests start in order. When several want room, the one with the least left to ask for goes first. Every eighth turn goes to one that the last eight passed over, so a large request is never starved.
+
+**Long work.** One thread serves all of a client's requests. It plans, merges and completes each in steps of a few milliseconds, and reads its sockets between them.
+A tile takes credit for its bytes before coding, or for the work of merging it if that is more.
+
+**Giving up.** Once a request is 300 ms old, the client pings each holder of its extents that it has not heard for 400 ms. If a node that it needs leaves a ping unanswered
+for 300 ms, it also opens a new connection, since the old one may be backing off after lost packets. The request fails as `unavailable` when both holders of some extent
+have been of no use for 1.5 s, counted from the request or from their last bytes. A request that lost time before it reached the nodes gets until 1.8 s.
+
+A frozen node's machine goes on sending what the node had written. So each answer and `pong` is dated by the ask or ping that it replies to, and a node that has
+not shown for 1.8 s that it runs is given up, even while its bytes arrive. Behind such a backlog, the client knocks on a second connection.
+If its link has slowed so much that seconds of answers are on their way, it hangs up on those nodes, which empties the link, and asks again within a small window.
+
+If a request has already missed the 2 s, or the client's own thread was held up, a node that has never answered is listened to for a whole second.
+
+Behind a path that drops large packets, such as a tunnel with a wrong MTU, a node answers on each new connection until its first tile. So if a connection that replaced a silent one
+falls silent too before it has brought 16 KiB, the next asks for TCP segments of at most 1,024 bytes, and keeps them for as long as it lasts. The first slice over such a path takes about a second.
+That connection counts only once a `pong` of 2 KiB has come, so a path that drops even those segments gives `unavailable`. Catalog calls always use small segments.
+Calls to one particular node use them after a connection has fallen silent in that way.
+
+A request that gets nothing for 20 s from nodes that answer pings or knocks fails as `overloaded`. Time that the request waits for its turn does not count.
+
+An open goes to one node. Another is asked after 100 ms of silence, or after 400 ms if the first answers a hello meanwhile,
+and at most three that are alive are waited for at once. At most two silent nodes are sent the open itself, and none after a request that no node answered.
+The others get it once they have answered a hello. Seeds are asked before other nodes. Time that the client's own thread waits for a core does not count.
+A node's opens of one name share a read of the catalog that begins after they arrived, and wait at most 300 ms for it to begin.
+
+A node's hello says if it has heard no controller for 3 s, as on the small side of a split. A client does not wait the 400 ms for such a node.
+It looks among up to 12 others for one that hears the controller, and sends that one the open too. Changes, listings and `status` go to such a node first.
+A hello also names the catalog's voters. If an open is slow, those that are not seeds are asked next, so that in any split it reaches the side with the quorum.
