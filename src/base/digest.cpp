@@ -1,4 +1,4 @@
-// What a study cites a scan by. docs/stored-formats.md defines the digest, which must never change.
+// What a study cites a scan by. docs/slice-definition.md defines the digest, which must never change.
 #include <fmt/ranges.h>
 #include <openssl/sha.h>
 

@@ -1,4 +1,4 @@
-// docs/stored-formats.md describes the bytes.
+// docs/blob-format.md describes the bytes.
 #include "geometry/extent.h"
 
 #include <algorithm>
