@@ -1,4 +1,4 @@
-// The lossless code for runs of 16-bit words, which tiles and blobs share. docs/stored-formats.md gives the
+// The lossless code for runs of 16-bit words, which tiles and blobs share. docs/blob-format.md gives the
 // bytes.
 #pragma once
 
