@@ -102,10 +102,14 @@ Result<std::vector<Entry>> entries_of(const Json& answer) {
   return entries;
 }
 
-Result<std::vector<Entry>> entries_of_step(const Json& answer, std::size_t step) {
+Result<Json> range_of_step(const Json& answer, std::size_t step) {
   const Json::json_pointer found(fmt::format("/responses/{}/response_range", step));
   if (!answer.contains(found)) return fail(Code::damaged, "the catalog left a read unanswered");
-  return entries_of(answer.at(found));
+  return answer.at(found);
+}
+
+Result<std::vector<Entry>> entries_of_step(const Json& answer, std::size_t step) {
+  return entries_of(MT_TRY(range_of_step(answer, step)));
 }
 
 std::unexpected<Error> catalog_failed(const Error& error) {
@@ -395,10 +399,13 @@ class Comparison {
     for (std::size_t compared = 0; compared < kRowsInPart;) {
       Range page = paging.page();
       if (page.to == highest) page.to = lowest;
-      const Json rows = MT_TRY(rows_of(one_, page));
-      if (rows != MT_TRY(rows_of(other_, page))) return false;
+      const Json rows = MT_TRY(rows_of(one_, page, Read::plain));
       const std::string first = MT_TRY(from_base64(rows.empty() ? "" : rows.front().value("key", "")));
       const std::string last = MT_TRY(from_base64(rows.empty() ? "" : rows.back().value("key", "")));
+      // A barrier holds up its member for as long as etcd walks the range, whatever the limit.
+      if (rows.size() == page.limit) page.to = last + '\0';
+      const Json stored = MT_TRY(rows_of(one_, page, Read::in_barrier));
+      if (stored != MT_TRY(rows_of(other_, page, Read::in_barrier))) return false;
       if (!paging.advance(rows.size(), first, last)) {
         from.clear();
         return true;
@@ -412,10 +419,17 @@ class Comparison {
   [[nodiscard]] Revision revision() const { return revision_; }
 
  private:
-  Result<Json> rows_of(const std::string& member, const Range& range) {
-    const auto ask = [&](EtcdHttp::Request request) {
-      request.body["revision"] = std::to_string(revision_);
-      return http_.post(member, request, kRequestTimeout);
+  // A read in a barrier takes every value from the member's file. A plain read can take a recent value from
+  // memory, and so hide damage that reads by key would meet.
+  enum class Read : std::uint8_t { plain, in_barrier };
+
+  Result<Json> rows_of(const std::string& member, const Range& range, Read way) {
+    const auto ask = [&](EtcdHttp::Request read) -> Result<Json> {
+      read.body["revision"] = std::to_string(revision_);
+      if (way == Read::plain) return http_.post(member, read, kRequestTimeout);
+      EtcdHttp::Request request = barrier_request({});
+      request.body["success"].push_back({{"request_range", std::move(read.body)}});
+      return range_of_step(MT_TRY(http_.post(member, request, kRequestTimeout)), 1);
     };
     return MT_TRY(read_range(range, ask)).value("kvs", Json::array());
   }

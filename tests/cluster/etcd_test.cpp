@@ -189,6 +189,8 @@ TEST_F(Etcd, OneChangedByteInALargeCatalogIsFoundAtOnceAndByPartsInTurn) {
     for (int k = 0; k < 120; ++k) fill.puts.emplace_back(fmt::format("scan/{:02}-{}", batch, k), "value");
     ASSERT_TRUE(wait_until([&] { return kv_->commit(fill).has_value(); }, 30s));
   }
+  // Makes the last value the first of one of etcd's batches, whose plain reads come from memory.
+  std::this_thread::sleep_for(300ms);
   const std::string text = "the last value";
   ASSERT_TRUE(put("scan/last", text));
   const auto verdict = [](const auto& compare) {
