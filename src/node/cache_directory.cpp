@@ -187,15 +187,35 @@ void CacheDirectory::publish(std::size_t offset, const Key& key, std::uint32_t p
 void CacheDirectory::unpin(std::size_t offset) {
   Slot& slot = slots_[offset / kSlotBytes];
   MT_CHECK(slot.pins > 0);
-  --slot.pins;
+  if (--slot.pins == 0 && slot.next == kUnlisted) slot = {};
+}
+
+void CacheDirectory::unlist(std::size_t slot) {
+  MT_CHECK(slots_[slot].next != kUnlisted);
+  std::uint32_t* link = &bucket_of(slots_[slot].key);
+  while (*link != slot) link = &slots_[*link].next;
+  *link = std::exchange(slots_[slot].next, kUnlisted);
 }
 
 void CacheDirectory::evict(std::size_t slot) {
   if (slots_[slot].lines == 0) return;
   MT_CHECK(slots_[slot].pins == 0);
-  std::uint32_t* link = &bucket_of(slots_[slot].key);
-  while (*link != slot) link = &slots_[*link].next;
-  *link = std::exchange(slots_[slot], {}).next;
+  unlist(slot);
+  slots_[slot] = {};
+}
+
+void CacheDirectory::withdraw(std::size_t offset) {
+  const std::size_t slot = offset / kSlotBytes;
+  slots_[slot].pins > 0 ? unlist(slot) : evict(slot);
+}
+
+std::optional<std::size_t> CacheDirectory::withdraw_some(VersionId version, std::size_t first_slot) {
+  constexpr std::size_t kStepSlots = 32768;
+  const std::size_t end = std::min(first_slot + kStepSlots, slots_.size());
+  for (std::size_t slot = first_slot; slot < end; ++slot) {
+    if (slots_[slot].key.version == version && slots_[slot].next != kUnlisted) withdraw(start_of(slot));
+  }
+  return end < slots_.size() ? std::optional(end) : std::nullopt;
 }
 
 bool CacheDirectory::forget(const Key& key) {

@@ -50,6 +50,10 @@ class CacheDirectory {
   void unpin(std::size_t offset);
   // False if the extent is pinned, and so stays.
   bool forget(const Key& key);
+  // Hides a published extent from `find`, and evicts it as soon as it has no pins.
+  void withdraw(std::size_t offset);
+  // Withdraws the version's extents from a bounded run of slots. Returns the next run's first, if any.
+  std::optional<std::size_t> withdraw_some(VersionId version, std::size_t first_slot);
   // Evicts everything that is not pinned.
   void clear();
   // Whether an extent that is read now would probably evict one that is in view.
@@ -58,10 +62,11 @@ class CacheDirectory {
  private:
   using Millis = std::uint32_t;  // It wraps, which makes an extent look young once in 49 days.
   static constexpr std::uint32_t kNone = UINT32_MAX;
+  static constexpr std::uint32_t kUnlisted = kNone - 1;  // As Slot::next: the slot is in no bucket.
 
   struct alignas(32) Slot {
     Key key;
-    std::uint32_t next = kNone;  // In its bucket.
+    std::uint32_t next = kUnlisted;  // In its bucket.
     Millis used_at = 0;
     std::uint32_t pins = 0;
     std::uint16_t first_line = 0;  // Within the slot.
@@ -89,6 +94,7 @@ class CacheDirectory {
   [[nodiscard]] std::size_t next_window(std::size_t first_slot) const;
   Choice sweep(std::size_t bytes, Millis now);
   void time_reuse(const Key& key, Millis now);
+  void unlist(std::size_t slot);
   void evict(std::size_t slot);
 
   std::vector<Slot> slots_;

@@ -1,5 +1,7 @@
 #include "node/extent_cache.h"
 
+#include <thread>
+
 #include "base/metrics.h"
 #include "geometry/bricks.h"
 #include "geometry/extent.h"
@@ -10,6 +12,7 @@ namespace {
 constexpr std::size_t kPageBytes = 4 * kKiB;
 constexpr std::size_t kLeastBytes = 2 * kMiB;
 constexpr std::size_t kMaxPrefetches = 2048;
+constexpr Duration kPauseBetweenSteps = 20us;
 
 struct Counters {
   metrics::Number& hits = metrics::number("cache_hits_total", "Extents found in the cache.");
@@ -116,6 +119,18 @@ bool ExtentCache::forget(VersionId version, VoxelType type, ExtentId extent) {
   return directory_.forget({version, extent, type});
 }
 
+void ExtentCache::forget(VersionId version) {
+  {
+    const std::scoped_lock lock(mutex_);
+    for (auto& [key, load] : loading_) load.forgotten |= key.version == version;
+  }
+  // A large cache takes milliseconds to search, so the threads that cut get the lock between the steps.
+  for (std::optional<std::size_t> slot = 0; slot; std::this_thread::sleep_for(kPauseBetweenSteps)) {
+    const std::scoped_lock lock(mutex_);
+    slot = directory_.withdraw_some(version, *slot);
+  }
+}
+
 void ExtentCache::clear() {
   const std::scoped_lock lock(mutex_);
   directory_.clear();
@@ -150,6 +165,7 @@ void ExtentCache::on_read(const Key& key, store::Outcome outcome, ByteView blob)
   }
   const Load load = std::move(loading_.extract(key).mapped());
   if (offset) directory_.publish(*offset, key, load.demands.size());
+  if (offset && load.forgotten) directory_.withdraw(*offset);
   lock.unlock();
   for (const auto& [reader, demand] : load.demands) {
     // One who insists may have joined a read that was allowed to be late.

@@ -37,6 +37,8 @@ class ExtentCache {
   void prefetch(Reader& reader, const Demand& demand, std::span<const ExtentId> extents);
   // False if the extent is pinned, and so stays. A read of it that is under way goes on.
   bool forget(VersionId version, VoxelType type, ExtentId extent);
+  // No later request finds the version. Those that have pinned an extent or wait for its read keep it.
+  void forget(VersionId version);
   // Forgets everything that is not pinned.
   void clear();
 
@@ -56,7 +58,8 @@ class ExtentCache {
     absl::InlinedVector<std::pair<Reader*, Demand>, 1> demands;
     bool prefetch = false;
     bool insisted = false;
-    bool bulk = false;  // No viewer has asked for it.
+    bool bulk = false;       // No viewer has asked for it.
+    bool forgotten = false;  // Its version was, since it began.
   };
 
   store::Read read_for(const Key& key, const Demand& demand, store::Priority priority);

@@ -84,7 +84,10 @@ class BackedCache : public TileService {
       : cache_(std::move(cache)),
         store_(store),
         borrower_(*cache_, std::move(neighbours)),
-        thread_([this](const std::stop_token& stop) { follow(stop); }) {}
+        thread_([this](const std::stop_token& stop) { follow(stop); }) {
+    store_.on_removed([this](VersionId version) { cache_->forget(version); });
+  }
+  ~BackedCache() override { store_.on_removed({}); }
 
   [[nodiscard]] ExtentCache& cache() const { return *cache_; }
 

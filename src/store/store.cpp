@@ -246,8 +246,15 @@ class DiskStore final : public Store {
         if (auto removed = disk.remove(segments); !removed) outcome = std::move(removed);
       }
       reader_.drop_retired();
+      const std::scoped_lock lock(listener_mutex_);
+      if (on_removed_) on_removed_(version);
       return outcome;
     });
+  }
+
+  void on_removed(std::function<void(VersionId)> listener) override {
+    const std::scoped_lock lock(listener_mutex_);
+    on_removed_ = std::move(listener);
   }
 
   bool all_disks_listed() override {
@@ -377,6 +384,8 @@ class DiskStore final : public Store {
   std::optional<Scrubber> scrubber_;
   CoveredFolders covered_{context_};
   VersionLocks changes_;
+  std::mutex listener_mutex_;
+  std::function<void(VersionId)> on_removed_;
   std::atomic<std::uint64_t> seen_loss_stamp_ = 0;
 };
 

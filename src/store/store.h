@@ -204,6 +204,8 @@ class Store {
   }
   // Both leave alone the disks that are away or read-only, now and later.
   virtual Result<> remove(VersionId version) = 0;
+  // `remove` calls the listener before it returns. A new one, which may be empty, replaces the last.
+  virtual void on_removed(std::function<void(VersionId)> listener) = 0;
   // Whether every disk is in use, and its segments, notes and records can all be listed just now. Otherwise
   // what the store does not show may still exist.
   virtual bool all_disks_listed() = 0;

@@ -185,6 +185,14 @@ TEST_F(Borrowing, RightsAndVersionsAreCheckedAsOnAHolder) {
   EXPECT_EQ(ask(kCaching, other, from(0, 1)).error().code, Code::denied);
 }
 
+TEST_F(Borrowing, AHolderNeitherCutsNorLendsAVersionThatItHasFreed) {
+  const wire::Order order = put(VoxelType::uint16);
+  ASSERT_NE(ask(0, order).value(), all_are("missing"));
+  ASSERT_TRUE(nodes_[0].store->remove(catalog::version_id(order.scan, order.nonce)));
+  EXPECT_TRUE(ask(0, order).value() == all_are("missing"));
+  EXPECT_TRUE(ask(kCaching, order, from(0, 1)).value() == all_are("late"));
+}
+
 TEST_F(Borrowing, WhatCannotOrNeedNotBeBorrowedIsDeclined) {
   const wire::Order order = put(VoxelType::uint16);
   EXPECT_EQ(ask(kCaching, order, from(0, 1, 1000)).value(), all_are("late"));

@@ -69,6 +69,45 @@ class ExtentCacheTest : public testing::Test {
   std::unique_ptr<ExtentCache> cache = ExtentCache::make(2 * kMiB).value();
 };
 
+TEST_F(ExtentCacheTest, AForgottenVersionServesOnlyThoseWhoHadAskedForIt) {
+  constexpr ExtentId kIdle = 1;
+  constexpr ExtentId kPinned = 2;
+  constexpr ExtentId kBeingRead = 3;
+  get(demand(), kIdle);
+  get(demand(), kPinned);
+  get(demand(VoxelType::uint8), kIdle);
+  store.answer();
+  cache->unpin({&waiter->arrivals.at(0).extent, 1});
+  get(demand(), kBeingRead);
+  cache->forget(demand().version);
+  store.answer();
+  ASSERT_EQ(waiter->arrivals.at(3).kind, Kind::ready);
+  const std::array kept{waiter->arrivals[1].extent, waiter->arrivals[3].extent};
+  for (const ExtentId extent : {kIdle, kPinned, kBeingRead}) EXPECT_TRUE(get(demand(), extent).empty());
+  store.answer(store::Outcome::missing);
+  EXPECT_EQ(get(demand(VoxelType::uint8), kIdle).size(), 1);
+
+  const auto turn_over = [&] {
+    for (ExtentId extent = 0; extent < 120; ++extent) {
+      cache->unpin(get(demand(VoxelType::float32), extent % 40));
+      waiter->arrivals.clear();
+      store.answer();
+      for (const Arrival& arrival : waiter->arrivals) cache->unpin({&arrival.extent, 1});
+    }
+  };
+  const auto contents = [&] {
+    std::string all;
+    for (const geometry::ExtentView& view : kept) all += text_of({view.voxels, geometry::kChannelBytes});
+    return all;
+  };
+  const std::string before = contents();
+  turn_over();
+  EXPECT_TRUE(contents() == before);
+  cache->unpin(kept);
+  turn_over();
+  EXPECT_FALSE(contents() == before);
+}
+
 TEST_F(ExtentCacheTest, OneReadServesAPrefetchAndEveryWaiter) {
   const ExtentId extent = 5;
   cache->prefetch(store, demand(), {&extent, 1});

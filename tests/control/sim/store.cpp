@@ -62,6 +62,7 @@ class Store final : public store::Store {
     return unused();
   }
   Result<> remove_note(const std::string& /*key*/) override { return unused(); }
+  void on_removed(std::function<void(VersionId)> /*listener*/) override {}
   void set_scrub_period(Duration /*period*/) override {}
   Result<> set_throttle(std::size_t /*disk*/, const store::Throttle& /*throttle*/) override {
     return unused();
