@@ -1,5 +1,6 @@
 // A crowd on one plane of a small simulated site, with faults. benchmarks/flow/crowd_sim.cpp runs the full
 // size.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "flow/sim_site.h"
@@ -137,6 +138,43 @@ TEST(HotScan, BorrowingEndsWithTheCrowd) {
   expect_no_errors(site);
   EXPECT_LT(site.totals.borrowed - borrowed, 16000);  // Two planes, of the sixty that are viewed.
   EXPECT_LT(site.totals.dealt - dealt, dealt / 50);
+}
+
+SiteOptions site_of_people(std::uint64_t seed) {
+  SiteOptions options = small_site(seed, 1s);
+  options.supersedes = true;
+  return options;
+}
+
+double onset_p99_ms(const SiteOptions& options, bool of_crowd) {
+  SimSite site(options);
+  site.run_until(3s);
+  return site.wait_ms(0.99, of_crowd, kGathers, options.length);
+}
+
+TEST(HotScan, PacingDropsNoSliceOfACrowdThatTheClusterCanBear) {
+  SimSite site(site_of_people(21));
+  site.run_until(3s);
+  expect_no_errors(site);
+  EXPECT_GT(site.totals.borrowed, 0);
+}
+
+TEST(KnownIssues, ACrowdOnSlowLinksIsTimelyFromItsStart) {
+  SiteOptions options = site_of_people(22);
+  options.width = 640;
+  options.coarseness = 2;
+  options.node_bytes_per_s = 20e6;
+  options.ct_step = 0.5;
+  const double p99_ms = onset_p99_ms(options, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(p99_ms, 200), "p99_ms");
+}
+
+TEST(KnownIssues, ACrowdsStartBarelySlowsOtherViewers) {
+  SiteOptions options = site_of_people(23);
+  const double p99_ms = onset_p99_ms(options, false);
+  options.crowd_from = options.length;
+  const double usual_ms = onset_p99_ms(options, false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(p99_ms, 1.2 * usual_ms), "p99_ms");
 }
 
 TEST(HotScan, WithNoCrowdNothingChanges) {
