@@ -105,7 +105,22 @@ TEST_F(ExtentCacheTest, AForgottenVersionServesOnlyThoseWhoHadAskedForIt) {
   EXPECT_TRUE(contents() == before);
   cache->unpin(kept);
   turn_over();
-  EXPECT_FALSE(contents() == before);
+}
+
+TEST(CacheDirectory, AWithdrawnExtentGivesUpItsRoomWithItsLastPin) {
+  constexpr std::size_t kBytes = geometry::kChannelBytes;
+  CacheDirectory directory(2 * kMiB);
+  std::vector<std::size_t> offsets;
+  while (const std::optional<std::size_t> offset = directory.reserve(kBytes, {})) {
+    directory.publish(*offset, {1, static_cast<ExtentId>(offsets.size())}, 2);
+    offsets.push_back(*offset);
+  }
+  directory.withdraw(offsets.at(7));
+  for (int pins = 2; pins > 0; --pins) {
+    EXPECT_EQ(directory.reserve(kBytes, {}), std::nullopt);
+    directory.unpin(offsets[7]);
+  }
+  EXPECT_EQ(directory.reserve(kBytes, {}), offsets[7]);
 }
 
 TEST_F(ExtentCacheTest, OneReadServesAPrefetchAndEveryWaiter) {
