@@ -1,4 +1,5 @@
-// A crowd on a simulated site of any size. It prints one line. journal/hot-scans.md has the results.
+// A crowd on a simulated site of any size. It prints waits as p50/p99/late, in ms and in the share that was
+// dropped or took over 200 ms, and then the costs of a slice. journal/hot-scans.md has the results.
 #include <CLI/CLI.hpp>
 
 #include "flow/sim_site.h"
@@ -8,6 +9,7 @@ namespace {
 
 constexpr Duration kFaultAfter = 1500ms;  // From the crowd's start.
 constexpr Duration kOnset = 5s;
+constexpr Duration kSample = 250ms;
 
 void inflict(SimSite& site, const std::string& fault) {
   if (fault == "kill-holder") site.kill(site.busiest_holders()[0]);
@@ -18,42 +20,64 @@ void inflict(SimSite& site, const std::string& fault) {
   if (fault == "cut-apart") site.cut_nodes_apart();
 }
 
+// The waits of the crowd or of the rest, for the requests of a span.
+std::string waits(const SimSite& site, bool of_crowd, Duration from, Duration until) {
+  double count = 0;
+  double late = 0;
+  for (const SimSite::Outcome& outcome : site.outcomes) {
+    if (outcome.of_crowd != of_crowd || outcome.asked_at < from || outcome.asked_at >= until) continue;
+    ++count;
+    late += outcome.error || outcome.wait.value_or(1h) > kTimely ? 1 : 0;
+  }
+  const auto wait_ms = [&](double quantile) {
+    const double ms = site.wait_ms(quantile, of_crowd, from, until);
+    return ms >= to_ms(1h) ? INFINITY : ms;
+  };
+  return fmt::format("{:.0f}/{:.0f}/{:.1f}%", wait_ms(0.5), wait_ms(0.99), 100 * late / count);
+}
+
+// The means for a slice of a span, which ends at two samples of the totals.
+std::string costs(const SimSite& site, std::span<const SimSite::Totals> totals, Duration from,
+                  Duration until) {
+  double slices = 0;
+  std::size_t nodes = 0;
+  for (const SimSite::Outcome& outcome : site.outcomes) {
+    if (outcome.asked_at < from || outcome.asked_at >= until || outcome.nodes == 0) continue;
+    ++slices;
+    nodes += outcome.nodes;
+  }
+  const SimSite::Totals& first = totals[from / kSample];
+  const SimSite::Totals& last = totals[until / kSample];
+  const auto each = [&](std::size_t count) { return static_cast<double>(count) / slices; };
+  return fmt::format("{:.1f} CPU ms, {:.0f} nodes, {:.0f} messages, {:.0f} reads, {:.0f} dealt, {:.1f} loans",
+                     to_ms(last.cpu - first.cpu) / slices, each(nodes), each(last.messages - first.messages),
+                     each(last.disk_reads - first.disk_reads), each(last.dealt - first.dealt),
+                     each(last.borrowed - first.borrowed));
+}
+
 void simulate(const SiteOptions& options, const std::string& fault, bool by_time) {
   SimSite site(options);
   const Duration from = options.crowd_from;
-  site.run_until(from);
-  const SimSite::Totals before = site.totals;
-  const std::size_t first = site.outcomes.size();
-  site.run_until(from + kFaultAfter);
-  inflict(site, fault);
-  site.run_until(options.length + 10s);
+  const Duration end = options.length;
+  std::vector<SimSite::Totals> totals;
+  for (Duration at = 0s; at <= end; at += kSample) {
+    site.run_until(at);
+    totals.push_back(site.totals);
+    if (at == from + kFaultAfter) inflict(site, fault);
+  }
+  site.run_until(end + 10s);
 
+  for (Duration at = 0s; by_time && at < end; at += kSample) {
+    fmt::print("{:.2f} s: crowd {}, rest {}; {}\n", to_ms(at) / 1000, waits(site, true, at, at + kSample),
+               waits(site, false, at, at + kSample), costs(site, totals, at, at + kSample));
+  }
   const Duration scored = fault.empty() ? from : from + kFaultAfter;
-  const auto slices = static_cast<double>(site.outcomes.size() - first);
-  const auto each = [&](std::size_t count) { return static_cast<double>(count) / slices; };
-  std::size_t nodes = 0;
-  std::size_t failed = 0;
-  std::size_t dropped = 0;
-  for (const SimSite::Outcome& outcome : std::span(site.outcomes).subspan(first)) {
-    nodes += outcome.nodes;
-    const bool superseded = outcome.error && outcome.error->code == Code::superseded;
-    (superseded ? dropped : failed) += outcome.error || !outcome.wait ? 1 : 0;
-  }
-  for (Duration at = 0s; by_time && at < options.length; at += 250ms) {
-    fmt::print("{:.2f} s: crowd {:.0f} {:.0f}, rest {:.0f} {:.0f}\n", to_ms(at) / 1000,
-               site.wait_ms(0.5, true, at, at + 250ms), site.wait_ms(0.99, true, at, at + 250ms),
-               site.wait_ms(0.5, false, at, at + 250ms), site.wait_ms(0.99, false, at, at + 250ms));
-  }
-  fmt::print(
-      "crowd p50 {:.0f}, p99 {:.0f} in 5 s and {:.0f} after; rest p50 {:.0f}, p99 {:.0f}; a slice: {:.2f} "
-      "CPU ms, "
-      "{:.1f} nodes, {:.1f} reads, {:.1f} loans; {} handshakes; {} of {} dropped, {} failed\n",
-      site.wait_ms(0.5, true, from, options.length), site.wait_ms(0.99, true, scored, scored + kOnset),
-      site.wait_ms(0.99, true, scored + kOnset, options.length),
-      site.wait_ms(0.5, false, from, options.length), site.wait_ms(0.99, false, from, options.length),
-      to_ms(site.totals.cpu - before.cpu) / slices, each(nodes),
-      each(site.totals.disk_reads - before.disk_reads), each(site.totals.borrowed), site.totals.handshakes,
-      dropped, slices, failed);
+  const auto failed = std::ranges::count_if(site.outcomes, [](const SimSite::Outcome& outcome) {
+    return outcome.error ? outcome.error->code != Code::superseded : !outcome.wait;
+  });
+  fmt::print("crowd {} in 5 s, {} after; rest {}; {}; {} handshakes, {} failed\n",
+             waits(site, true, scored, scored + kOnset), waits(site, true, scored + kOnset, end),
+             waits(site, false, from, end), costs(site, totals, from, end), site.totals.handshakes, failed);
 }
 
 }  // namespace
@@ -65,6 +89,9 @@ int main(int argc, char** argv) {
   std::string fault;
   bool by_time = false;
   int handshake_us = 3000;
+  int message_us = 0;
+  int pause_ms = 10;
+  int calm_quarters = 3;
   int seconds = 9;
   int crowd_seconds = 3600;
   CLI::App app("Simulate a crowd on one plane");
@@ -74,6 +101,11 @@ int main(int argc, char** argv) {
   app.add_option("--crowd", options.crowd, "How many follow the plane; at most three viewers in four");
   app.add_option("--seconds", seconds);
   app.add_option("--crowd-seconds", crowd_seconds);
+  app.add_option("--calm-quarters", calm_quarters, "The quarters of a second before the crowd");
+  app.add_option("--stolen", options.stolen, "The part of its time that the median machine is paused");
+  app.add_option("--pause-ms", pause_ms, "The median pause");
+  app.add_option("--message-us", message_us, "What a node's link spends on each message");
+  app.add_option("--viewer-link", options.viewer_bytes_per_s, "In bytes a second");
   app.add_option("--threads", options.threads);
   app.add_option("--width", options.width, "Of a slice");
   app.add_option("--link", options.node_bytes_per_s, "A node's, in bytes a second");
@@ -92,6 +124,9 @@ int main(int argc, char** argv) {
   app.add_flag("--by-time", by_time, "Also print p50 and p99 for each quarter of a second");
   CLI11_PARSE(app, argc, argv);
   options.handshake = handshake_us * 1us;
+  options.message_time = message_us * 1us;
+  options.pause = pause_ms * 1ms;
+  options.crowd_from = calm_quarters * flow::kSample;
   options.length = seconds * 1s;
   options.crowd_until = options.crowd_from + (crowd_seconds * 1s);
   flow::simulate(options, fault, by_time);

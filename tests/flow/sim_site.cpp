@@ -49,13 +49,6 @@ std::uint32_t mark_of(const geometry::ExtentView& extent) {
 
 }  // namespace
 
-// Serves work in order of arrival.
-struct SimSite::Queue {
-  Time take(Time from, Duration work) { return free_at = std::max(free_at, from) + work; }
-
-  Time free_at;
-};
-
 // A node's network thread. It reads its sockets between turns.
 struct SimSite::Thread {
   std::deque<Step> inbox;
@@ -63,6 +56,7 @@ struct SimSite::Thread {
   Time clock;  // Runs ahead of the site's during a step.
   bool scheduled = false;
   double load = 0;
+  Pauses pauses;
 };
 
 // A Gather with its connections: a viewer's, or that of a node's loans.
@@ -96,7 +90,7 @@ struct SimSite::Caller : Port {
   const std::shared_ptr<Pacer> pacer = std::make_shared<Pacer>();
   const double bytes_per_s;
   const Node* const node;
-  Queue inbound;  // Its link and its thread, as one.
+  SimQueue inbound;  // Its link and its thread, as one.
   std::vector<Bytes> outboxes;
   std::vector<NodeId> unflushed;
   std::vector<Connection*> connections;
@@ -116,7 +110,11 @@ struct SimSite::Node : node::Extents {
       : site(owner),
         id(own_id),
         threads(owner.options_.threads),
-        loans(owner, owner.options_.node_bytes_per_s, this) {}
+        loans(owner, owner.options_.node_bytes_per_s, this) {
+    const double stolen = site.draw_stolen();
+    for (Thread& thread : threads) thread.pauses = site.draw_pauses(stolen);
+    outbound.pauses = loans.inbound.pauses = threads.front().pauses;  // One core also serves the link.
+  }
 
   void post(Thread& thread, std::deque<Step> Thread::* queue, Step step) {
     if (stopped) return;
@@ -125,6 +123,8 @@ struct SimSite::Node : node::Extents {
   }
   void work(Thread& thread) {
     if (stopped) return;
+    if (const Time woken_at = thread.pauses.finish(site.now_, 0s); woken_at > site.now_)
+      return site.at(woken_at, [this, &thread] { work(thread); });
     const Duration idle = site.now_ - std::exchange(thread.clock, site.now_);
     running = this;
     current = &thread;
@@ -133,8 +133,9 @@ struct SimSite::Node : node::Extents {
       thread.turns.front()();
       thread.turns.pop_front();
     }
+    site.totals.cpu += thread.clock - site.now_;
+    thread.clock = thread.pauses.finish(site.now_, thread.clock - site.now_);
     const Duration busy = thread.clock - site.now_;
-    site.totals.cpu += busy;
     thread.load = ((thread.load * 60) + to_ms(busy)) / (60 + to_ms(busy + idle));
     thread.scheduled = !thread.inbox.empty() || !thread.turns.empty();
     if (thread.scheduled) site.at(thread.clock, [this, &thread] { work(thread); });
@@ -269,9 +270,9 @@ struct SimSite::Node : node::Extents {
       {ops::LoanJob::kName, [](ByteView parameters) { return running->loan_leaf(parameters); }}};
   node::Popularity popularity;
   std::unordered_map<VersionId, Cached> cache;
-  std::array<Queue, 8> disks;
-  Queue outbound;
-  Queue lobby;
+  std::array<SimQueue, 8> disks;
+  SimQueue outbound;
+  SimQueue lobby;
   std::size_t borrowed = 0;
   bool stopped = false;
   bool dead = false;
@@ -328,7 +329,9 @@ struct SimSite::Connection : node::TileSession::Host, Node::Session {
       copy.span().back() ^= std::byte{1};
     queued_bytes += bytes;
     thread.clock += kSendTime;
-    const Time sent_at = node.outbound.take(thread.clock, time_for(bytes, site.options_.node_bytes_per_s));
+    const Time sent_at = node.outbound.take(
+        thread.clock, site.options_.message_time + time_for(bytes, site.options_.node_bytes_per_s));
+    ++site.totals.messages;
     site.at(sent_at, [this, bytes, copy = std::move(copy)]() mutable {
       const bool was_full = backlog() > 0;
       queued_bytes -= bytes;
@@ -397,7 +400,9 @@ void SimSite::Caller::pump() {
 }
 
 struct SimSite::Viewer {
-  explicit Viewer(SimSite& site) : caller(site, site.options_.viewer_bytes_per_s, nullptr) {}
+  explicit Viewer(SimSite& site) : caller(site, site.options_.viewer_bytes_per_s, nullptr) {
+    caller.inbound.pauses = site.draw_pauses(site.draw_stolen());
+  }
 
   Caller caller;
   client::Motion motion;
@@ -489,13 +494,18 @@ class SimSite::SliceJob : public ops::VersionJob {
   bool begun_ = false;
 };
 
-SimSite::SimSite(const SiteOptions& options) : options_(options), random_(options.seed) {
+SimSite::SimSite(const SiteOptions& options)
+    : options_(options), random_(options.seed), hosts_(~options.seed) {
   for (NodeId id = 0; id < options.nodes; ++id) nodes_.push_back(std::make_unique<Node>(*this, id));
   for (std::uint32_t k = 0; k < options.viewers; ++k) viewers_.push_back(std::make_unique<Viewer>(*this));
   make_trace();
 }
 
 SimSite::~SimSite() = default;
+
+double SimSite::draw_stolen() { return std::min(options_.stolen * hosts_.spread(4), 0.4); }
+
+Pauses SimSite::draw_pauses(double stolen) { return {hosts_.next(), kStart, stolen, options_.pause}; }
 
 bool SimSite::in_crowd(std::uint32_t viewer) const {
   return viewer % 4 != 3 && viewer - (viewer / 4) < options_.crowd;

@@ -9,6 +9,7 @@
 
 #include "bench/motion.h"
 #include "flow/gather.h"
+#include "flow/sim_host.h"
 #include "ops/version.h"
 
 namespace microtome::flow {
@@ -25,6 +26,10 @@ struct SiteOptions {
   Duration handshake = 3ms;         // At each end.
   bool viewers_connected = true;    // Nodes never start with connections to one another.
   std::uint32_t width = 2560;       // Of a slice, whose height is four fifths of that.
+  Duration message_time{};          // What a node's link spends on each message, besides its bytes.
+  double stolen =
+      0;  // The part of its time that the median machine is paused. The worst lose four times that.
+  Duration pause = 10ms;  // The median one.
   bool spreads = true;
   bool supersedes = false;  // As people's viewers do. Otherwise every slice is wanted, however late.
   // One extent of a huge scan stands for the square of this many, at their cost, which makes a run quicker.
@@ -54,6 +59,7 @@ class SimSite {
   struct Totals {
     Duration cpu{};
     std::size_t disk_reads = 0;
+    std::size_t messages = 0;
     std::size_t borrowed = 0;
     std::size_t dealt = 0;       // Extents asked of caching nodes.
     std::size_t handshakes = 0;  // Between nodes.
@@ -84,7 +90,6 @@ class SimSite {
   Totals totals;
 
  private:
-  struct Queue;
   struct Thread;
   struct Caller;
   struct Node;
@@ -106,6 +111,8 @@ class SimSite {
   };
 
   void make_trace();
+  [[nodiscard]] double draw_stolen();
+  [[nodiscard]] Pauses draw_pauses(double stolen);
   [[nodiscard]] bool in_crowd(std::uint32_t viewer) const;
   [[nodiscard]] ops::Version make_version(const std::string& name, const Dims& dims);
   void at(Time time, Step step);
@@ -122,6 +129,7 @@ class SimSite {
 
   const SiteOptions options_;
   bench::Random random_;
+  bench::Random hosts_;
   Time now_ = kStart;
   std::map<std::string, Scan> scans_;
   boost::unordered_flat_map<VersionId, ops::Version> versions_;
