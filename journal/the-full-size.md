@@ -172,3 +172,18 @@ None of these has a traced cause yet.
 
 **The question, written before the run.** On one machine 0.5.0 drops nothing at the calm peak, and matches 0.4.1. Does it lose to 0.4.1 on separate machines whose hosts are the same, and does a calm slice there ask more nodes?
 One machine has no tunnels and no host that pauses one node alone. Half of `quarter` is the smallest cluster in which a slice leaves most nodes unasked: 128 nodes on 32 machines, with 54 viewers.
+
+**The calm drops were the hosts', and the crowd's were ours.** Both releases had a cluster on the same machines, and played `quarter --seed 61207 --nodes 128 --viewers 54 --scans-gb 60 --largest-gb 0` by turns, with TLS.
+It took 39 core-hours with its rehearsal. One to six of the 27 client machines were starved, so all runs but one are void, and the table leaves those machines out. One machine missed the start of two runs of 0.5.0. No slice was wrong.
+
+| Without starved clients | 0.4.1 | 0.5.0 |
+|---|---|---|
+| Calm, two runs: median, ms | 33, 35 | 31, 36 |
+| Slices dropped or over 200 ms, of about 14,000 | 0, 1 | 1, 1 |
+| Nodes asked; CPU a slice, ms | 70, 71; 49, 47 | 70, 72; 49, 49 |
+| 40 viewers on one plane, first 5 s: median and p99, ms | 30, 97 | **211, and 32% dropped** |
+| Nodes asked and CPU, over that run | 72; 47 | 102; 64 |
+
+A starved client of 0.4.1 fell up to 22 s behind, where one of 0.5.0 dropped slices, as it should.
+The holders could have served this crowd, and borrowing made it far worse. The simulator and the capped rig had only tried crowds that the holders could not serve.
+When 12 nodes of 0.5.0 were killed, 3 to 7% of slices were dropped before any copying, and 44% in its first 5 s. No delivered slice took over 1.1 s, so the waits of 10 s at full size did not recur.
