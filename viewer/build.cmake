@@ -16,6 +16,12 @@ add_custom_command(
   DEPENDS ${scripts} ${viewer}/tsconfig.json
   VERBATIM)
 
+add_custom_command(
+  OUTPUT ${built}/index.html
+  COMMAND ${CMAKE_COMMAND} -DPAGE=${viewer}/index.html -DBUILT=${built} -P ${viewer}/inline.cmake
+  DEPENDS ${viewer}/index.html ${built}/start.js ${built}/viewer.css ${viewer}/inline.cmake
+  VERBATIM)
+
 # The module takes two libraries of headers from this system, and must not see the C library beside them.
 file(MAKE_DIRECTORY ${built}/wasm/include)
 file(CREATE_LINK ${HWY_HEADERS}/hwy ${built}/wasm/include/hwy SYMBOLIC)
@@ -29,7 +35,8 @@ foreach(source ${wasm_sources} ${PROJECT_SOURCE_DIR}/src/base/result.cpp ${PROJE
   add_custom_command(
     OUTPUT ${object}
     COMMAND ${CMAKE_CXX_COMPILER_LAUNCHER} ${WASM_CXX} ${wasm_target} -std=c++23 -O3 -ffp-contract=off -DNDEBUG
-            -DFMT_HEADER_ONLY -Wall -Wextra -Wno-missing-field-initializers -isystem ${built}/wasm/include
+            -DFMT_HEADER_ONLY -DFMT_STATIC_THOUSANDS_SEPARATOR=0 # Without it, locales are a quarter of the module.
+            -Wall -Wextra -Wno-missing-field-initializers -isystem ${built}/wasm/include
             -I${PROJECT_SOURCE_DIR}/include -I${PROJECT_SOURCE_DIR}/src -MD -MF ${object}.d -c ${source} -o ${object}
     DEPENDS ${source}
     DEPFILE ${object}.d
@@ -43,5 +50,6 @@ add_custom_command(
   DEPENDS ${wasm_objects}
   VERBATIM)
 
-set(viewer_files ${viewer}/index.html ${viewer}/icon.svg ${built}/viewer.js ${built}/worker.js ${built}/viewer.css
-                 ${built}/start.js ${built}/merge.wasm)
+# During an upgrade, an older gateway's page may ask this one for viewer.css.
+set(viewer_files ${built}/index.html ${viewer}/icon.svg ${built}/viewer.js ${built}/worker.js ${built}/viewer.css
+                 ${built}/merge.wasm)

@@ -16,6 +16,7 @@
 #include <boost/url/parse.hpp>
 
 #include "gateway/api.h"
+#include "gateway/content_policy.h"
 #include "gateway/meters.h"
 #include "gateway/origins.h"
 #include "gateway/voxels.h"
@@ -41,14 +42,10 @@ constexpr Duration kLingerTimeout = 1s;
 constexpr Duration kLookInterval = 200ms;  // Between looks at whether a waiting caller is still there.
 constexpr std::string_view kEveryAnswersStart = "HTTP/1.1 ";
 
-// No cache may keep an answer, since the next may be of a newer version. No other site may frame the
-// viewer or, unless it is allowed OME-Zarr, read an answer, and the viewer can load nothing from another
-// host.
-constexpr std::array<std::pair<const char*, const char*>, 7> kGuards{{
+// No cache may keep an answer, since the next may be of a newer version. No other site may read an answer,
+// unless it is allowed OME-Zarr.
+constexpr std::array<std::pair<const char*, const char*>, 6> kGuards{{
     {"Cache-Control", "no-store"},
-    {"Content-Security-Policy",
-     "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; frame-ancestors 'none'; base-uri 'none'; "
-     "form-action 'none'"},
     {"Cross-Origin-Opener-Policy", "same-origin"},
     {"Cross-Origin-Resource-Policy", "same-origin"},
     {"Referrer-Policy", "no-referrer"},
@@ -269,6 +266,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     head.set(http::field::connection, keep_alive ? "keep-alive" : "close");
     head.content_length(reply.body.size() + reply.more_bytes);
     for (const auto& [name, value] : kGuards) head.set(name, value);
+    head.set("Content-Security-Policy", content_policy());
     for (const auto& [name, value] : reply.headers) head.set(name, value);
     http::response_serializer<http::empty_body> serializer(head);
     if (std::exchange(answer_begun_, false)) {

@@ -33,10 +33,12 @@ let [pane, count, done] = arguments, last = performance.now(), longest = 0;
 SLOW_CLOCK = """{
   let ms = 0;
   performance.now = () => ms;
+  const tick = ({ data }) => (ms += (data.byteLength ?? data.length) / 1500);
+  self.first?.addEventListener("message", tick);
   WebSocket = class extends WebSocket {
     constructor(url) {
       super(url);
-      this.addEventListener("message", ({ data }) => (ms += (data.byteLength ?? data.length) / 1500));
+      this.addEventListener("message", tick);
     }
   };
 }"""

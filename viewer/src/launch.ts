@@ -11,9 +11,15 @@ export const shared = globalThis as { ahead?: Launch | null };
 export const fetchModule = (): Promise<WebAssembly.Module> =>
   WebAssembly.compileStreaming(fetch("merge.wasm", { cache: "no-store" }));
 
-export function launch(): Launch {
+export function streamUrl(): URL {
+  const url = new URL("v1/stream", location.href);
+  url.protocol = url.protocol.replace("http", "ws");
+  return url;
+}
+
+export function launch(script = "worker.js"): Launch {
   return {
-    worker: new Worker("worker.js"),
     module: fetchModule().catch(() => null),
+    worker: new Worker(script),
   };
 }

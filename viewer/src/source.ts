@@ -72,7 +72,7 @@ export class Source {
     worker.onmessage = ({ data }: MessageEvent<FromWorker>) => this.receive(data);
     worker.onerror = (event) => {
       event.preventDefault();
-      fail(event.message);
+      fail(/NetworkError/.test(event.message) ? undefined : event.message);
     };
     void module.then((compiled) => {
       if (worker !== this.worker) return;

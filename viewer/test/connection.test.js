@@ -12,18 +12,23 @@ function connect(...fates) {
       setTimeout(() => socket.dead || socket.onmessage?.({ data: JSON.stringify(message) }), 40);
     const socket = {
       OPEN: 1,
-      readyState: 1,
+      readyState: fate === "open" ? 1 : 0,
       close: () => (socket.readyState = 3),
       send: (text) =>
         answer(
           text.includes("ping")
             ? {}
-            : fate === "working"
+            : fate === "working" || fate === "open"
               ? { type: "ready" }
               : { type: "error", error: fate },
         ),
     };
-    if (fate !== "frozen") setTimeout(() => socket.onopen?.(), 120);
+    const opened = () => {
+      if (socket.readyState !== 0) return;
+      socket.readyState = 1;
+      socket.onopen();
+    };
+    if (fate !== "frozen") setTimeout(opened, 120);
     return sockets[sockets.push(socket) - 1];
   };
   const connection = new Connection(open, {
@@ -35,7 +40,7 @@ function connect(...fates) {
   });
   const run = (ms) => clock(ms, (now) => now % 100 || connection.tick(true));
   run(1000);
-  return { run, sockets, events, live: () => sockets.filter(({ readyState }) => readyState === 1) };
+  return { run, sockets, events, live: () => sockets.filter(({ readyState }) => readyState <= 1) };
 }
 
 test("a dead socket is replaced within 2.5 s, even if the first try meets a frozen gateway", () => {
@@ -71,4 +76,9 @@ test("a refused token is not tried again", () => {
   sockets[0].dead = true;
   run(60_000);
   assert.deepEqual([events, sockets.length, live()], [["ready", "denied"], 2, []]);
+});
+
+test("a socket that was opened before the token came is greeted", () => {
+  const { sockets, events } = connect("open", "frozen");
+  assert.deepEqual([sockets.length, events], [1, ["ready"]]);
 });

@@ -108,11 +108,13 @@ export class Connection {
     const attempt = (this.attempt = { socket, untilMs: openedMs + Math.min(allowedMs, MAX_HANDSHAKE_MS) });
     this.awaitedSinceMs ??= openedMs;
     socket.binaryType = "arraybuffer";
-    socket.onopen = () => {
+    const greet = (): void => {
       openedMs = performance.now();
       attempt.untilMs += GREETING_MS;
       for (const message of this.events.greeting()) socket.send(JSON.stringify(message));
     };
+    if (socket.readyState === socket.OPEN) greet();
+    else socket.onopen = greet;
     socket.onmessage = ({ data }: MessageEvent<string>) => {
       const greeting = JSON.parse(data) as Greeting;
       if (greeting.type === "ready") this.adopt(socket, performance.now() - openedMs, greeting.tiles);

@@ -6,6 +6,7 @@ import type { Removal } from "../messages";
 import type { Vec } from "../vector";
 import { Bandwidth } from "./bandwidth";
 import { Connection } from "./connection";
+import { dial } from "./dial";
 import { MergeError, type Merged, type Merger } from "./merger";
 
 export interface SliceHeader {
@@ -87,9 +88,7 @@ export class Stream {
     private readonly loading: Promise<Merger>,
     private readonly events: StreamEvents,
   ) {
-    const url = new URL("v1/stream", location.href);
-    url.protocol = url.protocol.replace("http", "ws");
-    this.connection = new Connection(() => new WebSocket(url), {
+    this.connection = new Connection(dial, {
       greeting: () => {
         this.greeted = this.early?.length ?? 0;
         return [
