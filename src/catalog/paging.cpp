@@ -25,4 +25,11 @@ bool Paging::advance(std::size_t rows, std::string_view first, std::string_view 
   return page_.from < end_;
 }
 
+std::optional<Paging> Paging::split() {
+  Paging rest = *this;
+  if (!rest.advance(0, "", "")) return std::nullopt;
+  end_ = page_.to;
+  return rest;
+}
+
 }  // namespace microtome::catalog

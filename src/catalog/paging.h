@@ -5,6 +5,8 @@
 // lengthens that prefix, and a short one shortens it.
 #pragma once
 
+#include <optional>
+
 #include "catalog/kv.h"
 
 namespace microtome::catalog {
@@ -19,6 +21,8 @@ class Paging {
   [[nodiscard]] const Range& page() const { return page_; }
   // Moves on from a page with so many rows, and these as its first and last keys. False at the range's end.
   bool advance(std::size_t rows, std::string_view first, std::string_view last);
+  // Gives away all that lies past the present page's range, if anything does, for another thread to read.
+  std::optional<Paging> split();
 
  private:
   Range page_;

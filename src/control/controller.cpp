@@ -224,6 +224,7 @@ void Controller::spread_view(const LiveNodes& answered) {
 
 // Changes pile up while there is no controller, so they are dropped a page at a time before the load.
 Result<> Controller::load() {
+  const Time start = context_.runtime.now();
   catalog::Revision newest = term_.modified;
   std::vector<catalog::Entry> changes;
   MT_TRY(scan_range(context_.kv, catalog::Range::under(key::kChanges), Freshness::linearizable,
@@ -236,6 +237,10 @@ Result<> Controller::load() {
   MT_TRY(audit_.load(newest));
   std::ignore = MT_TRY(audit_.follow(Freshness::linearizable));
   loaded_ = true;
+  if (const auto scans = audit_.with([](const Mirror& mirror) { return mirror.scans.size(); });
+      scans >= kLargeCatalog)
+    spdlog::info("the controller loaded {} scans in {:.1f} s", scans,
+                 to_ms(context_.runtime.now() - start) / 1000);
   return {};
 }
 

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/types.h"
+#include "control/kv/parallel_scan.h"
 
 namespace microtome::catalog {
 namespace {
@@ -66,6 +67,43 @@ TEST(Paging, KeepsToAnyRangeOfAnyBytes) {
         read_all(keys, {keys[first], keys[first + count], static_cast<std::uint32_t>(random() % 3)});
     ASSERT_TRUE(std::ranges::equal(pass.seen, std::span(keys).subspan(first, count)));
   }
+}
+
+// Slow enough for reads to overlap. One read fails.
+struct SlowKeys final : Kv {
+  Result<std::vector<Entry>> read(const Range& range) override {
+    if (++reads == 20) return fail(Code::unavailable, "no answer in time");
+    overlaps += ++reading > 1 ? 1 : 0;
+    std::this_thread::sleep_for(10ms);
+    --reading;
+    std::vector<Entry> page;
+    for (auto key = keys.lower_bound(range.from);
+         key != keys.end() && *key < range.to && page.size() < range.limit; ++key)
+      page.push_back({*key, "0"});
+    return page;
+  }
+  Result<std::vector<Entry>> peek(const Range& range) override { return read(range); }
+  Result<Revision> commit(const Transaction& /*transaction*/) override { return 0; }
+  [[nodiscard]] std::uint64_t epoch() const override { return 0; }
+
+  std::set<std::string> keys;
+  std::atomic<int> reads = 0;
+  std::atomic<int> reading = 0;
+  std::atomic<int> overlaps = 0;
+};
+
+TEST(Paging, InParallelSeesEachKeyOnceThoughAReadFails) {
+  SlowKeys kv;
+  for (std::uint64_t k = 0; k < 20'000; ++k)
+    kv.keys.insert({fmt::format("scan/trial-{:06}", k), fmt::format("scan/{:x}", mix64(k))});
+  std::mutex mutex;
+  std::multiset<std::string> seen;
+  ASSERT_TRUE(control::scan_in_parallel(Runtime::real(), kv, Range::under("scan/"), [&](auto page) {
+    const std::scoped_lock lock(mutex);
+    for (const Entry& entry : page) seen.insert(entry.key);
+  }));
+  EXPECT_TRUE(std::ranges::equal(seen, kv.keys));
+  EXPECT_GT(kv.overlaps, 0);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/parallel.h"
+#include "control/kv/parallel_scan.h"
 #include "control/kv/seal.h"
 #include "control/recovery/rebuild.h"
 
@@ -13,8 +13,7 @@ namespace {
 
 constexpr std::size_t kBatchScans = 256;
 constexpr std::size_t kScansAtOnce = 8192;  // Under the lock.
-constexpr std::size_t kLoadedAtOnce = 1024;
-constexpr std::size_t kLoadThreads = 4;
+constexpr std::size_t kParsedAtOnce = 64;   // So many parsed entries stay in a core's cache.
 
 // Returns whether the scan needs looking at.
 bool note_count(std::map<NodeId, std::uint32_t>& counts, NodeId node, std::uint32_t count) {
@@ -35,45 +34,24 @@ Result<> ReplicaAudit::load(catalog::Revision revision) {
   MT_TRY(scan_range(context_.kv, {key::kMeta}, Freshness::linearizable, apply));
   for (const char* prefix : {key::kMembers, key::kDecisions, key::kPending})
     MT_TRY(scan_range(context_.kv, catalog::Range::under(prefix), Freshness::linearizable, apply));
-  MT_TRY(load_scans());
+  MT_TRY(scan_in_parallel(context_.runtime, context_.kv, catalog::Range::under(key::kScans),
+                          [&](std::span<const catalog::Entry> page) {
+                            for (std::size_t first = 0; first < page.size(); first += kParsedAtOnce)
+                              take_in_scans(
+                                  page.subspan(first, std::min(kParsedAtOnce, page.size() - first)));
+                          }));
   return scan_range(context_.kv, catalog::Range::under(key::kGarbage), Freshness::linearizable, apply);
 }
 
-// Repair waits for the load, so one batch is taken in while the next is read.
-Result<> ReplicaAudit::load_scans() {
-  std::vector<catalog::Entry> batch;
-  std::future<void> taking_in;
-  const auto wait = [&] {
-    if (taking_in.valid()) taking_in.get();
-  };
-  MT_TRY(scan_range(context_.kv, catalog::Range::under(key::kScans), Freshness::linearizable,
-                    [&](const catalog::Entry& entry) {
-                      batch.push_back(entry);
-                      if (batch.size() < kLoadedAtOnce) return true;
-                      wait();
-                      taking_in = std::async(std::launch::async, &ReplicaAudit::take_in_scans, this,
-                                             std::exchange(batch, {}), context_.runtime.now());
-                      return true;
-                    }));
-  wait();
-  take_in_scans(batch, context_.runtime.now());
-  return {};
-}
-
-void ReplicaAudit::take_in_scans(const std::vector<catalog::Entry>& entries, Time now) {
+void ReplicaAudit::take_in_scans(std::span<const catalog::Entry> entries) {
   std::vector<Result<Row<ScanEntry>>> rows(entries.size());
   std::vector<std::shared_ptr<const catalog::Placement>> placements(entries.size());
-  const auto prepare = [&](std::size_t k) -> Result<> {
+  for (std::size_t k = 0; k < entries.size(); ++k) {
     rows[k] = parse_row<ScanEntry>(entries[k]);
-    if (!rows[k]) return {};
+    if (!rows[k]) continue;
     if (const auto& record = rows[k]->value.commit.record) placements[k] = record->placement();
-    return {};
-  };
-  if (entries.size() == kLoadedAtOnce) {
-    std::ignore = parallel_for(entries.size(), kLoadThreads, prepare);
-  } else {
-    for (std::size_t k = 0; k < entries.size(); ++k) std::ignore = prepare(k);
   }
+  const Time now = context_.runtime.now();
   const std::scoped_lock lock(mutex_);
   for (std::size_t k = 0; k < entries.size(); ++k) {
     if (!rows[k]) {

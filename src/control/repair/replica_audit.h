@@ -87,8 +87,7 @@ class ReplicaAudit {
     AuditRequest request;
   };
 
-  Result<> load_scans();
-  void take_in_scans(const std::vector<catalog::Entry>& entries, Time now);
+  void take_in_scans(std::span<const catalog::Entry> entries);
   // Absent once the node has been audited up to `goal`.
   std::optional<Batch> next_batch(NodeId node, std::uint64_t goal);
   void record(NodeId node, const Batch& batch, const AuditReply& reply);
