@@ -24,8 +24,9 @@ MOST_LEVELS = 7  # A column of the next would take many seconds to compute.
 
 def phantom(seed: int, x: Ints, y: Ints, z: Ints) -> Ints:
     h = (0x9E3779B1 * x + 0x85EBCA77 * y + 0xC2B2AE3D * z + 0x27D4EB2F * seed).astype(np.uint32)
-    h = (h ^ h >> 15) * np.uint32(0x2C1B3C6D)
-    h = (h ^ h >> 12) * np.uint32(0x297A2D39)
+    for shift, factor in (15, 0x2C1B3C6D), (12, 0x297A2D39):
+        h ^= h >> np.uint32(shift)
+        h *= np.uint32(factor)
     voxels: Ints = (h >> 26) + 1200 * ((x + y + z + seed) % 192 < 12)
     for gain, t in (4, x + seed), (3, y + 3 * seed), (2, z + 5 * seed):
         voxels += gain * abs(t % 512 - 256)
@@ -76,11 +77,9 @@ def main() -> None:
             plane += [f"--size={width}x{height}", f"--level={level}", "--interp=nearest"]
             subprocess.check_output([options.program, "slice", options.name, *plane, "-o", file.name])
             image = np.load(file.name)
-        row = origin + np.arange(width)[:, None] * u
-        errors = sum(
-            np.count_nonzero(image[k] != expected(options.seed, info["dims"], steps[:level], row + k * v))
-            for k in range(height)
-        )
+        points = origin + np.arange(width)[:, None] * u + np.arange(height)[:, None, None] * v
+        rows = [expected(options.seed, info["dims"], steps[:level], row) for row in points]
+        errors = int(np.count_nonzero(image != np.array(rows)))
         if errors:
             print(f"{errors} wrong pixels:", *plane)
         pixels += image.size

@@ -272,7 +272,7 @@ std::vector<ExtentId> Cubes::share(std::span<const NodeId> nodes, ExtentId first
                 [&](std::uint32_t cube, ExtentId extent) { return named(holders(cube, extent)); });
 }
 
-std::vector<ExtentId> Cubes::moved_in(const Cubes& other) const {
+std::vector<ExtentId> Cubes::moved_in(const Cubes& other, ExtentId first, ExtentId end) const {
   const auto differs = [&](std::uint32_t cube) {
     return std::ranges::any_of(std::views::iota(0U, kStripes), [&](std::uint32_t stripe) {
       const Outcome mine = block_of(cube).outcome(cube, stripe);
@@ -280,7 +280,7 @@ std::vector<ExtentId> Cubes::moved_in(const Cubes& other) const {
       return mine.fork != kNone || theirs.fork != kNone || mine.holders != theirs.holders;
     });
   };
-  return select(0, ~ExtentId{0}, differs, [&](std::uint32_t cube, ExtentId extent) {
+  return select(first, end, differs, [&](std::uint32_t cube, ExtentId extent) {
     return !std::ranges::is_permutation(holders(cube, extent), other.holders(cube, extent));
   });
 }

@@ -48,7 +48,7 @@ class Cubes {
   [[nodiscard]] Shares shares_among(std::span<const NodeId> nodes) const;
   [[nodiscard]] std::vector<ExtentId> share(std::span<const NodeId> nodes, ExtentId first,
                                             ExtentId end) const;
-  [[nodiscard]] std::vector<ExtentId> moved_in(const Cubes& other) const;
+  [[nodiscard]] std::vector<ExtentId> moved_in(const Cubes& other, ExtentId first, ExtentId end) const;
 
  private:
   static constexpr std::uint32_t kNone = ~0U;

@@ -40,11 +40,12 @@ std::vector<ExtentId> Placement::share(std::span<const NodeId> some, ExtentId fi
   return found;
 }
 
-std::vector<ExtentId> Placement::moved_in(const Placement& other) const {
+std::vector<ExtentId> Placement::moved_in(const Placement& other, ExtentId first, ExtentId end) const {
+  end = std::min(end, geometry::extent_count(shape_));
   if (layout_ == other.layout_) return {};
-  if (cubes_ && other.cubes_) return cubes_->moved_in(*other.cubes_);
+  if (cubes_ && other.cubes_) return cubes_->moved_in(*other.cubes_, first, end);
   std::vector<ExtentId> found;
-  for (ExtentId extent = 0, end = geometry::extent_count(shape_); extent < end; ++extent) {
+  for (ExtentId extent = first; extent < end; ++extent) {
     if (!std::ranges::is_permutation(holders(extent), other.holders(extent))) found.push_back(extent);
   }
   return found;

@@ -42,8 +42,9 @@ class Placement {
   // the nodes' own cubes are visited.
   [[nodiscard]] std::vector<ExtentId> share(std::span<const NodeId> some, ExtentId first = 0,
                                             ExtentId end = ~ExtentId{0}) const;
-  // The extents that another placement of the same version gives to other nodes, in rising order.
-  [[nodiscard]] std::vector<ExtentId> moved_in(const Placement& other) const;
+  // Likewise, those that another placement of the same version gives to other nodes.
+  [[nodiscard]] std::vector<ExtentId> moved_in(const Placement& other, ExtentId first = 0,
+                                               ExtentId end = ~ExtentId{0}) const;
 
  private:
   Layout layout_;

@@ -10,6 +10,7 @@
 #include "base/runtime.h"
 #include "catalog/kv.h"
 #include "catalog/record.h"
+#include "control/context.h"
 #include "control/kv/schema.h"
 #include "store/store.h"
 #include "wire/rpc.h"
@@ -37,6 +38,7 @@ struct AgentOptions {
   // The number of the catalog's voters and learners, since a learner may just have come to vote. It must not
   // block.
   std::function<std::size_t()> catalog_members = [] { return 0; };
+  ExtentId part_extents = kPartExtents;  // A simulation lowers it, so that its small scans have parts.
 };
 
 class Agent {

@@ -18,6 +18,9 @@ inline constexpr Duration kMakeRoomTime = 15s;
 // The bytes that are about to be written to each node.
 using Needs = std::map<NodeId, std::uint64_t>;
 
+// The controller lists the copies of so many extents of a version at once.
+inline constexpr ExtentId kPartExtents = 1U << 21;
+
 struct Context {
   static constexpr Duration kBriefWait = 200ms;
   static constexpr Duration kLongestProbe = 10s;
@@ -29,6 +32,7 @@ struct Context {
   wire::Rpc& rpc;
   SharedView& view;
   std::string pass_key{};  // See ScanRecord::add_pass.
+  ExtentId part_extents = kPartExtents;
   Time started = runtime.now();
 
   [[nodiscard]] wire::Calls calls() const { return {rpc, runtime}; }

@@ -1,5 +1,6 @@
-// Audits and tallies that are too large for one call.
+// Audits, tallies and repairs that are too large for one call.
 #include "control/repair/replica_audit.h"
+#include "seeds.h"
 #include "sim/stage.h"
 
 namespace microtome::sim {
@@ -84,6 +85,38 @@ TEST(HugeScan, IsCountedOnceThoughEveryCallerGivesUpFirst) {
     machine.disks.extents[record.id()].insert(2);
     EXPECT_EQ(spares(), 3);
   });
+}
+
+TEST(HugeScan, IsRepairedOverManyTurnsThatEachSurveyOnlyTheirOwnParts) {
+  play(5, [](Stage& stage) {
+    stage.world.part_extents = 1;
+    stage.world.first_settings.lost_after_s = 6;
+    stage.start_all();
+    const auto record = stage.ingest("a");
+    const std::uint64_t parts = geometry::extent_count(record.shape());
+    const std::size_t lost_copies = share_of(record, record.layout, 4).size();
+    for (auto& [id, machine] : stage.world.machines) machine.ailments.write_time = 40s;
+    stage.world.kill(4);
+    stage.world.counts.clear();
+    const Time start = stage.clock.now();
+    while (stage.world.entry("a")->commit.record->layout == record.layout) {
+      ASSERT_LT(stage.clock.now() - start, lost_copies * 60s);
+      stage.clock.sleep(1s);
+    }
+    EXPECT_GT(stage.clock.now() - start, 4min);
+    // Four nodes are asked about each part before and after, and a few more times about one that is copied.
+    EXPECT_GT(stage.world.counts["holdings.locate"], 2 * parts);
+    EXPECT_LE(stage.world.counts["holdings.locate"], 4 * ((2 * parts) + (3 * lost_copies)));
+    const auto placement = stage.world.entry("a")->commit.record->placement();
+    for (ExtentId extent = 0; extent < parts; ++extent) {
+      for (const NodeId node : placement->holders(extent))
+        EXPECT_TRUE(node != 4 && stage.world.holds(node, record.id(), extent)) << extent;
+    }
+  });
+}
+
+TEST(HugeScan, RandomSchedulesKeepEveryInvariantInParts) {
+  check_seeds(run_schedule_in_parts, "101:8", {"copied", "holdings.trim"});
 }
 
 TEST(ManyDegradedScans, WithTwoOfThreeCopiesInTheAbsentRackAreCountedAsHavingOne) {

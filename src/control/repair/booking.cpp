@@ -11,12 +11,6 @@ constexpr Duration kTrimPatience = 5min;
 // A heartbeat is up to 2 s old, and no node writes this much in that time.
 constexpr std::uint64_t kAmpleBytes = 4096 * kMiB;
 
-std::uint64_t count(const Pulls::mapped_type& sources) {
-  std::uint64_t extents = 0;
-  for (const auto& [source, list] : sources) extents += list.ids.size();
-  return extents;
-}
-
 }  // namespace
 
 Booking::Booking(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
@@ -47,10 +41,10 @@ void Booking::learn(NodeSet nodes) {
   extent_bytes_ = std::max<std::uint64_t>(bytes / std::max<std::uint64_t>(extents, 1), 1);
 }
 
-Needs Booking::needs_of(const Pulls& pulls) {
+Needs Booking::needs_of(const ExtentCounts& pulls) {
   learn({});
   Needs needs;
-  for (const auto& [node, sources] : pulls) needs[node] = count(sources) * extent_bytes_;
+  for (const auto& [node, extents] : pulls) needs[node] = extents * extent_bytes_;
   return needs;
 }
 
@@ -75,26 +69,26 @@ std::map<NodeId, std::uint64_t> Booking::room_in_extents(const NodeSet& nodes) {
   return room;
 }
 
-NodeSet Booking::book(const Pulls& pulls, bool hurry) {
+NodeSet Booking::book(const ExtentCounts& pulls, bool hurry) {
   NodeSet takers;
   const bool ample = audit_.with([&](const Mirror& mirror) {
     bool all = hurry;
-    for (const auto& [node, sources] : pulls) {
+    for (const auto& [node, extents] : pulls) {
       takers.insert(node);
-      all = all && room_in_extents(node, mirror.node(node)) >= count(sources) + (kAmpleBytes / extent_bytes_);
+      all = all && room_in_extents(node, mirror.node(node)) >= extents + (kAmpleBytes / extent_bytes_);
     }
     return all;
   });
   if (!ample) learn(takers);
   return audit_.with([&](Mirror& mirror) {
     NodeSet cramped;
-    for (const auto& [node, sources] : pulls) {
-      if (count(sources) > room_in_extents(node, mirror.node(node))) cramped.insert(node);
+    for (const auto& [node, extents] : pulls) {
+      if (extents > room_in_extents(node, mirror.node(node))) cramped.insert(node);
     }
     if (!cramped.empty()) return cramped;
-    for (const auto& [node, sources] : pulls) {
-      mirror.nodes[node].booked_bytes += count(sources) * extent_bytes_;
-      booked_[node] += count(sources) * extent_bytes_;
+    for (const auto& [node, extents] : pulls) {
+      mirror.nodes[node].booked_bytes += extents * extent_bytes_;
+      booked_[node] += extents * extent_bytes_;
     }
     return cramped;
   });

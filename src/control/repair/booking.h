@@ -14,12 +14,12 @@ class Booking {
   Booking(const Booking&) = delete;
   Booking& operator=(const Booking&) = delete;
 
-  Needs needs_of(const Pulls& pulls);
+  Needs needs_of(const ExtentCounts& pulls);
   // How many of the version's extents each of the nodes can be given.
   std::map<NodeId, std::uint64_t> room_in_extents(const NodeSet& nodes);
   // Returns the nodes that lack room for their pulls. If there are none, it has booked the room.
   // In a `hurry`, no node is asked if all had ample room at their last heartbeat.
-  NodeSet book(const Pulls& pulls, bool hurry = false);
+  NodeSet book(const ExtentCounts& pulls, bool hurry = false);
   // Whether one of the nodes may soon have more room: a move to it is running, or it has copies that moved.
   bool worth_waiting_for(const NodeSet& nodes);
 

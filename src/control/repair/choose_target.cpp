@@ -34,86 +34,90 @@ catalog::Layout Jobs::Place::wanted() {
 }
 
 // The copying goes ahead whatever comes of this.
-void Jobs::Place::make_room(const Copies& copies) {
+Result<> Jobs::Place::make_room(Census& census) {
   const geometry::Shape shape = record_.shape();
-  if (!jobs_.may_make_room(geometry::extent_count(shape) * geometry::extent_bytes(shape.type))) return;
-  const catalog::Layout target = wanted();
+  if (!jobs_.may_make_room(geometry::extent_count(shape) * geometry::extent_bytes(shape.type))) return {};
+  const Copies::Demand demand = MT_TRY(census.demand(wanted()));
   Booking sizes(context_, audit_, record_, jobs_.live(holders_));
-  (void)jobs_.make_room(sizes.needs_of(copies.pulls(target, nodes_of(target))));
+  (void)jobs_.make_room(sizes.needs_of(demand.extents));
+  return {};
 }
 
 // One node would need as long to refill a disk as its link takes to carry it, so its cell shares the work.
-void Jobs::Place::find_emptied_disks(const Copies& copies) {
-  if (!record_.layout.has_cubes()) return;
+Result<> Jobs::Place::find_emptied_disks(Census& census, const NodeSet& lacking) {
+  if (!record_.layout.has_cubes()) return {};
   for (const NodeId id : holders_) {
-    if (!copies.lacks_some(id)) continue;
+    if (!lacking.contains(id)) continue;
     const NodeState node = audit_.with([&](const Mirror& mirror) { return mirror.node(id); });
     const std::size_t lacked = audit_.with([&](Mirror& mirror) {
       const auto& missing = mirror.scan(job_.subject).missing;
       return missing.contains(id) ? missing.at(id) : 0;
     });
-    const bool small_share = lacked < kSmallShare && lacked == record_.placement()->share({&id, 1}).size();
+    const bool small_share =
+        census.parts() == 1 && lacked < kSmallShare && lacked == record_.placement()->share({&id, 1}).size();
     const bool slow = ((node.backlog && !small_share) || node.vitals.failed_disk) &&
                       record_.layout.members.size() >= kLeastToHandOver;
     if (!slow && node.takes(context_.runtime.now())) continue;
-    if (const auto disks = copies.emptied_disks(id, node.vitals.disks)) {
+    if (const auto disks = MT_TRY(census.emptied_disks(id, node.vitals.disks))) {
       limits_.emptied[id] = *disks;
       limits_.avoided.insert(id);
       limits_.refills = true;
     }
   }
+  return {};
 }
 
 // A node that cannot write keeps its place while it has all that the layout asks of it.
-NodeSet Jobs::Place::unable(const Copies& copies, const Pulls& pulls) {
+NodeSet Jobs::Place::unable(const NodeSet& answered, const Copies::Demand& demand) {
   NodeSet nodes = sharers(record_, target_);
   for (const NodeId node : filler_.takers(nodes)) nodes.erase(node);
   if (nodes.empty()) return nodes;
   const NodeSet up = jobs_.live(nodes);
-  const NodeSet gainers = copies.gainers(target_);
   std::erase_if(nodes, [&](NodeId node) {
-    return up.contains(node) ? !pulls.contains(node) && copies.answered().contains(node)
-                             : !gainers.contains(node);
+    return up.contains(node) ? !demand.extents.contains(node) && answered.contains(node)
+                             : !demand.gainers.contains(node);
   });
   return nodes;
 }
 
 // A node is first only given nothing more. It leaves the layout if that is not enough, as when it lacks a
 // part of its present share.
-bool Jobs::Place::exclude(const NodeSet& nodes, const Copies& copies) {
+bool Jobs::Place::exclude(const NodeSet& nodes, const NodeSet& lacking) {
   NodeSet& list = std::ranges::includes(limits_.avoided, nodes) ? limits_.unfit : limits_.avoided;
   if (std::ranges::includes(list, nodes)) return false;
   list.insert(nodes.begin(), nodes.end());
-  limits_.refills |= std::ranges::any_of(limits_.unfit, [&](NodeId node) { return copies.lacks_some(node); });
+  limits_.refills |= std::ranges::any_of(limits_.unfit, [&](NodeId node) { return lacking.contains(node); });
   return true;
 }
 
-void Jobs::Place::choose_target(const Copies& copies) {
-  find_emptied_disks(copies);
+Result<> Jobs::Place::choose_target(Census& census) {
+  const Copies::Overview overview = MT_TRY(census.overview());
+  MT_TRY(find_emptied_disks(census, overview.lacking));
   target_ = wanted();
   const std::size_t racks = target_.racks_spanned();
   NodeSet cramped;
   for (; target_.racks_spanned() >= std::min(racks, record_.layout.racks_spanned()) &&
          (target_.copies() <= record_.layout.copies() || target_.racks_spanned() >= racks);
        target_ = wanted()) {
-    const Pulls pulls = copies.pulls(target_, nodes_of(target_));
-    NodeSet blocked = unable(copies, pulls);
+    const Copies::Demand demand = MT_TRY(census.demand(target_));
+    NodeSet blocked = unable(overview.answered, demand);
     if (blocked.empty() && target_ == record_.layout) {
-      if (limits_.avoided.size() == limits_.emptied.size()) return;
+      if (limits_.avoided.size() == limits_.emptied.size()) return {};
       break;
     }
     if (blocked.empty()) {
-      blocked = booking_.book(pulls, repairs_);
-      if (blocked.empty()) return;
+      blocked = booking_.book(demand.extents, repairs_);
+      if (blocked.empty()) return {};
       cramped.insert(blocked.begin(), blocked.end());
       // Room that is about to be freed is cheaper than moving a node's whole share.
       if (!repairs_ && std::ranges::includes(limits_.avoided, blocked) && booking_.worth_waiting_for(blocked))
         break;
     }
-    if (!exclude(blocked, copies)) break;
+    if (!exclude(blocked, overview.lacking)) break;
   }
   stall_ = explain_stall(cramped);
   target_ = record_.layout;
+  return {};
 }
 
 Stall Jobs::Place::explain_stall(const NodeSet& cramped) {

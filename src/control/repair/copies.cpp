@@ -22,10 +22,20 @@ bool lists(const Pulls& pulls, NodeId taker, NodeId source, ExtentId extent) {
 
 }  // namespace
 
+ExtentCounts count_by_taker(const Pulls& pulls) {
+  ExtentCounts counts;
+  for (const auto& [taker, sources] : pulls) {
+    for (const auto& [source, extents] : sources) counts[taker] += extents.ids.size();
+  }
+  return counts;
+}
+
 Copies::Copies(const catalog::Placed& version, const std::map<NodeId, Holding>& found, ExtentId first,
                ExtentId end)
     : id_(version.id),
       shape_(version.shape),
+      first_(first),
+      end_(end),
       placement_(version.placement()),
       all_((1U << version.layout.copies()) - 1) {
   const ExtentId extents = version.extents();
@@ -66,7 +76,7 @@ Copies::State Copies::state_of(ExtentId extent) const {
 const Copies::Move& Copies::move_to(const catalog::Layout& target) const {
   if (!last_move_.placement || last_move_.target != target) {
     const auto placement = catalog::Placement::of(target, id_, shape_);
-    last_move_ = {target, placement, placement_->moved_in(*placement)};
+    last_move_ = {target, placement, placement_->moved_in(*placement, first_, end_)};
   }
   return last_move_;
 }
@@ -185,28 +195,19 @@ NodeSet Copies::gainers(const catalog::Layout& target) const {
   return nodes;
 }
 
+Copies::Demand Copies::demand(const catalog::Layout& target) const {
+  return {count_by_taker(pulls(target, nodes_of(target))), gainers(target)};
+}
+
 // The store salts its hash in a small layout, and the layout's size may have changed since. So both are
 // tried.
-std::optional<catalog::Layout::DiskSet> Copies::emptied_disks(NodeId node, std::uint32_t disks) const {
-  if (disks == 0 || disks > catalog::Layout::DiskSet::kMaxDisks) disks = 1;
-  const std::vector<ExtentId> share = placement_->share({&node, 1});
-  std::optional<catalog::Layout::DiskSet> best;
-  std::size_t most_covered = 0;
-  for (const std::uint32_t salt : {0U, node}) {
-    std::vector<std::array<std::size_t, 2>> counts(disks);  // Of the extents that it lacks, and that it has.
-    for (const ExtentId extent : share)
-      ++counts[disk_hash(id_, salt, extent) % disks][has(node, extent) ? 1 : 0];
-    catalog::Layout::DiskSet found{disks, 0, salt};
-    std::size_t covered = 0;
-    for (std::uint32_t disk = 0; disk < disks; ++disk) {
-      const auto [lacked, kept] = counts[disk];
-      if (lacked <= 4 * kept) continue;  // What it has kept would move too.
-      found.mask |= std::uint64_t{1} << disk;
-      covered += lacked;
-    }
-    if (covered > std::exchange(most_covered, std::max(most_covered, covered))) best = found;
+Copies::DiskCounts Copies::disk_counts(NodeId node, std::uint32_t disks) const {
+  DiskCounts all{{0, std::vector<DiskCount>(disks)}, {node, std::vector<DiskCount>(disks)}};
+  for (const ExtentId extent : placement_->share({&node, 1}, first_, end_)) {
+    const auto count = has(node, extent) ? &DiskCount::kept : &DiskCount::lacked;
+    for (auto& [salt, counts] : all) ++(counts[disk_hash(id_, salt, extent) % disks].*count);
   }
-  return best;
+  return all;
 }
 
 std::size_t Copies::weakened_by(const catalog::Layout& target, const NodeSet& gone) const {
@@ -223,29 +224,38 @@ std::size_t Copies::weakened_by(const catalog::Layout& target, const NodeSet& go
   });
 }
 
-std::size_t Copies::hidden_by_a_move(const std::function<NodeSet()>& cut_off) const {
-  const auto silent = [&](NodeId node) { return !answered_.contains(node); };
-  const auto all_silent = [&](const Holders& holders) { return std::ranges::all_of(holders, silent); };
-  std::vector<Holders> hidden;
-  std::vector<Holders> with_spares;
+Copies::Switch Copies::switch_to(const catalog::Layout& target, const NodeSet& gone) const {
+  Switch effects{answered_, weakened_by(target, gone), strays_of(target)};
   for (const auto& [extent, held, served] : short_) {
     if (served != 0) continue;
-    const Holders holders = placement_->holders(extent);
+    const Holders placed = placement_->holders(extent);
+    const NodeSet holders(placed.begin(), placed.end());
     if (!spares_of(extent).empty()) {
-      with_spares.push_back(holders);
-    } else if (std::ranges::any_of(holders, silent)) {
-      hidden.push_back(holders);
+      effects.only_spared.insert(holders);
+    } else if (!std::ranges::includes(answered_, holders)) {
+      ++effects.unfound[holders];
     }
   }
+  return effects;
+}
+
+std::size_t Copies::Switch::hidden(const std::function<NodeSet()>& cut_off) const {
+  const auto all_silent = [&](const NodeSet& holders) {
+    return std::ranges::none_of(holders, [&](NodeId node) { return answered.contains(node); });
+  };
+  auto blocking = unfound;
   // If the move restores extents whose holders are all silent, only other such extents may block it.
-  if (std::ranges::any_of(with_spares, all_silent)) std::erase_if(hidden, std::not_fn(all_silent));
-  if (hidden.empty()) return 0;
+  if (std::ranges::any_of(only_spared, all_silent))
+    std::erase_if(blocking, [&](const auto& some) { return !all_silent(some.first); });
+  if (blocking.empty()) return 0;
   const NodeSet nodes = cut_off();
-  const auto may_be_in_reach = [&](const Holders& holders) {
+  const auto may_be_in_reach = [&](const NodeSet& holders) {
     return std::ranges::any_of(holders, [&](NodeId holder) { return nodes.contains(holder); });
   };
-  return std::ranges::all_of(with_spares, may_be_in_reach) ? std::ranges::count_if(hidden, may_be_in_reach)
-                                                           : 0;
+  if (!std::ranges::all_of(only_spared, may_be_in_reach)) return 0;
+  std::size_t count = 0;
+  for (const auto& [holders, extents] : blocking) count += may_be_in_reach(holders) ? extents : 0;
+  return count;
 }
 
 NodeSet Copies::strays_of(const catalog::Layout& target) const {

@@ -22,6 +22,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Holding, lacks, spares, at_risk)
 // The extents to copy, by the node that takes them and then by source. See catalog::Pull.
 using Pulls = std::map<NodeId, std::map<NodeId, catalog::ExtentList>>;
 
+using ExtentCounts = std::map<NodeId, std::uint64_t>;
+ExtentCounts count_by_taker(const Pulls& pulls);
+
 // The extents of a version that lack a copy on a holder that answers.
 struct Condition {
   std::uint64_t two_copies = 0;  // Of three.
@@ -37,6 +40,36 @@ class Copies {
  public:
   using RackOf = std::function<std::uint32_t(NodeId)>;
 
+  struct Overview {
+    NodeSet answered;
+    NodeSet lacking;         // Some of their shares.
+    std::uint64_t lost = 0;  // Extents of which no node that answered has a copy.
+  };
+  // What a layout asks of its nodes.
+  struct Demand {
+    ExtentCounts extents;  // That they lack and can get.
+    NodeSet gainers;       // The nodes that it gives an extent outside their present share.
+  };
+  struct DiskCount {
+    std::size_t lacked = 0;
+    std::size_t kept = 0;
+  };
+  using DiskCounts = std::map<std::uint32_t, std::vector<DiskCount>>;  // By the salt of the store's hash.
+  // What would follow from a switch to another layout now.
+  struct Switch {
+    // Those of the `unfound` extents that clients on the other side of a split may be reading: a holder is
+    // among the nodes that `cut_off` gives, if it has to be asked. 0 if the switch would bring back an extent
+    // that no client can reach. If it would bring back one whose holders are both silent, only other such
+    // extents count.
+    [[nodiscard]] std::size_t hidden(const std::function<NodeSet()>& cut_off) const;
+
+    NodeSet answered;
+    std::size_t weakened = 0;  // The extents that would have fewer copies on their holders, and not all.
+    NodeSet strays;
+    std::map<NodeSet, std::size_t> unfound;  // By their holders, the extents with a silent one and no copy.
+    std::set<NodeSet> only_spared;           // The holders of the extents whose only copies are spares.
+  };
+
   // `found` has an entry for each node that answered. Extents outside `first` to `end` count as whole, and
   // `found` must list none of them.
   Copies(const catalog::Placed& version, const std::map<NodeId, Holding>& found, ExtentId first = 0,
@@ -44,6 +77,7 @@ class Copies {
 
   [[nodiscard]] const NodeSet& answered() const { return answered_; }
   [[nodiscard]] bool lacks_some(NodeId node) const { return lacking_.contains(node); }
+  [[nodiscard]] Overview overview() const { return {answered_, lacking_, condition().lost}; }
 
   // For each copy that `target` gives to one of the `takers` and that it lacks, a source that has not been
   // `tried` for it: the holders first, and then each node with a spare.
@@ -56,20 +90,13 @@ class Copies {
   [[nodiscard]] Pulls spares_for_last_copies(const catalog::Layout& target,
                                              std::map<NodeId, std::uint64_t> room,
                                              const RackOf& rack_of) const;
-  // The nodes that `target` gives an extent outside their present share.
-  [[nodiscard]] NodeSet gainers(const catalog::Layout& target) const;
-  // Those of the node's disks of whose extents it lacks nearly all. Absent if there are none.
-  [[nodiscard]] std::optional<catalog::Layout::DiskSet> emptied_disks(NodeId node, std::uint32_t disks) const;
+  [[nodiscard]] Demand demand(const catalog::Layout& target) const;
+  // Of the node's share, on each of so many disks.
+  [[nodiscard]] DiskCounts disk_counts(NodeId node, std::uint32_t disks) const;
   // The nodes that have a copy of any of these extents.
   [[nodiscard]] NodeSet sources_of(const Pulls::mapped_type& wanted) const;
-  // The extents that would have fewer copies on their holders under `target`, and not all. A silent holder is
-  // taken to have its share, unless it is among the `gone`.
-  [[nodiscard]] std::size_t weakened_by(const catalog::Layout& target, const NodeSet& gone) const;
-  // The extents of which no copy was found, and that clients on the other side of a split may be reading:
-  // a holder is among the nodes that `cut_off` gives, if it has to be asked. 0 if a move would bring back an
-  // extent that no client can reach. If it would bring back one whose holders are both silent, only other
-  // such extents count.
-  [[nodiscard]] std::size_t hidden_by_a_move(const std::function<NodeSet()>& cut_off) const;
+  // A silent holder is taken to have its share, unless it is among the `gone`.
+  [[nodiscard]] Switch switch_to(const catalog::Layout& target, const NodeSet& gone) const;
   // The nodes that have a copy which `target` does not give them.
   [[nodiscard]] NodeSet strays_of(const catalog::Layout& target) const;
   // The extents that a holder has not confirmed.
@@ -98,6 +125,8 @@ class Copies {
     std::vector<ExtentId> extents;  // Those whose holders change.
   };
 
+  [[nodiscard]] NodeSet gainers(const catalog::Layout& target) const;
+  [[nodiscard]] std::size_t weakened_by(const catalog::Layout& target, const NodeSet& gone) const;
   [[nodiscard]] State state_of(ExtentId extent) const;
   // Valid until it is called with another layout.
   [[nodiscard]] const Move& move_to(const catalog::Layout& target) const;
@@ -110,6 +139,8 @@ class Copies {
 
   VersionId id_;
   geometry::Shape shape_;
+  ExtentId first_;
+  ExtentId end_;
   std::shared_ptr<const catalog::Placement> placement_;
   NodeSet answered_;
   NodeSet lacking_;

@@ -49,15 +49,47 @@ struct Filler::Transfer {
 };
 
 Filler::Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
-               std::atomic<std::uint64_t>& copied, std::function<bool()> current)
+               std::atomic<std::uint64_t>& copied, const std::atomic<bool>& stopping,
+               std::function<bool()> current)
     : context_(context),
       audit_(audit),
       record_(record),
       copied_(copied),
-      current_(std::move(current)),
-      end_(context.runtime.now() + kTurn) {}
+      stopping_(stopping),
+      current_(std::move(current)) {}
 
-Copies Filler::survey(const NodeSet& afresh) {
+Census Filler::begin_turn(NodeSet afresh) {
+  std::uint64_t circumstances = mix64(record_.id()) + record_.layout.hash();
+  NodeSet up;
+  audit_.with([&](Mirror& mirror) {
+    notes_ = std::move(mirror.scan(record_).notes);
+    for (const auto& [id, node] : mirror.nodes) {
+      if (!node.up) continue;
+      up.insert(id);
+      circumstances = mix64(mix64(circumstances + id) + node.vitals.loss_stamp);
+    }
+  });
+  if (!notes_) notes_ = std::make_shared<CensusNotes>();
+  if (std::exchange(notes_->circumstances, circumstances) != circumstances) notes_->parts.clear();
+  std::erase_if(notes_->parts, [&](const auto& part) { return part.second.overview.answered != up; });
+  afresh_ = std::move(afresh);
+  return census(afresh_, notes_);
+}
+
+void Filler::leave_notes() {
+  audit_.with([&](Mirror& mirror) { mirror.scan(record_).notes = notes_; });
+}
+
+Census Filler::census(NodeSet afresh, std::shared_ptr<CensusNotes> notes) {
+  return {geometry::extent_count(record_.shape()), context_.part_extents,
+          [this, afresh = std::move(afresh)](const Ranges::Run& extents) -> Result<Copies> {
+            if (stopping_) return fail(Code::superseded, "the controller is stopping");
+            return survey(afresh, extents);
+          },
+          std::move(notes)};
+}
+
+Copies Filler::survey(const NodeSet& afresh, const Ranges::Run& extents) {
   const auto version = catalog::Placed::of(record_);
   std::map<NodeId, Duration> waits;
   std::map<NodeId, Holding> found;
@@ -75,9 +107,9 @@ Copies Filler::survey(const NodeSet& afresh) {
       }
     }
   });
-  found.merge(locate(context_, {version}, waits));
+  found.merge(locate(context_, {version, extents[0], extents[1]}, waits));
   for (const auto& [node, wait] : waits) note_answer(node, Call::survey, found.contains(node));
-  return {version, found};
+  return {version, found, extents[0], extents[1]};
 }
 
 NodeSet Filler::takers(NodeSet nodes) {
@@ -87,14 +119,36 @@ NodeSet Filler::takers(NodeSet nodes) {
   return nodes;
 }
 
+// Parts may be hours apart, so all of them are surveyed again at the end.
+Result<Census> Filler::fill(const catalog::Layout& target, NodeSet nodes, Distrust distrust, Census* known) {
+  const Census version = census({}, notes_);
+  if (version.parts() == 1) {
+    auto copies = known != nullptr ? std::optional(*MT_TRY(known->copies(0))) : std::nullopt;
+    notes_->parts.clear();
+    return Census(MT_TRY(fill_part(target, version.extents_of(0), nodes, distrust, std::move(copies))));
+  }
+  distrust.always.insert(afresh_.begin(), afresh_.end());
+  for (std::size_t left = version.parts(); left > 0; --left) {
+    const std::size_t part = notes_->next_part++ % version.parts();
+    if (known != nullptr) {
+      const ExtentCounts lacked = MT_TRY(known->demand(target, part)).extents;
+      if (std::ranges::none_of(takers(nodes), [&](NodeId node) { return lacked.contains(node); })) continue;
+    }
+    notes_->parts.erase(part);
+    std::ignore = MT_TRY(fill_part(target, version.extents_of(part), nodes, distrust, std::nullopt));
+  }
+  distrust.always.merge(distrust.after_a_failure);
+  return census(std::move(distrust.always), std::make_shared<CensusNotes>());
+}
+
 // Each round starts from what the nodes say that they have, since reading a copy can show that it is bad.
-Result<Copies> Filler::fill(const catalog::Layout& target, NodeSet nodes, Distrust distrust,
-                            std::optional<Copies> known) {
+Result<Copies> Filler::fill_part(const catalog::Layout& target, const Ranges::Run& extents, NodeSet& nodes,
+                                 Distrust& distrust, std::optional<Copies> known) {
   NodeSet& afresh = distrust.always;
   bool relayed = false;
   for (std::vector<Pulls> tried;; known.reset()) {
     if (has_failed_) afresh.merge(distrust.after_a_failure);
-    Copies copies = known ? std::move(*known) : survey(afresh);
+    Copies copies = known ? std::move(*known) : survey(afresh, extents);
     Pulls pulls = copies.pulls(target, takers(nodes), tried);
     if (pulls.empty() && known && !afresh.empty()) continue;
     if (pulls.empty() && !tried.empty() && !std::exchange(relayed, true))
@@ -135,6 +189,7 @@ Pulls Filler::relay(const Copies& copies, const catalog::Layout& target, const N
 Result<NodeSet> Filler::pull(const Pulls& pulls, std::size_t nodes) {
   const auto view = context_.view.get();
   const Time start = context_.runtime.now();
+  end_ = std::min(end_, start + kTurn);
   auto calls = context_.calls();
   std::map<NodeId, Transfer> transfers;
   const auto ask = [&](NodeId node) {

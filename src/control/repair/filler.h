@@ -19,17 +19,19 @@ class Filler {
 
   // All must outlive it. `current` is asked twice a second, and false ends the turn as `superseded`.
   Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
-         std::atomic<std::uint64_t>& copied, std::function<bool()> current);
+         std::atomic<std::uint64_t>& copied, const std::atomic<bool>& stopping,
+         std::function<bool()> current);
 
   // Asks the nodes that are up what they have. A node outside `afresh` is not asked if its audit is current
-  // and found exactly its share.
-  Copies survey(const NodeSet& afresh);
+  // and found exactly its share. It takes over the last turn's notes, if those still hold.
+  Census begin_turn(NodeSet afresh);
+  void leave_notes();
   // Those of the nodes that are up and can write.
   NodeSet takers(NodeSet nodes);
   // Copies until each missing copy of `nodes` under `target` is made or has failed from every source. Returns
   // where the copies then are. `known` spares the first survey. Fails as `overloaded` if the turn ends first.
-  Result<Copies> fill(const catalog::Layout& target, NodeSet nodes, Distrust distrust,
-                      std::optional<Copies> known = std::nullopt);
+  Result<Census> fill(const catalog::Layout& target, NodeSet nodes, Distrust distrust,
+                      Census* known = nullptr);
   // One round of that, for a layout of so many `nodes`. Returns the nodes that gave up.
   Result<NodeSet> pull(const Pulls& pulls, std::size_t nodes);
   [[nodiscard]] bool has_copied() const { return has_copied_; }
@@ -38,6 +40,11 @@ class Filler {
   struct Transfer;
   using Call = NodeState::Call;
 
+  Census census(NodeSet afresh, std::shared_ptr<CensusNotes> notes);
+  Copies survey(const NodeSet& afresh, const Ranges::Run& extents);
+  // Drops the nodes that give up, and distrusts those that it has had copy.
+  Result<Copies> fill_part(const catalog::Layout& target, const Ranges::Run& extents, NodeSet& nodes,
+                           Distrust& distrust, std::optional<Copies> known);
   // Has other nodes of `target` take the extents with one copy that those among the `nodes` could not get.
   Pulls relay(const Copies& copies, const catalog::Layout& target, const NodeSet& nodes);
   // Returns whether the node can go on.
@@ -53,8 +60,11 @@ class Filler {
   ReplicaAudit& audit_;
   const catalog::ScanRecord& record_;
   std::atomic<std::uint64_t>& copied_;
+  const std::atomic<bool>& stopping_;
   const std::function<bool()> current_;
-  const Time end_;
+  NodeSet afresh_;
+  std::shared_ptr<CensusNotes> notes_;
+  Time end_ = Time::max();  // A turn counts from its first copy, however long the census took.
   bool has_copied_ = false;
   bool has_failed_ = false;  // To copy an extent.
 };

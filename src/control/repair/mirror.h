@@ -9,7 +9,7 @@
 #include "control/kv/table.h"
 #include "control/members/vitals.h"
 #include "control/names/search_index.h"
-#include "control/repair/copies.h"
+#include "control/repair/census.h"
 
 namespace microtome::control {
 
@@ -67,6 +67,7 @@ struct ScanState {
   std::map<NodeId, std::uint32_t> spares;   // Those that it had outside its share.
   std::uint64_t lost_extents = 0;  // Of which repair last found no copy, once it had made all the others.
   std::optional<Stall> stall;
+  std::shared_ptr<CensusNotes> notes;  // That a turn of repair has left for the next.
   std::uint64_t trimmed =
       0;  // The findings when it was last trimmed. A disk that is read-only keeps its spares.
   Condition condition;

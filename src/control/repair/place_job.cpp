@@ -22,36 +22,42 @@ Jobs::Place::Place(Jobs& jobs, const ControllerJob& job, ScanRow row)
       row_(std::move(row)),
       record_(*row_.value.stored(job.id).record),
       holders_(sharers(record_, record_.layout)),
-      filler_(context_, audit_, record_, jobs.copied_extents_,
+      filler_(context_, audit_, record_, jobs.copied_extents_, jobs.stopping_,
               [this] {
                 const auto id = audit_.with([&](Mirror& mirror) { return mirror.scan(job_.subject).id; });
                 return !jobs_.stopping_ && id == job_.id && (stall_ || wanted() == target_);
               }),
       booking_(context_, audit_, record_, jobs.live(holders_)) {}
 
-// A move that cannot finish does not keep the present layout from being refilled.
 Result<> Jobs::Place::run() {
+  const Result<> outcome = take_turn();
+  if (!outcome && outcome.error().code == Code::overloaded) filler_.leave_notes();
+  return outcome;
+}
+
+// A move that cannot finish does not keep the present layout from being refilled.
+Result<> Jobs::Place::take_turn() {
   // An audit does not show what an earlier turn has copied.
   const StoredVersion version = row_.value.stored(job_.id);
   NodeSet written = *version.strays;
   if (const auto& announced = *version.target) written.merge(sharers(record_, *announced));
-  const Copies copies = filler_.survey(written);
+  Census census = filler_.begin_turn(std::move(written));
   repairs_ = jobs_.live(holders_) != holders_ ||
              audit_.with([&](Mirror& mirror) { return mirror.scan(job_.subject).may_be_mended(); });
-  const Result<> told = repairs_ ? stop_outdated_trims(copies) : Result<>();
-  make_room(copies);
-  choose_target(copies);
+  const Result<> told = repairs_ ? stop_outdated_trims(census) : Result<>();
+  MT_TRY(make_room(census));
+  MT_TRY(choose_target(census));
   if (stall_ && !stall_->reason.empty() && row_.value.wants_rebalance() &&
       row_.value.commit.is_current(job_.id))
     MT_TRY(drop_hopeless_rebalance());
   const bool moves = target_ != record_.layout;
-  const Result<Obstacle> moved = moves ? move(copies) : Obstacle();
+  const Result<Obstacle> moved = moves ? move(census) : Obstacle();
   if (moves && moved && !*moved) return {};
   if (!moved && moved.error().code != Code::unavailable) return std::unexpected(moved.error());
   // A move that can go no further is called off, since nothing of a version is freed while it is announced.
   if (moved && jobs_.live(holders_) == holders_) MT_TRY(announce(std::nullopt));
   const auto missing = audit_.with([&](Mirror& mirror) { return mirror.scan(job_.subject).missing; });
-  const auto refilled = refill(moves ? std::nullopt : std::optional(copies));
+  const auto refilled = refill(moves ? nullptr : &census);
   audit_.with([&](Mirror& mirror) {
     if (stall_ && !filler_.has_copied()) return;
     // The audit may be far behind. Until it came, this job would be planned again and crowd out others.
@@ -73,11 +79,11 @@ Result<> Jobs::Place::run() {
 }
 
 // A trim that began after the loss goes on, since a full node may need it to make room for this repair.
-Result<> Jobs::Place::stop_outdated_trims(const Copies& copies) {
+Result<> Jobs::Place::stop_outdated_trims(Census& census) {
   const NodeSet nodes = jobs_.live(*row_.value.stored(job_.id).strays);
   if (nodes.empty()) return {};
-  const auto told =
-      ask_each(context_, nodes, TellShortfall(job_.id, hash_shortfall(copies.unconfirmed())), kClaimTime);
+  const std::uint64_t shortfall = MT_TRY(census.shortfall());
+  const auto told = ask_each(context_, nodes, TellShortfall(job_.id, shortfall), kClaimTime);
   for (const NodeId node : nodes) {
     if (!told.contains(node)) return fail(Code::unavailable, "node {} may still be freeing copies", node);
   }
@@ -94,24 +100,27 @@ Result<> Jobs::Place::drop_hopeless_rebalance() {
 }
 
 // No layout fits, so what room there is goes to spares of the extents that have one copy.
-Result<> Jobs::Place::copy_last_copies(const Copies& copies) {
+Result<> Jobs::Place::copy_last_copies(Census& census) {
   limits_ = {};
   const auto view = context_.view.get();
-  const Pulls pulls = copies.spares_for_last_copies(
-      wanted(), booking_.room_in_extents(filler_.takers(nodes_of(record_.layout))),
-      [&](NodeId node) { return rack_in(*view, node); });
-  if (pulls.empty() || !booking_.book(pulls).empty()) return {};
-  for (const auto& [node, sources] : pulls) row_.value.stored(job_.id).strays->insert(node);
-  MT_TRY(jobs_.fenced().save(context_.kv, row_));
-  std::ignore = MT_TRY(filler_.pull(pulls, record_.layout.members.size()));
+  for (std::size_t part = 0; part < census.parts(); ++part) {
+    const Copies& copies = *MT_TRY(census.copies(part));
+    const Pulls pulls = copies.spares_for_last_copies(
+        wanted(), booking_.room_in_extents(filler_.takers(nodes_of(record_.layout))),
+        [&](NodeId node) { return rack_in(*view, node); });
+    if (pulls.empty() || !booking_.book(count_by_taker(pulls)).empty()) continue;
+    for (const auto& [node, sources] : pulls) row_.value.stored(job_.id).strays->insert(node);
+    MT_TRY(jobs_.fenced().save(context_.kv, row_));
+    std::ignore = MT_TRY(filler_.pull(pulls, record_.layout.members.size()));
+  }
   return {};
 }
 
 // Announce, claim, fill, switch. A trim keeps the share that its node had when it was claimed, so only the
 // nodes whose share grows need a new claim.
-Result<Jobs::Place::Obstacle> Jobs::Place::move(Copies copies) {
+Result<Jobs::Place::Obstacle> Jobs::Place::move(Census& before) {
   MT_TRY(announce(target_));
-  const NodeSet gainers = copies.gainers(target_);
+  const NodeSet gainers = MT_TRY(before.demand(target_)).gainers;
   const auto claims = ask_each(context_, gainers, ClaimVersion(job_.id), kClaimTime);
   const bool claimed = claims.size() == gainers.size();
   NodeSet nodes = sharers(record_, target_);
@@ -120,24 +129,23 @@ Result<Jobs::Place::Obstacle> Jobs::Place::move(Copies copies) {
   std::erase_if(nodes, [&](NodeId node) { return gainers.contains(node) && !claims.contains(node); });
   // The holders that stay count alike before and after the move, unless it drops a copy.
   const bool drops = target_.copies() < record_.layout.copies();
-  copies = MT_TRY(filler_.fill(target_, nodes, {drops ? involved : gainers, involved}, std::move(copies)));
+  Census after = MT_TRY(filler_.fill(target_, nodes, {drops ? involved : gainers, involved}, &before));
   NodeSet gone;
   for (const auto& [id, member] : context_.view.get()->members) {
     if (member.lost || member.duty == Duty::forgotten) gone.insert(id);
   }
-  if (claimed && copies.weakened_by(target_, gone) == 0 &&
-      std::ranges::includes(copies.answered(), gainers)) {
-    if (const std::size_t hidden = copies.hidden_by_a_move([&] { return may_be_cut_off(gone); });
-        hidden > 0) {
+  const Copies::Switch effects = MT_TRY(after.switch_to(target_, gone));
+  if (claimed && effects.weakened == 0 && std::ranges::includes(effects.answered, gainers)) {
+    if (const std::size_t hidden = effects.hidden([&] { return may_be_cut_off(gone); }); hidden > 0) {
       return fmt::format(
           "{} extents are only on silent nodes, which clients may still reach; start those nodes or "
           "forget them",
           hidden);
     }
-    MT_TRY(switch_layout(copies));
+    MT_TRY(switch_layout(effects.strays));
     return std::nullopt;
   }
-  Obstacle found = claimed ? MT_TRY(obstacle(target_, copies)) : std::nullopt;
+  Obstacle found = claimed ? MT_TRY(obstacle(target_, after)) : std::nullopt;
   if (!found) return fail(Code::unavailable, "a node is not ready to take its share");
   return found;
 }
@@ -157,35 +165,35 @@ NodeSet Jobs::Place::may_be_cut_off(NodeSet nodes) {
   return nodes;
 }
 
-Result<Jobs::Place::Obstacle> Jobs::Place::refill(std::optional<Copies> known) {
-  Copies copies = MT_TRY(filler_.fill(record_.layout, holders_, {}, std::move(known)));
+Result<Jobs::Place::Obstacle> Jobs::Place::refill(Census* known) {
+  Census census = MT_TRY(filler_.fill(record_.layout, holders_, {}, known));
   // An audit misses a copy that lands after it, so every node is asked before an extent is given up.
-  if (copies.condition().lost > 0)
-    copies = MT_TRY(filler_.fill(record_.layout, holders_, {context_.view.get()->nodes()}));
-  if (stall_ && repairs_) MT_TRY(copy_last_copies(copies));
-  Obstacle found = MT_TRY(obstacle(record_.layout, copies));
-  const std::uint64_t lost = copies.condition().lost;
+  if (MT_TRY(census.overview()).lost > 0)
+    census = MT_TRY(filler_.fill(record_.layout, holders_, {context_.view.get()->nodes()}));
+  if (stall_ && repairs_) MT_TRY(copy_last_copies(census));
+  Obstacle found = MT_TRY(obstacle(record_.layout, census));
+  const std::uint64_t lost = MT_TRY(census.overview()).lost;
   audit_.with([&](Mirror& mirror) { mirror.scan(record_).lost_extents = found ? 0 : lost; });
   if (found || lost == 0) return found;
   return fmt::format("{} extents have no good copy on a node that is up", lost);
 }
 
 // Fails if trying again may help.
-Result<Jobs::Place::Obstacle> Jobs::Place::obstacle(const catalog::Layout& layout, const Copies& copies) {
+Result<Jobs::Place::Obstacle> Jobs::Place::obstacle(const catalog::Layout& layout, Census& census) {
+  const ExtentCounts left = MT_TRY(census.demand(layout)).extents;
+  const NodeSet answered = MT_TRY(census.overview()).answered;
   for (const NodeId node : jobs_.live(context_.view.get()->nodes())) {
-    if (!copies.answered().contains(node))
-      return fail(Code::unavailable, "node {} did not say what it holds", node);
+    if (!answered.contains(node)) return fail(Code::unavailable, "node {} did not say what it holds", node);
   }
   const NodeSet nodes = sharers(record_, layout);
   const NodeSet takers = filler_.takers(nodes);
-  const Pulls left = copies.pulls(layout, nodes);
   for (const auto& [node, sources] : left) {
     if (takers.contains(node))
       return fail(Code::unavailable, "node {} could not copy all that it lacks", node);
   }
   if (!left.empty()) return fmt::format("node {} cannot store its share", left.begin()->first);
   for (const NodeId node : nodes) {
-    if (!copies.answered().contains(node)) return fmt::format("node {} is down", node);
+    if (!answered.contains(node)) return fmt::format("node {} is down", node);
   }
   return std::nullopt;
 }
@@ -212,14 +220,14 @@ Result<> Jobs::Place::announce(const std::optional<catalog::Layout>& target) {
   return change.save(context_.kv, row_);
 }
 
-Result<> Jobs::Place::switch_layout(const Copies& copies) {
+Result<> Jobs::Place::switch_layout(NodeSet strays) {
   ScanRow row = MT_TRY(read_name(context_, record_.info.name));
   ScanEntry& entry = row.value;
   const StoredVersion version = entry.stored(job_.id);
   // The copies were counted against the record's layout, so that must still be the version's.
   if (!version || *version.target != target_ || version.record->layout != record_.layout) return overtaken();
   MT_TRY(check_replicable(context_, record_.info.name));
-  version.strays->merge(copies.strays_of(target_));
+  version.strays->merge(strays);
   if (target_.fresh() && entry.commit.is_current(job_.id)) entry.rebalance = 0;
   version.record->layout = target_;
   ++version.record->layout_epoch;

@@ -21,25 +21,26 @@ class Jobs::Place {
 
   // These are in choose_target.cpp.
   catalog::Layout wanted();
-  void make_room(const Copies& copies);
+  Result<> make_room(Census& census);
   // Sets `target_` to a layout whose nodes can take all that it gives them, and books the room. If there is
   // none, the version keeps its layout and `stall_` says why.
-  void choose_target(const Copies& copies);
-  void find_emptied_disks(const Copies& copies);
+  Result<> choose_target(Census& census);
+  Result<> find_emptied_disks(Census& census, const NodeSet& lacking);
   // The nodes that would have to copy under `target_`, and cannot.
-  NodeSet unable(const Copies& copies, const Pulls& pulls);
+  NodeSet unable(const NodeSet& answered, const Copies::Demand& demand);
   // Makes `wanted` spare those nodes. False if nothing more can be tried.
-  bool exclude(const NodeSet& nodes, const Copies& copies);
+  bool exclude(const NodeSet& nodes, const NodeSet& lacking);
   Stall explain_stall(const NodeSet& cramped);
 
-  Result<> stop_outdated_trims(const Copies& copies);
+  Result<> take_turn();
+  Result<> stop_outdated_trims(Census& census);
   Result<> drop_hopeless_rebalance();
-  Result<> copy_last_copies(const Copies& copies);
-  Result<Obstacle> move(Copies copies);
-  Result<Obstacle> refill(std::optional<Copies> known);
-  Result<Obstacle> obstacle(const catalog::Layout& layout, const Copies& copies);
+  Result<> copy_last_copies(Census& census);
+  Result<Obstacle> move(Census& before);
+  Result<Obstacle> refill(Census* known);
+  Result<Obstacle> obstacle(const catalog::Layout& layout, Census& census);
   Result<> announce(const std::optional<catalog::Layout>& target);
-  Result<> switch_layout(const Copies& copies);
+  Result<> switch_layout(NodeSet strays);
   NodeSet may_be_cut_off(NodeSet nodes);
 
   Jobs& jobs_;

@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kAuditTime = 5s;
 constexpr Duration kAssessTime = 4s;
 constexpr std::uint64_t kMaxCountedExtents = 50'000'000;  // Past this, one dead node's share is estimated.
-constexpr ExtentId kAssessedAtOnce = 1U << 21;            // Bounds the memory of an assessment.
 
 // With more degraded versions than this, shares are estimated as even ones, which needs no placement.
 constexpr std::size_t kMaxPlacedScans = 10'000;
@@ -91,7 +90,7 @@ std::optional<Condition> assess(const Context& context, const ScanState& scan, c
 // Extends the scan's assessment until it is complete, a node fails to answer, or the deadline has passed.
 void assess_further(const Context& context, ScanState& scan, const Attendance& nodes, Time deadline) {
   while (scan.assessed_end < scan.extents && context.runtime.now() < deadline) {
-    const ExtentId end = std::min(scan.extents, scan.assessed_end + kAssessedAtOnce);
+    const ExtentId end = std::min(scan.extents, scan.assessed_end + context.part_extents);
     auto part = assess(context, scan, nodes, scan.assessed_end, end);
     if (!part) return;
     Condition& sum = scan.condition;

@@ -19,6 +19,35 @@ NodeSet last_in_their_racks(const ClusterView& view, const catalog::Layout& layo
   return nodes;
 }
 
+// Lists the copies a part at a time. Of a node's spares, which may be most of a huge version, it keeps those
+// of unconfirmed extents, and one more to show that it has any. It stops early if the trim cannot go ahead.
+Copies find_shortfall(const Context& context, const catalog::Placed& version, const NodeSet& holders,
+                      std::map<NodeId, Duration> waits) {
+  std::map<NodeId, Holding> kept;
+  std::size_t short_extents = 0;
+  ExtentId end = 0;
+  while (end < version.extents() && short_extents <= catalog::ExtentList::kMaxSent) {
+    const ExtentId first = std::exchange(end, end + context.part_extents);
+    const auto found = locate(context, {version, first, end}, waits);
+    Copies part(version, found, first, end);
+    if (!std::ranges::includes(part.answered(), holders)) return part;
+    const catalog::ExtentList unconfirmed = part.unconfirmed();
+    short_extents += unconfirmed.ids.size();
+    const auto silent = [&](const auto& node) { return !found.contains(node.first); };
+    std::erase_if(waits, silent);
+    std::erase_if(kept, silent);
+    for (const auto& [node, holding] : found) {
+      for (const auto list : {&Holding::lacks, &Holding::spares, &Holding::at_risk}) {
+        std::vector<ExtentId>& ids = (kept[node].*list).ids;
+        for (const ExtentId extent : (holding.*list).ids) {
+          if (ids.empty() || unconfirmed.contains(extent)) ids.push_back(extent);
+        }
+      }
+    }
+  }
+  return {version, kept, 0, end};
+}
+
 }  // namespace
 
 // See Holdings for why the claims come before the catalog is confirmed.
@@ -50,7 +79,7 @@ Result<> Jobs::trim(const ControllerJob& job) {
     for (const NodeId node : *some) waits[node] = kConfirmTime;
   }
   const auto version = catalog::Placed::of(record);
-  const Copies copies(version, locate(context_, {version}, waits));
+  const Copies copies = find_shortfall(context_, version, holders, std::move(waits));
   const catalog::ExtentList unconfirmed = copies.unconfirmed();
   const bool confirmed = std::ranges::includes(copies.answered(), holders) &&
                          unconfirmed.ids.size() <= catalog::ExtentList::kMaxSent;

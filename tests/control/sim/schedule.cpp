@@ -16,12 +16,14 @@ constexpr Duration kHealTime = 120s;
 // Anything else may happen to any number at once.
 class Schedule {
  public:
-  explicit Schedule(Scheduler& scheduler, bool drafts = false)
+  explicit Schedule(Scheduler& scheduler, bool drafts = false, ExtentId part_extents = control::kPartExtents)
       : drafts_(drafts),
         scheduler_(scheduler),
         world_(scheduler, 4 + scheduler.below(3)),
         oracle_(world_),
-        admin_(world_, {"admin", wire::Role::admin}) {}
+        admin_(world_, {"admin", wire::Role::admin}) {
+    world_.part_extents = part_extents;
+  }
 
   Outcome run() {
     for (NodeId node = 0; node < world_.initial_nodes; ++node) nodes_.push_back(node);
@@ -275,6 +277,13 @@ Outcome run_schedule_with_drafts(std::uint64_t seed) {
   Scheduler scheduler(seed);
   Outcome outcome;
   scheduler.run([&] { outcome = Schedule(scheduler, true).run(); });
+  return outcome;
+}
+
+Outcome run_schedule_in_parts(std::uint64_t seed) {
+  Scheduler scheduler(seed);
+  Outcome outcome;
+  scheduler.run([&] { outcome = Schedule(scheduler, false, 7).run(); });
   return outcome;
 }
 

@@ -176,6 +176,7 @@ class World {
   std::map<NodeId, std::uint64_t> seats;  // How often each node's member has been replaced.
   Weather weather;
   bool keeps_records = true;
+  ExtentId part_extents = control::kPartExtents;
   NodeId voters = 3;  // The first so many nodes run the catalog's members.
   control::Settings first_settings{.keep_deleted_s = 0};  // Most stories wait for data to be freed.
   Witness nobody;
