@@ -18,10 +18,15 @@ namespace {
 double seconds_since(Time start) { return to_ms(Clock::now() - start) / 1000; }
 
 Result<SliceRequest> request_of(const Json& plane) {
+  const auto size = plane.at("size").get<std::array<std::uint32_t, 2>>();
+  if (plane.contains("path")) {
+    const auto path = plane.at("path").get<std::vector<Vec3>>();
+    return PlaneSpec{.size = size, .pixel = plane.at("pixel").get<double>(), .path = path}.resolve({});
+  }
   PlaneSpec spec{.origin = plane.at("origin").get<Vec3>(),
                  .u = plane.at("u").get<Vec3>(),
                  .v = plane.at("v").get<Vec3>(),
-                 .size = plane.at("size").get<std::array<std::uint32_t, 2>>(),
+                 .size = size,
                  .level = plane.value("level", 0)};
   if (plane.contains("slab")) {
     spec.slab = plane.at("slab").get<std::string>();

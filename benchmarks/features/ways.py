@@ -131,7 +131,8 @@ class Http:
         self.gateway = Gateway.of(cluster)
 
     def cut(self, plane: dict[str, Any], _: Path) -> Timed:
-        return timed(lambda: self.gateway.slice(SCAN, **for_gateway(plane)).body, zlib.crc32)
+        flat = {key: np.ravel(value).tolist() for key, value in plane.items()}
+        return timed(lambda: self.gateway.slice(SCAN, **for_gateway(flat)).body, zlib.crc32)
 
     def list(self) -> Timed:
         started, names, more = time.perf_counter(), [""], True

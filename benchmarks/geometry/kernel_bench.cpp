@@ -43,6 +43,8 @@ std::vector<Case> all_cases() {
   const auto slab = [](SlabMode mode) {
     return SliceRequest{.width = 1024, .height = 1024, .slab = mode, .samples = 32};
   };
+  const SliceRequest axial_slab{
+      .width = 1024, .height = 1024, .slab = SlabMode::max, .samples = 33, .w = {0, 0, 1}};
   return {{.name = "peak"},
           {.name = "axial", .oblique = false},
           {.name = "coronal", .request = aligned({1, 0, 0}, {0, 0, 1}), .oblique = false},
@@ -81,9 +83,14 @@ std::vector<Case> all_cases() {
           {.name = "slab-axial",
            .request = {.width = 1024, .height = 1024, .slab = SlabMode::max, .samples = 32, .w = {0, 0, 1}},
            .oblique = false},
-          {.name = "slab-voxels",
-           .request = {.width = 1024, .height = 1024, .slab = SlabMode::max, .samples = 33, .w = {0, 0, 1}},
+          {.name = "slab-voxels", .request = axial_slab, .oblique = false, .offset = 0},
+          {.name = "window", .request = {.width = 1024, .height = 1024}, .oblique = false, .step = 0.45},
+          {.name = "window-max", .request = axial_slab, .oblique = false, .step = 0.45, .offset = 0},
+          {.name = "window-float-max",
+           .request = axial_slab,
+           .type = VoxelType::float32,
            .oblique = false,
+           .step = 0.2,
            .offset = 0},
           {.name = "slab-float-mean", .request = slab(SlabMode::mean), .type = VoxelType::float32}};
 }

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <deque>
+#include <functional>
 #include <numeric>
 
 #include "base/result.h"
@@ -10,6 +11,19 @@
 #include "geometry/tile.h"
 
 namespace microtome::geometry {
+namespace {
+
+// The first place from `at` on that is not zero, or else the end.
+std::int32_t next_change(std::span<const std::int32_t> changes, std::size_t at) {
+  constexpr std::size_t kAtOnce = 16;
+  while (at + kAtOnce <= changes.size() &&
+         std::accumulate(&changes[at], &changes[at] + kAtOnce, 0, std::bit_or()) == 0)
+    at += kAtOnce;
+  while (at < changes.size() && changes[at] == 0) ++at;
+  return static_cast<std::int32_t>(at);
+}
+
+}  // namespace
 
 class Canvas::Painter {
  public:
@@ -166,16 +180,22 @@ class Canvas::Painter {
   }
 
   void finish_slab_row(std::int32_t j, std::span<std::int32_t> counts) {
-    std::partial_sum(counts.begin(), counts.end(), counts.begin());
+    // The count changes at few columns, so it is filled in by runs.
+    ranges_.clear();
+    for (std::int32_t begin = 0, count = 0; begin < plane_.width;) {
+      count += counts[begin];
+      const std::int32_t end = next_change(counts, begin + 1);
+      std::fill(counts.begin() + begin, counts.begin() + end, count);
+      if (count == 0) ranges_.push_back({begin, end});
+      begin = end;
+    }
     words_.reserve(plane_.type, counts.size());
     slab_.finish_row(j, counts.data(), words_);
     join_voxels(plane_.type, words_, counts.size(), image_.at(0, j));
     inside_pixels_ += counts.size();
-    for (auto end = counts.begin(); end != counts.end();) {
-      const auto begin = std::find(end, counts.end(), 0);
-      end = std::find_if(begin, counts.end(), [](std::int32_t count) { return count != 0; });
-      filler_.run(j, begin - counts.begin(), end - counts.begin());
-      inside_pixels_ -= end - begin;
+    for (const Range outside : ranges_) {
+      filler_.run(j, outside.begin, outside.end);
+      inside_pixels_ -= outside.size();
     }
   }
 

@@ -11,7 +11,7 @@
 #include <array>
 #include <span>
 
-#include "geometry/blocks-inl.h"
+#include "geometry/blend-inl.h"
 #include "geometry/footprint.h"
 #include "geometry/sample.h"
 #include "geometry/sheet.h"
@@ -23,7 +23,6 @@ namespace microtome::geometry::HWY_NAMESPACE {
 // the even pixels', and then the odd ones'.
 inline constexpr std::size_t kStep = kWordLanes;
 inline constexpr std::size_t kRing = 2 * kStep;
-inline constexpr int kWeightBits = 14;
 
 // `base` plus the products of the two signed words in each lane.
 HWY_INLINE U32 dot_pairs(U32 base, U32 a, U32 b) {
@@ -40,11 +39,6 @@ HWY_INLINE U32 dot_pairs(U32 base, U32 a, U32 b) {
 
 HWY_INLINE U16 pairs_of(std::uint16_t low, std::uint16_t high) {
   return hn::BitCast(kU16, hn::Set(kU32, low | (std::uint32_t{high} << 16)));
-}
-
-// The low word from `low` and the high word from `high`.
-HWY_INLINE U32 pair_of(U32 low, U32 high) {
-  return hn::BitCast(kU32, hn::OddEven(hn::BitCast(kU16, high), hn::BitCast(kU16, low)));
 }
 
 // One coordinate within the extent. It is below 2^29, so arithmetic modulo 2^32 gives it exactly.

@@ -151,32 +151,42 @@ void combine_samples(const Plane& plane, const Channels& samples, Places places,
   combine_results(plane, work, places, results);
 }
 
-std::uint32_t final_wide_value(const Plane& plane, const Fields& fields, std::size_t at,
-                               std::int32_t samples) {
-  const auto field = [&](std::size_t index) { return fields[index][at]; };
-  if (plane.type == VoxelType::uint32) {
-    if (plane.slab != SlabMode::mean) return plane.slab == SlabMode::min ? ~field(0) : field(0);
-    const std::uint64_t sum = field(0) + (std::uint64_t{field(1)} << 16);
-    const std::uint64_t count = std::max(samples, 1);
-    return static_cast<std::uint32_t>(((2 * sum) + count) / (2 * count));
+// Each case has a loop of its own, which the compiler can vectorise.
+void final_wide_values(const Plane& plane, const Fields& fields, std::size_t first, std::size_t count,
+                       const std::int32_t* samples, const Channels& out) {
+  const auto store = [count, lows = out[0], highs = out[1]](const auto& value) HWY_ATTR {
+    for (std::size_t i = 0; i < count; ++i) {
+      const std::uint32_t bits = value(i);
+      lows[i] = static_cast<std::uint16_t>(bits);
+      highs[i] = static_cast<std::uint16_t>(bits >> 16);
+    }
+  };
+  const auto bits_of = [](float value) HWY_ATTR {
+    return std::isnan(value) ? kNan : std::bit_cast<std::uint32_t>(value);
+  };
+  const auto field = [&](std::size_t index, std::size_t i) HWY_ATTR { return fields[index][first + i]; };
+  const SlabMode mode = plane.slab;
+  if (plane.type == VoxelType::float32) {
+    if (mode != SlabMode::mean)
+      return store([&](std::size_t i) HWY_ATTR { return bits_of(float_of_key(field(0, i), mode)); });
+    return store([&](std::size_t i) HWY_ATTR {
+      return bits_of(float_mean({field(0, i), field(1, i), field(2, i), field(3, i), field(4, i)}));
+    });
   }
-  const float value = plane.slab == SlabMode::mean
-                          ? float_mean({field(0), field(1), field(2), field(3), field(4)})
-                          : float_of_key(field(0), plane.slab);
-  return std::isnan(value) ? kNan : std::bit_cast<std::uint32_t>(value);
+  if (mode != SlabMode::mean)
+    return store([&](std::size_t i) HWY_ATTR { return mode == SlabMode::min ? ~field(0, i) : field(0, i); });
+  store([&](std::size_t i) HWY_ATTR {
+    const std::uint64_t sum = field(0, i) + (std::uint64_t{field(1, i)} << 16);
+    const std::uint64_t divisor = std::max(samples[i], 1);
+    return static_cast<std::uint32_t>(((2 * sum) + divisor) / (2 * divisor));
+  });
 }
 
 void final_values(const Plane& plane, const Results& results, std::size_t first, std::size_t count,
                   const std::int32_t* samples, const Channels& out) {
   const SlabMode mode = plane.slab;
-  if (voxel_bytes(plane.type) == 4) {
-    for (std::size_t i = 0; i < count; ++i) {
-      const std::uint32_t bits = final_wide_value(plane, results.fields, first + i, samples[i]);
-      out[0][i] = static_cast<std::uint16_t>(bits);
-      out[1][i] = static_cast<std::uint16_t>(bits >> 16);
-    }
-    return;
-  }
+  if (voxel_bytes(plane.type) == 4)
+    return final_wide_values(plane, results.fields, first, count, samples, out);
   const std::uint32_t flip = integer_flip(plane);
   for (std::size_t channel = 0; channel < channel_count(plane.type); ++channel) {
     std::uint16_t* const words = out[channel];

@@ -74,49 +74,11 @@ HWY_INLINE Value blend_cube(const std::array<Value, 8>& cube, const Blend& blend
                blend(blend(cube[4], cube[5], 0), blend(cube[6], cube[7], 0), 1), 2);
 }
 
-// With kCareful, the voxels may differ by 2^15 or more.
 template <VoxelType kType, bool kCareful>
 HWY_INLINE U16 blend_integers(const Cube& cube, const Ring& ring, std::size_t at) {
   return blend_cube(cube, [&](U16 a, U16 b, std::size_t axis) HWY_ATTR __attribute__((always_inline)) {
-    const U16 weight = hn::Load(kU16, &ring.weights[axis][at]);
-    const auto scaled = [&](U16 difference) HWY_ATTR {
-      return hn::BitCast(kU16, hn::MulFixedPoint15(hn::BitCast(kI16, difference), hn::BitCast(kI16, weight)));
-    };
-    if constexpr (!kCareful) return a + scaled(b - a);
-    // The difference is moved 2^15 towards zero, so that it fits. That much scales to exactly the weight.
-    const U16 top = hn::Set(kU16, 0x8000);
-    const U16 sign = kType == VoxelType::int16 ? hn::Zero(kU16) : top;
-    const auto falls = hn::RebindMask(kU16, hn::BitCast(kI16, b ^ sign) < hn::BitCast(kI16, a ^ sign));
-    return a + scaled((b - a) ^ top) + hn::IfThenElse(falls, hn::Zero(kU16) - weight, weight);
+    return blend_words<kType, kCareful>(a, b, hn::Load(kU16, &ring.weights[axis][at]));
   });
-}
-
-// The 32-bit values of a step's even or odd pixels, from their halves.
-HWY_INLINE U32 join_halves(U16 lows, U16 highs, bool odd) {
-  const U32 low = hn::BitCast(kU32, lows);
-  const U32 high = hn::BitCast(kU32, highs);
-  return odd ? pair_of(hn::ShiftRight<16>(low), high) : pair_of(low, hn::ShiftLeft<16>(high));
-}
-
-// With kCareful, a blend that is not finite gives way to the nearer of its two values.
-template <bool kCareful>
-HWY_INLINE U32 blend_floats(U32 a_bits, U32 b_bits, I32 whole_weight) {
-  const hn::ScalableTag<float> d;
-  const auto a = hn::BitCast(d, a_bits);
-  const auto b = hn::BitCast(d, b_bits);
-  const auto weight = hn::ConvertTo(d, whole_weight) * hn::Set(d, 0.5F / (1 << kWeightBits));
-  const auto blended = hn::IfThenElse(weight == hn::Zero(d), a, a + ((b - a) * weight));
-  if constexpr (!kCareful) return hn::BitCast(kU32, blended);
-  return hn::BitCast(
-      kU32, hn::IfThenElse(hn::IsFinite(blended), blended, hn::IfThenElse(weight < hn::Set(d, 0.5F), a, b)));
-}
-
-// The high halves' difference scales to a whole number, so only the low halves' is rounded. Both fit 32 bits.
-HWY_INLINE U32 blend_uint32(U32 a, U32 b, I32 weight) {
-  const U32 low = hn::Set(kU32, 0xFFFF);
-  const U32 highs = (hn::ShiftRight<16>(b) - hn::ShiftRight<16>(a)) * hn::BitCast(kU32, weight + weight);
-  const I32 lows = (hn::BitCast(kI32, (b & low) - (a & low)) * weight) + hn::Set(kI32, 1 << kWeightBits);
-  return a + highs + hn::BitCast(kU32, hn::ShiftRight<kWeightBits + 1>(lows));
 }
 
 // For the types of 32 bits, whose halves are two channels.
@@ -127,21 +89,12 @@ HWY_INLINE void blend_halves(const Cube& lows, const Cube& highs, const Ring& ri
     std::array<U32, 8> cube;
     for (std::size_t corner = 0; corner < 8; ++corner)
       cube[corner] = join_halves(lows[corner], highs[corner], odd);
-    const U32 value =
-        blend_cube(cube, [&](U32 a, U32 b, std::size_t axis) HWY_ATTR __attribute__((always_inline)) {
-          const I32 weight =
-              hn::BitCast(kI32, join_halves(hn::Load(kU16, &ring.weights[axis][at]), hn::Zero(kU16), odd));
-          return kType == VoxelType::float32 ? blend_floats<kCareful>(a, b, weight)
-                                             : blend_uint32(a, b, weight);
-        });
-    if constexpr (kType != VoxelType::float32) return value;
-    const auto is_nan = hn::RebindMask(kU32, hn::IsNaN(hn::BitCast(hn::ScalableTag<float>(), value)));
-    return hn::IfThenElse(is_nan, hn::Set(kU32, kNan), value);
+    return blend_cube(cube, [&](U32 a, U32 b, std::size_t axis) HWY_ATTR __attribute__((always_inline)) {
+      return blend_wide<kType, kCareful>(a, b, hn::Load(kU16, &ring.weights[axis][at]), odd);
+    });
   };
   const U32 even = half(false);
-  const U32 odd = half(true);
-  hn::Store(hn::BitCast(kU16, pair_of(even, hn::ShiftLeft<16>(odd))), kU16, low_out);
-  hn::Store(hn::BitCast(kU16, pair_of(hn::ShiftRight<16>(even), odd)), kU16, high_out);
+  store_halves<kType>(even, half(true), low_out, high_out);
 }
 
 template <VoxelType kType, bool kCareful = false>
@@ -221,13 +174,17 @@ void Sampler::open(const Plane& plane, const Dims& cell, const std::byte* extent
 }
 
 const Channels& Sampler::sample(std::int32_t k, const Spans& spans, Order order, Prefetches& prefetches) {
+  values_.reserve(plane_->type, spans.pixels);
+  if (packed_ == nullptr && is_aligned(*plane_)) {
+    sample_aligned({*plane_, cell_, k, spans, order}, sheet_, prefetches, aligned_, values_);
+    return values_;
+  }
   const std::span pixels(spans.list(order, pixels_), spans.pixels);
   if (packed_ != nullptr) {
     round_pixels_.find(*plane_, cell_, k, pixels, packed_);
     Prefetches{packed_, round_pixels_.lines()}.issue_all();
     sheet_.unpack(plane_->type, packed_, round_pixels_, prefetches);
   }
-  values_.reserve(plane_->type, spans.pixels);
   HWY_DYNAMIC_DISPATCH(sample_pixels)(*plane_, cell_, k, pixels, nullptr, sheet_, prefetches, values_);
   return values_;
 }

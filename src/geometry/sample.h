@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "geometry/aligned.h"
 #include "geometry/channels.h"
 #include "geometry/footprint.h"
 #include "geometry/sheet.h"
@@ -38,6 +39,7 @@ class Sampler {
   Footprint round_pixels_;
   Sheet sheet_;
   Scratch<std::uint32_t> pixels_;
+  AlignedScratch aligned_;
   Channels values_;
 };
 

@@ -96,6 +96,24 @@ class Dice {
     return request;
   }
 
+  // Rows and columns run along two of the axes, either way.
+  SliceRequest aligned_request(const Dims& dims, bool slab) {
+    SliceRequest aligned = request(dims, slab);
+    const auto length = [&] {
+      return pick({1, -1}) * pick({1.0, 0.5, between(0.05, 1), between(0.9, 1.1), 3.0});
+    };
+    const std::uint32_t axis = pick({0, 0, 0, 1, 1, 2});
+    aligned.u = aligned.v = {};
+    aligned.u[axis] = length();
+    aligned.v[(axis + pick({1, 1, 2})) % 3] = length();
+    for (std::size_t each = 0; each < 3; ++each) {
+      aligned.origin[each] = pick({between(-1, dims[each]), 1.0 * below(dims[each])}) -
+                             (below(aligned.width) * aligned.u[each]) -
+                             (below(aligned.height) * aligned.v[each]);
+    }
+    return aligned;
+  }
+
   // Paths wind through the scan and out of it. On a lattice, samples land exactly on seams and faces.
   SliceRequest reformat(const Dims& dims) {
     const bool lattice = below(3) == 0;
@@ -279,7 +297,8 @@ TEST(Reformat, SurvivesDamagedCodesAndRefusesDamagedTiles) {
   EXPECT_FALSE(canvas.finish());
 }
 
-void check_random_requests(std::uint32_t first_seed, std::uint32_t scans, bool slab, bool smooth = false) {
+void check_random_requests(std::uint32_t first_seed, std::uint32_t scans, bool slab, bool smooth = false,
+                           decltype(&Dice::request) draw = &Dice::request) {
   std::uint32_t cut_count = 0;
   for (std::uint32_t seed = first_seed; seed < first_seed + scans; ++seed) {
     Dice dice(seed);
@@ -289,7 +308,7 @@ void check_random_requests(std::uint32_t first_seed, std::uint32_t scans, bool s
     const reference::DenseScan scan{shape.type, shape.dims, voxels.view(), dice.below(4) == 0};
     for (int turn = 0; turn < 10; ++turn) {
       SCOPED_TRACE(fmt::format("seed {}, request {}", seed, turn));
-      SliceRequest request = dice.request(shape.dims, slab);
+      SliceRequest request = (dice.*draw)(shape.dims, slab);
       request.level = dice.pick({0, 0, 0, 0, 0, 0, 0, 1, 2, 1});
       const Result<Cut> cut = Cut::make(shape, request);
       if (!cut) continue;  // Parallel steps.
@@ -318,6 +337,11 @@ TEST_P(Random, SlabsMatchTheReference) { check_random_requests(first_seed(GetPar
 TEST_P(Random, SmoothScansMatchTheReference) {
   check_random_requests(first_seed(GetParam()) + 50, 30, false, true);
   check_random_requests(first_seed(GetParam()) + 80, 10, true, true);
+}
+TEST_P(Random, AlignedPlanesMatchTheReference) {
+  for (std::uint32_t kind = 0; kind < 4; ++kind)
+    check_random_requests(first_seed(GetParam()) + (12 * kind), 12, kind == 0, kind == 1,
+                          &Dice::aligned_request);
 }
 
 TEST(Levels, MatchTheReference) {

@@ -1,0 +1,87 @@
+// Blending two voxels, as docs/slice-definition.md has it. Weights are in units of 2^-15, and even.
+#if defined(MICROTOME_GEOMETRY_BLEND_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef MICROTOME_GEOMETRY_BLEND_INL_H
+#undef MICROTOME_GEOMETRY_BLEND_INL_H
+#else
+#define MICROTOME_GEOMETRY_BLEND_INL_H
+#endif
+
+#include "geometry/blocks-inl.h"
+#include "geometry/plane.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace microtome::geometry::HWY_NAMESPACE {
+
+inline constexpr int kWeightBits = 14;
+
+// The low word from `low` and the high word from `high`.
+HWY_INLINE U32 pair_of(U32 low, U32 high) {
+  return hn::BitCast(kU32, hn::OddEven(hn::BitCast(kU16, high), hn::BitCast(kU16, low)));
+}
+
+// With kCareful, the voxels may differ by 2^15 or more.
+template <VoxelType kType, bool kCareful>
+HWY_INLINE U16 blend_words(U16 a, U16 b, U16 weight) {
+  const auto scaled = [&](U16 difference) HWY_ATTR {
+    return hn::BitCast(kU16, hn::MulFixedPoint15(hn::BitCast(kI16, difference), hn::BitCast(kI16, weight)));
+  };
+  if constexpr (!kCareful) return a + scaled(b - a);
+  // The difference is moved 2^15 towards zero, so that it fits. That much scales to exactly the weight.
+  const U16 top = hn::Set(kU16, 0x8000);
+  const U16 sign = kType == VoxelType::int16 ? hn::Zero(kU16) : top;
+  const auto falls = hn::RebindMask(kU16, hn::BitCast(kI16, b ^ sign) < hn::BitCast(kI16, a ^ sign));
+  return a + scaled((b - a) ^ top) + hn::IfThenElse(falls, hn::Zero(kU16) - weight, weight);
+}
+
+// The 32-bit values of a step's even or odd pixels, from their halves.
+HWY_INLINE U32 join_halves(U16 lows, U16 highs, bool odd) {
+  const U32 low = hn::BitCast(kU32, lows);
+  const U32 high = hn::BitCast(kU32, highs);
+  return odd ? pair_of(hn::ShiftRight<16>(low), high) : pair_of(low, hn::ShiftLeft<16>(high));
+}
+
+// With kCareful, a blend that is not finite gives way to the nearer of its two values.
+template <bool kCareful>
+HWY_INLINE U32 blend_floats(U32 a_bits, U32 b_bits, I32 whole_weight) {
+  const hn::ScalableTag<float> d;
+  const auto a = hn::BitCast(d, a_bits);
+  const auto b = hn::BitCast(d, b_bits);
+  const auto weight = hn::ConvertTo(d, whole_weight) * hn::Set(d, 0.5F / (1 << kWeightBits));
+  const auto blended = hn::IfThenElse(weight == hn::Zero(d), a, a + ((b - a) * weight));
+  if constexpr (!kCareful) return hn::BitCast(kU32, blended);
+  return hn::BitCast(
+      kU32, hn::IfThenElse(hn::IsFinite(blended), blended, hn::IfThenElse(weight < hn::Set(d, 0.5F), a, b)));
+}
+
+// The high halves' difference scales to a whole number, so only the low halves' is rounded. Both fit 32 bits.
+HWY_INLINE U32 blend_uint32(U32 a, U32 b, I32 weight) {
+  const U32 low = hn::Set(kU32, 0xFFFF);
+  const U32 highs = (hn::ShiftRight<16>(b) - hn::ShiftRight<16>(a)) * hn::BitCast(kU32, weight + weight);
+  const I32 lows = (hn::BitCast(kI32, (b & low) - (a & low)) * weight) + hn::Set(kI32, 1 << kWeightBits);
+  return a + highs + hn::BitCast(kU32, hn::ShiftRight<kWeightBits + 1>(lows));
+}
+
+// For the types of 32 bits: a step's even or odd pixels.
+template <VoxelType kType, bool kCareful>
+HWY_INLINE U32 blend_wide(U32 a, U32 b, U16 weights, bool odd) {
+  const I32 weight = hn::BitCast(kI32, join_halves(weights, hn::Zero(kU16), odd));
+  return kType == VoxelType::float32 ? blend_floats<kCareful>(a, b, weight) : blend_uint32(a, b, weight);
+}
+
+// Stores a step's blended values in their two channels.
+template <VoxelType kType>
+HWY_INLINE void store_halves(U32 even, U32 odd, std::uint16_t* low_out, std::uint16_t* high_out) {
+  if constexpr (kType == VoxelType::float32) {
+    for (U32* value : {&even, &odd}) {
+      const auto is_nan = hn::RebindMask(kU32, hn::IsNaN(hn::BitCast(hn::ScalableTag<float>(), *value)));
+      *value = hn::IfThenElse(is_nan, hn::Set(kU32, kNan), *value);
+    }
+  }
+  hn::StoreU(hn::BitCast(kU16, pair_of(even, hn::ShiftLeft<16>(odd))), kU16, low_out);
+  hn::StoreU(hn::BitCast(kU16, pair_of(hn::ShiftRight<16>(even), odd)), kU16, high_out);
+}
+
+}  // namespace microtome::geometry::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
