@@ -49,10 +49,11 @@ std::string costs(const SimSite& site, std::span<const SimSite::Totals> totals, 
   const SimSite::Totals& first = totals[from / kSample];
   const SimSite::Totals& last = totals[until / kSample];
   const auto each = [&](std::size_t count) { return static_cast<double>(count) / slices; };
-  return fmt::format("{:.1f} CPU ms, {:.0f} nodes, {:.0f} messages, {:.0f} pings, {:.0f} reads, {:.0f} dealt, {:.1f} loans",
-                     to_ms(last.cpu - first.cpu) / slices, each(nodes), each(last.messages - first.messages),
-                     each(last.pings - first.pings), each(last.disk_reads - first.disk_reads), each(last.dealt - first.dealt),
-                     each(last.borrowed - first.borrowed));
+  return fmt::format(
+      "{:.1f} CPU ms, {:.0f} nodes, {:.0f} messages, {:.0f} pings, {:.0f} reads, {:.0f} dealt, {:.1f} loans",
+      to_ms(last.cpu - first.cpu) / slices, each(nodes), each(last.messages - first.messages),
+      each(last.pings - first.pings), each(last.disk_reads - first.disk_reads),
+      each(last.dealt - first.dealt), each(last.borrowed - first.borrowed));
 }
 
 void simulate(const SiteOptions& options, const std::string& fault, bool by_time) {
@@ -94,7 +95,7 @@ int main(int argc, char** argv) {
   int first_contact_ms = 0;
   int pause_ms = 10;
   int calm_quarters = 3;
-  int seconds = 9;
+  double seconds = 9;
   int crowd_seconds = 3600;
   CLI::App app("Simulate a crowd on one plane");
   app.add_option("--seed", options.seed);
@@ -108,7 +109,8 @@ int main(int argc, char** argv) {
   app.add_option("--pause-ms", pause_ms, "The median pause");
   app.add_option("--message-us", message_us, "What a node's link spends on each message");
   app.add_option("--caller-us", caller_us, "What a viewer or a borrower spends on each message");
-  app.add_option("--first-contact-ms", first_contact_ms, "The mean delay of a first connection between nodes");
+  app.add_option("--first-contact-ms", first_contact_ms,
+                 "The mean delay of a first connection between nodes");
   app.add_option("--tunnel", options.nodes_per_tunnel, "So many nodes share a link, in both directions");
   app.add_option("--viewer-link", options.viewer_bytes_per_s, "In bytes a second");
   app.add_option("--threads", options.threads);
@@ -134,7 +136,7 @@ int main(int argc, char** argv) {
   options.first_contact = first_contact_ms * 1ms;
   options.pause = pause_ms * 1ms;
   options.crowd_from = calm_quarters * flow::kSample;
-  options.length = seconds * 1s;
+  options.length = std::lround(seconds * 4) * flow::kSample;
   options.crowd_until = options.crowd_from + (crowd_seconds * 1s);
   flow::simulate(options, fault, by_time);
 }

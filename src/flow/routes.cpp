@@ -9,6 +9,9 @@ namespace {
 using Mode = wire::Ask::Mode;
 
 constexpr std::uint64_t kLots = 1024;
+// A version is hot once one in so many of a job's extents are. A lone node that wakes from a pause sees a
+// rush.
+constexpr std::size_t kCrowdedPart = 16;
 
 }  // namespace
 
@@ -59,7 +62,8 @@ std::array<NodeId, 2> Gather::lenders(const Token& token, ExtentId extent) {
 }
 
 void Gather::deal_if_hot(Run& run) {
-  if (!run.deal && options_.shift_replicas) run.deal = spread_.deal(*run.job, run.id, now_);
+  if (!run.deal && options_.shift_replicas)
+    run.deal = spread_.deal(*run.job, run.id, run.extents, run.tokens, now_);
 }
 
 // Puts the extent into an ask. Returns false if no node can be asked.
@@ -68,7 +72,7 @@ bool Gather::route(Run& run, std::uint32_t index) {
   const ExtentId extent = run.extents[index];
   std::optional<Source> source;
   if (run.deal) {
-    if (const Peer* caching = token.dealt ? nullptr : run.deal->take(extent, token.holders)) {
+    if (const Peer* caching = token.dealt ? nullptr : run.deal->node_for(extent, token.holders)) {
       source = {caching->id, token.place_of(caching->id), true};
     } else if (const Place lender = Deal::lender_of(extent, token.holders);
                can_give(token, lender) && !token.is_late_at(lender) &&
@@ -108,7 +112,7 @@ void Gather::write_ask(const Run& run, AskId id, Ask& ask, std::span<const Exten
   } else if (ask.mode == Mode::may_decline && !run.deal) {
     const Duration waited = now_ - asks_.begin()->second->sent_at;
     spreading.threshold = ask.decline_from =
-        spread_.decline_from(*run.job, *ask.peer, extents.size(), waited);
+        spread_.decline_from(*run.job, *ask.peer, extents.size(), waited, now_);
   }
   wire::Ask::append(port_.outbox(ask.peer->id), number_of(id), ask.mode, run.job->order, extents,
                     std::exchange(untold_drops_, 0), spreading);
@@ -117,7 +121,9 @@ void Gather::write_ask(const Run& run, AskId id, Ask& ask, std::span<const Exten
 // The ask has ended.
 void Gather::on_popularity(Run& run, const Ask& ask, std::uint32_t popularity, Time now) {
   if (ask.dealt) spread_.on_cached_ask(*run.job, ask.tokens.size(), popularity, now);
-  if (ask.decline_from > 0 && popularity >= ask.decline_from) spread_.on_crowd(*run.job, now);
+  if (ask.decline_from == 0 || popularity < ask.decline_from) return;
+  run.crowded += ask.tokens.size();
+  if (run.crowded * kCrowdedPart >= run.tokens.size()) spread_.on_crowd(*run.job, now);
 }
 
 // Whether a holder other than `node` has been asked for the extent, and still answers.
@@ -141,7 +147,7 @@ void Gather::read_ahead(const Run& run, std::span<const ExtentId> extents) {
     const Token token(route);
     const Peer* peer = nullptr;
     if (run.deal) {
-      peer = run.deal->foresee(extent, route.holders);
+      peer = run.deal->node_for(extent, route.holders);
     } else if (const std::optional<Source> holder = choose_holder(token)) {
       peer = &peers_[holder->node];
     }

@@ -52,6 +52,7 @@ struct Gather::Run {
   std::uint64_t own_bytes_before = 0;  // As Gather::own_bytes was when it began.
   std::vector<AskSample> samples;
   std::vector<AskId> asks;
+  std::size_t crowded = 0;            // Extents that holders have declined for their popularity.
   std::unique_ptr<Deal> deal;         // If its version is hot.
   std::vector<std::uint32_t> sought;  // The batch that it asks of other nodes than the holders.
   boost::unordered_flat_map<NodeId, AskId> searched;  // For that batch.

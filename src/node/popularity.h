@@ -9,8 +9,8 @@
 
 namespace microtome::node {
 
-// An ask counts only for its extent with the least hash, as in MinHash. Asks that share most of their extents
-// mostly share that one, so an ask costs one look-up.
+// An ask counts only for the extents that are least under a few hashes, as in MinHash. Asks that share most
+// of their extents nearly always share one of those.
 class Popularity {
  public:
   // Counts an ask, and returns how many others like it have lately come in a second. Asks that one client
@@ -21,12 +21,15 @@ class Popularity {
   struct Slot {
     std::uint64_t key = 0;
     std::uint64_t client = 0;  // The last to ask.
-    double asks = 0;           // It decays exponentially.
+    float asks = 0;            // It decays exponentially.
+    float rush = 0;            // The same, but faster.
     Time at;
   };
 
+  double count(std::uint64_t key, std::uint64_t client, Time now);
+
   std::mutex mutex_;
-  std::array<Slot, 1024> slots_;
+  std::array<Slot, 4096> slots_;
 };
 
 }  // namespace microtome::node

@@ -29,6 +29,7 @@ constexpr std::size_t kMaxTasks = 512;
 constexpr std::size_t kMaxQueuedExtents = 1 << 16;
 constexpr std::uint64_t kBackgroundEvery = 4;  // Of a session's turns, its background work goes first in one.
 constexpr Duration kLinger = 3ms;              // How long part of a reply may wait for the reads of the rest.
+constexpr Duration kLoanLinger = 100ms;        // The same for loans, which come one by one.
 
 // No frame is too long for a connection.
 static_assert(kFrameExtents * (geometry::kMaxBlobBytes + sizeof(wire::Answer)) < wire::kMaxMessageBytes);
@@ -328,7 +329,8 @@ void TileSession::take_turn() {
   bool more = work_on(background_first, allowance);
   more = work_on(!background_first, allowance) || more;
   // A second message would cost both ends more than a short wait for the disks does.
-  const Duration linger = out_since_ + kLinger - host_.now();
+  const bool borrows = !tasks_.empty() && tasks_.begin()->second.demand.lenders;
+  const Duration linger = out_since_ + (borrows ? kLoanLinger : kLinger) - host_.now();
   if (urgent_ || more || reading_ == 0 || linger <= 0s || room_to_send() == 0) flush();
   if (allowance < kTurnWork) meters().turn.record(host_.now() - start);
   count_unsent();

@@ -53,6 +53,11 @@ TEST(HotScan, OnOnePlaneOfAHalfBusyClusterKeepsP99UnderASecond) {
   expect_no_errors(site);
   EXPECT_LT(site.wait_ms(0.99, true, 150ms, 750ms), 400);
   EXPECT_LT(site.wait_ms(0.99, true, 650ms, 750ms), 100);
+  // Messages cost as much as bytes do, so a spread slice must ask no more nodes than another does.
+  const auto last = std::span(site.outcomes).last(300);
+  EXPECT_LT(
+      std::ranges::count_if(last, [](const auto& outcome) { return outcome.of_crowd && outcome.nodes > 72; }),
+      30);
 }
 
 // Fast links would bear this crowd, so only its waits can show that it must be spread.
@@ -127,6 +132,8 @@ TEST(HotScan, HoldersServeItWhenLoansAreLostOrDamaged) {
 TEST(HotScan, BorrowingEndsWithTheCrowd) {
   SiteOptions options = small_site(6, 2s);
   options.crowd_on_ct = false;
+  options.viewers = 160;  // The holders would bear half as many.
+  options.nodes = 96;
   options.crowd_until = 900ms;  // Its viewers then scatter, many of them over the same scan.
   SimSite site(options);
   site.run_until(900ms);
@@ -157,6 +164,23 @@ TEST(HotScan, PacingDropsNoSliceOfACrowdThatTheClusterCanBear) {
   site.run_until(3s);
   expect_no_errors(site);
   EXPECT_GT(site.totals.borrowed, 0);
+}
+
+// 0.5.0 borrowed here, and a third of the crowd's slices were late.
+TEST(HotScan, NoisyHostsDoNotSpreadACrowdThatItsHoldersCanBear) {
+  SimSite site({.nodes = 128,
+                .viewers = 54,
+                .threads = 1,
+                .node_bytes_per_s = 330e6,
+                .nodes_per_tunnel = 4,
+                .message_time = 60us,
+                .stolen = 0.05,
+                .supersedes = true,
+                .coarseness = 2,
+                .length = 1500ms});
+  site.run_until(3s);
+  expect_no_errors(site);
+  EXPECT_EQ(site.totals.borrowed, 0);
 }
 
 TEST(KnownIssues, ACrowdOnSlowLinksIsTimelyFromItsStart) {

@@ -117,7 +117,8 @@ struct SimSite::Node : node::Extents {
   }
 
   SimQueue& link() const {
-    return site.nodes_[id % (site.options_.nodes / std::max<NodeId>(site.options_.nodes_per_tunnel, 1))]->outbound;
+    return site.nodes_[id % (site.options_.nodes / std::max<NodeId>(site.options_.nodes_per_tunnel, 1))]
+        ->outbound;
   }
 
   void post(Thread& thread, std::deque<Step> Thread::* queue, Step step) {
