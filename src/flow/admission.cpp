@@ -17,6 +17,7 @@ constexpr std::ptrdiff_t kNearlyAllLinks =
     98;                                // A link's queue is underestimated, so more of the tail counts.
 constexpr std::size_t kFewNodes = 32;  // Among so few, an overload's whole queue can gather at one.
 constexpr float kBusyLoad = 0.5F;
+constexpr float kFullLoad = 0.75F;
 constexpr int kSlowStartTrips = 4;  // Round trips that TCP may need for one ask's answers.
 
 template <class T>
@@ -123,8 +124,8 @@ void Gather::tell_pacer(Run& run) {
   keep_slowest_of_each_node(run.samples);
   // A few busy nodes are a matter for steering, unless the others have no time to take over their work.
   const std::ptrdiff_t tail = run.samples.size() < kFewNodes ? 100 : kNearlyAll;
-  const bool all_busy =
-      job.pacer->congested(now_) || percentile(run.samples, 50, &AskSample::load) >= kBusyLoad;
+  const float load = percentile(run.samples, 50, &AskSample::load);
+  const bool all_busy = job.pacer->congested(now_) || load >= kBusyLoad;
   const Duration at_nodes = percentile(run.samples, all_busy ? tail : kMost, &AskSample::queued);
   const Duration transit =
       percentile(run.samples, kNearlyAllLinks, &AskSample::transit) - (kSlowStartTrips * peers_.round_trip());
@@ -134,13 +135,15 @@ void Gather::tell_pacer(Run& run) {
   const double bytes = round * static_cast<double>(own_bytes(*run.job) - run.own_bytes_before);
   // Bytes that come slower than they lately did have met either full links at the nodes, or a link of the
   // client's that has slowed. For a person the first is assumed, since resting then shows which it is.
-  const Arrivals::Cost cost = arrivals_.measure(run.begun_at);
+  const Arrivals::Cost cost =
+      arrivals_.measure(run.begun_at, std::clamp(job.pacer->running, 1UZ, kLeastRunning));
   const double own_ms = (bytes + 1) * (job.watched ? cost.least_ms : cost.latest_ms);
   const auto in_network = std::chrono::duration_cast<Duration>(1ms * std::max(to_ms(transit) - own_ms, 0.0));
   job.pacer->on_job_ended({.begun_at = run.begun_at,
                            .ended_at = now_,
                            .queued = at_nodes + in_network,
                            .read = job.watched ? percentile(run.samples, kMost, &AskSample::read) : 0s,
+                           .nodes_full = load >= kFullLoad,
                            .lot = mix64(options_.seed + run.id)});
 }
 

@@ -5,11 +5,11 @@
 
 namespace microtome::flow {
 
-// The best rate at which any half of the bytes came. A smaller part might be only a burst.
-double Arrivals::least_ms_per_byte(Time since) const {
+// The best rate at which any half of one job's bytes came. A smaller part might be only a burst.
+double Arrivals::least_ms_per_byte(Time since, std::size_t jobs) const {
   auto from = std::ranges::lower_bound(points_, since, {}, &Point::at);
   if (from == points_.begin() || from == points_.end()) return kUnknown;
-  const std::uint64_t half = ((points_.back().total - std::prev(from)->total) / 2) + 1;
+  const std::uint64_t half = ((points_.back().total - std::prev(from)->total) / (2 * jobs)) + 1;
   double shortest_ms = kUnknown;
   for (auto to = from; to != points_.end(); ++to) {
     for (; to->total - std::prev(from)->total >= half; ++from)
@@ -20,9 +20,9 @@ double Arrivals::least_ms_per_byte(Time since) const {
 
 // A client that was held up reads its backlog faster than its link could carry it, so a rate counts only once
 // two jobs in a row have reached it.
-Arrivals::Cost Arrivals::measure(Time since) {
+Arrivals::Cost Arrivals::measure(Time since, std::size_t jobs) {
   const Time now = points_.back().at;
-  const double latest = least_ms_per_byte(since);
+  const double latest = least_ms_per_byte(since, jobs);
   const double confirmed = std::max(latest, std::exchange(last_ms_per_byte_, latest));
   while (!best_.empty() && best_.back().second >= confirmed) best_.pop_back();
   best_.emplace_back(now, confirmed);

@@ -23,8 +23,8 @@ class Arrivals {
     double latest_ms = 0;
     double least_ms = 0;  // Of the last few seconds.
   };
-  // Call it as each job ends, with the time at which that began.
-  Cost measure(Time since);
+  // Call it as each job ends, with the time at which that began and the number that were running.
+  Cost measure(Time since, std::size_t jobs);
 
  private:
   static constexpr Duration kResolution = 1ms;
@@ -37,7 +37,7 @@ class Arrivals {
     std::uint64_t total = 0;  // Bytes, up to kResolution after `at`.
   };
 
-  [[nodiscard]] double least_ms_per_byte(Time since) const;
+  [[nodiscard]] double least_ms_per_byte(Time since, std::size_t jobs) const;
 
   std::deque<Point> points_{Point{}};
   double last_ms_per_byte_ = kUnknown;

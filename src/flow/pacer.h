@@ -21,9 +21,10 @@ inline constexpr Duration kTimely = 200ms;  // A person who moves through a scan
 struct JobSample {
   Time begun_at;
   Time ended_at;
-  Duration queued{};      // For the nodes' threads and the network.
-  Duration read{};        // For the disks.
-  std::uint64_t lot = 0;  // Random.
+  Duration queued{};        // For the nodes' threads and the network.
+  Duration read{};          // For the disks.
+  bool nodes_full = false;  // Most of them say that they have little time to spare.
+  std::uint64_t lot = 0;    // Random.
 };
 
 class Pacer {
@@ -47,10 +48,10 @@ class Pacer {
  private:
   static constexpr Duration kMemory = 2s;
   static constexpr std::size_t kNoLimit = 1024;
-  static constexpr int kOnsetJobs = 2;  // One job alone may have met a pause, or have been a jump.
+  static constexpr int kOnsetJobs = 2;  // One job alone may have been a jump.
 
-  int long_queues_ = 0;  // Jobs in a row that met one.
-  int late_reads_ = 0;   // Jobs in a row that the disks made late.
+  Duration excess_{};   // Of recent waits over a harmless one.
+  int late_reads_ = 0;  // Jobs in a row that the disks made late.
   std::size_t limit_ = kNoLimit;
   Duration rest_{};
   Duration usual_job_{};

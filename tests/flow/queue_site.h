@@ -52,7 +52,7 @@ class Site {
     double timely_per_s = 0;
     double least_share = 0;  // Of the mean, among viewers.
     double median_ms = 0;
-    double p99_ms = 0;       // A slice that was dropped is infinitely late.
+    double p99_ms = 0;  // A slice that was dropped is infinitely late.
     double slowest_end_ms = 0;
     std::size_t dropped = 0;
   };
@@ -276,9 +276,10 @@ class Site {
       if (connected_at < now_ && runs_at(node) == now_) {
         receive(viewer, id, frames.view());
       } else {
-        events_.emplace(std::max(connected_at, runs_at(node)), [this, &viewer, id, copy = std::string(text_of(frames.view()))] {
-          receive(viewer, id, bytes_of(copy));
-        });
+        events_.emplace(std::max(connected_at, runs_at(node)),
+                        [this, &viewer, id, copy = std::string(text_of(frames.view()))] {
+                          receive(viewer, id, bytes_of(copy));
+                        });
       }
     }
   }
