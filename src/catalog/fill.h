@@ -60,7 +60,8 @@ struct FillReply {
   std::size_t tried = 0;                  // The node got through so many of the order's first extents.
   std::size_t copied = 0;                 // Of those, so many were read and synced.
   std::optional<std::string> unwritable;  // Why the node could not store what it had read.
+  std::size_t ahead = 0;  // Later extents that it copied too. A later reply counts them. Absent before 0.6.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FillReply, tried, copied, unwritable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FillReply, tried, copied, unwritable, ahead)
 
 }  // namespace microtome::catalog

@@ -82,6 +82,8 @@ Result<> Gather::on_answers(Peer& peer, ByteView body, Time now) {
   const Duration held = part_of_wait(head.held_us);
   const Duration queued = part_of_wait(head.queued_us);
   Peers::on_alive(peer, ask.sent_at + held);
+  if (run != nullptr && given > 0)
+    run->job->stats.longest_transit = std::max(run->job->stats.longest_transit, {now - ask.sent_at - held});
   const bool timed = ask.sent_at >= woke_at_ && !ask.hedged;
   if (timed && given > 0) window_.deliver(given * ask.cost, ask.delivered_before, now - ask.sent_at, held);
   if (timed && given > 0 && ask.background)

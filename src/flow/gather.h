@@ -50,6 +50,9 @@ class Gather {
   // The round trip to the cluster, as other connections have shown it.
   void set_round_trip(Duration round_trip) { peers_.set_round_trip(round_trip); }
 
+  // False if the node was last found down or silent.
+  [[nodiscard]] bool in_reach(NodeId node) { return peers_[node].in_reach(); }
+
   // The node has said that a handshake waits in its queue.
   void on_queued(NodeId node, Time now) { peers_.on_queued(peers_[node], now); }
   // Bytes came from the node: of a handshake, or after it.

@@ -25,6 +25,8 @@ struct Stats {
   std::uint32_t moved_extents = 0;  // Asked for more than once.
   std::uint32_t nodes = 0;          // That were asked.
   std::uint64_t wire_bytes = 0;
+  std::optional<Duration>
+      longest_transit{};  // Of an answer: its wait, less the time that its node kept the ask.
 };
 
 // One stage of a traced job, for some of its extents. A node's times are estimates, on the client's clock.

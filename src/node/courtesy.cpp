@@ -15,8 +15,8 @@ constexpr Duration kSamplePeriod = 100ms;
 constexpr double kRoomy = 0.3;
 constexpr double kCrowded = 0.6;
 constexpr double kLeastIngestBytesASecond = 8e6;
+constexpr double kLeastRepairBytesASecond = 40e6;
 constexpr Duration kLongestWait = 500ms;  // So that many ingests at once do not time out behind each other.
-constexpr double kMostRestPerWork = 3;
 
 }  // namespace
 
@@ -41,20 +41,21 @@ void Courtesy::update(Time now) {
   pressure_ = std::clamp((1 - idle - kRoomy) / (kCrowded - kRoomy), 0.0, 1.0);
 }
 
-Duration Courtesy::before_ingest(std::size_t bytes, Time now) {
+Time Courtesy::book(Time& next, std::size_t bytes, double least_bytes_a_second, Time now) {
   const std::scoped_lock lock(mutex_);
   update(now);
-  if (pressure_ == 0) return {};
-  const Time start = std::clamp(next_batch_at_, now, now + kLongestWait);
-  next_batch_at_ =
-      start + std::chrono::duration_cast<Duration>(1.0s * pressure_ * bytes / kLeastIngestBytesASecond);
-  return start - now;
+  if (pressure_ == 0) return now;
+  const Time start = std::clamp(next, now, now + kLongestWait);
+  next = start + std::chrono::duration_cast<Duration>(1.0s * pressure_ * bytes / least_bytes_a_second);
+  return start;
 }
 
-Duration Courtesy::after_repair(Duration work, Time now) {
-  const std::scoped_lock lock(mutex_);
-  update(now);
-  return std::chrono::duration_cast<Duration>(work * pressure_ * kMostRestPerWork);
+Duration Courtesy::before_ingest(std::size_t bytes, Time now) {
+  return book(next_ingest_at_, bytes, kLeastIngestBytesASecond, now) - now;
+}
+
+Time Courtesy::after_repair(std::size_t bytes, Time now) {
+  return book(next_repair_at_, bytes, kLeastRepairBytesASecond, now);
 }
 
 }  // namespace microtome::node

@@ -24,19 +24,24 @@ class Courtesy {
 
   explicit Courtesy(std::function<Load()> gauge = measure) : gauge_(std::move(gauge)) {}
 
-  // How long an ingest's batch should wait, and how long repair should rest after some work.
+  // How long an ingest's batch should wait.
   Duration before_ingest(std::size_t bytes, Time now);
-  Duration after_repair(Duration work, Time now);
+  // When the source that has just given these bytes may be asked for more. All of a node's fills share one
+  // rate.
+  Time after_repair(std::size_t bytes, Time now);
 
  private:
   void update(Time now);
+  // Books the bytes after those before `next`, and returns when their time begins.
+  Time book(Time& next, std::size_t bytes, double least_bytes_a_second, Time now);
 
   std::function<Load()> gauge_;
   std::mutex mutex_;
   Load load_;
   Time measured_at_;
   double pressure_ = 0;  // 0 with no viewers or with processors to spare, and at most 1.
-  Time next_batch_at_;
+  Time next_ingest_at_;
+  Time next_repair_at_;
 };
 
 }  // namespace microtome::node

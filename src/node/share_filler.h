@@ -3,17 +3,12 @@
 #pragma once
 
 #include <array>
-#include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
 #include "catalog/directory.h"
 #include "catalog/fill.h"
-#include "flow/window.h"
-#include "node/courtesy.h"
-#include "node/stalled_sources.h"
-#include "ops/engine.h"
+#include "node/puller.h"
 #include "store/store.h"
 
 namespace microtome::node {
@@ -39,43 +34,28 @@ class ShareFiller {
 
   ShareFiller(store::Store& store, NodeId self, wire::Credentials credentials, catalog::Directory& directory,
               Courtesy& courtesy)
-      : store_(store),
-        self_(self),
-        credentials_(std::move(credentials)),
-        directory_(directory),
-        courtesy_(courtesy) {}
+      : store_(store), self_(self), puller_(self, std::move(credentials), directory, courtesy) {}
 
   // Those of the share that this node has no good copy of, in rising order.
   std::vector<ExtentId> missing(const Share& share);
   // Copies and seals missing extents for about two seconds.
   Result<Progress> fill(const Share& share);
-  // The same for the extents of an order, first to last. One that cannot be read is passed over.
+  // The same for the extents of an order. One that cannot be read is passed over.
   Result<catalog::FillReply> fill(const catalog::FillOrder& order);
 
  private:
-  struct Copied {
-    catalog::FillReply reply;
-    std::optional<Error> unread;  // The last failure to read.
-  };
-  struct Source {
-    catalog::ScanRecord record;  // Its layout names the nodes to read from.
-    std::vector<ExtentId> extents;
-    std::optional<flow::Deadline>
-        deadline{};  // Without it, each chunk waits for a holder as a new request does.
+  struct Copied : Puller::Pulled {
+    std::size_t sealed = 0;  // All that were read, unless some could not be written.
+    std::optional<std::string> unwritable{};
   };
 
-  Result<Copied> copy(std::span<const Source> sources, std::size_t nodes, StalledSources& stalled);
-  Result<ops::Engine*> engine(const catalog::Layout& sources);
+  // Those of the extents, which must rise, that this node has no good copy of.
+  std::vector<ExtentId> lacked(VersionId version, std::span<const ExtentId> extents);
+  Result<Copied> copy(std::span<const Puller::Part> parts, std::size_t nodes, Puller::Purpose purpose);
 
   store::Store& store_;
   const NodeId self_;
-  const wire::Credentials credentials_;
-  catalog::Directory& directory_;
-  Courtesy& courtesy_;
-  flow::Window fills_{4};   // Each holds one chunk of blobs.
-  StalledSources stalled_;  // Of the orders.
-  std::mutex mutex_;
-  std::unique_ptr<ops::Engine> engine_;  // Started by the first fill that needs it.
+  Puller puller_;
 };
 
 }  // namespace microtome::node

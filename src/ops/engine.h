@@ -59,7 +59,8 @@ class Engine : private flow::Port {
   void pump();
   // For shared connections: new ones are opened with this token, which a node has lately accepted.
   void vouch(const std::string& token) { context_.hello.token = token; }
-  // These two are as in flow::Gather.
+  // These three are as in flow::Gather.
+  [[nodiscard]] bool in_reach(NodeId node) { return gather_.in_reach(node); }
   void connect(std::span<const NodeId> nodes);
   std::vector<NodeId> watch(std::span<const NodeId> nodes, const flow::Deadline& deadline);
 

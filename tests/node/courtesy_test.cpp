@@ -31,10 +31,11 @@ TEST(Courtesy, WaitsAreBoundedAndEndWithTheViewers) {
   Courtesy courtesy([&] { return load = {load.tiles + (viewers ? 1 : 0), load.ticks + 100, 0}; });
   const Time now = Clock::now();
   for (int batch = 0; batch < 400; ++batch) EXPECT_LE(courtesy.before_ingest(500'000, now), 500ms);
-  EXPECT_EQ(courtesy.after_repair(10ms, now), 30ms);
+  for (int batch = 0; batch < 40; ++batch)
+    EXPECT_NEAR(to_ms(courtesy.after_repair(1'000'000, now) - now), std::min(25 * batch, 500), 0.01);
   viewers = false;
   EXPECT_EQ(courtesy.before_ingest(500'000, now + 100ms), 0s);
-  EXPECT_EQ(courtesy.after_repair(10ms, now + 100ms), 0s);
+  EXPECT_EQ(courtesy.after_repair(1'000'000, now + 100ms), now + 100ms);
 }
 
 }  // namespace

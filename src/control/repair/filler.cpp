@@ -246,7 +246,7 @@ bool Filler::take_reply(const wire::Calls::Answer& answer, Transfer& transfer) {
   if (reply->copied > 0) note_answer(answer.peer.id, Call::fetch, true);
   copied_ += reply->copied;
   transfer.tried += reply->tried;
-  return !reply->unwritable && reply->tried > 0;
+  return !reply->unwritable;  // If it has tried none, its first source was busy for the whole call.
 }
 
 // A slow or failing source makes its takers look the same, so only one node at a time is blamed on suspicion.
