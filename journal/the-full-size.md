@@ -187,3 +187,8 @@ It took 39 core-hours with its rehearsal. One to six of the 27 client machines w
 A starved client of 0.4.1 fell up to 22 s behind, where one of 0.5.0 dropped slices, as it should.
 The holders could have served this crowd, and borrowing made it far worse. The simulator and the capped rig had only tried crowds that the holders could not serve.
 When 12 nodes of 0.5.0 were killed, 3 to 7% of slices were dropped before any copying, and 44% in its first 5 s. No delivered slice took over 1.1 s, so the waits of 10 s at full size did not recur.
+
+## Do the fixes hold?
+
+**The question, written before the run.** The simulator says that the new rule for borrowing leaves a mild crowd alone, and helps from about 100 viewers on. It was wrong about 0.5.0 until real machines corrected it.
+Is the new code at least as good as 0.4.1 with crowds of 80 and 120, and does a rack's repair now spare the viewers? `quarter` is the smallest cluster that takes 160 viewers.
