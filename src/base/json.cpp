@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/plain_json.h"
-
 namespace microtome {
 
 void to_json(Json& out, const VoxelType& type) { out = type_name(type); }
@@ -60,8 +58,8 @@ bool is_plain_text(std::string_view text) {
 }
 
 Result<Json> parse_json(std::string_view text) {
-  if (auto plain = parse_plain_json(text); plain.has_value()) return *std::move(plain);
   // The library's own way to watch the depth, a callback, takes quadratic time over a list of objects.
+  constexpr int kMaxDepth = 64;
   int depth = 0;
   bool in_string = false;
   for (std::size_t i = 0; i < text.size(); ++i) {
@@ -70,7 +68,7 @@ Result<Json> parse_json(std::string_view text) {
     if (c == '"') in_string = !in_string;
     if (in_string) continue;
     if (c == ']' || c == '}') --depth;
-    if ((c == '[' || c == '{') && ++depth > kMaxJsonDepth)
+    if ((c == '[' || c == '{') && ++depth > kMaxDepth)
       return fail(Code::invalid, "JSON is nested too deeply");
   }
   try {

@@ -88,7 +88,7 @@ Result<EtcdHttp::Answer> interpret(const Attempt& attempt, CURLcode outcome) {
   }
   long status = 0;
   curl_easy_getinfo(attempt.handle.get(), CURLINFO_RESPONSE_CODE, &status);
-  Json body = parse_json(attempt.received).value_or(Json());
+  Json body = Json::parse(attempt.received, nullptr, false);
   if (!body.is_object()) return fail(Code::unavailable, "{}: HTTP status {}", attempt.endpoint, status);
   if (status == 200) return EtcdHttp::Answer{attempt.endpoint, std::move(body)};
   const std::string reason = body.value("message", "no reason given");
