@@ -76,6 +76,38 @@ struct Rectangle {
   std::uint32_t* row_weights;  // In both halves.
 };
 
+// Eight voxels along x lie in three lanes, and a block of each has two rows.
+template <std::size_t kRows>
+HWY_INLINE void copy_along_x(const std::byte* in, std::uint16_t* out) {
+  alignas(64) static constexpr auto kPicks = [] {
+    std::array<std::array<std::array<std::uint8_t, kLineBytes>, 3>, kRows> picks{};
+    for (std::size_t row = 0; row < kRows; ++row) {
+      for (auto& lane : picks[row]) lane.fill(0x80);
+      for (std::size_t byte = 0; byte < kLineBytes; ++byte) {
+        const std::size_t x = (byte / 2) - (byte / 16 * 8 / Sheet::kLaneStep * Sheet::kLaneStep);
+        const std::size_t lane = std::min<std::size_t>(x / Sheet::kLaneStep, 2);
+        picks[row][lane][byte] = (row * Sheet::kRow) + (2 * (x - (lane * Sheet::kLaneStep))) + (byte % 2);
+      }
+    }
+    return picks;
+  }();
+  HWY_UNROLL(4)
+  for (std::size_t x = 0; x < kExtentSide; x += kWordLanes) {
+    std::array<U8, 3> lanes;
+    for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+      lanes[lane] = load_pieces<16>([&](std::size_t block) {
+        return in + ((((x + (8 * block)) / Sheet::kLaneStep) + lane) * Sheet::kLane);
+      });
+    }
+    for (std::size_t row = 0; row < kRows; ++row) {
+      U8 line = hn::Zero(kU8);
+      for (std::size_t lane = 0; lane < lanes.size(); ++lane)
+        line |= hn::TableLookupBytesOr0(lanes[lane], hn::Load(kU8, &kPicks[row][lane][2 * x]));
+      hn::Store(hn::BitCast(kU16, line), kU16, out + (row * kExtentSide) + x);
+    }
+  }
+}
+
 // One channel's voxels on each side of the plane, in lines that run as the rows do.
 struct Lines {
   static constexpr std::size_t kCount = kExtentSide + 1;  // The last is never given any weight.
@@ -83,7 +115,7 @@ struct Lines {
   HWY_INLINE void copy(const std::byte* sheet, const Rectangle& tile, std::size_t side, Range lines,
                        Prefetches& prefetches) {
     const auto offset = [](std::size_t axis, std::size_t n) {
-      if (axis == 0) return (n / kBrickSide * 2 * Sheet::kLane) + (n % kBrickSide * 2);
+      if (axis == 0) return (n / Sheet::kLaneStep * Sheet::kLane) + (n % Sheet::kLaneStep * 2);
       return n * (axis == 1 ? Sheet::kRow : Sheet::kLayer);
     };
     const std::size_t pitch = offset(tile.axes[1], 1);
@@ -94,21 +126,8 @@ struct Lines {
     for (std::int32_t line = lines.begin; line < lines.end; line += at_once, in += at_once * pitch) {
       ahead.issue<2>();
       std::uint16_t* const out = &words[side][std::size_t{kExtentSide} * line];
-      if (pitch == Sheet::kRow) {  // A block of the sheet has a piece of this line and one of the next.
-        for (std::size_t x = 0; x < kExtentSide; x += kWordLanes) {
-          const auto pieces = [&](std::size_t first) HWY_ATTR {
-            return hn::BitCast(kU64, load_pieces<16>([&](std::size_t block) {
-                                 return in + offset(0, first + (8 * block));
-                               }));
-          };
-          const U64 even = pieces(x);
-          const U64 odd = pieces(x + kBrickSide);
-          hn::Store(hn::BitCast(kU16, hn::InterleaveLower(kU64, even, odd)), kU16, out + x);
-          hn::Store(hn::BitCast(kU16, hn::InterleaveUpper(kU64, even, odd)), kU16, out + kExtentSide + x);
-        }
-      } else if (along_x) {
-        for (std::size_t x = 0; x < kExtentSide; x += kBrickSide)
-          std::memcpy(out + x, in + offset(0, x), Sheet::kRow);
+      if (along_x) {
+        at_once == 2 ? copy_along_x<2>(in, out) : copy_along_x<1>(in, out);
       } else {
         for (std::size_t y = 0; y < kExtentSide; y += kWordLanes) {
           const auto rows = [&](std::size_t part) HWY_ATTR {

@@ -26,7 +26,7 @@ class Cutter {
     const auto tile_of = [&](std::size_t turn) -> Tile& { return tiles_[turns_[turn]]; };
     const auto look_ahead = [&](std::size_t turn) -> Prefetches {
       if (!dense || turn >= turns_.size()) return {};
-      // In a long batch, what was fetched at its start has left the CPU's cache again.
+      // In a long batch, what was touched at its start has left the CPU's cache again.
       if (turn + 2 < turns_.size()) prefetch_ends(plane.type, tile_of(turn + 2).extent.voxels);
       const Tile& tile = tile_of(turn);
       footprints_[turn % 2].find(plane.type, depths, tile.reach, tile.extent.voxels);
@@ -79,11 +79,13 @@ class Cutter {
     // A counting sort, to the nearest voxel, mispredicts no branches.
     std::array<std::uint32_t, (1 << 7) + 1> starts{};
     const auto rank = [](const Tile& tile) { return (tile.reach.low - INT16_MIN) >> 9; };
+    for (const ExtentView& extent : extents) {
+      if (plane.grid.holds(extent.id)) touch_ends(plane.type, extent.voxels);
+    }
     tiles_.clear();
     for (const ExtentView& extent : extents) {
       tiles_.push_back({.extent = extent});
       if (!plane.grid.holds(extent.id)) continue;
-      prefetch_ends(plane.type, extent.voxels);
       tiles_.back().reach = depths.reach(plane, plane.grid.cell(extent.id));
       ++starts[rank(tiles_.back()) + 1];
     }

@@ -102,8 +102,15 @@ struct Prefetches {
   }
 };
 
-// Fetches what Footprint::find reads, whether the extent is steep, and its first line. Doing so for a whole
-// batch at once overlaps the walks of the page tables.
+// Has the CPU walk the extent's page tables. A short loop over a whole batch overlaps those walks, and loads,
+// unlike prefetches, are never dropped.
+inline void touch_ends(VoxelType type, const std::byte* extent) {
+  const auto touch = [](const void* line) { return *static_cast<const volatile char*>(line); };
+  touch(extent);
+  touch(&Bricks(extent, channel_count(type) - 1).wide());
+}
+
+// Fetches what Footprint::find reads, whether the extent is steep, and its first line.
 inline void prefetch_ends(VoxelType type, const std::byte* extent) {
   fetch_line(extent);
   fetch_line(extent + kChannelBytes - kLineBytes);

@@ -78,12 +78,12 @@ struct alignas(64) Ring {
       const auto& [x, y, z] = points[odd];
       const U32 yz =
           hn::BitCast(kU32, hn::ShiftRight<8>(hn::BitCast(kU16, pair_of(hn::ShiftRight<16>(y), z))));
-      // Byte 1 of an offset is x / 2, and bit 1 is x % 2. The product has x in both places.
-      static_assert(Sheet::kLane == 256);
-      const U16 twice = hn::BitCast(kU16, hn::ShiftRight<24>(x)) * hn::Set(kU16, 0x82);
-      hn::Store(dot_pairs(hn::BitCast(kU32, twice) & hn::Set(kU32, 0xF02), yz,
-                          hn::BitCast(kU32, pairs_of(Sheet::kRow, Sheet::kLayer))),
-                kU32, &offsets[at + (odd * kIntLanes)]);
+      const U16 column = hn::BitCast(kU16, hn::ShiftRight<kFractionBits>(x));
+      const U16 lane = hn::MulHigh(column, hn::Set(kU16, (0x10000 / Sheet::kLaneStep) + 1));
+      const U16 across = column + column + (lane * hn::Set(kU16, Sheet::kLane - (2 * Sheet::kLaneStep)));
+      hn::Store(
+          dot_pairs(hn::BitCast(kU32, across), yz, hn::BitCast(kU32, pairs_of(Sheet::kRow, Sheet::kLayer))),
+          kU32, &offsets[at + (odd * kIntLanes)]);
     }
   }
 

@@ -11,15 +11,39 @@
 HWY_BEFORE_NAMESPACE();
 namespace microtome::geometry::HWY_NAMESPACE {
 
+// A brick is in two lanes. This is the first.
+constexpr std::size_t first_lane(std::size_t brick) { return kBrickSide * brick_x(brick) / Sheet::kLaneStep; }
+
 // In units of 8 bytes.
 constexpr auto kPlaces = [] {
   std::array<std::uint16_t, kBricks> places{};
   for (std::size_t brick = 0; brick < kBricks; ++brick) {
-    places[brick] = ((2 * brick_x(brick) * Sheet::kLane) +
+    places[brick] = ((first_lane(brick) * Sheet::kLane) +
                      (kBrickSide * ((brick_y(brick) * Sheet::kRow) + (brick_z(brick) * Sheet::kLayer)))) /
                     8;
   }
   return places;
+}();
+
+// How the rows of a brick become those of its lanes.
+struct alignas(64) Turns {
+  Block first;
+  Block second;
+  Block borrowed;  // The words that the second lane takes from the brick before.
+};
+constexpr auto kTurns = [] {
+  std::array<Turns, kExtentSide / kBrickSide> all{};
+  for (std::size_t brick = 0; brick < all.size(); ++brick) {
+    const std::size_t start =
+        2 * (((first_lane(brick) + 1) * Sheet::kLaneStep) - (kBrickSide * brick_x(brick)));
+    for (std::size_t byte = 0; byte < sizeof(Block); ++byte) {
+      const std::size_t row = byte / Sheet::kRow * Sheet::kRow;
+      all[brick].first[byte] = row + ((byte + start + 2) % Sheet::kRow);
+      all[brick].second[byte] = row + ((byte + start) % Sheet::kRow);
+      all[brick].borrowed[byte] = byte - row < start ? 0xFF : 0;
+    }
+  }
+  return all;
 }();
 
 // Stores a vector of a brick's words, of which this is the `piece`, in one lane.
@@ -36,7 +60,7 @@ HWY_INLINE void store_piece(U8 bytes, std::size_t piece, std::byte* lane) {
 #endif
 }
 
-// Half of a brick's second lane comes from the brick before it. If a sample reads that half, both bricks are
+// Part of a brick's second lane comes from the brick before it. If a sample reads that part, both bricks are
 // listed, and so the one before is its neighbour.
 void unpack_bricks(const Bricks channel, std::span<const std::uint16_t> bricks, std::byte* sheet,
                    Prefetches& prefetches) {
@@ -48,13 +72,15 @@ void unpack_bricks(const Bricks channel, std::span<const std::uint16_t> bricks, 
     const std::size_t brick = bricks[index];
     std::byte* const out = sheet + (std::size_t{8} * kPlaces[brick]);
     if (index % 2 == 0) ahead.issue<1>();
+    const Turns& turns = kTurns[brick % kTurns.size()];
+    const U8 borrowed = hn::LoadDup128(kU8, turns.borrowed.data());
     const BrickWords words = widen(channel, brick);
     HWY_UNROLL(8)
     for (std::size_t piece = 0; piece < words.size(); ++piece) {
-      const U32 across =
-          hn::Shuffle2301(hn::OddEven(hn::BitCast(kU32, words[piece]), hn::BitCast(kU32, before[piece])));
-      store_piece(hn::BitCast(kU8, words[piece]), piece, out);
-      store_piece(hn::BitCast(kU8, across), piece, out + Sheet::kLane);
+      const U8 own = hn::BitCast(kU8, words[piece]);
+      const U8 mixed = hn::IfVecThenElse(borrowed, hn::BitCast(kU8, before[piece]), own);
+      store_piece(shuffle(own, turns.first), piece, out);
+      store_piece(shuffle(mixed, turns.second), piece, out + Sheet::kLane);
       before[piece] = words[piece];
     }
   }
