@@ -22,9 +22,9 @@ def held(folder, version):
     return {e for path in folder.glob(f"disk-*/segments/{version:016x}-*.seg") for e in extents_in(path)}
 
 
-def short_of_two(cluster, nodes, version, dims):
-    """How many extents are on fewer than two of these nodes. A node that rewrites a segment can hide it from
-    one look, so each is looked at twice."""
+def short_of(wanted, cluster, nodes, version, dims):
+    """How many extents are on fewer than `wanted` of these nodes. A node that rewrites a segment can hide it
+    from one look, so each is looked at twice."""
     folders = map(cluster.node_dir, nodes)
     holders = collections.Counter(e for f in folders for e in held(f, version) | held(f, version))
-    return extent_count(dims) - sum(count >= 2 for count in holders.values())
+    return extent_count(dims) - sum(count >= wanted for count in holders.values())

@@ -19,6 +19,7 @@ class Overlaps(Faults):
     def __init__(self, *args):
         super().__init__(*args)
         self.kept = {}
+        self.copies = self.cluster.status()["settings"]["copies"]
 
     def kinds(self):
         work = [self.during_repair, self.during_rebalance, self.during_ingest, self.during_a_change_of_copies]
@@ -38,9 +39,11 @@ class Overlaps(Faults):
         nonce = protocol.record_of(self.cluster, ingest["name"], node)["nonce"]
         self.kept[ingest["name"]] = copies.version_id(ingest["name"], nonce), ingest["content"][2]
 
-    def lacking(self, without=()):
-        nodes = set(self.everyone) - set(without)
-        counts = {name: copies.short_of_two(self.cluster, nodes, *scan) for name, scan in self.kept.items()}
+    def lacking(self, without=(), wanted=None):
+        nodes, wanted = set(self.everyone) - set(without), wanted or self.copies
+        counts = {
+            name: copies.short_of(wanted, self.cluster, nodes, *scan) for name, scan in self.kept.items()
+        }
         return {name: count for name, count in counts.items() if count}
 
     @contextlib.contextmanager
@@ -140,10 +143,10 @@ class Overlaps(Faults):
         return self.lacking()
 
     def ingest_beside(self, nodes):
-        """An acknowledgement means two copies, at once."""
+        """An acknowledgement means every copy, at once."""
         if (ingest := self.ingest())["status"] == "ok":
             self.keep(ingest, min(set(self.everyone) - set(nodes)))
-            short = copies.short_of_two(self.cluster, self.everyone, *self.kept[ingest["name"]])
+            short = copies.short_of(self.copies, self.cluster, self.everyone, *self.kept[ingest["name"]])
             assert not short, f"{short} extents lack a copy: {ingest}"
         return ingest
 

@@ -40,6 +40,7 @@ from archives import Archives  # noqa: E402
 from conftest import wait_until  # noqa: E402
 from faults import Faults  # noqa: E402
 from holders import Holders  # noqa: E402
+from outages import Outages  # noqa: E402
 from overlaps import Overlaps  # noqa: E402
 from remote import Remote  # noqa: E402
 from workload import Workload  # noqa: E402
@@ -138,7 +139,8 @@ def judge(check, *args):
 
 
 def check_all(cluster, options):
-    cluster.up("--nodes", options.nodes, "--cache-mb", CACHE_MB, "--threads", 2, *["--tls"] * options.tls)
+    sizes = ["--nodes", options.nodes, "--racks", options.racks, "--cache-mb", CACHE_MB, "--threads", 2]
+    cluster.up(*sizes, *["--tls"] * options.tls)
     cluster.run(
         "settings",
         "--lost-after-s",
@@ -149,6 +151,8 @@ def check_all(cluster, options):
         8,
         "--keep-deleted-s",
         checks.KEPT_S,
+        "--copies",
+        options.copies,
     )
     staller = stalled.Staller(cluster)
     passed = [judge(stalled_clients_fit_in_memory, staller)]
@@ -160,6 +164,7 @@ def check_all(cluster, options):
         passed.append(judge(stalled_clients_do_not_slow_others, staller))
     workload = Workload(cluster, options.seed)
     kind = Overlaps if options.overlaps else versions.Splits if options.splits else Faults
+    kind = Outages if options.outages else kind
     faults = kind(cluster, workload, staller, random.Random(options.seed))
     holders = Holders(workload)
     archives = Archives(workload) if options.archives else None
@@ -211,6 +216,11 @@ def main():
     parser.add_argument("--seconds", type=float, default=90, help="how long the faults go on")
     parser.add_argument("--quiet-machine", action="store_true", help="also judge p99 beside stalled clients")
     parser.add_argument("--nodes", type=int, default=6)
+    parser.add_argument("--racks", type=int, default=0)
+    parser.add_argument("--copies", type=int, default=2)
+    parser.add_argument(
+        "--outages", action="store_true", help="stop and lose racks; interrupt shared ingests"
+    )
     parser.add_argument("--tls", action="store_true", help="use TLS, and also check tokens and authorities")
     parser.add_argument("--overlaps", action="store_true", help="strike repairs, moves, ingests and disks")
     parser.add_argument("--splits", action="store_true", help="split the nodes; list, queue and interrupt")
