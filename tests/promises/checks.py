@@ -11,7 +11,7 @@ RECHECKED_WITHIN_S = 3.5  # "Every 3 s", by a timer that ticks twice a second.
 FOLLOW_S = 2  # "About a second", doubled.
 KEPT_S = 6
 SETTLE_S = 1  # For clients to notice that a fault has ended.
-READS = ("slice", "box", "export", "open", "ls", "backed up")
+READS = ("slice", "box", "export", "open", "ls", "backed up", "stats")
 # Each makes a version with a known content.
 WRITES = ("ingest", "undelete", "correct", "rename", "import", "restore")
 
@@ -176,6 +176,9 @@ def every_request_ends_with_a_documented_answer(record):
     special |= {"slice": {"dropped"}, "forbidden": {"denied"}, "revoked": {"denied"}}
     special |= {"rm protected": {"conflict"}, "backup": {"killed"}, "restore": {"killed", "skipped"}}
     special |= {"import": {"killed", "skipped", "sent"}, "needless restore": {"killed"}}
+    special |= {
+        "stats": {"conflict", "invalid"}
+    }  # A replacement may be RGB, or differ in size from the labels.
     for op in record.ops:
         allowed = {"ok", "unavailable", "not_found"} | special.get(op["op"], set())
         allowed -= {"not_found"} if op["op"] == "connect" else set()

@@ -1,6 +1,7 @@
 """Random scans, and docs/slice-definition.md in NumPy. It shares nothing with the other references."""
 
 import functools
+import json
 import math
 import zlib
 
@@ -136,11 +137,16 @@ def cut(content, plane, spacing=(1, 1, 1)):
     return np.where(inside.any(axis=0)[..., None], image, data.dtype.type(plane["fill"]))
 
 
+@functools.lru_cache(maxsize=1024)
+def crc_of_cut(content, arguments):
+    return crc(cut(content, *json.loads(arguments)))
+
+
 def expected_crc(write, asked):
     """`asked` has a `plane`, a `box` of (start, stop) on z, y and x at a `level`, or neither for all."""
     content = write["content"]
     if "plane" in asked:
-        return crc(cut(content, asked["plane"], write.get("spacing", (1, 1, 1))))
+        return crc_of_cut(content, json.dumps([asked["plane"], write.get("spacing", (1, 1, 1))]))
     box = tuple(slice(*span) for span in asked.get("box", ()))
     return crc(voxels(*content, asked.get("level", 0))[box])
 

@@ -30,7 +30,9 @@ import checks  # noqa: E402
 import crowd  # noqa: E402
 import exact  # noqa: E402
 import lone  # noqa: E402
+import measures  # noqa: E402
 import network  # noqa: E402
+import planted  # noqa: E402
 import protocol  # noqa: E402
 import spawning  # noqa: E402
 import stalled  # noqa: E402
@@ -43,6 +45,7 @@ from holders import Holders  # noqa: E402
 from outages import Outages  # noqa: E402
 from overlaps import Overlaps  # noqa: E402
 from remote import Remote  # noqa: E402
+from surge import Surge  # noqa: E402
 from workload import Workload  # noqa: E402
 
 CACHE_MB = 16  # Far less than the scans, so that most slices read a disk.
@@ -170,6 +173,9 @@ def check_all(cluster, options):
     archives = Archives(workload) if options.archives else None
     if options.hot:
         workload.more_clients["crowd"] = functools.partial(crowd.hot_scan, faults)
+    surge = Surge(workload) if options.surge else None
+    if options.stats:
+        workload.more_clients["measurer"] = functools.partial(measures.measurer, workload)
     if options.remote:
         Remote(workload)
 
@@ -194,6 +200,12 @@ def check_all(cluster, options):
     cluster.dir.with_name("history.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
     record = checks.Record(workload.ops, faults.log)
     passed += [judge(check, record) for check in checks.ALL + versions.ALL]
+    if options.stats:
+        passed.append(judge(measures.statistics_match_their_versions, record))
+    if surge:
+        passed.append(judge(surge.the_surge_made_a_crowd))
+    if options.plant:
+        passed.append(judge(planted.each_check_catches_a_planted_fault, record))
     passed.append(judge(audit.the_log_names_who_did_what, cluster, record))
     counts = collections.Counter(f"{op['op']} {op.get('status')}" for op in workload.ops)
     for fault in (fault for fault in faults.log if "strike" in fault):
@@ -227,6 +239,9 @@ def main():
     parser.add_argument("--remote", action="store_true", help="add tiles, Zarr and Python by the gateway")
     parser.add_argument("--archives", action="store_true", help="add backups, restores and DICOM imports")
     parser.add_argument("--hot", action="store_true", help="add 300 viewers of one scan")
+    parser.add_argument("--surge", action="store_true", help="overload one plane of a changing scan")
+    parser.add_argument("--stats", action="store_true", help="add statistics of changing scans")
+    parser.add_argument("--plant", action="store_true", help="show that each check catches a false entry")
     parser.add_argument("--lone-node", action="store_true", help="first leave a node alone for over 30 s")
     parser.add_argument("--crowd", action="store_true", help="first take a gateway past each of its limits")
     parser.add_argument("--textures", action="store_true", help="first cut every type and texture of scan")
