@@ -43,6 +43,8 @@ class Attempts {
   // Whether a node has answered a hello, and has yet to be sent the request.
   [[nodiscard]] bool has_awake() const { return !awake_.empty(); }
   [[nodiscard]] bool any_silent() const { return count(Sign::greeted) + count(Sign::probed) > 0; }
+  // Whether some nodes have the request, and each that has been turned to has shown that it runs.
+  [[nodiscard]] bool all_alive() const { return any() && !any_silent() && count(Sign::none) == 0; }
 
   // Turns to one more node, if there is room.
   void start(const std::string& method, const Json& fields, Duration timeout, std::ptrdiff_t max_silent);

@@ -226,26 +226,29 @@ class AnyNodeDirectory final : public Directory {
     const Time proven_at = std::min(deadline, start + flow::Deadline::kProof);
     // Connecting has no earlier step, so any time that it has lost went into starting this process.
     const bool first_contact = !nodes_->contacted.exchange(true) && method == "cluster.roster";
+    Time heard_out = start;
     Duration held_up{};
     Attempts attempts(rpc_, runtime_, in_order(), nodes_->seeds, stop_.token());
     std::optional<Error> excuse;
     std::optional<Error> shortage;
     std::string failure = attempts.exhausted() ? "it has no addresses" : "the nodes are silent";
     while (!attempts.exhausted()) {
-      deadline = std::max(deadline, heard_out_at(start));
+      heard_out = std::max(heard_out, heard_out_at(start));
       // What the request has lost was not lost to the cluster, if this is its first word with it or a node
       // runs.
       if ((first_contact || attempts.heard()) && nodes_->troubled_at.load() < asked_at)
         deadline = std::max(deadline, start + std::min(patience_, flow::Deadline::kProof));
       const Time turn_began = runtime_.now();
-      if (turn_began >= deadline) break;
+      // Busy or far nodes explain a silence, but not an excuse from nodes that have all been heard.
+      const Time until = excuse && attempts.all_alive() ? deadline : std::max(deadline, heard_out);
+      if (turn_began >= until) break;
       MT_TRY(check_stop());
       // More handshakes would only lengthen the queues, and no answer is late before its round trip.
       const wire::Delays delays = nodes_->connections.delays();
       if (!attempts.any() || attempts.has_awake() ||
           runtime_.now() >= std::max(delays.queued_until, start + delays.round_trip))
         attempts.start(method, fields, kLongestRush + patience_, nodes_->all_silent ? 0 : kMaxSilent);
-      auto answer = attempts.await(deadline);
+      auto answer = attempts.await(until);
       if (attempts.heard()) nodes_->all_silent = false;
       if (!answer) {
         // Silence means nothing while this process is too starved to listen.
@@ -262,7 +265,7 @@ class AnyNodeDirectory final : public Directory {
       } else if (auto error = answer->fields ? excuse_in(*answer->fields) : std::nullopt) {
         excuse = std::move(error);
         attempts.try_again(answer->peer.address);
-        pause_until(std::min(deadline, runtime_.now() + (kHedgeDelay / 2)));
+        pause_until(std::min(until, runtime_.now() + (kHedgeDelay / 2)));
       } else {
         if (attempts.any_silent() && delays.queued_until < start) nodes_->troubled_at = runtime_.now();
         move_to(answer->peer.address, true);
