@@ -49,6 +49,8 @@ class EtcdSupervisor {
   [[nodiscard]] std::uint64_t run() const { return stopping_ ? 0 : member_.run(); }
 
  private:
+  static constexpr Duration kExchangeTimeout = 1s;
+
   // The seeds, and a fresh sample of the roster.
   std::set<std::string> draw_nodes();
   // Every node of the roster and every seed, as a place for a member.
@@ -62,8 +64,9 @@ class EtcdSupervisor {
   // The reply of "catalog.health".
   CatalogHealth health();
 
-  // The methods of this group run on the ticker's thread. Those that return a duration give the pause before
-  // the next step. A step meets other nodes, and then does what `choose_step` says.
+  // The methods of this group, in supervisor_steps.cpp, run on the ticker's thread. Those that return a
+  // duration give the pause before the next step. A step meets other nodes, and then does what `choose_step`
+  // says.
   Duration step();
   // Meets the nodes that `choose_contacts` names.
   Situation exchange_with_contacts();
