@@ -1,6 +1,5 @@
 // Repair under full, failing and slow nodes, latent bit errors and damaged scans: stories, and then seeded
 // schedules. MICROTOME_SEEDS=FIRST:COUNT picks the schedules.
-#include <gtest/gtest-spi.h>
 
 #include "control/kv/table.h"
 #include "seeds.h"
@@ -185,7 +184,7 @@ TEST(Repair, GoesRoundTheLinkBetweenTheOnlyTwoNodesThatShareAScan) {
   });
 }
 
-// Expected to fail if more scans need that source than can move at once: they keep every place for a turn.
+// As many scans need that source as can move at once.
 TEST(Repair, OfOtherScansDoesNotWaitBehindASourceThatCrawls) {
   play(4, [](Stage& stage) {
     stage.start_all();
@@ -201,8 +200,7 @@ TEST(Repair, OfOtherScansDoesNotWaitBehindASourceThatCrawls) {
     stage.clock.sleep(5s);
     lose_those_shared_with(2, names.back());
     stage.clock.sleep(30s);
-    const std::size_t undone = truth_of(stage, {names.back()}).undone;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(undone, 0), "undone");
+    EXPECT_EQ(truth_of(stage, {names.back()}).undone, 0);
     stage.clock.sleep(10min);
     EXPECT_EQ(truth_of(stage, names).undone, 0);
   });

@@ -18,6 +18,10 @@ constexpr std::size_t kOrderExtents = 32768;  // More than a node copies in one 
 constexpr Duration kPatience = 10s;
 constexpr double kStragglerPace = 0.1;
 constexpr std::size_t kUnseenExtents = 128;  // About so many may be copied and not yet reported.
+// A round also gives its place to a waiting job if its nodes together copy fewer in this time, since they
+// wait for slow sources. It is long enough to find a straggler first.
+constexpr Duration kCrawlingTurn = kPatience + 2s;
+constexpr Duration kLastCalls = 4s;  // A turn waits for them, or the next would copy their extents again.
 
 double per_second(std::size_t extents, Duration time) {
   return static_cast<double>(extents) / std::chrono::duration<double>(std::max<Duration>(time, 1ms)).count();
@@ -45,18 +49,20 @@ struct Filler::Transfer {
   const Pulls::mapped_type* sources = nullptr;
   std::size_t total = 0;
   std::size_t tried = 0;
+  std::size_t ahead = 0;  // Copied ahead of those, in all replies.
   std::optional<Time> ended;
 };
 
 Filler::Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
                std::atomic<std::uint64_t>& copied, const std::atomic<bool>& stopping,
-               std::function<bool()> current)
+               std::function<bool()> current, std::function<bool()> others_wait)
     : context_(context),
       audit_(audit),
       record_(record),
       copied_(copied),
       stopping_(stopping),
-      current_(std::move(current)) {}
+      current_(std::move(current)),
+      others_wait_(std::move(others_wait)) {}
 
 Census Filler::begin_turn(NodeSet afresh) {
   std::uint64_t circumstances = mix64(record_.id()) + record_.layout.hash();
@@ -207,14 +213,23 @@ Result<NodeSet> Filler::pull(const Pulls& pulls, std::size_t nodes) {
     transfers.erase(node);
   };
   const auto busy = [](const auto& transfer) { return !transfer.second.ended; };
+  Time brisk_at = start;
+  std::size_t since_brisk = 0;  // Extents.
   for (Time check = start + kCheckInterval; std::ranges::any_of(transfers, busy);) {
     const auto answer = calls.next(check);
     const Time now = context_.runtime.now();
     if (answer && transfers.contains(answer->peer.id)) {
       Transfer& transfer = transfers.at(answer->peer.id);
-      if (!take_reply(*answer, transfer)) {
+      const std::size_t before = transfer.tried + transfer.ahead;
+      const bool goes_on = take_reply(*answer, transfer);
+      since_brisk += transfer.tried + transfer.ahead - before;
+      if (since_brisk >= kUnseenExtents) {
+        since_brisk = 0;
+        brisk_at = now;
+      }
+      if (!goes_on) {
         give_up(answer->peer.id);
-      } else if (transfer.tried < transfer.total) {
+      } else if (transfer.tried < transfer.total && now < end_) {
         ask(answer->peer.id);
       } else {
         transfer.ended = now;
@@ -223,7 +238,8 @@ Result<NodeSet> Filler::pull(const Pulls& pulls, std::size_t nodes) {
     if (now < check) continue;
     check = now + kCheckInterval;
     if (!current_()) return fail(Code::superseded, "the scan or the cluster has changed");
-    if (now >= end_) return fail(Code::overloaded, "other scans have their turn");
+    if (now - brisk_at >= kCrawlingTurn && others_wait_()) end_ = std::min(end_, now);
+    if (now >= end_ + kLastCalls) break;
     if (const auto node = straggler(transfers, start))
       pass_over(*node, "it copies far more slowly than the others", true);
     // Another job may have found the fault.
@@ -233,6 +249,8 @@ Result<NodeSet> Filler::pull(const Pulls& pulls, std::size_t nodes) {
       }
     });
   }
+  if (std::ranges::any_of(transfers, [](const auto& each) { return each.second.tried < each.second.total; }))
+    return fail(Code::overloaded, "other scans have their turn");
   return gave_up;
 }
 
@@ -246,7 +264,8 @@ bool Filler::take_reply(const wire::Calls::Answer& answer, Transfer& transfer) {
   if (reply->copied > 0) note_answer(answer.peer.id, Call::fetch, true);
   copied_ += reply->copied;
   transfer.tried += reply->tried;
-  return !reply->unwritable;  // If it has tried none, its first source was busy for the whole call.
+  transfer.ahead += reply->ahead;
+  return !reply->unwritable;
 }
 
 // A slow or failing source makes its takers look the same, so only one node at a time is blamed on suspicion.

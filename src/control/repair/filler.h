@@ -19,8 +19,8 @@ class Filler {
 
   // All must outlive it. `current` is asked twice a second, and false ends the turn as `superseded`.
   Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
-         std::atomic<std::uint64_t>& copied, const std::atomic<bool>& stopping,
-         std::function<bool()> current);
+         std::atomic<std::uint64_t>& copied, const std::atomic<bool>& stopping, std::function<bool()> current,
+         std::function<bool()> others_wait);
 
   // Asks the nodes that are up what they have. A node outside `afresh` is not asked if its audit is current
   // and found exactly its share. It takes over the last turn's notes, if those still hold.
@@ -62,6 +62,7 @@ class Filler {
   std::atomic<std::uint64_t>& copied_;
   const std::atomic<bool>& stopping_;
   const std::function<bool()> current_;
+  const std::function<bool()> others_wait_;
   NodeSet afresh_;
   std::shared_ptr<CensusNotes> notes_;
   Time end_ = Time::max();  // A turn counts from its first copy, however long the census took.

@@ -97,6 +97,15 @@ bool JobQueue::finish(const ControllerJob& job, const Result<>& outcome, Time no
   return ++rest.failures == 1;
 }
 
+bool JobQueue::has_waiting_move(Time now) const {
+  const std::scoped_lock lock(mutex_);
+  const auto moves = waiting_.find(Pool::copying);
+  return moves != waiting_.end() && std::ranges::any_of(moves->second, [&](const ControllerJob& job) {
+           const auto rest = resting_.find({job.kind, job.subject});
+           return !running_.contains(job.key()) && (rest == resting_.end() || now >= rest->second.until);
+         });
+}
+
 Json JobQueue::progress() const {
   const std::scoped_lock lock(mutex_);
   std::size_t failing = 0;

@@ -22,11 +22,13 @@ Jobs::Place::Place(Jobs& jobs, const ControllerJob& job, ScanRow row)
       row_(std::move(row)),
       record_(*row_.value.stored(job.id).record),
       holders_(sharers(record_, record_.layout)),
-      filler_(context_, audit_, record_, jobs.copied_extents_, jobs.stopping_,
-              [this] {
-                const auto id = audit_.with([&](Mirror& mirror) { return mirror.scan(job_.subject).id; });
-                return !jobs_.stopping_ && id == job_.id && (stall_ || wanted() == target_);
-              }),
+      filler_(
+          context_, audit_, record_, jobs.copied_extents_, jobs.stopping_,
+          [this] {
+            const auto id = audit_.with([&](Mirror& mirror) { return mirror.scan(job_.subject).id; });
+            return !jobs_.stopping_ && id == job_.id && (stall_ || wanted() == target_);
+          },
+          job.others_wait),
       booking_(context_, audit_, record_, jobs.live(holders_)) {}
 
 Result<> Jobs::Place::run() {

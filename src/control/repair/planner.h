@@ -29,6 +29,7 @@ struct ControllerJob {
   std::uint64_t version = 0;        // For expire: its number.
   std::vector<NodeId> nodes{};      // For place: the version's holders.
   std::uint32_t extents = 0;        // For place.
+  std::function<bool()> others_wait = [] { return false; };  // For place: whether a move lacks only a place.
 
   // Jobs with the same key never run at once.
   [[nodiscard]] std::string key() const { return kind <= Kind::trim ? key::scan(subject) : subject; }
