@@ -101,8 +101,8 @@ BUGS = [
     ("trim without a ticket", "repair/holdings.cpp", "ticket == 0 || slot.ticket != ticket", "ticket == 0"),
     ("claim while a trim runs", "repair/holdings.cpp", "if (slot.trimming)", "if (false)"),
     ("move without claiming", "repair/place_job.cpp", "ClaimVersion(job_.id)", "AskRoom(job_.id, 0)"),
-    ("switch after a failed fill", "repair/place_job.cpp", "copies.weakened_by(target_, gone) == 0", "true"),
-    ("forget an earlier turn's copies", "repair/place_job.cpp", "survey(written)", "survey({})"),
+    ("switch after a failed fill", "repair/place_job.cpp", "effects.weakened == 0", "true"),
+    ("forget an earlier turn's copies", "repair/place_job.cpp", "begin_turn(std::move(written))", "begin_turn({})"),
     (
         "let a trim outlast a loss",
         "repair/place_job.cpp",
@@ -116,7 +116,7 @@ BUGS = [
         "limits_.unfit.insert(nodes.begin(), nodes.end()); list.insert(nodes",
     ),
     ("give up a rack for room", "repair/choose_target.cpp", "racks = target_.racks_spanned()", "racks = 0"),
-    ("refill a disk through one link", "repair/choose_target.cpp", "  find_emptied_disks(copies);", ""),
+    ("refill a disk through one link", "repair/choose_target.cpp", "  MT_TRY(find_emptied_disks(census, overview.lacking));", ""),
     ("leave no room for ingests", "repair/booking.cpp", "node.vitals.room_for_ingests()", "0"),
     ("move scans that lost nothing", "repair/next_layout.cpp", "next == without_lost", "false"),
     ("forget a node's earlier absences", "repair/mirror.cpp", "earlier_absence + elapsed", "elapsed"),
@@ -254,7 +254,7 @@ BUGS = [
         "context_.view.clock().agreed_ms(context_.runtime)",
         "std::optional(context_.runtime.unix_ms())",
     ),
-    ("make no room for a move", "repair/place_job.cpp", "make_room(copies);", ""),
+    ("make no room for a move", "repair/place_job.cpp", "MT_TRY(make_room(census));", ""),
     ("search damaged entries", "names/search.cpp", "MT_TRY(check_entries(context.kv, entries));", ""),
     ("make a second key for pseudonyms", "names/pseudonyms.cpp", "none && !is_assured(context)", "false"),
 ]
