@@ -5,6 +5,7 @@
 #include <fstream>
 #include <numeric>
 
+#include "node/tile_service.h"
 #include "node/tile_session.h"
 
 namespace microtome::node {
@@ -15,7 +16,7 @@ constexpr Duration kSamplePeriod = 100ms;
 constexpr double kRoomy = 0.3;
 constexpr double kCrowded = 0.6;
 constexpr double kLeastIngestBytesASecond = 8e6;
-constexpr double kLeastRepairBytesASecond = 40e6;
+constexpr double kLeastRepairBytesASecond = 10e6;  // For each of the node's threads.
 constexpr Duration kLongestWait = 500ms;  // So that many ingests at once do not time out behind each other.
 
 }  // namespace
@@ -27,7 +28,8 @@ Courtesy::Load Courtesy::measure() {
   std::ifstream stat("/proc/stat");
   stat >> label;
   for (std::int64_t& count : ticks) stat >> count;
-  return {tiles_cut(), std::reduce(ticks.begin(), ticks.end()), ticks[3] + ticks[4]};
+  return {tiles_cut(), std::reduce(ticks.begin(), ticks.end()), ticks[3] + ticks[4],
+          std::max<std::int64_t>(tile_threads(), 1)};
 }
 
 void Courtesy::update(Time now) {
@@ -41,9 +43,7 @@ void Courtesy::update(Time now) {
   pressure_ = std::clamp((1 - idle - kRoomy) / (kCrowded - kRoomy), 0.0, 1.0);
 }
 
-Time Courtesy::book(Time& next, std::size_t bytes, double least_bytes_a_second, Time now) {
-  const std::scoped_lock lock(mutex_);
-  update(now);
+Time Courtesy::book(Time& next, std::size_t bytes, double least_bytes_a_second, Time now) const {
   if (pressure_ == 0) return now;
   const Time start = std::clamp(next, now, now + kLongestWait);
   next = start + std::chrono::duration_cast<Duration>(1.0s * pressure_ * bytes / least_bytes_a_second);
@@ -51,11 +51,15 @@ Time Courtesy::book(Time& next, std::size_t bytes, double least_bytes_a_second, 
 }
 
 Duration Courtesy::before_ingest(std::size_t bytes, Time now) {
+  const std::scoped_lock lock(mutex_);
+  update(now);
   return book(next_ingest_at_, bytes, kLeastIngestBytesASecond, now) - now;
 }
 
 Time Courtesy::after_repair(std::size_t bytes, Time now) {
-  return book(next_repair_at_, bytes, kLeastRepairBytesASecond, now);
+  const std::scoped_lock lock(mutex_);
+  update(now);
+  return book(next_repair_at_, bytes, kLeastRepairBytesASecond * static_cast<double>(load_.threads), now);
 }
 
 }  // namespace microtome::node

@@ -19,6 +19,7 @@ class Courtesy {
     std::int64_t tiles = 0;  // Cut by this node.
     std::int64_t ticks = 0;  // Of all the machine's processors.
     std::int64_t idle_ticks = 0;
+    std::int64_t threads = 1;  // That have cut tiles.
   };
   static Load measure();
 
@@ -31,9 +32,10 @@ class Courtesy {
   Time after_repair(std::size_t bytes, Time now);
 
  private:
+  // These two need the mutex.
   void update(Time now);
   // Books the bytes after those before `next`, and returns when their time begins.
-  Time book(Time& next, std::size_t bytes, double least_bytes_a_second, Time now);
+  Time book(Time& next, std::size_t bytes, double least_bytes_a_second, Time now) const;
 
   std::function<Load()> gauge_;
   std::mutex mutex_;

@@ -128,6 +128,8 @@ class BackedCache : public TileService {
 
 }  // namespace
 
+std::int64_t tile_threads() { return thread_meters().count; }
+
 Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, store::Store& store,
                                                           std::size_t cache_bytes,
                                                           const std::string& pass_key,

@@ -20,4 +20,7 @@ class TileService {
   virtual ~TileService() = default;
 };
 
+// The threads of this process that have served tiles.
+std::int64_t tile_threads();
+
 }  // namespace microtome::node

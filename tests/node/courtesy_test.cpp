@@ -28,7 +28,7 @@ TEST(Courtesy, IngestWaitsOnlyForViewersOnABusyMachine) {
 TEST(Courtesy, WaitsAreBoundedAndEndWithTheViewers) {
   Courtesy::Load load;
   bool viewers = true;
-  Courtesy courtesy([&] { return load = {load.tiles + (viewers ? 1 : 0), load.ticks + 100, 0}; });
+  Courtesy courtesy([&] { return load = {load.tiles + (viewers ? 1 : 0), load.ticks + 100, 0, 4}; });
   const Time now = Clock::now();
   for (int batch = 0; batch < 400; ++batch) EXPECT_LE(courtesy.before_ingest(500'000, now), 500ms);
   for (int batch = 0; batch < 40; ++batch)
