@@ -13,10 +13,6 @@ constexpr Duration kDistanceStep = 1ms;
 constexpr double kLargestBatch = 64;
 constexpr std::size_t kMostBatches = 32;  // Their blobs are in memory.
 constexpr double kMostGrowth = 2;
-// Many nodes read one source, so one extent each can be too much. They then rest, but keep a quarter of the
-// time.
-constexpr int kRestPerWait = 3;
-constexpr Duration kLongestRest = 100ms;
 constexpr Duration kStallTime = 10s;  // A full queue, or a lack of descriptors, shows sooner.
 
 Holders sorted(Holders holders) {
@@ -71,11 +67,10 @@ void PullSchedule::finish(NodeId source, std::span<const Wanted> unread, const R
     const Duration goal = state.distance + kQueue;
     gain = std::min(gain, to_ms(goal) / to_ms(lasting + 1us));
     if (*transit > goal) gain = std::min(gain, 1.0);
-    if (asked == 1) rest(source, now + std::min(kRestPerWait * (lasting - goal), kLongestRest));
   }
   // A strand's last few extents do not show that more would fit.
   if (gain < 1 || asked == static_cast<std::size_t>(state.size))
-    state.size = std::clamp(gain * state.size, 1.0, kLargestBatch);
+    state.size = std::clamp(gain * state.size, kLeastBatch, kLargestBatch);
 }
 
 void PullSchedule::rest(NodeId source, Time until) {

@@ -46,9 +46,12 @@ class PullSchedule {
   void leave(const Strand& strand);
 
  private:
+  // Others' load can delay every answer, and repair must not then dwindle. This takes 1 ms at 1 Gbit/s.
+  static constexpr double kLeastBatch = 4;
+
   struct Source {
     std::deque<const Strand*> waiting;
-    double size = 1;  // Of the next batch.
+    double size = kLeastBatch;  // Of the next batch.
     std::size_t out = 0;
     Time asked_at;
     Time rests_until;

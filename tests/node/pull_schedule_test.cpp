@@ -80,8 +80,9 @@ TEST_F(Pulls, OfAWholeCellFillASourcesLinkAndKeepItsQueueShort) {
     for (NodeId taker = 0; taker < 14; ++taker) want(taker, source, 900ms / extent_time / 14);
     run_for(1s);
     EXPECT_TRUE(std::ranges::all_of(fills, [](const Fill& fill) { return fill.strand.left.empty(); }));
-    // On the slowest link, one extent for each of the other takers would be 26 ms.
-    EXPECT_LT(to_ms(link.queues / link.asks), 15) << to_ms(extent_time);
+    // The other takers' least batches set a floor.
+    EXPECT_LT(to_ms(link.queues / link.asks), std::max(15.0, 13 * 4 * to_ms(extent_time)))
+        << to_ms(extent_time);
   }
 }
 
@@ -93,13 +94,23 @@ TEST_F(Pulls, DoNotTakeDistanceForAQueue) {
   EXPECT_EQ(far.arrived, 8000);
 }
 
+TEST_F(Pulls, GoOnThroughDelaysThatAreNotTheirOwn) {
+  const Fill& fill = want(0, 1, 100'000);
+  run_for(100ms);
+  links[1].round_trip = 30ms;
+  run_for(2s);
+  const std::size_t before = fill.arrived;
+  run_for(1s);
+  EXPECT_GT(fill.arrived - before, 100);
+}
+
 TEST_F(Pulls, TakeTurnsAtASourceThatCrawlsAndHoldUpNoOther) {
   links[1].extent_time = 700ms;
   for (int fill = 0; fill < 16; ++fill) want(0, 1, 1000);
   const Fill& quick = want(0, 2, 4000);
   run_for(1s);
   EXPECT_EQ(quick.arrived, 4000);
-  run_for(24s);
+  run_for(16 * 4 * 700ms + 1s);  // One least batch each.
   for (const Fill& fill : fills) EXPECT_GT(fill.arrived, 0);
 }
 

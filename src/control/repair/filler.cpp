@@ -46,6 +46,9 @@ struct Filler::Transfer {
     return pulls;
   }
 
+  // At least so many. `tried` comes to include those that were copied ahead.
+  [[nodiscard]] std::size_t done() const { return std::max(tried, ahead); }
+
   const Pulls::mapped_type* sources = nullptr;
   std::size_t total = 0;
   std::size_t tried = 0;
@@ -284,10 +287,11 @@ std::optional<NodeId> Filler::straggler(const std::map<NodeId, Transfer>& transf
   std::vector<double> paces;
   paces.reserve(transfers.size());
   for (const auto& [node, transfer] : transfers)
-    paces.push_back(per_second(transfer.tried, transfer.ended.value_or(now) - start));
+    paces.push_back(per_second(transfer.done(), transfer.ended.value_or(now) - start));
   std::ranges::sort(paces);
   for (const auto& [node, transfer] : transfers) {
-    const double at_best = per_second(std::min(transfer.total, transfer.tried + kUnseenExtents), now - start);
+    const double at_best =
+        per_second(std::min(transfer.total, transfer.done() + kUnseenExtents), now - start);
     if (!transfer.ended && at_best < kStragglerPace * paces[paces.size() / 2] && !blames_another(node))
       return node;
   }
