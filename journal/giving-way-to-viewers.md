@@ -41,3 +41,5 @@ One trace (`tenth --seed 54 --seconds 21`), one run each:
 
 The comb is gone. The price is that each scan takes 3 s and not 0.9, and that 24 crowded nodes accept at most about 150 MB/s of scans.
 [Another page](runs/one-machine.md) has later runs.
+
+Repair's rule has since been [replaced](repair-beside-viewers.md).

@@ -38,7 +38,7 @@ until a copy fails. A holder that is merely down therefore no longer holds up a 
 ## Wrong guesses
 
 - **Trusting the audits for a job's first survey.** A node remembers that it was complete, and a fill does not change that. A move that outlasted its turn copied the same extents at every turn. Nodes that an earlier turn wrote to are now asked afresh.
-- **Turns of 4 s on busy nodes**, so that scans behind a crawling source could not keep every place (4d93c3c). It passed in the simulator. But a real node goes on with an abandoned fill, and has only four places for fills, so the next turn queues behind it and repeats it. We took it out. One very slow link can still set the pace, once 16 scans need it. The cure is to schedule fills by source on the node.
+- **Turns of 4 s on busy nodes**, so that scans behind a crawling source could not keep every place (4d93c3c). It passed in the simulator. But a real node goes on with an abandoned fill, and has only four places for fills, so the next turn queues behind it and repeats it. We took it out. One very slow link can still set the pace, once 16 scans need it. Fills are now [scheduled by source](repair-beside-viewers.md).
 - **Comparing copies of index entries by address.** The trim's test for "newer" relied on entries lying in one index. Grouping them by segment broke it now and then.
 
 ## Questions for many machines
