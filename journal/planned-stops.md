@@ -78,4 +78,4 @@ The three nodes shared two cores of a machine at a load over 100. Files were in 
 | After SIGKILL, with audits saved earlier | 9.7, 7.0, 3.9 |
 | With the saved audits deleted | 41.5, 14.1, 9.4 |
 
-So the saved audits by themselves gain a factor of 2.7 to 5, and the aim of 10 s is met, narrowly in the worst run.
+So the saved audits by themselves gain a factor of 2.7 to 5, but the worst return with saved audits that was reported that day took 10.0 s, in a run that this table omits. The aim of 10 s has no margin.
