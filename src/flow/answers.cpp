@@ -84,8 +84,12 @@ Result<> Gather::on_answers(Peer& peer, ByteView body, Time now) {
   Peers::on_alive(peer, ask.sent_at + held);
   const bool timed = ask.sent_at >= woke_at_ && !ask.hedged;
   if (timed && given > 0) window_.deliver(given * ask.cost, ask.delivered_before, now - ask.sent_at, held);
-  if (timed && given > 0 && ask.background)
-    background_window_.deliver(given * ask.cost, ask.background_before, now - ask.sent_at, held);
+  if (timed && given > 0 && ask.background) {
+    // A round trip that was measured afresh would count the queue of those who came first as distance.
+    peer.least_transit = std::min(peer.least_transit, now - ask.sent_at - held);
+    background_window_.deliver(given * ask.cost, ask.background_before, now - ask.sent_at,
+                               options_.yields ? held + peer.least_transit : held);
+  }
   refund(ask, count);
   ask.open -= count;
   hedge_budget_ = std::min(kMostHedgeBudget, hedge_budget_ + (given * kHedgesPerAnswer));

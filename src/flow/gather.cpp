@@ -14,6 +14,8 @@ using Mode = wire::Ask::Mode;
 
 constexpr Duration kBackgroundQueue = 20ms;
 constexpr std::size_t kLeastBackgroundWindow = kMiB;
+constexpr Duration kYieldingQueue = 5ms;
+constexpr std::size_t kLeastYieldingWindow = 128 * kKiB;
 constexpr std::size_t kWaiterEvery = 8;         // Of the grants of credit.
 constexpr std::size_t kLeastAnswerCost = 1024;  // Bounds the extents that a window can put on one node.
 constexpr Duration kQueued = 50ms;              // A job that begins later than this has been in a backlog.
@@ -25,7 +27,7 @@ Gather::Gather(Port& port, const GatherOptions& options)
       options_(options),
       peers_(port),
       window_(options.window_bytes),
-      background_window_(options.window_bytes, kLeastBackgroundWindow, kBackgroundQueue),
+      background_window_(options.window_bytes, options.yields ? kLeastYieldingWindow : kLeastBackgroundWindow, options.yields ? kYieldingQueue : kBackgroundQueue),
       hedge_budget_(kMostHedgeBudget) {}
 
 Gather::~Gather() = default;

@@ -27,6 +27,10 @@ struct GatherOptions {
   std::size_t window_bytes = 24 * kMiB;
   bool shift_replicas = true;  // Without it, an extent leaves its first holder only if that is out of reach.
   std::uint64_t seed = 0;      // Chooses which units this client moves off a loaded node.
+  // Background work adds only a few milliseconds to any queue, even if many such clients read one node at
+  // once. Repair needs that. A user's work would get almost nothing of a link that others keep full. See
+  // journal/repair-beside-viewers.md.
+  bool yields = false;
 };
 
 class Gather {
@@ -59,7 +63,7 @@ class Gather {
     if (peer.silent) window_.on_held_up();
     const Duration least_round_trip = std::max(peers_.round_trip(), now - peer.probed_at.value_or(now));
     window_.on_heard(now, least_round_trip);
-    background_window_.on_heard(now, least_round_trip);
+    if (!options_.yields) background_window_.on_heard(now, least_round_trip);
     peers_.on_heard(peer, now);
   }
   // So many bytes came, from any node.

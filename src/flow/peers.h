@@ -56,6 +56,7 @@ struct Peer {
   Time alive_at;                  // It ran at this time or later. Its bytes can take long to be heard.
   std::optional<Time> probed_at;  // The first probe that it has not answered.
   Duration probe_took{};          // The last that it did answer.
+  Duration least_transit = Duration::max();  // Of its answers to background work.
   std::optional<Time> lost_at;    // The first break of its connection since it last did some work.
   Time dialled_at;
   Time knocked_at;

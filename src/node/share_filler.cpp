@@ -46,7 +46,7 @@ std::vector<ExtentId> ShareFiller::missing(const Share& share) {
 Result<ops::Engine*> ShareFiller::engine(const catalog::Layout& sources) {
   const catalog::Roster roster = MT_TRY(directory_.roster_for(sources));
   const std::scoped_lock lock(mutex_);
-  if (!engine_) engine_ = MT_TRY(ops::Engine::start(credentials_, {.window_bytes = kChunkBytes}));
+  if (!engine_) engine_ = MT_TRY(ops::Engine::start(credentials_, {.window_bytes = kChunkBytes}, /*yields=*/true));
   engine_->set_roster(roster);
   return engine_.get();
 }

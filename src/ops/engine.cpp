@@ -12,16 +12,16 @@ constexpr Duration kCatchUp = 20ms;  // After a pause in reading, until silence 
 }  // namespace
 
 Result<std::unique_ptr<Engine>> Engine::start(const wire::Credentials& credentials,
-                                              const ClientOptions& options) {
+                                              const ClientOptions& options, bool yields) {
   wire::TlsContext tls = MT_TRY(wire::make_tls_context(credentials, wire::Side::client));
   auto loop = MT_TRY(wire::Loop::start("mt-merge"));
-  return std::unique_ptr<Engine>(new Engine(std::move(loop), std::move(tls), credentials.hello(), options));
+  return std::unique_ptr<Engine>(new Engine(std::move(loop), std::move(tls), credentials.hello(), {options.window_bytes, options.shift_replicas, Runtime::real().random(), yields}));
 }
 
 Engine::Engine(std::unique_ptr<wire::Loop> loop, wire::TlsContext tls, wire::Hello hello,
-               const ClientOptions& options)
+               const flow::GatherOptions& options)
     : loop_(std::move(loop)),
-      gather_(*this, {options.window_bytes, options.shift_replicas, Runtime::real().random()}),
+      gather_(*this, options),
       context_{*loop_, gather_, std::move(tls), std::move(hello),
                [this](std::size_t bytes) { on_activity(bytes); }},
       pump_(*loop_, [this] { pump(); }),

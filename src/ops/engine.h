@@ -18,8 +18,9 @@ namespace microtome::ops {
 
 class Engine : private flow::Port {
  public:
+  // See GatherOptions for `yields`.
   static Result<std::unique_ptr<Engine>> start(const wire::Credentials& credentials,
-                                               const ClientOptions& options);
+                                               const ClientOptions& options, bool yields = false);
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
   ~Engine() override { stop(); }
@@ -65,7 +66,7 @@ class Engine : private flow::Port {
 
  private:
   Engine(std::unique_ptr<wire::Loop> loop, wire::TlsContext tls, wire::Hello hello,
-         const ClientOptions& options);
+         const flow::GatherOptions& options);
 
   Bytes& outbox(NodeId node) override;
   void redial(NodeId node, flow::Dial purpose) override { to_dial_.emplace_back(node, purpose); }
