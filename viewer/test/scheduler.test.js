@@ -213,3 +213,15 @@ test("a busy service is named, is not hurried, and gives the exact slice in the 
   const { order, quality } = reader.painter.shown(0);
   assert.deepEqual([order.id, quality, reader.status.busy], [reader.orders, 0, false]);
 });
+
+test("a new connection carries only first pictures, the active pane's before the others", () => {
+  const reader = new Reader("axial", "oblique");
+  reader.scheduler.open(null);
+  reader.scheduler.stream.bandwidth.measured = false;
+  const before = reader.asked.length;
+  reader.open();
+  assert.deepEqual(
+    reader.asked.slice(before).map(({ urgency }) => urgency),
+    ["foreground", "background"],
+  );
+});

@@ -307,7 +307,10 @@ export class Scheduler {
     // At a pace that the link can carry, a slice that is late does not cost the next one its turn.
     if (!this.hasRoom(pane, order.pane, full && pane.pace.allows(this.costMs(pane, request), 2)))
       return false;
-    if (quality !== PREVIEW || !adopt(true)) this.ask(order.pane, pane, order, request, {});
+    // A new connection carries one first picture in its first round trip, which is for the active pane.
+    const yields = this.isOpening(order) && order.pane !== (this.active ?? order.pane);
+    if (quality !== PREVIEW || !adopt(true))
+      this.ask(order.pane, pane, order, request, yields ? { urgency: "background" } : {});
     return true;
   }
 
@@ -338,10 +341,13 @@ export class Scheduler {
     return estimate(pane, request) / this.stream.bandwidth.bytesPerMs;
   }
 
+  private isOpening(order: Order): boolean {
+    return !this.stream.bandwidth.measured && !this.painter.shown(order.pane);
+  }
+
   private choosePreview(pane: Pane, qualities: Qualities): Quality {
-    const { bandwidth } = this.stream;
     const costMs = (quality: Quality): number => this.costMs(pane, qualities[quality]);
-    if (!bandwidth.measured && pane.order && !this.painter.shown(pane.order.pane))
+    if (pane.order && this.isOpening(pane.order))
       return finestPreview((quality) => estimate(pane, qualities[quality]) <= FIRST_PICTURE_BYTES);
     // Scrolling one pane moves the oblique one too, which must leave the link to the slices being read.
     if (pane.order?.pane !== this.active && this.runsDry())
@@ -461,6 +467,7 @@ export class Scheduler {
         null,
       );
       if (!pane?.order || lane === undefined || !this.hasRoom(pane, lane)) return;
+      if (this.isOpening(pane.order)) return; // These would be as coarse as a first picture, on any link.
       if (pane === this.loading()?.pane && !this.runsDry()) pane.order.ahead = [];
       const next = pane.order.ahead.shift();
       if (!next) continue;
