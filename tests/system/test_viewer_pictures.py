@@ -120,7 +120,7 @@ def test_zooming_out_keeps_the_slices_of_a_wide_stack_apart(store, gateway, brow
 def test_labels_are_not_blended_and_wide_ids_read_whole(client, gateway, browser):
     big = 614_454_277
     client.ingest("atlas", (np.indices((8, 8, 8)).sum(0) % 2 == 0) * big, labels=True)
-    browser.mouse("mouseMoved", "axial", -100, 300)
+    browser.dispatch_mouse("mouseMoved", 1, 1)
     browser.show(gateway, "atlas", window=[big / 2, big], flags="smooth")
     assert set(np.unique(middle(browser.picture("oblique"), 1 / 3))) == {0, 255}
     wait_until(lambda: browser.text("value") == str(big))
