@@ -103,8 +103,7 @@ Async<Result<Reply>> list_scans(Call call) {
     co_return fail(Code::invalid, "limit must be 1 to {}", kMaxPage);
   co_return co_await on_pool(user->cluster().listings, request.arrived_at + kListingPatience,
                              [user, options, asked_at = request.asked_at()]() -> Result<Reply> {
-                               const ScanPage page = MT_TRY(user->list(options, asked_at));
-                               return json_reply({{"scans", page.scans}, {"more", page.more}});
+                               return json_reply(MT_TRY(user->list(options, asked_at)));
                              });
 }
 

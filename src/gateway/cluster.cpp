@@ -178,8 +178,15 @@ Result<ops::Version> User::open(const std::string& name, Time asked_at) {
   return version;
 }
 
-Result<ScanPage> User::list(const ListOptions& options, Time asked_at) {
-  return directory_->within({.asked_at = asked_at})->list(options);
+Result<Json> User::list(const ListOptions& options, Time asked_at) {
+  return ask("scan.list",
+             {{"prefix", options.prefix},
+              {"contains", options.contains},
+              {"where", options.where},
+              {"deleted", options.deleted},
+              {"after", options.after},
+              {"limit", options.limit}},
+             asked_at);
 }
 
 Result<Json> User::ask(const std::string& method, const Json& fields, Time asked_at) {

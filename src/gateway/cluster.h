@@ -104,7 +104,7 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
 
   // These block.
   Result<ops::Version> open(const std::string& name, Time asked_at);
-  Result<ScanPage> list(const ListOptions& options, Time asked_at);
+  Result<Json> list(const ListOptions& options, Time asked_at);  // A ScanPage, as the node wrote it.
   Result<Json> ask(const std::string& method, const Json& fields, Time asked_at);
 
  private:

@@ -1,16 +1,21 @@
 #include "gateway/outbox.h"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <cstring>
+
 namespace microtome::gateway {
 namespace {
 
-// What starts a binary message: a length, and JSON padded so that what follows is aligned.
-std::string head_of(const Json& fields) {
+// What starts a binary message: a length, and JSON padded so that what follows is aligned. The JSON is
+// written as text, since building a Json took a ninth of what a resting viewer costs.
+std::string head_of(const Wanted& wanted, std::string_view fields) {
   constexpr std::size_t kAlignment = 8;
-  std::string json = dump(fields);
-  while ((sizeof(std::uint32_t) + json.size()) % kAlignment != 0) json.push_back(' ');
-  Bytes length;
-  length.put(static_cast<std::uint32_t>(json.size()));
-  std::string head = std::string(text_of(length.view())) + json;
+  std::string head = fmt::format(R"(....{{"id":{},"pane":{},{}}})", wanted.id, wanted.pane, fields);
+  head.append(-head.size() % kAlignment, ' ');
+  const auto length = static_cast<std::uint32_t>(head.size() - sizeof(std::uint32_t));
+  std::memcpy(head.data(), &length, sizeof length);
   head.shrink_to_fit();
   return head;
 }
@@ -19,32 +24,28 @@ std::string head_of(const Json& fields) {
 
 std::string first_head(const Wanted& wanted, const Parcel& parcel) {
   const Slice& slice = parcel.slice;
-  Json fields({{"id", wanted.id},
-               {"pane", wanted.pane},
-               {"scan", slice.scan->name},
-               {"version", slice.scan->version},
-               {"level", slice.level},
-               {"coarse", slice.coarse},
-               {"width", slice.width},
-               {"height", slice.height},
-               {"voxel_type", slice.scan->volume.type}});
+  fmt::memory_buffer fields;
+  const fmt::appender out(fields);
+  fmt::format_to(out,
+                 R"("scan":{},"version":{},"level":{},"coarse":{},"width":{},"height":{},"voxel_type":"{}")",
+                 dump(slice.scan->name), slice.scan->version, slice.level, slice.coarse, slice.width,
+                 slice.height, type_name(slice.scan->volume.type));
   if (wanted.inside) {
     const auto cut = geometry::Cut::make(geometry::shape_of(*slice.scan), slice.request);
     MT_CHECK(cut.has_value());
-    fields["inside"] = cut->inside_columns();
+    fmt::format_to(out, R"(,"inside":[{}])", fmt::join(cut->inside_columns(), ","));
   }
-  if (slice.request.curve) fields["curved"] = true;
-  if (slice.cluster_busy) fields["busy"] = true;
+  if (slice.request.curve) fmt::format_to(out, R"(,"curved":true)");
+  if (slice.cluster_busy) fmt::format_to(out, R"(,"busy":true)");
   if (!parcel.tiles) {
-    fields["pixel_bytes"] = slice.pixels.size();
-    return head_of(fields);
+    fmt::format_to(out, R"(,"pixel_bytes":{})", slice.pixels.size());
+    return head_of(wanted, {fields.data(), fields.size()});
   }
   std::size_t tile_bytes = 0;
   for (const ByteView part : parcel.tiles->parts) tile_bytes += part.size();
-  fields.update({{"cut_bytes", parcel.tiles->cut.size()},
-                 {"tile_bytes", tile_bytes},
-                 {"last", parcel.tiles->parts.size() <= 1}});
-  return head_of(fields) + parcel.tiles->cut;
+  fmt::format_to(out, R"(,"cut_bytes":{},"tile_bytes":{},"last":{})", parcel.tiles->cut.size(), tile_bytes,
+                 parcel.tiles->parts.size() <= 1);
+  return head_of(wanted, {fields.data(), fields.size()}) + parcel.tiles->cut;
 }
 
 void Outbox::add_slice(Wanted wanted, Parcel parcel, std::string head, std::size_t part_bytes) {
@@ -134,7 +135,7 @@ std::optional<Outbox::Message> Outbox::next() {
   if (first) {
     message.head = std::move(item->head);
   } else if (item->parcel->tiles) {
-    message.head = head_of({{"id", wanted.id}, {"pane", wanted.pane}, {"last", last}}) + joined;
+    message.head = head_of(wanted, last ? R"("last":true)" : R"("last":false)") + joined;
   }
   sent_bytes_ += message.head.size() + message.payload.size();
   served_at_.at(wanted.pane) = ++turn_;

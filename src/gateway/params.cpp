@@ -5,13 +5,26 @@
 #include <algorithm>
 
 namespace microtome::gateway {
+namespace {
+
+// Most values are whole numbers, and `dump` would make several allocations for each.
+std::string printed(const Json& value) {
+  return value.is_number_unsigned() ? std::to_string(value.get<std::uint64_t>()) : dump(value);
+}
+
+std::string as_in_url(const Json& value) {
+  if (value.is_string()) return value.get<std::string>();
+  if (!value.is_array()) return printed(value);
+  std::string list;
+  for (const Json& each : value) list.append(list.empty() ? "" : ",").append(printed(each));
+  return list;
+}
+
+}  // namespace
 
 Params Params::from_json(const Json& object) {
   Params params;
-  for (const auto& [name, value] : object.items()) {
-    const std::string text = value.is_string() ? value.get<std::string>() : dump(value);
-    params.add(name, value.is_array() ? text.substr(1, text.size() - 2) : text);
-  }
+  for (const auto& [name, value] : object.items()) params.add(name, as_in_url(value));
   return params;
 }
 
