@@ -44,13 +44,37 @@ Steps and frames are not in time, so slices queue for the screen. The price is t
 That is the p99 above: the wait stayed at 16 ms until the first dropped frame. Skipping a slice would hide it, and we chose the slice.
 
 The queue held four, so a few dropped frames cost a slice, which probably explains the 299 of 301. It now skips only if steps outrun the screen, or a slice has waited 250 ms.
-A simulated stall of 200 ms loses slices with the old rule and none with the new. `loading` has not been run again.
+A simulated stall of 200 ms loses slices with the old rule and none with the new. Two runs of `loading` then showed all 301, with p99s of 38 and 51 ms, and loaded at 87 and 92% of a plain download.
 
 ## The first picture
 
 It is a chain of about twelve round trips. The first probe now follows `hello` at once, the first picture is of 14 kB, and a script of one packet starts the worker and the module.
-That script moved the worker's start from 345 to 230 ms, but `ready` only from 660 to 590. The others were not timed alone. The next steps would be to open the WebSocket from that script, and to let browsers cache the viewer's files.
+That script moved the worker's start from 345 to 230 ms, but `ready` only from 660 to 590. The others were not timed alone.
 A screenshot showed that a link to one pane first fetched a slice of the four-pane size.
+
+The page's own timings then showed three more waits. The worker's code came after 340 ms, and only then did the WebSocket begin its four round trips. The module, 200 kB, came at
+470 to 500 ms. And the first picture took three round trips, since four panes and three guesses shared TCP's first window.
+
+| Change | What it gained by itself |
+|---|---|
+| Build the module without the C++ library's locales | 200 kB became 150. The picture was no sooner, since the socket was later still |
+| Put the starting script in the page | Nothing: 707 to 769 ms. Chromium has two connections at first, and the worker's code waited for one |
+| HTTP/2 in nginx, with that | Rejected: 923 to 980 ms. The worker's code came behind the module |
+| Put the style in the page too, delay the icon, and open the socket from a line of code that then imports the worker | 643 to 929 ms, against 834 to 1,290 before any of these, in six runs each by turns beside a build |
+| Let the other panes' first pictures wait for the active pane's | 560 to 750 ms, against 607 to 789, in six runs each by turns |
+| Guess no further views until the first picture has come | 568 to 661 ms in six runs, with a median of 596. It was not run by turns |
+
+The socket's early start costs `worker-src blob:` in the content policy. The inline script and style are allowed by their hashes.
+
+## Peak slices
+
+The guesses above were as coarse as a first picture and stayed in the cache, so the first two steps were blurred on any link, in every run.
+Without them, `peak` gave 15.4, 15.5 and 15.4 frames a second, with p99s of 236, 132 and 130 ms, and 0, 3 and 1 coarse frames. The three runs before gave 14.3 to 15.4, but the load
+differed, and we credit the change only with the two frames. The scan was a slab of 2800 × 2400 × 210 at a slight tilt. The browser, the link and the cluster shared three cores, at a load average of 110.
+
+A frame takes about 130 ms of CPU: 41 in the worker, of which 16 are our code and 12 the kernel's, 30 in the page, which draws without a GPU, 15 in the browser's network threads, 11 in the link's model and 8 in the cluster.
+So 15 a second need two whole cores. A canvas that is `desynchronized` gave 13.7 and 12.8 frames a second, and one with alpha 15.4 and 13.5, against 15.2 and 10.6 by turns, so neither was kept.
+Reusing the buffers of slices that leave the cache might save some of the kernel's share. It was not tried.
 
 ## Sharpening
 
