@@ -46,7 +46,7 @@ class Cluster {
   std::deque<Lane>& lanes(Weight weight) { return lanes_.at(std::to_underlying(weight)); }
 
   // Calls block, so they run here. Those that need no quorum never wait behind those that do.
-  Pool catalog_reads{32};
+  Pool catalog_reads{256};
   Pool listings{8};
   Pool scrapes{2};  // Their tokens have not been checked, so they share no thread with the others.
   Polls polls{8};

@@ -84,6 +84,8 @@ class Readers::Reader final : client::Viewer::Host, public std::enable_shared_fr
     return lane.engine->run(std::move(job));
   }
 
+  // A read that begins has its whole time, and may outlast the request. In a rush, reads begin just before
+  // their requests fail. If they ended then, the catalog would work only on reads that nobody waits for.
   void look_up(const std::string& name, Duration extra,
                std::function<void(const Result<ops::Version>&)> done) override {
     user_->cluster().catalog_reads.submit(
@@ -91,7 +93,7 @@ class Readers::Reader final : client::Viewer::Host, public std::enable_shared_fr
           const bool late =
               Clock::now() >= std::max(asked_at + Cluster::kPatience, user->cluster().heard_out_at(asked_at));
           post([done, found = late ? std::unexpected(catalog::cluster_is_silent())
-                                   : user->open(name, asked_at + extra)] { done(found); });
+                                   : user->open(name, Clock::now() + extra)] { done(found); });
         });
   }
 
