@@ -78,7 +78,7 @@ class TlsStream {
   }
 
  private:
-  static constexpr std::size_t kWriteBytes = 64 * kKiB;
+  static constexpr std::size_t kWriteBytes = 192 * kKiB;
 
   boost::asio::mutable_buffer room_to_read();
   void take_in(std::size_t bytes);

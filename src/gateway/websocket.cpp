@@ -27,7 +27,7 @@ constexpr Duration kIdleTimeout = 60s;  // Browsers answer the pings that are se
 constexpr std::size_t kLeastPartBytes = 64 * kKiB;
 constexpr std::size_t kTilePartBytes = 256 * kKiB;
 // What the kernel has taken cannot be cancelled, or overtaken by another pane.
-constexpr int kKernelUnsentBytes = 128 * kKiB;
+constexpr int kKernelUnsentBytes = 512 * kKiB;
 
 // One viewer. Everything runs on the socket's thread. Its pending operations keep it alive.
 template <class Stream>
