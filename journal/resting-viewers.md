@@ -27,7 +27,30 @@ Run side by side on a busy machine, the old code took 1.93, 1.51 and 1.08 cores,
 Without the listings, 42 a second of 100 scans on new TLS connections, single runs took 0.47 cores (old) and 0.52 (new), under different loads. So listings are about half of the cost, and come next.
 Our wrong guess was that allocation, at 30% of the profile, came from coroutines: its share did not fall. Turning off glibc's fast bins, with the shared check, gave 1.01 cores against 1.11 with neither.
 
+## Less JSON
+
+Listings took 12% of a profile, and 5 of those went to decoding and encoding them again, so the gateway now passes on the node's. Whole numbers in a request skip the serialiser. In the next profile a slice's
+header took 12%, and it is now written as text. The first two changes gave 0.85 and 0.77 cores, after 1.03 to 1.09. With all three, runs by turns took 0.83, 0.78 and 0.75 cores, against 1.05, 1.02 and 0.88.
+Turning off glibc's fast bins again gained nothing: 0.88 against 0.85.
+
+**The aim is still missed.** Before the last change, 23% was `malloc`, 21% system calls, 13% the TLS handshakes of listings and 10% parsing JSON, and these overlap.
+Halving that needs a gateway that announces versions, so that a resting page sends nothing. It is not built.
+
+## The rush
+
+| Trial | Seconds until 5,000 viewers had opened | Verdict |
+|---|---|---|
+| None | 12, 12, 13 | |
+| A read that begins gets its whole time, however long it has queued | 17, 10, 15, by turns with those | Rejected. Its first two runs took 8 s, which misled us |
+| That, and 256 threads for reads in place of 32 (a78169be) | 14 | Rejected. The nodes logged 10,000 opens in place of 5,400 |
+
+We guessed that the catalog worked on reads that had been abandoned. In fact few are wasted, and the three cores are full: the nodes take 0.9, etcd 0.85, the gateway 0.8 and the driver 0.1, for 430 to 590 opens a second.
+Each viewer needs its own call, since the node checks its token and writes its line of the audit log.
+
 ## Moving viewers
 
 A peak slice took 5.2 and 5.5 ms of a busy core, against 5.4 and 5.9 before, by turns: about 12 viewers a core, where the aim is 20. Messages of 256 KiB in place of 64 are in both.
-The kernel has 36% of that, the ciphers 25%, planning and gathering 21%, and copies 6%. The aim would need nearly all but the kernel and the ciphers to vanish, so nothing was tried.
+The kernel has 36% of that, the ciphers 25%, planning and gathering 21%, and copies 6%. The aim would need nearly all but the kernel and the ciphers to vanish.
+
+Sending each message in one system call, with 512 KiB unsent in the kernel in place of 128 (0bc214d1), took 5.0, 5.1 and 5.9 ms against 5.5, 5.8 and 5.7, with three viewers. We rejected it, since those bytes cannot be
+overtaken, and take 200 ms at 20 Mbit/s.
