@@ -105,7 +105,8 @@ void Gather::assign(Run& run, std::uint32_t index, Source source) {
 void Gather::write_ask(const Run& run, AskId id, Ask& ask, std::span<const ExtentId> extents) {
   wire::Spreading spreading;
   if (ask.dealt) {
-    spreading.threshold = Spread::borrow_from(*run.job);
+    // If holders have seen the crowd on this very plane, the caching node needs less proof of it.
+    spreading.threshold = Spread::borrow_from(*run.job) / (run.crowded > 0 ? 4 : 1);
     spreading.lenders.reserve(extents.size());
     for (const std::uint32_t index : ask.tokens)
       spreading.lenders.push_back(lenders(run.tokens[index], run.extents[index]));

@@ -17,6 +17,11 @@ constexpr std::size_t kMaxTeam = 64;
 constexpr std::size_t kLeastExtentsEach = 2;  // With fewer, a deal cannot be even.
 constexpr float kMaxLoad = 1.15F;             // Of a node, over the team's mean.
 constexpr float kWeak = 0.5F;  // Below this share a node gives up lots. Noise alone seldom takes it so low.
+// A node that lends more than the first of these times the cluster's mean cuts less, and from the second
+// nothing.
+constexpr float kFairLending = 1.5F;
+constexpr float kFullLending = 3.5F;
+constexpr float kMostSpared = 0.1F;  // Of a team's capacity.
 constexpr std::size_t kHashedTries = 8;
 
 // A crowd that wants less from one holder is left there, unless the client already waits. In credit.
@@ -38,13 +43,10 @@ double break_even(const Job& job) {
 
 }  // namespace
 
-Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::span<const ExtentId> extents,
+Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::span<const ExtentId> extents,
            std::span<const Token> tokens)
     : salt_(salt), team_(std::move(team)) {
   MT_CHECK(!team_.empty() && team_.size() < kNoSeat && extents.size() == tokens.size());
-  room_.assign(team_.size(),
-               kMaxLoad * static_cast<float>(extents.size()) / static_cast<float>(team_.size()));
-
   for (std::size_t index = 0; index < extents.size(); ++index) {
     const Holders& holders = tokens[index].holders;
     const std::uint64_t key = key_of(holders);
@@ -53,6 +55,7 @@ Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::span<const ExtentId
   std::vector<Pile*> piles;
   for (auto& [key, pile] : piles_) piles.push_back(&pile);
   std::ranges::sort(piles, {}, &Pile::key);
+  share_room(extents.size(), teams);
 
   for (Pile* pile : piles) {
     for (const NodeId holder : pile->holders) {
@@ -69,6 +72,29 @@ Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::span<const ExtentId
         give(lot, hashed_seat(pile->holders, number, lot.extents));
     }
   }
+}
+
+// After a jump, every slice waits for the links of the nodes that lend most.
+void Deal::share_room(std::size_t extents, std::size_t teams) {
+  const auto seats = static_cast<float>(team_.size());
+  const float mean = static_cast<float>(extents) / seats;
+  std::vector<float> lent(team_.size());
+  for (const auto& [key, pile] : piles_) {
+    for (Place place = 0, lot = 0; place < pile.holders.size(); ++place) {
+      std::uint32_t count = 0;
+      for (; lot < lots_for(place + 1); ++lot) count += pile.lots[lot].extents;
+      if (const Seat seat = seat_of(pile.holders[place]); seat != kNoSeat)
+        lent[seat] += static_cast<float>(count * teams) / mean;
+    }
+  }
+  const auto spared = [](float part) {
+    return std::clamp((part - kFairLending) / (kFullLending - kFairLending), 0.0F, 1.0F);
+  };
+  float wanted = 0;
+  for (const float part : lent) wanted += spared(part);
+  const float granted = kMostSpared * seats / std::max(wanted, kMostSpared * seats);
+  const float full_room = kMaxLoad * mean * seats / (seats - (granted * wanted));
+  for (const float part : lent) room_.push_back(full_room * (1 - (granted * spared(part))));
 }
 
 std::size_t Deal::lot_of(ExtentId extent, const Holders& holders) {
@@ -200,7 +226,7 @@ std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id, std::span<const Ext
     Peer& peer = *team.emplace_back(&peers_[members_[at]]);
     peer.bystander |= !std::ranges::binary_search(job.nodes(), peer.id);
   }
-  return std::make_unique<Deal>(job.order.nonce, std::move(team), extents, tokens);
+  return std::make_unique<Deal>(job.order.nonce, std::move(team), teams, extents, tokens);
 }
 
 }  // namespace microtome::flow

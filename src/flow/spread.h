@@ -20,7 +20,7 @@ namespace microtome::flow {
 // the same extents make nearly the same deal, and the team caches an extent about once.
 class Deal {
  public:
-  Deal(std::uint64_t salt, std::vector<Peer*> team, std::span<const ExtentId> extents,
+  Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::span<const ExtentId> extents,
        std::span<const Token> tokens);
 
   // The index of the holder that lends the extent. Every holder of a unit lends about as much of it.
@@ -54,6 +54,7 @@ class Deal {
   [[nodiscard]] Seat seat_of(NodeId node) const;
   [[nodiscard]] Seat hashed_seat(const Holders& holders, std::size_t lot, std::uint32_t extents) const;
   [[nodiscard]] Seat dealt_seat(const Holders& holders, std::size_t lot) const;
+  void share_room(std::size_t extents, std::size_t teams);
   void give(Lot& lot, Seat seat);
 
   std::uint64_t salt_;
