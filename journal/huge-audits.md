@@ -31,7 +31,6 @@ With the old code, the tests counted 602 of 6,766 extents that had one copy, and
 
 ## Open
 
-- A repair still lists a lost node's whole share. `Copies` now takes a range, but `Place` and `Filler` decide on one `Copies`, and would have to sum their decisions over ranges.
 - `holdings.room` now adds up ranges, but still reads the whole index, and lists a draft's share at once.
 - A node that is still counting is taken for absent, so `status` spends its 4 s on an assessment meanwhile.
 
@@ -39,6 +38,6 @@ With the old code, the tests counted 602 of 6,766 extents that had one copy, and
 |---|---|
 | Huge scans are assessed; one copy is not counted as two | Met |
 | An audit runs once; a trim and a question of room take bounded memory | Met, but for a draft's room. Their peak memory at 16 TB was not measured |
-| A repair takes bounded memory | Not attempted |
-| A new controller loads a million scans quickly | Profiled only. With 150,000 planted entries, `status` answered 11 s after `up` returned. The busiest thread had 18% of the samples, which is half a core, and etcd 28%. JSON and its allocations lead. We suspect that reading one page at a time is the limit |
-| 300 small scans a second; the spool of coarse levels | Not attempted |
+| A repair takes bounded memory | Met [later](repair-in-parts.md) |
+| A new controller loads a million scans quickly | Profiled only. With 150,000 planted entries, `status` answered 11 s after `up` returned. The busiest thread had 18% of the samples, which is half a core, and etcd 28%. JSON and its allocations lead. We suspect that reading one page at a time is the limit. [It was the lesser one](loading-a-million.md) |
+| 300 small scans a second; the spool of coarse levels | Missed. See [small scans](small-scans-at-240.md) and [wide planes](wide-planes-and-chunked-formats.md) |

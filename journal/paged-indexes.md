@@ -77,4 +77,4 @@ A blank extent stays a record of 17 bytes with a checksum, 0.03% of a full one. 
 
 ## Open
 
-A dense scan of several TB on real disks, where each index read is a seek. The scrub still loads one segment's whole index, a trim the whole version's, and a repair lists a lost node's whole share.
+A dense scan of several TB on real disks, where each index read is a seek. The scrub still loads one segment's whole index. [Trims](huge-audits.md) and [repairs](repair-in-parts.md) were bounded later.

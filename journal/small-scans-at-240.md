@@ -36,7 +36,18 @@ The last row used all the CPU that it could get. At its cost, 300 a second needs
 A node asks whether an ingest is pending by a listing that all of its ingests share. Reading one key when there is only one would save two more requests. But many nodes then no longer share the host's read,
 which `SlowCatalog.TheNodesOfManyIngestsShareTheirReads` caught.
 
+The controller sends every new scan's record to its holders again, with a read of etcd for each. We suspected that, and read 64 entries at once (512bd58e). These are runs by turns of `catalog_bench load`,
+on 36 nodes with TLS that shared three cores at a load of 200 to 410.
+
+| | Scans a second | Nodes' CPU, ms a scan | etcd's |
+|---|---|---|---|
+| A read for each | 28, 31 | 57, 54 | 40, 39 |
+| In batches | 28, 32 | 58, 51 | 38, 35 |
+
+It spares etcd 8%, and gains no rate. On those three cores 240 nodes took 9 scans a second from 16 clients, at a load of 215, and the cores were 96% busy. A scan cost 318 ms of CPU: about 90 for the cluster at rest,
+84 in etcd, and 45 in the TLS library, mostly on the threads that shake hands. The busiest etcd took 8 to 26 ms a scan in these runs, so 300 a second would need 2.5 to 8 cores of it.
+At a load of 375, ingests into 240 nodes with the batches failed as `unavailable`. We put that down to starved nodes, and did not repeat it.
+
 ## Not tried
 
 - One call for a scan of a few extents, in which a node begins, stores and commits. Clients would need no connection to the holders.
-- The controller sends every new scan's record to its holders again, with a read of etcd for each, though the commit has told up to 16. etcd stayed busy after the last run, and we suspect this.

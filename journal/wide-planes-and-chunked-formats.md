@@ -35,4 +35,11 @@ doubles the system time, and the run took 78 s against 75. That is only 20 MB/s,
 
 **What still spools.** The coarser levels are built from rings of whole planes, which take about 15 GB of temporary space at 20,000², and pass a seventh of the
 voxels. Visiting slabs eight layers deep, row by row, would keep them in 300 MB, for 3% of repeated reads. But a tiled source would then need eight times the spool.
-Building them from stored extents would read the whole scan back over the network. Neither was built.
+That was not built. Building them from stored extents was (b197d4db), and needs no spool. But it reads the whole scan back, some of it twice, and seals once for each level.
+
+| A phantom of 6,000² × 32 into four local nodes with TLS, on three cores, by turns | Seconds | MB on the network |
+|---|---|---|
+| With the spool, which is kept | 4.3, 3.9 | 3,209 |
+| From stored extents | 8.2, 7.9 | 5,610 |
+
+The digests were equal. Half the rate is too much to pay for temporary space that is a thousandth of a 16 TB scan. The file is reserved at the start, so a lack of room is told at once.
