@@ -75,7 +75,7 @@ class IngestGraph {
       : source_(source),
         volume_(info.volume),
         shape_(geometry::shape_of(info)),
-        stages_(levels_of_pass(shape_, read)),
+        stages_{read},
         output_(output),
         options_(options),
         group_(options.stop, options.background) {}

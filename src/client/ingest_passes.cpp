@@ -103,8 +103,7 @@ Planes PassPlanner::planes_for(std::uint32_t level, const Ranges::Run& layers) c
   const std::uint32_t first = layers[0] * kExtentStep;
   const std::uint32_t end = (layers[1] * kExtentStep) + 1;
   if (level == 0) return {0, first, std::min(end + group_ - 1, shape_.dims[2])};
-  const std::uint32_t step = shape_.step_to(level)[2];
-  return {level - 1, first << step, std::min(end << step, geometry::grid_of(shape_, level - 1).dims[2])};
+  return {level, first, std::min(end, geometry::grid_of(shape_, level).dims[2])};
 }
 
 PassPlanner::Step PassPlanner::next_step(const Ranges& missing) const {

@@ -1,6 +1,7 @@
 #include "client/ingest_readback.h"
 
 #include "client/blocks.h"
+#include "geometry/levels.h"
 #include "ops/blob_batch.h"
 
 namespace microtome::client {
@@ -11,6 +12,7 @@ class StoredLevel final : public Source {
   StoredLevel(ops::Engine& engine, catalog::ScanRecord record, std::uint32_t level, std::stop_token stop)
       : engine_(engine),
         record_(std::move(record)),
+        step_(record_.shape().step_to(level + 1)),
         grid_(geometry::grid_of(record_.shape(), level)),
         volume_{.dims = grid_.dims, .type = record_.info.volume.type},
         stop_(std::move(stop)) {}
@@ -18,7 +20,20 @@ class StoredLevel final : public Source {
   [[nodiscard]] const Volume& volume() const override { return volume_; }
   [[nodiscard]] Access access() const override { return Access::any_box; }
 
+  // The box is one of the next level.
   Result<> read(const Box& box, std::span<std::byte> voxels) override {
+    Box finer;
+    for (std::size_t axis = 0; axis < 3; ++axis) {
+      finer.start[axis] = box.start[axis] << step_[axis];
+      finer.size[axis] = std::min(end_of(box, axis) << step_[axis], grid_.dims[axis]) - finer.start[axis];
+    }
+    Bytes stored(box_bytes(volume_.type, finer));
+    MT_TRY(read_stored(finer, stored.span()));
+    geometry::halve(volume_.type, record_.info.volume.labels, stored.view(), finer, finer, voxels, step_);
+    return {};
+  }
+
+  Result<> read_stored(const Box& box, std::span<std::byte> voxels) {
     Bytes blobs;
     const auto keep = [&](ExtentId extent, ByteView blob) {
       ops::append_blob(blobs, extent, blob);
@@ -47,6 +62,7 @@ class StoredLevel final : public Source {
 
   ops::Engine& engine_;
   const catalog::ScanRecord record_;
+  const geometry::Halvings step_;
   const geometry::Grid grid_;
   const Volume volume_;
   const std::stop_token stop_;
