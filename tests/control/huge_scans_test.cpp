@@ -119,6 +119,19 @@ TEST(HugeScan, RandomSchedulesKeepEveryInvariantInParts) {
   check_seeds(run_schedule_in_parts, "101:8", {"copied", "holdings.trim"});
 }
 
+TEST(KnownIssues, ATallyDoesNotWaitForTheFirstAuditOfAHugeScan) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    PlantedAudit planted(*stage.world.machines[0].running);
+    planted.plant(cube(0, kHugeSide, catalog::founded_on({{0}, {1}})));
+    planted.audit.with([](control::Mirror& mirror) { mirror.nodes[4].audited = 0; });
+    stage.world.machines[4].ailments.listing_time = 6s;
+    const Time start = stage.clock.now();
+    planted.tally({0, 1, 2, 3, 4});
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(stage.clock.now() - start, 1s), "start");
+  });
+}
+
 TEST(ManyDegradedScans, WithTwoOfThreeCopiesInTheAbsentRackAreCountedAsHavingOne) {
   play(5, [](Stage& stage) {
     stage.start_all();

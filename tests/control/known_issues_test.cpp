@@ -30,6 +30,25 @@ TEST(KnownIssues, NodesThatAllGoBackBesideADeadOneShowNoOlderVersion) {
   });
 }
 
+// It answers nothing until it has read every entry.
+TEST(KnownIssues, ANewControllerAnswersWithoutReadingEveryScan) {
+  const auto rows_read = [](int scans) {
+    std::uint64_t rows = 0;
+    play(5, [&](Stage& stage) {
+      stage.start_all();
+      for (int number = 0; number < scans; ++number) stage.ingest(std::to_string(number));
+      const NodeId first = stage.status().at("controller");
+      stage.world.kill(first);
+      rows = stage.calls_during(20s)["kv.rows"];
+      EXPECT_NE(stage.status().at("controller").get<NodeId>(), first);
+    });
+    return rows;
+  };
+  const std::uint64_t with_one = rows_read(1);
+  const std::uint64_t with_many = rows_read(100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(with_many, with_one + 50), "with_many");
+}
+
 // Each of the two votes takes up to 950 ms.
 TEST(KnownIssues, ACommandOutlastsATiedElection) {
   play(4, [](Stage& stage) {
