@@ -1,6 +1,7 @@
 // Fills a running cluster with tiny scans, and times the catalog's operations.
 //
 //   catalog_bench CLUSTER fill FIRST END    ingests the scans numbered from FIRST up to END
+//   catalog_bench CLUSTER load FIRST END    the same from 64 threads of one client
 //   catalog_bench CLUSTER spread SCANS      the same from 0, with enough extents for a segment on every disk
 //   catalog_bench CLUSTER plant SCANS NODE  writes scans and commit records straight to a stopped node's
 //   disks,
@@ -35,6 +36,7 @@ namespace microtome {
 namespace {
 
 constexpr int kIngesters = 16;
+constexpr int kLoaderThreads = 64;
 constexpr int kOpens = 1000;
 constexpr int kCrowd = 400;
 constexpr int kRushOpens = 10;
@@ -88,11 +90,12 @@ void in_parallel(int threads, const std::function<void(int)>& work) {
   for (int k = 0; k < threads; ++k) all.emplace_back(work, k);
 }
 
-void fill(const ClientConfig& config, std::uint32_t first, std::uint32_t end, std::uint32_t depth = 8) {
+void fill(const ClientConfig& config, std::uint32_t first, std::uint32_t end, std::uint32_t depth = 8,
+          const std::shared_ptr<Client>& shared = nullptr) {
   std::atomic<std::uint32_t> next = first;
   const double ms = time_ms([&] {
-    in_parallel(kIngesters, [&](int /*thread*/) {
-      const auto client = must(Client::connect(config));
+    in_parallel(shared ? kLoaderThreads : kIngesters, [&](int /*thread*/) {
+      const std::shared_ptr<Client> client = shared ? shared : must(Client::connect(config));
       for (std::uint32_t number = next++; number < end; number = next++) {
         must(client->ingest(scan_name(number), *formats::phantom_source(number, {8, 8, depth}),
                             {.replace = true}));
@@ -425,6 +428,9 @@ int main(int argc, char** argv) try {
   const auto config = microtome::must(microtome::ClientConfig::load(words.at(0)));
   if (words.at(1) == "fill") {
     microtome::fill(config, std::stoul(words.at(2)), std::stoul(words.at(3)));
+  } else if (words.at(1) == "load") {
+    microtome::fill(config, std::stoul(words.at(2)), std::stoul(words.at(3)), 8,
+                    microtome::must(microtome::Client::connect(config)));
   } else if (words.at(1) == "spread") {
     microtome::fill(config, 0, std::stoul(words.at(2)), 1024);
   } else if (words.at(1) == "entries") {
