@@ -147,7 +147,11 @@ Duration OrphanScan::step() {
   });
   if (!ready) return kTick;
   const Time start = context_.runtime.now();
-  while (!unsent_.empty() && context_.runtime.now() < start + kTick) send_records();
+  while (!unsent_.empty() && context_.runtime.now() < start + kTick) {
+    if (send_records()) continue;
+    unsent_.clear();
+    visits_.clear();
+  }
   if (!unsent_.empty()) return 0s;
   if (const LiveNodes nodes = due(); !nodes.empty()) (void)visit(nodes);  // A node that fails stays due.
   if (!suspects_.empty() && context_.runtime.now() >= next_judgement_) judge_suspects();
@@ -172,18 +176,26 @@ void OrphanScan::judge_suspects() {
   visits_.clear();
 }
 
-// Whatever fails here is found again by the next visit to that node, which is brought forward.
-void OrphanScan::send_records() {
-  const std::string subject = std::move(unsent_.extract(unsent_.begin()).value());
-  const std::string name = name_in(subject);
-  auto row = read_row<ScanEntry>(context_.kv, key::scan(name));
-  if (row && (!row->value.replicated || row->value.commit.renaming())) row = read_name(context_, name);
-  if (!row) {
-    unsent_.clear();
-    visits_.clear();
-    return;
+// Those of a batch of `unsent_`, whose entries take one read of the catalog.
+Result<> OrphanScan::send_records() {
+  constexpr std::size_t kBatch = 64;
+  std::vector<std::string> subjects;
+  std::vector<std::string> keys;
+  while (!unsent_.empty() && subjects.size() < kBatch)
+    keys.push_back(key::scan(name_in(subjects.emplace_back(unsent_.extract(unsent_.begin()).value()))));
+  const auto entries = MT_TRY(context_.kv.read_keys(keys));
+  MT_TRY(check_entries(context_.kv, entries));
+  for (std::size_t k = 0; k < keys.size(); ++k) {
+    const auto entry = std::ranges::find(entries, keys[k], &catalog::Entry::key);
+    ScanRow row = entry == entries.end() ? ScanRow() : MT_TRY(parse_row<ScanEntry>(*entry));
+    if (!row.value.replicated || row.value.commit.renaming()) row = MT_TRY(read_name(context_, name_in(subjects[k])));
+    send_record_of(subjects[k], row.value.commit);
   }
-  const CommitRecord& commit = row->value.commit;
+  return {};
+}
+
+// Whatever fails here is found again by the next visit to that node, which is brought forward.
+void OrphanScan::send_record_of(const std::string& subject, const CommitRecord& commit) {
   const auto* record = commit.stored(audit_.with([&](Mirror& mirror) { return mirror.scan(subject).id; }));
   if (record == nullptr) return;
   NodeSet nodes = holders_of(*record);

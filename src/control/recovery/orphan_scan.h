@@ -41,7 +41,8 @@ class OrphanScan {
   };
   using Held = std::map<NodeId, std::vector<HeldVersion>>;
 
-  void send_records();
+  Result<> send_records();
+  void send_record_of(const std::string& subject, const CommitRecord& commit);
   void judge_suspects();
   LiveNodes due();
   Result<> visit(const LiveNodes& nodes);
