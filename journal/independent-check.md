@@ -401,3 +401,45 @@ These held, in one run each:
 - 0.4.1 refused the upgraded folders and changed no file, logs and locks aside. Its client was told which protocol the cluster speaks.
 - A link ended when its scan was renamed, and did not work again when the name was reused or the scan came back.
 - Fourteen ingests of one name on disks with room for about eight all succeeded, as did a drain. The oldest versions went first, and the last three were undeleted whole.
+
+## Outages, surges and the upgrades before 0.6.0
+
+No run lost a scan, or gave a wrong or mixed answer, or took a client back to an older version. Many broke limits of time. All had four cores of a 32-core guest,
+shared with up to five other runs, and the guest's load average was between 30 and 340. So they say little about time on a machine that keeps up.
+
+    tests/promises/run.py --seed 7 --outages --nodes 9 --racks 3 --copies 3 --tls
+    tests/promises/run.py --seed 8 --nodes 10 --surge --stats --plant
+
+| New promise | Checked by |
+|---|---|
+| With three copies, an acknowledgement means all three, and any two nodes or racks can be destroyed | `--outages`, which counts copies in the nodes' files and reads a scan whole after the loss |
+| After a power cut, a cluster lists and ingests without two nodes or one rack | `power_cut` |
+| A planned stop fails no request, `can-stop` never allows the last copy to go, and `maintenance` holds off a loss | `restart_in_turn`, `stop_as_soon_as_allowed`, `maintenance` |
+| A draft outlasts faults, only its last share commits, and the scan then has every copy | `in_shares` |
+| Slices from borrowed extents are exact and current | `--surge`, which replaces the scan in view, and fails if nothing was borrowed |
+| A script gets every slice, and a pane its newest. A dropped slice is dropped whole | `--surge`, with `every_request_ends_with_a_documented_answer` |
+| Statistics come from the versions that they name | `--stats`: counts, extremes, mean, deviation and histogram, for a box and its labels |
+
+Not checked: resuming an ingest that was killed within a share, p99 beside stalled clients, and the boxes and centres in statistics.
+
+`--plant` adds one false entry to the run's own record for each of the 20 checks of the record, and each check caught its own. It does not cover the checks
+that look at the cluster or its files, or the audit log's.
+
+| Runs | Faults | Exact slices | Result |
+|---|---|---|---|
+| `--outages`, seeds 88000 to 88019: half with three copies, half with racks and TLS | 111 | 275,240 | Ten passed. Five had [late failures](bugs/a-rush-put-off-a-refusal.md), and five others had needless ones. One also had slices of over 10 s, and one a client that took over 2 s to follow a new version |
+| Seed 88100, and 88400 to 88404 at once; three with `--surge` | 21 | 67,756, and 362 statistics | All had late and needless failures. In three, an ingest or the healing timed out, and in one clients followed late |
+
+The counts of faults include the two steps that end each run.
+
+**Needless failures.** Most were opens that no node answered in 1.6 s, with no fault in force. One such spell struck two separate clusters in the same second, so the machine
+caused it. But it shows a limit: an open tells busy nodes from dead ones, and does not tell a starved catalog from one with no quorum.
+
+**Two failures were the harness's own.** Statistics that failed for want of their labels were counted as a loss of the measured scan. A planted conflict could name a scan that had a real excuse for it.
+
+**Upgrades,** on six nodes with TLS, one run each. Every check of the record passed, and no request failed as `unavailable`. All 25 scans were exact afterwards, also with one node wiped.
+
+| From | How | Exact slices | Ingests |
+|---|---|---|---|
+| 0.4.1 (bd74e83) | Commands and HTTP clients ran before and after. The cluster was stopped during an ingest | 1,645 | 69 |
+| 0.5.0 (cd68cf0) | One node at a time, after `can-stop`, under new Python clients and the old gateway | 10,410 | 71 |

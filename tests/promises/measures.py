@@ -21,6 +21,8 @@ def measurer(workload, me, rng):
             found = figures.get("labels") or {}
             figures["labels"] = [(k, found[k]) for k in rng.sample(sorted(found), min(len(found), 8))]
             entry.update(version=figures["version"], figures=figures, label_count=len(found))
+        if entry["status"] == "not_found" and f'"{labels}"' in entry["message"]:
+            entry["name"] = labels  # That is the scan whose absence must be justified.
         yield 0.3
 
 

@@ -11,7 +11,9 @@ def forgeries(record):
     reads = record.reads("ok")
     read = next(op for op in reversed(reads) if "crc" in op and op["version"] > 1)
     ingests = [op for op in record.ended if (op["op"], op["status"]) == ("ingest", "ok")]
-    kept = next(op for op in ingests if not record.groups[op["name"], "rm"])
+    changes = (op for op in record.ended if op["op"] in (*checks.WRITES, "rm"))
+    unsettled = {op["name"] for op in changes if "version" not in op}
+    kept = next(op for op in ingests if op["name"] not in unsettled)
     newest = record.shown_before(kept["name"], now)["version"]
 
     def like(op, took=0.1, **fields):
