@@ -93,7 +93,7 @@ A *knock* is the six bytes of a TLS `change_cipher_spec` record. Sent alone on a
 and that is answered every 200 ms while the handshake waits. The client then neither gives the node up nor dials it again, and its calls' timeouts do not run.
 While nodes say that handshakes are queueing, an open turns to no further node and waits for up to 30 s. So a catalog that loses its quorum in such a rush is reported when the rush ends.
 
-**Admission.** Each answer says how long its ask waited for the node's thread. The client adds the time in transit that the speed of its own link does not explain. If two slices in a row wait over 55 ms,
+**Admission.** Each answer says how long its ask waited for the node's thread. The client adds the time in transit that the speed of its own link does not explain. If slices [keep waiting](pauses-are-not-queues.md) over 55 ms,
 the viewer runs one at a time, reads nothing ahead, and rests after each for about five times the excess. A person's viewer also runs one at a time while the disks make its slices late.
 With `supersede`, a waiting slice is dropped when a newer one comes, before any node hears of it. Without, all are served in order. A gateway paces each WebSocket by itself.
 

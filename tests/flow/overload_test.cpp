@@ -133,6 +133,24 @@ TEST(Overload, BackgroundWorkTakesWhatViewersLeaveOfALink) {
   EXPECT_GT(site.boxes_read, 2s / (kSharedLink.shared_link * kColumns) / 4);
 }
 
+// A known fault. The delay is the same at any load, but it came after the viewer had timed its round trip.
+TEST(Overload, ASteadyDelayIsNotTakenForAQueue) {
+  Site site(14, {.round_trip = 100ms});
+  site.set_viewers(1);
+  const auto span = site.run_for(4s);
+  site.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(site.score(span).dropped, 0), "dropped");
+}
+
+// A known fault. A viewer learns of a surge only when a slice ends, and begins more until then.
+TEST(Overload, ASurgeIsSharedOutFromItsStart) {
+  Site site(15, kThreads);
+  site.set_viewers(3 * kFitting);
+  const auto span = site.run_for(1500ms);
+  site.run_for(kTimely);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(site.score(span).least_share, 0.5), "least_share");
+}
+
 // A known fault. These disks and caches serve 75 viewers.
 TEST(Overload, TwiceWhatTheDisksCanReadLeavesMostOfCapacityOnTime) {
   Site site(12, {.disk = 4ms, .cache_extents = 250});
