@@ -40,7 +40,7 @@ class Pacer {
   // Whether a job that began now would probably end over kTimely after it was asked for.
   [[nodiscard]] bool too_late(Time asked_at, Time now) const { return now + usual_job_ - asked_at > kTimely; }
   void on_job_begun(Time now) { last_ = now; if (K(B,1)) rests_until_ = now + rest_ * lot_ / 128; }
-  Time last_; int lot_ = 128;
+  Duration evidence_{}; Time last_; int lot_ = 128;
   void on_job_ended(const JobSample& job);
 
   // The runtime keeps these.
