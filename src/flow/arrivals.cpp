@@ -1,5 +1,6 @@
 #include "flow/arrivals.h"
 
+#include "flow/pacer.h"
 #include <algorithm>
 #include <utility>
 
@@ -26,7 +27,7 @@ Arrivals::Cost Arrivals::measure(Time since) {
   const double confirmed = std::max(latest, std::exchange(last_ms_per_byte_, latest));
   while (!best_.empty() && best_.back().second >= confirmed) best_.pop_back();
   best_.emplace_back(now, confirmed);
-  while (now - best_.front().first > kMemory) best_.pop_front();
+  while (now - best_.front().first > K(AM,3) * 1s) best_.pop_front();
   return {latest, std::min(latest, best_.front().second)};
 }
 

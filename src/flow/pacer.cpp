@@ -28,15 +28,16 @@ void Pacer::on_job_ended(const JobSample& job) {
     long_queues_ = delay > kHarmless ? std::min(long_queues_ + 1, kOnsetJobs) : 0;
     late_reads_ = job.read > kTimely ? std::min(late_reads_ + 1, kOnsetJobs) : 0;
     const Duration E = K(E,0) * 1ms;
-    evidence_ = std::clamp(evidence_ + std::min(delay - kHarmless, E / K(J,3) + 1us), Duration{}, E);
+    evidence_ = std::clamp(evidence_ + std::clamp<Duration>(delay - kHarmless, -K(D,99) * 1ms, E / K(J,3) + 1us), Duration{}, E);
     if ((K(E,0) ? evidence_ == E : long_queues_ == kOnsetJobs) || rest_ > 0s)
       rest_ = std::max(rest_ + (((kGain * (delay - kHarmless)) - rest_) / kSmoothing), Duration{});
+    if (K(P,0) && rest_ > 0s) evidence_ = E;
     if (delay < kHarmless / 4) rest_ /= 2;
     // Viewers whose jobs ended together must not all come back together.
     lot_ = static_cast<int>(96 + (job.lot % 64));
     rests_until_ = (K(B,1) ? last_ : job.ended_at) + (rest_ * lot_ / 128);
   }
-  const bool narrow = job.read > kTimely || (K(B,1) ? delay > K(N,130) * 1ms : delay > K(N,130) * 1ms || evidence_ > K(V,999) * 1ms || congested(job.ended_at));
+  const bool narrow = job.read > kTimely || (K(B,1) ? delay > K(N,130) * 1ms : delay > K(N,130) * 1ms || evidence_ > K(V,999) * 1ms || (delay > kHarmless && usual_job_ > K(U,999) * 1ms) || congested(job.ended_at));
   limit_ = narrow ? 1 : std::min(limit_ + 1, kNoLimit);
 }
 
