@@ -45,7 +45,7 @@ class Viewer::Request : public ops::ImageListener, public std::enable_shared_fro
   }
   // The version may have moved to other nodes, or been replaced and reclaimed.
   void on_stuck() override {
-    stuck = begun = true;  // It is not superseded, so a viewer in motion learns of the outage.
+    stuck = begun = true;  // While that lasts it is not dropped, so a viewer in motion learns of the outage.
     viewer.scans_[name].hand_over();
     viewer.refresh(name);
   }
@@ -111,9 +111,9 @@ void Viewer::supersede(std::uint8_t view) {
   std::vector<std::shared_ptr<Request>> late;
   for (const auto& [id, older] : requests_) {
     if (!older->operation || !older->operation->replaceable()) continue;
-    if (older->begun || older->options.view != view || older->options.background) continue;
+    if (older->options.view != view || older->options.background) continue;
     older->replaced = true;
-    if (!older->job && !opening.insert(older->name).second &&
+    if (!older->job && !older->begun && !opening.insert(older->name).second &&
         pacer_->too_late(older->deadline.asked_at, host_.now()))
       late.push_back(older);
   }
@@ -233,7 +233,7 @@ void Viewer::cut(const std::shared_ptr<Request>& request, const Version& version
   job->watched = request->options.supersede;
   job->view = request->options.view;
   job->replaced = [request] {
-    return !request->begun && (request->replaced || request->options.replaced.stop_requested());
+    return request->replaced || request->options.replaced.stop_requested();
   };
   job->traced = request->options.trace;
   request->job = host_.run(std::move(job));

@@ -17,6 +17,7 @@ constexpr std::ptrdiff_t kNearlyAllLinks =
     98;                                // A link's queue is underestimated, so more of the tail counts.
 constexpr std::size_t kFewNodes = 32;  // Among so few, an overload's whole queue can gather at one.
 constexpr float kBusyLoad = 0.5F;
+constexpr float kFullLoad = 0.75F;
 constexpr int kSlowStartTrips = 4;  // Round trips that TCP may need for one ask's answers.
 
 template <class T>
@@ -123,8 +124,8 @@ void Gather::tell_pacer(Run& run) {
   keep_slowest_of_each_node(run.samples);
   // A few busy nodes are a matter for steering, unless the others have no time to take over their work.
   const std::ptrdiff_t tail = run.samples.size() < kFewNodes ? 100 : kNearlyAll;
-  const bool all_busy =
-      job.pacer->congested(now_) || percentile(run.samples, 50, &AskSample::load) >= kBusyLoad;
+  const float load = percentile(run.samples, 50, &AskSample::load);
+  const bool all_busy = job.pacer->congested(now_) || load >= kBusyLoad;
   const Duration at_nodes = percentile(run.samples, all_busy ? tail : kMost, &AskSample::queued);
   const Duration transit =
       percentile(run.samples, kNearlyAllLinks, &AskSample::transit) - (kSlowStartTrips * peers_.round_trip());
@@ -141,7 +142,8 @@ void Gather::tell_pacer(Run& run) {
                            .ended_at = now_,
                            .queued = at_nodes + in_network,
                            .read = job.watched ? percentile(run.samples, kMost, &AskSample::read) : 0s,
-                           .lot = mix64(options_.seed + run.id)});
+                           .nodes_full = load >= kFullLoad,
+.lot = mix64(options_.seed + run.id)});
 }
 
 }  // namespace microtome::flow

@@ -11,29 +11,36 @@ constexpr Duration kHarmless = 55ms;
 constexpr Duration kLongest = 250ms;  // A longer wait counts as this, so no rest is much over a second.
 constexpr int kGain = 5;              // The rest tends to this many times the excess.
 constexpr int kSmoothing = 6;         // In jobs.
+// Paused machines make some waits long and others short, while a queue keeps them long. So resting begins once
+// the waits' excesses, less their shortfalls, add up to this. That takes three jobs at least, or two on full nodes.
+constexpr Duration kOnsetExcess = 120ms;
 
 }  // namespace
 
 void Pacer::on_job_ended(const JobSample& job) {
   const Duration delay = std::min(job.queued, kLongest);
   if (job.begun_at - rests_until_ >= kMemory) {
-    long_queues_ = late_reads_ = 0;
+    late_reads_ = 0;
     limit_ = kNoLimit;
-    rest_ = {};
+    rest_ = excess_ = {};
   }
   usual_job_ += (std::min(job.ended_at - job.begun_at, kTimely) - usual_job_) / 4;
+  const bool proven = delay > kHarmless && job.nodes_full;
   // Jobs that overlapped met the same queue, which counts once.
   if (job.begun_at >= adapted_at_) {
     adapted_at_ = job.ended_at;
-    long_queues_ = delay > kHarmless ? std::min(long_queues_ + 1, kOnsetJobs) : 0;
     late_reads_ = job.read > kTimely ? std::min(late_reads_ + 1, kOnsetJobs) : 0;
-    if (long_queues_ == kOnsetJobs || rest_ > 0s)
+    const Duration evidence = proven ? kOnsetExcess / 2 : std::min(delay - kHarmless, kOnsetExcess / 3);
+    excess_ = rest_ > 0s ? kOnsetExcess : std::clamp(excess_ + evidence, Duration{}, kOnsetExcess);
+    if (excess_ == kOnsetExcess)
       rest_ = std::max(rest_ + (((kGain * (delay - kHarmless)) - rest_) / kSmoothing), Duration{});
     if (delay < kHarmless / 4) rest_ /= 2;
     // Viewers whose jobs ended together must not all come back together.
     rests_until_ = job.ended_at + (rest_ * static_cast<int>(96 + (job.lot % 64)) / 128);
   }
-  const bool narrow = delay > kHarmless || job.read > kTimely || congested(job.ended_at);
+  // One at a time costs slices wherever a job outlasts a frame, so a long wait alone is no reason for it.
+  const bool pressed = excess_ > kOnsetExcess / 3 || (delay > kHarmless && usual_job_ > kTimely / 2);
+  const bool narrow = pressed || job.read > kTimely || congested(job.ended_at);
   limit_ = narrow ? 1 : std::min(limit_ + 1, kNoLimit);
 }
 

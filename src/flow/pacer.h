@@ -23,6 +23,7 @@ struct JobSample {
   Time ended_at;
   Duration queued{};      // For the nodes' threads and the network.
   Duration read{};        // For the disks.
+  bool nodes_full = false;  // Most of them say that they have little time to spare.
   std::uint64_t lot = 0;  // Random.
 };
 
@@ -47,9 +48,9 @@ class Pacer {
  private:
   static constexpr Duration kMemory = 2s;
   static constexpr std::size_t kNoLimit = 1024;
-  static constexpr int kOnsetJobs = 2;  // One job alone may have met a pause, or have been a jump.
+  static constexpr int kOnsetJobs = 2;  // One job alone may have been a jump.
 
-  int long_queues_ = 0;  // Jobs in a row that met one.
+  Duration excess_{};  // Of recent waits over a harmless one.
   int late_reads_ = 0;   // Jobs in a row that the disks made late.
   std::size_t limit_ = kNoLimit;
   Duration rest_{};

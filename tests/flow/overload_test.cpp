@@ -49,6 +49,18 @@ TEST(Overload, NothingIsDroppedBelowCapacity) {
   }
 }
 
+// With no admission at all, the longest pauses drop 1% of these slices.
+TEST(Overload, PausedMachinesAreNotTakenForQueues) {
+  Site site(13, {.thread = 240us, .viewer_link = 40us, .stolen = 0.25, .pause = 25ms});
+  site.set_viewers(kFitting);
+  site.run_for(1500ms);
+  const auto span = site.run_for(3s);
+  site.run_for(500ms);
+  const Site::Score score = site.score(span);
+  EXPECT_GT(score.median_ms, 85);
+  EXPECT_LT(static_cast<double>(score.dropped), 0.04 * 3 * score.asked_per_s);
+}
+
 TEST(Overload, TwiceWhatTheThreadsCanCutIsSharedOutAndTheNodesHearOfTheDrops) {
   Site site(3, kThreads);
   expect_useful(surge(site, 2 * kFitting, 2s));

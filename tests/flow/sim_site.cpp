@@ -425,7 +425,7 @@ class SimSite::SliceJob : public ops::VersionJob {
     pacer = viewer.caller.pacer;
     watched = site.options_.supersedes;
     viewer.newest_line = line_;
-    replaced = [this] { return watched && !begun_ && viewer_.newest_line != line_; };
+    replaced = [this] { return watched && viewer_.newest_line != line_; };
   }
 
   // The plan on a coarser grid. Each of its extents is named after a corner, so placement is unchanged.
@@ -460,7 +460,6 @@ class SimSite::SliceJob : public ops::VersionJob {
     return extents;
   }
   std::vector<ExtentId> begin(std::span<const ExtentId> listed) override {
-    begun_ = true;
     const std::optional<SliceRequest> next = viewer_.motion.predict(plane_, 2);
     if (!next) return {};
     std::vector<bool> is_listed(geometry::extent_count(version()->record.shape()));
@@ -469,7 +468,6 @@ class SimSite::SliceJob : public ops::VersionJob {
     std::erase_if(ahead, [&](ExtentId extent) { return is_listed[extent]; });
     return ahead;
   }
-  void on_stuck() override { begun_ = true; }
   Result<> merge(ExtentId extent, ByteView answer) override {
     MT_CHECK(ByteReader(answer).get<std::uint32_t>() ==
              mark_of({extent, reinterpret_cast<const std::byte*>(&id_)}));
@@ -491,7 +489,6 @@ class SimSite::SliceJob : public ops::VersionJob {
   const std::size_t line_;
   const VersionId id_ = version()->record.id();
   std::uint32_t merged_ = 0;
-  bool begun_ = false;
 };
 
 SimSite::SimSite(const SiteOptions& options)

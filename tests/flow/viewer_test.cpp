@@ -33,6 +33,22 @@ class Schedule : Viewer::Host {
     for (const auto& [what, count] : reached_) reached[what] += count;
   }
 
+  // Whether the runtime may drop a waiting slice that was stuck when a newer one came.
+  bool drops_once_unstuck() {
+    calm_ = true;
+    ask();
+    advance(1s);
+    const auto move = [&] {
+      const SliceOptions options{.supersede = true, .asked_at = *asked_at_.insert(now_).first};
+      viewer_.slice("a", {.width = 2, .height = 2}, options, [](const Result<Slice>&) {});
+    };
+    move();
+    flow::Job& job = *jobs_.at(next_job_ - 1);
+    job.on_stuck();
+    move();
+    return job.replaced();
+  }
+
  private:
   int roll(int sides) { return static_cast<int>(random_() % sides); }
   void after(Duration delay, Task task) { events_.emplace(now_ + delay, std::move(task)); }
@@ -170,6 +186,9 @@ TEST(Viewer, NoVersionGoesBackAndEveryRequestEndsOnce) {
   for (const char* what : {"ok", "unavailable", "superseded", "overtaken"})
     EXPECT_GT(reached[what], 100) << what;
 }
+
+// Otherwise a holder's short silence leaves a backlog that a paced viewer needs many seconds to serve.
+TEST(Viewer, ASliceThatWasStuckForAWhileCanStillBeReplaced) { EXPECT_TRUE(Schedule(1).drops_once_unstuck()); }
 
 }  // namespace
 }  // namespace microtome::client
