@@ -87,6 +87,7 @@ Gather::Run* Gather::next_to_begin() {
   };
   for (Run* run : firsts) {
     if (!run->job->pacer->allows(now_) || room_for(*run->job) == 0) continue;
+    if (K(C,0) && run->job->watched && run->job->pacer->congested(now_) && run->job->pacer->too_late(run->job->deadline.asked_at - K(M,20)*1ms, now_) && now_ - run->started_at > 8ms && now_ - run->job->deadline.asked_at < 100ms) continue;
     Run*& next = run->user->second.next;
     if (next == nullptr || turn(*run) < turn(*next)) next = run;
   }

@@ -25,7 +25,7 @@ void Pacer::on_job_ended(const JobSample& job) {
     rest_ = excess_ = {};
   }
   usual_job_ += (std::min(job.ended_at - job.begun_at, kTimely) - usual_job_) / 4;
-  const bool proven = delay > kHarmless && job.nodes_full;
+  const bool proven = delay > kHarmless && (job.nodes_full || usual_job_ > K(L,999) * 1ms);
   // Jobs that overlapped met the same queue, which counts once.
   if (job.begun_at >= adapted_at_) {
     adapted_at_ = job.ended_at;
@@ -39,7 +39,7 @@ void Pacer::on_job_ended(const JobSample& job) {
     rests_until_ = job.ended_at + (rest_ * static_cast<int>(96 + (job.lot % 64)) / 128);
   }
   // One at a time costs slices wherever a job outlasts a frame, so a long wait alone is no reason for it.
-  const bool pressed = excess_ > kOnsetExcess / 3 || (delay > kHarmless && usual_job_ > kTimely / 2);
+  const bool pressed = excess_ > kOnsetExcess / 3 || (delay > kHarmless && usual_job_ > K(U,100) * 1ms);
   const bool narrow = pressed || job.read > kTimely || congested(job.ended_at);
   limit_ = narrow ? 1 : std::min(limit_ + 1, kNoLimit);
 }

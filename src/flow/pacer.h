@@ -17,6 +17,8 @@ namespace microtome::flow {
 
 inline constexpr Duration kTimely = 200ms;  // A person who moves through a scan needs each slice by then.
 
+inline double knob(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; }
+#define K(n, d) ([] { static const int v = int(knob(#n, d)); return v; }())
 // What a job that has ended shows of the cluster.
 struct JobSample {
   Time begun_at;
