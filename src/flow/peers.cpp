@@ -57,10 +57,16 @@ bool Peers::may_yet_greet(const Peer& peer, const Deadline& deadline, Time now) 
          now - peer.first_probed_at < kLongestGreeting;
 }
 
-void Peers::on_gap(Time now, Duration excused) {
+void Peers::on_gap(Time began, Time now, Duration excused) {
   const auto excuse = [&](Time& since) { since = std::clamp(now, since, since + excused); };
   for (Peer& peer : peers_) {
-    if (peer.probed_at) excuse(*peer.probed_at);
+    // A pump's frames leave after it, so the last pump's probes may have left only as the gap ended.
+    // They are dated just before that, so that a gap which follows at once does not excuse them again.
+    if (peer.probed_at >= began) {
+      peer.probed_at = std::max(*peer.probed_at, now - 1us);
+    } else if (peer.probed_at) {
+      excuse(*peer.probed_at);
+    }
     if (peer.lost_at) excuse(*peer.lost_at);
   }
   excuse(awake_since_);

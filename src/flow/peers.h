@@ -104,7 +104,7 @@ class Peers {
   // This process was idle or not reading, so silence before now proves nothing.
   void on_waking(Time now) { awake_since_ = gap_ended_at_ = now; }
   // It was paused or busy until now. That much of any silence proves nothing, and the rest still counts.
-  void on_gap(Time now, Duration excused);
+  void on_gap(Time began, Time now, Duration excused);
 
   // Pings the node, unless it already owes an answer to a probe.
   void probe(Peer& peer, Time now);

@@ -31,7 +31,7 @@ void Gather::tick(Time now, bool listening) {
   if (!listening || (gap && was_idle_)) {
     peers_.on_waking(woke_at_ = now);
   } else if (gap) {
-    peers_.on_gap(woke_at_ = now, passed - kPause);
+    peers_.on_gap(now - passed, woke_at_ = now, passed - kPause);
   }
   if (listening) clock_ += std::min(passed, 2 * kTick);
   // Patience grows as the hedge budget drains, so that what is left of it goes to the longest waits.

@@ -22,6 +22,25 @@ TEST(Gather, QueuedHandshakesAreWaitedOutWithoutMoreOfThem) {
   }
 }
 
+// Its thread stops after a pump has written pings, and before they are sent.
+TEST(Gather, AClientThatStallsWithUnsentProbesCondemnsNobody) {
+  for (const Duration stall : {1400ms, 1700ms, 1850ms, 2000ms, 3000ms}) {
+    for (Duration at = 0ms; at < 500ms; at += 10ms) {
+      SimCluster cluster(1, 6);
+      cluster.start(0, 60);
+      cluster.run_for(1s);
+      cluster.one_way = 20ms;
+      for (auto& node : cluster.nodes) node.turn_wait = 2500ms;
+      const auto record = cluster.start(0, 60).second;
+      cluster.run_for(at);
+      cluster.gather.pump(cluster.now += Gather::kTick);
+      cluster.run_blind(stall);
+      cluster.run_for(8s);
+      ASSERT_TRUE(record->outcome && *record->outcome) << to_ms(stall) << " ms from " << to_ms(at);
+    }
+  }
+}
+
 TEST(Gather, AHandshakeThatAdvancesJustBeforeTheDeadlineIsHeardOut) {
   SimCluster cluster(1, 6);
   for (auto& node : cluster.nodes) node.frozen = true;
