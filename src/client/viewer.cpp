@@ -230,7 +230,7 @@ void Viewer::cut(const std::shared_ptr<Request>& request, const Version& version
   job->deadline = request->deadline;
   job->order.background |= request->options.background;
   job->pacer = job->order.background ? background_pacer_ : pacer_;
-  job->watched = request->options.supersede;
+  job->watched = request->options.supersede || (getenv("W") && request->options.replaced.stop_possible());
   job->view = request->options.view;
   job->replaced = [request] { return request->replaced || request->options.replaced.stop_requested(); };
   job->traced = request->options.trace;

@@ -39,6 +39,10 @@ void Pacer::on_job_ended(const JobSample& job) {
     if (delay < kHarmless / 4) rest_ /= 2;
     // Viewers whose jobs ended together must not all come back together.
     rests_until_ = job.ended_at + (rest_ * static_cast<int>(96 + (job.lot % 64)) / 128);
+    if (static const char* pause = getenv("PAUSE_MS"); pause != nullptr && late_reads_ == kOnsetJobs) {
+      late_reads_ = 0;
+      rests_until_ = job.ended_at + (atoi(pause) * 1ms * static_cast<int>(64 + (job.lot % 128)) / 128);
+    }
   }
   // One at a time costs slices wherever a job outlasts a frame, so a long wait alone is no reason for it.
   const bool pressed = excess_ > kOnsetExcess / 3 || (delay > kHarmless && usual_job_ > kNearlyLate);
