@@ -2,29 +2,29 @@
 
 A controller reads every entry before it plans a repair, or answers a search or `status`. **That is faster now, but still takes over a minute.**
 
-A million **planted** entries, as in [a million scans](a-million-scans.md), were in three voters of four nodes with TLS. All shared three cores of a machine at a load of 13 to 110,
+A million **planted** entries, as in [a million scans](a-million-scans.md), were in three voters of four nodes with TLS. All shared three cores of a machine at a load of 13 to 127,
 so the times are rough, and the CPU is the better guide. Each figure is one run.
 
 | | The load, s | From the election to the first repair job, s | The controller's CPU for the load, s |
 |---|---|---|---|
 | One page at a time, parsed on four threads | About 115, inferred from the next column | 155 | Not measured |
-| **Four ranges at once**, which is kept | 95 | Not measured | 165 |
+| **Four ranges at once**, which is kept | 95, 72 | 114, in the second run | 165, 123 |
 | The same, with glibc's fast bins off, under a profiler and at a higher load | 126 | | |
 | Four ranges, and a JSON reader of our own (c413cb3c) | 63, 71 | 103, 114 | 107 |
 
 **Ranges.** With one page in flight, the cores were idle for a quarter of the time. Names can be anything, so the ranges cannot be fixed beforehand. But each page already ends at a prefix,
 and a thread gives away what lies past it whenever no other range is waiting. A page is tried three times, where one slow answer used to start the whole load again.
 
-**The limit is now CPU.** The controller and the voter that answers need about 215 CPU-seconds, or 72 s of three cores. Of the samples, allocation takes a fifth, the JSON lexer and our check of the nesting
+**The limit is now CPU.** The controller and the voter that answers need 160 to 215 CPU-seconds, or 53 to 72 s of three cores. Of the samples, allocation takes a fifth, the JSON lexer and our check of the nesting
 about 8%, and etcd about a third. Each entry is parsed twice: as base64 inside etcd's answer, and then by itself. We had suspected the single page of being the whole cause, and it was the lesser one.
 
 | Option | Why not |
 |---|---|
-| Our own reader for plain JSON, which left anything unusual to the library | Built, and reverted. It saved a third of the controller's CPU, but it is a second parser of untrusted text, for an event that is rare |
+| Our own reader for plain JSON, which left anything unusual to the library | Built, and reverted. It seemed to save a third of the controller's CPU, but a second run without it cut that to an eighth. And it is a second parser of untrusted text, for an event that is rare |
 | A standby that keeps a mirror | Not built. It would end the wait after a failure, though not after a full restart. It takes 1.3 GB more, and the controller would have to keep each change until the standby has it |
 | Entries without their descriptions | Not built. Repair needs only a small part of an entry, but it changes the stored format |
 
 The 40 s after the load were not profiled. Every planted scan is damaged and lacks its commit records, which is the planner's worst case.
 
-From a full restart to an open took 20.7 to 25.2 s in five runs, against an aim of 30. Opens and searches were timed only with the reverted reader, while the controller tried to repair all million on the same three cores,
-at loads of 70 and 110. Those medians were 20 and 30 ms for an open, 110 and 225 for a page of 100, 270 to 690 for a search with up to 100 results, and 540 to 1,700 for 1,000.
+From a full restart to an open took 20.4 to 25.2 s in six runs, against an aim of 30. Opens and searches were timed while the controller worked on a million damaged scans on the same three cores, at a load of 127.
+They missed their aims: the medians were 17 ms for an open, 122 for a page of 100, 210 to 440 for a search with up to 100 results, and 450 to 980 for 1,000. Two runs with the reverted reader were worse, at up to 30 ms for an open and 1,700 for 1,000.
