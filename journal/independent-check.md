@@ -405,7 +405,7 @@ These held, in one run each:
 ## Outages, surges and the upgrades before 0.6.0
 
 No run lost a scan, or gave a wrong or mixed answer, or took a client back to an older version. Many broke limits of time. All had four cores of a 32-core guest,
-shared with up to five other runs, and the guest's load average was between 30 and 340. So they say little about time on a machine that keeps up.
+shared with other tests, and the guest's load average was between 30 and 340. So they say little about time on a machine that keeps up.
 
     tests/promises/run.py --seed 7 --outages --nodes 9 --racks 3 --copies 3 --tls
     tests/promises/run.py --seed 8 --nodes 10 --surge --stats --plant
@@ -429,6 +429,7 @@ that look at the cluster or its files, or the audit log's.
 |---|---|---|---|
 | `--outages`, seeds 88000 to 88019: half with three copies, half with racks and TLS | 111 | 275,240 | Ten passed. Five had [late failures](bugs/a-rush-put-off-a-refusal.md), and five others had needless ones. One also had slices of over 10 s, and one a client that took over 2 s to follow a new version |
 | Seed 88100, and 88400 to 88404 at once; three with `--surge` | 21 | 67,756, and 362 statistics | All had late and needless failures. In three, an ingest or the healing timed out, and in one clients followed late |
+| `--surge --stats`, one run at a time: seed 88501 with three copies, and 88502 with two, racks, TLS and `--outages` | 19 | 243,090, and 268 statistics | Both passed. Extents were borrowed. Panes replaced requests, but only in the starved runs did nodes count dropped slices |
 
 The counts of faults include the two steps that end each run.
 
