@@ -29,9 +29,9 @@ With pauses alone, the simulated crowd still settled within a second. With that 
 ## The design
 
 A slice is dealt to a team of at most 64 nodes. Holders in the team keep their own extents, but those that lend most cut less. The deal depends only on the slice's extents, and a weak node's part then moves to fixed substitutes.
-A version with many holders is spread only if its loans pay within a frame, or if the client has waited 200 ms or been paced for half a second. A version on few nodes, such as a CT, is spread as readily as before.
+A version with many holders is spread only if its loans pay within about a frame, in every team. A version on few nodes, such as a CT, is spread as readily as before.
 
-These are single runs of 8 s, with `--coarseness 3 --calm-quarters 2` and seeds that no tuning used. Cells are the median in ms, and the share of slices that were dropped or took over 200 ms. The new code also has a pacer that tells pauses from queues.
+These are single runs of 8 s, with `--coarseness 3 --calm-quarters 2` and seeds that no tuning used. Cells are the median in ms, and the share of slices that were dropped or took over 200 ms. They precede [the higher bar](#a-crowd-of-middle-size). The new code also has a pacer that tells pauses from queues.
 
 | Site, seed | Code | Crowd's first 5 s | Afterwards | The others | Nodes a slice | CPU ms |
 |---|---|---|---|---|---|---|
@@ -60,6 +60,30 @@ On 32 real TLS nodes with links of 100 Mbit/s and 32 viewers, `benchmarks/crowd.
 |---|---|---|
 | Magnified | 10.6%; 6.2% | 5.1%; 0.8% |
 | A voxel a pixel | 2.3%; 1.0% | None |
+
+## A crowd of middle size
+
+At first the bar for spreading took little account of teams, and fell once a slice had waited 200 ms. That code ran by turns with 0.4.1 on 256 nodes of 64 machines.
+
+| Crowd | 0.4.1 | With teams of 64 |
+|---|---|---|
+| 80, magnified | p99 3,623 ms | 199 ms |
+| 80, a voxel a pixel | Median 75 ms; 2% late | 35 to 45 ms between jumps, but **21% late** |
+| 120, a voxel a pixel | 141 ms; 28% late | 65 ms between jumps; 30% late |
+
+The loss was at the jumps. Each team had only 20 or 30 viewers, so its loans weighed as much as several frames. Now a loan must pay several times in half a second in each team, however late slices are.
+These are the late shares in the simulator, with the small crowd's options and 256 nodes, and in the first 1.5 s of the crowd of 300. The switches are in c66d2fb.
+
+| Rule | 80 | 120 | 300, quiet | 300, busy |
+|---|---|---|---|---|
+| As at first | 28% | 31% | 2.1% | 20% |
+| **Five times** | Not spread, in two other seeds | Not run | 2.5% | 23% |
+| Eight times | 11%; not spread | 51%; not spread | 10% | 42% |
+| Never | 11% | 51% | Not run | Not run |
+| Two teams, with loads of up to 1.6 times the mean | 21% | 38% | Not run | Not run |
+| One team, with up to twice the mean | 11% | 60% | Not run | Not run |
+
+So on 256 nodes, a crowd of under about 160 on a huge scan is left to steering, as it was in 0.4.1.
 
 ## What each change gains
 

@@ -113,7 +113,7 @@ void Gather::write_ask(const Run& run, AskId id, Ask& ask, std::span<const Exten
   } else if (ask.mode == Mode::may_decline && !run.deal) {
     const Duration waited = now_ - asks_.begin()->second->sent_at;
     spreading.threshold = ask.decline_from =
-        spread_.decline_from(*run.job, *ask.peer, extents.size(), waited, now_);
+        spread_.decline_from(*run.job, *ask.peer, extents.size(), waited);
   }
   wire::Ask::append(port_.outbox(ask.peer->id), number_of(id), ask.mode, run.job->order, extents,
                     std::exchange(untold_drops_, 0), spreading);

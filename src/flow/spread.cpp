@@ -28,8 +28,9 @@ constexpr std::size_t kHashedTries = 8;
 constexpr double kBearableBytesPerS = 128e6;
 constexpr Duration kSlowAsk = 40ms;
 constexpr Duration kPayback = 500ms;  // An extent stays in a moving plane for about twice as long.
-constexpr double kAtOnce = 12;      // A loan that pays so many times in kPayback does so well within a frame.
-constexpr double kLeastCrowd = 80;  // Asks a second: about six viewers.
+constexpr double kAtOnce = 12;  // A loan that pays so many times in kPayback does so well within a frame.
+constexpr double kAtOnceInTeam = 5;  // Each team borrows for itself, so it too needs viewers: about 40.
+constexpr double kLeastCrowd = 80;   // Asks a second: about six viewers.
 constexpr double kHysteresis = 2;
 constexpr double kMaxCredit = 5;
 constexpr Duration kLongestRest = 5s;
@@ -168,23 +169,25 @@ bool Spread::may_spread(const Job& job) const {
   return job.loan_cost > 0 && !job.order.background && members_.size() > kFewMembers;
 }
 
+// Where steering has many holders to use, a jump's loans do more harm than good unless they pay at once.
+bool Spread::is_steerable(const Job& job) const {
+  return job.nodes().size() > std::min(members_.size() / 2, kMaxTeam);
+}
+
 // A power of two, so that jobs of about one size agree on it.
 std::size_t Spread::teams_for(std::size_t extents) const {
   const std::size_t largest = std::clamp(extents / kLeastExtentsEach, 1UZ, kMaxTeam);
   return std::min(std::bit_ceil(divide_up(members_.size(), largest)), std::bit_floor(members_.size()));
 }
 
-std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size_t extents, Duration waited,
-                                   Time now) const {
+std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size_t extents,
+                                   Duration waited) const {
   if (!may_spread(job)) return 0;
   // A deal helps only a holder that has far more of the crowd's work than the deal would give it.
   const std::size_t teams = teams_for(job.stats.extents);
   if (2 * extents * teams < 3 * divide_up(job.stats.extents * teams, members_.size())) return 0;
-  // Where steering has many holders to use, loans must pay at once, unless it has failed for some time.
-  const bool late = waited > kTimely || now - congested_since_.value_or(now) > kPayback;
-  const bool steerable =
-      job.nodes().size() > std::min(members_.size() / 2, kMaxTeam) && !(late && holder.weight < 1);
-  const double paybacks = std::max(steerable ? kAtOnce : 0, kHysteresis * static_cast<double>(teams));
+  const double paybacks = is_steerable(job) ? std::max(kAtOnce, kAtOnceInTeam * static_cast<double>(teams))
+                                            : kHysteresis * static_cast<double>(teams);
   const bool strained = holder.weight < 1 || std::max(waited, peers_.usual_wait()) > kSlowAsk;
   const double bearable = strained ? 0 : kBearableBytesPerS / static_cast<double>(extents * job.answer_cost);
   return static_cast<std::uint32_t>(std::max({bearable, kLeastCrowd, paybacks * break_even(job)}));
@@ -202,15 +205,14 @@ void Spread::on_cached_ask(const Job& job, std::size_t extents, std::uint32_t po
   const auto found = hot_.find(job.order.nonce);
   if (found == hot_.end()) return;
   const auto teams = static_cast<double>(teams_for(job.stats.extents));
-  const bool crowded = popularity >= std::max(break_even(job), kLeastCrowd / kHysteresis / teams);
+  const double paybacks = is_steerable(job) ? kAtOnceInTeam / kHysteresis : 1;
+  const bool crowded = popularity >= std::max(paybacks * break_even(job), kLeastCrowd / kHysteresis / teams);
   const double part = static_cast<double>(extents) / job.stats.extents;
   found->second = {std::min(kMaxCredit, found->second.credit + (crowded ? part : -part)), now};
 }
 
 std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id, std::span<const ExtentId> extents,
                                    std::span<const Token> tokens, Time now) {
-  if (may_spread(job))
-    congested_since_ = job.pacer->congested(now) ? congested_since_.value_or(now) : std::optional<Time>();
   const auto found = may_spread(job) ? hot_.find(job.order.nonce) : hot_.end();
   if (found == hot_.end() || job.stats.extents == 0) return nullptr;
   if (found->second.credit <= 0 || now - found->second.used_at > kLongestRest) {

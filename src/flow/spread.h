@@ -73,7 +73,7 @@ class Spread {
   // The popularity from which a holder is to decline an ask for so many of the job's extents. 0 is never.
   // The client's oldest open ask has `waited` so long.
   [[nodiscard]] std::uint32_t decline_from(const Job& job, const Peer& holder, std::size_t extents,
-                                           Duration waited, Time now) const;
+                                           Duration waited) const;
   // The popularity from which a copy on a caching node pays for its transfer.
   [[nodiscard]] static std::uint32_t borrow_from(const Job& job);
 
@@ -94,11 +94,11 @@ class Spread {
   };
 
   [[nodiscard]] bool may_spread(const Job& job) const;
+  [[nodiscard]] bool is_steerable(const Job& job) const;
   [[nodiscard]] std::size_t teams_for(std::size_t extents) const;
 
   Peers& peers_;
   const std::uint64_t seed_;
-  std::optional<Time> congested_since_;                 // Every job since then has been paced.
   std::vector<NodeId> members_;                         // In rising order.
   boost::unordered_flat_map<std::uint64_t, Heat> hot_;  // By nonce.
 };

@@ -183,6 +183,23 @@ TEST(HotScan, NoisyHostsDoNotSpreadACrowdThatItsHoldersCanBear) {
   EXPECT_EQ(site.totals.borrowed, 0);
 }
 
+// Some of these slices are late without loans, but four teams' loans would make far more of them late.
+TEST(HotScan, ACrowdIsNotSpreadOverTeamsThatWouldEachHaveFewViewers) {
+  SimSite site({.nodes = 256,
+                .viewers = 107,
+                .threads = 1,
+                .node_bytes_per_s = 330e6,
+                .nodes_per_tunnel = 4,
+                .message_time = 60us,
+                .stolen = 0.05,
+                .supersedes = true,
+                .coarseness = 2,
+                .crowd_from = 250ms,
+                .length = 750ms});
+  site.run_until(1s);
+  EXPECT_EQ(site.totals.borrowed, 0);
+}
+
 TEST(KnownIssues, ACrowdOnSlowLinksIsTimelyFromItsStart) {
   SiteOptions options = site_of_people(22);
   options.width = 640;
