@@ -49,9 +49,9 @@ std::string costs(const SimSite& site, std::span<const SimSite::Totals> totals, 
   const SimSite::Totals& first = totals[from / kSample];
   const SimSite::Totals& last = totals[until / kSample];
   const auto each = [&](std::size_t count) { return static_cast<double>(count) / slices; };
-  return fmt::format("{:.1f} CPU ms, {:.0f} nodes, {:.0f} messages, {:.0f} reads, {:.0f} dealt, {:.1f} loans",
+  return fmt::format("{:.1f} CPU ms, {:.0f} nodes, {:.0f} messages, {:.0f} pings, {:.0f} reads, {:.0f} dealt, {:.1f} loans",
                      to_ms(last.cpu - first.cpu) / slices, each(nodes), each(last.messages - first.messages),
-                     each(last.disk_reads - first.disk_reads), each(last.dealt - first.dealt),
+                     each(last.pings - first.pings), each(last.disk_reads - first.disk_reads), each(last.dealt - first.dealt),
                      each(last.borrowed - first.borrowed));
 }
 
@@ -90,6 +90,8 @@ int main(int argc, char** argv) {
   bool by_time = false;
   int handshake_us = 3000;
   int message_us = 0;
+  int caller_us = 30;
+  int first_contact_ms = 0;
   int pause_ms = 10;
   int calm_quarters = 3;
   int seconds = 9;
@@ -105,6 +107,9 @@ int main(int argc, char** argv) {
   app.add_option("--stolen", options.stolen, "The part of its time that the median machine is paused");
   app.add_option("--pause-ms", pause_ms, "The median pause");
   app.add_option("--message-us", message_us, "What a node's link spends on each message");
+  app.add_option("--caller-us", caller_us, "What a viewer or a borrower spends on each message");
+  app.add_option("--first-contact-ms", first_contact_ms, "The mean delay of a first connection between nodes");
+  app.add_option("--tunnel", options.nodes_per_tunnel, "So many nodes share a link, in both directions");
   app.add_option("--viewer-link", options.viewer_bytes_per_s, "In bytes a second");
   app.add_option("--threads", options.threads);
   app.add_option("--width", options.width, "Of a slice");
@@ -125,6 +130,8 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
   options.handshake = handshake_us * 1us;
   options.message_time = message_us * 1us;
+  options.caller_time = caller_us * 1us;
+  options.first_contact = first_contact_ms * 1ms;
   options.pause = pause_ms * 1ms;
   options.crowd_from = calm_quarters * flow::kSample;
   options.length = seconds * 1s;

@@ -18,7 +18,6 @@ constexpr double kCutNsPerPixel = 5.5;
 constexpr double kWireBytesPerPixel = 0.87;
 constexpr Duration kReceiveTime = 20us;  // For each message, on a node.
 constexpr Duration kSendTime = 30us;
-constexpr Duration kCallerTime = 30us;  // For each message that a caller receives, and the ask before it.
 constexpr Duration kCodingTime = 25us;  // To code or decode a blob.
 constexpr std::size_t kBlobBytes = 30'000;
 constexpr Duration kDiskLatency = 200us;
@@ -94,6 +93,7 @@ struct SimSite::Caller : Port {
   std::vector<Bytes> outboxes;
   std::vector<NodeId> unflushed;
   std::vector<Connection*> connections;
+  std::map<NodeId, Time> path_awake_at;
   bool ticking = false;
 };
 
@@ -114,6 +114,10 @@ struct SimSite::Node : node::Extents {
     const double stolen = site.draw_stolen();
     for (Thread& thread : threads) thread.pauses = site.draw_pauses(stolen);
     outbound.pauses = loans.inbound.pauses = threads.front().pauses;  // One core also serves the link.
+  }
+
+  SimQueue& link() const {
+    return site.nodes_[id % (site.options_.nodes / std::max<NodeId>(site.options_.nodes_per_tunnel, 1))]->outbound;
   }
 
   void post(Thread& thread, std::deque<Step> Thread::* queue, Step step) {
@@ -293,6 +297,10 @@ struct SimSite::Connection : node::TileSession::Host, Node::Session {
     inbound_at =
         std::max(greeted_at, node.lobby.take(site.now_, thread.load > 0.8 ? work * 3 / 2 : work / 2)) +
         (4 * site.latency());
+    if (caller.node == nullptr || site.options_.first_contact == 0s) return;
+    const auto delay = -std::log(1 - site.hosts_.between(0, 1)) * site.options_.first_contact;
+    const Time awake_at = site.now_ + std::chrono::duration_cast<Duration>(delay);
+    inbound_at = std::max(inbound_at, caller.path_awake_at.try_emplace(node.id, awake_at).first->second);
   }
 
   [[nodiscard]] bool open() const { return caller.connections[node.id] == this; }
@@ -306,6 +314,7 @@ struct SimSite::Connection : node::TileSession::Host, Node::Session {
         came_at = came;
         thread.clock += kReceiveTime;
         each_frame(frames.view(), [&](Kind kind, ByteView body) {
+          site.totals.pings += kind == Kind::ping ? 1 : 0;
           if (kind == Kind::ping)
             return send(wire::Pong{ByteReader(body).get<std::uint32_t>()}.frame().view());
           MT_CHECK(session->on_frame(kind, body));
@@ -329,14 +338,16 @@ struct SimSite::Connection : node::TileSession::Host, Node::Session {
       copy.span().back() ^= std::byte{1};
     queued_bytes += bytes;
     thread.clock += kSendTime;
-    const Time sent_at = node.outbound.take(
+    const Time sent_at = node.link().take(
         thread.clock, site.options_.message_time + time_for(bytes, site.options_.node_bytes_per_s));
     ++site.totals.messages;
     site.at(sent_at, [this, bytes, copy = std::move(copy)]() mutable {
       const bool was_full = backlog() > 0;
       queued_bytes -= bytes;
       if (was_full && backlog() == 0) schedule_turn(0s);
-      const Duration work = kCallerTime + time_for(bytes, caller.bytes_per_s);
+      if (caller.node != nullptr && site.options_.nodes_per_tunnel > 0)
+        caller.node->link().take(site.now_, time_for(bytes, site.options_.node_bytes_per_s));
+      const Duration work = site.options_.caller_time + time_for(bytes, caller.bytes_per_s);
       site.at(caller.inbound.take(site.now_ + site.latency(), work),
               [this, bytes, copy = std::move(copy)] { to_caller(copy.view(), bytes); });
     });

@@ -26,7 +26,11 @@ struct SiteOptions {
   Duration handshake = 3ms;         // At each end.
   bool viewers_connected = true;    // Nodes never start with connections to one another.
   std::uint32_t width = 2560;       // Of a slice, whose height is four fifths of that.
+  // If not 0, so many nodes share each link, which is a tunnel: it is as busy receiving a loan as sending one.
+  NodeId nodes_per_tunnel = 0;
   Duration message_time{};          // What a node's link spends on each message, besides its bytes.
+  Duration caller_time = 30us;  // What a caller spends on each message that it receives, and the ask before it.
+  Duration first_contact{};  // The mean further delay of a first connection between two nodes. It is exponential.
   double stolen =
       0;  // The part of its time that the median machine is paused. The worst lose four times that.
   Duration pause = 10ms;  // The median one.
@@ -60,6 +64,7 @@ class SimSite {
     Duration cpu{};
     std::size_t disk_reads = 0;
     std::size_t messages = 0;
+    std::size_t pings = 0;
     std::size_t borrowed = 0;
     std::size_t dealt = 0;       // Extents asked of caching nodes.
     std::size_t handshakes = 0;  // Between nodes.
