@@ -94,7 +94,7 @@ int main(int argc, char** argv) {
   int first_contact_ms = 0;
   int pause_ms = 10;
   int calm_quarters = 3;
-  int seconds = 9;
+  double seconds = 9;
   int crowd_seconds = 3600;
   CLI::App app("Simulate a crowd on one plane");
   app.add_option("--seed", options.seed);
@@ -134,7 +134,7 @@ int main(int argc, char** argv) {
   options.first_contact = first_contact_ms * 1ms;
   options.pause = pause_ms * 1ms;
   options.crowd_from = calm_quarters * flow::kSample;
-  options.length = seconds * 1s;
+  options.length = std::lround(seconds * 4) * flow::kSample;
   options.crowd_until = options.crowd_from + (crowd_seconds * 1s);
   flow::simulate(options, fault, by_time);
 }

@@ -59,7 +59,7 @@ std::array<NodeId, 2> Gather::lenders(const Token& token, ExtentId extent) {
 }
 
 void Gather::deal_if_hot(Run& run) {
-  if (!run.deal && options_.shift_replicas) run.deal = spread_.deal(*run.job, run.id, now_);
+  if (!run.deal && options_.shift_replicas) run.deal = spread_.deal(*run.job, run.id, run.extents, run.tokens, now_);
 }
 
 // Puts the extent into an ask. Returns false if no node can be asked.
@@ -68,7 +68,7 @@ bool Gather::route(Run& run, std::uint32_t index) {
   const ExtentId extent = run.extents[index];
   std::optional<Source> source;
   if (run.deal) {
-    if (const Peer* caching = token.dealt ? nullptr : run.deal->take(extent, token.holders)) {
+    if (const Peer* caching = token.dealt ? nullptr : run.deal->node_for(extent, token.holders)) {
       source = {caching->id, token.place_of(caching->id), true};
     } else if (const Place lender = Deal::lender_of(extent, token.holders);
                can_give(token, lender) && !token.is_late_at(lender) &&
@@ -101,14 +101,14 @@ void Gather::assign(Run& run, std::uint32_t index, Source source) {
 void Gather::write_ask(const Run& run, AskId id, Ask& ask, std::span<const ExtentId> extents) {
   wire::Spreading spreading;
   if (ask.dealt) {
-    spreading.threshold = Spread::borrow_from(*run.job);
+    spreading.threshold = spread_.borrow_from(*run.job);
     spreading.lenders.reserve(extents.size());
     for (const std::uint32_t index : ask.tokens)
       spreading.lenders.push_back(lenders(run.tokens[index], run.extents[index]));
   } else if (ask.mode == Mode::may_decline && !run.deal) {
     const Duration waited = now_ - asks_.begin()->second->sent_at;
     spreading.threshold = ask.decline_from =
-        spread_.decline_from(*run.job, *ask.peer, extents.size(), waited);
+        spread_.decline_from(*run.job, *ask.peer, extents.size(), waited, now_);
   }
   wire::Ask::append(port_.outbox(ask.peer->id), number_of(id), ask.mode, run.job->order, extents,
                     std::exchange(untold_drops_, 0), spreading);
@@ -117,6 +117,8 @@ void Gather::write_ask(const Run& run, AskId id, Ask& ask, std::span<const Exten
 // The ask has ended.
 void Gather::on_popularity(Run& run, const Ask& ask, std::uint32_t popularity, Time now) {
   if (ask.dealt) spread_.on_cached_ask(*run.job, ask.tokens.size(), popularity, now);
+  static const bool dbg = getenv("DBG");
+  if (dbg && ask.decline_from > 0 && popularity >= ask.decline_from) fmt::print("D {:.0f} {} job {} ask {} pop {} from {}\n", to_ms(now - Time(1h)), run.job->order.scan.substr(0,7), run.extents.size(), ask.tokens.size(), popularity, ask.decline_from);
   if (ask.decline_from > 0 && popularity >= ask.decline_from) spread_.on_crowd(*run.job, now);
 }
 
@@ -141,7 +143,7 @@ void Gather::read_ahead(const Run& run, std::span<const ExtentId> extents) {
     const Token token(route);
     const Peer* peer = nullptr;
     if (run.deal) {
-      peer = run.deal->foresee(extent, route.holders);
+      peer = run.deal->node_for(extent, route.holders);
     } else if (const std::optional<Source> holder = choose_holder(token)) {
       peer = &peers_[holder->node];
     }
@@ -152,7 +154,7 @@ void Gather::read_ahead(const Run& run, std::span<const ExtentId> extents) {
     if (run.deal) batch.spreading.lenders.push_back(lenders(token, extent));
   }
   for (auto& [node, batch] : by_node) {
-    if (run.deal) batch.spreading.threshold = Spread::borrow_from(*run.job);
+    if (run.deal) batch.spreading.threshold = spread_.borrow_from(*run.job);
     wire::Ask::append(port_.outbox(node), 0, Mode::prefetch, run.job->order, batch.extents, 0,
                       batch.spreading);
   }

@@ -3,41 +3,61 @@
 // borrow them from the holders. journal/hot-scans.md has the measurements.
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "flow/job.h"
 #include "flow/peers.h"
+#include "flow/token.h"
 
 namespace microtome::flow {
 
-// Deals one job's extents to a team of caching nodes, by consistent hashing with bounded loads. All clients
-// of a team hash alike, so the team caches an extent about once.
+// Shares one job's extents evenly among a team of nodes. A holder that is in the team keeps as much of its own
+// as it has room for. The rest is dealt by consistent hashing with bounded loads, so clients with nearly the
+// same extents make nearly the same deal, and the team caches an extent about once.
 class Deal {
  public:
-  Deal(const Job& job, std::vector<Peer*> team);
+  Deal(std::uint64_t salt, std::vector<Peer*> team, std::span<const ExtentId> extents, std::span<const Token> tokens);
 
   // The index of the holder that lends the extent. Every holder of a unit lends about as much of it.
   [[nodiscard]] static std::size_t lender_of(ExtentId extent, const Holders& holders);
 
-  // The extent's caching node, whose load then counts it. None if the team has no node that is well.
-  Peer* take(ExtentId extent, const Holders& holders);
-  // Where a later job will probably ask for the extent.
-  [[nodiscard]] Peer* foresee(ExtentId extent, const Holders& holders) const;
+  // The node that cuts the extent for this job, or probably will for a later one. None if it is not well.
+  [[nodiscard]] Peer* node_for(ExtentId extent, const Holders& holders) const;
 
  private:
-  [[nodiscard]] std::optional<std::size_t> find(ExtentId extent, const Holders& holders,
-                                                std::uint32_t max_load) const;
+  // A unit's first copy is on one node, and each later copy is striped over about six.
+  static constexpr std::size_t kStripes = 6;
+  static constexpr std::size_t lots_for(std::size_t holders) { return 1 + (kStripes * (holders - 1)); }
+  static std::size_t lot_of(ExtentId extent, const Holders& holders);
+
+  using Seat = std::uint8_t;  // A position in the team.
+  static constexpr Seat kNoSeat = UINT8_MAX;
+  // Extents that are dealt together. They have the same holders and the same lender.
+  struct Lot {
+    std::uint32_t extents : 24 = 0;
+    Seat seat : 8 = kNoSeat;
+  };
+  // All the extents that have the same holders.
+  struct Pile {
+    std::uint64_t key = 0;
+    Holders holders;
+    std::array<Lot, 1 + (kStripes * (Holders::kMaxCopies - 1))> lots;
+  };
+
+  [[nodiscard]] std::uint64_t key_of(const Holders& holders) const;
+  [[nodiscard]] bool has_room(Seat seat, std::uint32_t extents) const;
+  [[nodiscard]] Seat seat_of(NodeId node) const;
+  [[nodiscard]] Seat hashed_seat(const Holders& holders, std::size_t lot, std::uint32_t extents) const;
+  void give(Lot& lot, Seat seat);
 
   std::uint64_t salt_;
-  std::span<const NodeId> holders_;  // Of the whole version, in rising order.
-  std::vector<Peer*> team_;
-  std::vector<std::uint32_t> loads_;  // In extents, one for each node of the team.
-  std::uint32_t max_load_;
-  std::uint32_t width_;  // How many of the team borrow from one holder.
+  std::vector<Peer*> team_;  // In rising order.
+  std::vector<float> room_;  // In extents, for each seat.
+  boost::unordered_flat_map<std::uint64_t, Pile> piles_;
 };
 
 // Which versions are hot, for one client. Popularity is in asks a second for one extent at one node.
@@ -50,9 +70,9 @@ class Spread {
   // The popularity from which a holder is to decline an ask for so many of the job's extents. 0 is never.
   // The client's oldest open ask has `waited` so long.
   [[nodiscard]] std::uint32_t decline_from(const Job& job, const Peer& holder, std::size_t extents,
-                                           Duration waited) const;
+                                           Duration waited, Time now) const;
   // The popularity from which a copy on a caching node pays for its transfer.
-  [[nodiscard]] static std::uint32_t borrow_from(const Job& job);
+  [[nodiscard]] std::uint32_t borrow_from(const Job& job) const;
 
   // A holder has declined an ask of the job for its popularity.
   void on_crowd(const Job& job, Time now);
@@ -60,7 +80,7 @@ class Spread {
   void on_cached_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now);
 
   // Null unless the job's version is hot.
-  [[nodiscard]] std::unique_ptr<Deal> deal(const Job& job, JobId id, Time now);
+  [[nodiscard]] std::unique_ptr<Deal> deal(const Job& job, JobId id, std::span<const ExtentId> extents, std::span<const Token> tokens, Time now);
 
  private:
   struct Heat {

@@ -23,7 +23,9 @@ class Popularity {
     std::uint64_t client = 0;  // The last to ask.
     double asks = 0;           // It decays exponentially.
     Time at;
+    double fast = 0;
   };
+  std::uint32_t count(std::uint64_t key, std::uint64_t client, Time now);
 
   std::mutex mutex_;
   std::array<Slot, 1024> slots_;

@@ -328,7 +328,9 @@ void TileSession::take_turn() {
   bool more = work_on(background_first, allowance);
   more = work_on(!background_first, allowance) || more;
   // A second message would cost both ends more than a short wait for the disks does.
-  const Duration linger = out_since_ + kLinger - host_.now();
+  static const Duration kLoanLinger = (getenv("LIN") ? atoi(getenv("LIN")) : 100) * 1ms;
+  const bool borrows = !tasks_.empty() && tasks_.begin()->second.demand.lenders;
+  const Duration linger = out_since_ + (borrows ? kLoanLinger : kLinger) - host_.now();
   if (urgent_ || more || reading_ == 0 || linger <= 0s || room_to_send() == 0) flush();
   if (allowance < kTurnWork) meters().turn.record(host_.now() - start);
   count_unsent();
