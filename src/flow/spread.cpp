@@ -15,7 +15,8 @@ constexpr std::size_t kFewMembers = 8;
 // scan asks about as many holders.
 constexpr std::size_t kMaxTeam = 64;
 constexpr std::size_t kLeastExtentsEach = 2;  // With fewer, a deal cannot be even.
-constexpr float kMaxLoad = 1.15F;             // Of a node, over the team's mean.
+double knob(const char* n, double d) { return getenv(n) ? atof(getenv(n)) : d; }
+const float kMaxLoad = knob("LOAD", 1.15);             // Of a node, over the team's mean.
 constexpr float kWeak = 0.5F;  // Below this share a node gives up lots. Noise alone seldom takes it so low.
 constexpr std::size_t kHashedTries = 8;
 
@@ -54,6 +55,17 @@ Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::span<const ExtentId
   for (auto& [key, pile] : piles_) piles.push_back(&pile);
   std::ranges::sort(piles, {}, &Pile::key);
 
+  static const float kSpare = knob("SPARE", 0);
+  if (kSpare > 0) {
+    std::vector<float> lent(team_.size());
+    for (Pile* pile : piles)
+      for (std::size_t n = 0; n < lots_for(pile->holders.size()); ++n)
+        if (const Seat seat = seat_of(pile->holders[divide_up(n, kStripes)]); seat != kNoSeat) lent[seat] += pile->lots[n].extents;
+    const float even = float(extents.size()) / 240;
+    float sum = 0;
+    for (float& l : lent) sum += l = std::clamp(1 - kSpare * (l / even - 1.5F), 0.0F, 1.0F);
+    for (std::size_t s = 0; s < lent.size(); ++s) room_[s] *= lent[s] * lent.size() / sum;
+  }
   for (Pile* pile : piles) {
     for (const NodeId holder : pile->holders) {
       const Seat seat = seat_of(holder);
@@ -164,7 +176,7 @@ std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size
   return static_cast<std::uint32_t>(std::max({bearable, kLeastCrowd, paybacks * break_even(job)}));
 }
 
-std::uint32_t Spread::borrow_from(const Job& job) { return static_cast<std::uint32_t>(break_even(job)); }
+std::uint32_t Spread::borrow_from(const Job& job) { static const double k = knob("BOR", 1); return static_cast<std::uint32_t>(k * break_even(job)); }
 
 void Spread::on_crowd(const Job& job, Time now) {
   boost::unordered::erase_if(hot_,

@@ -132,6 +132,10 @@ void Gather::watch_ask(AskId id, Ask& ask, double price) {
     return;
   }
   if (ask.searches) return;
+  static const bool kNoHedge = getenv("NOHEDGE");
+  if (kNoHedge && run->job->order.operation == "loan" && quiet < 100ms) return;
+  static const bool kNoHedge2 = getenv("NOH");
+  if (kNoHedge2 && run->deal && quiet < 100ms) return;
   if (options_.shift_replicas && quiet >= kStall + peers_.usual_wait())
     return hedge(*run, ask, Trouble::stalled);
   // A caching node that lags mostly waits for the holders, which a whole crowd's hedges would overwhelm.
