@@ -1,5 +1,7 @@
 # Letting the whole cluster serve a hot scan
 
+This is the design of 0.5.0. It failed on separate machines, and [its teams and thresholds have changed](crowds-on-busy-hosts.md).
+
 ## The problem
 
 With 300 of 400 viewers on one plane, p99 was [2,314 ms on 240 machines](the-full-size.md#the-crowd). Only an extent's holders could cut it, and they share a cell.
@@ -101,4 +103,3 @@ That is too noisy to resolve 3%, and the newer code also had another cache. With
 - **The other viewers' p99 rises from 14 ms to 37 to 59,** where the aim was a fifth more. Their median stays. The waits come at the crowd's start and its jumps. Evening out what the holders of one cell lend should shorten them.
 - **Viewers that have only ever opened the CT** must connect to 105 more nodes. With no viewer connected beforehand and handshakes of 3 ms, the first 5 s have a p99 of 452 ms. With 0.3 ms, no slice took over 200.
 - A gateway's viewers that share one token and one thread count as one client, and so as no crowd.
-- It has not run on separate machines. Only they can show what asking 240 nodes costs the tail when hosts steal time.
