@@ -34,6 +34,11 @@ constexpr double kHysteresis = 2;
 constexpr double kMaxCredit = 5;
 constexpr Duration kLongestRest = 5s;
 
+double knob(const char* n, double d) { return getenv(n) ? atof(getenv(n)) : d; }
+const std::size_t kWideTeam = knob("MT_TEAM", 64);
+const float kWideLoad = knob("MT_LOAD", 1.15);
+const double kBar = knob("MT_BAR", 0);
+
 std::size_t divide_up(std::size_t total, std::size_t parts) { return (total + parts - 1) / parts; }
 
 // The popularity at which the answers from an extent outweigh its transfer within kPayback.
@@ -93,7 +98,7 @@ void Deal::share_room(std::size_t extents, std::size_t teams) {
   float wanted = 0;
   for (const float part : lent) wanted += spared(part);
   const float granted = kMostSpared * seats / std::max(wanted, kMostSpared * seats);
-  const float full_room = kMaxLoad * mean * seats / (seats - (granted * wanted));
+  const float full_room = (team_.size() > kMaxTeam ? kWideLoad : kMaxLoad) * mean * seats / (seats - (granted * wanted));
   for (const float part : lent) room_.push_back(full_room * (1 - (granted * spared(part))));
 }
 
@@ -168,9 +173,14 @@ bool Spread::may_spread(const Job& job) const {
   return job.loan_cost > 0 && !job.order.background && members_.size() > kFewMembers;
 }
 
+// Whether steering has many holders to use.
+bool Spread::is_wide(const Job& job) const {
+  return job.nodes().size() > std::min(members_.size() / 2, kMaxTeam) && break_even(job) > 40;
+}
+
 // A power of two, so that jobs of about one size agree on it.
-std::size_t Spread::teams_for(std::size_t extents) const {
-  const std::size_t largest = std::clamp(extents / kLeastExtentsEach, 1UZ, kMaxTeam);
+std::size_t Spread::teams_for(const Job& job, std::size_t extents) const {
+  const std::size_t largest = std::clamp(extents / kLeastExtentsEach, 1UZ, is_wide(job) ? kWideTeam : kMaxTeam);
   return std::min(std::bit_ceil(divide_up(members_.size(), largest)), std::bit_floor(members_.size()));
 }
 
@@ -178,13 +188,13 @@ std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size
                                    Time now) const {
   if (!may_spread(job)) return 0;
   // A deal helps only a holder that has far more of the crowd's work than the deal would give it.
-  const std::size_t teams = teams_for(job.stats.extents);
+  const std::size_t teams = teams_for(job, job.stats.extents);
   if (2 * extents * teams < 3 * divide_up(job.stats.extents * teams, members_.size())) return 0;
   // Where steering has many holders to use, loans must pay at once, unless it has failed for some time.
   const bool late = waited > kTimely || now - congested_since_.value_or(now) > kPayback;
   const bool steerable =
       job.nodes().size() > std::min(members_.size() / 2, kMaxTeam) && !(late && holder.weight < 1);
-  const double paybacks = std::max(steerable ? kAtOnce : 0, kHysteresis * static_cast<double>(teams));
+  const double paybacks = kBar > 0 && is_wide(job) ? std::max(kAtOnce, kBar * teams) : std::max(steerable ? kAtOnce : 0, kHysteresis * static_cast<double>(teams));
   const bool strained = holder.weight < 1 || std::max(waited, peers_.usual_wait()) > kSlowAsk;
   const double bearable = strained ? 0 : kBearableBytesPerS / static_cast<double>(extents * job.answer_cost);
   return static_cast<std::uint32_t>(std::max({bearable, kLeastCrowd, paybacks * break_even(job)}));
@@ -201,8 +211,8 @@ void Spread::on_crowd(const Job& job, Time now) {
 void Spread::on_cached_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now) {
   const auto found = hot_.find(job.order.nonce);
   if (found == hot_.end()) return;
-  const auto teams = static_cast<double>(teams_for(job.stats.extents));
-  const bool crowded = popularity >= std::max(break_even(job), kLeastCrowd / kHysteresis / teams);
+  const auto teams = static_cast<double>(teams_for(job, job.stats.extents));
+  const bool crowded = popularity >= std::max((kBar > 0 && is_wide(job) ? kBar / 2 : 1) * break_even(job), kLeastCrowd / kHysteresis / teams);
   const double part = static_cast<double>(extents) / job.stats.extents;
   found->second = {std::min(kMaxCredit, found->second.credit + (crowded ? part : -part)), now};
 }
@@ -219,8 +229,8 @@ std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id, std::span<const Ext
   }
   // A client keeps to one of the largest teams, so that it needs fewer connections, and its small jobs go to
   // the parts of that in turn. A gateway stands for many viewers, so it goes round all teams.
-  const std::size_t teams = teams_for(job.stats.extents);
-  const std::size_t stride = job.order.caller ? 1 : teams_for(kMaxTeam * kLeastExtentsEach);
+  const std::size_t teams = teams_for(job, job.stats.extents);
+  const std::size_t stride = job.order.caller ? 1 : teams_for(job, SIZE_MAX);
   std::vector<Peer*> team;
   for (std::size_t at = (seed_ + (id * stride)) % teams; at < members_.size(); at += teams) {
     Peer& peer = *team.emplace_back(&peers_[members_[at]]);

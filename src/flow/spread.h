@@ -35,12 +35,12 @@ class Deal {
   static constexpr std::size_t lots_for(std::size_t holders) { return 1 + (kStripes * (holders - 1)); }
   static std::size_t lot_of(ExtentId extent, const Holders& holders);
 
-  using Seat = std::uint8_t;  // A position in the team.
-  static constexpr Seat kNoSeat = UINT8_MAX;
+  using Seat = std::uint16_t;  // A position in the team.
+  static constexpr Seat kNoSeat = 1023;
   // Extents that are dealt together. They have the same holders and the same lender.
   struct Lot {
-    std::uint32_t extents : 24 = 0;
-    Seat seat : 8 = kNoSeat;
+    std::uint32_t extents : 22 = 0;
+    Seat seat : 10 = kNoSeat;
   };
   // All the extents that have the same holders.
   struct Pile {
@@ -94,7 +94,8 @@ class Spread {
   };
 
   [[nodiscard]] bool may_spread(const Job& job) const;
-  [[nodiscard]] std::size_t teams_for(std::size_t extents) const;
+  [[nodiscard]] std::size_t teams_for(const Job& job, std::size_t extents) const;
+  [[nodiscard]] bool is_wide(const Job& job) const;
 
   Peers& peers_;
   const std::uint64_t seed_;
