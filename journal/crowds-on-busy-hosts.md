@@ -85,6 +85,15 @@ These are the late shares in the simulator, with the small crowd's options and 2
 
 So on 256 nodes, a crowd of under about 160 on a huge scan is left to steering, as it was in 0.4.1.
 
+With that rule, the crowd of 300 has these p99s in ms, or these late shares where over 1% were dropped.
+
+| Site, seed | First 5 s | Afterwards | The others |
+|---|---|---|---|
+| Ideal, 43; 23 | 171; 167 | 159; 305 | 74; 84 |
+| Ideal CT, 44 | 121 | 21 | 38 |
+| Quiet, 42 | 8.8% | 159 | 172 |
+| Busy, 41 | 9.8% | 13% | 231 |
+
 ## What each change gains
 
 These are short runs of seed 1. Each row has its own base, so only its two figures compare.
