@@ -33,7 +33,9 @@ def capped_links(options: argparse.Namespace) -> Iterator[None]:
             undo.callback(tc, "qdisc del dev lo root")
             rules = "type filter hook output priority 0;"
             for node in range(options.nodes):
-                tc(f"class add dev lo parent 1: classid 1:{node + 1} htb rate {options.mbit}mbit quantum 65536")
+                tc(
+                    f"class add dev lo parent 1: classid 1:{node + 1} htb rate {options.mbit}mbit quantum 65536"
+                )
                 tc(f"qdisc add dev lo parent 1:{node + 1} bfifo limit {options.buffer}")
                 rules += f' meta skgid {FIRST_GROUP + node} meta priority set "1:{node + 1}";'
             subprocess.check_call(["nft", f"table ip caps {{ chain out {{ {rules} }}; }}"])

@@ -102,7 +102,12 @@ BUGS = [
     ("claim while a trim runs", "repair/holdings.cpp", "if (slot.trimming)", "if (false)"),
     ("move without claiming", "repair/place_job.cpp", "ClaimVersion(job_.id)", "AskRoom(job_.id, 0)"),
     ("switch after a failed fill", "repair/place_job.cpp", "effects.weakened == 0", "true"),
-    ("forget an earlier turn's copies", "repair/place_job.cpp", "begin_turn(std::move(written))", "begin_turn({})"),
+    (
+        "forget an earlier turn's copies",
+        "repair/place_job.cpp",
+        "begin_turn(std::move(written))",
+        "begin_turn({})",
+    ),
     (
         "let a trim outlast a loss",
         "repair/place_job.cpp",
@@ -116,7 +121,12 @@ BUGS = [
         "limits_.unfit.insert(nodes.begin(), nodes.end()); list.insert(nodes",
     ),
     ("give up a rack for room", "repair/choose_target.cpp", "racks = target_.racks_spanned()", "racks = 0"),
-    ("refill a disk through one link", "repair/choose_target.cpp", "  MT_TRY(find_emptied_disks(census, overview.lacking));", ""),
+    (
+        "refill a disk through one link",
+        "repair/choose_target.cpp",
+        "  MT_TRY(find_emptied_disks(census, overview.lacking));",
+        "",
+    ),
     ("leave no room for ingests", "repair/booking.cpp", "node.vitals.room_for_ingests()", "0"),
     ("move scans that lost nothing", "repair/next_layout.cpp", "next == without_lost", "false"),
     ("forget a node's earlier absences", "repair/mirror.cpp", "earlier_absence + elapsed", "elapsed"),
