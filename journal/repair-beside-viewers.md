@@ -59,6 +59,19 @@ The controller also passed over nodes as stragglers, probably because it counted
 That code could shrink a batch to one extent, and then rest for up to 100 ms. Where others' load delays every answer, that is by calculation 7 extents a second from each source, which would explain the length of that repair.
 It also leaves extents with one copy for longer. So the rests are gone, and a batch is at least 4 extents. A whole cell's batches then queue for 10 ms at 1 Gbit/s, and for longer on the links above.
 
+0.5.0 and that code (5bf3d50) then ran by turns, with builds on the same cores and a whole test suite on the machine. It shows no clear gain in the tail, and the noise was not told apart from the code.
+
+| Links | p50, ms | p99, ms | Dropped | Repair, s |
+|---|---|---|---|---|
+| 120 Mbit/s, seed 7201 | 44 to 31 | 201 to **464** | 248 to 36 | 21 to 17 |
+| 240 Mbit/s, seed 7204 | 21 to 20 | 188 to **360** | 50 to **106** | 13 to **15** |
+| No cap, seed 7202 | 7 to 4 | 161 to 153 | 14 to 0 | 7 to **12** |
+
+## Many small scans
+
+One of 15 nodes on four shared cores held parts of about 2,200 tiny scans. 0.5.0 repaired 36 a second. With these batches, and large folders listed at most every 2 s, it was 42, in one run each.
+The cores were full: other work took 38% of them, the nodes 28%, etcd 22%, and the program's other threads and the polling of `status` 11%. With 600 scans in all, the two took 5.9 and 6.2 s.
+
 ## A source that crawls
 
 A fill no longer waits for one source before it reads the others. Its reply still counts only the order's first extents, as 0.5.0's controller expects, and the next call skips what the node already holds.
