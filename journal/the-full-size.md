@@ -192,3 +192,6 @@ When 12 nodes of 0.5.0 were killed, 3 to 7% of slices were dropped before any co
 
 **The question, written before the run.** The simulator says that the new rule for borrowing leaves a mild crowd alone, and helps from about 100 viewers on. It was wrong about 0.5.0 until real machines corrected it.
 Is the new code at least as good as 0.4.1 with crowds of 80 and 120, and does a rack's repair now spare the viewers? `quarter` is the smallest cluster that takes 160 viewers.
+
+**Not yet.** At e2e4ed1f the magnified crowd was 18 times quicker than with 0.4.1, but a crowd of 80 on a huge scan still borrowed, and lost up to 40% of its slices in the second of each jump.
+So a second visit asks, before it is run: does a higher bar for huge scans end that loss and keep the gain? And is a rack's repair worse than with 0.4.1?

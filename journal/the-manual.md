@@ -41,9 +41,9 @@ about 500 words.
 | Stored formats | The format level was not defined |
 | Several | *Blob*, *seed*, *rack*, *stripe group*, *phantom*, *digest* and *pseudonym* were used away from any definition |
 
-It also found two faults in the product, which the manual now describes:
+It also found two faults in the product:
 
 - A repeated `import` exits with 2 for a series that needs `--resample`, even after `ingest` has stored it. Given that option, it
   knows the series and skips it.
 - Format level 2 was raised when work on 0.6.0 began, and no format came to depend on it. So a finished upgrade bars the way back
-  to 0.5.0, though the level guards nothing.
+  to 0.5.0, though the level guards nothing. We put the level back to 1, and `status --json` now gives each node's release.

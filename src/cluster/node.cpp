@@ -193,6 +193,7 @@ class Node {
     options.stalled = [this] { return watch_.hung(); };
     options.voters = [this] { return supervisor_.voters(); };
     if (config_.local) options.local = {{"pid", ::getpid()}, {"dir", dir_.string()}};
+    options.local["release"] = MICROTOME_VERSION;
     options.pass_key = config_.token_key;
     agent_ = MT_TRY(control::Agent::install(*server_, *store_, kv_, *rpc_, std::move(options)));
     return {};

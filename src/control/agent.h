@@ -24,7 +24,7 @@ struct AgentOptions {
   std::string cluster_id;
   Path dir;                     // Where the roster is remembered, besides the disks. May be empty.
   catalog::Roster known;        // The nodes in this node's configuration.
-  Json local = Json::object();  // Merged into this node's status. Empty unless `up` made the node.
+  Json local = Json::object();  // Merged into this node's status.
   Runtime* runtime = nullptr;   // The real clock and threads if null.
   bool has_catalog = false;     // The folder held a member of the catalog when the node started.
   // Tells apart the runs of this node's catalog member, and gives 0 while it has none. It must not block.
