@@ -12,6 +12,8 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [One last break of the protocol](protocol-3.md)
 - [Plain names, and folders by job](plain-names.md), with a key to the words in older entries
 - [Typed requests](typed-requests.md)
+- [The manual](the-manual.md)
+- [Two features that were begun and left out](unfinished-features.md)
 - [What we assume of etcd and the kernel](checking-assumptions.md)
 - [The thresholds of the client, the disks and repair](thresholds.md)
 
@@ -20,6 +22,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [One design of storage for repair, huge scans, edits and frames](storage-design.md)
 - [Placing cubes of extents](cubes.md)
 - [Letting the whole cluster serve a hot scan](hot-scans.md)
+- [Crowds on busy hosts](crowds-on-busy-hosts.md)
 - [Each version names its own nodes](placement-by-version.md)
 - [Sides and partners](partners.md)
 - [Placing single extents, or runs of four](unit-of-placement.md)
@@ -28,6 +31,8 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 - [The kernel](kernel.md)
 - [Fewer cycles a slice](cycles-a-slice.md)
+- [A smaller sheet](a-smaller-sheet.md)
+- [Real scans, and a kernel for aligned planes](real-scans.md)
 - [What the cache evicts](cache-replacement.md)
 - [Where the rest of a slice's CPU goes](kernel-overheads.md)
 - [Bricks of bytes: a smaller extent in memory](bricks.md)
@@ -43,6 +48,8 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 ## Latency under load and faults
 
 - [Credits at the client, turns at the node](credits-and-turns.md)
+- [Pauses are not queues](pauses-are-not-queues.md)
+- [Repair beside viewers](repair-beside-viewers.md)
 - [Finding a tile's token](finding-a-tile.md)
 - [Asking the preferred holder, or the less busy one](choosing-a-replica.md)
 - [Moving reads between replicas](moving-reads.md)
@@ -75,6 +82,8 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 ## The catalog, repair and operations
 
+- [Repairing a huge scan in parts](repair-in-parts.md)
+- [A new controller's load of a million scans](loading-a-million.md)
 - [Markers, and a catalog that forgets](markers.md)
 - [Doubting the catalog when its witnesses are away](doubting-the-catalog.md)
 - [Doing without two nodes, or a rack](quorums-by-racks.md)
@@ -175,3 +184,4 @@ These keep the full tables, and name the commits that were measured. [Performanc
 - [Performance on a slow link](runs/slow-links.md)
 - [The viewer's performance](runs/viewer.md)
 - [Earlier comparisons between commits](earlier-comparisons.md)
+- [What changed in releases up to 0.4.1](earlier-releases.md)
