@@ -150,6 +150,8 @@ struct ExportOptions : TransferOptions {
   std::optional<std::chrono::steady_clock::time_point> asked_at{};  // As in SliceOptions.
   std::uint32_t level = 0;             // `box` is in its voxels, and the sink gets it as level 0.
   std::uint64_t expected_version = 0;  // As in `open`.
+  // Every frame if absent. Otherwise the sink is made for a scan that has only this one.
+  std::optional<FrameIndex> frame{};
 };
 
 // One viewer: its own connections, credits, thread and version floor. Every method is thread-safe.
@@ -212,7 +214,7 @@ class Client {
   // has since seen a newer version, so that boxes of two versions are never mixed. With a `step`, the
   // `box.size` voxels are that far apart, and only the extents that hold them are read.
   Result<> read_box(const ScanInfo& scan, std::uint32_t level, const Box& box, std::span<std::byte> voxels,
-                    const std::stop_token& stop = {}, const Dims& step = {1, 1, 1});
+                    const std::stop_token& stop = {}, const Dims& step = {1, 1, 1}, FrameIndex frame = {});
 
   // Reads the slice connections no faster than this, as a slow viewer would. 0 stops reading.
   void limit_reading(double bytes_per_s = std::numeric_limits<double>::infinity());

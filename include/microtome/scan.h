@@ -43,6 +43,16 @@ struct DisplayWindow {
 // The values of Volume::space. NIfTI's codes for them count from 2.
 inline constexpr std::array<std::string_view, 4> kSpaces{"aligned", "talairach", "mni", "template"};
 
+// A frame is the 3-D array of one time point and one channel. Both count from 0.
+struct FrameIndex {
+  std::uint32_t time = 0;
+  std::uint32_t channel = 0;
+
+  bool operator==(const FrameIndex&) const = default;
+};
+
+inline constexpr std::uint32_t kMaxFrames = 1U << 14;  // Time points times channels.
+
 // Everything about a volume except its voxels. It holds no patient identifiers.
 struct Volume {
   Dims dims{};
@@ -64,6 +74,15 @@ struct Volume {
   // The axes that resolution levels 1, 2 and so on halve, such as "xy". A level that is not listed halves all
   // three. Ingest chooses them, and ignores those of its source.
   std::vector<std::string> halved_axes{};
+  // All frames share everything above.
+  std::uint32_t time_points = 1;
+  std::uint32_t channels = 1;  // The colours of rgb8 are one channel.
+
+  [[nodiscard]] std::uint32_t frames() const { return time_points * channels; }
+  // Frames are numbered with the channel running fastest.
+  [[nodiscard]] FrameIndex frame_at(std::uint32_t number) const {
+    return {number / channels, number % channels};
+  }
 };
 
 // How many full-resolution voxels one voxel of a level spans on each axis.
@@ -77,7 +96,7 @@ struct ScanInfo {
   std::uint64_t version = 0;  // 1 for a name's first. Never falls, even after a delete.
   Volume volume;
   std::uint32_t levels = 1;        // Resolution levels, counting the full one.
-  std::uint32_t voxels_crc32 = 0;  // zlib's CRC-32 of the voxels in raw order.
+  std::uint32_t voxels_crc32 = 0;  // zlib's CRC-32 of the voxels in raw order, frame after frame.
   std::int64_t created_unix_ms = 0;
   Attributes attributes{};
   bool is_protected = false;  // It cannot be removed, replaced, renamed or corrected.

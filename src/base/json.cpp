@@ -3,11 +3,16 @@
 #include <algorithm>
 
 namespace microtome {
+namespace {
+constexpr std::string_view kFramesMark = " in frames (release 0.6)";
+}  // namespace
 
 void to_json(Json& out, const VoxelType& type) { out = type_name(type); }
 
 void from_json(const Json& in, VoxelType& type) {
-  const auto parsed = parse_type(in.get<std::string>());
+  std::string_view name = in.get_ref<const std::string&>();
+  if (name.ends_with(kFramesMark)) name.remove_suffix(kFramesMark.size());
+  const auto parsed = parse_type(name);
   if (!parsed) throw Json::other_error::create(501, parsed.error().message, &in);
   type = *parsed;
 }
@@ -15,7 +20,7 @@ void from_json(const Json& in, VoxelType& type) {
 #define MT_VOLUME_FIELDS \
   dims, type, slope, intercept, affine, spacing_mm, window, inverted, labels, source, doubts
 // Older records lack these.
-#define MT_OPTIONAL_VOLUME_FIELDS unit, origin_mm, space
+#define MT_OPTIONAL_VOLUME_FIELDS unit, origin_mm, space, time_points, channels
 #define MT_SCAN_FIELDS name, version, levels, voxels_crc32, created_unix_ms
 #define MT_DELETED_FIELDS deleted_unix_ms, kept_until_unix_ms
 
@@ -49,6 +54,12 @@ void from_json(const Json& nlohmann_json_j, ScanInfo& nlohmann_json_t) {
   nlohmann_json_t.is_protected = nlohmann_json_j.value("protected", false);
   const ScanInfo nlohmann_json_default_obj;
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, voxels_hash, MT_DELETED_FIELDS)
+}
+
+Json stored_json(const ScanInfo& scan) {
+  Json out = scan;
+  if (scan.volume.frames() > 1) out["type"] = std::string(type_name(scan.volume.type)).append(kFramesMark);
+  return out;
 }
 
 bool is_plain_text(std::string_view text) {

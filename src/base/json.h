@@ -48,4 +48,8 @@ Result<T> decode(const Json& json) {
   }
 }
 
+// A scan as records and commits spell it. Release 0.5 ignores the counts of frames, and would take the first
+// frame for the whole scan. So a scan with several has a voxel type which that release refuses.
+Json stored_json(const ScanInfo& scan);
+
 }  // namespace microtome

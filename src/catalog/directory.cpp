@@ -152,7 +152,8 @@ class AnyNodeDirectory final : public Directory {
   }
 
   Result<ScanRecord> commit_ingest(const PendingIngest& ingest, const ScanInfo& info) override {
-    const auto reply = write("ingest.commit", {{"ingest", ingest}, {"info", info}}, kIngestPatience);
+    const auto reply =
+        write("ingest.commit", {{"ingest", ingest}, {"info", stored_json(info)}}, kIngestPatience);
     if (!reply && another_node_may_help(reply.error())) {
       return fail(Code::unavailable, "cannot tell whether {} was committed: {}", dump(ingest.name),
                   reply.error().message);

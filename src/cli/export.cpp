@@ -14,6 +14,8 @@ struct Arguments {
   std::optional<Dims> start;
   std::optional<Dims> size;
   std::uint32_t level = 0;
+  std::optional<std::uint32_t> time;
+  std::optional<std::uint32_t> channel;
   std::size_t memory_mb = 0;
 };
 
@@ -21,13 +23,16 @@ Result<> export_scan(const Arguments& arguments, const Globals& globals) {
   MT_TRY(check_scan_name(arguments.name));
   std::optional<Box> box;
   if (arguments.size) box = {arguments.start.value_or(Dims{}), *arguments.size};
+  std::optional<FrameIndex> frame;
+  if (arguments.time || arguments.channel)
+    frame = {arguments.time.value_or(0), arguments.channel.value_or(0)};
   const auto client = MT_TRY(globals.connect());
 
   std::optional<LongJob> job("export");
   const ScanInfo scan =
       MT_TRY(export_file(*client, arguments.name, arguments.output,
                          {job->options(arguments.memory_mb * 1'000'000), box, globals.started_at,
-                          arguments.level, arguments.expected_version}));
+                          arguments.level, arguments.expected_version, frame}));
   const std::string summary = job->summary();
   job.reset();
 
@@ -57,6 +62,8 @@ Action declare(CLI::App& app) {
   add_numbers(app, "--start", "X,Y,Z", arguments->start, "The box's first voxel; 0,0,0 by default")
       ->needs(size);
   app.add_option("--level", arguments->level, "The resolution level, in whose voxels the box is; 0 is full");
+  app.add_option("--time", arguments->time, "Export one frame: of this time point, from 0");
+  app.add_option("--channel", arguments->channel, "Export one frame: of this channel, from 0");
   add_memory_option(app, arguments->memory_mb);
   return [arguments](const Globals& globals) { return export_scan(*arguments, globals); };
 }

@@ -22,9 +22,9 @@ bool among(const Holders& holders, const std::vector<NodeId>& sorted) {
 
 }  // namespace
 
-BoxReader::BoxReader(Client::Parts& parts, catalog::ScanRecord record, Time asked_at)
+BoxReader::BoxReader(Client::Parts& parts, catalog::ScanRecord record, Time asked_at, std::uint32_t frame)
     : parts_(parts),
-      shape_(geometry::shape_of(record.info)),
+      shape_(geometry::shape_of(record.info).at_frame(frame)),
       deadline_{asked_at},
       record_(std::move(record)) {}
 

@@ -134,16 +134,30 @@ Result<ScanInfo> Client::export_scan(const std::string& name, const SinkMaker& m
   const Dims dims = level_volume(record.info, options.level).dims;
   std::vector<Box> levels{options.box.value_or(Box{{}, dims})};
   MT_TRY(check_box(levels[0], dims));
-  const std::shared_ptr<Sink> sink = MT_TRY(make_sink(record.info));
+  const geometry::Shape first =
+      MT_TRY(geometry::select_frame(record.shape(), options.frame.value_or(FrameIndex())));
+  ScanInfo exported = record.info;
+  if (options.frame) exported.volume.time_points = exported.volume.channels = 1;
+  const Volume& volume = exported.volume;
+  const std::shared_ptr<Sink> sink = MT_TRY(make_sink(exported));
 
-  BoxReader reader(*parts_, record, asked_at);
   // The stored levels are not aligned with a smaller box.
   const bool whole = options.level == 0 && levels[0].size == dims;
   while (whole && levels.size() < std::min(sink->levels(), record.info.levels)) {
-    levels.push_back({{}, geometry::grid_of(reader.shape(), levels.size()).dims});
+    levels.push_back({{}, geometry::grid_of(first, levels.size()).dims});
   }
-  const std::uint32_t crc = MT_TRY(ExportGraph(reader, sink, record.info.volume, options).run(levels));
-  if (whole && crc != record.info.voxels_crc32) {
+  std::uint32_t crc = 0;
+  for (std::uint32_t frame = 0; frame < volume.frames(); ++frame) {
+    if (volume.frames() > 1) MT_TRY(sink->select_frame(volume.frame_at(frame)));
+    ExportOptions of_frame = options;
+    of_frame.progress = [&](std::uint64_t done, std::uint64_t total) {
+      if (options.progress) options.progress((frame * total) + done, volume.frames() * total);
+    };
+    BoxReader reader(*parts_, record, frame == 0 ? asked_at : Clock::now(), first.frame + frame);
+    crc ^=
+        client::crc_in_frame(volume, frame, MT_TRY(ExportGraph(reader, sink, volume, of_frame).run(levels)));
+  }
+  if (whole && volume.frames() == first.frames() && crc != record.info.voxels_crc32) {
     return fail(Code::damaged, "the voxels of {} do not match the checksum taken at ingest", name);
   }
   MT_TRY(parts_->check_floor(record.info));

@@ -57,7 +57,7 @@ Result<catalog::IngestPlan> plan_for(const ScanInfo& given, const Source& source
                                      const IngestOptions& options) {
   // A stored scan may have a name that only an earlier release accepted.
   MT_TRY(options.copy_of ? check_scan_name(given.name) : check_new_name(given.name));
-  MT_TRY(geometry::check_shape({given.volume.dims, given.volume.type}));
+  MT_TRY(geometry::check_shape(geometry::shape_of(given)));
   MT_TRY(client::check_numbers(given.volume));
   MT_TRY(with_tags(given.attributes, options.tags));
   if (options.memory_bytes < kLeastMemoryBytes) {
@@ -73,8 +73,9 @@ Result<catalog::IngestPlan> plan_for(const ScanInfo& given, const Source& source
     return fail(Code::invalid,
                 "a share needs a fingerprint of its source, which shows that all have the same");
   return catalog::IngestPlan{
-      client::box_bytes(given.volume.type, {{}, given.volume.dims}), options.copy_of.has_value(),
-      fingerprint.empty() ? "" : draft_key(fingerprint, given.volume, options), shares};
+      given.volume.frames() * client::box_bytes(given.volume.type, {{}, given.volume.dims}),
+      options.copy_of.has_value(), fingerprint.empty() ? "" : draft_key(fingerprint, given.volume, options),
+      shares};
 }
 
 // A commit that has been sent may land whatever its sender does next. So a stop races it with an order to

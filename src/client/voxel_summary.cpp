@@ -121,6 +121,7 @@ void VolumeCrc::add(ByteView voxels, const Box& box, const Box& part) {
 
 bool same_voxels(const ScanInfo& a, const ScanInfo& b) {
   if (!a.voxels_hash.empty() && !b.voxels_hash.empty() && a.voxels_hash != b.voxels_hash) return false;
+  if (a.volume.time_points != b.volume.time_points || a.volume.channels != b.volume.channels) return false;
   return a.voxels_crc32 == b.voxels_crc32 && a.volume.dims == b.volume.dims && a.volume.type == b.volume.type;
 }
 
@@ -157,6 +158,17 @@ void add_extent(catalog::VoxelSummary& summary, std::uint64_t extent, ByteView v
   const XXH128_hash_t hash = XXH3_128bits_withSeed(voxels.data(), voxels.size(), extent);
   summary.hash[0] += hash.high64;
   summary.hash[1] += hash.low64;
+}
+
+std::uint32_t crc_in_frame(const Volume& volume, std::uint32_t frame, std::uint32_t crc) {
+  const std::uint64_t later_bytes = (volume.frames() - 1 - frame) * box_bytes(volume.type, {{}, volume.dims});
+  return ::crc32_combine(crc, 0, static_cast<z_off_t>(later_bytes));
+}
+
+catalog::VoxelSummary in_frame(const Volume& volume, std::uint32_t frame, catalog::VoxelSummary summary) {
+  summary.crc = crc_in_frame(volume, frame, summary.crc);
+  if (frame > 0) summary.samples = {summary.samples.least, summary.samples.greatest};
+  return summary;
 }
 
 void add_summary(catalog::VoxelSummary& sum, const catalog::VoxelSummary& more) {

@@ -33,6 +33,11 @@ catalog::VoxelSummary summarise(const Volume& volume, ByteView voxels, const Box
 // extent's number. Unlike a CRC it is not linear in the voxels, so no regular pattern of changes cancels out.
 void add_extent(catalog::VoxelSummary& summary, std::uint64_t extent, ByteView voxels);
 
+// What the CRC of one frame, or of a part of it, adds by xor to the CRC of all frames.
+std::uint32_t crc_in_frame(const Volume& volume, std::uint32_t frame, std::uint32_t crc);
+// The same for a summary. Only the first frame's samples decide the window.
+catalog::VoxelSummary in_frame(const Volume& volume, std::uint32_t frame, catalog::VoxelSummary summary);
+
 // The two must have no voxel in common.
 void add_summary(catalog::VoxelSummary& sum, const catalog::VoxelSummary& more);
 

@@ -287,6 +287,8 @@ std::string describe(const Volume& volume) {
   };
   const auto triple = [](const Vec3& a) { return fmt::format("{:.7g} x {:.7g} x {:.7g}", a[0], a[1], a[2]); };
   line("size", triple(to_vec(volume.dims)));
+  if (volume.time_points > 1) line("time points", std::to_string(volume.time_points));
+  if (volume.channels > 1) line("channels", std::to_string(volume.channels));
   line("type", fmt::format("{}{}{}", type_name(volume.type), volume.labels ? ", labels" : "",
                            volume.inverted ? ", shown inverted" : ""));
   line("spacing", volume.spacing_mm ? triple(*volume.spacing_mm) + " mm" : "unknown");

@@ -36,6 +36,11 @@ inline constexpr std::array<std::string_view, 5> kOrderNames{"rising", "falling"
                                                              "clock"};
 Result<Order> parse_order(std::string_view name);
 
+struct FrameCounts {
+  std::uint32_t time_points = 1;
+  std::uint32_t channels = 1;
+};
+
 // Each field is the command-line option of the same name, and messages call it that. Where a guess could
 // store the wrong voxels, order, size or side, a reader refuses, and names the cause and the option that
 // settles it. What an option states overrules the file.
@@ -62,6 +67,8 @@ struct OpenOptions {
   // What the reader may hold itself, besides the buffers that the caller passes to Source::read.
   std::size_t memory_bytes = 384 * kMiB;
   std::size_t threads = usable_cores();
+  // If set, the first time point or channel is opened where none is picked, and their count is put here.
+  FrameCounts* unpicked = nullptr;
 };
 
 // One of the volumes in a DICOM folder, or in another container of several.

@@ -119,6 +119,11 @@ Result<Choice> choose(const Opening& opening, std::int64_t times, std::int64_t c
       Box{{}, volume.dims}.voxels() > kMaxValues / (times * channels)) {
     return refuse(path, "claims {} time points and {} channels, which is out of range", times, channels);
   }
+  // Frames that are one plane deep are as likely to be mislabelled slices, so they still need a choice.
+  if (FrameCounts* counts = options.unpicked; counts != nullptr && volume.dims[2] > 1) {
+    if (!options.time && times > 1) counts->time_points = std::exchange(times, 1);
+    if (!options.channel && channels > 1) counts->channels = std::exchange(channels, 1);
+  }
   const std::uint32_t time = MT_TRY(choose_one(path, "time point", "--time", options.time, times, volume));
   return Choice{time, MT_TRY(choose_one(path, "channel", "--channel", options.channel, channels, volume))};
 }

@@ -15,7 +15,7 @@ Dims extent_counts(const Dims& dims) {
   return {count(dims[0]), count(dims[1]), count(dims[2])};
 }
 
-std::uint64_t total_extents(const Shape& shape) {
+std::uint64_t extents_per_frame(const Shape& shape) {
   std::uint64_t total = 0;
   Dims dims = shape.dims;
   for (std::uint32_t level = 0; level < shape.levels; ++level) {
@@ -35,7 +35,8 @@ Halvings Shape::halvings(std::uint32_t level) const {
 }
 
 Shape shape_of(const ScanInfo& scan) {
-  Shape shape{scan.volume.dims, scan.volume.type, scan.levels};
+  Shape shape{scan.volume.dims,        scan.volume.type,    scan.levels, {},
+              scan.volume.time_points, scan.volume.channels};
   for (std::size_t level = 1; level <= scan.volume.halved_axes.size() && level < kMaxLevels; ++level) {
     for (std::size_t axis = 0; axis < 3; ++axis) {
       if (!scan.volume.halved_axes[level - 1].contains("xyz"[axis])) shape.kept[axis] |= 1U << level;
@@ -54,11 +55,27 @@ Result<> check_shape(const Shape& shape) {
   if (shape.levels == 0 || shape.levels > kMaxLevels) {
     return fail(Code::invalid, "a scan must have 1 to {} levels", kMaxLevels);
   }
-  if (total_extents(shape) > kMaxExtents) {
+  if (const std::uint64_t frames = std::uint64_t{shape.time_points} * shape.channels;
+      frames == 0 || frames > kMaxFrames) {
+    return fail(Code::invalid,
+                "a scan of {} time points and {} channels is refused: their product must be 1 to {}",
+                shape.time_points, shape.channels, kMaxFrames);
+  }
+  if (extents_per_frame(shape) > kMaxExtents / shape.frames()) {
     return fail(Code::invalid, "a scan of {} x {} x {} voxels is too large: the limit is {} extents", x, y, z,
                 kMaxExtents);
   }
   return {};
+}
+
+Result<Shape> select_frame(const Shape& shape, FrameIndex frame) {
+  if (frame.time >= shape.time_points)
+    return fail(Code::invalid, "there is no time point {}: the scan has 0 to {}", frame.time,
+                shape.time_points - 1);
+  if (frame.channel >= shape.channels)
+    return fail(Code::invalid, "there is no channel {}: the scan has 0 to {}", frame.channel,
+                shape.channels - 1);
+  return shape.at_frame((frame.time * shape.channels) + frame.channel);
 }
 
 Box Grid::box(const Dims& cell) const {
@@ -72,6 +89,7 @@ Box Grid::box(const Dims& cell) const {
 
 Grid grid_of(const Shape& shape, std::uint32_t level) {
   Grid grid{shape.dims, extent_counts(shape.dims), 0};
+  if (shape.frame > 0) grid.first = static_cast<ExtentId>(shape.frame * extents_per_frame(shape));
   for (std::uint32_t done = 0; done < level; ++done) {
     const Dims dims = halved(grid.dims, shape.step_to(done + 1));
     grid = {dims, extent_counts(dims), grid.first + grid.size()};
@@ -79,6 +97,8 @@ Grid grid_of(const Shape& shape, std::uint32_t level) {
   return grid;
 }
 
-std::uint32_t extent_count(const Shape& shape) { return static_cast<std::uint32_t>(total_extents(shape)); }
+std::uint32_t extent_count(const Shape& shape) {
+  return static_cast<std::uint32_t>(extents_per_frame(shape) * shape.frames());
+}
 
 }  // namespace microtome::geometry

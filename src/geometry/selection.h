@@ -13,6 +13,7 @@ struct Selection {
   Dims start{};
   Dims size{};
   Dims step{1, 1, 1};
+  FrameIndex frame{};
 };
 
 // A checked selection of one shape. Each voxel comes from the one extent that owns it.

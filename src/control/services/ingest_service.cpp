@@ -278,6 +278,8 @@ Result<catalog::ScanRecord> proposed_record(const Context& context, const Json& 
   record.info.version = 0;
   record.info.deleted_unix_ms.reset();
   MT_TRY(check_description(record.info));
+  if (record.info.volume.frames() > 1 && context.view.get()->settings.formats.written < 2)
+    return fail(Code::unavailable, "to store time points or channels, every node must run 0.6.0 first");
   record.info.attributes = MT_TRY(with_pseudonym(context, std::move(record.info.attributes)));
   return record;
 }
