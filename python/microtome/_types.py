@@ -60,6 +60,8 @@ class Plane(TypedDict, total=False):
     interp: Literal["auto", "linear", "nearest"]  # "auto", the default, never blends labels.
     fill: float
     level: int | Literal["auto"]
+    time: int
+    channel: int
     slab: Literal[
         "max", "min", "mean"
     ]  # With `samples` and `w`, with a thickness, or through the whole scan.
@@ -195,6 +197,8 @@ _PLAIN_FORMS: dict[str, Callable[[Any], object]] = {
     "samples": partial(whole, what="samples"),
     "path": lambda points: list(map(_vector, np.asarray(points).tolist())),
     **dict.fromkeys(("mm", "background"), lambda value: bool(_real(value))),
+    "time": lambda value: whole(value, "time"),
+    "channel": lambda value: whole(value, "channel"),
     "level": lambda value: "auto" if str(value) == "auto" else whole(value, 'level, if not "auto",', bits=8),
 }
 

@@ -253,6 +253,8 @@ void bind_options(py::module_& module) {
       .def_readwrite("interp", &PlaneSpec::interp)
       .def_readwrite("fill", &PlaneSpec::fill)
       .def_readwrite("level", &PlaneSpec::level)
+      .def_readwrite("time", &PlaneSpec::time)
+      .def_readwrite("channel", &PlaneSpec::channel)
       .def_readwrite("in_level", &PlaneSpec::in_level)
       .def_readwrite("slab", &PlaneSpec::slab)
       .def_readwrite("samples", &PlaneSpec::samples)

@@ -28,9 +28,17 @@ struct Arguments {
 };
 
 formats::Survey survey(const Arguments& arguments) {
-  if (!formats::names_phantom(arguments.input)) return formats::survey(arguments.input, arguments.open);
+  formats::Survey found;
+  if (!formats::names_phantom(arguments.input)) {
+    formats::FrameCounts counts;
+    formats::OpenOptions counting = arguments.open;
+    counting.unpicked = &counts;
+    found = formats::survey(arguments.input, counting);
+    if (counts.time_points == 1 && counts.channels == 1) return found;
+  }
   const auto source = formats::open_input(arguments.input, arguments.open);
-  return {.volume = source ? Result<Volume>((*source)->volume()) : std::unexpected(source.error())};
+  found.volume = source ? Result<Volume>((*source)->volume()) : std::unexpected(source.error());
+  return found;
 }
 
 Result<> dry_run(const Arguments& arguments, const Globals& globals) {
@@ -52,7 +60,7 @@ Result<> dry_run(const Arguments& arguments, const Globals& globals) {
     globals.print({{"error", code_name(error.code)}, {"message", error.message}, {"series", series}}, "");
   }
   const Volume volume = MT_TRY(found.volume);
-  MT_TRY(geometry::check_shape({volume.dims, volume.type}));
+  MT_TRY(geometry::check_shape(geometry::shape_of({.volume = volume})));
   const Attributes attributes = MT_TRY(with_tags(found.attributes, MT_TRY(parse_tags(arguments.tags))));
   Json object = volume;
   object["attributes"] = attributes;

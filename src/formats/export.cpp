@@ -18,7 +18,11 @@ constexpr std::size_t kMaxPieces = 16;
 class PlainSink final : public Sink {
  public:
   PlainSink(Draft draft, const Volume& volume, FlatFormat format)
-      : draft_(std::move(draft)), dims_(volume.dims), file_(format, volume) {}
+      : draft_(std::move(draft)),
+        dims_(volume.dims),
+        file_(format, volume),
+        time_stride_(format == FlatFormat::nifti ? 1 : volume.channels),
+        channel_stride_(format == FlatFormat::nifti ? volume.time_points : 1) {}
 
   [[nodiscard]] Access access() const override { return Access::any_box; }
 
@@ -29,9 +33,15 @@ class PlainSink final : public Sink {
     MT_CHECK(level == 0 && within(box, dims_) && voxels.size() == box.voxels() * width);
     const std::scoped_lock lock(mutex_);
     return for_each_run(dims_, box, [&](std::uint64_t first, std::uint64_t at, std::uint64_t count) {
-      return draft_.write_at(file_.header().size() + first * width,
+      return draft_.write_at(file_.header().size() + (frame_start_ + first) * width,
                              voxels.subspan(at * width, count * width));
     });
+  }
+
+  Result<> select_frame(FrameIndex frame) override {
+    frame_start_ =
+        Box{{}, dims_}.voxels() * ((frame.time * time_stride_) + (frame.channel * channel_stride_));
+    return {};
   }
 
   void interrupt() override { draft_.interrupt(); }
@@ -46,6 +56,9 @@ class PlainSink final : public Sink {
   Draft draft_;
   Dims dims_;
   FlatFile file_;
+  std::uint32_t time_stride_;  // In frames, as is the next.
+  std::uint32_t channel_stride_;
+  std::uint64_t frame_start_ = 0;  // In voxels.
   std::mutex mutex_;  // The kernel takes writes to one file in turn anyway, and spins while they wait.
 };
 
@@ -58,7 +71,7 @@ class GzipSink final : public Sink {
 
   Result<> write(std::uint32_t level, const Box& box, ByteView voxels) override {
     MT_CHECK(level == 0 && box.start[2] == next_plane_);
-    if (next_plane_ == 0) {
+    if (end_ == 0) {
       MT_TRY(append(bytes_of({"\x1F\x8B\x08\0\0\0\0\0\0\x03", 10})));
       MT_TRY(compress(header_.view()));
     }
@@ -71,6 +84,11 @@ class GzipSink final : public Sink {
 
   void interrupt() override { draft_.interrupt(); }
   [[nodiscard]] bool self_contained() const override { return true; }
+
+  Result<> select_frame(FrameIndex /*frame*/) override {
+    next_plane_ = 0;
+    return {};
+  }
 
   Result<> finish() override {
     Bytes trailer(bytes_of({"\x03\0", 2}));  // An empty last block.
@@ -118,6 +136,10 @@ Result<std::unique_ptr<Sink>> create_sink(const Path& path, const ScanInfo& scan
     return create_zarr(folder, {.volume = volume, .levels = whole ? scan.levels : 1});
   }
   const bool gzip = has_extension(path, ".nii.gz");
+  // NIfTI puts time before channels, and a stream cannot be written out of order.
+  if (gzip && volume.time_points > 1 && volume.channels > 1)
+    return refuse(path,
+                  "a scan with both time points and channels is exported as .nii, .nrrd, .zarr or .raw");
   for (const auto& [extension, format] :
        {std::pair(".raw", FlatFormat::raw), {".nii", FlatFormat::nifti}, {".nrrd", FlatFormat::nrrd}}) {
     if (!has_extension(gzip ? path.stem() : path, extension)) continue;

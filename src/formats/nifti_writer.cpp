@@ -108,8 +108,10 @@ Bytes make_header(const Volume& volume, const Lattice& lattice, std::string_view
   const Bytes extensions = make_extensions<Real>(volume);
   header.vox_offset = static_cast<decltype(header.vox_offset)>(sizeof header + extensions.size());
   std::ranges::copy(magic, header.magic);
-  header.dim[0] = 3;
+  header.dim[0] = volume.channels > 1 ? 5 : volume.time_points > 1 ? 4 : 3;
   for (std::size_t i = 0; i < 7; ++i) header.dim[i + 1] = i < 3 ? volume.dims[i] : 1;
+  header.dim[4] = volume.time_points;
+  header.dim[5] = volume.channels;
   header.datatype = kCodes.at(std::to_underlying(volume.type));
   header.bitpix = static_cast<std::int16_t>(8 * voxel_bytes(volume.type));
   header.scl_slope = static_cast<Real>(volume.slope);

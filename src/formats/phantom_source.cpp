@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "formats/frames.h"
 #include "reference/phantom.h"
 
 namespace microtome::formats {
@@ -37,7 +38,7 @@ std::unique_ptr<Source> phantom_source(std::uint32_t seed, const Dims& dims) {
 }
 
 Result<std::unique_ptr<Source>> open_input(const std::string& input, const OpenOptions& options) {
-  if (!names_phantom(input)) return open_source(input, options);
+  if (!names_phantom(input)) return open_frames(input, options);
   std::int32_t seed = -1;
   const char* const last = input.data() + input.size();
   const auto [end, error] = std::from_chars(input.data() + input.find(':') + 1, last, seed);

@@ -19,7 +19,7 @@ inline bool is_bare(const std::string& input, const OpenOptions& options) {
   return options.dims && !names_phantom(input);
 }
 
-// Opens what a user typed: "phantom:SEED", which needs `options.dims`, or else a path for open_source.
+// Opens what a user typed: "phantom:SEED", which needs `options.dims`, or else a path for open_frames.
 Result<std::unique_ptr<Source>> open_input(const std::string& input, const OpenOptions& options);
 
 }  // namespace microtome::formats

@@ -70,19 +70,21 @@ Async<Result<Reply>> read_band(Commons& commons, std::shared_ptr<Readers> reader
 // thread. Destroying it cancels its reads.
 class Download {
  public:
-  Download(const Call& call, Executor executor, ScanInfo scan, std::uint32_t level, const Box& box,
-           FlatFile file)
+  Download(const Call& call, Executor executor, ScanInfo scan, FrameIndex frame, std::uint32_t level,
+           const Box& box, FlatFile file)
       : commons_(call.commons),
         readers_(call.readers),
         connection_(call.connection),
         executor_(std::move(executor)),
         scan_(std::move(scan)),
+        frame_(frame),
         level_(level),
         box_(box),
         file_(std::make_shared<FlatFile>(std::move(file))),
         asked_at_(call.request.asked_at()),
         on_leaving_(call.request.stop, [this] { stop_.request_stop(); }) {
-    if (level == 0 && box.size == scan_.volume.dims) crc_ = std::make_shared<client::VolumeCrc>(scan_.volume);
+    if (level == 0 && scan_.volume.frames() == 1 && box.size == scan_.volume.dims)
+      crc_ = std::make_shared<client::VolumeCrc>(scan_.volume);
   }
   Download(const Download&) = delete;
   Download& operator=(const Download&) = delete;
@@ -164,7 +166,7 @@ class Download {
 
   void start(Slab slab) {
     for (const Box& band : bands_of(slab.box)) {
-      const geometry::Selection selection{level_, band.start, band.size};
+      const geometry::Selection selection{level_, band.start, band.size, {1, 1, 1}, frame_};
       const SliceOrder order{
           .scan = scan_.name,
           .asked_at = asked_at_.value_or(Clock::now()),
@@ -200,6 +202,7 @@ class Download {
   const std::uint64_t connection_;
   const Executor executor_;
   const ScanInfo scan_;
+  const FrameIndex frame_;
   const std::uint32_t level_;
   const Box box_;
   const std::shared_ptr<const FlatFile> file_;
@@ -221,16 +224,23 @@ Async<Result<Reply>> export_scan(Call call) {
   const auto level = params.number<std::uint32_t>("level").value_or(0);
   const auto start = params.numbers<std::uint32_t, 3>("start");
   const auto size = params.numbers<std::uint32_t, 3>("size");
+  const auto time = params.number<std::uint32_t>("time");
+  const auto channel = params.number<std::uint32_t>("channel");
   if (!format) params.reject("an export needs a format: nii, nrrd or raw");
   if (start && !size) params.reject("start needs a size");
   const ScanInfo scan = MT_CO_TRY(co_await call.open_expected());
 
+  if ((scan.volume.time_points > 1 && !time) || (scan.volume.channels > 1 && !channel))
+    co_return fail(Code::invalid,
+                   "a download holds one frame: give its time and channel, or read the scan's Zarr");
+  const FrameIndex frame{time.value_or(0), channel.value_or(0)};
   Box box{start.value_or(Dims{}), size.value_or(Dims{})};
-  const Volume volume = MT_CO_TRY(formats::part_of(scan, level, size ? std::optional(box) : std::nullopt));
+  Volume volume = MT_CO_TRY(formats::part_of(scan, level, size ? std::optional(box) : std::nullopt));
   box.size = volume.dims;
+  volume.time_points = volume.channels = 1;
   const FlatFormat chosen = format.value_or(FlatFormat::raw);
-  const auto download =
-      std::make_shared<Download>(call, co_await own_executor(), scan, level, box, FlatFile(chosen, volume));
+  const auto download = std::make_shared<Download>(call, co_await own_executor(), scan, frame, level, box,
+                                                   FlatFile(chosen, volume));
   MT_CO_TRY(co_await download->prepare());  // So an outage gets a status, and not a short body.
   co_return Reply{
       .content_type = "application/octet-stream",

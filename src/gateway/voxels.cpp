@@ -63,7 +63,9 @@ Async<Result<Reply>> read_voxels(Call call) {
   const Selection selection{.level = params.number<std::uint32_t>("level").value_or(0),
                             .start = params.numbers<std::uint32_t, 3>("start").value_or(Dims{}),
                             .size = size.value_or(Dims{}),
-                            .step = params.numbers<std::uint32_t, 3>("step").value_or(Dims{1, 1, 1})};
+                            .step = params.numbers<std::uint32_t, 3>("step").value_or(Dims{1, 1, 1}),
+                            .frame = {params.number<std::uint32_t>("time").value_or(0),
+                                      params.number<std::uint32_t>("channel").value_or(0)}};
   const bool bulk = params.choice<bool>("bulk", {"false", "true"}).value_or(false);
   MT_CO_TRY(params.finish());
   if (!version || !size) co_return fail(Code::invalid, "a box needs a version and a size");

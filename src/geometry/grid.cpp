@@ -61,6 +61,8 @@ Result<> check_shape(const Shape& shape) {
                 "a scan of {} time points and {} channels is refused: their product must be 1 to {}",
                 shape.time_points, shape.channels, kMaxFrames);
   }
+  if (shape.type == VoxelType::rgb8 && shape.channels > 1)
+    return fail(Code::invalid, "a scan of colours has one channel, and this has {}", shape.channels);
   if (extents_per_frame(shape) > kMaxExtents / shape.frames()) {
     return fail(Code::invalid, "a scan of {} x {} x {} voxels is too large: the limit is {} extents", x, y, z,
                 kMaxExtents);
