@@ -72,6 +72,8 @@ def _geometry(options: ArrayOptions) -> dict[str, Any]:
 def _described(array: Any) -> dict[str, Any]:
     """What the array says of itself."""
     if isinstance(array, Scan):
+        if array._opened.time_points * array._opened.channels > 1:
+            raise InvalidError("to copy a scan with time points or channels, export it and ingest the file")
         return array._volume()
     return {
         **_UNKNOWN_PLACE,

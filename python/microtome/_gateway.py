@@ -206,6 +206,8 @@ class Gateway:
             ]
             part = box[piece[::-1]]
             params = {"version": version.number, "level": voxels.level, "start": starts, "step": voxels.step}
+            if any(voxels.frame):  # A gateway of release 0.5 refuses these.
+                params["time"], params["channel"] = voxels.frame
             params |= {"size": part.shape[2::-1], "bulk": len(pieces) > 1}
             room = part.data.cast("B") if part.flags.c_contiguous else None
             _, body = self._get(self._request(f"{scan_path(version.name)}/voxels", params), cancelled, room)

@@ -55,6 +55,8 @@ class Client:
         start: list[int],
         size: list[int],
         step: list[int],
+        time: int,
+        channel: int,
         out: memoryview,
         /,
     ) -> None: ...

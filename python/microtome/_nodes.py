@@ -93,4 +93,6 @@ class Nodes:
         )
 
     def read(self, version: Version, voxels: Voxels, out: memoryview) -> None:
-        self.client.read_box(_native_of(version), voxels.level, voxels.start, voxels.size, voxels.step, out)
+        self.client.read_box(
+            _native_of(version), voxels.level, voxels.start, voxels.size, voxels.step, *voxels.frame, out
+        )

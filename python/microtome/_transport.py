@@ -57,6 +57,7 @@ class Voxels:
     start: list[int]
     size: list[int]
     step: list[int]
+    frame: tuple[int, int] = (0, 0)  # The time point and the channel.
 
 
 @dataclass(frozen=True)

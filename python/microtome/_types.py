@@ -272,6 +272,8 @@ class ScanInfo:
     protected: bool
     deleted: datetime | None  # These two are set only in a listing of deleted versions.
     kept_until: datetime | None
+    time_points: int = 1
+    channels: int = 1
 
     @classmethod
     def of(cls, fields: Mapping[str, Any], level: int = 0) -> Self:
@@ -281,6 +283,8 @@ class ScanInfo:
             **{key: fields[key] for key in plain},
             **{key: fields[key] for key in ("unit", "inverted", "space", "digest", "protected")},
             level=level,
+            time_points=fields.get("time_points", 1),
+            channels=fields.get("channels", 1),
             attributes=fields["attributes"],
             origin=fields["origin_mm"] and tuple(fields["origin_mm"]),
             dims=tuple(fields["dims"]),

@@ -213,11 +213,11 @@ py::bytes encode_slice(const Slice& slice, const std::string& extension,
 
 // `out` is a one-dimensional buffer of bytes.
 void read_box(Client& client, const ScanInfo& scan, std::uint32_t level, const Dims& start, const Dims& size,
-              const Dims& step, const py::buffer& out) {
+              const Dims& step, std::uint32_t time, std::uint32_t channel, const py::buffer& out) {
   const py::buffer_info buffer = out.request(true);
   const std::span voxels(static_cast<std::byte*>(buffer.ptr), buffer.size);
   run_interruptibly([&](const std::stop_token& stop) {
-    return client.read_box(scan, level, {start, size}, voxels, stop, step);
+    return client.read_box(scan, level, {start, size}, voxels, stop, step, {time, channel});
   });
 }
 

@@ -99,7 +99,8 @@ Path Folder::home_of(const std::string& name) const {
 }
 
 Path Folder::copy_of(const ScanInfo& scan) const {
-  const Json voxels{scan.volume.dims, scan.volume.type, scan.voxels_crc32};
+  Json voxels{scan.volume.dims, scan.volume.type, scan.voxels_crc32};
+  if (scan.volume.frames() > 1) voxels.push_back({scan.volume.time_points, scan.volume.channels});
   return home_of(scan.name) / fmt::format("v{}-{:08x}.zarr", scan.version, checksum(voxels));
 }
 
