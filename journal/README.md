@@ -90,6 +90,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Attributes, and searching 60,000 scans](searching.md)
 - [A million scans](a-million-scans.md)
 - [Where the key for pseudonyms lives](pseudonyms.md)
+- [Several grants in one token](grants.md)
 - [Who reports the cluster's health](health-metrics.md)
 - [Backup and restore](backup.md)
 - [Undoing, protecting, renaming and correcting](undoing-and-renaming.md)

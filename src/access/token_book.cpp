@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "access/scopes.h"
 #include "base/checksum.h"
 #include "base/json_file.h"
 
@@ -52,17 +53,15 @@ Result<> TokenBook::keep_on(store::Store& store) {
 
 Result<wire::Principal> TokenBook::authenticate(const std::string& token) {
   const Grant grant = MT_TRY(read_token(token, key_));
-  if (!parse_role(grant.role)) return refused(grant, "has an unknown role");
+  Result<wire::Principal> who = principal_of(grant);
+  if (!who) return refused(grant, "has an unknown role");
   if (grant.expired(unix_seconds())) return refused(grant, "has expired");
   const bool of_node = grant.role == name_of(wire::Role::node);
   if (!of_node && grant.linked_version == 0 && !lists(grant.id)) absorb({grant});
   const bool doubted = doubtful_ && !of_node;  // Read first: a merge comes before the doubt's end.
   if (revoked(grant.id)) return refused(grant, "has been revoked");
   if (doubted && grant.role != name_of(wire::Role::admin)) return wire::token_in_doubt();
-  wire::Principal who{grant.name, MT_TRY(parse_role(grant.role)), grant.prefix, grant.id};
-  who.expires_unix_s = grant.expires_unix_s;
-  who.linked_version = grant.linked_version;
-  if (doubted) who.only_methods = kRecoveryMethods;
+  if (doubted) who->only_methods = kRecoveryMethods;
   return who;
 }
 

@@ -76,7 +76,9 @@ class Node {
         http_({config.ca_pem, config.identity.cert_pem, config.identity.key_pem}),
         book_(dir / "tokens.json", config.token_key, config.grants),
         supervisor_(dir, config, etcd, *rpc_, http_),
-        tokens_(book_, config, supervisor_, *rpc_, [this] { return agent_->roster(); }),
+        tokens_(
+            book_, config, supervisor_, *rpc_, [this] { return agent_->roster(); },
+            [this] { return agent_->format_level(); }),
         kv_([this] { return supervisor_.check_catalog(); },
             catalog::make_etcd_kv(
                 http_, [this] { return supervisor_.endpoints(); },
@@ -194,6 +196,9 @@ class Node {
     options.voters = [this] { return supervisor_.voters(); };
     if (config_.local) options.local = {{"pid", ::getpid()}, {"dir", dir_.string()}};
     options.pass_key = config_.token_key;
+    // One program starts all nodes of a local cluster, so a new one has no upgrade to wait for.
+    if (!options.local.empty())
+      options.first_settings.formats = {control::readable_format_level(), control::readable_format_level()};
     agent_ = MT_TRY(control::Agent::install(*server_, *store_, kv_, *rpc_, std::move(options)));
     return {};
   }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "access/scopes.h"
 #include "cluster/call_all.h"
 #include "wire/audit.h"
 
@@ -13,6 +14,7 @@ constexpr Duration kDoubtfulPeriod = 100ms;
 constexpr Duration kLongestAlone = 30s;
 constexpr Duration kCompareTimeout = 500ms;
 constexpr Duration kRecordTimeout = 2s;
+constexpr std::uint32_t kScopesLevel = 2;  // See format_levels.h.
 constexpr std::size_t kMaxTextBytes = 255;
 constexpr std::int64_t kMaxLinkLifeS = 30LL * 24 * 3600;
 constexpr std::int64_t kMaxLifeS = 100LL * 365 * 24 * 3600;
@@ -50,6 +52,15 @@ Result<Json> make_link(const wire::Principal& who, const Json& fields, const std
               {"token", access::sign_token(link, key)}};
 }
 
+// `import` starts its default names with this, so a prefix where the token stores scans comes first.
+Json first_prefix(const wire::Principal& who) {
+  const auto stores = [](const wire::Scope& scope) {
+    return scope.role == wire::Role::add || scope.role >= wire::Role::ingest;
+  };
+  const auto found = std::ranges::find_if(who.scopes, stores);
+  return {{"prefix", found == who.scopes.end() ? who.scopes.at(0).prefix : found->prefix}};
+}
+
 }  // namespace
 
 void TokenService::install(wire::Router& router) {
@@ -75,7 +86,7 @@ void TokenService::install(wire::Router& router) {
               return Message{MT_TRY(make_link(who, request.fields, config_.token_key))};
             });
   router.on("token.scope", Role::read, Lane::quick,
-            [](const Principal& who, const Message&) { return Message{{{"prefix", who.prefix}}}; });
+            [](const Principal& who, const Message&) { return Message{first_prefix(who)}; });
   // A gateway asks this before it shows its own metrics.
   router.on("token.scrape", Role::metrics, Lane::quick,
             [](const Principal&, const Message&) -> Result<Message> { return Message{}; });
@@ -106,6 +117,18 @@ void TokenService::install(wire::Router& router) {
             });
 }
 
+// `grant` has the role and prefix that release 0.5.0 would give the request, or no role if it has no
+// equivalent.
+Result<> TokenService::set_rights(access::Grant& grant, const std::vector<std::string>& scopes) const {
+  const bool upgraded = format_level_() >= kScopesLevel;
+  const bool as_before = scopes.empty() || (!upgraded && !grant.role.empty());
+  if (as_before) std::ignore = MT_TRY(access::parse_role(grant.role));
+  MT_TRY(access::set_scopes(grant, as_before ? access::scopes_of(grant) : scopes));
+  if (upgraded || grant.scopes.empty()) return {};
+  return fail(Code::unavailable,
+              "several grants and the role add need every node to run release 0.6.0 or later");
+}
+
 Result<Json> TokenService::create(const wire::Principal& who, const Json& fields) {
   access::Grant grant = access::new_grant(fields.at("name"), fields.at("role"));
   grant.prefix = fields.value("prefix", "");
@@ -113,11 +136,10 @@ Result<Json> TokenService::create(const wire::Principal& who, const Json& fields
   if (life_s < 0 || life_s > kMaxLifeS)
     return fail(Code::invalid, "a token lasts at most 100 years, or for ever");
   if (life_s != 0) grant.expires_unix_s = access::unix_seconds() + life_s;
-  if (MT_TRY(access::parse_role(grant.role)) > wire::Role::admin)
-    return fail(Code::invalid, "only nodes have that role");
+  MT_TRY(check_text("prefix", grant.prefix));
+  MT_TRY(set_rights(grant, fields.value("grants", std::vector<std::string>())));
   if (grant.name.empty()) return fail(Code::invalid, "a token needs a name");
   MT_TRY(check_text("name", grant.name));
-  MT_TRY(check_text("prefix", grant.prefix));
   if (book_.grants().size() >= access::TokenBook::kMaxGrants) {
     return fail(Code::invalid, "the cluster has its limit of {} tokens", access::TokenBook::kMaxGrants);
   }

@@ -12,15 +12,18 @@ namespace microtome::cluster {
 // argument must outlive it.
 class TokenService {
  public:
-  // `roster` includes this node, and lost ones, which may have returned. It must not block.
-  TokenService(access::TokenBook& book, const NodeConfig& config, EtcdSupervisor& supervisor, wire::Rpc& rpc,
-               std::function<catalog::Roster()> roster)
+  // `roster` includes this node, and lost ones, which may have returned. `format_level` is the one that the
+  // cluster writes. Neither may block.
+  TokenService(
+      access::TokenBook& book, const NodeConfig& config, EtcdSupervisor& supervisor, wire::Rpc& rpc,
+      std::function<catalog::Roster()> roster, std::function<std::uint32_t()> format_level = [] { return 1; })
       : book_(book),
         config_(config),
         supervisor_(supervisor),
         rpc_(rpc),
         turn_(config.id),
-        roster_(std::move(roster)) {
+        roster_(std::move(roster)),
+        format_level_(std::move(format_level)) {
     book.set_doubtful(true);
   }
 
@@ -35,6 +38,7 @@ class TokenService {
   }
 
  private:
+  Result<> set_rights(access::Grant& grant, const std::vector<std::string>& scopes) const;
   Result<Json> create(const wire::Principal& who, const Json& fields);
   Result<std::vector<access::Grant>> find(const std::string& id_or_name);
   Result<Json> revoke(const wire::Principal& who, const std::string& id_or_name);
@@ -51,6 +55,7 @@ class TokenService {
   wire::Rpc& rpc_;
   std::size_t turn_;
   const std::function<catalog::Roster()> roster_;
+  const std::function<std::uint32_t()> format_level_;
   std::atomic<Time> last_company_{};
   Ticker saver_;  // Apart, so that a disk that hangs keeps no revocation from this node.
   Ticker ticker_;

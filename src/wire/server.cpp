@@ -194,7 +194,9 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   void admit(Principal principal, const std::string& token) {
     // Closing slow handshakes would only have them made again. No stranger can cause this patience.
     if (ticks_ > kLateHelloTicks && !callers_) shared_.rush_until = Clock::now() + (kHelloTicks * kTick);
-    connection_.limit_frames(principal.role <= Role::read ? kReaderFrameBytes : Connection::kMaxFrameBytes);
+    const bool writes =
+        principal.role > Role::read || std::ranges::count(principal.scopes, Role::add, &Scope::role) > 0;
+    connection_.limit_frames(writes ? Connection::kMaxFrameBytes : kReaderFrameBytes);
     principal_ = std::move(principal);
     token_ = token;
   }
@@ -283,29 +285,31 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
     if (found == shared_.routes.end())
       return send(answer(id, fail(Code::invalid, "unknown method {}", dump(call.method))));
     const Route& route = found->second;
-    if (const Result<> allowed = principal.may_call(call.method, route.least_role); !allowed) {
+    Result<Principal> allowed = principal.may_call(call.method, route.least_role);
+    if (!allowed) {
       audit_refusal(principal, attempt_of(call), allowed.error());
       return send(answer(id, std::unexpected(allowed.error())));
     }
     if (const Result<> trusted = check_doubt(principal, call.method); !trusted)
       return send(answer(id, std::unexpected(trusted.error())));
-    if (route.lane == Lane::quick) return send(run(route, principal, std::move(call)));
+    allowed->only_methods = principal.only_methods;  // The check may have ended the doubt.
+    if (route.lane == Lane::quick) return send(run(route, *allowed, std::move(call)));
 
     ++calls_;
     const std::uint64_t serial = ++last_serial_;
     unanswered_[serial] = {id, ticks_};
     call_bytes_ += bytes;
     shared_.call_bytes += bytes;
-    const bool queued =
-        route.pool->submit([&shared = shared_, &loop = connection_.loop(), &route, bytes, serial,
-                            self = weak_from_this(), principal, call = std::move(call)]() mutable {
-          if (shared.stopped) return;
-          Bytes frame = run(route, principal, std::move(call));
-          shared.call_bytes -= bytes;
-          loop.post([self, bytes, serial, frame = std::move(frame)] {
-            if (const auto guest = self.lock()) guest->end_call(serial, bytes, frame);
-          });
-        });
+    const bool queued = route.pool->submit([&shared = shared_, &loop = connection_.loop(), &route, bytes,
+                                            serial, self = weak_from_this(), principal = *std::move(allowed),
+                                            call = std::move(call)]() mutable {
+      if (shared.stopped) return;
+      Bytes frame = run(route, principal, std::move(call));
+      shared.call_bytes -= bytes;
+      loop.post([self, bytes, serial, frame = std::move(frame)] {
+        if (const auto guest = self.lock()) guest->end_call(serial, bytes, frame);
+      });
+    });
     if (!queued) {
       shared_.call_bytes -= bytes;
       end_call(serial, bytes,

@@ -55,7 +55,8 @@ class Borrowing : public testing::Test {
     EXPECT_NE(::mkdtemp(folder_.data()), nullptr);
     // A token is the prefix of the names that it may read.
     const auto authenticate = [](const std::string& token) -> Result<wire::Principal> {
-      return wire::Principal{"user", token.empty() ? wire::Role::node : wire::Role::read, token};
+      const wire::Role role = token.empty() ? wire::Role::node : wire::Role::read;
+      return wire::Principal{"user", role, {{role, token}}};
     };
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       auto& [store, server, tiles] = nodes_.at(id);

@@ -7,6 +7,7 @@
 #include "control/names/pseudonyms.h"
 #include "control/names/version_records.h"
 #include "control/names/versions.h"
+#include "control/names/visibility.h"
 #include "control/repair/groups.h"
 #include "control/services/draft_service.h"
 #include "control/services/scan_service.h"
@@ -229,9 +230,14 @@ Result<Json> begin(const std::shared_ptr<Surveys>& surveys, const Context& conte
   const auto plan = in.value("plan", catalog::IngestPlan());
   if (plan.shares == 0 || plan.shares > catalog::kMostShares)
     return fail(Code::invalid, "an ingest has 1 to {} shares", catalog::kMostShares);
+  // The commit checks this too. Here it spares the upload.
+  if (!who.has_role(wire::Role::ingest, name)) {
+    const ScanRow row = MT_TRY(read_name(context, name));
+    MT_TRY(check_may_succeed(who, row.value.commit));
+  }
   const Pending pending{.name = name,
                         .replace = in.at("replace"),
-                        .mends = plan.mends && who.role >= wire::Role::admin,
+                        .mends = plan.mends && who.has_role(wire::Role::admin, name),
                         .bytes = plan.bytes};
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     if (const auto ingest = MT_TRY(try_begin(context, *surveys, pending, plan)))
@@ -295,6 +301,8 @@ Result<bool> try_commit(const Context& context, const wire::Principal& who, cons
     return fail(Code::conflict, "node {} was forgotten during the ingest of {}; start it again", *gone,
                 dump(record.info.name));
   ScanEntry& entry = row.value;
+  MT_TRY(check_may_succeed(who, entry.commit));
+  record.info.attributes = MT_TRY(attributes_to_commit(who, entry.commit, record.info, pending.value.mends));
   Change change = Change().require(meta);
   MT_TRY(close_draft(context, pending.value, true, change));
   record.info.created_unix_ms = context.runtime.unix_ms();
@@ -353,7 +361,7 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
       if (entry.commit.is_current(record.id()) &&
           std::ranges::count(entry.commit.renumbered, record.id(), &Numbered::id) == 0) {
         tell_holders(context, replaced, entry);
-        return Json{{"record", entry.commit.record}};
+        return Json{{"record", shown_to(who, *entry.commit.record)}};
       }
     }
     const auto pending = MT_TRY(read_pending(context, who, in));
@@ -398,7 +406,7 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
       swapped = MT_TRY(try_commit(context, who, meta, pending, row, record, in.at("ingest").at("surplus")));
       continue;
     }
-    return Json{{"record", record}};
+    return Json{{"record", shown_to(who, std::move(record))}};
   }
   return contended(name);
 }

@@ -6,10 +6,10 @@
 #include "catalog/directory.h"
 #include "catalog/edits.h"
 #include "control/names/names.h"
-#include "control/names/pseudonyms.h"
 #include "control/names/search.h"
 #include "control/names/version_records.h"
 #include "control/names/versions.h"
+#include "control/names/visibility.h"
 #include "control/names/witnesses.h"
 #include "control/repair/holdings.h"
 #include "wire/audit.h"
@@ -48,8 +48,8 @@ std::shared_ptr<Records> share_records(const Context& context) {
 Result<Json> open(const std::shared_ptr<Records>& records, const Context& context, const wire::Principal& who,
                   const Json& in) {
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
-  auto record = MT_TRY(records->get(name));
-  if (who.linked_version != 0) record.info.attributes = without_patient(std::move(record.info.attributes));
+  const auto record = shown_to(who, MT_TRY(records->get(name)));
+  MT_TRY(check_describable(who, record.info));
   if (who.linked_version != 0 && who.linked_version != record.info.version)
     return fail(Code::not_found, "the link is to version {} of {}, which is gone", who.linked_version,
                 dump(name));
@@ -75,38 +75,37 @@ Result<Json> hints(const Context& context, const wire::Principal& who, const Jso
 }
 
 Result<Json> list(const Context& context, const wire::Principal& who, const Json& in) {
-  const std::string asked = in.at("prefix");
-  const Search search{
-      .prefix = asked.size() > who.prefix.size() ? asked : who.prefix,
-      .after = in.at("after"),
-      .limit = std::clamp(in.at("limit").get<std::uint32_t>(), 1U, kMaxPage),
-      .contains = in.at("contains"),
-      .where = MT_TRY(pseudonymous_filters(context, who, in.value("where", std::vector<std::string>()))),
-      .deleted = in.value("deleted", false)};
-  const Selection selection = MT_TRY(Selection::of(search));
-  Found found;
-  if (search.prefix.starts_with(asked) && search.prefix.starts_with(who.prefix))
-    found = MT_TRY(find_names(context, search, selection));
+  const ScanPage page =
+      MT_TRY(list_for(context, who,
+                      {.prefix = in.at("prefix"),
+                       .after = in.at("after"),
+                       .limit = std::clamp(in.at("limit").get<std::uint32_t>(), 1U, kMaxPage),
+                       .contains = in.at("contains"),
+                       .where = in.value("where", std::vector<std::string>()),
+                       .deleted = in.value("deleted", false)}));
   wire::audit_reading(who, "listed the scans");
-  const std::int64_t keep_ms = 1000LL * context.view.get()->settings.keep_deleted_s;
-  Json scans = Json::array();
-  for (ScanRow& row : found.rows) {
-    CommitRecord& commit = row.value.commit;
-    if (!search.deleted && commit.record && selection.takes(*commit.record))
-      scans.push_back(commit.record->info);
-    for (Deleted& old : commit.deleted) {
-      if (!search.deleted || !selection.takes(old.record)) continue;
-      old.record.info.deleted_unix_ms = old.unix_ms;
-      old.record.info.kept_until_unix_ms = old.unix_ms + keep_ms;
-      scans.push_back(old.record.info);
+  return Json{{"scans", page.scans}, {"more", page.more}};
+}
+
+// The search's names under the first of the caller's prefixes that has any.
+Result<Found> find_permitted(const Context& context, const wire::Principal& who, Search search) {
+  Found first;
+  for (const std::string& prefix : prefixes_to_search(who, "")) {
+    search.prefix = prefix;
+    Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
+    if (first.rows.empty()) {
+      first = std::move(found);
+    } else {
+      first.more = !found.rows.empty();
     }
+    if (first.more) break;
   }
-  return Json{{"scans", std::move(scans)}, {"more", found.more}};
+  return first;
 }
 
 Result<Json> former_name(const Context& context, const wire::Principal& who, const Json& in) {
-  const Search search{.prefix = who.prefix, .former_import = name_hash(in.at("import_id"))};
-  const Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
+  const Found found =
+      MT_TRY(find_permitted(context, who, {.prefix = "", .former_import = name_hash(in.at("import_id"))}));
   return catalog::FormerName(found.rows.empty() ? std::nullopt
                                                 : std::optional(found.rows[0].value.commit.name));
 }
@@ -120,9 +119,8 @@ std::vector<std::uint64_t> ended_imports(const CommitRecord& commit) {
 
 // A page of every name's `ended_imports`, which a backup gives back through scan.reserve.
 Result<Json> former_imports(const Context& context, const wire::Principal& who, const Json& in) {
-  const Search search{
-      .prefix = who.prefix, .after = in.at("after"), .limit = kMaxPage, .former_import = kAnyImport};
-  const Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
+  const Found found = MT_TRY(find_permitted(
+      context, who, {.prefix = "", .after = in.at("after"), .limit = kMaxPage, .former_import = kAnyImport}));
   Json names = Json::object();
   for (const ScanRow& row : found.rows) names[row.value.commit.name] = ended_imports(row.value.commit);
   return Json{{"names", std::move(names)}, {"more", found.more}};
