@@ -138,7 +138,7 @@ TEST(HotScan, BorrowingEndsWithTheCrowd) {
   SimSite site(options);
   site.run_until(900ms);
   const std::size_t borrowed = site.totals.borrowed;
-  EXPECT_GT(borrowed, 4000);
+  EXPECT_GT(borrowed, 8000);
   site.run_until(1700ms);
   const std::size_t dealt = site.totals.dealt;
   site.run_until(3s);
