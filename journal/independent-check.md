@@ -444,3 +444,45 @@ caused it. But it shows a limit: an open tells busy nodes from dead ones, and do
 |---|---|---|---|
 | 0.4.1 (bd74e83) | Commands and HTTP clients ran before and after. The cluster was stopped during an ingest | 1,645 | 69 |
 | 0.5.0 (cd68cf0) | One node at a time, after `can-stop`, under new Python clients and the old gateway | 10,410 | 71 |
+
+## The last check of 0.6.0
+
+A tester that wrote none of the code ran this on 33b29c38. The testers in this entry are language models, not people.
+Five runs shared a 32-core guest, with six or seven cores each and their data in memory. Each had a new seed and `--seconds 120 --plant --stats`, and none was repeated.
+
+**Four passed, and one failed a limit of time.** None lost a scan, gave a wrong answer or went back to an older version. The checks caught their planted entries in all five.
+
+| Seed | Options | Faults | Exact slices | Result |
+|---|---|---|---|---|
+| 4815740 | `--nodes 6 --tls` | 22 | 26,924 | Failed `unavailable_comes_within_2_s`, once |
+| 4815741 | `--nodes 10 --surge` | 22 | 123,991 | Passed |
+| 4815742 | `--nodes 10 --surge --outages --copies 3` | 8 | 206,474 | Passed |
+| 4815743 | `--nodes 9 --racks 3 --outages --copies 3 --tls` | 13 | 27,595 | Passed |
+| 4815744 | `--nodes 8 --overlaps` | 17 | 28,474 | Passed |
+
+While all six nodes restarted with an old catalog, a `slice` command failed as `unavailable` after 2.054 s. It gave the right reason.
+That fits [what remains of the late refusals](bugs/a-rush-put-off-a-refusal.md), though the call was not traced. It is not fixed.
+The surges were mild: no node borrowed more than 66 extents, and none counted a dropped slice.
+
+**Repair beside 0.5.0.** Three of six nodes ran 0.5.0, with TLS, and one of those was destroyed. It counted as lost after 5 s. Copies were counted in the nodes' files.
+Every scan then exported exactly through both releases' commands, also with a second node killed. Each row is one run, with no viewers.
+
+| Controller | Scans | Loopback | From the loss to two copies, s |
+|---|---|---|---|
+| 0.5.0 | 6 | Unlimited | 6.8 |
+| 0.6.0 | 6 | Unlimited | 6.8 |
+| 0.5.0 | 24 | 12 Mbit/s in all | 32.7 |
+| 0.6.0 | 24 | 12 Mbit/s in all | 31.8 |
+
+On the slow link, the old controller warned eight times that a new node "could not copy all that it lacks", and succeeded when it tried again.
+The likely cause is that a new node whose fill has waited for its source replies that it tried nothing, which 0.5.0 takes for a failure.
+No scan here was large enough to be repaired in parts.
+
+**Tests that had been changed.**
+
+| Test | Finding |
+|---|---|
+| `HotScan.BorrowingEndsWithTheCrowd` | At its old size nothing is borrowed any more, so it had to grow. Its upper bounds stayed. Its lower bound has now been doubled too |
+| The freeing of a withdrawn extent (85191006) | It now checks the exact room, but in the directory alone. It fails if the last pin frees nothing |
+| `Pulls.*` | Two bounds were loosened when the least batch became four extents. The mean queue on the slowest link may be 104 ms, not 15, and is 97. A turn at a crawling source may take 45.8 s to come, not 24. Both fail with a least batch of five. The tests caught nine of ten planted faults, and missed a doubling of `kQueue` |
+| `Courtesy.WaitsAreBoundedAndEndWithTheViewers` | As exact as before, for the new rule. It caught three of three planted faults |
