@@ -12,9 +12,6 @@ namespace {
 constexpr int kMaxStrikes = 64;
 constexpr int kReadStrikes = 4;
 constexpr Duration kRefreshPatience = 250ms;
-// Repair changes a folder and looks at it for each scan, so a listing at each look would take quadratic time.
-constexpr std::size_t kLargeFolder = 128;  // Segments.
-constexpr Duration kListingInterval = 2s;
 constexpr std::array kFolders{"drafts", "segments", "notes"};
 
 bool is_draft_name(std::string_view name) {
@@ -54,7 +51,7 @@ bool Disk::unchanged(Look look) {
   if (look == Look::thorough && flaws_unsaved()) return false;
   if (files.change_stamp(root_ / "label") != label_stamp_.load()) return false;
   const auto stamp = files.change_stamp(root_ / "segments");
-  return stamp && (*stamp == segments_stamp_ || (own_change_ && look == Look::glance) || listing_deferred());
+  return stamp == segments_stamp_.load() || (stamp && own_change_ && look == Look::glance);
 }
 
 void Disk::refresh(Look look) {
@@ -98,7 +95,6 @@ Result<> Disk::mount() {
   foreign_ = false;
   strikes_ = 0;
   label_read_ = Clock::now();
-  next_listing_ = Time();
   auto read = read_label();
   // The label's own sector may be what has gone bad. One that has changed since it was read may be another's.
   if (!read && read.error().code == Code::internal && known_label_ == label_stamp_ && write_label(true))
@@ -220,7 +216,7 @@ Result<> Disk::prepare(bool labelled, bool current) {
 
 Result<> Disk::list_segments() {
   const std::uint64_t stamp = MT_TRY(files_.change_stamp(root_ / "segments"));
-  if (mounted_ && (stamp == segments_stamp_ || listing_deferred())) return {};
+  if (mounted_ && stamp == segments_stamp_) return {};
   const bool may_write = writing_.fault().value_or(Error{Code::overloaded}).code == Code::overloaded;
   std::vector<SegmentName> names;
   for (const std::string& text : MT_TRY(files_.list(root_ / "segments"))) {
@@ -242,12 +238,10 @@ Result<> Disk::list_segments() {
   }
   synced_ = synced;
   note_dependability();
-  const bool large = names.size() > kLargeFolder;
   context_.inventory.reconcile(number_, std::move(names));
   // A backup may have been unpacked over a damaged file.
   for (const SegmentPtr& segment : context_.inventory.flawed(number_))
     context_.inventory.note_file_stamp(*segment, files_.change_stamp(path_of(segment->name)).value_or(0));
-  next_listing_ = large ? Clock::now() + kListingInterval : Time();
   segments_stamp_ = stamp;
   own_change_ = false;
   return {};

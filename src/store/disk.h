@@ -69,7 +69,6 @@ class Disk {
 
   // A listing costs milliseconds, and this node's own changes to a folder look like anyone's. So a glance
   // takes a folder that this node has changed as it should be, and leaves it to the next thorough look.
-  // A large folder is listed at most every two seconds. A missing folder or a new label shows at once.
   enum class Look : std::uint8_t { glance, thorough };
 
   // Takes the disk into use, or notices that it was emptied, replaced or has failed, and brings the
@@ -140,10 +139,6 @@ class Disk {
   [[nodiscard]] bool label_due(Look look) const {
     return look == Look::thorough && Clock::now() - label_read_.load() >= label_interval_;
   }
-  // Whether a change to the folder of segments is left to a later listing.
-  [[nodiscard]] bool listing_deferred() const {
-    return segments_stamp_ != 0 && Clock::now() < next_listing_.load();
-  }
   void note_space(const Result<Space>& space);
   void note_dependability();
   Result<> mount();
@@ -186,7 +181,6 @@ class Disk {
   Ability writing_;
   const Duration label_interval_;
   std::atomic<Time> label_read_{};
-  std::atomic<Time> next_listing_{};
   std::atomic<std::uint64_t> free_bytes_ = 0;
   std::atomic<std::uint64_t> room_bytes_ = 0;
   std::atomic<std::uint64_t> saved_flaws_ = 0;  // Their revision.

@@ -63,23 +63,6 @@ class FaultTest : public testing::Test {
   const std::vector<ExtentId> all = range(0, 150);
 };
 
-TEST_F(FaultTest, ALargeFolderIsNotListedForEachWriteAndAVanishedSegmentIsStillNoticed) {
-  restart();
-  for (VersionId version = 1; version < 200; ++version) ASSERT_TRUE(put(*store, version, range(0, 9)));
-  const std::uint64_t stamp = store->loss_stamp();
-  const auto disks = store->status();
-  const int listings = files->listings;
-  const Time start = Clock::now();
-  for (VersionId version = 200; version < 240; ++version) {
-    ASSERT_TRUE(put(*store, version, range(0, 9)));
-    EXPECT_EQ(store->loss_stamp(), stamp);
-  }
-  EXPECT_LE(files->listings - listings, std::ssize(disks) * (1 + ((Clock::now() - start) / 1s)));
-  const Path folder = disks[0].path / "segments";
-  ASSERT_TRUE(files->unlink(folder / files->list(folder)->front()));
-  EXPECT_TRUE(eventually([&] { return store->loss_stamp() != stamp; }));
-}
-
 TEST_F(FaultTest, OwnWritesCauseNoListingAndAVanishedSegmentIsStillNoticed) {
   restart();
   ASSERT_TRUE(put(*store, 1, range(0, 20)));
