@@ -77,3 +77,5 @@ The cores were full: other work took 38% of them, the nodes 28%, etcd 22%, and t
 A fill no longer waits for one source before it reads the others. Its reply still counts only the order's first extents, as 0.5.0's controller expects, and the next call skips what the node already holds.
 A move that copies under 128 extents in 12 s gives its place to a waiting one, where it used to keep it for 60 s. Ending such a turn with nobody waiting copied up to 15% of extents twice in the simulator.
 This was tested only in simulation. If thousands of scans need the slow source, the others still wait for their turns, 16 at a time.
+
+We took back e97f9c4c, which listed a large folder of segments at most every two seconds. It showed no gain of its own, and a review found that a trim could then count a deleted file as a copy.

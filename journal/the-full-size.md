@@ -195,3 +195,27 @@ Is the new code at least as good as 0.4.1 with crowds of 80 and 120, and does a 
 
 **Not yet.** At e2e4ed1f the magnified crowd was 18 times quicker than with 0.4.1, but a crowd of 80 on a huge scan still borrowed, and lost up to 40% of its slices in the second of each jump.
 So a second visit asks, before it is run: does a higher bar for huge scans end that loss and keep the gain? And is a rack's repair worse than with 0.4.1?
+
+Each cell is the share of slices over 200 ms, dropped or failed, without starved clients, in one run. The second visit's code was 1dfcc0bc with c66d2fb2's switch at the bar that we then kept. Its hosts were much busier, so compare within a visit.
+Every run is void: 13 to 39 of 80 client machines were starved. One or two machines missed the start of two runs, and all missed that of 0.4.1's first calm run. No slice was wrong. The visits took 114 and 102 core-hours.
+
+| | First visit: 0.4.1 | e2e4ed1f | Second visit: 0.4.1 | The higher bar |
+|---|---|---|---|---|
+| 107 viewers, the 5 s before the crowd | 0.05% | 0.02% | 3.2% | 1.3% |
+| 160 viewers, likewise | 0 | 1.8% | 24% | 5.7% |
+| A crowd of 80 | 1.9% | **21%** | 3.5% | 2.8% |
+| A crowd of 120 | 28% | 29% | 64% | 25% |
+| A magnified crowd of 80, first 5 s | 64% | 0.8% | Not run | 8.5%, and 16% in the next 5 |
+| A rack's loss and repair | Not run | 29% | 77% | 18% |
+
+- The higher bar ended the loss: the crowd of 80 cost 51 ms of CPU a slice in both releases, where borrowing had cost 60.
+- We cannot say how much of the magnified crowd's worse second figure is the hosts'.
+- The rack was repaired within 31 s, but 86% of slices were late or dropped in the 5 s when copying began. Each node copies little there, so we suspect cold caches after the layouts change. That is not traced.
+- With 0.4.1, nine slices in ten failed as `unavailable` from 8 s after the kill, and `status` counted further nodes' copies as missing. We did not find out why.
+- We did not go to full size again. With so many starved machines, that run would have been void too.
+
+## One scan from eight machines
+
+This answers the fourth run's second question, at e2e4ed1f, with 24 storage machines and 8 loaders of 4 cores, for 12 core-hours. The scan was a noisy phantom of 2500 × 2500 × 16000, or 200 GB.
+One machine loaded an eighth of that at 676 MB/s. Eight loaded it all in 48.4 s, or 6.1 times as fast. Our kill came just too late for that run, so we loaded it again and killed one share after 22 s.
+Its rerun sent 20.5 of 24.8 GB, and the commit came after 72 s. Both loads had one digest, and 56 slices of the second, from seven levels, equalled the formula.
