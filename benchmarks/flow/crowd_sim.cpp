@@ -33,9 +33,11 @@ void simulate(const SiteOptions& options, const std::string& fault, bool by_time
   const auto each = [&](std::size_t count) { return static_cast<double>(count) / slices; };
   std::size_t nodes = 0;
   std::size_t failed = 0;
+  std::size_t dropped = 0;
   for (const SimSite::Outcome& outcome : std::span(site.outcomes).subspan(first)) {
     nodes += outcome.nodes;
-    failed += outcome.error || !outcome.wait ? 1 : 0;
+    const bool superseded = outcome.error && outcome.error->code == Code::superseded;
+    (superseded ? dropped : failed) += outcome.error || !outcome.wait ? 1 : 0;
   }
   for (Duration at = 0s; by_time && at < options.length; at += 250ms) {
     fmt::print("{:.2f} s: crowd {:.0f} {:.0f}, rest {:.0f} {:.0f}\n", to_ms(at) / 1000,
@@ -45,13 +47,13 @@ void simulate(const SiteOptions& options, const std::string& fault, bool by_time
   fmt::print(
       "crowd p50 {:.0f}, p99 {:.0f} in 5 s and {:.0f} after; rest p50 {:.0f}, p99 {:.0f}; a slice: {:.2f} "
       "CPU ms, "
-      "{:.1f} nodes, {:.1f} reads, {:.1f} loans; {} handshakes; {} failed\n",
+      "{:.1f} nodes, {:.1f} reads, {:.1f} loans; {} handshakes; {} of {} dropped, {} failed\n",
       site.wait_ms(0.5, true, from, options.length), site.wait_ms(0.99, true, scored, scored + kOnset),
       site.wait_ms(0.99, true, scored + kOnset, options.length),
       site.wait_ms(0.5, false, from, options.length), site.wait_ms(0.99, false, from, options.length),
       to_ms(site.totals.cpu - before.cpu) / slices, each(nodes),
       each(site.totals.disk_reads - before.disk_reads), each(site.totals.borrowed), site.totals.handshakes,
-      failed);
+      dropped, slices, failed);
 }
 
 }  // namespace
@@ -59,7 +61,7 @@ void simulate(const SiteOptions& options, const std::string& fault, bool by_time
 
 int main(int argc, char** argv) {
   using namespace microtome;
-  flow::SiteOptions options;
+  flow::SiteOptions options{.supersedes = true};
   std::string fault;
   bool by_time = false;
   int handshake_us = 3000;
@@ -83,6 +85,7 @@ int main(int argc, char** argv) {
   app.add_option("--handshake-us", handshake_us, "The CPU time at each end");
   app.add_flag("!--unconnected", options.viewers_connected, "Viewers start with no connections");
   app.add_flag("!--no-spread", options.spreads, "Only holders cut");
+  app.add_flag("!--want-all", options.supersedes, "No slice is dropped for a newer one");
   app.add_option("--fault", fault)
       ->check(CLI::IsMember(
           {"kill-holder", "freeze-holder", "kill-borrower", "freeze-borrower", "replace", "cut-apart"}));

@@ -93,6 +93,7 @@ struct SimSite::Caller : Port {
 
   SimSite& site;
   Gather gather;
+  const std::shared_ptr<Pacer> pacer = std::make_shared<Pacer>();
   const double bytes_per_s;
   const Node* const node;
   Queue inbound;  // Its link and its thread, as one.
@@ -200,6 +201,7 @@ struct SimSite::Node : node::Extents {
           end_load(site.now_, thread, cached, extent, ByteReader(blob).get<VersionId>());
         });
     job->deadline = {site.now_};
+    job->pacer = loans.pacer;
     loans.gather.start(std::move(job));
     loans.pump();
   }
@@ -333,13 +335,16 @@ struct SimSite::Connection : node::TileSession::Host, Node::Session {
       if (was_full && backlog() == 0) schedule_turn(0s);
       const Duration work = kCallerTime + time_for(bytes, caller.bytes_per_s);
       site.at(caller.inbound.take(site.now_ + site.latency(), work),
-              [this, copy = std::move(copy)] { to_caller(copy.view()); });
+              [this, bytes, copy = std::move(copy)] { to_caller(copy.view(), bytes); });
     });
   }
 
-  void to_caller(ByteView frames) {
+  void to_caller(ByteView frames, std::size_t bytes) {
     if (node.dead || !open() || !caller.runs()) return;
     caller.gather.on_heard(node.id, site.now_);
+    caller.gather.on_received(bytes, site.now_);
+    // Gather counts only the frames' own bytes, and not the tiles that they stand for.
+    caller.pacer->received_bytes += bytes - frames.size();
     each_frame(frames, [&](Kind kind, ByteView body) {
       MT_CHECK(caller.gather.on_frame(node.id, kind, body, site.now_));
     });
@@ -396,6 +401,7 @@ struct SimSite::Viewer {
 
   Caller caller;
   client::Motion motion;
+  std::size_t newest_line = 0;                                  // Of the trace.
   Duration hears_after = caller.site.random_.below(500) * 1ms;  // Of a new version.
 };
 
@@ -411,6 +417,10 @@ class SimSite::SliceJob : public ops::VersionJob {
     loan_cost =
         site.options_.spreads ? site.weight_of(*version) * geometry::extent_bytes(VoxelType::uint16) : 0;
     deadline = {site.now_};
+    pacer = viewer.caller.pacer;
+    watched = site.options_.supersedes;
+    viewer.newest_line = line_;
+    replaced = [this] { return watched && !begun_ && viewer_.newest_line != line_; };
   }
 
   // The plan on a coarser grid. Each of its extents is named after a corner, so placement is unchanged.
@@ -445,6 +455,7 @@ class SimSite::SliceJob : public ops::VersionJob {
     return extents;
   }
   std::vector<ExtentId> begin(std::span<const ExtentId> listed) override {
+    begun_ = true;
     const std::optional<SliceRequest> next = viewer_.motion.predict(plane_, 2);
     if (!next) return {};
     std::vector<bool> is_listed(geometry::extent_count(version()->record.shape()));
@@ -453,6 +464,7 @@ class SimSite::SliceJob : public ops::VersionJob {
     std::erase_if(ahead, [&](ExtentId extent) { return is_listed[extent]; });
     return ahead;
   }
+  void on_stuck() override { begun_ = true; }
   Result<> merge(ExtentId extent, ByteView answer) override {
     MT_CHECK(ByteReader(answer).get<std::uint32_t>() ==
              mark_of({extent, reinterpret_cast<const std::byte*>(&id_)}));
@@ -474,6 +486,7 @@ class SimSite::SliceJob : public ops::VersionJob {
   const std::size_t line_;
   const VersionId id_ = version()->record.id();
   std::uint32_t merged_ = 0;
+  bool begun_ = false;
 };
 
 SimSite::SimSite(const SiteOptions& options) : options_(options), random_(options.seed) {

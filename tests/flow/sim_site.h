@@ -26,6 +26,7 @@ struct SiteOptions {
   bool viewers_connected = true;    // Nodes never start with connections to one another.
   std::uint32_t width = 2560;       // Of a slice, whose height is four fifths of that.
   bool spreads = true;
+  bool supersedes = false;  // As people's viewers do. Otherwise every slice is wanted, however late.
   // One extent of a huge scan stands for the square of this many, at their cost, which makes a run quicker.
   std::uint32_t coarseness = 1;
 
@@ -76,7 +77,7 @@ class SimSite {
   // The node that holds most first copies of the crowd's plane, and the holders of one extent of those.
   [[nodiscard]] Holders busiest_holders() const;
   [[nodiscard]] NodeId busiest_borrower() const;
-  // Of the requests that were made in that span. One that failed or is unfinished counts as an hour.
+  // Of the requests that were made in that span. A failed, dropped or unfinished one counts as an hour.
   [[nodiscard]] double wait_ms(double quantile, bool of_crowd, Duration from, Duration until) const;
 
   std::vector<Outcome> outcomes;
