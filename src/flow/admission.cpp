@@ -86,6 +86,7 @@ Gather::Run* Gather::next_to_begin() {
   };
   for (Run* run : firsts) {
     if (!run->job->pacer->allows(now_) || room_for(*run->job) == 0) continue;
+    if (K(C,0) && run->job->watched && run->job->pacer->congested(now_) && run->job->pacer->too_late(run->job->deadline.asked_at - K(M,20)*1ms, now_) && now_ - run->started_at > 8ms && now_ - run->job->deadline.asked_at < 100ms) continue;
     Run*& next = run->user->second.next;
     if (next == nullptr || turn(*run) < turn(*next)) next = run;
   }
@@ -118,7 +119,7 @@ void Gather::tell_pacer(Run& run) {
     const auto open = asks_.find(id);
     if (open == asks_.end()) continue;
     const Peer& peer = *open->second->peer;
-    run.samples.push_back({.node = peer.id, .transit = peers_.silence(peer, now_), .load = peer.load});
+    run.samples.push_back({.node = peer.id, .transit = std::min(peers_.silence(peer, now_), K(A,1) ? peer.transit.latest() : 1h), .load = peer.load});
   }
   keep_slowest_of_each_node(run.samples);
   // A few busy nodes are a matter for steering, unless the others have no time to take over their work.

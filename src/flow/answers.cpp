@@ -100,6 +100,7 @@ Result<> Gather::on_answers(Peer& peer, ByteView body, Time now) {
                             .transit = ask.sent_at >= woke_at_ ? now - ask.sent_at - held : 0s,
                             .waited = now - ask.sent_at,
                             .load = peer.load});
+    if (K(A, 1)) { auto& s = run->samples.back(); s.queued = peer.queued.add(s.queued, ask.sent_at, now); s.transit = peer.transit.add(s.transit, ask.sent_at, now); }
     on_popularity(*run, ask, head.popularity, now);
   }
   // A caching node is not blamed for its wait for a holder.

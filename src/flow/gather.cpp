@@ -126,6 +126,7 @@ void Gather::begin(Run& run) {
   run.begun = true;
   file(run);
   run.begun_at = run.job->pacer->begun_at[run.job->view] = now_;
+  run.job->pacer->on_job_begun(now_);
   run.own_bytes_before = own_bytes(*run.job);
   run.user->second.begun_at = grants_;
   run.ended_at = clock_;

@@ -7,10 +7,10 @@ namespace {
 
 // Viewers begin and stop resting at the same wait. With a gap between the two, those who happened not to have
 // begun would take the others' share.
-constexpr Duration kHarmless = 55ms;
+const Duration kHarmless = K(H,55) * 1ms;
 constexpr Duration kLongest = 250ms;  // A longer wait counts as this, so no rest is much over a second.
-constexpr int kGain = 5;              // The rest tends to this many times the excess.
-constexpr int kSmoothing = 6;         // In jobs.
+const int kGain = K(G,5);              // The rest tends to this many times the excess.
+const int kSmoothing = K(S,6);         // In jobs.
 
 }  // namespace
 
@@ -31,9 +31,10 @@ void Pacer::on_job_ended(const JobSample& job) {
       rest_ = std::max(rest_ + (((kGain * (delay - kHarmless)) - rest_) / kSmoothing), Duration{});
     if (delay < kHarmless / 4) rest_ /= 2;
     // Viewers whose jobs ended together must not all come back together.
-    rests_until_ = job.ended_at + (rest_ * static_cast<int>(96 + (job.lot % 64)) / 128);
+    lot_ = static_cast<int>(96 + (job.lot % 64));
+    rests_until_ = (K(B,1) ? last_ : job.ended_at) + (rest_ * lot_ / 128);
   }
-  const bool narrow = delay > kHarmless || job.read > kTimely || congested(job.ended_at);
+  const bool narrow = job.read > kTimely || (K(B,1) ? delay > K(N,130) * 1ms : delay > kHarmless || congested(job.ended_at));
   limit_ = narrow ? 1 : std::min(limit_ + 1, kNoLimit);
 }
 

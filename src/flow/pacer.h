@@ -17,6 +17,8 @@ namespace microtome::flow {
 
 inline constexpr Duration kTimely = 200ms;  // A person who moves through a scan needs each slice by then.
 
+inline double knob(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; }
+#define K(n, d) ([] { static const int v = int(knob(#n, d)); return v; }())
 // What a job that has ended shows of the cluster.
 struct JobSample {
   Time begun_at;
@@ -30,13 +32,15 @@ class Pacer {
  public:
   // Whether the cluster is past its capacity, as far as this viewer has lately seen.
   [[nodiscard]] bool congested(Time now) const {
-    return (rest_ > 0s || late_reads_ == kOnsetJobs) && now - rests_until_ < kMemory;
+    return (rest_ > K(CG,0) * 1ms || late_reads_ == kOnsetJobs) && now - rests_until_ < kMemory;
   }
   [[nodiscard]] bool allows(Time now) const {
     return (running == 0 && now - rests_until_ >= kMemory) || (running < limit_ && now >= rests_until_);
   }
   // Whether a job that began now would probably end over kTimely after it was asked for.
   [[nodiscard]] bool too_late(Time asked_at, Time now) const { return now + usual_job_ - asked_at > kTimely; }
+  void on_job_begun(Time now) { last_ = now; if (K(B,1)) rests_until_ = now + rest_ * lot_ / 128; }
+  Time last_; int lot_ = 128;
   void on_job_ended(const JobSample& job);
 
   // The runtime keeps these.

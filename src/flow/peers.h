@@ -33,6 +33,25 @@ class Port {
   virtual void hang_up(NodeId /*node*/) {}
 };
 
+// A delay that lasts. A pause holds up the asks that are out, but a queue holds up the next one too.
+class StandingDelay {
+ public:
+  // Returns the lesser of this ask's delay and that of one which had ended before it was sent.
+  Duration add(Duration delay, Time sent_at, Time now) {
+    if (sent_at >= ended_at_) {
+      earlier_ = std::exchange(latest_, delay);
+      ended_at_ = now;
+    }
+    return std::min(delay, earlier_);
+  }
+  [[nodiscard]] Duration latest() const { return latest_; }
+
+ private:
+  Duration latest_ = Duration::max();
+  Duration earlier_ = latest_;
+  Time ended_at_;
+};
+
 struct Peer {
   static constexpr float kFullWeight = 2;
 
@@ -47,6 +66,8 @@ struct Peer {
   float load = 0;           // The busy part of its time, as it last said.
   double disk_wait_ms = 0;  // The longest that its disks have lately kept an ask. It fades.
   double queue_ms = 0;      // The same for its thread's other work.
+  StandingDelay queued;
+  StandingDelay transit;
   wire::Revision revision = 0;
 
   Time first_probed_at;
