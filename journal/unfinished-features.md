@@ -4,7 +4,7 @@ Half a feature would give users stored formats and rights that later releases mu
 
 | Feature | Commit | What is there | What is missing |
 |---|---|---|---|
-| Time points and channels in one scan | 6a0c862c | The design, in its `journal/frames.md`, and code to number, place, ingest and read frames. It compiles, and was never run | Tests, the viewer, and scans side by side |
-| Several grants for a token, a grant for identity, and the role `add` | 06a5e98c | The design, in its `journal/grants.md`, the code and system tests | An independent check of every route, sign-on, the audit trail, changing keys and DICOMweb |
+| Time points and channels in one scan | 6a0c862c | The design, in that commit's journal, and code to number, place, ingest and read frames. It compiles, and was never run | Tests, the viewer, and scans side by side |
+| Several grants for a token, a grant for identity, and the role `add` | 06a5e98c | The design, in that commit's journal, the code and system tests | An independent check of every route, sign-on, the audit trail, changing keys and DICOMweb |
 
 Both assume a format level of 2, which no release has.
