@@ -29,14 +29,20 @@ def read_lines(path: Path) -> list[dict[str, Any]]:
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 
-def cap_links(ports: list[int], mbit: float) -> None:
+def cap_links(ports: list[int], mbit: float, classes: bool) -> None:
     rules = ["qdisc add dev lo root handle 1: htb"]
-    for number, port in enumerate(ports, 1):
-        rules += [
-            f"class add dev lo parent 1: classid 1:{number:x} htb rate {mbit}mbit burst 128k cburst 128k quantum 65536",
-            f"qdisc add dev lo parent 1:{number:x} bfifo limit 256m",
-            f"filter add dev lo parent 1: protocol ip prio 1 u32 match ip sport {port} 0xffff flowid 1:{number:x}",
-        ]
+    limits = f"ceil {mbit}mbit burst 128k cburst 128k quantum 65536"
+    # Each class has its part of the link, and what else than the port its packets match.
+    parts = [(0.1, "match ip dsfield 0x20 0xfc"), (0.9, "")] if classes else [(1, "")]
+    for index, port in enumerate(ports):
+        link = 1 + 3 * index
+        rules.append(f"class add dev lo parent 1: classid 1:{link:x} htb rate {mbit}mbit {limits}")
+        for leaf, (part, match) in enumerate(parts, link + 1):
+            rules += [
+                f"class add dev lo parent 1:{link:x} classid 1:{leaf:x} htb rate {part * mbit}mbit {limits}",
+                f"qdisc add dev lo parent 1:{leaf:x} bfifo limit 256m",
+                f"filter add dev lo parent 1: protocol ip prio 1 u32 match ip sport {port} 0xffff {match} flowid 1:{leaf:x}",
+            ]
     run("tc", "-batch", "-", text="\n".join(rules) + "\n")
 
 
@@ -114,6 +120,7 @@ def main() -> None:
     parser.add_argument("--viewers", type=int, default=60)
     parser.add_argument("--scans", type=int, default=9, choices=range(3, 97, 3))
     parser.add_argument("--mbit", type=float, default=100, help="Each node's link; 0 is unlimited")
+    parser.add_argument("--classes", action="store_true", help="Other packets may pass a crowd's")
     parser.add_argument("--step", type=float, default=1, help="The crowd's voxels a pixel")
     parser.add_argument("--seconds", type=float, default=16)
     parser.add_argument("--seed", type=int, default=1)
@@ -134,7 +141,7 @@ def main() -> None:
         run(*microtome, "bench", "load", scenario, "--out", parts)
         if args.mbit > 0:
             members = json.loads(run(*microtome, "--json", "status"))["nodes"]
-            cap_links([int(node["address"].rpartition(":")[2]) for node in members], args.mbit)
+            cap_links([int(node["address"].rpartition(":")[2]) for node in members], args.mbit, args.classes)
         run(*microtome, "bench", "replay", scenario, "--out", parts)
         subprocess.run(
             [args.program, "bench", "merge", scenario, parts, "--out", result],

@@ -13,7 +13,6 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Plain names, and folders by job](plain-names.md), with a key to the words in older entries
 - [Typed requests](typed-requests.md)
 - [The manual](the-manual.md)
-- [Two features that were begun and left out](unfinished-features.md)
 - [What we assume of etcd and the kernel](checking-assumptions.md)
 - [The thresholds of the client, the disks and repair](thresholds.md)
 
@@ -29,6 +28,9 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 ## Cutting and coding
 
+- [Capacity, and what is left of a slice's CPU](capacity.md)
+- [Slabs on several cores](slabs-on-several-cores.md)
+- [Time points and channels in one version](frames.md)
 - [The kernel](kernel.md)
 - [Fewer cycles a slice](cycles-a-slice.md)
 - [A smaller sheet](a-smaller-sheet.md)
@@ -47,6 +49,10 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 ## Latency under load and faults
 
+- [A slow catalog is not a lost one](a-slow-catalog.md)
+- [The start of a surge, distance, and turns at the disks](the-start-of-a-surge.md)
+- [Teams that share their loans](teams-that-share-loans.md)
+- [When reads shift between nodes](shifting-reads.md)
 - [Credits at the client, turns at the node](credits-and-turns.md)
 - [Pauses are not queues](pauses-are-not-queues.md)
 - [Repair beside viewers](repair-beside-viewers.md)
@@ -82,6 +88,8 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 ## The catalog, repair and operations
 
+- [Speaking gRPC to etcd, and sharing requests among commits](speaking-grpc.md)
+- [Edits of voxels, and drafts that are written box by box](edits.md)
 - [Repairing a huge scan in parts](repair-in-parts.md)
 - [A new controller's load of a million scans](loading-a-million.md)
 - [Markers, and a catalog that forgets](markers.md)
@@ -128,6 +136,8 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 ## The gateway, the viewer and Python
 
+- [DICOMweb](dicomweb.md)
+- [Time points, channels and two scans in the viewer](frames-in-the-viewer.md)
 - [One gateway for many users](sharing-a-gateway.md)
 - [Making the gateway's memory option a bound](gateway-memory.md)
 - [What a stalled reader may hold in a gateway](gateway-stalls.md)
@@ -147,6 +157,10 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 ## Security
 
+- [Several grants in one token](grants.md)
+- [Single sign-on](single-sign-on.md)
+- [An audit trail that can be searched](audit-trail.md)
+- [Why keys still cannot be changed](key-rotation.md)
 - [Tokens and joining](tokens-and-joining.md)
 - [Sealing TLS records ourselves](tls-records.md)
 - [Ending a reader's access](ending-access.md)

@@ -1,6 +1,53 @@
-# What changed in releases up to 0.4.1
+# What changed in releases up to 0.5.0
 
 These are the full notes of each release, with what its fixes cost. [The changelog](../CHANGELOG.md) has the upgrade steps that still apply.
+
+## 0.5.0
+
+### New
+
+- Past capacity, viewers share the cluster, and slices that would be too late are dropped whole. Scripts still get every slice. Exports, boxes, Zarr reads and repair give way to viewers. `microtome load` shows how busy the nodes are, and with whose work.
+- In a cluster of more than eight nodes, any node can cut a scan that a crowd is viewing. There is nothing to configure.
+- `settings --copies 3` keeps a third copy of every extent, in a third rack where there is one. `--scrub-period-s` sets how often each node reads all that it stores.
+- From six nodes up, a cluster lists, opens and ingests [without any two nodes, or one rack of three](../docs/guarantees.md#what-may-be-missing), also after a power cut. If three of six die together, changes now wait until one returns or is forgotten.
+- A node that gets SIGTERM first hands over its viewers and any leadership. `can-stop` says whether a stop is safe, and `maintenance` holds off repair.
+- An ingest that was cut short resumes when you run it again. With `--share K/N`, many machines store one scan together. `ls --drafts` and `rm --drafts` manage unfinished ones.
+- A scan may be a cube of 24,000 voxels a side, and the catalog takes a million scans.
+- `ingest` reads N5 and Neuroglancer's precomputed volumes. TIFF and JPEG 2000 planes of 20,000² pixels fit the default memory.
+- The viewer loads a pane's slices while the link is idle, in up to 768 MiB, and shows them as you scroll. It goes coarse only at a pace that the link cannot carry, and goes on through another gateway if one fails. `J` goes to each ruler.
+- A gateway takes 10,240 WebSockets, up from 2,048.
+- [`import`](../docs/importing.md) stores every scan in an archive or a watched folder, and `microtome-receive` takes images from scanners. A removed scan is not stored again. Neither deletes a file unless you ask.
+- Scans have attributes and tags, and `ls --where` searches them. A patient's DICOM scans share a `pseudonym`, and their names and ids are left out.
+- `undelete` brings a removed or replaced version back under a higher number. `rename`, `set` and `protect` rename a scan, correct its description, and keep it from changing.
+- [`backup` and `restore`](../docs/backup.md) keep checked copies outside the cluster, and fill a new cluster or mend damaged scans from them.
+- Nodes report [the cluster's health](../docs/monitoring.md) to Prometheus. The packages have an alert for every problem of `status --check`, and a dashboard.
+- A gateway serves scans as OME-Zarr, and serves boxes and exports. `link` makes an expiring link, which can open in Neuroglancer with the scan's place and real values.
+- Python reads through a gateway, from a wheel that needs only NumPy, and honours proxy settings. Its scans work in PyTorch's `DataLoader`.
+- [Curved reformats](../docs/slice-definition.md#curved-reformats) straighten a scan along a path. The viewer draws them, and lays labels over a scan.
+- `ingest` reads MetaImage, zip files, [folders of PNG, BMP, JPEG and JPEG 2000](../docs/file-formats.md#folders-of-slices), OME-TIFF with a companion, stacks in parts, and Zarr in Dask's chunks. `--spacing` overrules any file.
+- `export` writes NRRD, and any level. Slices can be saved as NIfTI, NRRD or TIFF, with their place in the patient.
+- New scans of thick or few slices get levels that keep those slices apart. Such levels add about a third to a scan's size, in place of a seventh.
+- Each version has a [digest](../docs/slice-definition.md#the-digest) that a study can cite.
+
+### Fixed
+
+- A loss, a drain or a new node copies only the extents that must move, and touches only the scans concerned. One loss no longer fills a cluster: repair leaves room for ingests, and `status` warns in time.
+- A dead disk is refilled by its whole cell. A node that is mostly away is declared lost. `rebalance` gives a new stripe group its share, so its first run may move scans between groups.
+- A node's cache no longer thrashes when viewers' planes overfill it, nor its index when several terabyte scans are in view.
+- Ingests past a node's limit wait their turn.
+- In the viewer, Enter opens a sole match, a double click leaves the crosshair alone, a mistyped token signs no other tab out, and outages are told in plain words.
+- `token revoke` no longer denies that a token exists while the nodes that know it are out of reach.
+- A surge of viewers no longer becomes a lasting outage. Clients and gateways start fewer slices while nodes queue, and a rush of new clients is told to wait.
+- Requests that queue in a gateway share their opens, so a rush beside a frozen node no longer gets 503.
+- Commands and new gateways work over round trips of up to 400 ms, and behind a path that drops large packets.
+- No leftover file, old folder or revoked token can found a cluster a second time.
+- After a restore of the catalog, a wrong clock no longer undoes a later drain or setting, and a removal that only a full node or 0.3.0 recorded is kept.
+- Freeing what a move left stops when a disk fails, so it neither holds up the repair nor takes the old copies.
+- A restored node whose own disks are blank finds those that were added beside them.
+- Searches ignore case in every script.
+- Two long names that differ in the middle no longer get one caption in the viewer.
+- An export reports an outage within 2 s though a write to its file hangs. One that is stopped at its very end no longer replaces the old file.
+- A gateway takes connections while the disk with its certificate hangs.
 
 ## 0.4.1
 

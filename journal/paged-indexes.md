@@ -52,6 +52,24 @@ A node with a cache of 256 MB peaked at 681 MB, during an audit that still liste
 
 Windows of a quarter the size made those jumps 15% cheaper and scrubbing along y 20 to 80% dearer, so we kept the size. The radix sort was not timed by itself.
 
+## With voxels in view
+
+`catalog_bench cube NAME SIDE N` plants noise on a few planes of 1,024², among full indexes, and `planes` jumps to each once. These are medians in ms, by turns, on six nodes with TLS, eight disks each and ten reserved cores.
+
+| Jumping along | x | y | z | A node's peak with a cache of 256 MB; after a first audit |
+|---|---|---|---|---|
+| 60 GB | 11.7, 13.0, 11.3 | 9.1, 11.4, 8.6 | 8.0, 10.3, 9.2 | 309 MB |
+| Three of 4 TB | 18.9, 19.6, 17.0 | 14.6, 13.6, 13.3 | 10.5, 9.8, 9.5 | 351; 668 MB |
+| One of 16 TB | 19.6, 20.9, 19.3 | 17.0, 12.7, 15.9 | 8.9, 9.1, 9.8 | 354; 611 MB |
+
+**The aim of 1.2 times is missed along x and y, at about 1.5.** An earlier run had 2.2. We had guessed that voxels would hide the difference, and they do not. Each layer of extents needs a page from each disk,
+so by our count a node makes about 270 reads of indexes for 190 of extents. Only an index that is sorted by cube would end that. Sorting a window in one wide pass (681a0f84) changed nothing: 16.3 to 16.8 µs a read, against 16.1 to 17.6.
+
+After a restart, jumps along x and y in the 16 TB scan took 34 to 47 ms, and the worst in the three took 44 to 60. A jump opens dozens of segments, and a process with threads stalls whenever the kernel doubles its table of descriptors.
+The program now sizes that table before it starts a thread, which gave the figures above, and a worst of 32 ms.
+
+The first audit of 16 TB took about 20 s. `status` waits only 600 ms for such a count, and assesses nothing that its end would void, so it took 0.18 to 0.85 s meanwhile. The nodes count as unaudited until then.
+
 ## Placement
 
 A client dealt all of a scan's cubes when it opened it: 180,000 for 16 TB. They are now dealt 16 at a time, when first asked about. The list of a version's nodes stops as soon as it has them all.
@@ -62,7 +80,7 @@ A whole `slice` command on such a scan took 0.26, 0.28 and 0.40 s before, and 0.
 A planted scan of 16 TB has 308 million extents, and 103 million copies on each of six nodes. Once audited it was whole, and its slices took 20 to 52 ms. Getting there went badly.
 
 - The audit listed a node's whole share for each of its pages, and every node peaked at 3 GB or more. It now takes 4 million extents at a time, and three nodes with caches of 256 MB peaked at 830 MB.
-- The audit outlasted the controller's patience and was asked for again while it ran. Each node spent 85 CPU-seconds or more, and three calls of `status` in the first minute did not end in 15 s. **This is not mended.**
+- The audit outlasted the controller's patience and was asked for again while it ran. Each node spent 85 CPU-seconds or more, and three calls of `status` in the first minute did not end in 15 s. That was mended later, as above.
 - The other three nodes peaked at 6 to 9 GB. From the code, `status` took the unaudited nodes for absent and listed their shares. It now estimates any absent share of over 50 million extents. We have not run that again.
 
 ## Blank regions

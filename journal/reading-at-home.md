@@ -94,3 +94,27 @@ Whichever speaks first is kept. Browsers make one handshake at a time, so one th
 speaks TLS to it, since its connect timeout covers the handshake. Its default `fail_timeout` of 10 s left no gateway when the second failed soon after the first, as in a rolling upgrade.
 
 What is loaded outlasts the connection, but is not shown until the next has named the same version.
+
+## With more cores
+
+These are the figures of release 0.6.0, with cores of its own on machines that did other work too.
+
+| | Ten cores of a Zen 5 | Four or eight of an EPYC of family 25 |
+|---|---|---|
+| First picture | 527 to 676 ms in four runs | Median 611 of 15; worst 1,004 |
+| Scrolling's p99 | 39, 39 and 58 ms | 20, 19 and 19 |
+| Peak slices' p99 | 254, 249 and 248 ms; later 128, 137 and 125 | 152 to 247 in six runs |
+
+A trace of scrolling shows a wait of 16 to 30 ms, which depends on the steps' phase, and which rises by a frame at each stall and stays there. Our script takes 2 ms of a frame, and the browser's painting about 6.
+Peak slices are slowest in their first second. The worker takes about 44 ms of a frame's 64, a third of it in the kernel, and we suspect fresh memory.
+
+| Trial | Result |
+|---|---|
+| Compress the page's files with `gzip -9` when building | Kept. The module is 161 kB in place of 183, and no request waits for compression. It was not timed by itself |
+| Also build the module with `-Os` (9c75de05) | Rejected. It was 124 kB, but the first picture's median was 626 ms against 611, and peak slices fell to 10 a second. We first blamed a busy host |
+| Do not keep a large slice that the reader has passed | Rejected: p99s of 133 to 173 ms, against 125 and 137 |
+| Also reuse its memory (bbb4812a) | Not kept. It was timed only with `-Os`, which hid any gain, and its test does not yet reach the reuse |
+
+With the module built for speed again, one profiled run of `peak` on ten cores, at a load average of 64, gave 15.5 exact frames a second, with a median of 91 ms and a p99 of 160. Of the worker's 43 ms a frame,
+our code took 19, the kernel 13, the browser 8 and the C library 2. So reusing memory can save at most 13. The page's own thread took 30 more.
+The first picture took 655 to 1,075 ms in nine runs, with a median of 805, but other work shared its cores, at a load average of 129 to 147.

@@ -1,5 +1,7 @@
 # Repair beside viewers
 
+The rate and the slow link's rule have since been [replaced](shifting-reads.md).
+
 ## The problem
 
 With 0.5.0 on 240 machines, delivered slices had a p99 of 10 to 17 s during a rack's repair. On 128 nodes of 32 machines no slice took much over a second, but 44% were dropped in the first 5 s of copying.

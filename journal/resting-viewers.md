@@ -34,7 +34,7 @@ header took 12%, and it is now written as text. The first two changes gave 0.85 
 Turning off glibc's fast bins again gained nothing: 0.88 against 0.85.
 
 **The aim is still missed.** Before the last change, 23% was `malloc`, 21% system calls, 13% the TLS handshakes of listings and 10% parsing JSON, and these overlap.
-Halving that needs a gateway that announces versions, so that a resting page sends nothing. It is not built.
+Halving that needs a gateway that announces versions, so that a resting page sends nothing. That is [below](#announcing-versions).
 
 ## The rush
 
@@ -54,3 +54,41 @@ The kernel has 36% of that, the ciphers 25%, planning and gathering 21%, and cop
 
 Sending each message in one system call, with 512 KiB unsent in the kernel in place of 128 (0bc214d1), took 5.0, 5.1 and 5.9 ms against 5.5, 5.8 and 5.7, with three viewers. We rejected it, since those bytes cannot be
 overtaken, and take 200 ms at 20 Mbit/s.
+
+Later, seven viewers on one core of a busy Zen 5 took 6.4, 6.4 and 6.5 ms for a slice of 4.65 MB. By turns with those, the larger writes took 6.3, 6.8 and 6.3, and prefetching before the copy and
+the cipher 6.8, 6.6 and 6.1. Neither was kept. With twelve viewers, the kernel had 41% and the ciphers 21%, which is 4.0 ms, and 20 viewers allow 3.3. So there the aim is below the floor of a relay that decrypts
+and encrypts over loopback. Our own code has 27%, with no function over 5%. Smaller tiles, or TLS in the network card, would lower the floor.
+
+## Announcing versions
+
+| Option | Verdict |
+|---|---|
+| Hold a repeated request until its version changes | Not built. The page would still ping, and an image's request and its labels' must end together |
+| One watcher for each scan, which wakes its sockets | Not built. Each socket already wakes once a second for its token, and hints are already shared |
+| **At that wake, say which versions stand** | Chosen. It replaces the pixel and the ping. A page that hears nothing, as from an older gateway, repeats its pixel as before |
+
+Timers also share ticks of a tenth of their interval, in place of 20 ms. The two were not timed apart. On eight cores of an EPYC of family 25, beside other benchmarks, runs by turns took 0.59, 0.63 and 0.64 cores,
+against 0.97, 1.06 and 1.10. **The aim is still missed** with a listing every two minutes. Listings are over two fifths of the rest: 21% in handshakes, with this host's P-384, and 21% in their JSON.
+Announcements are 17%. Listing over the WebSocket, and passing on the node's text unparsed, have not been tried.
+
+Those 42 listings a second also took 1.5 cores of etcd. So a page now waits a quarter of the time since its last input, from 15 s to ten minutes. The figures above do not include that.
+
+## A queue is not an outage
+
+The driver had counted no failures during its warm-up. There were 3,546 to 4,003, from opens that waited over 1.6 s for a thread while the catalog answered others. An open's time now counts from the
+catalog's last answer, for up to 30 s. None then failed, and all had opened in 3.3 to 4.4 s, against 6.0 to 6.1.
+Sharing opens between users was not built: the node checks and logs each user, and already shares the catalog's read. HTTP requests keep their 2 s.
+
+The test of 1,500 opens then failed in two runs of four under load, as `overloaded`. We wrongly suspected jobs that read ahead: a first open starts none. While a rush waits for the catalog no slice succeeds, which
+looks like an outage, so all its requests are let past their turns. Their jobs then met the limit of 1,024, which is meant for one client.
+
+| Change | Result, on two busy cores |
+|---|---|
+| A request joins the open that it queued while it waited for its turn. Before, it queued another behind the whole rush, so all slices began together | Kept, but one run of eight still failed, which took 28 s |
+| Also let a lane take as many jobs as the gateway seats viewers | Kept. None of 20 failed, in runs of 4 to 8 s |
+| Let only some past their turns | Not built. The others would not hear of a real outage within 2 s |
+
+The price is that one token can now put 10,240 jobs on a lane, where choosing the next job looks at them all. What that costs other users was not measured.
+
+With both, on ten cores of a machine that other work kept busy, 5,000 viewers took 0.59 cores, and 0.85 in a run that was profiled. They opened within 6.7 and 3.0 s. Handshakes were 24% of the profile, announcements 22%, and
+parsing and answering listings 18%. A run with a listing every ten minutes took 0.45 cores, but does not count: its opens took 38.5 s, and its driver read under half of the announcements. No request failed in any of them.

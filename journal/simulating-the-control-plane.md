@@ -54,6 +54,11 @@ A node now asks one peer that was just told of the ingest, and reads the catalog
 The seeds are those of commit 8c980c6; any change to the code reshuffles them. The last bug escapes because random schedules
 keep only one node away for long while the catalog is lost. A scripted story now takes all of a name's keepers away.
 
+The script used to run 3,000 schedules before any story, at 5 s each, so the list was seldom rerun. It now tries the cheapest tests first, and most bugs fail within seconds.
+Of all 86 at 0.6.0, the suite missed four: numbers 14, 58, 63 and 65. Each now has a story that fails with it. That of 58 checks the guard itself, and not that the controller passes one.
+
+A first story for 63 failed with no bug planted. If a rival is named aside, and no record of the version that it replaced says so, that version is named aside too. Nothing is lost, and we left it.
+
 ## The rules in detail
 
 These are the rules of 0.5.0.

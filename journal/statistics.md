@@ -18,7 +18,7 @@ The scan's sums for that extent go to that label. Only the other extents are fet
 | Option | Outcome |
 |---|---|
 | Fetch every label blob | Not built. The client would decode the whole label scan |
-| Send each mask to the scan's holder | Not built. An order has one set of parameters for all its extents. It would keep the scan's blobs off the network, and is the next step |
+| Send each mask to the scan's holder | Built later, in place of the above: see [masks](#masks) |
 | The scan's holder borrows the label blob | Not built. A leaf cannot wait for another node, and the caller's right to the second scan would have to travel |
 
 ## Figures
@@ -37,6 +37,20 @@ The misses have one cause: an extent that a label's surface crosses travels whol
 A histogram divides once for each voxel, in scalar code. A table from stored value to bin should remove most of that for 8 and 16 bits.
 
 Not measured: what a measurement costs viewers' p99, and separate machines. A node sums an extent on its network thread when the blob arrives, outside the accounting of turns.
+
+## Masks
+
+The holder of a label extent now answers with its runs, each row as a change to the row before, under Zstandard. The client counts boxes and centres from that, and passes it on in the ask to the scan's holder,
+which sums each label. An extent with over 64 labels or 16 KiB of runs is still fetched, as is every extent where a node is of release 0.6.
+
+These are single runs of the same inputs, on two cores at a load of about 100. dask was not timed again.
+
+| Case | Seconds | Moved before | Moved now (target: under 1%) |
+|---|---|---|---|
+| 8 balls | 1.69 | 10.8% | 0.43%: met |
+| 4,096 balls | 3.34 | 65% | 1.33%: missed |
+
+A mask crosses the network twice. Predicting a row from the plane before, or sending masks from node to node, was not tried.
 
 ## Checks
 

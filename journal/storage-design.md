@@ -31,7 +31,7 @@ checksummed blob. Three rules hold for everything below.
 | Drafts and shares | Several writers of one version on a node, each sealed often. A draft is its pending row, with one more row for its progress. The commit confirms every copy afresh, so repair need not know drafts | Optional fields of `pending/ID`, and `draft/HASH/KEY` |
 | 20,000³ voxels | 308 million extents. Numbers stay 32 bits, and the limit rises to 2²⁹ | None |
 | Frames | The shape gains counts of time points and channels. Frame `f` has the extents from `f` times one frame's count, and its cubes follow those of the frame before. Frame 0 is placed as a 3-D scan is | Optional fields of a record |
-| Edits | A derived version is a *base* and one *patch*, each with its own id, both placed by the base's id. The patch's checksummed list of extents says which id to read, so damage never brings back an older extent. A further edit makes a new patch, into which nodes copy the last one's surviving blobs. An id is freed when no record of the name uses it, as for corrections | Optional fields of a record |
+| Edits | An edit stores some extents under an id of its own, and has the rest from its ancestors. See [edits](edits.md) | Optional fields of a record |
 
 Frames and edits are designed here only so that nothing above stands in their way. A patch that has grown large makes each edit dear. Two or three tiers of patches, merged as in a log-structured tree, would bound that, and need the same record with a longer list.
 

@@ -8,6 +8,8 @@
 //                                           so that its next start rebuilds the catalog from them
 //   catalog_bench CLUSTER entries SCANS     writes entries straight to etcd. No node has anything of them
 //   catalog_bench CLUSTER cube NAME SIDE    plants a blank scan of SIDE³ voxels in a stopped cluster
+//   catalog_bench CLUSTER cube NAME SIDE N  the same, with voxels on N planes of 1,024² across each axis
+//   catalog_bench CLUSTER planes N NAME...  times a jump to each such plane. Restart the nodes before it
 //   catalog_bench CLUSTER archive           plants 6,000 blank scans there: on each node, a 240th of 45 TB
 //   catalog_bench CLUSTER slices NAME...    times slices of 2,048² that go to such scans in turn
 //   catalog_bench CLUSTER find SCANS        times opens, searches and pages of the list
@@ -40,6 +42,8 @@ constexpr int kLoaderThreads = 64;
 constexpr int kOpens = 1000;
 constexpr int kCrowd = 400;
 constexpr int kRushOpens = 10;
+constexpr std::uint32_t kPlaneSide = 1024;
+constexpr std::uint32_t kPlaneExtents = 34;
 constexpr Duration kRestTime = 10s;
 
 std::string scan_name(std::uint64_t number) { return fmt::format("scan-{:06}", number); }
@@ -82,6 +86,7 @@ void print_spread(const char* what, std::vector<double> times_ms) {
   std::ranges::sort(times_ms);
   fmt::print("{}: p50 {:.1f} ms, p99 {:.1f} ms\n", what, times_ms[times_ms.size() / 2],
              times_ms[times_ms.size() * 99 / 100]);
+  (void)std::fflush(stdout);
 }
 
 void in_parallel(int threads, const std::function<void(int)>& work) {
@@ -154,7 +159,8 @@ class Committer {
   void commit(const catalog::ScanRecord& record, const control::ClusterView& view) {
     const control::ScanEntry entry = entry_of(record, view);
     if (entry.replicas.contains(node_)) must(commits_.offer(entry.commit, false));
-    MT_CHECK(records_.put(record.id(), entry.commit, false));
+    if (std::ranges::count(record.placement()->nodes(), node_) > 0)
+      MT_CHECK(records_.put(record.id(), entry.commit, false));
   }
 
  private:
@@ -181,7 +187,37 @@ void plant(const Path& cluster, std::uint32_t scans, NodeId node) {
   }
 }
 
-void plant_cubes(const Path& cluster, const std::map<std::string, std::uint32_t>& sides) {
+SliceRequest square(const Vec3& origin, std::size_t normal, std::uint32_t side) {
+  SliceRequest request{.origin = origin, .u = {}, .v = {}, .width = side, .height = side};
+  request.u.at(normal == 0 ? 1 : 0) = request.v.at(normal == 2 ? 1 : 2) = 1;
+  return request;
+}
+
+// The first cell of a plane with voxels, which lies across axis `number % 3`.
+Dims corner_of_plane(std::uint32_t number, std::uint32_t scan_side) {
+  Dims corner{};
+  for (std::size_t axis = 0; axis < 3; ++axis)
+    corner.at(axis) =
+        mix64((3ULL * number) + axis + 1) % ((scan_side / geometry::kExtentStep) - kPlaneExtents);
+  return corner;
+}
+
+std::unordered_set<ExtentId> extents_of_planes(const catalog::ScanRecord& record, std::uint32_t planes) {
+  const geometry::Grid grid = geometry::grid_of(record.shape(), 0);
+  std::unordered_set<ExtentId> extents;
+  for (std::uint32_t number = 0; number < 3 * planes; ++number) {
+    for (std::uint32_t k = 0; k < kPlaneExtents * kPlaneExtents; ++k) {
+      Dims cell = corner_of_plane(number, record.info.volume.dims[0]);
+      cell.at(number % 3 == 0 ? 1 : 0) += k % kPlaneExtents;
+      cell.at(number % 3 == 2 ? 1 : 2) += k / kPlaneExtents;
+      extents.insert(grid.id(cell));
+    }
+  }
+  return extents;
+}
+
+void plant_cubes(const Path& cluster, const std::map<std::string, std::uint32_t>& sides,
+                 std::uint32_t planes = 0) {
   const control::ClusterView view = view_of(cluster);
   std::vector<std::unique_ptr<store::Store>> stores;
   std::deque<Committer> committers;
@@ -189,7 +225,7 @@ void plant_cubes(const Path& cluster, const std::map<std::string, std::uint32_t>
     committers.emplace_back(*stores.emplace_back(open_store(cluster, node)), node);
   for (const auto& [name, side] : sides) {
     const catalog::ScanRecord record = blank_cube(name, side, view.members.size());
-    plant_extents(record, stores);
+    plant_extents(record, stores, extents_of_planes(record, planes));
     for (Committer& committer : committers) committer.commit(record, view);
   }
 }
@@ -284,8 +320,11 @@ void time_all(const ClientConfig& config, std::uint32_t scans) {
   const auto rpc = must(wire::Rpc::start({config.token, config.ca_pem}));
   const auto directory = catalog::Directory::make(*rpc, config.seeds);
   Json status;
-  fmt::print("status: {:.0f} ms\n",
-             time_ms([&] { status = must(directory->call("cluster.status", Json::object())); }));
+  for (int call = 0; call < 3; ++call) {
+    const double ms = time_ms([&] { status = must(directory->call("cluster.status", Json::object())); });
+    fmt::print("status: {:.0f} ms, {} scans, {} degraded\n", ms, dump(status.at("scans")),
+               dump(status.at("degraded_scans")));
+  }
   time_rest(*rpc, must(directory->roster()), status.at("controller"));
   time_finding(config, scans);
   std::vector<double> times_ms(kCrowd);
@@ -309,9 +348,7 @@ void time_slices(const ClientConfig& config, std::span<const std::string> names)
   const std::uint32_t voxels = must(client->open(names[0])).volume.dims[0];
   std::mt19937 random(std::random_device{}());
   const auto cut = [&](const std::string& name, const Vec3& origin, std::size_t normal) {
-    SliceRequest request{.origin = origin, .u = {}, .v = {}, .width = kSide, .height = kSide};
-    request.u.at(normal == 0 ? 1 : 0) = request.v.at(normal == 2 ? 1 : 2) = 1;
-    return time_ms([&] { must(client->slice(name, request)); });
+    return time_ms([&] { must(client->slice(name, square(origin, normal, kSide))); });
   };
   for (const std::string& name : names) fmt::print("first slice: {:.1f} ms\n", cut(name, {}, 2));
   for (const bool jumps : {true, false}) {
@@ -329,6 +366,29 @@ void time_slices(const ClientConfig& config, std::span<const std::string> names)
       print_spread(fmt::format("{} along {}", jumps ? "jumps" : "scrubs", "xyz"[normal]).c_str(), times_ms);
     }
   }
+}
+
+// Blank slices open the connections and load the page tables first.
+void time_planes(const ClientConfig& config, std::uint32_t planes, std::span<const std::string> names) {
+  const auto client = must(Client::connect(config));
+  const std::uint32_t voxels = must(client->open(names[0])).volume.dims[0];
+  for (std::size_t k = 0; k < 12; ++k)
+    must(client->slice(names[k % names.size()], square({0, 0, 1.0 * k}, 2, 2 * kPlaneSide)));
+  std::array<std::vector<double>, 3> times_ms;
+  for (std::uint32_t number = 0; number < 3 * planes; ++number) {
+    Vec3 origin{};
+    std::ranges::transform(corner_of_plane(number, voxels), origin.begin(),
+                           [](std::uint32_t cell) { return (cell * geometry::kExtentStep) + 1; });
+    for (const std::string& name : names) {
+      const Time start = Clock::now();
+      const auto slice = must(client->slice(name, square(origin, number % 3, kPlaneSide)));
+      times_ms.at(number % 3).push_back(to_ms(Clock::now() - start));
+      for (ByteReader pixels(slice.pixels); !pixels.rest().empty();)
+        MT_CHECK(pixels.get<std::uint16_t>() >= 1000);
+    }
+  }
+  for (std::size_t normal = 0; normal < 3; ++normal)
+    print_spread(fmt::format("jumps along {}", "xyz"[normal]).c_str(), times_ms.at(normal));
 }
 
 // No call leaves the process: every node counts as audited, and nothing reads the catalog.
@@ -418,7 +478,8 @@ int main(int argc, char** argv) try {
     return 0;
   }
   if (words.at(1) == "cube") {
-    microtome::plant_cubes(words.at(0), {{words.at(2), std::stoul(words.at(3))}});
+    microtome::plant_cubes(words.at(0), {{words.at(2), std::stoul(words.at(3))}},
+                           words.size() > 4 ? std::stoul(words[4]) : 0);
     return 0;
   }
   if (words.at(1) == "archive") {
@@ -437,6 +498,8 @@ int main(int argc, char** argv) try {
     microtome::plant_entries(words.at(0), std::stoul(words.at(2)));
   } else if (words.at(1) == "slices") {
     microtome::time_slices(config, std::span(words).subspan(2));
+  } else if (words.at(1) == "planes") {
+    microtome::time_planes(config, std::stoul(words.at(2)), std::span(words).subspan(3));
   } else if (words.at(1) == "find") {
     microtome::time_finding(config, std::stoul(words.at(2)));
   } else if (words.at(1) == "rush") {

@@ -116,6 +116,7 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.threads);
   app.add_option("--width", options.width, "Of a slice");
   app.add_option("--link", options.node_bytes_per_s, "A node's, in bytes a second");
+  app.add_flag("--link-classes", options.link_classes, "Other packets may pass a crowd's");
   app.add_option("--disk", options.disk_bytes_per_s, "In bytes a second");
   app.add_option("--coarseness", options.coarseness);
   app.add_flag("--ct", options.crowd_on_ct, "The crowd is on a magnified CT");

@@ -1,15 +1,18 @@
 #!/usr/bin/python3
 """The CPU that viewers at rest cost a gateway, with TLS on both sides.
 
-    benchmarks/gateway/idle.py NEW_DIR [VIEWERS]
+    benchmarks/gateway/idle.py NEW_DIR [VIEWERS [LISTING_S]]
 
-Each has one of 500 tokens and one of 200 scans. As the page does, it asks for one pixel a second, and for the
-list of scans every two minutes.
+Each has one of 500 tokens and one of 200 scans. As the page does, it asks for one pixel a second unless the
+gateway has announced that its version stands, and for the list of scans every LISTING_S seconds. The
+default of 120 is that of a page that nobody has touched for 8 minutes. After 40 minutes it is 600.
 """
 
+import contextlib
 import json
 import multiprocessing
 import random
+import re
 import resource
 import socket
 import ssl
@@ -29,7 +32,7 @@ SCANS = 200
 TOKENS = 500
 SECONDS = 10
 WARM_UP_S = 15  # All open their scans at once, which can take a small cluster over 10 s.
-LISTING_S = 120
+LISTING_S = int([*sys.argv[3:], "120"][0])
 PIXEL = {"type": "slice", "pane": 4, "tiles": 2, "origin": [5, 5, 5], "u": [1, 0, 0], "v": [0, 1, 0]}
 
 
@@ -45,6 +48,14 @@ def read_until(link: socket.socket, word: bytes) -> bytes:
     return answer
 
 
+def read_all(link: socket.socket) -> bytes:
+    heard = b""
+    with contextlib.suppress(ssl.SSLWantReadError):
+        while True:
+            heard += link.recv(4096) or sys.exit("a socket was closed")
+    return heard
+
+
 def dial(gateway: Gateway, token: str) -> socket.socket | None:
     """A bare socket, since Python's WebSocket library cannot keep up with thousands."""
     link = gateway.tls.wrap_socket(socket.create_connection(gateway.address, 20), server_hostname="127.0.0.1")
@@ -54,8 +65,10 @@ def dial(gateway: Gateway, token: str) -> socket.socket | None:
         b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
     )
     link.recv(4096)
-    link.sendall(frame(type="hello", token=token) + frame(type="credit", slices=60_000))
-    return link if b'"ready"' in read_until(link, b"}") else None
+    link.sendall(frame(type="hello", token=token, announce=True) + frame(type="credit", slices=60_000))
+    ready = b'"ready"' in read_until(link, b"}")
+    link.setblocking(False)
+    return link if ready else None
 
 
 def list_scans(gateway: Gateway, tokens: list[str]) -> None:
@@ -75,24 +88,34 @@ def measure(gateway: Gateway, tokens: list[str]) -> None:
     )
     lister.start()
     opened: dict[int, float] = {}  # When each viewer had its first pixel.
+    waiting: set[int] = set()
+    failed = Counter[str]()
+    rush_began = time.monotonic()
     for second in range(-WARM_UP_S, SECONDS):
         begun = time.monotonic()
         if second <= 0:
-            before, start, failed = cpu_s(gateway.pid), begun, Counter[str]()
+            before, start, pixels, announced = cpu_s(gateway.pid), begun, 0, 0
         for k, (link, request) in enumerate(zip(links, requests, strict=True)):
             if (early_s := begun + k / len(links) - time.monotonic()) > 0:
                 time.sleep(early_s)
-            answer = read_until(link, b'"pane"') if second > -WARM_UP_S else b""
-            if (error := answer.find(b'{"error"')) >= 0:
-                failed[f"{'at rest' if k in opened else 'opening'}: {answer[error:].decode()}"] += 1
-            elif answer:
-                opened.setdefault(k, time.monotonic())
-            link.sendall(request)
+            heard = read_all(link)
+            if b'"pane"' in heard:
+                waiting.remove(k)
+                pixels += 1
+                if error := re.search(rb'{"error".*?}', heard):
+                    failed[f"{'at rest' if k in opened else 'opening'}: {error[0].decode()}"] += 1
+                else:
+                    opened.setdefault(k, time.monotonic())
+            if b'"scans":[{' in heard:
+                announced += 1
+            elif k not in waiting:
+                waiting.add(k)
+                link.sendall(request)
     seconds = time.monotonic() - start
     print(
         f"{len(links)} viewers: {(cpu_s(gateway.pid) - before) / seconds:.2f} cores, {peak_mb(gateway.pid)} MB,",
-        f"{len(links) * SECONDS / seconds:.0f} pixels a second, {failed.total()} failed;",
-        f"{len(opened)} opened in {max(opened.values()) - min(opened.values()):.0f} s",
+        f"{pixels / seconds:.0f} pixels and {announced / seconds:.0f} announcements a second;",
+        f"{len(opened)} opened within {max(opened.values()) - rush_began:.1f} s; {failed.total()} failed",
     )
     for reason, count in failed.most_common(5):
         print(count, reason)

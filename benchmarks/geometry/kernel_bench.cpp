@@ -80,6 +80,8 @@ std::vector<Case> all_cases() {
           {.name = "column", .request = {.width = 1, .height = 4096}},
           {.name = "slab-max", .request = slab(SlabMode::max)},
           {.name = "slab-mean", .request = slab(SlabMode::mean)},
+          {.name = "slab-max-zoom-2", .request = slab(SlabMode::max), .step = 0.45},
+          {.name = "slab-max-zoom-5", .request = slab(SlabMode::max), .step = 0.2},
           {.name = "slab-axial",
            .request = {.width = 1024, .height = 1024, .slab = SlabMode::max, .samples = 32, .w = {0, 0, 1}},
            .oblique = false},

@@ -1,6 +1,8 @@
-// Writes a huge scan's extents straight to stores. Every voxel is zero, so the scan has its true counts and
-// indexes, and takes 17 bytes a copy.
+// Writes a huge scan's extents straight to stores. The scan has its true counts and indexes, but all
+// voxels outside a few dense extents are zero, and so take 17 bytes a copy.
 #pragma once
+
+#include <unordered_set>
 
 #include "catalog/record.h"
 #include "geometry/extent.h"
@@ -21,11 +23,16 @@ inline catalog::ScanRecord blank_cube(const std::string& name, std::uint32_t sid
 // `stores` are those of the layout's first nodes. As in an ingest, all levels advance together, and the
 // segments are sealed after each 64 GB of voxels.
 inline void plant_extents(const catalog::ScanRecord& record,
-                          std::span<const std::unique_ptr<store::Store>> stores) {
+                          std::span<const std::unique_ptr<store::Store>> stores,
+                          const std::unordered_set<ExtentId>& dense = {}) {
   constexpr std::uint64_t kExtentsBetweenSeals = 1'000'000;
   const Box box{{}, {geometry::kExtentSide, geometry::kExtentSide, geometry::kExtentSide}};
   Bytes blob;
   geometry::encode_extent(VoxelType::uint16, std::vector<std::byte>(box.voxels() * 2), box, box, blob);
+  std::vector<std::uint16_t> noise(box.voxels());  // Of seven bits, so it compresses as a CT does.
+  for (std::size_t k = 0; k < noise.size(); ++k) noise[k] = 1000 + (mix64(k) % 128);
+  Bytes dense_blob;
+  geometry::encode_extent(VoxelType::uint16, std::as_bytes(std::span(noise)), box, box, dense_blob);
   const auto placement = record.placement();
   const geometry::Shape shape = record.shape();
   const std::uint64_t full_level = geometry::grid_of(shape, 0).size();
@@ -39,7 +46,8 @@ inline void plant_extents(const catalog::ScanRecord& record,
       };
       for (ExtentId extent = reached(done), end = reached(done + row); extent < end; ++extent) {
         for (const NodeId node : placement->holders(extent)) {
-          if (node < stores.size()) blobs[node].push_back({extent, blob.view()});
+          if (node < stores.size())
+            blobs[node].push_back({extent, (dense.contains(extent) ? dense_blob : blob).view()});
         }
       }
     }

@@ -19,10 +19,19 @@ enum class Code : std::uint8_t {
   internal,     // Anything else, such as a failed system call.
 };
 
+// Tells apart failures of one code that call for different remedies.
+enum class Cause : std::uint8_t {
+  other,
+  incomplete_input,  // Files are missing or half written, so waiting may help.
+  revoked_token,
+  other_protocol,  // The node is of a release that this one cannot talk to.
+};
+
 struct Error {
   Code code = Code::internal;
   std::string message;  // One line that names the cause.
   int os_error = 0;     // The errno, if a system call of this process failed. Otherwise 0.
+  Cause cause = Cause::other;
 };
 
 // Expected failures are values. No function of the library throws for them.

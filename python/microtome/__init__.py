@@ -1,8 +1,10 @@
 """Oblique slices, slabs and boxes of huge 3-D scans on a Microtome cluster, as NumPy arrays."""
 
 from microtome._client import Client, connect
+from microtome._draft import Draft
+from microtome._login import login
 from microtome._scan import Scan
-from microtome._types import ArrayOptions, DraftInfo, FileOptions, Plane, ScanInfo, Slice
+from microtome._types import ArrayOptions, ChannelInfo, DraftInfo, FileOptions, Label, Plane, ScanInfo, Slice
 from microtome.errors import (
     BadIndexError,
     ConflictError,
@@ -22,16 +24,19 @@ from microtome.errors import (
 __all__ = [
     "ArrayOptions",
     "BadIndexError",
+    "ChannelInfo",
     "Client",
     "ConflictError",
     "DamagedError",
     "DeniedError",
     "DoubtWarning",
+    "Draft",
     "DraftInfo",
     "Error",
     "FileOptions",
     "InternalError",
     "InvalidError",
+    "Label",
     "NotFoundError",
     "OutOfMemoryError",
     "OverloadedError",
@@ -42,4 +47,5 @@ __all__ = [
     "SupersededError",
     "UnavailableError",
     "connect",
+    "login",
 ]

@@ -1,15 +1,24 @@
 """An array, or anything sliced like one, as a volume to ingest."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from microtome._scan import Scan
-from microtome._types import DTYPES, ArrayOptions, channel_axis, display_window, refusing, text
+from microtome._types import (
+    DTYPES,
+    ArrayOptions,
+    channel_axis,
+    display_window,
+    exactly,
+    label_entries,
+    refusing,
+    text,
+)
 from microtome.errors import InvalidError
 
 _WIDENED = {"bool": "uint8", "int8": "int16", "float16": "float32"}
@@ -21,7 +30,10 @@ def _voxel_type(array: Any, shape: tuple[int, ...], dtype: np.dtype[Any], labels
     if shape[3:] == (3,) and dtype == np.uint8:
         return "rgb8"
     if len(shape) != 3:
-        raise InvalidError(f"an array must be (z, y, x), or (z, y, x, 3) of uint8, not {shape} of {dtype}")
+        raise InvalidError(
+            f"an array must be (z, y, x), or (z, y, x, 3) of uint8, not {shape} of {dtype}; "
+            'name any axes before those, as in axes="tczyx"'
+        )
     name = _WIDENED.get(dtype.name, dtype.name)
     if name in DTYPES and (labels or name != "uint32" or isinstance(array, Scan)):
         return name
@@ -32,23 +44,6 @@ def _voxel_type(array: Any, shape: tuple[int, ...], dtype: np.dtype[Any], labels
         f"{dtype} cannot be stored; pass labels=True if its values are labels, "
         "or else convert it to uint8, int16, uint16 or float32"
     )
-
-
-def _exactly(voxels: NDArray[Any], dtype: np.dtype[Any], declared: np.dtype[Any]) -> NDArray[Any]:
-    """The same values in C order as `dtype`. A lazy array may give another type than it declares."""
-    if np.can_cast(voxels.dtype, dtype):
-        return np.ascontiguousarray(voxels, dtype)
-    if voxels.dtype.kind not in "iuf":
-        raise InvalidError(f"the array declares {declared}, but gave {voxels.dtype}")
-    with np.errstate(invalid="ignore", over="ignore"):
-        cast = np.ascontiguousarray(voxels, dtype)
-    changed = (cast != voxels) & ~(np.isnan(cast) & np.isnan(voxels))
-    if not changed.any():
-        return cast
-    cause = f"the value {voxels[changed][0]} cannot be stored as {dtype.name}"
-    if voxels.dtype.name == declared.name:
-        raise InvalidError(f"{cause}; number the labels from 0 to 4294967295")
-    raise InvalidError(f"the array declares {declared}, but gave {voxels.dtype}, and {cause}")
 
 
 def _geometry(options: ArrayOptions) -> dict[str, Any]:
@@ -90,12 +85,47 @@ def _stated(options: ArrayOptions) -> dict[str, Any]:
     for key, convert in {"slope": float, "intercept": float, "unit": str, "labels": bool}.items():
         if (value := options.get(key)) is not None:
             stated[key] = convert(value)
+    if (table := options.get("label_table")) is not None:
+        stated["label_table"] = dict(label_entries(table))
     if (window := options.get("window")) is not None:
         centre, width = display_window(window)
         stated["window"] = {"centre": centre, "width": width}
     elif "slope" in stated or "intercept" in stated:
         stated["window"] = None  # A scan's own window is in the real values of its own scaling.
     return stated
+
+
+def _frames(volume: dict[str, Any], counts: dict[str, int], options: ArrayOptions) -> dict[str, Any]:
+    stated: dict[str, Any] = {"time_points": counts.get("t", 1), "channels": counts.get("c", 1)}
+    if (times := options.get("times")) is not None:
+        steps = np.diff(times)
+        even = steps.size > 0 and np.allclose(steps, steps[0], atol=0)
+        stated |= {
+            "times": list(map(float, times)),
+            "time_step": float(steps[0]) if even else None,
+            "time_unit": "s",
+        }
+    for key, values in ("name", options.get("channel_names")), ("colour", options.get("channel_colours")):
+        if values is None:
+            continue
+        if isinstance(values, str) or len(values) != stated["channels"]:
+            raise InvalidError(f"channel_{key}s must list one for each of {stated['channels']} channels")
+        known = (volume | stated).get("channel_info") or [{}] * len(values)
+        stated["channel_info"] = [
+            each | {key: text(value, key)} for each, value in zip(known, values, strict=True)
+        ]
+    return stated
+
+
+def blank_volume(like: Scan | Sequence[int], dtype: DTypeLike, options: ArrayOptions) -> str:
+    with refusing("the shape or dtype is invalid"):
+        zeros = np.broadcast_to(
+            np.zeros((), dtype), like._volume()["dims"][::-1] if isinstance(like, Scan) else like
+        )
+    described = json.loads(ArraySource(zeros[:1, :1, :1] if zeros.ndim > 2 else zeros, options).volume)
+    if isinstance(like, Scan) and not _geometry(options):
+        described |= {key: like._volume().get(key) for key in _UNKNOWN_PLACE}
+    return json.dumps(described | {"dims": zeros.shape[2::-1]})
 
 
 class ArraySource:
@@ -109,11 +139,17 @@ class ArraySource:
         self._array = array
         with refusing("the array's shape or dtype is invalid"):
             shape, dtype = tuple(map(int, array.shape)), np.dtype(array.dtype)
+        if max(shape, default=0) > _LONGEST_SIDE:
+            raise InvalidError(f"an array's sides can be at most {_LONGEST_SIDE} voxels, not {shape}")
+        axes = text(options.get("axes") or (array.axes if isinstance(array, Scan) else "zyx"), "axes")
+        if axes not in ("zyx", "tzyx", "czyx", "tczyx"):
+            raise InvalidError(f"axes must be zyx, tzyx, czyx or tczyx, not {axes!r}")
+        self._frame_axes = axes.removesuffix("zyx")
+        counts, shape = dict(zip(self._frame_axes, shape, strict=False)), shape[len(self._frame_axes) :]
         with refusing("an option is invalid"):
             volume = _described(array) | _stated(options)
+            volume |= _frames(volume, counts, options)
         self._type = _voxel_type(array, shape, dtype, volume["labels"])
-        if max(shape) > _LONGEST_SIDE:
-            raise InvalidError(f"an array's sides can be at most {_LONGEST_SIDE} voxels, not {shape}")
         volume |= {"dims": shape[2::-1], "type": self._type}
         self.any_box = isinstance(array, np.ndarray)  # Others may not be thread-safe.
         self.fingerprint = text(options.get("fingerprint") or "", "fingerprint")
@@ -123,13 +159,17 @@ class ArraySource:
         except ValueError:
             raise InvalidError("scaling, geometry and window must be finite") from None
 
-    def read(self, start: list[int], size: list[int]) -> memoryview | None:
+    def read(self, start: list[int], size: list[int], time: int, channel: int) -> memoryview | None:
         """Runs on the ingest's threads, so an exception is kept for the caller's."""
         try:
-            return self._box(start, size).data.cast("B")
+            frame = tuple(time if axis == "t" else channel for axis in self._frame_axes)
+            return self._box(frame, start, size).data.cast("B")
         except BaseException as error:
             self._failure = error
             return None
+
+    def voxels(self, start: list[int], size: list[int]) -> memoryview:
+        return self._box((0,) * len(self._frame_axes), start, size).data.cast("B")
 
     @contextmanager
     def raising_its_failure(self) -> Iterator[None]:
@@ -142,12 +182,12 @@ class ArraySource:
         if self._failure is not None:
             raise self._failure
 
-    def _box(self, start: list[int], size: list[int]) -> NDArray[Any]:
+    def _box(self, frame: tuple[int, ...], start: list[int], size: list[int]) -> NDArray[Any]:
         box = tuple(slice(first, first + count) for first, count in zip(start, size, strict=True))
-        voxels = np.asanyarray(self._array[box[::-1]])
+        voxels = np.asanyarray(self._array[frame + box[::-1]])
         if np.ma.is_masked(voxels):
             raise InvalidError("a mask cannot be stored; choose the masked voxels' value with filled()")
         shape = (*size[::-1], *channel_axis(self._type))
         if voxels.shape != shape:
             raise InvalidError(f"the array gave {voxels.shape} for a box of {shape}")
-        return _exactly(np.asarray(voxels), DTYPES[self._type], np.dtype(self._array.dtype))
+        return exactly(np.asarray(voxels), DTYPES[self._type], np.dtype(self._array.dtype))

@@ -143,7 +143,7 @@ class Channel:
             self.watch.heard()
 
     def ask(
-        self, method: str, target: str, headers: dict[str, str], body: bytes = b""
+        self, method: str, target: str, headers: dict[str, str], body: bytes | memoryview = b""
     ) -> http.client.HTTPResponse:
         """Sends a request, and reads its response up to the body."""
         lines = [f"{method} {target} HTTP/1.1", f"Host: {self._route.authority}"]

@@ -9,21 +9,25 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, Protocol, Self, TypeAlias, Unpack, get_args, overload
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, DTypeLike
 
-from microtome._array_source import ArraySource
+from microtome._array_source import ArraySource, blank_volume
 from microtome._connection import Address, Connection
+from microtome._draft import Draft, join
+from microtome._gateway import Gateway
 from microtome._keywords import with_keywords
 from microtome._scan import Scan
-from microtome._transport import Part, Progress, Transfer
+from microtome._transport import Part, Progress, Transfer, Version
 from microtome._types import (
     ArrayOptions,
     DraftInfo,
     FileOptions,
+    Label,
     Metadata,
     ScanInfo,
     Vector,
     flag,
+    label_entries,
     path_bytes,
     refusing,
     text,
@@ -48,6 +52,10 @@ def _transfer(memory_mb: int, progress: Progress | None) -> Transfer:
 
 def _name(name: str) -> str:
     return text(name, "a name")
+
+
+def _frames(**given: int | None) -> dict[str, int]:
+    return {axis: whole(index, axis) for axis, index in given.items() if index is not None}
 
 
 def _version(version: int | None) -> int:
@@ -196,6 +204,7 @@ class Client:
         space: str | None = None,
         spacing: Vector | None = None,
         labels: bool | None = None,
+        label_table: Mapping[int, Label] | None = None,
         tags: Mapping[str, object] | None = None,
         version: int | None = None,
     ) -> Scan:
@@ -208,6 +217,7 @@ class Client:
             "spacing_mm": _numbers("spacing", spacing, (3,)),
             "space": None if space is None else text(space, "space"),
             "labels": None if labels is None else flag(labels, "labels"),
+            "label_table": None if label_table is None else label_entries(label_table),
             "tags": _attributes("tags", tags),
         }
         native = self._connection.nodes.client
@@ -273,37 +283,73 @@ class Client:
         Repeating an ingest that was cut short resumes it. With `share=(k, n)`, it is one of n calls that store the
         scan together. The last to end commits it, and the others return None. An array needs a `fingerprint` for both.
         """
-        nodes, name, transfer = self._connection.nodes, _name(name), _transfer(memory_mb, progress)
+        name, transfer = _name(name), _transfer(memory_mb, progress)
         if metadata is not None and text(metadata, "metadata") not in get_args(Metadata):
             raise InvalidError(f'metadata must be "keep" or "drop", not {metadata!r}')
-        how = nodes.ingest_options(
-            {
-                "replace": flag(replace, "replace"),
-                "share": _share(share),
-                "tags": _attributes("tags", tags),
-                "stated": [options.get(key) is not None for key in ("slope", "intercept", "labels")],
-                "metadata": metadata or ("drop" if isinstance(data, Scan) else None),  # A Scan has its own.
-            }
-        )
+        how = {
+            "replace": flag(replace, "replace"),
+            "share": _share(share),
+            "tags": _attributes("tags", tags),
+            "stated": [options.get(key) is not None for key in ("slope", "intercept", "labels")],
+            "metadata": metadata or ("drop" if isinstance(data, Scan) else None),  # A Scan has its own.
+        }
         # `_held` keeps back a Ctrl-C that came too late to stop the commit, until this has returned.
-        if isinstance(data, str | os.PathLike):
-            with _naming_keywords():
-                stored, _held = nodes.client.ingest_path(
-                    name, path_bytes(data), nodes.open_options(options), how, *transfer
-                )
-        else:
-            source = ArraySource(data, options)  # type: ignore[arg-type]
-            with source.raising_its_failure(), _naming_keywords():
-                stored, _held = nodes.client.ingest_array(
-                    name, source.volume, source.any_box, source.fingerprint, source.read, how, *transfer
-                )
-        if stored.version == 0:
+        stored, _held = self._store(name, data, options, how, transfer)
+        if stored is None:
             self._warn_of_other_drafts(name)
             return None
-        scan = Scan(self._connection, nodes.describe(stored))
+        scan = Scan(self._connection, stored)
         for doubt in scan.info.doubts:
             warnings.warn(f"{name}: {doubt}", DoubtWarning, stacklevel=2)
         return scan
+
+    def _store(
+        self, name: str, data: Path | Array, options: Any, how: Mapping[str, Any], transfer: Transfer
+    ) -> tuple[Version | None, object]:
+        if isinstance(data, str | os.PathLike):
+            nodes = self._connection.nodes
+            with _naming_keywords():
+                stored, held = nodes.client.ingest_path(
+                    name, path_bytes(data), nodes.open_options(options), nodes.ingest_options(how), *transfer
+                )
+        elif isinstance(gateway := self._connection.transport, Gateway):
+            source = ArraySource(data, options)
+            with _naming_keywords():
+                return gateway.ingest(name, (source.volume, source.fingerprint), source.voxels, how, transfer)
+        else:
+            nodes, source = self._connection.nodes, ArraySource(data, options)
+            with source.raising_its_failure(), _naming_keywords():
+                stored, held = nodes.client.ingest_array(
+                    name,
+                    source.volume,
+                    source.any_box,
+                    source.fingerprint,
+                    source.read,
+                    nodes.ingest_options(how),
+                    *transfer,
+                )
+        return (nodes.describe(stored) if stored.version else None), held
+
+    def create(
+        self,
+        name: str,
+        like: Scan | Sequence[int],
+        dtype: DTypeLike,
+        *,
+        replace: bool = False,
+        **options: Unpack[ArrayOptions],
+    ) -> Draft:
+        """A draft of a new scan, in which every voxel is 0. `like` is its shape, or a scan whose grid it takes."""
+        name, volume = _name(name), blank_volume(like, dtype, options)
+        return Draft(
+            self._connection,
+            name,
+            self._connection.transport.blank_draft(name, volume, flag(replace, "replace")),
+        )
+
+    def draft(self, name: str, draft_id: str) -> Draft:
+        """Joins the draft with that `id`. Leaving a `with` block does not commit this one."""
+        return join(self._connection, _name(name), text(draft_id, "a draft's id"))
 
     def _warn_of_other_drafts(self, name: str) -> None:
         with contextlib.suppress(Error):  # The share is saved, whether or not the drafts can be listed.
@@ -322,6 +368,8 @@ class Client:
         level: int = 0,
         start: Sequence[int] | None = None,
         size: Sequence[int] | None = None,
+        time: int | None = None,
+        channel: int | None = None,
         version: int | None = None,
         memory_mb: int = 1000,
         progress: Progress | None = None,
@@ -329,7 +377,7 @@ class Client:
         """Writes a scan as .nii, .nii.gz, .nrrd, .raw or, except through a gateway, .zarr.
 
         `start` and `size` pick a box, as x, y, z in the voxels of `level`. `version` is as in `open`.
-        A failure leaves no output.
+        It holds every time point and channel, unless one is named. A failure leaves no output.
         """
         if start is not None and size is None:
             raise InvalidError("start needs a size")
@@ -339,6 +387,7 @@ class Client:
             _corner("start", start),
             _corner("size", size),
             _version(version),
+            _frames(time=time, channel=channel),
         )
         connection = self._connection
         exported = connection.transport.export(
@@ -354,6 +403,8 @@ class Client:
         level: int = 0,
         start: Sequence[int] | None = None,
         size: Sequence[int] | None = None,
+        time: int | None = None,
+        channel: int | None = None,
         bins: int = 0,
         range: tuple[float, float] | None = None,
         version: int | None = None,
@@ -364,6 +415,7 @@ class Client:
 
         With `labels`, the name of a scan on the same grid, the key `labels` has those of each label by its
         number. `bins` adds a histogram over `range`. The box and `version` are as in `export`.
+        It measures one time point of one channel, by default the first.
         A gateway reports no progress, and has its own bound on memory.
         """
         if start is not None and size is None:
@@ -374,6 +426,7 @@ class Client:
             _corner("start", start),
             _corner("size", size),
             _version(version),
+            _frames(time=time, channel=channel),
         )
         options: dict[str, Any] = {"bins": whole(bins, "bins")}
         if labels is not None:

@@ -109,7 +109,9 @@ class Connection:
     def nodes(self) -> "Nodes":
         """For what a gateway cannot do."""
         if self.address.url:
-            raise InvalidError("a gateway only reads scans; to change them, connect with a client file")
+            raise InvalidError(
+                "a gateway reads scans, and stores arrays and edits; for this, connect with a client file"
+            )
         return self.transport  # type: ignore[return-value]
 
     def close(self) -> None:

@@ -19,7 +19,8 @@ from microtome._files import MEDIA_TYPES, Draft, extension_of, gzipped
 from microtome._http import Http, Repeated, Request, not_a_gateway
 from microtome._threads import Task, in_order
 from microtome._transport import Cut, Fields, Order, Part, Progress, Transfer, Version, Voxels
-from microtome.errors import ConflictError, DamagedError, InvalidError, NotFoundError
+from microtome._uploads import UploadedBoxes
+from microtome.errors import ConflictError, DamagedError, Error, InvalidError, NotFoundError
 
 _EXTENT_STEP = 31
 _MOST_PIECE_BYTES = 16 << 20
@@ -186,6 +187,7 @@ class Gateway:
             "start": part.start,
             "size": part.size,
             "version": version.number,
+            **part.frames,
             "format": _EXPORTS[extension],
             "waited_ms": _waited_ms(asked_at),
         }
@@ -207,7 +209,7 @@ class Gateway:
             ]
             part = box[piece[::-1]]
             params = {"version": version.number, "level": voxels.level, "start": starts, "step": voxels.step}
-            params |= {"size": part.shape[2::-1], "bulk": len(pieces) > 1}
+            params |= {"size": part.shape[2::-1], "bulk": len(pieces) > 1, **voxels.frame}
             room = part.data.cast("B") if part.flags.c_contiguous else None
             _, body = self._get(self._request(f"{scan_path(version.name)}/voxels", params), cancelled, room)
             if len(body) != part.size:
@@ -220,6 +222,48 @@ class Gateway:
         else:
             list(in_order(fetch, pieces, _PIECES_IN_FLIGHT))
 
+    def _post(self, name: str, path: str, params: Mapping[str, Any], voxels: memoryview | None) -> Fields:
+        request = self._request(f"{scan_path(name)}/drafts{quote(path)}", params)
+        commits = path.endswith("/commit")
+        _, body = self._get(replace(request, in_body=True, voxels=voxels, lengthy=True, once=commits))
+        with contextlib.suppress(ValueError, TypeError):
+            return dict(json.loads(bytes(body)))
+        raise not_a_gateway()
+
+    def _boxes(self, name: str, path: str = "", **params: Any) -> UploadedBoxes:
+        return UploadedBoxes(partial(self._post, name), name, self._post(name, path, params, None))
+
+    def edit(self, version: Version, /) -> UploadedBoxes:
+        return self._boxes(version.name, version=version.number)
+
+    def blank_draft(self, name: str, volume: str, replaces: bool, /) -> UploadedBoxes:
+        return self._boxes(name, volume=volume, replace=replaces)
+
+    def join_draft(self, name: str, draft_id: str, /) -> UploadedBoxes:
+        return self._boxes(name, f"/{draft_id}")
+
+    def ingest(
+        self,
+        name: str,
+        source: tuple[str, str],
+        read: Callable[[list[int], list[int]], memoryview],
+        how: Mapping[str, Any],
+        transfer: Transfer,
+    ) -> tuple[Version, object]:
+        """`source` is the volume and the fingerprint. With one of those, a failure keeps what was sent."""
+        volume, fingerprint = source
+        if how["share"] != [0, 1]:
+            raise InvalidError("through a gateway, workers share a draft from create(), and not an ingest")
+        boxes = self._boxes(name, volume=volume, replace=how["replace"], fingerprint=fingerprint or None)
+        try:
+            boxes.fill(read, transfer[1])
+            return boxes.commit(how, transfer)
+        except BaseException:
+            if not fingerprint:
+                with contextlib.suppress(Error):
+                    boxes.discard()
+            raise
+
     def stats(self, part: Part, options: Mapping[str, Any], _transfer: Transfer, /) -> Fields:
         where = {"level": part.level, "start": part.start, "size": part.size, "version": part.version or None}
-        return self._json(f"{scan_path(part.name)}/stats", "voxels", True, **where, **options)
+        return self._json(f"{scan_path(part.name)}/stats", "voxels", True, **where, **part.frames, **options)

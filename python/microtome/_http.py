@@ -1,6 +1,7 @@
 """Requests to one gateway over connections that are kept open, with its errors as exceptions."""
 
 import contextlib
+import gzip
 import http.client
 import json
 import ssl
@@ -9,7 +10,7 @@ import time
 import zlib
 from collections import deque
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from email.message import Message
 from typing import Any, Self
 from urllib.parse import urlencode
@@ -51,6 +52,8 @@ class Request:
     token: str = field(default="", repr=False)
     in_body: bool = False  # The query goes by POST.
     lengthy: bool = False  # Its answer may take any time, as long as the gateway answers others.
+    voxels: memoryview | None = field(default=None, repr=False)  # The body of a POST.
+    once: bool = False  # It must not be sent twice, so it takes a new connection.
 
     @classmethod
     def of(cls, token: str, path: str, params: Mapping[str, Any]) -> Self:
@@ -67,6 +70,9 @@ class Request:
         return cls(path, query, token, searches or len(query) > _MOST_QUERY_BYTES)
 
     def send(self, channel: Channel, base: str, headers: dict[str, str]) -> http.client.HTTPResponse:
+        if self.voxels is not None:
+            kind = {"Content-Type": "application/octet-stream", "Content-Length": str(len(self.voxels))}
+            return channel.ask("POST", f"{base}{self.path}?{self.query}", headers | kind, self.voxels)
         if not self.in_body:
             return channel.ask("GET", f"{base}{self.path}?{self.query}", headers)
         form = {"Content-Type": "application/x-www-form-urlencoded", "Content-Length": str(len(self.query))}
@@ -108,6 +114,16 @@ def _unpacked(response: http.client.HTTPResponse, body: memoryview) -> memoryvie
     if response.headers["Content-Encoding"] != "gzip":
         return body
     return memoryview(bytearray(zlib.decompress(body, wbits=zlib.MAX_WBITS + 16)))
+
+
+def _packed(voxels: memoryview) -> bytes:
+    return gzip.compress(voxels, 1)
+
+
+def _packs_well(voxels: memoryview) -> bool:
+    """Labels shrink many times, and quickly. Noisy images take longer to pack than to send."""
+    sample = voxels[len(voxels) // 2 :][:_LEAST_TIMED_BYTES]
+    return len(_packed(sample)) * 4 < len(sample)
 
 
 class _Watch:
@@ -222,6 +238,9 @@ class Http:
         headers = {"Accept-Encoding": "gzip" if packed and self._throughput.is_slow() else "identity"}
         if request.token:
             headers["Authorization"] = f"Bearer {request.token}"
+        if request.voxels is not None and _packs_well(request.voxels):
+            request = replace(request, voxels=memoryview(_packed(request.voxels)))
+            headers["Content-Encoding"] = "gzip"
         give_up_at = time.monotonic() + _OVERLOAD_PATIENCE_S
         while True:
             with self._reaching():
@@ -259,7 +278,7 @@ class Http:
     ) -> tuple[Channel, http.client.HTTPResponse]:
         """A connection that was kept may have been closed meanwhile, so only a new one's failure counts."""
         while True:
-            kept = self._kept_channel()
+            kept = None if request.once else self._kept_channel()
             channel = kept or Channel(self._route, watch)
             channel.watch = watch
             try:

@@ -43,6 +43,19 @@ class _PendingSlice:
         return self._pending.ended_s()
 
 
+class _NativeBoxes:
+    def __init__(self, draft: _native.Draft) -> None:
+        self._draft = draft
+        self.write, self.save, self.discard = draft.write, draft.save, draft.discard
+
+    def volume(self) -> Fields:
+        return dict(json.loads(self._draft.volume()))
+
+    def commit(self, options: Mapping[str, Any], transfer: Transfer, /) -> tuple[Version, object]:
+        stored, held = self._draft.commit(Nodes.ingest_options(options), *transfer)
+        return Nodes.describe(stored), held
+
+
 class Nodes:
     def __init__(self, cluster: bytes) -> None:
         self.client = _native.Client(cluster)
@@ -88,15 +101,30 @@ class Nodes:
     ) -> Version:
         """The native client has seen whatever its caller has, so it confirms the version itself."""
         box = None if part.size is None else (part.start or (0, 0, 0), part.size)
+        frames = part.frames.get("time"), part.frames.get("channel")
         return self.describe(
-            self.client.export(part.name, os.fsencode(path), part.level, box, part.version, *transfer)
+            self.client.export(
+                part.name, os.fsencode(path), part.level, box, part.version, *frames, *transfer
+            )
         )
 
     def read(self, version: Version, voxels: Voxels, out: memoryview) -> None:
-        self.client.read_box(_native_of(version), voxels.level, voxels.start, voxels.size, voxels.step, out)
+        frame = voxels.frame.get("time", 0), voxels.frame.get("channel", 0)
+        self.client.read_box(
+            _native_of(version), voxels.level, voxels.start, voxels.size, voxels.step, *frame, out
+        )
+
+    def edit(self, version: Version, /) -> _NativeBoxes:
+        return _NativeBoxes(self.client.edit(_native_of(version)))
+
+    def blank_draft(self, name: str, volume: str, replace: bool, /) -> _NativeBoxes:
+        return _NativeBoxes(self.client.blank_draft(name, volume, replace))
+
+    def join_draft(self, name: str, draft_id: str, /) -> _NativeBoxes:
+        return _NativeBoxes(self.client.join_draft(name, draft_id))
 
     def stats(self, part: Part, options: Mapping[str, Any], transfer: Transfer, /) -> Fields:
-        fields = {**options, "level": part.level, "version": part.version}
+        fields = {**options, **part.frames, "level": part.level, "version": part.version}
         if part.size is not None:
             fields["box"] = part.start or (0, 0, 0), part.size
         how = filled(_native.StatisticsOptions(), fields)

@@ -1,4 +1,4 @@
-"""The reads that the package needs of a cluster, whether it reaches the nodes or only a gateway."""
+"""What the package needs of a cluster, whether it reaches the nodes or only a gateway."""
 
 import json
 from collections.abc import Callable, Mapping, Sequence
@@ -57,6 +57,7 @@ class Voxels:
     start: list[int]
     size: list[int]
     step: list[int]
+    frame: Mapping[str, int] = field(default_factory=dict)  # "time" and "channel", if the scan has several.
 
 
 @dataclass(frozen=True)
@@ -68,6 +69,7 @@ class Part:
     start: Sequence[int] | None
     size: Sequence[int] | None
     version: int  # The one that must be current, or 0.
+    frames: Mapping[str, int]  # Whichever of "time" and "channel" were given.
 
 
 @dataclass(frozen=True)
@@ -104,6 +106,22 @@ class Pending(Protocol):
         """Only after `wait`. When its outcome was ready, on the clock of `time.monotonic`."""
 
 
+class Boxes(Protocol):
+    """A draft's boxes. It is for one thread at a time."""
+
+    def volume(self) -> Fields: ...
+
+    def write(self, start: list[int], size: list[int], voxels: memoryview, /) -> None: ...
+
+    def save(self) -> str:
+        """Stores what was written in the cluster, and returns the draft's id."""
+
+    def commit(self, options: Mapping[str, Any], transfer: Transfer, /) -> tuple[Version, object]:
+        """The options are an ingest's. The object keeps back a late Ctrl-C for as long as it is held."""
+
+    def discard(self) -> None: ...
+
+
 class Transport(Protocol):
     """Thread-safe, and of use only in the process that made it."""
 
@@ -125,6 +143,12 @@ class Transport(Protocol):
 
     def read(self, version: Version, voxels: Voxels, out: memoryview) -> None:
         """Fills the bytes of `out`, or raises ConflictError if the version is not the newest."""
+
+    def edit(self, version: Version, /) -> Boxes: ...
+
+    def blank_draft(self, name: str, volume: str, replace: bool, /) -> Boxes: ...
+
+    def join_draft(self, name: str, draft_id: str, /) -> Boxes: ...
 
     def stats(self, part: Part, options: Mapping[str, Any], transfer: Transfer, /) -> Fields:
         """What `microtome stats --json` prints. The options are `labels`, `bins` and `range`."""

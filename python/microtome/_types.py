@@ -28,6 +28,23 @@ DTYPES: dict[str, np.dtype[Any]] = {
 }
 
 
+def exactly(voxels: NDArray[Any], dtype: np.dtype[Any], declared: np.dtype[Any]) -> NDArray[Any]:
+    """The same values in C order as `dtype`. A lazy array may give another type than it declares."""
+    if np.can_cast(voxels.dtype, dtype):
+        return np.ascontiguousarray(voxels, dtype)
+    if voxels.dtype.kind not in "iuf":
+        raise InvalidError(f"the array declares {declared}, but gave {voxels.dtype}")
+    with np.errstate(invalid="ignore", over="ignore"):
+        cast = np.ascontiguousarray(voxels, dtype)
+    changed = (cast != voxels) & ~(np.isnan(cast) & np.isnan(voxels))
+    if not changed.any():
+        return cast
+    cause = f"the value {voxels[changed][0]} cannot be stored as {dtype.name}"
+    if voxels.dtype.name == declared.name:
+        raise InvalidError(f"{cause}; number the labels from 0 to 4294967295")
+    raise InvalidError(f"the array declares {declared}, but gave {voxels.dtype}, and {cause}")
+
+
 def channel_axis(voxel_type: str) -> tuple[int, ...]:
     """What follows the spatial axes in an array's shape."""
     return (3,) if voxel_type == "rgb8" else ()
@@ -60,6 +77,8 @@ class Plane(TypedDict, total=False):
     interp: Literal["auto", "linear", "nearest"]  # "auto", the default, never blends labels.
     fill: float
     level: int | Literal["auto"]
+    time: int
+    channel: int
     slab: Literal[
         "max", "min", "mean"
     ]  # With `samples` and `w`, with a thickness, or through the whole scan.
@@ -79,13 +98,29 @@ class FileOptions(TypedDict, total=False):
     series: str
     time: int
     channel: int
-    depth: Literal["time", "channel", "files"]
+    depth: Literal["time", "channel", "files", "none"]
     order: Literal["rising", "falling", "signed", "trigger", "clock"]
     absent_is_blank: bool
     resample: bool
     round: bool
     keep_patient: bool
     labels: bool
+
+
+class Label(TypedDict, total=False):
+    name: str
+    colour: str  # As "#ff8000".
+
+
+def label_entries(table: Mapping[int, Label]) -> list[tuple[int, Label]]:
+    with refusing("label_table must map whole numbers to dictionaries"):
+        entries = [(operator.index(number), Label(**label)) for number, label in table.items()]
+    for _, label in entries:
+        if label.keys() - Label.__optional_keys__ or not all(
+            isinstance(part, str) for part in label.values()
+        ):
+            raise InvalidError('a label has only a "name" and a "colour", which are text')
+    return entries
 
 
 class ArrayOptions(TypedDict, total=False):
@@ -98,6 +133,11 @@ class ArrayOptions(TypedDict, total=False):
     unit: str  # Of real values, such as "HU".
     window: tuple[float, float]  # centre, width
     labels: bool
+    axes: Literal["zyx", "tzyx", "czyx", "tczyx"]  # t is time, and c the channel.
+    times: Sequence[float]  # Of each time point, in seconds.
+    channel_names: Sequence[str]
+    channel_colours: Sequence[str]  # As "#00ff00".
+    label_table: Mapping[int, Label]
     # Text that differs whenever the voxels do. Without it, an ingest can be neither resumed nor shared.
     fingerprint: str
 
@@ -195,6 +235,8 @@ _PLAIN_FORMS: dict[str, Callable[[Any], object]] = {
     "samples": partial(whole, what="samples"),
     "path": lambda points: list(map(_vector, np.asarray(points).tolist())),
     **dict.fromkeys(("mm", "background"), lambda value: bool(_real(value))),
+    "time": lambda value: whole(value, "time"),
+    "channel": lambda value: whole(value, "channel"),
     "level": lambda value: "auto" if str(value) == "auto" else whole(value, 'level, if not "auto",', bits=8),
 }
 
@@ -239,6 +281,19 @@ def _time(unix_ms: int | None) -> datetime | None:
     return None if unix_ms is None else datetime.fromtimestamp(unix_ms / 1000, UTC)
 
 
+def _window(fields: Mapping[str, float] | None) -> tuple[float, float] | None:
+    return None if fields is None else (fields["centre"], fields["width"])
+
+
+@dataclass(frozen=True)
+class ChannelInfo:
+    """One of several channels. What is unknown is empty."""
+
+    name: str
+    colour: str  # As "#00ff00".
+    window: tuple[float, float] | None
+
+
 @dataclass(frozen=True)
 class ScanInfo:
     """One version of a scan, at one resolution level. `dims`, `spacing` and `origin` are x, y, z."""
@@ -264,26 +319,43 @@ class ScanInfo:
     origin: tuple[float, ...] | None  # Of the first voxel in millimetres, if known without an affine.
     space: str | None  # What the affine leads to, such as "mni". None is the scanner.
     attributes: Mapping[str, str] = field(repr=False, hash=False)  # No repr, which may reach a log.
+    label_table: Mapping[int, Label] = field(repr=False, hash=False)
     digest: str  # Of the full-resolution voxels, shape, scaling and geometry together.
     protected: bool
     deleted: datetime | None  # These two are set only in a listing of deleted versions.
     kept_until: datetime | None
+    time_points: int = 1
+    channels: int = 1
+    times: tuple[float, ...] = ()  # Of each time point, if they are known and at most 2,048.
+    time_step: float | None = None  # If they are evenly spaced.
+    time_unit: str | None = None  # "s", or "%" of a heartbeat or a breath.
+    channel_info: tuple[ChannelInfo, ...] = ()  # Empty for one channel.
 
     @classmethod
     def of(cls, fields: Mapping[str, Any], level: int = 0) -> Self:
-        affine, spacing, window = fields["affine"], fields["spacing_mm"], fields["window"]
+        affine, spacing = fields["affine"], fields["spacing_mm"]
         plain = ("name", "version", "type", "levels", "slope", "intercept", "labels", "source")
         return cls(
             **{key: fields[key] for key in plain},
             **{key: fields[key] for key in ("unit", "inverted", "space", "digest", "protected")},
             level=level,
+            time_points=fields.get("time_points", 1),
+            channels=fields.get("channels", 1),
+            times=tuple(fields.get("times", ())),
+            time_step=fields.get("time_step"),
+            time_unit=fields.get("time_unit"),
+            channel_info=tuple(
+                ChannelInfo(each["name"], each["colour"], _window(each["window"]))
+                for each in fields.get("channel_info", ())
+            ),
             attributes=fields["attributes"],
             origin=fields["origin_mm"] and tuple(fields["origin_mm"]),
             dims=tuple(fields["dims"]),
             affine=affine and tuple(map(tuple, affine)),
             spacing=spacing and tuple(spacing),
-            window=window and (window["centre"], window["width"]),
+            window=_window(fields["window"]),
             doubts=tuple(fields["doubts"]),
+            label_table={int(number): label for number, label in fields.get("label_table", {}).items()},
             crc32=fields["voxels_crc32"],
             deleted=_time(fields.get("deleted_unix_ms")),
             kept_until=_time(fields.get("kept_until_unix_ms")),

@@ -15,6 +15,7 @@
 #include "formats/levels.h"
 #include "formats/phantom_source.h"
 #include "microtome/client.h"
+#include "microtome/draft.h"
 #include "microtome/files.h"
 #include "microtome/plane.h"
 #include "waiting.h"
@@ -86,8 +87,8 @@ class PendingSlice {
   std::future<Result<Slice>> future_;
 };
 
-// Calls read(start, size) from the ingest's threads. It returns the box's bytes, or None if it failed.
-// Python never sees the ingest's own memory, so no traceback can keep a view of it.
+// Calls read(start, size, time, channel) from the ingest's threads. It returns the box's bytes, or None if it
+// failed. Python never sees the ingest's own memory, so no traceback can keep a view of it.
 class CallbackSource final : public Source {
  public:
   CallbackSource(Volume volume, Access access, std::string fingerprint, py::function read)
@@ -101,7 +102,7 @@ class CallbackSource final : public Source {
   [[nodiscard]] std::string fingerprint() const override { return fingerprint_; }
   Result<> read(const Box& box, std::span<std::byte> voxels) override {
     const WithGil locked;
-    const py::object bytes = call(read_, box.start, box.size);
+    const py::object bytes = call(read_, box.start, box.size, frame_.time, frame_.channel);
     if (bytes.is_none()) return fail(Code::invalid, "the array could not be read");
     const py::buffer_info buffer = py::buffer(bytes).request();
     MT_CHECK(buffer.ndim == 1 && buffer.itemsize == 1 && buffer.size == std::ssize(voxels));
@@ -109,8 +110,13 @@ class CallbackSource final : public Source {
     std::memcpy(voxels.data(), buffer.ptr, voxels.size());
     return {};
   }
+  Result<> select_frame(FrameIndex frame) override {
+    frame_ = frame;
+    return {};
+  }
 
  private:
+  FrameIndex frame_;
   Volume volume_;
   Access access_;
   std::string fingerprint_;
@@ -194,10 +200,11 @@ Stored ingest_path(Client& client, const std::string& name, const std::string& p
 
 ScanInfo export_path(Client& client, const std::string& name, const std::string& path, std::uint32_t level,
                      const std::optional<std::pair<Dims, Dims>>& corners, std::uint64_t version,
+                     std::optional<std::uint32_t> time, std::optional<std::uint32_t> channel,
                      std::size_t memory_bytes, const py::object& progress) {
   const auto box = corners ? std::optional(Box{corners->first, corners->second}) : std::nullopt;
   const auto work = [&](const TransferOptions& options) {
-    return export_file(client, name, path, {options, box, {}, level, version});
+    return export_file(client, name, path, {options, box, {}, level, version, {time, channel}});
   };
   return transfer(memory_bytes, progress, work).get();
 }
@@ -223,11 +230,11 @@ py::bytes encode_slice(const Slice& slice, const std::string& extension,
 
 // `out` is a one-dimensional buffer of bytes.
 void read_box(Client& client, const ScanInfo& scan, std::uint32_t level, const Dims& start, const Dims& size,
-              const Dims& step, const py::buffer& out) {
+              const Dims& step, std::uint32_t time, std::uint32_t channel, const py::buffer& out) {
   const py::buffer_info buffer = out.request(true);
   const std::span voxels(static_cast<std::byte*>(buffer.ptr), buffer.size);
   run_interruptibly([&](const std::stop_token& stop) {
-    return client.read_box(scan, level, {start, size}, voxels, stop, step);
+    return client.read_box(scan, level, {start, size}, voxels, stop, step, {time, channel});
   });
 }
 
@@ -263,6 +270,8 @@ void bind_options(py::module_& module) {
       .def_readwrite("interp", &PlaneSpec::interp)
       .def_readwrite("fill", &PlaneSpec::fill)
       .def_readwrite("level", &PlaneSpec::level)
+      .def_readwrite("time", &PlaneSpec::time)
+      .def_readwrite("channel", &PlaneSpec::channel)
       .def_readwrite("in_level", &PlaneSpec::in_level)
       .def_readwrite("slab", &PlaneSpec::slab)
       .def_readwrite("samples", &PlaneSpec::samples)
@@ -284,6 +293,10 @@ void bind_options(py::module_& module) {
       .def_readwrite("labels", &StatisticsOptions::labels)
       .def_readwrite("bins", &StatisticsOptions::bins)
       .def_readwrite("range", &StatisticsOptions::range)
+      .def_property("time", nullptr,
+                    [](StatisticsOptions& how, std::uint32_t time) { how.frame.time = time; })
+      .def_property("channel", nullptr,
+                    [](StatisticsOptions& how, std::uint32_t channel) { how.frame.channel = channel; })
       .def_property("box", nullptr, [](StatisticsOptions& how, const std::array<Dims, 2>& box) {
         how.box = {box[0], box[1]};
       });
@@ -378,6 +391,38 @@ auto blocking(auto method) {
   };
 }
 
+void bind_draft(py::module_& module) {
+  py::class_<ScanDraft>(module, "Draft")
+      .def("volume", [](const ScanDraft& draft) { return dump(draft.volume()); })
+      .def("write",
+           [](ScanDraft& draft, const Dims& start, const Dims& size, const py::buffer& bytes) {
+             const py::buffer_info buffer = bytes.request();
+             const std::span voxels(static_cast<const std::byte*>(buffer.ptr), buffer.size);
+             run_interruptibly(std::bind_front(&ScanDraft::write, &draft, Box{start, size}, voxels));
+           })
+      .def("save",
+           [](ScanDraft& draft) { return run_interruptibly(std::bind_front(&ScanDraft::save, &draft)); })
+      .def("discard",
+           [](ScanDraft& draft) { run_interruptibly(std::bind_front(&ScanDraft::discard, &draft)); })
+      .def("commit",
+           [](ScanDraft& draft, IngestOptions how, std::size_t memory_bytes, const py::object& progress) {
+             return settle(transfer(memory_bytes, progress, [&](const TransferOptions& options) {
+               static_cast<TransferOptions&>(how) = options;
+               return draft.commit(how);
+             }));
+           });
+}
+
+std::unique_ptr<ScanDraft> blank_draft(Client& client, const std::string& name, const std::string& volume,
+                                       bool replace) {
+  return unwrap(ScanDraft::blank(client, name, unwrap(decode<Volume>(unwrap(parse_json(volume)))), replace));
+}
+
+std::unique_ptr<ScanDraft> join_draft(Client& client, const std::string& name, const std::string& id) {
+  return run_interruptibly(
+      [&](const std::stop_token& stop) { return ScanDraft::join(client, name, id, stop); });
+}
+
 void bind_client(py::module_& module) {
   using std::string;
   using std::uint64_t;
@@ -410,6 +455,9 @@ void bind_client(py::module_& module) {
            })
       .def("ingest_array", &ingest_array)
       .def("ingest_path", &ingest_path)
+      .def("edit", &ScanDraft::edit, py::keep_alive<0, 1>())
+      .def("blank_draft", &blank_draft, py::keep_alive<0, 1>())
+      .def("join_draft", &join_draft, py::keep_alive<0, 1>())
       .def("stats", &measure)
       .def("export", &export_path)
       .def("read_box", &read_box);
@@ -424,5 +472,6 @@ PYBIND11_MODULE(_native, module) {
   pybind11::register_local_exception_translator(microtome::python::translate_shortage);
   microtome::python::bind_options(module);
   microtome::python::bind_results(module);
+  microtome::python::bind_draft(module);
   microtome::python::bind_client(module);
 }

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "access/scopes.h"
 #include "base/checksum.h"
 #include "base/json_file.h"
 
@@ -11,6 +12,8 @@ namespace microtome::access {
 
 // A node whose clock is behind still accepts an expired token, so it stays listed for a while.
 constexpr std::int64_t kKeepExpiredS = 7LL * 24 * 3600;
+// Sessions are many. One that is forgotten too soon and then used is entered again, and revoked again.
+constexpr std::int64_t kKeepExpiredSessionS = 3600;
 
 constexpr const char* kNote = "tokens";
 
@@ -37,9 +40,9 @@ TokenBook::TokenBook(Path file, std::string key, const std::vector<Grant>& first
 
 void TokenBook::recall(const std::string& text) {
   const Json saved = parse_json(text).value_or(Json());
-  const auto grants = decode<std::vector<Grant>>(saved.contains("grants") ? saved.at("grants") : Json());
-  if (!grants) return spdlog::warn("ignoring an unreadable copy of the tokens");
-  absorb(*grants);
+  const auto book = decode<Entries>(saved.contains("grants") ? saved : Json());
+  if (!book) return spdlog::warn("ignoring an unreadable copy of the tokens");
+  absorb(book->grants, book->sign_on);
 }
 
 Result<> TokenBook::keep_on(store::Store& store) {
@@ -52,17 +55,15 @@ Result<> TokenBook::keep_on(store::Store& store) {
 
 Result<wire::Principal> TokenBook::authenticate(const std::string& token) {
   const Grant grant = MT_TRY(read_token(token, key_));
-  if (!parse_role(grant.role)) return refused(grant, "has an unknown role");
+  Result<wire::Principal> who = principal_of(grant);
+  if (!who) return refused(grant, "has an unknown role");
   if (grant.expired(unix_seconds())) return refused(grant, "has expired");
   const bool of_node = grant.role == name_of(wire::Role::node);
   if (!of_node && grant.linked_version == 0 && !lists(grant.id)) absorb({grant});
   const bool doubted = doubtful_ && !of_node;  // Read first: a merge comes before the doubt's end.
-  if (revoked(grant.id)) return refused(grant, "has been revoked");
+  if (revoked(grant.id)) return because(Cause::revoked_token, refused(grant, "has been revoked"));
   if (doubted && grant.role != name_of(wire::Role::admin)) return wire::token_in_doubt();
-  wire::Principal who{grant.name, MT_TRY(parse_role(grant.role)), grant.prefix, grant.id};
-  who.expires_unix_s = grant.expires_unix_s;
-  who.linked_version = grant.linked_version;
-  if (doubted) who.only_methods = kRecoveryMethods;
+  if (doubted) who->only_methods = kRecoveryMethods;
   return who;
 }
 
@@ -77,8 +78,8 @@ bool TokenBook::revoked(const std::string& id) const {
   return known != grants_.end() && known->second.revoked;
 }
 
-Result<> TokenBook::merge(const std::vector<Grant>& grants) {
-  absorb(grants);
+Result<> TokenBook::merge(const std::vector<Grant>& grants, const SignOn& sign_on) {
+  absorb(grants, sign_on);
   // By the system clock, because ThreadSanitizer does not know the call that waits by the steady one.
   const std::unique_lock lock(saving_, std::chrono::system_clock::now() + patience_);
   if (!lock) return fail(Code::unavailable, "an earlier save of the tokens has not ended");
@@ -90,7 +91,7 @@ Result<> TokenBook::merge(const std::vector<Grant>& grants) {
     unsaved_ = true;
   }
   if (!unsaved_.exchange(false)) return {};
-  const Json book{{"grants", this->grants()}};
+  const Json book = entries();
   const Result<> filed = save_json(file_, book);
   const bool noted = store_ != nullptr && store_->put_note(kNote, dump(book));
   if (!filed || (store_ != nullptr && !noted)) unsaved_ = true;
@@ -115,6 +116,9 @@ Result<> TokenBook::revoke(const std::vector<Grant>& revoked) {
 // This clock may be wrong, and a revocation that it dropped would be gone when it is put right. So those go
 // only to make room for a new token, the oldest first.
 void TokenBook::forget_expired() {
+  const std::int64_t earlier = unix_seconds() - kKeepExpiredSessionS;
+  std::erase_if(grants_,
+                [&](const auto& entry) { return entry.second.session && entry.second.expired(earlier); });
   const std::int64_t long_ago = unix_seconds() - kKeepExpiredS;
   std::erase_if(grants_,
                 [&](const auto& entry) { return entry.second.expired(long_ago) && !entry.second.revoked; });
@@ -128,12 +132,16 @@ void TokenBook::forget_expired() {
   }
 }
 
-void TokenBook::absorb(const std::vector<Grant>& grants) {
+void TokenBook::absorb(const std::vector<Grant>& grants, const SignOn& sign_on) {
   const std::scoped_lock lock(mutex_);
+  if (sign_on.stamp_ms != 0 && sign_on.rank() > sign_on_.rank()) {
+    sign_on_ = sign_on;
+    sign_on_digest_ = crc32(bytes_of(dump(sign_on)));
+  }
   for (const Grant& grant : grants)
     grants_.try_emplace(grant.id, grant).first->second.revoked |= grant.revoked;
   forget_expired();
-  std::uint64_t digest = 0;
+  std::uint64_t digest = sign_on_digest_;
   for (const auto& [id, grant] : grants_)
     digest = mix64(digest + crc32(bytes_of(id))) + (grant.revoked ? 1 : 0);
   if (std::exchange(digest_, digest) != digest) unsaved_ = true;
@@ -145,6 +153,11 @@ std::vector<Grant> TokenBook::grants() const {
   all.reserve(grants_.size());
   for (const auto& [id, grant] : grants_) all.push_back(grant);
   return all;
+}
+
+SignOn TokenBook::sign_on() const {
+  const std::scoped_lock lock(mutex_);
+  return sign_on_;
 }
 
 std::uint64_t TokenBook::digest() const {

@@ -13,11 +13,28 @@
 
 namespace microtome::access {
 
+// An admin's last word on single sign-on.
+struct SignOn {
+  std::int64_t stamp_ms = 0;  // The later of two wins. It is 0 if no admin has spoken.
+  Json provider{};            // A signon::Provider, or null.
+
+  [[nodiscard]] auto rank() const { return std::pair(stamp_ms, dump(provider)); }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SignOn, stamp_ms, provider)
+
+// A book or a part of one, as it is saved and sent.
+struct Entries {
+  std::vector<Grant> grants{};
+  SignOn sign_on{};
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Entries, grants, sign_on)
+
 // Each node keeps the whole book in a file and on its data disks. A grant is only ever added, revoked, or
 // dropped some time after it expires, so books merge in any order and need no quorum. Thread-safe.
 class TokenBook {
  public:
   static constexpr std::size_t kMaxGrants = 10000;
+  static constexpr std::size_t kMaxBytes = 7 * kMiB;  // Of the grants as JSON. A book must fit one message.
 
   // An unreadable file counts as empty: the disks and the other nodes have the same book. A merge waits for
   // another's save for `patience` at most, which outlasts a data disk that hangs.
@@ -38,9 +55,9 @@ class TokenBook {
   [[nodiscard]] bool revoked(const std::string& id) const;
 
   // Never waits for the disk. The next merge saves them.
-  void absorb(const std::vector<Grant>& grants);
+  void absorb(const std::vector<Grant>& grants, const SignOn& sign_on = {});
   // Takes effect at once, even if it then fails to save the book. Disks that have changed are read first.
-  Result<> merge(const std::vector<Grant>& grants);
+  Result<> merge(const std::vector<Grant>& grants, const SignOn& sign_on = {});
 
   // Fails as `conflict` if no admin token would be left without these.
   [[nodiscard]] Result<> spares_an_admin(const std::vector<Grant>& revoked) const;
@@ -48,6 +65,8 @@ class TokenBook {
   Result<> revoke(const std::vector<Grant>& revoked);
 
   [[nodiscard]] std::vector<Grant> grants() const;
+  [[nodiscard]] SignOn sign_on() const;
+  [[nodiscard]] Entries entries() const { return {grants(), sign_on()}; }
   // Equal for equal books.
   [[nodiscard]] std::uint64_t digest() const;
 
@@ -67,6 +86,8 @@ class TokenBook {
   std::atomic<bool> unsaved_ = false;
   mutable std::mutex mutex_;
   std::map<std::string, Grant> grants_;
+  SignOn sign_on_;
+  std::uint64_t sign_on_digest_ = 0;
   std::uint64_t digest_ = 0;
 };
 

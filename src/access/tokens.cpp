@@ -6,6 +6,7 @@
 #include <jwt/jwt.hpp>
 
 #include "access/certificates.h"
+#include "access/scopes.h"
 
 namespace microtome::access {
 namespace {
@@ -28,6 +29,28 @@ std::string notice_key(const std::string& key) { return "revoked " + key; }
 
 }  // namespace
 
+void to_json(Json& out, const Grant& grant) {
+  out = {{"id", grant.id},
+         {"name", grant.name},
+         {"role", grant.role},
+         {"prefix", grant.prefix},
+         {"expires_unix_s", grant.expires_unix_s},
+         {"revoked", grant.revoked}};
+  if (!grant.scopes.empty()) out["grants"] = grant.scopes;
+  if (grant.session) out["session"] = true;
+}
+
+void from_json(const Json& in, Grant& grant) {
+  grant = {.id = in.at("id"),
+           .name = in.at("name"),
+           .role = in.at("role"),
+           .prefix = in.at("prefix"),
+           .expires_unix_s = in.at("expires_unix_s"),
+           .revoked = in.at("revoked"),
+           .scopes = in.value("grants", std::vector<std::string>()),
+           .session = in.value("session", false)};
+}
+
 Grant new_grant(const std::string& name, const std::string& role) {
   return {.id = random_hex(8), .name = name, .role = role};
 }
@@ -40,10 +63,19 @@ Result<wire::Role> parse_role(std::string_view name) {
 
 std::string sign_token(const Grant& grant, const std::string& key) {
   jwt::jwt_object token(jwt::params::algorithm("HS256"), jwt::params::secret(key));
-  token.add_claim("jti", grant.id).add_claim("sub", grant.name).add_claim("role", grant.role);
-  if (!grant.prefix.empty()) token.add_claim("prefix", grant.prefix);
+  token.add_claim("jti", grant.id).add_claim("sub", grant.name);
+  if (grant.scopes.empty()) {
+    token.add_claim("role", grant.role);
+    if (!grant.prefix.empty()) token.add_claim("prefix", grant.prefix);
+  } else {
+    // A node of release 0.6.0 refuses a token without a role. Gateways take tokens with equal prefixes to
+    // read the same scans, so this prefix differs with the scopes, and starts no name.
+    token.add_claim("grants", grant.scopes);
+    token.add_claim("prefix", fmt::format("/{:x}", std::hash<std::string>()(dump(grant.scopes))));
+  }
   if (grant.expires_unix_s != 0) token.add_claim("exp", grant.expires_unix_s);
   if (grant.linked_version != 0) token.add_claim("link", grant.linked_version);
+  if (grant.session) token.add_claim("session", true);
   return token.signature();
 }
 
@@ -55,12 +87,16 @@ Result<Grant> read_token(const std::string& token, const std::string& key) {
                                    jwt::params::verify(false));
   if (error) return fail(Code::denied, "the token is malformed");
   const Json& claims = decoded.payload().create_json_obj();
-  return Grant{.id = claims.value("jti", ""),
-               .name = claims.value("sub", ""),
-               .role = claims.value("role", ""),
-               .prefix = claims.value("prefix", ""),
-               .expires_unix_s = claims.value("exp", std::int64_t{0}),
-               .linked_version = claims.value("link", std::uint64_t{0})};
+  Grant grant{.id = claims.value("jti", ""),
+              .name = claims.value("sub", ""),
+              .role = claims.value("role", ""),
+              .prefix = claims.value("prefix", ""),
+              .expires_unix_s = claims.value("exp", std::int64_t{0}),
+              .linked_version = claims.value("link", std::uint64_t{0}),
+              .session = claims.contains("session")};
+  if (claims.contains("grants") && !set_scopes(grant, claims.at("grants")))
+    return fail(Code::denied, "the token has an unknown grant");
+  return grant;
 }
 
 std::string sign_notice(const Grant& grant, const std::string& key) {

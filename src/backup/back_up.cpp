@@ -1,6 +1,7 @@
 #include "backup/copy.h"
 #include "backup/origin.h"
 #include "catalog/edits.h"
+#include "catalog/withheld.h"
 
 namespace microtome::backup {
 namespace {
@@ -30,6 +31,9 @@ bool replaces(const ScanInfo& scan, const Path& copy) { return version_of_copy(c
 
 // Brings the record and its copy up to `scan`. An earlier copy stays in force until the new one is checked.
 Result<Outcome> save(const Job& job, const BackupOptions& options, const ScanInfo& scan) {
+  if (scan.attributes.contains(catalog::kPatientWithheld))
+    return fail(Code::denied,
+                "its copy would lack the patient's name and id; use a token with the grant identity");
   const Path home = job.folder.home_of(scan.name);
   const Path copy = job.folder.copy_of(scan);
   Record record = MT_TRY(record_for(home, options, scan));

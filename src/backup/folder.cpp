@@ -59,6 +59,19 @@ Result<> write_checked(const Path& file, Json stored) {
 
 }  // namespace
 
+void to_json(Json& out, const Record& record) {
+  out = {{"name", record.name},
+         {"last_version", record.last_version},
+         {"removed", record.removed},
+         {"scan", record.scan.transform(stored_json)},
+         {"suspect", record.suspect}};
+}
+
+void from_json(const Json& in, Record& record) {
+  record = {in.at("name"), in.at("last_version"), in.at("removed"),
+            in.at("scan").get<std::optional<ScanInfo>>(), in.at("suspect")};
+}
+
 Result<Folder> Folder::for_writing(const Path& path) {
   std::error_code ignored;
   if (!exists(path, ignored)) MT_TRY(make_folder(path));
@@ -99,7 +112,8 @@ Path Folder::home_of(const std::string& name) const {
 }
 
 Path Folder::copy_of(const ScanInfo& scan) const {
-  const Json voxels{scan.volume.dims, scan.volume.type, scan.voxels_crc32};
+  Json voxels{scan.volume.dims, scan.volume.type, scan.voxels_crc32};
+  if (scan.volume.frames() > 1) voxels.push_back({scan.volume.time_points, scan.volume.channels});
   return home_of(scan.name) / fmt::format("v{}-{:08x}.zarr", scan.version, checksum(voxels));
 }
 

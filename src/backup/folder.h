@@ -25,7 +25,8 @@ struct Record {
   std::optional<ScanInfo> scan{};  // The version that was copied last.
   bool suspect = false;  // Its copy was found damaged or missing, and no new one has been checked yet.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, name, last_version, removed, scan, suspect)
+void to_json(Json& out, const Record& record);
+void from_json(const Json& in, Record& record);
 
 // By name, the hashes by which `import` knows the scans that were removed or replaced.
 using FormerImports = std::map<std::string, std::vector<std::uint64_t>>;

@@ -15,6 +15,11 @@ std::unexpected<Error> fail(Code code, fmt::format_string<Args...> format, Args&
   return std::unexpected(Error{code, fmt::format(format, std::forward<Args>(args)...)});
 }
 
+inline std::unexpected<Error> because(Cause cause, std::unexpected<Error> failure) {
+  failure.error().cause = cause;
+  return failure;
+}
+
 // "<what>: <the text of errno>".
 std::unexpected<Error> fail_errno(Code code, std::string_view what);
 

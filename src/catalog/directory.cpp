@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kStarved = 500ms;
 constexpr Duration kWriteTime = 10s;  // Outlasts an election in the catalog.
 constexpr Duration kLongestRush = 30s;
+constexpr Duration kQuorumTrust = 1400ms;  // So a quorum that is lost is still reported within 2 s.
 constexpr Duration kLongCall = 10min;
 constexpr std::size_t kHintBytes =
     4 * kKiB;                             // Of names in one call. A node takes little from a new connection.
@@ -34,7 +35,7 @@ template <class T>
 Result<T> field(const Result<Json>& reply, const char* name) {
   if (!reply) return std::unexpected(reply.error());
   const auto found = reply->find(name);
-  auto value = decode<T>(found == reply->end() ? Json() : *found);
+  auto value = found == reply->end() ? decode<T>(Json()) : decode<T>(*found);
   if (!value) return fail(Code::internal, "a node sent a malformed reply: {}", value.error().message);
   return value;
 }
@@ -89,8 +90,9 @@ class AnyNodeDirectory final : public Directory {
 
   [[nodiscard]] Time heard_out_at(Time began) const override {
     const wire::Delays delays = nodes_->connections.delays();
-    return std::max(began + flow::Deadline::least_proof(2 * delays.round_trip),
-                    std::min(delays.awaited_until, began + kLongestRush));
+    return std::max(
+        began + flow::Deadline::least_proof(2 * delays.round_trip),
+        std::min(std::max(delays.awaited_until, nodes_->catalog_busy_until.load()), began + kLongestRush));
   }
 
   Result<Roster> roster_for(const Layout& layout) override {
@@ -103,7 +105,7 @@ class AnyNodeDirectory final : public Directory {
 
   Result<ScanRecord> open(const std::string& name) override {
     MT_TRY(check_scan_name(name));
-    return field<ScanRecord>(read("scan.open", {{"name", name}}), "record");
+    return field<ScanRecord>(read("scan.open", {{"name", name}, {"format_level", 2}}), "record");
   }
 
   Result<std::vector<ScanHint>> hints(const std::vector<std::string>& names) override {
@@ -152,7 +154,8 @@ class AnyNodeDirectory final : public Directory {
   }
 
   Result<ScanRecord> commit_ingest(const PendingIngest& ingest, const ScanInfo& info) override {
-    const auto reply = write("ingest.commit", {{"ingest", ingest}, {"info", info}}, kIngestPatience);
+    const auto reply =
+        write("ingest.commit", {{"ingest", ingest}, {"info", stored_json(info)}}, kIngestPatience);
     if (!reply && another_node_may_help(reply.error())) {
       return fail(Code::unavailable, "cannot tell whether {} was committed: {}", dump(ingest.name),
                   reply.error().message);
@@ -233,7 +236,10 @@ class AnyNodeDirectory final : public Directory {
     std::optional<Error> shortage;
     std::string failure = attempts.exhausted() ? "it has no addresses" : "the nodes are silent";
     while (!attempts.exhausted()) {
+      const Time busy_until = attempts.quorum_seen_at() + kQuorumTrust;
+      if (busy_until > nodes_->catalog_busy_until.load()) nodes_->catalog_busy_until = busy_until;
       heard_out = std::max(heard_out, heard_out_at(start));
+      deadline = std::max(deadline, std::min(busy_until, start + kLongestRush));
       // What the request has lost was not lost to the cluster, if this is its first word with it or a node
       // runs.
       if ((first_contact || attempts.heard()) && nodes_->troubled_at.load() < asked_at)
@@ -279,7 +285,7 @@ class AnyNodeDirectory final : public Directory {
     if (const auto order = in_order(); !order.empty()) move_to(order.front(), false);
     if (excuse) return std::unexpected(*excuse);
     if (heard_out_at(start) == start + kLongestRush)
-      return fail(Code::overloaded, "the nodes have too many new connections waiting");
+      return fail(Code::overloaded, "the nodes run, but have too many connections or requests waiting");
     if (shortage) return std::unexpected(*shortage);
     if (attempts.any()) {
       return fail(Code::unavailable,
@@ -347,6 +353,7 @@ class AnyNodeDirectory final : public Directory {
     std::stop_source closing;
     std::atomic<bool> contacted = false;
     std::atomic<Time> starved_at{};
+    std::atomic<Time> catalog_busy_until{};
     std::atomic<Time> troubled_at{};       // A read last failed, or had to pass silent nodes.
     std::atomic<bool> all_silent = false;  // Throughout a request, and since.
     std::mutex mutex;

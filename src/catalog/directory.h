@@ -26,6 +26,19 @@ inline Time give_up_at(Time asked_at, Time now, Duration patience) {
   return std::max(asked_at + patience, std::min(now + patience, last_chance));
 }
 
+// Makes an ingest an edit. Its commit fails as `conflict` unless the version that it changes is current.
+struct Derivation {
+  std::uint64_t version = 0;
+  VersionId id = 0;
+  std::optional<Patch> patch;  // Absent if it has stored every extent.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Derivation, version, id, patch)
+
+inline std::unexpected<Error> not_editable() {
+  return fail(Code::invalid,
+              "edits, uploads and labels' names work once every node runs release 0.7 or later");
+}
+
 // An ingest that has begun. It is abandoned unless it is renewed every few seconds.
 struct PendingIngest {
   std::string name;
@@ -39,9 +52,11 @@ struct PendingIngest {
   bool is_draft = false;        // The catalog holds its progress. See drafts.h.
   bool committed = false;       // It is a share of the current version, so there is nothing to do.
   std::vector<NodeId> unfit{};  // Members of a draft's layout that have since been lost or drained.
+  bool editable = false;  // Every node knows `edit`. An earlier release would take a patch for a whole scan.
+  std::optional<Derivation> edit{};  // At the commit.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PendingIngest, name, nonce, layout, surplus, replaces, base,
-                                                is_draft, committed, unfit)
+                                                is_draft, committed, unfit, edit, editable)
 
 // What is known of an ingest before it begins.
 struct IngestPlan {
@@ -52,8 +67,11 @@ struct IngestPlan {
   // For a second attempt. It fails as `conflict` unless the name still has this PendingIngest::base.
   std::optional<std::uint64_t> base{};
   bool must_join = false;  // It fails as `conflict` unless the draft is still there.
+  std::uint32_t frames = 1;
+  bool stages = false;  // It is a draft from the start, which only holds boxes. See staging.h.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IngestPlan, bytes, mends, key, shares, base, must_join)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IngestPlan, bytes, mends, key, shares, base, must_join,
+                                                frames, stages)
 
 // What a name's metadata replicas say of it.
 struct ScanHint {
@@ -82,7 +100,8 @@ class Directory {
   // These two do not block.
   [[nodiscard]] virtual Duration round_trip() const = 0;
   // Busy or far is not dead. So however late its request is, a read that `began` then is awaited until this
-  // time. That moves on while nodes say that handshakes are queueing, for up to 30 s.
+  // time. That moves on while nodes say that handshakes are queueing or that the catalog runs, for up to 30
+  // s.
   [[nodiscard]] virtual Time heard_out_at(Time began) const = 0;
 
   // Needs no quorum. Afterwards the directory uses all of these nodes, not just the seeds.

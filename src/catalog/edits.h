@@ -1,10 +1,12 @@
 // Changes to a scan that send no voxels.
 #pragma once
 
+#include "base/label_table.h"
 #include "catalog/directory.h"
 
 namespace microtome {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScanChanges, affine, space, spacing_mm, labels, tags)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanChanges, affine, space, spacing_mm, labels, tags,
+                                                label_table)
 }
 
 namespace microtome::catalog {

@@ -5,10 +5,19 @@
 
 namespace microtome::geometry {
 
-void to_json(Json& out, const Shape& shape) { out = {shape.dims, shape.levels, shape.kept}; }
+void to_json(Json& out, const Shape& shape) {
+  out = {shape.dims, shape.levels, shape.kept};
+  if (shape.frames() > 1) out.push_back({shape.time_points, shape.channels});
+  if (shape.only) out.push_back(catalog::bounds_of(*shape.only));
+}
 
 void from_json(const Json& in, Shape& shape) {
   shape = {.dims = in.at(0), .levels = in.at(1), .kept = in.at(2)};
+  if (in.size() > 3 && !in.at(3).is_string()) {
+    in.at(3).at(0).get_to(shape.time_points);
+    in.at(3).at(1).get_to(shape.channels);
+  }
+  if (in.back().is_string()) shape.only = catalog::ranges_between(in.back());
   if (const auto sound = check_shape(shape); !sound)
     throw Json::other_error::create(501, sound.error().message, &in);
 }
@@ -54,6 +63,21 @@ void from_json(const Json& in, ExtentList& list) {
     if (last) list.ids.push_back(static_cast<ExtentId>(next++));
   }
   if (shift != 0) throw malformed();
+}
+
+ExtentList bounds_of(const Ranges& extents) {
+  ExtentList bounds;
+  for (const Ranges::Run& run : extents.runs()) bounds.ids.insert(bounds.ids.end(), run.begin(), run.end());
+  return bounds;
+}
+
+std::shared_ptr<const Ranges> ranges_between(const Json& bounds) {
+  const std::vector<ExtentId> ids = bounds.get<ExtentList>().ids;
+  if (ids.size() % 2 != 0 || (!ids.empty() && ids.back() > geometry::kMaxExtents))
+    throw Json::other_error::create(501, "malformed runs of extents", &bounds);
+  auto extents = std::make_shared<Ranges>();
+  for (std::size_t k = 0; k < ids.size(); k += 2) extents->add(ids[k], ids[k + 1]);
+  return extents;
 }
 
 }  // namespace microtome::catalog

@@ -42,6 +42,10 @@ struct ExtentList {
 void to_json(Json& out, const ExtentList& list);
 void from_json(const Json& in, ExtentList& list);
 
+// The short form of a set of extents: the first of each run, and the one after its last.
+ExtentList bounds_of(const Ranges& extents);
+std::shared_ptr<const Ranges> ranges_between(const Json& bounds);
+
 struct Pull {
   NodeId source = kAnyNode;  // With kAnyNode, either of the holders that the record names.
   ExtentList extents;
@@ -61,7 +65,8 @@ struct FillReply {
   std::size_t copied = 0;                 // Of those, so many were read and synced.
   std::optional<std::string> unwritable;  // Why the node could not store what it had read.
   std::size_t ahead = 0;  // Later extents that it copied too. A later reply counts them. Absent before 0.6.
+  bool yielded = false;   // It gave way to viewers, so its pace shows no fault. Absent before 0.7.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FillReply, tried, copied, unwritable, ahead)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FillReply, tried, copied, unwritable, ahead, yielded)
 
 }  // namespace microtome::catalog

@@ -47,6 +47,9 @@ class Placement {
                                                ExtentId end = ~ExtentId{0}) const;
 
  private:
+  // Looks at each extent of the range that the version stores.
+  [[nodiscard]] std::vector<ExtentId> select(ExtentId first, ExtentId end, const auto& wanted) const;
+
   Layout layout_;
   VersionId version_;
   geometry::Shape shape_;

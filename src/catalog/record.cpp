@@ -7,6 +7,8 @@
 
 #include "base/bytes.h"
 #include "base/shared_state.h"
+#include "catalog/fill.h"
+#include "catalog/lineage.h"
 
 namespace microtome::catalog {
 namespace {
@@ -58,8 +60,16 @@ Result<VersionId> identify(std::string_view claim, std::uint64_t nonce, std::opt
   return fail(Code::denied, "that is not a version of {}", dump(name));
 }
 
+void to_json(Json& out, const Patch& patch) {
+  out = {{"parent", patch.parent}, {"base", patch.base}, {"extents", bounds_of(*patch.extents)}};
+}
+
+void from_json(const Json& in, Patch& patch) {
+  patch = {in.at("parent"), in.at("base"), ranges_between(in.at("extents"))};
+}
+
 void to_json(Json& out, const ScanRecord& record) {
-  out = {{"info", record.info},
+  out = {{"info", stored_json(record.info)},
          {"nonce", record.nonce},
          {"layout", record.layout},
          {"layout_epoch", record.layout_epoch}};
@@ -67,17 +77,30 @@ void to_json(Json& out, const ScanRecord& record) {
   if (record.renames > 0) out["renames"] = record.renames;
   if (record.withheld_levels > 0) out["withheld_levels"] = record.withheld_levels;
   if (!record.pass.empty()) out["pass"] = record.pass;
+  if (record.patch) {  // The nonce moves, so that earlier releases refuse the record.
+    (out["patch"] = *record.patch)["nonce"] = record.nonce;
+    out.erase("nonce");
+  }
+  if (record.lineage) out["ancestors"] = record.lineage->ancestors();
 }
 
 void from_json(const Json& in, ScanRecord& record) {
   in.at("info").get_to(record.info);
-  in.at("nonce").get_to(record.nonce);
+  (in.contains("patch") ? in.at("patch") : in).at("nonce").get_to(record.nonce);
   in.at("layout").get_to(record.layout);
   in.at("layout_epoch").get_to(record.layout_epoch);
   record.stored_as = in.value("stored_as", "");
   record.renames = in.value("renames", 0U);
   record.withheld_levels = in.value("withheld_levels", 0U);
   record.pass = in.value("pass", "");
+  record.patch = in.value("patch", std::optional<Patch>());
+  record.lineage = nullptr;
+  if (!record.patch || !in.contains("ancestors")) return;
+  auto ancestors = in.at("ancestors").get<std::vector<ScanRecord>>();
+  const auto base = std::ranges::find_if(ancestors, [](const ScanRecord& one) { return !one.patch; });
+  if (ancestors.end() - base != 1 || ancestors.size() > kMostAncestors)
+    throw Json::other_error::create(501, "malformed list of ancestors", &in);
+  record.lineage = std::make_shared<const Lineage>(record.patch->extents, std::move(ancestors));
 }
 
 }  // namespace microtome::catalog

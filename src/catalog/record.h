@@ -6,12 +6,24 @@
 #include <vector>
 
 #include "base/json.h"
+#include "base/ranges.h"
 #include "catalog/placement.h"
 
 namespace microtome::catalog {
 
 // Binds a version to its scan's name, so that a node can check a token's prefix without the catalog.
 VersionId version_id(std::string_view name, std::uint64_t nonce);
+
+class Lineage;
+
+// What an edited version stores under its own id. It has its other extents from its parent.
+struct Patch {
+  VersionId parent = 0;
+  VersionId base = 0;  // The ancestor that stores every extent.
+  std::shared_ptr<const Ranges> extents;
+};
+void to_json(Json& out, const Patch& patch);
+void from_json(const Json& in, Patch& patch);
 
 // A committed version. Each of its extents was synced on both of the holders that `layout` names.
 struct ScanRecord {
@@ -25,7 +37,12 @@ struct ScanRecord {
   // Levels that are stored and not offered, because they were made for the other value of `labels`.
   std::uint32_t withheld_levels = 0;
   std::string pass{};  // See `add_pass`. It is never stored.
+  std::optional<Patch> patch{};
+  // With a patch, in a record for a reader. Without it, only the patch's own extents can be read.
+  std::shared_ptr<const Lineage> lineage{};
 
+  // Versions share extents only if this is the same.
+  [[nodiscard]] VersionId family() const { return patch ? patch->base : id(); }
   [[nodiscard]] const std::string& stored_name() const { return stored_as.empty() ? info.name : stored_as; }
   [[nodiscard]] VersionId id() const { return renames > 0 ? nonce : version_id(stored_name(), nonce); }
   // What a reader sends to a node beside the nonce. See `identify`.
@@ -37,6 +54,7 @@ struct ScanRecord {
   [[nodiscard]] geometry::Shape shape() const {
     geometry::Shape all = geometry::shape_of(info);
     all.levels += withheld_levels;
+    if (patch) all.only = patch->extents;
     return all;
   }
   [[nodiscard]] std::shared_ptr<const Placement> placement() const { return placement(layout); }

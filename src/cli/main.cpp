@@ -1,9 +1,11 @@
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <csignal>
 #include <map>
 #include <regex>
 
+#include "base/files.h"
 #include "base/printable.h"
 #include "cli/command.h"
 
@@ -43,6 +45,10 @@ void raise_descriptor_limit() {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+  // Once there are threads, each doubling of the kernel's table stalls an `open` for tens of milliseconds.
+  constexpr rlim_t kTableSize = 8192;
+  const Fd highest(
+      ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(std::min(limit.rlim_cur, kTableSize) - 1)));
 }
 
 // CLI11 takes a whole number with a leading zero for octal.

@@ -1,5 +1,7 @@
 #include "base/attributes.h"
+#include "base/files.h"
 #include "cli/numbers.h"
+#include "formats/label_tables.h"
 
 namespace microtome::cli {
 namespace {
@@ -8,6 +10,7 @@ struct Options {
   std::string name;
   ScanChanges changes;
   std::optional<std::string> affine;
+  std::optional<std::string> label_table;
   std::vector<std::string> tags;
   std::uint64_t version = 0;
 };
@@ -25,8 +28,14 @@ Result<> correct(const Options& options, const Globals& globals) {
   ScanChanges changes = options.changes;
   changes.tags = MT_TRY(parse_tags(options.tags));
   if (options.affine) changes.affine = MT_TRY(parse_affine(*options.affine));
-  if (!changes.affine && !changes.space && !changes.spacing_mm && !changes.labels && changes.tags.empty())
-    return fail(Code::invalid, "give --affine, --spacing, --labels, --no-labels or --tag");
+  if (options.label_table) {
+    const auto text = read_file(*options.label_table);
+    if (!text) return fail(Code::invalid, "{}", text.error().message);
+    changes.label_table = MT_TRY(formats::parse_lookup_table(*text));
+  }
+  if (!changes.label_table && !changes.affine && !changes.space && !changes.spacing_mm && !changes.labels &&
+      changes.tags.empty())
+    return fail(Code::invalid, "give --affine, --spacing, --labels, --no-labels, --label-table or --tag");
   const ScanInfo scan = MT_TRY(MT_TRY(globals.connect())->correct(options.name, changes, options.version));
   globals.print(scan, fmt::format("{} is at version {}", scan.name, scan.version));
   return {};
@@ -45,6 +54,9 @@ Action declare(CLI::App& app) {
   const auto set_labels = [options](std::int64_t given) { options->changes.labels = given > 0; };
   app.add_flag_function("--labels,!--no-labels", set_labels,
                         "Whether the values are labels, which are never blended");
+  app.add_option("--label-table", options->label_table,
+                 "The labels' names and colours, as FreeSurfer, 3D Slicer or ITK-SNAP saves them")
+      ->type_name("FILE");
   app.add_option("--tag", options->tags, "Set an attribute, or with no value remove it; may be repeated")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
@@ -52,7 +64,7 @@ Action declare(CLI::App& app) {
   return [options](const Globals& globals) { return correct(*options, globals); };
 }
 
-const Command kSet("set", "Correct a scan's geometry, labels flag or tags without sending its voxels again",
+const Command kSet("set", "Correct a scan's geometry, labels or tags without sending its voxels again",
                    declare);
 
 }  // namespace

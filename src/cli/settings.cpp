@@ -10,7 +10,7 @@ struct Setting {
   const char* meaning;
 };
 
-constexpr std::array<Setting, 7> kSettings{{
+constexpr std::array<Setting, 8> kSettings{{
     {"lost_after_s", "--lost-after-s", "Seconds of silence before a node's data is copied elsewhere"},
     {"abandon_after_s", "--abandon-after-s", "Seconds of silence before an ingest is abandoned"},
     {"grace_s", "--grace-s", "Seconds before expired, purged or moved data is freed"},
@@ -18,6 +18,7 @@ constexpr std::array<Setting, 7> kSettings{{
      "Seconds for which a removed or replaced version can be brought back"},
     {"keep_drafts_s", "--keep-drafts-s",
      "Seconds for which an ingest that has saved its progress can be resumed"},
+    {"keep_audit_s", "--keep-audit-s", "Seconds for which the audit trail keeps an event"},
     {"scrub_period_s", "--scrub-period-s", "Seconds within which each node reads all that it stores"},
     {"copies", "--copies", "Copies of each extent, 2 or 3"},
 }};
@@ -28,6 +29,7 @@ Result<> change_settings(const Json& changes, const Globals& globals) {
       MT_TRY(changes.empty() ? admin.call("cluster.settings") : admin.change("cluster.settings", changes));
   std::string text;
   for (const auto& [key, option, meaning] : kSettings) {
+    if (!settings.contains(key)) continue;  // The node is of an earlier release.
     text +=
         fmt::format("{}{:<18} {:>6}  {}", text.empty() ? "" : "\n", option, dump(settings.at(key)), meaning);
   }

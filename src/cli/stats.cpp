@@ -25,7 +25,10 @@ std::string table_of(const Statistics& all) {
     text += fmt::format(kRow, label, region.voxels, shown(region.volume_mm3), shown(region.min),
                         shown(region.max), shown(region.mean), shown(region.deviation));
   };
-  for (const auto& [label, region] : all.labels) add_row(std::to_string(label), region);
+  for (const auto& [label, region] : all.labels) {
+    add_row(std::to_string(label), region);
+    if (all.label_table.contains(label)) text += "  " + all.label_table.at(label).name;
+  }
   add_row("all", all);
   if (all.not_finite > 0) text += fmt::format("\n{} values are not finite, and are left out", all.not_finite);
   if (!all.range) return text;
@@ -63,6 +66,8 @@ Action declare(CLI::App& app) {
   add_numbers(app, "--start", "X,Y,Z", arguments->start, "The box's first voxel; 0,0,0 by default")
       ->needs(size);
   app.add_option("--level", options.level, "The resolution level, in whose voxels the box is; 0 is full");
+  app.add_option("--time", options.frame.time, "The time point to measure; 0 by default");
+  app.add_option("--channel", options.frame.channel, "The channel to measure; 0 by default");
   app.add_option("--bins", options.bins, "Add a histogram with this many bins, up to 4096");
   add_numbers(app, "--range", "LOW,HIGH", options.range, "The histogram's real values; by default all");
   add_memory_option(app, arguments->memory_mb);

@@ -1,5 +1,6 @@
 #include <fmt/chrono.h>
 
+#include "access/scopes.h"
 #include "base/address.h"
 #include "base/json_file.h"
 #include "cli/admin.h"
@@ -14,8 +15,10 @@ constexpr Duration kNotifyTimeout = 10s;
 
 struct Options {
   std::string name;
-  std::string role = "read";
-  std::string prefix;
+  std::string role;
+  std::vector<std::string> prefixes;
+  std::vector<std::string> grants;
+  bool identity = false;
   std::string expires = "90d";
   std::string output;
 };
@@ -33,16 +36,37 @@ Result<Admin> connect(const Globals& globals) {
 }
 
 std::string table(const std::vector<access::Grant>& grants) {
-  constexpr const char* kRow = "{:16}  {:7}  {:7}  {:20}  {:16}  {}";
-  std::string text = fmt::format(kRow, "ID", "STATE", "ROLE", "EXPIRES", "NAME", "PREFIX");
+  constexpr const char* kRow = "{:16}  {:7}  {:20}  {:16}  {}";
+  std::string text = fmt::format(kRow, "ID", "STATE", "EXPIRES", "NAME", "GRANTS");
   for (const access::Grant& grant : grants) {
     const char* state = grant.expired(access::unix_seconds()) ? "expired" : "valid";
     const std::string expires =
         grant.expires_unix_s == 0 ? "never" : fmt::format("{:%FT%TZ}", fmt::gmtime(grant.expires_unix_s));
-    text += "\n" + fmt::format(kRow, grant.id, grant.revoked ? "revoked" : state, grant.role, expires,
-                               grant.name, grant.prefix);
+    text += "\n" + fmt::format(kRow, grant.id, grant.revoked ? "revoked" : state, expires, grant.name,
+                               fmt::join(access::scopes_of(grant), " "));
   }
   return text;
+}
+
+// A cluster that is not yet upgraded reads only `role` and `prefix`, and refuses a request without a role.
+Json request_for(Options options, std::int64_t life_s) {
+  const bool single = options.grants.empty() && options.prefixes.size() <= 1;
+  if (options.prefixes.empty() && (options.grants.empty() || !options.role.empty())) options.prefixes = {""};
+  if (options.role.empty()) options.role = "read";
+  std::vector<std::string> grants;
+  const auto add = [&](const std::string& grant) {
+    grants.push_back(grant);
+    if (options.identity)
+      grants.push_back(std::string(access::kIdentity) +
+                       grant.substr(std::min(grant.size(), grant.find(':'))));
+  };
+  for (const std::string& prefix : options.prefixes) add(options.role + (prefix.empty() ? "" : ':' + prefix));
+  std::ranges::for_each(options.grants, add);
+  return {{"name", options.name},
+          {"role", single ? options.role : ""},
+          {"prefix", single ? options.prefixes[0] : ""},
+          {"grants", grants},
+          {"life_s", life_s}};
 }
 
 Result<> create(const Options& options, const Globals& globals) {
@@ -50,9 +74,12 @@ Result<> create(const Options& options, const Globals& globals) {
   MT_TRY(cluster::check_replaceable(options.output));
   Admin admin = MT_TRY(connect(globals));
   ClientConfig config = MT_TRY(admin.current_config());
-  const Json made = MT_TRY(admin.call(
-      "token.create",
-      {{"name", options.name}, {"role", options.role}, {"prefix", options.prefix}, {"life_s", life_s}}));
+  const Json made = MT_TRY(admin.call("token.create", request_for(options, life_s)));
+  if (!options.identity && options.grants.empty() &&
+      access::scopes_of(made).back().starts_with(access::kIdentity))
+    remark(
+        "microtome: this token sees patients' names and ids, since some nodes do not run release 0.7.0 "
+        "yet\n");
   config.token = made.at("token");
   const Result<> saved =
       options.output.empty() ? Result<>() : cluster::save_client_file(options.output, config);
@@ -73,8 +100,7 @@ std::vector<NodeId> notify(Admin& admin, const catalog::Roster& roster, const Js
   for (const auto& node : roster) {
     // Our own token may be among the revoked, and a node that refuses it has then heard.
     const auto& outcome = outcomes.at(node.address);
-    const bool heard =
-        outcome || (outcome.error().code == Code::denied && outcome.error().message.contains("revoked"));
+    const bool heard = outcome || outcome.error().cause == Cause::revoked_token;
     if (!heard) untold.push_back(node.id);
   }
   return untold;
@@ -108,10 +134,14 @@ Action declare(CLI::App& app) {
   app.require_subcommand(1);
   CLI::App* creating = app.add_subcommand("create", "Print a new token, or write a client file with it");
   creating->add_option("NAME", options->name, "Who will use it, as the logs will say")->required();
-  creating->add_option("--role", options->role, "Each role may do all that those before it may")
-      ->check(CLI::IsMember({"metrics", "read", "ingest", "admin"}))
-      ->capture_default_str();
-  creating->add_option("--prefix", options->prefix, "Only scans whose names start with this");
+  creating->add_option("--role", options->role, "What it may do; read by default")
+      ->check(CLI::IsMember({"metrics", "add", "read", "ingest", "admin"}));
+  creating
+      ->add_option("--prefix", options->prefixes, "Only scans whose names start with this; may be repeated")
+      ->allow_extra_args(false);
+  creating->add_option("--grant", options->grants, "ROLE:PREFIX or identity:PREFIX; may be repeated")
+      ->allow_extra_args(false);
+  creating->add_flag("--identity", options->identity, "Show patients' names and ids on all of its scans");
   creating->add_option("--expires", options->expires, "Such as 12h or 365d, or never")->capture_default_str();
   creating->add_option("-o,--output", options->output, "The client file to write");
   CLI::App* revoking = app.add_subcommand("revoke", "Refuse a token from now on");

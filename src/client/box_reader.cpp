@@ -22,9 +22,9 @@ bool among(const Holders& holders, const std::vector<NodeId>& sorted) {
 
 }  // namespace
 
-BoxReader::BoxReader(Client::Parts& parts, catalog::ScanRecord record, Time asked_at)
+BoxReader::BoxReader(Client::Parts& parts, catalog::ScanRecord record, Time asked_at, std::uint32_t frame)
     : parts_(parts),
-      shape_(geometry::shape_of(record.info)),
+      shape_(geometry::shape_of(record.info).at_frame(frame)),
       deadline_{asked_at},
       record_(std::move(record)) {}
 
@@ -132,9 +132,9 @@ Result<> BoxReader::fetch(const std::vector<ExtentId>& extents, Bytes& blobs, co
     Result<> fetched = parts_.engine->fetch(used, extents, keep, {.stop = stop, .deadline = deadline_});
     if (fetched || fetched.error().code != Code::unavailable) return fetched;
     const std::vector<NodeId> gone = silent_nodes(used);
-    const auto placement = used.placement();
-    const bool outage = std::ranges::any_of(
-        extents, [&](ExtentId extent) { return among(placement->holders(extent), gone); });
+    const ops::OpenVersion version(used);
+    const bool outage =
+        std::ranges::any_of(extents, [&](ExtentId extent) { return among(version.holders(extent), gone); });
     MT_TRY(follow(used, fetched.error(), outage));
   }
 }
@@ -188,13 +188,13 @@ Result<> BoxReader::watch() {
 // Those of the `nodes`, which are in rising order, that are the holders of an extent yet to be fetched.
 std::optional<Holders> BoxReader::find_pair(const catalog::ScanRecord& record,
                                             const std::vector<NodeId>& nodes) const {
-  const auto placement = record.placement();
+  const ops::OpenVersion version(record);
   for (const Pass& pass : passes_) {
     if (pass.rebuilds) continue;
     for (std::size_t number = 0; number < pass.blocks.size(); ++number) {
       if (pass.fetched[number]) continue;
       for (const ExtentId extent : extents_of(pass.level, pass.blocks[number])) {
-        if (const Holders holders = placement->holders(extent); among(holders, nodes)) return holders;
+        if (const Holders holders = version.holders(extent); among(holders, nodes)) return holders;
       }
     }
   }

@@ -28,7 +28,7 @@ class Hold {
   std::string name_;
 };
 
-// Reads one version, following it from layout to layout. One thread calls its methods.
+// Reads one frame of a version, following it from layout to layout. One thread calls its methods.
 class BoxReader {
  public:
   // The blocks of one level that are to be read.
@@ -42,7 +42,7 @@ class BoxReader {
   using Deliver = std::function<Result<>(const Box&, Bytes& voxels)>;
 
   // The time since `asked_at` counts towards the 2 s in which it must fail as `unavailable`.
-  BoxReader(Client::Parts& parts, catalog::ScanRecord record, Time asked_at);
+  BoxReader(Client::Parts& parts, catalog::ScanRecord record, Time asked_at, std::uint32_t frame);
 
   [[nodiscard]] const geometry::Shape& shape() const { return shape_; }
   // Requested once the read has failed as `unavailable`.

@@ -45,7 +45,14 @@ Result<ScanInfo> Client::correct(const std::string& name, const ScanChanges& cha
                                  std::uint64_t expected_version, const CallOptions& call) {
   MT_TRY(client::check_numbers({.affine = changes.affine, .spacing_mm = changes.spacing_mm}));
   MT_TRY(with_tags({}, changes.tags));
-  return apply(*parts_, name, {.version = expected_version, .changes = changes}, call);
+  MT_TRY(check_label_table(changes.label_table.value_or(LabelTable())));
+  ScanInfo scan = MT_TRY(apply(*parts_, name, {.version = expected_version, .changes = changes}, call));
+  // A node of an earlier release ignores the table.
+  if (changes.label_table && changes.label_table != scan.volume.label_table)
+    return fail(Code::conflict,
+                "{} lacks the labels' names: it has changed again, or a node runs a release before 0.7",
+                dump(name));
+  return scan;
 }
 
 }  // namespace microtome

@@ -1,6 +1,7 @@
 // Reading voxels back out:  split into blocks ─ fetch blobs ─ decode ─ sink
 // A sink that takes only whole planes in order gets a ring of planes in front of it.
 #include "base/floating_point.h"
+#include "base/frame_info.h"
 #include "client/box_reader.h"
 #include "client/plane_ring.h"
 #include "client/sink_write.h"
@@ -134,16 +135,31 @@ Result<ScanInfo> Client::export_scan(const std::string& name, const SinkMaker& m
   const Dims dims = level_volume(record.info, options.level).dims;
   std::vector<Box> levels{options.box.value_or(Box{{}, dims})};
   MT_TRY(check_box(levels[0], dims));
-  const std::shared_ptr<Sink> sink = MT_TRY(make_sink(record.info));
+  const geometry::Shape shape = record.shape();
+  ScanInfo exported = record.info;
+  exported.volume = MT_TRY(picked_volume(record.info.volume, options.frames));
+  const Volume& volume = exported.volume;
+  const std::shared_ptr<Sink> sink = MT_TRY(make_sink(exported));
 
-  BoxReader reader(*parts_, record, asked_at);
   // The stored levels are not aligned with a smaller box.
   const bool whole = options.level == 0 && levels[0].size == dims;
   while (whole && levels.size() < std::min(sink->levels(), record.info.levels)) {
-    levels.push_back({{}, geometry::grid_of(reader.shape(), levels.size()).dims});
+    levels.push_back({{}, geometry::grid_of(shape, levels.size()).dims});
   }
-  const std::uint32_t crc = MT_TRY(ExportGraph(reader, sink, record.info.volume, options).run(levels));
-  if (whole && crc != record.info.voxels_crc32) {
+  std::uint32_t crc = 0;
+  for (std::uint32_t nth = 0; nth < volume.frames(); ++nth) {
+    const FrameIndex frame = nth_frame(volume, nth, sink->time_runs_fastest());
+    if (volume.frames() > 1) MT_TRY(sink->select_frame(frame));
+    ExportOptions of_frame = options;
+    of_frame.progress = [&](std::uint64_t done, std::uint64_t total) {
+      if (options.progress) options.progress((nth * total) + done, volume.frames() * total);
+    };
+    BoxReader reader(*parts_, record, nth == 0 ? asked_at : Clock::now(),
+                     record.info.volume.number_of(options.frames.in_scan(frame)));
+    crc ^= client::crc_in_frame(volume, volume.number_of(frame),
+                                MT_TRY(ExportGraph(reader, sink, volume, of_frame).run(levels)));
+  }
+  if (whole && volume.frames() == shape.frames() && crc != record.info.voxels_crc32) {
     return fail(Code::damaged, "the voxels of {} do not match the checksum taken at ingest", name);
   }
   MT_TRY(parts_->check_floor(record.info));

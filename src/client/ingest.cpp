@@ -3,9 +3,10 @@
 #include <thread>
 
 #include "base/floating_point.h"
-#include "base/shared_state.h"
-#include "base/sleep.h"
+#include "base/frame_info.h"
+#include "base/label_table.h"
 #include "client/blocks.h"
+#include "client/committing.h"
 #include "client/ingest_upload.h"
 #include "client/parts.h"
 #include "client/patience.h"
@@ -17,35 +18,16 @@
 namespace microtome {
 namespace {
 
-constexpr Duration kSettlingTime = 4s;  // For a stop to learn what became of a commit.
-constexpr Duration kTidyingTime = 2s;
 constexpr int kMostAttempts = 3;
-// A client's first ingests leave their scans open. Later ones only raise the floor, since a loader would
-// otherwise poll most nodes twice a second about scans that it never reads.
-constexpr std::uint64_t kMostFollowed = 8;
 constexpr std::size_t kKeyDigits = 32;
 constexpr std::size_t kLeastMemoryBytes = 16 * kMiB;
-
-// Requests a stop once its time has passed.
-class TimeLimit {
- public:
-  explicit TimeLimit(Duration limit)
-      : timer_(start_thread([this, limit](const std::stop_token& ended) {
-          if (sleep_for(limit, ended)) source_.request_stop();
-        })) {}
-  [[nodiscard]] std::stop_token stop() const { return source_.get_token(); }
-
- private:
-  std::stop_source source_;
-  std::jthread timer_;
-};
 
 // Two ingests with one key store the same bytes under the same description.
 std::string draft_key(const std::string& fingerprint, const Volume& volume, const IngestOptions& options) {
   const ScanInfo stored = options.copy_of.value_or(geometry::with_levels(volume));
   const Json facts =
-      Json::array({fingerprint, volume, stored, options.share.count, options.replace, options.tags,
-                   options.only_replace_version, options.metadata, options.stated.slope,
+      Json::array({fingerprint, volume, stored_json(stored), options.share.count, options.replace,
+                   options.tags, options.only_replace_version, options.metadata, options.stated.slope,
                    options.stated.intercept, options.stated.labels, options.protect});
   // Unlike JSON's text, this keeps the bytes of a path that is not UTF-8.
   std::string bytes;
@@ -57,7 +39,7 @@ Result<catalog::IngestPlan> plan_for(const ScanInfo& given, const Source& source
                                      const IngestOptions& options) {
   // A stored scan may have a name that only an earlier release accepted.
   MT_TRY(options.copy_of ? check_scan_name(given.name) : check_new_name(given.name));
-  MT_TRY(geometry::check_shape({given.volume.dims, given.volume.type}));
+  MT_TRY(geometry::check_shape(geometry::shape_of(given)));
   MT_TRY(client::check_numbers(given.volume));
   MT_TRY(with_tags(given.attributes, options.tags));
   if (options.memory_bytes < kLeastMemoryBytes) {
@@ -73,31 +55,11 @@ Result<catalog::IngestPlan> plan_for(const ScanInfo& given, const Source& source
     return fail(Code::invalid,
                 "a share needs a fingerprint of its source, which shows that all have the same");
   return catalog::IngestPlan{
-      client::box_bytes(given.volume.type, {{}, given.volume.dims}), options.copy_of.has_value(),
-      fingerprint.empty() ? "" : draft_key(fingerprint, given.volume, options), shares};
-}
-
-// A commit that has been sent may land whatever its sender does next. So a stop races it with an order to
-// abandon the ingest, and then repeats the commit, which only reports who won. A draft may be hours of work,
-// so it is not abandoned: its commit either lands, or is left to the next run.
-Result<catalog::ScanRecord> commit(catalog::Directory& directory, const catalog::PendingIngest& ingest,
-                                   const ScanInfo& info, const std::stop_token& stop) {
-  if (stop.stop_requested()) return flow::cancelled();
-  auto record = directory.within({stop})->commit_ingest(ingest, info);
-  if (record || record.error().code != Code::superseded) return record;
-  const TimeLimit limit(kSettlingTime);
-  const auto briefly = directory.within({limit.stop()});
-  Result<> ready;
-  do {
-    if (!ingest.is_draft) ready = briefly->abandon_ingest(ingest);
-  } while (!ready && sleep_for(100ms, limit.stop()));
-  if (ready) record = briefly->commit_ingest(ingest, info);
-  if (record) return record;
-  if (record.error().code == Code::conflict) return flow::cancelled();
-  return fail(Code::unavailable,
-              "cannot tell whether {} was committed: it was stopped during its commit, and the catalog does "
-              "not answer",
-              dump(ingest.name));
+      .bytes = given.volume.frames() * client::box_bytes(given.volume.type, {{}, given.volume.dims}),
+      .mends = options.copy_of.has_value(),
+      .key = fingerprint.empty() ? "" : draft_key(fingerprint, given.volume, options),
+      .shares = shares,
+      .frames = given.volume.frames()};
 }
 
 // A commit that only a rival's has prevented is tried again, if it may replace the rival's version too.
@@ -106,7 +68,7 @@ Result<catalog::ScanRecord> commit_over_rivals(catalog::Directory& directory, ca
                                                const std::stop_token& stop) {
   for (;;) {
     ingest.replaces = replacement.required_version();
-    auto record = commit(directory, ingest, info, stop);
+    auto record = client::commit(directory, ingest, info, stop);
     if (record || record.error().code != Code::conflict) return record;
     MT_TRY(replacement.follow_rival(record.error(), info));
   }
@@ -121,12 +83,8 @@ Result<ScanInfo> store_and_commit(client::Upload& upload, catalog::PendingIngest
   ingest.is_draft = upload.draft.in_catalog();
   const catalog::ScanRecord record =
       MT_TRY(commit_over_rivals(*parts.directory, ingest, *stored, replacement, upload.options.stop));
-  if (++parts.ingested <= kMostFollowed) {
-    const ops::Version version = parts.host->version_of(record);
-    parts.engine->loop().run([&] { std::ignore = parts.viewer->show(version); });
-  } else {
-    parts.engine->loop().run([&, info = record.info]() mutable { parts.viewer->show(info); });
-  }
+  const ops::Version version = parts.host->version_of(record);
+  parts.engine->loop().run([&] { parts.viewer->keep(version); });
   return record.info;
 }
 
@@ -138,14 +96,10 @@ Result<ScanInfo> committed_by_other_share(const Client::Parts& parts, const cata
   return fail(Code::conflict, "{} was committed, and has been replaced since", dump(ingest.name));
 }
 
-// This cannot undo a commit that did land. If it fails, the ingest lapses by itself.
-void abandon(catalog::Directory& directory, const catalog::PendingIngest& ingest) {
-  std::ignore = directory.within({TimeLimit(kTidyingTime).stop()})->abandon_ingest(ingest);
-}
-
 }  // namespace
 
 Result<> client::check_numbers(const Volume& volume) {
+  MT_TRY(check_label_table(volume.label_table));
   std::vector<double> numbers{volume.slope, volume.intercept};
   for (const auto& row : volume.affine.value_or(Affine{}))
     numbers.insert(numbers.end(), row.begin(), row.end());
@@ -158,7 +112,7 @@ Result<> client::check_numbers(const Volume& volume) {
   }
   if (volume.spacing_mm && std::ranges::min(*volume.spacing_mm) <= 0)
     return fail(Code::invalid, "the spacing must be above 0");
-  return {};
+  return check_frame_info(volume);
 }
 
 Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const IngestOptions& options) {
@@ -175,14 +129,15 @@ Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const I
     client::Replacement replacement(*parts_->directory, given, options);
     const Result<ScanInfo> blank = replacement.describe();
     if (!blank) {
-      if (!ingest.is_draft || blank.error().code == Code::invalid) abandon(*parts_->directory, ingest);
+      if (!ingest.is_draft || blank.error().code == Code::invalid)
+        client::abandon(*parts_->directory, ingest);
       return blank;
     }
     catalog::Draft draft(ingest, plan.key);
     client::Upload upload{*parts_, source, options, *blank, draft, !plan.key.empty()};
     const Result<ScanInfo> scan = store_and_commit(upload, ingest, replacement);
     if (scan) return scan;
-    if (!draft.in_catalog() || upload.spoiled) abandon(*parts_->directory, ingest);
+    if (!draft.in_catalog() || upload.spoiled) client::abandon(*parts_->directory, ingest);
     if (scan.error().code != Code::conflict || upload.spoiled || !upload.rewinds() ||
         attempt == kMostAttempts)
       return scan;

@@ -1,5 +1,6 @@
 #include "client/opener.h"
 
+#include "catalog/lineage.h"
 #include "client/known_nodes.h"
 
 namespace microtome::client {
@@ -10,9 +11,12 @@ constexpr Duration kRosterLife = 5s;
 // Without a new roster the nodes that are known may still be enough, so only a stop is passed on.
 Result<catalog::ScanRecord> Opener::open(catalog::Directory& directory, const std::string& name) {
   catalog::ScanRecord record = MT_TRY(directory.open(name));
-  if (!roster_is_due(record.layout)) return record;
-  const auto roster = read_roster(directory, record.layout);
-  if (!roster && roster.error().code == Code::superseded) return std::unexpected(roster.error());
+  for (const catalog::ScanRecord* stored : catalog::generations(record)) {
+    if (!roster_is_due(stored->layout)) continue;
+    const auto roster = read_roster(directory, stored->layout);
+    if (!roster && roster.error().code == Code::superseded) return std::unexpected(roster.error());
+    if (!roster) break;
+  }
   return record;
 }
 

@@ -11,13 +11,14 @@
 namespace microtome {
 
 struct Client::Parts {
+  static Parts& of(Client& client) { return *client.parts_; }
+
   wire::Credentials credentials;
   std::unique_ptr<wire::Rpc> rpc;
   std::unique_ptr<catalog::Directory> directory;
   std::unique_ptr<ops::Engine> engine;
   std::unique_ptr<client::ViewerHost> host;
-  client::Viewer* viewer = nullptr;         // The host's.
-  std::atomic<std::uint64_t> ingested = 0;  // Scans that it has committed.
+  client::Viewer* viewer = nullptr;  // The host's.
 
   // These block.
 

@@ -21,11 +21,13 @@ Result<> read_in_one_job(Client::Parts& parts, const std::string& name, const op
   return {};
 }
 
-Result<> read_in_blocks(Client::Parts& parts, const ScanInfo& scan, std::uint32_t level, const Box& box,
-                        std::span<std::byte> voxels, const std::stop_token& stop) {
+Result<> read_in_blocks(Client::Parts& parts, const ScanInfo& scan, FrameIndex frame, std::uint32_t level,
+                        const Box& box, std::span<std::byte> voxels, const std::stop_token& stop) {
   const Time asked_at = Clock::now();
   const client::Hold hold(parts, scan.name);
-  client::BoxReader reader(parts, MT_TRY(parts.find(scan, {stop, asked_at})), asked_at);
+  const catalog::ScanRecord record = MT_TRY(parts.find(scan, {stop, asked_at}));
+  client::BoxReader reader(parts, record, asked_at,
+                           MT_TRY(geometry::select_frame(record.shape(), frame)).frame);
   const VoxelType type = scan.volume.type;
   if (reader.shape().type != type || reader.shape().dims != scan.volume.dims ||
       reader.shape().kept != geometry::shape_of(scan).kept || level >= reader.shape().levels)
@@ -48,12 +50,13 @@ Result<> read_in_blocks(Client::Parts& parts, const ScanInfo& scan, std::uint32_
 }  // namespace
 
 Result<> Client::read_box(const ScanInfo& scan, std::uint32_t level, const Box& box,
-                          std::span<std::byte> voxels, const std::stop_token& stop, const Dims& step) {
-  const geometry::Selection selection{level, box.start, box.size, step};
+                          std::span<std::byte> voxels, const std::stop_token& stop, const Dims& step,
+                          FrameIndex frame) {
+  const geometry::Selection selection{level, box.start, box.size, step, frame};
   const auto crop = MT_TRY(geometry::Crop::make(geometry::shape_of(scan), selection));
   if (step == Dims{1, 1, 1} && ops::is_bulk(crop) && crop.bytes() > kMostBlockBytes &&
       voxels.size() == crop.bytes())
-    return read_in_blocks(*parts_, scan, level, box, voxels, stop);
+    return read_in_blocks(*parts_, scan, frame, level, box, voxels, stop);
   const auto select = [selection](const ScanInfo&) { return selection; };
   return read_in_one_job(*parts_, scan.name, {.version = scan.version, .select = select, .voxels = voxels},
                          stop);

@@ -124,10 +124,16 @@ Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const Inge
       (keep ? volume.type != VoxelType::rgb8 : same_scaling && volume.type == old.type)) {
     if (!volume.unit) volume.unit = old.unit;
     volume.inverted |= old.inverted;
+    if (volume.label_table.empty()) volume.label_table = old.label_table;
     if (keep && same_scaling && !volume.window) volume.window = old.window;
   }
+  Attributes inherited = current.attributes;
+  if (given.attributes.contains("patient_key")) {  // The input names its patient, who may be another.
+    inherited = without_patient(std::move(inherited));
+    inherited.erase("pseudonym");
+  }
   // With its own attributes, `import` would take the new voxels for those of its files.
-  for (const auto& attribute : current.attributes) {
+  for (const auto& attribute : inherited) {
     if (!attribute.first.starts_with("import_")) given.attributes.insert(attribute);
   }
   return given;

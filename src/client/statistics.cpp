@@ -3,9 +3,11 @@
 #include <cmath>
 #include <future>
 
+#include "base/label_table.h"
 #include "client/box_reader.h"
 #include "client/region.h"
 #include "flow/pipeline.h"
+#include "ops/mask.h"
 #include "ops/summary.h"
 
 namespace microtome {
@@ -93,6 +95,22 @@ class LabelSorter {
   Regions& regions_;
 };
 
+// Counts the piece's voxels in the regions of the mask's labels, which it returns.
+std::vector<Region*> cover(const ops::Mask& mask, const Box& piece, Regions& regions) {
+  std::vector<Region*> found(mask.labels.size());
+  std::ranges::transform(mask.labels, found.begin(), [&](std::int64_t label) { return &regions[label]; });
+  if (mask.runs.empty()) found[0]->cover(piece);
+  std::uint32_t x = 0;
+  for (std::uint32_t row = 0; const ops::Mask::Run& run : mask.runs) {
+    const auto [left, top, front] = piece.start;
+    found[run.label]->cover(
+        {{left + x, top + (row % piece.size[1]), front + (row / piece.size[1])}, {run.end - x, 1, 1}});
+    x = run.end == piece.size[0] ? 0 : run.end;
+    row += x == 0 ? 1 : 0;
+  }
+  return found;
+}
+
 // One pass over a box.
 class Measurement {
  public:
@@ -164,38 +182,71 @@ class Measurement {
   }
 
   [[nodiscard]] Result<Crop> crop_of(const ops::Version& version, const Box& block) const {
-    return Crop::make(geometry::shape_of(version->record.info), {options_.level, block.start, block.size});
+    const geometry::Shape shape = geometry::shape_of(version->record.info);
+    const FrameIndex frame{shape.time_points > 1 ? options_.frame.time : 0,
+                           shape.channels > 1 ? options_.frame.channel : 0};
+    return Crop::make(shape, {options_.level, block.start, block.size, {1, 1, 1}, frame});
   }
 
   Result<> read_block(const Inputs& inputs, const Box& block, Regions& regions) {
     const Crop crop = MT_TRY(crop_of(inputs.scan, block));
-    std::unordered_map<ExtentId, std::int64_t> label_of;  // Without labels, every extent has label 0.
-    std::vector<ExtentId> uniform = crop.plan();
-    if (inputs.labels) {
-      const Crop label_crop = MT_TRY(crop_of(inputs.labels, block));
-      std::vector<ExtentId> all = std::exchange(uniform, {});
-      if (all != label_crop.plan())
-        return fail(Code::invalid, "the two scans' levels are not on the same grid");
-      std::vector<ExtentId> mixed;
-      const auto classify = [&](ExtentId extent, ByteView code) -> Result<> {
-        ops::ValueSums sums;
-        MT_TRY(sums.add_encoded(code, 0));
-        (sums.min == sums.max ? uniform : mixed).push_back(extent);
-        label_of[extent] = std::llround(sums.min);
-        return {};
-      };
-      MT_TRY(await<ops::SummaryJob>(label_crop, ops::Binning{}, inputs.labels, std::move(all), classify));
-      std::ranges::sort(mixed);
-      std::ranges::sort(uniform);
-      MT_TRY(sort_voxels(inputs, crop, label_crop, mixed, regions));
+    const std::vector<ExtentId> all = crop.plan();
+    if (!inputs.labels) {
+      return await<ops::SummaryJob>(crop, binning_, inputs.scan, all, [&](ExtentId extent, ByteView code) {
+        regions[0].cover(crop.piece_box(extent));
+        return regions[0].values.add_encoded(code, binning_.bins);
+      });
     }
-    if (uniform.empty()) return {};
-    const auto add = [&](ExtentId extent, ByteView code) {
-      Region& region = regions[label_of[extent]];
-      region.cover(crop.piece_box(extent));
-      return region.values.add_encoded(code, binning_.bins);
+    const Crop label_crop = MT_TRY(crop_of(inputs.labels, block));
+    const ExtentId shift = label_crop.first_extent() - crop.first_extent();  // It may wrap round.
+    if (!std::ranges::equal(all, label_crop.plan(), {}, std::bind_front(std::plus(), shift)))
+      return fail(Code::invalid, "the two scans' levels are not on the same grid");
+    // It fails on nodes before release 0.7. Any other failure comes again below.
+    const auto intricate = sum_by_masks(inputs, crop, label_crop, regions);
+    if (!intricate) regions.clear();
+    return sort_voxels(inputs, crop, label_crop, intricate.value_or(all), regions);
+  }
+
+  // Returns the extents that it has left out.
+  Result<std::vector<ExtentId>> sum_by_masks(const Inputs& inputs, const Crop& crop, const Crop& label_crop,
+                                             Regions& regions) {
+    const std::vector<ExtentId> all = crop.plan();
+    ops::Masks codes;
+    const auto keep = [&, shift = crop.first_extent() - label_crop.first_extent()](ExtentId extent,
+                                                                                   ByteView code) {
+      codes[extent + shift].append(code);
+      return Result<>();
     };
-    return await<ops::SummaryJob>(crop, binning_, inputs.scan, std::move(uniform), add);
+    MT_TRY(await<ops::MaskJob>(label_crop, inputs.labels, label_crop.plan(), keep));
+    std::unordered_map<ExtentId, std::vector<Region*>> regions_of;
+    std::vector<ExtentId> intricate;
+    std::vector<std::vector<ExtentId>> batches;
+    for (std::size_t room = 0; const ExtentId extent : all) {
+      const Box piece = crop.piece_box(extent);
+      const auto mask = ops::Mask::decode(codes.at(extent).view(), piece.size);
+      if (!mask || !mask->can_be_summed(crop.type(), binning_)) {
+        intricate.push_back(extent);
+        continue;
+      }
+      regions_of[extent] = cover(*mask, piece, regions);
+      const std::size_t bytes = codes.at(extent).size() + sizeof(wire::Answer);
+      if (bytes > room) {
+        batches.emplace_back();
+        room = ops::MaskedSumsJob::kMostMaskBytes;
+      }
+      batches.back().push_back(extent);
+      room -= bytes;
+    }
+    MT_TRY(check_room(regions));
+    const auto add = [&](ExtentId extent, ByteView answer) -> Result<> {
+      ByteReader in(answer);
+      for (Region* region : regions_of.at(extent))
+        MT_TRY(region->values.add_encoded(in.take(in.get<std::uint16_t>()), binning_.bins));
+      return {};
+    };
+    for (const std::vector<ExtentId>& batch : batches)
+      MT_TRY(await<ops::MaskedSumsJob>(crop, binning_, codes, inputs.scan, batch, add));
+    return intricate;
   }
 
   Result<> sort_voxels(const Inputs& inputs, const Crop& crop, const Crop& label_crop,
@@ -206,10 +257,13 @@ class Measurement {
     while (!extents.empty()) {
       const auto batch = extents.first(std::min(extents.size(), kFetchedTogether));
       extents = extents.subspan(batch.size());
-      const Blobs label_blobs = MT_TRY(fetch(inputs.labels, batch));
+      const ExtentId shift = label_crop.first_extent() - crop.first_extent();
+      std::vector<ExtentId> of_labels(batch.begin(), batch.end());
+      for (ExtentId& extent : of_labels) extent += shift;
+      const Blobs label_blobs = MT_TRY(fetch(inputs.labels, of_labels));
       const Blobs blobs = MT_TRY(fetch(inputs.scan, batch));
       for (const ExtentId extent : batch) {
-        MT_TRY(label_crop.cut_blob(extent, label_blobs.at(extent).view(), labels));
+        MT_TRY(label_crop.cut_blob(extent + shift, label_blobs.at(extent + shift).view(), labels));
         MT_TRY(crop.cut_blob(extent, blobs.at(extent).view(), voxels));
         ops::visit_whole_numbers(label_crop.type(), labels.view(),
                                  [&](auto ids) { sorter.add(crop.piece_box(extent), ids, voxels.view()); });
@@ -293,16 +347,24 @@ Result<Statistics> measure(const StatisticsHost& host, const std::string& name,
     return fail(Code::invalid, "{} has levels 0 to {}", dump(name), scan.levels - 1);
   const Volume volume = level_volume(scan, options.level);
   const Box box = options.box.value_or(Box{{}, volume.dims});
-  (void)MT_TRY(Crop::make(geometry::shape_of(scan), {options.level, box.start, box.size}));
+  (void)MT_TRY(
+      Crop::make(geometry::shape_of(scan), {options.level, box.start, box.size, {1, 1, 1}, options.frame}));
 
   Statistics result;
   result.name = name;
   result.version = scan.version;
+  result.frame = options.frame;
   if (options.labels) {
     result.labels_name = *options.labels;
     MT_TRY(check_scan_name(result.labels_name));
     inputs.labels = MT_TRY(host.open(result.labels_name));
     MT_TRY(check_labels(scan, inputs.labels->record.info, options.level));
+    const Volume& ids = inputs.labels->record.info.volume;
+    if ((ids.time_points > 1 && ids.time_points != volume.time_points) ||
+        (ids.channels > 1 && ids.channels != volume.channels))
+      return fail(Code::invalid,
+                  "the labels must have one time point or as many as the scan, and likewise channels");
+    result.label_table = inputs.labels->record.info.volume.label_table;
     result.labels_version = inputs.labels->record.info.version;
   }
   binning.slope = volume.slope;
@@ -330,12 +392,17 @@ Json statistics_json(const Statistics& statistics) {
   Json out = client::region_json(statistics);
   out["name"] = statistics.name;
   out["version"] = statistics.version;
+  out["time"] = statistics.frame.time;
+  out["channel"] = statistics.frame.channel;
   if (statistics.range) out["range"] = *statistics.range;
   if (statistics.labels_name.empty()) return out;
   out["labels_name"] = statistics.labels_name;
   out["labels_version"] = statistics.labels_version;
   Json& labels = out["labels"];
   for (const auto& [id, region] : statistics.labels) labels[std::to_string(id)] = client::region_json(region);
+  for (const auto& [id, label] : statistics.label_table) {
+    if (statistics.labels.contains(id)) labels[std::to_string(id)].update(label);
+  }
   return out;
 }
 

@@ -1,8 +1,8 @@
 // Measuring a scan, block by block. For each block:
 //
-//   1. The holders of the labels summarise their extents, which shows those that have a single label.
-//   2. The holders of the scan summarise the same extents, and the sums go to that label.
-//   3. The other extents of both scans are fetched, and their voxels are sorted by label here.
+//   1. The holders of the labels give a mask of each extent.
+//   2. The holders of the scan are given those masks, and sum each label's voxels.
+//   3. Extents that are too intricate for a mask are fetched from both scans, and sorted by label here.
 #pragma once
 
 #include "base/json.h"

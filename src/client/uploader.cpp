@@ -36,7 +36,7 @@ std::size_t width(const catalog::PendingIngest& ingest, const ScanInfo& info) {
 
 Uploader::Uploader(std::span<wire::Rpc* const> senders, const catalog::PendingIngest& ingest,
                    const ScanInfo& info, const catalog::Roster& roster, std::size_t memory_bytes,
-                   bool resends)
+                   bool resends, const std::optional<catalog::Patch>& patch)
     : writer_{ingest.name, ingest.nonce, Runtime::real().random()},
       resends_(resends),
       batch_bytes_(std::clamp(memory_bytes / 3 / width(ingest, info), kKiB, kMostBatchBytes)),
@@ -44,7 +44,7 @@ Uploader::Uploader(std::span<wire::Rpc* const> senders, const catalog::PendingIn
       granted_(catalog::Sealed{ingest.unfit, {}}.layout(ingest.layout)),
       begun_with_(ingest.layout),
       shared_(std::make_shared<Shared>(memory_bytes - (memory_bytes / 3))),
-      record_{info, ingest.nonce, granted_} {
+      record_{.info = info, .nonce = ingest.nonce, .layout = granted_, .patch = patch} {
   keep_freed_batches();
   for (const auto& member : granted_.members) {
     auto& link = links_[member.node] = std::make_shared<Link>(credits_);

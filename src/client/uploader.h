@@ -25,7 +25,8 @@ class Uploader {
   // are being filled, and the rest for those in flight. Each node is called through one of the `senders`.
   // If the caller `resends`, an extent that has lost every copy leaves `sent`. Otherwise that is a failure.
   Uploader(std::span<wire::Rpc* const> senders, const catalog::PendingIngest& ingest, const ScanInfo& info,
-           const catalog::Roster& roster, std::size_t memory_bytes, bool resends);
+           const catalog::Roster& roster, std::size_t memory_bytes, bool resends,
+           const std::optional<catalog::Patch>& patch = {});
   ~Uploader();  // Asks the nodes to discard what was not sealed.
 
   // Counts as sent what other uploaders have sealed, as far as the nodes still have it. Not while it is open.

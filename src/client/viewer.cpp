@@ -1,6 +1,7 @@
 #include "client/viewer.h"
 
 #include "flow/gather.h"
+#include "ops/handover.h"
 #include "ops/slice.h"
 
 namespace microtome::client {
@@ -329,8 +330,9 @@ bool Viewer::can_wait(const OpenVersion& version) const {
 
 void Viewer::learn(const Version& version) {
   Scan& scan = scans_[version->record.info.name];
-  if (!scan.version) scan.used_at = host_.now();
-  if (!scan.version || rank(*version) > rank(*scan.version)) scan.version = version;
+  if (!scan.version || scan.used_at == Time()) scan.used_at = host_.now();
+  if (!scan.version || rank(*version) > rank(*scan.version))
+    scan.version = ops::handed_over(scan.version, version, host_.now());
   if (scan.successor && rank(*scan.successor) <= rank(*scan.version)) scan.successor.reset();
   if (scans_.size() > kMaxOpenScans) {
     const auto oldest = std::ranges::min_element(scans_, {}, [&](const auto& entry) {
@@ -351,6 +353,13 @@ Result<Viewer::Version> Viewer::show(const Version& version, std::optional<Time>
   if (best->record.info.version < floor(name)) return std::unexpected(went_back(name, floor(name)));
   floors_[name] = best->record.info.version;
   return best;
+}
+
+void Viewer::keep(const Version& version) {
+  Scan& scan = scans_[version->record.info.name];
+  const Time used_at = scan.used_at;
+  std::ignore = show(version);
+  scan.used_at = used_at;
 }
 
 void Viewer::adopt(const Version& version) {
@@ -434,7 +443,7 @@ void Viewer::poll() {
   for (auto& [name, scan] : scans_) {
     scan.hand_over();
     if (held_.contains(name)) scan.used_at = host_.now();
-    if (scan.version) by_use.emplace_back(scan.used_at, &name);
+    if (scan.version && scan.used_at != Time()) by_use.emplace_back(scan.used_at, &name);
   }
   std::ranges::sort(by_use, std::greater(), [](const auto& entry) { return entry.first; });
   std::vector<std::string> names;

@@ -71,6 +71,9 @@ class Viewer {
   Result<Version> show(const Version& version, std::optional<Time> asked_at = {});
   // The same for a listing's entry. False if it is too old to show, and nothing newer is at hand.
   bool show(ScanInfo& info);
+  // As `show`, but a scan that was not open is not polled until it is used. A loader would otherwise ask most
+  // nodes twice a second about scans that it never reads.
+  void keep(const Version& version);
   // Starts from a version that was opened elsewhere, unless it follows the scan already. It is checked
   // before use.
   void adopt(const Version& version);
@@ -92,7 +95,7 @@ class Viewer {
     Version successor;
     Time successor_since;
     Motion motion;
-    Time used_at;
+    Time used_at;             // Zero if it has only been kept.
     Time confirmed_at;        // No later change had been acknowledged by then.
     Time checked_by;          // Until then, requests wait for a confirmation that is on its way.
     bool changed = false;     // So the nodes have said since that check began.

@@ -41,7 +41,8 @@ void install_admin_methods(wire::Router& router, store::Store& store) {
               throttle.full = request.fields.value("full", false);
               MT_TRY(check_throttle(throttle));
               MT_TRY(store.set_throttle(request.fields.at("disk"), throttle));
-              wire::audit_change(who, fmt::format("set the throttle {}", dump(request.fields)));
+              wire::audit_change(who,
+                                 wire::managed(fmt::format("set the throttle {}", dump(request.fields))));
               return Message{};
             });
   router.on("node.metrics", Role::admin, Lane::control,

@@ -7,10 +7,12 @@
 #include <csignal>
 
 #include "base/heap.h"
+#include "base/json_file.h"
 #include "base/parallel.h"
 #include "catalog/directory.h"
 #include "catalog/etcd.h"
 #include "cluster/admin.h"
+#include "cluster/auditor.h"
 #include "cluster/etcd/gated_kv.h"
 #include "cluster/etcd/supervisor.h"
 #include "cluster/joining/clone_guard.h"
@@ -24,6 +26,7 @@
 #include "control/members/cluster_view.h"
 #include "node/tile_service.h"
 #include "node/transfer_service.h"
+#include "signon/sessions.h"
 #include "store/mounts.h"
 #include "wire/server.h"
 
@@ -33,7 +36,7 @@ namespace {
 constexpr std::size_t kLogFileBytes = 32 * kMiB;
 constexpr std::size_t kOldLogFiles = 8;
 constexpr unsigned kStopSeconds = 20;
-constexpr Duration kLongestHandOver = 1s;  // A client whose other holder is away goes on asking.
+constexpr Duration kLongestHandOver = 2s;  // A client whose other holder is away goes on asking.
 constexpr Duration kClaimPeriod = 3s;
 constexpr Duration kPortPatience = 3s;  // A killed process drops its lock a little before its sockets.
 
@@ -76,13 +79,17 @@ class Node {
         http_({config.ca_pem, config.identity.cert_pem, config.identity.key_pem}),
         book_(dir / "tokens.json", config.token_key, config.grants),
         supervisor_(dir, config, etcd, *rpc_, http_),
-        tokens_(book_, config, supervisor_, *rpc_, [this] { return agent_->roster(); }),
+        tokens_(
+            book_, config, supervisor_, *rpc_, [this] { return agent_->roster(); },
+            [this] { return agent_->format_level(); }),
         kv_([this] { return supervisor_.check_catalog(); },
             catalog::make_etcd_kv(
                 http_, [this] { return supervisor_.endpoints(); },
                 [this](const std::string& endpoint, Duration timeout) {
                   return supervisor_.may_answer(endpoint, timeout);
                 })),
+        sessions_(book_, kv_, config.token_key,
+                  [this](const auto& grants) { return tokens_.record(grants); }),
         enrolment_(dir, kv_, *rpc_,
                    {[this] { return agent_->members(); }, [this] { return supervisor_.hubs(); },
                     [this] { return agent_->founded(); }}),
@@ -93,8 +100,11 @@ class Node {
 
   ~Node() {
     http_.cancel();
+    sessions_.cancel();
+    if (auditor_) auditor_->cancel();
     if (directory_) directory_->close();  // The server waits for its handlers, and some of those call it.
     if (server_) server_->stop();
+    renewals_.stop();
     tokens_.stop();
     supervisor_.stop();
   }
@@ -129,11 +139,19 @@ class Node {
     if (!metrics) spdlog::error("{}", metrics.error().message);  // Scans are served all the same.
     metrics_ = std::move(metrics).value_or(nullptr);
 
+    std::ignore = make_private_folder(dir_ / "audit");  // A full disk must not keep the node from serving.
+    auditor_.emplace(dir_ / "audit",
+                     audit::Service::Site{config_.id, config_.address, [this] { return supervisor_.hubs(); },
+                                          [this] { return agent_->roster(); },
+                                          [this] { return 1000LL * agent_->settings().keep_audit_s; }},
+                     *rpc_, *server_);
     supervisor_.set_agent(*agent_);
     server_->start();
     supervisor_.start();
     tokens_.start();
     agent_->start();
+    auditor_->start();
+    renewals_.start([this] { return agent_->is_controller() ? sessions_.tend() : 1s; });
     return {};
   }
 
@@ -174,6 +192,7 @@ class Node {
   Result<> install_services() {
     supervisor_.install(*server_);
     tokens_.install(*server_);
+    sessions_.install(*server_);
     enrolment_.install(*server_);
     guard_.install(*server_, [this] { return agent_->roster(); });
     install_admin_methods(*server_, *store_);
@@ -195,6 +214,9 @@ class Node {
     if (config_.local) options.local = {{"pid", ::getpid()}, {"dir", dir_.string()}};
     options.local["release"] = MICROTOME_VERSION;
     options.pass_key = config_.token_key;
+    // One program starts all nodes of a local cluster, so a new one has no upgrade to wait for.
+    if (config_.local)
+      options.first_settings.formats = {control::readable_format_level(), control::readable_format_level()};
     agent_ = MT_TRY(control::Agent::install(*server_, *store_, kv_, *rpc_, std::move(options)));
     return {};
   }
@@ -208,6 +230,7 @@ class Node {
   EtcdSupervisor supervisor_;
   TokenService tokens_;
   GatedKv kv_;
+  signon::Sessions sessions_;
   Enrolment enrolment_;
   CloneGuard guard_;
   std::size_t turn_;
@@ -219,6 +242,8 @@ class Node {
   std::unique_ptr<control::Agent> agent_;
   std::optional<Health> health_;
   std::unique_ptr<MetricsServer> metrics_;
+  std::optional<Auditor> auditor_;
+  Ticker renewals_;
 };
 
 void log_to(const Path& file) {

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "access/scopes.h"
 #include "cluster/call_all.h"
+#include "signon/openid.h"
 #include "wire/audit.h"
 
 namespace microtome::cluster {
@@ -13,7 +15,8 @@ constexpr Duration kDoubtfulPeriod = 100ms;
 constexpr Duration kLongestAlone = 30s;
 constexpr Duration kCompareTimeout = 500ms;
 constexpr Duration kRecordTimeout = 2s;
-constexpr std::size_t kMaxTextBytes = 255;
+constexpr std::uint32_t kScopesLevel = 2;  // See format_levels.h.
+constexpr std::size_t kMaxTextBytes = access::kMaxNameBytes;
 constexpr std::int64_t kMaxLinkLifeS = 30LL * 24 * 3600;
 constexpr std::int64_t kMaxLifeS = 100LL * 365 * 24 * 3600;
 
@@ -43,11 +46,26 @@ Result<Json> make_link(const wire::Principal& who, const Json& fields, const std
                            .prefix = name,
                            .expires_unix_s = expires,
                            .linked_version = version};
-  wire::audit_reading(who, fmt::format("made a link to {} version {} for {} s", dump(name), version, life_s));
+  const std::string detail = fmt::format("version {} for {} s", version, life_s);
+  wire::audit_reading(who, {"linked", name, detail, fmt::format("made a link to {} {}", dump(name), detail)});
   return Json{{"name", name},
               {"version", version},
               {"expires_unix_s", expires},
               {"token", access::sign_token(link, key)}};
+}
+
+// `import` starts its default names with this, so a prefix where the token stores scans comes first.
+Json first_prefix(const wire::Principal& who) {
+  const auto stores = [](const wire::Scope& scope) {
+    return scope.role == wire::Role::add || scope.role >= wire::Role::ingest;
+  };
+  const auto found = std::ranges::find_if(who.scopes, stores);
+  return {{"prefix", found == who.scopes.end() ? who.scopes.at(0).prefix : found->prefix}};
+}
+
+Json without_secret(Json provider) {
+  if (provider.is_object()) provider.erase("client_secret");
+  return provider;
 }
 
 }  // namespace
@@ -59,7 +77,8 @@ void TokenService::install(wire::Router& router) {
               [this, handle](const Principal& who, const Message& request) -> Result<Message> {
                 // A node that is cut off would carry a revoked admin's changes back to the others.
                 if (!catch_up()) return fail(Code::unavailable, "no second node answers");
-                if (book_.revoked(who.token_id)) return fail(Code::denied, "the token has been revoked");
+                if (book_.revoked(who.token_id))
+                  return because(Cause::revoked_token, fail(Code::denied, "the token has been revoked"));
                 return Message{MT_TRY(handle(who, request.fields))};
               });
   };
@@ -67,6 +86,7 @@ void TokenService::install(wire::Router& router) {
              [this](const Principal& who, const Json& fields) { return create(who, fields); });
   for_admins("token.revoke",
              [this](const Principal& who, const Json& fields) { return revoke(who, fields.at("token")); });
+  for_admins("token.sign_on", std::bind_front(&TokenService::set_sign_on, this));
   for_admins("token.list", [this](const Principal&, const Json&) -> Result<Json> {
     return Json{{"tokens", book_.grants()}};
   });
@@ -75,7 +95,7 @@ void TokenService::install(wire::Router& router) {
               return Message{MT_TRY(make_link(who, request.fields, config_.token_key))};
             });
   router.on("token.scope", Role::read, Lane::quick,
-            [](const Principal& who, const Message&) { return Message{{{"prefix", who.prefix}}}; });
+            [](const Principal& who, const Message&) { return Message{first_prefix(who)}; });
   // A gateway asks this before it shows its own metrics.
   router.on("token.scrape", Role::metrics, Lane::quick,
             [](const Principal&, const Message&) -> Result<Message> { return Message{}; });
@@ -99,11 +119,24 @@ void TokenService::install(wire::Router& router) {
               // A node can have its own address among its seeds, in another spelling.
               if (request.fields.value("from", kAnyNode) == config_.id)
                 return fail(Code::invalid, "a node is no second node to itself");
-              if (request.fields.contains("grants")) MT_TRY(book_.merge(request.fields.at("grants")));
+              const access::Entries theirs = request.fields;
+              if (request.fields.contains("grants")) MT_TRY(book_.merge(theirs.grants, theirs.sign_on));
               const bool differs = request.fields.value("digest", book_.digest()) != book_.digest();
               if (!differs) note_company();
-              return differs ? Message{{{"grants", book_.grants()}}} : Message{};
+              return differs ? Message{book_.entries()} : Message{};
             });
+}
+
+// `grant` has the role and prefix that release 0.6.0 would give the request, or no role if it has no
+// equivalent.
+Result<> TokenService::set_rights(access::Grant& grant, const std::vector<std::string>& scopes) const {
+  const bool upgraded = format_level_() >= kScopesLevel;
+  const bool as_before = scopes.empty() || (!upgraded && !grant.role.empty());
+  if (as_before) std::ignore = MT_TRY(access::parse_role(grant.role));
+  MT_TRY(access::set_scopes(grant, as_before ? access::scopes_of(grant) : scopes));
+  if (upgraded || grant.scopes.empty()) return {};
+  return fail(Code::unavailable,
+              "several grants and the role add need every node to run release 0.7.0 or later");
 }
 
 Result<Json> TokenService::create(const wire::Principal& who, const Json& fields) {
@@ -113,19 +146,37 @@ Result<Json> TokenService::create(const wire::Principal& who, const Json& fields
   if (life_s < 0 || life_s > kMaxLifeS)
     return fail(Code::invalid, "a token lasts at most 100 years, or for ever");
   if (life_s != 0) grant.expires_unix_s = access::unix_seconds() + life_s;
-  if (MT_TRY(access::parse_role(grant.role)) > wire::Role::admin)
-    return fail(Code::invalid, "only nodes have that role");
+  MT_TRY(check_text("prefix", grant.prefix));
+  MT_TRY(set_rights(grant, fields.value("grants", std::vector<std::string>())));
   if (grant.name.empty()) return fail(Code::invalid, "a token needs a name");
   MT_TRY(check_text("name", grant.name));
-  MT_TRY(check_text("prefix", grant.prefix));
+  if (dump(book_.grants()).size() >= access::TokenBook::kMaxBytes)
+    return fail(Code::invalid, "the cluster's tokens have too many grants in all");
   if (book_.grants().size() >= access::TokenBook::kMaxGrants) {
     return fail(Code::invalid, "the cluster has its limit of {} tokens", access::TokenBook::kMaxGrants);
   }
-  wire::audit_change(who, fmt::format("created the token {}", dump(grant)));
+  wire::audit_change(who, wire::managed(fmt::format("created the token {}", dump(grant))));
   MT_TRY(record({grant}));
   Json answer = grant;
   answer["token"] = access::sign_token(grant, config_.token_key);
   return answer;
+}
+
+// Sets the provider if one is given, even as null. Answers with the one in force.
+Result<Json> TokenService::set_sign_on(const wire::Principal& who, const Json& fields) {
+  if (fields.contains("provider")) {
+    if (format_level_() < kScopesLevel)
+      return fail(Code::unavailable, "single sign-on needs every node to run release 0.7.0 or later");
+    access::SignOn next{std::max(Runtime::real().unix_ms(), book_.sign_on().stamp_ms + 1)};
+    if (!fields.at("provider").is_null()) {
+      auto provider = MT_TRY(signon::Provider::parse(fields.at("provider")));
+      provider.endpoints = MT_TRY(signon::discover(provider));
+      next.provider = provider;
+    }
+    wire::audit_change(who, wire::managed("set the sign-on to " + dump(without_secret(next.provider))));
+    MT_TRY(record({}, next));
+  }
+  return Json{{"provider", without_secret(book_.sign_on().provider)}};
 }
 
 // A new token may be known to just two nodes, so it takes all nodes but one to deny that it exists.
@@ -154,9 +205,10 @@ Result<Json> TokenService::revoke(const wire::Principal& who, const std::string&
   const bool of_admin = std::ranges::any_of(grants, &access::Grant::manages);
   if (of_admin) MT_TRY(book_.spares_an_admin(grants));
   for (access::Grant& grant : grants) grant.revoked = true;
-  wire::audit_change(who, fmt::format("revoked the tokens {}", dump(grants)));
+  wire::audit_change(who, wire::managed(fmt::format("revoked the tokens {}", dump(grants))));
   if (const auto decided = of_admin ? decide(grants) : Result<>(); !decided) {
-    wire::audit_change(who, fmt::format("lost a race, so has not revoked the tokens {}", dump(grants)));
+    wire::audit_change(
+        who, wire::managed(fmt::format("lost a race, so has not revoked the tokens {}", dump(grants))));
     return std::unexpected(decided.error());
   }
   MT_TRY(record(grants));
@@ -176,11 +228,10 @@ Result<> TokenService::decide(const std::vector<access::Grant>& revoked) {
   return book_.revoke(revoked);
 }
 
-// Succeeds once two nodes have synced the change.
-Result<> TokenService::record(const std::vector<access::Grant>& grants) {
-  MT_TRY(book_.merge(grants));
+Result<> TokenService::record(const std::vector<access::Grant>& grants, const access::SignOn& sign_on) {
+  MT_TRY(book_.merge(grants, sign_on));
   for (const std::set<std::string>& others : {supervisor_.hubs(), supervisor_.some_nodes()}) {
-    if (!sync(others, {{"grants", grants}}, kRecordTimeout).empty()) return {};
+    if (!sync(others, access::Entries(grants, sign_on), kRecordTimeout).empty()) return {};
   }
   return fail(Code::unavailable, "no second node could record the change");
 }
@@ -197,12 +248,13 @@ std::map<std::string, Json> TokenService::sync(std::set<std::string> addresses, 
 std::size_t TokenService::compare(const std::set<std::string>& addresses, Duration timeout) {
   const auto answers = sync(addresses, {{"digest", book_.digest()}}, timeout);
   for (const auto& [address, answer] : answers) {
-    const auto theirs = decode<std::vector<access::Grant>>(answer.value("grants", Json()));
-    if (!theirs) continue;
-    book_.absorb(*theirs);
+    const auto theirs = decode<access::Entries>(answer);
+    if (!theirs || !answer.contains("grants")) continue;
+    book_.absorb(theirs->grants, theirs->sign_on);
     saver_.hurry();
-    if (const auto ours = book_.grants(); ours != *theirs) {
-      sync({address}, {{"grants", ours}}, kCompareTimeout);
+    if (const auto ours = book_.entries();
+        ours.grants != theirs->grants || ours.sign_on.rank() != theirs->sign_on.rank()) {
+      sync({address}, ours, kCompareTimeout);
     }
   }
   if (!answers.empty()) note_company();

@@ -6,21 +6,24 @@
 
 namespace microtome::cluster {
 
-// Serves "token.create", "token.revoke", "token.notify" and "token.list" to admins, "token.link" and
-// "token.scope" to readers, "token.scrape" to every role, and "token.sync" and "token.decide" to nodes. The
-// catalog members' nodes compare books with one another, and every other node with one of them. Every
-// argument must outlive it.
+// Serves "token.create", "token.revoke", "token.notify", "token.list" and "token.sign_on" to admins,
+// "token.link" and "token.scope" to readers, "token.scrape" to every role, and "token.sync" and
+// "token.decide" to nodes. The catalog members' nodes compare books with one another, and every other node
+// with one of them. Every argument must outlive it.
 class TokenService {
  public:
-  // `roster` includes this node, and lost ones, which may have returned. It must not block.
-  TokenService(access::TokenBook& book, const NodeConfig& config, EtcdSupervisor& supervisor, wire::Rpc& rpc,
-               std::function<catalog::Roster()> roster)
+  // `roster` includes this node, and lost ones, which may have returned. `format_level` is the one that the
+  // cluster writes. Neither may block.
+  TokenService(
+      access::TokenBook& book, const NodeConfig& config, EtcdSupervisor& supervisor, wire::Rpc& rpc,
+      std::function<catalog::Roster()> roster, std::function<std::uint32_t()> format_level = [] { return 1; })
       : book_(book),
         config_(config),
         supervisor_(supervisor),
         rpc_(rpc),
         turn_(config.id),
-        roster_(std::move(roster)) {
+        roster_(std::move(roster)),
+        format_level_(std::move(format_level)) {
     book.set_doubtful(true);
   }
 
@@ -28,6 +31,8 @@ class TokenService {
   // Returns whether any node answered.
   bool catch_up();
   void install(wire::Router& router);
+  // Succeeds once two nodes have synced the change.
+  Result<> record(const std::vector<access::Grant>& grants, const access::SignOn& sign_on = {});
   void start();
   void stop() {
     ticker_.stop();
@@ -35,11 +40,12 @@ class TokenService {
   }
 
  private:
+  Result<> set_rights(access::Grant& grant, const std::vector<std::string>& scopes) const;
   Result<Json> create(const wire::Principal& who, const Json& fields);
   Result<std::vector<access::Grant>> find(const std::string& id_or_name);
+  Result<Json> set_sign_on(const wire::Principal& who, const Json& fields);
   Result<Json> revoke(const wire::Principal& who, const std::string& id_or_name);
   Result<> decide(const std::vector<access::Grant>& revoked);
-  Result<> record(const std::vector<access::Grant>& grants);
   void step();
   std::map<std::string, Json> sync(std::set<std::string> addresses, Json fields, Duration timeout);
   std::size_t compare(const std::set<std::string>& addresses, Duration timeout);
@@ -51,6 +57,7 @@ class TokenService {
   wire::Rpc& rpc_;
   std::size_t turn_;
   const std::function<catalog::Roster()> roster_;
+  const std::function<std::uint32_t()> format_level_;
   std::atomic<Time> last_company_{};
   Ticker saver_;  // Apart, so that a disk that hangs keeps no revocation from this node.
   Ticker ticker_;

@@ -120,6 +120,8 @@ class NodeAgent final : public Agent {
   [[nodiscard]] Result<> check_formats() const override {
     return check_readable(view_.get()->settings.formats);
   }
+  [[nodiscard]] std::uint32_t format_level() const override { return view_.get()->settings.formats.written; }
+  [[nodiscard]] Settings settings() const override { return view_.get()->settings; }
   [[nodiscard]] catalog::Roster roster() const override { return view_.get()->roster(); }
   [[nodiscard]] std::vector<Member> members() const override {
     const auto view = view_.get();
@@ -143,6 +145,8 @@ class NodeAgent final : public Agent {
   [[nodiscard]] Json hello() const {
     Json out{{"voters", voters_()}};
     if (controller_silent()) out["controller_silent"] = true;
+    if (const Duration age = context_.runtime.now() - context_.kv.quorum_seen_at(); age < kUnheardTime)
+      out["quorum_seen_ms_ago"] = std::max(age, Duration()) / 1ms;
     return out;
   }
 

@@ -54,6 +54,9 @@ class Agent {
   virtual void leave() = 0;
   // See check_readable. Never blocks.
   [[nodiscard]] virtual Result<> check_formats() const = 0;
+  // FormatLevels::written, as last heard. Never blocks.
+  [[nodiscard]] virtual std::uint32_t format_level() const = 0;
+  [[nodiscard]] virtual Settings settings() const = 0;  // The same.
   // The nodes as last heard. Never blocks.
   [[nodiscard]] virtual catalog::Roster roster() const = 0;
   // Forgotten ones too. From the start it has those that the node's folder or disks remember. Never blocks.

@@ -133,11 +133,11 @@ Result<Json> Controller::report(const LiveNodes& live) {
     };
     if (!scan.stall || scan.stall->reason.empty()) return;
     // Removing a damaged scan ends the alarm, unless a drain waits for it.
-    if (scan.deleted_stamp_ms && std::ranges::none_of(scan.layout->members, drains)) return;
+    if (scan.is_deleted() && std::ranges::none_of(scan.layout->members, drains)) return;
     for (const char* count : {"failing", "stuck"}) repair[count] = repair[count].get<std::size_t>() + 1;
     if (scan.stall->no_room) repair["without_room"] = repair["without_room"].get<std::size_t>() + 1;
     if (repair["stuck"] != 1) return;
-    repair["error"] = fmt::format("{}{}: {}", scan.deleted_stamp_ms ? "a deleted version of " : "",
+    repair["error"] = fmt::format("{}{}: {}", scan.is_deleted() ? "a deleted version of " : "",
                                   dump(name_in(name)), scan.stall->reason);
   });
   return Json{{"catalog", "ok"},
@@ -309,7 +309,7 @@ Duration Controller::inspect() {
   prove();
   (void)record_runs(live);
   (void)record_stamps();
-  audit_.audit(live, kAuditTime);
+  audit_.audit(live, kAuditTime, kAuditTime);
   return kTick;
 }
 
@@ -423,7 +423,7 @@ Result<> Controller::compare_commits(const LiveNodes& live) {
 Duration Controller::work(JobQueue::Pool pool) {
   auto job = queue_.take(pool, context_.runtime.now());
   if (!job) return 1h;
-  job->others_wait = [this] { return queue_.has_waiting_move(context_.runtime.now()); };
+  job->others_wait = [this] { return queue_.waiting_moves(context_.runtime.now()); };
   const Result<> outcome = jobs_.run(*job);
   if (queue_.finish(*job, outcome, context_.runtime.now())) {
     spdlog::warn("will try {} again: {}", dump(job->subject), outcome.error().message);

@@ -195,8 +195,8 @@ void Gather::ask_again(NodeId node, std::size_t count, Time now) {
     for (std::size_t at = 0; at < ask.tokens.size(); ++at) {
       if (ask.tokens[at] != Ask::kAnswered) extents.push_back(ask.extents[at]);
     }
-    wire::Ask::append(port_.outbox(node), number_of(ids.front()), ask.mode, running(ask.job)->job->order,
-                      extents);
+    wire::Ask::append(port_.outbox(node), number_of(ids.front()), ask.mode,
+                      running(ask.job)->job->order_for(extents), extents);
     ask.turned_away = false;
     ask.sent_at = now;
     ask.delivered_before = window_.delivered();

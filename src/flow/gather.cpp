@@ -32,11 +32,11 @@ Gather::~Gather() = default;
 
 JobId Gather::start(std::unique_ptr<Job> job) {
   const auto user = users_.try_emplace(job->user).first;
-  const bool has_its_share = user->second.jobs++ * users_.size() >= kMaxJobs;
+  const bool has_its_share = user->second.jobs++ * users_.size() >= options_.max_jobs;
   if (!job->pacer) job->pacer = common_pacer_;
   auto run = std::make_unique<Run>(next_job_, std::move(job), user);
-  if (runs_.size() >= kMaxJobs && has_its_share)
-    run->fail({Code::overloaded, fmt::format("this client has {} requests unfinished", kMaxJobs)});
+  if (runs_.size() >= options_.max_jobs && has_its_share)
+    run->fail({Code::overloaded, fmt::format("this client has {} requests unfinished", options_.max_jobs)});
   active_[next_job_] = run.get();
   runs_[next_job_] = std::move(run);
   return next_job_++;

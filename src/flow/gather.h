@@ -24,15 +24,18 @@
 namespace microtome::flow {
 
 struct GatherOptions {
+  static constexpr std::size_t kMaxJobs = 1024;
+
   std::size_t window_bytes = 24 * kMiB;
   bool shift_replicas = true;  // Without it, an extent leaves its first holder only if that is out of reach.
   std::uint64_t seed = 0;      // Chooses which units this client moves off a loaded node.
+  // Waiting and running. More fail as `overloaded`, unless their user has less than an equal share.
+  std::size_t max_jobs = kMaxJobs;
 };
 
 class Gather {
  public:
-  // Waiting and running. More fail as `overloaded`, unless their user has less than an equal share.
-  static constexpr std::size_t kMaxJobs = 1024;
+  static constexpr std::size_t kMaxJobs = GatherOptions::kMaxJobs;
   static constexpr Duration kTick = 4ms;
 
   Gather(Port& port, const GatherOptions& options);

@@ -67,6 +67,11 @@ class Job {
   // No holder can give some extent. The job fails at its deadline, unless that changes or it is cancelled.
   virtual void on_stuck() {}
 
+  // An edited version has some of its extents from its ancestors. An ask is for those of one generation.
+  [[nodiscard]] virtual std::uint8_t generation_of(ExtentId /*extent*/) const { return 0; }
+  // The order for an ask with those extents. It lasts until the next call.
+  virtual const wire::Order& order_for(std::span<const ExtentId> /*extents*/) { return order; }
+
   wire::Order order;
   std::string user;  // Users get equal shares of the runtime. Only a gateway has more than one.
   Deadline deadline;
@@ -78,6 +83,7 @@ class Job {
   std::size_t answer_cost = 0;   // The credit that an extent takes, in bytes. `split` may still change it.
   std::size_t memory_bytes = 0;  // What the job holds while it runs.
   std::size_t loan_cost = 0;     // The credit of a whole extent. With 0, only holders are asked.
+  std::optional<NodeId> via;     // A caching node to ask before the holders.
   bool salvages = false;         // If it cannot be whole, it still wants all that can be had.
   bool traced = false;
   bool behind = false;  // Meanwhile it gets no credit.

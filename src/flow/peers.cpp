@@ -12,7 +12,8 @@ namespace {
 
 constexpr Duration kWatchInterval = 400ms;
 constexpr Duration kLongestRedial = 8s;
-constexpr Duration kRecovery = 1200ms;  // A node that answers regains its weight e-fold in this time.
+constexpr Duration kRecovery = 1200ms;   // A node that answers regains its weight e-fold in this time.
+constexpr Duration kDeparture = 1500ms;  // The other holders are cold, so they take over bit by bit.
 constexpr Duration kHarmlessLag = 10ms;
 constexpr float kLeastWeight = 0.05F;
 constexpr double kLagMargin = 3;  // A node may take this many times the usual wait before it loses weight.
@@ -222,6 +223,8 @@ void Peers::advance(Time now, Duration clock, Duration passed, bool needed) {
   for (Peer& peer : peers_) {
     peer.disk_wait_ms /= recovery;
     peer.queue_ms /= recovery;
+    const auto left = static_cast<float>(to_ms(passed) / to_ms(kDeparture));
+    peer.staying = peer.leaving ? std::max(peer.staying - left, 0.0F) : 1;
     // The longer a node is away, the less of what viewers now look at is in its cache.
     const bool away = peer.avoided || !peer.in_reach();
     peer.weight =

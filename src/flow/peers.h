@@ -41,6 +41,7 @@ struct Peer {
   bool silent = false;   // It has left a probe unanswered for a while.
   bool avoided = false;  // Its work was given to other holders, and it has sent nothing since.
   bool leaving = false;  // It has said, on its present connection, that it will soon stop.
+  float staying = 1;     // From then on, the part of its share that it still gets.
   // Below 1, it gets only that part of the units that prefer it. The slack above 1 absorbs a lone delay.
   float weight = kFullWeight;
   Duration cut_at{};        // On the listening clock: when it last lost weight.
@@ -74,7 +75,9 @@ struct Peer {
   [[nodiscard]] bool yet_to_greet() const { return heard_at == Time() && first_probed_at != Time() && !down; }
   [[nodiscard]] bool yet_to_admit() const { return queued_at > heard_at; }
   [[nodiscard]] double wait_ms() const { return std::max(disk_wait_ms, queue_ms); }
-  [[nodiscard]] float share() const { return avoided || silent || leaving ? 0 : std::min(weight, 1.0F); }
+  [[nodiscard]] float share() const {
+    return avoided || silent ? 0 : std::min(weight, leaving ? staying : 1);
+  }
 };
 
 class Peers {

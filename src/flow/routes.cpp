@@ -13,6 +13,13 @@ constexpr std::uint64_t kLots = 1024;
 // rush.
 constexpr std::size_t kCrowdedPart = 16;
 
+// Tells a caching node when to borrow, and with whom.
+void instruct(NodeId node, const Deal& deal, wire::Spreading& spreading) {
+  const std::span row = deal.row_of(node);
+  spreading.threshold = deal.borrow_from;
+  spreading.row.assign(row.begin(), row.end());
+}
+
 }  // namespace
 
 bool Gather::can_give(const Token& token, Place place) {
@@ -63,7 +70,7 @@ std::array<NodeId, 2> Gather::lenders(const Token& token, ExtentId extent) {
 
 void Gather::deal_if_hot(Run& run) {
   if (!run.deal && options_.shift_replicas)
-    run.deal = spread_.deal(*run.job, run.id, run.extents, run.tokens, now_);
+    run.deal = spread_.deal(*run.job, run.id, run.extents, run.tokens, run.crowded > 0, now_);
 }
 
 // Puts the extent into an ask. Returns false if no node can be asked.
@@ -71,7 +78,9 @@ bool Gather::route(Run& run, std::uint32_t index) {
   const Token& token = run.tokens[index];
   const ExtentId extent = run.extents[index];
   std::optional<Source> source;
-  if (run.deal) {
+  if (const std::optional<NodeId> via = run.job->via; via && !token.dealt && peers_[*via].in_reach()) {
+    source = {*via, token.place_of(*via), true};
+  } else if (run.deal) {
     if (const Peer* caching = token.dealt ? nullptr : run.deal->node_for(extent, token.holders)) {
       source = {caching->id, token.place_of(caching->id), true};
     } else if (const Place lender = Deal::lender_of(extent, token.holders);
@@ -92,7 +101,9 @@ void Gather::assign(Run& run, std::uint32_t index, Source source) {
   const bool last_resort = !options_.shift_replicas || (token.out | token.late | token.lacks) != 0 ||
                            (peers_.out_of_reach() > 0 && !some_holder_can_give(token, source.place));
   const Mode mode = last_resort && !source.dealt ? Mode::must_answer : Mode::may_decline;
-  Ask*& ask = filling_[(std::uint64_t{source.node} << 8) | (source.dealt ? 0x80 : std::to_underlying(mode))];
+  const std::uint64_t generation = run.job->generation_of(run.extents[index]);
+  Ask*& ask = filling_[(generation << 40) | (std::uint64_t{source.node} << 8) |
+                       (source.dealt ? 0x80 : std::to_underlying(mode))];
   if (ask == nullptr || ask->tokens.size() == wire::Ask::kMaxExtents) {
     ask = &open_ask(run, peers_[source.node], mode);
     ask->dealt = source.dealt;
@@ -105,17 +116,19 @@ void Gather::assign(Run& run, std::uint32_t index, Source source) {
 void Gather::write_ask(const Run& run, AskId id, Ask& ask, std::span<const ExtentId> extents) {
   wire::Spreading spreading;
   if (ask.dealt) {
-    // If holders have seen the crowd on this very plane, the caching node needs less proof of it.
-    spreading.threshold = Spread::borrow_from(*run.job) / (run.crowded > 0 ? 4 : 1);
+    if (run.deal) instruct(ask.peer->id, *run.deal, spreading);
     spreading.lenders.reserve(extents.size());
-    for (const std::uint32_t index : ask.tokens)
-      spreading.lenders.push_back(lenders(run.tokens[index], run.extents[index]));
+    for (const std::uint32_t index : ask.tokens) {
+      const Token& token = run.tokens[index];
+      spreading.lenders.push_back(run.deal ? lenders(token, run.extents[index])
+                                           : std::array{token.holders[0], token.holders[1]});
+    }
   } else if (ask.mode == Mode::may_decline && !run.deal) {
     const Duration waited = now_ - asks_.begin()->second->sent_at;
     spreading.threshold = ask.decline_from =
         spread_.decline_from(*run.job, *ask.peer, extents.size(), waited);
   }
-  wire::Ask::append(port_.outbox(ask.peer->id), number_of(id), ask.mode, run.job->order, extents,
+  wire::Ask::append(port_.outbox(ask.peer->id), number_of(id), ask.mode, run.job->order_for(extents), extents,
                     std::exchange(untold_drops_, 0), spreading);
 }
 
@@ -142,7 +155,7 @@ void Gather::read_ahead(const Run& run, std::span<const ExtentId> extents) {
     std::vector<ExtentId> extents;
     wire::Spreading spreading;
   };
-  boost::unordered_flat_map<NodeId, Batch> by_node;
+  boost::unordered_flat_map<std::pair<NodeId, std::uint8_t>, Batch> by_node;
   for (auto next = extents.begin(); const Route& route : run.job->route(extents)) {
     const ExtentId extent = *next++;
     const Token token(route);
@@ -153,15 +166,15 @@ void Gather::read_ahead(const Run& run, std::span<const ExtentId> extents) {
       peer = &peers_[holder->node];
     }
     if (peer == nullptr || !peer->in_reach()) continue;
-    Batch& batch = by_node[peer->id];
+    Batch& batch = by_node[{peer->id, run.job->generation_of(extent)}];
     if (batch.extents.size() == wire::Ask::kMaxExtents) continue;
     batch.extents.push_back(extent);
     if (run.deal) batch.spreading.lenders.push_back(lenders(token, extent));
   }
-  for (auto& [node, batch] : by_node) {
-    if (run.deal) batch.spreading.threshold = Spread::borrow_from(*run.job);
-    wire::Ask::append(port_.outbox(node), 0, Mode::prefetch, run.job->order, batch.extents, 0,
-                      batch.spreading);
+  for (auto& [source, batch] : by_node) {
+    if (run.deal) instruct(source.first, *run.deal, batch.spreading);
+    wire::Ask::append(port_.outbox(source.first), 0, Mode::prefetch, run.job->order_for(batch.extents),
+                      batch.extents, 0, batch.spreading);
   }
 }
 

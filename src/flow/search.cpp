@@ -19,6 +19,10 @@ void Gather::search(Run& run) {
     std::ranges::copy_if(run.stuck, std::back_inserter(run.sought),
                          [&](std::uint32_t index) { return run.tokens[index].lacks != 0; });
     if (run.sought.empty()) return;
+    const auto generation = [&](std::uint32_t index) { return run.job->generation_of(run.extents[index]); };
+    std::erase_if(run.sought, [&, first = generation(run.sought[0])](std::uint32_t index) {
+      return generation(index) != first;
+    });
   }
   std::size_t awaited = std::ranges::count_if(run.searched, [&](const auto& asked) {
     return asks_.contains(asked.second) && peers_[asked.first].in_reach();

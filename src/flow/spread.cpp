@@ -17,11 +17,6 @@ constexpr std::size_t kMaxTeam = 64;
 constexpr std::size_t kLeastExtentsEach = 2;  // With fewer, a deal cannot be even.
 constexpr float kMaxLoad = 1.15F;             // Of a node, over the team's mean.
 constexpr float kWeak = 0.5F;  // Below this share a node gives up lots. Noise alone seldom takes it so low.
-// A node that lends more than the first of these times the cluster's mean cuts less, and from the second
-// nothing.
-constexpr float kFairLending = 1.5F;
-constexpr float kFullLending = 3.5F;
-constexpr float kMostSpared = 0.1F;  // Of a team's capacity.
 constexpr std::size_t kHashedTries = 8;
 
 // A crowd that wants less from one holder is left there, unless the client already waits. In credit.
@@ -44,9 +39,9 @@ double break_even(const Job& job) {
 
 }  // namespace
 
-Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::span<const ExtentId> extents,
-           std::span<const Token> tokens)
-    : salt_(salt), team_(std::move(team)) {
+Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::span<const NodeId> members, std::size_t teams,
+           std::span<const ExtentId> extents, std::span<const Token> tokens)
+    : salt_(salt), team_(std::move(team)), members_(members.begin(), members.end()), teams_(teams) {
   MT_CHECK(!team_.empty() && team_.size() < kNoSeat && extents.size() == tokens.size());
   for (std::size_t index = 0; index < extents.size(); ++index) {
     const Holders& holders = tokens[index].holders;
@@ -56,7 +51,8 @@ Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::
   std::vector<Pile*> piles;
   for (auto& [key, pile] : piles_) piles.push_back(&pile);
   std::ranges::sort(piles, {}, &Pile::key);
-  share_room(extents.size(), teams);
+  room_.assign(team_.size(),
+               kMaxLoad * static_cast<float>(extents.size()) / static_cast<float>(team_.size()));
 
   for (Pile* pile : piles) {
     for (const NodeId holder : pile->holders) {
@@ -73,29 +69,6 @@ Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::
         give(lot, hashed_seat(pile->holders, number, lot.extents));
     }
   }
-}
-
-// After a jump, every slice waits for the links of the nodes that lend most.
-void Deal::share_room(std::size_t extents, std::size_t teams) {
-  const auto seats = static_cast<float>(team_.size());
-  const float mean = static_cast<float>(extents) / seats;
-  std::vector<float> lent(team_.size());
-  for (const auto& [key, pile] : piles_) {
-    for (Place place = 0, lot = 0; place < pile.holders.size(); ++place) {
-      std::uint32_t count = 0;
-      for (; lot < lots_for(place + 1); ++lot) count += pile.lots[lot].extents;
-      if (const Seat seat = seat_of(pile.holders[place]); seat != kNoSeat)
-        lent[seat] += static_cast<float>(count * teams) / mean;
-    }
-  }
-  const auto spared = [](float part) {
-    return std::clamp((part - kFairLending) / (kFullLending - kFairLending), 0.0F, 1.0F);
-  };
-  float wanted = 0;
-  for (const float part : lent) wanted += spared(part);
-  const float granted = kMostSpared * seats / std::max(wanted, kMostSpared * seats);
-  const float full_room = kMaxLoad * mean * seats / (seats - (granted * wanted));
-  for (const float part : lent) room_.push_back(full_room * (1 - (granted * spared(part))));
 }
 
 std::size_t Deal::lot_of(ExtentId extent, const Holders& holders) {
@@ -117,8 +90,14 @@ bool Deal::has_room(Seat seat, std::uint32_t extents) const {
 }
 
 Deal::Seat Deal::seat_of(NodeId node) const {
-  const auto found = std::ranges::lower_bound(team_, node, {}, &Peer::id);
-  return found != team_.end() && (*found)->id == node ? static_cast<Seat>(found - team_.begin()) : kNoSeat;
+  const auto found = std::ranges::lower_bound(members_, node);
+  if (found == members_.end() || *found != node) return kNoSeat;
+  return static_cast<Seat>((found - members_.begin()) / teams_);
+}
+
+std::span<const NodeId> Deal::row_of(NodeId node) const {
+  const auto rest = std::span(members_).subspan(seat_of(node) * teams_);
+  return rest.first(std::min(teams_, rest.size()));
 }
 
 // What one node lends of a unit tries the same seats in the same order. So loans are few and large, and nodes
@@ -193,12 +172,11 @@ std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size
   return static_cast<std::uint32_t>(std::max({bearable, kLeastCrowd, paybacks * break_even(job)}));
 }
 
-std::uint32_t Spread::borrow_from(const Job& job) { return static_cast<std::uint32_t>(break_even(job)); }
-
 void Spread::on_crowd(const Job& job, Time now) {
   boost::unordered::erase_if(hot_,
                              [&](const auto& entry) { return now - entry.second.used_at > kLongestRest; });
-  hot_[job.order.nonce] = {kMaxCredit, now};
+  // A plane that only crosses a crowd's is declined too, and its next job must show that.
+  hot_[job.order.nonce] = {1, now};
 }
 
 void Spread::on_cached_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now) {
@@ -212,7 +190,7 @@ void Spread::on_cached_ask(const Job& job, std::size_t extents, std::uint32_t po
 }
 
 std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id, std::span<const ExtentId> extents,
-                                   std::span<const Token> tokens, Time now) {
+                                   std::span<const Token> tokens, bool declined, Time now) {
   const auto found = may_spread(job) ? hot_.find(job.order.nonce) : hot_.end();
   if (found == hot_.end() || job.stats.extents == 0) return nullptr;
   if (found->second.credit <= 0 || now - found->second.used_at > kLongestRest) {
@@ -222,13 +200,20 @@ std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id, std::span<const Ext
   // A client keeps to one of the largest teams, so that it needs fewer connections, and its small jobs go to
   // the parts of that in turn. A gateway stands for many viewers, so it goes round all teams.
   const std::size_t teams = teams_for(job.stats.extents);
-  const std::size_t stride = job.order.caller ? 1 : teams_for(kMaxTeam * kLeastExtentsEach);
+  const std::size_t fewest_teams = teams_for(kMaxTeam * kLeastExtentsEach);
+  const std::size_t stride = job.order.caller ? 1 : fewest_teams;
+  // Teams of different sizes would make different deals.
+  const auto members = std::span(members_).first(members_.size() / fewest_teams * fewest_teams);
   std::vector<Peer*> team;
-  for (std::size_t at = (seed_ + (id * stride)) % teams; at < members_.size(); at += teams) {
-    Peer& peer = *team.emplace_back(&peers_[members_[at]]);
+  for (std::size_t at = (seed_ + (id * stride)) % teams; at < members.size(); at += teams) {
+    Peer& peer = *team.emplace_back(&peers_[members[at]]);
     peer.bystander |= !std::ranges::binary_search(job.nodes(), peer.id);
   }
-  return std::make_unique<Deal>(job.order.nonce, std::move(team), teams, extents, tokens);
+  const auto seated = members.first(std::min(members.size(), team.size() * teams));
+  auto deal = std::make_unique<Deal>(job.order.nonce, std::move(team), seated, teams, extents, tokens);
+  // If holders have seen the crowd on this very plane, the caching node needs less proof of it.
+  deal->borrow_from = static_cast<std::uint32_t>(break_even(job)) / (declined ? 4 : 1);
+  return deal;
 }
 
 }  // namespace microtome::flow

@@ -15,19 +15,25 @@
 
 namespace microtome::flow {
 
-// Shares one job's extents evenly among a team of nodes. A holder that is in the team keeps as much of its
-// own as it has room for. The rest is dealt by consistent hashing with bounded loads, so clients with nearly
-// the same extents make nearly the same deal, and the team caches an extent about once.
+// Shares one job's extents evenly among a team of nodes. Every team has the same seats, and the nodes with
+// one seat are a row, which shares its loans. A holder's row keeps as much of that holder's as it has room
+// for. The rest is dealt by consistent hashing with bounded loads, so clients with nearly the same extents
+// make nearly the same deal, and an extent leaves its holders about once.
 class Deal {
  public:
-  Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::span<const ExtentId> extents,
-       std::span<const Token> tokens);
+  // `members` are those of all teams, in rising order.
+  Deal(std::uint64_t salt, std::vector<Peer*> team, std::span<const NodeId> members, std::size_t teams,
+       std::span<const ExtentId> extents, std::span<const Token> tokens);
+
+  // The popularity from which a caching node is to borrow.
+  std::uint32_t borrow_from = 0;
 
   // The index of the holder that lends the extent. Every holder of a unit lends about as much of it.
   [[nodiscard]] static std::size_t lender_of(ExtentId extent, const Holders& holders);
 
   // The node that cuts the extent for this job, or probably will for a later one. None if few nodes are well.
   [[nodiscard]] Peer* node_for(ExtentId extent, const Holders& holders) const;
+  [[nodiscard]] std::span<const NodeId> row_of(NodeId node) const;
 
  private:
   // A unit's first copy is on one node, and each later copy is striped over about six.
@@ -54,11 +60,12 @@ class Deal {
   [[nodiscard]] Seat seat_of(NodeId node) const;
   [[nodiscard]] Seat hashed_seat(const Holders& holders, std::size_t lot, std::uint32_t extents) const;
   [[nodiscard]] Seat dealt_seat(const Holders& holders, std::size_t lot) const;
-  void share_room(std::size_t extents, std::size_t teams);
   void give(Lot& lot, Seat seat);
 
   std::uint64_t salt_;
   std::vector<Peer*> team_;  // In rising order.
+  std::vector<NodeId> members_;
+  std::size_t teams_;
   std::vector<float> room_;  // In extents, for each seat.
   boost::unordered_flat_map<std::uint64_t, Pile> piles_;
 };
@@ -74,17 +81,15 @@ class Spread {
   // The client's oldest open ask has `waited` so long.
   [[nodiscard]] std::uint32_t decline_from(const Job& job, const Peer& holder, std::size_t extents,
                                            Duration waited) const;
-  // The popularity from which a copy on a caching node pays for its transfer.
-  [[nodiscard]] static std::uint32_t borrow_from(const Job& job);
 
   // A holder has declined an ask of the job for its popularity.
   void on_crowd(const Job& job, Time now);
   // A caching node has ended an ask for so many of the job's extents.
   void on_cached_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now);
 
-  // Null unless the job's version is hot.
+  // Null unless the job's version is hot. It is `declined` if holders have seen a crowd on this very job.
   [[nodiscard]] std::unique_ptr<Deal> deal(const Job& job, JobId id, std::span<const ExtentId> extents,
-                                           std::span<const Token> tokens, Time now);
+                                           std::span<const Token> tokens, bool declined, Time now);
 
  private:
   struct Heat {

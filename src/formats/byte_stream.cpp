@@ -88,7 +88,7 @@ class MemberStream : public ByteStream {
     unread_ = unread_.subspan(step.consumed);
     member_ended_ = step.ended;
     if (step.consumed + step.produced == 0 && !step.ended) {
-      return refuse(path(), "is truncated: its compressed data ends early");
+      return refuse_incomplete(path(), "is truncated: its compressed data ends early");
     }
     return step.produced;
   }
@@ -155,7 +155,7 @@ class Bzip2Stream final : public MemberStream {
 Result<> ByteStream::read(std::span<std::byte> out) {
   while (!out.empty()) {
     const std::size_t count = MT_TRY(read_some(out));
-    if (count == 0) return refuse(path_, "is truncated: its data ends early");
+    if (count == 0) return refuse_incomplete(path_, "is truncated: its data ends early");
     out = out.subspan(count);
   }
   return {};
@@ -187,8 +187,8 @@ Result<std::unique_ptr<ByteStream>> open_stream(const Path& path, std::uint64_t 
   // The most that each method can compress: deflate 258 bytes into 2 bits, bzip2 46 MB into 32 bytes.
   const std::uint64_t best_ratio = encoding == Encoding::bzip2 ? 1'500'000 : 1032;
   if (expected_bytes / best_ratio > file.size()) {
-    return refuse(path, "is truncated or its header is wrong: {} bytes cannot expand to {}", file.size(),
-                  expected_bytes);
+    return refuse_incomplete(path, "is truncated or its header is wrong: {} bytes cannot expand to {}",
+                             file.size(), expected_bytes);
   }
   return decoded(std::make_unique<PlainStream>(std::move(file), offset), encoding);
 }

@@ -25,7 +25,8 @@ Sample real_sample(const Volume& volume, FlatFormat format) {
 }  // namespace
 
 FlatFile::FlatFile(FlatFormat format, const Volume& volume, const Lattice& lattice)
-    : stored_(sample_of(volume.type)),
+    : format_(format),
+      stored_(sample_of(volume.type)),
       slope_(volume.slope),
       intercept_(volume.intercept),
       real_((format == FlatFormat::nrrd || format == FlatFormat::tiff) && stored_ != Sample::rgb8 &&

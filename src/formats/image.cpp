@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/checksum.h"
+#include "base/frame_info.h"
 #include "formats/deflate.h"
 #include "formats/draft.h"
 #include "formats/flat_file.h"
@@ -133,7 +134,8 @@ Bytes encode_png(ByteView pixels, std::uint32_t width, std::uint32_t height, boo
 
 // A curved reformat lies in no plane, so it has only a spacing.
 Bytes encode_flat(const Slice& slice, FlatFormat format) {
-  Volume volume = slice.scan->volume;
+  const FrameIndex frame = slice.request.frame;
+  Volume volume = picked_volume(slice.scan->volume, {frame.time, frame.channel}).value();
   volume.dims = {slice.width, slice.height, 1};
   Lattice lattice;
   if (const std::optional<Affine> grid = pixel_grid(slice)) {
@@ -188,7 +190,7 @@ Result<Bytes> encode_image(const Slice& slice, ImageFormat format, std::optional
     return packed;
   }
   if (volume.type == VoxelType::rgb8) return encode_png(slice.pixels, slice.width, slice.height, true);
-  if (!window) window = volume.window;
+  if (!window) window = channel_window(volume, slice.request.frame.channel);
   Bytes greys = visit(sample_of(volume.type), [&]<class T>(T) {
     return grey_levels<T>(slice, window ? *window : range_of<T>(slice));
   });

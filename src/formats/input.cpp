@@ -51,7 +51,8 @@ Result<InputFile> InputFile::open(const Path& path) {
 
 Result<> InputFile::expect(std::uint64_t offset, std::uint64_t count) const {
   if (offset <= size_ && count <= size_ - offset) return {};
-  return refuse(path_, "is truncated: it has {} bytes, and its contents call for {}", size_, offset + count);
+  return refuse_incomplete(path_, "is truncated: it has {} bytes, and its contents call for {}", size_,
+                           offset + count);
 }
 
 Result<> InputFile::read(std::uint64_t offset, std::span<std::byte> out) const {

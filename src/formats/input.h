@@ -17,11 +17,21 @@ std::unexpected<Error> refuse(const Path& path, fmt::format_string<Args...> form
   return refusal(path, fmt::format(format, std::forward<Args>(args)...));
 }
 
+// For input that more files or bytes may make whole.
+template <class... Args>
+std::unexpected<Error> refuse_incomplete(const Path& path, fmt::format_string<Args...> format,
+                                         Args&&... args) {
+  return because(Cause::incomplete_input, refuse(path, format, std::forward<Args>(args)...));
+}
+
+// Starts the doubt of a volume that more files may add to.
+inline constexpr std::string_view kMayBeIncomplete = "the series may be incomplete: ";
+
 // Puts the file's name in front of an error from code that does not know it.
 template <class T>
 Result<T> naming(const Path& path, Result<T> result) {
   if (result) return result;
-  return refusal(path, result.error().message);
+  return because(result.error().cause, refusal(path, result.error().message));
 }
 
 // An ordinary file, open for reading. Thread-safe.

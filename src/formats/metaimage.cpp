@@ -36,7 +36,8 @@ Result<Header> read_header(const Path& path) {
     }
   }
   if (header.listed_files.empty() || text.size() == kMaxHeaderBytes)
-    return refuse(path, "is truncated or is not MetaImage: its header does not end with ElementDataFile");
+    return refuse_incomplete(
+        path, "is truncated or is not MetaImage: its header does not end with ElementDataFile");
   return header;
 }
 

@@ -20,8 +20,9 @@ enum class DepthAxis : std::uint8_t {
   time,     // Its time points or frames.
   channel,  // Its channels.
   files,    // The numbered files of a folder, though their names suggest something else.
+  none,     // Nothing: its time points or channels really are single slices.
 };
-inline constexpr std::array<std::string_view, 3> kDepthNames{"time", "channel", "files"};
+inline constexpr std::array<std::string_view, 4> kDepthNames{"time", "channel", "files", "none"};
 Result<DepthAxis> parse_depth(std::string_view name);
 
 // What the user says puts numbered slices, or DICOM's time points, in order.
@@ -94,8 +95,8 @@ Opened open_volume(const Path& path, const OpenOptions& options);
 
 Survey survey(const Path& path, const OpenOptions& options = {});
 
-// Whether a refusal or a doubt says that files are missing or half written, so that waiting may settle it.
-bool says_incomplete(std::string_view message);
+// Whether more files may settle one of a volume's doubts.
+bool awaits_files(std::string_view doubt);
 
 // Lines of "label  value" for people: size, type, spacing, orientation, scaling, source and doubts.
 std::string describe(const Volume& volume);

@@ -98,6 +98,12 @@ Result<> Watch::check() const {
   return {};
 }
 
+void Watch::add_new(Watch other, std::set<std::string>& known) {
+  for (Entry& entry : other.entries_) {
+    if (known.insert(entry.path).second) entries_.push_back(std::move(entry));
+  }
+}
+
 std::vector<Path> Watch::paths() const {
   std::vector<Path> paths(entries_.size());
   std::ranges::transform(entries_, paths.begin(), &Entry::path);
@@ -127,7 +133,7 @@ std::optional<Stamp> Watch::fingerprint() const {
 }
 
 std::unexpected<Error> refuse_changed(const Path& path) {
-  return refusal(path, "changed while it was being read; try again when nothing is writing to it");
+  return refuse_incomplete(path, "changed while it was being read; try again when nothing is writing to it");
 }
 
 }  // namespace microtome::formats

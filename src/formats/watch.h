@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,9 @@ class Watch {
   void add(const Path& file, Stamp stamp) { entries_.push_back({file.native(), stamp, false}); }
   // Everything below a folder, so that files which come or go count too.
   void add_tree(const Path& folder);
+
+  // Adds the entries of `other` whose paths are not `known`, and makes them known.
+  void add_new(Watch other, std::set<std::string>& known);
 
   [[nodiscard]] Result<> check() const;
   // The files and trees, in the order in which they were added, and the sum of their stamps.

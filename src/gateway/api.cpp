@@ -13,11 +13,14 @@
 #include "formats/image.h"
 #include "formats/levels.h"
 #include "gateway/assets.h"
+#include "gateway/dicomweb/routes.h"
+#include "gateway/drafts.h"
 #include "gateway/floor.h"
 #include "gateway/links.h"
 #include "gateway/meters.h"
 #include "gateway/negotiation.h"
 #include "gateway/plane_params.h"
+#include "gateway/sign_on.h"
 #include "gateway/voxels.h"
 
 namespace microtome::gateway {
@@ -64,26 +67,14 @@ std::string asset_type(std::string_view name) {
   return name.ends_with(".svg") ? "image/svg+xml" : "application/json";
 }
 
-std::shared_ptr<const Bytes> gzipped(ByteView bytes) {
-  const auto packed = std::make_shared<Bytes>();
-  formats::append_deflated(*packed, bytes, formats::Deflate::gzip_stream);
-  return packed;
-}
-
-void set_gzipped(Reply& reply, const std::shared_ptr<const Bytes>& packed) {
+void set_gzipped(Reply& reply, ByteView packed) {
   reply.headers.emplace_back("Content-Encoding", "gzip");
-  reply.body = packed->view();
-  reply.storage = packed;
+  reply.body = packed;
 }
 
-Reply asset_reply(const std::string& name, std::string_view content, bool gzip) {
-  Reply reply{.content_type = asset_type(name), .body = bytes_of(content)};
-  if (!gzip) return reply;
-  static std::mutex mutex;
-  static std::map<std::string, std::shared_ptr<const Bytes>> packed;
-  const std::scoped_lock lock(mutex);
-  if (!packed[name]) packed[name] = gzipped(reply.body);
-  set_gzipped(reply, packed[name]);
+Reply asset_reply(const std::string& name, const Asset& asset, bool gzip) {
+  Reply reply{.content_type = asset_type(name), .body = bytes_of(asset.plain)};
+  if (gzip) set_gzipped(reply, bytes_of(asset.gzipped));
   return reply;
 }
 
@@ -340,9 +331,12 @@ Route route_of(const std::vector<std::string>& path) {
                                                     {"voxels", read_voxels}, {"link", link_to_scan},
                                                     {"stats", measure_scan}, {"export", export_scan}};
   if (path == std::vector<std::string>{"v1", "token"}) return accept_token;
+  if (dicomweb::is_named_by(path)) return dicomweb::answer;
+  if (path == std::vector<std::string>{"v1", "sign-out"}) return sign_out;
   if (path.size() < 2 || path[0] != "v1" || path[1] != "scans") return nullptr;
   if (path.size() <= 3) return path.size() == 2 ? list_scans : describe_scan;
   if (names_zarr(path)) return read_zarr;
+  if (names_draft(path)) return write_draft;
   return path.size() == 4 && kOfScan.contains(path[3]) ? kOfScan.at(path[3]) : nullptr;
 }
 
@@ -389,14 +383,21 @@ Result<Request> Request::parse(std::string_view target, std::string_view form,
   return request;
 }
 
-Reply json_reply(const Json& json) {
-  auto text = std::make_shared<const std::string>(dump(json) + "\n");
-  return {.content_type = "application/json", .body = bytes_of(*text), .storage = text};
+Reply text_reply(std::string text, std::string_view type) {
+  const auto kept = std::make_shared<const std::string>(std::move(text));
+  return {.content_type = std::string(type), .body = bytes_of(*kept), .storage = kept};
 }
+
+Reply json_reply(const Json& json) { return text_reply(dump(json) + "\n", "application/json"); }
 
 bool takes_gzip(const Request& request) { return negotiate(request.accept_encoding, kEncodings) == 1; }
 
-void compress(Reply& reply) { set_gzipped(reply, gzipped(reply.body)); }
+void compress(Reply& reply) {
+  const auto packed = std::make_shared<Bytes>();
+  formats::append_deflated(*packed, reply.body, formats::Deflate::gzip_stream);
+  set_gzipped(reply, packed->view());
+  reply.storage = packed;
+}
 
 Async<Result<ops::Version>> Call::open() const {
   return open_scan(readers->user(), request.path[2], request.asked_at());
@@ -456,7 +457,8 @@ Async<Reply> answer_from_cluster(Request request, const Guest& guest, Commons& c
   place.reset();
   place = commons.requests.take(account);
   if (!place) co_return too_many_requests();
-  const Result<> named = request.path.size() > 2 ? check_scan_name(request.path[2]) : Result<>();
+  const Result<> named =
+      request.path.size() > 2 && request.path[1] == "scans" ? check_scan_name(request.path[2]) : Result<>();
   Result<Reply> reply = std::unexpected(named ? Error() : named.error());
   if (named) reply = co_await route_of(request.path)({request, *readers, guest.id, commons});
   if (!reply && reply.error().code != Code::denied) reply = error_reply(reply.error());
@@ -466,6 +468,8 @@ Async<Reply> answer_from_cluster(Request request, const Guest& guest, Commons& c
   }
   // Neuroglancer takes a chunk's 403 for zeros.
   if (names_zarr(request.path)) co_return refuse_token(reply.error());
+  // The node that checks tokens may not have heard of a revocation yet.
+  if (reply.error().cause == Cause::revoked_token) co_return refuse_token(reply.error());
   // The token may have ended since it was checked, or may only not cover the scan.
   const Result<> checked = co_await (*readers)->user()->check(0s, request.asked_at());
   co_return checked ? error_reply(reply.error()) : refuse_token(reply.error());

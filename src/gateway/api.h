@@ -13,12 +13,21 @@
 
 namespace microtome::gateway {
 
+// A body of voxels. It is read only once the cluster has accepted the token, and there is memory for it.
+struct Upload {
+  std::size_t bytes = 0;
+  bool gzipped = false;
+  std::function<Async<>(std::span<std::byte>)> read;  // Throws if the caller leaves or stalls.
+};
+
 struct Request {
   std::vector<std::string> path;  // Decoded segments.
   Params params;
   std::string token;
   bool by_link = false;  // The token was in the path.
   std::string site;      // The gateway's URL, as the caller reached it.
+  bool posted = false;
+  std::optional<Upload> upload;
   std::string accept;
   std::string accept_encoding;
   Time arrived_at = Clock::now();
@@ -62,6 +71,7 @@ struct Call {
   [[nodiscard]] Async<Result<ScanInfo>> open_expected() const;
 };
 
+Reply text_reply(std::string text, std::string_view type = "");
 Reply json_reply(const Json& json);
 bool takes_gzip(const Request& request);
 // Replaces the body with its gzip.

@@ -6,6 +6,11 @@
 
 namespace microtome::gateway {
 
-std::optional<std::string_view> find_asset(std::string_view name);
+struct Asset {
+  std::string_view plain;
+  std::string_view gzipped;
+};
+
+std::optional<Asset> find_asset(std::string_view name);
 
 }  // namespace microtome::gateway

@@ -3,6 +3,7 @@
 
 #include "base/parallel.h"
 #include "gateway/budget.h"
+#include "gateway/dicomweb/names.h"
 #include "gateway/idlers.h"
 #include "gateway/origins.h"
 #include "gateway/readers.h"
@@ -19,10 +20,12 @@ struct Commons {
   Budget budget;
   Origins origins;
   std::string neuroglancer;  // As in LinkSites.
+  ClientConfig config{};     // For uploads, each of which connects with its caller's token.
   Visitors visitors{cluster};
   Turns connections{16384, 1};  // Their tokens are not known yet, so together they get half.
   Idlers idlers{};
   TokenWatch tokens{};
+  dicomweb::Names dicom_names{};
   Turns streams{10240, 1};
   Turns requests{2048, 1};     // HTTP requests, until their answers are ready.
   Turns forms{128 * kMiB, 1};  // The large bodies of requests, in bytes. As with connections, all get half.
@@ -32,6 +35,8 @@ struct Commons {
   Turns copies{cluster.lanes(Weight::heavy).size() * Cluster::kWindowBytes / 2, 3};
   Turns measurements{8, 1};  // Each has a thread of the next pool.
   Pool measurers{8};
+  Turns uploads{32, 1};  // Likewise.
+  Pool uploaders{32};
   Pool light_encoders{std::min(usable_cores(), 16U)};
   Pool heavy_encoders{cluster.lanes(Weight::heavy).size()};
   std::atomic<std::uint64_t> next_connection = 0;

@@ -13,7 +13,7 @@ namespace {
 
 std::string_view inlined(std::string_view tag) {
   const std::string start = fmt::format("<{}>", tag);
-  std::string_view page = find_asset("index.html").value_or("");
+  std::string_view page = find_asset("index.html").value_or(Asset()).plain;
   MT_CHECK(page.contains(start));
   page.remove_prefix(page.find(start) + start.size());
   return page.substr(0, page.find(fmt::format("</{}>", tag)));

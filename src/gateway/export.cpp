@@ -6,9 +6,11 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/frame_info.h"
 #include "base/pages.h"
 #include "client/voxel_summary.h"
 #include "formats/flat_file.h"
+#include "gateway/plane_params.h"
 #include "gateway/voxels.h"
 
 namespace microtome::gateway {
@@ -71,25 +73,30 @@ Async<Result<Reply>> read_band(Commons& commons, std::shared_ptr<Readers> reader
 class Download {
  public:
   Download(const Call& call, Executor executor, ScanInfo scan, std::uint32_t level, const Box& box,
-           FlatFile file)
+           FlatFile file, const FramePick& pick, Volume picked)
       : commons_(call.commons),
         readers_(call.readers),
         connection_(call.connection),
         executor_(std::move(executor)),
         scan_(std::move(scan)),
+        pick_(pick),
+        picked_(std::move(picked)),
         level_(level),
         box_(box),
         file_(std::make_shared<FlatFile>(std::move(file))),
         asked_at_(call.request.asked_at()),
         on_leaving_(call.request.stop, [this] { stop_.request_stop(); }) {
-    if (level == 0 && box.size == scan_.volume.dims) crc_ = std::make_shared<client::VolumeCrc>(scan_.volume);
+    if (level == 0 && box.size == scan_.volume.dims && picked_.frames() == scan_.volume.frames())
+      crc_ = std::make_shared<std::atomic<std::uint32_t>>();
   }
   Download(const Download&) = delete;
   Download& operator=(const Download&) = delete;
   ~Download() { stop_.request_stop(); }
 
   [[nodiscard]] ByteView header() const { return file_->header(); }
-  [[nodiscard]] std::uint64_t voxel_bytes_in_all() const { return box_.voxels() * file_->bytes_per_voxel(); }
+  [[nodiscard]] std::uint64_t voxel_bytes_in_all() const {
+    return picked_.frames() * box_.voxels() * file_->bytes_per_voxel();
+  }
 
   // Waits until the next piece is at hand.
   Async<Result<>> prepare() {
@@ -109,7 +116,7 @@ class Download {
       first.bands.push_back(MT_CO_TRY(co_await first.coming[first.bands.size()].get()));
     asked_at_.reset();
     // The last slab is withheld, so a file with a wrong voxel is never whole.
-    if (crc_ && all_started() && slabs_.size() == 1 && crc_->value() != scan_.voxels_crc32)
+    if (crc_ && all_started() && slabs_.size() == 1 && *crc_ != scan_.voxels_crc32)
       co_return fail(Code::damaged, "the voxels of {} do not match the checksum taken at ingest", scan_.name);
     co_return Result<>();
   }
@@ -136,9 +143,8 @@ class Download {
     [[nodiscard]] std::size_t pieces() const { return coming.size() * box.size[2]; }
   };
 
-  [[nodiscard]] bool all_started() const {
-    return rows_started_ == std::uint64_t{box_.size[1]} * box_.size[2];
-  }
+  [[nodiscard]] std::uint64_t rows_per_frame() const { return std::uint64_t{box_.size[1]} * box_.size[2]; }
+  [[nodiscard]] bool all_started() const { return rows_started_ == picked_.frames() * rows_per_frame(); }
 
   // A thin slab fetches extents for only some of their planes, so a slab takes half of the spare memory.
   [[nodiscard]] Slab plan() const {
@@ -146,7 +152,7 @@ class Download {
     const std::size_t converted = file_->converts() ? file_->bytes_per_voxel() : 0;
     const std::size_t most_bytes = std::max(kLeastSlabBytes, commons_.budget.spare() / 2);
     Slab slab{
-        slab_after(box_, rows_started_, most_bytes / (stored + converted)),
+        slab_after(box_, rows_started_ % rows_per_frame(), most_bytes / (stored + converted)),
         std::make_shared<Budget::Lease>(commons_.budget, Party{readers_->user()->account(), connection_})};
     for (const Box& band : bands_of(slab.box))
       slab.bytes += mapped_bytes(band.voxels() * stored) + (band.voxels() * converted);
@@ -163,8 +169,10 @@ class Download {
   }
 
   void start(Slab slab) {
+    const FrameIndex frame =
+        pick_.in_scan(nth_frame(picked_, rows_started_ / rows_per_frame(), file_->time_runs_fastest()));
     for (const Box& band : bands_of(slab.box)) {
-      const geometry::Selection selection{level_, band.start, band.size};
+      const geometry::Selection selection{level_, band.start, band.size, {1, 1, 1}, frame};
       const SliceOrder order{
           .scan = scan_.name,
           .asked_at = asked_at_.value_or(Clock::now()),
@@ -175,20 +183,28 @@ class Download {
           .box_voxels = band.voxels(),
           .lease = slab.lease};
       const Time give_up_at = asked_at_.value_or(Clock::now() + kPatience);
-      boost::asio::co_spawn(executor_,
-                            read_band(commons_, readers_, connection_, order, encoder(band), give_up_at),
-                            [done = slab.coming.emplace_back(executor_).setter()](
-                                const std::exception_ptr& error, Result<Reply> result) {
-                              done(error ? fail(Code::internal, "the read failed") : std::move(result));
-                            });
+      boost::asio::co_spawn(
+          executor_, read_band(commons_, readers_, connection_, order, encoder(band, frame), give_up_at),
+          [done = slab.coming.emplace_back(executor_).setter()](const std::exception_ptr& error,
+                                                                Result<Reply> result) {
+            done(error ? fail(Code::internal, "the read failed") : std::move(result));
+          });
     }
     rows_started_ += std::uint64_t{slab.box.size[1]} * slab.box.size[2];
     slabs_.push_back(std::move(slab));
   }
 
-  [[nodiscard]] Encode encoder(const Box& band) const {
-    return [file = file_, crc = crc_, band](const Slice& read) -> Result<Reply> {
-      if (crc) crc->add(read.pixels, band, band);
+  [[nodiscard]] Encode encoder(const Box& band, FrameIndex frame) const {
+    const Volume shape{.dims = picked_.dims,
+                       .type = picked_.type,
+                       .time_points = picked_.time_points,
+                       .channels = picked_.channels};
+    return [file = file_, crc = crc_, shape, band, frame](const Slice& read) -> Result<Reply> {
+      if (crc) {
+        client::VolumeCrc own(shape);
+        own.add(read.pixels, band, band);
+        *crc ^= client::crc_in_frame(shape, shape.number_of(frame), own.value());
+      }
       if (!file->converts()) return bare_voxels(read);
       const auto room = std::make_shared<Bytes>();
       return Reply{.body = file->convert(read.pixels, *room), .storage = room};
@@ -200,19 +216,33 @@ class Download {
   const std::uint64_t connection_;
   const Executor executor_;
   const ScanInfo scan_;
+  const FramePick pick_;
+  const Volume picked_;
   const std::uint32_t level_;
   const Box box_;
   const std::shared_ptr<const FlatFile> file_;
-  std::shared_ptr<client::VolumeCrc> crc_;  // Null unless the box is the whole scan.
-  std::optional<Time> asked_at_;            // Until the first slab has come, the request's deadline holds.
+  std::shared_ptr<std::atomic<std::uint32_t>> crc_;  // Null unless the box is the whole scan.
+  std::optional<Time> asked_at_;  // Until the first slab has come, the request's deadline holds.
   std::stop_source stop_;
   std::stop_callback<std::function<void()>> on_leaving_;
   std::deque<Slab> slabs_;
-  std::uint64_t rows_started_ = 0;
-  std::size_t pieces_sent_ = 0;  // Of the first slab.
+  std::uint64_t rows_started_ = 0;  // In all frames.
+  std::size_t pieces_sent_ = 0;     // Of the first slab.
 };
 
 }  // namespace
+
+Async<Result<Reply>> download(Call call, ScanInfo scan, std::uint32_t level, Box box, FlatFile file,
+                              FramePick frames) {
+  Volume picked = MT_CO_TRY(picked_volume(scan.volume, frames));
+  const auto running = std::make_shared<Download>(call, co_await own_executor(), std::move(scan), level, box,
+                                                  std::move(file), frames, std::move(picked));
+  MT_CO_TRY(co_await running->prepare());  // So an outage gets a status, and not a short body.
+  co_return Reply{.content_type = "application/octet-stream",
+                  .body = running->header(),
+                  .more_bytes = running->voxel_bytes_in_all(),
+                  .more = [running] { return running->next(); }};
+}
 
 Async<Result<Reply>> export_scan(Call call) {
   constexpr std::array kExtensions{"raw", "nii", "nrrd"};  // By FlatFormat.
@@ -221,26 +251,22 @@ Async<Result<Reply>> export_scan(Call call) {
   const auto level = params.number<std::uint32_t>("level").value_or(0);
   const auto start = params.numbers<std::uint32_t, 3>("start");
   const auto size = params.numbers<std::uint32_t, 3>("size");
+  const FramePick frames = read_frames(params);
   if (!format) params.reject("an export needs a format: nii, nrrd or raw");
   if (start && !size) params.reject("start needs a size");
   const ScanInfo scan = MT_CO_TRY(co_await call.open_expected());
 
   Box box{start.value_or(Dims{}), size.value_or(Dims{})};
-  const Volume volume = MT_CO_TRY(formats::part_of(scan, level, size ? std::optional(box) : std::nullopt));
+  const Volume part = MT_CO_TRY(formats::part_of(scan, level, size ? std::optional(box) : std::nullopt));
+  const Volume volume = MT_CO_TRY(picked_volume(part, frames));
   box.size = volume.dims;
   const FlatFormat chosen = format.value_or(FlatFormat::raw);
-  const auto download =
-      std::make_shared<Download>(call, co_await own_executor(), scan, level, box, FlatFile(chosen, volume));
-  MT_CO_TRY(co_await download->prepare());  // So an outage gets a status, and not a short body.
-  co_return Reply{
-      .content_type = "application/octet-stream",
-      .headers = {{"Content-Disposition",
-                   fmt::format("attachment; filename=scan.{}", kExtensions.at(std::to_underlying(chosen)))},
-                  {"Microtome-Version", std::to_string(scan.version)},
-                  {"Microtome-Size", fmt::format("{}", fmt::join(box.size, ","))}},
-      .body = download->header(),
-      .more_bytes = download->voxel_bytes_in_all(),
-      .more = [download] { return download->next(); }};
+  Reply reply = MT_CO_TRY(co_await download(call, scan, level, box, FlatFile(chosen, volume), frames));
+  reply.headers = {{"Content-Disposition",
+                    fmt::format("attachment; filename=scan.{}", kExtensions.at(std::to_underlying(chosen)))},
+                   {"Microtome-Version", std::to_string(scan.version)},
+                   {"Microtome-Size", fmt::format("{}", fmt::join(box.size, ","))}};
+  co_return reply;
 }
 
 }  // namespace microtome::gateway

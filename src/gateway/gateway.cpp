@@ -96,7 +96,7 @@ Result<> serve(const GatewayOptions& options, const std::function<void(const std
   const auto images = ops::ImagePool::join();
   images->limit_spare(spare_bytes);
   Commons commons{*cluster, Budget(options.memory_bytes - (2 * spare_bytes)), std::move(origins),
-                  options.neuroglancer};
+                  options.neuroglancer, options.cluster};
   const std::string host = options.listen.substr(0, options.listen.rfind(':'));
   listening(fmt::format("{}://{}:{}/", tls ? "https" : "http", host, wire::local_port(*listener)));
   accept_forever(acceptor, tls, commons);

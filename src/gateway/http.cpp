@@ -17,8 +17,11 @@
 
 #include "gateway/api.h"
 #include "gateway/content_policy.h"
+#include "gateway/dicomweb/routes.h"
+#include "gateway/drafts.h"
 #include "gateway/meters.h"
 #include "gateway/origins.h"
+#include "gateway/sign_on.h"
 #include "gateway/voxels.h"
 #include "gateway/websocket.h"
 #include "wire/socket.h"
@@ -40,10 +43,11 @@ constexpr Duration kNextRequestTimeout = 75s;  // Longer than load balancers kee
 constexpr Duration kWriteTimeout = 30s;        // With no progress at all.
 constexpr Duration kLingerTimeout = 1s;
 constexpr Duration kLookInterval = 200ms;  // Between looks at whether a waiting caller is still there.
+constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 constexpr std::string_view kEveryAnswersStart = "HTTP/1.1 ";
 
 // No cache may keep an answer, since the next may be of a newer version. No other site may read an answer,
-// unless it is allowed OME-Zarr.
+// unless it is allowed OME-Zarr and DICOMweb.
 constexpr std::array<std::pair<const char*, const char*>, 6> kGuards{{
     {"Cache-Control", "no-store"},
     {"Cross-Origin-Opener-Policy", "same-origin"},
@@ -90,9 +94,13 @@ std::string origin_of(const std::string& address, const HttpRequest& request) {
   return origin.substr(0, wire::Caller::kMaxOriginBytes);
 }
 
+bool is_for_other_viewers(const Request& request) {
+  return names_zarr(request.path) || dicomweb::is_named_by(request.path);
+}
+
 awaitable<Reply> answer_parsed(const HttpRequest* message, Result<Request> request, const Guest* guest,
                                Commons* commons) {
-  if (message->method() == http::verb::options && request && names_zarr(request->path))
+  if (message->method() == http::verb::options && request && is_for_other_viewers(*request))
     co_return Reply{.content_type = "text/plain"};  // A browser asks whether its page may send a token.
   if (message->method() != http::verb::get && message->method() != http::verb::head &&
       message->method() != http::verb::post) {
@@ -111,20 +119,37 @@ awaitable<Reply> answer_parsed(const HttpRequest* message, Result<Request> reque
   request->accept_encoding = (*message)[http::field::accept_encoding];
   if (request->path == std::vector<std::string>{"metrics"})
     co_return co_await answer_metrics(*std::move(request), *guest, *commons);
+  if (request->path == std::vector<std::string>{"v1", "sign-on"})
+    co_return co_await answer_sign_on(*std::move(request), *guest, *commons);
   if (auto reply = answer_locally(*request)) co_return *std::move(reply);
   co_return co_await answer_from_cluster(*std::move(request), *guest, *commons);
 }
 
 awaitable<Reply> answer(const HttpRequest* message, const Guest* guest, Commons* commons,
-                        std::stop_token stop) {
+                        std::stop_token stop, std::optional<Upload> upload) {
   auto request = Request::parse(message->target(), message->body(), (*message)[http::field::authorization]);
-  if (request) request->stop = std::move(stop);
+  if (request) {
+    request->stop = std::move(stop);
+    request->posted = message->method() == http::verb::post;
+    request->upload = std::move(upload);
+  }
   Origins::Headers shared;
-  if (request && names_zarr(request->path) && message->count(http::field::origin) > 0)
+  if (request && is_for_other_viewers(*request) && message->count(http::field::origin) > 0)
     shared = commons->origins.headers_for((*message)[http::field::origin], request->by_link);
   Reply reply = co_await answer_parsed(message, std::move(request), guest, commons);
   reply.headers.insert(reply.headers.end(), shared.begin(), shared.end());
   co_return reply;
+}
+
+bool brings_voxels(const HttpRequest& message) {
+  const auto request = Request::parse(message.target(), "", "");
+  return message.method() == http::verb::post && request && names_draft(request->path) &&
+         boost::istarts_with(message[http::field::content_type], "application/octet-stream");
+}
+
+// Whether the caller sends its body only once it is told to.
+bool awaits_leave(const HttpRequest& request) {
+  return boost::iequals(request[http::field::expect], "100-continue");
 }
 
 using Parser = http::request_parser<HttpRequest::body_type>;
@@ -188,6 +213,12 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   // connection is of no further use. A large body takes a `place`.
   awaitable<std::optional<Reply>> read_form(Parser& parser, Turns::Turn& place) {
     const HttpRequest& request = parser.get();
+    if (const auto bytes = parser.content_length(); bytes && brings_voxels(request)) {
+      unread_ = *bytes;
+      co_return std::nullopt;
+    }
+    if (parser.content_length().value_or(0) > kMaxFormBytes) co_return refusal_for(http::error::body_limit);
+    parser.body_limit(kMaxFormBytes);
     if (request.method() != http::verb::post ||
         !boost::istarts_with(request[http::field::content_type], kForm))
       co_return refusal(400, fmt::format("only a POST may have a body, of the type {}", kForm));
@@ -195,20 +226,42 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       place = commons_.forms.take("", bytes);
       if (!place) co_return too_many_requests();
     }
-    if (boost::iequals(request[http::field::expect], "100-continue")) {
-      constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
-      co_await asio::async_write(stream_, asio::buffer(kContinue), use_awaitable);
-    }
+    if (awaits_leave(request)) co_await asio::async_write(stream_, asio::buffer(kContinue), use_awaitable);
     const auto [error, bytes] =
         co_await http::async_read(stream_, incoming_, parser, asio::as_tuple(use_awaitable));
     co_return refusal_for(error);
+  }
+
+  awaitable<void> read_upload(bool invite, std::span<std::byte> room) {
+    if (invite) co_await asio::async_write(stream_, asio::buffer(kContinue), use_awaitable);
+    asio::mutable_buffer rest(room.data(), room.size());
+    const std::size_t early = asio::buffer_copy(rest, incoming_.data());
+    incoming_.consume(early);
+    for (rest += early; rest.size() > 0;) {
+      tcp().expires_after(kWriteTimeout);
+      rest += co_await stream_.async_read_some(rest, use_awaitable);
+    }
+    tcp().expires_never();
+    unread_ -= room.size();
+  }
+
+  std::optional<Upload> upload_of(const HttpRequest& request) {
+    if (unread_ == 0) return std::nullopt;
+    return Upload{unread_, boost::iequals(request[http::field::content_encoding], "gzip"),
+                  std::bind_front(&Connection::read_upload, this, awaits_leave(request))};
+  }
+
+  // A caller hears a refusal only after it has sent its whole body.
+  awaitable<void> skip_upload() {
+    std::vector<std::byte> room(kMaxFormBytes);
+    while (unread_ > 0) co_await read_upload(false, std::span(room).first(std::min(unread_, room.size())));
   }
 
   // Returns whether another request may follow.
   awaitable<bool> serve_request() {
     co_await await_request();
     Parser parser;
-    parser.body_limit(kMaxFormBytes);
+    parser.body_limit(kMostUploadBytes);
     parser.header_limit(kMaxHeaderBytes);
     const auto [error, bytes] =
         co_await http::async_read_header(stream_, incoming_, parser, asio::as_tuple(use_awaitable));
@@ -232,6 +285,8 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     }
     Reply reply = co_await answer_while_wanted(&request);
     const std::string account = std::move(reply.account);
+    if (unread_ > 0 && !account.empty() && !awaits_leave(request)) co_await skip_upload();
+    if (unread_ > 0) request.keep_alive(false);
     co_await send(std::move(reply), request.method() != http::verb::head, request.keep_alive());
     idle_ = commons_.idlers.add(account, guest_.place, evictor());
     co_return request.keep_alive();
@@ -242,7 +297,8 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   awaitable<Reply> answer_while_wanted(const HttpRequest* request) {
     std::stop_source left;
     Future<Reply> answered(stream_.get_executor());
-    asio::co_spawn(stream_.get_executor(), answer(request, &guest_, &commons_, left.get_token()),
+    asio::co_spawn(stream_.get_executor(),
+                   answer(request, &guest_, &commons_, left.get_token(), upload_of(*request)),
                    [done = answered.setter()](const std::exception_ptr& error, Reply reply) {
                      done(error ? error_reply({Code::internal, "the request failed"}) : std::move(reply));
                    });
@@ -326,6 +382,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   Guest guest_;                                       // Empty once a WebSocket has taken the stream.
   beast::flat_buffer incoming_{2 * kMaxHeaderBytes};  // The parser does not limit a chunk's header.
   std::shared_ptr<void> idle_;                        // Until a whole request has come.
+  std::size_t unread_ = 0;                            // Of the request's Upload.
   bool answer_begun_ = false;                         // kEveryAnswersStart has been sent.
 };
 

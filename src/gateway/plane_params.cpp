@@ -29,7 +29,9 @@ PlaneSpec read_plane(Params& params) {
                   .samples = params.number<std::uint32_t>("samples"),
                   .w = params.numbers<double, 3>("w"),
                   .thickness = params.number<double>("thickness"),
-                  .thickness_voxels = params.number<double>("thickness_voxels")};
+                  .thickness_voxels = params.number<double>("thickness_voxels"),
+                  .time = params.number<std::uint32_t>("time").value_or(0),
+                  .channel = params.number<std::uint32_t>("channel").value_or(0)};
   if (const auto text = params.text("path")) {
     const auto path = parse_path(*text);
     if (!path) params.reject(path.error().message);

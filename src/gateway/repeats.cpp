@@ -32,9 +32,16 @@ const Parcel* Repeats::find(const Wanted& wanted) const {
   const auto fields = [](const Wanted& each) {
     const SliceRequest& request = each.request;
     return std::tie(each.scan, each.tiles, request.origin, request.u, request.v, request.interp, request.fill,
-                    request.level);
+                    request.level, request.frame);
   };
   return is_one_sample(wanted.request) && fields(asked) == fields(wanted) ? &answer : nullptr;
+}
+
+std::vector<std::shared_ptr<const ScanInfo>> Repeats::scans() const {
+  std::vector<std::shared_ptr<const ScanInfo>> scans;
+  scans.reserve(answers_.size());
+  for (const auto& [pane, answer] : answers_) scans.push_back(answer.second.slice.scan);
+  return scans;
 }
 
 }  // namespace microtome::gateway

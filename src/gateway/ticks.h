@@ -7,11 +7,15 @@ namespace microtome::gateway {
 
 inline constexpr Duration kTick = 20ms;
 
-inline Time tick_before(Time time) { return time - (time.time_since_epoch() % kTick); }
+// A little under `interval` after `now`, so that the wait ends together with others that began at about this
+// time. Waking a thread costs more than one viewer's work, so longer waits have fewer ticks.
+inline Time tick_after(Time now, Duration interval) {
+  return now + interval - ((now + interval).time_since_epoch() % std::max(kTick, interval / 10));
+}
 
-// A little under `interval`, so that the wait ends together with others that began at about this time.
 inline Duration until_tick(Duration interval) {
-  return interval - ((Clock::now() + interval).time_since_epoch() % kTick);
+  const Time now = Clock::now();
+  return tick_after(now, interval) - now;
 }
 
 }  // namespace microtome::gateway

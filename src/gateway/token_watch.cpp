@@ -7,7 +7,7 @@ namespace microtome::gateway {
 TokenWatch::Member::Member(TokenWatch& watch, const std::string& token, Time now, Denied denied)
     : watch_(watch) {
   const std::scoped_lock lock(watch_.mutex_);
-  group_ = watch_.groups_.try_emplace(token, Group{tick_before(now + kInterval)}).first;
+  group_ = watch_.groups_.try_emplace(token, Group{tick_after(now, kInterval)}).first;
   own_ = group_->second.members.insert(group_->second.members.end(), std::move(denied));
 }
 
@@ -25,7 +25,7 @@ Time TokenWatch::Member::due() const {
 bool TokenWatch::Member::claim(Time now) {
   const std::scoped_lock lock(watch_.mutex_);
   if (now < group_->second.due) return false;
-  group_->second.due = tick_before(now + kInterval);
+  group_->second.due = tick_after(now, kInterval);
   return true;
 }
 

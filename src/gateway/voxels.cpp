@@ -1,15 +1,16 @@
 #include "gateway/voxels.h"
 
+#include "gateway/plane_params.h"
 namespace microtome::gateway {
 namespace {
 
 using geometry::Selection;
 
-constexpr double kMostVoxels = 1 << 26;
 constexpr double kMostLightVoxels = 1 << 21;
 constexpr double kMostLightExtents = 1 << 12;
 
-// A box that is not bulk goes with the light slices, so it must be small in both voxels and extents.
+}  // namespace
+
 bool is_light(const Selection& selection) {
   double extents = 1;
   for (std::size_t axis = 0; axis < 3; ++axis) {
@@ -19,8 +20,6 @@ bool is_light(const Selection& selection) {
   return extents <= kMostLightExtents &&
          static_cast<double>(Box{{}, selection.size}.voxels()) <= kMostLightVoxels;
 }
-
-}  // namespace
 
 // A user's readers each learn of a new version by themselves, so the box must be no older than the user's
 // last open.
@@ -64,15 +63,19 @@ Async<Result<Reply>> read_voxels(Call call) {
                             .start = params.numbers<std::uint32_t, 3>("start").value_or(Dims{}),
                             .size = size.value_or(Dims{}),
                             .step = params.numbers<std::uint32_t, 3>("step").value_or(Dims{1, 1, 1})};
+  const FramePick frames = read_frames(params);
   const bool bulk = params.choice<bool>("bulk", {"false", "true"}).value_or(false);
   MT_CO_TRY(params.finish());
   if (!version || !size) co_return fail(Code::invalid, "a box needs a version and a size");
   if (static_cast<double>((*size)[0]) * (*size)[1] * (*size)[2] > kMostVoxels)
     co_return fail(Code::invalid, "a box has at most {} voxels; ask for it in parts", kMostVoxels);
 
-  const ops::BoxOrder wanted{.version = *version,
-                             .select = [selection](const ScanInfo&) { return selection; },
-                             .bulk = bulk || !is_light(selection)};
+  const auto select = [selection, frames](const ScanInfo& scan) -> Result<Selection> {
+    Selection of_frame = selection;
+    of_frame.frame = MT_TRY(only_frame(scan.volume, frames));
+    return of_frame;
+  };
+  const ops::BoxOrder wanted{.version = *version, .select = select, .bulk = bulk || !is_light(selection)};
   const std::size_t voxels = Box{{}, *size}.voxels();
   SliceOrder order = MT_CO_TRY(co_await box_order(call, wanted, voxels));
   Encode encode;

@@ -1,10 +1,15 @@
 // The paths that give the voxels of one version: as a box, as a file, and as OME-Zarr.
 #pragma once
 
+#include "formats/flat_file.h"
 #include "gateway/api.h"
 #include "gateway/slicer.h"
 
 namespace microtome::gateway {
+
+inline constexpr double kMostVoxels = 1 << 26;  // Of a box that is read at once.
+// Whether a box is small enough, in voxels and in extents, to go with the light slices.
+bool is_light(const geometry::Selection& selection);
 
 // /v1/scans/NAME/voxels
 Async<Result<Reply>> read_voxels(Call call);
@@ -14,7 +19,11 @@ bool names_zarr(const std::vector<std::string>& path);
 // Readers take a chunk's 404 for zeros, so only a key that no version has is ever `not_found`.
 Async<Result<Reply>> read_zarr(Call call);
 
-// A level or a box of any size as a file, which is sent while it is read.
+// A box of any size as a file, which is sent while it is read. The body is the file's header, and each of the
+// parts that follow lies within one plane.
+Async<Result<Reply>> download(Call call, ScanInfo scan, std::uint32_t level, Box box, formats::FlatFile file,
+                              FramePick frames = {});
+// /v1/scans/NAME/export
 Async<Result<Reply>> export_scan(Call call);
 
 // /v1/scans/NAME/stats

@@ -94,6 +94,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     if (!token) co_return hang_up({Code::denied, "the first message must be a hello with a token"});
     part_bytes_ = hello.number<std::size_t>("part_bytes");
     if (part_bytes_) part_bytes_ = std::max(*part_bytes_, kLeastPartBytes);
+    const bool announcing = hello.choice<bool>("announce", {"false", "true"}).value_or(false);
     const auto user = std::make_shared<User>(commons_.cluster, guest_.caller(*token));
     if (const Result<> checked = co_await user->check(0s, Clock::now()); !checked)
       co_return hang_up(checked.error());
@@ -110,10 +111,25 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
       deadline_.expires_at(watch.due());
       co_await deadline_.async_wait(asio::as_tuple(asio::use_awaitable));
       if (!closing_) keep_alive();
+      if (!closing_ && announcing) spawn(announce());
       if (closing_ || !watch.claim(Clock::now())) continue;
       const Result<> checked = co_await user->check(0s, Clock::now());
       if (!checked && checked.error().code == Code::denied) watch.deny(checked.error());
     }
+  }
+
+  // Saves a reader at rest from repeating its pixel, and from pinging. Each of those would wake this thread
+  // by itself, whereas many sockets announce at one tick.
+  Async<> announce() {
+    std::string current;
+    for (const auto& scan : repeats_.scans()) {
+      if (readers_->user()->is_confirmed(*scan) || co_await readers_->user()->confirm(scan))
+        current += fmt::format(R"({}{{"name":{},"version":{}}})", current.empty() ? "" : ",",
+                               dump(scan->name), scan->version);
+    }
+    if (closing_ || writing_) co_return;  // It would be old by the time that it left.
+    outbox_.add_text(fmt::format(R"({{"type":"current","scans":[{}]}})", current));
+    write();
   }
 
   TokenWatch::Denied denier() {

@@ -31,10 +31,13 @@ Result<std::uint32_t> checksum_of(Source& source, const std::stop_token& stop) {
   const Dims dims = source.volume().dims;
   Bytes plane(plane_bytes(source.volume()));
   std::uint32_t crc = 0;
-  for (std::uint32_t z = 0; z < dims[2]; ++z) {
-    if (stop.stop_requested()) return fail(Code::superseded, "interrupted");
-    MT_TRY(source.read({{0, 0, z}, {dims[0], dims[1], 1}}, plane.span()));
-    crc = crc32(plane.view(), crc);
+  for (std::uint32_t frame = 0; frame < source.volume().frames(); ++frame) {
+    MT_TRY(source.select_frame(source.volume().frame_at(frame)));
+    for (std::uint32_t z = 0; z < dims[2]; ++z) {
+      if (stop.stop_requested()) return fail(Code::superseded, "interrupted");
+      MT_TRY(source.read({{0, 0, z}, {dims[0], dims[1], 1}}, plane.span()));
+      crc = crc32(plane.view(), crc);
+    }
   }
   MT_TRY(source.finish());
   return crc;
@@ -134,7 +137,7 @@ class Importer::Job {
         continue;
       }
       if (!outcome) outcome = failure(path_, outcome.error());
-      if (outcome->kind == Kind::failed && manner_.waits && formats::says_incomplete(outcome->reason.message))
+      if (outcome->kind == Kind::failed && manner_.waits && outcome->reason.cause == Cause::incomplete_input)
         outcome->kind = Kind::waiting;
       outcome->path = path_;
       outcome->files = std::move(opened_.files);
@@ -156,9 +159,9 @@ class Importer::Job {
   Result<Outcome> try_volume() {
     if (!opened_.source) return std::unexpected(opened_.source.error());
     const Volume volume = source().volume();
-    if (!item_.files.empty() && volume.dims[2] == 1)
+    if (!item_.files.empty() && volume.dims[2] == 1 && volume.frames() == 1)
       return Outcome{.kind = Kind::ignored, .reason = {Code::invalid, "it is a single image"}};
-    const auto doubt = std::ranges::find_if(volume.doubts, formats::says_incomplete);
+    const auto doubt = std::ranges::find_if(volume.doubts, formats::awaits_files);
     if (manner_.waits && doubt != volume.doubts.end())
       return Outcome{.kind = Kind::waiting, .reason = {Code::invalid, *doubt}};
 

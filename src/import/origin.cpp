@@ -17,8 +17,10 @@ std::string mark_of(std::string_view text, std::uint64_t seed = 0) {
 }
 
 std::string description_of(const Volume& volume) {
-  return mark_of(dump(Json::array({volume.dims, volume.type, volume.slope, volume.intercept, volume.affine,
-                                   volume.spacing_mm, volume.labels, volume.inverted})));
+  Json facts = Json::array({volume.dims, volume.type, volume.slope, volume.intercept, volume.affine,
+                            volume.spacing_mm, volume.labels, volume.inverted});
+  if (volume.frames() > 1) facts.push_back({volume.time_points, volume.channels});
+  return mark_of(dump(facts));
 }
 
 // Empty if the scan has no such part.
@@ -92,6 +94,7 @@ Origin::Origin(const std::string& path, const Item& item, const formats::Opened&
   place_ = mark_of(path + '\0' + (item.files.empty() ? volume_id : choice));
   stamp_ = mark_of(volume_id, opened.stamp);
   description_ = description_of(volume);
+  frames_ = volume.frames();
   if (item.files.empty()) {
     marks_ = {place_};
     return;
@@ -128,7 +131,8 @@ Origin::Overlap Origin::overlap(const ScanInfo& scan) const {
   const auto here = [&](std::size_t end) {
     return std::ranges::count(marks_, part_of(scan, kSource, end)) > 0;
   };
-  if (here(1) && here(2) && scan.volume.dims[2] <= depth_) return Overlap::all;
+  if (here(1) && here(2) && scan.volume.dims[2] <= depth_ && scan.volume.frames() <= frames_)
+    return Overlap::all;
   return here(1) || here(2) ? Overlap::part : Overlap::none;
 }
 

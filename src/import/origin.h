@@ -44,6 +44,7 @@ class Origin {
   std::vector<std::string> marks_;  // One for each slice's DICOM image, or else only the place.
   std::string stamp_;
   std::string description_;
+  std::uint32_t frames_ = 1;
   std::uint32_t depth_ = UINT32_MAX;  // A deeper scan has slices that are not here.
 };
 

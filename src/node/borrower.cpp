@@ -46,20 +46,23 @@ Borrower::Borrower(ExtentCache& cache, Neighbours neighbours)
 }
 
 Borrower::~Borrower() {
-  if (engine_) engine_->stop();
+  for (const Lane* lane : {&from_holders_, &from_row_}) {
+    if (lane->engine) lane->engine->stop();
+  }
 }
 
 void Borrower::take(const Demand& demand, std::vector<store::Read>& reads, wire::Loop& loop) {
-  const ops::Lenders& named = *demand.lenders;
-  ops::Lenders lenders;
-  lenders.scan = named.scan;
-  lenders.nonce = named.nonce;
-  Reads borrowed;
-  std::vector<store::Read> declined;
   const Time now = Clock::now();
   const std::scoped_lock lock(mutex_);
   const bool borrows = demand.may_borrow && connect(now);
   const auto is_member = [&](NodeId node) { return std::ranges::binary_search(members_, node); };
+  const ops::Lenders& named = *demand.lenders;
+  ops::Lenders lenders;
+  lenders.scan = named.scan;
+  lenders.nonce = named.nonce;
+  std::ranges::copy_if(named.row, std::back_inserter(lenders.row), is_member);
+  Reads borrowed;
+  std::vector<store::Read> declined;
   for (store::Read& read : std::exchange(reads, {})) {
     const ExtentId extent = read.extent;
     const Holders& holders = named.of.at(extent);
@@ -79,24 +82,31 @@ void Borrower::take(const Demand& demand, std::vector<store::Read>& reads, wire:
       for (store::Read& read : declined) read.done(store::Outcome::late, {});
     });
   }
-  if (borrowed.empty()) return;
-  auto job = std::make_unique<ops::LoanJob>(ops::LoanJob::Terms{demand.version, demand.type},
-                                            std::move(lenders), finisher(std::move(borrowed), loop));
-  job->deadline = {now};
-  engine_->loop().post([this, job = std::move(job)]() mutable {
-    if (!expiry_) expiry_.emplace(engine_->loop(), [this] { expire(); });
-    if (!expiry_->pending()) expiry_->after(kUpkeepInterval);
-    running_.emplace_back(engine_->run(std::move(job)), Clock::now());
-  });
+  for (auto& [first, part] : lenders.by_first_borrower(neighbours_.self)) {
+    Reads own;
+    for (const auto& [extent, holders] : part.of) own.emplace(extent, std::move(borrowed.at(extent)));
+    auto job = std::make_unique<ops::LoanJob>(ops::LoanJob::Terms{demand.version, demand.type},
+                                              std::move(part), finisher(std::move(own), loop));
+    job->deadline = {now};
+    if (first != neighbours_.self) job->via = first;
+    Lane& lane = job->via ? from_row_ : from_holders_;
+    lane.engine->loop().post([this, &lane, job = std::move(job)]() mutable {
+      if (!lane.expiry) lane.expiry.emplace(lane.engine->loop(), [this, &lane] { expire(lane); });
+      if (!lane.expiry->pending()) lane.expiry->after(kUpkeepInterval);
+      lane.running.emplace_back(lane.engine->run(std::move(job)), Clock::now());
+    });
+  }
 }
 
 bool Borrower::connect(Time now) {
-  if (!engine_) engine_ = ops::Engine::start(neighbours_.credentials, {}).value_or(nullptr);
-  if (!engine_) return false;
+  for (Lane* lane : {&from_holders_, &from_row_}) {
+    if (!lane->engine) lane->engine = ops::Engine::start(neighbours_.credentials, {}).value_or(nullptr);
+    if (!lane->engine) return false;
+  }
   if (now - listed_at_ < kUpkeepInterval) return true;
   listed_at_ = now;
   const catalog::Roster roster = neighbours_.roster();
-  engine_->set_roster(roster);
+  for (const Lane* lane : {&from_holders_, &from_row_}) lane->engine->set_roster(roster);
   members_.clear();
   for (const catalog::NodeAddress& node : roster) members_.push_back(node.id);
   std::ranges::sort(members_);
@@ -104,14 +114,14 @@ bool Borrower::connect(Time now) {
 }
 
 // A loan is given up before its lease can end, so no copy arrives without one.
-void Borrower::expire() {
+void Borrower::expire(Lane& lane) {
   const Time now = Clock::now();
-  for (; !running_.empty() && now - running_.front().second >= kPatience; running_.pop_front())
-    engine_->cancel(running_.front().first, {Code::superseded, "the loan is late"});
+  for (; !lane.running.empty() && now - lane.running.front().second >= kPatience; lane.running.pop_front())
+    lane.engine->cancel(lane.running.front().first, {Code::superseded, "the loan is late"});
   const std::scoped_lock lock(mutex_);
   leases_.expire(now);
   meters().bytes = static_cast<std::int64_t>(leases_.bytes());
-  if (leases_.bytes() > 0) expiry_.value().after(kUpkeepInterval);
+  if (leases_.bytes() > 0) lane.expiry.value().after(kUpkeepInterval);
 }
 
 }  // namespace microtome::node

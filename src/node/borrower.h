@@ -12,7 +12,7 @@
 
 namespace microtome::node {
 
-// Thread-safe. Its connections, and so their handshakes, have a thread of their own from the first loan.
+// Thread-safe. Its connections, and so their handshakes, have threads of their own from the first loan.
 class Borrower {
  public:
   Borrower(ExtentCache& cache, Neighbours neighbours);
@@ -25,18 +25,24 @@ class Borrower {
   void take(const Demand& demand, std::vector<store::Read>& reads, wire::Loop& loop);
 
  private:
+  struct Lane {
+    std::unique_ptr<ops::Engine> engine;
+    // These two are for the engine's thread.
+    std::optional<wire::Event> expiry;
+    std::deque<std::pair<flow::JobId, Time>> running;  // Oldest first. Some have ended.
+  };
+
   bool connect(Time now);  // Needs the mutex.
-  void expire();
+  void expire(Lane& lane);
 
   const Neighbours neighbours_;
   std::mutex mutex_;
   Leases leases_;
   std::vector<NodeId> members_;  // In rising order.
   Time listed_at_;
-  std::unique_ptr<ops::Engine> engine_;
-  // These two are for the engine's thread.
-  std::optional<wire::Event> expiry_;
-  std::deque<std::pair<flow::JobId, Time>> running_;  // Oldest first. Some have ended.
+  // Each has its own credit. Otherwise two nodes could spend all of theirs on waiting for each other.
+  Lane from_holders_;
+  Lane from_row_;
 };
 
 }  // namespace microtome::node

@@ -17,25 +17,26 @@ class Courtesy {
   // Running totals.
   struct Load {
     std::int64_t tiles = 0;  // Cut by this node.
-    std::int64_t ticks = 0;  // Of all the machine's processors.
+    std::int64_t ticks = 0;  // Of the processors that it may use.
     std::int64_t idle_ticks = 0;
     std::int64_t threads = 1;  // That have cut tiles.
+    std::int64_t dropped = 0;  // Slices that viewers have told it of.
   };
+  static constexpr double kLeastIngestBytesASecond = 8e6;
+
   static Load measure();
 
   explicit Courtesy(std::function<Load()> gauge = measure) : gauge_(std::move(gauge)) {}
 
   // How long an ingest's batch should wait.
   Duration before_ingest(std::size_t bytes, Time now);
-  // When the source that has just given these bytes may be asked for more. All of a node's fills share one
-  // rate.
-  Time after_repair(std::size_t bytes, Time now);
+  // The bytes a second that all of the node's fills together may copy. Infinite without viewers. Beside them
+  // it starts low, grows while they have room, and falls when they have none.
+  double copy_rate(Time now);
+  void on_copied(std::size_t bytes);
 
  private:
-  // These two need the mutex.
-  void update(Time now);
-  // Books the bytes after those before `next`, and returns when their time begins.
-  Time book(Time& next, std::size_t bytes, double least_bytes_a_second, Time now) const;
+  void update(Time now);  // It needs the mutex.
 
   std::function<Load()> gauge_;
   std::mutex mutex_;
@@ -43,7 +44,9 @@ class Courtesy {
   Time measured_at_;
   double pressure_ = 0;  // 0 with no viewers or with processors to spare, and at most 1.
   Time next_ingest_at_;
-  Time next_repair_at_;
+  double copy_rate_ = 0;
+  std::size_t copied_bytes_ = 0;  // Since `measured_at_`.
+  Time viewed_at_;
 };
 
 }  // namespace microtome::node

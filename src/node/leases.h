@@ -1,5 +1,5 @@
 // The extents that a node has borrowed. Each leaves the cache when its lease ends, used or not. So the copies
-// go when their crowd does, and each is one that a holder has lately been willing to cut. Not thread-safe.
+// go when their crowd does, and each is one that a holder has lately lent to its row. Not thread-safe.
 #pragma once
 
 #include <deque>

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kMemory = 100ms;  // Counts fall e-fold in this time, which is over one frame of a viewer.
 // A large crowd must show before most of its first frame has queued at the holders.
-constexpr Duration kRushMemory = 20ms;
+constexpr Duration kRushMemory = 10ms;
 constexpr float kChanceRush = 10;  // So many asks of a small crowd may come together.
 constexpr std::uint32_t kSamples = 4;
 

@@ -1,6 +1,7 @@
 #include "node/pull_schedule.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace microtome::node {
@@ -13,6 +14,12 @@ constexpr Duration kDistanceStep = 1ms;
 constexpr double kLargestBatch = 64;
 constexpr std::size_t kMostBatches = 32;  // Their blobs are in memory.
 constexpr double kMostGrowth = 2;
+constexpr double kBurstSeconds = 0.02;    // One batch takes at most this much of the rate.
+constexpr Duration kBookingLife = 100ms;  // Or bookings that fills had left behind could all be used at once.
+// With TLS each costs milliseconds at both ends, and a repair starts on all nodes at once.
+constexpr Duration kBetweenHandshakes = 250ms;
+constexpr Duration kConnectionLife =
+    1min;                             // A connection that has been idle for longer may have been closed.
 constexpr Duration kStallTime = 10s;  // A full queue, or a lack of descriptors, shows sooner.
 
 Holders sorted(Holders holders) {
@@ -27,19 +34,32 @@ bool PullSchedule::has_stalled(const Holders& holders, Time now) const {
   return found != stalled_until_.end() && now < found->second;
 }
 
-PullSchedule::Turn PullSchedule::take(Strand& strand, Time now) {
+PullSchedule::Turn PullSchedule::take(Strand& strand, Time now, double rate) {
   MT_CHECK(!strand.left.empty());
   Source& source = sources_[strand.source];
   if (std::ranges::count(source.waiting, &strand) == 0) source.waiting.push_back(&strand);
   Turn turn;
   if (source.out > 0 || source.waiting.front() != &strand || batches_ == kMostBatches) return turn;
-  if (now < source.rests_until) {
-    turn.retry_at = source.rests_until;
+  if (std::isinf(rate)) booked_until_ = source.due = now;
+  if (now > source.connected_until) {
+    if (std::isfinite(rate) && now < dialled_at_ + kBetweenHandshakes)
+      return {.retry_at = dialled_at_ + kBetweenHandshakes};
+    dialled_at_ = now;
+  }
+  source.connected_until = now + kConnectionLife;
+  if (source.booked == 0 || now - source.due > kBookingLife) {
+    const double size = std::clamp(rate * kBurstSeconds, kLeastBatch, source.size);
+    source.booked = std::min(static_cast<std::size_t>(size), strand.left.size());
+    source.due = std::max(booked_until_, now);
+    booked_until_ = source.due + std::chrono::duration_cast<Duration>(1.0s * source.booked / rate);
+  }
+  if (now < source.due) {
+    turn.retry_at = source.due;
     return turn;
   }
   source.waiting.pop_front();
-  for (; !strand.left.empty() && turn.batch.size() < static_cast<std::size_t>(source.size);
-       strand.left.pop_front()) {
+  for (const std::size_t size = std::exchange(source.booked, 0);
+       !strand.left.empty() && turn.batch.size() < size; strand.left.pop_front()) {
     const Wanted& next = strand.left.front();
     (strand.skips_stalled && has_stalled(next.holders, now) ? turn.passed_over : turn.batch).push_back(next);
   }
@@ -71,11 +91,6 @@ void PullSchedule::finish(NodeId source, std::span<const Wanted> unread, const R
   // A strand's last few extents do not show that more would fit.
   if (gain < 1 || asked == static_cast<std::size_t>(state.size))
     state.size = std::clamp(gain * state.size, kLeastBatch, kLargestBatch);
-}
-
-void PullSchedule::rest(NodeId source, Time until) {
-  Time& rests_until = sources_[source].rests_until;
-  rests_until = std::max(rests_until, until);
 }
 
 void PullSchedule::leave(const Strand& strand) { std::erase(sources_[strand.source].waiting, &strand); }

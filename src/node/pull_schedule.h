@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 #include <map>
 #include <optional>
 #include <span>
@@ -30,20 +31,22 @@ class PullSchedule {
     std::deque<Wanted> left{};
   };
   struct Turn {
-    std::vector<Wanted> batch;
-    std::vector<Wanted> passed_over;
+    std::vector<Wanted> batch{};
+    std::vector<Wanted> passed_over{};
     Time retry_at =
         Time::max();  // If there is no batch. Any `finish`, `leave` or `take` may end the wait too.
   };
 
-  // Takes the strand's next batch, or else keeps its place in the source's queue.
-  Turn take(Strand& strand, Time now);
+  // Takes the strand's next batch, or else keeps its place in the source's queue. Batches are spaced so that
+  // all of them together keep to `rate`, in extents a second. With a finite rate, first batches from new
+  // sources are spaced too.
+  Turn take(Strand& strand, Time now, double rate = std::numeric_limits<double>::infinity());
   // Ends the source's batch. `transit` is the longest that an answer spent in the network.
   void finish(NodeId source, std::span<const Wanted> unread, const Result<>& outcome,
               std::optional<Duration> transit, Time now);
-  // The source gets no batch before then.
-  void rest(NodeId source, Time until);
   void leave(const Strand& strand);
+  // Whether the rate alone keeps the node from copying. One whose own link or disks are slow has batches out.
+  [[nodiscard]] bool held_back(Time now) const { return batches_ == 0 && now < booked_until_; }
 
  private:
   // Others' load can delay every answer, and repair must not then dwindle. This takes 1 ms at 1 Gbit/s.
@@ -54,7 +57,9 @@ class PullSchedule {
     double size = kLeastBatch;  // Of the next batch.
     std::size_t out = 0;
     Time asked_at;
-    Time rests_until;
+    std::size_t booked = 0;  // Extents that it may be asked for at `due`.
+    Time due;
+    Time connected_until = Time::min();
     Duration least_transit = Duration::max();
     Duration last_transit = Duration::max();
     Duration distance{};  // The part of a transit that is taken to be no queue.
@@ -64,6 +69,8 @@ class PullSchedule {
 
   std::map<NodeId, Source> sources_;
   std::size_t batches_ = 0;
+  Time booked_until_;
+  Time dialled_at_ = Time::min();
   // Holders that answered pings and sent no data, as over a link that drops large packets.
   std::map<Holders, Time> stalled_until_;
 };

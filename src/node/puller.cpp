@@ -1,6 +1,8 @@
 #include "node/puller.h"
 
+#include <cmath>
 #include <list>
+#include <set>
 #include <thread>
 
 #include "ops/blob_batch.h"
@@ -8,6 +10,25 @@
 namespace microtome::node {
 
 using Wanted = PullSchedule::Wanted;
+
+namespace {
+
+// The engine connects to every node that a waiting job names. All of a version's nodes can be hundreds.
+class BatchJob : public ops::FetchJob {
+ public:
+  using FetchJob::FetchJob;
+  [[nodiscard]] std::span<const NodeId> nodes() const override { return holders; }
+
+  std::vector<NodeId> holders;
+};
+
+std::vector<NodeId> holders_of(std::span<const Wanted> batch) {
+  std::set<NodeId> nodes;
+  for (const Wanted& wanted : batch) nodes.insert(wanted.holders.begin(), wanted.holders.end());
+  return {nodes.begin(), nodes.end()};
+}
+
+}  // namespace
 
 // One call of `pull`. It outlasts its batches.
 class Puller::Pull {
@@ -45,6 +66,7 @@ class Puller::Pull {
       const bool must_try = purpose_ == Purpose::ingest && pulled_.read.empty() && pulled_.unread.empty();
       const Time wake_at = start_batches(must_try ? Time::max() : until);
       if (ended_or_empty()) continue;
+      pulled_.yielded |= owner_.schedule_.held_back(Clock::now());
       wake_at == Time::max() ? owner_.changed_.wait(lock) : void(owner_.changed_.wait_until(lock, wake_at));
     }
     std::ranges::sort(pulled_.read);
@@ -76,9 +98,11 @@ class Puller::Pull {
     const Time now = Clock::now();
     const bool going_on = kept_ && now < until;
     Time wake_at = going_on ? until : Time::max();
+    const double rate = std::max(owner_.courtesy_.copy_rate(now),
+                                 purpose_ == Purpose::ingest ? Courtesy::kLeastIngestBytesASecond : 0);
     for (auto strand = strands_.begin(); strand != strands_.end();) {
       if (going_on && strand->batch.empty() && !strand->left.empty()) {
-        PullSchedule::Turn turn = owner_.schedule_.take(*strand, now);
+        PullSchedule::Turn turn = owner_.schedule_.take(*strand, now, rate / owner_.extent_bytes_);
         wake_at = std::min(wake_at, turn.retry_at);
         if (!turn.passed_over.empty())
           note_unread(turn.passed_over,
@@ -112,8 +136,9 @@ class Puller::Pull {
       strand.ended = true;
       owner.changed_.notify_all();
     };
-    auto job = std::make_unique<ops::FetchJob>(strand.version, std::move(extents), on_blob, on_end);
+    auto job = std::make_unique<BatchJob>(strand.version, std::move(extents), on_blob, on_end);
     job->deadline = {Clock::now() - (purpose_ == Purpose::repair ? kLongAgo : 0s)};
+    job->holders = holders_of(strand.batch);
     strand.job = job.get();
     job->salvages = true;
     job->pacer = std::make_shared<flow::Pacer>();  // Or one source's queue would hold back the others.
@@ -125,14 +150,15 @@ class Puller::Pull {
     lock.unlock();
     const std::size_t bytes = strand.blobs.size();
     kept_ = kept_ && keep_(std::exchange(strand.blobs, {}).view());
-    const Time resume_at = owner_.courtesy_.after_repair(bytes, Clock::now());
+    owner_.courtesy_.on_copied(bytes);
     pulled_.read.insert(pulled_.read.end(), strand.arrived.begin(), strand.arrived.end());
     std::erase_if(strand.batch,
                   [&](const Wanted& each) { return std::ranges::count(strand.arrived, each.extent) > 0; });
     if (!strand.outcome) note_unread(strand.batch, strand.outcome.error());
     lock.lock();
     owner_.schedule_.finish(strand.source, strand.batch, strand.outcome, strand.transit, Clock::now());
-    owner_.schedule_.rest(strand.source, resume_at);
+    if (const auto count = static_cast<double>(strand.arrived.size()); count > 0)
+      owner_.extent_bytes_ = std::lerp(owner_.extent_bytes_, static_cast<double>(bytes) / count, 0.125);
     owner_.changed_.notify_all();
     strand.batch.clear();
     strand.arrived.clear();

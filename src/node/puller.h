@@ -27,6 +27,7 @@ class Puller {
     std::vector<ExtentId> read;  // In rising order, as is the next.
     std::vector<ExtentId> unread;
     std::optional<Error> failure;  // The last, of those that are unread.
+    bool yielded = false;          // Its rate was limited for the sake of viewers.
   };
   // Takes the blobs of one batch, as in ops/blob_batch.h, on the caller's thread. False ends the pull.
   using Keep = std::function<bool(ByteView blobs)>;
@@ -49,6 +50,7 @@ class Puller {
   std::mutex mutex_;
   std::condition_variable changed_;
   PullSchedule schedule_;
+  double extent_bytes_ = 32 * kKiB;      // A recent mean.
   std::unique_ptr<ops::Engine> engine_;  // Started by the first pull.
 };
 

@@ -79,7 +79,7 @@ Result<catalog::FillReply> ShareFiller::fill(const catalog::FillOrder& order) {
   if (parts.empty()) return catalog::FillReply{};
   const Copied copied = MT_TRY(copy(parts, order.nodes, Puller::Purpose::repair));
   if (copied.unwritable) return catalog::FillReply{.copied = copied.sealed, .unwritable = copied.unwritable};
-  catalog::FillReply reply{.ahead = copied.sealed};
+  catalog::FillReply reply{.ahead = copied.sealed, .yielded = copied.yielded};
   for (std::size_t k = 0; k < parts.size(); ++k) {
     for (const ExtentId extent : order.pulls[k].extents.ids) {
       const bool read = std::ranges::binary_search(copied.read, extent);

@@ -70,6 +70,7 @@ class SocketSession : public wire::Session, TileSession::Host {
   [[nodiscard]] Time now() const override { return Clock::now(); }
   [[nodiscard]] double load() const override { return connection_.loop().load(); }
   [[nodiscard]] Duration unread_for() const override { return connection_.unread_for(); }
+  void set_yielding(bool yields) override { connection_.set_yielding(yields); }
 
   wire::Connection& connection_;
   wire::Event turn_;

@@ -120,8 +120,7 @@ Result<> TileSession::admit(wire::Ask ask) {
   const wire::Order& order = ask.order;
   const std::string_view name = catalog::claimed_name(order.scan);
   if (const Result<> allowed = principal_.may_touch(name); !allowed) {
-    wire::audit_refusal(principal_, fmt::format("{} of {}", dump(order.operation), dump(name)),
-                        allowed.error());
+    wire::audit_refusal(principal_, dump(order.operation), allowed.error(), name);
     return allowed;
   }
   if (ask.dropped > 0) {
@@ -181,8 +180,17 @@ Result<> TileSession::admit(wire::Ask ask) {
   ++meters().tasks;
   Task& task = tasks_.rbegin()->second;
   task.popularity = popularity_;
+  const bool loan = order.operation == ops::LoanJob::kName;
+  task.dealt = demand.lenders && !loan;
+  count_crowd_ask(task.dealt || loan);
   if (crowded && ask.spreading.threshold > 0 && !demand.lenders) decline_all(task);
   return {};
+}
+
+// Packets can pass one another when their class changes, so one ordinary ask does not change it back.
+void TileSession::count_crowd_ask(bool of_crowd) {
+  const bool yielded = std::exchange(crowd_asks_, (crowd_asks_ << 1) | (of_crowd ? 1 : 0)) != 0;
+  if (yielded != (crowd_asks_ != 0)) host_.set_yielding(!yielded);
 }
 
 // It waits for no turn, since the client has other nodes to ask.
@@ -203,8 +211,8 @@ void TileSession::audit(const wire::Order& order, bool copies) {
   const Time now = host_.now();
   if (audited_.version == last_version_.id && audited_.copies == copies && now - audited_.at < 10s) return;
   audited_ = {last_version_.id, copies, now};
-  wire::audit_reading(principal_, fmt::format("{} {}", copies ? "copied" : "viewed",
-                                              dump(catalog::claimed_name(order.scan))));
+  wire::audit_reading(principal_,
+                      {copies ? "copied" : "viewed", std::string(catalog::claimed_name(order.scan))});
 }
 
 void TileSession::drop(Tasks::iterator task) {
@@ -329,7 +337,7 @@ void TileSession::take_turn() {
   bool more = work_on(background_first, allowance);
   more = work_on(!background_first, allowance) || more;
   // A second message would cost both ends more than a short wait for the disks does.
-  const bool borrows = !tasks_.empty() && tasks_.begin()->second.demand.lenders;
+  const bool borrows = !tasks_.empty() && tasks_.begin()->second.dealt;
   const Duration linger = out_since_ + (borrows ? kLoanLinger : kLinger) - host_.now();
   if (urgent_ || more || reading_ == 0 || linger <= 0s || room_to_send() == 0) flush();
   if (allowance < kTurnWork) meters().turn.record(host_.now() - start);

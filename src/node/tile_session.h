@@ -35,6 +35,8 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
     [[nodiscard]] virtual double load() const = 0;
     // How long the frame that is being handled had lain in the socket.
     [[nodiscard]] virtual Duration unread_for() const { return {}; }
+    // Whether what is sent from now on is a crowd's, so that a busy link may let other traffic pass it.
+    virtual void set_yielding(bool /*yields*/) {}
   };
 
   // `pass_key` is for catalog::identify.
@@ -65,13 +67,15 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
     Time asked_at;                             // When it reached the socket.
     Duration queued{};                         // In the socket, and for its latest turns.
     bool background = false;
-    Time read_at;  // When a read last ended.
+    bool dealt = false;  // By a client, to this node as a caching one.
+    Time read_at;        // When a read last ended.
     std::uint32_t popularity = 0;
   };
   using Tasks = std::map<std::uint64_t, Task>;  // Oldest first.
 
   Result<> admit(wire::Ask ask);
   void audit(const wire::Order& order, bool copies);
+  void count_crowd_ask(bool of_crowd);
   void decline_all(Task& task);
   void drop(Tasks::iterator task);
   template <class Fill>
@@ -106,6 +110,7 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   const std::shared_ptr<Account> account_;
   std::int64_t unsent_ = 0;       // Its part of the node's count of bytes that sockets have not taken.
   std::uint32_t popularity_ = 0;  // Of the last ask. It stands for that of the read-ahead that follows.
+  std::uint8_t crowd_asks_ = 0;   // A bit for each of the last asks, set if it was dealt or a loan.
   struct {
     std::string scan;
     std::uint64_t nonce = 0;

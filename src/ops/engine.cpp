@@ -8,6 +8,8 @@ namespace microtome::ops {
 namespace {
 
 constexpr Duration kCatchUp = 20ms;  // After a pause in reading, until silence means something again.
+// A gateway seats this many viewers, and in a rush it lets a slice of each through at once.
+constexpr std::size_t kMaxSharedJobs = 10240;
 
 }  // namespace
 
@@ -21,7 +23,8 @@ Result<std::unique_ptr<Engine>> Engine::start(const wire::Credentials& credentia
 Engine::Engine(std::unique_ptr<wire::Loop> loop, wire::TlsContext tls, wire::Hello hello,
                const ClientOptions& options)
     : loop_(std::move(loop)),
-      gather_(*this, {options.window_bytes, options.shift_replicas, Runtime::real().random()}),
+      gather_(*this, {options.window_bytes, options.shift_replicas, Runtime::real().random(),
+                      hello.shared ? kMaxSharedJobs : flow::Gather::kMaxJobs}),
       context_{*loop_, gather_, std::move(tls), std::move(hello),
                [this](std::size_t bytes) { on_activity(bytes); }},
       pump_(*loop_, [this] { pump(); }),

@@ -18,13 +18,32 @@ std::uint32_t checksum(VersionId version, ExtentId extent, ByteView blob) {
 
 }  // namespace
 
-Lenders::Lenders(const wire::Ask& ask) : scan(ask.order.scan), nonce(ask.order.nonce) {
+Lenders::Lenders(const wire::Ask& ask)
+    : scan(ask.order.scan), nonce(ask.order.nonce), row(ask.spreading.row) {
   MT_CHECK(ask.spreading.lenders.size() == ask.extents.size());
   std::vector<std::pair<ExtentId, Holders>> all;
   all.reserve(ask.extents.size());
   for (const auto& [first, second] : ask.spreading.lenders)
     all.emplace_back(ask.extents[all.size()], Holders{first, second});
   of.insert(all.begin(), all.end());
+}
+
+// All nodes rank the borrowers of an extent alike, so none waits for another in a circle, whatever their
+// rows.
+std::map<NodeId, Lenders> Lenders::by_first_borrower(NodeId self) const {
+  std::map<NodeId, Lenders> parts;
+  for (const auto& [extent, holders] : of) {
+    const auto rank = [&](NodeId node) { return mix64(mix64(nonce + extent) + node); };
+    NodeId first = self;
+    for (const NodeId node : row) {
+      if (rank(node) < rank(first) && !holders.contains(node)) first = node;
+    }
+    Lenders& part = parts[first];
+    part.scan = scan;
+    part.nonce = nonce;
+    part.of.emplace(extent, holders);
+  }
+  return parts;
 }
 
 Result<LoanJob::Terms> LoanJob::Terms::parse(ByteView parameters) {

@@ -9,6 +9,7 @@
 
 #include <boost/container/flat_map.hpp>
 #include <functional>
+#include <map>
 
 #include "flow/job.h"
 #include "ops/operation.h"
@@ -20,9 +21,14 @@ struct Lenders {
   Lenders() = default;
   explicit Lenders(const wire::Ask& ask);
 
+  // Splits them by the node of the row that borrows them from their holders, for the others to borrow from
+  // it.
+  [[nodiscard]] std::map<NodeId, Lenders> by_first_borrower(NodeId self) const;
+
   std::string scan;
   std::uint64_t nonce = 0;
   boost::container::flat_map<ExtentId, Holders> of;
+  std::vector<NodeId> row;
 };
 
 class LoanJob : public flow::Job {

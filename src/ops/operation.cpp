@@ -3,6 +3,7 @@
 #include "ops/box.h"
 #include "ops/fetch.h"
 #include "ops/loan.h"
+#include "ops/mask.h"
 #include "ops/reformat.h"
 #include "ops/slice.h"
 #include "ops/summary.h"
@@ -10,9 +11,11 @@
 namespace microtome::ops {
 
 const Operations& all_operations() {
-  static const Operations all{{SliceJob::kName, SliceJob::leaf},     {ReformatJob::kName, ReformatJob::leaf},
-                              {BoxJob::kName, BoxJob::leaf},         {LoanJob::kName, LoanJob::leaf},
-                              {SummaryJob::kName, SummaryJob::leaf}, {FetchJob::kName, FetchJob::leaf}};
+  static const Operations all{
+      {SliceJob::kName, SliceJob::leaf},     {ReformatJob::kName, ReformatJob::leaf},
+      {BoxJob::kName, BoxJob::leaf},         {LoanJob::kName, LoanJob::leaf},
+      {SummaryJob::kName, SummaryJob::leaf}, {FetchJob::kName, FetchJob::leaf},
+      {MaskJob::kName, MaskJob::leaf},       {MaskedSumsJob::kName, MaskedSumsJob::leaf}};
   return all;
 }
 

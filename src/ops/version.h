@@ -9,15 +9,26 @@
 
 namespace microtome::ops {
 
+struct Handover;
+
 // A version, ready for reading. Immutable.
 struct OpenVersion {
   // `seed` is the client's own random number, which picks its side of a layout that has two.
   explicit OpenVersion(const catalog::ScanRecord& opened, std::uint16_t seed = 0);
 
+  [[nodiscard]] std::vector<flow::Route> route(std::span<const ExtentId> extents) const;
+  // See catalog::Lineage.
+  [[nodiscard]] std::uint8_t generation_of(ExtentId extent) const;
+  [[nodiscard]] Holders holders(ExtentId extent) const {
+    return placements[generation_of(extent)]->holders(extent);
+  }
+
   catalog::ScanRecord record;
-  std::shared_ptr<const catalog::Placement> placement;
+  std::shared_ptr<const catalog::Placement> placement;                // Of the extents that it stores itself.
+  std::vector<std::shared_ptr<const catalog::Placement>> placements;  // By generation.
   std::uint32_t side;
   std::vector<NodeId> nodes;
+  std::shared_ptr<const Handover> handover;  // If its reader has known it in another layout.
 };
 
 using Version = std::shared_ptr<const OpenVersion>;
@@ -28,11 +39,16 @@ class VersionJob : public flow::Job {
   VersionJob(Version version, std::string operation, ByteView parameters);
 
   [[nodiscard]] std::vector<flow::Route> route(std::span<const ExtentId> extents) const override;
-  [[nodiscard]] std::span<const NodeId> nodes() const override { return version_->nodes; }
+  [[nodiscard]] std::span<const NodeId> nodes() const override;
+  [[nodiscard]] std::uint8_t generation_of(ExtentId extent) const override;
+  const wire::Order& order_for(std::span<const ExtentId> extents) override;
   [[nodiscard]] const Version& version() const { return version_; }
 
  private:
+  [[nodiscard]] bool in_handover() const;
+
   Version version_;
+  wire::Order ancestor_order_;
 };
 
 }  // namespace microtome::ops

@@ -218,11 +218,14 @@ Result<> Disk::list_segments() {
   const std::uint64_t stamp = MT_TRY(files_.change_stamp(root_ / "segments"));
   if (mounted_ && stamp == segments_stamp_) return {};
   const bool may_write = writing_.fault().value_or(Error{Code::overloaded}).code == Code::overloaded;
+  const auto files = MT_TRY(files_.list(root_ / "segments"));
+  // Building each segment's path would cost more than the listing does.
+  const bool all_confirmed = (std::lock_guard(trust_mutex_), unconfirmed_.empty());
   std::vector<SegmentName> names;
-  for (const std::string& text : MT_TRY(files_.list(root_ / "segments"))) {
+  for (const std::string& text : files) {
     const auto name = SegmentName::parse(text);
     if (!name) continue;
-    if (!unconfirmed(path_of(*name))) {
+    if (all_confirmed || !unconfirmed(path_of(*name))) {
       names.push_back(*name);
     } else if (may_write) {
       std::ignore = files_.unlink(path_of(*name));  // Nothing has ever counted on it.

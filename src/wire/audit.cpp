@@ -10,9 +10,9 @@ namespace {
 constexpr std::size_t kMaxSpells = 16384;
 constexpr std::size_t kMaxAttemptBytes = 512;
 
-std::string line_of(const Principal& who, std::string_view deed) {
-  std::string line = fmt::format("audit: {} {}; token {} from {}", dump(who.name), deed, dump(who.token_id),
-                                 dump(who.address));
+std::string line_of(const Principal& who, const Deed& deed) {
+  std::string line = fmt::format("audit: {} {}; token {} from {}", dump(who.name), deed.text,
+                                 dump(who.token_id), dump(who.address));
   if (who.linked_version != 0) line += " by a link";
   if (!who.origin.empty()) line += " for " + dump(who.origin);
   return printable(line);
@@ -25,10 +25,23 @@ AuditLog& process_log() {
 
 }  // namespace
 
-void AuditLog::change(const Principal& who, std::string_view deed) { write_(line_of(who, deed)); }
+void AuditLog::set_witness(Witness witness) {
+  const std::scoped_lock lock(mutex_);
+  witness_ = std::move(witness);
+}
 
-void AuditLog::reading(const Principal& who, std::string_view deed, Time now) {
-  std::string line = line_of(who, deed);
+void AuditLog::write(const Principal& who, const Deed& deed, bool repeats) {
+  write_(line_of(who, deed));
+  if (witness_) witness_(who, deed, repeats);
+}
+
+void AuditLog::change(const Principal& who, const Deed& deed) {
+  const std::scoped_lock lock(mutex_);
+  write(who, deed, false);
+}
+
+void AuditLog::reading(const Principal& who, const Deed& deed, Time now) {
+  const std::string line = line_of(who, deed);
   const std::scoped_lock lock(mutex_);
   if (repeats(line, now)) return;
   if (now - hour_began_ >= 1h) {
@@ -38,11 +51,13 @@ void AuditLog::reading(const Principal& who, std::string_view deed, Time now) {
   if (const std::size_t address_bytes = who.origin.find(' '); address_bytes != std::string::npos) {
     const std::string stem = line.substr(0, line.size() - dump(who.origin).size());
     if (has_variant(line, stem) && ++variants_[who.token_id] > kMaxVariants) {
-      line = stem + dump(who.origin.substr(0, address_bytes) + " forwarding too many addresses to log");
-      if (repeats(line, now)) return;
+      Principal vague = who;
+      vague.origin = who.origin.substr(0, address_bytes) + " forwarding too many addresses to log";
+      if (!repeats(line_of(vague, deed), now)) write_first(vague, deed, now);
+      return;
     }
   }
-  write_first(line, now);
+  write_first(who, deed, now);
 }
 
 // Whether another line starts with `stem`.
@@ -52,9 +67,14 @@ bool AuditLog::has_variant(const std::string& line, const std::string& stem) con
   return other != spells_.end() && other->first.starts_with(stem);
 }
 
-void AuditLog::refusal(const Principal& who, std::string_view attempt, const Error& reason, Time now) {
-  const std::string line = line_of(
-      who, fmt::format("was refused {}: {}", attempt.substr(0, kMaxAttemptBytes), dump(reason.message)));
+void AuditLog::refusal(const Principal& who, std::string_view attempt, const Error& reason, Time now,
+                       std::string_view scan) {
+  scan = scan.substr(0, kMaxAttemptBytes);
+  const std::string whole = std::string(attempt) + (scan.empty() ? "" : " of " + dump(scan));
+  const Deed deed{"refused", std::string(scan),
+                  fmt::format("{}: {}", attempt.substr(0, kMaxAttemptBytes), dump(reason.message)),
+                  fmt::format("was refused {}: {}", whole.substr(0, kMaxAttemptBytes), dump(reason.message))};
+  const std::string line = line_of(who, deed);
   const std::scoped_lock lock(mutex_);
   if (repeats(line, now)) return;
   if (now - minute_began_ >= 1min) {
@@ -62,8 +82,8 @@ void AuditLog::refusal(const Principal& who, std::string_view attempt, const Err
     refusals_.clear();
   }
   const std::size_t count = ++refusals_[who.token_id];
-  if (count <= kMaxRefusals) write_first(line, now);
-  if (count == kMaxRefusals + 1) change(who, "was refused too often to log the rest of this minute");
+  if (count <= kMaxRefusals) write_first(who, deed, now);
+  if (count == kMaxRefusals + 1) write(who, {"was refused too often to log the rest of this minute"}, false);
 }
 
 bool AuditLog::repeats(const std::string& line, Time now) {
@@ -76,23 +96,24 @@ bool AuditLog::repeats(const std::string& line, Time now) {
 }
 
 // Forgetting a line costs only that it is written again.
-void AuditLog::write_first(const std::string& line, Time now) {
+void AuditLog::write_first(const Principal& who, const Deed& deed, Time now) {
   if (spells_.size() >= kMaxSpells) {
     std::erase_if(spells_, [&](const auto& entry) { return now - entry.second.seen_at >= kPause; });
     if (spells_.size() > kMaxSpells / 2) spells_.clear();
   }
-  spells_[line] = {now, now};
-  write_(line);
+  spells_[line_of(who, deed)] = {now, now};
+  write(who, deed, true);
 }
 
-void audit_change(const Principal& who, std::string_view deed) { process_log().change(who, deed); }
+void set_audit_witness(Witness witness) { process_log().set_witness(std::move(witness)); }
 
-void audit_reading(const Principal& who, std::string_view deed) {
-  process_log().reading(who, deed, Clock::now());
-}
+void audit_change(const Principal& who, const Deed& deed) { process_log().change(who, deed); }
 
-void audit_refusal(const Principal& who, std::string_view attempt, const Error& reason) {
-  if (reason.code == Code::denied) process_log().refusal(who, attempt, reason, Clock::now());
+void audit_reading(const Principal& who, const Deed& deed) { process_log().reading(who, deed, Clock::now()); }
+
+void audit_refusal(const Principal& who, std::string_view attempt, const Error& reason,
+                   std::string_view scan) {
+  if (reason.code == Code::denied) process_log().refusal(who, attempt, reason, Clock::now(), scan);
 }
 
 }  // namespace microtome::wire

@@ -10,6 +10,21 @@
 
 namespace microtome::wire {
 
+// What somebody did. Whatever a caller chose must be in `detail` and `text` as JSON.
+struct Deed {
+  std::string action;  // Never a caller's text.
+  std::string scan{};
+  std::string detail{};
+  std::string text =
+      action + (scan.empty() ? "" : ' ' + dump(scan)) + (detail.empty() ? "" : ' ' + detail);  // For the log.
+};
+
+// Something that concerns the whole cluster.
+inline Deed managed(const std::string& text) { return {"managed", "", text, text}; }
+
+// It hears of each deed that is logged. `repeats` is false for a change.
+using Witness = std::function<void(const Principal& who, const Deed& deed, bool repeats)>;
+
 // Keeps reading and refusals from overwriting the log. It has no clock or file of its own. Thread-safe.
 class AuditLog {
  public:
@@ -24,9 +39,12 @@ class AuditLog {
 
   explicit AuditLog(std::function<void(const std::string&)> write) : write_(std::move(write)) {}
 
-  void change(const Principal& who, std::string_view deed);
-  void reading(const Principal& who, std::string_view deed, Time now);
-  void refusal(const Principal& who, std::string_view attempt, const Error& reason, Time now);
+  void set_witness(Witness witness);
+
+  void change(const Principal& who, const Deed& deed);
+  void reading(const Principal& who, const Deed& deed, Time now);
+  void refusal(const Principal& who, std::string_view attempt, const Error& reason, Time now,
+               std::string_view scan = "");
 
  private:
   struct Spell {
@@ -36,10 +54,12 @@ class AuditLog {
 
   bool repeats(const std::string& line, Time now);
   [[nodiscard]] bool has_variant(const std::string& line, const std::string& stem) const;
-  void write_first(const std::string& line, Time now);
+  void write(const Principal& who, const Deed& deed, bool repeats);
+  void write_first(const Principal& who, const Deed& deed, Time now);
 
   const std::function<void(const std::string&)> write_;
   std::mutex mutex_;
+  Witness witness_;
   std::map<std::string, Spell> spells_;          // By line.
   std::map<std::string, std::size_t> refusals_;  // By token, in this minute.
   std::map<std::string, std::size_t> variants_;  // By token, in this hour.
@@ -47,13 +67,15 @@ class AuditLog {
   Time hour_began_;
 };
 
-// These write to the process's log. Whatever a caller chose must be in `deed` or `attempt` as JSON.
+// These write to the process's log.
 
+void set_audit_witness(Witness witness);
 // Something that changes the cluster. Each has a line.
-void audit_change(const Principal& who, std::string_view deed);
+void audit_change(const Principal& who, const Deed& deed);
 // Something that shows or copies data.
-void audit_reading(const Principal& who, std::string_view deed);
+void audit_reading(const Principal& who, const Deed& deed);
 // Does nothing unless `reason` is `denied`.
-void audit_refusal(const Principal& who, std::string_view attempt, const Error& reason);
+void audit_refusal(const Principal& who, std::string_view attempt, const Error& reason,
+                   std::string_view scan = "");
 
 }  // namespace microtome::wire

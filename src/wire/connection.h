@@ -51,6 +51,7 @@ class Connection {
   // Takes whole frames, and never blocks. The caller bounds the backlog.
   void send(ByteView frames);
   [[nodiscard]] std::size_t backlog() const { return unsent_.size() - sent_; }
+  void set_yielding(bool yields) const { wire::set_yielding(socket_, yields); }
 
   // Reads at most this much at a time. 0 stops reading.
   void limit_reads(std::size_t bytes = std::numeric_limits<std::size_t>::max());

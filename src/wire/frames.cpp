@@ -124,11 +124,13 @@ void Failure::append_to(Bytes& out, Kind kind) const {
   out.put(id);
   put_text(out, code_name(error.code));
   put_text(out, std::string_view(error.message).substr(0, 4 * kKiB));
+  out.put(error.cause);
 }
 
 Result<Failure> Failure::parse(ByteView body) {
   ByteReader in(body);
   Failure failure{in.get<std::uint32_t>(), {parse_code(get_text(in)), std::string(get_text(in))}};
+  if (!in.done()) failure.error.cause = in.get<Cause>();
   if (!in.ok()) return malformed();
   return failure;
 }
@@ -151,6 +153,7 @@ void Ask::append(Bytes& out, std::uint32_t id, Mode mode, const Order& order,
   out.put(dropped);
   out.put(spreading.threshold);
   put_text(out, text_of(std::as_bytes(std::span(spreading.lenders))));
+  if (!spreading.row.empty()) put_text(out, text_of(std::as_bytes(std::span(spreading.row))));
   out.patch(block, static_cast<std::uint32_t>(out.size() - block - sizeof(std::uint32_t)));
   out.append(std::as_bytes(extents));
 }
@@ -167,6 +170,7 @@ Result<Ask> Ask::parse(ByteView body) {
   ask.dropped = block.get<std::uint16_t>();
   ask.spreading.threshold = block.get<std::uint32_t>();
   const ByteView lenders = bytes_of(get_text(block));
+  const ByteView row = bytes_of(get_text(block));
   if (!in.ok() || in.rest().size() % sizeof(ExtentId) != 0) return malformed();
   ask.extents.resize(in.rest().size() / sizeof(ExtentId));
   std::copy_n(in.rest().data(), in.rest().size(), std::as_writable_bytes(std::span(ask.extents)).data());
@@ -176,6 +180,8 @@ Result<Ask> Ask::parse(ByteView body) {
   if (lenders.size() != std::span(pairs).size_bytes()) return malformed();
   std::memcpy(pairs.data(), lenders.data(), lenders.size());
   if (std::ranges::any_of(pairs, [](const auto& pair) { return pair[0] == pair[1]; })) return malformed();
+  if (row.size() % sizeof(NodeId) != 0) return malformed();
+  for (ByteReader nodes(row); !nodes.done();) ask.spreading.row.push_back(nodes.get<NodeId>());
   return ask;
 }
 

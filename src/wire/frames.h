@@ -105,6 +105,8 @@ struct Spreading {
   std::uint32_t threshold = 0;
   // Only for a caching node: two different holders of each extent, of which it asks the first if it can.
   std::vector<std::array<NodeId, 2>> lenders;
+  // The caching nodes to which other clients deal the same extents, with this one. They share their loans.
+  std::vector<NodeId> row;
 };
 
 // Some of a job's extents, put to one node. It is also the credit: the node sends one answer for each and no

@@ -22,12 +22,15 @@ inline constexpr std::size_t kMaxMessageBytes = 8 * kMiB;
 // Counts the additions to the protocol: fields, flags, kinds, operations and methods. Each side tells its own
 // when a connection opens, and any two work together. docs/protocol.md says how to add something.
 using Revision = std::uint16_t;
-inline constexpr Revision kRevision = 3;
+inline constexpr Revision kRevision = 4;
 // A call's field for the least revision that may answer it. Set it with any new field that changes the
 // answer.
 inline constexpr const char* kNeedsRevision = "needs_revision";
 // Fails as `unavailable` if this program is older, since another node may not be.
 Result<> check_revision(std::uint64_t needed);
+
+// Stands for a token in the hello of a guest: someone who is about to sign in. rights.cpp lists its methods.
+inline constexpr const char* kGuestToken = "guest";
 
 // What opens a connection.
 struct Hello {
@@ -68,16 +71,30 @@ struct Peer {
   std::string address;  // host:port
 };
 
-// Each role may do all that the ones before it may.
-enum class Role : std::uint8_t { metrics, read, ingest, admin, node };
-inline constexpr std::array<std::string_view, 5> kRoleNames{"metrics", "read", "ingest", "admin", "node"};
+// From `read` on, each role may do all that the ones before it may, except that `read` stores nothing. `add`
+// may call only the methods that rights.cpp lists for it.
+enum class Role : std::uint8_t { metrics, add, read, ingest, admin, node };
+inline constexpr std::array<std::string_view, 6> kRoleNames{"metrics", "add",   "read",
+                                                            "ingest",  "admin", "node"};
 inline std::string_view name_of(Role role) { return kRoleNames.at(static_cast<std::size_t>(role)); }
+
+// A role on the scans whose names start with a prefix.
+struct Scope {
+  Role role = Role::read;
+  std::string prefix;
+};
+
+// Which scopes count for a call or a stream.
+struct Need {
+  Role role = Role::read;
+  bool open_to_add = false;
+};
 
 // Who is calling, as their token says.
 struct Principal {
-  std::string name;
-  Role role = Role::read;
-  std::string prefix;  // Of the scan names that it may touch.
+  std::string name{};
+  Role role = Role::read;  // The highest in `scopes`. For a right on one scan, ask `has_role`.
+  std::vector<Scope> scopes{{role, ""}};
   std::string token_id{};
   // Set while the node cannot tell whether the token is revoked. It then takes no other call, and serves no
   // tiles.
@@ -85,18 +102,24 @@ struct Principal {
   std::string address{};            // The other end of the connection.
   std::string origin{};             // As in Caller.
   std::int64_t expires_unix_s = 0;  // 0 is never.
-  // If not 0, the token is a link: it reads only this version of the scan whose whole name is `prefix`.
+  // If not 0, the token is a link: it reads only this version of the scan whose whole name is its prefix.
   std::uint64_t linked_version = 0;
+  std::vector<std::string> identity_prefixes{""};  // Of the scans whose patients it may see.
+  Need need{};
 
+  [[nodiscard]] bool is_guest() const { return scopes.empty(); }
   [[nodiscard]] bool doubted() const { return !only_methods.empty(); }
 
-  // Fails as `denied` for the role `metrics`.
+  // Fails as `denied` for the roles `metrics` and `add`.
   [[nodiscard]] Result<> may_read() const;
-  // Fails as `denied` if the name is outside the prefix.
+  // Fails as `denied` unless a scope that meets `need` covers the name.
   [[nodiscard]] Result<> may_touch(std::string_view scan) const;
-  // Fails as `denied` without the role. A link may call only what opening its scan needs. A prefix bars an
-  // admin's methods, other than "scan.*", because they concern the whole cluster.
-  [[nodiscard]] Result<> may_call(std::string_view method, Role least_role) const;
+  [[nodiscard]] bool has_role(Role least, std::string_view scan) const;
+  [[nodiscard]] bool sees_identity(std::string_view scan) const;
+  // Gives the principal for the method's handler, with the method's `need`. Fails as `denied` without the
+  // role. A link may call only what opening its scan needs. A prefix bars an admin's methods, other than
+  // "scan.*", because they concern the whole cluster.
+  [[nodiscard]] Result<Principal> may_call(std::string_view method, Role least_role) const;
 };
 
 // What a node says to a caller whose token it cannot vouch for.

@@ -18,6 +18,7 @@ constexpr Duration kTick = 500ms;
 constexpr int kHelloTicks = 20;                    // Time allowed to authenticate.
 constexpr int kLateHelloTicks = 4;                 // A good token that comes later than this shows a rush.
 constexpr int kRushHelloTicks = 120;               // Time allowed to authenticate during one.
+constexpr int kGuestTicks = 60;                    // How long a connection without a token lasts.
 constexpr Duration kRecheckTime = 3s;              // Between checks of a connection's token.
 constexpr Duration kQuietTime = 150ms;             // Without an ask, before a node that is leaving may go.
 constexpr int kStalledTicks = 6;                   // See ServerOptions::stalled.
@@ -73,11 +74,11 @@ Bytes answer(std::uint32_t id, Result<Message> reply) {
 // It repeats the ping's number.
 Bytes pong_for(ByteView ping) { return Pong{ByteReader(ping).get<std::uint32_t>()}.frame(); }
 
-// How the audit log names a call.
-std::string attempt_of(const Call& call) {
+// The scan that a call names, for the audit log.
+std::string scan_of(const Call& call) {
   const auto name = call.message.fields.find("name");
   const bool named = name != call.message.fields.end() && name->is_string();
-  return dump(call.method) + (named ? " of " + dump(*name) : "");
+  return named ? name->get<std::string>() : "";
 }
 
 Result<Message> handle(const Route& route, const Principal& principal, Message request) {
@@ -93,9 +94,9 @@ Result<Message> handle(const Route& route, const Principal& principal, Message r
 }
 
 Bytes run(const Route& route, const Principal& principal, Call call) {
-  const std::string attempt = attempt_of(call);
+  const std::string scan = scan_of(call);
   Result<Message> reply = handle(route, principal, std::move(call.message));
-  if (!reply) audit_refusal(principal, attempt, reply.error());
+  if (!reply) audit_refusal(principal, dump(call.method), reply.error(), scan);
   return answer(call.id, std::move(reply));
 }
 
@@ -116,7 +117,7 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   Guest& operator=(const Guest&) = delete;
   ~Guest() override { --shared_.connections; }
 
-  [[nodiscard]] bool stranger() const { return !principal_; }
+  [[nodiscard]] bool stranger() const { return !principal_ || principal_->is_guest(); }
 
   void tick() {
     ++ticks_;
@@ -136,7 +137,7 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
 
   void on_heard(std::size_t bytes) override {
     mid_frame_ = !session_ && !callers_;
-    if (!principal_ && (stranger_bytes_ += bytes) > kStrangerBytes && !callers_) connection_.limit_reads(0);
+    if (stranger() && (stranger_bytes_ += bytes) > kStrangerBytes && !callers_) connection_.limit_reads(0);
   }
 
   Result<> on_frame(Kind kind, ByteView body) override {
@@ -173,6 +174,8 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
     if (hello.shared) {
       callers_.emplace([this](const Caller& caller) { return authenticate(caller); });
       if (!hello.token.empty() && shared_.options.authenticate(hello.token)) vouch(hello.token);
+    } else if (hello.token == kGuestToken) {  // It keeps a stranger's bounds.
+      principal_ = {.role = Role::metrics, .scopes = {}, .address = address_, .identity_prefixes = {}};
     } else {
       admit(MT_TRY(authenticate({hello.token})), hello.token);
     }
@@ -194,7 +197,9 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   void admit(Principal principal, const std::string& token) {
     // Closing slow handshakes would only have them made again. No stranger can cause this patience.
     if (ticks_ > kLateHelloTicks && !callers_) shared_.rush_until = Clock::now() + (kHelloTicks * kTick);
-    connection_.limit_frames(principal.role <= Role::read ? kReaderFrameBytes : Connection::kMaxFrameBytes);
+    const bool writes =
+        principal.role > Role::read || std::ranges::count(principal.scopes, Role::add, &Scope::role) > 0;
+    connection_.limit_frames(writes ? Connection::kMaxFrameBytes : kReaderFrameBytes);
     principal_ = std::move(principal);
     token_ = token;
   }
@@ -259,6 +264,8 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   }
 
   Result<> recheck() {
+    if (principal_->is_guest())
+      return ticks_ <= kGuestTicks ? Result<>() : fail(Code::unavailable, "a guest's time is up");
     principal_->only_methods = MT_TRY(authenticate({token_})).only_methods;
     return {};
   }
@@ -283,29 +290,31 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
     if (found == shared_.routes.end())
       return send(answer(id, fail(Code::invalid, "unknown method {}", dump(call.method))));
     const Route& route = found->second;
-    if (const Result<> allowed = principal.may_call(call.method, route.least_role); !allowed) {
-      audit_refusal(principal, attempt_of(call), allowed.error());
+    Result<Principal> allowed = principal.may_call(call.method, route.least_role);
+    if (!allowed) {
+      audit_refusal(principal, dump(call.method), allowed.error(), scan_of(call));
       return send(answer(id, std::unexpected(allowed.error())));
     }
     if (const Result<> trusted = check_doubt(principal, call.method); !trusted)
       return send(answer(id, std::unexpected(trusted.error())));
-    if (route.lane == Lane::quick) return send(run(route, principal, std::move(call)));
+    allowed->only_methods = principal.only_methods;  // The check may have ended the doubt.
+    if (route.lane == Lane::quick) return send(run(route, *allowed, std::move(call)));
 
     ++calls_;
     const std::uint64_t serial = ++last_serial_;
     unanswered_[serial] = {id, ticks_};
     call_bytes_ += bytes;
     shared_.call_bytes += bytes;
-    const bool queued =
-        route.pool->submit([&shared = shared_, &loop = connection_.loop(), &route, bytes, serial,
-                            self = weak_from_this(), principal, call = std::move(call)]() mutable {
-          if (shared.stopped) return;
-          Bytes frame = run(route, principal, std::move(call));
-          shared.call_bytes -= bytes;
-          loop.post([self, bytes, serial, frame = std::move(frame)] {
-            if (const auto guest = self.lock()) guest->end_call(serial, bytes, frame);
-          });
-        });
+    const bool queued = route.pool->submit([&shared = shared_, &loop = connection_.loop(), &route, bytes,
+                                            serial, self = weak_from_this(), principal = *std::move(allowed),
+                                            call = std::move(call)]() mutable {
+      if (shared.stopped) return;
+      Bytes frame = run(route, principal, std::move(call));
+      shared.call_bytes -= bytes;
+      loop.post([self, bytes, serial, frame = std::move(frame)] {
+        if (const auto guest = self.lock()) guest->end_call(serial, bytes, frame);
+      });
+    });
     if (!queued) {
       shared_.call_bytes -= bytes;
       end_call(serial, bytes,
@@ -334,8 +343,8 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
 
   // Small calls, such as a controller's probes, are never held up by other connections' bulk.
   void pace() {
-    const bool full = calls_ >= kMaxCalls || call_bytes_ > kMaxCallBytes ||
-                      connection_.backlog() > kMaxBacklogBytes ||
+    const bool full = calls_ >= kMaxCalls || (stranger_bytes_ > kStrangerBytes && !callers_ && stranger()) ||
+                      call_bytes_ > kMaxCallBytes || connection_.backlog() > kMaxBacklogBytes ||
                       (call_bytes_ > 256 * kKiB && shared_.call_bytes > kMaxServerCallBytes);
     full ? connection_.limit_reads(0) : connection_.limit_reads();
   }

@@ -2,6 +2,7 @@
 
 #include <netdb.h>
 #include <netinet/in.h>
+#include <netinet/ip.h>
 #include <netinet/tcp.h>
 #include <pthread.h>
 #include <sys/socket.h>
@@ -198,6 +199,13 @@ std::uint16_t local_port(const Fd& socket) {
   socklen_t size = sizeof address;
   ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size);
   return ntohs(address.sin6_port);
+}
+
+// SO_PRIORITY would need no rule on the host, but a default queue could then starve the connection.
+void set_yielding(const Fd& socket, bool yields) {
+  const int traffic_class = yields ? IPTOS_CLASS_CS1 : 0;
+  set(socket, IPPROTO_IP, IP_TOS, traffic_class);
+  set(socket, IPPROTO_IPV6, IPV6_TCLASS, traffic_class);
 }
 
 }  // namespace microtome::wire

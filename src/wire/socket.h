@@ -52,4 +52,7 @@ std::uint16_t local_port(const Fd& socket);
 // The IP address of the other end. Empty if it has gone.
 std::string remote_host(int socket);
 
+// Marks the packets that it sends from now on with the DSCP CS1, or with none.
+void set_yielding(const Fd& socket, bool yields);
+
 }  // namespace microtome::wire

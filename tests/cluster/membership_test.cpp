@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/etcd/decisions.h"
+
 namespace microtome::cluster {
 namespace {
 
@@ -75,6 +77,38 @@ TEST(Membership, VotersThatAreGoneAreLostWhileTheyAreSilent) {
   EXPECT_FALSE(quorum_is_lost(three(), statuses, {"b"}));
   EXPECT_TRUE(quorum_is_lost(three(), statuses, {"b", "c"}));
   EXPECT_FALSE(quorum_is_lost(three(), {{"b", seated("b", 1)}, {"c", seated("c", 1)}}, {"b", "c"}));
+}
+
+Situation beside_silent_voters() {
+  Situation now{.self = "a", .statuses = {{"a", seated("a", 1)}}, .hosts = {{"a", {}}, {"b", {}}, {"c", {}}}};
+  now.statuses["a"].remembers = now.statuses["a"].running = true;
+  return now;
+}
+
+bool is_replaced(const Situation& now, bool commits, FoundingOrder order = {}) {
+  const auto plan = plan_founding(order, now, commits, 1min, 1'900'000'000'000);
+  return plan && plan->created;
+}
+
+TEST(Membership, ForgottenVotersLoseNoCatalogThatStillCommits) {
+  Situation now = beside_silent_voters();
+  now.hosts["b"].forgotten = true;
+  EXPECT_FALSE(is_replaced(now, false));
+  now.hosts["c"].forgotten = true;
+  EXPECT_TRUE(is_replaced(now, false));
+  EXPECT_FALSE(is_replaced(now, true));
+  EXPECT_FALSE(is_replaced(now, true, {.force = true}));
+  EXPECT_EQ(choose_step(now, 1min).act, Act::tend_member) << "without a command, the member runs on";
+}
+
+TEST(Membership, VotersAtNewAddressesAreNotTakenForLostOnes) {
+  Situation now = beside_silent_voters();
+  for (const char* moved : {"y", "z"}) now.statuses[moved] = unseated(moved);
+  EXPECT_FALSE(is_replaced(now, false));
+  EXPECT_TRUE(is_replaced(now, false, {.force = true}));
+  now.statuses["c"] = seated("c", 1);  // The other is a clone.
+  EXPECT_FALSE(is_replaced(now, false));
+  EXPECT_FALSE(is_replaced(now, true, {.force = true}));
 }
 
 TEST(Membership, ACardWithoutTheLaterFieldsIsRead) {

@@ -36,6 +36,25 @@ TEST(Problems, NodesOfAnEarlierReleaseAreJudgedByWhatTheyReport) {
             Problems{"fewer than two nodes have room, so no scan can be stored or repaired"});
 }
 
+TEST(Problems, NodesThatStillCountTheirExtentsRaiseNoAlarmUnlessOneIsDown) {
+  Json status = status_of_0_3_0();
+  status.update(
+      {{"unaudited", {0, 1}}, {"unreachable", 5}, {"unreachable_scans", {"huge"}}, {"one_copy", 9}});
+  status["nodes"][0]["needed_by"] = 1;
+  const auto kinds = [&] {
+    std::set<Problem::Kind> found;
+    for (const Problem& problem : find_problems(status, Json{{"problems", Json::array()}}))
+      found.insert(problem.kind);
+    return found;
+  };
+  using enum Problem::Kind;
+  EXPECT_EQ(kinds(), std::set{unassessed});
+  status["lost"] = 1;
+  EXPECT_EQ(kinds(), (std::set{damaged, unassessed}));
+  status["nodes"][2]["state"] = "down";
+  EXPECT_EQ(kinds(), (std::set{damaged, unreachable, unassessed, one_copy}));
+}
+
 TEST(Problems, AWarningOfRoomComesBeforeAnyProblem) {
   const auto warnings_at = [](int percent, int racks) {
     Json status = status_of_0_3_0();

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "access/scopes.h"
 #include "access/token_book.h"
 #include "cluster/scratch.h"
 
@@ -135,6 +136,30 @@ TEST(TokenBook, MergesInAnyOrder) {
   EXPECT_EQ(one.digest(), other.digest());
   EXPECT_FALSE(one.authenticate(access::sign_token(ann, kKey)));
   EXPECT_TRUE(one.authenticate(access::sign_token(bo, kKey)));
+}
+
+TEST(Scopes, StoredRecordsOfBothFormsKeepTheirRights) {
+  const std::string common =
+      R"({"id":"1","name":"ann","role":"read","prefix":"a-","expires_unix_s":0,"revoked":false)";
+  for (const bool earlier : {true, false}) {
+    const Json stored = Json::parse(common + (earlier ? "}" : R"(,"grants":["read:a-","add:b-"]})"));
+    const access::Grant grant = access::read_token(access::sign_token(stored, "key"), "key").value();
+    EXPECT_EQ(Json(grant), stored);
+    const wire::Principal who = access::principal_of(grant).value();
+    EXPECT_TRUE(who.may_touch("a-1"));
+    EXPECT_FALSE(who.may_touch("b-1"));
+    EXPECT_EQ(who.sees_identity("a-1"), earlier);
+    const auto adder = who.may_call("ingest.begin", wire::Role::ingest);
+    EXPECT_EQ(adder && adder->may_touch("b-1"), !earlier);
+    EXPECT_FALSE(adder && adder->may_touch("a-1"));
+  }
+}
+
+TEST(Scopes, MalformedOnesAreRefused) {
+  access::Grant grant;
+  for (const std::string& scope :
+       std::vector<std::string>{"node", "identity", "reader:a", "read:a\n", "read:" + std::string(3000, 'a')})
+    EXPECT_FALSE(access::set_scopes(grant, {scope})) << scope;
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ void expect_nothing_left(Stage& stage) {
 }
 
 TEST(Drafts, RandomSchedulesKeepEveryInvariant) {
-  check_seeds(run_schedule_with_drafts, "1:12",
+  check_seeds(run_schedule_with_drafts, "1:16",
               {"resumed", "draft committed", "draft refused", "share found its commit"});
 }
 
@@ -126,7 +126,7 @@ TEST(Drafts, GoWithAPurgeAndStayWithinATokensPrefix) {
       stage.start_all();
       if (has_scan) stage.ingest("a");
       const PendingIngest ingest = leave_draft(stage);
-      const Client other(stage.world, {"other", wire::Role::ingest, "b"});
+      const Client other(stage.world, {"other", wire::Role::ingest, {{wire::Role::ingest, "b"}}});
       EXPECT_TRUE(drafts(*other.directory).empty());
       EXPECT_EQ(code_of(other.directory->call(catalog::RemoveDrafts("a"))), Code::denied);
       EXPECT_EQ(code_of(catalog::Draft(ingest, "1").save(*other.directory, [](auto&) {})), Code::denied);

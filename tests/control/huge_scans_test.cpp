@@ -121,7 +121,7 @@ TEST(HugeScan, RandomSchedulesKeepEveryInvariantInParts) {
   check_seeds(run_schedule_in_parts, "101:8", {"copied", "holdings.trim"});
 }
 
-TEST(KnownIssues, ATallyDoesNotWaitForTheFirstAuditOfAHugeScan) {
+TEST(HugeScan, ATallyDoesNotWaitForItsFirstAudit) {
   play(5, [](Stage& stage) {
     stage.start_all();
     PlantedAudit planted(*stage.world.machines[0].running);
@@ -129,9 +129,42 @@ TEST(KnownIssues, ATallyDoesNotWaitForTheFirstAuditOfAHugeScan) {
     planted.audit.with([](control::Mirror& mirror) { mirror.nodes[4].audited = 0; });
     stage.world.machines[4].ailments.listing_time = 6s;
     const Time start = stage.clock.now();
-    planted.tally({0, 1, 2, 3, 4});
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(stage.clock.now() - start, 1s), "start");
+    EXPECT_EQ(planted.tally({0, 1, 2, 3, 4}).unaudited, NodeSet{4});
+    EXPECT_LT(stage.clock.now() - start, 1s);
+    stage.admin.process.sleep(15s);
+    EXPECT_EQ(planted.tally({0, 1, 2, 3, 4}).unaudited, NodeSet());
   });
+}
+
+// The size of the report on more absent scans than one message can name.
+std::size_t report_bytes(bool holders_lost) {
+  std::size_t bytes = 0;
+  play(5, [&](Stage& stage) {
+    stage.start_all();
+    PlantedAudit planted(*stage.world.machines[0].running);
+    for (const NodeId holder : {0, 1}) {
+      control::Member member = planted.view.get()->members.at(holder);
+      member.duty = control::Duty::active;
+      member.lost = holders_lost;
+      planted.view.merge(std::vector{member});
+    }
+    auto record = cube(0, 8, catalog::founded_on({{0}, {1}}));
+    for (int number = 0; number < 43'000; ++number) {
+      record.info.name = fmt::format("{:x<200}", number);
+      planted.plant(record);
+    }
+    bytes = dump(planted.tally({2, 3, 4})).size();
+  });
+  return bytes;
+}
+
+TEST(ManyDegradedScans, ThatAreOutOfReachFitOneReport) {
+  EXPECT_LT(report_bytes(false), wire::kMaxMessageBytes);
+}
+
+TEST(ManyDegradedScans, ThatAreDamagedFitOneReport) {
+  const std::size_t bytes = report_bytes(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes, wire::kMaxMessageBytes), "bytes");
 }
 
 TEST(ManyDegradedScans, WithTwoOfThreeCopiesInTheAbsentRackAreCountedAsHavingOne) {

@@ -8,11 +8,14 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
 BATCH = 25
+WORKERS = len(os.sched_getaffinity(0))
 
 # What the bug is, its file under src/control, the text to find, and what to put there.
 BUGS = [
@@ -224,7 +227,7 @@ BUGS = [
     (
         "free extents that a correction shares",
         "names/versions.cpp",
-        "commit.stored(order.id) != nullptr",
+        "commit.stored(id) != &old->record",
         "false",
     ),
     ("remove a protected scan", "services/scan_service.cpp", "MT_TRY(check_unprotected(commit));", ""),
@@ -244,7 +247,7 @@ BUGS = [
     ),
     ("count no changes of a commit record", "names/names.cpp", "++entry.commit.serial;", ""),
     ("take a deleted version for not ended", "kv/schema.cpp", "kept != nullptr && !is_current(id)", "false"),
-    ("let a rival copy deleted versions", "recovery/rivals.cpp", "found.deleted.clear();", ""),
+    ("let a rival copy deleted versions", "recovery/rivals.cpp", "found.deleted = std::move(ancestors);", ""),
     (
         "let a rival drop deleted versions",
         "recovery/rivals.cpp",
@@ -257,6 +260,7 @@ BUGS = [
         "MT_TRY(part_twins(context_, fenced_, id, names));",
         "{}",
     ),
+    ("free an edit's ancestors", "names/versions.cpp", "used.contains(id)", "false"),
     ("expire by a doubtful clock", "repair/mirror.cpp", "old.own_clock ?", "false ?"),
     (
         "expire by the controller's own clock",
@@ -277,20 +281,42 @@ def first_violation(program, schedules):
         output = subprocess.run(command, env=env, capture_output=True, text=True, check=False).stdout
         return re.search(r"MICROTOME_SEEDS=(\d+):1 breaks (\w+)", output)
 
-    with ThreadPoolExecutor(min(8, os.cpu_count())) as pool:
+    with ThreadPoolExecutor(WORKERS) as pool:
         found = next(filter(None, pool.map(run, range(1, schedules + 1, BATCH))), None)
         pool.shutdown(cancel_futures=True)
     return found and f"seed {found[1]} breaks {found[2]}"
 
 
-def failing_story(program):
-    output = subprocess.run(
-        [program, "--gtest_filter=-Simulation.*:*.Random*"], capture_output=True, text=True, check=False
-    )
-    found = re.search(r"FAILED  \] (\w+\.\w+)", output.stdout)
-    if not found and output.returncode:  # A story that has gone wrong may end the program.
-        found = re.search(r"(?s).*RUN      \] (\w+\.\w+)", output.stdout)
-    return found and f"{found[1]} fails"
+def seconds_to_pass(program, test):
+    """None if the test fails."""
+    began = time.monotonic()
+    failed = subprocess.run([program, f"--gtest_filter={test}"], capture_output=True, check=False).returncode
+    return None if failed else time.monotonic() - began
+
+
+def cheapest_first(program):
+    """The program's tests, which must all pass while no bug is planted."""
+    tests = []
+    listing = subprocess.check_output([program, "--gtest_list_tests"], text=True)
+    for suite, names in re.findall(r"(?m)^(\S+\.).*\n((?:  .*\n)+)", listing):
+        tests += [suite + line.split()[0] for line in names.splitlines()]
+    with ThreadPoolExecutor(WORKERS) as pool:
+        costs = dict(zip(tests, pool.map(partial(seconds_to_pass, program), tests), strict=True))
+    assert all(costs.values()), [test for test in tests if not costs[test]]
+    return sorted(tests, key=costs.get)
+
+
+def first_failure(program, tests):
+    with ThreadPoolExecutor(WORKERS) as pool:
+        costs = zip(tests, pool.map(partial(seconds_to_pass, program), tests), strict=True)
+        found = next((test for test, cost in costs if not cost), None)
+        pool.shutdown(cancel_futures=True)
+    return found and f"{found} fails"
+
+
+def build(copy):
+    subprocess.run(["ninja", "-C", copy / "build", "-j8", "control_test"], check=True, capture_output=True)
+    return copy / "build/tests/control_test"
 
 
 def main(scratch, schedules="3000", *chosen):
@@ -305,18 +331,16 @@ def main(scratch, schedules="3000", *chosen):
     subprocess.run(
         ["cmake", "-S", copy, "-B", copy / "build", "-G", "Ninja"], check=True, capture_output=True
     )
+    tests = cheapest_first(build(copy))
     missed = 0
     for what, name, right, wrong in [BUGS[int(number)] for number in chosen] or BUGS:
         file = copy / "src/control" / name
         source = file.read_text()
         assert right in source, f"{name} no longer has the text for: {what}"
         file.write_text(source.replace(right, wrong))
-        subprocess.run(
-            ["ninja", "-C", copy / "build", "-j8", "control_test"], check=True, capture_output=True
-        )
+        program = build(copy)
         file.write_text(source)
-        program = copy / "build/tests/control_test"
-        found = first_violation(program, int(schedules)) or failing_story(program)
+        found = first_failure(program, tests) or first_violation(program, int(schedules))
         print(f"{what}: {found or 'NOT CAUGHT'}", flush=True)
         missed += not found
     return min(missed, 1)

@@ -79,6 +79,26 @@ TEST(SearchIndex, FindsWhatReadingEveryEntryFindsAndASnapshotStaysAsItWas) {
   EXPECT_GT(found, 10'000);
 }
 
+TEST(SearchIndex, IsSplicedFromPagesInAnyOrderAndThenTakesAnyName) {
+  std::mt19937_64 random(9);
+  Entries entries;
+  const auto add_any = [&]() -> const ScanEntry& {
+    const ScanEntry entry = any_entry(random);
+    return entries[entry.commit.name] = entry;
+  };
+  while (entries.size() < 700) add_any();
+  std::vector<SearchIndex> pages(3);
+  for (std::size_t row = 0; const auto& [name, entry] : entries) pages.at(row++ / 300).put(entry);
+  SearchIndex index;
+  for (const std::size_t page : {1, 2, 0}) index.splice(std::move(pages[page]));
+  for (int question = 0; question < 100; ++question) {
+    const Search search = any_search(random);
+    const Selection selection = Selection::of(search).value();
+    ASSERT_EQ(index.snapshot().find(search, selection), wanted(entries, search, selection)) << dump(search);
+    for (int change = 0; change < 10; ++change) index.put(add_any());
+  }
+}
+
 TEST(SearchIndex, OffersEveryNameWithADeletedVersionWhateverItsPresentAttributes) {
   SearchIndex index;
   index.put({{.name = "gone", .deleted = {Deleted{}}}, true});

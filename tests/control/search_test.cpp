@@ -49,6 +49,18 @@ TEST(Search, GivesTheSamePagesWithoutAController) {
   });
 }
 
+TEST(Search, ReadsOnlyItsCandidatesUnderANewController) {
+  play_keeping([](Stage& stage) {
+    constexpr int kScans = 100;
+    for (int number = 0; number < kScans; ++number) stage.ingest(std::to_string(number));
+    stage.world.kill(controller(stage));
+    stage.clock.sleep(10s);
+    const auto before = stage.world.counts["kv.rows"];
+    EXPECT_EQ(found(stage, {.contains = "42"}), Names{"42"});
+    EXPECT_LT(stage.world.counts["kv.rows"] - before, kScans / 2);
+  });
+}
+
 TEST(Search, ShowsNoDamagedEntry) {
   play_keeping([](Stage& stage) {
     EXPECT_TRUE(ingest_with(stage, "a", scan_with({{"side", "left"}})));

@@ -53,6 +53,19 @@ TEST(Directory, ACommandInARushThatSlowsTheCatalogOpensItsScan) {
   });
 }
 
+TEST(Directory, ASlowCatalogIsAwaitedForAsLongAsItsQuorumRuns) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    stage.world.weather.read_delay = 6s;
+    EXPECT_TRUE(stage.directory().open("a"));
+    const Time lost_at = stage.admin.process.now() + 2s;
+    stage.world.scheduler.after(2s, [&] { stage.world.weather.without_quorum = {0, 1, 2, 3, 4}; });
+    EXPECT_EQ(code_of(stage.directory().open("a")), Code::unavailable);
+    EXPECT_LT(stage.admin.process.now() - lost_at, 1800ms);
+  });
+}
+
 TEST(Directory, TimeThatARequestHasLostToAnOutageCountsAgainstIt) {
   play(5, [](Stage& stage) {
     stage.start_all();

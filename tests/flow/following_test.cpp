@@ -59,6 +59,7 @@ class Following : public testing::Test, Viewer::Host {
   Duration round_trip = 0s;        // Added to each answer of the nodes.
   bool holders = true;             // Whether a slice gets its extents.
   int look_ups = 0;
+  std::size_t hints_asked = 0;
 
  private:
   void after(Duration delay, Task task) { events_.emplace(clock + delay, std::move(task)); }
@@ -88,6 +89,7 @@ class Following : public testing::Test, Viewer::Host {
   void ask_hints(std::vector<std::string> names,
                  std::function<void(std::span<const catalog::ScanHint>)> done) override {
     std::vector<catalog::ScanHint> hints(names.size());
+    hints_asked += names.size();
     std::ranges::transform(names, hints.begin(), [&](const std::string& name) {
       return stale_hint.value_or(catalog.contains(name) ? catalog::ScanHint{catalog[name]}
                                                         : catalog::ScanHint{1, 0, true});
@@ -105,6 +107,20 @@ TEST_F(Following, AWaitForTheCatalogEndsInTimeHoweverLongItsReadIsQueued) {
     EXPECT_EQ(slice("a", {.asked_at = clock - lost}), "unavailable");
     EXPECT_LE(lost + took, std::max<Duration>(lost + 100ms, 1650ms) + 1ms);
   }
+}
+
+TEST_F(Following, StoredScansCostNoPollsUntilUsedAndAreCutWithoutAQuorum) {
+  for (char name = 'a'; name <= 'z'; ++name) viewer.keep(version_of({name}, catalog[{name}] = 1));
+  advance(10s);
+  EXPECT_EQ(hints_asked, 0);
+  catalog["y"] = 2;
+  EXPECT_EQ(slice("y"), "2");
+  quorum = false;
+  EXPECT_EQ(slice("z"), "1");
+  open("x");
+  hints_asked = 0;
+  advance(Viewer::kPollInterval + 2ms);
+  EXPECT_EQ(hints_asked, 3);
 }
 
 TEST_F(Following, FindingAVersionKeepsToWhatAListingHasShown) {

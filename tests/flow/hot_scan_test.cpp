@@ -53,6 +53,8 @@ TEST(HotScan, OnOnePlaneOfAHalfBusyClusterKeepsP99UnderASecond) {
   expect_no_errors(site);
   EXPECT_LT(site.wait_ms(0.99, true, 150ms, 750ms), 400);
   EXPECT_LT(site.wait_ms(0.99, true, 650ms, 750ms), 100);
+  // Four teams borrow this plane, and its holders must not lend it to each.
+  EXPECT_LT(site.most_lent() * 240, 4 * site.totals.borrowed);
   // Messages cost as much as bytes do, so a spread slice must ask no more nodes than another does.
   const auto last = std::span(site.outcomes).last(300);
   EXPECT_LT(

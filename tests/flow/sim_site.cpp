@@ -22,6 +22,7 @@ constexpr Duration kCodingTime = 25us;  // To code or decode a blob.
 constexpr std::size_t kBlobBytes = 30'000;
 constexpr Duration kDiskLatency = 200us;
 constexpr std::size_t kSocketBytes = 512 * kKiB;
+constexpr int kOrdinaryWeight = 9;  // As in docs/protocol.md.
 
 // The parameters of a slice.
 struct Tile {
@@ -60,11 +61,12 @@ struct SimSite::Thread {
 
 // A Gather with its connections: a viewer's, or that of a node's loans.
 struct SimSite::Caller : Port {
-  Caller(SimSite& owner, double rate, const Node* home)
+  Caller(SimSite& owner, double rate, const Node* home, SimQueue& queue)
       : site(owner),
         gather(*this, {.seed = owner.random_.next()}),
         bytes_per_s(rate),
         node(home),
+        inbound(queue),
         outboxes(owner.options_.nodes),
         connections(owner.options_.nodes) {
     std::vector<NodeId> members(site.options_.nodes);
@@ -89,12 +91,40 @@ struct SimSite::Caller : Port {
   const std::shared_ptr<Pacer> pacer = std::make_shared<Pacer>();
   const double bytes_per_s;
   const Node* const node;
-  SimQueue inbound;  // Its link and its thread, as one.
+  SimQueue& inbound;  // Its link and its thread, as one.
   std::vector<Bytes> outboxes;
   std::vector<NodeId> unflushed;
   std::vector<Connection*> connections;
   std::map<NodeId, Time> path_awake_at;
   bool ticking = false;
+};
+
+// A node's outward link. With classes, it serves them by their weights. Otherwise it is one queue.
+struct SimSite::Link : SimQueue {
+  void send(SimSite& site, Time ready_at, Duration work, bool yields, Step sent) {
+    if (!site.options_.link_classes) return site.at(take(ready_at, work), std::move(sent));
+    site.at(ready_at, [=, this, &site, sent = std::move(sent)]() mutable {
+      (yields ? yielding : ordinary).emplace_back(work, std::move(sent));
+      if (!sending) send_next(site);
+    });
+  }
+  void send_next(SimSite& site) {
+    sending = !ordinary.empty() || !yielding.empty();
+    if (!sending) return;
+    const bool contended = !ordinary.empty() && !yielding.empty();
+    const bool yields = contended ? owed > kOrdinaryWeight * yielding.front().first : ordinary.empty();
+    auto& queue = yields ? yielding : ordinary;
+    auto [work, sent] = std::move(queue.front());
+    queue.pop_front();
+    owed = contended && !yields ? owed + work : 0s;
+    site.at(take(site.now_, work), std::move(sent));
+    site.at(free_at, [this, &site] { send_next(site); });
+  }
+
+  std::deque<std::pair<Duration, Step>> ordinary;
+  std::deque<std::pair<Duration, Step>> yielding;
+  Duration owed{};  // For how long the first of those has been passed.
+  bool sending = false;
 };
 
 struct SimSite::Node : node::Extents {
@@ -110,13 +140,14 @@ struct SimSite::Node : node::Extents {
       : site(owner),
         id(own_id),
         threads(owner.options_.threads),
-        loans(owner, owner.options_.node_bytes_per_s, this) {
+        loans(owner, owner.options_.node_bytes_per_s, this, inbound),
+        row_loans(owner, owner.options_.node_bytes_per_s, this, inbound) {
     const double stolen = site.draw_stolen();
     for (Thread& thread : threads) thread.pauses = site.draw_pauses(stolen);
-    outbound.pauses = loans.inbound.pauses = threads.front().pauses;  // One core also serves the link.
+    outbound.pauses = inbound.pauses = threads.front().pauses;  // One core also serves the link.
   }
 
-  SimQueue& link() const {
+  Link& link() const {
     return site.nodes_[id % (site.options_.nodes / std::max<NodeId>(site.options_.nodes_per_tunnel, 1))]
         ->outbound;
   }
@@ -192,12 +223,14 @@ struct SimSite::Node : node::Extents {
         end_load(current->clock, *current, cached, extent, std::nullopt);
       }
     }
-    if (!lenders.of.empty()) borrow(demand, cached, std::move(lenders));
-  }
-
-  void borrow(const node::Demand& demand, Cached& cached, ops::Lenders lenders) {
+    if (lenders.of.empty()) return;
     lenders.scan = demand.lenders->scan;
     lenders.nonce = demand.lenders->nonce;
+    lenders.row = demand.lenders->row;
+    for (auto& [first, part] : lenders.by_first_borrower(id)) borrow(demand, cached, std::move(part), first);
+  }
+
+  void borrow(const node::Demand& demand, Cached& cached, ops::Lenders lenders, NodeId first) {
     auto job = std::make_unique<ops::LoanJob>(
         ops::LoanJob::Terms{demand.version}, std::move(lenders),
         [this, &cached, &thread = *current](ExtentId extent, ByteView blob) {
@@ -207,9 +240,11 @@ struct SimSite::Node : node::Extents {
           end_load(site.now_, thread, cached, extent, ByteReader(blob).get<VersionId>());
         });
     job->deadline = {site.now_};
-    job->pacer = loans.pacer;
-    loans.gather.start(std::move(job));
-    loans.pump();
+    if (first != id) job->via = first;
+    Caller& caller = job->via ? row_loans : loans;
+    job->pacer = caller.pacer;
+    caller.gather.start(std::move(job));
+    caller.pump();
   }
 
   void end_load(Time time, Thread& thread, Cached& cached, ExtentId extent,
@@ -252,7 +287,8 @@ struct SimSite::Node : node::Extents {
     const VersionId version = MT_TRY(ops::LoanJob::Terms::parse(parameters)).version;
     const std::uint32_t weight = site.weight_of(*site.versions_.at(version));
     return leaf(weight * MT_TRY(ops::LoanJob::leaf(parameters)).work, weight * 2 * kCodingTime,
-                weight * kBlobBytes, [version](const geometry::ExtentView& extent, Bytes& out) {
+                weight * kBlobBytes, [=, this](const geometry::ExtentView& extent, Bytes& out) {
+                  lent += weight;
                   ops::LoanJob::answer(version, extent.id, out,
                                        [&] { out.append({extent.voxels, sizeof version}); });
                 });
@@ -269,16 +305,19 @@ struct SimSite::Node : node::Extents {
   std::deque<Thread> threads;
   Thread* current = nullptr;
   Session* session = nullptr;  // The one that takes its turn.
+  SimQueue inbound;
   Caller loans;
+  Caller row_loans;
   const ops::Operations operations{
       {"slice", [](ByteView parameters) { return running->slice_leaf(parameters); }},
       {ops::LoanJob::kName, [](ByteView parameters) { return running->loan_leaf(parameters); }}};
   node::Popularity popularity;
   std::unordered_map<VersionId, Cached> cache;
   std::array<SimQueue, 8> disks;
-  SimQueue outbound;
+  Link outbound;
   SimQueue lobby;
   std::size_t borrowed = 0;
+  std::size_t lent = 0;
   bool stopped = false;
   bool dead = false;
 };
@@ -337,21 +376,22 @@ struct SimSite::Connection : node::TileSession::Host, Node::Session {
     if (caller.node != nullptr && bytes > frames.size() && site.damage_one_in_ > 0 &&
         site.random_.below(site.damage_one_in_) == 0)
       copy.span().back() ^= std::byte{1};
+    if (queued_bytes == 0) class_yields = yields;  // TCP keeps the order.
     queued_bytes += bytes;
     thread.clock += kSendTime;
-    const Time sent_at = node.link().take(
-        thread.clock, site.options_.message_time + time_for(bytes, site.options_.node_bytes_per_s));
+    const Duration sending = site.options_.message_time + time_for(bytes, site.options_.node_bytes_per_s);
     ++site.totals.messages;
-    site.at(sent_at, [this, bytes, copy = std::move(copy)]() mutable {
-      const bool was_full = backlog() > 0;
-      queued_bytes -= bytes;
-      if (was_full && backlog() == 0) schedule_turn(0s);
-      if (caller.node != nullptr && site.options_.nodes_per_tunnel > 0)
-        caller.node->link().take(site.now_, time_for(bytes, site.options_.node_bytes_per_s));
-      const Duration work = site.options_.caller_time + time_for(bytes, caller.bytes_per_s);
-      site.at(caller.inbound.take(site.now_ + site.latency(), work),
-              [this, bytes, copy = std::move(copy)] { to_caller(copy.view(), bytes); });
-    });
+    node.link().send(site, thread.clock, sending, class_yields,
+                     [this, bytes, copy = std::move(copy)]() mutable {
+                       const bool was_full = backlog() > 0;
+                       queued_bytes -= bytes;
+                       if (was_full && backlog() == 0) schedule_turn(0s);
+                       if (caller.node != nullptr && site.options_.nodes_per_tunnel > 0)
+                         caller.node->link().take(site.now_, time_for(bytes, site.options_.node_bytes_per_s));
+                       const Duration work = site.options_.caller_time + time_for(bytes, caller.bytes_per_s);
+                       site.at(caller.inbound.take(site.now_ + site.latency(), work),
+                               [this, bytes, copy = std::move(copy)] { to_caller(copy.view(), bytes); });
+                     });
   }
 
   void to_caller(ByteView frames, std::size_t bytes) {
@@ -381,6 +421,7 @@ struct SimSite::Connection : node::TileSession::Host, Node::Session {
   [[nodiscard]] Time now() const override { return std::max(thread.clock, site.now_); }
   [[nodiscard]] double load() const override { return thread.load; }
   [[nodiscard]] Duration unread_for() const override { return now() - came_at; }
+  void set_yielding(bool value) override { yields = value; }
 
   SimSite& site;
   Caller& caller;
@@ -391,6 +432,8 @@ struct SimSite::Connection : node::TileSession::Host, Node::Session {
   Time came_at;
   std::size_t queued_bytes = 0;  // For the node's link.
   std::uint64_t turns = 0;
+  bool yields = false;
+  bool class_yields = false;  // That of the bytes that are queued.
 };
 
 bool SimSite::Caller::runs() const { return node == nullptr || !node->stopped; }
@@ -412,10 +455,11 @@ void SimSite::Caller::pump() {
 }
 
 struct SimSite::Viewer {
-  explicit Viewer(SimSite& site) : caller(site, site.options_.viewer_bytes_per_s, nullptr) {
-    caller.inbound.pauses = site.draw_pauses(site.draw_stolen());
+  explicit Viewer(SimSite& site) : caller(site, site.options_.viewer_bytes_per_s, nullptr, inbound) {
+    inbound.pauses = site.draw_pauses(site.draw_stolen());
   }
 
+  SimQueue inbound;
   Caller caller;
   client::Motion motion;
   std::size_t newest_line = 0;                                  // Of the trace.
@@ -637,6 +681,10 @@ Holders SimSite::busiest_holders() const {
 
 NodeId SimSite::busiest_borrower() const {
   return (*std::ranges::max_element(nodes_, {}, [](const auto& node) { return node->borrowed; }))->id;
+}
+
+std::size_t SimSite::most_lent() const {
+  return (*std::ranges::max_element(nodes_, {}, [](const auto& node) { return node->lent; }))->lent;
 }
 
 double SimSite::wait_ms(double quantile, bool of_crowd, Duration from, Duration until) const {

@@ -36,7 +36,8 @@ struct SiteOptions {
       first_contact{};  // The mean further delay of a first connection between two nodes. It is exponential.
   double stolen =
       0;  // The part of its time that the median machine is paused. The worst lose four times that.
-  Duration pause = 10ms;  // The median one.
+  Duration pause = 10ms;      // The median one.
+  bool link_classes = false;  // A node's link lets other packets pass a crowd's.
   bool spreads = true;
   bool supersedes = false;  // As people's viewers do. Otherwise every slice is wanted, however late.
   // One extent of a huge scan stands for the square of this many, at their cost, which makes a run quicker.
@@ -91,6 +92,7 @@ class SimSite {
   // The node that holds most first copies of the crowd's plane, and the holders of one extent of those.
   [[nodiscard]] Holders busiest_holders() const;
   [[nodiscard]] NodeId busiest_borrower() const;
+  [[nodiscard]] std::size_t most_lent() const;  // By one node, in extents.
   // Of the requests that were made in that span. A failed, dropped or unfinished one counts as an hour.
   [[nodiscard]] double wait_ms(double quantile, bool of_crowd, Duration from, Duration until) const;
 
@@ -100,6 +102,7 @@ class SimSite {
  private:
   struct Thread;
   struct Caller;
+  struct Link;
   struct Node;
   struct Connection;
   struct Viewer;

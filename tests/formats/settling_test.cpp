@@ -296,7 +296,7 @@ TEST_F(Settling, AHalfWrittenSliceBesideListedFilesIsFound) {
   for (std::size_t size = 0; size <= whole.size(); ++size) {
     put("2.dcm", whole.substr(0, size));
     const Result<Loaded> scan = try_load(folder, options);
-    ASSERT_TRUE(!scan && says_incomplete(scan.error().message)) << size;
+    ASSERT_TRUE(!scan && scan.error().cause == Cause::incomplete_input) << size;
   }
 }
 

@@ -12,7 +12,7 @@
 namespace microtome::geometry {
 namespace {
 
-constexpr Shape kSmall{{70, 70, 70}, VoxelType::uint16, 2};
+const Shape kSmall{{70, 70, 70}, VoxelType::uint16, 2};
 constexpr SliceRequest kOblique{
     .origin = {-5, 3, 9}, .u = {0.8, 0.1, 0.3}, .v = {0.1, 0.9, 0.4}, .width = 90, .height = 70};
 

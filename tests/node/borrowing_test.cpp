@@ -1,4 +1,4 @@
-// A caching node and two holders, with real stores, caches and sockets.
+// Two caching nodes and two holders, with real stores, caches and sockets.
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -12,6 +12,7 @@ namespace microtome::node {
 namespace {
 
 constexpr NodeId kCaching = 2;
+constexpr NodeId kOtherCaching = 3;
 constexpr Dims kDims{70, 40, 37};  // Its far extents are partial along every axis.
 constexpr ExtentId kExtents = 12;
 
@@ -55,7 +56,8 @@ class Borrowing : public testing::Test {
     EXPECT_NE(::mkdtemp(folder_.data()), nullptr);
     // A token is the prefix of the names that it may read.
     const auto authenticate = [](const std::string& token) -> Result<wire::Principal> {
-      return wire::Principal{"user", token.empty() ? wire::Role::node : wire::Role::read, token};
+      const wire::Role role = token.empty() ? wire::Role::node : wire::Role::read;
+      return wire::Principal{"user", role, {{role, token}}};
     };
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       auto& [store, server, tiles] = nodes_.at(id);
@@ -134,11 +136,13 @@ class Borrowing : public testing::Test {
   }
 
   // A caching node may decline any ask, as when its holders are slow to answer.
-  Answers ask_until_borrowed(const wire::Order& order) {
+  Answers ask_until_borrowed(const wire::Order& order, NodeId node = kCaching, std::vector<NodeId> row = {}) {
+    wire::Spreading spreading = from(0, 1);
+    spreading.row = std::move(row);
     Answers answers = all_are("late");
     const auto late = [](const auto& entry) { return entry.second == "late"; };
     for (const Time end = Clock::now() + 30s; std::ranges::any_of(answers, late) && Clock::now() < end;)
-      answers = ask(kCaching, order, from(0, 1)).value();
+      answers = ask(node, order, spreading).value();
     return answers;
   }
 
@@ -149,7 +153,7 @@ class Borrowing : public testing::Test {
   std::string folder_ = testing::TempDir() + "borrowing-XXXXXX";
   std::string token_ = "ct-";
   catalog::Roster roster_;
-  std::array<Node, 3> nodes_;
+  std::array<Node, 4> nodes_;
   std::unique_ptr<wire::Loop> loop_ = wire::Loop::start("test").value();
 };
 
@@ -162,6 +166,21 @@ TEST_F(Borrowing, ACachingNodeCutsWhatAHolderWouldInEveryType) {
     EXPECT_EQ(ask(kCaching, order).value(), all_are("missing"));
     EXPECT_EQ(ask_until_borrowed(order), ask(holder, order).value());
   }
+}
+
+TEST_F(Borrowing, PartOfALoanComesThroughTheOtherNodeOfItsRow) {
+  const wire::Order order = put(VoxelType::uint16);
+  const Answers right = ask(0, order).value();
+  EXPECT_EQ(ask_until_borrowed(order, kCaching, {kCaching, kOtherCaching}), right);
+  const Answers cached = ask(kOtherCaching, order, from(0, 1, UINT32_MAX)).value();
+  EXPECT_TRUE(cached != all_are("late") && cached != right);
+  EXPECT_EQ(ask_until_borrowed(order, kOtherCaching, {kCaching, kOtherCaching}), right);
+}
+
+TEST_F(Borrowing, HoldersLendWhatADeadOrUnknownNodeOfTheRowCannot) {
+  const wire::Order order = put(VoxelType::uint16);
+  nodes_[kOtherCaching].server->stop();
+  EXPECT_EQ(ask_until_borrowed(order, kCaching, {kCaching, kOtherCaching, 77}), ask(0, order).value());
 }
 
 TEST_F(Borrowing, ACachedCopyIsNoReplica) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 namespace microtome::node {
 namespace {
 
@@ -31,11 +33,32 @@ TEST(Courtesy, WaitsAreBoundedAndEndWithTheViewers) {
   Courtesy courtesy([&] { return load = {load.tiles + (viewers ? 1 : 0), load.ticks + 100, 0, 4}; });
   const Time now = Clock::now();
   for (int batch = 0; batch < 400; ++batch) EXPECT_LE(courtesy.before_ingest(500'000, now), 500ms);
-  for (int batch = 0; batch < 40; ++batch)
-    EXPECT_NEAR(to_ms(courtesy.after_repair(1'000'000, now) - now), std::min(25 * batch, 500), 0.01);
   viewers = false;
   EXPECT_EQ(courtesy.before_ingest(500'000, now + 100ms), 0s);
-  EXPECT_EQ(courtesy.after_repair(1'000'000, now + 100ms), now + 100ms);
+}
+
+TEST(Courtesy, CopyingBesideViewersStartsSlowlyAndGrowsOnlyWhileTheyHaveRoom) {
+  Courtesy::Load load;
+  Courtesy courtesy([&] { return load; });
+  Time now(1h);
+  // The rate after a second of such samples, in which fills copy all that they may up to `most`.
+  const auto after = [&](Courtesy::Load sample, double most = 1e9) {
+    for (int k = 0; k < 10; ++k) {
+      load = {load.tiles + sample.tiles, load.ticks + 100, load.idle_ticks + sample.idle_ticks, 4,
+              load.dropped + sample.dropped};
+      courtesy.on_copied(static_cast<std::size_t>(std::min(courtesy.copy_rate(now += 100ms), most) / 10));
+    }
+    return courtesy.copy_rate(now);
+  };
+  const Courtesy::Load roomy{.tiles = 1, .idle_ticks = 90};
+  EXPECT_LT(after(roomy), 40e6);
+  EXPECT_GT(after(roomy), 100e6);
+  EXPECT_LT(after(roomy, 10e6), 25e6);
+  EXPECT_EQ(after({.tiles = 1, .idle_ticks = 30}), 8e6);
+  EXPECT_EQ(after({.tiles = 1, .idle_ticks = 90, .dropped = 1}), 8e6);
+  EXPECT_EQ(after({}), 8e6) << "a viewer may only have paused";
+  after({});
+  EXPECT_TRUE(std::isinf(after({})));
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ namespace {
 
 using geometry::Crop;
 
-constexpr geometry::Shape kShape{{1000, 1000, 1000}};
+const geometry::Shape kShape{{1000, 1000, 1000}};
 
 TEST(Operations, EachStopsWhenEitherAllowanceIsSpent) {
   const SliceRequest request{.width = 900, .height = 20, .curve = Curve{{{450, 0, 0}, {450, 20, 1}}, 1}};

@@ -48,7 +48,7 @@ class Pulls : public testing::Test {
   }
 
   void ask(Fill& fill) {
-    const PullSchedule::Turn turn = fill.schedule.take(fill.strand, now);
+    const PullSchedule::Turn turn = fill.schedule.take(fill.strand, now, rate);
     fill.unread += turn.passed_over.size();
     if (turn.batch.empty()) return;
     fill.out = true;
@@ -67,6 +67,7 @@ class Pulls : public testing::Test {
   }
 
   Time now{1h};
+  double rate = std::numeric_limits<double>::infinity();
   std::map<NodeId, PullSchedule> schedules;
   std::map<NodeId, Link> links;
   std::list<Fill> fills;
@@ -155,6 +156,22 @@ TEST_F(Pulls, ThatLeaveGiveUpTheirPlace) {
   fills.pop_back();
   run_for(1s);
   EXPECT_EQ(fills.front().arrived, 100);
+}
+
+TEST_F(Pulls, KeepToTheirRateFromTheStartAndMeetTheirSourcesOneByOne) {
+  rate = 200;
+  for (NodeId source = 1; source <= 14; ++source) want(0, source, 10'000);
+  for (std::size_t second = 1; second <= 8; ++second) {
+    run_for(1s);
+    std::size_t arrived = 0;
+    for (const Fill& fill : fills) arrived += fill.arrived;
+    EXPECT_NEAR(arrived, 200 * second, 8);
+    EXPECT_LE(links.size(), 4 * second);
+  }
+  for (const Fill& fill : fills) EXPECT_GT(fill.arrived, 50);
+  rate = std::numeric_limits<double>::infinity();
+  run_for(3s);
+  for (const Fill& fill : fills) EXPECT_EQ(fill.arrived, 10'000);
 }
 
 }  // namespace

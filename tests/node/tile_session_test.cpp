@@ -37,6 +37,23 @@ class StalledClient : TileSession::Host, Extents {
     return unsent_;
   }
 
+  // Makes asks that are dealt (d) or ordinary. Returns a `y` for each after which the connection yields.
+  std::string yields_after(std::string asks) {
+    const auto session = std::make_shared<TileSession>(static_cast<Host&>(*this), wire::Principal{},
+                                                       static_cast<Extents&>(*this), ops::all_operations());
+    const Bytes cut = geometry::encode_cut({{9, 9, 9}, VoxelType::uint8}, {.width = 9, .height = 9});
+    for (char& ask : asks) {
+      wire::Spreading spreading;
+      if (ask == 'd') spreading.lenders.push_back({1, 2});
+      Bytes frame;
+      wire::Ask::append(frame, 1, wire::Ask::Mode::may_decline, {"slice", std::string(text_of(cut.view()))},
+                        std::array{ExtentId{0}}, 0, spreading);
+      EXPECT_TRUE(session->on_frame(wire::Kind::ask, frame.view().subspan(wire::kHeaderBytes)));
+      ask = yields_ ? 'y' : '.';
+    }
+    return asks;
+  }
+
   std::vector<wire::Kind> kinds;  // Of the first frame of each reply.
 
  private:
@@ -48,6 +65,7 @@ class StalledClient : TileSession::Host, Extents {
   void schedule_turn(Duration /*delay*/) override {}
   [[nodiscard]] Time now() const override { return {}; }
   [[nodiscard]] double load() const override { return 0; }
+  void set_yielding(bool yields) override { yields_ = yields; }
 
   void get(const Demand& /*demand*/, std::span<const ExtentId> extents,
            std::vector<geometry::ExtentView>& cached) override {
@@ -59,7 +77,12 @@ class StalledClient : TileSession::Host, Extents {
 
   geometry::Scratch<std::byte> noise_;
   std::size_t unsent_ = 0;
+  bool yields_ = false;
 };
+
+TEST(TileSession, YieldsItsLinkWhileItServesACrowd) {
+  EXPECT_EQ(StalledClient().yields_after("..d.d........."), "..yyyyyyyyyy..");
+}
 
 TEST(TileSession, HoldsOneTurnsBytesForAStalledClientWhateverItsPixelsShape) {
   for (const auto& [across, down] : {std::pair(2.65, 2.65), {70.0, 0.1}, {0.1, 70.0}, {0.07, 0.07}}) {

@@ -142,9 +142,24 @@ def crc_of_cut(content, arguments):
     return crc(cut(content, *json.loads(arguments)))
 
 
+def frame_of(content, time, channel):
+    """A content's dims may go on to count its channels and its time points."""
+    seed, kind, dims, texture = content
+    return seed + 1000 * time + channel, kind, dims[:3], texture
+
+
+def all_frames(content):
+    """As [time, channel, z, y, x, colour]."""
+    channels, time_points = content[2][3:]
+    return np.array([[voxels(*frame_of(content, t, c)) for c in range(channels)] for t in range(time_points)])
+
+
 def expected_crc(write, asked):
     """`asked` has a `plane`, a `box` of (start, stop) on z, y and x at a `level`, or neither for all."""
-    content = write["content"]
+    content, where = write["content"], asked.get("plane", asked)
+    if content[2][3:] and not asked.keys() & {"plane", "box"}:
+        return crc(all_frames(content))
+    content = frame_of(content, where.get("time", 0), where.get("channel", 0))
     if "plane" in asked:
         return crc_of_cut(content, json.dumps([asked["plane"], write.get("spacing", (1, 1, 1))]))
     box = tuple(slice(*span) for span in asked.get("box", ()))

@@ -15,6 +15,7 @@ import model
 from web import Gateway
 
 NAMES = list(model.TYPES)  # Each scan is named after its usual type.
+FILM, FILM_DIMS = "film", (70, 66, 65, 2, 3)  # It has two channels of three time points.
 CORRECTED = [1, 2, 3]  # A spacing. It changes curved reformats, whose lengths are in millimetres.
 
 
@@ -200,6 +201,30 @@ class Workload:
             self.slice_command(me, subject, model.random_plane(rng))
         self.slice_command(me, name, model.random_plane(rng))
 
+    def film_writer(self, _, rng):
+        client = self.connect()
+        while True:
+            content = (rng.getrandbits(48), "uint16", FILM_DIMS, rng.choice(model.TEXTURES))
+            data = model.all_frames(content)[..., 0]
+            with self.record("writer", "ingest", FILM, content=content, replace=True) as entry:
+                entry["version"] = client.ingest(FILM, data, axes="tczyx", replace=True).version
+            yield rng.uniform(1, 6)
+
+    def film_viewer(self, me, rng):
+        def new_plane(rng):
+            return model.random_plane(rng) | {
+                "channel": rng.randrange(FILM_DIMS[3]),
+                "time": rng.randrange(FILM_DIMS[4]),
+            }
+
+        seen = {}
+        while True:
+            self.web_slice(f"{me}-http", rng, seen, self.get, True, [FILM], new_plane)
+            self.slice_command(me, FILM, new_plane(rng))
+            if rng.random() < 0.25:
+                self.export(FILM, me)
+            yield 0.2
+
     def lister(self, *_):
         while True:
             self.list_names()
@@ -291,6 +316,7 @@ class Workload:
         clients |= {"writer-0": self.writer, "writer-1": self.writer, "reader": self.python_reader}
         clients |= {"cli": self.command_line, "http": self.http_viewer, "socket": self.socket_viewer}
         clients |= {"wide": functools.partial(self.python_viewer, new_plane=model.wide_plane)}
+        clients |= {"film-writer": self.film_writer, "film": self.film_viewer}
         clients |= {"lister": self.lister, "curator": self.curator} | self.more_clients
         self.threads = [threading.Thread(target=self.run, args=c, daemon=True) for c in clients.items()]
         for thread in self.threads:

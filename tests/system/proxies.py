@@ -83,6 +83,7 @@ class Line:
     def __init__(self, gateway):
         self.gateway, self.token = gateway, gateway.token
         self.asked = []
+        self.probe = None  # The latest.
         self.first_floors = []  # The min_version of each worker's first request.
         self.new_worker = False  # It has yet to ask. Its first id may never be sent, so ids do not tell.
         self.withhold_slices = False
@@ -151,6 +152,8 @@ class Line:
         async def answer():
             with contextlib.suppress(websockets.ConnectionClosed):
                 async for message in gateway:
+                    if message[:17] == '{"type":"current"' and self.probe and self.fail(self.probe):
+                        continue  # A gateway that announces a version would answer its probe from a copy.
                     await asyncio.sleep(len(message) / self.bytes_per_s)
                     self.passed += len(message)
                     while self.passed > self.stall_after or viewer in self.dead:
@@ -172,6 +175,8 @@ class Line:
             with contextlib.suppress(websockets.ConnectionClosed):
                 async for text in viewer:
                     message = json.loads(text)
+                    if message.get("pane") == PROBE_PANE:
+                        self.probe = message
                     if message["type"] == "slice" and self.fail(message):
                         failure = {"type": "error", "error": "unavailable", "message": "no holder answers"}
                         await viewer.send(json.dumps(failure | {key: message[key] for key in ("id", "pane")}))

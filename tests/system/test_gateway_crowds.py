@@ -84,6 +84,41 @@ def test_resting_websockets_far_from_the_nodes_delay_no_token_check(cluster, tmp
         assert time.monotonic() - revoked < 3
 
 
+@pytest.mark.timed
+def test_opens_that_queue_behind_a_rush_of_others_do_not_fail(cluster, tmp_path):
+    token = Gateway.of(cluster).token
+    with contextlib.ExitStack() as stack:
+        port = stack.enter_context(far_from(seeds(cluster)[0], 0.07))  # The opens then take over 3 s.
+        (tmp_path / "far.json").write_text(json.dumps({"format": 1, "seeds": [f"127.0.0.1:{port}"]}))
+        gateway = stack.enter_context(another_gateway(Program(tmp_path / "far.json"), token))
+        streams = []
+        for _ in range(1500):
+            streams.append(stack.enter_context(RawStream(gateway)))
+            streams[-1].send(type="hello", token=token)
+        assert {stream.receive()["type"] for stream in streams} == {"ready"}
+        for stream in streams:
+            stream.settimeout(60)
+            stream.send(type="credit", slices=1)
+            stream.send(type="slice", scan="a", **PLANE)
+        assert {stream.receive().get("message") for stream in streams} == {None}
+
+
+def test_a_version_is_announced_only_while_it_stands(cluster):
+    def announces(*scans):
+        wait_until(lambda: stream.receive() == {"type": "current", "scans": list(scans)})
+
+    ingest = "ingest", "phantom:1", "--name", "watched", "--dims", "9,9,9", "--replace"
+    cluster(*ingest)
+    with Gateway.of(cluster).stream(hello={"announce": True}) as stream:
+        announces()
+        stream.send(type="credit", slices=2)
+        for version, change in (1, ingest), (2, ("rm", "watched")):
+            stream.send(type="slice", scan="watched", min_version=version, **PLANE | {"viewport": [1, 1]})
+            announces({"name": "watched", "version": version})
+            cluster(*change)
+            announces()
+
+
 @pytest.mark.skipif(MOST_FILES < MOST_CONNECTIONS + 1000, reason="too few descriptors")
 def test_one_tokens_idle_connections_keep_nobody_out(cluster):
     def ask(links, token):

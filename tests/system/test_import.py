@@ -378,3 +378,10 @@ def test_an_import_overwrites_no_version_that_came_meanwhile(start_cluster, tmp_
         finally:
             process.send_signal(signal.SIGCONT)
     assert cluster.json("info", "x")["dims"] == [8, 8, 8]
+
+
+@pytest.mark.xfail(reason="a scan does not keep the options that read it", raises=AssertionError, strict=True)
+def test_a_series_that_was_ingested_with_resample_is_skipped(cluster, tmp_path):
+    write_series(tmp_path, 77, planes=[0, 1, 2, 5, 6, 7])
+    cluster("ingest", tmp_path, "--name", "uneven", "--resample")
+    assert names(cluster.json("import", tmp_path, status=None), "skipped") == ["uneven"]

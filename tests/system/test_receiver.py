@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from conftest import BINARY, wait_until
-from dicoms import CT_CLASS, PATIENT, data_set, volume_of, write_series
+from dicoms import CT_CLASS, PATIENT, data_set, volume_of, write_phases, write_series
 from scans import exported
 from test_import import depths, stored, watching
 
@@ -87,6 +87,14 @@ def test_several_series_at_once_become_scans(cluster, start_receiver, tmp_path):
         assert exported(cluster, stored(cluster, n)[0]["name"]) == volume.tobytes()
     assert not any(secret[:9] in printed() + receiver.log.read_text() for secret in PATIENT)
     assert not any(path.stat().st_mode & 0o007 for path in receiver.folder.rglob("*"))
+
+
+def test_the_phases_of_a_gated_series_become_one_scan(cluster, start_receiver, tmp_path):
+    write_phases(tmp_path / "gated", 56, phases := volume_of(56, (3, 8, 24, 32)))
+    receiver = start_receiver()
+    assert confirmed(receiver.send(tmp_path / "gated")) == 24
+    (imported,) = cluster.json("import", receiver.folder)["imported"]
+    assert exported(cluster, imported["name"]) == phases.tobytes()
 
 
 def breaking_link(port, after_bytes):

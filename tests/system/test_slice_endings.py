@@ -51,6 +51,15 @@ def test_a_command_without_a_quorum_gives_up_early_enough_to_end_in_time(start_c
         cluster.resume(0, 1)
 
 
+def test_every_scan_that_a_client_has_stored_is_cut_without_a_quorum(start_cluster):
+    cluster = start_cluster()
+    cluster("settings", "--copies", 3)
+    client = mt.connect(cluster.dir)
+    scans = [client.ingest(f"scan-{k}", np.full((2, 40, 40), k, np.uint8)) for k in range(12)]
+    cluster.kill(0, 1)
+    assert [scan[0, 0, 0] for scan in scans[::11]] == [0, 11]
+
+
 def test_slices_that_wait_for_a_few_reads_do_not_fill_a_nodes_queue(start_cluster):
     cluster = start_cluster("--disk-latency-ms", 500, nodes=2, cache_mb=256)
     scan = mt.connect(cluster.dir).ingest("sheet", np.full((2, 1737, 1737), 7, np.uint8))

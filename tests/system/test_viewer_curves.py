@@ -236,6 +236,36 @@ def test_under_labels_the_value_is_that_of_the_voxel_named(client, gateway, brow
     assert (browser.text("voxel"), browser.text("value")) == ("3, 4, 4", "3")
 
 
+def test_a_label_has_the_name_and_colour_of_its_table(client, gateway, browser):
+    table = {3: {"name": "liver", "colour": "#ff0000"}}
+    client.ingest("organs", np.full((9, 9, 9), 3, "u4"), affine=np.eye(4), label_table=table)
+    browser.dispatch_mouse("mouseMoved", 0, 0)
+    browser.show(gateway, "organs", at=[4, 4, 4], labels="organs")
+    labelled(browser, "organs v1")
+    wait_until(lambda: browser.text("label") == "3 liver")
+    red, green, blue = colour_at(browser, "axial", 2, 2)
+    assert red > green == blue
+
+
+def test_a_region_has_a_mean_and_two_rulers_an_angle(client, gateway, browser):
+    halves = (np.indices((9, 40, 40))[2] >= 20).astype("u1")
+    client.ingest("halves", halves, affine=np.diag([1, 2, 1, 1]), slope=100, intercept=7, unit="HU")
+    browser.show(gateway, "halves", at=[19.5, 39, 4])
+
+    def drag(start, end):
+        browser.drag("axial", place(browser, "axial", *start), place(browser, "axial", *end))
+
+    browser.press("e")
+    drag((2, -20), (40, -20))  # Half of it is outside the scan.
+    wait_until(lambda: "mean 107 ± 0 HU" in browser.label("axial"))
+    browser.press("m")
+    drag((-15, 10), (15, 10))
+    drag((15, 10), (-5, 30))
+    wait_until(lambda: re.search(r"(4[4-6]\.\d)°", browser.label("axial")))
+    browser.show(gateway, "halves", at=[19.5, 39, 4], ruler=browser.link()["ruler"])
+    wait_until(lambda: "mean 107 ± 0 HU" in browser.label("axial"))
+
+
 def test_a_pane_says_what_its_slab_leaves_out(gateway, browser):
     browser.show(gateway, "cube", labels="octants", slab="max", thickness=9, path=[0, 0, 0, 9, 9, 9])
     labelled(browser)

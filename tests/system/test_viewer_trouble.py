@@ -38,6 +38,14 @@ def cluster(start_module_cluster):
     return cluster
 
 
+def wait_for_rest(line, browser):
+    """Until the page has its pixel, and the gateway has since announced its version."""
+    wait_until(lambda: browser.text("value")[:1].isdigit())
+    texts = []
+    line.rewrite = lambda text: texts.append(text) or text
+    wait_until(lambda: any(text.startswith('{"type":"current","scans":[{') for text in texts))
+
+
 def test_a_removal_stays_shown_when_the_quorum_is_lost(start_cluster, browser):
     own = start_cluster(nodes=3, gateway=True)
     ingest_array(own, "gone", layers(9))
@@ -82,6 +90,47 @@ def test_an_outage_stays_shown_while_the_viewer_tries_again(start_cluster, line,
     assert browser.execute_script("return states") == []
     own.resume(0, 1, 2)
     browser.settle()
+
+
+def test_an_outage_reaches_a_page_at_rest(start_cluster, line, browser):
+    own = start_cluster(nodes=3, gateway=True)
+    ingest_array(own, "layers", layers(9))
+    line.gateway = Gateway.of(own)
+    line.token = line.gateway.token
+    browser.show(line, "layers", only="axial")
+    wait_for_rest(line, browser)
+    own.pause(0, 1, 2)
+    wait_until(lambda: browser.text("value") == "unavailable")
+    own.resume(0, 1, 2)
+    wait_until(lambda: browser.text("value") != "unavailable")
+
+
+def test_a_page_at_rest_is_told_of_a_version_that_is_out_of_reach(cluster, line, browser):
+    ingest_array(cluster, "rested", layers(4))
+    browser.show(line, "rested", only="axial")
+    browser.by_id("search").send_keys("another")  # Or else the list would tell.
+    wait_for_rest(line, browser)
+    answered = line.probe["id"]
+    line.fail = lambda request: (
+        request["id"] > answered and (min(request["origin"]) >= 0 or request["viewport"] != [1, 1])
+    )
+    ingest_array(cluster, "rested", layers(4), "--replace")
+    wait_until(lambda: "has replaced" in browser.text("notice"))
+    browser.settle("failed")
+
+
+def test_any_sign_of_the_reader_refreshes_an_old_list_at_once(gateway, browser):
+    browser.show(gateway, "layers", only="axial")
+    unheeded = """
+    const [now, fetched] = [performance.now.bind(performance), []];
+    window.fetch = (url) => new Promise(() => fetched.push(url));
+    return arguments[0].filter((type, k) => {
+      performance.now = () => now() + (k + 1) * 60_000;
+      document.dispatchEvent(new KeyboardEvent(type, { bubbles: true }));
+      return fetched.splice(0).length !== 1;
+    });"""
+    signs = ["pointermove", "pointerdown", "keydown", "wheel", "focus", "visibilitychange"]
+    assert browser.execute_script(unheeded, signs) == []
 
 
 def test_a_late_listing_puts_no_row_back(cluster, line, browser):

@@ -15,19 +15,19 @@ class Audit : public testing::Test {
 };
 
 TEST_F(Audit, ScrubbingIsOneLineAnHourOrAfterEachPause) {
-  for (Time now = kStart; now < kStart + 90min; now += 1s) log.reading(ann, "viewed \"a\"", now);
+  for (Time now = kStart; now < kStart + 90min; now += 1s) log.reading(ann, {"viewed", "a"}, now);
   ASSERT_EQ(lines.size(), 2);
   EXPECT_EQ(lines[0], R"(audit: "ann\n" viewed "a"; token "1a" from "10.0.0.2" for "192.0.2.7")");
-  log.reading(ann, "viewed \"a\"", kStart + 90min + AuditLog::kPause);
+  log.reading(ann, {"viewed", "a"}, kStart + 90min + AuditLog::kPause);
   ann.origin = "192.0.2.8";
-  log.reading(ann, "viewed \"a\"", kStart + 90min + AuditLog::kPause);
+  log.reading(ann, {"viewed", "a"}, kStart + 90min + AuditLog::kPause);
   EXPECT_EQ(lines.size(), 4);
 }
 
 TEST_F(Audit, ACallerWhoVariesItsOriginCannotFloodTheLogOrHideAScan) {
   const auto view = [&](int origin, const char* deed, Time now) {
     ann.origin = fmt::format("10.0.0.3 forwarding {}", origin);
-    log.reading(ann, deed, now);
+    log.reading(ann, {deed}, now);
     return lines.back();
   };
   for (int k = 0; k < 30'000; ++k) view(k, "viewed \"a\"", kStart);

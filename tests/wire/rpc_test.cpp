@@ -20,9 +20,9 @@ class RpcTest : public testing::Test {
  protected:
   void SetUp() override {
     const auto authenticate = [this](const std::string& token) -> Result<Principal> {
-      if (token == "confined") return Principal{"tester", Role::admin, "trial-"};
+      if (token == "confined") return Principal{"tester", Role::admin, {{Role::admin, "trial-"}}};
       if (token != "good" || revoked) return fail(Code::denied, "bad token");
-      return Principal{"tester", Role::ingest, ""};
+      return Principal{"tester", Role::ingest};
     };
     server =
         Server::bind({.id = 7, .listen = "127.0.0.1:0", .threads = 2, .authenticate = authenticate}).value();
@@ -215,6 +215,7 @@ TEST(Rpc, ANodeOfAnotherReleaseCountsAsDown) {
       {.address = fmt::format("127.0.0.1:{}", server->port())}, "echo", {}, 30s);
   ASSERT_FALSE(answer);
   EXPECT_EQ(answer.error().code, Code::unavailable);
+  EXPECT_EQ(answer.error().cause, Cause::other_protocol);
   EXPECT_TRUE(answer.error().message.contains("protocol 1"));
 }
 

@@ -25,12 +25,20 @@ export interface Scan {
   window: DisplayWindow | null;
   inverted: boolean;
   labels: boolean;
+  label_table?: Record<number, { name: string; colour: string }>;
   source: string;
   doubts: string[];
   attributes: Record<string, string>;
   levels: number;
   halved_axes?: string[]; // For levels 1, 2 and so on, such as "xy". One that is not listed halves all three.
   space: string | null; // What the affine leads to, if not the scanner.
+  created_unix_ms: number;
+  time_points?: number;
+  times?: number[];
+  time_step?: number | null;
+  time_unit?: string | null;
+  channels?: number;
+  channel_info?: { name: string; colour: string; window: DisplayWindow }[];
 }
 
 // The limits of docs/slice-definition.md. That on pixels is a slab's.
@@ -46,6 +54,11 @@ interface Sampling {
   slab?: SlabMode;
   thickness?: number;
   thickness_voxels?: number;
+  time?: number;
+  channel?: number;
+  // The worker turns these two into requests of their own.
+  channels?: number[];
+  wash?: boolean; // The scan over this one is drawn by its values, and not as labels.
 }
 
 export interface SliceRequest extends Sampling {
@@ -107,6 +120,22 @@ async function ask<T>(token: string, path: string, form: URLSearchParams | null 
   if (!response.ok)
     throw new Error(forReaders({ error: "", message: UNREACHABLE, ...(body as object) }).message);
   return body as T;
+}
+
+/** A sign-in that has begun. */
+export interface Attempt {
+  url: string;
+  state: string;
+  verifier: string;
+}
+
+export function signOn<T>(parameters: Record<string, string>): Promise<T> {
+  return ask("", "v1/sign-on", new URLSearchParams(parameters));
+}
+
+/** Revokes the token if it is a session's. */
+export function signOut(token: string): Promise<unknown> {
+  return ask(token, "v1/sign-out", new URLSearchParams());
 }
 
 const pathOf = (name: string): string => `v1/scans/${encodeURIComponent(name)}`;

@@ -9,6 +9,17 @@ export function description({ attributes }: Scan): string[] {
   return [kind, series_description ?? study_description ?? ""].filter(Boolean);
 }
 
+export const differIn = (key: string, ...scans: Scan[]): boolean =>
+  new Set(scans.flatMap(({ attributes }) => attributes[key] ?? [])).size > 1;
+
+export const ofTwoPatients = (a: Scan, b: Scan): boolean =>
+  differIn("pseudonym", a, b) || differIn("patient_id", a, b);
+
+export function dateText({ attributes, created_unix_ms }: Scan): string {
+  const taken = attributes.series_date ?? attributes.study_date;
+  return taken ? `Taken ${taken}` : `Stored ${new Date(created_unix_ms).toISOString().slice(0, 10)}`;
+}
+
 /** All but those that `microtome import` keeps for itself. */
 export function shownAttributes({ attributes }: Scan): [string, string][] {
   return Object.entries(attributes).filter(([key]) => !key.startsWith("import_"));

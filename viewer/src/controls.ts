@@ -1,7 +1,9 @@
 // The toolbar and the keyboard.
 
 import type { DisplayWindow, SlabMode } from "./api";
-import { find, setText, toast } from "./dom";
+import { find, setText, setValue, toast } from "./dom";
+import { timeAfter } from "./frames";
+import { mayHoldLabels } from "./labels";
 import type { Pane } from "./pane";
 import { removePoint, stepAlongPath } from "./path";
 import { TOOLS, addPoint, type Tool } from "./pointer";
@@ -41,11 +43,13 @@ const TOOL_KEYS: Record<string, Tool> = {
   p: "pan",
   z: "zoom",
   m: "ruler",
+  e: "region",
   v: "path",
 };
 const BUTTON_KEYS: Record<string, string> = {
   a: "as-stored",
   i: "invert",
+  k: "play",
   j: "next-ruler",
   x: "crosshair",
   f: "enlarge",
@@ -118,6 +122,8 @@ function keyAction(key: string, shifted: boolean, viewer: Viewer): Action | null
     (["Delete", "Backspace"].includes(key) &&
       ((view, _, pane) =>
         viewer.tool === "path" ? removePoint(view) : removeRuler(view, [pane, ...viewer.panes]))) ||
+    (key.toLowerCase() === "t" &&
+      ((view, space) => (view.time = timeAfter(view, space.scan, shifted ? -1 : 1)))) ||
     (key.toLowerCase() === "o" &&
       ((view) => (view.opacity = OPACITIES.find((each) => each > view.opacity) ?? 0))) ||
     (PATH_KEYS[key.toLowerCase()] ?? null)
@@ -131,7 +137,7 @@ export class Controls {
 
   /** `saveLink` puts the view in the address bar. */
   constructor(
-    private readonly viewer: Viewer,
+    private readonly focused: () => Viewer,
     private readonly saveLink: () => void,
   ) {
     for (const tool of TOOLS) find(`tool-${tool}`, HTMLButtonElement).onclick = () => this.choose(tool);
@@ -153,20 +159,33 @@ export class Controls {
       if (!ruler) return;
       view.rulers.push(ruler);
       const holder = goToRuler(view, space, ruler);
-      viewer.active = viewer.panes.find(({ name }) => name === holder);
+      this.viewer.active = this.viewer.panes.find(({ name }) => name === holder);
     });
     this.on("clear-rulers", "click", (view) => (view.rulers = []));
     this.on("opacity", "input", (view) => (view.opacity = this.opacity.valueAsNumber));
+    this.on("wash", "click", (view) => {
+      const scan = this.viewer.overlay;
+      if (scan) view.wash = view.wash && mayHoldLabels(scan) ? null : defaultWindow(scan);
+    });
+    for (const [id, side] of [
+      ["wash-from", -1],
+      ["wash-to", 1],
+    ] as const) {
+      this.onNumber(id, -Infinity, (view, end) => {
+        const other = view.wash ? view.wash.centre - (side * view.wash.width) / 2 : end;
+        if (side * (end - other) > 0) view.wash = { centre: (end + other) / 2, width: side * (end - other) };
+      });
+    }
     this.on("clear-labels", "click", (view) => (view.labels = null));
     this.on("enlarge", "click", (view, _, pane) => (view.only = view.only ? null : pane.name));
     this.on("reset", "click", (view, space) => {
-      const { only, rulers, path, chosen, labels, labelsVersion } = view;
-      Object.assign(view, initialView(space), { only, rulers, path, chosen, labels, labelsVersion });
+      const { only, rulers, path, chosen, labels, labelsVersion, wash } = view;
+      Object.assign(view, initialView(space), { only, rulers, path, chosen, labels, labelsVersion, wash });
     });
     this.on("as-stored", "click", (view, space) => {
       alignWithStack(view, space);
       view.only &&= "oblique";
-      viewer.active = viewer.panes.find(({ name }) => name === "oblique");
+      this.viewer.active = this.viewer.panes.find(({ name }) => name === "oblique");
     });
     this.on("save", "click", (_, space, pane) => savePng(space, pane));
     this.on("copy-link", "click", this.copyLink.bind(this));
@@ -174,7 +193,7 @@ export class Controls {
     document.addEventListener("keydown", this.onKey.bind(this));
     // Otherwise the arrow keys would stay with the last menu or field used.
     const release = (): void => (document.activeElement as HTMLElement | null)?.blur();
-    for (const type of ["wheel", "pointerdown"]) find("panes", HTMLElement).addEventListener(type, release);
+    for (const type of ["wheel", "pointerdown"]) find("grids", HTMLElement).addEventListener(type, release);
     for (const menu of [this.preset, this.slab]) {
       // A choice by keyboard may take several keys, so the menu keeps them until Escape or a sideways arrow.
       let keyed = false;
@@ -193,6 +212,10 @@ export class Controls {
     });
   }
 
+  private get viewer(): Viewer {
+    return this.focused();
+  }
+
   /** Makes the toolbar show the view. */
   refresh(): void {
     const press = (id: string, down: boolean): void => {
@@ -200,11 +223,11 @@ export class Controls {
       if (button.ariaPressed !== String(down)) button.ariaPressed = String(down);
     };
     for (const tool of TOOLS) press(`tool-${tool}`, tool === this.viewer.tool);
-    find("panes", HTMLElement).dataset.tool = this.viewer.tool;
     find("tools", HTMLFieldSetElement).disabled = !this.viewer.open;
     const { path = [], rulers = [], labels = null } = this.viewer.open?.view ?? {};
     find("path-tools", HTMLElement).hidden = this.viewer.tool !== "path" && path.length === 0;
-    find("ruler-tools", HTMLElement).hidden = this.viewer.tool !== "ruler" && rulers.length === 0;
+    find("ruler-tools", HTMLElement).hidden =
+      !["ruler", "region"].includes(this.viewer.tool) && rulers.length === 0;
     for (const id of ["labels-tools", "label-reading"]) find(id, HTMLElement).hidden = labels === null;
     if (!this.viewer.open) {
       for (const id of ["width", "centre", "thickness"]) find(id, HTMLInputElement).value = "";
@@ -222,14 +245,12 @@ export class Controls {
       centre,
       thickness: short(view.thickness),
       angle: short(view.angle),
-    })) {
-      const input = find(id, HTMLInputElement);
-      // What the reader is typing stays, but only until the view's own number changes.
-      if (input.dataset.shown === text && (document.activeElement === input || input.value === text))
-        continue;
-      input.value = input.dataset.shown = text;
-      input.style.minWidth = `${text.length + 3}ch`;
-    }
+      "wash-from": short((view.wash?.centre ?? 0) - (view.wash?.width ?? 0) / 2),
+      "wash-to": short((view.wash?.centre ?? 0) + (view.wash?.width ?? 0) / 2),
+    }))
+      setValue(find(id, HTMLInputElement), text);
+    find("wash-tools", HTMLElement).hidden = !view.wash;
+    press("wash", view.wash !== null);
     if (this.opacity.valueAsNumber !== view.opacity) this.opacity.valueAsNumber = view.opacity;
     if (this.preset.dataset.shown !== String(preset))
       this.preset.value = this.preset.dataset.shown = String(preset);

@@ -1,7 +1,9 @@
 // The label scan that is drawn over the open one: finding it, and whether the two lie in one world.
 
 import { describeScan, type Failure, type Scan } from "./api";
+import { differIn, ofTwoPatients } from "./attributes";
 import { notify } from "./dom";
+import { channelCount, timePoints } from "./frames";
 import { Space } from "./space";
 import { dimensions, nameText, sentence } from "./text";
 import { AXES, length, subtract } from "./vector";
@@ -13,6 +15,12 @@ const SPACE_NAMES: Record<string, string> = { mni: "MNI", talairach: "Talairach"
 
 export const mayHoldLabels = ({ labels, type }: Scan): boolean => labels || type.includes("int");
 
+export const mayOverlay = (scan: Scan): boolean => scan.type !== "rgb8" && channelCount(scan) === 1;
+
+/** A mask may have been ingested as a plain image, but not from a scanner's files. */
+export const holdsValues = (scan: Scan): boolean =>
+  !mayHoldLabels(scan) || (!scan.labels && "modality" in scan.attributes);
+
 function sameGrid(a: Space, b: Space): boolean {
   const { dims } = a.scan;
   const near = (corner: number): boolean => {
@@ -23,8 +31,11 @@ function sameGrid(a: Space, b: Space): boolean {
 }
 
 /** Why the labels cannot be laid over the image, if that is so. */
-function mismatch(image: Space, labels: Space): string | null {
-  if (!mayHoldLabels(labels.scan))
+function mismatch(image: Space, labels: Space, wash: boolean): string | null {
+  if (!mayOverlay(labels.scan)) return "it has colours or channels of its own";
+  if (![1, timePoints(image.scan)].includes(timePoints(labels.scan)))
+    return `it has ${timePoints(labels.scan)} time points, and the image has ${timePoints(image.scan)}`;
+  if (!wash && !mayHoldLabels(labels.scan))
     return `its voxels are ${labels.scan.type}, and it was not ingested as labels`;
   const one = (has: boolean): string => (has ? "the image" : "the label scan");
   if (image.unit !== labels.unit) return `the spacing of ${one(image.unit === "voxels")} is unknown`;
@@ -43,10 +54,9 @@ function mismatch(image: Space, labels: Space): string | null {
 
 /** What the match takes on trust, if anything. Files often misname their coordinates, so that is no reason to refuse. */
 function doubt(image: Space, labels: Space): string {
-  const differ = (key: string): boolean =>
-    new Set([image, labels].flatMap(({ scan }) => scan.attributes[key] ?? [])).size > 1;
-  if (differ("pseudonym") || differ("patient_id")) return "It is of another patient.";
-  if (differ("frame_of_reference_uid")) return "It has another frame of reference.";
+  if (ofTwoPatients(image.scan, labels.scan)) return "It is of another patient.";
+  if (differIn("frame_of_reference_uid", image.scan, labels.scan))
+    return "It has another frame of reference.";
   if (sameGrid(image, labels)) return "";
   if (!image.oriented && !(image.scan.origin_mm && labels.scan.origin_mm))
     return "It is placed by its spacing alone, since a file does not say where its first voxel is.";
@@ -104,7 +114,7 @@ export class Labels {
     if (!this.open) return;
     const { space: image, view } = this.open;
     const space = new Space(scan);
-    const [problem, caution] = [mismatch(image, space), doubt(image, space)];
+    const [problem, caution] = [mismatch(image, space, view.wash !== null), doubt(image, space)];
     if (view.labelsVersion > 0 && view.labelsVersion !== scan.version)
       notify(`Version ${scan.version} of the labels has replaced version ${view.labelsVersion}.`);
     view.labelsVersion = scan.version;

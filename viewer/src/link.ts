@@ -1,12 +1,14 @@
 // A view as the fragment of a link. A fragment never reaches a server, and never holds the token.
 
 import type { Scan } from "./api";
+import { MAX_CHANNELS, channelCount, inkOf, timePoints } from "./frames";
 import { MAX_POINTS } from "./path";
 import type { Space } from "./space";
 import { clamp, length, subtract, type Vec } from "./vector";
 import {
   ALL_PANES,
   MAX_RULERS,
+  type Ruler,
   MAX_ZOOM,
   MIN_ZOOM,
   PANES,
@@ -44,7 +46,7 @@ export function encodeLink(scan: Scan, view: View, active: PaneName = "axial"): 
   }
   if (view.only) link.set("only", view.only);
   else if (active !== "axial") link.set("active", active);
-  for (const [from, to] of view.rulers) link.append("ruler", join(...from, ...to));
+  for (const ruler of view.rulers) link.append("ruler", join(...ruler.flat(), ...(ruler.normal ?? [])));
   if (view.path.length > 0) {
     link.set("path", join(...view.path.flat()));
     link.set("angle", join(view.angle));
@@ -53,11 +55,17 @@ export function encodeLink(scan: Scan, view: View, active: PaneName = "axial"): 
     link.set("labels", view.labels);
     if (view.labelsVersion > 0) link.set("labels_version", join(view.labelsVersion));
     link.set("opacity", join(view.opacity));
+    if (view.wash) link.set("wash", join(view.wash.centre, view.wash.width));
+  }
+  if (view.time > 0) link.set("time", join(view.time));
+  for (const channel of channelCount(scan) > 1 ? new Set([view.channel, ...view.channels]) : []) {
+    const { colour, window } = inkOf(scan, view, channel);
+    link.append("channel", `${join(channel, window.centre, window.width)}_${colour.slice(1)}`);
   }
   return link.toString().replaceAll("%2C", ",");
 }
 
-function numbers(text: string | null, count: number): number[] | null {
+export function numbers(text: string | null, count: number): number[] | null {
   const parsed = text?.split(",").map(parseFloat);
   return parsed?.length === count && parsed.every(Number.isFinite) ? parsed : null;
 }
@@ -96,8 +104,11 @@ function applyLink(link: URLSearchParams, view: View, scan: Scan): void {
   if (thickness > 0) view.thickness = thickness;
   view.only = ALL_PANES.find((pane) => pane === link.get("only")) ?? null;
   for (const text of link.getAll("ruler").slice(0, MAX_RULERS)) {
-    const ends = numbers(text, 6);
-    if (ends) view.rulers.push([vectorAt(ends, 0), vectorAt(ends, 3)]);
+    const ends = numbers(text, 6) ?? numbers(text, 9);
+    if (!ends) continue;
+    const ruler: Ruler = [vectorAt(ends, 0), vectorAt(ends, 3)];
+    if (ends.length > 6) ruler.normal = vectorAt(ends, 6);
+    view.rulers.push(ruler);
   }
   const count = Math.floor((link.get("path")?.split(",").length ?? 0) / 3);
   const path = count <= MAX_POINTS && numbers(link.get("path"), 3 * count);
@@ -107,6 +118,25 @@ function applyLink(link: URLSearchParams, view: View, scan: Scan): void {
   view.labels = link.get("labels");
   view.labelsVersion = versionOf(link, "labels_version") ?? 0;
   view.opacity = clamp(numbers(link.get("opacity"), 1)?.[0] ?? view.opacity, 0, 1);
+  const [middle = 0, span = 0] = numbers(link.get("wash"), 2) ?? [];
+  if (span > 0) view.wash = { centre: middle, width: span };
+  applyFrames(link, view, scan);
+}
+
+/** The first of a link's channels is the chosen one. */
+function applyFrames(link: URLSearchParams, view: View, scan: Scan): void {
+  const within = (index: number, count: number): boolean =>
+    Number.isInteger(index) && index >= 0 && index < count;
+  view.time = numbers(link.get("time"), 1)?.find((time) => within(time, timePoints(scan))) ?? 0;
+  const shown = new Set<number>();
+  for (const text of link.getAll("channel").slice(0, MAX_CHANNELS)) {
+    const [, list = null, colour = ""] = /^(.*)_([\da-f]{6})$/i.exec(text) ?? [];
+    const [channel = -1, centre = 0, width = 0] = numbers(list, 3) ?? [];
+    if (!within(channel, channelCount(scan)) || width <= 0) continue;
+    view.inks[channel] = { colour: `#${colour}`, window: { centre, width } };
+    if (shown.size === 0) [view.channel, view.window] = [channel, { centre, width }];
+    view.channels = [...shown.add(channel)];
+  }
 }
 
 /** The view that a link asks for, and what the reader must be told if it was made for another version. */

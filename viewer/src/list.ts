@@ -3,14 +3,17 @@
 import { listScans, type Scan, type ScanPage } from "./api";
 import { conditions, description, shownAttributes } from "./attributes";
 import { find, make, setText } from "./dom";
-import { mayHoldLabels } from "./labels";
+import { channelCount, timePoints } from "./frames";
+import { mayOverlay } from "./labels";
 import type { Login } from "./login";
 import { dimensions, nameText, sentence, short } from "./text";
+import { clamp } from "./vector";
 
 const TYPING_PAUSE_MS = 150;
 const REFRESH_MS = 15_000;
-const UNATTENDED_REFRESH_MS = 120_000; // A listing costs a gateway more than all else that an idle viewer does.
-const ATTENDED_MS = 60_000; // After the reader's last input.
+// A listing costs the cluster more than all else that an idle viewer does, so it gets rarer while nobody is there.
+const MAX_REFRESH_MS = 600_000;
+const SIGNS_OF_A_READER = ["pointermove", "pointerdown", "keydown", "wheel", "focus", "visibilitychange"];
 const RETRY_MS = 2000;
 const PAGE = 100;
 const MAX_PAGE = 1000;
@@ -19,7 +22,8 @@ const MAX_CONDITIONS = 16;
 export interface ListEvents {
   leaving(): void; // A row is about to open another scan.
   listed(scan: Scan): void;
-  overlay(name: string): void; // The reader wants this scan drawn over the open one, or taken off it.
+  overlay(scan: Scan): void; // The reader wants this scan drawn over the open one, or taken off it.
+  beside(name: string): void;
 }
 
 export class ScanList {
@@ -51,13 +55,17 @@ export class ScanList {
     this.more.onclick = () => void this.load(this.scans);
     find("refresh", HTMLButtonElement).onclick = this.reload.bind(this);
     let inputMs = 0;
-    for (const type of ["pointermove", "pointerdown", "keydown", "wheel", "focus"])
-      addEventListener(type, () => (inputMs = performance.now()), { passive: true });
-    setInterval(() => {
+    const refreshIfDue = (): void => {
       const now = performance.now();
-      const usualMs = now - inputMs < ATTENDED_MS ? REFRESH_MS : UNATTENDED_REFRESH_MS;
+      const usualMs = clamp((now - inputMs) / 4, REFRESH_MS, MAX_REFRESH_MS);
       if (!document.hidden && now - this.loadedMs >= (this.failed ? RETRY_MS : usualMs)) this.refresh();
-    }, RETRY_MS / 2);
+    };
+    const attended = (): void => {
+      inputMs = performance.now();
+      refreshIfDue();
+    };
+    for (const type of SIGNS_OF_A_READER) addEventListener(type, attended, { passive: true, capture: true });
+    setInterval(refreshIfDue, RETRY_MS / 2);
   }
 
   /** Brings the rows up to date, and keeps as many as are shown. */
@@ -91,6 +99,8 @@ export class ScanList {
     const facts = {
       Version: String(scan.version),
       Voxels: `${dimensions(scan)}, ${scan.type}`,
+      ...(timePoints(scan) > 1 && { "Time points": String(timePoints(scan)) }),
+      ...(channelCount(scan) > 1 && { Channels: String(channelCount(scan)) }),
       Spacing: spacing === undefined ? "unknown" : `${spacing} mm`,
       ...(scan.unit && { Unit: scan.unit }),
       ...(scan.space && { Coordinates: scan.space }),
@@ -181,11 +191,15 @@ export class ScanList {
         if (scan.name === this.selected && !event.ctrlKey && !event.metaKey) event.preventDefault();
         this.events.leaving();
       };
-      if (this.selected === null || !mayHoldLabels(scan)) return make("li", "", link);
+      if (this.selected === null) return make("li", "", link);
+      const beside = make("button", "beside", "Beside");
+      beside.title = beside.ariaLabel = `Show ${nameText(scan.name)} beside the open scan`;
+      beside.onclick = () => this.events.beside(scan.name);
+      if (!mayOverlay(scan)) return make("li", "", link, beside);
       const button = make("button", scan.labels ? "overlay labels" : "overlay", "Overlay");
       button.title = button.ariaLabel = `Draw ${nameText(scan.name)} in colour over the open scan`;
-      button.onclick = () => this.events.overlay(scan.name);
-      return make("li", "", link, button);
+      button.onclick = () => this.events.overlay(scan);
+      return make("li", "", link, button, beside);
     };
     // Rows that stay keep the keyboard's focus.
     const scans = this.scans.map((scan) => this.newest.get(scan.name) ?? scan);

@@ -1,6 +1,7 @@
 // What the page and its worker say to each other.
 
 import type { AnyRequest, DisplayWindow, Failure, Pixels, Scan, SliceRequest } from "./api";
+import type { Ink } from "./frames";
 import type { Stack } from "./stack";
 import type { Vec } from "./vector";
 
@@ -40,6 +41,9 @@ export interface Greys {
   window: DisplayWindow;
   invert: boolean;
   opacity: number; // Of the labels.
+  wash: DisplayWindow | null; // If set, the scan over this one is drawn by its values, in this window.
+  channel: number; // The one that `window` is for.
+  inks: Partial<Record<number, Ink>>; // Of the channels that the reader has touched.
 }
 
 /** A rectangle of a slice that is still coming. It is transparent where its pixels have not come. */
@@ -79,6 +83,8 @@ export interface Reading {
   labels: Pixels | null;
 }
 
+export type Version = Pick<Scan, "name" | "version">;
+
 /** The versions of a scan up to `version` no longer exist. */
 export interface Removal {
   scan: string;
@@ -105,6 +111,7 @@ export type FromWorker =
   | { type: "lost"; reason: Failure } // Orders so far will get no answer.
   | { type: "silence"; reason: Failure | null } // The gateway may be lost, although the connection is open.
   | { type: "scan"; scan: Scan }
+  | { type: "current"; scans: Version[] } // The gateway stands by these versions.
   | { type: "removed"; removal: Removal }
   | { type: "picture"; picture: Picture }
   | { type: "reading"; reading: Reading }

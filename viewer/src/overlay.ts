@@ -1,15 +1,18 @@
 // Everything drawn over a pane's pixels. It goes on the same canvas, so a saved PNG carries it too.
 
 import type { AnyRequest } from "./api";
-import { description } from "./attributes";
+import { dateText, description } from "./attributes";
 import { wrap } from "./caption";
+import { channelName, inkOf, timePoints, timeText } from "./frames";
 import { COARSENINGS, EXACT, PREVIEW, type Picture } from "./messages";
 import { PATH_COLOUR, drawPath } from "./path_drawing";
 import { stroke, type Pen } from "./pen";
 import { lastInPane, rightOf, shows, toPane, type Point, type Shot } from "./shot";
 import { distance, nameText, short, windowText } from "./text";
 import { AXES, along, clamp, cross, dot, largest, length, scale, subtract, unit, type Vec } from "./vector";
-import { PANES, normalOf, planePoint, type PaneName, type View } from "./view";
+import { PANES, normalOf, planePoint, type PaneName, type View, type Ruler } from "./view";
+import { regions } from "./regions";
+import { angleTo } from "./rulers";
 
 export interface Warning {
   state: "failed" | "stale";
@@ -103,15 +106,38 @@ function drawLevel(pen: Pen, shot: Shot, place: Vec): void {
     stroke(pen, `${TEXT}b0`, 1, [x + 24 * Math.sign(edge - x), y], [edge, y]);
 }
 
-function drawRuler(pen: Pen, shot: Shot, ends: [Vec, Vec]): void {
+/** Returns what it has written of a region or an angle. */
+function drawRuler(pen: Pen, shot: Shot, ends: Ruler, earlier: Ruler[]): string[] {
   const [from, to] = [toPane(shot, ends[0]), toPane(shot, ends[1])];
+  const angles = earlier.filter((other) => !other.normal).map((other) => angleTo(ends, other));
+  let figures = angles
+    .filter(Number.isFinite)
+    .slice(-1)
+    .map((degrees) => `${degrees.toFixed(1)}°`);
+  if (ends.normal) {
+    figures = [
+      regions.figures(shot.space, ends, ends.normal),
+      shot.slab === "none" ? "" : "in the middle plane",
+    ].filter(Boolean);
+    pen.beginPath();
+    pen.arc(
+      (from[0] + to[0]) / 2,
+      (from[1] + to[1]) / 2,
+      Math.hypot(to[0] - from[0], to[1] - from[1]) / 2,
+      0,
+      2 * Math.PI,
+    );
+    [pen.strokeStyle, pen.lineWidth] = ["#7dfbe0", 1.5];
+    pen.stroke();
+  }
   stroke(pen, "#000a", 3.5, from, to);
   stroke(pen, "#7dfbe0", 1.5, from, to);
   pen.fillStyle = "#7dfbe0";
   for (const [x, y] of [from, to]) pen.fillRect(x - 2.5, y - 2.5, 5, 5);
   const end = from[0] > to[0] ? lastInPane(to, from, shot.size) : lastInPane(from, to, shot.size);
-  const label = distance(length(subtract(...ends)), shot.space.unit);
+  const label = [distance(length(subtract(ends[0], ends[1])), shot.space.unit), ...figures].join(", ");
   if (end) write(pen, label, [end[0] + 9, end[1] - 10], { colour: "#7dfbe0", size: 13, bold: true });
+  return figures;
 }
 
 function drawScaleBar(pen: Pen, shot: Shot): void {
@@ -147,6 +173,8 @@ function drawLetters(pen: Pen, shot: Shot): void {
 /** A line of a corner. Amber ones warn that the picture is not what it may be taken for. */
 type Caption = [text: string, style?: TextStyle];
 
+const overlayKind = (shot: Shot): string => (shot.qualities[EXACT].wash ? "Colour" : "Labels");
+
 const planeName = (shot: Shot, pane: PaneName): string => (shot.space.oriented ? pane : VOXEL_PLANES[pane]);
 
 /** The plane's place, or its angle to the nearest standard plane. */
@@ -161,11 +189,12 @@ function placeOf(shot: Shot): string {
 function planeCaptions(
   pane: PaneName,
   shot: Shot,
-  { level, labels, greys: { invert } }: Picture,
+  { level, labels, quality, greys: { invert } }: Picture,
   view: View,
 ): Caption[] {
   const { space, slab } = shot;
   const lines: Caption[] = [[planeName(shot, pane).toUpperCase(), { colour: COLOURS[pane], bold: true }]];
+  if (timePoints(space.scan) > 1) lines.push([timeText(space.scan, shot.qualities[quality].time ?? 0)]);
   if (shot.line) {
     lines.push([`Length ${distance(shot.line.length, space.unit)}`], [`Turned ${short(shot.angle, 4)}°`]);
     if (view.slab !== "none") lines.push(["Thin slice: no slab", { colour: AMBER }]);
@@ -181,22 +210,25 @@ function planeCaptions(
       lines.push(["Merged with its neighbours", { colour: AMBER }]);
   }
   if (slab !== "none") lines.push([`${SLAB_NAMES[slab]} ${distance(shot.thickness, space.unit)}`]);
-  if (slab !== "none" && labels) lines.push(["Labels of the middle plane", { colour: AMBER }]);
+  if (slab !== "none" && labels) lines.push([`${overlayKind(shot)} of the middle plane`, { colour: AMBER }]);
   if (invert && slab === "max") lines.push(["Highest values, shown darkest", { colour: AMBER }]);
   if (invert && slab === "min") lines.push(["Lowest values, shown brightest", { colour: AMBER }]);
   return lines;
 }
 
 /** What the pane is of. It must end above the orientation letter, and the names have first claim on the room. */
-function scanCaptions(pen: Pen, { space: { scan, oriented }, size }: Shot, { labels }: Picture): Caption[] {
+function scanCaptions(pen: Pen, shot: Shot, { labels }: Picture, { company }: View): Caption[] {
+  const [{ scan, oriented }, { size }] = [shot.space, shot];
   const width = Math.max(size[0] / 2 - 40, LEAST_CAPTION_WIDTH);
   const lines = (text: string, most: number, style: TextStyle = {}): Caption[] =>
     fit(pen, text, width, most, style).map((line) => [line, style]);
   const doubts: Caption[] = oriented ? [] : [["Orientation unknown", { colour: AMBER }]];
-  const free = Math.floor((size[1] / 2 - EDGE - LINE / 2) / LINE) - 1 - doubts.length;
+  const date: Caption[] = company === "none" ? [] : [[dateText(scan)]];
+  if (company === "stranger") doubts.push(["Different patients", { colour: AMBER, bold: true }]);
+  const free = Math.floor((size[1] / 2 - EDGE - LINE / 2) / LINE) - 1 - date.length - doubts.length;
   const name = lines(scan.name, labels ? free - 2 : free, { name: true, bold: true });
   const overlaid = labels
-    ? lines(`Labels: ${labels.name} v${labels.version}`, free - name.length, { name: true })
+    ? lines(`${overlayKind(shot)}: ${labels.name} v${labels.version}`, free - name.length, { name: true })
     : [];
   const facts: Caption[] = [];
   for (const text of description(scan)) {
@@ -204,7 +236,7 @@ function scanCaptions(pen: Pen, { space: { scan, oriented }, size }: Shot, { lab
     const more = lines(text, left + 1);
     if (more.length <= left) facts.push(...more);
   }
-  return [...name, [`Version ${scan.version}`], ...facts, ...overlaid, ...doubts];
+  return [...name, [`Version ${scan.version}`], ...date, ...facts, ...overlaid, ...doubts];
 }
 
 /** A maximum or minimum is searched for small things, and those can lie between pixels that are far apart. */
@@ -216,14 +248,20 @@ function skipsVoxels(request: AnyRequest): boolean {
 
 function displayCaptions(shot: Shot, { level, coarse, quality, greys, labels }: Picture): Caption[] {
   const { width, centre } = windowText(greys.window);
+  const { scan } = shot.space;
   const lines: Caption[] = [
+    ...(shot.qualities[quality].channels ?? []).map((channel): Caption => [
+      channelName(scan, channel),
+      { colour: inkOf(scan, greys, channel).colour, bold: channel === greys.channel },
+    ]),
     [`W ${width}  L ${centre}${greys.invert ? "  Inverted" : ""}`],
     [`Zoom ${short(shot.zoom, 3)}×`],
   ];
   const coarsening = COARSENINGS[quality - PREVIEW - 1];
   if (coarsening) lines.push([`Coarse preview: 1/${coarsening} of the detail`, { colour: AMBER }]);
   if (level > 0) lines.push([`Level ${level}: 1/${2 ** level} resolution`, { colour: AMBER }]);
-  if (labels?.level) lines.push([`Labels at 1/${2 ** labels.level} resolution`, { colour: AMBER }]);
+  if (labels?.level)
+    lines.push([`${overlayKind(shot)} at 1/${2 ** labels.level} resolution`, { colour: AMBER }]);
   if (shot.stretched) lines.push(["Enlarged from fewer pixels", { colour: AMBER }]);
   if (coarse || skipsVoxels(shot.qualities[EXACT]))
     lines.push(["Coarse slab: may miss thin features", { colour: AMBER }]);
@@ -255,11 +293,11 @@ export function drawAnnotations(
   const display = displayCaptions(shot, picture);
   const written = [
     ...corner(planeCaptions(pane, shot, picture, view), [EDGE, top]),
-    ...corner(scanCaptions(pen, shot, picture), [width - EDGE, top], { align: "right" }),
+    ...corner(scanCaptions(pen, shot, picture, view), [width - EDGE, top], { align: "right" }),
     ...corner(display, [EDGE, height - top - LINE * (display.length - 1)]),
   ];
-  for (const ruler of view.rulers) if (shows(shot, ruler)) drawRuler(pen, shot, ruler);
-  return written;
+  const rulers = view.rulers.filter((ruler) => shows(shot, ruler));
+  return [...written, ...rulers.flatMap((ruler, i) => drawRuler(pen, shot, ruler, rulers.slice(0, i)))];
 }
 
 /** Dims and frames the whole pane, so that it cannot be taken for a current image. */

@@ -4,6 +4,7 @@ import type { AnyRequest, Failure } from "./api";
 import { context2d, make } from "./dom";
 import { CURVED_PANE, EXACT, type Greys, type Picture } from "./messages";
 import { drawAnnotations, drawWarning, type Warning } from "./overlay";
+import { regions } from "./regions";
 import { canTrace, centreline } from "./path";
 import {
   isScroll,
@@ -12,6 +13,7 @@ import {
   planCurvedShot,
   planShot,
   rightOf,
+  withoutPreviews,
   type Point,
   type Shot,
 } from "./shot";
@@ -79,6 +81,11 @@ export class Pane {
     return !this.element.hidden && Math.min(...this.size) > 0;
   }
 
+  /** Whether it has drawn all that it has ordered. */
+  get caughtUp(): boolean {
+    return !this.visible || (this.source.ready && this.asked.length === 0 && !this.fresh && !this.failure);
+  }
+
   measure(): void {
     this.size = [this.element.clientWidth, this.element.clientHeight];
   }
@@ -98,10 +105,11 @@ export class Pane {
       this.explain(line);
       return;
     }
-    const plan = (each: View): Shot =>
+    const still = (each: View): Shot =>
       line
         ? planCurvedShot(each, space, line, this.size, devicePixelRatio)
         : planShot(each, space, this.name, this.size, devicePixelRatio);
+    const plan = (each: View): Shot => (view.playing ? withoutPreviews(still(each)) : still(each));
     if (line && !this.wanted) this.element.dataset.hint = this.element.ariaLabel = "";
     const shot = (this.wanted = plan(view));
     const { qualities, stored, stack } = shot;
@@ -175,7 +183,7 @@ export class Pane {
     if (this.element.dataset.state !== state) this.element.dataset.state = state;
     const [key, viewKey] = [
       JSON.stringify([this.size, devicePixelRatio, warning]),
-      JSON.stringify([view, canTrace(), this.shown?.shot.space.scan.attributes]),
+      JSON.stringify([view, canTrace(), regions.changes, this.shown?.shot.space.scan.attributes]),
     ];
     // Drawing a large pane takes as long as merging its slice, so the crosshair waits for a picture that is due.
     const viewDrawn = viewKey === this.drawnViewKey || (this.asked.length > 0 && !warning);
@@ -311,14 +319,17 @@ export class Pane {
   }
 }
 
-export function sameGreys(a: Greys, b: Greys): boolean {
-  return (
-    a.invert === b.invert &&
-    a.opacity === b.opacity &&
-    a.window.centre === b.window.centre &&
-    a.window.width === b.window.width
-  );
-}
+export const greysOf = ({ window, invert, opacity, wash, channel, inks }: Greys): Greys => ({
+  window,
+  invert,
+  opacity,
+  wash,
+  channel,
+  inks,
+});
+
+export const sameGreys = (a: Greys, b: Greys): boolean =>
+  JSON.stringify(greysOf(a)) === JSON.stringify(greysOf(b));
 
 function resize(canvas: HTMLCanvasElement, width: number, height: number): void {
   if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });

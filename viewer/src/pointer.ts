@@ -7,10 +7,22 @@ import { handles } from "./path_drawing";
 import { holds, toPane, toPlane, toWorld, type Point, type Shot } from "./shot";
 import type { Space } from "./space";
 import { add, subtract, type Vec } from "./vector";
-import { MAX_RULERS, normalOf, pan, pointAt, scrub, turn, turnRoundPath, zoomAbout, type View } from "./view";
+import {
+  MAX_RULERS,
+  normalOf,
+  pan,
+  pointAt,
+  scrub,
+  turn,
+  turnRoundPath,
+  zoomAbout,
+  type Ruler,
+  type View,
+} from "./view";
+import { endNear } from "./rulers";
 import type { Viewer } from "./viewer";
 
-export const TOOLS = ["navigate", "scroll", "window", "pan", "zoom", "ruler", "path"] as const;
+export const TOOLS = ["navigate", "scroll", "window", "pan", "zoom", "ruler", "region", "path"] as const;
 export type Tool = (typeof TOOLS)[number];
 
 interface Grip {
@@ -63,6 +75,28 @@ function placeInPath(grip: Grip): { index: number; point: Vec } {
       )
     ];
   return found ? { index: before(line.toPlane(found)[1]), point: found } : { index: view.path.length, point };
+}
+
+function measure(
+  { view, shot, start }: { view: View; shot: Shot; start: Point },
+  region: boolean,
+): (at: Point, moved: Point, shot: Shot) => unknown {
+  if (shot.line) {
+    toast("A reformat bends distances. Measure in a flat pane.");
+    return () => null;
+  }
+  if (view.rulers.length === MAX_RULERS) {
+    toast(`A view holds ${MAX_RULERS} rulers. J goes to each in turn, and Delete removes the one in view.`);
+    return () => null;
+  }
+  const anchor = (!region && endNear(view, shot, start)) || toWorld(shot, start);
+  const ends: Ruler = [anchor, anchor];
+  if (region) ends.normal = normalOf(shot);
+  view.rulers.push(ends);
+  // The end follows the pointer only while the pane shows the slice in which the ruler began.
+  return (at, _, shot) => {
+    if (holds(shot, [anchor, toWorld(shot, at)])) ends[1] = toWorld(shot, at);
+  };
 }
 
 const DRAGS: Record<Tool | "tilt" | "spin" | "orbit", (grip: Grip) => Drag> = {
@@ -127,23 +161,8 @@ const DRAGS: Record<Tool | "tilt" | "spin" | "orbit", (grip: Grip) => Drag> = {
         view.path[index] = add(from, subtract(toWorld(shot, at), toWorld(shot, start)));
     };
   },
-  ruler: ({ view, shot, start }) => {
-    if (shot.line) {
-      toast("A reformat bends distances. Measure in a flat pane.");
-      return () => null;
-    }
-    if (view.rulers.length === MAX_RULERS) {
-      toast(`A view holds ${MAX_RULERS} rulers. J goes to each in turn, and Delete removes the one in view.`);
-      return () => null;
-    }
-    const anchor = toWorld(shot, start);
-    const ends: [Vec, Vec] = [anchor, anchor];
-    view.rulers.push(ends);
-    // The end follows the pointer only while the pane shows the slice in which the ruler began.
-    return (at, _, shot) => {
-      if (holds(shot, [anchor, toWorld(shot, at)])) ends[1] = toWorld(shot, at);
-    };
-  },
+  ruler: (grip) => measure(grip, false),
+  region: (grip) => measure(grip, true),
 };
 
 // What a press does if it ends without a drag.

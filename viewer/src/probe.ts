@@ -1,22 +1,26 @@
 // Reads the stored voxel under the pointer, as a slice of one pixel. The picture cannot tell: it is
 // interpolated, and may be of a coarser level. Repeating the read is also how a viewer at rest learns of
-// a new version or a removed scan, be it the image or its labels.
+// a new version or a removed scan, be it the image or its labels. That is put off for as long as the gateway
+// announces that their versions stand.
 
 import type { Failure } from "./api";
-import type { Reading } from "./messages";
+import { frameOf } from "./frames";
+import type { Reading, Version } from "./messages";
 import type { Source } from "./source";
 import type { Space } from "./space";
 import { realValue } from "./text";
 import type { Vec } from "./vector";
+import type { View } from "./view";
 
 const REPEAT_MS = 1000;
+const ANNOUNCED_MS = 1500; // The gateway announces once a second.
 const OUTSIDE: Vec = [-2, -2, -2]; // A slice here reads no extent.
 
 export class Probe {
   private id = 0;
   private key = "";
-  private askedMs = -Infinity;
-  private toldMs = -Infinity; // When a reading last named the version.
+  private repeatAtMs = -Infinity;
+  private toldMs = -Infinity; // When the gateway last named the version.
   private unanswered = false;
   private bypassing = false; // The latest request is only for the version.
   private answer: Reading | null = null;
@@ -29,9 +33,11 @@ export class Probe {
     space: Space | null,
     labels: Space | null,
     point: Vec | null,
+    view?: View,
   ): void {
     const voxel = (point && space?.voxelAt(point)) ?? OUTSIDE;
     const label = (point && labels?.voxelAt(point)) ?? OUTSIDE;
+    const frame = space && view && frameOf(space.scan, view.time, [view.channel]);
     const key = JSON.stringify([
       scan,
       minVersion,
@@ -40,10 +46,11 @@ export class Probe {
       labels?.scan.name,
       labels?.scan.version,
       label,
+      frame,
     ]);
     const now = performance.now();
     if (key !== this.key) this.answer = null;
-    const due = !this.unanswered && now - this.askedMs > REPEAT_MS;
+    const due = !this.unanswered && now > this.repeatAtMs;
     if (
       !(source.ready || source.greeting) ||
       (key === this.key && !due) ||
@@ -54,7 +61,7 @@ export class Probe {
     const untold = (this.unanswered || this.failure !== null) && now - this.toldMs > REPEAT_MS;
     this.bypassing = untold && voxel !== OUTSIDE && !this.bypassing;
     this.key = this.bypassing && key !== this.key ? "" : key;
-    this.askedMs = now;
+    this.repeatAtMs = now + REPEAT_MS;
     this.unanswered = true;
     const [origin, labelVoxel] = this.bypassing ? [OUTSIDE, OUTSIDE] : [voxel, label];
     const plane = { origin, u: [1, 0, 0], v: [0, 1, 0], viewport: [1, 1] } as const;
@@ -65,7 +72,7 @@ export class Probe {
       scan,
       minVersion,
       labelVoxel,
-      request: { ...plane, interp: "nearest", level: 0 },
+      request: { ...plane, ...(origin !== OUTSIDE && frame), interp: "nearest", level: 0 },
     });
   }
 
@@ -79,6 +86,16 @@ export class Probe {
 
   fail(failure: Failure): boolean {
     return this.settle(failure.id, null, failure);
+  }
+
+  /** Puts off the next read if all of the open scans are `current`, and otherwise makes it due. */
+  announced(current: Version[], open: (Version | undefined)[]): void {
+    if (!this.answer || this.unanswered) return;
+    const stands = (scan?: Version): boolean =>
+      !scan || current.some(({ name, version }) => name === scan.name && version === scan.version);
+    const settled = this.answer.version === open[0]?.version && open.every(stands);
+    if (settled) this.toldMs = performance.now();
+    this.repeatAtMs = settled ? this.toldMs + ANNOUNCED_MS : -Infinity;
   }
 
   /** A failure stands until the new request is answered. */

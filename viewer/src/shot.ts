@@ -10,6 +10,7 @@ import {
   type SlabMode,
   type SliceRequest,
 } from "./api";
+import { frameOf } from "./frames";
 import { coarsened, type Plan } from "./messages";
 import type { Centreline } from "./path";
 import { planQualities } from "./preview";
@@ -65,8 +66,14 @@ function viewportFor(screen: Point, planes: number): Point {
   return [Math.max(1, Math.floor(screen[0] * share)), Math.max(1, Math.floor(screen[1] * share))];
 }
 
-function sampling(view: View, space: Space, normal?: Vec): Pick<AnyRequest, "interp" | "level"> {
+function sampling(
+  view: View,
+  space: Space,
+  normal?: Vec,
+): Pick<AnyRequest, "interp" | "level" | "time" | "channels" | "wash"> {
   return {
+    ...frameOf(space.scan, view.time, view.channels),
+    ...(view.labels !== null && view.wash && { wash: true }),
     interp: view.smooth && !space.scan.labels ? "auto" : "nearest",
     level: view.fullResolution || keepsSlicesApart(space, normal) ? 0 : "auto",
   };
@@ -145,6 +152,12 @@ export function planShot(view: View, space: Space, pane: PaneName, size: Point, 
   };
 }
 
+/** For a loop through time, in which the reader never rests. */
+export function withoutPreviews(shot: Shot): Shot {
+  const [exact] = shot.qualities;
+  return { ...shot, qualities: [exact, exact, ...coarsened(() => exact)], stored: null, stack: null };
+}
+
 /** Whether the plane has moved along its normal, and in no other way. */
 export function isScroll(from: Shot, to: Shot): boolean {
   const moved = subtract(to.middle, from.middle);
@@ -165,10 +178,12 @@ export function lastInPane(from: Point, to: Point, size: Point): Point | null {
 }
 
 /** Whether a ruler lies flat in the slice, so that it is drawn at its true length. */
-export function holds(shot: Shot, [from, to]: readonly [Vec, Vec]): boolean {
+export function holds(shot: Shot, ruler: readonly [Vec, Vec] & { normal?: Vec }): boolean {
+  const [from, to] = ruler;
   const [normal, line] = [normalOf(shot), subtract(to, from)];
   return (
     !shot.line &&
+    length(cross(normal, ruler.normal ?? normal)) <= MAX_RULER_SLOPE &&
     Math.abs(dot(subtract(from, shot.middle), normal)) <= shot.space.step(normal) / 2 &&
     Math.abs(dot(line, normal)) <= MAX_RULER_SLOPE * length(line)
   );

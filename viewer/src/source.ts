@@ -13,6 +13,7 @@ import {
   type Removal,
   type Status,
   type ToWorker,
+  type Version,
 } from "./messages";
 
 export interface SourceEvents {
@@ -20,6 +21,7 @@ export interface SourceEvents {
   outdated(): void;
   lost(reason: Failure): void; // Orders so far will get no answer.
   scan(scan: Scan): void; // Comes before the first picture of each version.
+  current(scans: Version[]): void; // As in FromWorker.
   removed(removal: Removal): void;
   picture(picture: Picture): void;
   reading(reading: Reading): void;
@@ -147,6 +149,9 @@ export class Source {
       case "scan":
         this.saw(message.scan);
         this.events.scan((this.described = message.scan));
+        break;
+      case "current":
+        this.events.current(message.scans);
         break;
       case "removed":
         this.events.removed(message.removal);

@@ -1,6 +1,8 @@
 // What the reader has chosen to look at, and the ways to change it. A link saves exactly this.
 
 import type { DisplayWindow, Scan, SlabMode } from "./api";
+import { MAX_CHANNELS, channelCount, timeAfter } from "./frames";
+import type { Greys } from "./messages";
 import type { Space } from "./space";
 import {
   add,
@@ -33,25 +35,29 @@ export interface Camera extends Basis {
   zoom: number; // At 1 the whole scan fits.
 }
 
-export interface View {
+export interface View extends Greys {
   cursor: Vec; // All four planes pass through it.
   cameras: Record<PaneName, Camera>;
-  window: DisplayWindow;
-  invert: boolean;
   smooth: boolean;
   crosshair: boolean;
   fullResolution: boolean;
   slab: SlabMode;
   thickness: number;
   only: PaneName | null; // The pane that fills the window.
-  rulers: [Vec, Vec][];
+  rulers: Ruler[];
   path: Vec[];
   chosen: number; // The point of the path that the keys act on.
   angle: number; // Of the curved pane round the path, in degrees.
   labels: string | null; // The scan that is drawn in colour over this one.
   labelsVersion: number; // The one that the reader, or the maker of the link, last saw. 0 if none.
-  opacity: number;
+  time: number;
+  playing: boolean;
+  channels: number[]; // Those that are shown.
+  company: "none" | "some" | "stranger"; // Whether a scan is beside this one, and is of another patient.
 }
+
+/** With a normal, it is the diameter of a region in that plane. */
+export type Ruler = [Vec, Vec] & { normal?: Vec };
 
 export const MAX_RULERS = 20;
 export const MIN_ZOOM = 0.1;
@@ -116,6 +122,13 @@ export function initialView(space: Space): View {
     labels: null,
     labelsVersion: 0,
     opacity: 0.4,
+    wash: null,
+    time: 0,
+    playing: false,
+    channel: 0,
+    channels: [...Array(Math.min(MAX_CHANNELS, channelCount(space.scan))).keys()],
+    inks: {},
+    company: "none",
   };
 }
 
@@ -180,6 +193,7 @@ function slide(space: Space, from: Vec, forward: Vec, distance: number): Vec | n
  * plane was scrolled, and on both sides if the scan has just been opened.
  */
 export function viewsAhead(view: View, space: Space, pane: PaneName, from: Vec | null): View[] {
+  if (view.playing) return [1, 2, 3].map((steps) => ({ ...view, time: timeAfter(view, space.scan, steps) }));
   if (pane === "curved") return [];
   const normal = normalOf(view.cameras[pane]);
   const moved = subtract(view.cursor, from ?? view.cursor);

@@ -3,25 +3,27 @@
 
 import type { Failure, Scan } from "./api";
 import { find, notify, setText } from "./dom";
-import { Labels } from "./labels";
+import { Labels, holdsValues } from "./labels";
 import { encodeLink, followLink, versionOf } from "./link";
 import { PROBE_PANE, type Greys, type Removal } from "./messages";
-import { labelColour } from "./palette";
-import { Pane, sameGreys } from "./pane";
+import { labelColour, labelText } from "./palette";
+import { Pane, greysOf, sameGreys } from "./pane";
 import type { Tool } from "./pointer";
 import { Probe } from "./probe";
+import { regions } from "./regions";
 import { toWorld, type Point } from "./shot";
 import { Source } from "./source";
 import { Space } from "./space";
 import { drawStatus } from "./status";
 import { nameText } from "./text";
 import type { Vec } from "./vector";
-import { ALL_PANES, carriedOver, initialView, marksOf, viewsAhead, type View } from "./view";
+import { ALL_PANES, carriedOver, defaultWindow, initialView, marksOf, viewsAhead, type View } from "./view";
 
 export interface ViewerEvents {
   connected(): void;
   denied(reason: Failure): void;
   described(scan: Scan): void;
+  changing(viewer: Viewer): void; // Its view may still be changed.
   drawn(): void;
   outdated(): void; // The gateway has been upgraded, and needs its own release of the page.
 }
@@ -56,6 +58,7 @@ export class Viewer {
       this.labels.described(scan);
       if (this.open) this.openScan(scan);
     },
+    current: (scans) => this.probe.announced(scans, [this.open?.space.scan, this.labels.space?.scan]),
     removed: this.onRemoved.bind(this),
     failure: this.onFailure.bind(this),
     labelsFailed: (failure) => this.labels.fail(failure),
@@ -77,7 +80,9 @@ export class Viewer {
   tool: Tool = "navigate";
   pointer: { pane: Pane; at: Point } | null = null;
 
-  private readonly grid = find("panes", HTMLElement);
+  focused = true; // The status bar is of this one, and not of one beside it.
+
+  private readonly first: boolean;
   private readonly probe = new Probe();
   private readonly labels = new Labels(this.askAgain.bind(this));
   private greys: Greys | null = null; // As the worker has them.
@@ -91,7 +96,12 @@ export class Viewer {
   private layout = "";
   private drawing = false;
 
-  constructor(private readonly events: ViewerEvents) {
+  constructor(
+    private readonly events: ViewerEvents,
+    private readonly grid: HTMLElement,
+  ) {
+    this.first = grid.id === "panes";
+    if (!this.first) for (const { element } of this.panes) element.id = `beside-${element.id}`;
     this.grid.append(...this.panes.map((pane) => pane.element));
     setInterval(() => {
       if (!document.hidden) this.changed();
@@ -99,8 +109,13 @@ export class Viewer {
     document.addEventListener("visibilitychange", () => this.changed());
   }
 
+  get overlay(): Scan | undefined {
+    return this.labels.space?.scan;
+  }
+
   signIn(token: string): void {
     this.labels.token = token;
+    regions.viewers.set(this, token);
     this.source.connect(token);
     this.changed();
   }
@@ -109,6 +124,7 @@ export class Viewer {
   signOut(link: URLSearchParams): void {
     this.source.close();
     this.labels.token = "";
+    regions.viewers.delete(this);
     this.lost = null;
     this.show(link);
   }
@@ -120,9 +136,9 @@ export class Viewer {
     this.reopen();
     this.probe.reset();
     [this.removed, this.linkedVersion] = [null, versionOf(link) ?? 0];
-    notify("");
+    this.notify("");
     this.grid.classList.toggle("idle", this.name === null);
-    document.title = this.name === null ? "Microtome" : `${nameText(this.name)} – Microtome`;
+    if (this.first) document.title = this.name === null ? "Microtome" : `${nameText(this.name)} – Microtome`;
     this.changed();
   }
 
@@ -143,10 +159,17 @@ export class Viewer {
     if (this.superseded()) this.changed();
   }
 
-  /** Draws a scan's labels over the open one, or takes them off if they are there. */
-  toggleLabels(name: string): void {
+  focus(focused: boolean): void {
+    this.focused = focused;
+    this.grid.classList.toggle("unfocused", !focused);
+  }
+
+  /** Draws a scan over the open one, or takes it off if it is there. */
+  toggleLabels(scan: Scan): void {
     const view = this.open?.view;
-    if (view) [view.labels, view.labelsVersion] = [view.labels === name ? null : name, 0];
+    if (!view) return;
+    [view.labels, view.labelsVersion] = [view.labels === scan.name ? null : scan.name, 0];
+    view.wash = holdsValues(scan) ? defaultWindow(scan) : null;
     this.changed();
   }
 
@@ -158,11 +181,12 @@ export class Viewer {
   }
 
   changed(inputMs = performance.now()): void {
+    this.events.changing(this);
     this.labels.want(this.open);
     if (this.open) {
       const { view, space } = this.open;
       if (!this.greys || !sameGreys(this.greys, view)) {
-        this.greys = { window: { ...view.window }, invert: view.invert, opacity: view.opacity };
+        this.greys = structuredClone(greysOf(view));
         this.source.send({ type: "greys", greys: this.greys });
       }
       const from = this.cursor;
@@ -193,6 +217,7 @@ export class Viewer {
         this.open?.space ?? null,
         this.labels.space,
         this.probed(),
+        this.open?.view,
       );
     }
     if (this.drawing) return;
@@ -234,14 +259,18 @@ export class Viewer {
   }
 
   private drawLabels(point: Vec | null): void {
-    const { space, problem } = this.labels;
+    const { space } = this.labels;
     const id = space && point && this.probe.label(space, point);
-    setText("label", !space || !point ? "–" : id === 0 ? "none" : String(id ?? "…"));
-    const colour = id ? labelColour(id) : null;
+    setText("label", !space || !point ? "–" : id === 0 ? "none" : id ? labelText(space.scan, id) : "…");
+    const colour = id ? labelColour(space.scan, id) : null;
     const swatch =
       colour === null ? "transparent" : `rgb(${colour & 255} ${(colour >> 8) & 255} ${colour >> 16})`;
     find("label", HTMLElement).style.borderColor = swatch;
-    setText("labels-problem", problem);
+  }
+
+  private notify(text: string): void {
+    if (this.first) notify(text);
+    else if (text) notify(`${nameText(this.name ?? "")}: ${text}`);
   }
 
   private numbered(number: number | undefined): Pane | undefined {
@@ -260,13 +289,16 @@ export class Viewer {
     const lost = this.lost ?? this.source.silence;
     const trouble = this.removed ?? lost ?? this.probe.trouble(view !== null && !this.superseded());
     for (const pane of this.panes) pane.draw(view, trouble);
+    this.grid.dataset.tool = this.tool;
+    if (this.first) setText("labels-problem", this.labels.problem);
+    this.events.drawn();
+    if (!this.focused) return;
 
     const point = this.probed();
     const reading = space && point && !trouble ? this.probe.describe(space, point) : null;
     for (const field of ["position", "voxel", "value"] as const) setText(field, reading?.[field] ?? "–");
     this.drawLabels(trouble ? null : point);
     drawStatus(this.source.ready && !lost, this.source.status);
-    this.events.drawn();
   }
 
   private onReady(answering: boolean): void {
@@ -292,7 +324,7 @@ export class Viewer {
     if (!this.open)
       this.active = this.panes.find(({ name }) => name === this.link.get("active")) ?? this.panes[0];
     for (const pane of this.panes) pane.clear();
-    notify(notice);
+    this.notify(notice);
     [this.open, this.removed] = [{ space, view }, null];
     this.reopen();
     this.events.described(scan);

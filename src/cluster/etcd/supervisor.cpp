@@ -180,13 +180,13 @@ Result<Founding> EtcdSupervisor::found(const wire::Principal& who, const Foundin
   }
   Founding plan = MT_TRY(plan_founding(order, now, commits(now), uptime, Runtime::real().unix_ms()));
   if (plan.declares_new) {
-    wire::audit_change(who, "declared the cluster new");
+    wire::audit_change(who, wire::managed("declared the cluster new"));
     MT_TRY(agent_.load()->found());
   }
   if (!plan.created) return plan;
   if (view() != now.own().view) return fail(Code::unavailable, "the catalog's members have just changed");
   const Membership& next = *plan.created;
-  wire::audit_change(who, "asked for an empty catalog");
+  wire::audit_change(who, wire::managed("asked for an empty catalog"));
   spdlog::warn("catalog: founding an empty catalog on {}", dump(next.voters));
   Result<> outcome;
   for (const std::string& host : next.voters) {

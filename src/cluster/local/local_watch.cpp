@@ -66,7 +66,7 @@ Result<> check_no_rivals(const LocalCluster& cluster, const LocalPlan& plan) {
                        "a node of this cluster runs at {} from another folder, of which {} is a clone; stop "
                        "that one first with `microtome down`",
                        address, cluster.dir().string());
-      } else if (!answer && ours.at(address) && answer.error().message.contains(wire::kOtherProtocol)) {
+      } else if (!answer && ours.at(address) && answer.error().cause == Cause::other_protocol) {
         outcome = fail(Code::conflict,
                        "the nodes that run in {0} are of a release with another protocol; stop them first "
                        "with `microtome down --dir {0}`",

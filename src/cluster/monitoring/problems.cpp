@@ -130,19 +130,29 @@ std::vector<Problem> find_problems(const Json& status, const Result<Json>& catal
   name(Kind::damaged, "damaged_scans",
        "these scans are damaged, and `microtome ls --damaged` lists them all");
   count(Kind::damaged, "lost", "extents are lost: no node has a good copy");
-  name(Kind::unreachable, "unreachable_scans", "parts of these scans cannot be read for now");
-  count(Kind::unreachable, "unreachable",
-        "extents are out of reach until a node returns or repair moves them");
-  Json needed = Json::array();
-  for (const Json& node : status.at("nodes")) {
-    if (node.at("needed_by") != 0) needed.push_back(node.at("id"));
+  // The figures take a node that is still counting for absent, though it serves its copies.
+  const auto down = [](const Json& node) { return node.at("state") == "down"; };
+  const bool counting = !status.value("unaudited", Json()).empty() &&
+                        std::none_of(status.at("nodes").begin(), status.at("nodes").end(), down);
+  if (!counting) {
+    name(Kind::unreachable, "unreachable_scans", "parts of these scans cannot be read for now");
+    count(Kind::unreachable, "unreachable",
+          "extents are out of reach until a node returns or repair moves them");
+    Json needed = Json::array();
+    for (const Json& node : status.at("nodes")) {
+      if (node.at("needed_by") != 0) needed.push_back(node.at("id"));
+    }
+    if (!needed.empty())
+      problems.emplace_back(Kind::unreachable, "their only copies may be on these nodes: " + some_of(needed));
   }
-  if (!needed.empty())
-    problems.emplace_back(Kind::unreachable, "their only copies may be on these nodes: " + some_of(needed));
+  name(Kind::unassessed, "unaudited",
+       "these nodes are still counting their extents, which are shown as absent until then");
   count(Kind::unassessed, "unassessed_scans",
         "scans have not been examined yet, and may be damaged; run `microtome status` again");
-  count(Kind::one_copy, "one_copy", "extents have one copy");
-  count(Kind::one_copy, "two_copies", "extents have two copies of three");
+  if (!counting) {
+    count(Kind::one_copy, "one_copy", "extents have one copy");
+    count(Kind::one_copy, "two_copies", "extents have two copies of three");
+  }
   count(Kind::rack, "scans_in_two_racks", "scans have extents whose three copies are not in three racks");
   name(Kind::rack, "racks_with_both_copies", "the loss of one of these racks would lose data");
   if (status.at("catalog") == "not founded")

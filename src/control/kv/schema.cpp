@@ -13,6 +13,7 @@ constexpr std::array kSettings{std::pair{"lost_after_s", &Settings::lost_after_s
                                std::pair{"copies", &Settings::copies},
                                std::pair{"scrub_period_s", &Settings::scrub_period_s},
                                std::pair{"grace_s", &Settings::grace_s},
+                               std::pair{"keep_audit_s", &Settings::keep_audit_s},
                                std::pair{"keep_deleted_s", &Settings::keep_deleted_s},
                                std::pair{"keep_drafts_s", &Settings::keep_drafts_s}};
 
@@ -32,6 +33,24 @@ bool Rank::may_follow(const Rank& other) const {
   const auto progress =
       std::tie(version, removed, layout_epoch) <=> std::tie(other.version, other.removed, other.layout_epoch);
   return serial + other.serial == 0 ? std::is_gt(progress) : serial > other.serial && std::is_gteq(progress);
+}
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Deleted::Kind, {{Deleted::Kind::removed, "removed"},
+                                             {Deleted::Kind::edited, "edited"},
+                                             {Deleted::Kind::expired, "expired"},
+                                             {Deleted::Kind::rival, "rival"}})
+
+void to_json(Json& out, const Deleted& old) {
+  out = {{"record", old.record},
+         {"unix_ms", old.unix_ms},
+         {"own_clock", old.own_clock},
+         {"stamp_ms", old.stamp_ms}};
+  if (old.kind != Deleted::Kind::removed) out["kind"] = old.kind;
+}
+
+void from_json(const Json& in, Deleted& old) {
+  old = {in.at("record"), in.at("unix_ms"), in.at("own_clock"), in.at("stamp_ms"),
+         in.value("kind", Deleted::Kind::removed)};
 }
 
 void CommitRecord::end(VersionId id, std::uint64_t number) {

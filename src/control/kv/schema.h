@@ -39,14 +39,26 @@ struct Rank {
 void to_json(Json& out, const Rank& rank);
 void from_json(const Json& in, Rank& rank);
 
-// A version that was removed or replaced, and can still be brought back.
+// A version that is no longer current, and whose extents are kept.
 struct Deleted {
+  enum class Kind : std::uint8_t {
+    removed,  // Or replaced, or corrected.
+    edited,   // These have a limit of their own, so that they push out no others.
+    expired,  // It cannot be brought back and has lost its description, but other versions use its extents.
+    rival,    // An edit from another history of the name. Only a purge ends it.
+  };
+
+  [[nodiscard]] bool revivable() const { return kind != Kind::expired; }
+  [[nodiscard]] bool expires() const { return kind == Kind::removed || kind == Kind::edited; }
+
   catalog::ScanRecord record;
   std::int64_t unix_ms = 0;   // When it was deleted.
   bool own_clock = false;     // That is by a clock which had not been compared with the others.
   std::int64_t stamp_ms = 0;  // Of the commit record that deleted it, or last moved it.
+  Kind kind = Kind::removed;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Deleted, record, unix_ms, own_clock, stamp_ms)
+void to_json(Json& out, const Deleted& old);
+void from_json(const Json& in, Deleted& old);
 
 struct Numbered {
   VersionId id = 0;
@@ -157,8 +169,13 @@ struct ScanEntry {
   std::uint64_t rebalance = 0;            // The version that an operator wants moved to a fresh layout.
   std::map<VersionId, Whereabouts> whereabouts{};  // Of the deleted versions. Empty ones may be absent.
 
+  // It is the current version, or an ancestor of that.
   [[nodiscard]] bool wants_rebalance() const {
-    return commit.record && commit.record->info.version == rebalance;
+    return commit.record &&
+           (commit.record->patch ? rebalance != 0 : commit.record->info.version == rebalance);
+  }
+  [[nodiscard]] bool wants_rebalance(const catalog::ScanRecord& record) const {
+    return wants_rebalance() && record.info.version == rebalance;
   }
   // Empty unless the commit record stores that version. It lasts until the commit record's versions change.
   StoredVersion stored(VersionId id);
@@ -287,6 +304,7 @@ struct Settings {
   std::uint32_t keep_deleted_s = 24 * 3600;  // How long a deleted version can be brought back.
   std::uint32_t keep_drafts_s = 24 * 3600;   // In place of `abandon_after_s`, if it has saved its progress.
   std::uint32_t scrub_period_s = 7 * 24 * 3600;  // The longest between two starts of a node's scrub.
+  std::uint32_t keep_audit_s = 365 * 24 * 3600;  // How long the audit trail keeps an event.
   std::uint32_t copies = 2;                      // Of each extent: 2 or 3.
   // Orders two accounts of a setting that has no `changed_ms`. It is 0 until the cluster is founded, and on a
   // node that does not remember that.

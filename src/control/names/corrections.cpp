@@ -56,6 +56,7 @@ Result<catalog::ScanRecord> corrected(catalog::ScanRecord record, const ScanChan
     const std::uint32_t withheld = std::exchange(record.withheld_levels, info.levels - 1);
     info.levels = 1 + withheld;
   }
+  if (changes.label_table) info.volume.label_table = *changes.label_table;
   info.attributes = MT_TRY(with_tags(std::move(info.attributes), changes.tags));
   return record;
 }

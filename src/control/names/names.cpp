@@ -252,7 +252,8 @@ void stamp_change(const Context& context, ScanEntry& entry) {
 }
 
 std::unexpected<Error> no_such_scan(const CommitRecord& commit) {
-  const bool kept = !commit.deleted.empty() && commit.deleted.back().record.info.version == commit.version;
+  const bool kept = !commit.deleted.empty() && commit.deleted.back().revivable() &&
+                    commit.deleted.back().record.info.version == commit.version;
   return fail(Code::not_found, "no scan is named {}{}", dump(commit.name),
               kept ? "; it was removed, and `microtome undelete` brings it back" : "");
 }

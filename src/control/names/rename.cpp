@@ -10,10 +10,15 @@ namespace {
 void take(const Context& context, const Settings& settings, const ScanEntry& from, ScanEntry& to,
           Change& change) {
   catalog::ScanRecord record = from.commit.record.value();
-  // Only one name may store the extents, so the descriptions that corrections replaced go with them.
+  // Only one name may store the extents, so the versions that were corrected or edited go with them.
   for (Deleted old : from.commit.deleted) {
-    if (old.record.id() != record.id()) continue;
+    if (old.record.family() != record.family()) continue;
+    if (const auto where = from.whereabouts.find(old.record.id()); where != from.whereabouts.end()) {
+      NodeSet& strays = to.whereabouts[where->first].strays = where->second.strays;
+      if (const auto& target = where->second.target) strays.merge(nodes_of(*target));
+    }
     old.record.rename(to.commit.name);
+    note_arrival(to.commit, old.record);
     give_number(settings, to.commit, old.record.info);
     to.commit.deleted.push_back(std::move(old));
   }

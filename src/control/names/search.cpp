@@ -96,7 +96,7 @@ bool Selection::takes(const CommitRecord& commit) const {
 }
 
 bool Selection::takes(const catalog::ScanRecord& record) const {
-  return filter_.takes(record.info.name, record.info.attributes);
+  return filter_.takes(record.info.name, record.info.attributes) && (!guard || guard(record.info));
 }
 
 Result<Found> find_names(const Context& context, const Search& search, const Selection& selection) {

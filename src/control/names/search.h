@@ -31,6 +31,10 @@ class Selection {
  public:
   static Result<Selection> of(const Search& search);
 
+  // A further condition, which only the node that answers the caller knows.
+  using Guard = std::function<bool(const ScanInfo&)>;
+  Guard guard;
+
   [[nodiscard]] const Filter& filter() const { return filter_; }
   [[nodiscard]] bool takes_name(std::string_view name) const { return filter_.takes_name(name); }
   [[nodiscard]] bool takes(const CommitRecord& commit) const;

@@ -33,6 +33,7 @@ class Column {
   }
 
   [[nodiscard]] std::string_view get(std::size_t row) const { return value(numbers_[row]); }
+  [[nodiscard]] std::size_t rows() const { return numbers_.size(); }
   [[nodiscard]] bool blank() const { return texts_.empty(); }
   // False if no row's text contains `part`.
   [[nodiscard]] bool may_contain(std::string_view part) const {
@@ -89,12 +90,7 @@ class Column {
   std::vector<std::uint8_t> numbers_;   // Of each row's value.
 };
 
-struct State {
-  bool current = false;  // The name has a current version.
-  bool deleted = false;  // It has versions that can be brought back.
-  bool unsettled =
-      false;  // Its last change may yet be withdrawn or carried further, so any search may want it.
-};
+Rows first_rows(std::size_t count) { return ~(~Rows() << count); }
 
 std::string hash_text(std::uint64_t hash) { return fmt::format("{:016x} ", hash); }
 
@@ -103,7 +99,7 @@ std::string hash_text(std::uint64_t hash) { return fmt::format("{:016x} ", hash)
 // Its rows are in the order of their names.
 class SearchIndex::Block {
  public:
-  [[nodiscard]] std::size_t size() const { return states_.size(); }
+  [[nodiscard]] std::size_t size() const { return names_.rows(); }
   [[nodiscard]] std::string_view name(std::size_t row) const { return names_.get(row); }
 
   void put(const ScanEntry& entry) {
@@ -111,18 +107,19 @@ class SearchIndex::Block {
     std::size_t row = size();
     while (row > 0 && name(row - 1) >= commit.name) --row;
     if (row == size() || name(row) != commit.name) insert_row(row, commit.name);
-    states_[row] = {commit.record.has_value(), !commit.deleted.empty(),
-                    !entry.replicated || commit.renaming()};
+    current_[row] = commit.record.has_value();
+    deleted_[row] = !commit.deleted.empty();
+    unsettled_[row] = !entry.replicated || commit.renaming();
     std::string imports;
     for (const std::uint64_t hash : commit.former_imports) imports += hash_text(hash);
     former_imports_.set(row, imports);
-    set_attributes(row, commit.record ? commit.record->info.attributes : Attributes());
+    const Attributes none;
+    set_attributes(row, commit.record ? commit.record->info.attributes : none);
   }
 
   [[nodiscard]] Block part(std::size_t first, std::size_t end) const {
     Block part;
-    const auto states = std::span(states_).subspan(first, end - first);
-    part.states_.assign(states.begin(), states.end());
+    for (const auto state : kStates) part.*state = (this->*state & first_rows(end)) >> first;
     for (const auto column : kOwnColumns) part.*column = (this->*column).part(first, end);
     for (const auto& [key, column] : attributes_) {
       if (Column kept = column.part(first, end); !kept.blank())
@@ -132,23 +129,23 @@ class SearchIndex::Block {
   }
 
   [[nodiscard]] Rows candidates(const Search& search, const Filter& filter) const {
-    const Rows unsettled = rows_in(&State::unsettled);
     if (search.former_import == kAnyImport)
-      return unsettled | former_imports_.rows_where([](std::string_view hashes) { return !hashes.empty(); });
+      return unsettled_ | former_imports_.rows_where([](std::string_view hashes) { return !hashes.empty(); });
     if (search.former_import != 0)
-      return unsettled | containing(former_imports_, hash_text(search.former_import));
-    Rows rows = rows_in(search.deleted ? &State::deleted : &State::current);
+      return unsettled_ | containing(former_imports_, hash_text(search.former_import));
+    Rows rows = search.deleted ? deleted_ : current_;
     if (rows.any() && !filter.name_part().empty()) rows &= containing(folded_names_, filter.name_part());
     // The attributes of deleted versions are not kept here.
     for (const Filter::Condition& condition : filter.conditions()) {
       if (rows.any() && !search.deleted) rows &= meeting(condition);
     }
-    return unsettled | rows;
+    return unsettled_ | rows;
   }
 
  private:
   void insert_row(std::size_t row, const std::string& name) {
-    states_.emplace(states_.begin() + static_cast<std::ptrdiff_t>(row));
+    const Rows before = first_rows(row);
+    for (const auto state : kStates) this->*state = (this->*state & before) | ((this->*state & ~before) << 1);
     for (const auto column : kOwnColumns) (this->*column).insert_row(row);
     for (auto& [key, column] : attributes_) column.insert_row(row);
     names_.set(row, name);
@@ -162,12 +159,6 @@ class SearchIndex::Block {
     for (const auto& [key, value] : attributes)
       attributes_.try_emplace(key, size()).first->second.set(row, Filter::fold(value));
     std::erase_if(attributes_, [](const auto& column) { return column.second.blank(); });
-  }
-
-  [[nodiscard]] Rows rows_in(bool State::* state) const {
-    Rows rows;
-    for (std::size_t row = 0; row < size(); ++row) rows[row] = states_[row].*state;
-    return rows;
   }
 
   static Rows containing(const Column& column, std::string_view part) {
@@ -191,24 +182,34 @@ class SearchIndex::Block {
     return rows;
   }
 
-  std::vector<State> states_;
+  Rows current_;    // The name has a current version.
+  Rows deleted_;    // It has versions that can be brought back.
+  Rows unsettled_;  // Its last change may yet be withdrawn or carried further, so any search may want it.
   Column names_;
   Column folded_names_;
   Column former_imports_;
   std::map<std::string, Column> attributes_;  // Of the current versions, with folded values.
 
+  static constexpr std::array kStates{&Block::current_, &Block::deleted_, &Block::unsettled_};
   static constexpr std::array kOwnColumns{&Block::names_, &Block::folded_names_, &Block::former_imports_};
 };
 
 void SearchIndex::put(const ScanEntry& entry) {
-  if (slots_.empty()) slots_[""] = {std::make_shared<Block>()};
-  Slot& slot = std::prev(slots_.upper_bound(entry.commit.name))->second;
+  const std::string& name = entry.commit.name;
+  if (slots_.empty()) slots_[name] = {std::make_shared<Block>()};
+  if (name < slots_.begin()->first) slots_.emplace(name, std::move(slots_.extract(slots_.begin()).mapped()));
+  Slot& slot = std::prev(slots_.upper_bound(name))->second;
   if (slot.shared) slot = {std::make_shared<Block>(*slot.block)};
   slot.block->put(entry);
   if (slot.block->size() < kMaxRows) return;
   const auto upper = std::make_shared<Block>(slot.block->part(kMaxRows / 2, kMaxRows));
   slots_[std::string(upper->name(0))] = {upper};
   *slot.block = slot.block->part(0, kMaxRows / 2);
+}
+
+void SearchIndex::splice(SearchIndex part) {
+  slots_.merge(part.slots_);
+  MT_CHECK(part.slots_.empty());
 }
 
 SearchIndex::Snapshot SearchIndex::snapshot() {
@@ -230,7 +231,7 @@ std::vector<std::string> SearchIndex::Snapshot::find(const Search& search, const
   std::vector<std::string> names;
   for (auto next = std::ranges::partition_point(blocks_, before); next != blocks_.end(); ++next) {
     const Block& block = **next;
-    if (beyond(block.name(0))) break;
+    if (!search.prefix.empty() && beyond(block.name(0))) break;
     const Rows rows = block.candidates(search, selection.filter());
     for (std::size_t row = 0; rows.any() && row < block.size(); ++row) {
       if (!rows[row] || block.name(row) < lowest) continue;

@@ -28,6 +28,8 @@ class SearchIndex {
   };
 
   void put(const ScanEntry& entry);
+  // No name of this index may lie between the lowest and the highest of `part`.
+  void splice(SearchIndex part);
   Snapshot snapshot();
 
  private:
@@ -36,7 +38,7 @@ class SearchIndex {
     bool shared = false;  // With a snapshot, so that it must be copied before a change.
   };
 
-  std::map<std::string, Slot> slots_;  // By the lowest name that each may hold.
+  std::map<std::string, Slot> slots_;  // By the lowest name of each.
 };
 
 }  // namespace microtome::control

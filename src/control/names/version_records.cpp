@@ -221,6 +221,7 @@ std::optional<CommitRecord> VersionRecords::latest() {
 
 NodeSet holders_of(const catalog::ScanRecord& record) {
   const auto placement = record.placement();
+  if (record.patch) return {placement->nodes().begin(), placement->nodes().end()};
   const ExtentId extents = geometry::extent_count(record.shape());
   NodeSet nodes;
   for (ExtentId extent = 0; extent < extents && nodes.size() < placement->nodes().size(); ++extent) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/names/families.h"
 #include "control/names/names.h"
 #include "control/names/versions.h"
 
@@ -27,6 +28,24 @@ bool repeat_removal(const Context& context, const Settings& settings, const Comm
   commit.version = std::max(commit.version, tombstone.version);
   if (commit.record) commit.record->info.version = ++commit.version;
   return true;
+}
+
+// The scan may have been edited under its old name, while the catalog had forgotten the rename.
+bool adopt_edits(const Context& context, ScanEntry& winner, const CommitRecord& loser, VersionId shared) {
+  const VersionId family = loser.stored(shared)->family();
+  ScanEntry next = winner;
+  stamp_change(context, next);
+  bool any = false;
+  const auto offer = [&](const catalog::ScanRecord& record) {
+    if (record.family() == family && winner.commit.number_of(record.id()).value_or(0) == 0)
+      any |= adopt_relative(context, next, loser, record);
+  };
+  for (const Deleted& old : loser.deleted) {
+    if (old.kind == Deleted::Kind::rival) offer(old.record);
+  }
+  if (loser.record) offer(*loser.record);
+  if (any) winner = std::move(next);
+  return any;
 }
 
 }  // namespace
@@ -60,9 +79,15 @@ Result<> part_twins(const Context& context, Change guards, VersionId id,
   ScanRow winner = MT_TRY(read_name(context, names[1]));
   if (!loser.value.stored(id) || !winner.value.stored(id)) return {};
   const auto claim = [&](const ScanRow& row) {
-    return std::pair(row.value.commit.stored(id)->renames, row.value.commit.is_current(id));
+    const catalog::ScanRecord& record = *row.value.commit.stored(id);
+    const auto& current = row.value.commit.record;
+    return std::pair(record.renames, current && current->family() == record.family());
   };
   if (claim(loser) > claim(winner)) std::swap(loser, winner);
+  if (adopt_edits(context, winner.value, loser.value.commit, id)) {
+    MT_TRY(Change(guards).require(loser).put(winner).commit(context.kv));
+    return part_twins(context, guards, id, names);
+  }
   stamp_change(context, loser.value);
   let_go(loser.value, id);
   MT_TRY(guards.require(winner).put(loser).commit(context.kv));

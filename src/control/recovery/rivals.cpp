@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "control/names/commit_store.h"
+#include "control/names/families.h"
 #include "control/names/names.h"
 #include "control/names/versions.h"
 #include "control/recovery/rebuild.h"
@@ -30,7 +31,7 @@ bool may_have_ended(const CommitRecord& found, const CommitRecord& other) {
   if (other.skipped(found.version)) return false;
   const auto no_later = [&](std::uint64_t number) { return number != 0 && number <= found.version; };
   return share_origin(found, other) && other.version >= found.version && !other.number_of(id) &&
-         std::ranges::none_of(other.ended_as, no_later);
+         (found.record->patch || std::ranges::none_of(other.ended_as, no_later));  // Edits end in any order.
 }
 
 bool takes_name(const CommitRecord& found, const CommitRecord& current) {
@@ -61,7 +62,7 @@ void merge_pasts(CommitRecord& found, const CommitRecord& last) {
   const std::vector<VersionId> listed = found.ended;
   std::ranges::copy_if(last.deleted, std::back_inserter(found.deleted), [&](const Deleted& old) {
     return std::ranges::count(listed, old.record.id()) == 0 &&
-           (replaced || !last.is_current(old.record.id()));
+           (replaced || !last.record || last.record->family() != old.record.family());
   });
   std::ranges::sort(found.deleted, {}, [](const Deleted& old) { return old.record.info.version; });
   // Each addition drops the oldest of a full list, which must not then be taken for missing.
@@ -85,11 +86,20 @@ Result<bool> install(const Context& context, ScanRow row, CommitRecord found, Ch
   const CommitRecord& last = row.value.commit;
   catalog::ScanRecord& record = found.record.value();
   if (found.name != last.name) {
-    if (record.renames == 0) record.stored_as = record.stored_name();
-    found.name = record.info.name = last.name;
+    const auto take_name = [&](catalog::ScanRecord& one) {
+      if (one.renames == 0) one.stored_as = one.stored_name();
+      one.info.name = last.name;
+    };
+    std::vector<Deleted> ancestors;
+    for (const catalog::ScanRecord* ancestor : ancestors_of(found, record)) {
+      ancestors.push_back({*ancestor, found.stamp_ms, true, found.stamp_ms, Deleted::Kind::expired});
+      take_name(ancestors.back().record);
+    }
+    take_name(record);
+    found.name = last.name;
     found.ended.clear();
     found.ended_as.clear();
-    found.deleted.clear();
+    found.deleted = std::move(ancestors);
     found.departed.clear();
   }
   merge_pasts(found, last);
@@ -123,6 +133,10 @@ Result<bool> give_name(const Context& context, CommitRecord found) {
         std::ranges::count(current.ended, id) > 0)
       return true;
     if (may_have_ended(found, current)) return false;
+    // An edit is nothing without its base, which this name has freed or passed on.
+    if (const auto& patch = found.record->patch;
+        patch && (current.is_current(patch->base) || current.number_of(patch->base).value_or(0) != 0))
+      return false;
     const Change change = Change().require(meta);
     if (!takes_name(found, current)) {
       if (MT_TRY(install(context, own, found, Change(change).require(row)))) return true;
@@ -138,6 +152,47 @@ Result<bool> give_name(const Context& context, CommitRecord found) {
     found = current;
   }
   return contended(found.name);
+}
+
+Result<std::optional<std::string>> name_storing(const Context& context, VersionId id) {
+  std::optional<std::string> name;
+  MT_TRY(scan_range(context.kv, catalog::Range::under(key::kScans), Freshness::linearizable,
+                    [&](const catalog::Entry& entry) -> Result<bool> {
+                      const CommitRecord commit = MT_TRY(parse_row<ScanEntry>(entry)).value.commit;
+                      if (commit.stored(id) != nullptr) name = commit.name;
+                      return !name;
+                    }));
+  return name;
+}
+
+// An edit cannot have a name apart from its ancestors. If a name stores those, the edit joins it, and of two
+// histories the one that does not become current stays there as a rival.
+Result<bool> name_edit(const Context& context, const CommitRecord& found) {
+  const catalog::ScanRecord& record = found.record.value();
+  const auto name = MT_TRY(name_storing(context, record.family()));
+  if (!name) return give_name(context, found);
+  const auto meta = MT_TRY(read_sound_meta(context));
+  ScanRow row = MT_TRY(read_name(context, *name));
+  CommitRecord& commit = row.value.commit;
+  if (commit.stored(record.id()) != nullptr) return true;
+  if (commit.stored(record.family()) == nullptr) return contended(*name);
+  if (may_have_ended(found, commit)) return false;
+  const bool leads = commit.name == found.name && commit.record &&
+                     commit.record->family() == record.family() && found.version > commit.version &&
+                     check_unprotected(commit);
+  const auto kind = found.ends(commit) ? Deleted::Kind::edited : Deleted::Kind::rival;
+  Change change = Change().require(meta);
+  stamp_change(context, row.value);
+  adopt_relative(context, row.value, found, record);
+  if (leads) {
+    commit.deleted.pop_back();
+    succeed(context, meta.value.settings, row.value, record, change, kind);
+  }
+  MT_TRY(change.put(row).commit(context.kv));
+  spdlog::warn("an edit from another history of {} is now {} of {}", dump(found.name),
+               leads ? "the current version" : "among the deleted versions", dump(*name));
+  MT_TRY(read_name(context, *name));
+  return true;
 }
 
 bool is_discarded(const Context& context, VersionId id) {
@@ -172,6 +227,7 @@ Result<std::map<VersionId, CommitRecord>> RecordIndex::read_namesakes(const Cont
 
 Result<> name_rivals(const Context& context, const RecordIndex& records, Unaccounted& versions) {
   for (const auto& [id, holders] : Unaccounted(versions)) {
+    if (!versions.contains(id)) continue;
     const auto commits = MT_TRY(records.read_namesakes(context, id));
     if (!commits.contains(id)) continue;
     const CommitRecord& found = commits.at(id);
@@ -179,7 +235,11 @@ Result<> name_rivals(const Context& context, const RecordIndex& records, Unaccou
     if (!found.record || found.record->id() != id ||
         std::ranges::any_of(commits | std::views::values, follows))
       continue;
-    if (!is_discarded(context, id) && MT_TRY(give_name(context, found))) versions.erase(id);
+    if (is_discarded(context, id)) continue;
+    if (!MT_TRY(found.record->patch ? name_edit(context, found) : give_name(context, found))) continue;
+    versions.erase(id);
+    for (const catalog::ScanRecord* ancestor : ancestors_of(found, *found.record))
+      versions.erase(ancestor->id());
   }
   return {};
 }

@@ -111,6 +111,8 @@ class Copies {
   // answer, but cannot read their disks. Any of the `strays` may have any extent.
   [[nodiscard]] Condition condition(const NodeSet& away = {}, const NodeSet& lost = {},
                                     const NodeSet& diskless = {}, const NodeSet& strays = {}) const;
+  // The nodes with a copy that is not at risk.
+  [[nodiscard]] std::vector<NodeId> sound_copies(ExtentId extent) const;
 
  private:
   using Spare = std::pair<ExtentId, NodeId>;
@@ -130,8 +132,6 @@ class Copies {
   [[nodiscard]] State state_of(ExtentId extent) const;
   // Valid until it is called with another layout.
   [[nodiscard]] const Move& move_to(const catalog::Layout& target) const;
-  // The nodes with a copy that is not at risk.
-  [[nodiscard]] std::vector<NodeId> sound_copies(ExtentId extent) const;
   void add_pull(Pulls& pulls, NodeId taker, ExtentId extent, std::span<const Pulls> tried) const;
   [[nodiscard]] std::span<const Spare> spares_of(ExtentId extent) const;
   [[nodiscard]] bool has(NodeId node, ExtentId extent) const;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "control/names/version_records.h"
 #include "control/names/versions.h"
@@ -43,8 +44,9 @@ bool nearly_full(const Vitals& vitals, std::uint64_t room_bytes, std::uint64_t c
 void Planner::plan_expiry(std::vector<ControllerJob>& jobs) const {
   const auto due = [&](const Deletion& one) { return older(one.since, view_.settings.keep_deleted_s); };
   for (const auto& [name, list] : mirror_.deletions) {
-    if (const auto kept = std::ranges::find_if_not(list, due); kept != list.begin())
-      jobs.push_back(expiry_of(name, *std::prev(kept)));
+    auto expiring = list | std::views::filter(&Deletion::expires);
+    if (const auto kept = std::ranges::find_if_not(expiring, due); kept != expiring.begin())
+      jobs.push_back(expiry_of(name, *std::ranges::prev(kept)));
   }
   NodeSet full = cramped();
   std::erase_if(full, [&](NodeId node) {
@@ -67,9 +69,10 @@ std::vector<ControllerJob> Planner::expendable_on(const NodeSet& nodes) const {
   if (nodes.empty() || !verified_) return {};
   std::multimap<Time, ControllerJob> by_age;
   for (const auto& [name, list] : mirror_.deletions) {
-    for (const Deletion& one : list) {
+    for (const Deletion& one : list | std::views::filter(&Deletion::expires)) {
       if (!older(one.since, view_.settings.grace_s)) break;
-      if (lies_on(mirror_.scan(deleted_subject(name, one.id)), nodes))
+      if (const ScanState& scan = mirror_.scan(deleted_subject(name, one.id));
+          !scan.is_ancestor && lies_on(scan, nodes))
         by_age.emplace(one.since, expiry_of(name, one));
     }
   }

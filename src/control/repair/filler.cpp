@@ -53,16 +53,18 @@ struct Filler::Transfer {
   std::size_t total = 0;
   std::size_t tried = 0;
   std::size_t ahead = 0;  // Copied ahead of those, in all replies.
+  bool yielded = false;   // In its last reply.
   std::optional<Time> ended;
 };
 
 Filler::Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
-               std::atomic<std::uint64_t>& copied, const std::atomic<bool>& stopping,
-               std::function<bool()> current, std::function<bool()> others_wait)
+               std::atomic<std::uint64_t>& copied, SlowLinks& slow_links, const std::atomic<bool>& stopping,
+               std::function<bool()> current, std::function<Waiting()> others_wait)
     : context_(context),
       audit_(audit),
       record_(record),
       copied_(copied),
+      slow_links_(slow_links),
       stopping_(stopping),
       current_(std::move(current)),
       others_wait_(std::move(others_wait)) {}
@@ -173,7 +175,7 @@ Result<Copies> Filler::fill_part(const catalog::Layout& target, const Ranges::Ru
     }
     // There may not be room for all.
     if (Pulls urgent = copies.most_urgent(pulls); !urgent.empty()) pulls = std::move(urgent);
-    for (const NodeId node : MT_TRY(pull(pulls, target.members.size()))) nodes.erase(node);
+    for (const NodeId node : MT_TRY(pull(copies, pulls, target.members.size()))) nodes.erase(node);
     tried.push_back(std::move(pulls));
   }
 }
@@ -195,10 +197,12 @@ Pulls Filler::relay(const Copies& copies, const catalog::Layout& target, const N
   return relayed;
 }
 
-Result<NodeSet> Filler::pull(const Pulls& pulls, std::size_t nodes) {
+Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t nodes) {
   const auto view = context_.view.get();
   const Time start = context_.runtime.now();
   end_ = std::min(end_, start + kTurn);
+  const Result<> whole =
+      others_wait_() == Waiting::for_a_first_turn ? slow_links_.put_off(copies, pulls, start) : Result<>();
   auto calls = context_.calls();
   std::map<NodeId, Transfer> transfers;
   const auto ask = [&](NodeId node) {
@@ -241,7 +245,13 @@ Result<NodeSet> Filler::pull(const Pulls& pulls, std::size_t nodes) {
     if (now < check) continue;
     check = now + kCheckInterval;
     if (!current_()) return fail(Code::superseded, "the scan or the cluster has changed");
-    if (now - brisk_at >= kCrawlingTurn && others_wait_()) end_ = std::min(end_, now);
+    if (now - brisk_at >= kCrawlingTurn) {
+      for (const auto& [node, transfer] : transfers) {
+        if (!transfer.ended && !transfer.yielded)
+          slow_links_.note(copies, node, transfer.next().front().extents.ids.front(), now);
+      }
+      if (others_wait_() != Waiting::none) end_ = std::min(end_, now);
+    }
     if (now >= end_ + kLastCalls) break;
     if (const auto node = straggler(transfers, start))
       pass_over(*node, "it copies far more slowly than the others", true);
@@ -254,6 +264,7 @@ Result<NodeSet> Filler::pull(const Pulls& pulls, std::size_t nodes) {
   }
   if (std::ranges::any_of(transfers, [](const auto& each) { return each.second.tried < each.second.total; }))
     return fail(Code::overloaded, "other scans have their turn");
+  MT_TRY(whole);
   return gave_up;
 }
 
@@ -268,6 +279,7 @@ bool Filler::take_reply(const wire::Calls::Answer& answer, Transfer& transfer) {
   copied_ += reply->copied;
   transfer.tried += reply->tried;
   transfer.ahead += reply->ahead;
+  transfer.yielded = reply->yielded;
   return !reply->unwritable;
 }
 
@@ -292,7 +304,8 @@ std::optional<NodeId> Filler::straggler(const std::map<NodeId, Transfer>& transf
   for (const auto& [node, transfer] : transfers) {
     const double at_best =
         per_second(std::min(transfer.total, transfer.done() + kUnseenExtents), now - start);
-    if (!transfer.ended && at_best < kStragglerPace * paces[paces.size() / 2] && !blames_another(node))
+    if (!transfer.ended && !transfer.yielded && at_best < kStragglerPace * paces[paces.size() / 2] &&
+        !blames_another(node))
       return node;
   }
   return std::nullopt;

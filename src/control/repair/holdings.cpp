@@ -16,6 +16,10 @@ void drop_from(Holding& holding, ExtentId end) {
 
 }  // namespace
 
+bool takes_long_to_count(const geometry::Shape& shape) {
+  return geometry::extent_count(shape) > kExtentsAtOnce;
+}
+
 std::uint64_t hash_shortfall(const catalog::ExtentList& unconfirmed) {
   std::uint64_t hash = 0;
   for (const ExtentId extent : unconfirmed.ids) hash = mix64(hash + extent + 1);
@@ -156,7 +160,7 @@ Holdings::Counts Holdings::count(const catalog::Placed& version) {
 
 // A loss or a trim changes `inputs`, so a result that was kept never claims a copy that has gone.
 Result<Holdings::Counts> Holdings::count_once(const catalog::Placed& version, std::uint64_t inputs) {
-  if (version.extents() <= kExtentsAtOnce) return count(version);
+  if (!takes_long_to_count(version.shape)) return count(version);
   std::unique_lock lock(mutex_);
   while (long_counts_.contains(version.id)) {
     const LongCount other = long_counts_.at(version.id);

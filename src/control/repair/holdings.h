@@ -30,6 +30,9 @@ struct AuditRequest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditRequest, layouts, versions)
 
+// Whether an audit of a version may outlast its caller. It then goes on, and the next caller gets its result.
+bool takes_long_to_count(const geometry::Shape& shape);
+
 struct AuditReply {
   std::uint64_t loss_stamp = 0;  // Taken before counting.
   std::vector<std::uint32_t> missing;

@@ -45,6 +45,24 @@ NodeSet Jobs::live(NodeSet nodes) {
   return nodes;
 }
 
+Result<> Jobs::save_version(ScanRow& row, VersionId id, const Change& guards,
+                            const std::function<void(ScanEntry&, const StoredVersion&)>& update) {
+  for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
+    ScanRow next = row;
+    update(next.value, next.value.stored(id));
+    const Result<> saved = Change(guards).save(context_.kv, next);
+    if (saved) row = std::move(next);
+    if (saved || saved.error().code != Code::conflict) return saved;
+    ScanRow fresh = MT_TRY(read_name(context_, row.value.commit.name));
+    if (fresh.modified == row.modified) return saved;
+    const StoredVersion was = row.value.stored(id);
+    const StoredVersion now = fresh.value.stored(id);
+    if (!now || now.record->layout != was.record->layout || *now.target != *was.target) break;
+    row = std::move(fresh);
+  }
+  return overtaken();
+}
+
 Result<> Jobs::replicate_again(const std::string& name) {
   const bool lost =
       audit_.with([&](Mirror& mirror) { return std::exchange(mirror.scans.at(name).commit_lost, false); });

@@ -7,6 +7,7 @@
 #include "control/names/names.h"
 #include "control/repair/planner.h"
 #include "control/repair/replica_audit.h"
+#include "control/repair/slow_links.h"
 
 namespace microtome::control {
 
@@ -54,6 +55,10 @@ class Jobs {
     return fail(Code::superseded, "the scan or the cluster has changed");
   }
   NodeSet live(NodeSet nodes);
+  // Saves the row with `update` applied. Edits, and the jobs of the name's other versions, change the row
+  // too. So it starts again from a fresh one, as long as this version's layout and target are as they were.
+  Result<> save_version(ScanRow& row, VersionId id, const Change& guards,
+                        const std::function<void(ScanEntry&, const StoredVersion&)>& update);
   [[nodiscard]] Change fenced() const { return Change().require(term_guard(term_)); }
 
   const Context& context_;
@@ -61,6 +66,7 @@ class Jobs {
   const Row<NodeId> term_;
   const std::atomic<bool>& stopping_;
   std::atomic<std::uint64_t> copied_extents_ = 0;
+  SlowLinks slow_links_;
   std::atomic<bool> making_room_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/names/families.h"
 #include "geometry/grid.h"
 
 namespace microtome::control {
@@ -51,7 +52,7 @@ void note_stored(Mirror& mirror, const std::string& subject, const ScanState& sc
 
 // `record` is null for a tombstone.
 void place(Mirror& mirror, const std::string& subject, const catalog::ScanRecord* record,
-           const Whereabouts& where, Time now, const catalog::Placement* placement = nullptr) {
+           const Whereabouts& where, Time now, const std::vector<NodeId>* holders = nullptr) {
   ScanState& scan = mirror.scans[subject];
   const auto layout = record != nullptr ? share(mirror.layouts, record->layout) : nullptr;
   const VersionId id = record != nullptr ? record->id() : 0;
@@ -66,8 +67,7 @@ void place(Mirror& mirror, const std::string& subject, const catalog::ScanRecord
   scan.strays.assign(where.strays.begin(), where.strays.end());
   if (placed_anew) {
     scan.holders.clear();
-    if (record != nullptr)
-      scan.holders = placement != nullptr ? placement->nodes() : record->placement()->nodes();
+    if (record != nullptr) scan.holders = holders != nullptr ? *holders : record->placement()->nodes();
     scan.missing.clear();
     scan.spares.clear();
     scan.stall.reset();
@@ -76,17 +76,29 @@ void place(Mirror& mirror, const std::string& subject, const catalog::ScanRecord
   mirror.attention.insert(subject);
 }
 
+void note_rebalance(ScanState& scan, bool wanted) {
+  if (std::exchange(scan.rebalance, wanted) == wanted) return;
+  scan.stall.reset();
+  scan.rebalance_refused = false;
+}
+
 void place_deleted(Mirror& mirror, const ScanEntry& entry, Time now) {
   const CommitRecord& commit = entry.commit;
   auto extracted = mirror.deletions.extract(commit.name);
   const std::vector<Deletion> before = extracted ? std::move(extracted.mapped()) : std::vector<Deletion>();
+  std::vector<const catalog::ScanRecord*> ancestors;
+  if (commit.record) ancestors = ancestors_of(commit, *commit.record);
+  const auto used = commit.deleted.empty() ? std::set<VersionId>() : ids_in_use(commit);
   for (const Deleted& old : commit.deleted) {
     const VersionId id = old.record.id();
     const Deletion news{id, old.record.info.version, now,
                         old.own_clock ? std::nullopt : std::optional(old.unix_ms)};
     const auto known = std::ranges::find_if(
         before, [&](const Deletion& one) { return one.id == id && one.version == news.version; });
-    mirror.deletions[commit.name].push_back(known == before.end() ? news : *known);
+    Deletion& deletion = mirror.deletions[commit.name].emplace_back(known == before.end() ? news : *known);
+    deletion.expires = old.expires() || !used.contains(id);
+    if (!used.contains(id))
+      deletion.since = now - std::chrono::years(100);  // It is only waiting to be freed.
     if (commit.stored(id) != &old.record) continue;
     const std::string subject = deleted_subject(commit.name, id);
     const auto where = entry.whereabouts.find(id);
@@ -94,6 +106,8 @@ void place_deleted(Mirror& mirror, const ScanEntry& entry, Time now) {
           now);
     mirror.scans[subject].rank = commit.rank();
     mirror.scans[subject].deleted_stamp_ms = old.stamp_ms;
+    mirror.scans[subject].is_ancestor = std::ranges::count(ancestors, &old.record) > 0;
+    note_rebalance(mirror.scans[subject], entry.wants_rebalance(old.record));
   }
   for (const Deletion& one : before) {
     if (commit.stored(one.id) != nullptr && !commit.is_current(one.id)) continue;
@@ -164,22 +178,22 @@ Result<> Mirror::apply(const catalog::Entry& entry, Time now) {
   return {};
 }
 
-void Mirror::apply_scan(const ScanEntry& entry, Time now, const catalog::Placement* placement) {
+void Mirror::apply_scan(const ScanEntry& entry, Time now) {
+  search_index.put(entry);
+  apply_unindexed(entry, now, nullptr);
+}
+
+void Mirror::apply_unindexed(const ScanEntry& entry, Time now, const std::vector<NodeId>* holders) {
   const CommitRecord& commit = entry.commit;
   ScanState& scan = scans[commit.name];
   scan.replicated = entry.replicated && !commit.renaming();
   for (const VersionId id : std::exchange(scan.ended, commit.ended)) unlist(ended_by, id, commit.name);
   for (const VersionId id : scan.ended) ended_by.emplace(id, commit.name);
   ranks_by_hash[name_hash(commit.name)] = commit.rank();
-  search_index.put(entry);
   scan.replicas.assign(entry.replicas.begin(), entry.replicas.end());
-  if (scan.rebalance != entry.wants_rebalance()) {
-    scan.stall.reset();
-    scan.rebalance_refused = false;
-  }
-  scan.rebalance = entry.wants_rebalance();
+  note_rebalance(scan, commit.record && entry.wants_rebalance(*commit.record));
   place(*this, commit.name, commit.record ? &*commit.record : nullptr, {entry.target, entry.strays}, now,
-        placement);
+        holders);
   if (std::exchange(scan.rank, commit.rank()).layout_epoch != commit.rank().layout_epoch)
     reaudit(commit.name);
   place_deleted(*this, entry, now);

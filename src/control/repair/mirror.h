@@ -37,12 +37,15 @@ struct Deletion {
   // only the monotonic clock counts, so a clock that is set ahead ends no undo.
   Time since;
   std::optional<std::int64_t> unix_ms;
+  bool expires = true;
 };
 
 struct ScanState {
   [[nodiscard]] catalog::Placed version() const { return {id, shape, *layout}; }
   // Whether the audits show more missing than the copies of each lost extent, or a copy that is news.
   [[nodiscard]] bool may_be_mended() const;
+  // Whether no scan needs it.
+  [[nodiscard]] bool is_deleted() const { return deleted_stamp_ms && !is_ancestor; }
 
   Rank rank;
   std::optional<std::int64_t>
@@ -58,6 +61,7 @@ struct ScanState {
   std::uint32_t extents = 0;
   std::vector<NodeId> holders;                    // See Placement::nodes.
   std::shared_ptr<const catalog::Layout> target;  // Null unless a move is announced.
+  bool is_ancestor = false;                       // Of the current version, which is an edit.
   bool rebalance = false;
   bool rebalance_refused = false;  // Since it was asked for, it has once found no room.
   std::vector<NodeId> strays;
@@ -136,8 +140,9 @@ struct PlanningPass {
 struct Mirror {
   // Takes in one key of the catalog. An empty value is a deletion.
   Result<> apply(const catalog::Entry& entry, Time now);
-  // `placement` is that of the current version, if the caller has it at hand.
-  void apply_scan(const ScanEntry& entry, Time now, const catalog::Placement* placement = nullptr);
+  void apply_scan(const ScanEntry& entry, Time now);
+  // The same but for `search_index`. `holders` are those of the current version, if they are at hand.
+  void apply_unindexed(const ScanEntry& entry, Time now, const std::vector<NodeId>* holders);
   // Queues the version for an audit on all of its nodes, and has their records brought up to date.
   void reaudit(const std::string& subject);
   // A blank state if the subject has gone, as a deleted version does.

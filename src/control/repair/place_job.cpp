@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "control/names/families.h"
+
 namespace microtome::control {
 
 Result<> Jobs::place(const ControllerJob& job) {
@@ -23,7 +25,7 @@ Jobs::Place::Place(Jobs& jobs, const ControllerJob& job, ScanRow row)
       record_(*row_.value.stored(job.id).record),
       holders_(sharers(record_, record_.layout)),
       filler_(
-          context_, audit_, record_, jobs.copied_extents_, jobs.stopping_,
+          context_, audit_, record_, jobs.copied_extents_, jobs.slow_links_, jobs.stopping_,
           [this] {
             const auto id = audit_.with([&](Mirror& mirror) { return mirror.scan(job_.subject).id; });
             return !jobs_.stopping_ && id == job_.id && (stall_ || wanted() == target_);
@@ -49,8 +51,7 @@ Result<> Jobs::Place::take_turn() {
   const Result<> told = repairs_ ? stop_outdated_trims(census) : Result<>();
   MT_TRY(make_room(census));
   MT_TRY(choose_target(census));
-  if (stall_ && !stall_->reason.empty() && row_.value.wants_rebalance() &&
-      row_.value.commit.is_current(job_.id))
+  if (stall_ && !stall_->reason.empty() && row_.value.wants_rebalance(record_))
     MT_TRY(drop_hopeless_rebalance());
   const bool moves = target_ != record_.layout;
   const Result<Obstacle> moved = moves ? move(census) : Obstacle();
@@ -111,9 +112,10 @@ Result<> Jobs::Place::copy_last_copies(Census& census) {
         wanted(), booking_.room_in_extents(filler_.takers(nodes_of(record_.layout))),
         [&](NodeId node) { return rack_in(*view, node); });
     if (pulls.empty() || !booking_.book(count_by_taker(pulls)).empty()) continue;
-    for (const auto& [node, sources] : pulls) row_.value.stored(job_.id).strays->insert(node);
-    MT_TRY(jobs_.fenced().save(context_.kv, row_));
-    std::ignore = MT_TRY(filler_.pull(pulls, record_.layout.members.size()));
+    MT_TRY(jobs_.save_version(row_, job_.id, jobs_.fenced(), [&](ScanEntry&, const StoredVersion& version) {
+      for (const auto& [node, sources] : pulls) version.strays->insert(node);
+    }));
+    std::ignore = MT_TRY(filler_.pull(copies, pulls, record_.layout.members.size()));
   }
   return {};
 }
@@ -202,8 +204,7 @@ Result<Jobs::Place::Obstacle> Jobs::Place::obstacle(const catalog::Layout& layou
 
 // The guard on the membership means that a node which is reported as drained cannot be given data afterwards.
 Result<> Jobs::Place::announce(const std::optional<catalog::Layout>& target) {
-  const StoredVersion version = row_.value.stored(job_.id);
-  if (*version.target == target) return {};
+  if (*row_.value.stored(job_.id).target == target) return {};
   Change change = jobs_.fenced();
   NodeSet added;
   if (target)
@@ -218,27 +219,33 @@ Result<> Jobs::Place::announce(const std::optional<catalog::Layout>& target) {
     });
     if (leaving) return overtaken();
   }
-  if (const auto last = std::exchange(*version.target, target)) version.strays->merge(nodes_of(*last));
-  return change.save(context_.kv, row_);
+  return jobs_.save_version(row_, job_.id, change, [&](ScanEntry&, const StoredVersion& version) {
+    if (const auto last = std::exchange(*version.target, target)) version.strays->merge(nodes_of(*last));
+  });
 }
 
 Result<> Jobs::Place::switch_layout(NodeSet strays) {
   ScanRow row = MT_TRY(read_name(context_, record_.info.name));
-  ScanEntry& entry = row.value;
-  const StoredVersion version = entry.stored(job_.id);
+  const StoredVersion found = row.value.stored(job_.id);
   // The copies were counted against the record's layout, so that must still be the version's.
-  if (!version || *version.target != target_ || version.record->layout != record_.layout) return overtaken();
+  if (!found || *found.target != target_ || found.record->layout != record_.layout) return overtaken();
   MT_TRY(check_replicable(context_, record_.info.name));
-  version.strays->merge(strays);
-  if (target_.fresh() && entry.commit.is_current(job_.id)) entry.rebalance = 0;
-  version.record->layout = target_;
-  ++version.record->layout_epoch;
-  version.target->reset();
-  stamp_change(context_, entry);
-  for (Deleted& old : entry.commit.deleted) {
-    if (&old.record == version.record) old.stamp_ms = entry.commit.stamp_ms;
-  }
-  MT_TRY(jobs_.fenced().save(context_.kv, row));
+  MT_TRY(
+      jobs_.save_version(row, job_.id, jobs_.fenced(), [&](ScanEntry& entry, const StoredVersion& version) {
+        version.strays->insert(strays.begin(), strays.end());
+        if (target_.fresh() && entry.wants_rebalance(*version.record)) entry.rebalance = 0;
+        version.record->layout = target_;
+        ++version.record->layout_epoch;
+        // Clients follow only the current version's epoch.
+        if (auto& current = entry.commit.record;
+            current && std::ranges::count(ancestors_of(entry.commit, *current), version.record) > 0)
+          ++current->layout_epoch;
+        version.target->reset();
+        stamp_change(context_, entry);
+        for (Deleted& old : entry.commit.deleted) {
+          if (&old.record == version.record) old.stamp_ms = entry.commit.stamp_ms;
+        }
+      }));
   std::ignore = MT_TRY(replicate(context_, row));
   return {};
 }

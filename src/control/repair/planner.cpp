@@ -72,7 +72,7 @@ double Planner::danger(const ScanState& scan) const {
     return !mirror_.node(node).up || (mendable && scan.missing.contains(node));
   });
   const double danger = static_cast<double>(short_of_copies) + (1.0 / (scan.extents + 1));
-  return scan.deleted_stamp_ms ? danger / (2 * kGroupNodes) : danger;  // After every scan that is short.
+  return scan.is_deleted() ? danger / (2 * kGroupNodes) : danger;  // After every scan that is short.
 }
 
 bool Planner::needs_placing(const ScanState& scan) {

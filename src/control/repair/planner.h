@@ -6,6 +6,9 @@
 
 namespace microtome::control {
 
+// Whether some move is neither running nor resting.
+enum class Waiting : std::uint8_t { none, for_another_turn, for_a_first_turn };
+
 struct ControllerJob {
   enum class Kind : std::uint8_t {
     place,      // Move a version to its wanted layout, or refill the one it has.
@@ -29,7 +32,7 @@ struct ControllerJob {
   std::uint64_t version = 0;        // For expire: its number.
   std::vector<NodeId> nodes{};      // For place: the version's holders.
   std::uint32_t extents = 0;        // For place.
-  std::function<bool()> others_wait = [] { return false; };  // For place: whether a move lacks only a place.
+  std::function<Waiting()> others_wait = [] { return Waiting::none; };  // For place.
 
   // Jobs with the same key never run at once.
   [[nodiscard]] std::string key() const { return kind <= Kind::trim ? key::scan(subject) : subject; }

@@ -24,7 +24,10 @@ bool note_count(std::map<NodeId, std::uint32_t>& counts, NodeId node, std::uint3
 }  // namespace
 
 Result<> ReplicaAudit::load(catalog::Revision revision) {
-  with([&](Mirror&) { followed_ = revision; });
+  with([&](Mirror& mirror) {
+    followed_ = revision;
+    mirror.search_index = {};  // A load that failed may have left a part.
+  });
   const auto apply = [&](const catalog::Entry& entry) -> Result<bool> {
     const std::scoped_lock lock(mutex_);
     if (const auto applied = mirror_.apply(entry, context_.runtime.now()); !applied)
@@ -35,21 +38,26 @@ Result<> ReplicaAudit::load(catalog::Revision revision) {
   for (const char* prefix : {key::kMembers, key::kDecisions, key::kPending})
     MT_TRY(scan_range(context_.kv, catalog::Range::under(prefix), Freshness::linearizable, apply));
   MT_TRY(scan_in_parallel(context_.runtime, context_.kv, catalog::Range::under(key::kScans),
-                          [&](std::span<const catalog::Entry> page) {
-                            for (std::size_t first = 0; first < page.size(); first += kParsedAtOnce)
-                              take_in_scans(
-                                  page.subspan(first, std::min(kParsedAtOnce, page.size() - first)));
-                          }));
+                          std::bind_front(&ReplicaAudit::take_in_page, this)));
   return scan_range(context_.kv, catalog::Range::under(key::kGarbage), Freshness::linearizable, apply);
 }
 
-void ReplicaAudit::take_in_scans(std::span<const catalog::Entry> entries) {
+// Pages do not overlap, so each is indexed without the lock.
+void ReplicaAudit::take_in_page(std::span<const catalog::Entry> page) {
+  SearchIndex index;
+  for (std::size_t first = 0; first < page.size(); first += kParsedAtOnce)
+    take_in_scans(page.subspan(first, std::min(kParsedAtOnce, page.size() - first)), index);
+  with([&](Mirror& mirror) { mirror.search_index.splice(std::move(index)); });
+}
+
+void ReplicaAudit::take_in_scans(std::span<const catalog::Entry> entries, SearchIndex& index) {
   std::vector<Result<Row<ScanEntry>>> rows(entries.size());
-  std::vector<std::shared_ptr<const catalog::Placement>> placements(entries.size());
+  std::vector<std::vector<NodeId>> holders(entries.size());
   for (std::size_t k = 0; k < entries.size(); ++k) {
     rows[k] = parse_row<ScanEntry>(entries[k]);
     if (!rows[k]) continue;
-    if (const auto& record = rows[k]->value.commit.record) placements[k] = record->placement();
+    if (const auto& record = rows[k]->value.commit.record) holders[k] = record->placement()->nodes();
+    index.put(rows[k]->value);
   }
   const Time now = context_.runtime.now();
   const std::scoped_lock lock(mutex_);
@@ -58,7 +66,7 @@ void ReplicaAudit::take_in_scans(std::span<const catalog::Entry> entries) {
       spdlog::error("{}", rows[k].error().message);
       continue;
     }
-    mirror_.apply_scan(rows[k]->value, now, placements[k].get());
+    mirror_.apply_unindexed(rows[k]->value, now, &holders[k]);
     // An earlier release's entry is replicated again, which compares it with its commit records and adds its
     // checksum.
     if (!is_sealed(entries[k].value)) mirror_.scan(rows[k]->value.commit.name).commit_lost = true;
@@ -147,7 +155,7 @@ void ReplicaAudit::record(NodeId node, const Batch& batch, const AuditReply& rep
   }
 }
 
-NodeSet ReplicaAudit::audit(const LiveNodes& live, Duration budget) {
+NodeSet ReplicaAudit::audit(const LiveNodes& live, Duration budget, Duration huge_time) {
   const Time deadline = context_.runtime.now() + budget;
   const std::uint64_t goal = with([&](Mirror& mirror) {
     for (const auto& [node, vitals] : live) {
@@ -162,7 +170,10 @@ NodeSet ReplicaAudit::audit(const LiveNodes& live, Duration budget) {
   const auto ask = [&](NodeId node) {
     unfinished.erase(node);
     if (auto batch = next_batch(node, goal)) {
-      calls.start(view->peer(node), "holdings.audit", std::exchange(batch->request, {}), budget);
+      const bool huge =
+          std::ranges::any_of(batch->request.versions, takes_long_to_count, &AuditRequest::Version::shape);
+      calls.start(view->peer(node), "holdings.audit", std::exchange(batch->request, {}),
+                  huge ? huge_time : budget);
       unfinished[node] = *std::move(batch);
     }
   };

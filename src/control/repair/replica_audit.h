@@ -62,7 +62,8 @@ class ReplicaAudit {
 
   // Asks each node, named in their layouts or not, about the scans that are new to it, or about all if its
   // loss stamp has changed. Returns the nodes that did not finish in time.
-  NodeSet audit(const LiveNodes& live, Duration budget);
+  // A call about a huge version gets `huge_time`. Its node counts on meanwhile, and keeps the result.
+  NodeSet audit(const LiveNodes& live, Duration budget, Duration huge_time);
   // Audits, and then counts. It is defined in tally.cpp.
   Tally tally(const LiveNodes& live);
 
@@ -87,7 +88,8 @@ class ReplicaAudit {
     AuditRequest request;
   };
 
-  void take_in_scans(std::span<const catalog::Entry> entries);
+  void take_in_page(std::span<const catalog::Entry> page);
+  void take_in_scans(std::span<const catalog::Entry> entries, SearchIndex& index);
   // Absent once the node has been audited up to `goal`.
   std::optional<Batch> next_batch(NodeId node, std::uint64_t goal);
   void record(NodeId node, const Batch& batch, const AuditReply& reply);

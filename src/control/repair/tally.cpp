@@ -9,11 +9,13 @@ namespace microtome::control {
 namespace {
 
 constexpr Duration kAuditTime = 5s;
+constexpr Duration kHugeAuditTime = 600ms;
 constexpr Duration kAssessTime = 4s;
 constexpr std::uint64_t kMaxCountedExtents = 50'000'000;  // Past this, one dead node's share is estimated.
 
 // With more degraded versions than this, shares are estimated as even ones, which needs no placement.
 constexpr std::size_t kMaxPlacedScans = 10'000;
+constexpr std::size_t kMaxUnreachableNames = 10'000;  // So that a report fits one message.
 
 // Every member is in one of the first three, unless it is forgotten.
 struct Attendance {
@@ -112,15 +114,21 @@ void keep_assessment(ScanState& kept, const ScanState& scan) {
   kept.assessed_end = scan.assessed_end;
 }
 
+std::uint64_t stored_extents(const ScanState& scan) {
+  return scan.shape.only ? scan.shape.only->count() : scan.extents;
+}
+
 // From counts alone, so it takes no extent to be missing on two nodes that answer.
 Condition estimate(const ScanState& scan, const catalog::Shares& absent) {
-  const auto part = [&](double share) { return static_cast<std::uint64_t>(std::ceil(scan.extents * share)); };
+  const std::uint64_t all = stored_extents(scan);
+  const auto part = [&](double share) {
+    return static_cast<std::uint64_t>(std::ceil(static_cast<double>(all) * share));
+  };
   const bool three = scan.layout->copies() == 3;
   Condition condition{.one_copy = three ? part(absent[2]) : 0, .unreachable = part(absent[three ? 3 : 2])};
   std::uint64_t lack_one = part(absent[1]);
   for (const auto& [node, missing] : scan.missing) lack_one += missing;
-  const std::uint64_t rest =
-      scan.extents - std::min<std::uint64_t>(scan.extents, condition.one_copy + condition.unreachable);
+  const std::uint64_t rest = all - std::min(all, condition.one_copy + condition.unreachable);
   (three ? condition.two_copies : condition.one_copy) = std::min(lack_one, rest);
   return condition;
 }
@@ -135,7 +143,9 @@ void add(Tally& tally, const std::string& name, const Condition& condition, cons
   tally.lost += condition.lost;
   tally.degraded_scans += short_of_copies > 0 ? 1 : 0;
   if (condition.damaged) tally.damaged_scans.push_back(name);
-  if (!condition.damaged && condition.unreachable > 0) tally.unreachable_scans.push_back(name);
+  if (!condition.damaged && condition.unreachable > 0 &&
+      tally.unreachable_scans.size() < kMaxUnreachableNames)
+    tally.unreachable_scans.push_back(name);
   for (const NodeId node : condition.needed) {
     ++tally.needed_by[node];
     tally.in_use.insert(node);
@@ -235,8 +245,8 @@ class Counter {
       if (replicas_.insert(node).second) tally_.in_use.insert(node);
     }
     if (!scan.layout) return;
-    ++(scan.deleted_stamp_ms ? tally_.deleted_versions : tally_.scans);
-    tally_.extents += scan.deleted_stamp_ms ? 0 : scan.extents;
+    if (!scan.is_ancestor) ++(scan.deleted_stamp_ms ? tally_.deleted_versions : tally_.scans);
+    tally_.extents += scan.is_deleted() ? 0 : stored_extents(scan);
     tally_.moving_scans += scan.target ? 1 : 0;
     if (scan.target) tally_.in_use.merge(nodes_of(*scan.target));
     const LayoutFacts& layout = facts_of(scan.layout);
@@ -289,7 +299,7 @@ class Counter {
 
 // Where no extent has two of its holders among the nodes that are short, counts are enough.
 Tally ReplicaAudit::tally(const LiveNodes& live) {
-  Tally tally{.unaudited = audit(live, kAuditTime)};
+  Tally tally{.unaudited = audit(live, kAuditTime, kHugeAuditTime)};
   const auto view = context_.view.get();
   const Attendance nodes = take_attendance(*view, live, tally.unaudited);
   Shares shares;
@@ -309,7 +319,10 @@ Tally ReplicaAudit::tally(const LiveNodes& live) {
     const bool in_doubt = resumed_at < scan.extents && !even && short_nodes.size() > 1 &&
                           (!scan.layout->has_cubes() || overlap(shares.among(scan, short_nodes)));
     const bool worth_counting = !many && !degraded.absent.empty() && tally.extents <= kMaxCountedExtents;
-    if (in_doubt || worth_counting) assess_further(context_, scan, nodes, deadline);
+    // The end of a holder's audit would void the assessment, which takes about as long.
+    const auto unaudited = [&](NodeId node) { return tally.unaudited.contains(node); };
+    const bool premature = std::ranges::any_of(degraded.absent, unaudited) && takes_long_to_count(scan.shape);
+    if ((in_doubt || worth_counting) && !premature) assess_further(context_, scan, nodes, deadline);
     if (scan.assessed_end > resumed_at)
       with([&](Mirror& mirror) { keep_assessment(mirror.scan(degraded.name), scan); });
     MT_CHECK(scan.assessed_end <= scan.extents);
@@ -317,17 +330,22 @@ Tally ReplicaAudit::tally(const LiveNodes& live) {
     if (scan.assessed_end < scan.extents) {
       found = estimate(scan, even || degraded.absent.empty() ? even_shares(degraded)
                                                              : shares.among(scan, degraded.absent));
-      if (in_doubt && !scan.deleted_stamp_ms) add_unassessed(tally, scan, nodes);
+      if (in_doubt && !scan.is_deleted()) add_unassessed(tally, scan, nodes);
     }
     if (scan.layout->copies() < view->settings.copies)
-      found.two_copies = scan.extents - found.one_copy - found.unreachable - found.lost;
-    if (!scan.deleted_stamp_ms) {
-      add(tally, degraded.name, found, nodes);
+      found.two_copies = stored_extents(scan) - found.one_copy - found.unreachable - found.lost;
+    if (!scan.is_deleted()) {
+      add(tally, name_in(degraded.name), found, nodes);
     } else if (found.unreachable + found.lost == 0) {  // Removing a damaged scan ends the alarm.
       tally.under_replicated += found.one_copy + found.two_copies;
       tally.two_copies += found.two_copies;
       tally.one_copy += found.one_copy;
     }
+  }
+  for (auto* names :
+       {&tally.damaged_scans, &tally.unreachable_scans}) {  // An edited scan has several subjects.
+    std::ranges::sort(*names);
+    names->erase(std::ranges::unique(*names).begin(), names->end());
   }
   return tally;
 }

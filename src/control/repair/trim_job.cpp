@@ -55,8 +55,8 @@ Result<> Jobs::trim(const ControllerJob& job) {
   ScanRow row = MT_TRY(read_name(context_, name_in(job.subject)));
   const StoredVersion stored = row.value.stored(job.id);
   if (!stored || row.value.commit.rank() != job.rank || *stored.target) return overtaken();
-  const catalog::ScanRecord& record = *stored.record;
-  NodeSet& strays = *stored.strays;
+  const catalog::ScanRecord record = *stored.record;
+  NodeSet strays = *stored.strays;
   audit_.with([&](Mirror& mirror) {
     for (const auto& [node, spares] : mirror.scan(job.subject).spares) {
       if (mirror.node(node).up) strays.insert(node);
@@ -72,7 +72,9 @@ Result<> Jobs::trim(const ControllerJob& job) {
     if (const auto claim = Context::reply_as<Claim>(*answer)) tickets[answer->peer.id] = claim->ticket;
     busy += !answer->fields && answer->fields.error().code == Code::overloaded ? 1 : 0;
   }
-  MT_TRY(fenced().save(context_.kv, row));
+  MT_TRY(save_version(row, job.id, fenced(), [&](ScanEntry&, const StoredVersion& now) {
+    now.strays->insert(strays.begin(), strays.end());
+  }));
   const NodeSet holders = sharers(record, record.layout);
   std::map<NodeId, Duration> waits;
   for (const NodeSet* some : {&nodes, &holders}) {
@@ -112,8 +114,9 @@ Result<> Jobs::trim(const ControllerJob& job) {
     mirror.scan(job.subject).trimmed = job.circumstances;
     mirror.reaudit(job.subject);
   });
-  std::erase_if(strays, [&](NodeId node) { return trimmed.contains(node) || view->forgotten(node); });
-  MT_TRY(fenced().put(row).commit(context_.kv));
+  MT_TRY(save_version(row, job.id, fenced(), [&](ScanEntry&, const StoredVersion& now) {
+    std::erase_if(*now.strays, [&](NodeId node) { return trimmed.contains(node) || view->forgotten(node); });
+  }));
   if (!last_outside.empty())
     return fail(Code::unavailable, "node {} keeps spare copies until its rack has room for a share",
                 *last_outside.begin());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/members/decisions.h"
+#include "control/names/families.h"
 #include "control/names/names.h"
 #include "control/names/witnesses.h"
 #include "control/recovery/orphan_scan.h"
@@ -237,11 +238,16 @@ Result<Json> rebalance(const Context& context, const wire::Principal& who, const
     ScanRow row = MT_TRY(read_name(context, name));
     const auto& record = row.value.commit.record;
     if (!record) return fail(Code::not_found, "no scan is named {}", dump(name));
-    const bool done = record->layout.fresh() && group_of(record->layout.members[0].node) ==
-                                                    home_group(*context.view.get(), record->id(),
-                                                               catalog::Cubes::width_of(record->shape()));
+    std::vector<const catalog::ScanRecord*> to_move = ancestors_of(row.value.commit, *record);
+    to_move.push_back(&*record);
+    std::erase_if(to_move, [&](const catalog::ScanRecord* one) {
+      return one->layout.fresh() &&
+             group_of(one->layout.members[0].node) ==
+                 home_group(*context.view.get(), one->id(), catalog::Cubes::width_of(one->shape()));
+    });
+    const bool done = to_move.empty();
     if (done || row.value.wants_rebalance()) return Json{{"done", done}};
-    row.value.rebalance = record->info.version;
+    row.value.rebalance = to_move.back()->info.version;
     if (!MT_TRY(
             make_change(context, who, fmt::format("asked to rebalance {}", dump(name)), Change().put(row))))
       continue;
@@ -277,7 +283,7 @@ Result<Json> rebuild_now(const Context& context, const wire::Principal& who, con
   if (discard && who.doubted()) return wire::token_in_doubt();
   const bool force = in.value("force", false);
   if (force && who.doubted() && context.view.get()->settings.stamp_ms == 0) return wire::token_in_doubt();
-  wire::audit_change(who, fmt::format("asked for a rebuild with {}", dump(in)));
+  wire::audit_change(who, wire::managed(fmt::format("asked for a rebuild with {}", dump(in))));
   auto rebuilt = rebuild(context, false);
   if (force && (!rebuilt || !context.view.get()->tolerates(rebuilt->silent))) {
     if (!who.doubted()) MT_TRY(skip_version_numbers(context));  // A doubted token gives up no node.

@@ -9,7 +9,6 @@ namespace microtome::control {
 namespace {
 
 constexpr std::size_t kLongestKey = 64;
-constexpr std::size_t kMostRowBytes = 400 * kKiB;  // A transaction holds it twice.
 constexpr std::size_t kMostListed = 1000;
 constexpr std::int64_t kShortestRenewalMs = 500;
 // An ingest renews each second. These bound `abandon_after_s`, where it only tells a pause from a delay.
@@ -27,6 +26,10 @@ DraftInfo describe_draft(const Context& context, const Pending& pending, const D
   for (std::uint32_t share = 0; share < draft.shares; ++share) {
     if (!draft.progress.ended_shares.contains(share)) info.missing_shares.push_back(share);
   }
+  for (const catalog::StagedBox& one :
+       draft.staging ? std::span(draft.staging->boxes) : std::span<const catalog::StagedBox>())
+    info.saved_bytes += one.box.voxels() * voxel_bytes(draft.staging.value().origin.volume.type);
+  info.total_bytes = std::max(info.total_bytes, info.saved_bytes);
   info.active_unix_ms = pending.renewed_ms;
   info.kept_until_unix_ms = pending.renewed_ms + (1000LL * context.view.get()->settings.keep_drafts_s);
   return info;
@@ -42,8 +45,8 @@ Result<Row<DraftRow>> first_row(const Context& context, const catalog::SaveDraft
 
 Result<Json> save(const Context& context, const wire::Principal& who, const catalog::SaveDraft& request) {
   const std::string name = MT_TRY(permitted_name(who, request.ingest.name));
-  if (dump(request.progress).size() > kMostRowBytes)
-    return fail(Code::invalid, "a draft's progress is limited to {} KiB", kMostRowBytes / kKiB);
+  if (dump(request.progress).size() > kMostDraftBytes)
+    return fail(Code::invalid, "a draft's progress is limited to {} KiB", kMostDraftBytes / kKiB);
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     auto pending = MT_TRY(pending_of(context, name, request.ingest.nonce));
     const bool first = pending.value.draft.empty();
@@ -204,6 +207,7 @@ void serve_drafts(wire::Router& router, const Context& context) {
   add(wire::Role::ingest, save);
   add(wire::Role::read, list);
   add(wire::Role::ingest, discard);
+  serve_staging(router, context);
 }
 
 }  // namespace microtome::control

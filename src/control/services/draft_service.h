@@ -2,6 +2,7 @@
 #pragma once
 
 #include "catalog/drafts.h"
+#include "catalog/staging.h"
 #include "control/context.h"
 
 namespace microtome::control {
@@ -14,8 +15,11 @@ struct DraftRow {
   std::optional<catalog::Layout> layout{};
   std::uint64_t serial = 0;  // Counts the saves.
   catalog::DraftProgress progress{};
+  std::optional<catalog::Staging> staging{};
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DraftRow, nonce, shares, layout, serial, progress)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DraftRow, nonce, shares, layout, serial, progress, staging)
+
+inline constexpr std::size_t kMostDraftBytes = 400 * kKiB;  // A transaction holds the row twice.
 
 // The draft of a name that has an IngestPlan::key. Either row may be absent.
 struct FoundDraft {
@@ -46,5 +50,7 @@ std::unexpected<Error> base_changed(const std::string& name);
 
 // draft.save, draft.list and draft.remove.
 void serve_drafts(wire::Router& router, const Context& context);
+// draft.stage.
+void serve_staging(wire::Router& router, const Context& context);
 
 }  // namespace microtome::control

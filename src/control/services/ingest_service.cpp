@@ -3,10 +3,12 @@
 #include "catalog/directory.h"
 #include "catalog/layout_changes.h"
 #include "control/members/vitals.h"
+#include "control/names/families.h"
 #include "control/names/names.h"
 #include "control/names/pseudonyms.h"
 #include "control/names/version_records.h"
 #include "control/names/versions.h"
+#include "control/names/visibility.h"
 #include "control/repair/groups.h"
 #include "control/services/draft_service.h"
 #include "control/services/scan_service.h"
@@ -208,7 +210,8 @@ Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, 
       .layout = MT_TRY(
           choose_layout(context, surveys, membership.modified, catalog::version_id(name, nonce), plan.bytes)),
       .base = pending.base,
-      .is_draft = plan.shares > 1 && !plan.key.empty()};
+      .is_draft = (plan.shares > 1 || plan.stages) && !plan.key.empty(),
+      .editable = check_editable(settings).has_value()};
   pending.nonce = ingest.nonce;
   pending.nodes = nodes_of(ingest.layout);
   pending.renewed_ms = context.view.clock().unix_ms(context.runtime);
@@ -223,15 +226,28 @@ Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, 
   return MT_TRY(change.attempt(context.kv)) ? std::optional(ingest) : std::nullopt;
 }
 
+Result<> check_frames_allowed(const Context& context, std::uint32_t frames) {
+  if (frames == 1 || context.view.get()->settings.formats.written >= 2) return {};
+  return fail(Code::invalid,
+              "time points and channels can be stored together only once every node has run release 0.7; "
+              "until then, choose one with --time and --channel");
+}
+
 Result<Json> begin(const std::shared_ptr<Surveys>& surveys, const Context& context,
                    const wire::Principal& who, const Json& in) {
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
   const auto plan = in.value("plan", catalog::IngestPlan());
   if (plan.shares == 0 || plan.shares > catalog::kMostShares)
     return fail(Code::invalid, "an ingest has 1 to {} shares", catalog::kMostShares);
+  // The commit checks this too. Here it spares the upload.
+  if (!who.has_role(wire::Role::ingest, name)) {
+    const ScanRow row = MT_TRY(read_name(context, name));
+    MT_TRY(check_may_succeed(who, row.value.commit));
+  }
+  MT_TRY(check_frames_allowed(context, plan.frames));
   const Pending pending{.name = name,
                         .replace = in.at("replace"),
-                        .mends = plan.mends && who.role >= wire::Role::admin,
+                        .mends = plan.mends && who.has_role(wire::Role::admin, name),
                         .bytes = plan.bytes};
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     if (const auto ingest = MT_TRY(try_begin(context, *surveys, pending, plan)))
@@ -278,13 +294,15 @@ Result<catalog::ScanRecord> proposed_record(const Context& context, const Json& 
   record.info.version = 0;
   record.info.deleted_unix_ms.reset();
   MT_TRY(check_description(record.info));
+  MT_TRY(check_frames_allowed(context, record.info.volume.frames()));
   record.info.attributes = MT_TRY(with_pseudonym(context, std::move(record.info.attributes)));
   return record;
 }
 
 // Swaps the pending record for the name's next version, and gives false if a rival gets there first.
 Result<bool> try_commit(const Context& context, const wire::Principal& who, const Row<Meta>& meta,
-                        const Row<Pending>& pending, ScanRow row, catalog::ScanRecord record, bool surplus) {
+                        const Row<Pending>& pending, ScanRow row, catalog::ScanRecord record,
+                        const catalog::PendingIngest& ingest) {
   const NodeSet used = nodes_of(record.layout);
   if (!std::ranges::includes(pending.value.nodes, used)) {
     return fail(Code::invalid, "the layout names nodes that the ingest was not given");
@@ -295,16 +313,28 @@ Result<bool> try_commit(const Context& context, const wire::Principal& who, cons
     return fail(Code::conflict, "node {} was forgotten during the ingest of {}; start it again", *gone,
                 dump(record.info.name));
   ScanEntry& entry = row.value;
+  MT_TRY(check_may_succeed(who, entry.commit));
+  record.info.attributes = MT_TRY(attributes_to_commit(who, entry.commit, record.info, pending.value.mends));
   Change change = Change().require(meta);
   MT_TRY(close_draft(context, pending.value, true, change));
   record.info.created_unix_ms = context.runtime.unix_ms();
   record.info.is_protected |= !check_unprotected(entry.commit);
+  if (Volume& volume = record.info.volume;
+      !volume.label_table.empty() && !check_editable(meta.value.settings)) {
+    volume.label_table.clear();
+    volume.doubts.emplace_back(
+        "the labels' names and colours were left out, since a node ran a release before 0.7");
+  }
   stamp_change(context, entry);
-  succeed(context, meta.value.settings, entry, std::move(record), change);
+  if (ingest.edit) {
+    MT_TRY(apply_edit(context, meta.value.settings, entry, std::move(record), *ingest.edit, change));
+  } else {
+    succeed(context, meta.value.settings, entry, std::move(record), change);
+  }
   std::ranges::set_difference(pending.value.nodes, used, std::inserter(entry.strays, entry.strays.end()));
-  if (surplus) entry.strays = pending.value.nodes;
+  if (ingest.surplus) entry.strays = pending.value.nodes;
   // First, since a write that times out, or that this node does not outlive, may still take effect.
-  audit(who, "ingested", entry.commit.name, entry.commit.version);
+  audit(who, ingest.edit ? "edited" : "ingested", entry.commit.name, entry.commit.version);
   const bool swapped = MT_TRY(change.erase(pending).put(row).attempt(context.kv));
   if (!swapped) audit(who, "lost a race for", entry.commit.name, entry.commit.version);
   return swapped;
@@ -353,7 +383,8 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
       if (entry.commit.is_current(record.id()) &&
           std::ranges::count(entry.commit.renumbered, record.id(), &Numbered::id) == 0) {
         tell_holders(context, replaced, entry);
-        return Json{{"record", entry.commit.record}};
+        return Json{
+            {"record", shown_to(who, MT_TRY(for_reading(context, entry.commit, *entry.commit.record)))}};
       }
     }
     const auto pending = MT_TRY(read_pending(context, who, in));
@@ -367,7 +398,12 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
         first != renumbered.end()) {
       record.info.version = first->version;
     } else if (const auto* stored = row.value.commit.stored(record.id())) {
-      record = *stored;
+      // An ancestor that has expired has lost its description.
+      const bool described = row.value.commit.is_current(record.id()) || !stored->info.voxels_hash.empty();
+      record.info.version = stored->info.version;
+      const ScanInfo info = described ? stored->info : record.info;
+      record = MT_TRY(for_reading(context, row.value.commit, *stored));
+      record.info = info;
       tell_holders(context, replaced, row.value);
     } else if (!pending.exists() || row.value.commit.number_of(record.id()).value_or(0) != 0) {
       // It may have been committed, and already have expired or been renamed.
@@ -395,10 +431,10 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
       continue;
     } else {
       replaced = current;
-      swapped = MT_TRY(try_commit(context, who, meta, pending, row, record, in.at("ingest").at("surplus")));
+      swapped = MT_TRY(try_commit(context, who, meta, pending, row, record, in.at("ingest")));
       continue;
     }
-    return Json{{"record", record}};
+    return Json{{"record", shown_to(who, std::move(record))}};
   }
   return contended(name);
 }

@@ -5,11 +5,12 @@
 
 #include "catalog/directory.h"
 #include "catalog/edits.h"
+#include "control/names/families.h"
 #include "control/names/names.h"
-#include "control/names/pseudonyms.h"
 #include "control/names/search.h"
 #include "control/names/version_records.h"
 #include "control/names/versions.h"
+#include "control/names/visibility.h"
 #include "control/names/witnesses.h"
 #include "control/repair/holdings.h"
 #include "wire/audit.h"
@@ -28,8 +29,7 @@ using Records = SharedReads<Result<catalog::ScanRecord>>;
 Result<catalog::ScanRecord> current_record(const Context& context, const std::string& name) {
   CommitRecord commit = MT_TRY(read_name(context, name)).value.commit;
   if (!commit.record) return no_such_scan(commit);
-  commit.record->add_pass(context.pass_key);
-  return *std::move(commit.record);
+  return for_reading(context, commit, *commit.record);
 }
 
 // All who view a scan open its new version together. If each had a read of its own, those reads could outlast
@@ -48,23 +48,27 @@ std::shared_ptr<Records> share_records(const Context& context) {
 Result<Json> open(const std::shared_ptr<Records>& records, const Context& context, const wire::Principal& who,
                   const Json& in) {
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
-  auto record = MT_TRY(records->get(name));
-  if (who.linked_version != 0) record.info.attributes = without_patient(std::move(record.info.attributes));
+  const auto record = shown_to(who, MT_TRY(records->get(name)));
+  MT_TRY(check_describable(who, record.info));
   if (who.linked_version != 0 && who.linked_version != record.info.version)
     return fail(Code::not_found, "the link is to version {} of {}, which is gone", who.linked_version,
                 dump(name));
+  // After any other answer, a client of release 0.6 would go on serving the version that it has open.
+  if ((record.info.volume.frames() > 1 || record.patch) && in.value("format_level", 1) < 2)
+    return fail(Code::not_found, "version {} of {} can be read only by release 0.7 or later",
+                record.info.version, dump(name));
   // The client asks this node for the roster next.
   const auto view = context.view.get();
   const auto known = [&](const auto& member) { return view->members.contains(member.node); };
   if (!std::ranges::all_of(record.layout.members, known)) MT_TRY(context.read_members());
-  wire::audit_reading(who, fmt::format("opened {} version {}", dump(name), record.info.version));
+  wire::audit_reading(who, {"opened", name, fmt::format("version {}", record.info.version)});
   return Json{{"record", record}};
 }
 
 Result<Json> version(const Context& context, const wire::Principal& who, const Json& in) {
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
   const auto record = MT_TRY(current_record(context, name));
-  return Json{{"version", record.info.version}, {"id", record.id()}};
+  return Json{{"version", record.info.version}, {"id", record.id()}, {"family", record.family()}};
 }
 
 Result<Json> hints(const Context& context, const wire::Principal& who, const Json& in) {
@@ -75,38 +79,37 @@ Result<Json> hints(const Context& context, const wire::Principal& who, const Jso
 }
 
 Result<Json> list(const Context& context, const wire::Principal& who, const Json& in) {
-  const std::string asked = in.at("prefix");
-  const Search search{
-      .prefix = asked.size() > who.prefix.size() ? asked : who.prefix,
-      .after = in.at("after"),
-      .limit = std::clamp(in.at("limit").get<std::uint32_t>(), 1U, kMaxPage),
-      .contains = in.at("contains"),
-      .where = MT_TRY(pseudonymous_filters(context, who, in.value("where", std::vector<std::string>()))),
-      .deleted = in.value("deleted", false)};
-  const Selection selection = MT_TRY(Selection::of(search));
-  Found found;
-  if (search.prefix.starts_with(asked) && search.prefix.starts_with(who.prefix))
-    found = MT_TRY(find_names(context, search, selection));
-  wire::audit_reading(who, "listed the scans");
-  const std::int64_t keep_ms = 1000LL * context.view.get()->settings.keep_deleted_s;
-  Json scans = Json::array();
-  for (ScanRow& row : found.rows) {
-    CommitRecord& commit = row.value.commit;
-    if (!search.deleted && commit.record && selection.takes(*commit.record))
-      scans.push_back(commit.record->info);
-    for (Deleted& old : commit.deleted) {
-      if (!search.deleted || !selection.takes(old.record)) continue;
-      old.record.info.deleted_unix_ms = old.unix_ms;
-      old.record.info.kept_until_unix_ms = old.unix_ms + keep_ms;
-      scans.push_back(old.record.info);
+  const ScanPage page =
+      MT_TRY(list_for(context, who,
+                      {.prefix = in.at("prefix"),
+                       .after = in.at("after"),
+                       .limit = std::clamp(in.at("limit").get<std::uint32_t>(), 1U, kMaxPage),
+                       .contains = in.at("contains"),
+                       .where = in.value("where", std::vector<std::string>()),
+                       .deleted = in.value("deleted", false)}));
+  wire::audit_reading(who, {"listed", "", "the scans"});
+  return Json{{"scans", page.scans}, {"more", page.more}};
+}
+
+// The search's names under the first of the caller's prefixes that has any.
+Result<Found> find_permitted(const Context& context, const wire::Principal& who, Search search) {
+  Found first;
+  for (const std::string& prefix : prefixes_to_search(who, "")) {
+    search.prefix = prefix;
+    Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
+    if (first.rows.empty()) {
+      first = std::move(found);
+    } else {
+      first.more = !found.rows.empty();
     }
+    if (first.more) break;
   }
-  return Json{{"scans", std::move(scans)}, {"more", found.more}};
+  return first;
 }
 
 Result<Json> former_name(const Context& context, const wire::Principal& who, const Json& in) {
-  const Search search{.prefix = who.prefix, .former_import = name_hash(in.at("import_id"))};
-  const Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
+  const Found found =
+      MT_TRY(find_permitted(context, who, {.prefix = "", .former_import = name_hash(in.at("import_id"))}));
   return catalog::FormerName(found.rows.empty() ? std::nullopt
                                                 : std::optional(found.rows[0].value.commit.name));
 }
@@ -120,9 +123,8 @@ std::vector<std::uint64_t> ended_imports(const CommitRecord& commit) {
 
 // A page of every name's `ended_imports`, which a backup gives back through scan.reserve.
 Result<Json> former_imports(const Context& context, const wire::Principal& who, const Json& in) {
-  const Search search{
-      .prefix = who.prefix, .after = in.at("after"), .limit = kMaxPage, .former_import = kAnyImport};
-  const Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
+  const Found found = MT_TRY(find_permitted(
+      context, who, {.prefix = "", .after = in.at("after"), .limit = kMaxPage, .former_import = kAnyImport}));
   Json names = Json::object();
   for (const ScanRow& row : found.rows) names[row.value.commit.name] = ended_imports(row.value.commit);
   return Json{{"names", std::move(names)}, {"more", found.more}};
@@ -139,15 +141,19 @@ Result<Json> state(const Context& context, const wire::Principal& who, const Jso
 
 // Whether the version is current, and every holder says now that it has a good copy of all its share.
 Result<Json> copies(const Context& context, const wire::Principal& who, const Json& in) {
-  const auto record =
-      MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.commit.record;
+  const CommitRecord commit =
+      MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.commit;
+  const auto& record = commit.record;
   if (!record || record->info.version != in.at("version").get<std::uint64_t>()) return Json{{"whole", false}};
-  const auto placement = record->placement();
-  std::map<NodeId, Duration> waits;
-  for (const NodeId node : placement->nodes()) waits[node] = kLocateTime;
-  const auto held = locate(context, {catalog::Placed::of(*record)}, waits);
-  const auto complete = [](const auto& node) { return node.second.lacks.ids.empty(); };
-  return Json{{"whole", held.size() == waits.size() && std::ranges::all_of(held, complete)}};
+  const auto whole = [&](const catalog::ScanRecord* stored) {
+    const auto placement = stored->placement();
+    std::map<NodeId, Duration> waits;
+    for (const NodeId node : placement->nodes()) waits[node] = kLocateTime;
+    const auto held = locate(context, {catalog::Placed::of(*stored)}, waits);
+    const auto complete = [](const auto& node) { return node.second.lacks.ids.empty(); };
+    return held.size() == waits.size() && std::ranges::all_of(held, complete);
+  };
+  return Json{{"whole", whole(&*record) && std::ranges::all_of(ancestors_of(commit, *record), whole)}};
 }
 
 // It is done once a replicated entry shows that the version was deleted, whoever made it so. A correction or
@@ -163,7 +169,12 @@ Result<Json> remove(const Context& context, const wire::Principal& who, const Js
     const CommitRecord& commit = row.value.commit;
     if (commit.version < version) return fail(Code::not_found, "{} has no version {}", dump(name), version);
     if (!commit.record || commit.version > version) {
-      if (commit.is_current(id)) return changed_meanwhile(name);
+      const auto edited = [&](const Deleted& old) {
+        return old.kind == Deleted::Kind::edited && old.record.info.version == version;
+      };
+      if (commit.record &&
+          (commit.record->family() == in.value("family", id) || std::ranges::any_of(commit.deleted, edited)))
+        return changed_meanwhile(name);
       if (commit.has_departed(id))
         return fail(Code::not_found, "that scan is no longer named {}", dump(name));
       if (removed) tell_holders(context, removed, row.value);
@@ -221,7 +232,7 @@ Result<std::string> permitted_name(const wire::Principal& who, const Json& name)
 
 void audit(const wire::Principal& who, std::string_view action, const std::string& name,
            std::uint64_t version) {
-  wire::audit_change(who, fmt::format("{} {} version {}", action, dump(name), version));
+  wire::audit_change(who, {std::string(action), name, fmt::format("version {}", version)});
 }
 
 void serve_scans(wire::Router& router, const Context& context) {

@@ -17,7 +17,7 @@ void serve_ingests(wire::Router& router, const Context& context, RelayedKv& rela
 // Turns a pending ingest into garbage, together with `change`. False if a row has changed meanwhile.
 Result<bool> abandon(const Context& context, const Row<Pending>& pending, Change change);
 
-// Fails unless the name is valid and within the caller's prefix.
+// Fails unless the name is valid and the caller has the method's role on it.
 Result<std::string> permitted_name(const wire::Principal& who, const Json& name);
 
 inline std::unexpected<Error> changed_meanwhile(const std::string& name) {

@@ -12,14 +12,17 @@ constexpr Duration kTeachTime = 1s;
 constexpr Duration kLongestSave = 5s;
 constexpr std::uint32_t kMaxSettingS = 30 * 24 * 3600;
 constexpr std::uint32_t kMaxScrubPeriodS = 365 * 24 * 3600;
+constexpr std::uint32_t kLeastKeepAuditS = 24 * 3600;
+constexpr std::uint32_t kMaxKeepAuditS = 50 * 365 * 24 * 3600;
 
 Result<> check_setting(const Json& known, const std::string& name, const Json& value) {
   if (name == "copies")
     return value.is_number_integer() && (value == 2 || value == 3)
                ? Result<>()
                : fail(Code::invalid, "there can be 2 or 3 copies");
-  const int least = name.starts_with("keep_") ? 0 : 1;
-  const std::uint32_t most = name == "scrub_period_s" ? kMaxScrubPeriodS : kMaxSettingS;
+  std::uint32_t least = name.starts_with("keep_") ? 0 : 1;
+  std::uint32_t most = name == "scrub_period_s" ? kMaxScrubPeriodS : kMaxSettingS;
+  if (name == "keep_audit_s") std::tie(least, most) = std::pair(kLeastKeepAuditS, kMaxKeepAuditS);
   if (known.contains(name) && value.is_number_integer() && value >= least && value <= most) return {};
   return fail(Code::invalid, "{} must be a known setting, from {} to {} seconds", dump(name), least, most);
 }
@@ -70,6 +73,8 @@ Result<Json> settings(const Context& context, const wire::Principal& who, Json i
     for (const auto& [name, value] : in.items()) {
       MT_TRY(check_setting(fields, name, value));
       if (name == "copies" && value > before.copies) MT_TRY(check_room_for_third_copy(context));
+      if (name == "keep_audit_s" && before.formats.written < 2)
+        return fail(Code::unavailable, "that setting needs every node to run release 0.7.0 or later");
       fields[name] = value;
       const Decision decision = decide(context, value, before.last_change_ms());
       meta.value.settings.apply(name, decision);
@@ -101,9 +106,9 @@ Result<Row<Meta>> read_settings(const Context& context) {
 
 Result<bool> make_change(const Context& context, const wire::Principal& who, const std::string& deed,
                          const Change& change) {
-  wire::audit_change(who, deed);
+  wire::audit_change(who, wire::managed(deed));
   const bool made = MT_TRY(change.attempt(context.kv));
-  if (!made) wire::audit_change(who, "lost a race, so has not yet " + deed);
+  if (!made) wire::audit_change(who, wire::managed("lost a race, so has not yet " + deed));
   return made;
 }
 

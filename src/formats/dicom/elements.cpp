@@ -91,7 +91,8 @@ class Cursor {
 
   Result<std::string_view> take(std::size_t count) {
     const std::string_view bytes = MT_TRY(peek(count));
-    if (bytes.size() < count) return refuse(path(), "is truncated: it ends inside a DICOM element");
+    if (bytes.size() < count)
+      return refuse_incomplete(path(), "is truncated: it ends inside a DICOM element");
     MT_TRY(skip(count));
     return bytes;
   }
@@ -124,7 +125,7 @@ class Parser {
   }
 
   Result<> read_data_set() {
-    if (MT_TRY(in_.peek(1)).empty()) return refuse(in_.path(), "is truncated: it has no data set");
+    if (MT_TRY(in_.peek(1)).empty()) return refuse_incomplete(in_.path(), "is truncated: it has no data set");
     Syntax syntax = MT_TRY(sniff());
     syntax.big_endian = out_.storage.big_endian;
     for (std::uint32_t previous = 0; !MT_TRY(in_.peek(1)).empty();) {

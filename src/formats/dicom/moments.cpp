@@ -47,9 +47,9 @@ Result<> check_counts(const Path& path, const Stack& stack) {
   }
   const auto [fewest, most] = std::ranges::minmax_element(stack.positions, {}, &Frames::size);
   if (fewest->size() == most->size()) return {};
-  return refuse(path,
-                "slices are repeated or missing: {} and {} are among {} at one position, but {} is among {}",
-                (*most)[0].name(), (*most)[1].name(), most->size(), fewest->front().name(), fewest->size());
+  return refuse_incomplete(
+      path, "slices are repeated or missing: {} and {} are among {} at one position, but {} is among {}",
+      (*most)[0].name(), (*most)[1].name(), most->size(), fewest->front().name(), fewest->size());
 }
 
 // The first position whose frames have other values than those of the first position.
@@ -373,7 +373,7 @@ Result<> check_labels(const Path& path, const Stack& stack, Volume& volume) {
                 (part + 1 == slack.size() && (pairs(&Frame::time_point) || pairs(trigger_of)));
       }
       if (same) continue;
-      return refuse(
+      return refuse_incomplete(
           path,
           "slices are missing: {} and {} would be in one volume, but name different time points or phases",
           first[nth].name(), moments[nth].name());
@@ -404,7 +404,7 @@ Result<> align_moments(const Opening& opening, Stack& stack, Volume& volume) {
   MT_TRY(align_settings(path, stack));
   MT_TRY(check_labels(path, stack, volume));
   if (clues.numbers_run_evenly()) return {};
-  return refuse(
+  return refuse_incomplete(
       path, "slices are missing: the Instance Numbers within one of its time points skip a volume or more");
 }
 

@@ -88,7 +88,7 @@ std::unexpected<Error> refuse_gaps(const Opening& opening, const Frames& slices,
   const auto odd =
       std::ranges::max_element(gaps, {}, [&](double gap) { return std::abs(std::log(gap / usual)); });
   const std::size_t i = odd - gaps.begin();
-  return refuse(
+  return refuse_incomplete(
       opening.path,
       "slices are missing or unevenly spaced: the gap between {} and {} is {:.4g} mm, where the usual "
       "gap is {:.4g} mm ({:.4g} to {:.4g} in all); pass --resample to interpolate an even grid",
@@ -237,10 +237,11 @@ Result<std::vector<PlaneMix>> place_slices(const Opening& opening, const Frames&
     // Some writers state the space between the slices' faces, and numbers also skip for other echoes.
     const bool between_faces = claimed < thickness / 2 && fills_gap(thickness + claimed);
     if (number_step > 1 && !between_faces && !opening.options.resample) {
-      return refuse(opening.path,
-                    "slices are missing: {}, and their numbers skip; copy the rest, or pass --resample to "
-                    "store what is here",
-                    cause);
+      return refuse_incomplete(
+          opening.path,
+          "slices are missing: {}, and their numbers skip; copy the rest, or pass --resample to "
+          "store what is here",
+          cause);
     }
     volume.doubts.push_back(cause + "; some may be missing");
   }

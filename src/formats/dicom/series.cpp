@@ -198,11 +198,11 @@ Result<> check_complete(const Opening& opening, const Stack& stack, const std::v
     if (found >= wanted) continue;
     const std::string shortfall = fmt::format("{} {} {}, and {} are here", who, wanted, noun, found);
     if ((firm || !explained) && !accepted) {
-      return refuse(opening.path,
-                    "the series is incomplete: {}; copy the rest, or pass --resample to store what is here",
-                    shortfall);
+      return refuse_incomplete(
+          opening.path,
+          "the series is incomplete: {}; copy the rest, or pass --resample to store what is here", shortfall);
     }
-    volume.doubts.push_back("the series may be incomplete: " + shortfall);
+    volume.doubts.push_back(std::string(kMayBeIncomplete) + shortfall);
     break;
   }
   return {};

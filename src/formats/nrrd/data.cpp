@@ -35,7 +35,8 @@ class TextStream final : public ByteStream {
     words_.resize(kept + MT_TRY(text_->read_some(std::as_writable_bytes(std::span(words_)).subspan(kept))));
     ended_ = words_.size() == kept;
     if (ended_ && kept > 0) {
-      return refuse(path(), "is truncated, or lacks a newline after its last number; add one if it is whole");
+      return refuse_incomplete(
+          path(), "is truncated, or lacks a newline after its last number; add one if it is whole");
     }
     const std::size_t whole = words_.find_last_of(kSeparators) + 1;
     binary_.clear();

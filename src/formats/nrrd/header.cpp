@@ -1,5 +1,6 @@
 #include "formats/nrrd/header.h"
 
+#include "formats/label_tables.h"
 #include "formats/text.h"
 
 namespace microtome::formats::nrrd {
@@ -29,6 +30,8 @@ Result<Header> read_header(const Path& path) {
       if (line.size() == 8 && line >= "NRRD0001" && line <= "NRRD0005") continue;
       return refuse(path, "does not start with a line from NRRD0001 to NRRD0005");
     }
+    if (line.empty() || header.end >= text.size())
+      header.segments = parse_segments(std::string_view(text).substr(0, header.end));
     if (line.empty()) return header;
     if (header["datafile"] == "LIST" || header["datafile"].starts_with("LIST ")) {
       header.listed_files.emplace_back(line);
@@ -38,6 +41,7 @@ Result<Header> read_header(const Path& path) {
     if (line.starts_with('#')) continue;
     if (line.find(":=") < line.find(": ")) {
       header.labels |= !fractions && declares_labels(line);
+      if (line.starts_with(kFramesKey)) header.frames = line.substr(kFramesKey.size());
       continue;
     }
     if (colon == std::string_view::npos)
@@ -49,7 +53,7 @@ Result<Header> read_header(const Path& path) {
     }
   }
   if (header["datafile"].empty() || text.size() == kMaxHeaderBytes) {
-    return refuse(path, "is truncated: its header has no end, and names no data file");
+    return refuse_incomplete(path, "is truncated: its header has no end, and names no data file");
   }
   return header;
 }

@@ -118,8 +118,8 @@ Result<> check_not_projections(const Path& folder, const std::vector<Path>& list
 Result<> check_complete(const Path& folder, const std::vector<Path>& listed, const Table& slices,
                         const Stack& stack) {
   const auto incomplete = [&](const Path& file, std::string_view clue) {
-    return refuse(folder, "is incomplete: {} {}; to store the {} that are there, give --resample",
-                  file.filename().string(), clue, stack.files.size());
+    return refuse_incomplete(folder, "is incomplete: {} {}; to store the {} that are there, give --resample",
+                             file.filename().string(), clue, stack.files.size());
   };
   for (const Path& file : listed) {
     if (named_as_slice(file)) continue;

@@ -139,7 +139,7 @@ Result<> fill_gaps(const Opening& opening, const Table& table, const Rows& rows,
   if (!fits || !(options.absent_is_blank || options.resample)) {
     const std::size_t gap = levels.gaps(field.measured)[0];
     const Rows rising = sorted_rows(field);
-    return refuse(
+    return refuse_incomplete(
         opening.path, "is incomplete: slice {:.{}f} is missing, in the gap between {} and {}{}",
         levels.values()[gap] + levels.step(), field.decimals, name_at(table, rising[gap]),
         name_at(table, rising[gap + 1]),

@@ -71,7 +71,8 @@ Result<File> describe_file(const Path& path) {
   const InputFile input = MT_TRY(InputFile::open(path));
   const std::string start = first_bytes(path, kUsualHeaderBytes);
   const auto* kind = std::ranges::find_if(kKinds, [&](const Kind& k) { return start.starts_with(k.magic); });
-  if (kind == kKinds.end()) return refuse(path, "is empty or damaged, or is not PNG, BMP, JPEG or JPEG 2000");
+  if (kind == kKinds.end())
+    return refuse_incomplete(path, "is empty or damaged, or is not PNG, BMP, JPEG or JPEG 2000");
   if (kind->name == "PNG" && start.substr(0, start.find("IDAT")).contains("acTL"))
     return refuse(path, "is an animation: save each frame as a file of its own");
   const std::string head =
@@ -177,7 +178,7 @@ Result<Selection> select(const Opening& opening, const std::vector<File>& files,
   const bool colour = !grey && !indices && *sample == Sample::uint8 && !chosen;
   if (colour) reader.sample = Sample::rgb8;
   const int alphas = (chosen || !(grey || colour)) && !any(std::not_fn(has_alpha)) ? 1 : 0;
-  const Choice choice = MT_TRY(choose(opening, 1, (grey || indices || colour ? 1 : 3) + alphas, volume));
+  const FrameIndex choice = MT_TRY(choose(opening, 1, (grey || indices || colour ? 1 : 3) + alphas, volume));
   return Selection{indices, grey, choice.channel, colour ? 3U : 1U, chosen};
 }
 

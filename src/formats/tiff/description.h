@@ -1,6 +1,8 @@
 // What writers say in a TIFF of how its pages are arranged, and of their scale.
 #pragma once
 
+#include <cmath>
+
 #include "formats/reader.h"
 #include "formats/tiff/page.h"
 
@@ -31,6 +33,10 @@ struct Arrangement {
   std::vector<Page> listed;  // If not empty, the page that holds each of the places above.
   std::map<std::string, std::string> uuids;  // Those that the other files must have.
   Sizes array;  // If not empty, the pages are not planes, and these are all the axes of the file.
+  bool thumbnails_count = false;  // The numbers in `listed` count every directory.
+  std::vector<double> times_s{};
+  double time_step_s = NAN;
+  std::vector<ChannelInfo> channel_info{};
 
   [[nodiscard]] Page page_at(std::int64_t place) const {
     return listed.empty() ? Page{"", place} : listed[place];

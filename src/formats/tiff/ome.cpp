@@ -1,6 +1,7 @@
 // The XML of OME-TIFF: its images, and which page of which file holds each plane.
 #include <set>
 
+#include "formats/frames.h"
 #include "formats/space.h"
 #include "formats/text.h"
 #include "formats/tiff/description.h"
@@ -155,6 +156,40 @@ Result<std::string> read_companion(const Opening* opening, const Path& path, std
   return MT_TRY(read_contents(companion)).description;
 }
 
+double seconds_at(std::string_view element, std::string_view key) {
+  const std::string_view unit = attribute(element, fmt::format("{}Unit", key));
+  return parse_number(attribute(element, key)).value_or(NAN) * seconds_in(unit.empty() ? "s" : unit);
+}
+
+std::string unescaped(std::string_view text) {
+  std::string plain(text);
+  for (const auto& [entity, character] : {std::pair<std::string_view, const char*>("&lt;", "<"),
+                                          {"&gt;", ">"},
+                                          {"&quot;", "\""},
+                                          {"&apos;", "'"},
+                                          {"&amp;", "&"}}) {
+    for (std::size_t at = plain.find(entity); at != std::string::npos; at = plain.find(entity, at + 1))
+      plain.replace(at, entity.size(), character);
+  }
+  return plain;
+}
+
+void describe_frames(std::string_view pixels, Arrangement& pages) {
+  for (const std::string_view channel : elements(pixels, "Channel")) {
+    const auto rgba = parse_number<std::int64_t>(attribute(channel, "Color"));
+    pages.channel_info.push_back(
+        {unescaped(attribute(channel, "Name")),
+         rgba ? fmt::format("#{:06x}", static_cast<std::uint32_t>(*rgba) >> 8) : ""});
+  }
+  pages.time_step_s = seconds_at(pixels, "TimeIncrement");
+  std::map<std::int64_t, double> starts;
+  for (const std::string_view plane : elements(pixels, "Plane")) {
+    double& start = starts.emplace(count_in(attribute(plane, "TheT"), 0), NAN).first->second;
+    start = std::fmin(start, seconds_at(plane, "DeltaT"));
+  }
+  for (const auto& [time_point, start] : starts) pages.times_s.push_back(start);
+}
+
 }  // namespace
 
 std::vector<Path> files_of_companion(const Path& companion) {
@@ -216,6 +251,7 @@ Result<Arrangement> read_ome(const Opening* opening, const Contents& contents, V
   if (sizes.size() != 3 || !std::ranges::is_permutation(text("DimensionOrder"), std::string_view("XYZCT")))
     return damaged();
   Arrangement pages = MT_TRY(arrange(path, sizes));
+  if (opening != nullptr) describe_frames(pixels, pages);
   // A slice that was cut from a stack often keeps the stack's description, which then says nothing of files.
   const bool stale = document.one_file && images.size() == 1 && pages.pages != std::ssize(contents.pages);
   if (opening != nullptr && !stale)

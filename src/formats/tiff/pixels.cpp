@@ -20,7 +20,7 @@ Result<Selection> select(const Opening& opening, const Contents& contents, const
   if (colour && format.samples > 3) volume.doubts.emplace_back(kAlphaWasDropped);
   reader.sample = colour ? Sample::rgb8 : format.sample;
   const std::uint32_t per_page = colour || as_depth ? 1 : format.samples;
-  const Choice choice = MT_TRY(choose(opening, pages.time.size, pages.channel.size * per_page, volume));
+  const FrameIndex choice = MT_TRY(choose(opening, pages.time.size, pages.channel.size * per_page, volume));
   return Selection{choice.time * pages.time.stride + choice.channel / per_page * pages.channel.stride,
                    choice.channel % per_page, colour ? 3U : 1U, as_depth};
 }

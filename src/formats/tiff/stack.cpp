@@ -13,6 +13,10 @@ bool calibrated_alike(const Volume& a, const Volume& b) {
          (!a.spacing_mm || !b.spacing_mm || a.spacing_mm == b.spacing_mm);
 }
 
+bool names_depth(const Opening& opening) {
+  return opening.options.depth.value_or(DepthAxis::none) != DepthAxis::none;
+}
+
 // Files that each hold several pages. One is open at a time.
 struct Parts {
   OpenOptions options;
@@ -56,12 +60,12 @@ Result<Reader> join_parts(const Opening& opening, const numbering::Stack& stack,
   Volume volume = parts->reader.volume;
   const std::string first = stack.files[0].filename();
   if (stack.planes.size() != stack.files.size())
-    return refuse(opening.path, "is incomplete: a file is missing, and files such as {} hold several pages",
-                  first);
+    return refuse_incomplete(
+        opening.path, "is incomplete: a file is missing, and files such as {} hold several pages", first);
   for (std::size_t i = 0; i < stack.files.size(); ++i) {
     const Reader part = MT_TRY(parts->open(i));
     const auto [x, y, z] = part.volume.dims;
-    if (z > 1 && stack.files.size() > 1 && !opening.options.depth) {
+    if (z > 1 && stack.files.size() > 1 && !names_depth(opening)) {
       return refuse(stack.files[i],
                     "has {} planes; if each file is a scan of its own, name one file, and if they are the "
                     "parts of one stack, give --depth files",
@@ -94,7 +98,8 @@ Result<Reader> open_tiff_stack(const Opening& opening, const numbering::Stack& s
   const std::string choices = reader.volume.source;
   const tiff::Arrangement described = MT_TRY(tiff::read_description(nullptr, first, reader.volume));
   if (!described.array.empty()) return refuse(files[0], "is not a plane of Y and X: name one file");
-  if ((described.time.size > 1 || described.channel.size > 1) && choices.empty() && !opening.options.depth) {
+  if ((described.time.size > 1 || described.channel.size > 1) && choices.empty() &&
+      reader.volume.frames() == 1 && !names_depth(opening)) {
     return refuse(files[0],
                   "is part of several channels or time points: name one file; if the files are the slices of "
                   "one volume, give --depth files");
@@ -118,7 +123,7 @@ Result<Reader> open_tiff_stack(const Opening& opening, const numbering::Stack& s
     return {};
   }));
   if (described.z.size > 1 && described.z.size != std::ssize(stack.planes) && !opening.options.resample) {
-    return refuse(
+    return refuse_incomplete(
         files[0],
         "describes {} slices, but the folder has {} files, so it may be incomplete; to store what is "
         "there, give --resample",

@@ -161,7 +161,7 @@ Result<Array> read_array(const Path& folder) {
   const bool version_3 = exists(folder / "zarr.json", ignored);
   const Path file = folder / (version_3 ? "zarr.json" : ".zarray");
   if (!exists(file, ignored))
-    return refuse(folder, "has no .zarray or zarr.json: the copy may be incomplete");
+    return refuse_incomplete(folder, "has no .zarray or zarr.json: the copy may be incomplete");
   const Json metadata = MT_TRY(read_metadata(file));
   StoredArray array{{folder}};
   try {

@@ -29,9 +29,17 @@ class ZarrSink final : public Sink {
 
   // Blank chunks are written too, so that an absent one always means an incomplete copy.
   Result<> write(std::uint32_t level, const Box& box, ByteView voxels) override {
-    return image_.encode(level, box, voxels, [&](const std::string& index, const Bytes& chunk) {
-      return put(fmt::format("{}/{}", level, index), chunk.view());
-    });
+    return image_.encode(
+        level, box, voxels,
+        [&](const std::string& index, const Bytes& chunk) {
+          return put(fmt::format("{}/{}", level, index), chunk.view());
+        },
+        frame_);
+  }
+
+  Result<> select_frame(FrameIndex frame) override {
+    frame_ = frame;
+    return {};
   }
 
   void interrupt() override { draft_.interrupt(); }
@@ -62,6 +70,7 @@ class ZarrSink final : public Sink {
   zarr::Image image_;
   std::uint32_t levels_;
   bool as_stored_;
+  FrameIndex frame_;
   std::atomic<std::uint64_t> digest_ = 0;
 };
 

@@ -17,8 +17,9 @@ constexpr Duration kHealTime = 185s;  // From the end of a round.
 // invariant must hold, and no command is needed to recover.
 class Mistakes {
  public:
-  explicit Mistakes(Scheduler& scheduler)
-      : scheduler_(scheduler),
+  explicit Mistakes(Scheduler& scheduler, bool edits = false)
+      : edits_(edits),
+        scheduler_(scheduler),
         world_(scheduler, kSeeds),
         oracle_(world_),
         admin_(world_, {"admin", wire::Role::admin}),
@@ -56,7 +57,7 @@ class Mistakes {
 
   void play_round() {
     world_.weather = {.late_commit = 0.01, .lost_commit_reply = 0.01, .stale_peek = 0.2, .slow_free = 0.1};
-    std::optional<Workload> workload(std::in_place, world_, oracle_, false);
+    std::optional<Workload> workload(std::in_place, world_, oracle_, false, edits_);
     scheduler_.sleep(scheduler_.between(0s, 6s));
     backup_ = world_.catalog;
     scheduler_.sleep(scheduler_.between(1s, 8s));
@@ -68,7 +69,7 @@ class Mistakes {
       workload.reset();
       rest();
       lose_commits();
-      workload.emplace(world_, oracle_, false);
+      workload.emplace(world_, oracle_, false, edits_);
     }
     if (kind == 4) drain_at_once();
     if (kind == 5) forget();
@@ -273,6 +274,7 @@ class Mistakes {
     oracle_.damaged.clear();
   }
 
+  const bool edits_;
   Scheduler& scheduler_;
   World world_;
   Oracle oracle_;
@@ -289,6 +291,13 @@ Outcome run_mistakes(std::uint64_t seed) {
   Scheduler scheduler(seed);
   Outcome outcome;
   scheduler.run([&] { outcome = Mistakes(scheduler).run(); });
+  return outcome;
+}
+
+Outcome run_mistakes_with_edits(std::uint64_t seed) {
+  Scheduler scheduler(seed);
+  Outcome outcome;
+  scheduler.run([&] { outcome = Mistakes(scheduler, true).run(); });
   return outcome;
 }
 

@@ -6,5 +6,7 @@
 namespace microtome::sim {
 
 Outcome run_mistakes(std::uint64_t seed);
+// With clients that also edit voxels.
+Outcome run_mistakes_with_edits(std::uint64_t seed);
 
 }  // namespace microtome::sim

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/lineage.h"
+#include "control/names/families.h"
 #include "geometry/grid.h"
 
 namespace microtome::sim {
@@ -55,7 +57,11 @@ void Oracle::wrote(const std::string& key, const std::string& value) {
 }
 
 void Oracle::check_replicated(const control::CommitRecord& before, const control::CommitRecord& after) {
-  for (const auto* record : after.stored()) named_.insert(record->id());
+  for (const auto* record : after.stored()) {
+    named_.insert(record->id());
+    if (record->patch && after.stored(record->patch->parent) == nullptr)
+      violate("edit_keeps_its_ancestors", fmt::format("{} version {}", after.name, record->info.version));
+  }
   for (const VersionId id : after.ended) named_.erase(id);
   if (before.record && before.record->info.is_protected && (!after.record || after.version != before.version))
     violate("protected_scan_is_kept", fmt::format("{} version {}", before.name, before.version));
@@ -91,7 +97,7 @@ void Oracle::check_switch(const catalog::ScanRecord& before, const catalog::Scan
   const VersionId id = after.id();
   const auto old_placement = before.placement();
   const auto new_placement = after.placement();
-  for (ExtentId extent = 0; extent < geometry::extent_count(after.shape()); ++extent) {
+  for (const ExtentId extent : extents_of(after)) {
     const auto had = [&](NodeId node) {
       return !given_up.contains(node) && !excused(node) && world_.has_good_copy(node, id, extent);
     };
@@ -165,6 +171,10 @@ void Oracle::saw(const std::string& text, Floor before, std::optional<std::uint6
 
 void Oracle::saw(const catalog::ScanRecord& record, Floor before) {
   saw(record.info.name, before, record.info.version);
+  if (record.lineage && voxels_of(record) != edits_.at(record.id())) {
+    violate("edit_changes_only_its_extents",
+            fmt::format("{} version {}", record.info.name, record.info.version));
+  }
   const auto content = std::pair(record.id(), scan_digest(record.info));
   const auto [shown, first] = names_[record.info.name].contents.try_emplace(record.info.version, content);
   if (shown->second != content) {
@@ -182,6 +192,22 @@ void Oracle::saw(const catalog::ScanRecord& record, Floor before) {
     violate("seen_version_is_marked_twice",
             fmt::format("{} version {}", record.info.name, record.info.version));
   }
+}
+
+Oracle::Voxels Oracle::voxels_of(const catalog::ScanRecord& record) const {
+  Voxels voxels(geometry::extent_count(record.shape()));
+  for (ExtentId extent = 0; extent < voxels.size(); ++extent) {
+    const VersionId id =
+        catalog::generations(record)[record.lineage ? record.lineage->generation_of(extent) : 0]->id();
+    voxels[extent] = edits_.contains(id) ? edits_.at(id)[extent] : id;
+  }
+  return voxels;
+}
+
+void Oracle::edits(const catalog::ScanRecord& current, VersionId id, const Ranges& changed) {
+  Voxels voxels = voxels_of(current);
+  for (const auto& [first, end] : changed.runs()) std::fill(voxels.begin() + first, voxels.begin() + end, id);
+  edits_[id] = std::move(voxels);
 }
 
 void Oracle::committed(const catalog::ScanRecord& record, Floor before, bool replace) {
@@ -202,10 +228,15 @@ void Oracle::removed(const std::string& name, Floor before) {
 
 std::set<Oracle::Gap> Oracle::gaps() const {
   std::set<Gap> gaps;
+  std::vector<const catalog::ScanRecord*> needed;
   for (const auto& [text, name] : names_) {
-    const auto& record = name.replicated.record;
+    const auto& current = name.replicated.record;
     const auto entry = world_.entry(text);
-    if (!record || !entry || entry->commit.rank() != name.replicated.rank()) continue;
+    if (!current || !entry || entry->commit.rank() != name.replicated.rank()) continue;
+    std::ranges::copy(control::ancestors_of(name.replicated, *current), std::back_inserter(needed));
+    needed.push_back(&*current);
+  }
+  for (const catalog::ScanRecord* record : needed) {
     const VersionId id = record->id();
     for (const auto& member : record->layout.members) {
       for (const ExtentId extent : share_of(*record, record->layout, member.node)) {

@@ -30,6 +30,8 @@ class Oracle final : public Witness {
   // A client was shown `version`, or with none was told that there is no such scan.
   void saw(const std::string& name, Floor before, std::optional<std::uint64_t> version);
   void saw(const catalog::ScanRecord& record, Floor before);
+  // A client is about to store an edit under that id.
+  void edits(const catalog::ScanRecord& current, VersionId id, const Ranges& changed);
   void committed(const catalog::ScanRecord& record, Floor before, bool replace);
   void removed(const std::string& name, Floor before);
 
@@ -62,6 +64,10 @@ class Oracle final : public Witness {
     control::CommitRecord changed;       // The same, leaving out those that only abandoned an ingest.
   };
 
+  using Voxels = std::vector<VersionId>;  // For each extent, the ingest or edit that last changed it.
+
+  // What a reader of the record gets.
+  [[nodiscard]] Voxels voxels_of(const catalog::ScanRecord& record) const;
   [[nodiscard]] bool lacks_record(const catalog::ScanRecord& record, NodeId node) const;
   void check_replicated(const control::CommitRecord& before, const control::CommitRecord& after);
   void check_synced(const catalog::ScanRecord& record);
@@ -72,9 +78,10 @@ class Oracle final : public Witness {
   World& world_;
 
   std::map<std::string, Name> names_;
-  std::set<std::uint64_t> floors_;  // The numbers that versions have been made to skip to.
-  std::set<VersionId> replacers_;   // Those whose commit took the place of a live version.
-  std::set<VersionId> settled_;     // Those whose pending record a commit or an abandonment has erased.
+  std::map<VersionId, Voxels> edits_;  // What each was meant to be.
+  std::set<std::uint64_t> floors_;     // The numbers that versions have been made to skip to.
+  std::set<VersionId> replacers_;      // Those whose commit took the place of a live version.
+  std::set<VersionId> settled_;        // Those whose pending record a commit or an abandonment has erased.
   std::set<std::pair<VersionId, std::uint64_t /*layout epoch*/>> switches_;
   std::set<VersionId> named_;      // Those that a replicated entry has stored, and none has ended.
   std::set<VersionId> condemned_;  // Those that an order to free was ever written for.

@@ -16,8 +16,10 @@ constexpr Duration kHealTime = 120s;
 // Anything else may happen to any number at once.
 class Schedule {
  public:
-  explicit Schedule(Scheduler& scheduler, bool drafts = false, ExtentId part_extents = control::kPartExtents)
+  explicit Schedule(Scheduler& scheduler, bool drafts = false, ExtentId part_extents = control::kPartExtents,
+                    bool edits = false)
       : drafts_(drafts),
+        edits_(edits),
         scheduler_(scheduler),
         world_(scheduler, 4 + scheduler.below(3)),
         oracle_(world_),
@@ -79,7 +81,7 @@ class Schedule {
     world_.weather = {.late_commit = level, .lost_commit_reply = level, .stale_peek = 0.2, .slow_free = 0.2};
     if (!loses_catalog) world_.weather.late_request = world_.weather.lost_reply = level / 3;
     const bool restarts = scheduler_.chance(0.5);
-    const Workload workload(world_, oracle_, !loses_catalog);
+    const Workload workload(world_, oracle_, !loses_catalog, edits_);
     const DraftWorkload sharers(world_, oracle_, drafts_ ? 3 : 0);
     for (const Time end = scheduler_.now() + kRoundTime; scheduler_.now() < end && !oracle_.violation;) {
       scheduler_.sleep(scheduler_.between(0s, 4s));
@@ -252,6 +254,7 @@ class Schedule {
   }
 
   const bool drafts_;
+  const bool edits_;
   Scheduler& scheduler_;
   World world_;
   Oracle oracle_;
@@ -277,6 +280,13 @@ Outcome run_schedule_with_drafts(std::uint64_t seed) {
   Scheduler scheduler(seed);
   Outcome outcome;
   scheduler.run([&] { outcome = Schedule(scheduler, true).run(); });
+  return outcome;
+}
+
+Outcome run_schedule_with_edits(std::uint64_t seed) {
+  Scheduler scheduler(seed);
+  Outcome outcome;
+  scheduler.run([&] { outcome = Schedule(scheduler, false, control::kPartExtents, true).run(); });
   return outcome;
 }
 

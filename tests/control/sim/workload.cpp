@@ -1,10 +1,12 @@
 #include "sim/workload.h"
 
 #include "catalog/edits.h"
+#include "catalog/lineage.h"
 
 namespace microtome::sim {
 
-Workload::Workload(World& world, Oracle& oracle, bool honest_status) : world_(world), oracle_(oracle) {
+Workload::Workload(World& world, Oracle& oracle, bool honest_status, bool edits_voxels)
+    : world_(world), oracle_(oracle) {
   const auto repeat = [this](auto operation, Duration longest_pause) {
     Client& client = clients_.emplace_back(world_, wire::Principal{"user", wire::Role::admin});
     threads_.push_back(client.process.spawn([this, operation, longest_pause, &client] {
@@ -29,6 +31,7 @@ Workload::Workload(World& world, Oracle& oracle, bool honest_status) : world_(wo
   repeat(&Workload::open, 400ms);
   repeat(&Workload::list, 3s);
   if (honest_status) repeat(&Workload::status, 3s);
+  for (int client = 0; edits_voxels && client < 3; ++client) repeat(&Workload::edit_voxels, pace / 4);
 }
 
 void Workload::ingest(catalog::Directory& directory, const std::string& name) {
@@ -76,6 +79,36 @@ void Workload::edit(catalog::Directory& directory, const std::string& name) {
   if (!*edited) return;
   const auto& floor = kind == rename ? at_new_name : before;
   oracle_.saw(**edited, kind == rename || kind == undelete ? Oracle::Floor{floor.version + 1} : floor);
+}
+
+void Workload::edit_voxels(catalog::Directory& directory, const std::string& name) {
+  Scheduler& scheduler = world_.scheduler;
+  do {
+    const auto before = oracle_.floor(name);
+    const auto current = directory.open(name);
+    if (!current) return;
+    auto pending = directory.begin_ingest(name, true);
+    if (!pending || !pending->editable) return;
+    const ExtentId extents = geometry::extent_count(current->shape());
+    const auto first = static_cast<ExtentId>(scheduler.below(extents));
+    const Ranges changed(first, std::min<ExtentId>(first + 1 + scheduler.below(8), extents));
+    pending->edit = {current->info.version, current->id(), catalog::plan_patch(*current, changed)};
+    oracle_.edits(*current, catalog::version_id(name, pending->nonce), changed);
+    if (!world_.upload(*pending, small_scan()) || scheduler.chance(0.05)) return;
+    scheduler.sleep(scheduler.between(0s, scheduler.chance(0.05) ? 12s : 50ms));
+    const auto record = directory.commit_ingest(*pending, current->info);
+    if (!record) {
+      ++world_.counts["refused edit"];
+      std::ignore = directory.abandon_ingest(*pending);
+      return;
+    }
+    const auto& patch = pending->edit->patch;
+    ++world_.counts[!patch ? "edited whole" : patch->parent == current->id() ? "edited" : "merged edits"];
+    oracle_.committed(*record, before, true);
+    if (record->info.version != current->info.version + 1 &&
+        !control::floor_between(current->info.version, record->info.version))
+      oracle_.violate("edit_follows_its_version", fmt::format("{} version {}", name, record->info.version));
+  } while (!stopping_ && scheduler.chance(0.8));
 }
 
 void Workload::reserve(catalog::Directory& directory, const std::string& name) {

@@ -11,7 +11,7 @@ namespace microtome::sim {
 class Workload {
  public:
   // With `honest_status`, `status` must not report 0 while a copy is missing.
-  Workload(World& world, Oracle& oracle, bool honest_status);
+  Workload(World& world, Oracle& oracle, bool honest_status, bool edits_voxels = false);
   ~Workload() { stopping_ = true; }
   Workload(const Workload&) = delete;
   Workload& operator=(const Workload&) = delete;
@@ -20,6 +20,7 @@ class Workload {
   void ingest(catalog::Directory& directory, const std::string& name);
   void remove(catalog::Directory& directory, const std::string& name);
   void edit(catalog::Directory& directory, const std::string& name);
+  void edit_voxels(catalog::Directory& directory, const std::string& name);
   void reserve(catalog::Directory& directory, const std::string& name);
   void open(catalog::Directory& directory, const std::string& name);
   void list(catalog::Directory& directory, const std::string& name);

@@ -139,6 +139,7 @@ std::optional<control::ScanEntry> World::entry(const std::string& name) const {
 bool World::upload(const catalog::PendingIngest& ingest, const ScanInfo& info) {
   catalog::ScanRecord record{info, ingest.nonce, ingest.layout};
   record.info.name = ingest.name;
+  if (ingest.edit) record.patch = ingest.edit->patch;
   for (const auto& member : ingest.layout.members) {
     scheduler.sleep(scheduler.between(1ms, 30ms));
     if (!reaches(kAnyNode, member.node)) return false;
@@ -151,12 +152,19 @@ bool World::upload(const catalog::PendingIngest& ingest, const ScanInfo& info) {
 
 ScanInfo small_scan() { return {.volume = {.dims = {90, 90, 90}}}; }
 
+std::vector<ExtentId> extents_of(const catalog::ScanRecord& record) {
+  std::vector<ExtentId> extents;
+  for (ExtentId extent = 0, count = geometry::extent_count(record.shape()); extent < count; ++extent) {
+    if (!record.patch || record.patch->extents->contains(extent)) extents.push_back(extent);
+  }
+  return extents;
+}
+
 std::vector<ExtentId> share_of(const catalog::ScanRecord& record, const catalog::Layout& layout,
                                NodeId node) {
   const auto placement = record.placement(layout);
-  const ExtentId count = geometry::extent_count(record.shape());
   std::vector<ExtentId> share;
-  for (ExtentId extent = 0; extent < count; ++extent) {
+  for (const ExtentId extent : extents_of(record)) {
     if (std::ranges::count(placement->holders(extent), node) > 0) share.push_back(extent);
   }
   return share;

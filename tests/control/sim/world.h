@@ -196,6 +196,7 @@ class World {
 
 // A scan of a few dozen extents.
 ScanInfo small_scan();
+std::vector<ExtentId> extents_of(const catalog::ScanRecord& record);  // Those under its own id.
 std::vector<ExtentId> share_of(const catalog::ScanRecord& record, const catalog::Layout& layout, NodeId node);
 
 }  // namespace microtome::sim

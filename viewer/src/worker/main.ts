@@ -25,6 +25,7 @@ function connect(token: string, floors: Map<string, number>): void {
     ready: (answering) => post({ type: "ready", answering }),
     outdated: () => post({ type: "outdated" }),
     silence: (reason) => post({ type: "silence", reason }),
+    current: (scans) => post({ type: "current", scans }),
     removed: (removal) => {
       scheduler?.withdrawn(removal);
       post({ type: "removed", removal });
@@ -90,7 +91,7 @@ addEventListener("message", ({ data: message }: MessageEvent<ToWorker>) => {
       break;
     case "probe": {
       const { id, scan, request, minVersion, labelVoxel } = message;
-      const ofLabels = { ...request, origin: labelVoxel };
+      const ofLabels = { ...request, origin: labelVoxel, channels: undefined };
       probe = { id, requestId: stream?.request(PROBE_PANE, scan, request, { minVersion }, ofLabels) ?? 0 };
       break;
     }

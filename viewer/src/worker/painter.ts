@@ -1,8 +1,10 @@
 // Shades each pane's latest slice and hands it to the page, no faster than the page draws.
 
-import type { Scan } from "../api";
+import type { AnyRequest, Scan } from "../api";
 import { crc32 } from "../crc32";
+import { inkOf } from "../frames";
 import { PREVIEW, type Greys, type Order, type Patch, type Picture, type Quality } from "../messages";
+import { Colours } from "./colours";
 import { patchOf } from "./patch";
 import { Shader, tint } from "./shade";
 import type { Slice, Unfinished } from "./stream";
@@ -45,6 +47,7 @@ export class Painter {
   checksums = false;
   private readonly easels = new Map<number, Easel>();
   private readonly shader = new Shader();
+  private readonly colours = new Colours();
   private scan: Scan | null = null;
   private labels: Scan | null = null;
   private greys: Greys | null = null;
@@ -116,6 +119,25 @@ export class Painter {
     return easel;
   }
 
+  private colour(
+    scan: Scan,
+    greys: Greys,
+    { channels, wash }: AnyRequest,
+    slice: Slice,
+    out: Uint32Array,
+  ): void {
+    if (channels) {
+      const inks = channels.map((channel) => inkOf(scan, greys, channel));
+      this.colours.mix(scan, [slice, ...(slice.further ?? [])], inks, greys.invert, out);
+    } else {
+      this.shader.configure(scan, greys);
+      this.shader.shade(scan, slice, out);
+    }
+    if (!this.labels || !slice.labels) return;
+    if (!wash) tint(this.labels, slice.labels, greys.opacity, out);
+    else if (greys.wash) this.colours.wash(this.labels, slice.labels, greys.wash, greys.opacity, out);
+  }
+
   private paint(easel: Easel, patch: Patch | null = null): void {
     const { scan, greys } = this;
     if (!easel.due || easel.undrawn || !easel.shown || !scan || !greys) return;
@@ -124,10 +146,8 @@ export class Painter {
     const { version, level, coarse } = slice;
     const bytes = 4 * slice.width * slice.height;
     const rgba = easel.spare?.byteLength === bytes ? easel.spare : new ArrayBuffer(bytes);
-    this.shader.configure(scan, greys);
-    this.shader.shade(scan, slice, new Uint32Array(rgba));
+    this.colour(scan, greys, order.qualities[quality], slice, new Uint32Array(rgba));
     const labels = slice.labels && this.labels;
-    if (labels && slice.labels) tint(labels, slice.labels, greys.opacity, new Uint32Array(rgba));
     [easel.due, easel.undrawn, easel.spare, easel.paintedId] = [passed !== undefined, true, null, order.id];
     const crc = this.checksums ? crc32(new Uint8Array(slice.pixels.buffer)) : null;
     this.deliver({

@@ -1,6 +1,6 @@
 // Window and level: turns full-depth pixels into screen colours.
 
-import type { Scan } from "../api";
+import type { Pixels, Scan } from "../api";
 import type { Greys } from "../messages";
 import { labelColour } from "../palette";
 import { clamp } from "../vector";
@@ -8,9 +8,7 @@ import type { Slice } from "./stream";
 
 const BLACK = 0xff000000;
 
-function opaqueGrey(level: number): number {
-  return BLACK | (level * 0x010101);
-}
+const GREYS = Uint32Array.from({ length: 256 }, (_, level) => BLACK | (level * 0x010101));
 
 /** Mixes each label's colour into a picture. An id of 0 is no label. */
 export function tint(
@@ -31,7 +29,7 @@ export function tint(
       if (pixels[i] !== last) {
         last = pixels[i] ?? 0;
         const id = last * scan.slope + scan.intercept;
-        const colour = id ? labelColour(id) : 0;
+        const colour = id ? labelColour(scan, id) : 0;
         [redBlue, green, kept] = [
           (colour & 0xff00ff) * share,
           (colour & 0xff00) * share,
@@ -48,13 +46,24 @@ export function tint(
   }
 }
 
+/** Each pixel's place in a table of colours, and that table. */
+export type Indexed = [Uint8Array | Uint16Array, Uint32Array];
+
+const bitsOf = (pixels: Pixels): Exclude<Pixels, Int16Array> =>
+  pixels instanceof Int16Array ? new Uint16Array(pixels.buffer, pixels.byteOffset) : pixels;
+
 export class Shader {
   private readonly table = new Uint32Array(1 << 16); // By the bits of a stored value.
   private gain = NaN; // grey = stored * gain + bias
   private bias = NaN;
   private signed = false;
 
-  configure(scan: Scan, { window, invert }: Greys): void {
+  constructor(
+    private readonly palette: Uint32Array = GREYS,
+    private readonly outside = BLACK,
+  ) {}
+
+  configure(scan: Scan, { window, invert }: Pick<Greys, "window" | "invert">): void {
     const perUnit = (invert ? -255 : 255) / window.width;
     const [gain, bias] = [scan.slope * perUnit, 127.5 + (scan.intercept - window.centre) * perUnit];
     const signed = scan.type === "int16";
@@ -66,19 +75,31 @@ export class Shader {
 
   /** Pixels outside the scan are black whatever the window, so that they never look like tissue. */
   shade(scan: Scan, { pixels, inside, width, height }: Slice, out: Uint32Array): void {
-    const bits = pixels instanceof Int16Array ? new Uint16Array(pixels.buffer, pixels.byteOffset) : pixels;
+    const bits = bitsOf(pixels);
     for (let row = 0; row < height; row++) {
       const [first, end] = [inside[2 * row] ?? 0, inside[2 * row + 1] ?? 0];
       const [from, to] = [row * width + first, row * width + end];
-      out.fill(BLACK, row * width, from).fill(BLACK, to, (row + 1) * width);
+      out.fill(this.outside, row * width, from).fill(this.outside, to, (row + 1) * width);
       if (bits instanceof Float32Array || bits instanceof Uint32Array) this.shadeWide(bits, out, from, to);
       else if (scan.type === "rgb8") this.shadeColours(bits, out, from, to);
       else this.shadeIntegers(bits, out, from, to);
     }
   }
 
+  indexed(pixels: Pixels): Indexed {
+    const bits = bitsOf(pixels);
+    if (bits instanceof Uint8Array || bits instanceof Uint16Array) return [bits, this.table];
+    const levels = new Uint8Array(bits.length);
+    for (let i = 0; i < bits.length; i++) levels[i] = this.level(bits[i] ?? 0);
+    return [levels, this.palette];
+  }
+
+  private level(stored: number): number {
+    return (clamp(stored * this.gain + this.bias, 0, 255) + 0.5) | 0; // NaN is black.
+  }
+
   private colour(stored: number): number {
-    return opaqueGrey((clamp(stored * this.gain + this.bias, 0, 255) + 0.5) | 0); // NaN is black.
+    return this.palette[this.level(stored)] ?? 0;
   }
 
   private shadeIntegers(bits: Uint8Array | Uint16Array, out: Uint32Array, from: number, to: number): void {

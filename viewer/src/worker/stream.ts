@@ -2,7 +2,7 @@
 // connection to the next.
 
 import { forReaders, type AnyRequest, type Failure, type Scan, type VoxelType } from "../api";
-import type { Removal } from "../messages";
+import type { Removal, Version } from "../messages";
 import type { Vec } from "../vector";
 import { Bandwidth } from "./bandwidth";
 import { Connection } from "./connection";
@@ -25,7 +25,7 @@ export interface SliceHeader {
   cut_bytes: number;
 }
 
-export type Slice = SliceHeader & Merged & { labels?: Slice };
+export type Slice = SliceHeader & Merged & { labels?: Slice; further?: Slice[] }; // `further` channels.
 
 export type Unfinished = Omit<Slice, "inside">;
 
@@ -41,13 +41,18 @@ export interface StreamEvents {
   lost(reason: Failure): void; // Requests in flight will get no answer.
   silence(reason: Failure | null): void;
   scan(scan: Scan): void; // Comes before the first slice of each version.
+  current(scans: Version[]): void; // Each second: those versions of the last one-pixel slices that still stand.
   removed(removal: Removal): void; // Whichever request showed it, and however old that is.
   progress(header: SliceHeader, bytesLeft: number): void;
   slice(slice: Slice): void;
   failure(failure: Failure): void;
 }
 
-type Notice = { type: "pong" } | { type: "scan"; scan: Scan } | ({ type: "error" } & Failure);
+type Notice =
+  | { type: "pong" }
+  | { type: "scan"; scan: Scan }
+  | { type: "current"; scans: Version[] }
+  | ({ type: "error" } & Failure);
 type PartHeader = (SliceHeader | { id: number; pane: number }) & { last: boolean };
 
 interface Asked extends RequestOptions {
@@ -92,7 +97,7 @@ export class Stream {
       greeting: () => {
         this.greeted = this.early?.length ?? 0;
         return [
-          { type: "hello", token, tiles: TILE_FORMAT },
+          { type: "hello", token, tiles: TILE_FORMAT, announce: true },
           { type: "credit", slices: CREDIT },
           ...(this.early ?? []),
         ];
@@ -199,6 +204,8 @@ export class Stream {
     } else if (notice?.type === "scan") {
       this.floors.set(notice.scan.name, notice.scan.version);
       this.events.scan(notice.scan);
+    } else if (notice?.type === "current") {
+      this.events.current(notice.scans);
     } else if (notice) {
       this.onFailure(notice);
     } else {

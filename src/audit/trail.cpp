@@ -1,0 +1,192 @@
+#include "audit/trail.h"
+
+#include <fcntl.h>
+
+#include <fstream>
+#include <regex>
+
+#include "base/json_file.h"
+#include "base/runtime.h"
+
+namespace microtome::audit {
+namespace {
+
+// The name, and the bytes of the lines if they are compressed.
+const std::regex& file_pattern() {
+  static const std::regex kPattern(R"((\d{13}-[0-9a-f]{16})\.(?:log|(\d{1,9})\.zst))");
+  return kPattern;
+}
+
+}  // namespace
+
+std::int64_t begun_unix_ms(const std::string& name) { return std::strtoll(name.c_str(), nullptr, 10); }
+
+Trail::Trail(Path folder, std::uint64_t max_bytes) : folder_(std::move(folder)), max_bytes_(max_bytes) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(folder_, error)) {
+    const std::string file = entry.path().filename();
+    std::smatch match;
+    if (!std::regex_match(file, match, file_pattern())) continue;
+    Part found;
+    if (match[2].matched) {
+      found = {std::stoull(match[2]), std::max<std::uint64_t>(entry.file_size(error), 1)};
+    } else {  // A crash may have cut its last line short.
+      const auto lines = read_file(entry);
+      found = {.bytes = lines.value_or("").rfind('\n') + 1, .damaged = !lines};
+    }
+    // A crash may also have left both forms.
+    const auto [known, fresh] = parts_.emplace(match[1], found);
+    if (fresh) continue;
+    if (found.bytes > known->second.bytes) std::swap(found, known->second);
+    std::filesystem::remove(path_of(known->first, found), error);
+  }
+}
+
+Path Trail::path_of(const std::string& name, const Part& part) const {
+  return folder_ / (part.packed_bytes == 0 ? name + ".log" : fmt::format("{}.{}.zst", name, part.bytes));
+}
+
+std::uint64_t Trail::used_bytes() const {
+  std::uint64_t sum = 0;
+  for (const auto& [name, part] : parts_) sum += part.packed_bytes == 0 ? part.bytes : part.packed_bytes;
+  return sum;
+}
+
+Result<> Trail::replace(const std::string& name, const Part& next, std::string_view content) {
+  MT_TRY(make_private_folder(folder_));
+  MT_TRY(write_file_durably(path_of(name, next), content));
+  if (parts_.contains(name) && path_of(name, parts_.at(name)) != path_of(name, next)) erase(name);
+  parts_[name] = next;
+  return {};
+}
+
+void Trail::erase(const std::string& name) {
+  std::error_code ignored;
+  std::filesystem::remove(path_of(name, parts_.at(name)), ignored);
+  if (name == own_) own_.clear();
+  parts_.erase(parts_.find(name));  // Last, since `name` may be its key.
+}
+
+Result<> Trail::write(const std::string& name, std::string_view lines) {
+  const auto found = parts_.find(name);
+  if (found == parts_.end() || found->second.damaged) return replace(name, {lines.size()}, lines);
+  Part& part = found->second;
+  const Path path = path_of(name, part);
+  if (part.packed_bytes != 0) {
+    const std::string all = MT_TRY(unpack(MT_TRY(read_file(path)))).append(lines);
+    return replace(name, {all.size()}, all);
+  }
+  const Fd file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file ||
+      ::pwrite(file.get(), lines.data(), lines.size(), static_cast<off_t>(part.bytes)) != std::ssize(lines) ||
+      ::fdatasync(file.get()) != 0)
+    return fail(Code::unavailable, "cannot write {}", path.string());
+  part.bytes += lines.size();
+  return {};
+}
+
+Result<Listing::value_type> Trail::append(std::string_view lines, std::int64_t now_ms) {
+  const std::scoped_lock lock(mutex_);
+  std::string name = std::exchange(own_, "");  // After a failure, nothing else may take these lines' place.
+  if (name.empty() || parts_.at(name).bytes >= kPartBytes || std::abs(now_ms - begun_unix_ms(name)) >= kDayMs)
+    name = fmt::format("{:013}-{:016x}", now_ms, Runtime::real().random());
+  MT_TRY(write(name, lines));
+  own_ = name;
+  return Listing::value_type(name, parts_.at(name).bytes);
+}
+
+Result<> Trail::extend(const std::string& name, std::uint64_t offset, std::string_view lines) {
+  if (!std::regex_match(name + ".log", file_pattern()) || !is_sound(lines))
+    return fail(Code::damaged, "a part of the audit trail was damaged on its way");
+  {
+    const std::scoped_lock lock(mutex_);
+    const std::uint64_t held = parts_.contains(name) ? parts_.at(name).good_bytes() : 0;
+    if (held < offset) return fail(Code::conflict, "part {} has shrunk meanwhile", name);
+    if (held >= offset + lines.size()) return {};
+    MT_TRY(write(name, lines.substr(held - offset)));
+  }
+  return offset + lines.size() >= kPartBytes ? compress(name) : Result<>();
+}
+
+Result<std::string> Trail::read(const std::string& name, std::uint64_t offset) {
+  std::unique_lock lock(mutex_);
+  if (!parts_.contains(name)) return fail(Code::not_found, "part {} is gone", name);
+  const Part part = parts_.at(name);
+  std::ifstream file(path_of(name, part), std::ios::binary);
+  lock.unlock();
+  offset = std::min(offset, part.bytes);
+  const bool packed = part.packed_bytes != 0;
+  std::string lines(packed ? part.packed_bytes : part.bytes - offset, 0);
+  file.seekg(packed ? 0 : static_cast<std::streamoff>(offset)).read(lines.data(), std::ssize(lines));
+  if (packed) lines = std::move(unpack(lines).value_or("").erase(0, offset));
+  const bool good = file && lines.size() == part.bytes - offset && (packed || is_sound(lines));
+  lock.lock();
+  if (parts_.contains(name) && (offset == 0 || !good)) parts_.at(name).damaged = !good;
+  if (good) return lines;
+  if (name == own_) own_.clear();
+  return fail(Code::damaged, "{} is damaged", path_of(name, part).string());
+}
+
+Listing Trail::listing() const {
+  const std::scoped_lock lock(mutex_);
+  Listing all;
+  for (const auto& [name, part] : parts_) all[name] = part.good_bytes();
+  return all;
+}
+
+Listing Trail::lacking(const Listing& theirs) const {
+  const std::scoped_lock lock(mutex_);
+  Listing shorter;
+  for (const auto& [name, bytes] : theirs) {
+    const std::uint64_t held = parts_.contains(name) ? parts_.at(name).good_bytes() : 0;
+    if (held < bytes && name > last_evicted_ && begun_unix_ms(name) >= oldest_wanted_ms_)
+      shorter[name] = held;
+  }
+  return shorter;
+}
+
+bool Trail::full() const {
+  const std::scoped_lock lock(mutex_);
+  return !last_evicted_.empty() || used_bytes() > max_bytes_ / 20 * 19;
+}
+
+Result<> Trail::compress(const std::string& name) {
+  const std::string lines = MT_TRY(read(name));
+  const std::string packed = pack(lines);
+  const std::scoped_lock lock(mutex_);
+  if (!parts_.contains(name) || parts_.at(name).bytes != lines.size()) return {};
+  return replace(name, {lines.size(), packed.size()}, packed);
+}
+
+Result<> Trail::tidy(std::int64_t now_ms, std::int64_t keep_ms) {
+  std::vector<std::string> complete;
+  std::unique_lock lock(mutex_);
+  oldest_wanted_ms_ = now_ms - keep_ms - kDayMs;
+  while (!parts_.empty() && begun_unix_ms(parts_.begin()->first) < oldest_wanted_ms_)
+    erase(parts_.begin()->first);
+  for (const auto& [name, part] : parts_) {
+    if (part.packed_bytes == 0 && (part.bytes >= kPartBytes || now_ms - begun_unix_ms(name) >= kDayMs))
+      complete.push_back(name);
+  }
+  lock.unlock();
+  Result<> outcome;
+  for (const std::string& name : complete) {
+    if (const Result<> done = compress(name); !done) outcome = done;
+  }
+  lock.lock();
+  while (used_bytes() > max_bytes_) erase(last_evicted_ = parts_.begin()->first);
+  const auto next = parts_.upper_bound(last_checked_);
+  const std::string name = last_checked_ = next == parts_.end() ? "" : next->first;
+  lock.unlock();
+  if (!name.empty()) MT_TRY(read(name));
+  return outcome;
+}
+
+void Trail::drop(const Listing& parts) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, bytes] : parts) {
+    if (parts_.contains(name) && parts_.at(name).bytes == bytes) erase(name);
+  }
+}
+
+}  // namespace microtome::audit
