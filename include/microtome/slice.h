@@ -16,9 +16,13 @@ namespace microtome {
 // infinity does not spread to the voxels beside it.
 enum class Interp : std::uint8_t { linear, nearest, automatic };
 enum class SlabMode : std::uint8_t { none, max, min, mean };  // Of real values, whatever the slope's sign.
-enum class LengthUnit : std::uint8_t { millimetres, voxels };
+// `voxels` are those of the full resolution, and `level_voxels` those of the level that is cut.
+enum class LengthUnit : std::uint8_t { millimetres, voxels, level_voxels };
 
 inline constexpr std::int32_t kAutoLevel = -1;  // The level that suits the pixels' size.
+// Level 0, unless a slab that is given by its thickness would skip layers there. Then it is the first level
+// at which the slab skips none.
+inline constexpr std::int32_t kFinestLevel = INT32_MIN;
 
 // A curved reformat: the image is straightened along a smooth line through the path's points, which runs
 // down its middle. Lengths are in millimetres, or in voxels if the scan's spacing is unknown.
