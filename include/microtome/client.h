@@ -105,6 +105,8 @@ struct StatedDefaults {
   bool slope = false;
   bool intercept = false;
   bool labels = false;
+  // The source may be another patient's, so with `refuse_loss` it inherits no attribute, and may lose no tag.
+  bool attributes = false;
 };
 
 // One of several ingests that store one scan together. Each is given the whole source, and reads its part.
@@ -135,7 +137,6 @@ struct IngestOptions : TransferOptions {
   // For restoring a stored scan. The new version gets its levels, and the ingest fails as `damaged`, storing
   // nothing, unless the voxels have its checksums.
   std::optional<ScanInfo> copy_of{};
-  // Use `drop` for a source that describes itself wholly, as a DICOM series does.
   Metadata metadata = Metadata::refuse_loss;
   StatedDefaults stated{};
   bool protect = false;  // The commit itself protects the scan, so it is never stored unprotected.

@@ -52,8 +52,11 @@ struct IngestPlan {
   // For a second attempt. It fails as `conflict` unless the name still has this PendingIngest::base.
   std::optional<std::uint64_t> base{};
   bool must_join = false;  // It fails as `conflict` unless the draft is still there.
+  // The nonce of a commit that must not count as `committed`, since the client has found it wanting.
+  std::optional<std::uint64_t> spent_receipt{};
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IngestPlan, bytes, mends, key, shares, base, must_join)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IngestPlan, bytes, mends, key, shares, base, must_join,
+                                                spent_receipt)
 
 // What a name's metadata replicas say of it.
 struct ScanHint {
