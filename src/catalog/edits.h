@@ -44,6 +44,14 @@ struct EditScan {
   MT_REQUEST(EditScan, "scan.edit", EditReply, name, ticket, edit)
 };
 
+// Which of a name's earlier numbers this cluster gave out, and how they ended.
+struct NameHistory {
+  std::map<std::uint64_t, std::uint64_t> skips;  // No version is known between the numbers of each pair.
+  std::uint64_t last_renamed = 0;                // The highest version that went to another name, or 0.
+  bool sees_all = false;  // The caller's token has no prefix, so it can list that other name.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NameHistory, skips, last_renamed, sees_all)
+
 // What has become of a name. Unlike a hint, it is as sure as an open.
 struct NameState {
   std::uint64_t version;  // The last number that was given out or reserved.
@@ -51,7 +59,8 @@ struct NameState {
   std::uint64_t removed_version;
   bool renamed;                               // That version lives on under another name.
   std::vector<std::uint64_t> former_imports;  // See kImportId.
-  MT_FIELDS(NameState, version, removed_version, renamed, former_imports)
+  std::optional<NameHistory> history;         // Nodes before revision 4 give none.
+  MT_FIELDS(NameState, version, removed_version, renamed, former_imports, history)
 };
 
 struct GetNameState {

@@ -61,6 +61,14 @@ Result<Json> exchange_key(const Context& context, const wire::Principal& who, co
   return Json{{"key", MT_TRY(settle_key(context, proposal, in.value("replace", false)))}};
 }
 
+// Lets a reader tell whether a backup has the key in force. No patient's pseudonym is the hash of no text.
+Result<Json> hash_key(const Context& context, const wire::Principal& /*who*/, const Json& /*in*/) {
+  Settings settings = MT_TRY(read_sound_meta(context)).value.settings;
+  settings.catch_up(context.view.get()->settings);
+  const std::string& secret = settings.pseudonym_key.secret;
+  return Json{{"hash", secret.empty() ? "" : catalog::keyed_hash(secret, "")}};
+}
+
 }  // namespace
 
 Result<Attributes> with_pseudonym(const Context& context, Attributes attributes) {
@@ -87,6 +95,8 @@ Result<std::vector<std::string>> pseudonymous_filters(const Context& context, co
 void serve_pseudonym_key(wire::Router& router, const Context& context) {
   serve(router, "cluster.pseudonym_key", wire::Role::admin, wire::Lane::control,
         std::bind_front(exchange_key, std::cref(context)));
+  serve(router, "cluster.pseudonym_key_hash", wire::Role::read, wire::Lane::control,
+        std::bind_front(hash_key, std::cref(context)));
 }
 
 }  // namespace microtome::control

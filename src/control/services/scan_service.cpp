@@ -128,13 +128,21 @@ Result<Json> former_imports(const Context& context, const wire::Principal& who, 
   return Json{{"names", std::move(names)}, {"more", found.more}};
 }
 
+catalog::NameHistory history_of(const CommitRecord& commit, const wire::Principal& who) {
+  catalog::NameHistory history{commit.skips, 0, who.prefix.empty()};
+  for (const Numbered& gone : commit.departed)
+    history.last_renamed = std::max(history.last_renamed, gone.version);
+  return history;
+}
+
 Result<Json> state(const Context& context, const wire::Principal& who, const Json& in) {
   const CommitRecord commit =
       MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.commit;
-  if (commit.record) return catalog::NameState(commit.version, 0, false, ended_imports(commit));
+  const catalog::NameHistory history = history_of(commit, who);
+  if (commit.record) return catalog::NameState(commit.version, 0, false, ended_imports(commit), history);
   const std::uint64_t last = commit.skipped(commit.version) ? commit.skips.rbegin()->first : commit.version;
   const bool renamed = !commit.departed.empty() && commit.departed.back().version == last;
-  return catalog::NameState(commit.version, last, renamed, ended_imports(commit));
+  return catalog::NameState(commit.version, last, renamed, ended_imports(commit), history);
 }
 
 // Whether the version is current, and every holder says now that it has a good copy of all its share.
