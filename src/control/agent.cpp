@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/kv/relay.h"
+#include "control/members/fitness.h"
 #include "control/members/newcomer.h"
 #include "control/names/commit_store.h"
 #include "control/names/pseudonyms.h"
@@ -196,16 +197,8 @@ class NodeAgent final : public Agent {
   // Heartbeats are answered from this copy, since the store may block.
   std::vector<store::DiskStatus> examine_disks() {
     auto disks = store_.status();
-    Vitals vitals{store_.loss_stamp()};
-    for (const auto& disk : disks) {
-      vitals.writable |= disk.writable();
-      vitals.readable |= disk.readable();
-      vitals.failed_disk |= !disk.readable();
-      vitals.used_bytes += disk.changeable() ? disk.used_bytes : 0;
-      vitals.room_bytes += disk.room_bytes;
-    }
-    vitals.disks = disks.size();
-    vitals.read_only = vitals.readable && std::ranges::none_of(disks, &store::DiskStatus::changeable);
+    Vitals vitals = vitals_of(disks);
+    vitals.loss_stamp = store_.loss_stamp();
     const std::scoped_lock lock(mutex_);
     vitals_ = vitals;
     return disks;

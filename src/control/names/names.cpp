@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/members/fitness.h"
 #include "control/names/commit_store.h"
 #include "control/names/rename.h"
 #include "control/names/witnesses.h"
@@ -51,23 +52,14 @@ struct Synced {
   std::size_t differing = 0;  // Those that hold another record under the same rank.
 };
 
-// Two copies of a commit record must do where one node's failure leaves no more.
 std::size_t least_copies(const Context& context) {
-  const auto view = context.view.get();
-  const Tolerance& tolerance = view->settings.quorums.write;
-  const NodeSet read_only = context.view.last_heartbeat().read_only;
-  const auto stores = [&](const auto& member) {
-    return member.second.serves() && !read_only.contains(member.first);
-  };
-  const bool few = std::cmp_less_equal(std::ranges::count_if(view->members, stores), kMetadataReplicas);
-  return few && tolerance == Tolerance() ? 2 : tolerance.copies();
+  return least_commit_copies(*context.view.get(), context.view.last_heartbeat().read_only);
 }
 
 // Fails unless a commit record on these nodes may be acknowledged.
 Result<> check_copies(const Context& context, const std::string& name, const NodeSet& nodes) {
+  if (may_acknowledge(*context.view.get(), context.view.last_heartbeat().read_only, nodes)) return {};
   const std::size_t least = least_copies(context);
-  if (least == 2 ? nodes.size() >= least : context.view.get()->settings.quorums.write.outlasted_by(nodes))
-    return {};
   return fail(Code::unavailable,
               "cannot sync the commit record of {} on {} nodes{}; start more, or give up dead ones with "
               "`microtome drain NODE --forget`",
