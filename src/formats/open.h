@@ -70,6 +70,9 @@ struct Series {
   std::string description;  // Such as "CT, 512 x 512 x 28". Holds no free text from inside the files.
   std::string uid;          // DICOM's Series Instance UID, or empty.
   bool chosen = false;
+  // What sets it apart within its DICOM series, such as its echo. Unlike `id` it lasts as the series grows.
+  std::string variant{};
+  bool has_odd_slice = false;  // An image of another size, spacing or tilt lies where its next slice would.
 };
 
 // What `ingest --dry-run` prints.

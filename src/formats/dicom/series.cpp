@@ -101,14 +101,20 @@ std::vector<Series> list_series(const std::vector<Stack>& stacks) {
     const Image& image = *frame.image;
     const std::string uid = uid_of(stack);
     const std::size_t times = stack.positions[0].size();
-    list.push_back({.id = !uid.empty() && sharing[uid] == 1 ? uid : long_id(stack),
-                    .description = fmt::format(
-                        "{}{}{}, {} x {} x {}{}{}", image.modality.empty() ? "image" : image.modality,
-                        image.localiser ? " localiser" : "",
-                        image.series_number ? fmt::format(" series {}", *image.series_number) : "",
-                        frame.size[0], frame.size[1], stack.positions.size(), stack.contrast_name,
-                        times > 1 ? fmt::format(", {} time points", times) : ""),
-                    .uid = uid});
+    const auto is_odd_slice = [&](const Stack& other) {
+      return other.positions.size() == 1 && !image_of(other).segmentation && continues(other, stack);
+    };
+    list.push_back(
+        {.id = !uid.empty() && sharing[uid] == 1 ? uid : long_id(stack),
+         .description =
+             fmt::format("{}{}{}, {} x {} x {}{}{}", image.modality.empty() ? "image" : image.modality,
+                         image.localiser ? " localiser" : "",
+                         image.series_number ? fmt::format(" series {}", *image.series_number) : "",
+                         frame.size[0], frame.size[1], stack.positions.size(), stack.contrast_name,
+                         times > 1 ? fmt::format(", {} time points", times) : ""),
+         .uid = uid,
+         .variant = fmt::format("{} {}{}", frame.size[0], frame.size[1], stack.contrast_name),
+         .has_odd_slice = stack.positions.size() > 1 && std::ranges::any_of(stacks, is_odd_slice)});
   }
   return list;
 }
