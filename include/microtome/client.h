@@ -83,12 +83,20 @@ struct ListOptions {
   std::vector<std::string> where{};
   // List the removed and replaced versions that are still kept. `limit` then counts names.
   bool deleted = false;
+  std::optional<std::int64_t> mark{};  // That of the page before, so that renames since then are reported.
 };
 
 struct ScanPage {
   std::vector<ScanInfo> scans;  // In byte order of their names.
   bool more = false;
+  std::optional<std::int64_t> mark{};
+  // Names up to `after` that a rename has touched since the page before, each with the rows that it now has.
+  std::map<std::string, std::vector<ScanInfo>> revised{};
 };
+
+// Adds a page to the rows of those before it, and sets `options` for the next. A scan that is renamed between
+// the pages is then listed exactly once. Returns whether there is another page.
+bool add_page(std::vector<ScanInfo>& scans, ScanPage page, ListOptions& options);
 
 struct TransferOptions {
   std::size_t memory_bytes = std::size_t{1} << 30;
@@ -140,6 +148,9 @@ struct IngestOptions : TransferOptions {
   Metadata metadata = Metadata::refuse_loss;
   StatedDefaults stated{};
   bool protect = false;  // The commit itself protects the scan, so it is never stored unprotected.
+  // The replaced version's attributes, if `tags` were copied from them. Those that the ingest leaves as they
+  // were are taken anew at the commit, so that it undoes no tag that is set meanwhile.
+  std::optional<Attributes> tags_from{};
   // The share that ends last commits the scan. The others return version 0.
   IngestShare share{};
   // Called when the ingest joins a draft and whenever it has saved its progress, by one thread at a time.

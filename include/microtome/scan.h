@@ -85,6 +85,8 @@ struct ScanInfo {
   // In a listing of deleted versions: when it was removed or replaced, and when it will expire.
   std::optional<std::int64_t> deleted_unix_ms{};
   std::optional<std::int64_t> kept_until_unix_ms{};
+  // Of two descriptions of one version, the later has the higher. Tags, protection and moves raise it.
+  std::uint64_t layout_epoch = 0;
 };
 
 // Stands for the voxels, shape, type, scaling, geometry and labels flag together. It does not depend on the

@@ -48,7 +48,7 @@ void from_json(const Json& nlohmann_json_j, ScanInfo& nlohmann_json_t) {
   nlohmann_json_t.attributes = nlohmann_json_j.value("attributes", Attributes());
   nlohmann_json_t.is_protected = nlohmann_json_j.value("protected", false);
   const ScanInfo nlohmann_json_default_obj;
-  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, voxels_hash, MT_DELETED_FIELDS)
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, voxels_hash, layout_epoch, MT_DELETED_FIELDS)
 }
 
 bool is_plain_text(std::string_view text) {

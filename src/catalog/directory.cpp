@@ -6,6 +6,7 @@
 #include <random>
 
 #include "catalog/attempts.h"
+#include "catalog/overtaken.h"
 
 namespace microtome::catalog {
 namespace {
@@ -121,21 +122,22 @@ class AnyNodeDirectory final : public Directory {
   }
 
   Result<ScanPage> list(const ListOptions& options) override {
-    const auto reply = call("scan.list", {{"prefix", options.prefix},
-                                          {"contains", options.contains},
-                                          {"where", options.where},
-                                          {"deleted", options.deleted},
-                                          {"after", options.after},
-                                          {"limit", options.limit}});
-    return ScanPage{MT_TRY(field<std::vector<ScanInfo>>(reply, "scans")), MT_TRY(field<bool>(reply, "more"))};
+    const auto reply = call("scan.list", list_request(options));
+    ScanPage page{MT_TRY(field<std::vector<ScanInfo>>(reply, "scans")), MT_TRY(field<bool>(reply, "more"))};
+    if (reply->contains("mark")) page.mark = MT_TRY(field<std::int64_t>(reply, "mark"));
+    if (reply->contains("revised")) page.revised = MT_TRY(field<decltype(page.revised)>(reply, "revised"));
+    return page;
   }
 
-  // It names the version, so that a repeated request cannot remove a later one.
+  // It names the version and the last edit, so that a repeated or late request cannot undo a later change.
   Result<> remove(const std::string& name) override {
     MT_TRY(check_scan_name(name));
-    Json version = MT_TRY(call("scan.version", {{"name", name}}));
-    version["name"] = name;
-    MT_TRY(call("scan.remove", version));
+    MT_TRY(until_not_overtaken(name, request_.stop, [&]() -> Result<Json> {
+      Json version = MT_TRY(call("scan.version", {{"name", name}}));
+      version["name"] = name;
+      version["retries"] = true;
+      return change(name, "scan.remove", version);
+    }));
     return {};
   }
 
@@ -167,6 +169,18 @@ class AnyNodeDirectory final : public Directory {
 
   Result<Json> call(const std::string& method, const Json& fields) override {
     return write(method, fields, kWriteTime);
+  }
+
+  Result<Json> change(const std::string& name, const std::string& method, const Json& fields) override {
+    bool unanswered = false;
+    Result<Json> reply = write(method, fields, kWriteTime, &unanswered);
+    // A ticket that another change has overtaken is void, for the unanswered attempts too.
+    if (reply || !unanswered || (reply.error().code == Code::superseded && check_stop())) return reply;
+    const Error& error = reply.error();
+    return fail(error.code == Code::superseded ? error.code : Code::unavailable,
+                "cannot tell whether {} was changed: {}{}", dump(name),
+                another_node_may_help(error) ? "" : "a node has not answered and may yet do it, though ",
+                error.message);
   }
 
   void close() override { nodes_->closing.request_stop(); }
@@ -318,7 +332,9 @@ class AnyNodeDirectory final : public Directory {
   }
 
   // One node at a time, and only one that has just answered. No new attempt starts after `patience`.
-  Result<Json> write(const std::string& method, const Json& fields, Duration patience) {
+  // It sets `unanswered` if an attempt ends without a verdict, and so may take effect at any time.
+  Result<Json> write(const std::string& method, const Json& fields, Duration patience,
+                     bool* unanswered = nullptr) {
     const Time deadline = request_.asked_at.value_or(runtime_.now()) + patience;
     if (runtime_.now() >= deadline) return std::unexpected(cluster_is_silent());
     for (bool first = true;; first = false) {
@@ -332,6 +348,7 @@ class AnyNodeDirectory final : public Directory {
         const auto excuse = reply ? excuse_in(*reply) : reply.error();
         if (!excuse) return reply;
         error = *excuse;
+        if (unanswered != nullptr) *unanswered |= another_node_may_help(error) || !check_stop();
         move_to(peer.address, false);
       }
       if (!another_node_may_help(error) || runtime_.now() >= deadline) return std::unexpected(error);
@@ -362,6 +379,13 @@ class AnyNodeDirectory final : public Directory {
 };
 
 }  // namespace
+
+Json list_request(const ListOptions& options) {
+  Json request{{"prefix", options.prefix},   {"contains", options.contains}, {"where", options.where},
+               {"deleted", options.deleted}, {"after", options.after},       {"limit", options.limit}};
+  if (options.mark) request["mark"] = *options.mark;
+  return request;
+}
 
 std::unique_ptr<Directory> Directory::make(wire::Rpc& rpc, std::vector<std::string> seeds, Runtime& runtime,
                                            Duration patience, const std::vector<std::string>& spare_seeds) {

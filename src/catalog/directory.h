@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -39,9 +40,12 @@ struct PendingIngest {
   bool is_draft = false;        // The catalog holds its progress. See drafts.h.
   bool committed = false;       // It is a share of the current version, so there is nothing to do.
   std::vector<NodeId> unfit{};  // Members of a draft's layout that have since been lost or drained.
+  // At the commit: the keys of the attributes that the ingest sets or removes. It inherits the others from
+  // the version that is current then. If this is absent, it inherits none.
+  std::optional<std::set<std::string>> stated{};
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PendingIngest, name, nonce, layout, surplus, replaces, base,
-                                                is_draft, committed, unfit)
+                                                is_draft, committed, unfit, stated)
 
 // What is known of an ingest before it begins.
 struct IngestPlan {
@@ -66,6 +70,9 @@ struct ScanHint {
   bool unsure = false;  // Too few of them answered, so there may be a later change.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanHint, version, layout_epoch, removed, unsure)
+
+// The fields of scan.list.
+Json list_request(const ListOptions& options);
 
 class Directory {
  public:
@@ -116,6 +123,10 @@ class Directory {
   Result<typename R::Reply> call(const R& request) {
     return wire::reply_to<R>(call(R::kMethod, request.to_fields()));
   }
+
+  // The same for a method that changes `name`. An error means that the change was not made and never will be,
+  // unless it says that it cannot tell.
+  virtual Result<Json> change(const std::string& name, const std::string& method, const Json& fields) = 0;
 
   // Makes calls give up within a moment, now and from now on, also in the directories made from this one.
   virtual void close() = 0;

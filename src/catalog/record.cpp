@@ -74,10 +74,17 @@ void from_json(const Json& in, ScanRecord& record) {
   in.at("nonce").get_to(record.nonce);
   in.at("layout").get_to(record.layout);
   in.at("layout_epoch").get_to(record.layout_epoch);
+  record.info.layout_epoch = record.layout_epoch;
   record.stored_as = in.value("stored_as", "");
   record.renames = in.value("renames", 0U);
   record.withheld_levels = in.value("withheld_levels", 0U);
   record.pass = in.value("pass", "");
+}
+
+Json description_of(const ScanRecord& record) {
+  Json out = record.info;
+  out["layout_epoch"] = record.layout_epoch;
+  return out;
 }
 
 }  // namespace microtome::catalog

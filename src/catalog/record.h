@@ -46,6 +46,8 @@ struct ScanRecord {
 };
 void to_json(Json& out, const ScanRecord& record);
 void from_json(const Json& in, ScanRecord& record);
+// The record's `info` as readers get it: with `layout_epoch`, which a stored ScanInfo lacks.
+Json description_of(const ScanRecord& record);
 
 inline std::string_view claimed_name(std::string_view claim) { return claim.substr(0, claim.find('/')); }
 // The version that a reader asks for. Fails as `denied` unless it has had the name in the claim. Without a
