@@ -102,7 +102,9 @@ class NodeAgent final : public Agent {
     });
     serve(router, "node.status", Role::admin, Lane::control,
           [this](const auto&, const auto&) { return status(); });
+    store_.on_full([this] { await_room(); });
   }
+  ~NodeAgent() override { store_.on_full({}); }
 
   void start() override {
     election_loop_ = &loops_.emplace_back(context_.runtime,
@@ -214,6 +216,14 @@ class NodeAgent final : public Agent {
     vitals_.unix_ms = context_.runtime.unix_ms();
     vitals_.discards = commits_.discards();
     return vitals_;
+  }
+
+  // The controller frees deleted versions as the node fills, but a writer can be faster than its heartbeats.
+  void await_room() {
+    const NodeId controller = view_.last_heartbeat().controller;
+    if (controller == kAnyNode) return;
+    const Json request{{"needs", Needs{{context_.self, 1}}}};
+    std::ignore = context_.ask({controller}, "controller.make_room", request, kMakeRoomTime);
   }
 
   Duration upkeep() {

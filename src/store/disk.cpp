@@ -23,9 +23,19 @@ std::uint64_t random_id() {
   return std::uniform_int_distribution<std::uint64_t>(1)(random);
 }
 
+// The process or the machine lacks something, which says nothing of the disk.
+bool is_shortage(const Error& error) {
+  return error.code == Code::overloaded && error.os_error != ENOSPC && error.os_error != EDQUOT;
+}
+
 }  // namespace
 
 Disk::State Disk::state() const {
+  const State state = state_by_calls();
+  return loses_repairs() ? std::max(state, State::read_only) : state;
+}
+
+Disk::State Disk::state_by_calls() const {
   if (foreign_) return State::foreign;
   if (!mounted_ || timed_out_ || files_.hung()) return State::failed;
   if (const auto fault = writing_.fault())
@@ -33,7 +43,15 @@ Disk::State Disk::state() const {
   return full_ ? State::full : State::ok;
 }
 
-std::string Disk::problem() const { return (mounted_ ? writing_ : use_).fault().value_or(Error{}).message; }
+std::string Disk::problem() const {
+  if (const auto fault = (mounted_ ? writing_ : use_).fault()) return fault->message;
+  return loses_repairs() ? "it does not give back the copies that repair writes to it. Replace it" : "";
+}
+
+std::uint64_t Disk::room_bytes() const {
+  const auto fault = writing_.fault();
+  return changeable() && !full_ && (!fault || is_shortage(*fault)) ? room_bytes_.load() : 0;
+}
 
 bool Disk::locked_by_another() const { return use_.fault().value_or(Error{}).code == Code::conflict; }
 
@@ -269,7 +287,7 @@ void Disk::unmount(const Error& why) {
 
 void Disk::note_dependability() {
   const std::lock_guard lock(trust_mutex_);
-  const bool now = synced_ && changeable();
+  const bool now = synced_ && state_by_calls() <= State::full;
   if (dependable_.exchange(now) != now) context_.inventory.note_loss();
 }
 
@@ -303,6 +321,8 @@ void Disk::observe(const Operation& operation) {
 void Disk::observe(const Error& error) {
   if (error.code == Code::unavailable) {
     if (mounted_) timed_out_ = true;
+  } else if (const auto fault = writing_.fault(); fault && is_shortage(error)) {
+    writing_.lose(*fault, Clock::now());  // The trial has shown nothing, so the earlier fault stands.
   } else if (error.code != Code::invalid && writing_.lose(error, Clock::now())) {
     spdlog::error("disk {} cannot be written: {}", root_.string(), error.message);
     recheck_ = true;  // If the label cannot be read either, the whole disk has failed.

@@ -7,6 +7,7 @@
 #include <deque>
 #include <mutex>
 #include <set>
+#include <shared_mutex>
 
 #include "store/ability.h"
 #include "store/inventory.h"
@@ -30,6 +31,8 @@ struct Context {
   DiskQueue queue;
   IoThread io;
   Pool file_calls{1024};
+  std::shared_mutex on_full_mutex{};  // Shared during a call of the next.
+  std::function<void()> on_full{};    // See Store::on_full.
 };
 
 // A file being written. It is removed on destruction, or at the next start, unless it was published.
@@ -113,7 +116,7 @@ class Disk {
   [[nodiscard]] bool changeable() const { return state() == State::ok || state() == State::full; }
   // Whether its copies count. Those on a disk that has failed a write are only read, until repair has made
   // others, since what such a disk shows may not be what it has stored.
-  [[nodiscard]] bool dependable() const { return dependable_; }
+  [[nodiscard]] bool dependable() const { return dependable_ && !loses_repairs(); }
   // Whether it is in use, and its segments were last listed without error.
   [[nodiscard]] bool listed() const { return listed_ && state() != State::failed && mounted_; }
   // Whether the file may be there though its writer was told that the write failed.
@@ -125,8 +128,9 @@ class Disk {
   [[nodiscard]] std::uint64_t joined_id() const { return joined_id_; }
   // Rises when its drafts are lost, since it has left use, or been replaced or emptied.
   [[nodiscard]] std::uint64_t generation() const { return generation_; }
-  // What it can take before it is full.
-  [[nodiscard]] std::uint64_t room_bytes() const { return state() == State::ok ? room_bytes_.load() : 0; }
+  // The space that is left before it is full. A lack of descriptors or memory stops writes and takes no
+  // space.
+  [[nodiscard]] std::uint64_t room_bytes() const;
   [[nodiscard]] WatchedFiles& files() { return files_; }
   [[nodiscard]] std::uint32_t number() const { return number_; }
   [[nodiscard]] std::uint64_t free_bytes() const { return free_bytes_; }
@@ -139,6 +143,9 @@ class Disk {
   [[nodiscard]] bool label_due(Look look) const {
     return look == Look::thorough && Clock::now() - label_read_.load() >= label_interval_;
   }
+  [[nodiscard]] bool loses_repairs() const { return context_.inventory.loses_repairs(number_); }
+  // Its state if the segments' flaws are left aside.
+  [[nodiscard]] State state_by_calls() const;
   void note_space(const Result<Space>& space);
   void note_dependability();
   Result<> mount();

@@ -199,7 +199,8 @@ std::unexpected<Error> file_error(int error_number, const Path& path) {
   Code code = is(ENOENT) ? Code::not_found : Code::internal;
   if (is(ETIMEDOUT)) code = Code::unavailable;
   if (is(ENOSPC, EDQUOT, EMFILE, ENFILE, ENOMEM)) code = Code::overloaded;
-  return fail(code, "{}: {}", path.string(), std::generic_category().message(error_number));
+  const std::string reason = std::generic_category().message(error_number);
+  return std::unexpected(Error{code, fmt::format("{}: {}", path.string(), reason), error_number});
 }
 
 }  // namespace microtome::store

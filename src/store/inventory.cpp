@@ -42,12 +42,25 @@ FreedRanges Segment::freed() const {
 Inventory::Inventory(std::size_t disks)
     : used_bytes_(disks),
       flaws_revisions_(disks),
+      relapses_(disks),
       serial_(std::chrono::system_clock::now().time_since_epoch() / 1ns),
       loss_stamp_(first_loss_stamp()) {}
 
 void Inventory::add(const SegmentName& name, std::uint32_t disk) {
   const std::lock_guard lock(mutex_);
   add_locked(name, disk);
+  const std::vector<SegmentPtr>& segments = versions_.at(name.version).segments;
+  for (const SegmentPtr& other : segments) {
+    if (other->disk != disk || !other->flawed_) continue;
+    const std::lock_guard flaws_lock(other->mutex_);
+    if (!other->flaws_.empty())
+      segments.back()->repairs_ = std::max(segments.back()->repairs_, other->repairs_ + 1);
+  }
+}
+
+void Inventory::count_relapses_locked(Segment& segment, std::size_t flaws) {
+  const std::uint64_t relapses = flaws * segment.repairs_;
+  relapses_.at(segment.disk) += relapses - std::exchange(segment.relapses_, relapses);
 }
 
 void Inventory::add_locked(const SegmentName& name, std::uint32_t disk) {
@@ -67,6 +80,7 @@ void Inventory::retire_locked(const SegmentPtr& segment) {
   const auto version = versions_.find(segment->name.version);
   if (version == versions_.end() || std::erase(version->second.segments, segment) == 0) return;
   segment->usable_ = false;
+  count_relapses_locked(*segment, 0);
   flaws_revisions_.at(segment->disk) += in_doubt_.erase(segment);
   used_bytes_.at(segment->disk) -= file_bytes(segment->name) - segment->freed_.hole_bytes();
   version->second.revision = ++revision_;
@@ -121,6 +135,7 @@ void Inventory::note_freed(Segment& segment, std::span<const ByteRange> ranges) 
   used_bytes_.at(segment.disk) -= segment.freed_.hole_bytes();
   flaws_revisions_.at(segment.disk) += std::erase_if(
       segment.flaws_, [&](const auto& flaw) { return segment.freed_.contains(flaw.first.first); });
+  count_relapses_locked(segment, segment.flaws_.size());
 }
 
 bool Inventory::note_read(const SegmentPtr& segment, Part part, bool succeeded) {
@@ -138,6 +153,7 @@ bool Inventory::note_read(const SegmentPtr& segment, Part part, bool succeeded) 
     segment->retry_at_ = std::min(segment->retry_at_, flaw->second.retry_at);
     in_doubt_.insert(segment);
   }
+  count_relapses_locked(*segment, segment->flaws_.size());
   if (part == kIndexPart) versions_.at(segment->name.version).revision = ++revision_;  // To load it again.
   ++flaws_revisions_.at(segment->disk);
   note_loss();

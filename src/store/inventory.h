@@ -57,6 +57,9 @@ class Segment {
     Time retry_at{};  // In the background.
   };
 
+  // How many repairs in a row it ends: 0 unless it was written beside a flawed segment of its version.
+  std::uint32_t repairs_ = 0;
+  std::uint64_t relapses_ = 0;  // Its part of Inventory::relapses_. Under the inventory's mutex.
   std::atomic<bool> usable_ = true;
   std::atomic<bool> flawed_ = false;
   std::atomic<bool> has_freed_ = false;
@@ -91,6 +94,9 @@ class Inventory {
   // another, but only until a read of it succeeds. Returns whether its condition has changed.
   bool note_read(const SegmentPtr& segment, Part part, bool succeeded);
   [[nodiscard]] Flaws flaws(std::uint32_t disk) const;
+  // Whether the copies that were written to make up for its flaws have gone bad too, so that writing more of
+  // them there would never end. Damage to older data never counts, however wide it is.
+  [[nodiscard]] bool loses_repairs(std::uint32_t disk) const { return relapses_[disk] >= kMostRelapses; }
   // Changes with the disk's flaws.
   [[nodiscard]] std::uint64_t flaws_revision(std::uint32_t disk) const;
   [[nodiscard]] std::vector<SegmentPtr> flawed(std::uint32_t disk) const;
@@ -111,6 +117,9 @@ class Inventory {
   std::uint64_t next_serial();
 
  private:
+  static constexpr std::uint64_t kMostRelapses = 8;
+
+  void count_relapses_locked(Segment& segment, std::size_t flaws);
   void add_locked(const SegmentName& name, std::uint32_t disk);
   void retire_locked(const SegmentPtr& segment);
   [[nodiscard]] SegmentPtr find_locked(std::uint32_t disk, const SegmentName& name) const;
@@ -120,6 +129,8 @@ class Inventory {
   std::set<SegmentPtr> in_doubt_;  // Those in which a read has failed.
   std::vector<std::uint64_t> used_bytes_;
   std::vector<std::uint64_t> flaws_revisions_;
+  // For each disk, its segments' flaws, each times its segment's `repairs_`.
+  std::vector<std::atomic<std::uint64_t>> relapses_;
   std::uint64_t revision_ = 0;
   std::uint64_t serial_;
   std::atomic<std::uint64_t> loss_stamp_;

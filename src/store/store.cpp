@@ -257,6 +257,11 @@ class DiskStore final : public Store {
     on_removed_ = std::move(listener);
   }
 
+  void on_full(std::function<void()> listener) override {
+    const std::scoped_lock lock(context_.on_full_mutex);
+    context_.on_full = std::move(listener);
+  }
+
   bool all_disks_listed() override {
     notes();
     return !may_have_overlooked_disks() && std::ranges::all_of(own_disks(), [&](Disk& disk) {

@@ -126,7 +126,7 @@ struct DiskStatus {
   double service_ms = 0;  // Recent time for one read.
   std::uint32_t queued = 0;
   std::string problem;  // For an operator: the error that put the disk in its state, if there was one.
-  std::uint64_t room_bytes = 0;  // What it can take before it is full.
+  std::uint64_t room_bytes = 0;  // The space that is left before it is full.
   bool first_use = false;        // It had no label until this process wrote one.
 
   [[nodiscard]] bool writable() const { return state == "ok" || state == "slow"; }
@@ -206,6 +206,9 @@ class Store {
   virtual Result<> remove(VersionId version) = 0;
   // `remove` calls the listener before it returns. A new one, which may be empty, replaces the last.
   virtual void on_removed(std::function<void(VersionId)> listener) = 0;
+  // A writer that finds no disk with room calls the listener, which may block to free some, and looks again
+  // before it fails. A new listener, which may be empty, replaces the last once no call of that is running.
+  virtual void on_full(std::function<void()> listener) = 0;
   // Whether every disk is in use, and its segments, notes and records can all be listed just now. Otherwise
   // what the store does not show may still exist.
   virtual bool all_disks_listed() = 0;

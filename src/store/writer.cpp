@@ -15,6 +15,23 @@ constexpr std::size_t kChunkBytes = 128 * kKiB;
 constexpr std::size_t kChunksInFlight = 4;  // For each disk.
 constexpr std::uint64_t kCheckSpaceEvery = 2 * kMiB;
 
+std::unexpected<Error> no_room() {
+  return fail(Code::unavailable, "every disk of the node is full or has failed");
+}
+
+// Fails unless a disk takes blobs. If none does and one is full, it first waits for room to be freed.
+Result<> find_room(Context& context, Disks& disks) {
+  const auto any_is = [&](Disk::State state) { return std::ranges::count(disks, state, &Disk::state) > 0; };
+  if (!any_is(Disk::State::ok) && any_is(Disk::State::full)) {
+    if (const std::shared_lock lock(context.on_full_mutex); context.on_full) context.on_full();
+    for (Disk& disk : disks) {
+      if (disk.state() == Disk::State::full) disk.check_space();
+    }
+  }
+  if (any_is(Disk::State::ok)) return {};
+  return no_room();
+}
+
 // One segment being written. Not thread-safe.
 class Stream {
  public:
@@ -137,7 +154,7 @@ class Stream {
 class SegmentWriter final : public Writer {
  public:
   SegmentWriter(Context& context, Disks& disks, VersionId version, std::uint64_t salt)
-      : version_(version), salt_(salt) {
+      : version_(version), salt_(salt), find_room_([&] { return find_room(context, disks); }) {
     for (Disk& disk : disks) streams_.emplace_back(context, disk, version, false);
   }
   SegmentWriter(Context& context, Disk& disk, VersionId version) : version_(version), salt_(0) {
@@ -183,26 +200,32 @@ class SegmentWriter final : public Writer {
   }
 
  private:
-  // Rehashing spreads an unusable disk's share evenly. The last tries take any disk that works.
   Result<> add(const Blob& blob, std::uint32_t checksum) {
     for (const Stream& stream : streams_) MT_TRY(stream.check_draft());
+    Stream* stream = stream_for(blob);
+    if (stream == nullptr && find_room_()) stream = stream_for(blob);
+    out_of_room_ = stream == nullptr;
+    if (stream == nullptr) return no_room();
+    ++blobs_;
+    return stream->add(blob, checksum);
+  }
+
+  // Rehashing spreads an unusable disk's share evenly. The last tries take any disk that works.
+  Stream* stream_for(const Blob& blob) {
     const std::size_t disks = streams_.size();
     std::uint64_t hash = disk_hash(version_, salt_, blob.extent);
     for (std::size_t attempt = 0; attempt < 4 * disks; ++attempt) {
       const bool choosy = attempt < 3 * disks;
       if (attempt > 0) hash = choosy ? mix64(hash + attempt) : attempt;
       Stream& stream = streams_[hash % disks];
-      if ((!choosy || !stream.lagging()) && stream.open()) {
-        ++blobs_;
-        return stream.add(blob, checksum);
-      }
+      if ((!choosy || !stream.lagging()) && stream.open()) return &stream;
     }
-    out_of_room_ = true;
-    return fail(Code::unavailable, "every disk of the node is full or has failed");
+    return nullptr;
   }
 
   const VersionId version_;
   const std::uint64_t salt_;
+  const std::function<Result<>()> find_room_ = no_room;
   std::mutex mutex_;
   std::deque<Stream> streams_;
   Result<> health_;
@@ -215,9 +238,7 @@ class SegmentWriter final : public Writer {
 
 Result<std::unique_ptr<Writer>> make_writer(Context& context, Disks& disks, VersionId version,
                                             std::uint64_t salt) {
-  if (std::ranges::none_of(disks, [](const Disk& disk) { return disk.state() == Disk::State::ok; })) {
-    return fail(Code::unavailable, "every disk of the node is full or has failed");
-  }
+  MT_TRY(find_room(context, disks));
   return std::make_unique<SegmentWriter>(context, disks, version, salt);
 }
 

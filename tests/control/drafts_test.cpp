@@ -161,9 +161,11 @@ TEST(Drafts, GiveWayToAnIngestThatNeedsTheirRoomAndToNoOther) {
     Machine& machine = stage.world.machines[2];
     machine.ailments.capacity = machine.disks.extents.begin()->second.size() + 1;
     stage.clock.sleep(100s);
-    EXPECT_TRUE(stage.directory().begin_ingest("b", false, {.bytes = 1}));
+    EXPECT_TRUE(stage.directory().begin_ingest("b", false, {.bytes = 100 * kMiB}));
+    machine.on_full();  // The controller measures the room for itself.
     EXPECT_EQ(drafts(stage.directory()).size(), 1);
-    EXPECT_TRUE(stage.directory().begin_ingest("c", false, {.bytes = 100 * kMiB}));
+    --machine.ailments.capacity;
+    machine.on_full();
     EXPECT_TRUE(machine.disks.extents.empty());
   });
 }

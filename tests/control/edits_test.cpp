@@ -71,9 +71,30 @@ TEST(Undo, GivesUpTheOldestVersionsWhenANodeNeedsTheRoom) {
     stage.clock.sleep(100s);
     EXPECT_EQ(deleted(stage, "b"), Versions{});
     EXPECT_EQ(deleted(stage, "a"), Versions{1});
-    // An ingest that might not fit waits for the rest to go.
+    // An ingest may be refused, or compress well, so its size alone frees nothing.
     EXPECT_TRUE(stage.directory().begin_ingest("d", false, {.bytes = 100 * kMiB}));
+    EXPECT_EQ(deleted(stage, "a"), Versions{1});
+    // A writer that fills the node waits for the rest to go.
+    machine.ailments.capacity = 1;
+    machine.on_full();
     EXPECT_TRUE(machine.disks.extents.empty());
+  });
+}
+
+TEST(Undo, KeepsAnOlderVersionThatTakesNoRoomOnTheFullNode) {
+  play_keeping([](Stage& stage) {
+    const ScanInfo tiny{.volume = {.dims = {8, 8, 8}}};
+    const auto pending = stage.directory().begin_ingest("a", false).value();
+    EXPECT_TRUE(stage.world.upload(pending, tiny));
+    EXPECT_TRUE(stage.directory().commit_ingest(pending, tiny));
+    Machine& machine = std::ranges::find_if(stage.world.machines, [](const auto& node) {
+                         return node.second.disks.extents.empty();
+                       })->second;
+    const VersionId large = stage.ingest("a").id();
+    EXPECT_TRUE(stage.directory().remove("a"));
+    machine.ailments.capacity = machine.disks.extents.at(large).size();
+    stage.clock.sleep(200s);
+    EXPECT_EQ(deleted(stage, "a"), Versions{1});
   });
 }
 

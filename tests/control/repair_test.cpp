@@ -2,6 +2,7 @@
 // schedules. MICROTOME_SEEDS=FIRST:COUNT picks the schedules.
 
 #include "control/kv/table.h"
+#include "control/repair/copies.h"
 #include "seeds.h"
 #include "sim/stage.h"
 
@@ -452,6 +453,28 @@ TEST(Repair, ReadOnlyNodesAreNotAskedToKeepCommitRecords) {
   }
 }
 
+TEST(Repair, ComesToRestBesideAReadOnlyNodeInRacks) {
+  play(9, [](Stage& stage) {
+    for (NodeId node = 0; node < 9; ++node) stage.world.machines[node].rack = 1 + (node / 3);
+    stage.start_all();
+    ingest_many(stage, 24);
+    stage.clock.sleep(60s);
+    harm(stage, 4).ailments.read_only = true;
+    stage.clock.sleep(200s);
+    EXPECT_EQ(stage.calls_during(20s)["marker.put"], 0);
+    EXPECT_EQ(stage.status().at("repair").at("jobs"), 0);
+  });
+}
+
+TEST(Repair, AMoveCopiesAgainWhatItsTargetHasOnlyOnABadDisk) {
+  catalog::ScanRecord record{small_scan(), 1, catalog::founded_on({{0}, {1}})};
+  const catalog::Layout target = catalog::founded_on({{0}, {2}});
+  const catalog::ExtentList all{share_of(record, target, 2)};
+  const control::Copies copies(catalog::Placed::of(record), {{0, {}}, {1, {}}, {2, {{}, all, all}}});
+  EXPECT_EQ(copies.demand(target).extents, (control::ExtentCounts{{2, kExtents}}));
+  EXPECT_EQ(copies.switch_to(target, {}).weakened, kExtents);
+}
+
 TEST(Repair, DataOnAReadOnlyDiskIsNotOfferedForADiscardUntilThatCanFreeIt) {
   play(4, [](Stage& stage) {
     stage.start_all();
@@ -690,6 +713,29 @@ TEST(Room, ARebalanceWaitsForOldCopiesToBeFreedAndFillsNoNode) {
     for (const std::string& name : names) EXPECT_TRUE(record_of(stage, name).layout.fresh());
     EXPECT_EQ(stage.status().at("repair").at("stuck"), 0);
   });
+}
+
+TEST(Room, OldCopiesAreFreedForARepairThoughAHolderIsLost) {
+  for (const bool mid_move : {false, true}) {
+    play(5, [&](Stage& stage) {
+      stage.start_all();
+      const ScanInfo large{.volume = {.dims = {200, 200, 200}}};
+      const auto pending = stage.directory().begin_ingest("a", false).value();
+      EXPECT_TRUE(stage.world.upload(pending, large));
+      const auto record = stage.directory().commit_ingest(pending, large).value();
+      grow(stage, 5);
+      if (mid_move) stage.world.machines[4].ailments.write_time = 1s;
+      ask_to_rebalance(stage, {"a"});
+      stage.clock.sleep(20s);
+      ASSERT_EQ(stage.world.entry("a").value().target.has_value(), mid_move);
+      const std::size_t share = 2 * geometry::extent_count(record.shape()) / 5;
+      for (auto& [node, machine] : stage.world.machines)
+        machine.ailments.capacity = std::max(stored_on(machine), share * 5 / 4);
+      stage.world.kill(4);
+      stage.clock.sleep(10min);
+      EXPECT_EQ(stage.status().at("under_replicated"), 0) << mid_move;
+    });
+  }
 }
 
 TEST(Room, ADrainThatCannotFitIsStuckAndFillsNoNode) {

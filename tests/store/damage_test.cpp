@@ -70,6 +70,58 @@ TEST_F(Damage, AVersionThatIsOnlyOnAReadOnlyDiskCannotBeFreed) {
   EXPECT_EQ(store->freeable_versions(), std::vector<VersionId>{2});
 }
 
+TEST_F(Damage, ALackOfDescriptorsOrMemoryIsNoLackOfRoom) {
+  const std::uint64_t room_bytes = store->status()[1].room_bytes;
+  for (const int error_number : {EMFILE, ENFILE, ENOMEM, EDQUOT}) {
+    files->fail_creation("b", error_number);
+    ASSERT_TRUE(put(*store, error_number, all));
+    EXPECT_EQ(store->status()[1].room_bytes, error_number == EDQUOT ? 0 : room_bytes);
+    files->fail_creation("b", 0);
+    ASSERT_TRUE(eventually([&] { return state(1) == "ok"; }));
+  }
+}
+
+TEST_F(Damage, AWriterThatFillsTheDisksWaitsForRoom) {
+  for (const char* disk : {"a", "b"}) files->set_capacity(disk, 16 * kMiB);
+  int calls = 0;
+  store->on_full([&] {
+    ++calls;
+    files->set_capacity("a", 200 * kMiB);
+  });
+  ASSERT_TRUE(put(*store, 1, all));
+  EXPECT_EQ(calls, 0);
+  EXPECT_TRUE(put(*store, 2, range(0, 2000)));
+  EXPECT_EQ(calls, 1);
+}
+
+TEST_F(Damage, ALackOfDescriptorsDoesNotHideAFailedWrite) {
+  files->fail_creation("b", EIO);
+  ASSERT_TRUE(put(*store, 1, all));
+  ASSERT_EQ(state(1), "read-only");
+  files->fail_creation("b", EMFILE);
+  for (int look = 0; look < 20; ++look, std::this_thread::sleep_for(5ms)) ASSERT_EQ(state(1), "read-only");
+}
+
+TEST_F(Damage, ADiskThatLosesItsRepairsIsNoLongerWritten) {
+  const auto spoil_and_repair = [&] {
+    for (const Path& path : paths("b/segments")) {
+      for (std::uint64_t at = 0; at + kBlockBytes <= name_of(path).record_bytes; at += kBlockBytes)
+        files->spoil(path, at);
+    }
+    std::vector<ExtentId> lost;
+    std::ranges::set_difference(all, readable(*store, 1, all), std::back_inserter(lost));
+    ASSERT_TRUE(put(*store, 1, lost));
+  };
+  ASSERT_TRUE(put(*store, 1, all));
+  spoil_and_repair();
+  EXPECT_EQ(state(1), "ok");
+  spoil_and_repair();
+  EXPECT_EQ(state(1), "read-only");
+  EXPECT_NE(store->status()[1].problem, "");
+  EXPECT_EQ(paths("b/segments").size(), 2);
+  EXPECT_EQ(store->extents(1), all);
+}
+
 TEST_F(Damage, ADiskThatCannotBeWrittenShowsNoFreeSpace) {
   EXPECT_GT(store->status()[1].free_bytes, 0);
   files->fail_looks("b", EIO);

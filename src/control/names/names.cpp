@@ -75,17 +75,26 @@ NodeSet draining_witnesses(const ClusterView& view, const std::string& name) {
   return nodes;
 }
 
+// Racks take turns in a name's order, so all that work it out must skip the same nodes, as the planner does.
+NodeSet unable_to_keep(Heartbeat heartbeat) {
+  heartbeat.down.merge(heartbeat.read_only);
+  return heartbeat.down;
+}
+
 // Sends the commit record to the first nodes in the name's order, and to spares if those fail.
 Synced sync_commit(const Context& context, const ScanEntry& entry) {
   const auto view = context.view.get();
-  const NodeSet down = context.view.last_heartbeat().down;
-  auto order = view->replicas(entry.commit.name, kAllWitnesses, down);
+  const Heartbeat heartbeat = context.view.last_heartbeat();
+  const NodeSet& down = heartbeat.down;
+  const NodeSet unable = unable_to_keep(heartbeat);
+  auto order = view->replicas(entry.commit.name, kAllWitnesses, unable);
   const auto witnesses = view->witnesses(entry.commit.name, kAllWitnesses);
   std::erase_if(order, [&](NodeId node) { return std::ranges::count(witnesses, node) == 0; });
   const Tolerance& tolerance = view->settings.quorums.write;
   const bool scarce = !tolerance.outlasted_by({order.begin(), order.end()});
   for (const NodeId node : view->replicas(entry.commit.name, scarce ? kNearWitnesses : tolerance.copies())) {
-    if (down.contains(node)) order.push_back(node);  // It may be back, or cut off from the controller alone.
+    if (unable.contains(node))
+      order.push_back(node);  // It may be back, or cut off from the controller alone.
   }
   auto calls = context.calls();
   const Json request = with_known(*view, {{"marker", entry.commit}, {"first", !entry.replicated}});
@@ -227,9 +236,7 @@ Result<bool> replicate(const Context& context, ScanRow& row) {
 
 Result<> check_replicable(const Context& context, const std::string& name) {
   const auto view = context.view.get();
-  Heartbeat heartbeat = context.view.last_heartbeat();
-  NodeSet& unable = heartbeat.down;
-  unable.merge(heartbeat.read_only);
+  const NodeSet unable = unable_to_keep(context.view.last_heartbeat());
   const auto serving = view->replicas(name, kAllWitnesses, unable);
   NodeSet able = least_copies(context) == 2 ? draining_witnesses(*view, name) : NodeSet();
   std::erase_if(able, [&](NodeId node) { return unable.contains(node); });

@@ -87,12 +87,14 @@ std::span<const Copies::Spare> Copies::spares_of(ExtentId extent) const {
 
 bool Copies::has(NodeId node, ExtentId extent) const {
   const std::uint8_t bit = bit_of(placement_->holders(extent), node);
-  return bit != 0 ? (state_of(extent).held & bit) != 0
-                  : std::ranges::binary_search(spares_, Spare(extent, node));
+  if (bit != 0) return (state_of(extent).held & bit) != 0;
+  return serves(node, extent) && !spares_at_risk_.contains({extent, node});
 }
 
 bool Copies::serves(NodeId node, ExtentId extent) const {
-  return has(node, extent) || (state_of(extent).served & bit_of(placement_->holders(extent), node)) != 0;
+  const std::uint8_t bit = bit_of(placement_->holders(extent), node);
+  if (bit != 0) return (state_of(extent).served & bit) != 0;
+  return std::ranges::binary_search(spares_, Spare(extent, node));
 }
 
 std::vector<NodeId> Copies::sound_copies(ExtentId extent) const {
@@ -215,12 +217,15 @@ std::size_t Copies::weakened_by(const catalog::Layout& target, const NodeSet& go
   return std::ranges::count_if(move.extents, [&](ExtentId extent) {
     const Holders before = placement_->holders(extent);
     const Holders after = move.placement->holders(extent);
-    const auto counts = [&](NodeId node) {
-      return serves(node, extent) ||
-             (before.contains(node) && !answered_.contains(node) && !gone.contains(node));
+    const auto has_fewer = [&](auto holds) {
+      const auto counts = [&](NodeId node) {
+        return (this->*holds)(node, extent) ||
+               (before.contains(node) && !answered_.contains(node) && !gone.contains(node));
+      };
+      return std::ranges::count_if(after, counts) <
+             std::min(std::ranges::count_if(before, counts), std::ssize(after));
     };
-    return std::ranges::count_if(after, counts) <
-           std::min(std::ranges::count_if(before, counts), std::ssize(after));
+    return has_fewer(&Copies::has) || has_fewer(&Copies::serves);
   });
 }
 

@@ -96,10 +96,10 @@ std::vector<ControllerJob> Planner::idle_drafts_on(const NodeSet& nodes) const {
   return jobs;
 }
 
-Result<> Jobs::end_deleted(const ControllerJob& job) {
+Result<> Jobs::end_deleted(const ControllerJob& job, Older older) {
   Change change = fenced().require(MT_TRY(read_sound_meta(context_)));
   ScanRow row = MT_TRY(read_name(context_, job.subject));
-  const auto& deleted = row.value.commit.deleted;
+  auto& deleted = row.value.commit.deleted;
   const auto last = std::ranges::find_if(deleted, [&](const Deleted& old) {
     return old.record.info.version == job.version && old.record.id() == job.id;
   });
@@ -107,7 +107,8 @@ Result<> Jobs::end_deleted(const ControllerJob& job) {
   MT_TRY(check_replicable(context_, job.subject));
   const catalog::ScanRecord record = last->record;
   stamp_change(context_, row.value);
-  expire(row.value, last - deleted.begin() + 1, change);
+  if (older == Older::stay) std::rotate(deleted.begin(), last, std::next(last));
+  expire(row.value, older == Older::stay ? 1 : last - deleted.begin() + 1, change);
   MT_TRY(change.put(row).commit(context_.kv));
   tell_holders(context_, record, MT_TRY(read_name(context_, job.subject)).value);
   return {};
@@ -136,16 +137,19 @@ Result<> Jobs::make_room(Needs needs) {
     std::ranges::move(planner.idle_drafts_on(nodes_in(needs)), std::back_inserter(all));
     return all;
   });
+  const auto may_go_on = [&] { return !stopping_ && context_.runtime.now() < deadline; };
   for (const ControllerJob& job : jobs) {
     // Callers take turns, or each would give up a version for the same want of room.
     while (making_room_.exchange(true)) {
-      if (stopping_ || context_.runtime.now() >= deadline) return {};
+      if (!may_go_on()) return {};
       context_.runtime.sleep(kRoomPoll);
     }
     const Result<> freed = give_up(job, needs);
     making_room_ = false;
-    if (!freed || needs.empty() || stopping_ || context_.runtime.now() >= deadline) return freed;
+    if (!freed || needs.empty() || !may_go_on()) return freed;
   }
+  // Another caller may have ended the last version, and not yet have freed it.
+  while (making_room_ && may_go_on()) context_.runtime.sleep(kRoomPoll);
   return {};
 }
 
@@ -174,7 +178,7 @@ Result<> Jobs::give_up(const ControllerJob& expiry, Needs& needs) {
                is_draft ? "an idle draft"
                         : fmt::format("the deleted version {} of {}", expiry.version, dump(expiry.subject)),
                holder->first);
-  MT_TRY(is_draft ? abandon_silent(expiry) : end_deleted(expiry));
+  MT_TRY(is_draft ? abandon_silent(expiry) : end_deleted(expiry, Older::stay));
   std::ignore = MT_TRY(audit_.follow(Freshness::linearizable));
   return reclaim(key::garbage(expiry.id));
 }

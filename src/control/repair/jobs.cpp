@@ -19,7 +19,7 @@ Result<> Jobs::run(const ControllerJob& job) {
     case ControllerJob::Kind::reclaim:
       return reclaim(job.subject);
     case ControllerJob::Kind::expire:
-      return end_deleted(job);
+      return end_deleted(job, Older::end_too);
     case ControllerJob::Kind::make_room: {
       Needs none;
       for (const NodeId node : context_.view.get()->nodes()) none[node] = 0;
@@ -41,6 +41,14 @@ NodeSet Jobs::sharers(const catalog::ScanRecord& record, const catalog::Layout& 
 NodeSet Jobs::live(NodeSet nodes) {
   audit_.with([&](const Mirror& mirror) {
     std::erase_if(nodes, [&](NodeId node) { return !mirror.node(node).up; });
+  });
+  return nodes;
+}
+
+NodeSet Jobs::present(NodeSet nodes) {
+  const auto view = context_.view.get();
+  audit_.with([&](const Mirror& mirror) {
+    std::erase_if(nodes, [&](NodeId node) { return control::is_gone(mirror, *view, node); });
   });
   return nodes;
 }

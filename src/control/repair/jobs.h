@@ -35,10 +35,12 @@ class Jobs {
   Result<> place(const ControllerJob& job);
   Result<> replicate_again(const std::string& name);
   Result<> trim(const ControllerJob& job);
-  // Returns the nodes whose trim has succeeded. Fails as `superseded` once a holder is lost or lacks
-  // extents. If some were `short_of_copies` at the start, only a change in those counts.
-  Result<NodeSet> await_trims(wire::Calls& calls, const catalog::ScanRecord& record, bool short_of_copies);
-  Result<> end_deleted(const ControllerJob& job);
+  // Returns the nodes whose trim has succeeded. Fails as `superseded` once one of the `holders` is lost or
+  // lacks extents. If some were `short_of_copies` at the start, only a change in those counts.
+  Result<NodeSet> await_trims(wire::Calls& calls, const catalog::ScanRecord& record, const NodeSet& holders,
+                              bool short_of_copies);
+  enum class Older : std::uint8_t { end_too, stay };  // The name's deleted versions before the job's.
+  Result<> end_deleted(const ControllerJob& job, Older older);
   // Drops the nodes that have room by now, and frees the version if it lies on any of the rest.
   Result<> give_up(const ControllerJob& expiry, Needs& needs);
   // Whether anything could be given up on a node that lacks room for so much.
@@ -54,6 +56,8 @@ class Jobs {
     return fail(Code::superseded, "the scan or the cluster has changed");
   }
   NodeSet live(NodeSet nodes);
+  // Those that are up or are expected back. The others are gone, and nothing waits for them.
+  NodeSet present(NodeSet nodes);
   [[nodiscard]] Change fenced() const { return Change().require(term_guard(term_)); }
 
   const Context& context_;

@@ -16,9 +16,14 @@ constexpr Duration kDiskProbation = 10min;
 
 }  // namespace
 
-bool Planner::is_gone(NodeId node) const {
-  const auto member = view_.members.find(node);
-  return member != view_.members.end() && !mirror_.node(node).up && !member->second.serves();
+bool is_gone(const Mirror& mirror, const ClusterView& view, NodeId node) {
+  const auto member = view.members.find(node);
+  return member != view.members.end() && !mirror.node(node).up && !member->second.serves();
+}
+
+bool Planner::awaits_holder(const ScanState& scan) const {
+  return std::ranges::any_of(scan.holders,
+                             [&](NodeId node) { return !mirror_.node(node).up && !is_gone(node); });
 }
 
 bool Planner::is_retiring(NodeId node) const {

@@ -57,7 +57,7 @@ Result<> Jobs::Place::take_turn() {
   if (moves && moved && !*moved) return {};
   if (!moved && moved.error().code != Code::unavailable) return std::unexpected(moved.error());
   // A move that can go no further is called off, since nothing of a version is freed while it is announced.
-  if (moved && jobs_.live(holders_) == holders_) MT_TRY(announce(std::nullopt));
+  if (moved && jobs_.live(holders_) == jobs_.present(holders_)) MT_TRY(announce(std::nullopt));
   const auto missing = audit_.with([&](Mirror& mirror) { return mirror.scan(job_.subject).missing; });
   const auto refilled = refill(moves ? nullptr : &census);
   audit_.with([&](Mirror& mirror) {

@@ -79,7 +79,7 @@ bool Planner::needs_placing(const ScanState& scan) {
   const auto [moves, first] = moves_.try_emplace({scan.layout.get(), situation_of(scan)});
   if (first) moves->second = wanted(*scan.layout, moves->first.second, {}) != *scan.layout;
   const auto refillable = [&](const auto& missing) { return mirror_.node(missing.first).up; };
-  const bool cancels = scan.target && all_up(scan);
+  const bool cancels = scan.target && !awaits_holder(scan);
   return moves->second || cancels || std::ranges::any_of(scan.missing, refillable);
 }
 
@@ -109,7 +109,7 @@ bool Planner::plan_scan(const std::string& name, ScanState& scan, std::vector<Co
   // A node that is about to get its share back may still have it.
   const bool awaits =
       std::ranges::any_of(scan.strays, [&](NodeId node) { return returning_.contains(node); });
-  if (!awaits && verified_ && older(scan.placed, view_.settings.grace_s) && all_up(scan)) {
+  if (!awaits && verified_ && older(scan.placed, view_.settings.grace_s) && !awaits_holder(scan)) {
     jobs.push_back({.kind = ControllerJob::Kind::trim,
                     .subject = name,
                     .rank = scan.rank,

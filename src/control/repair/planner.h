@@ -40,6 +40,9 @@ inline std::uint32_t rack_in(const ClusterView& view, NodeId node) {
   return member == view.members.end() ? 0 : member->second.rack;
 }
 
+// It is down and not expected back, so its copies are made again elsewhere.
+bool is_gone(const Mirror& mirror, const ClusterView& view, NodeId node);
+
 class Planner {
  public:
   // All that a version's next layout depends on, beside its layout and the cluster.
@@ -103,8 +106,10 @@ class Planner {
   void plan_scans(std::vector<ControllerJob>& jobs);
   void note_backlogs();
   [[nodiscard]] bool all_up(const ScanState& scan) const;
+  // Whether one of its holders is down and expected back.
+  [[nodiscard]] bool awaits_holder(const ScanState& scan) const;
   [[nodiscard]] std::uint32_t rack_of(NodeId node) const { return rack_in(view_, node); }
-  [[nodiscard]] bool is_gone(NodeId node) const;
+  [[nodiscard]] bool is_gone(NodeId node) const { return control::is_gone(mirror_, view_, node); }
   [[nodiscard]] bool is_retiring(NodeId node) const;
   [[nodiscard]] bool has_proven_disks(NodeId id) const;
   [[nodiscard]] std::vector<catalog::Layout::Member> wanted_members(const catalog::Layout& layout,

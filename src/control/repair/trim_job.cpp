@@ -73,7 +73,9 @@ Result<> Jobs::trim(const ControllerJob& job) {
     busy += !answer->fields && answer->fields.error().code == Code::overloaded ? 1 : 0;
   }
   MT_TRY(fenced().save(context_.kv, row));
-  const NodeSet holders = sharers(record, record.layout);
+  // The extents of a holder that is gone are unconfirmed, and keep their spares. Its repair may need the room
+  // that the spares of the others take.
+  const NodeSet holders = present(sharers(record, record.layout));
   std::map<NodeId, Duration> waits;
   for (const NodeSet* some : {&nodes, &holders}) {
     for (const NodeId node : *some) waits[node] = kConfirmTime;
@@ -106,7 +108,7 @@ Result<> Jobs::trim(const ControllerJob& job) {
         tickets.at(node)};
     calls.start(view->peer(node), "holdings.trim", request, kDiskTime);
   }
-  NodeSet trimmed = MT_TRY(await_trims(calls, record, !unconfirmed.ids.empty()));
+  NodeSet trimmed = MT_TRY(await_trims(calls, record, holders, !unconfirmed.ids.empty()));
   for (const NodeId node : copies.with_spares_of(unconfirmed)) trimmed.erase(node);
   audit_.with([&](Mirror& mirror) {
     mirror.scan(job.subject).trimmed = job.circumstances;
@@ -125,18 +127,12 @@ Result<> Jobs::trim(const ControllerJob& job) {
 
 // A trim can take many minutes, and no other job of its version runs meanwhile.
 Result<NodeSet> Jobs::await_trims(wire::Calls& calls, const catalog::ScanRecord& record,
-                                  bool short_of_copies) {
+                                  const NodeSet& holders, bool short_of_copies) {
   const auto missing = audit_.with([&](Mirror& mirror) { return mirror.scan(record).missing; });
   const auto needs_repair = [&] {
-    const auto view = context_.view.get();
-    return audit_.with([&](Mirror& mirror) {
-      const auto gone = [&](NodeId node) {
-        const auto member = view->members.find(node);
-        return !mirror.node(node).up && member != view->members.end() && !member->second.serves();
-      };
+    return present(holders) != holders || audit_.with([&](Mirror& mirror) {
       const ScanState& scan = mirror.scan(record);
-      return std::ranges::any_of(scan.holders, gone) ||
-             (scan.may_be_mended() && (!short_of_copies || scan.missing != missing));
+      return scan.may_be_mended() && (!short_of_copies || scan.missing != missing);
     });
   };
   NodeSet trimmed;

@@ -19,8 +19,6 @@ constexpr Duration kStartTime = 4s;  // How long after this node's start the oth
 constexpr std::size_t kMostHandshakes = 32;
 constexpr int kSurveysPerSecond = 2;
 constexpr Duration kSurveyLife = 3s;
-// Of voxels for one node. While more than this arrives, there is time to free room as it runs short.
-constexpr std::uint64_t kMostAwaitedBytes = 4096 * kMiB;
 
 // The stripe groups in the order to try them: the version's home, and then the largest.
 std::vector<NodeSet> groups_to_try(const ClusterView& view, VersionId version) {
@@ -117,20 +115,6 @@ class Surveys {
   std::map<NodeId, Group> groups_;
 };
 
-// Waits while the controller frees deleted versions for voxels of that size. The ingest goes ahead in any
-// case.
-void await_room(const Context& context, const Writable& writable, std::uint64_t voxel_bytes) {
-  // Two copies with their overlaps and levels, if nothing compresses.
-  const std::uint64_t share = 3 * std::min(voxel_bytes / writable.size(), kMostAwaitedBytes);
-  Needs needs;
-  for (const auto& [node, vitals] : writable) {
-    if (vitals.cramped(share)) needs[node] = share;
-  }
-  const NodeId controller = context.view.last_heartbeat().controller;
-  if (needs.empty() || controller == kAnyNode) return;
-  std::ignore = context.ask({controller}, "controller.make_room", {{"needs", needs}}, kMakeRoomTime);
-}
-
 // A node that is only down or full is a founder too, so that all versions come to the same layout.
 catalog::Layout live_nodes(const ClusterView& view, const NodeSet& group, const Writable& writable) {
   catalog::Layout layout;
@@ -144,7 +128,7 @@ catalog::Layout live_nodes(const ClusterView& view, const NodeSet& group, const 
 }
 
 Result<catalog::Layout> choose_layout(const Context& context, Surveys& surveys, catalog::Revision membership,
-                                      VersionId id, std::uint64_t voxel_bytes) {
+                                      VersionId id) {
   const std::size_t copies = context.view.get()->settings.copies;
   while (true) {
     const auto current = MT_TRY(surveys.view(context, membership));
@@ -160,7 +144,6 @@ Result<catalog::Layout> choose_layout(const Context& context, Surveys& surveys, 
       if ((starting || joining) && layout.members.size() < group.size()) break;
       if (layout.members.size() < copies) continue;
       catalog::set_copies(layout, copies, {});
-      await_room(context, writable, voxel_bytes);
       return layout;
     }
     if (!early) {
@@ -202,13 +185,12 @@ Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, 
   // A drain either sees this ingest or is seen by it.
   const auto membership = MT_TRY(read_row<NodeId>(context.kv, key::kMembership));
   const std::uint64_t nonce = context.runtime.random();
-  const catalog::PendingIngest ingest{
-      .name = name,
-      .nonce = nonce,
-      .layout = MT_TRY(
-          choose_layout(context, surveys, membership.modified, catalog::version_id(name, nonce), plan.bytes)),
-      .base = pending.base,
-      .is_draft = plan.shares > 1 && !plan.key.empty()};
+  const catalog::PendingIngest ingest{.name = name,
+                                      .nonce = nonce,
+                                      .layout = MT_TRY(choose_layout(context, surveys, membership.modified,
+                                                                     catalog::version_id(name, nonce))),
+                                      .base = pending.base,
+                                      .is_draft = plan.shares > 1 && !plan.key.empty()};
   pending.nonce = ingest.nonce;
   pending.nodes = nodes_of(ingest.layout);
   pending.renewed_ms = context.view.clock().unix_ms(context.runtime);

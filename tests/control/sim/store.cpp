@@ -63,6 +63,9 @@ class Store final : public store::Store {
   }
   Result<> remove_note(const std::string& /*key*/) override { return unused(); }
   void on_removed(std::function<void(VersionId)> /*listener*/) override {}
+  void on_full(std::function<void()> listener) override {
+    if (!process_.dead) machine_.on_full = std::move(listener);
+  }
   void set_scrub_period(Duration /*period*/) override {}
   Result<> set_throttle(std::size_t /*disk*/, const store::Throttle& /*throttle*/) override {
     return unused();

@@ -117,6 +117,7 @@ struct Machine {
   Duration clock_ahead{};    // From its next start.
   bool has_catalog = false;  // At its next start.
   std::uint64_t loss_stamp = 0;
+  std::function<void()> on_full;         // See Store::on_full. Valid while it runs.
   std::shared_ptr<Incarnation> running;  // Null while it is down.
 };
 
