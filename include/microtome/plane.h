@@ -36,7 +36,7 @@ struct PlaneSpec {
   std::string interp = "auto";
   std::optional<double> fill;
   bool for_display = false;           // With no `fill`, the space outside the scan is black, not 0.
-  std::optional<std::int32_t> level;  // By default 0, or kAutoLevel for a slab through the whole scan.
+  std::optional<std::int32_t> level;  // By default 0, or kFinestLevel for a slab through the whole scan.
   std::uint32_t in_level = 0;         // Cuts this level, and takes the plane in its voxels.
 
   std::optional<std::string>

@@ -10,6 +10,7 @@
 #include "formats/input.h"
 #include "formats/sample.h"
 #include "formats/space.h"
+#include "geometry/reformat.h"
 #include "geometry/spans.h"
 #include "microtome/files.h"
 
@@ -69,12 +70,21 @@ Bytes grey_levels(const Slice& slice, const DisplayWindow& window) {
   return greys;
 }
 
-// No fill value would do: the lowest of an unsigned CT is air, which a lung window shows as grey.
-Result<> blacken_outside(const Slice& slice, std::span<std::byte> greys) {
-  if (slice.stats.inside_pixels == greys.size()) return {};
+// For each row, the runs of pixels that have a sample inside the scan.
+Result<std::vector<std::vector<geometry::Range>>> inside_runs(const Slice& slice) {
+  std::vector<std::vector<geometry::Range>> inside(slice.height);
+  if (slice.request.curve) {
+    using geometry::Reformat;
+    const auto columns =
+        MT_TRY(Reformat::decode(Reformat::encode(*slice.scan, slice.request).view())).inside_columns();
+    for (std::size_t j = 0; j < slice.height; ++j) {
+      if (const geometry::Range run{columns.at(2 * j), columns.at((2 * j) + 1)}; !run.empty())
+        inside[j].push_back(run);
+    }
+    return inside;
+  }
   const auto plane = MT_TRY(geometry::Plane::make(geometry::shape_of(*slice.scan), slice.request));
   geometry::Spans spans;
-  std::vector<std::vector<geometry::Range>> inside(slice.height);
   for (std::int32_t k = 0; k < plane.planes; ++k) {
     spans.find(plane, plane.scan_region(), k, {0, plane.height});
     for (std::int32_t j = 0; j < plane.height; ++j) {
@@ -85,6 +95,13 @@ Result<> blacken_outside(const Slice& slice, std::span<std::byte> greys) {
       runs.back() = {std::min(runs.back().begin, run.begin), std::max(runs.back().end, run.end)};
     }
   }
+  return inside;
+}
+
+// No fill value would do: the lowest of an unsigned CT is air, which a lung window shows as grey.
+Result<> blacken_outside(const Slice& slice, std::span<std::byte> greys) {
+  if (slice.stats.inside_pixels == greys.size()) return {};
+  const auto inside = MT_TRY(inside_runs(slice));
   std::vector<std::byte> shown(slice.width);
   for (std::size_t j = 0; j < slice.height; ++j) {
     const std::span<std::byte> row = greys.subspan(j * slice.width, slice.width);

@@ -14,12 +14,10 @@ std::vector<ScanInfo> levels_of(const ScanInfo& scan) {
 SliceRequest from_level(SliceRequest request, const ScanInfo& scan, std::uint32_t level) {
   if (level == 0) return request;
   const Vec3 factors = level_factors(scan, level);
-  if (request.thickness != 0 && request.thickness_unit == LengthUnit::voxels) {
-    const Vec3 normal = geometry::cross(request.u, request.v);
-    // A plane with no normal keeps its thickness, so that it is refused for its own fault.
-    const double stretch = geometry::length(normal) / geometry::length(geometry::divided(normal, factors));
-    if (std::isfinite(stretch)) request.thickness *= stretch;
-  }
+  // With no spacing, a slab through the whole scan is at right angles in voxels too.
+  const bool whole_in_voxels = std::isinf(request.thickness) && coordinates_of(scan.volume) == "voxels";
+  if (request.thickness_unit == LengthUnit::voxels || whole_in_voxels)
+    request.thickness_unit = LengthUnit::level_voxels;
   for (std::size_t axis = 0; axis < 3; ++axis) {
     for (Vec3* vector : {&request.origin, &request.u, &request.v, &request.w})
       (*vector)[axis] *= factors[axis];

@@ -73,7 +73,7 @@ Result<SliceRequest> plane_of(const PlaneSpec& spec, const Volume& volume) {
 }
 
 std::vector<std::string_view> words_of(std::string_view text) {
-  constexpr std::string_view kSeparators = ",;[] \t\r\n";
+  constexpr std::string_view kSeparators = ",;[]\"' \t\r\n";
   std::vector<std::string_view> words;
   for (std::size_t at = 0; (at = text.find_first_not_of(kSeparators, at)) != std::string_view::npos;
        at += words.back().size()) {
@@ -166,7 +166,7 @@ Result<SliceRequest> PlaneSpec::resolve(const Volume& volume) const {
   request.interp = MT_TRY(interp_named(interp));
   request.fill = fill.value_or(for_display ? darkest(volume) : 0);
   const bool whole = slab && !samples && !thickness && !thickness_voxels;
-  request.level = level.value_or(whole ? kAutoLevel : 0);
+  request.level = level.value_or(whole ? kFinestLevel : 0);
   request.slab = MT_TRY(slab_named(slab));
   request.thickness = thickness.value_or(thickness_voxels.value_or(whole ? INFINITY : 0));
   if (thickness_voxels) request.thickness_unit = LengthUnit::voxels;

@@ -28,8 +28,8 @@ PlaneSpec read_plane(Params& params) {
                   .slab = params.text("slab"),
                   .samples = params.number<std::uint32_t>("samples"),
                   .w = params.numbers<double, 3>("w"),
-                  .thickness = params.number<double>("thickness"),
-                  .thickness_voxels = params.number<double>("thickness_voxels")};
+                  .thickness = params.number<double>("thickness", /*finite=*/false),
+                  .thickness_voxels = params.number<double>("thickness_voxels", /*finite=*/false)};
   if (const auto text = params.text("path")) {
     const auto path = parse_path(*text);
     if (!path) params.reject(path.error().message);

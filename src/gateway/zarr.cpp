@@ -85,6 +85,10 @@ Async<Result<Reply>> read_zarr(Call call) {
       path.size() >= kKeyStart ? whole_number<std::uint64_t>(path[kKeyStart - 1]) : std::nullopt;
   if (!version)
     co_return fail(Code::invalid, "a scan's Zarr is under /zarr/VERSION/, with the version's number");
+  const auto expected = call.request.params.number<std::uint64_t>("version");
+  MT_CO_TRY(call.request.params.finish());
+  if (expected && expected != version)
+    co_return fail(Code::conflict, "this is the Zarr of version {}, not {}", *version, *expected);
   std::vector<std::string> key(path.begin() + kKeyStart, path.end());
   std::erase(key, "");  // Readers add a slash to a URL that ends in one.
   const Group group{*version, !key.empty() && key.front() == kRealValuesGroup};
@@ -102,7 +106,8 @@ Async<Result<Reply>> read_zarr(Call call) {
   if (reply || (reply.error().code != Code::not_found && reply.error().code != Code::conflict))
     co_return reply;
   Reply gone = error_reply(reply.error());
-  gone.status = 410;
+  // Readers take 404 for zeros, those in Java do so with 410 too, and TensorStore retries 409 for minutes.
+  gone.status = 422;
   co_return gone;
 }
 

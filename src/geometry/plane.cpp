@@ -129,6 +129,7 @@ Range whole_numbers(double low, double high, std::int32_t count) {
 }  // namespace
 
 Result<Plane> Plane::make(const Shape& shape, const SliceRequest& request) {
+  if (request.curve) return fail(Code::invalid, "a curved reformat is not a plane");
   MT_TRY(check_shape(shape));
   MT_TRY(check_size(request));
   if (request.level < 0 || std::cmp_greater_equal(request.level, shape.levels)) {

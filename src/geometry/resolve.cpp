@@ -90,10 +90,13 @@ Result<Vec3> through_slab(const Volume& volume, const SliceRequest& request) {
     return fail(Code::invalid, "a thickness needs a slab mode: max, min or mean");
   if (request.samples != 1 || request.w != Vec3{} || request.shift != 0 || request.with_centre)
     return fail(Code::invalid, "a slab needs either samples and w, or a thickness");
-  const bool in_voxels = request.thickness_unit == LengthUnit::voxels;
+  const bool in_voxels = request.thickness_unit != LengthUnit::millimetres;
   if (!in_voxels && std::isfinite(request.thickness) && !volume.affine && !volume.spacing_mm)
     return fail(Code::invalid, "the scan's spacing is unknown: give the slab's thickness in voxels");
-  const Lattice lattice = in_voxels ? Lattice{} : Lattice::of(volume);
+  Lattice lattice = in_voxels ? Lattice{} : Lattice::of(volume);
+  if (request.thickness_unit == LengthUnit::level_voxels)
+    lattice = lattice.scaled(
+        divided({1, 1, 1}, level_factors(volume, std::min<std::uint32_t>(request.level, kMaxLevels))));
   const Vec3 normal =
       lattice.step_voxels(unit(cross(lattice.step_mm(request.u), lattice.step_mm(request.v))));
   if (!finite(normal)) return fail(Code::invalid, "u and v must be finite, and not parallel or zero");
@@ -177,7 +180,8 @@ Result<Resolved> resolve(const ScanInfo& scan, const SliceRequest& request) {
   MT_TRY(settle_curve(scan.volume, resolved.request));
   if (const auto& curve = resolved.request.curve; request.level == kAutoLevel)
     resolved.request.level = curve ? reformat_level(scan, curve->pixel) : automatic_level(scan, request);
-  if (request.thickness != 0) return resolve_slab(scan, resolved, request.level == kAutoLevel);
+  if (request.level == kFinestLevel) resolved.request.level = 0;
+  if (request.thickness != 0) return resolve_slab(scan, resolved, request.level != resolved.request.level);
   MT_TRY(check_given_planes(resolved.request));
   return resolved;
 }

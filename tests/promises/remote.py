@@ -17,7 +17,7 @@ from holders import STEADY
 from web import Gateway
 from workload import NAMES, RefusedError
 
-ZARR_ERRORS = {410: "conflict", 503: "unavailable"}  # Readers take a 404 or a 403 for zeros.
+ZARR_ERRORS = {422: "conflict", 503: "unavailable"}  # Readers take a 403, 404 or 410 for zeros.
 
 
 def large_plane(rng):

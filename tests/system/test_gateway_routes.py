@@ -75,7 +75,7 @@ def test_no_route_gives_a_version_older_than_the_caller_was_told_of(cluster, gat
     assert {gateway.get(path).status for path in paths} == {200}
     cluster(*store)
     assert json.loads(gateway.get("/v1/scans/twice").body)["version"] == 2
-    assert [gateway.get(path).status for path in paths] == [410 if "zarr" in path else 409 for path in paths]
+    assert [gateway.get(path).status for path in paths] == [422 if "zarr" in path else 409 for path in paths]
 
 
 @pytest.mark.timed

@@ -107,24 +107,27 @@ def test_readers_raise_once_the_version_is_gone(cluster, client, gateway, volume
 
     def replace():
         client.ingest("brief", volume[:9], replace=True)
-        wait_until(lambda: gateway.get(urlsplit(url).path + "0/c/0/0/0").status == 410)
+        wait_until(lambda: gateway.get(urlsplit(url).path + "0/c/0/0/0").status == 422)
 
     for key, outcome in read_with_peers(url, "", tmp_path, replace).items():
-        assert "410" in str(outcome), key
+        assert "422" in str(outcome), key
 
 
-def test_a_chunk_is_never_a_404_or_a_403(cluster, client, gateway, volume):
+def test_a_chunk_is_never_answered_with_a_status_that_readers_take_for_zeros(
+    cluster, client, gateway, volume
+):
     old = client.ingest("gone", volume[:9])
     new = client.ingest("gone", volume[:9], replace=True)
     confined = cluster.json("token", "create", "other", "--prefix", "x")["token"]
     statuses = {"0/c/0/0/0": 200, "/0//c/0/0/0": 200, "0/c/1/0/0": 400, "9/c/0/0/0": 400, "0/c/0/0": 400}
     statuses |= {"0/c/0/0/-1": 400, "0/zarr.json": 200, "9/zarr.json": 404, ".zattrs": 404, "": 404}
+    statuses |= {"0/c/0/0/0?real=true": 400, "0/c/0/0/0?version=7": 409, "zarr.json?version=2": 200}
     assert {key: gateway.get(zarr_path(new) + key).status for key in statuses} == statuses
     assert gateway.get(zarr_path(new) + "0/c/0/0/0", confined).status == 401
     for key in "zarr.json", "0/c/0/0/0":
-        assert gateway.get(zarr_path(old) + key).status == 410
+        assert gateway.get(zarr_path(old) + key).status == 422
     client.remove("gone")
-    wait_until(lambda: gateway.get(zarr_path(new) + "0/c/0/0/0").status == 410)
+    wait_until(lambda: gateway.get(zarr_path(new) + "0/c/0/0/0").status == 422)
 
 
 def test_an_outage_is_a_503(start_cluster):

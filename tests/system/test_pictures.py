@@ -106,3 +106,24 @@ def test_pixels_come_with_their_place_in_the_patient(cluster):
     assert np.allclose(affine[:3, :3].T, [[4, 0, 0], [0, 0, -4], [0, 1, 0]])
     middle = (np.array(pixels.shape[::-1]) - 1) / 2
     assert np.allclose(affine @ [*middle, 0, 1], [0, 12, 19, 1])
+
+
+def test_a_curved_png_is_black_just_where_it_is_outside_the_scan(cluster, tmp_path):
+    ingest_array(cluster, "tall", np.full((60, 12, 12), 100, "int16"))
+    curve = {"path": (3, 5, 0, 6, 6, 30, 8, 4, 59), "width": 20}
+    inside = served(cluster, "tall", **curve)[0] == 100
+    assert inside[20:].any()
+    assert not inside.all()
+    assert np.array_equal(served(cluster, "tall", "image/png", **curve, window=(0, 400))[0] > 0, inside)
+    cluster("slice", "tall", *as_options(curve), "--window=0,400", "-o", tmp_path / "a.png")
+    assert np.array_equal(np.array(Image.open(tmp_path / "a.png")) > 0, inside)
+
+
+def test_a_slab_through_the_whole_scan_is_of_the_full_resolution(cluster):
+    voxels = np.zeros((9, 130, 130), "int16")
+    voxels[4, 40, 40] = 3000
+    ingest_array(cluster, "speck", voxels)
+    plane = {"origin": (0, 0, 4), "u": (2, 0, 0), "v": (0, 2, 0), "size": (65, 65), "slab": "max"}
+    for thickness in {}, {"thickness": np.inf}, {"thickness_voxels": np.inf}:
+        pixels, answer, _ = both(cluster, "speck", **plane, **thickness)
+        assert (pixels.max(), answer["level"]) == (3000, 0)

@@ -78,7 +78,7 @@ def test_a_start_past_the_paths_end_is_named(clients):
 
 @pytest.mark.parametrize(
     ("path", "status"),
-    [("zarr/2/0/c/0/0/0", 410), ("voxels?version=2&size=1,1,1", 409), ("slice?version=1&min_version=2", 409)],
+    [("zarr/2/0/c/0/0/0", 422), ("voxels?version=2&size=1,1,1", 409), ("slice?version=1&min_version=2", 409)],
 )
 def test_a_version_that_is_yet_to_come_is_a_conflict(gateway, path, status):
     answer = gateway.get(f"/v1/scans/a/{path}")

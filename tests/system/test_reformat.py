@@ -67,7 +67,12 @@ def test_every_way_gives_the_defined_bytes(cluster, scan, volume, options, tmp_p
         f"--{key}={'{}x{}'.format(*value) if key == 'size' else value}" for key, value in options.items()
     ]
     np.savetxt(tmp_path / "path.txt", PATH)
-    for path in tmp_path / "path.txt", ";".join(",".join(map(str, point)) for point in PATH):
+    np.savetxt(tmp_path / "path.csv", PATH, '"%g"', ",")
+    for path in (
+        tmp_path / "path.txt",
+        tmp_path / "path.csv",
+        ";".join(",".join(map(str, point)) for point in PATH),
+    ):
         answer = cluster.json("slice", "noise", "--path", path, *flags, "-o", tmp_path / "out.npy")
         assert np.array_equal(np.load(tmp_path / "out.npy"), want)
         assert (answer["size"], answer["origin"]) == (list(want.shape[::-1]), None)
