@@ -40,6 +40,7 @@ struct Statistics : RegionStatistics {
   std::uint64_t labels_version = 0;
   std::optional<std::array<double, 2>> range;       // Of every histogram.
   std::map<std::int64_t, RegionStatistics> labels;  // By stored value, with 0 among them.
+  std::optional<std::string> doubt;                 // Why the labels may not belong to the scan.
 };
 
 }  // namespace microtome

@@ -26,7 +26,7 @@ def _voxel_type(array: Any, shape: tuple[int, ...], dtype: np.dtype[Any], labels
     if name in DTYPES and (labels or name != "uint32" or isinstance(array, Scan)):
         return name
     if labels and dtype.kind in "iuf":
-        signed = isinstance(array, np.ndarray) and array.min(initial=0) < 0
+        signed = isinstance(array, np.ndarray) and np.asarray(array).min(initial=0) < 0
         return "int16" if signed else "uint32"
     raise InvalidError(
         f"{dtype} cannot be stored; pass labels=True if its values are labels, "

@@ -391,6 +391,8 @@ class Client:
         for scan, number in measured:
             if not connection.raise_floor(scan, number):
                 raise ConflictError(f"{scan} was replaced while it was being measured")
+        if "doubt" in result:
+            warnings.warn(f"{name} and {labels}: {result['doubt']}", DoubtWarning, stacklevel=2)
         return result
 
     def close(self) -> None:

@@ -57,7 +57,9 @@ def _cut(headers: Message, body: memoryview, with_rows: bool) -> Cut:
     if with_rows:
         body, rows = body[: -height * _ROW_BYTES], body[-height * _ROW_BYTES :]
         facts["rows"] = np.frombuffer(bytearray(rows), "<f8").reshape(-1, 2, 3)
-    return Cut(body, width, height, int(headers["Microtome-Version"]), facts)
+    return Cut(
+        body, width, height, int(headers["Microtome-Version"]), facts, doubt=headers["Microtome-Doubt"]
+    )
 
 
 def _pieces(voxels: Voxels, voxel_bytes: int) -> Iterator[tuple[slice, ...]]:

@@ -21,10 +21,13 @@ def _native_of(version: Version) -> _native.ScanInfo:
 
 
 class _PendingSlice:
-    def __init__(self, pending: _native.PendingSlice, order: Order, known: int) -> None:
+    def __init__(
+        self, pending: _native.PendingSlice, order: Order, known: int, like: _native.ScanInfo | None
+    ) -> None:
         self._pending = pending
         self._order = order
         self._known = known
+        self._like = like
 
     def wait(self) -> Cut:
         image, order = self._pending.wait(), self._order
@@ -37,7 +40,8 @@ class _PendingSlice:
         if order.extension:
             content = memoryview(image.encode(order.extension, order.window, "fill" not in order.plane))
         described = None if image.version == self._known else Nodes.describe(image.scan())
-        return Cut(content, image.width, image.height, image.version, facts, described)
+        doubt = image.doubt(self._like) if self._like else None
+        return Cut(content, image.width, image.height, image.version, facts, described, doubt)
 
     def ended_s(self) -> float:
         return self._pending.ended_s()
@@ -81,7 +85,7 @@ class Nodes:
         background = bool(options.pop("background", False))
         spec = filled(_native.PlaneSpec(), options)
         pending = _native.PendingSlice(self.client, order.name, floor, spec, like, order.asked_at, background)
-        return _PendingSlice(pending, order, known)
+        return _PendingSlice(pending, order, known, like)
 
     def export(
         self, part: Part, path: str, transfer: Transfer, _confirm: Callable[[Version], None], /

@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 import time
+import warnings
 from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
@@ -30,7 +31,7 @@ from microtome._types import (
     refusing,
     whole,
 )
-from microtome.errors import DamagedError, InvalidError, UnavailableError
+from microtome.errors import DamagedError, DoubtWarning, InvalidError, UnavailableError
 
 _EXTENT_STEP = 31  # Boxes that meet on this grid read no extent twice.
 _MOST_HTTP_SLICES = 32  # Of one iterator at a time, since each has a connection and a thread.
@@ -87,13 +88,20 @@ class Scan:
     """
 
     def __init__(
-        self, connection: Connection, version: Version | _Shared, level: int = 0, *, pinned: bool = False
+        self,
+        connection: Connection,
+        version: Version | _Shared,
+        level: int = 0,
+        *,
+        pinned: bool = False,
+        is_level: bool = False,
     ) -> None:
         self._connection = connection
         if isinstance(version, Version):
             version = _Shared(connection.saw(version), version, pinned)
         self._shared = version
         self._level = level
+        self._is_level = is_level  # One of `levels`, which tells the first of them from the scan itself.
         self._opened = self._shared.opened.info(level)
         self.name = self._opened.name
         self.version = self._opened.version
@@ -107,7 +115,8 @@ class Scan:
     @property
     def info(self) -> ScanInfo:
         """Describes the newest slice that was returned, or before any the version that was opened."""
-        return self._shared.latest.info(self._level)
+        latest = self._shared.latest
+        return latest.info(self._level) if self._level < len(latest.levels) else self._opened
 
     def _verify(self) -> None:
         if self._shared.unpickled:
@@ -115,7 +124,8 @@ class Scan:
 
     def _request(self, plane: Plane, **how: Any) -> _Request:
         level = self._level
-        order = Order(self.name, level, plain_plane(plane), time.monotonic(), **how)
+        default = {"level": level} if self._is_level else {}
+        order = Order(self.name, level, default | plain_plane(plane), time.monotonic(), **how)
         if level > 0 and order.plane.get("level", level) != level:
             raise InvalidError(
                 f"level {level} of a scan cuts only that level; slice the scan itself for others"
@@ -132,6 +142,8 @@ class Scan:
         with self._connection.lock:
             if version.number >= self._shared.latest.number:
                 self._shared.latest = version
+        if cut.doubt:
+            warnings.warn(f"{self.name}: {cut.doubt}", DoubtWarning, stacklevel=3)
         return cut, version
 
     def _finish(self, request: _Request) -> Slice:
@@ -197,7 +209,9 @@ class Scan:
     @property
     def levels(self) -> list["Scan"]:
         """The resolution levels, full first, each with its own voxels and geometry: napari's multiscale image."""
-        return [Scan(self._connection, self._shared, level) for level in range(self._opened.levels)]
+        return [
+            Scan(self._connection, self._shared, level, is_level=True) for level in range(self._opened.levels)
+        ]
 
     def link(self, expires_s: int | None = None) -> str:
         """A URL that lets anyone read this version as OME-Zarr, by default for a day. It needs a gateway."""
@@ -261,8 +275,8 @@ class Scan:
             address = replace(address, token=gateway.lasting_link(opened), is_link=True)
         return _load, (address, opened.without_patient(), *self._state())
 
-    def _state(self) -> tuple[int, int, bool]:
-        return self._connection.floor(self.name), self._level, self._shared.pinned
+    def _state(self) -> tuple[int, int, bool, bool]:
+        return self._connection.floor(self.name), self._level, self._shared.pinned, self._is_level
 
     def _reduce_for_worker(self) -> tuple[Any, ...]:
         """What multiprocessing pickles goes only to the caller's own processes, so it takes the token."""
@@ -278,11 +292,18 @@ class Scan:
 ForkingPickler.register(Scan, Scan._reduce_for_worker)
 
 
-def _load(address: Address, version: Version, floor: int, level: int, pinned: bool) -> Scan:
+def _load(
+    address: Address, version: Version, floor: int, level: int, pinned: bool, is_level: bool = False
+) -> Scan:
     """It asks nothing of the cluster, so a worker can load thousands of scans at once."""
     connection = restore(address)
     connection.raise_floor(version.name, floor)
-    return Scan(connection, _Shared(connection.saw(version), version, pinned, unpickled=True), level)
+    return Scan(
+        connection,
+        _Shared(connection.saw(version), version, pinned, unpickled=True),
+        level,
+        is_level=is_level,
+    )
 
 
 def _reopen(cluster: bytes, name: str, version: int, level: int) -> Scan:

@@ -93,6 +93,7 @@ class Cut:
     version: int
     facts: Mapping[str, Any]  # The attributes of a Slice other than `info` and `version`.
     described: Version | None = None  # If its version is not the known one, and the transport has it at hand.
+    doubt: str | None = None  # Why the scan may not belong with the one that it was cut like.
 
 
 class Pending(Protocol):

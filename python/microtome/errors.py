@@ -50,7 +50,10 @@ class OutOfMemoryError(InternalError, MemoryError):
 
 
 class DoubtWarning(UserWarning):
-    """An ingest stored the scan, but its input was incomplete, in conflict with itself, or changed on request."""
+    """An ingest stored the scan, but its input was incomplete, in conflict with itself, or changed on request.
+
+    Or two scans were used together that may not belong together.
+    """
 
 
 _CLASSES: dict[str, type[Error]] = {

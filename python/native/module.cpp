@@ -10,6 +10,7 @@
 #include "base/shared_state.h"
 #include "catalog/drafts.h"
 #include "catalog/edits.h"
+#include "client/pairing.h"
 #include "client/statistics.h"
 #include "formats/image.h"
 #include "formats/levels.h"
@@ -347,6 +348,8 @@ void bind_results(py::module_& module) {
       .def_property_readonly("grid", &pixel_grid)
       .def_property_readonly("coordinates",
                              [](const Slice& slice) { return coordinates_of(slice.scan->volume); })
+      .def("doubt", [](const Slice& slice,
+                       const ScanInfo& other) { return client::pairing_doubt(*slice.scan, other); })
       .def("encode", &encode_slice)
       .def_property_readonly("version", [](const Slice& slice) { return slice.scan->version; })
       .def("rows",

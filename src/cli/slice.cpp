@@ -4,6 +4,7 @@
 #include "base/files.h"
 #include "base/types.h"
 #include "cli/numbers.h"
+#include "client/pairing.h"
 #include "cluster/config.h"
 #include "formats/draft.h"
 #include "formats/image.h"
@@ -72,16 +73,14 @@ Result<> write_outputs(const Arguments& arguments, const Slice& slice) {
   return trace.publish();
 }
 
-Result<Slice> cut_plane(Client& client, const Arguments& arguments, Time asked_at) {
+Result<Slice> cut_plane(Client& client, const Arguments& arguments, const std::optional<ScanInfo>& other,
+                        Time asked_at) {
   PlaneSpec plane = arguments.plane;
   plane.for_display = formats::image_format(arguments.output) == formats::ImageFormat::png;
-  MT_TRY(client.open(arguments.name, arguments.expected_version, {.asked_at = asked_at}));
-  std::optional<Volume> other;
-  if (arguments.like) other = MT_TRY(client.open(*arguments.like, {.asked_at = asked_at})).volume;
   const auto place = [plane, other,
                       expected = arguments.expected_version](const ScanInfo& scan) -> Result<SliceRequest> {
     MT_TRY(check_version(scan, expected));
-    return (other ? MT_TRY(plane.on_grid_of(*other, scan.volume)) : plane).resolve(scan.volume);
+    return (other ? MT_TRY(plane.on_grid_of(other->volume, scan.volume)) : plane).resolve(scan.volume);
   };
   return client.slice(arguments.name, {},
                       {.trace = !arguments.trace.empty(), .asked_at = asked_at, .place = place});
@@ -106,7 +105,11 @@ Result<> cut_slice(Arguments arguments, const Globals& globals) {
     return fail(Code::invalid, "a window's width must be above 0");
 
   const auto client = MT_TRY(globals.connect());
-  const Slice slice = MT_TRY(cut_plane(*client, arguments, globals.started_at));
+  const CallOptions call{.asked_at = globals.started_at};
+  MT_TRY(client->open(arguments.name, arguments.expected_version, call));
+  std::optional<ScanInfo> other;
+  if (arguments.like) other = MT_TRY(client->open(*arguments.like, call));
+  const Slice slice = MT_TRY(cut_plane(*client, arguments, other, globals.started_at));
   MT_TRY(write_outputs(arguments, slice));
 
   const ScanInfo& scan = *slice.scan;
@@ -138,9 +141,12 @@ Result<> cut_slice(Arguments arguments, const Globals& globals) {
     for (const char* of_planes : {"origin", "u", "v"}) fields[of_planes] = nullptr;
     fields["pixel"] = request.curve->pixel;
   }
+  const auto doubt = other ? client::pairing_doubt(scan, *other) : std::nullopt;
+  if (doubt) fields["doubt"] = *doubt;
   globals.print(fields, fmt::format("{}: {} version {}, {} x {} pixels from {} extents of level {}",
                                     arguments.output, scan.name, scan.version, slice.width, slice.height,
                                     slice.stats.extents, slice.level));
+  if (doubt) remark("warning: {}\n", *doubt);
   if (slice.coarse) {
     remark("note: the slab is coarse: its {} samples of level {} do not take in every stored layer\n",
            request.samples, slice.level);

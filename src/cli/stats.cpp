@@ -47,6 +47,7 @@ Result<> measure(const Arguments& arguments, const Globals& globals) {
   const Statistics statistics = MT_TRY(client->statistics(arguments.name, options));
   job.reset();
   globals.print(statistics_json(statistics), table_of(statistics));
+  if (statistics.doubt) remark("warning: {}\n", *statistics.doubt);
   return {};
 }
 

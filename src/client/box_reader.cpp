@@ -1,7 +1,5 @@
 #include "client/box_reader.h"
 
-#include <fmt/ranges.h>
-
 #include "flow/pipeline.h"
 #include "geometry/levels.h"
 #include "ops/blob_batch.h"
@@ -16,21 +14,20 @@ struct Block {
   Bytes voxels;
 };
 
-bool among(const Holders& holders, const std::vector<NodeId>& sorted) {
-  return std::ranges::all_of(holders, [&](NodeId node) { return std::ranges::binary_search(sorted, node); });
-}
-
 }  // namespace
 
-BoxReader::BoxReader(Client::Parts& parts, catalog::ScanRecord record, Time asked_at)
-    : parts_(parts),
-      shape_(geometry::shape_of(record.info)),
-      deadline_{asked_at},
-      record_(std::move(record)) {}
-
-BoxReader::Pass& BoxReader::plan(std::uint32_t level, const Blocks& blocks) {
-  return passes_.emplace_back(level, blocks, std::vector<std::atomic<bool>>(blocks.size()));
+// The client follows a held scan by itself, so it never needs to wait.
+Newest followed_by(Client::Parts& parts) {
+  return [&parts](const ops::Version& used, bool /*may_wait*/) -> Result<ops::Version> {
+    const std::string& name = used->record.info.name;
+    if (auto now = parts.engine->loop().run([&] { return parts.viewer->newest(name); })) return now;
+    return fail(Code::not_found, "{} was removed while it was being read", name);
+  };
 }
+
+BoxReader::BoxReader(Client::Parts& parts, const catalog::ScanRecord& record, Time asked_at)
+    : engine_(*parts.engine),
+      watch_(engine_, followed_by(parts), std::make_shared<const ops::OpenVersion>(record), asked_at) {}
 
 // Blobs are decoded here, and not as they arrive, so that the engine's one thread only copies.
 void BoxReader::start(flow::Group& group, Pass& pass, std::size_t memory_bytes, const Deliver& deliver) {
@@ -41,7 +38,7 @@ void BoxReader::start(flow::Group& group, Pass& pass, std::size_t memory_bytes, 
     return deliver(box, block.voxels);
   };
   // Voxels, and room for their blobs.
-  const std::size_t block_bytes = 4 * box_bytes(shape_.type, {{}, pass.blocks.step()});
+  const std::size_t block_bytes = 4 * box_bytes(shape().type, {{}, pass.blocks.step()});
   flow::start<Block>(group, {.count = pass.blocks.size(),
                              .window = std::min(memory_bytes / block_bytes, kMostThreads),
                              .leaf = leaf});
@@ -49,7 +46,7 @@ void BoxReader::start(flow::Group& group, Pass& pass, std::size_t memory_bytes, 
 
 Result<> BoxReader::wait(flow::Group& group, const std::function<void()>& tick) {
   return group.wait([&] {
-    if (const Result<> whole = note_outage(watch()); !whole) group.abort(whole.error());
+    if (const Result<> whole = note_outage(watch_.look_ahead()); !whole) group.abort(whole.error());
     if (tick) tick();
   });
 }
@@ -59,37 +56,17 @@ Result<> BoxReader::note_outage(Result<> outcome) {
   return outcome;
 }
 
-catalog::ScanRecord BoxReader::record() {
-  const std::scoped_lock lock(mutex_);
-  return record_;
-}
-
-std::vector<ExtentId> BoxReader::extents_of(std::uint32_t level, const Box& box) const {
-  const geometry::Grid grid = geometry::grid_of(shape_, level);
-  Box cells;
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    const auto cell = [&](std::uint32_t voxel) {
-      return std::min(voxel / geometry::kExtentStep, grid.counts[axis] - 1);
-    };
-    cells.start[axis] = cell(box.start[axis]);
-    cells.size[axis] = cell(end_of(box, axis) - 1) + 1 - cells.start[axis];
-  }
-  std::vector<ExtentId> extents;
-  for_each_point(cells, [&](const Dims& cell) { extents.push_back(grid.id(cell)); });
-  return extents;
-}
-
 Result<> BoxReader::read(std::uint32_t level, const Box& box, bool rebuilds, Bytes& blobs, Bytes& voxels,
                          const std::stop_token& stop) {
-  voxels.resize(box_bytes(shape_.type, box));
-  if (Result<> fetched = fetch(extents_of(level, box), blobs, stop); !fetched) {
+  voxels.resize(box_bytes(shape().type, box));
+  if (Result<> fetched = fetch(watch_.extents_of(level, box), blobs, stop); !fetched) {
     const bool lost = fetched.error().code == Code::unavailable;
     return lost && rebuilds && level > 0 ? rebuild(level, box, voxels, stop) : fetched;
   }
   blobs.spare(64);  // The decoder may read past a blob's end.
-  const geometry::Grid grid = geometry::grid_of(shape_, level);
+  const geometry::Grid grid = geometry::grid_of(shape(), level);
   return ops::for_each_blob(blobs.view(), [&](ExtentId extent, ByteView blob) {
-    return geometry::copy_extent(shape_.type, blob, grid.box(grid.cell(extent)), voxels.span(), box);
+    return geometry::copy_extent(shape().type, blob, grid.box(grid.cell(extent)), voxels.span(), box);
   });
 }
 
@@ -100,20 +77,21 @@ Result<> BoxReader::rebuild(std::uint32_t level, const Box& box, Bytes& voxels, 
   Bytes blobs;
   Bytes part;
   if (parts.size() == 1) {
-    const Dims dims = geometry::grid_of(shape_, level - 1).dims;
-    const geometry::Halvings step = shape_.step_to(level);
+    const Dims dims = geometry::grid_of(shape(), level - 1).dims;
+    const geometry::Halvings step = shape().step_to(level);
     Box finer;
     for (std::size_t axis = 0; axis < 3; ++axis) {
       finer.start[axis] = box.start[axis] << step[axis];
       finer.size[axis] = std::min(end_of(box, axis) << step[axis], dims[axis]) - finer.start[axis];
     }
     MT_TRY(read(level - 1, finer, true, blobs, part, stop));
-    geometry::halve(shape_.type, record().info.volume.labels, part.view(), finer, finer, voxels.span(), step);
+    geometry::halve(shape().type, watch_.version()->record.info.volume.labels, part.view(), finer, finer,
+                    voxels.span(), step);
     return {};
   }
   for (std::size_t number = 0; number < parts.size(); ++number) {
     MT_TRY(read(level, parts[number], true, blobs, part, stop));
-    for_each_stretch(shape_.type, box, parts[number],
+    for_each_stretch(shape().type, box, parts[number],
                      [&](std::size_t to, std::size_t from, std::size_t length) {
                        std::memcpy(voxels.data() + to, part.data() + from, length);
                      });
@@ -127,78 +105,13 @@ Result<> BoxReader::fetch(const std::vector<ExtentId>& extents, Bytes& blobs, co
     return Result<>();
   };
   for (;;) {
-    const catalog::ScanRecord used = record();
+    const ops::Version used = watch_.version();
     blobs.clear();
-    Result<> fetched = parts_.engine->fetch(used, extents, keep, {.stop = stop, .deadline = deadline_});
+    Result<> fetched =
+        engine_.fetch(used->record, extents, keep, {.stop = stop, .deadline = watch_.deadline()});
     if (fetched || fetched.error().code != Code::unavailable) return fetched;
-    const std::vector<NodeId> gone = silent_nodes(used);
-    const auto placement = used.placement();
-    const bool outage = std::ranges::any_of(
-        extents, [&](ExtentId extent) { return among(placement->holders(extent), gone); });
-    MT_TRY(follow(used, fetched.error(), outage));
+    MT_TRY(watch_.recover(used, extents, fetched.error()));
   }
-}
-
-// Moves to a newer layout than the one that was `used`, or says why the read cannot go on. An old version
-// stays for a while, so its replacement is the cause only if its holders answer, and not in an `outage`.
-Result<> BoxReader::follow(const catalog::ScanRecord& used, const Error& unavailable, bool outage) {
-  // The client follows the scan by itself. Asking the catalog now would delay the error.
-  const ops::Version now = parts_.engine->loop().run([&] { return parts_.viewer->newest(used.info.name); });
-  if (!now) return fail(Code::not_found, "{} was removed while it was being read", used.info.name);
-  const bool replaced = now->record.id() != used.id();
-  if (replaced && !outage)
-    return fail(Code::conflict, "{} was replaced while it was being read", used.info.name);
-  if (replaced || now->record.layout_epoch <= used.layout_epoch) return std::unexpected(unavailable);
-  const std::scoped_lock lock(mutex_);
-  record_ = now->record;
-  return {};
-}
-
-// In rising order.
-std::vector<NodeId> BoxReader::silent_nodes(const catalog::ScanRecord& used) {
-  const ops::OpenVersion version(used);
-  return parts_.engine->loop().run([&] { return parts_.engine->watch(version.nodes, deadline_); });
-}
-
-// A fetch by an outdated layout does not fail, since it searches, but it costs much more.
-void BoxReader::catch_up() {
-  const catalog::ScanRecord used = record();
-  const ops::Version now = parts_.engine->loop().run([&] { return parts_.viewer->newest(used.info.name); });
-  if (!now || now->record.layout_epoch <= used.layout_epoch || now->record.id() != used.id()) return;
-  harmless_.clear();
-  const std::scoped_lock lock(mutex_);
-  record_ = now->record;
-}
-
-Result<> BoxReader::watch() {
-  catch_up();
-  const catalog::ScanRecord used = record();
-  const std::vector<NodeId> gone = silent_nodes(used);
-  if (gone.size() < 2 || gone == harmless_) return {};
-  const std::optional<Holders> pair = find_pair(used, gone);
-  harmless_ = pair ? std::vector<NodeId>() : gone;
-  if (!pair) return {};
-  return follow(
-      used,
-      {Code::unavailable, fmt::format("extents of {} are unavailable: nodes {} hold them, and do not answer",
-                                      dump(used.info.name), fmt::join(*pair, " and "))},
-      true);
-}
-
-// Those of the `nodes`, which are in rising order, that are the holders of an extent yet to be fetched.
-std::optional<Holders> BoxReader::find_pair(const catalog::ScanRecord& record,
-                                            const std::vector<NodeId>& nodes) const {
-  const auto placement = record.placement();
-  for (const Pass& pass : passes_) {
-    if (pass.rebuilds) continue;
-    for (std::size_t number = 0; number < pass.blocks.size(); ++number) {
-      if (pass.fetched[number]) continue;
-      for (const ExtentId extent : extents_of(pass.level, pass.blocks[number])) {
-        if (const Holders holders = placement->holders(extent); among(holders, nodes)) return holders;
-      }
-    }
-  }
-  return std::nullopt;
 }
 
 }  // namespace microtome::client

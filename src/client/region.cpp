@@ -22,17 +22,22 @@ std::optional<double> voxel_mm3(const Volume& volume) {
 
 }  // namespace
 
-void Region::cover(const Box& box) {
+void Region::cover(const Box& box, const Level& level) {
+  std::uint64_t full_voxels = 1;
   for (std::size_t axis = 0; axis < 3; ++axis) {
     const std::uint32_t end = box.start[axis] + box.size[axis];
     low_[axis] = std::min(low_[axis], box.start[axis]);
     end_[axis] = std::max(end_[axis], end);
     doubled_index_sums_[axis] += __uint128_t{box.voxels()} * (box.start[axis] + end - 1);
+    const auto factor = static_cast<std::uint64_t>(level.factors[axis]);
+    full_voxels *= std::min<std::uint64_t>(end * factor, level.full_dims[axis]) - (box.start[axis] * factor);
   }
+  full_voxels_ += full_voxels;
 }
 
 void Region::add(const Region& other) {
   values.add(other.values);
+  full_voxels_ += other.full_voxels_;
   for (std::size_t axis = 0; axis < 3; ++axis) {
     low_[axis] = std::min(low_[axis], other.low_[axis]);
     end_[axis] = std::max(end_[axis], other.end_[axis]);
@@ -46,7 +51,8 @@ RegionStatistics Region::describe(const Volume& volume) const {
   out.not_finite = values.not_finite;
   out.histogram = values.histogram;
   const auto voxels = static_cast<double>(out.voxels);
-  out.volume_mm3 = voxel_mm3(volume).transform([&](double mm3) { return mm3 * voxels; });
+  out.volume_mm3 =
+      voxel_mm3(volume).transform([&](double mm3) { return mm3 * static_cast<double>(full_voxels_); });
   out.box.start = low_;
   for (std::size_t axis = 0; axis < 3; ++axis) {
     out.box.size[axis] = end_[axis] - low_[axis];

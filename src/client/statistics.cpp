@@ -2,8 +2,10 @@
 
 #include <cmath>
 #include <future>
+#include <unordered_set>
 
 #include "client/box_reader.h"
+#include "client/pairing.h"
 #include "client/region.h"
 #include "flow/pipeline.h"
 #include "ops/summary.h"
@@ -27,59 +29,104 @@ struct Inputs {
   ops::Version labels;  // May be null.
 };
 
-// True unless both scans say where they lie, and a corner differs by over a tenth of a voxel.
-bool lie_together(const Volume& a, const Volume& b) {
-  if (!a.affine || !b.affine) return true;
-  const Affine& first = *a.affine;
-  const Affine& second = *b.affine;
-  const auto spacing = [&](int axis) { return std::hypot(first[0][axis], first[1][axis], first[2][axis]); };
-  for (std::size_t row = 0; row < 3; ++row) {
-    double apart = std::abs(first[row][3] - second[row][3]);
-    for (std::size_t axis = 0; axis < 3; ++axis)
-      apart += std::abs(first[row][axis] - second[row][axis]) * (a.dims[axis] - 1);
-    if (apart > std::min({spacing(0), spacing(1), spacing(2)}) / 10) return false;
-  }
-  return true;
-}
+// A scan that is measured, or its labels.
+struct Watched {
+  Watched(const StatisticsHost& host, ops::Version version, std::uint32_t level, const Blocks& blocks,
+          Time asked_at)
+      : watch(host.engine, host.newest, std::move(version), asked_at), last_pass(watch.plan(level, blocks)) {}
+
+  ReadWatch watch;
+  ReadWatch::Pass& last_pass;  // A block is wanted until this has read it.
+};
+
+// The first of two passes finds a histogram's range, and reads no labels.
+enum class Pass : std::uint8_t { range, last };
 
 Result<> check_labels(const ScanInfo& scan, const ScanInfo& labels, std::uint32_t level) {
   const VoxelType type = labels.volume.type;
   if (type == VoxelType::float32 || type == VoxelType::rgb8)
     return fail(Code::invalid, "labels must be whole numbers, but {} is {}", dump(labels.name),
                 type_name(type));
-  if (labels.volume.dims != scan.volume.dims || !lie_together(scan.volume, labels.volume) ||
-      level >= labels.levels || level_factors(labels, level) != level_factors(scan, level))
+  if (!share_grid(scan.volume, labels.volume))
     return fail(Code::invalid, "{} and {} are not on the same grid", dump(scan.name), dump(labels.name));
+  if (level > 0 && (!labels.volume.labels || labels.levels == 1)) {
+    return fail(Code::invalid,
+                "{} was not ingested as labels, so only level 0 has them: measure that level, or ingest it "
+                "again with --labels",
+                dump(labels.name));
+  }
+  if (level >= labels.levels || level_factors(labels, level) != level_factors(scan, level))
+    return fail(Code::invalid, "{} and {} are not on the same grid at level {}", dump(scan.name),
+                dump(labels.name), level);
   return {};
 }
+
+// The memory for one pass's labels, which is taken before a label is used. Thread-safe.
+class LabelRoom {
+ public:
+  LabelRoom(const StatisticsHost& host, std::size_t memory_bytes, std::uint32_t bins)
+      : host_(host), bins_(bins), most_(std::max<std::size_t>(1, memory_bytes / label_bytes())) {}
+
+  // How many threads may each have a table of all labels, beside the total.
+  [[nodiscard]] std::size_t threads() const {
+    return std::min(host_.threads, (label_bytes() / (sizeof(Region) + (sizeof(std::uint64_t) * bins_))) - 1);
+  }
+
+  // The label's entry in one thread's table.
+  Result<Region*> region_of(std::int64_t label, Regions& regions) {
+    if (const auto found = regions.find(label); found != regions.end()) return &found->second;
+    const std::scoped_lock lock(mutex_);
+    if (!labels_.contains(label)) {
+      if (labels_.size() == most_)
+        return fail(Code::invalid, "there is memory for only {} labels; use a smaller box or fewer bins",
+                    most_);
+      if (host_.grow) MT_TRY(host_.grow((labels_.size() + 1) * label_bytes()));
+      labels_.insert(label);
+    }
+    return &regions[label];
+  }
+
+ private:
+  [[nodiscard]] std::size_t label_bytes() const { return kLabelBytes + (kBinBytes * bins_); }
+
+  const StatisticsHost& host_;
+  const std::uint32_t bins_;
+  const std::size_t most_;
+  std::mutex mutex_;
+  std::unordered_set<std::int64_t> labels_;
+};
 
 // Adds each voxel of an extent's piece to its label's region.
 class LabelSorter {
  public:
-  LabelSorter(VoxelType type, const ops::Binning& binning, Regions& regions)
-      : type_(type), binning_(binning), regions_(regions) {}
+  LabelSorter(VoxelType type, const Level& level, const ops::Binning& binning, LabelRoom& room,
+              Regions& regions)
+      : type_(type), level_(level), binning_(binning), room_(room), regions_(regions) {}
 
   template <class Label>
-  void add(const Box& piece, std::span<const Label> labels, ByteView voxels) {
+  Result<> add(const Box& piece, std::span<const Label> labels, ByteView voxels) {
     const std::size_t width = voxel_bytes(type_);
     std::unordered_map<Label, Pile> piles;
     Pile* pile = nullptr;
     std::size_t at = 0;
-    for_each_point({piece.start, {1, piece.size[1], piece.size[2]}}, [&](Dims point) {
+    for (std::uint32_t row = 0; row < piece.size[1] * piece.size[2]; ++row) {
+      Dims point{piece.start[0], piece.start[1] + (row % piece.size[1]),
+                 piece.start[2] + (row / piece.size[1])};
       for (const std::size_t row_end = at + piece.size[0]; at < row_end;) {
         const Label label = labels[at];
         std::uint32_t run = 1;
         while (at + run < row_end && labels[at + run] == label) ++run;
         if (pile == nullptr || labels[at - 1] != label) pile = &piles[label];
-        if (pile->region == nullptr) pile->region = &regions_[label];
-        pile->region->cover({point, {run, 1, 1}});
+        if (pile->region == nullptr) pile->region = MT_TRY(room_.region_of(label, regions_));
+        pile->region->cover({point, {run, 1, 1}}, level_);
         pile->voxels.append(voxels.subspan(at * width, run * width));
         point[0] += run;
         at += run;
       }
-    });
+    }
     for (const auto& [label, each] : piles)
       each.region->values.add_voxels(type_, each.voxels.view(), binning_);
+    return {};
   }
 
  private:
@@ -89,33 +136,42 @@ class LabelSorter {
   };
 
   VoxelType type_;
+  const Level& level_;
   const ops::Binning& binning_;
+  LabelRoom& room_;
   Regions& regions_;
 };
 
 // One pass over a box.
 class Measurement {
  public:
-  Measurement(const StatisticsHost& host, const StatisticsOptions& options, Inputs inputs,
-              const ops::Binning& binning, Time asked_at)
+  // `scans` has the scan, and then its labels if there are any.
+  Measurement(const StatisticsHost& host, const StatisticsOptions& options, std::deque<Watched>& scans,
+              Pass pass, const ops::Binning& binning)
       : host_(host),
         options_(options),
+        scans_(scans),
+        pass_(pass),
         binning_(binning),
-        deadline_{asked_at},
-        inputs_(std::move(inputs)),
+        level_(scans[0].watch.version()->record.info.volume, options.level),
+        room_(host, options.memory_bytes, binning.bins),
         group_(options.stop) {}
 
   Result<Regions> run(const Box& box) {
-    const VoxelType type = inputs_.scan->record.info.volume.type;
-    const Blocks blocks(box, {}, {kExtentStep, kExtentStep, kExtentStep}, kBlockVoxels);
+    const VoxelType type = scans_[0].watch.shape().type;
+    const Blocks& blocks = scans_[0].last_pass.blocks;
     std::atomic<std::uint64_t> done_bytes = 0;
     const auto leaf = [&](std::size_t number, Regions& regions) -> Result<> {
       MT_TRY(add_block(blocks[number], regions));
+      for (const Watched& scan : scans_) scan.last_pass.fetched[number] = pass_ == Pass::last;
       done_bytes += box_bytes(type, blocks[number]);
       return {};
     };
-    flow::start<Regions>(group_, {.count = blocks.size(), .window = host_.threads, .leaf = leaf});
+    flow::start<Regions>(group_, {.count = blocks.size(), .window = room_.threads(), .leaf = leaf});
     MT_TRY(group_.wait([&] {
+      for (Watched& scan : scans_) {
+        if (const Result<> whole = scan.watch.look_ahead(); !whole) group_.abort(whole.error());
+      }
       if (options_.progress) options_.progress(done_bytes, box_bytes(type, box));
     }));
     return std::move(total_);
@@ -124,43 +180,26 @@ class Measurement {
  private:
   // A block counts only once it is whole, so it can start again on a new layout.
   Result<> add_block(const Box& block, Regions& regions) {
-    std::unique_lock lock(mutex_);
+    const bool by_label = pass_ == Pass::last && scans_.size() > 1;
     for (;;) {
-      const Inputs used = inputs_;
-      lock.unlock();
+      const Inputs used{scans_[0].watch.version(), by_label ? scans_[1].watch.version() : nullptr};
       regions.clear();
-      const Result<> read = read_block(used, block, regions);
+      Result<> read = read_block(used, block, regions);
       if (read) break;
-      if (read.error().code != Code::unavailable) return std::unexpected(read.error());
-      const Inputs now{MT_TRY(follow(used.scan)), MT_TRY(follow(used.labels))};
-      if (now.scan == used.scan && now.labels == used.labels) return std::unexpected(read.error());
-      lock.lock();
-      inputs_ = now;
+      if (read.error().code != Code::unavailable) return read;
+      MT_TRY(recover(used, block, read.error()));
     }
-    lock.lock();
-    const std::size_t before = total_.size();
+    const std::scoped_lock lock(mutex_);
     for (const auto& [label, region] : regions) total_[label].add(region);
-    MT_TRY(check_room(total_));
-    return host_.grow && total_.size() > before ? host_.grow((total_.size() - before) * label_bytes())
-                                                : Result<>();
+    return {};
   }
 
-  [[nodiscard]] std::size_t label_bytes() const { return kLabelBytes + (kBinBytes * binning_.bins); }
-
-  [[nodiscard]] Result<> check_room(const Regions& regions) const {
-    const std::size_t most = std::max<std::size_t>(1, options_.memory_bytes / label_bytes());
-    if (regions.size() <= most) return {};
-    return fail(Code::invalid, "there is memory for only {} labels; use a smaller box or fewer bins", most);
-  }
-
-  // The version's newest layout.
-  [[nodiscard]] Result<ops::Version> follow(const ops::Version& used) const {
-    if (!used) return used;
-    const std::string& name = used->record.info.name;
-    const ops::Version now = MT_TRY(host_.newest(name));
-    if (now->record.id() != used->record.id())
-      return fail(Code::conflict, "{} was replaced while it was being read", dump(name));
-    return now->record.layout_epoch > used->record.layout_epoch ? now : used;
+  // It is enough that one of the two scans has moved.
+  Result<> recover(const Inputs& used, const Box& block, const Error& unavailable) {
+    const std::vector<ExtentId> extents = scans_[0].watch.extents_of(options_.level, block);
+    Result<> moved = scans_[0].watch.recover(used.scan, extents, unavailable);
+    if (moved || moved.error().code != Code::unavailable || !used.labels) return moved;
+    return scans_[1].watch.recover(used.labels, extents, unavailable);
   }
 
   [[nodiscard]] Result<Crop> crop_of(const ops::Version& version, const Box& block) const {
@@ -190,9 +229,9 @@ class Measurement {
       MT_TRY(sort_voxels(inputs, crop, label_crop, mixed, regions));
     }
     if (uniform.empty()) return {};
-    const auto add = [&](ExtentId extent, ByteView code) {
-      Region& region = regions[label_of[extent]];
-      region.cover(crop.piece_box(extent));
+    const auto add = [&](ExtentId extent, ByteView code) -> Result<> {
+      Region& region = *MT_TRY(room_.region_of(label_of[extent], regions));
+      region.cover(crop.piece_box(extent), level_);
       return region.values.add_encoded(code, binning_.bins);
     };
     return await<ops::SummaryJob>(crop, binning_, inputs.scan, std::move(uniform), add);
@@ -200,7 +239,7 @@ class Measurement {
 
   Result<> sort_voxels(const Inputs& inputs, const Crop& crop, const Crop& label_crop,
                        std::span<const ExtentId> extents, Regions& regions) {
-    LabelSorter sorter(crop.type(), binning_, regions);
+    LabelSorter sorter(crop.type(), level_, binning_, room_, regions);
     Bytes labels;
     Bytes voxels;
     while (!extents.empty()) {
@@ -211,9 +250,11 @@ class Measurement {
       for (const ExtentId extent : batch) {
         MT_TRY(label_crop.cut_blob(extent, label_blobs.at(extent).view(), labels));
         MT_TRY(crop.cut_blob(extent, blobs.at(extent).view(), voxels));
-        ops::visit_whole_numbers(label_crop.type(), labels.view(),
-                                 [&](auto ids) { sorter.add(crop.piece_box(extent), ids, voxels.view()); });
-        MT_TRY(check_room(regions));
+        Result<> sorted;
+        ops::visit_whole_numbers(label_crop.type(), labels.view(), [&](auto ids) {
+          sorted = sorter.add(crop.piece_box(extent), ids, voxels.view());
+        });
+        MT_TRY(sorted);
       }
     }
     return {};
@@ -239,16 +280,18 @@ class Measurement {
     auto job = std::make_unique<Job>(
         std::forward<Arguments>(arguments)...,
         [promise = std::move(promise)](Result<> result) mutable { promise.set_value(std::move(result)); });
-    job->deadline = deadline_;
+    job->deadline = scans_[0].watch.deadline();
     return host_.engine.await(std::move(job), std::move(outcome), group_.stop(), host_.prepare);
   }
 
   const StatisticsHost& host_;
   const StatisticsOptions& options_;
+  std::deque<Watched>& scans_;
+  const Pass pass_;
   const ops::Binning binning_;
-  const flow::Deadline deadline_;
-  std::mutex mutex_;  // For the next two.
-  Inputs inputs_;
+  const Level level_;
+  LabelRoom room_;
+  std::mutex mutex_;  // For the total.
   Regions total_;
   flow::Group group_;
 };
@@ -291,8 +334,8 @@ Result<Statistics> measure(const StatisticsHost& host, const std::string& name,
     return fail(Code::invalid, "{} holds colours, which have no statistics", dump(name));
   if (options.level >= scan.levels)
     return fail(Code::invalid, "{} has levels 0 to {}", dump(name), scan.levels - 1);
-  const Volume volume = level_volume(scan, options.level);
-  const Box box = options.box.value_or(Box{{}, volume.dims});
+  const Volume& volume = scan.volume;
+  const Box box = options.box.value_or(Box{{}, level_volume(scan, options.level).dims});
   (void)MT_TRY(Crop::make(geometry::shape_of(scan), {options.level, box.start, box.size}));
 
   Statistics result;
@@ -301,14 +344,20 @@ Result<Statistics> measure(const StatisticsHost& host, const std::string& name,
   if (options.labels) {
     result.labels_name = *options.labels;
     MT_TRY(check_scan_name(result.labels_name));
-    inputs.labels = MT_TRY(host.open(result.labels_name));
+    inputs.labels = result.labels_name == name ? inputs.scan : MT_TRY(host.open(result.labels_name));
     MT_TRY(check_labels(scan, inputs.labels->record.info, options.level));
     result.labels_version = inputs.labels->record.info.version;
+    result.doubt = pairing_doubt(scan, inputs.labels->record.info);
+  }
+  const Blocks blocks(box, {}, {kExtentStep, kExtentStep, kExtentStep}, kBlockVoxels);
+  std::deque<Watched> scans;
+  for (const ops::Version& version : {inputs.scan, inputs.labels}) {
+    if (version) scans.emplace_back(host, version, options.level, blocks, asked_at);
   }
   binning.slope = volume.slope;
   binning.intercept = volume.intercept;
   if (options.bins > 0 && !options.range) {
-    Measurement first(host, options, {.scan = inputs.scan}, {}, asked_at);
+    Measurement first(host, options, scans, Pass::range, {});
     const RegionStatistics all = describe_all(MT_TRY(first.run(box)), volume);
     binning.low = all.min.value_or(0);
     binning.high = all.max.value_or(0);
@@ -316,7 +365,7 @@ Result<Statistics> measure(const StatisticsHost& host, const std::string& name,
     MT_TRY(binning.check());
   }
   if (options.bins > 0) result.range = {binning.low, binning.high};
-  const Regions regions = MT_TRY(Measurement(host, options, inputs, binning, asked_at).run(box));
+  const Regions regions = MT_TRY(Measurement(host, options, scans, Pass::last, binning).run(box));
   static_cast<RegionStatistics&>(result) = describe_all(regions, volume);
   if (inputs.labels) {
     for (const auto& [label, region] : regions) result.labels.emplace(label, region.describe(volume));
@@ -334,6 +383,7 @@ Json statistics_json(const Statistics& statistics) {
   if (statistics.labels_name.empty()) return out;
   out["labels_name"] = statistics.labels_name;
   out["labels_version"] = statistics.labels_version;
+  if (statistics.doubt) out["doubt"] = *statistics.doubt;
   Json& labels = out["labels"];
   for (const auto& [id, region] : statistics.labels) labels[std::to_string(id)] = client::region_json(region);
   return out;
@@ -350,12 +400,9 @@ Result<Statistics> Client::statistics(const std::string& name, const StatisticsO
     opened.push_back(record.info);
     return std::make_shared<const ops::OpenVersion>(record);
   };
-  const auto newest = [&](const std::string& scan) -> Result<ops::Version> {
-    if (auto now = parts_->engine->loop().run([&] { return parts_->viewer->newest(scan); })) return now;
-    return fail(Code::not_found, "{} was removed while it was being read", dump(scan));
-  };
   constexpr std::size_t kThreads = 16;  // They mostly wait for nodes.
-  Statistics result = MT_TRY(client::measure({*parts_->engine, kThreads, open, newest}, name, timed));
+  Statistics result =
+      MT_TRY(client::measure({*parts_->engine, kThreads, open, client::followed_by(*parts_)}, name, timed));
   for (const ScanInfo& scan : opened) MT_TRY(parts_->check_floor(scan));
   return result;
 }

@@ -6,8 +6,8 @@
 #pragma once
 
 #include "base/json.h"
+#include "client/read_watch.h"
 #include "microtome/statistics.h"
-#include "ops/engine.h"
 
 namespace microtome {
 
@@ -21,10 +21,9 @@ struct StatisticsHost {
   ops::Engine& engine;
   std::size_t threads = 1;
   std::function<Result<ops::Version>(const std::string& name)> open;
-  // After a read has failed as `unavailable`: the scan as it is now, which may have moved or been replaced.
-  std::function<Result<ops::Version>(const std::string& name)> newest;
+  Newest newest;
   std::function<void(flow::Job&)> prepare{};          // On the engine's thread, before each job starts.
-  std::function<Result<>(std::size_t bytes)> grow{};  // As the table of labels grows, one call at a time.
+  std::function<Result<>(std::size_t bytes)> grow{};  // To the labels' total, one call at a time.
 };
 
 // Blocks until the end.

@@ -9,6 +9,7 @@
 #include <boost/url/parse_query.hpp>
 #include <ranges>
 
+#include "client/pairing.h"
 #include "formats/deflate.h"
 #include "formats/image.h"
 #include "formats/levels.h"
@@ -305,9 +306,10 @@ Async<Result<Reply>> slice_scan(Call call) {
     request.params.reject("rows needs a path, and bare pixels");
   const auto like = request.params.text("like");
   MT_CO_TRY(request.params.finish());
+  ops::Version other;
   if (like) {
     MT_CO_TRY(check_scan_name(*like));
-    const ops::Version other = MT_CO_TRY(co_await open_scan(call.readers->user(), *like, request.asked_at()));
+    other = MT_CO_TRY(co_await open_scan(call.readers->user(), *like, request.asked_at()));
     const ops::Version own = MT_CO_TRY(co_await call.open());
     plane = MT_CO_TRY(plane.on_grid_of(other->record.info.volume, own->record.info.volume));
   }
@@ -322,7 +324,10 @@ Async<Result<Reply>> slice_scan(Call call) {
   } else {
     reply = co_await on_pool(commons.encoders(parcel.weight), Time::max(), encode);
   }
-  if (reply) reply->lease = parcel.lease;
+  if (!reply) co_return reply;
+  reply->lease = parcel.lease;
+  if (const auto doubt = other ? client::pairing_doubt(*parcel.slice.scan, other->record.info) : std::nullopt)
+    reply->headers.emplace_back("Microtome-Doubt", *doubt);
   co_return reply;
 }
 

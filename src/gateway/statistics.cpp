@@ -8,6 +8,15 @@ namespace {
 
 constexpr std::size_t kThreads = 4;
 constexpr std::size_t kTableBytes = 256 * kMiB;
+constexpr Duration kFollowPeriod = 1s;
+
+Result<ops::Version> newest_for(User& user, const ops::Version& used, bool may_wait) {
+  const std::string& name = used->record.info.name;
+  if (may_wait) return user.open(name, Clock::now());
+  if (!user.opened_since(name, Clock::now() - kFollowPeriod)) user.open_ahead(name, UINT64_MAX);
+  const ops::Version known = user.opened(name);
+  return known ? known : used;
+}
 
 Result<Reply> measure_for(User& user, const std::string& name, const StatisticsOptions& options,
                           const std::shared_ptr<Budget::Lease>& lease) {
@@ -20,7 +29,7 @@ Result<Reply> measure_for(User& user, const std::string& name, const StatisticsO
       .threads = kThreads,
       .open =
           [&](const std::string& scan) { return user.open(scan, options.asked_at.value_or(Clock::now())); },
-      .newest = [&](const std::string& scan) { return user.open(scan, Clock::now()); },
+      .newest = std::bind_front(newest_for, std::ref(user)),
       .prepare =
           [&](flow::Job& job) {
             job.order.caller = user.caller();

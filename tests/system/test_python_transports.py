@@ -256,3 +256,19 @@ def test_an_export_through_a_gateway_counts_the_time_of_its_open(
         assert "cannot reach the gateway" not in str(failure.value)
     finally:
         cluster.resume(3, 4)
+
+
+def test_a_level_that_the_newest_version_lacks_keeps_its_description(owner):
+    scan = owner.ingest("relabelled", np.ones((9, 99, 99), "uint8"))
+    level = scan.levels[1]
+    owner.correct("relabelled", labels=True)
+    assert scan.slice().info.levels == 1
+    assert (level.info.version, level.info.level) == (1, 1)
+
+
+def test_masked_labels_of_a_wide_type_are_stored_unless_some_are_masked(owner):
+    labels = np.ma.array(np.ones((2, 2, 2)), "int64")
+    assert owner.ingest("unmasked", labels, labels=True)[...].all()
+    labels[0, 0, 0] = np.ma.masked
+    with pytest.raises(mt.InvalidError):
+        owner.ingest("masked", labels, labels=True)

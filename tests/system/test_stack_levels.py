@@ -69,3 +69,20 @@ def test_an_exported_level_has_every_slice(cluster, stored, tmp_path):
     assert scales[2] / scales[0] == pytest.approx([1, 4, 4])
     cluster("ingest", tmp_path / "a.zarr/2", "--name", f"{scan.name}-2")
     assert np.array_equal(mt.connect(cluster.dir).open(f"{scan.name}-2")[...], expected)
+
+
+@pytest.mark.parametrize("thickness", [{"thickness_voxels": 6}, {}])
+@pytest.mark.parametrize("slab", ["max", "mean"])
+def test_an_oblique_slab_of_a_level_is_that_of_its_copy(cluster, stored, slab, thickness):
+    level = stored[0].levels[2]
+    plane = {"origin": (30, 10, 1), "u": (0, 1, 0), "v": (0.5, 0, 0.5), "size": (20, 12), **thickness}
+    with mt.connect(cluster.dir) as client:
+        copy = client.ingest(f"copy of {level.name}", level, replace=True)
+        np.testing.assert_allclose(level.slice(slab=slab, **plane), copy.slice(slab=slab, **plane), atol=1)
+
+
+def test_the_first_of_the_levels_never_cuts_another(cluster):
+    with mt.connect(cluster.dir) as client:
+        scan = client.ingest("deep", np.zeros((2100, 4, 4), "uint8"))
+        assert scan.slice(slab="max").level > 0
+        assert scan.levels[0].slice(slab="max").level == 0

@@ -2,6 +2,10 @@
 
 import contextlib
 import json
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -83,7 +87,7 @@ def test_sums_neither_round_nor_overflow(client):
 
 def test_many_blocks_and_a_level_are_each_counted_once(client):
     volume = np.random.default_rng(1).integers(0, 200, (3, 700, 600), "uint8")
-    client.ingest("wide", volume)
+    client.ingest("wide", volume, labels=True)
     for level in (0, 1):
         voxels, progress = client.open("wide").levels[level][...], []
         got = client.stats("wide", labels="wide", level=level, progress=lambda *p, to=progress: to.append(p))
@@ -160,3 +164,50 @@ def test_a_dead_node_changes_nothing_and_two_give_no_answer(start_cluster):
 def test_a_scan_tells_array_libraries_its_bytes_and_chunks(client):
     scan = client.open("ct")
     assert (scan.nbytes, scan.chunks) == (values("int16").nbytes, (31, 31, 31))
+
+
+def test_averaged_labels_are_not_measured(client):
+    mask = np.zeros((70, 70, 70), "uint8")
+    mask[:35] = 8
+    client.ingest("averaged", mask)
+    assert list(client.stats("averaged", labels="averaged")["labels"]) == [0, 8]
+    with pytest.raises(mt.InvalidError, match="--labels"):
+        client.stats("averaged", labels="averaged", level=1)
+
+
+@pytest.mark.parametrize("shape", [(1, 1024, 1024), (3, 256, 256), (131, 77, 255)])
+def test_every_level_has_the_volume_of_the_scan(client, shape):
+    scan = client.ingest(f"solid {shape}", np.ones(shape, "uint8"), spacing=(1, 1, 2), labels=True)
+    assert len(scan.levels) > 1
+    for level in range(len(scan.levels)):
+        got = client.stats(scan.name, labels=scan.name, level=level)
+        assert got["volume_mm3"] == got["labels"][1]["volume_mm3"] == 2 * scan.size
+
+
+def test_too_many_labels_are_refused_before_they_take_memory(cluster, client):
+    client.ingest("ids", np.arange(32**3, dtype="uint16").reshape(32, 32, 32))
+    peak = "import resource as r, subprocess as s, sys; s.run(sys.argv[1:]); print(r.getrusage(-1).ru_maxrss)"
+    words = ["stats", "ids", "--labels=ids", "--bins=4096", "--memory-mb=100"]
+    done = subprocess.run(
+        [sys.executable, "-c", peak, cluster.binary, *words], env=cluster.env, capture_output=True, check=True
+    )
+    assert b"memory for only" in done.stderr
+    assert int(done.stdout) < 300_000  # kB. A histogram for every label takes a million.
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("remote", [False, True])
+def test_an_outage_is_reported_in_time(start_cluster, remote):
+    cluster = start_cluster("--disk-mb-per-s", 1, nodes=3, disks=1, cache_mb=1, gateway=True)
+    cluster("ingest", "phantom:1", "--name", "slow", "--dims", "200,200,100")
+    gateway = Gateway.of(cluster)
+    client = mt.connect(gateway.url, token=gateway.token) if remote else mt.connect(cluster.dir)
+    with client, ThreadPoolExecutor() as pool:
+        client.stats("slow", size=(1, 1, 1))
+        outcome = pool.submit(client.stats, "slow", labels="slow", bins=2)
+        time.sleep(0.5)
+        cluster.pause(0, 1, 2)
+        try:
+            assert isinstance(outcome.exception(2), mt.UnavailableError)
+        finally:
+            cluster.resume(0, 1, 2)

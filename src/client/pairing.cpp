@@ -1,0 +1,49 @@
+#include "client/pairing.h"
+
+#include "geometry/lattice.h"
+
+namespace microtome::client {
+namespace {
+
+using geometry::Lattice;
+
+// The lattice of `volume`, without what `other` does not state.
+Lattice comparable(const Volume& volume, const Volume& other) {
+  if (volume.affine && other.affine) return Lattice::of(volume);
+  Lattice lattice = Lattice{}.scaled(Lattice::of(volume).spacing());
+  if (volume.origin_mm && other.origin_mm) lattice.origin = *volume.origin_mm;
+  return lattice;
+}
+
+}  // namespace
+
+bool share_grid(const Volume& a, const Volume& b) {
+  if (a.dims != b.dims) return false;
+  if (!(a.affine || a.spacing_mm) || !(b.affine || b.spacing_mm)) return true;
+  const Lattice first = comparable(a, b);
+  const Lattice second = comparable(b, a);
+  for (std::size_t row = 0; row < 3; ++row) {
+    double apart = std::abs(first.origin[row] - second.origin[row]);
+    for (std::size_t axis = 0; axis < 3; ++axis)
+      apart += std::abs(first.steps[axis][row] - second.steps[axis][row]) * (a.dims[axis] - 1);
+    if (apart > std::ranges::min(first.spacing()) / 10) return false;
+  }
+  return true;
+}
+
+std::optional<std::string> pairing_doubt(const ScanInfo& a, const ScanInfo& b) {
+  const auto differ = [&](const char* key) {
+    return a.attributes.contains(key) && b.attributes.contains(key) &&
+           a.attributes.at(key) != b.attributes.at(key);
+  };
+  if (differ("pseudonym") || differ("patient_id")) return "the two scans are of different patients";
+  if (differ("frame_of_reference_uid")) return "the two scans have different frames of reference";
+  const std::string first = a.volume.space.value_or("scanner");
+  const std::string second = b.volume.space.value_or("scanner");
+  // NIfTI's "aligned" does not say to what.
+  if (!a.volume.affine || !b.volume.affine || first == second || first == "aligned" || second == "aligned")
+    return std::nullopt;
+  return "the two scans' coordinates are in different spaces";
+}
+
+}  // namespace microtome::client
