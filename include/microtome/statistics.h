@@ -39,7 +39,7 @@ struct Statistics : RegionStatistics {
   std::string labels_name;  // Empty without labels.
   std::uint64_t labels_version = 0;
   std::optional<std::array<double, 2>> range;       // Of every histogram.
-  std::map<std::int64_t, RegionStatistics> labels;  // By stored value, with 0 among them.
+  std::map<std::int64_t, RegionStatistics> labels;  // By real value, with 0 among them.
   std::optional<std::string> doubt;                 // Why the labels may not belong to the scan.
 };
 

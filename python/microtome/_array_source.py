@@ -144,7 +144,9 @@ class ArraySource:
 
     def _box(self, start: list[int], size: list[int]) -> NDArray[Any]:
         box = tuple(slice(first, first + count) for first, count in zip(start, size, strict=True))
-        voxels = np.asanyarray(self._array[box[::-1]])
+        piece = self._array[box[::-1]]
+        # Dask's conversion for NumPy drops a mask.
+        voxels = np.asanyarray(piece.compute() if hasattr(piece, "__dask_graph__") else piece)
         if np.ma.is_masked(voxels):
             raise InvalidError("a mask cannot be stored; choose the masked voxels' value with filled()")
         shape = (*size[::-1], *channel_axis(self._type))

@@ -32,7 +32,6 @@ class Address:
     url: str = ""
     token: str = field(default="", repr=False)
     ca_file: str | None = None
-    is_link: bool = False  # The token reads one version of one scan.
     # Tells one `connect` from another, since a path or a URL may lead to another cluster later.
     origin: str = field(default_factory=lambda: uuid.uuid4().hex)
 
@@ -54,10 +53,18 @@ class Address:
             raise InvalidError("a token is one line of ASCII")
         return cls(url=url.rstrip("/"), token=token, ca_file=None if ca_file is None else _absolute(ca_file))
 
+    def _own_token(self) -> str:
+        """For a pickle, which has none: that of the client which made it, if that is in this process."""
+        if (kin := _kin.get(self.origin)) and kin.token:
+            return kin.token
+        if not os.environ.get("MICROTOME_TOKEN"):
+            raise InvalidError("a pickled scan holds no token, so set MICROTOME_TOKEN where it is loaded")
+        return self.of(self.url, None, None).token
+
     def connect(self) -> Transport:
         if self.url:
             http = _pools.get(self.origin) or _pools.setdefault(self.origin, Http(self.url, self.ca_file))
-            return Gateway(http, self.token, is_link=self.is_link)
+            return Gateway(http, self.token or self._own_token())
         if _NO_NATIVE_CLIENT:
             raise InvalidError(
                 "this installation has no native client, so connect to a gateway's URL, "
@@ -73,6 +80,15 @@ def _absolute(path: Any) -> str:
         raise InvalidError(f"the path is relative, and the working directory is gone: {error}") from None
 
 
+@dataclass
+class _Kin:
+    """What the connections of one `connect` share within a process: the client's, and those of its scans' copies."""
+
+    token: str = field(default="", repr=False)
+    floors: dict[str, int] = field(default_factory=dict)
+    lock: threading.Lock = field(default_factory=threading.Lock)
+
+
 class Connection:
     """A transport, and the newest version of each scan that the caller has been shown.
 
@@ -82,16 +98,22 @@ class Connection:
     def __init__(self, address: Address) -> None:
         self.address = address
         self._closed = False
-        self._floors: dict[str, int] = {}
+        self._kin = _kin.setdefault(address.origin, _Kin())
+        self._kin.token = self._kin.token or address.token
+        self._floors = self._kin.floors
         self._newest: dict[str, Version] = {}
         self._verified: set[tuple[str, int]] = set()
-        self.start_afresh()
+        self._transport: Transport | None = None
         _alive.add(self)
 
     def start_afresh(self) -> None:
         """A forked child has none of its parent's threads, and must not use its sockets."""
-        self.lock = threading.Lock()
-        self._transport: Transport | None = None
+        self._kin.lock = threading.Lock()
+        self._transport = None
+
+    @property
+    def lock(self) -> threading.Lock:
+        return self._kin.lock
 
     @property
     def transport(self) -> Transport:
@@ -162,9 +184,10 @@ class Connection:
 
 
 _alive: weakref.WeakSet[Connection] = weakref.WeakSet()
+_kin: weakref.WeakValueDictionary[str, _Kin] = weakref.WeakValueDictionary()  # By origin.
 _pools: weakref.WeakValueDictionary[str, Http] = (
     weakref.WeakValueDictionary()
-)  # By origin: links share sockets.
+)  # By origin: copies share sockets.
 _restored: weakref.WeakValueDictionary[Address, Connection] = weakref.WeakValueDictionary()
 # A pool's worker unpickles a scan for each task, and must not connect again each time.
 _recent: deque[Connection] = deque(maxlen=8)

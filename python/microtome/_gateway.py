@@ -19,14 +19,13 @@ from microtome._files import MEDIA_TYPES, Draft, extension_of, gzipped
 from microtome._http import Http, Repeated, Request, not_a_gateway
 from microtome._threads import Task, in_order
 from microtome._transport import Cut, Fields, Order, Part, Progress, Transfer, Version, Voxels
-from microtome.errors import ConflictError, DamagedError, InvalidError, NotFoundError
+from microtome.errors import DamagedError, InvalidError, NotFoundError
 
 _EXTENT_STEP = 31
 _MOST_PIECE_BYTES = 16 << 20
 _MOST_PIECE_EXTENTS = 4096
 _PIECES_IN_FLIGHT = 4
 _ROW_BYTES = 6 * 8  # Of a reformat's row: its origin and u.
-_LINK_REUSE_S = 3600
 _EXPORTS = {".nii": "nii", ".nii.gz": "nii", ".nrrd": "nrrd", ".raw": "raw"}
 
 
@@ -115,24 +114,12 @@ class _PendingSlice(Task[Cut]):
 
 
 class Gateway:
-    def __init__(self, http: Http, token: str, *, is_link: bool) -> None:
+    def __init__(self, http: Http, token: str) -> None:
         self._http = http
         self._request = partial(Request.of, token)
-        self._is_link = is_link
-        self._links: dict[tuple[str, int], tuple[float, str]] = {}
-
-    def _get(
-        self, request: Request, cancelled: threading.Event | None = None, room: memoryview | None = None
-    ) -> tuple[Message, memoryview]:
-        try:
-            return self._http.get(request, cancelled, room)
-        except NotFoundError as error:
-            if self._is_link:  # A link is not told whether its version was replaced or removed.
-                raise ConflictError(str(error)) from None
-            raise
 
     def _json(self, path: str, needed_key: str, lengthy: bool = False, /, **params: Any) -> Fields:
-        _, body = self._get(replace(self._request(path, params), lengthy=lengthy))
+        _, body = self._http.get(replace(self._request(path, params), lengthy=lengthy))
         with contextlib.suppress(ValueError):
             if isinstance(answer := json.loads(bytes(body)), dict) and needed_key in answer:
                 return answer
@@ -153,14 +140,6 @@ class Gateway:
     def link(self, version: Version, **params: Any) -> Fields:
         return self._json(f"{scan_path(version.name)}/link", "token", version=version.number, **params)
 
-    def lasting_link(self, version: Version) -> str:
-        """A link's token with most of its day left. Dask pickles one scan for each of many tasks."""
-        key = version.name, version.number
-        made_at, token = self._links.get(key, (0.0, ""))
-        if time.time() - made_at > _LINK_REUSE_S:
-            made_at, token = self._links[key] = time.time(), self.link(version)["token"]
-        return token
-
     def page(self, query: Mapping[str, Any], where: list[str]) -> tuple[list[Fields], bool]:
         answer = self._json("/v1/scans", "scans", **query, where=Repeated(where))
         return answer["scans"], answer["more"]
@@ -173,7 +152,7 @@ class Gateway:
         with_rows = "path" in order.plane and not order.extension
         request = self._request(f"{scan_path(order.name)}/slice", params | {"rows": with_rows or None})
         return _PendingSlice(
-            lambda cancelled: _cut(*self._get(request, cancelled), with_rows), background=order.ahead
+            lambda cancelled: _cut(*self._http.get(request, cancelled), with_rows), background=order.ahead
         )
 
     def export(
@@ -211,7 +190,9 @@ class Gateway:
             params = {"version": version.number, "level": voxels.level, "start": starts, "step": voxels.step}
             params |= {"size": part.shape[2::-1], "bulk": len(pieces) > 1}
             room = part.data.cast("B") if part.flags.c_contiguous else None
-            _, body = self._get(self._request(f"{scan_path(version.name)}/voxels", params), cancelled, room)
+            _, body = self._http.get(
+                self._request(f"{scan_path(version.name)}/voxels", params), cancelled, room
+            )
             if len(body) != part.size:
                 raise DamagedError(f"the gateway sent {len(body)} bytes for a box of {part.size}")
             if body is not room:

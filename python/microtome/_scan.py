@@ -267,13 +267,9 @@ class Scan:
         return self._opened
 
     def __reduce__(self) -> tuple[Any, ...]:
-        """A pickle may be saved, so it holds neither the patient's attributes nor the caller's token. For a
-        gateway it holds a link to this version."""
-        address, opened = self._connection.address, self._shared.opened
-        if isinstance(gateway := address.url and self._connection.transport, Gateway) and not address.is_link:
-            self._connection.require_newest(opened)
-            address = replace(address, token=gateway.lasting_link(opened), is_link=True)
-        return _load, (address, opened.without_patient(), *self._state())
+        """A pickle may be saved, so it holds neither the patient's attributes nor any token."""
+        address = replace(self._connection.address, token="")
+        return _load, (address, self._shared.opened.without_patient(), *self._state())
 
     def _state(self) -> tuple[int, int, bool, bool]:
         return self._connection.floor(self.name), self._level, self._shared.pinned, self._is_level

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Protocol, TypeAlias
 
-from microtome._types import ScanInfo
+from microtome._types import ScanInfo, without_patient
 from microtome.errors import ConflictError
 
 Progress: TypeAlias = Callable[[int, int], object]  # bytes done, bytes in all
@@ -29,8 +29,7 @@ class Version:
         return Version, (self.name, self.number, self.levels)
 
     def without_patient(self) -> "Version":
-        """Leaves out the attributes whose keys start with "patient", as a link or an export does."""
-        kept = {key: value for key, value in self.info(0).attributes.items() if not key.startswith("patient")}
+        kept = without_patient(self.info(0).attributes)
         levels = [json.dumps(self.fields(level) | {"attributes": kept}) for level in range(len(self.levels))]
         return Version(self.name, self.number, levels)
 

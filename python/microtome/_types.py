@@ -5,9 +5,10 @@ import operator
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from functools import partial
+from multiprocessing.reduction import ForkingPickler
 from typing import Any, Literal, Self, TypeAlias, TypedDict, TypeVar
 
 import numpy as np
@@ -235,6 +236,11 @@ def filled(native: Native, options: Mapping[str, object]) -> Native:
     return native
 
 
+def without_patient(attributes: Mapping[str, str]) -> dict[str, str]:
+    """Leaves out those whose keys start with "patient", as a link or an export does."""
+    return {key: value for key, value in attributes.items() if not key.startswith("patient")}
+
+
 def _time(unix_ms: int | None) -> datetime | None:
     return None if unix_ms is None else datetime.fromtimestamp(unix_ms / 1000, UTC)
 
@@ -269,6 +275,19 @@ class ScanInfo:
     deleted: datetime | None  # These two are set only in a listing of deleted versions.
     kept_until: datetime | None
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A pickle may be saved, so it leaves out the patient's attributes."""
+        return replace(self, attributes=without_patient(self.attributes))._reduce_whole()
+
+    def _reduce_whole(self) -> tuple[Any, ...]:
+        return _restore_info, (vars(self),)
+
+    def __copy__(self) -> Self:
+        return replace(self)
+
+    def __deepcopy__(self, _memo: object) -> Self:
+        return replace(self, attributes=dict(self.attributes))
+
     @classmethod
     def of(cls, fields: Mapping[str, Any], level: int = 0) -> Self:
         affine, spacing, window = fields["affine"], fields["spacing_mm"], fields["window"]
@@ -289,6 +308,13 @@ class ScanInfo:
             kept_until=_time(fields.get("kept_until_unix_ms")),
             created=datetime.fromtimestamp(fields["created_unix_ms"] / 1000, UTC),
         )
+
+
+def _restore_info(fields: Mapping[str, Any]) -> ScanInfo:
+    return ScanInfo(**fields)
+
+
+ForkingPickler.register(ScanInfo, ScanInfo._reduce_whole)  # That goes only to the caller's own workers.
 
 
 class Slice(np.ndarray[Any, np.dtype[Any]]):

@@ -14,7 +14,7 @@ struct Arguments {
   std::string cert;
   std::string key;
   std::vector<std::string> origins;
-  std::string neuroglancer = gateway::kPublicNeuroglancer;
+  std::string neuroglancer = gateway::kNoNeuroglancer;
   std::size_t memory_mb =
       std::min<std::size_t>(gateway::GatewayOptions().memory_bytes, usable_memory_bytes() / 2) / kMiB;
 };

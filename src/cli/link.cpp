@@ -11,7 +11,7 @@ struct Arguments {
   std::string gateway;
   std::string expires;
   bool neuroglancer = false;
-  std::string site = gateway::kPublicNeuroglancer;
+  std::string site = gateway::kNoNeuroglancer;
 };
 
 // Without the viewer's token.
@@ -27,6 +27,9 @@ Result<std::string> gateway_url(const Arguments& arguments, const Globals& globa
 Result<> run(const Arguments& arguments, const Globals& globals) {
   const gateway::LinkSites sites{MT_TRY(gateway_url(arguments, globals)), arguments.site};
   MT_TRY(sites.check());
+  if (arguments.neuroglancer && arguments.site == gateway::kNoNeuroglancer)
+    return fail(Code::invalid,
+                "name Neuroglancer's page with --site URL; the gateway's --neuroglancer must allow it");
   const std::int64_t life_s =
       arguments.expires.empty() ? gateway::kLinkLifeS : MT_TRY(parse_life_s(arguments.expires));
   const ScanInfo scan =
@@ -34,9 +37,7 @@ Result<> run(const Arguments& arguments, const Globals& globals) {
   const Json wanted({{"name", scan.name}, {"version", scan.version}, {"life_s", life_s}});
   const Json link =
       gateway::describe_link(MT_TRY(MT_TRY(Admin::connect(globals)).call("token.link", wanted)), scan, sites);
-  const Json& page = link.at("neuroglancer_url");
-  globals.print(link,
-                (arguments.neuroglancer && page.is_string() ? page : link.at("url")).get<std::string>());
+  globals.print(link, link.at(arguments.neuroglancer ? "neuroglancer_url" : "url").get<std::string>());
   return {};
 }
 

@@ -45,16 +45,23 @@ void raise_descriptor_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-// CLI11 takes a whole number with a leading zero for octal.
-void read_numbers_as_decimal(CLI::App& app) {
+// CLI11 takes a whole number with a leading zero for octal. It takes an empty argument, which a script's
+// unset variable gives, for 0 or for none. Only a search may be empty, and a name is checked by its command.
+void read_strictly(CLI::App& app) {
   for (CLI::Option* option : app.get_options()) {
     const std::string type = option->get_type_name();
+    const bool may_be_empty =
+        type.starts_with("TEXT") && (app.get_name() == "ls" || option->get_positional());
+    if (option->get_items_expected_min() > 0 && !may_be_empty)
+      option->transform([](const std::string& text) {
+        return text.empty() ? throw CLI::ValidationError("its value is empty") : text;
+      });
     if (!type.starts_with("INT") && !type.starts_with("UINT")) continue;
     option->transform([](const std::string& text) {
       return std::regex_replace(text, std::regex(R"(^(\s*[+-]?)0+(?=\d))"), "$1");
     });
   }
-  for (CLI::App* command : app.get_subcommands({})) read_numbers_as_decimal(*command);
+  for (CLI::App* command : app.get_subcommands({})) read_strictly(*command);
 }
 
 // What the command did stays done, but a caller that lacks its output must not take it for a success.
@@ -80,11 +87,14 @@ int run(int argc, char** argv) {
     CLI::App* command = app.add_subcommand(name, entry.summary);
     actions[command] = entry.declare(*command);
   }
-  read_numbers_as_decimal(app);
+  read_strictly(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     if (error.get_exit_code() != 0) return report({Code::invalid, error.what()}, globals);
+    if (error.get_name() == "CallForVersion" && !app.get_subcommands().empty())
+      return report({Code::invalid, "this command has no --version; see its --help for --expect-version"},
+                    globals);
     app.exit(error);
     return check_output(globals);
   }

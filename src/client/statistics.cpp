@@ -296,6 +296,13 @@ class Measurement {
   flow::Group group_;
 };
 
+// A writer that scales a mask into 16 bits leaves each label a little off its number.
+std::optional<std::int64_t> real_label(const Volume& labels, std::int64_t stored) {
+  const double real = (static_cast<double>(stored) * labels.slope) + labels.intercept;
+  if (std::abs(real) > 0x1p53 || std::abs(real - std::round(real)) > 0.05) return std::nullopt;
+  return std::llround(real);
+}
+
 RegionStatistics describe_all(const Regions& regions, const Volume& volume) {
   Region all;
   for (const auto& [label, region] : regions) all.add(region);
@@ -368,7 +375,13 @@ Result<Statistics> measure(const StatisticsHost& host, const std::string& name,
   const Regions regions = MT_TRY(Measurement(host, options, scans, Pass::last, binning).run(box));
   static_cast<RegionStatistics&>(result) = describe_all(regions, volume);
   if (inputs.labels) {
-    for (const auto& [label, region] : regions) result.labels.emplace(label, region.describe(volume));
+    const ScanInfo& labels = inputs.labels->record.info;
+    for (const auto& [stored, region] : regions) {
+      const std::optional<std::int64_t> label = real_label(labels.volume, stored);
+      if (!label || !result.labels.emplace(*label, region.describe(volume)).second)
+        return fail(Code::invalid, "labels must be whole numbers, but the scaling of {} gives others",
+                    dump(labels.name));
+    }
   }
   return result;
 }

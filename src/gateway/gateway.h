@@ -18,9 +18,9 @@ struct GatewayOptions {
   // Without one it listens only on loopback.
   std::string cert_file;
   std::string key_file;
-  std::size_t memory_bytes = 4096 * kMiB;          // For slices being merged or sent.
-  std::vector<std::string> allowed_origins;        // Sites whose pages may read OME-Zarr.
-  std::string neuroglancer = kPublicNeuroglancer;  // As in LinkSites. Its site may read links.
+  std::size_t memory_bytes = 4096 * kMiB;      // For slices being merged or sent.
+  std::vector<std::string> allowed_origins;    // Sites whose pages may read OME-Zarr.
+  std::string neuroglancer = kNoNeuroglancer;  // As in LinkSites. Its site may read links.
 };
 
 // Serves until the process ends, and returns only if it cannot start. A gateway holds nothing worth

@@ -6,8 +6,7 @@
 namespace microtome::gateway {
 
 inline constexpr std::int64_t kLinkLifeS = 86400;  // By default.
-inline constexpr const char* kPublicNeuroglancer = "https://neuroglancer-demo.appspot.com/";
-inline constexpr std::string_view kNoNeuroglancer = "none";
+inline constexpr const char* kNoNeuroglancer = "none";
 
 // Fails as `invalid`, naming `what`, unless the text is an HTTP or HTTPS URL that ends with its path.
 Result<> check_site(std::string_view what, const std::string& text);
@@ -15,7 +14,7 @@ Result<> check_site(std::string_view what, const std::string& text);
 // The URLs at which a link's reader reaches the gateway and Neuroglancer's page.
 struct LinkSites {
   std::string gateway;
-  std::string neuroglancer = kPublicNeuroglancer;  // Or kNoNeuroglancer.
+  std::string neuroglancer = kNoNeuroglancer;
 
   [[nodiscard]] Result<> check() const;
 };

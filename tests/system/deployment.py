@@ -31,9 +31,26 @@ class Deployment(Program):
         self.folder = folder
         self.env["XDG_CACHE_HOME"] = str(folder / "cache")
         self.processes = {}
+        self.starting = {}
         self.awaited = set()
         self.founding = threading.Lock()
         self.port, self.reservation = reserve_ports()
+
+    def run(self, *args, **options):
+        """First waits until each node that was started listens or has ended, since a command fails at once if
+        none listens. `join` and `catalog found` must wait for starting nodes by themselves."""
+        if args[0] != "join" and args[:2] != ("catalog", "found"):
+            wait_until(self.have_started, what="the nodes' start", period=0.005)
+        return super().run(*args, **options)
+
+    __call__ = run
+
+    def have_started(self):
+        for machine, process in list(self.starting.items()):
+            with contextlib.suppress(FileNotFoundError):
+                if process.poll() is not None or f"as process {process.pid}\n" in self.log(machine):
+                    self.starting.pop(machine, None)
+        return not self.starting
 
     def address(self, machine):
         return f"{'localhost' if machine == 1 else f'127.0.0.{machine + 2}'}:{self.port}"
@@ -60,7 +77,7 @@ class Deployment(Program):
 
     def start(self, machine, **variables):
         command = [self.binary, "node", "--dir", self.home(machine) / "node"]
-        self.processes[machine] = subprocess.Popen(command, env=self.env | variables)
+        self.processes[machine] = self.starting[machine] = subprocess.Popen(command, env=self.env | variables)
         with self.founding:
             if self.awaited == {machine}:
                 self.found()

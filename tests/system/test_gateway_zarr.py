@@ -203,6 +203,14 @@ def test_only_listed_origins_may_read_and_only_zarr(cluster, gateway, volume):
         )
 
 
+def test_no_page_is_given_a_link_unless_it_is_named(cluster, gateway, volume):
+    link = json.loads(gateway.get("/v1/scans/ct/link").body)
+    assert link["neuroglancer_url"] is cluster.json("link", "ct")["neuroglancer_url"] is None
+    answer = gateway.get(link["path"] + "zarr.json", Origin="https://neuroglancer-demo.appspot.com")
+    assert answer.headers["Access-Control-Allow-Origin"] is None
+    assert "--site" in cluster("link", "ct", "--neuroglancer", status=2).stderr
+
+
 def test_a_link_may_be_read_by_the_gateways_neuroglancer_and_by_local_pages(cluster, gateway, volume):
     ours, local, other = "https://ng.example", "http://localhost:9000", "https://localhost.example"
     for page, readers in (f"{ours}/page/", [ours, local]), ("none", [local]):

@@ -1,5 +1,7 @@
 """The reading API is the same through the nodes and through a gateway, and in other processes."""
 
+import copy
+import dataclasses
 import multiprocessing
 import os
 import pickle
@@ -10,6 +12,7 @@ import threading
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.reduction import ForkingPickler
 from pathlib import Path
 
 import numpy as np
@@ -200,11 +203,52 @@ def run_python(code, data, package=Path(mt.__file__).parents[1]):
     return subprocess.check_output([sys.executable, "-c", code], input=data, env=environment)
 
 
-def test_a_saved_pickle_works_without_the_callers_token(client, gateway, volume):
+def test_a_saved_pickle_works_only_with_its_readers_own_token(client, gateway, volume, monkeypatch):
     saved = pickle.dumps([client.open(NAME)] + client.open(NAME).levels)
-    assert gateway.token.encode() not in saved
+    assert gateway.token.split(".")[0].encode() not in saved  # Every token starts so, a link's too.
+    assert pickle.loads(saved)[1][3].sum() == volume[3].sum()
+    monkeypatch.setenv("MICROTOME_TOKEN", gateway.token)
     code = "import pickle, sys; print(pickle.load(sys.stdin.buffer)[1][3].sum())"
     assert int(run_python(code, saved)) == volume[3].sum()
+
+
+def test_a_saved_description_does_not_name_the_patient(owner):
+    info = owner.ingest("named", np.zeros((2, 2, 2), "u1"), tags={"patient_name": "Roe", "arm": "b"}).info
+    assert pickle.loads(pickle.dumps(info)) == dataclasses.replace(info, attributes={"arm": "b"})
+    assert b"Roe" not in pickle.dumps(owner.list())
+    assert copy.copy(info) == copy.deepcopy(info) == pickle.loads(ForkingPickler.dumps(info)) == info
+
+
+@pytest.mark.parametrize("duplicate", [copy.deepcopy, lambda scan: pickle.loads(pickle.dumps(scan))])
+def test_a_copy_of_a_scan_is_never_behind_its_client(owner, client, duplicate):
+    voxels = np.zeros((2, 2, 2), "u1")
+    owner.ingest("copied", voxels, replace=True)
+    scan = duplicate(client.open("copied"))
+    for _ in range(3):  # The copy's own poll may come in between.
+        scan.slice()
+        owner.ingest("copied", voxels, replace=True)
+        assert client.open("copied").version == scan.slice().version
+
+
+class LikeDask:
+    def __init__(self, values):
+        self.shape, self.dtype, self.compute = values.shape, values.dtype, lambda: values
+
+    def __getitem__(self, key):
+        return LikeDask(self.compute()[key])
+
+    def __dask_graph__(self):
+        return {}
+
+    def __array__(self, *_args, **_options):
+        return np.asarray(self.compute())
+
+
+def test_a_lazy_array_is_refused_if_it_has_masked_voxels(owner):
+    values = np.arange(8, dtype="i2").reshape(2, 2, 2)
+    assert np.array_equal(owner.ingest("lazy", LikeDask(values)), values)
+    with pytest.raises(mt.InvalidError, match="mask"):
+        owner.ingest("defaced", LikeDask(np.ma.masked_less(values, 3)))
 
 
 def test_the_pure_wheel_needs_only_numpy(cluster, volume, tmp_path):

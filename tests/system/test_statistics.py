@@ -211,3 +211,14 @@ def test_an_outage_is_reported_in_time(start_cluster, remote):
             assert isinstance(outcome.exception(2), mt.UnavailableError)
         finally:
             cluster.resume(0, 1, 2)
+
+
+def test_scaled_labels_have_their_real_numbers(client):
+    stored = np.int16([[[-32768, 0, 0, 32767]]])
+    client.ingest("scaled", stored, slope=2 / 65535, intercept=65536 / 65535)
+    labels = client.stats("scaled", labels="scaled")["labels"]
+    assert {label: region["voxels"] for label, region in labels.items()} == {0: 1, 1: 2, 2: 1}
+    for slope in 0.5, 1e-9:
+        client.ingest(f"scaled by {slope}", stored, slope=slope)
+        with pytest.raises(mt.InvalidError, match="whole numbers"):
+            client.stats("scaled", labels=f"scaled by {slope}")

@@ -10,6 +10,7 @@ from conftest import wait_until
 from PIL import Image
 from proxies import viewers_gateway
 from scans import ingest_array
+from web import another_gateway
 
 STUDY = "2024-03-01_university-hospital_neuroradiology_follow-up-study_cohort-b"
 SERIES = "t1-mprage-sagittal-isotropic-with-contrast_distortion-corrected_series-014"
@@ -94,7 +95,15 @@ def test_the_search_finds_any_name_and_puts_none_in_a_url(gateway, browser):
     )
 
 
-def test_a_link_for_other_programs_is_made_on_request_and_forgotten_at_sign_out(gateway, browser):
+@pytest.fixture
+def linking_gateway(cluster, gateway):
+    """Its page is on this machine, and is never opened."""
+    with another_gateway(cluster, gateway.token, "--neuroglancer", "http://localhost/neuroglancer/") as other:
+        yield other
+
+
+def test_a_link_for_other_programs_is_made_on_request_and_forgotten_at_sign_out(linking_gateway, browser):
+    gateway = linking_gateway
     browser.show(gateway, ODD[0])
     browser.by_id("open-elsewhere").click()
     assert not browser.by_id("zarr-url").is_displayed()
