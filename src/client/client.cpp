@@ -14,6 +14,37 @@ std::unexpected<Error> replaced(const ScanInfo& scan, std::uint64_t version) {
               scan.version);
 }
 
+// Another thread may have been shown newer versions since the rows were read. Those are listed again, since
+// only a node can tell whether they still meet the conditions.
+Result<> update_stale_rows(Client::Parts& parts, const ListOptions& options, const std::stop_token& stop,
+                           std::vector<ScanInfo>& rows) {
+  const auto is_fresh = [&](const ScanInfo& row) {
+    ScanInfo newest = row;
+    return parts.viewer->show(newest) && newest.version == row.version && newest.attributes == row.attributes;
+  };
+  for (int attempt = 0;; ++attempt) {
+    std::vector<std::ptrdiff_t> stale;
+    parts.engine->loop().run([&] {
+      for (auto row = rows.begin(); row != rows.end(); ++row) {
+        if (!is_fresh(*row)) stale.push_back(row - rows.begin());
+      }
+    });
+    if (stale.empty()) return {};
+    if (constexpr int kMostAttempts = 32; attempt == kMostAttempts)
+      return fail(Code::unavailable, "the catalog lists older versions than this client has been shown");
+    for (const std::ptrdiff_t index : stale | std::views::reverse) {
+      const auto row = rows.begin() + index;
+      const ListOptions one{.prefix = row->name, .limit = 1, .where = options.where};
+      const ScanPage now = MT_TRY(parts.directory->within({stop})->list(one));
+      if (now.scans.empty() || now.scans.front().name != row->name) {
+        rows.erase(row);
+      } else {
+        *row = now.scans.front();
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Result<catalog::ScanRecord> Client::Parts::open(const std::string& name, const CallOptions& call) const {
@@ -82,22 +113,9 @@ Result<ScanInfo> Client::open(const std::string& name, std::uint64_t expected_ve
 Result<ScanPage> Client::list(const ListOptions& options, const CallOptions& call) {
   ScanPage page = MT_TRY(parts_->directory->within(call)->list(options));
   if (options.deleted) return page;
-  std::vector<std::size_t> stale;
-  parts_->engine->loop().run([&] {
-    for (std::size_t row = 0; row < page.scans.size(); ++row) {
-      if (!parts_->viewer->show(page.scans[row])) stale.push_back(row);
-    }
-  });
-  // Another thread has been shown newer versions of these since the page was read.
-  for (const std::size_t row : stale | std::views::reverse) {
-    const auto record = parts_->open(page.scans[row].name, {call.stop});
-    if (!record && record.error().code == Code::not_found) {
-      page.scans.erase(page.scans.begin() + static_cast<std::ptrdiff_t>(row));
-    } else {
-      page.scans[row] = MT_TRY(record).info;
-    }
-  }
-  return page;
+  MT_TRY(update_stale_rows(*parts_, options, call.stop, page.scans));
+  for (auto& [name, rows] : page.revised) MT_TRY(update_stale_rows(*parts_, options, call.stop, rows));
+  return page.scans.empty() && page.more ? list(options, call) : page;
 }
 
 Result<> Client::remove(const std::string& name, const CallOptions& call) {

@@ -1,5 +1,6 @@
 #include "control/names/rename.h"
 
+#include "control/names/rename_log.h"
 #include "control/names/version_records.h"
 #include "control/names/versions.h"
 
@@ -55,6 +56,7 @@ Result<> advance_rename(const Context& context, ScanRow row, ScanRow partner) {
     to.value.commit.stamp_ms = std::max(to.value.commit.stamp_ms, old.stamp_ms);
     stamp_change(context, to.value);
     take(context, meta.value.settings, from.value, to.value, change);
+    MT_TRY(log_rename(context, {old.record.value().id(), old.name, to.value.commit.name}, change));
     change.require(from).put(to);
   } else {
     // Another scan has taken the new name. With another id in its place, the edit counts as overtaken.

@@ -90,8 +90,11 @@ bool Selection::takes(const CommitRecord& commit) const {
     return std::ranges::count(commit.former_imports, former_import_) > 0 &&
            !(commit.record && import_hash(*commit.record) == former_import_);
   }
-  if (deleted_)
-    return std::ranges::any_of(commit.deleted, [&](const Deleted& old) { return takes(old.record); });
+  if (deleted_) {
+    return std::ranges::any_of(commit.deleted, [&](const Deleted& old) {
+      return filter_.takes(old.record.info.name, attributes_of(commit, old.record));
+    });
+  }
   return commit.record && takes(*commit.record);
 }
 

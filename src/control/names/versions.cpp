@@ -1,5 +1,6 @@
 #include "control/names/versions.h"
 
+#include "base/attributes.h"
 #include "catalog/edits.h"
 
 namespace microtome::control {
@@ -9,12 +10,6 @@ namespace {
 constexpr std::size_t kMaxInfoBytes = 64 * kKiB;
 constexpr std::size_t kMostDeleted = 30;
 constexpr std::size_t kMostDeletedBytes = 128 * kKiB;
-
-void note_former_import(CommitRecord& commit, const catalog::ScanRecord& record) {
-  const std::uint64_t hash = import_hash(record);
-  std::erase(commit.former_imports, hash);
-  if (hash != 0) append_recent(commit.former_imports, hash, kMostEnded);
-}
 
 // Call it before the version gets another number.
 void note_first_number(CommitRecord& commit, const catalog::ScanRecord& record) {
@@ -67,13 +62,46 @@ void succeed(const Context& context, const Settings& settings, ScanEntry& entry,
     }
   }
   commit.record = std::move(next);
+  drop_outdated_tags(commit);
   expire(entry, settings.keep_deleted_s == 0 ? commit.deleted.size() : 0, change);
 }
 
 catalog::ScanRecord revived(catalog::ScanRecord record, const catalog::ScanRecord& stored) {
   record.layout = stored.layout;
+  record.info.attributes = stored.info.attributes;
   record.layout_epoch = std::max(record.layout_epoch, stored.layout_epoch) + 1;
   return record;
+}
+
+Attributes attributes_of(const CommitRecord& commit, const catalog::ScanRecord& record) {
+  return commit.stored(record.id())->info.attributes;
+}
+
+void drop_outdated_tags(CommitRecord& commit) {
+  if (!commit.record) return;
+  const Attributes& now = commit.record->info.attributes;
+  const auto outdated = [&](const auto& one) {
+    return !now.contains(one.first) || now.at(one.first) != one.second;
+  };
+  for (Deleted& old : commit.deleted) {
+    if (commit.is_current(old.record.id())) std::erase_if(old.record.info.attributes, outdated);
+  }
+}
+
+Attributes inherit(const Attributes& current, Attributes proposed, std::set<std::string> stated) {
+  const auto pseudonym = [](const Attributes& all) {
+    return all.contains("pseudonym") ? all.at("pseudonym") : "";
+  };
+  const bool names_patient = stated.contains("patient_key");
+  const bool other_patient = names_patient && pseudonym(proposed) != pseudonym(current);
+  if (names_patient) stated.insert("pseudonym");
+  const auto inherited = [&](const auto& one) {
+    return !stated.contains(one.first) && !one.first.starts_with("import_");
+  };
+  std::erase_if(proposed, inherited);
+  std::ranges::copy_if(other_patient ? without_patient(current) : current,
+                       std::inserter(proposed, proposed.end()), inherited);
+  return proposed;
 }
 
 void expire(ScanEntry& entry, std::size_t count, Change& change) {
@@ -100,6 +128,12 @@ void let_go(ScanEntry& entry, VersionId id) {
 std::uint64_t import_hash(const catalog::ScanRecord& record) {
   const auto found = record.info.attributes.find(catalog::kImportId);
   return found == record.info.attributes.end() ? 0 : name_hash(found->second);
+}
+
+void note_former_import(CommitRecord& commit, const catalog::ScanRecord& record) {
+  const std::uint64_t hash = import_hash(record);
+  std::erase(commit.former_imports, hash);
+  if (hash != 0) append_recent(commit.former_imports, hash, kMostEnded);
 }
 
 Result<> check_unprotected(const CommitRecord& commit) {

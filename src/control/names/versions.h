@@ -14,8 +14,19 @@ void give_number(const Settings& settings, CommitRecord& commit, ScanInfo& info)
 void succeed(const Context& context, const Settings& settings, ScanEntry& entry,
              std::optional<catalog::ScanRecord> next, Change& change);
 
-// `record`, in the layout that its extents have moved to by the time of `stored`.
+// `record`, with the layout and the attributes that its voxels have by the time of `stored`.
 catalog::ScanRecord revived(catalog::ScanRecord record, const catalog::ScanRecord& stored);
+
+// Attributes belong to voxels. So those of any of the commit record's descriptions are those of the newest
+// description of the same voxels.
+Attributes attributes_of(const CommitRecord& commit, const catalog::ScanRecord& record);
+
+// Erases, from earlier descriptions of the current voxels, the values that those no longer have.
+void drop_outdated_tags(CommitRecord& commit);
+
+// `proposed`, with the attributes of `current` in place of all that are not `stated`. Those of an import are
+// never inherited. Nor are the patient's, if a stated `patient_key` is another patient's.
+Attributes inherit(const Attributes& current, Attributes proposed, std::set<std::string> stated);
 
 // Ends the `count` oldest deleted versions, and as many more as the commit record has no room for.
 void expire(ScanEntry& entry, std::size_t count, Change& change);
@@ -25,6 +36,9 @@ void let_go(ScanEntry& entry, VersionId id);
 
 // What CommitRecord::former_imports would list for the record, or 0.
 std::uint64_t import_hash(const catalog::ScanRecord& record);
+
+// Adds that hash to the list. Call it before the name loses the record.
+void note_former_import(CommitRecord& commit, const catalog::ScanRecord& record);
 
 // Fails as `conflict` if the current version is protected.
 Result<> check_unprotected(const CommitRecord& commit);

@@ -40,7 +40,9 @@ Result<> replay_lost_change(const Context& context, Change guards, const CommitR
   if (record.record) {
     const catalog::ScanRecord* stored = commit.stored(record.record->id());
     if (stored == nullptr || record.version <= commit.version || !check_unprotected(commit)) return {};
-    succeed(context, meta.value.settings, row.value, revived(*record.record, *stored), guards);
+    catalog::ScanRecord next = revived(*record.record, *stored);
+    next.info.attributes = record.record->info.attributes;  // The lost change may have set tags too.
+    succeed(context, meta.value.settings, row.value, std::move(next), guards);
   } else {
     if (commit.record && record.has_departed(commit.record->id()) && !has_arrived(commit.record->id()))
       return {};

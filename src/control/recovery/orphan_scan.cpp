@@ -8,6 +8,7 @@
 
 #include "control/names/commit_store.h"
 #include "control/names/names.h"
+#include "control/names/rename_log.h"
 #include "control/recovery/lost_changes.h"
 #include "control/recovery/rebuild.h"
 
@@ -26,8 +27,10 @@ Duration revisit_time(NodeId node) {
   return kRevisitTime - kRevisitSpread / 2 + Duration(mix64(node + 1) % kRevisitSpread.count());
 }
 
-// A version goes from pending to committed to garbage, so reading in that order cannot miss one.
+// A version goes from pending to committed to garbage, so reading in that order cannot miss one. It can
+// also go to a name that has been read already, which only the log of renames shows.
 Result<> drop_accounted(const Context& context, Unaccounted& held) {
+  const catalog::Revision mark = MT_TRY(rename_mark(context));
   for (const auto& row : MT_TRY(read_rows<Pending>(context.kv, key::kPending)))
     held.erase(catalog::version_id(row.value.name, row.value.nonce));
   MT_TRY(scan_range(context.kv, catalog::Range::under(key::kScans), Freshness::linearizable,
@@ -38,6 +41,8 @@ Result<> drop_accounted(const Context& context, Unaccounted& held) {
                       return true;
                     }));
   for (const auto& row : MT_TRY(read_rows<Garbage>(context.kv, key::kGarbage))) held.erase(row.value.id);
+  if (held.empty()) return {};
+  for (const Renamed& one : MT_TRY(renamed_since(context, mark))) held.erase(one.id);
   return {};
 }
 
@@ -48,11 +53,13 @@ Result<> require_all(const Context& context, const NodeSet& whole) {
   if (wanting.empty()) return {};
   return fail(Code::unavailable,
               "nothing was discarded, since nodes {} are silent or lack a disk; bring back or replace what "
-              "`microtome status` names, or give them up with `microtome drain NODE --forget`",
+              "`microtome status` names, or give them up with `microtome drain NODE --forget`; a node that "
+              "runs release 0.6.0 or older must be upgraded first",
               fmt::join(wanting, ", "));
 }
 
-Result<> fence_all(const Context& context, const Json& request) {
+Result<> fence_all(const Context& context, Json request) {
+  request[wire::kNeedsRevision] = 4;  // An older node renames without a line in the log.
   NodeSet whole;
   for (const auto& [node, reply] :
        context.ask(context.view.get()->nodes(), "marker.fence", request, kCallTime)) {

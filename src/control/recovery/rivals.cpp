@@ -21,15 +21,24 @@ bool share_origin(const CommitRecord& found, const CommitRecord& other) {
   return found.origin_ms != 0 ? found.origin_ms == other.origin_ms : found.stamp_ms >= other.origin_ms;
 }
 
-// Whether `other` lists the version as ended, or may have dropped it from that list.
+// A version leaves `departed` only after the earlier ones, and only when a full list of later ones has come.
+// The list's length tells nothing, since a version that is renamed back leaves it too.
+bool may_have_departed(const CommitRecord& found, const CommitRecord& other) {
+  const auto no_later = [&](const Numbered& gone) { return gone.version <= found.version; };
+  return other.version >= found.version + kMostEnded && std::ranges::none_of(other.departed, no_later) &&
+         std::ranges::count(other.ended_as, found.version) == 0;
+}
+
+// Whether `other` lists the version as ended or departed, or may have dropped it from either list.
 bool may_have_ended(const CommitRecord& found, const CommitRecord& other) {
   const VersionId id = found.record.value().id();
   if (other.is_current(id)) return false;
   if (other.stored(id) != nullptr || other.has_departed(id)) return other.ends(found);
   if (std::ranges::count(other.ended, id) > 0) return other.number_of(id) != 0;  // A record disproves a 0.
-  if (other.skipped(found.version)) return false;
+  if (other.skipped(found.version) || !share_origin(found, other)) return false;
+  if (may_have_departed(found, other)) return true;
   const auto no_later = [&](std::uint64_t number) { return number != 0 && number <= found.version; };
-  return share_origin(found, other) && other.version >= found.version && !other.number_of(id) &&
+  return other.version >= found.version && !other.number_of(id) &&
          std::ranges::none_of(other.ended_as, no_later);
 }
 

@@ -9,13 +9,12 @@
 #include "control/names/versions.h"
 #include "control/services/draft_service.h"
 #include "control/services/scan_service.h"
+#include "control/services/tickets.h"
 
 namespace microtome::control {
 namespace {
 
 using catalog::Edit;
-
-constexpr std::size_t kMostEdits = 8;
 
 // Applies one edit to an entry that has been unreplicated.
 class Editor {
@@ -100,7 +99,9 @@ class Editor {
       return "corrected";
     }
     if (next.info.attributes == record.info.attributes) return "";
+    if (import_hash(next) != import_hash(record)) note_former_import(commit_, record);
     record = std::move(next);
+    drop_outdated_tags(commit_);
     return "tagged";
   }
 
@@ -115,8 +116,7 @@ class Editor {
 Result<Json> begin(const Context& context, const wire::Principal& who, const Json& in) {
   const CommitRecord commit =
       MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.commit;
-  return catalog::EditTicket{commit.version, commit.edits.empty() ? 0 : commit.edits.back(),
-                             context.runtime.random() | 1};
+  return ticket_for(context, commit);
 }
 
 Json reply_with(const Context& context, std::optional<catalog::ScanRecord> record) {
@@ -124,34 +124,61 @@ Json reply_with(const Context& context, std::optional<catalog::ScanRecord> recor
   return catalog::EditReply(std::move(record));
 }
 
-// `entry` shows that the edit took effect. `before` is a version whose holders may not have heard.
-Result<Json> report(const Context& context, const Edit& edit, std::optional<catalog::ScanRecord> before,
-                    ScanEntry entry) {
-  const std::string name = entry.commit.name;
-  if (edit.kind == Edit::Kind::rename) {
-    const CommitRecord old = std::exchange(entry, MT_TRY(read_name(context, edit.new_name)).value).commit;
-    if (entry.commit.record && !old.has_departed(entry.commit.record->id())) entry.commit.record.reset();
-    before.reset();
-  }
-  const bool purged = edit.kind == Edit::Kind::purge;
-  if (!purged && !entry.commit.record)
-    return fail(Code::conflict, "the change was made, but {} has been removed or renamed since", dump(name));
-  tell_holders(context, before, entry);
-  return reply_with(context, purged ? std::nullopt : entry.commit.record);
+// The oldest of the name's records, deleted or current, that passes the test.
+std::optional<catalog::ScanRecord> first_record(const CommitRecord& commit, const auto& test) {
+  const auto old = std::ranges::find_if(commit.deleted, test, &Deleted::record);
+  if (old != commit.deleted.end()) return old->record;
+  return commit.record && test(*commit.record) ? commit.record : std::nullopt;
 }
 
-// Fails unless the commit record, which does not list the ticket's edit, is as the ticket found it.
-Result<> check_ticket(const CommitRecord& commit, const catalog::EditTicket& ticket) {
-  const auto& edits = commit.edits;
-  if (edits.size() >= kMostEdits && std::ranges::count(edits, ticket.last_edit) == 0) {
-    return fail(Code::conflict,
-                "cannot tell whether the change was made, since {} has changed too often; look at it",
-                dump(commit.name));
+// The version that an edit made or changed, for a node that did not see it happen.
+std::optional<catalog::ScanRecord> find_made(const catalog::EditScan& in, const CommitRecord& commit) {
+  const ScanChanges& changes = in.edit.changes;
+  const auto skip = commit.skips.upper_bound(in.ticket.version);
+  const std::uint64_t next =
+      commit.skipped(in.ticket.version + 1) ? std::prev(skip)->second : in.ticket.version + 1;
+  auto renumbered = first_record(commit, [&](const catalog::ScanRecord& record) {
+    return record.info.version == next &&
+           (record.renames > 0 || std::ranges::count(commit.renumbered, record.id(), &Numbered::id) > 0);
+  });
+  if (in.edit.kind == Edit::Kind::undelete ||
+      (renumbered && (changes.affine || changes.spacing_mm || changes.labels)))
+    return renumbered;
+  return first_record(commit, [&](const auto& record) { return record.info.version == in.ticket.version; });
+}
+
+// The version as it came to its new name. The descriptions that came with it have an epoch of at most
+// `epoch`.
+std::optional<catalog::ScanRecord> find_arrival(const CommitRecord& from, std::uint64_t version,
+                                                std::optional<std::uint64_t> epoch, const CommitRecord& to) {
+  const auto gone = std::ranges::find(from.departed, version, &Numbered::version);
+  const catalog::ScanRecord* newest = gone == from.departed.end() ? nullptr : to.stored(gone->id);
+  if (newest == nullptr) return std::nullopt;
+  if (!epoch) return *newest;
+  return first_record(
+      to, [&](const auto& record) { return record.id() == gone->id && record.layout_epoch > epoch; });
+}
+
+// `entry` shows that the edit took effect. `before` is a version whose holders may not have heard. `made` is
+// the record that the edit left, if this node wrote it.
+Result<Json> report(const Context& context, const catalog::EditScan& in,
+                    std::optional<catalog::ScanRecord> before, std::optional<catalog::ScanRecord> made,
+                    ScanEntry entry) {
+  const bool purged = in.edit.kind == Edit::Kind::purge;
+  if (in.edit.kind == Edit::Kind::rename) {
+    const CommitRecord old = std::exchange(entry, MT_TRY(read_name(context, in.edit.new_name)).value).commit;
+    const auto epoch = made ? std::optional(made->layout_epoch) : std::nullopt;
+    made = find_arrival(old, in.ticket.version, epoch, entry.commit);
+    before.reset();
+  } else if (!made && !purged) {
+    made = find_made(in, entry.commit);
   }
-  if (commit.version != ticket.version) return changed_meanwhile(commit.name);
-  if ((edits.empty() ? 0 : edits.back()) != ticket.last_edit)
-    return fail(Code::superseded, "another edit came first");
-  return {};
+  if (!purged && !made) {
+    return fail(Code::conflict, "the change was made, but {} has been removed or renamed since",
+                dump(in.name));
+  }
+  tell_holders(context, before, entry);
+  return reply_with(context, std::move(made));
 }
 
 // It answers only from what it reads back, so a repeat, or a write that timed out, is settled by the ticket.
@@ -161,12 +188,12 @@ Result<Json> edit(const Context& context, const wire::Principal& who, const Json
   if (in.edit.kind == Edit::Kind::rename) MT_TRY(who.may_touch(in.edit.new_name));
   in.edit.changes.tags = MT_TRY(with_pseudonym(context, in.edit.changes.tags));
   std::optional<catalog::ScanRecord> before;
+  std::optional<catalog::ScanRecord> made;
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     const auto meta = MT_TRY(read_sound_meta(context));
     ScanRow row = MT_TRY(read_name(context, name));
     CommitRecord& commit = row.value.commit;
-    if (std::ranges::count(commit.edits, in.ticket.edit) > 0)
-      return report(context, in.edit, before, row.value);
+    if (MT_TRY(was_made(commit, in.ticket))) return report(context, in, before, made, row.value);
     MT_TRY(check_ticket(commit, in.ticket));
     if (in.edit.kind == Edit::Kind::purge) {
       MT_TRY(check_unprotected(commit));
@@ -184,8 +211,9 @@ Result<Json> edit(const Context& context, const wire::Principal& who, const Json
     if (action.empty()) return reply_with(context, commit.record);
     append_recent(commit.edits, in.ticket.edit, kMostEdits);
     audit(who, action, name, commit.version);  // First, since a write that times out may still take effect.
-    if (!MT_TRY(change.require(meta).put(row).attempt(context.kv)))
-      audit(who, "lost a race for", name, commit.version);
+    const bool swapped = MT_TRY(change.require(meta).put(row).attempt(context.kv));
+    made = swapped ? commit.record : std::nullopt;
+    if (!swapped) audit(who, "lost a race for", name, commit.version);
   }
   return contended(name);
 }

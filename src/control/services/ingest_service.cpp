@@ -264,6 +264,19 @@ Result<catalog::ScanRecord> proposed_record(const Context& context, const Json& 
   return record;
 }
 
+// An ingest can take hours, so what it does not state is taken from the version that it replaces only now.
+Result<catalog::ScanRecord> as_successor(catalog::ScanRecord record, const CommitRecord& commit,
+                                         const catalog::PendingIngest& ingest, bool mends) {
+  if (!commit.record) return record;
+  const ScanInfo& current = commit.record->info;
+  record.info.is_protected |= current.is_protected;
+  if (!ingest.stated) return record;
+  if (mends) record.info.is_protected = current.is_protected;
+  record.info.attributes = inherit(current.attributes, std::move(record.info.attributes), *ingest.stated);
+  MT_TRY(check_description(record.info));
+  return record;
+}
+
 // Swaps the pending record for the name's next version, and gives false if a rival gets there first.
 Result<bool> try_commit(const Context& context, const wire::Principal& who, const Row<Meta>& meta,
                         const Row<Pending>& pending, ScanRow row, catalog::ScanRecord record, bool surplus) {
@@ -280,7 +293,6 @@ Result<bool> try_commit(const Context& context, const wire::Principal& who, cons
   Change change = Change().require(meta);
   MT_TRY(close_draft(context, pending.value, true, change));
   record.info.created_unix_ms = context.runtime.unix_ms();
-  record.info.is_protected |= !check_unprotected(entry.commit);
   stamp_change(context, entry);
   succeed(context, meta.value.settings, entry, std::move(record), change);
   std::ranges::set_difference(pending.value.nodes, used, std::inserter(entry.strays, entry.strays.end()));
@@ -325,7 +337,8 @@ Result<std::uint64_t> ended_as(const Context& context, const CommitRecord& commi
 Result<Json> commit(const Context& context, const wire::Principal& who, const Json& in) {
   catalog::ScanRecord record = MT_TRY(proposed_record(context, in));
   const std::string name = record.info.name;
-  const auto replaces = in.at("ingest").get<catalog::PendingIngest>().replaces;
+  const catalog::PendingIngest ingest = in.at("ingest");
+  const auto replaces = ingest.replaces;
   std::optional<catalog::ScanRecord> replaced;
   bool swapped = false;
   for (int attempt = 0; attempt < 4 * kSwapAttempts; ++attempt) {
@@ -343,6 +356,10 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
     const ScanRow row =
         MT_TRY(pending.exists() ? read_name_after_meta(context, name) : read_name(context, name));
     const bool lapsed = has_lapsed(context, pending.value);
+    // An import has checked that its volume was never removed, which holds only while the name stays as it
+    // was.
+    const bool bound = pending.value.bound || lapsed ||
+                       (import_hash(record) != 0 && !pending.value.mends && !pending.value.replace);
     const auto& current = row.value.commit.record;
     const auto& renumbered = row.value.commit.renumbered;
     if (const auto first = std::ranges::find(renumbered, record.id(), &Numbered::id);
@@ -358,7 +375,7 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
     } else if (current && !pending.value.replace) {
       if (MT_TRY(abandon(context, pending, Change().require(row)))) return name_taken(name);
       continue;
-    } else if ((pending.value.bound || lapsed) && pending.value.base != row.value.commit.state()) {
+    } else if (bound && pending.value.base != row.value.commit.state()) {
       if (MT_TRY(abandon(context, pending, Change().require(row)))) return base_changed(name);
       continue;
     } else if (lapsed && !pending.value.draft.empty()) {
@@ -377,7 +394,8 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
       continue;
     } else {
       replaced = current;
-      swapped = MT_TRY(try_commit(context, who, meta, pending, row, record, in.at("ingest").at("surplus")));
+      auto next = MT_TRY(as_successor(record, row.value.commit, ingest, pending.value.mends));
+      swapped = MT_TRY(try_commit(context, who, meta, pending, row, std::move(next), ingest.surplus));
       continue;
     }
     return Json{{"record", record}};

@@ -5,6 +5,7 @@
 
 #include "catalog/directory.h"
 #include "catalog/edits.h"
+#include "control/names/listing.h"
 #include "control/names/names.h"
 #include "control/names/pseudonyms.h"
 #include "control/names/search.h"
@@ -12,6 +13,7 @@
 #include "control/names/versions.h"
 #include "control/names/witnesses.h"
 #include "control/repair/holdings.h"
+#include "control/services/tickets.h"
 #include "wire/audit.h"
 
 namespace microtome::control {
@@ -63,8 +65,11 @@ Result<Json> open(const std::shared_ptr<Records>& records, const Context& contex
 
 Result<Json> version(const Context& context, const wire::Principal& who, const Json& in) {
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
-  const auto record = MT_TRY(current_record(context, name));
-  return Json{{"version", record.info.version}, {"id", record.id()}};
+  const CommitRecord commit = MT_TRY(read_name(context, name)).value.commit;
+  if (!commit.record) return no_such_scan(commit);
+  Json ticket = ticket_for(context, commit);
+  ticket["id"] = commit.record->id();
+  return ticket;
 }
 
 Result<Json> hints(const Context& context, const wire::Principal& who, const Json& in) {
@@ -84,24 +89,29 @@ Result<Json> list(const Context& context, const wire::Principal& who, const Json
       .where = MT_TRY(pseudonymous_filters(context, who, in.value("where", std::vector<std::string>()))),
       .deleted = in.value("deleted", false)};
   const Selection selection = MT_TRY(Selection::of(search));
-  Found found;
+  const auto mark = in.value("mark", std::optional<catalog::Revision>());
+  Listing listing;
   if (search.prefix.starts_with(asked) && search.prefix.starts_with(who.prefix))
-    found = MT_TRY(find_names(context, search, selection));
+    listing = MT_TRY(list_names(context, search, selection, mark));
   wire::audit_reading(who, "listed the scans");
   const std::int64_t keep_ms = 1000LL * context.view.get()->settings.keep_deleted_s;
-  Json scans = Json::array();
-  for (ScanRow& row : found.rows) {
-    CommitRecord& commit = row.value.commit;
+  const auto describe = [&](CommitRecord& commit, Json& scans) {
     if (!search.deleted && commit.record && selection.takes(*commit.record))
-      scans.push_back(commit.record->info);
+      scans.push_back(description_of(*commit.record));
     for (Deleted& old : commit.deleted) {
-      if (!search.deleted || !selection.takes(old.record)) continue;
+      if (!search.deleted) break;
+      old.record.info.attributes = attributes_of(commit, old.record);
+      if (!selection.takes(old.record)) continue;
       old.record.info.deleted_unix_ms = old.unix_ms;
       old.record.info.kept_until_unix_ms = old.unix_ms + keep_ms;
-      scans.push_back(old.record.info);
+      scans.push_back(description_of(old.record));
     }
-  }
-  return Json{{"scans", std::move(scans)}, {"more", found.more}};
+  };
+  Json reply{{"scans", Json::array()}, {"more", listing.page.more}, {"mark", listing.mark}};
+  for (ScanRow& row : listing.page.rows) describe(row.value.commit, reply["scans"]);
+  for (ScanRow& row : listing.revised)
+    describe(row.value.commit, reply["revised"][row.value.commit.name] = Json::array());
+  return reply;
 }
 
 Result<Json> former_name(const Context& context, const wire::Principal& who, const Json& in) {
@@ -164,6 +174,9 @@ Result<Json> remove(const Context& context, const wire::Principal& who, const Js
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
   const std::uint64_t version = in.at("version");
   const VersionId id = in.value("id", VersionId{0});
+  // Clients up to release 0.6 hand the ticket back too, but take no other when it is overtaken.
+  const bool retries = in.value("retries", false) && in.contains("edit");
+  const auto ticket = retries ? std::optional(in.get<catalog::EditTicket>()) : std::nullopt;
   std::optional<catalog::ScanRecord> removed;
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     const auto meta = MT_TRY(read_sound_meta(context));
@@ -171,13 +184,16 @@ Result<Json> remove(const Context& context, const wire::Principal& who, const Js
     const CommitRecord& commit = row.value.commit;
     if (commit.version < version) return fail(Code::not_found, "{} has no version {}", dump(name), version);
     if (!commit.record || commit.version > version) {
-      if (commit.is_current(id)) return changed_meanwhile(name);
-      if (commit.has_departed(id))
+      const bool made = ticket && MT_TRY(was_made(commit, *ticket));
+      if (!made && commit.is_current(id)) return changed_meanwhile(name);
+      if (!made && commit.has_departed(id))
         return fail(Code::not_found, "that scan is no longer named {}", dump(name));
       if (removed) tell_holders(context, removed, row.value);
       return Json::object();
     }
+    if (ticket) MT_TRY(check_ticket(commit, *ticket));
     MT_TRY(check_unprotected(commit));
+    if (ticket) append_recent(row.value.commit.edits, ticket->edit, kMostEdits);
     removed = commit.record;
     Change change;
     stamp_change(context, row.value);

@@ -1,4 +1,4 @@
-#include "sim/world.h"
+#include "sim/kv.h"
 
 namespace microtome::sim {
 namespace {
@@ -74,7 +74,9 @@ class Kv final : public catalog::Kv {
   Result<std::vector<Entry>> read(const Range& range) override {
     if (world_.weather.read_delay > 0s) world_.scheduler.sleep(world_.weather.read_delay);
     MT_TRY(travel("kv.read"));
-    return back(counted(select(answering(), range)));
+    auto entries = back(counted(select(answering(), range)));
+    if (entries && after_read) after_read(node_, *entries);
+    return entries;
   }
 
   Result<std::vector<Entry>> peek(const Range& range) override {

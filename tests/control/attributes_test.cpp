@@ -1,0 +1,87 @@
+// No change writes back attributes that a confirmed tag has outdated.
+#include "edits.h"
+
+namespace microtome::sim {
+namespace {
+
+Attributes consenting() { return {{"consent", "given"}, {"patient_name", "Quillfeather"}}; }
+Attributes withdrawn() { return {{"consent", "withdrawn"}}; }
+Edit withdrawal() { return {.changes = {.tags = {{"consent", "withdrawn"}, {"patient_name", ""}}}}; }
+
+ScanInfo replace(Stage& stage, const ScanInfo& info, std::set<std::string> stated, bool mends = false) {
+  auto pending = stage.directory().begin_ingest("a", true, {.mends = mends}).value();
+  EXPECT_TRUE(stage.world.upload(pending, info));
+  pending.stated = std::move(stated);
+  return stage.directory().commit_ingest(pending, info).value().info;
+}
+
+TEST(Inheriting, TakesWhatIsNotStatedAtTheCommit) {
+  play_keeping([](Stage& stage) {
+    ScanInfo old = scan_with(consenting());
+    old.attributes["import_id"] = "1";
+    ASSERT_TRUE(ingest_with(stage, "a", old));
+    edited(stage, "a", withdrawal());
+    ScanInfo next = scan_with(consenting());
+    next.attributes["note"] = "new";
+    EXPECT_EQ(replace(stage, next, {"note"}).attributes,
+              (Attributes{{"consent", "withdrawn"}, {"note", "new"}}));
+    EXPECT_EQ(replace(stage, small_scan(), {"note"}).attributes, withdrawn());
+  });
+}
+
+TEST(Inheriting, AMendBringsBackNoLiftedProtection) {
+  play_keeping([](Stage& stage) {
+    stage.ingest("a");
+    ScanInfo listed = small_scan();
+    listed.is_protected = true;
+    EXPECT_FALSE(replace(stage, listed, {}, true).is_protected);
+  });
+}
+
+TEST(Inheriting, PassesAPatientsIdentityOnlyToTheSamePatient) {
+  play_keeping([](Stage& stage) {
+    const Attributes first =
+        ingest_with(stage, "a", scan_with({{"patient_key", "1"}, {"patient_name", "Doe"}, {"arm", "drug"}}))
+            .value()
+            .info.attributes;
+    EXPECT_EQ(replace(stage, scan_with({{"patient_key", "1"}}), {"patient_key"}).attributes, first);
+    Attributes other = replace(stage, scan_with({{"patient_key", "2"}}), {"patient_key"}).attributes;
+    EXPECT_NE(other.at("pseudonym"), first.at("pseudonym"));
+    other.erase("pseudonym");
+    EXPECT_EQ(other, (Attributes{{"arm", "drug"}}));
+  });
+}
+
+TEST(Tags, OutlastTheUndoingOfACorrectionAndLeaveNoTraceInARename) {
+  play_keeping([](Stage& stage) {
+    ASSERT_TRUE(ingest_with(stage, "a", scan_with(consenting())));
+    edited(stage, "a", respacing());
+    edited(stage, "a", withdrawal());
+    edited(stage, "a", renaming("b"));
+    EXPECT_FALSE(dump(stage.world.entry("b").value()).contains("Quillfeather"));
+    const ListOptions options{.where = {"consent=withdrawn"}, .deleted = true};
+    EXPECT_EQ(stage.directory().list(options).value().scans.size(), 1);
+    EXPECT_EQ(edited(stage, "b", {Edit::Kind::undelete}).info.attributes, withdrawn());
+  });
+}
+
+TEST(Tags, DoNotPassToOtherVoxelsThatAreBroughtBack) {
+  play_keeping([](Stage& stage) {
+    for (int count = 0; count < 2; ++count) ASSERT_TRUE(ingest_with(stage, "a", scan_with(consenting())));
+    edited(stage, "a", withdrawal());
+    EXPECT_EQ(edited(stage, "a", {Edit::Kind::undelete}).info.attributes, consenting());
+  });
+}
+
+TEST(Tags, RaiseTheEpochInAListing) {
+  play_keeping([](Stage& stage) {
+    const auto first = stage.ingest("a");
+    const auto tagged = edited(stage, "a", withdrawal());
+    EXPECT_GT(tagged.info.layout_epoch, first.info.layout_epoch);
+    EXPECT_EQ(stage.directory().list({}).value().scans.at(0).layout_epoch, tagged.info.layout_epoch);
+    EXPECT_FALSE(Json(tagged).at("info").contains("layout_epoch"));
+  });
+}
+
+}  // namespace
+}  // namespace microtome::sim
