@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <vector>
 
@@ -13,7 +14,8 @@
 namespace microtome::sim {
 
 // Runs the `usual` seeds, or those that MICROTOME_SEEDS=FIRST:COUNT picks. With the usual ones, or `enough`
-// others, each of the `rare` events must have happened.
+// others, each of the `rare` events must have happened. Any change to the code deals every schedule anew, so
+// further seeds follow the usual ones while an event is missing.
 inline void check_seeds(Outcome (*run)(std::uint64_t), const char* usual,
                         const std::vector<const char*>& rare, std::uint64_t enough = 50) {
   const char* chosen = std::getenv("MICROTOME_SEEDS");  // NOLINT(concurrency-mt-unsafe): one thread.
@@ -22,7 +24,11 @@ inline void check_seeds(Outcome (*run)(std::uint64_t), const char* usual,
   const std::uint64_t count = std::stoull(text.substr(text.find(':') + 1));
   spdlog::set_level(count == 1 ? spdlog::level::debug : spdlog::level::off);
   std::map<std::string, std::uint64_t> totals;
-  for (std::uint64_t seed = first; seed < first + count; ++seed) {
+  const auto goes_on = [&](std::uint64_t done) {
+    const bool missing = std::ranges::any_of(rare, [&](const char* event) { return totals[event] == 0; });
+    return done < (missing && chosen == nullptr ? 4 * count : count);
+  };
+  for (std::uint64_t seed = first; goes_on(seed - first); ++seed) {
     const Outcome outcome = run(seed);
     if (outcome.violation) ADD_FAILURE() << "MICROTOME_SEEDS=" << seed << ":1 breaks " << *outcome.violation;
     for (const auto& [what, times] : outcome.counts) totals[what] += times;
