@@ -267,7 +267,7 @@ class Client:
         Returns once it is durable on two nodes. Each doubt about the input is a DoubtWarning.
         `tags` are kept as attributes. Those of a Scan are not copied.
 
-        An array or a raw file that would replace a scan and lose its scaling, geometry or labels flag is refused,
+        An array or a file that would replace a scan and lose its scaling, geometry or labels flag is refused,
         unless `metadata` says to "keep" or "drop" them.
 
         Repeating an ingest that was cut short resumes it. With `share=(k, n)`, it is one of n calls that store the

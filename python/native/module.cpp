@@ -11,6 +11,7 @@
 #include "catalog/drafts.h"
 #include "catalog/edits.h"
 #include "client/pairing.h"
+#include "client/replacement.h"
 #include "client/statistics.h"
 #include "formats/image.h"
 #include "formats/levels.h"
@@ -186,10 +187,11 @@ Stored ingest_array(Client& client, const std::string& name, const std::string& 
 Stored ingest_path(Client& client, const std::string& name, const std::string& path, OpenOptions open,
                    IngestOptions how, std::size_t memory_bytes, const py::object& progress) {
   open.memory_bytes = memory_bytes / 4;
-  if (how.metadata == Metadata::refuse_loss && !formats::is_bare(path, open)) how.metadata = Metadata::drop;
   return settle(transfer(memory_bytes, progress, [&](const TransferOptions& options) -> Result<ScanInfo> {
     static_cast<TransferOptions&>(how) = options;
-    return client.ingest(name, *MT_TRY(formats::open_input(path, open)), how);
+    const auto source = MT_TRY(formats::open_input(path, open));
+    client::note_what_file_states(source->volume(), how);
+    return client.ingest(name, *source, how);
   }));
 }
 

@@ -6,6 +6,7 @@
 #include "cli/numbers.h"
 #include "cli/reading_options.h"
 #include "client/ingest_passes.h"
+#include "client/replacement.h"
 #include "formats/input.h"
 #include "formats/phantom_source.h"
 #include "geometry/grid.h"
@@ -114,8 +115,9 @@ Result<> ingest(Arguments arguments, const Globals& globals) {
   std::optional<LongJob> job("ingest");
   IngestOptions options{job->options(memory_bytes), arguments.replace, /*background=*/true, tags};
   options.stated.labels = arguments.open.labels;
-  if (!arguments.metadata.empty() || !formats::is_bare(arguments.input, arguments.open))
+  if (!arguments.metadata.empty())
     options.metadata = arguments.metadata == "keep" ? Metadata::keep : Metadata::drop;
+  client::note_what_file_states(source->volume(), options);
   options.share = share;
   std::optional<DraftInfo> draft;
   bool noted = false;

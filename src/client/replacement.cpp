@@ -72,12 +72,19 @@ Losses keep_labels(const Volume& old, const StatedDefaults& stated, Volume& volu
   return {fmt::format("labels flag of {}", old.labels)};
 }
 
-// Editing, cropping or resampling stored values keeps their type or makes floats. Integers of another type,
-// in another shape and with an affine of their own, are a new set of values, to which the old scaling does
-// not apply.
-bool has_other_values(const Volume& old, const Volume& volume) {
-  return volume.type != old.type && volume.type != VoxelType::float32 && volume.dims != old.dims &&
-         volume.affine && volume.affine != old.affine;
+// Those attributes that neither a DICOM file nor an import gave the scan, and that are not stated again.
+Losses lost_tags(const Attributes& old, const Attributes& given, const Attributes& tags) {
+  constexpr std::array<std::string_view, 13> kOfFiles{
+      "modality",           "body_part",     "study_date", "series_date", "study_description",
+      "series_description", "series_number", "study_uid",  "series_uid",  "frame_of_reference_uid",
+      "patient_name",       "patient_id",    "pseudonym"};
+  Losses losses;
+  for (const auto& [key, value] : old) {
+    if (!key.starts_with("import_") && std::ranges::count(kOfFiles, key) == 0 && !given.contains(key) &&
+        !tags.contains(key))
+      losses.push_back("tag " + key);
+  }
+  return losses;
 }
 
 }  // namespace
@@ -88,23 +95,20 @@ Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const Inge
   const Volume& old = current.volume;
   Volume& volume = given.volume;
 
-  Losses scaling;
-  if (Volume unused = volume; keep || !has_other_values(old, volume)) {
-    scaling = keep_scaling(old, options.stated, volume);
-  } else if (const Losses left = keep_scaling(old, options.stated, unused); !left.empty()) {
-    volume.doubts.push_back(fmt::format(
-        "the replaced version's {} was not kept, since the voxels' type, shape and affine are all new",
-        fmt::join(left, " and ")));
-  }
+  const Losses scaling = keep_scaling(old, options.stated, volume);
   const Losses grid = keep_grid(old, volume);
   Losses all = scaling;
-  for (const Losses& more : {grid, keep_space(old, volume), keep_labels(old, options.stated, volume)})
+  const bool inherits = keep || !options.stated.attributes;
+  for (const Losses& more :
+       {grid, keep_space(old, volume), keep_labels(old, options.stated, volume),
+        inherits ? Losses() : lost_tags(current.attributes, given.attributes, options.tags)})
     all.insert(all.end(), more.begin(), more.end());
 
   if (!keep && !all.empty()) {
     return fail(Code::invalid, "replacing {} would lose its {}; give --metadata keep or --metadata drop",
                 dump(current.name), fmt::join(all, ", its "));
   }
+  if (!inherits) return given;
   // They may be real values already, which the old scaling would scale a second time.
   if (!scaling.empty() && volume.type != old.type) {
     return fail(Code::invalid,
@@ -131,6 +135,18 @@ Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const Inge
     if (!attribute.first.starts_with("import_")) given.attributes.insert(attribute);
   }
   return given;
+}
+
+void note_what_file_states(const Volume& volume, IngestOptions& options) {
+  // A file states its slope and intercept together. Any writer but DICOM's may give 1 and 0 without knowing.
+  const bool dicom = volume.source.starts_with("DICOM");
+  const bool scaled = dicom || volume.slope != 1 || volume.intercept != 0;
+  options.stated.labels |= dicom && options.metadata != Metadata::keep;
+  options.stated.slope |= scaled;
+  options.stated.intercept |= scaled;
+  options.stated.attributes = volume.source != "raw file";
+  if (options.metadata == Metadata::refuse_loss && volume.source.starts_with("phantom"))
+    options.metadata = Metadata::drop;
 }
 
 Result<ScanInfo> Replacement::describe() {

@@ -9,6 +9,10 @@ namespace microtome::client {
 // would be lost, or cannot be kept. The result's attributes are still without `options.tags`.
 Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const IngestOptions& options);
 
+// Completes `options.stated` for the volume of a user's file. A phantom is no edit of anything, and drops
+// all.
+void note_what_file_states(const Volume& volume, IngestOptions& options);
+
 // Applies that rule to one ingest. Its commit requires the version that was looked at, so the rule also holds
 // for a version that a rival commits meanwhile. The arguments must outlive it.
 class Replacement {

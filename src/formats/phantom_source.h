@@ -14,11 +14,6 @@ std::unique_ptr<Source> phantom_source(std::uint32_t seed, const Dims& dims);
 
 inline bool names_phantom(const std::string& input) { return input.starts_with("phantom:"); }
 
-// Whether the input is a raw file, which says nothing of its own scaling or geometry.
-inline bool is_bare(const std::string& input, const OpenOptions& options) {
-  return options.dims && !names_phantom(input);
-}
-
 // Opens what a user typed: "phantom:SEED", which needs `options.dims`, or else a path for open_source.
 Result<std::unique_ptr<Source>> open_input(const std::string& input, const OpenOptions& options);
 

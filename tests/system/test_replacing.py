@@ -1,4 +1,4 @@
-"""An array or a raw file never replaces a scan and loses its scaling, geometry or labels flag unasked."""
+"""No array or file ever replaces a scan and loses its scaling, geometry or labels flag unasked."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -45,7 +45,7 @@ def test_bare_voxels_are_refused_until_the_caller_chooses(client, ct, kind, tmp_
     assert client.ingest(ct.name, data, **options).version == 4
 
 
-def test_the_command_refuses_a_raw_file_but_not_one_that_describes_itself(cluster, client, ct, tmp_path):
+def test_the_command_refuses_any_file_that_would_lose_something(cluster, client, ct, tmp_path):
     VOXELS.tofile(tmp_path / "a.raw")
     ingest = (
         "ingest",
@@ -64,7 +64,21 @@ def test_the_command_refuses_a_raw_file_but_not_one_that_describes_itself(cluste
     assert facts(client.open(ct.name)) == facts(ct)
     header = b"NRRD0004\ntype: uchar\ndimension: 3\nsizes: 6 5 4\nspacings: 1 1 1\nencoding: raw\n\n"
     (tmp_path / "a.nrrd").write_bytes(header + VOXELS.tobytes())
-    assert cluster.json("ingest", tmp_path / "a.nrrd", "--name", ct.name, "--replace")["intercept"] == 0
+    ingest = ("ingest", tmp_path / "a.nrrd", "--name", ct.name, "--replace")
+    refusal = cluster(*ingest, status=2).stderr
+    assert all(loss in refusal for loss in ("intercept of -1024", "affine", "labels flag", "tag project"))
+    assert cluster.json(*ingest, "--metadata", "drop")["intercept"] == 0
+
+
+def test_a_dicom_series_states_its_scaling_but_neither_loses_nor_inherits_a_tag(cluster, client, tmp_path):
+    client.ingest("series", VOXELS, affine=AFFINE, intercept=-1024, tags={"consent": "given"})
+    write_series(tmp_path, 7)
+    ingest = ("ingest", tmp_path, "--name", "series", "--replace")
+    assert "would lose its tag consent;" in cluster(*ingest, status=2).stderr
+    kept = cluster.json(*ingest, "--metadata", "keep")
+    assert (kept["intercept"], kept["attributes"]["consent"]) == (0, "given")
+    assert "consent" not in cluster.json(*ingest, "--tag", "consent=")["attributes"]
+    assert cluster.json(*ingest)["version"] == 4
 
 
 def test_an_edited_import_keeps_its_attributes_but_is_no_longer_taken_for_its_files(
@@ -107,14 +121,13 @@ def test_what_may_not_suit_another_shape_or_type_must_be_stated(client, ct):
     assert client.ingest(ct.name, VOXELS[1:], affine=np.eye(4), **keep).info.intercept == -1024
 
 
-def test_integers_of_a_new_type_shape_and_place_do_not_take_the_old_scaling(client, ct):
-    with pytest.warns(mt.DoubtWarning, match="intercept of -1024 was not kept"):
-        scan = client.ingest(ct.name, np.ones((2, 2, 2), "i2"), replace=True, affine=np.eye(4), labels=False)
-    assert scan.info.intercept == 0
+def test_integers_of_a_new_type_shape_and_place_must_state_their_scaling(client, ct):
+    new = {"data": np.ones((2, 2, 2), "i2"), "replace": True, "affine": np.eye(4), "labels": False}
+    with pytest.raises(mt.InvalidError, match="intercept of -1024"):
+        client.ingest(ct.name, **new)
+    assert client.ingest(ct.name, **new, slope=1, intercept=0).info.intercept == 0
 
 
-@pytest.mark.xfail(reason="it is taken for a new set of values", raises=pytest.fail.Exception, strict=True)
-@pytest.mark.filterwarnings("ignore:.*was not kept")
 def test_a_crop_that_is_cast_to_another_integer_type_does_not_lose_its_intercept(client):
     ct = client.ingest("cast", VOXELS.astype("u2") + 1000, affine=AFFINE, intercept=-1024)
     moved = np.array(AFFINE, float)
