@@ -130,12 +130,23 @@ Result<ScanInfo> store_and_commit(client::Upload& upload, catalog::PendingIngest
   return record.info;
 }
 
-Result<ScanInfo> committed_by_other_share(const Client::Parts& parts, const catalog::PendingIngest& ingest,
-                                          const std::stop_token& stop) {
+// The version that the ingest's shares have committed. Nothing if it has lost a copy or a stated tag since.
+Result<std::optional<ScanInfo>> committed_by_shares(const Client::Parts& parts,
+                                                    const catalog::PendingIngest& ingest,
+                                                    const IngestOptions& options) {
+  const std::stop_token& stop = options.stop;
   const catalog::ScanRecord record =
       MT_TRY(client::patiently(stop, [&] { return parts.open(ingest.name, {stop}); }));
-  if (record.id() == catalog::version_id(ingest.name, ingest.nonce)) return record.info;
-  return fail(Code::conflict, "{} was committed, and has been replaced since", dump(ingest.name));
+  if (record.id() != catalog::version_id(ingest.name, ingest.nonce))
+    return fail(Code::conflict, "{} was committed, and has been replaced since", dump(ingest.name));
+  Attributes tagged = MT_TRY(with_tags(record.info.attributes, options.tags));
+  tagged.erase("patient_key");  // It is never stored.
+  if (options.replace && tagged != record.info.attributes) return std::nullopt;
+  const Json copies = MT_TRY(client::patiently(stop, [&] {
+    return parts.directory->within({stop})->call("scan.copies",
+                                                 {{"name", ingest.name}, {"version", record.info.version}});
+  }));
+  return copies.value("whole", false) ? std::optional(record.info) : std::nullopt;
 }
 
 // This cannot undo a commit that did land. If it fails, the ingest lapses by itself.
@@ -170,7 +181,14 @@ Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const I
     auto begun = parts_->directory->within({options.stop})->begin_ingest(name, options.replace, plan);
     if (!begun && conflict && begun.error().code == Code::conflict) return std::unexpected(*conflict);
     catalog::PendingIngest ingest = MT_TRY(std::move(begun));
-    if (ingest.committed) return committed_by_other_share(*parts_, ingest, options.stop);
+    if (ingest.committed) {
+      if (const auto scan = MT_TRY(committed_by_shares(*parts_, ingest, options))) return *scan;
+      if (std::exchange(plan.spent_receipt, ingest.nonce) != ingest.nonce) continue;
+      // A node of 0.6.0 ignores that field.
+      return fail(Code::conflict,
+                  "{} is no longer as its shares stored it; to store it again, first rm --drafts",
+                  dump(name));
+    }
 
     client::Replacement replacement(*parts_->directory, given, options);
     const Result<ScanInfo> blank = replacement.describe();
@@ -183,8 +201,11 @@ Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const I
     const Result<ScanInfo> scan = store_and_commit(upload, ingest, replacement);
     if (scan) return scan;
     if (!draft.in_catalog() || upload.spoiled) abandon(*parts_->directory, ingest);
+    if (upload.spoiled && options.share.count > 1)
+      return fail(scan.error().code, "{}. The draft was discarded, with all its shares",
+                  scan.error().message);
     if (scan.error().code != Code::conflict || upload.spoiled || !upload.rewinds() ||
-        attempt == kMostAttempts)
+        attempt >= kMostAttempts)
       return scan;
     // The client may have slept, or another share may have committed. A second begin tells those from a
     // rival.

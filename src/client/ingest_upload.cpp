@@ -2,6 +2,7 @@
 
 #include "base/shared_state.h"
 #include "base/sleep.h"
+#include "catalog/widening.h"
 #include "client/ingest_graph.h"
 #include "client/ingest_readback.h"
 #include "client/patience.h"
@@ -36,6 +37,45 @@ void add_doubts(std::vector<std::string>& doubts, const std::vector<std::string>
   }
 }
 
+// Keeps the ingest pending until the thread is destroyed. If the catalog has abandoned it, stops `work`
+// early.
+std::jthread keep_pending(const Upload& upload, const catalog::PendingIngest& ingest, Uploader& uploader,
+                          flow::Group& work) {
+  return start_thread(
+      [&, id = catalog::PendingIngest{ingest.name, ingest.nonce}](const std::stop_token& done) {
+        const auto directory = upload.parts.directory->within({done});
+        while (sleep_for(kRenewalPeriod, done)) {
+          uploader.keep_alive();
+          const Result<> renewed = directory->renew_ingest(id);
+          if (!renewed && renewed.error().code == Code::conflict) work.abort(renewed.error());
+        }
+      });
+}
+
+// Gives the stored scan the copies and racks that the cluster now calls for.
+Result<> widen(const Upload& upload, catalog::PendingIngest& ingest) {
+  const std::stop_token& stop = upload.options.stop;
+  const auto directory = upload.parts.directory->within({stop});
+  const auto answer = patiently(stop, [&] { return directory->call(catalog::WidenIngest(ingest)); });
+  // A node of 0.6.0 lacks the method. Repair then adds the copies after the commit.
+  if (!answer && answer.error().code == Code::invalid) return {};
+  const std::optional<catalog::Layout> wider = MT_TRY(answer).layout;
+  if (!wider) return {};
+
+  const catalog::Roster roster = MT_TRY(upload.parts.host->opener().recent_roster(*directory, *wider));
+  Uploader uploader(std::array{upload.parts.rpc.get()}, {ingest.name, ingest.nonce, *wider}, upload.blank,
+                    roster, upload.options.memory_bytes / 12, false);
+  flow::Group work(stop);
+  const std::jthread renewer = keep_pending(upload, ingest, uploader, work);
+  const Ranges all(0, geometry::extent_count(geometry::shape_of(upload.blank)));
+  const Result<> copied = uploader.take_over(ingest.layout, all, work.stop());
+  MT_TRY(work.wait());
+  MT_TRY(copied);
+  ingest.layout = uploader.record().layout;
+  ingest.surplus = true;
+  return {};
+}
+
 // One uploader's work on the draft.
 class Attempt {
  public:
@@ -51,7 +91,7 @@ class Attempt {
   }
 
   Result<std::optional<ScanInfo>> run() {
-    const std::jthread renewer = start_thread([this](const std::stop_token& done) { renew(done); });
+    const std::jthread renewer = keep_pending(upload_, ingest_, uploader_, work_);
     auto stored = store();
     checkpointer_ = {};
     MT_TRY(work_.wait());  // Why it was stopped, if it was.
@@ -82,16 +122,6 @@ class Attempt {
       if (passes_ != passes) MT_TRY(check_source());
     }
     return MT_TRY(describe());
-  }
-
-  // Keeps the ingest pending until `done`. If the catalog has abandoned it, stops the work early.
-  void renew(const std::stop_token& done) {
-    const auto directory = upload_.parts.directory->within({done});
-    while (sleep_for(kRenewalPeriod, done)) {
-      uploader_.keep_alive();
-      const Result<> renewed = directory->renew_ingest({ingest_.name, ingest_.nonce});
-      if (!renewed && renewed.error().code == Code::conflict) work_.abort(renewed.error());
-    }
   }
 
   // A checkpoint that fails costs nothing yet, so it is only tried again.
@@ -224,7 +254,8 @@ class Attempt {
 
   Result<> check_source() {
     const Result<> unchanged = upload_.source.finish();
-    upload_.spoiled |= !unchanged;
+    // A source that cannot be looked at may be unchanged, and each read was checked when it was made.
+    upload_.spoiled |= !unchanged && unchanged.error().os_error == 0;
     const std::scoped_lock lock(findings_mutex_);
     doubts_ = upload_.source.volume().doubts;
     return unchanged;
@@ -287,6 +318,7 @@ Result<std::optional<ScanInfo>> Upload::run(catalog::PendingIngest& ingest) {
     if (stored) {
       ingest.layout = uploader.record().layout;
       ingest.surplus = uploader.left_surplus() || setbacks > 1;
+      if (*stored) MT_TRY(widen(*this, ingest));
       return stored;
     }
     if (sealed_extents(draft.progress()) > sealed_before) setbacks = 1;

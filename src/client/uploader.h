@@ -30,6 +30,8 @@ class Uploader {
 
   // Counts as sent what other uploaders have sealed, as far as the nodes still have it. Not while it is open.
   Result<> adopt(std::span<const catalog::Sealed> sealed, const std::stop_token& stop);
+  // Has its nodes copy their shares of `extents` from the holders in a `narrower` layout, and confirm them.
+  Result<> take_over(const catalog::Layout& narrower, const Ranges& extents, const std::stop_token& stop);
   // Readies the nodes, and waits for its turn at those that are busy. Those that are down are dropped.
   Result<> open(const std::stop_token& stop);
   // Blocks while a holder has no credit, and while a dropped node's share is being copied.

@@ -105,6 +105,18 @@ Result<> Uploader::adopt(std::span<const catalog::Sealed> sealed, const std::sto
   return health_;
 }
 
+Result<> Uploader::take_over(const catalog::Layout& narrower, const Ranges& extents,
+                             const std::stop_token& stop) {
+  const std::scoped_lock alone(layout_mutex_);
+  const std::vector<NodeId> holders = narrower.nodes();
+  for (const auto& [node, link] : links_) {
+    link->has_sealed = std::ranges::binary_search(holders, node);
+    link->returns = link->has_sealed ? 0 : 1;  // A newcomer that cannot fetch its share is dropped.
+  }
+  health_ = top_up({{narrower, extents}}, stop);
+  return health_;
+}
+
 Result<catalog::Layout> Uploader::survivors() const {
   catalog::Layout layout = granted_;
   layout.members.clear();

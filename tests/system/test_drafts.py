@@ -92,6 +92,17 @@ def raw_file(path, seed=1):
     return ["ingest", path, "--dims", "130,70,500", "--type", "int16"]
 
 
+def held_when_killed(cluster, nodes):
+    """The extents on each node's disks, before repair can add any."""
+    cluster.kill_all()
+    folders = map(cluster.node_dir, range(nodes))
+    return [{e for path in f.glob("disk-*/segments/*.seg") for e in extents_in(path)} for f in folders]
+
+
+def fewest_copies(held):
+    return min(collections.Counter(e for some in held for e in some).values())
+
+
 def test_a_killed_ingest_resumes_after_every_node_has_restarted(start_cluster):
     cluster = start_cluster()
     with waiting_midway(cluster):
@@ -230,9 +241,76 @@ def test_a_draft_is_acknowledged_with_the_copies_that_are_wanted_now(start_clust
     cluster(*command, "0/2")
     cluster("settings", "--copies", 3)
     assert cluster.json(*command, "1/2")["version"] == 1
-    cluster.kill_all()
-    folders = map(cluster.node_dir, range(4))
-    held = [{e for path in f.glob("disk-*/segments/*.seg") for e in extents_in(path)} for f in folders]
-    assert min(collections.Counter(e for some in held for e in some).values()) >= 3
+    assert fewest_copies(held_when_killed(cluster, 4)) >= 3
     cluster.up()
     assert exported(cluster, "a") == voxels().tobytes()
+
+
+def test_a_running_ingest_gets_the_third_copy_that_is_set_meanwhile(start_cluster):
+    cluster = start_cluster(nodes=4)
+    with mt.connect(cluster.dir) as client:
+        client.ingest("a", Planes(lambda: cluster("settings", "--copies", 3)))
+        assert fewest_copies(held_when_killed(cluster, 4)) >= 3
+
+
+@pytest.mark.parametrize("lacking", ["rack", "copy"])
+def test_a_draft_gains_the_node_that_was_down_when_it_began(start_cluster, tmp_path, lacking):
+    cluster = start_cluster("--racks", 2, nodes=3)
+    command = [*raw_file(tmp_path / "a.raw"), "--name", "a", "--share"]
+    cluster.kill(1)  # The only node of its rack.
+    wait_until(lambda: cluster(*command, "0/2", status=None).returncode == 0, 60)
+    cluster.up()
+    wait_until(lambda: {node["state"] for node in cluster.status()["nodes"]} == {"up"})
+    if lacking == "copy":
+        cluster("settings", "--copies", 3)
+    assert cluster.json(*command, "1/2")["version"] == 1
+    held = held_when_killed(cluster, 3)
+    assert held[1] == held[0] | held[2]
+    cluster.up()
+    assert exported(cluster, "a") == voxels().tobytes()
+
+
+def test_repeated_shares_store_a_scan_that_has_been_changed_or_damaged(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3)
+    command = [
+        *raw_file(tmp_path / "a.raw"),
+        "--name",
+        "a",
+        "--spacing",
+        "1,1,1",
+        "--tag",
+        "arm=b",
+        "--replace",
+    ]
+
+    def store():
+        assert not cluster.json(*command, "--share", "0/2")["committed"]
+        scan = cluster.json(*command, "--share", "1/2")
+        assert (scan["spacing_mm"], scan["attributes"]) == ([1, 1, 1], {"arm": "b"})
+
+    store()
+    for change in (["--spacing", "2,2,2"], ["--tag", "arm=c"]):
+        cluster("set", "a", *change)
+        store()
+    cluster.kill_all()
+    for segment in cluster.dir.glob("node-*/disk-*/segments/*.seg"):
+        segment.unlink()
+    cluster.up()
+    store()
+    assert exported(cluster, "a") == voxels().tobytes()
+
+
+def test_a_source_that_is_away_when_a_share_ends_costs_no_other_share(cluster, tmp_path):
+    link = tmp_path / "link.raw"
+    voxels().tofile(tmp_path / "a.raw")
+    link.symlink_to("a.raw")
+    options = {"dims": SHAPE[::-1], "type": "int16"}
+    with mt.connect(cluster.dir) as client:
+        client.ingest("away", link, share=(0, 2), **options)
+        with pytest.raises(mt.InvalidError):
+            client.ingest(
+                "away", link, share=(1, 2), progress=lambda *_: link.unlink(missing_ok=True), **options
+            )
+        link.symlink_to("a.raw")
+        client.ingest("away", link, share=(1, 2), **options)
+    assert exported(cluster, "away") == voxels().tobytes()

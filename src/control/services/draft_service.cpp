@@ -4,6 +4,7 @@
 
 #include "catalog/layout_changes.h"
 #include "control/services/scan_service.h"
+#include "control/services/widening.h"
 
 namespace microtome::control {
 namespace {
@@ -52,7 +53,7 @@ Result<Json> save(const Context& context, const wire::Principal& who, const cata
         MT_TRY(first ? first_row(context, request) : read_row<DraftRow>(context.kv, pending.value.draft));
     DraftRow& draft = row.value;
     if (draft.nonce != request.ingest.nonce || !draft.layout) return abandoned(name);
-    if (nodes_of(*draft.layout) != pending.value.nodes)
+    if (!std::ranges::includes(pending.value.nodes, nodes_of(*draft.layout)))
       return fail(Code::invalid, "the layout is not the one that the ingest was given");
     const bool saves = request.progress && (first || request.serial == draft.serial);
     if (saves) {
@@ -104,6 +105,12 @@ Result<FoundDraft> find_draft(const Context& context, const std::string& name, c
   return found;
 }
 
+bool is_receipt(const FoundDraft& found, const CommitRecord& commit) {
+  const VersionId id = catalog::version_id(commit.name, found.draft.value.nonce);
+  return found.draft.exists() && commit.is_current(id) &&
+         std::ranges::count(commit.renumbered, id, &Numbered::id) == 0;
+}
+
 Result<std::optional<catalog::PendingIngest>> join_draft(const Context& context, FoundDraft found,
                                                          const CommitRecord& commit) {
   Pending& pending = found.pending.value;
@@ -119,17 +126,32 @@ Result<std::optional<catalog::PendingIngest>> join_draft(const Context& context,
   // A drain does not wait for an idle draft, so it either sees this renewal or is seen here.
   const auto membership = MT_TRY(read_row<NodeId>(context.kv, key::kMembership));
   const ClusterView view = MT_TRY(context.current_view());
+  std::vector<NodeId> lost;
   for (const NodeId node : ingest.layout.nodes()) {
     const auto member = view.members.find(node);
-    if (member == view.members.end() || member->second.duty > Duty::active) ingest.unfit.push_back(node);
+    const bool left = member == view.members.end() || member->second.duty > Duty::active;
+    if (!left && member->second.lost) lost.push_back(node);
+    if (left || member->second.lost) ingest.unfit.push_back(node);
   }
-  const std::size_t copies = std::max<std::size_t>(ingest.layout.copies(), view.settings.copies);
-  if (ingest.layout.members.size() < ingest.unfit.size() + copies) {
-    std::ignore = MT_TRY(abandon(context, found.pending, {}));
-    return std::nullopt;
+  // Two nodes can carry a draft to its end, where ingest.widen finds it a third.
+  const std::size_t fit = ingest.layout.members.size() - ingest.unfit.size();
+  if (fit + lost.size() < 2) {
+    if (!MT_TRY(abandon(context, found.pending, {})) || found.draft.value.progress.ended_shares.empty())
+      return std::nullopt;
+    return fail(Code::conflict,
+                "the nodes that held the draft of {} have left the cluster, so it was discarded; run all of "
+                "its shares again",
+                dump(pending.name));
+  }
+  if (fit < 2) {
+    return fail(
+        Code::unavailable,
+        "the draft of {} needs node {}, which is lost; bring it back, or start afresh after rm --drafts",
+        dump(pending.name), lost.front());
   }
   // A third copy moves neither of the first two, so the nodes copy it when the client confirms the draft.
-  catalog::set_copies(ingest.layout, copies, {});
+  if (view.settings.copies > ingest.layout.copies() && fit >= view.settings.copies)
+    catalog::set_copies(ingest.layout, view.settings.copies, {});
   const bool was_bound = std::exchange(pending.bound, true);
   if (!note_renewal(context, pending) && was_bound) return ingest;
   if (!MT_TRY(Change().require(membership).put(found.pending).attempt(context.kv))) return std::nullopt;
@@ -204,6 +226,7 @@ void serve_drafts(wire::Router& router, const Context& context) {
   add(wire::Role::ingest, save);
   add(wire::Role::read, list);
   add(wire::Role::ingest, discard);
+  serve_widening(router, context);
 }
 
 }  // namespace microtome::control

@@ -24,8 +24,12 @@ struct FoundDraft {
 };
 Result<FoundDraft> find_draft(const Context& context, const std::string& name, const std::string& key);
 
+// Whether it is the receipt of the current version, which has not been corrected since.
+bool is_receipt(const FoundDraft& found, const CommitRecord& commit);
+
 // Lets one more client work on a pending draft. `commit` must have been read after it. Gives nothing if the
-// rows have changed, or if the draft was of no use and has been abandoned.
+// rows have changed, or if the draft was of no use and has been abandoned. That is an error if a share had
+// ended.
 Result<std::optional<catalog::PendingIngest>> join_draft(const Context& context, FoundDraft found,
                                                          const CommitRecord& commit);
 
@@ -44,7 +48,7 @@ bool note_renewal(const Context& context, Pending& pending);
 std::unexpected<Error> abandoned(const std::string& name);
 std::unexpected<Error> base_changed(const std::string& name);
 
-// draft.save, draft.list and draft.remove.
+// draft.save, draft.list, draft.remove and ingest.widen.
 void serve_drafts(wire::Router& router, const Context& context);
 
 }  // namespace microtome::control

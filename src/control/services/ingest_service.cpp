@@ -171,7 +171,7 @@ Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, 
   FoundDraft found = plan.key.empty() ? FoundDraft() : MT_TRY(find_draft(context, name, plan.key));
   const CommitRecord commit = MT_TRY(read_name_after_meta(context, name)).value.commit;
   const std::uint64_t found_nonce = found.draft.value.nonce;
-  if (plan.shares > 1 && found.draft.exists() && commit.is_current(catalog::version_id(name, found_nonce)))
+  if (plan.shares > 1 && is_receipt(found, commit) && plan.spent_receipt != found_nonce)
     return catalog::PendingIngest{
         .name = name, .nonce = found_nonce, .layout = commit.record->layout, .committed = true};
   if (!pending.mends && commit.version == 0) MT_TRY(check_new_name(name));
@@ -288,6 +288,9 @@ Result<bool> try_commit(const Context& context, const wire::Principal& who, cons
   if (const auto gone = std::ranges::find_if(used, [&](NodeId node) { return view->forgotten(node); });
       gone != used.end())
     return fail(Code::conflict, "node {} was forgotten during the ingest of {}; start it again", *gone,
+                dump(record.info.name));
+  if (record.layout.copies() < meta.value.settings.copies)
+    return fail(Code::conflict, "the cluster began to keep three copies during the ingest of {}; repeat it",
                 dump(record.info.name));
   ScanEntry& entry = row.value;
   Change change = Change().require(meta);
