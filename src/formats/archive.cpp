@@ -65,6 +65,29 @@ Result<Archive> open_archive(const Path& zip) {
   return refuse(zip, "is a damaged or truncated zip file, or one part of several: {}", cause);
 }
 
+// zarr-python rewrites a file by adding it again, and the last one counts. Elsewhere either may be the one
+// meant.
+Result<std::vector<Member>> without_repeats(const Path& zip, std::vector<Member> members) {
+  const bool zarr = std::ranges::any_of(members, [](const Member& member) {
+    return member.name.filename() == "zarr.json" || member.name.filename() == ".zarray";
+  });
+  std::ranges::sort(members, {},
+                    [](const Member& member) { return std::tie(member.name.native(), member.index); });
+  std::vector<Member> kept;
+  for (Member& member : members) {
+    if (!kept.empty() && kept.back().name == member.name) {
+      if (!zarr && (kept.back().crc != member.crc || kept.back().bytes != member.bytes))
+        return refuse(zip / member.name,
+                      "is in the zip file twice, with different contents: unpack it, and keep "
+                      "both under different names, or the right one");
+      kept.pop_back();
+    }
+    kept.push_back(std::move(member));
+  }
+  std::ranges::sort(kept, {}, &Member::index);
+  return kept;
+}
+
 Result<std::vector<Member>> list_members(const Path& zip) {
   const Archive archive = MT_TRY(open_archive(zip));
   const auto count = static_cast<zip_uint64_t>(zip_get_num_entries(archive.get(), 0));
@@ -87,7 +110,7 @@ Result<std::vector<Member>> list_members(const Path& zip) {
     }
     members.push_back({i, name, facts.size, facts.crc, facts.comp_method == ZIP_CM_DEFLATE});
   }
-  return members;
+  return without_repeats(zip, std::move(members));
 }
 
 // Writes an ordinary file, even for a link, and no more than the member's stated length.
@@ -242,10 +265,10 @@ Error Unpacked::restate(Error error) const {
 
 Result<std::shared_ptr<const Unpacked>> unpack(const Path& zip) {
   MT_TRY(InputFile::open(zip));
-  const Stamp stamp = stamp_of(zip);
+  const Stamp stamp = MT_TRY(stamp_of(zip));
   if (auto shared = share(zip, stamp, nullptr)) return shared;
   auto unpacked = unpack_afresh(zip);
-  if (stamp_of(zip) != stamp) return refuse_changed(zip);
+  if (MT_TRY(stamp_of(zip)) != stamp) return refuse_changed(zip);
   return share(zip, stamp, MT_TRY(std::move(unpacked)));
 }
 

@@ -35,9 +35,13 @@ Fd open_folder(const Path& path) {
   return Fd(::open(path.empty() ? "." : path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
 }
 
-Stamp stamp_of_either(const Path& path) {
-  std::error_code ignored;
-  return is_directory(path, ignored) ? stamp_of_tree(path) : stamp_of(path);
+// Zero if there is nothing.
+Result<Stamp> stamp_of_either(const Path& path) {
+  std::error_code error;
+  const fs::file_type type = status(path, error).type();
+  if (type == fs::file_type::not_found) return 0;
+  if (error) return refuse_unseen(path, error.value());
+  return type == fs::file_type::directory ? stamp_of_tree(path) : stamp_of(path);
 }
 
 // Some file systems cannot sync a folder, and say so.
@@ -210,12 +214,15 @@ Result<> Draft::take_name() {
   return error;
 }
 
-void Draft::watch_destination() { watched_ = stamp_of_either(destination_); }
+Result<> Draft::watch_destination() {
+  watched_ = MT_TRY(stamp_of_either(destination_));
+  return {};
+}
 
 // What has been removed is in nobody's way.
-bool Draft::was_written(const Path& earlier) const {
+Result<bool> Draft::was_written(const Path& earlier) const {
   if (!watched_) return false;
-  const Stamp now = stamp_of_either(earlier);
+  const Stamp now = MT_TRY(stamp_of_either(earlier));
   return now != 0 && now != *watched_;
 }
 
@@ -223,10 +230,10 @@ Result<> Draft::publish() {
   MT_TRY(check_interrupted());
   MT_TRY(sync_files(0));
   MT_TRY(file_ ? sync_and_close(std::move(file_)) : sync_folders());
-  if (was_written(destination_))
+  if (MT_TRY(was_written(destination_)))
     return refuse(destination_, "was changed during the export: move it away, or choose another name");
   MT_TRY(take_name());
-  if (!path_.empty() && was_written(path_)) {
+  if (!path_.empty() && was_written(path_).value_or(true)) {
     const Path hidden = std::exchange(path_, {});
     const Path aside = name_aside();
     const bool moved = ::rename(hidden.c_str(), aside.c_str()) == 0;

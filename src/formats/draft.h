@@ -41,7 +41,7 @@ class Draft {
   Result<> publish();
   // Call this before the work. Then `publish` refuses a destination that has been written since, and keeps
   // under another name a folder that is written at the last moment.
-  void watch_destination();
+  Result<> watch_destination();
 
  private:
   explicit Draft(const Path& destination);
@@ -53,7 +53,7 @@ class Draft {
   Result<> sync_folders() const;
   Result<> take_name();
   [[nodiscard]] Path name_aside() const;
-  [[nodiscard]] bool was_written(const Path& earlier) const;
+  [[nodiscard]] Result<bool> was_written(const Path& earlier) const;
 
   Path destination_;
   Path path_;  // Empty once there is nothing to remove.

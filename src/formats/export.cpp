@@ -122,7 +122,7 @@ Result<std::unique_ptr<Sink>> create_sink(const Path& path, const ScanInfo& scan
        {std::pair(".raw", FlatFormat::raw), {".nii", FlatFormat::nifti}, {".nrrd", FlatFormat::nrrd}}) {
     if (!has_extension(gzip ? path.stem() : path, extension)) continue;
     Draft draft = MT_TRY(Draft::file(path));
-    draft.watch_destination();
+    MT_TRY(draft.watch_destination());
     if (gzip) return std::make_unique<GzipSink>(std::move(draft), Bytes(FlatFile(format, volume).header()));
     return std::make_unique<PlainSink>(std::move(draft), volume, format);
   }

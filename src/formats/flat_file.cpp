@@ -18,6 +18,9 @@ Sample real_sample(const Volume& volume, FlatFormat format) {
                        volume.intercept == std::trunc(volume.intercept);
     if (whole && low >= INT16_MIN && high <= INT16_MAX) return Sample::int16;
     if (whole && low >= INT32_MIN && high <= INT32_MAX && format == FlatFormat::nrrd) return Sample::int32;
+    // Beside so large an intercept, float32 would give neighbouring stored values the same real one.
+    if (format == FlatFormat::nrrd && std::abs(volume.intercept / volume.slope) > 0x1p22)
+      return Sample::float64;
     return volume.type == VoxelType::uint32 ? Sample::float64 : Sample::float32;
   });
 }

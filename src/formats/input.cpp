@@ -8,11 +8,14 @@
 
 #include "base/printable.h"
 #include "formats/text.h"
+#include "formats/witness.h"
 
 namespace microtome::formats {
 namespace {
 std::unexpected<Error> refuse_errno(const Path& path) {
-  return refusal(path, std::generic_category().message(errno));
+  const int os_error = errno;
+  Witness::failed_to_see(path, os_error);
+  return refuse_unseen(path, os_error);
 }
 
 template <class Visit>
@@ -29,12 +32,18 @@ Result<> for_each_file(const Path& folder, Depth depth, const Visit& visit) try 
   }
   return {};
 } catch (const std::filesystem::filesystem_error& error) {
-  return refusal(error.path1().empty() ? folder : error.path1(), error.code().message());
+  return refuse_unseen(error.path1().empty() ? folder : error.path1(), error.code().value());
 }
 }  // namespace
 
 std::unexpected<Error> refusal(const Path& path, std::string_view cause) {
   return std::unexpected(Error{Code::invalid, printable(fmt::format("{}: {}", path.string(), cause))});
+}
+
+std::unexpected<Error> refuse_unseen(const Path& path, int os_error) {
+  auto unseen = refusal(path, std::generic_category().message(os_error));
+  unseen.error().os_error = os_error;
+  return unseen;
 }
 
 Result<InputFile> InputFile::open(const Path& path) {
@@ -45,6 +54,7 @@ Result<InputFile> InputFile::open(const Path& path) {
   struct stat status{};
   if (!file.fd_ || ::fstat(file.fd_.get(), &status) != 0) return refuse_errno(path);
   if (!S_ISREG(status.st_mode)) return refuse(path, "is not an ordinary file");
+  Witness::saw(path, state_of(status));
   file.size_ = status.st_size;
   return file;
 }

@@ -17,6 +17,9 @@ std::unexpected<Error> refuse(const Path& path, fmt::format_string<Args...> form
   return refusal(path, fmt::format(format, std::forward<Args>(args)...));
 }
 
+// The refusal of a file that a system call could not look at. It keeps the `os_error`.
+std::unexpected<Error> refuse_unseen(const Path& path, int os_error);
+
 // Puts the file's name in front of an error from code that does not know it.
 template <class T>
 Result<T> naming(const Path& path, Result<T> result) {
@@ -24,13 +27,15 @@ Result<T> naming(const Path& path, Result<T> result) {
   return refusal(path, result.error().message);
 }
 
-// An ordinary file, open for reading. Thread-safe.
+// An ordinary file, open for reading. Readers open files in no other way: see witness.h. Thread-safe.
 class InputFile {
  public:
   static Result<InputFile> open(const Path& path);
 
   [[nodiscard]] const Path& path() const { return path_; }
   [[nodiscard]] std::uint64_t size() const { return size_; }
+  // For a library to read from. This class does not use its offset.
+  [[nodiscard]] int descriptor() const { return fd_.get(); }
 
   // Fails unless the file has that range.
   Result<> expect(std::uint64_t offset, std::uint64_t count) const;

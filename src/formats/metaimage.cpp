@@ -13,6 +13,17 @@ using nrrd::Header;
 constexpr std::size_t kMaxHeaderBytes = 8 * kMiB;
 constexpr std::size_t kMaxAxes = 4;
 
+// Whether the field bears on the voxels' place, order or value.
+bool matters(std::string_view name) {
+  constexpr std::string_view kFields =
+      "NDims DimSize Kinds ElementType ElementNumberOfChannels ElementSpacing ElementSize DistanceUnits "
+      "Offset "
+      "Position Origin TransformMatrix Rotation Orientation AnatomicalOrientation BinaryData CompressedData "
+      "BinaryDataByteOrderMSB ElementByteOrderMSB ElementToIntensityFunctionSlope "
+      "ElementToIntensityFunctionOffset HeaderSize ElementDataFile";
+  return std::ranges::count(split(kFields), name) > 0;
+}
+
 // ElementDataFile ends the header, unless it is LIST, and the names of the files follow.
 Result<Header> read_header(const Path& path) {
   const std::string text = first_bytes(path, kMaxHeaderBytes);
@@ -24,9 +35,14 @@ Result<Header> read_header(const Path& path) {
     const std::string_view line = trim(std::string_view(text).substr(header.end, end - header.end));
     header.end = end + 1;
     if (line.empty()) continue;
+    // ITK takes a colon for an equals sign. Other lines may be free text, which writers do not escape.
+    const std::string_view name = line.substr(0, line.find_first_of(" \t:="));
+    const std::size_t equals = line.find_first_of(matters(name) ? ":=" : "=");
     if (!header["ElementDataFile"].empty()) {
       header.listed_files.emplace_back(line);
-    } else if (const std::size_t equals = line.find('='); equals != std::string_view::npos) {
+    } else if (equals == std::string_view::npos) {
+      if (matters(name)) return refuse(path, "its header has no equals sign after {}", name);
+    } else {
       const std::string_view value = trim(line.substr(equals + 1));
       const auto field = header.fields.try_emplace(std::string(trim(line.substr(0, equals))), value).first;
       if (field->second != value && field->first != "Comment")
@@ -137,6 +153,14 @@ Result<> read_scaling(const Header& header, Volume& volume) {
   return refuse(header.path, "its ElementToIntensityFunction is not a slope and an offset");
 }
 
+// PLUS and Slicer save frames along the last axis, each with a time and a pose of its own.
+bool is_sequence(const Header& header) {
+  const std::string kinds = lower(header["Kinds"]);
+  const auto is_of_frame = [](const auto& field) { return field.first.starts_with("Seq_Frame"); };
+  return kinds.ends_with("list") || kinds.ends_with("time") ||
+         (kinds.empty() && std::ranges::any_of(header.fields, is_of_frame));
+}
+
 Result<> state_as_nrrd(Header& header) {
   const bool text = !header["BinaryData"].empty() && !is_true(header["BinaryData"]);
   header.fields["encoding"] = text ? "text" : is_true(header["CompressedData"]) ? "zlib" : "raw";
@@ -164,6 +188,8 @@ Result<Reader> open_metaimage(const Opening& opening) {
   if (axes < 2 || axes > kMaxAxes || parse_number<std::size_t>(header["NDims"]) != axes)
     return refuse(path, "its header needs an NDims from 2 to 4, and as many whole numbers in DimSize");
   sizes.resize(kMaxAxes, 1);
+  const bool flat_frames = axes == 3 && is_sequence(header);
+  if (flat_frames) std::swap(sizes[2], sizes[3]);
   const Sample number = MT_TRY(number_type(header));
   Reader reader{{.dims = MT_TRY(check_dims(path, sizes[0], sizes[1], sizes[2])), .source = "MetaImage"},
                 number};
@@ -174,7 +200,8 @@ Result<Reader> open_metaimage(const Opening& opening) {
   const std::int64_t channels = stated.empty() ? 1 : parse_number<std::int64_t>(stated).value_or(0);
   const bool colour = number == Sample::uint8 && channels == 3 && !opening.options.channel;
   if (colour) reader.sample = Sample::rgb8;
-  if (!moves_depth(opening, sizes[3], channels)) MT_TRY(read_geometry(opening, header, axes, volume));
+  if (!flat_frames && !moves_depth(opening, sizes[3], channels))
+    MT_TRY(read_geometry(opening, header, axes, volume));
   const std::size_t width = sample_bytes(number);
   DenseAxes stored{.channel = {colour ? 1 : channels, width}};
   std::uint64_t bytes = channels * width;

@@ -217,10 +217,12 @@ void restore(const Volume& own, const Header& header, Reader& reader) {
     volume.doubts.emplace_back(
         "the values were changed after the export, whose unit and polarity were dropped");
   }
-  if (sform_of(was).affine() == sform_of(header).affine() && was.sform_code == header.sform_code &&
-      was.xyzt_units == header.xyzt_units && std::ranges::equal(was.pixdim, header.pixdim) &&
-      volume.spacing_mm && own.affine.has_value() == volume.affine.has_value() && own.spacing_mm &&
-      Lattice::of(own).usable()) {
+  const bool by_sform = !volume.affine || places_alike(Lattice::of(volume),
+                                                       sform_of(header).scaled(kSwapRasAndLps), volume.dims);
+  if (by_sform && sform_of(was).affine() == sform_of(header).affine() &&
+      was.sform_code == header.sform_code && was.xyzt_units == header.xyzt_units &&
+      std::ranges::equal(was.pixdim, header.pixdim) && volume.spacing_mm &&
+      own.affine.has_value() == volume.affine.has_value() && own.spacing_mm && Lattice::of(own).usable()) {
     volume.affine = own.affine;
     volume.spacing_mm = own.spacing_mm;
     volume.origin_mm = own.origin_mm;

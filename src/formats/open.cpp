@@ -53,7 +53,7 @@ class ReaderSource final : public Source {
     MT_CHECK(access() == Access::any_box || (box.size[0] == dims[0] && box.size[1] == dims[1]));
     const Result<> result = voxels.empty() ? Result<>() : reader_.read(box, voxels);
     // A file that is being written looks damaged, and the change is the better explanation.
-    if (!result) MT_TRY(watch_.check());
+    MT_TRY(result ? watch_.check_reads() : watch_.check());
     return result;
   }
 
@@ -67,7 +67,11 @@ class ReaderSource final : public Source {
   }
 
   [[nodiscard]] std::vector<std::string> doubts_from_reads() const override {
-    return reader_.doubts_from_reads ? reader_.doubts_from_reads() : std::vector<std::string>();
+    auto doubts = reader_.doubts_from_reads ? reader_.doubts_from_reads() : std::vector<std::string>();
+    // Only one machine can see this, so it is no part of the volume that shares must agree on.
+    if (watch_.had_writer())
+      doubts.emplace_back("a program had a file open for writing, and may not have finished it");
+    return doubts;
   }
 
   [[nodiscard]] std::string fingerprint() const override {
@@ -195,15 +199,39 @@ Result<Reader> open_listed(const Opening& opening) {
   return is_dicom(first) ? open_dicom(opening) : is_tiff(first) ? open_tiff(opening) : open_pictures(opening);
 }
 
-Result<Reader> open_reader(const Opening& opening) {
+// An import gives the same options to all its inputs, so there an option may mean nothing to one of them.
+enum class OptionsFor : std::uint8_t { this_input, many_inputs };
+
+Result<Reader> open_reader(const Opening& opening, OptionsFor scope) {
   const auto& [path, options, series, watch] = opening;
   Reader reader = MT_TRY(options.files.empty() ? open_any_format(opening) : open_listed(opening));
   if (series.empty() && !options.series.empty()) return refuse(path, "has no series, so leave out --series");
+  if (scope == OptionsFor::this_input && options.order == Order::falling && !reader.heeds_order)
+    return refuse(path, "states the order of its slices itself, so leave out --order");
   if (options.spacing_mm) MT_TRY(apply_spacing(*options.spacing_mm, reader.volume));
   reader.volume.labels |= options.labels;
   if (is_wide(reader.sample) && !reader.keeps_type) reader = MT_TRY(narrow(opening, std::move(reader)));
   reader.volume.type = type_of(reader.sample);
+  MT_TRY(watch.check_reads());
+  MT_TRY(watch.check_finished());
   return reader;
+}
+
+Opened open_with(const Path& path, const OpenOptions& options, OptionsFor scope) {
+  Opened opened;
+  Watch watch;
+  Result<Reader> reader = open_reader({path, options, opened.series, watch}, scope);
+  if (!reader) {
+    const Result<> unchanged = watch.check();
+    opened.source = std::unexpected(unchanged ? reader.error() : unchanged.error());
+    return opened;
+  }
+  opened.files = watch.paths();
+  opened.stamp = watch.stamp();
+  std::error_code ignored;  // The path may pick one of the volumes in a zip file.
+  std::string choices = choices_in(options) + (absolute(path, ignored) / "").lexically_normal().native();
+  opened.source = std::make_unique<ReaderSource>(*std::move(reader), std::move(watch), std::move(choices));
+  return opened;
 }
 
 std::string describe_orientation(const Lattice& lattice) {
@@ -244,28 +272,15 @@ bool has_format(const Path& path) {
 }
 
 Opened open_volume(const Path& path, const OpenOptions& options) {
-  Opened opened;
-  Watch watch;
-  Result<Reader> reader = open_reader({path, options, opened.series, watch});
-  if (!reader) {
-    const Result<> unchanged = watch.check();
-    opened.source = std::unexpected(unchanged ? reader.error() : unchanged.error());
-    return opened;
-  }
-  opened.files = watch.paths();
-  opened.stamp = watch.stamp();
-  std::error_code ignored;  // The path may pick one of the volumes in a zip file.
-  std::string choices = choices_in(options) + (absolute(path, ignored) / "").lexically_normal().native();
-  opened.source = std::make_unique<ReaderSource>(*std::move(reader), std::move(watch), std::move(choices));
-  return opened;
+  return open_with(path, options, OptionsFor::many_inputs);
 }
 
 Result<std::unique_ptr<Source>> open_source(const Path& path, const OpenOptions& options) {
-  return open_volume(path, options).source;
+  return open_with(path, options, OptionsFor::this_input).source;
 }
 
 Survey survey(const Path& path, const OpenOptions& options) {
-  Opened opened = open_volume(path, options);
+  Opened opened = open_with(path, options, OptionsFor::this_input);
   if (!opened.source) return {std::move(opened.series), std::unexpected(opened.source.error())};
   Attributes attributes = (*opened.source)->attributes();
   attributes.erase("patient_key");  // It identifies the patient, and is never stored.

@@ -27,6 +27,7 @@ struct Reader {
   std::function<Result<>()> finish;
   Attributes attributes{};
   std::function<std::vector<std::string>()> doubts_from_reads{};  // As in Source. It may be unset.
+  bool heeds_order = false;                                       // --order was applied, if it was given.
 };
 
 struct Opening {

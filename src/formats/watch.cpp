@@ -13,6 +13,7 @@
 #include "base/bytes.h"
 #include "base/checksum.h"
 #include "base/types.h"
+#include "formats/witness.h"
 
 namespace microtome::formats {
 namespace {
@@ -27,18 +28,24 @@ void outlast_coarse_time(const timespec& changed) {
 }
 
 // A lease is granted only while nobody has the file open or mapped for writing, and only to its owner.
-bool has_no_writer(const Fd& file) {
+// Returns 0 if one is, and otherwise the errno.
+int try_lease(const Fd& file) {
   // A writer that came before the lease's end would raise SIGIO, which ends a process. SIGURG is ignored.
-  return ::fcntl(file.get(), F_SETSIG, SIGURG) == 0 && ::fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0 &&
-         ::fcntl(file.get(), F_SETLEASE, F_UNLCK) == 0;
+  const bool granted = ::fcntl(file.get(), F_SETSIG, SIGURG) == 0 &&
+                       ::fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0 &&
+                       ::fcntl(file.get(), F_SETLEASE, F_UNLCK) == 0;
+  return granted ? 0 : errno;
+}
+
+// These refuse a lease with EAGAIN whenever their server has granted none.
+bool leases_need_server(const struct statfs& system) {
+  return system.f_type == NFS_SUPER_MAGIC || system.f_type == CIFS_SUPER_MAGIC ||
+         system.f_type == SMB2_SUPER_MAGIC;
 }
 
 // A write through a memory map moves a file's times only if its page was clean, so this cleans the pages. A
 // file system in memory never cleans any, and there it returns a checksum of the file.
-std::uint32_t expose_mapped_writes(const Path& path, const timespec& changed) {
-  const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  struct statfs system{};
-  if (!file || has_no_writer(file) || ::fstatfs(file.get(), &system) != 0) return 0;
+std::uint32_t expose_mapped_writes(const Fd& file, const struct statfs& system, const timespec& changed) {
   std::uint32_t crc = 0;
   if (system.f_type == TMPFS_MAGIC) {
     Bytes block(std::size_t{1} << 16);
@@ -55,52 +62,154 @@ std::uint32_t expose_mapped_writes(const Path& path, const timespec& changed) {
   return 0;
 }
 
-Stamp stamp_as(const Path& file, const Path& name) {
+// All zero for a file that is absent.
+struct Look {
+  Stamp stamp = 0;
+  FileState state = 0;
+  bool has_writer = false;
+};
+
+// The stamp covers `name`.
+Result<Look> look_at(const Path& path, const Path& name) {
   struct stat status{};
-  if (::stat(file.c_str(), &status) != 0) return 0;
+  if (::stat(path.c_str(), &status) != 0) {
+    if (means_absent(errno)) return Look{};
+    return refuse_unseen(path, errno);
+  }
   outlast_coarse_time(status.st_ctim);
+  Look look{.state = state_of(status)};
   Bytes facts(bytes_of(name.native()));
   facts.put(status.st_size);
   facts.put(status.st_mtim);
   facts.put(status.st_ctim);
-  if (S_ISREG(status.st_mode)) facts.put(expose_mapped_writes(file, status.st_ctim));
-  return std::hash<std::string_view>()(text_of(facts.view()));
+  if (S_ISREG(status.st_mode)) {
+    const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+    const int refused = file ? try_lease(file) : 0;
+    struct statfs system{};
+    const bool may_be_mapped = refused != 0 && ::fstatfs(file.get(), &system) == 0;
+    facts.put(may_be_mapped ? expose_mapped_writes(file, system, status.st_ctim) : std::uint32_t{0});
+    look.has_writer = may_be_mapped && refused == EAGAIN && !leases_need_server(system);
+  }
+  look.stamp = std::hash<std::string_view>()(text_of(facts.view()));
+  return look;
 }
 
-}  // namespace
-
-Stamp stamp_of(const Path& file) { return stamp_as(file, file); }
-
-// A sum, so that it needs no memory and does not depend on the order of listing.
-Stamp stamp_of_tree(const Path& folder) {
+// Calls `visit(path, look)` for each file, and sums their stamps, so that the order of listing does not
+// matter.
+template <class Visit>
+Result<Stamp> look_below(const Path& folder, const Visit& visit) {
   using Walk = std::filesystem::recursive_directory_iterator;
   const std::size_t prefix = (folder / "").native().size();
   Stamp sum = 0;
   std::error_code error;
-  for (Walk entry(folder, std::filesystem::directory_options::follow_directory_symlink, error);
-       !error && entry != Walk(); entry.increment(error)) {
+  Walk entry(folder, std::filesystem::directory_options::follow_directory_symlink, error);
+  if (means_absent(error.value())) return sum;
+  for (; !error && entry != Walk(); entry.increment(error)) {
     const Path& path = entry->path();
     std::error_code ignored;
-    if (!is_litter(path) && !entry->is_directory(ignored))
-      sum += stamp_as(path, path.native().substr(prefix));
+    if (is_litter(path) || entry->is_directory(ignored)) continue;
+    const Look look = MT_TRY(look_at(path, path.native().substr(prefix)));
+    sum += look.stamp;
+    if (look.state != 0) visit(path, look);
   }
+  if (error) return means_absent(error.value()) ? refuse_gone(folder) : refuse_unseen(folder, error.value());
   return sum;
 }
 
-void Watch::add_tree(const Path& folder) {
-  entries_.push_back({folder.native(), stamp_of_tree(folder), true});
+Result<> check_file(const Path& file, Stamp stamp) {
+  const Look now = MT_TRY(look_at(file, file));
+  if (now.stamp == stamp) return {};
+  return now.state == 0 ? refuse_gone(file) : refuse_changed(file);
 }
 
+Result<> check_tree(const Path& folder, Stamp stamp, const TreeState& before) {
+  std::size_t files = 0;
+  bool changed = false;
+  const Stamp now = MT_TRY(look_below(folder, [&](const Path& file, const Look& look) {
+    ++files;
+    changed |= before.find(file.native()) != look.state;
+  }));
+  if (now == stamp) return {};
+  return !changed && files < before.size() ? refuse_gone(folder) : refuse_changed(folder);
+}
+
+// Whether it has room that was set aside and never written.
+bool has_hole(const Path& path) {
+  const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  const off_t hole = file ? ::lseek(file.get(), 0, SEEK_HOLE) : -1;
+  return hole >= 0 && hole < ::lseek(file.get(), 0, SEEK_END);
+}
+
+}  // namespace
+
+Result<Stamp> stamp_of(const Path& file) {
+  const Look look = MT_TRY(look_at(file, file));
+  if (look.state != 0) return look.stamp;
+  auto absent = refuse_unseen(file, ENOENT);
+  absent.error().code = Code::not_found;
+  return absent;
+}
+
+Result<Stamp> stamp_of_tree(const Path& folder) {
+  return look_below(folder, [](const Path& /*file*/, const Look& /*look*/) {});
+}
+
+Watch::Watch() : witness_(std::make_shared<Witness>()) {}
+
+void Watch::add(const Path& file) {
+  const Result<Look> look = look_at(file, file);
+  entries_.push_back({file.native(), look ? look->stamp : 0, nullptr});
+  if (!look) return witness_->object(look.error());
+  witness_->expect(file, look->state);
+  if (look->has_writer) note_writer(file);
+}
+
+void Watch::add(const Path& file, Stamp stamp) {
+  add(file);
+  const Stamp now = entries_.back().stamp;
+  if (now != stamp) witness_->object((now == 0 ? refuse_gone(file) : refuse_changed(file)).error());
+}
+
+void Watch::add_unlisted(const Path& file) {
+  add(file);
+  entries_.back().listed = false;
+}
+
+void Watch::add_tree(const Path& folder) {
+  TreeState tree(folder);
+  const Result<Stamp> stamp = look_below(folder, [&](const Path& file, const Look& look) {
+    tree.add(file.native(), look.state);
+    if (look.has_writer) note_writer(file);
+  });
+  if (!stamp) witness_->object(stamp.error());
+  tree.sort();
+  entries_.push_back({folder.native(), stamp.value_or(0), &witness_->expect(std::move(tree))});
+}
+
+// A copy that is paused throughout keeps its stamp.
+void Watch::note_writer(const Path& file) {
+  had_writer_ = true;
+  if (!finished_ || !has_hole(file)) return;
+  finished_ =
+      refuse(file,
+             "may be incomplete: a program has it open for writing, and has not written all of it; try "
+             "again when that program has closed it");
+}
+
+Result<> Watch::check_reads() const { return witness_->verdict(); }
+
 Result<> Watch::check() const {
-  for (const auto& [path, stamp, tree] : entries_) {
-    if (stamp != (tree ? stamp_of_tree(path) : stamp_of(path))) return refuse_changed(path);
-  }
-  return {};
+  MT_TRY(check_reads());
+  for (const auto& [path, stamp, tree, listed] : entries_)
+    MT_TRY(tree != nullptr ? check_tree(path, stamp, *tree) : check_file(path, stamp));
+  return check_finished();
 }
 
 std::vector<Path> Watch::paths() const {
-  std::vector<Path> paths(entries_.size());
-  std::ranges::transform(entries_, paths.begin(), &Entry::path);
+  std::vector<Path> paths;
+  for (const Entry& entry : entries_) {
+    if (entry.listed) paths.emplace_back(entry.path);
+  }
   return paths;
 }
 
@@ -112,14 +221,15 @@ Stamp Watch::stamp() const {
 
 std::optional<Stamp> Watch::fingerprint() const {
   Stamp hash = 0;
-  for (auto [path, stamp, tree] : entries_) {
+  for (auto [path, stamp, tree, listed] : entries_) {
     std::error_code error;
     const Path name = absolute(Path(path), error).lexically_normal();
     if (error) return std::nullopt;
     // A file's stamp covers its path as it was spelled.
-    if (!tree && name.native() != path) {
-      const Stamp as_added = std::exchange(stamp, stamp_as(path, name));
-      if (as_added != stamp_of(path)) return std::nullopt;
+    if (tree == nullptr && name.native() != path) {
+      const Result<Look> renamed = look_at(path, name);
+      if (!renamed || !check_file(path, std::exchange(stamp, renamed->stamp))) return std::nullopt;
+      Witness::saw(path, renamed->state);
     }
     hash = mix64(mix64(hash + stamp) + std::hash<std::string>()(name.native()));
   }

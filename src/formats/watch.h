@@ -1,6 +1,7 @@
 // Finding out whether the user's files changed while they were being read.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,21 +13,38 @@ namespace microtome::formats {
 // A hash of a file's length and times. It includes the status time, which no writer can set back. Any
 // later write changes it, even one through a memory map.
 using Stamp = std::uint64_t;
-Stamp stamp_of(const Path& file);
+// Fails as `not_found` if there is no such file. After any other failure, nothing is known of it.
+Result<Stamp> stamp_of(const Path& file);
 // Of all the files below a folder, whatever the folder is called. Zero if there are none.
-Stamp stamp_of_tree(const Path& folder);
+Result<Stamp> stamp_of_tree(const Path& folder);
 
-// If each file has kept its stamp from before its first read until after the last read of any, then what
-// was read is one state of them all. For one thread at a time.
+class TreeState;
+class Witness;
+
+// If each file has kept its stamp from before its first read until after the last read of any, and every read
+// found the file that was stamped, then what was read is one state of them all. A failure with `os_error`
+// says only that a file could not be looked at: it may be unchanged. The const methods are thread-safe.
 class Watch {
  public:
-  // Call these before reading.
-  void add(const Path& file) { add(file, stamp_of(file)); }
-  void add(const Path& file, Stamp stamp) { entries_.push_back({file.native(), stamp, false}); }
+  Watch();
+
+  // Call these before reading. If one cannot look, the checks fail.
+  void add(const Path& file);
+  // For a file that was stamped before it was known to matter.
+  void add(const Path& file, Stamp stamp);
+  // For a file that `paths` must leave out, since an import knows a stored scan by the files that it lists.
+  void add_unlisted(const Path& file);
   // Everything below a folder, so that files which come or go count too.
   void add_tree(const Path& folder);
 
+  // Whether each look so far has found a file as it was added. It makes no system call.
+  [[nodiscard]] Result<> check_reads() const;
+  // Fails if a file had a writer when it was added, and parts that were never written.
+  [[nodiscard]] Result<> check_finished() const { return finished_; }
+  // Both of those, and it looks at every file again.
   [[nodiscard]] Result<> check() const;
+  // Whether a program had one of the files open for writing when it was added.
+  [[nodiscard]] bool had_writer() const { return had_writer_; }
   // The files and trees, in the order in which they were added, and the sum of their stamps.
   [[nodiscard]] std::vector<Path> paths() const;
   [[nodiscard]] Stamp stamp() const;
@@ -38,9 +56,15 @@ class Watch {
   struct Entry {
     std::string path;  // A Path takes several times the memory.
     Stamp stamp;
-    bool tree;
+    const TreeState* tree;  // Null for a file.
+    bool listed = true;
   };
+  void note_writer(const Path& file);
+
   std::vector<Entry> entries_;
+  std::shared_ptr<Witness> witness_;
+  Result<> finished_;
+  bool had_writer_ = false;
 };
 
 std::unexpected<Error> refuse_changed(const Path& path);

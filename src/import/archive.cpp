@@ -43,7 +43,7 @@ class Walk {
   // Lists the files of `path` and below. With `whole` they only count towards that item.
   void visit(const Path& path, bool is_folder, Item* whole = nullptr) {
     if (!is_folder && whole != nullptr)
-      return add(*whole, {.stamp = formats::stamp_of(path), .bytes = size_of(path)});
+      return add(*whole, {.stamp = formats::stamp_of(path).value_or(0), .bytes = size_of(path)});
     if (!is_folder) return paths.push_back(path.native());
     std::error_code error;
     if (!seen_.insert(fs::canonical(path, error)).second) return;  // A link leads here again.
@@ -65,7 +65,7 @@ class Walk {
 };
 
 std::shared_ptr<const File> examine(std::string path, const Files& known) {
-  const formats::Stamp stamp = formats::stamp_of(path);
+  const formats::Stamp stamp = formats::stamp_of(path).value_or(0);
   const auto found = std::ranges::lower_bound(known, path, {}, &File::path);
   if (found != known.end() && (*found)->path == path && (*found)->stamp == stamp) return *found;
   const formats::Identity identity = formats::identify(path);

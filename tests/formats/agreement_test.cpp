@@ -453,11 +453,11 @@ TEST_F(TiffAgreement, StatedAxesAreNotIgnored) {
   put("b.tif", tiff_file({packed(counting<std::uint16_t>(4)), packed(counting<std::uint16_t>(4, 4))},
                          {tiff_number(256, 2), tiff_text(270, R"({"shape": [2, 2, 2], "axes": "ZXY"})")}));
   EXPECT_EQ(loaded(folder / "b.tif").real(), (Values{0, 2, 1, 3, 4, 6, 5, 7}));
-  EXPECT_TRUE(
-      mentions(describe(loaded(file(R"({"shape": [4, 2, 2], "axes": "ZCYX"})")).volume), {"names 4 axes"}));
+  EXPECT_TRUE(refused(file(R"({"shape": [4, 2, 2], "axes": "ZCYX"})"), {"--depth files"}));
   EXPECT_TRUE(refused(file(R"({"shape": [2, 2, 2,)"), {"damaged"}));
   EXPECT_TRUE(refused(file("shape=(2,2,2,2)"), {"2 time points"}));
-  EXPECT_TRUE(mentions(describe(loaded(file("<Channels>4</Channels>")).volume), {"no known kind"}));
+  EXPECT_TRUE(refused(file("<Channels>4</Channels>"), {"--depth files"}));
+  EXPECT_TRUE(mentions(describe(loaded(file("<Zoom>4</Zoom>")).volume), {"no known kind"}));
 }
 
 class TiffNames : public FolderTest {

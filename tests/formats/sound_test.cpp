@@ -62,11 +62,12 @@ TEST_F(SoundFiles, TifffilesAxesNeedNotMatchItsShape) {
   const auto file = [&](const char* shape, const char* axes) {
     return write_tiff(folder / "a.tif", 4, 0, fmt::format(R"({{"shape": [{}], "axes": "{}"}})", shape, axes));
   };
-  for (const auto& [shape, axes] : {std::pair("4,2,3", "YX"), {"2,3", "ZYX"}, {"4,2,3", "TZCYX"}}) {
+  for (const auto& [shape, axes] : {std::pair("4,2,3", "YX"), {"2,3", "ZYX"}}) {
     const Loaded scan = loaded(file(shape, axes));
     EXPECT_EQ(scan.real(), counting(24)) << axes;
     EXPECT_TRUE(mentions(describe(scan.volume), {"but its shape has"}));
   }
+  EXPECT_TRUE(refused(file("4,2,3", "TZCYX"), {"--depth files"}));
   EXPECT_TRUE(refused(file("2,2,2,3", "CYX"), {"2 channels"}));
 }
 

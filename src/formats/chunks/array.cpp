@@ -4,6 +4,7 @@
 
 #include "base/types.h"
 #include "formats/text.h"
+#include "formats/witness.h"
 
 namespace microtome::formats::chunks {
 namespace {
@@ -114,8 +115,7 @@ std::size_t Array::chunk_bytes() const {
 }
 
 Result<Json> read_metadata(const Path& file) {
-  std::error_code ignored;
-  if (!exists(file, ignored))
+  if (!may_exist(file))
     return std::unexpected(Error{Code::not_found, refuse(file, "is missing").error().message});
   const InputFile input = MT_TRY(InputFile::open(file));
   if (input.size() > kMaxMetadataBytes) return refuse(file, "is over {} MiB", kMaxMetadataBytes / kMiB);
@@ -142,7 +142,9 @@ Result<> for_each_file(const Path& folder, const std::function<Result<>(std::str
 
 bool may_exist(const Path& file) {
   std::error_code error;
-  return exists(file, error) || error;
+  if (exists(file, error) || error) return true;
+  Witness::saw(file, 0);
+  return false;
 }
 
 }  // namespace microtome::formats::chunks

@@ -56,6 +56,18 @@ Result<> expect_components(const opj_image_t& image, const Raster& raster) {
   return {};
 }
 
+// Inks or lightness would pass for red, green and blue. `boxes` is what a JP2 file has before its stream.
+Result<> check_colour_space(std::string_view boxes) {
+  constexpr std::array<std::string_view, 4> kFromEleven{"CMY", "CMYK", "YCCK", "CIELab"};
+  ByteReader box(bytes_of(boxes.substr(std::min(boxes.find("colr"), boxes.size()))));
+  box.take(4);
+  const bool by_number = box.get<std::uint8_t>() == 1;
+  box.take(2);
+  const std::uint32_t space = std::byteswap(box.get<std::uint32_t>()) - 11;
+  if (!box.ok() || !by_number || space >= kFromEleven.size()) return {};
+  return fail(Code::invalid, "its colours are {}, which is not read: convert it to RGB", kFromEleven[space]);
+}
+
 // From the SIZ segment: the far corner, the near one, and the tiles' size and corner.
 std::array<std::uint32_t, 8> read_sizes(ByteView in, ByteReader& segment) {
   segment.take(text_of(in).find("\xFF\x4F\xFF\x51"));
@@ -92,6 +104,9 @@ Result<Precision> decode_jpeg_2000_part(const CodedStream& in, const Raster& ras
   Cursor source{in};
   const Owner<opj_stream_t> stream(source.open(), opj_stream_destroy);
   const bool bare = text_of(head.view()).starts_with("\xFF\x4F");
+  const std::string_view boxes =
+      text_of(head.view()).substr(0, text_of(head.view()).find("\xFF\x4F\xFF\x51"));
+  MT_TRY(check_colour_space(boxes));
   const Owner<opj_codec_t> codec(opj_create_decompress(bare ? OPJ_CODEC_J2K : OPJ_CODEC_JP2),
                                  opj_destroy_codec);
   std::string cause;
@@ -119,6 +134,8 @@ Result<Precision> decode_jpeg_2000_part(const CodedStream& in, const Raster& ras
   if (!ok || image->comps[0].data == nullptr) {
     return fail(Code::invalid, "its JPEG 2000 data is damaged: {}", cause);
   }
+  if (image->numcomps != raster.samples && boxes.contains("pclr"))
+    return fail(Code::invalid, "is a JPEG 2000 with a palette, which is not read: convert it to PNG");
   MT_TRY(expect_components(*image, {box.size[0], box.size[1], raster.samples, raster.sample_bytes}));
   for (std::size_t c = 0; c < raster.samples; ++c) {
     const std::span values(image->comps[c].data, box.voxels());

@@ -70,10 +70,15 @@ struct File {
 };
 
 Result<File> read_header(const Path& path, const OpenOptions& options) {
-  File file{stamp_of(path)};
+  Watch watch;
+  watch.add(path);
+  File file{watch.stamp()};
   if (!dicom::looks_like_dicom(path)) {
-    std::error_code error;
-    if (is_regular_file(path, error) || error) MT_TRY(InputFile::open(path));
+    // A file that could not be read may be a slice.
+    if (std::error_code error; is_regular_file(path, error) || error) {
+      MT_TRY(InputFile::open(path));
+      MT_TRY(watch.check_reads());
+    }
     if (named_as_dicom(path)) return refuse(path, "is damaged or is not DICOM");
     return file;
   }
@@ -104,7 +109,8 @@ struct Listing {
 
   [[nodiscard]] bool has_judged(const Path& file) const {
     const auto other = others.find(file);
-    return with_images.contains(file) || (other != others.end() && other->second == stamp_of(file));
+    return with_images.contains(file) ||
+           (other != others.end() && other->second == stamp_of(file).value_or(0));
   }
 
   [[nodiscard]] bool may_be_blank_image(const Path& file) const {
@@ -416,6 +422,7 @@ Result<Reader> open_dicom(const Opening& opening) {
   if (contents.other_files > 0) {
     volume.doubts.push_back(fmt::format("files with no DICOM image were skipped: {}", contents.other_files));
   }
+  reader.heeds_order = true;  // Where positions leave the option nothing to decide, they place each slice.
   std::vector<Frame> slices = MT_TRY(choose_moment(opening, std::move(stacks[chosen]), volume));
   stacks.clear();
   (void)tidy_heap();  // The ingest needs the memory that sorting took.

@@ -79,19 +79,31 @@ Result<Json> inherited_attributes(const Path& dataset, Watch& watch) {
   return all;
 }
 
-// COSEM's transform lists the slowest axis first, unlike all else in N5.
-Json reversed(const Json& list) {
-  auto items = list.get<Json::array_t>();
-  std::ranges::reverse(items);
-  return items;
+// COSEM's transform, with its lists in N5's order. Unless it says "F", it has the slowest axis first.
+Result<Json> transform_of(const Path& dataset, const Json& attributes) {
+  Json transform = attributes.value("transform", Json());
+  if (!transform.is_object()) return Json::object();
+  const Json order = transform.value("order", transform.value("ordering", Json("C")));
+  if (order != "C" && order != "F") return refuse(dataset, "the order of its transform is not C or F");
+  for (Json& list : transform) {
+    if (order == "C" && list.is_array()) std::ranges::reverse(list.get_ref<Json::array_t&>());
+  }
+  return transform;
+}
+
+// A level may have been copied under another name, or be named through a link or as ".".
+bool is_coarser(const Path& dataset, const Json& attributes) {
+  const auto factors = decode<std::vector<double>>(attributes.value("downsamplingFactors", Json()));
+  return level_of(dataset) > 0 || level_of(canonical(dataset)) > 0 ||
+         (factors && std::ranges::count(*factors, 1) != std::ssize(*factors));
 }
 
 Result<Json> axis_names(const chunks::Array& array, const Json& attributes) {
   const std::size_t axes = array.shape.size();
   std::vector<Json> stated;
   if (attributes.contains("axes")) stated.push_back(attributes["axes"]);
-  if (attributes.value("transform", Json()).contains("axes"))
-    stated.push_back(reversed(attributes["transform"]["axes"]));
+  if (const Json transform = MT_TRY(transform_of(array.folder, attributes)); transform.contains("axes"))
+    stated.push_back(transform["axes"]);
   if (attributes.contains("numSlices")) {  // ImageJ leaves out the axes of length 1.
     Json& names = stated.emplace_back(Json::array({"x", "y"}));
     for (const auto& [count, name] :
@@ -138,12 +150,11 @@ struct Resolution {
 };
 
 // On a coarser level, only COSEM's transform is known to be of that level and not of s0.
-std::vector<Resolution> resolutions(const Json& attributes, bool coarser) {
+std::vector<Resolution> resolutions(const Json& attributes, const Json& transform, bool coarser) {
   std::vector<Resolution> stated;
-  if (const Json own = attributes.value("transform", Json()); own.contains("scale")) {
+  if (transform.contains("scale"))
     stated.push_back(
-        {reversed(own["scale"]), reversed(own.at("units")), reversed(own.value("translate", Json::array()))});
-  }
+        {transform["scale"], transform.at("units"), transform.value("translate", Json::array())});
   if (coarser) return stated;
   if (const Json own = attributes.value("pixelResolution", Json()); own.is_object())
     stated.push_back({own.at("dimensions"), own.value("unit", Json())});
@@ -160,10 +171,11 @@ std::vector<Resolution> resolutions(const Json& attributes, bool coarser) {
 
 Result<> read_geometry(const Opening& opening, const Json& attributes, const chunks::View& view,
                        Volume& volume) {
-  const bool coarser = level_of(view.array.folder) > 0;
+  const bool coarser = is_coarser(view.array.folder, attributes);
+  const Json transform = MT_TRY(transform_of(view.array.folder, attributes));
   if (coarser) volume.doubts.emplace_back("this is a coarser level of an image; s0 is the finest");
   std::optional<Lattice> first;
-  for (const Resolution& resolution : resolutions(attributes, coarser)) {
+  for (const Resolution& resolution : resolutions(attributes, transform, coarser)) {
     std::optional<Lattice> lattice = resolution.lattice(view);
     if (!first) first = lattice;
     if (!first || !lattice) continue;
@@ -174,6 +186,12 @@ Result<> read_geometry(const Opening& opening, const Json& attributes, const chu
   if (first) set_unoriented(volume, *first);
   if (!first && !opening.options.spacing_mm)
     volume.doubts.emplace_back("the attributes give no voxel size with a unit; --spacing states one");
+  // Writers differ on its unit and on the order of its axes.
+  if (const Json offset = attributes.value("offset", Json());
+      !transform.contains("translate") && std::count(offset.begin(), offset.end(), 0) != std::ssize(offset)) {
+    volume.origin_mm.reset();
+    volume.doubts.emplace_back("the offset was not applied, so the origin is unknown");
+  }
   if (attributes.contains("affineTransform"))
     volume.doubts.emplace_back("the affineTransform was not applied");
   return {};

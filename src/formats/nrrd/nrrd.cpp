@@ -245,15 +245,22 @@ Result<> read_geometry(const Opening& opening, const Header& header, const std::
   return check_size(opening, volume, has_units);
 }
 
-void read_values(const Header& header, Volume& volume) {
+void read_values(const Header& header, Sample number, bool colour, Volume& volume) {
   volume.labels = header.labels;
   volume.unit = value_unit(trim(header["sampleunits"], "\" "));
   const double low = parse_number(header["oldmin"]).value_or(NAN);
   const double high = parse_number(header["oldmax"]).value_or(NAN);
-  if (std::isfinite(high - low)) {
-    volume.doubts.push_back(
-        fmt::format("the values were quantised from {:g} to {:g}, and were not scaled back", low, high));
-  }
+  if (!std::isfinite(high - low)) return;
+  // The type's values stand for the middles of equal parts of the old range.
+  const bool scaled = !volume.labels && !colour && visit(number, [&]<class T>(T) {
+    const double slope = std::ldexp(high - low, -8 * static_cast<int>(sizeof(T)));
+    if (!std::is_integral_v<T> || !std::isnormal(slope)) return false;
+    volume.slope = slope;
+    volume.intercept = low + (slope * (0.5 - static_cast<double>(std::numeric_limits<T>::min())));
+    return true;
+  });
+  volume.doubts.push_back(fmt::format("the values were quantised from {:g} to {:g}, and {}", low, high,
+                                      scaled ? "the scaling undoes that" : "were not scaled back"));
 }
 
 }  // namespace
@@ -269,7 +276,6 @@ Result<Reader> open_nrrd(const Opening& opening) {
   const auto side = [&](std::size_t i) { return i < axes.space.size() ? axes.space[i].size : 1; };
   Reader reader{{.dims = MT_TRY(check_dims(opening.path, side(0), side(1), side(2))), .source = "NRRD"},
                 number};
-  read_values(header, reader.volume);
 
   const Axis time = axes.time.value_or(Axis{});
   const Axis channel = axes.channel.value_or(Axis{});
@@ -279,6 +285,7 @@ Result<Reader> open_nrrd(const Opening& opening) {
   const bool colour = number == Sample::uint8 && channel.stride == 1 && !opening.options.channel &&
                       ((channel.size == 3 && is_one_of(channel.kind, "rgb-color|3-color|vector")) ||
                        (channel.size == 4 && channel.kind == "rgba-color"));
+  read_values(header, number, colour, reader.volume);
   if (colour) reader.sample = channel.size == 3 ? Sample::rgb8 : Sample::uint32;
   const std::size_t width = sample_bytes(number);
   const auto dense = [&](const Axis& axis) { return DenseAxis{axis.size, axis.stride * width}; };

@@ -4,16 +4,13 @@
 
 #include "formats/numbering/neighbours.h"
 #include "formats/numbering/volumes.h"
+#include "formats/witness.h"
 
 namespace microtome::formats {
 namespace {
 
 using numbering::Group;
 using numbering::Table;
-
-std::vector<Path> files_in(const Path& folder) {
-  return list_files(folder, Depth::folder_only).value_or(std::vector<Path>());
-}
 
 bool is_series(const Group& names) { return names.size() > 1; }
 
@@ -78,21 +75,17 @@ void watch_folder(const Opening& opening, const std::vector<Path>& listed, const
   std::vector<Path> known;
   std::ranges::copy_if(listed, std::back_inserter(known), numbering::named_as_slice);
   const Stamp unfinished = numbering::stamp_of_newcomers(known, slices[0].path, listed);
-  reader.finish = [folder = opening.path, known = std::move(known), slice = slices[0].path, unfinished] {
-    return numbering::stamp_of_newcomers(known, slice, files_in(folder)) == unfinished
-               ? Result<>()
-               : refuse_changed(folder);
+  reader.finish = [folder = opening.path, known = std::move(known), slice = slices[0].path,
+                   unfinished]() -> Result<> {
+    const std::vector<Path> now = MT_TRY(list_files(folder, Depth::folder_only));
+    if (std::ranges::count(now, slice) == 0) return refuse_gone(folder);
+    if (numbering::stamp_of_newcomers(known, slice, now) != unfinished) return refuse_changed(folder);
+    return {};
   };
 }
 
-}  // namespace
-
-bool has_numbered_series(const std::vector<Path>& files) {
-  return std::ranges::any_of(numbering::group_names(files), is_series);
-}
-
-Result<Reader> open_numbered(const Opening& opening) {
-  const std::vector<Path> listed = files_in(opening.path);
+Result<Reader> open_by_numbers(const Opening& opening) {
+  const std::vector<Path> listed = MT_TRY(list_files(opening.path, Depth::folder_only));
   std::vector<Path> files = opening.options.files.empty() ? listed : opening.options.files;
   std::erase_if(files, std::not_fn(numbering::named_as_slice));
   if (files.empty()) return refuse(opening.path, "holds no slices");
@@ -117,8 +110,22 @@ Result<Reader> open_numbered(const Opening& opening) {
   numbering::Stack stack = MT_TRY(numbering::put_in_order(opening, table, reader.volume));
   note_strays(sorted.strays.size() - MT_TRY(numbering::settle_strays(opening, sorted.strays, table, stack)));
   if (!options.resample) MT_TRY(numbering::check_complete(opening.path, listed, table, stack));
+  reader.heeds_order = true;
   const auto open = named_as_tiff(first) ? open_tiff_stack : open_picture_stack;
   return open({opening.path, options, opening.series, opening.watch}, stack, std::move(reader));
+}
+
+}  // namespace
+
+bool has_numbered_series(const std::vector<Path>& files) {
+  return std::ranges::any_of(numbering::group_names(files), is_series);
+}
+
+Result<Reader> open_numbered(const Opening& opening) {
+  OpenOptions options = opening.options;
+  if (options.order == Order::trigger || options.order == Order::clock)
+    options.order.reset();  // DICOM's own.
+  return open_by_numbers({opening.path, options, opening.series, opening.watch});
 }
 
 std::unexpected<Error> refuse_turned(const Path& file, const Path& first) {

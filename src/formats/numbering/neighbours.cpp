@@ -163,6 +163,7 @@ Result<std::size_t> settle_strays(const Opening& opening, const Group& strays, c
           fits ? "if it is that slice, give --depth files and " : "",
           opening.series.size() == 1 ? "give --series " + opening.series[0].id : "move it away");
     }
+    opening.watch.add_unlisted(stray.path);
     stack.files.insert(*end == 0 ? stack.files.begin() : stack.files.end(), stray.path);
     for (std::optional<std::size_t>& plane : stack.planes) {
       if (plane && *end == 0) ++*plane;
@@ -189,7 +190,7 @@ Stamp stamp_of_newcomers(const std::vector<Path>& known, const Path& slice, cons
     for (const Name& name : group) {
       // A file that has just been renamed has no stamp, and counts all the same.
       for (auto [at, end] = newcomers.equal_range(name.path); at != end; ++at)
-        sum += stamp_of(at->second) + 1;
+        sum += stamp_of(at->second).value_or(0) + 1;
     }
   }
   return sum;

@@ -81,8 +81,7 @@ Result<Reading> settle_order(const Opening& opening, const Table& table) {
   const std::optional<Order> stated = opening.options.order;
   Reading reading(table, {stated});
   if (stated == Order::falling) std::ranges::reverse(reading.rows);
-  if (stated && stated != Order::trigger) return reading;
-  reading = {table, {}};
+  if (stated) return reading;
   const Rows& rows = reading.rows;
   const std::string first = name_at(table, rows.front());
   const std::string last = name_at(table, rows.back());
@@ -242,6 +241,12 @@ Result<Stack> put_in_order(const Opening& opening, const Table& table, Volume& v
   add_doubts(table, *field, volume);
   if (!options.order && field->dash == Dash::minus)
     volume.doubts.emplace_back("the dashes in the files' names were taken for minus signs");
+  // Positions that end at -1 have the same names as a count from 1.
+  if (!options.order && field->dash == Dash::hyphen && field->levels.lowest() > 0) {
+    volume.doubts.emplace_back(
+        "the dashes in the files' names were taken for hyphens; if they are minus signs, give --order "
+        "signed");
+  }
   const auto beyond = [&](std::size_t end, std::size_t inner) {
     return (2 * reading.field->values[reading.rows[end]]) - reading.field->values[reading.rows[inner]];
   };

@@ -57,6 +57,9 @@ bool makes_sets(const Table& table, const Field& field, const Field& count) {
   for (std::size_t i = 1; i < order.size(); ++i)
     runs += field.values[order[i]] != field.values[order[i - 1]] ? 1 : 0;
   if (by_chance || equal || runs <= 2 * sets.size()) return !by_chance;
+  // Nor does it keep to a few whole numbers from 0 or 1, as channels do.
+  if (field.decimals == 0 && field.levels.lowest() <= 1 && field.levels.highest() <= kFewChannels)
+    return true;
   bool turns = false;
   const auto value = [&](std::size_t row) { return field.values[row]; };
   for (std::size_t period = 2; !turns && 2 * period <= order.size(); ++period)

@@ -20,23 +20,26 @@ constexpr std::array<std::pair<std::string_view, std::optional<Compression>>, 5>
     {".bz2", Compression::bzip2},
 }};
 
-// Each chunk is a file that is named after its bounds, such as 0-64_64-128_0-20.
+// Each chunk is a file that is named after its bounds, such as 0-64_64-128_0-20. neuroglancer-scripts
+// nests them in folders, as 0-64/64-128/0-20.
 struct Files {
   Array array;
   std::array<std::int64_t, 3> offset;
+  std::string_view separator = "_";
 
   [[nodiscard]] std::string name_of(const Shape& position) const {
     const Shape size = array.size_at(position);
     std::string name;
     for (std::size_t i = 0; i < 3; ++i) {
       const std::int64_t start = offset[i] + static_cast<std::int64_t>(position[i] * array.chunk[i]);
-      name += fmt::format("{}{}-{}", i == 0 ? "" : "_", start, start + static_cast<std::int64_t>(size[i]));
+      name +=
+          fmt::format("{}{}-{}", i == 0 ? "" : separator, start, start + static_cast<std::int64_t>(size[i]));
     }
     return name;
   }
 
   [[nodiscard]] std::optional<Shape> position_of(std::string_view name) const {
-    const std::vector<std::string_view> bounds = split(name, "_");
+    const std::vector<std::string_view> bounds = split(name, separator);
     if (bounds.size() != 3) return std::nullopt;
     Shape position(4);
     for (std::size_t i = 0; i < 3; ++i) {
@@ -63,7 +66,7 @@ struct Files {
       const std::optional<Place> place = find(*position);
       if (!place)
         return refuse(array.folder / name, "has an ending that is not read; .gz, .zstd, .xz and .bz2 are");
-      if (place->file.filename() != name)
+      if (place->file != array.folder / name)
         return refuse(array.folder / name, "and {} are the same chunk: keep one",
                       place->file.filename().string());
       return visit(*position);
@@ -89,10 +92,23 @@ Result<Bytes> read_chunk(const Array& array, const Finder& find, const Shape& po
 }
 
 Result<Finder> find_in_files(Array& array, const Json& scale) {
-  const Files files{array, scale.value("voxel_offset", std::array<std::int64_t, 3>())};
+  Files files{array, scale.value("voxel_offset", std::array<std::int64_t, 3>())};
   if (std::ranges::any_of(files.offset,
                           [](std::int64_t at) { return at < -kFarthestOffset || at > kFarthestOffset; }))
     return fail(Code::invalid, "its voxel_offset is out of range");
+  Files nested = files;
+  nested.separator = "/";
+  bool any_flat = false;
+  bool any_nested = false;
+  MT_TRY(chunks::for_each_file(array.folder, [&](std::string_view name) {
+    name = name.substr(0, name.find('.'));
+    any_flat = any_flat || files.position_of(name);
+    any_nested = any_nested || nested.position_of(name);
+    return Result<>();
+  }));
+  if (any_flat && any_nested)
+    return fail(Code::invalid, "some of its chunks are in nested folders, and some not");
+  if (any_nested) files = nested;
   array.for_each_chunk = std::bind_front(&Files::for_each, files);
   return std::bind_front(&Files::find, files);
 }

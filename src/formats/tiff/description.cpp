@@ -66,7 +66,10 @@ Result<Arrangement> read_imagej(const Contents& contents, Volume& volume) {
     volume.slope = number("c1");
     volume.unit = value_unit(text("vunit"));
   } else if (!text("cf").empty()) {
-    volume.doubts.emplace_back("ImageJ's calibration curve is not a straight line, and was not applied");
+    return refuse(
+        path,
+        "its calibration curve is not a straight line: in ImageJ, convert it to 32-bit, which applies "
+        "the curve");
   }
 
   const std::int64_t images = count_in(text("images"), std::ssize(contents.pages));
@@ -104,6 +107,7 @@ Result<Arrangement> read_shape(const Contents& contents, const Json& description
   std::string letters = decode<std::string>(description.value("axes", Json())).value_or("");
   if (letters.empty()) letters.assign(shape.size(), 'Q');
   const PageFormat& page = contents.format;
+  bool hints_at_more = false;
   // tifffile does not check the names, and puts an axis before them when pages are appended.
   if (letters.size() != shape.size()) {
     if (contents.pages.size() > 1 || shape.size() > 2) {
@@ -114,6 +118,7 @@ Result<Arrangement> read_shape(const Contents& contents, const Json& description
     }
     const bool grown = letters.size() < shape.size() && letters.ends_with("YX") && page.samples == 1 &&
                        shape.back() == page.width;
+    hints_at_more = !grown && contents.pages.size() > 1 && letters.find_first_of("TC") != std::string::npos;
     if (!grown) letters.clear();
     letters.insert(0, shape.size() - letters.size(), 'Q');
   }
@@ -151,7 +156,47 @@ Result<Arrangement> read_shape(const Contents& contents, const Json& description
     return pages_as_depth(contents);
   }
   pages.contiguous = description.value("truncated", Json()) == true;
+  pages.hints_at_more = hints_at_more;
   return pages;
+}
+
+// Whether a description of no known kind counts or lists several channels or time points.
+bool counts_more_than_depth(const Contents& contents) {
+  std::string text = lower(contents.description);
+  std::erase_if(text, [](char letter) { return std::string_view("_\"' \t\r\n").contains(letter); });
+  for (const std::string_view key : split("channels channelcount timepoints frames framecount sizec sizet")) {
+    for (std::size_t at = text.find(key); at != std::string::npos; at = text.find(key, at + 1)) {
+      constexpr std::size_t kLongestValue = 256;
+      const std::string_view value =
+          trim(std::string_view(text).substr(at + key.size(), kLongestValue), "=:>");
+      const std::int64_t count = value.starts_with('[')
+                                     ? std::ranges::count(between(value, "[", "]"), ',') + 1
+                                     : count_in(value.substr(0, value.find_first_not_of("0123456789")), 1);
+      if (count > 1 && count != contents.format.samples) return true;
+    }
+  }
+  return false;
+}
+
+// GDAL has an item for each band: <Item name="SCALE" sample="0" role="scale">4</Item>.
+Result<> read_gdal_scaling(const Contents& contents, Volume& volume) {
+  const std::string_view xml = contents.gdal_metadata;
+  for (const auto& [role, number] :
+       {std::pair(R"(role="scale")", &volume.slope), {R"(role="offset")", &volume.intercept}}) {
+    std::vector<double> stated;
+    for (std::size_t at = xml.find(role); at != std::string_view::npos; at = xml.find(role, at + 1))
+      stated.push_back(parse_number(trim(between(xml.substr(at, 256), ">", "<"))).value_or(NAN));
+    if (stated.empty()) continue;
+    if (stated.size() < contents.format.samples) stated.push_back(*number);
+    *number = stated[0];
+    if (std::ranges::count(stated, *number) != std::ssize(stated) || !std::isfinite(*number) ||
+        volume.slope == 0)
+      return refuse(
+          contents.path,
+          "its GDAL tags give no one scale and offset for all bands: apply them with gdal_translate "
+          "-unscale");
+  }
+  return {};
 }
 
 }  // namespace
@@ -194,6 +239,7 @@ void set_known_spacing(const Vec3& spacing_mm, Volume& volume) {
 Result<Arrangement> read_description(const Opening* opening, const Contents& contents, Volume& volume) {
   const std::string& text = contents.description;
   volume.source = "TIFF";
+  MT_TRY(read_gdal_scaling(contents, volume));
   // Some writers keep room after a description, but XML and JSON show where they end.
   if (contents.description_cut && !trim(text).ends_with("OME>") && !parse_json(text)) {
     if (contents.pages.size() > 1)
@@ -214,10 +260,12 @@ Result<Arrangement> read_description(const Opening* opening, const Contents& con
                       volume);
   }
   if (text.starts_with(R"({"shape")")) return refuse(contents.path, "its description of its axes is damaged");
+  Arrangement pages = MT_TRY(pages_as_depth(contents));
   if (contents.pages.size() > 1 &&
       (text.starts_with('<') || text.starts_with('{') || contents.description_blank))
     volume.doubts.emplace_back("the description is of no known kind, and the pages were taken for slices");
-  return pages_as_depth(contents);
+  pages.hints_at_more = contents.pages.size() > 1 && counts_more_than_depth(contents);
+  return pages;
 }
 
 }  // namespace microtome::formats::tiff

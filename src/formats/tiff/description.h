@@ -31,6 +31,9 @@ struct Arrangement {
   std::vector<Page> listed;  // If not empty, the page that holds each of the places above.
   std::map<std::string, std::string> uuids;  // Those that the other files must have.
   Sizes array;  // If not empty, the pages are not planes, and these are all the axes of the file.
+  bool images_elsewhere = false;        // The description also has images that lie wholly in other files.
+  std::optional<std::int64_t> own_z{};  // The first slice of this file, if it is one of a set.
+  bool hints_at_more = false;           // What is taken for depth may also hold channels or time points.
 
   [[nodiscard]] Page page_at(std::int64_t place) const {
     return listed.empty() ? Page{"", place} : listed[place];

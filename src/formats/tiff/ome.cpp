@@ -37,6 +37,19 @@ std::vector<std::string_view> elements(std::string_view xml, std::string_view na
 
 std::string_view text_in(std::string_view element) { return trim(between(element, ">", "<")); }
 
+std::string file_name(std::string_view link) {
+  std::string name(attribute(link, "FileName"));
+  for (const auto& [escape, letter] : {std::pair<std::string_view, char>("&lt;", '<'),
+                                       {"&gt;", '>'},
+                                       {"&quot;", '"'},
+                                       {"&apos;", '\''},
+                                       {"&amp;", '&'}}) {
+    for (std::size_t at = 0; (at = name.find(escape, at)) != std::string::npos; ++at)
+      name.replace(at, escape.size(), 1, letter);
+  }
+  return name;
+}
+
 // The UUID element of a TiffData element, which names the file that it points to.
 std::string_view link_of(std::string_view data) {
   const std::vector<std::string_view> ids = elements(data, "UUID");
@@ -55,7 +68,7 @@ struct Document {
   [[nodiscard]] bool holds(std::string_view data) const {
     const std::string_view link = link_of(data);
     if (one_file || link.empty()) return true;
-    const std::string_view name = attribute(link, "FileName");
+    const std::string name = file_name(link);
     if (!uuid.empty() && !text_in(link).empty()) return text_in(link) == uuid;
     return name.empty() || name == path.filename().native();
   }
@@ -86,7 +99,7 @@ Result<> follow_tiff_data(const Document& document, std::string_view pixels, std
     if (std::ssize(used) + count > pages.pages) return damaged();
     Arrangement::Page page{"", number("IFD", 0)};
     if (!document.holds(data)) {
-      page.file = attribute(link_of(data), "FileName");
+      page.file = file_name(link_of(data));
       if (page.file.empty()) return damaged();
       pages.uuids[page.file] = text_in(link_of(data));
     }
@@ -162,7 +175,7 @@ std::vector<Path> files_of_companion(const Path& companion) {
   const std::string xml = first_bytes(companion, kMaxCompanionBytes);
   std::set<Path> files;
   for (const std::string_view link : elements(xml, "UUID")) {
-    const std::string_view name = attribute(link, "FileName");
+    const std::string name = file_name(link);
     if (!name.empty() && !name.contains('/')) files.insert(folder / name);
   }
   return {files.begin(), files.end()};
@@ -216,6 +229,14 @@ Result<Arrangement> read_ome(const Opening* opening, const Contents& contents, V
   if (sizes.size() != 3 || !std::ranges::is_permutation(text("DimensionOrder"), std::string_view("XYZCT")))
     return damaged();
   Arrangement pages = MT_TRY(arrange(path, sizes));
+  const auto is_here = std::bind_front(&Document::holds, &document);
+  pages.images_elsewhere = std::ranges::any_of(images, [&](std::string_view image) {
+    const std::vector<std::string_view> data = elements(image, "TiffData");
+    return !data.empty() && std::ranges::none_of(data, is_here);
+  });
+  const std::vector<std::string_view> data = elements(pixels, "TiffData");
+  if (const auto own = std::ranges::find_if(data, is_here); own != data.end() && !document.one_file)
+    pages.own_z = count_in(attribute(*own, "FirstZ"), 0);
   // A slice that was cut from a stack often keeps the stack's description, which then says nothing of files.
   const bool stale = document.one_file && images.size() == 1 && pages.pages != std::ssize(contents.pages);
   if (opening != nullptr && !stale)

@@ -25,18 +25,19 @@ bool is_jpeg_2000(std::uint16_t compression) { return std::ranges::count(kJpeg20
 class Handle {
  public:
   // Modes include "m", for no mapping: a mapped file that shrinks would crash the process.
-  Handle(const Path& path, const char* mode) : path_(path) {
+  // `file` must outlive it.
+  Handle(const InputFile& file, const char* mode) : path_(file.path()) {
     TIFFOpenOptions* options = TIFFOpenOptionsAlloc();
     TIFFOpenOptionsSetMaxSingleMemAlloc(options, kMaxAllocationBytes);
     TIFFOpenOptionsSetErrorHandlerExtR(options, note, &error_);
     TIFFOpenOptionsSetWarningHandlerExtR(options, note, &warning_);
-    tiff_ = TIFFOpenExt(path.c_str(), mode, options);
+    tiff_ = TIFFFdOpenExt(file.descriptor(), path_.c_str(), mode, options);
     TIFFOpenOptionsFree(options);
   }
   Handle(const Handle&) = delete;
   Handle& operator=(const Handle&) = delete;
   ~Handle() {
-    if (tiff_ != nullptr) TIFFClose(tiff_);
+    if (tiff_ != nullptr) TIFFCleanup(tiff_);
   }
 
   [[nodiscard]] TIFF* get() const { return tiff_; }
@@ -202,10 +203,8 @@ void describe_first_page(const Handle& file, Contents& contents) {
   if (blocks.compression == COMPRESSION_NONE && contents.first.number(TIFFTAG_PREDICTOR, 0) > kNoPredictor) {
     contents.doubts.emplace_back("the pages name a predictor but no compression, so it was not applied");
   }
-  if (contents.first.entries.contains(TIFFTAG_GDAL_METADATA) ||
-      contents.first.entries.contains(TIFFTAG_GDAL_NODATA)) {
-    contents.doubts.emplace_back("any scaling or missing value in GDAL's tags was not applied");
-  }
+  if (contents.first.entries.contains(TIFFTAG_GDAL_NODATA))
+    contents.doubts.emplace_back("the values that GDAL's tags call missing were kept");
   contents.pixels_per_unit = {file.field(TIFFTAG_XRESOLUTION, 0.0F), file.field(TIFFTAG_YRESOLUTION, 0.0F)};
   // tifffile adds the millimetre and the micrometre to the standard's units.
   constexpr std::array kUnitsMm{10.0, 1.0, 1e-3};
@@ -384,7 +383,7 @@ const Place* find_page(const std::vector<Place>& pages, std::int64_t number, boo
 
 Result<Contents> read_contents(const Path& path) {
   const InputFile bytes = MT_TRY(InputFile::open(path));
-  Handle file(path, "rmO");
+  Handle file(bytes, "rmO");
   if (file.get() == nullptr) return file.damaged();
   Contents contents{path};
   std::uint64_t end = 0;
@@ -437,6 +436,12 @@ Result<Contents> read_contents(const Path& path) {
     contents.description_cut = entry.bytes > std::max<std::size_t>(contents.description.size() + 2, 8) &&
                                entry.offset + entry.bytes >= end;
   }
+  if (const auto gdal = contents.first.entries.find(TIFFTAG_GDAL_METADATA);
+      gdal != contents.first.entries.end() && gdal->second.bytes > 8) {
+    const Bytes xml =
+        MT_TRY(bytes.read(gdal->second.offset, std::min<std::uint64_t>(gdal->second.bytes, 16 * kMiB)));
+    contents.gdal_metadata = text_of(xml.view());
+  }
   // OME describes the whole file in its first directory, whatever that holds.
   if (of_thumbnail.contains(kOmeSchema)) contents.description = std::move(of_thumbnail);
   return contents;
@@ -446,7 +451,7 @@ Result<> read_page(const Path& path, const Place& page, const Box& box, std::uin
                    std::uint32_t count, std::span<std::byte> out) {
   const PageFormat& format = page.format;
   const InputFile bytes = MT_TRY(InputFile::open(path));
-  Handle file(path, "rmhO");
+  Handle file(bytes, "rmhO");
   if (file.get() == nullptr || TIFFSetSubDirectory(file.get(), page.directory) == 0) return file.damaged();
   if (MT_TRY(format_of(file)) != format) return refuse_changed(path);
   const bool whole_rows = count == format.samples && box.size[0] == format.width;

@@ -57,6 +57,7 @@ struct Contents {
   bool description_cut = false;    // It turns to zeros, which run on to the end of the file.
   bool description_blank = false;  // It takes room, but starts with a zero.
   std::string software;            // Free text too.
+  std::string gdal_metadata;       // XML, and free text too.
   std::array<double, 2> pixels_per_unit{};
   std::optional<double> unit_mm;  // The unit of those. Many writers say inches without meaning it.
   std::size_t block_bytes = 0;    // Of a strip or a tile.

@@ -67,6 +67,12 @@ Result<Reader> join_parts(const Opening& opening, const numbering::Stack& stack,
                     "parts of one stack, give --depth files",
                     z);
     }
+    if (z > 1 && opening.options.order == Order::falling) {
+      return refuse(stack.files[i],
+                    "has {} planes, and --order falling does not say which way those run: leave it out, or "
+                    "save each slice in its own file",
+                    z);
+    }
     if (x != volume.dims[0] || y != volume.dims[1] || part.sample != parts->reader.sample ||
         part.volume.inverted != volume.inverted)
       return refuse(stack.files[i], "differs from {} in size or type", first);
@@ -99,7 +105,13 @@ Result<Reader> open_tiff_stack(const Opening& opening, const numbering::Stack& s
                   "is part of several channels or time points: name one file; if the files are the slices of "
                   "one volume, give --depth files");
   }
+  if (described.images_elsewhere && described.z.size == 1 && files.size() > 1 && !opening.options.depth) {
+    return refuse(files[0],
+                  "is one of several separate images, such as wells or positions: name one file; if they are "
+                  "the slices of one volume, give --depth files");
+  }
   std::vector<tiff::Page> pages(files.size());
+  std::vector<std::optional<std::int64_t>> places(files.size());
   MT_TRY(parallel_for(files.size(), opening.options.threads, [&](std::size_t i) -> Result<> {
     const tiff::Contents contents = MT_TRY(tiff::read_contents(files[i]));
     if (contents.pages.size() > 1) {
@@ -110,13 +122,24 @@ Result<Reader> open_tiff_stack(const Opening& opening, const numbering::Stack& s
     if (contents.format != first.format)
       return refuse(files[i], "differs from {} in size or type", files[0].filename().string());
     // The files of a set may each repeat a description that is as long as the set is large.
-    if (Volume own; contents.description.size() < kLongDescription &&
-                    tiff::read_description(nullptr, contents, own) && !calibrated_alike(own, reader.volume))
-      return refuse(files[i], "is calibrated differently from {}", files[0].filename().string());
+    if (contents.description.size() < kLongDescription || i == 0 || i + 1 == files.size()) {
+      Volume own;
+      const Result<tiff::Arrangement> stated = tiff::read_description(nullptr, contents, own);
+      if (stated && !calibrated_alike(own, reader.volume))
+        return refuse(files[i], "is calibrated differently from {}", files[0].filename().string());
+      if (stated) places[i] = stated->own_z;
+    }
     pages[i] = {files[i], contents.pages[0]};
     tiff::share_palette(first.pages[0], pages[i].place);
     return {};
   }));
+  std::erase(places, std::nullopt);
+  if (!std::ranges::is_sorted(places) && !opening.options.order) {
+    return refuse(
+        opening.path,
+        "its files' names put them in another order than their OME description does: give them back "
+        "their first names, or to follow the names, give --order rising or --order falling");
+  }
   if (described.z.size > 1 && described.z.size != std::ssize(stack.planes) && !opening.options.resample) {
     return refuse(
         files[0],

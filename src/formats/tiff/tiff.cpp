@@ -98,6 +98,12 @@ Result<Reader> open_file(const Opening& opening, Contents contents, Reader reade
                   "they are the parts of one stack, give --depth files",
                   *contents.later_stack + 1);
   }
+  if (pages.hints_at_more && !opening.options.depth) {
+    return refuse(
+        path,
+        "its description speaks of channels or time points, and does not say which pages hold them: "
+        "save it as OME-TIFF; if all the pages are slices, give --depth files");
+  }
   if (!pages.array.empty()) {
     MT_TRY(tiff::read_array(opening, std::move(contents), pages.array, reader));
     return reader;

@@ -56,6 +56,7 @@ Result<> set_sample(std::string_view name, char kind, std::optional<std::size_t>
 // `order` lists the axes as a chunk stores them, slowest first.
 Result<> finish(const Shape& order, StoredArray& array) {
   MT_TRY(array.set_order(order));
+  if (!array.sharded) array.index_order = order;
   const auto divides = [](std::uint64_t chunk, std::uint64_t file) { return file % chunk == 0; };
   if (!std::ranges::equal(array.chunk, array.file, divides))
     return fail(Code::invalid, "its shard shape is not valid");
@@ -106,10 +107,34 @@ Json configuration(const Json& part) {
 }
 std::string name_of(const Json& part) { return part.is_string() ? part : part.at("name"); }
 
-// Returns the codecs of the chunks inside.
-Result<Json> read_sharding(const Json& settings, StoredArray& array) {
+Result<Shape> transposed(const Shape& order, const Json& codec) {
+  auto axes = configuration(codec).at("order").get<Shape>();
+  if (!std::ranges::is_permutation(axes, order)) return fail(Code::invalid, "its axis order is not valid");
+  for (std::uint64_t& axis : axes) axis = order[axis];
+  return axes;
+}
+
+// A null is an axis with no name. If the others are where an array without names has them, they add nothing.
+std::vector<std::string> axis_names(const Json& stated) {
+  constexpr std::array<std::string_view, 5> kUsual{"x", "y", "z", "channel", "time"};
+  std::vector<std::string> names;
+  bool usual = stated.size() <= kUsual.size();
+  for (const Json& name : stated) {
+    names.push_back(name.is_string() ? name.get<std::string>() : "");
+    usual = usual && kUsual[stated.size() - names.size()].starts_with(lower(names.back()));
+  }
+  if (usual && std::ranges::count(names, "") > 0) names.clear();
+  return names;
+}
+
+// Returns the codecs of the chunks inside. The settings speak of the axes in `order`.
+Result<Json> read_sharding(const Json& settings, const Shape& order, StoredArray& array) {
   array.sharded = true;
-  array.chunk = MT_TRY(shape_of(settings.at("chunk_shape")));
+  array.index_order = order;
+  const Shape chunk = MT_TRY(shape_of(settings.at("chunk_shape")));
+  if (chunk.size() != order.size()) return fail(Code::invalid, "its shard shape is not valid");
+  array.chunk = chunk;
+  for (std::size_t i = 0; i < order.size(); ++i) array.chunk[order[i]] = chunk[i];
   array.index_first = settings.value("index_location", "end") == "start";
   for (const Json& codec : settings.at("index_codecs")) {
     if (name_of(codec) == "crc32c") {
@@ -134,19 +159,20 @@ Result<> read_version_3(const Json& metadata, StoredArray& array) {
   const bool prefixed = name_of(keys) == "default";
   MT_TRY(set_separator(configuration(keys).value("separator", prefixed ? "/" : "."), array));
   if (prefixed) array.key_prefix = {'c', array.key_separator};
-  array.axis_names = decode<std::vector<std::string>>(metadata.value("dimension_names", Json()))
-                         .value_or(std::vector<std::string>());
+  array.axis_names = axis_names(metadata.value("dimension_names", Json()));
 
   Json codecs = metadata.at("codecs");
-  if (codecs.size() == 1 && name_of(codecs.at(0)) == "sharding_indexed") {
-    codecs = MT_TRY(read_sharding(configuration(codecs.at(0)), array));
-  }
   Shape order = c_order(array.shape.size());
+  for (; !codecs.empty() && name_of(codecs.at(0)) == "transpose"; codecs.erase(0))
+    order = MT_TRY(transposed(order, codecs.at(0)));
+  if (codecs.size() == 1 && name_of(codecs.at(0)) == "sharding_indexed") {
+    codecs = MT_TRY(read_sharding(configuration(codecs.at(0)), order, array));
+  }
   for (const Json& codec : codecs) {
     if (name_of(codec) == "bytes") {
       array.big_endian = configuration(codec).value("endian", "little") == "big";
-    } else if (name_of(codec) == "transpose" && order == c_order(order.size())) {
-      order = configuration(codec).at("order").get<Shape>();
+    } else if (name_of(codec) == "transpose") {
+      order = MT_TRY(transposed(order, codec));
     } else {
       MT_TRY(add_codec(name_of(codec), array));
     }
@@ -157,10 +183,9 @@ Result<> read_version_3(const Json& metadata, StoredArray& array) {
 }  // namespace
 
 Result<Array> read_array(const Path& folder) {
-  std::error_code ignored;
-  const bool version_3 = exists(folder / "zarr.json", ignored);
+  const bool version_3 = chunks::may_exist(folder / "zarr.json");
   const Path file = folder / (version_3 ? "zarr.json" : ".zarray");
-  if (!exists(file, ignored))
+  if (!chunks::may_exist(file))
     return refuse(folder, "has no .zarray or zarr.json: the copy may be incomplete");
   const Json metadata = MT_TRY(read_metadata(file));
   StoredArray array{{folder}};

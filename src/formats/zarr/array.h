@@ -22,6 +22,7 @@ struct StoredArray : Array {
   std::string key_prefix;
   char key_separator = '.';
   bool sharded = false;
+  Shape index_order;  // The axes as a shard's index lists its chunks, slowest first.
   bool index_first = false;
   bool index_checked = false;
 };

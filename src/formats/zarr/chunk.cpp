@@ -1,6 +1,8 @@
 // Finding and decoding the chunks of a Zarr array.
 #include <isa-l/crc.h>
 
+#include <ranges>
+
 #include "formats/decompress.h"
 #include "formats/text.h"
 #include "formats/zarr/array.h"
@@ -91,8 +93,9 @@ Result<> visit_shard(const StoredArray& array, const Path& path, const Shape& ke
     const auto range = load<Range>(index.data(), i);
     if (range.absent()) continue;
     MT_TRY(shard.expect(range.offset, range.bytes));
-    for (std::uint64_t axis = key.size(), rest = i; axis-- > 0; rest /= chunks_along(array, axis)) {
+    for (std::uint64_t rest = i; const std::uint64_t axis : std::views::reverse(array.index_order)) {
       position[axis] = key[axis] * chunks_along(array, axis) + rest % chunks_along(array, axis);
+      rest /= chunks_along(array, axis);
     }
     MT_TRY(visit(position));
   }
@@ -115,7 +118,7 @@ struct Stored {
 Result<std::optional<Stored>> find_chunk(const StoredArray& array, const Shape& position) {
   Shape key(position.size());
   std::uint64_t slot = 0;
-  for (std::size_t axis = 0; axis < key.size(); ++axis) {
+  for (const std::uint64_t axis : array.index_order) {
     key[axis] = position[axis] / chunks_along(array, axis);
     slot = slot * chunks_along(array, axis) + position[axis] % chunks_along(array, axis);
   }

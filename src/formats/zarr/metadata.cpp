@@ -8,6 +8,9 @@
 namespace microtome::formats::zarr {
 namespace {
 
+constexpr std::string_view kOrientationDropped =
+    "the placement was edited after the export, whose orientation was dropped";
+
 const Json& finest(const Json& image) { return image.at("datasets").at(0); }
 Json steps_of(const Json& owner) { return owner.value("coordinateTransformations", Json::array()); }
 
@@ -63,7 +66,7 @@ void restore_affine(const Lattice& exported, const Json& written_steps, const Vi
   }
   const bool moved = !alike(written.shift, origin);
   if (!volume.spacing_mm || (moved && !upright)) {
-    volume.doubts.emplace_back("the placement was edited after the export, whose orientation was dropped");
+    volume.doubts.emplace_back(kOrientationDropped);
     return;
   }
   const Vec3 spacing = *volume.spacing_mm;
@@ -172,7 +175,7 @@ void read_orientation(const Opening& opening, const Json& axes, const View& view
 }
 
 std::optional<Volume> read_own_attribute(const Json& attributes, const Json& image, const View& view,
-                                         Reader& reader) {
+                                         bool forwards, Reader& reader) {
   Volume& volume = reader.volume;
   if (!attributes.contains("microtome")) return std::nullopt;
   const Json& stated = attributes["microtome"];
@@ -183,7 +186,15 @@ std::optional<Volume> read_own_attribute(const Json& attributes, const Json& ima
         "the orientation and scaling under \"microtome\" do not fit, and were ignored");
     return std::nullopt;
   }
-  if (own->affine) restore_affine(Lattice::of(*own->affine), stated.value("placed", Json()), view, volume);
+  const Json axes = image.value("axes", Json::array());
+  const bool turned = !forwards || std::any_of(axes.begin(), axes.end(), [](const Json& axis) {
+    return axis.contains("orientation") || axis.contains("anatomicalOrientation");
+  });
+  if (own->affine && turned) {
+    volume.doubts.emplace_back(kOrientationDropped);
+  } else if (own->affine) {
+    restore_affine(Lattice::of(*own->affine), stated.value("placed", Json()), view, volume);
+  }
   if (volume.affine && own->space && std::ranges::count(kSpaces, *own->space) > 0) volume.space = own->space;
   volume.labels |= own->labels;
   if (view.array.sample != (own->type == VoxelType::rgb8 ? Sample::uint8 : sample_of(own->type))) {

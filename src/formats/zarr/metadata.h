@@ -20,7 +20,7 @@ void read_orientation(const Opening& opening, const Json& axes, const View& view
 // Applies what an export of ours adds, where the standard metadata has not been edited since. Call it after
 // `read_placement`. Returns the exported volume, unless the array is no longer that one.
 std::optional<Volume> read_own_attribute(const Json& attributes, const Json& image, const View& view,
-                                         Reader& reader);
+                                         bool forwards, Reader& reader);
 
 // The scaling, unit and missing value of the CF conventions, which xarray writes.
 Result<> read_values(const Array& array, const Json& attributes, Volume& volume);

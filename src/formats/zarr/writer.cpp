@@ -75,7 +75,7 @@ Result<std::unique_ptr<Sink>> create_zarr(const Path& path, const ScanInfo& scan
   }
   MT_TRY(zarr::check_replaceable(path, false));  // So that no stranger's folder is searched.
   Draft draft = MT_TRY(Draft::folder(path));
-  draft.watch_destination();
+  MT_TRY(draft.watch_destination());
   MT_TRY(zarr::check_replaceable(path, true));
   return std::make_unique<ZarrSink>(std::move(draft), scan, false);
 }

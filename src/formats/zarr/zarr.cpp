@@ -10,6 +10,7 @@ namespace microtome::formats {
 namespace {
 
 using chunks::axis_letters;
+using chunks::may_exist;
 using zarr::Array;
 using zarr::View;
 
@@ -22,8 +23,8 @@ bool has(const Path& folder, std::string_view name) {
 
 // Version 0.5 moved them into zarr.json, under "ome".
 Result<Json> attributes_of(const Path& folder) {
-  if (!has(folder, "zarr.json"))
-    return has(folder, ".zattrs") ? zarr::read_metadata(folder / ".zattrs") : Json::object();
+  if (!may_exist(folder / "zarr.json"))
+    return may_exist(folder / ".zattrs") ? zarr::read_metadata(folder / ".zattrs") : Json::object();
   Json attributes = MT_TRY(zarr::read_metadata(folder / "zarr.json")).value("attributes", Json::object());
   attributes.update(attributes.value("ome", Json::object()));
   return attributes;
@@ -98,19 +99,63 @@ Result<Json> choose_image(const Opening& opening, const Path& folder, const Json
   return images.at(MT_TRY(choose_series(opening)));
 }
 
+// What is said of a level by the image that it belongs to.
+struct Parent {
+  Json attributes = Json::object();
+  Json axes;
+};
+
+// For an array that is named without its group. A level's path may be as deep as "scale0/image".
+Result<Parent> find_parent(const Array& level, Watch& watch) {
+  std::error_code error;
+  const Path folder = canonical(level.folder, error);
+  if (error) return refuse_unseen(level.folder, error.value());
+  for (const Path& group : {folder.parent_path(), folder.parent_path().parent_path()}) {
+    for (const char* name : {".zattrs", "zarr.json"}) {
+      if (may_exist(group / name)) watch.add_unlisted(group / name);
+    }
+    const Json attributes = MT_TRY(attributes_of(group));
+    for (const Json& image : attributes.value("multiscales", Json::array())) {
+      for (const Json& dataset : image.at("datasets")) {
+        if (MT_TRY(level_folder(group, dataset)) / "" == folder / "")
+          return Parent{attributes, MT_TRY(zarr::image_axes(group, attributes, image))};
+      }
+    }
+    if (group == folder.parent_path() &&
+        (attributes.contains("multiscales") || attributes.contains("image-label")))
+      return Parent{attributes, {}};
+  }
+  return Parent{};
+}
+
+// An edited export may hold stored values or real ones. Only its array can say which.
+Result<> check_no_scaling_lost(const Path& folder, const Json& attributes, const Json& of_array) {
+  const Result<Volume> exported = decode<Volume>(attributes.value("microtome", Json()));
+  if (!exported || (exported->slope == 1 && exported->intercept == 0) || of_array.contains("scale_factor") ||
+      of_array.contains("add_offset"))
+    return {};
+  return refuse(
+      folder,
+      "was changed after its export with a slope of {:g} and an intercept of {:g}: state the scaling "
+      "that now holds in its attributes scale_factor and add_offset",
+      exported->slope, exported->intercept);
+}
+
 Result<Reader> open_image(const Opening& opening, const Path& folder) {
   for (const char* name : {".zattrs", "zarr.json"}) opening.watch.add(folder / name);
   const Json attributes = MT_TRY(attributes_of(folder));
   Json image = MT_TRY(choose_image(opening, folder, attributes));
   Reader reader{{.source = image.empty() ? "Zarr array" : "OME-Zarr"}};
   Volume& volume = reader.volume;
-  const Json axes = MT_TRY(zarr::image_axes(folder, attributes, image));
+  Json axes = MT_TRY(zarr::image_axes(folder, attributes, image));
   const auto levels =
       image.empty() ? std::vector<Result<Array>>() : MT_TRY(sort_levels(folder, image, volume));
   View view{MT_TRY(finest_array(folder, image, opening.watch))};
   const Array& array = view.array;
   reader.sample = array.sample;
   const Json of_array = MT_TRY(attributes_of(array.folder));
+  const Parent parent = image.empty() ? MT_TRY(find_parent(array, opening.watch)) : Parent{attributes, axes};
+  axes = parent.axes;
   const Json names = axes.is_null() ? of_array.value("_ARRAY_DIMENSIONS", Json(array.axis_names)) : axes;
   const std::string letters = MT_TRY(axis_letters(folder, names, array, volume));
   if (!axes.is_null()) {
@@ -121,15 +166,14 @@ Result<Reader> open_image(const Opening& opening, const Path& folder) {
   }
   const chunks::Axes named(opening, letters, array.shape);
   MT_TRY(named.set_space(folder, view, volume));
-  // A level may be named without its group, which is what says that it holds labels.
-  const Json group = image.empty() ? attributes_of(folder / "..").value_or(Json::object()) : attributes;
-  volume.labels = group.contains("image-label");
-  if (image.empty() && group.contains("multiscales")) {
+  volume.labels = parent.attributes.contains("image-label");
+  if (image.empty() && parent.attributes.contains("multiscales")) {
     volume.doubts.emplace_back("this is one level of an image; name the folder above it for its geometry");
   }
   const bool forwards = !named.moved() && MT_TRY(zarr::read_placement(opening, image, axes, view, volume));
-  const std::optional<Volume> own = zarr::read_own_attribute(attributes, image, view, reader);
-  if (!volume.affine) zarr::read_orientation(opening, axes, view, forwards, volume);
+  const std::optional<Volume> own = zarr::read_own_attribute(attributes, image, view, forwards, reader);
+  if (!own) MT_TRY(check_no_scaling_lost(array.folder, attributes, of_array));
+  if (!volume.affine && !image.empty()) zarr::read_orientation(opening, axes, view, forwards, volume);
   MT_TRY(zarr::read_values(array, of_array, volume));
 
   const bool colour = own && own->type == VoxelType::rgb8 && array.sample == Sample::uint8 &&
