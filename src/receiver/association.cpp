@@ -6,10 +6,12 @@
 #include <dcmtk/oflog/oflog.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 
 #include "base/json.h"
 #include "formats/text.h"
 #include "receiver/contexts.h"
+#include "receiver/image_file.h"
 
 namespace microtome::receiver {
 namespace {
@@ -85,32 +87,40 @@ class Association {
     ::setsockopt(socket_, IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
   }
 
+  // The preamble and the file's meta information, which DCMTK writes only to a file that it opens by name.
+  Result<std::string> header_for(T_ASC_PresentationContextID context, const T_DIMSE_C_StoreRQ& request) {
+    const Fd memory(::memfd_create("header", MFD_CLOEXEC));
+    const Path path = fmt::format("/proc/self/fd/{}", memory.get());
+    DcmOutputFileStream* opened = nullptr;
+    stand_ins_.exchange();  // The header must name the true transfer syntax.
+    const OFCondition made =
+        DIMSE_createFilestream(path.c_str(), &request, association_, context, 1, &opened);
+    stand_ins_.exchange();
+    std::unique_ptr<DcmOutputFileStream> stream(opened);
+    MT_TRY(check(made));
+    const offile_off_t bytes = stream->tell();
+    stream.reset();
+    std::string header = MT_TRY(read_file(path));
+    if (std::ssize(header) != bytes) return fail(Code::internal, "cannot write an image's header");
+    return header;
+  }
+
   // The bytes go to the disk as they come, so an image of any size takes little memory. The outer error ends
   // the association, and the inner one refuses only this image.
   Result<Result<>> receive(T_ASC_PresentationContextID context, const T_DIMSE_C_StoreRQ& request) {
-    DcmOutputFileStream* opened = nullptr;
-    stand_ins_.exchange();  // The file's header must name the true transfer syntax.
-    const OFCondition made =
-        DIMSE_createFilestream(inbox_.draft().c_str(), &request, association_, context, 1, &opened);
-    stand_ins_.exchange();
-    std::unique_ptr<DcmOutputFileStream> draft(opened);
-    if (made.bad()) {
-      DIC_UL bytes = 0;
-      DIC_UL pieces = 0;
-      MT_TRY(check(DIMSE_ignoreDataSet(association_, DIMSE_NONBLOCKING, kSilenceSeconds, &bytes, &pieces)));
-      return Result<Result<>>(std::in_place, check(made));
-    }
+    const Result<std::string> header = header_for(context, request);
+    ImageFile draft(inbox_.draft());
+    if (header) draft.stream().write(header->data(), std::ssize(*header));
     T_ASC_PresentationContextID of_data = 0;
-    const OFCondition received = DIMSE_receiveDataSetInFile(association_, DIMSE_NONBLOCKING, kSilenceSeconds,
-                                                            &of_data, draft.get(), nullptr, nullptr);
-    if (received != DIMSE_OUTOFRESOURCES) MT_TRY(check(received));
-    if (of_data != context && received.good())
-      return fail(Code::invalid, "an image changed its presentation context");
-    const auto bytes = static_cast<std::uint64_t>(draft->tell());
-    draft.reset();
-    return Result<Result<>>(std::in_place, received.good()
-                                               ? inbox_.keep(request.AffectedSOPInstanceUID, bytes)
-                                               : check(received));
+    MT_TRY(check(DIMSE_receiveDataSetInFile(association_, DIMSE_NONBLOCKING, kSilenceSeconds, &of_data,
+                                            &draft.stream(), nullptr, nullptr)));
+    if (of_data != context) return fail(Code::invalid, "an image changed its presentation context");
+    const auto keep = [&]() -> Result<> {
+      if (!header) return std::unexpected(header.error());
+      MT_TRY(draft.finish());
+      return inbox_.keep(request.AffectedSOPInstanceUID);
+    };
+    return Result<Result<>>(std::in_place, keep());
   }
 
   Result<> store(T_ASC_PresentationContextID context, const T_DIMSE_C_StoreRQ& request) {

@@ -71,16 +71,10 @@ Result<Inbox> Inbox::open(const Path& folder) {
 
 Path Inbox::draft() const { return folder_ / kDrafts / std::to_string(::getpid()); }
 
-Result<> Inbox::keep(std::string_view instance_uid, std::uint64_t bytes) {
-  const Fd file(::open(draft().c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat status{};
-  if (!file || ::fstat(file.get(), &status) != 0) return cannot("read", draft());
-  // DCMTK does not report a write that fails as it closes the file.
-  if (std::cmp_not_equal(status.st_size, bytes))
-    return fail(Code::internal, "cannot write all of {}", draft().string());
+Result<> Inbox::keep(std::string_view instance_uid) {
   const Path folder = folder_ / name_for(formats::identify(draft()).series_uid);
   MT_TRY(enter(folder));
-  const Result<> placed = put_in_place(file, folder / (name_for(instance_uid) + ".dcm"));
+  const Result<> placed = put_in_place(folder / (name_for(instance_uid) + ".dcm"));
   ::flock(series_fd_.get(), LOCK_UN);
   MT_TRY(placed);
   return ::fsync(series_fd_.get()) == 0 ? Result<>() : cannot("sync", folder);
@@ -108,13 +102,12 @@ Result<> Inbox::enter(const Path& series) {
   return fail(Code::internal, "cannot lock {}", series.string());
 }
 
-Result<> Inbox::put_in_place(const Fd& file, const Path& path) const {
+Result<> Inbox::put_in_place(const Path& path) const {
   const bool resent = ::access(path.c_str(), F_OK) == 0;
   // The earlier file was synced. A new time tells an import that its series is arriving again.
   if (resent && same_bytes(path, draft()).value_or(false) &&
       ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0) == 0)
     return ::unlink(draft().c_str()) == 0 ? Result<>() : cannot("delete", draft());
-  if (::fsync(file.get()) != 0) return cannot("sync", draft());
   if (resent) MT_TRY(set_aside(path));
   return ::rename(draft().c_str(), path.c_str()) == 0 ? Result<>() : cannot("name", path);
 }

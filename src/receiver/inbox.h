@@ -14,15 +14,15 @@ class Inbox {
   // Where this process writes an image while it arrives.
   [[nodiscard]] Path draft() const;
 
-  // Gives the draft its final name, if it has all of its `bytes`. After success it survives a power cut.
+  // Gives the draft, which is whole and synced, its final name. After success it survives a power cut.
   // An earlier image of that name with other bytes moves to .replaced/SERIES_UID, since it too was confirmed.
-  [[nodiscard]] Result<> keep(std::string_view instance_uid, std::uint64_t bytes);
+  [[nodiscard]] Result<> keep(std::string_view instance_uid);
 
  private:
   Inbox(Path folder, Fd lock) : folder_(std::move(folder)), lock_(std::move(lock)) {}
 
   [[nodiscard]] Result<> enter(const Path& series);
-  [[nodiscard]] Result<> put_in_place(const Fd& file, const Path& path) const;
+  [[nodiscard]] Result<> put_in_place(const Path& path) const;
   [[nodiscard]] Result<> set_aside(const Path& earlier) const;
 
   Path folder_;
