@@ -1,6 +1,7 @@
 #include "control/repair/holdings.h"
 
 #include <algorithm>
+#include <future>
 
 namespace microtome::control {
 namespace {
@@ -12,6 +13,29 @@ constexpr Duration kCountPoll = 20ms;
 void drop_from(Holding& holding, ExtentId end) {
   for (std::vector<ExtentId>* ids : {&holding.lacks.ids, &holding.spares.ids, &holding.at_risk.ids})
     ids->erase(std::ranges::lower_bound(*ids, end), ids->end());
+}
+
+// Those of the extents that the disks give back with the right checksum.
+std::vector<ExtentId> read_back(store::Store& store, VersionId version,
+                                const std::vector<ExtentId>& extents) {
+  std::vector<store::Read> reads;
+  std::vector<std::future<bool>> results;
+  for (const ExtentId extent : extents) {
+    std::promise<bool> sound;
+    results.push_back(sound.get_future());
+    reads.push_back({.version = version,
+                     .extent = extent,
+                     .priority = store::Priority::bulk,
+                     .done = [sound = std::move(sound)](store::Outcome outcome, ByteView) mutable {
+                       sound.set_value(outcome == store::Outcome::ok);
+                     }});
+  }
+  store.read(std::move(reads));
+  std::vector<ExtentId> sound;
+  for (std::size_t i = 0; i < extents.size(); ++i) {
+    if (results[i].get()) sound.push_back(extents[i]);
+  }
+  return sound;
 }
 
 }  // namespace
@@ -26,7 +50,8 @@ std::map<NodeId, Holding> locate(const Context& context, LocateRequest request,
                                  const std::map<NodeId, Duration>& waits) {
   const auto view = context.view.get();
   auto calls = context.calls();
-  const Json first = request;
+  Json first = request;
+  if (request.read) first[wire::kNeedsRevision] = 4;
   for (const auto& [node, wait] : waits) calls.start(view->peer(node), "holdings.locate", first, wait);
   std::map<NodeId, Holding> found;
   while (const auto answer = calls.next()) {
@@ -192,7 +217,8 @@ LocateReply Holdings::compare(const LocateRequest& request) {
   auto& [lacks, spares, at_risk] = reply.holding;
   for (ExtentId first = request.from; first < reply.end; first += kExtentsAtOnce) {
     const ExtentId end = std::min(request.end, first + kExtentsAtOnce);
-    const store::Held held = store_.held(version.id, {first, end});
+    store::Held held = store_.held(version.id, {first, end});
+    if (request.read) held.extents = read_back(store_, version.id, held.extents);
     const auto share = member ? placement->share({&context_.self, 1}, first, end) : std::vector<ExtentId>();
     reply.duplicates += held.duplicates;
     std::vector<ExtentId> readable;

@@ -42,8 +42,9 @@ struct LocateRequest {
   catalog::Placed version;
   ExtentId from = 0;
   ExtentId end = ~ExtentId{0};  // A node of release 0.5 ignores it, and may answer for later extents too.
+  bool read = false;            // An extent is lacking unless it can be read now. For a few dozen at a time.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocateRequest, version, from, end)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocateRequest, version, from, end, read)
 
 struct LocateReply {
   Holding holding;

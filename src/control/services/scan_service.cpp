@@ -23,6 +23,7 @@ constexpr std::size_t kMaxNames = 10'000;  // In one request for hints.
 constexpr std::uint32_t kMaxPage = 1000;
 constexpr std::uint64_t kMaxReservedVersion = 1ULL << 48;  // Well within what JavaScript counts exactly.
 constexpr Duration kLocateTime = 5s;
+constexpr std::uint64_t kReadsPerNode = 16;   // For each copy. A busy disk serves them well within that time.
 constexpr Duration kSharingPatience = 300ms;  // The most that an open waits for another of the same name.
 
 using Records = SharedReads<Result<catalog::ScanRecord>>;
@@ -156,6 +157,8 @@ Result<Json> state(const Context& context, const wire::Principal& who, const Jso
 }
 
 // Whether the version is current, and every holder says now that it has a good copy of all its share.
+// With `read` they first read their copies of one run of extents, and `next` is the `from` of the next run,
+// or 0.
 Result<Json> copies(const Context& context, const wire::Principal& who, const Json& in) {
   const auto record =
       MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.commit.record;
@@ -163,9 +166,16 @@ Result<Json> copies(const Context& context, const wire::Principal& who, const Js
   const auto placement = record->placement();
   std::map<NodeId, Duration> waits;
   for (const NodeId node : placement->nodes()) waits[node] = kLocateTime;
-  const auto held = locate(context, {catalog::Placed::of(*record)}, waits);
+  LocateRequest request{.version = catalog::Placed::of(*record), .read = in.value("read", false)};
+  const std::uint64_t extents = request.version.extents();
+  if (request.read) {
+    request.from = std::min(in.value("from", std::uint64_t{0}), extents);
+    request.end = std::min(request.from + (kReadsPerNode * waits.size()), extents);
+  }
+  const auto held = locate(context, request, waits);
   const auto complete = [](const auto& node) { return node.second.lacks.ids.empty(); };
-  return Json{{"whole", held.size() == waits.size() && std::ranges::all_of(held, complete)}};
+  return Json{{"whole", held.size() == waits.size() && std::ranges::all_of(held, complete)},
+              {"next", request.end < extents ? request.end : 0}};
 }
 
 // It is done once a replicated entry shows that the version was deleted, whoever made it so. A correction or
