@@ -103,6 +103,7 @@ Result<> run(const Arguments& arguments, const Globals& globals) {
   if (const std::string start = import::start_of_names(settings.tags, "");
       !check_scan_name(start) || start.contains('{'))
     return fail(Code::invalid, "the project must be fit to start a scan's name, and have no braces");
+  settings.deletes_files = arguments.remove_after_s.has_value();
   settings.memory_bytes = arguments.memory_mb * 1'000'000;
   if (!settings.name_template.empty())
     MT_TRY(import::check_template(settings.name_template, settings.tags, settings.open.keep_patient));
@@ -151,6 +152,9 @@ Action declare(CLI::App& app) {
   add_numbers(app, "--spacing", "X,Y,Z", settings.open.spacing_mm,
               "Millimetres between voxels, for every scan");
   add_reading_options(app, settings.open, arguments->tags);
+  app.add_flag(
+      "--replace-changed", settings.replace_changed,
+      "A file or series that has changed at its path is a correction, and becomes its scan's next version");
   app.add_option("--jobs", settings.jobs, "Scans to store at a time")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();

@@ -6,6 +6,7 @@
 #include "formats/dicom/description.h"
 #include "formats/dicom/lookup.h"
 #include "formats/reader.h"
+#include "formats/tiff/page.h"
 
 namespace microtome::formats {
 namespace {
@@ -35,7 +36,10 @@ Identity identify(const Path& file) {
   // These only list other files.
   if (lower(file.filename().native()) == "dicomdir" || has_extension(file, ".companion.ome")) return {};
   if (is_dicom(file)) return identify_dicom(file);
-  if (is_tiff(file)) return {is_tiff_stack(file) ? FileKind::volume : FileKind::tiff_slice};
+  if (is_tiff(file)) {
+    if (is_tiff_stack(file)) return {FileKind::volume};
+    return {.kind = FileKind::tiff_slice, .whole = tiff::read_contents(file).has_value()};
+  }
   if (named_as_picture(file)) return {FileKind::picture};
   return {has_format(file) || enclosing_zip(file) || unread_format(file) ? FileKind::volume
                                                                          : FileKind::other};

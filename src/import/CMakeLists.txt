@@ -1,1 +1,1 @@
-microtome_module(import mt_client mt_formats)
+microtome_module(import mt_client mt_formats z)

@@ -1,11 +1,14 @@
 #include "import/archive.h"
 
+#include <sys/stat.h>
+
 #include <set>
 
 #include "base/parallel.h"
 #include "catalog/record.h"
 #include "formats/numbering/folder.h"
 #include "formats/text.h"
+#include "import/origin.h"
 #include "import/unjudged.h"
 
 namespace microtome::import {
@@ -15,25 +18,33 @@ namespace fs = std::filesystem;
 using formats::FileKind;
 
 constexpr std::size_t kLeastSlices = 3;  // Fewer pictures in a folder are previews.
+constexpr std::size_t kManyTimes = 3;
 
 std::string_view folder_of(const File& file) {
   return std::string_view(file.path).substr(0, file.path.rfind('/'));
 }
 
-// What a header shares with the file of its voxels: "a/b" for a/b.nhdr and a/b.raw.gz.
-std::string_view stem_of(const File& file) {
-  return std::string_view(file.path).substr(0, file.path.find('.', folder_of(file).size()));
+// "a/b.raw" for a/b.raw.gz, and empty for a/b.
+std::string_view without_extension(std::string_view path) {
+  const std::size_t end = path.find_last_of("./");
+  return end != std::string_view::npos && path[end] == '.' ? path.substr(0, end) : std::string_view();
 }
 
-std::uint64_t size_of(const Path& file) {
-  std::error_code error;
-  const std::uint64_t bytes = fs::file_size(file, error);
-  return error ? 0 : bytes;
+// What a header may share with the files of its voxels: "a/b" for a/b.nhdr or a/b.hdr.gz.
+std::string_view stem_of(const File& header) {
+  const std::string_view path = header.path;
+  return without_extension(formats::has_extension(path, ".gz") ? without_extension(path) : path);
 }
 
 void add(Item& item, const File& file) {
   item.stamp += file.stamp;
   item.bytes += file.bytes;
+}
+
+bool is_zarr_image(const Path& folder) {
+  return std::ranges::any_of(std::array{".zattrs", "zarr.json"}, [&](const char* name) {
+    return read_file(folder / name).value_or("").contains("\"multiscales\"");
+  });
 }
 
 class Walk {
@@ -42,12 +53,14 @@ class Walk {
 
   // Lists the files of `path` and below. With `whole` they only count towards that item.
   void visit(const Path& path, bool is_folder, Item* whole = nullptr) {
-    if (!is_folder && whole != nullptr)
-      return add(*whole, {.stamp = formats::stamp_of(path).value_or(0), .bytes = size_of(path)});
+    if (!is_folder && whole != nullptr) return add(*whole, glance_at(path));
     if (!is_folder) return paths.push_back(path.native());
     std::error_code error;
     if (!seen_.insert(fs::canonical(path, error)).second) return;  // A link leads here again.
-    if (whole == nullptr && formats::is_volume_folder(path)) whole = &(contents_.items[path] = {path});
+    // An OME-Zarr keeps the segmentations of an image inside it.
+    const bool apart = whole == nullptr || (path.parent_path().filename() == "labels" &&
+                                            path.parent_path() != whole->path && is_zarr_image(path));
+    if (apart && formats::is_volume_folder(path)) whole = &(contents_.items[path] = {path});
     for (fs::directory_iterator entry(path, error); !error && entry != end(entry); entry.increment(error)) {
       const bool hidden = entry->path().filename().native().starts_with('.') && whole == nullptr;
       std::error_code ignored;
@@ -64,22 +77,50 @@ class Walk {
   std::set<std::string> seen_;
 };
 
-std::shared_ptr<const File> examine(std::string path, const Files& known) {
-  const formats::Stamp stamp = formats::stamp_of(path).value_or(0);
+// A file that cannot be read may be part of any scan. One that has gone, or is a pipe or the like, is not.
+Result<> check_readable(const Path& path) {
+  std::error_code error;
+  if (symlink_status(path, error).type() == fs::file_type::not_found || is_other(path, error)) return {};
+  const formats::InputFile file = MT_TRY(formats::InputFile::open(path));
+  MT_TRY(file.read(0, std::min<std::uint64_t>(file.size(), 1)));
+  return {};
+}
+
+Result<std::shared_ptr<const File>> examine(const std::string& path, const Files& known) {
+  File file = glance_at(path);
   const auto found = std::ranges::lower_bound(known, path, {}, &File::path);
-  if (found != known.end() && (*found)->path == path && (*found)->stamp == stamp) return *found;
-  const formats::Identity identity = formats::identify(path);
-  File file{
-      .stamp = stamp,
-      .bytes = size_of(path),
-      .series = identity.series_uid.empty() ? 0 : digest_of(identity.study_uid + '/' + identity.series_uid),
-      .kind = identity.kind,
-      .several_frames = identity.several_frames,
-      .no_image = identity.no_image,
-      .whole = identity.whole};
+  if (found != known.end() && (*found)->path == path && (*found)->stamp == file.stamp) return *found;
+  formats::Identity identity = formats::identify(path);
+  if (!identity.whole) {
+    MT_TRY(check_readable(path));
+    std::ignore = formats::stamp_of(path);  // After this, even a write through a memory map moves its times.
+    identity = formats::identify(path);
+  }
+  file.series = identity.series_uid.empty() ? 0 : digest_of(identity.study_uid + '/' + identity.series_uid);
   file.image = digest_of(identity.instance_uid.empty() ? path : identity.instance_uid, file.series);
-  file.path = std::move(path);
+  file.kind = identity.kind;
+  file.several_frames = identity.several_frames;
+  file.no_image = identity.no_image;
+  file.whole = identity.whole;
   return std::make_shared<const File>(std::move(file));
+}
+
+// A disc's index says how many images each series should have.
+void add_indexes(const Files& files, Contents& contents) {
+  std::map<std::string_view, std::string> indexes;  // By folder.
+  for (const auto& file : files) {
+    if (formats::lower(Path(file->path).filename().native()) == "dicomdir")
+      indexes[folder_of(*file)] = file->path;
+  }
+  for (auto& [key, item] : contents.items) {
+    if (indexes.empty() || item.kind != FileKind::dicom) continue;
+    for (const auto& file : item.files) {
+      for (std::string_view path = file->path; path.contains('/');) {
+        const auto index = indexes.find(path = path.substr(0, path.rfind('/')));
+        if (index != indexes.end() && item.find(index->second) == nullptr) item.indexes.insert(index->second);
+      }
+    }
+  }
 }
 
 // Numbered stacks are usually specimens. They are the parts of one if their names say so, or if a writer has
@@ -96,6 +137,23 @@ bool are_parts(formats::numbering::Group names, const Files& files) {
   const auto is_full = [&](const auto& name) { return std::abs(share(name) - 1) < 0.001; };
   return names.size() > 2 && std::all_of(names.begin(), names.end() - 1, is_full) &&
          share(names.back()) < 0.999;
+}
+
+// A damaged TIFF that is not among slices may be a stack, and is marked as one so that it is reported.
+Files with_damaged_as_stacks(Files files) {
+  std::map<std::string, std::size_t, std::less<>> slices;  // By folder.
+  for (const auto& file : files) {
+    if (file->kind == FileKind::tiff_slice) slices[std::string(folder_of(*file))] += file->whole ? 1 : 0;
+  }
+  for (auto& file : files) {
+    if (file->kind != FileKind::tiff_slice || file->whole ||
+        slices.find(folder_of(*file))->second + 1 >= kLeastSlices)
+      continue;
+    File stack = *file;
+    stack.kind = FileKind::volume;
+    file = std::make_shared<const File>(std::move(stack));
+  }
+  return files;
 }
 
 // The files, with the parts of TIFF stacks marked as slices, so that they are opened together.
@@ -140,14 +198,15 @@ class Sorter {
   }
 
   void sort(const std::shared_ptr<const File>& file, Contents& contents) const {
-    const auto [first, last] = volumes_.equal_range(stem_of(*file));
-    if (file->kind == FileKind::volume || (file->kind == FileKind::other && first != last)) {
-      for (auto volume = first; volume != last; ++volume) {
-        if (file->kind == FileKind::volume && volume->second != file.get()) continue;
-        const std::string& path = volume->second->path;
-        add(contents.items.try_emplace(path, Item{path}).first->second, *file);
-      }
-      return;
+    const auto add_to = [&](const std::string& volume) {
+      add(contents.items.try_emplace(volume, Item{volume}).first->second, *file);
+    };
+    if (file->kind == FileKind::volume) return add_to(file->path);
+    for (std::string_view stem = file->path; file->kind == FileKind::other && !stem.empty();
+         stem = without_extension(stem)) {
+      const auto [first, last] = volumes_.equal_range(stem);
+      for (auto header = first; header != last; ++header) add_to(header->second->path);
+      if (first != last) return;
     }
     const auto [key, kind] = place_of(*file);
     if (file->kind == FileKind::other || key.empty()) contents.strays.push_back(file->path);
@@ -181,8 +240,10 @@ class Sorter {
     };
     const bool has_dicom = count(FileKind::dicom) > 0;
     if (file.kind == FileKind::other || (file.no_image && !(nameless && has_dicom))) return {};
+    // Pictures beside DICOM images are previews of those, unless they far outnumber them.
+    const std::size_t least = std::max(kLeastSlices, kManyTimes * count(FileKind::dicom));
     if (file.kind != FileKind::dicom &&
-        (has_dicom || std::max(count(FileKind::tiff_slice), count(FileKind::picture)) < kLeastSlices))
+        std::max(count(FileKind::tiff_slice), count(FileKind::picture)) < least)
       return {};
     // TIFFs and pictures are opened together, so that the reader can tell previews from slices.
     return {fmt::format("{}/{}/", folder, file.kind == FileKind::dicom), file.kind};
@@ -198,6 +259,18 @@ class Sorter {
 
 std::uint64_t digest_of(std::string_view text, std::uint64_t seed) { return catalog::version_id(text, seed); }
 
+File glance_at(std::string path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0) return {.path = std::move(path)};
+  Bytes facts(bytes_of(path));
+  facts.put(status.st_size);
+  facts.put(status.st_mtim);
+  facts.put(status.st_ctim);
+  return {.path = std::move(path),
+          .stamp = digest_of(text_of(facts.view())),
+          .bytes = static_cast<std::uint64_t>(status.st_size)};
+}
+
 const File* find_file(const Files& files, const Path& path) {
   const auto found = std::ranges::lower_bound(files, path.native(), {}, &File::path);
   return found != files.end() && (*found)->path == path.native() ? found->get() : nullptr;
@@ -210,17 +283,25 @@ Result<Contents> Archive::survey(const std::stop_token& stop) {
   walk.visit(root_, fs::is_directory(root_, ignored));
   std::ranges::sort(walk.paths);
   Files files(walk.paths.size());
+  std::mutex mutex;
   MT_TRY(parallel_for(files.size(), usable_cores(), [&](std::size_t i) -> Result<> {
     if (stop.stop_requested()) return fail(Code::superseded, "interrupted");
-    files[i] = examine(std::move(walk.paths[i]), *known_);
+    auto file = examine(walk.paths[i], *known_);
+    files[i] = file.value_or(nullptr);
+    if (file) return {};
+    const std::scoped_lock lock(mutex);
+    contents.unreadable[walk.paths[i]] = file.error();
     return {};
   }));
+  std::erase(files, nullptr);
   known_ = std::make_shared<Files>(std::move(files));
-  const Files marked = with_parts_as_slices(*known_, joins_stacks_);
+  const Files marked = with_parts_as_slices(with_damaged_as_stacks(*known_), joins_stacks_);
   const Sorter sorter(marked);
   for (const auto& file : marked) sorter.sort(file, contents);
   const auto unjudged = std::make_shared<Unjudged>(known_);
-  for (auto& [key, item] : contents.items) item.unjudged = unjudged;
+  const auto places = std::make_shared<Places>(contents);
+  for (auto& [key, item] : contents.items) std::tie(item.unjudged, item.places) = std::tie(unjudged, places);
+  add_indexes(*known_, contents);
   return contents;
 }
 

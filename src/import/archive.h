@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <stop_token>
 
 #include "formats/identify.h"
@@ -26,11 +27,15 @@ struct File {
   bool whole = false;  // As in formats::Identity.
 };
 
+// Only the path, the stamp and the size, from one `stat`. Unlike formats::stamp_of it never waits for a disk.
+File glance_at(std::string path);
+
 using Files = std::vector<std::shared_ptr<const File>>;  // In order of path.
 
 // Null if it is not among them.
 const File* find_file(const Files& files, const Path& path);
 
+class Places;
 class Unjudged;
 
 // What is opened as one: a DICOM series, a folder's slices, a Zarr, or a file. It may hold several volumes.
@@ -40,7 +45,9 @@ struct Item {
   Files files;               // Empty for a `volume`.
   formats::Stamp stamp = 0;  // It changes if a file comes, goes or changes.
   std::uint64_t bytes = 0;
-  std::shared_ptr<Unjudged> unjudged;  // Shared by the items of one survey.
+  std::shared_ptr<Unjudged> unjudged;  // These two are shared by the items of one survey.
+  std::shared_ptr<Places> places;
+  std::set<std::string> indexes;  // The DICOMDIRs above a series' files.
 
   [[nodiscard]] const File* find(const Path& file) const { return find_file(files, file); }
 };
@@ -48,7 +55,7 @@ struct Item {
 struct Contents {
   std::map<std::string, Item> items;        // By a key that lasts as an item grows.
   std::vector<std::string> strays;          // Files that belong to no item.
-  std::map<std::string, Error> unreadable;  // Folders.
+  std::map<std::string, Error> unreadable;  // Folders and files.
 };
 
 // Names that start with a dot are passed over, since copying programs give those to unfinished files.

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "catalog/directory.h"
+#include "formats/archive.h"
 #include "formats/open.h"
 #include "import/archive.h"
 #include "microtome/client.h"
@@ -23,6 +24,8 @@ struct Settings {
   std::string start_of_names;  // Of the usual ones.
   Attributes tags;
   formats::OpenOptions open;
+  bool replace_changed = false;  // Other voxels at a scan's path become its next version.
+  bool deletes_files = false;    // As with --remove-after-s.
   std::size_t jobs = 1;
   std::size_t memory_bytes = 0;  // For all jobs together.
   std::stop_token stop;
@@ -41,9 +44,10 @@ struct Outcome {
   std::string series{};  // The id that `ingest --series` takes, if it has one.
   std::string name{};    // These two are of the scan that holds it, if one does.
   std::uint64_t version = 0;
-  bool removed = false;   // It was skipped because `name` once held it. No version does now.
-  bool verified = false;  // The files were read whole just now, and that version has their voxels.
-  Error reason{};         // Unless a scan holds it.
+  bool removed = false;       // It was skipped because `name` once held it. No version does now.
+  bool or_a_sibling = false;  // With `removed`: that scan may have held another volume of its series.
+  bool verified = false;      // The files were read whole just now, and that version has their voxels.
+  Error reason{};             // Unless a scan holds it.
   std::vector<std::string> doubts{};
   std::vector<Path> files{};  // That the volume rests on.
 };
@@ -68,15 +72,19 @@ class Importer {
   class Job;
   class Credit;
 
-  Result<std::vector<Outcome>> store_zip(const Item& zip, Manner manner,
+  // Waits for room, if other zip files hold it.
+  Result<std::shared_ptr<const formats::Unpacked>> unpack(const Path& zip);
+  Result<std::vector<Outcome>> store_zip(const Item& zip, const formats::Unpacked& unpacked, Manner manner,
                                          const std::function<void(double)>& progress);
 
   const Cluster cluster_;
   const Settings& settings_;
   std::mutex turn_;  // Held while waiting for memory, so that small scans do not starve a large one.
+  std::mutex unpacking_;
   std::mutex mutex_;
   std::condition_variable returned_;
   std::size_t free_bytes_;
+  std::size_t unpacked_ = 0;  // The zip files that take up room now.
 };
 
 }  // namespace microtome::import

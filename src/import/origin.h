@@ -1,50 +1,49 @@
-// How an import knows a volume again. All that it needs is in three attributes of the stored scan, so it
-// keeps no state of its own that could be lost or fall out of step.
+// Learning from a volume's files what it takes to know it again.
 #pragma once
+
+#include <mutex>
 
 #include "formats/open.h"
 #include "import/archive.h"
+#include "import/provenance.h"
 
 namespace microtome::import {
 
-// What names a volume wherever its files are, and when its scan is gone: a digest of its DICOM UIDs, or else
-// of its files' bytes. The first is the one to store. A second is what it had while it was alone in its
-// series.
-Result<std::vector<std::string>> lasting_ids(const formats::Opened& opened,
-                                             const formats::OpenOptions& options);
+// What names a volume wherever its files are, and when its scan is gone.
+struct LastingIds {
+  std::string own;                   // A digest of its DICOM UIDs, or else of all its files' bytes.
+  std::vector<std::string> earlier;  // Others that a scan of it may have had, as in release 0.6.
+  std::string alone;                 // That of whichever volume was once alone in its series.
+  std::string sampled;  // What release 0.6 made of a part of its bytes. Other files may share it.
+};
 
-// Whether an imported scan's geometry or labels flag is no longer the one that its files gave.
-bool was_corrected(const ScanInfo& scan);
+// In all of these, `opened` holds a source, which was opened with `options`.
+Result<LastingIds> lasting_ids(const formats::Opened& opened, const formats::OpenOptions& options,
+                               const std::stop_token& stop);
 
-class Origin {
+// `path` is the item's, as the user knows it.
+Candidate candidate_of(const std::string& path, const Item& item, const formats::Opened& opened,
+                       const formats::OpenOptions& options);
+
+// These two use the source up.
+Result<std::vector<std::uint32_t>> plane_crcs_of(Source& source, const std::stop_token& stop);
+Result<> read_voxels(Candidate& candidate, const formats::Opened& opened, const formats::OpenOptions& options,
+                     const std::stop_token& stop);
+
+// The places of a survey's items, which tell a second file with the same bytes from one that has moved.
+// Thread-safe.
+class Places {
  public:
-  // `opened` holds a source, which was opened with `options`. `path` is the item's, as the user knows it.
-  Origin(const std::string& path, const Item& item, const formats::Opened& opened,
-         const formats::OpenOptions& options);
+  explicit Places(const Contents& contents);
 
-  // The attributes to store with it, besides its id.
-  [[nodiscard]] Attributes tags() const;
-  // A filter that finds every scan that may have come from it.
-  [[nodiscard]] std::string filter(const Attributes& attributes) const;
-
-  // The scan was read from these very files.
-  [[nodiscard]] bool unchanged_since(const ScanInfo& scan) const;
-  // The scan was read from files with the same shape, scaling and geometry.
-  [[nodiscard]] bool described_like(const ScanInfo& scan) const;
-
-  enum class Overlap : std::uint8_t {
-    none,
-    part,  // The scan came from here, and has slices that the files now lack.
-    all,   // The files are a later state of the scan.
-  };
-  [[nodiscard]] Overlap overlap(const ScanInfo& scan) const;
+  // Whether some item would have that Provenance::place, if it were opened as this one was.
+  bool contains(const std::string& place, const Item& item, const formats::Opened& opened,
+                const formats::OpenOptions& options);
 
  private:
-  std::string place_;               // Stands for the path and the choice of volume.
-  std::vector<std::string> marks_;  // One for each slice's DICOM image, or else only the place.
-  std::string stamp_;
-  std::string description_;
-  std::uint32_t depth_ = UINT32_MAX;  // A deeper scan has slices that are not here.
+  std::vector<std::string> paths_;
+  std::mutex mutex_;
+  std::map<std::string, std::set<std::string>> by_choice_;
 };
 
 }  // namespace microtome::import

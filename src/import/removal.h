@@ -5,9 +5,9 @@
 
 namespace microtome::import {
 
-// Deletes the files whose every frame is in a scan that was just verified, and then the earlier copies that
-// the receiver set aside. Fails, and deletes nothing, unless the nodes confirm every copy of those scans.
+// Deletes the files whose every frame is in a scan that was just verified, and any second copies of them.
+// Fails, and deletes nothing, unless the nodes have read every copy of those scans and found it sound.
 Result<> remove_stored(const Cluster& cluster, const Item& item, const std::vector<Outcome>& outcomes,
-                       const Path& root);
+                       const Settings& settings);
 
 }  // namespace microtome::import

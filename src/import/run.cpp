@@ -42,7 +42,15 @@ class Watcher {
     Time due;    // When to look at the item next.
     bool busy = false;
     std::set<std::string> told{};  // What has been reported of it, so that nothing is twice.
+    std::vector<Path> named{};     // The other files that its header named when it was last opened.
+    formats::Stamp named_stamp = 0;
   };
+
+  static formats::Stamp stamp_of(const std::vector<Path>& files) {
+    formats::Stamp sum = 0;
+    for (const Path& file : files) sum += glance_at(file).stamp;
+    return sum;
+  }
 
   // The files are as they were at some time after `start`.
   void take_in(Contents contents, Time start) {
@@ -58,6 +66,10 @@ class Watcher {
       if (state.busy) continue;
       if (state.since == Time() || state.stamp != item.stamp)
         state = {item.stamp, Clock::now(), Clock::now() + waits_.quiet};
+      // Their first stamp is taken after they were read, so that too counts as a change.
+      if (const formats::Stamp stamp = stamp_of(state.named);
+          std::exchange(state.named_stamp, stamp) != stamp)
+        state.due = Clock::now() + waits_.quiet;
       if (start < state.due) continue;
       state.busy = true;
       pool_.submit(
@@ -73,7 +85,7 @@ class Watcher {
     if (settings_.stop.stop_requested()) {
       std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.kind != Kind::imported; });
     } else if (removing) {
-      const Result<> removed = remove_stored(cluster_, item, outcomes, settings_.root);
+      const Result<> removed = remove_stored(cluster_, item, outcomes, settings_);
       if (!removed) outcomes.push_back(failure(item.path, removed.error()));
     }
     const std::scoped_lock lock(mutex_);
@@ -81,7 +93,15 @@ class Watcher {
     state.due =
         removable && age < waits_.remove_after ? state.since + waits_.remove_after.value_or(0s) : Time::max();
     for (const Outcome& outcome : outcomes) {
-      if (state.told.insert(outcome.series + outcome.name + outcome.reason.message).second)
+      if (item.files.empty() && !outcome.files.empty()) {
+        state.named = outcome.files;
+        std::erase_if(state.named,
+                      [&](const Path& file) { return (file / "").native().starts_with(item.path + '/'); });
+      }
+      if (state.told
+              .insert(fmt::format("{} {} {} {}", outcome.series, outcome.name, outcome.version,
+                                  outcome.reason.message))
+              .second)
         listener_.outcome(outcome);
       if (outcome.kind == Kind::waiting) state.due = std::min(state.due, state.since + waits_.incomplete);
       // The cause may lie outside the item, as with the cluster or a file that a header names.

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import struct
 import subprocess
 import zipfile
 from contextlib import contextmanager
@@ -11,7 +12,7 @@ import pytest
 from conftest import wait_until
 from dicoms import element, file_start, volume_of, write_series
 from PIL import Image
-from scans import exported
+from scans import exported, ingest_array
 
 
 def names(report, kind):
@@ -135,7 +136,7 @@ def test_a_scan_from_elsewhere_is_never_replaced(cluster, tmp_path):
     scans = cluster.json("ls", "t1")["scans"]
     assert [exported(cluster, scan["name"]) for scan in scans] == [volume_of(n).tobytes() for n in (1, 2)]
     write_nrrd(tmp_path / "2/t1.nrrd", volume_of(3))
-    (entry,) = cluster.json("import", tmp_path / "2")["imported"]
+    (entry,) = cluster.json("import", tmp_path / "2", "--replace-changed")["imported"]
     assert (entry["name"], entry["version"]) == (scans[1]["name"], 2)
 
     for series in range(30, 36):
@@ -368,7 +369,7 @@ def test_an_import_overwrites_no_version_that_came_meanwhile(start_cluster, tmp_
     write_nrrd(tmp_path / "x.nrrd", volume_of(1))
     cluster("import", tmp_path, "--name", "x")
     write_nrrd(tmp_path / "x.nrrd", volume_of(2, (200, 512, 512)))
-    with cluster.popen("import", tmp_path, "--name", "x") as process:
+    with cluster.popen("import", tmp_path, "--name", "x", "--replace-changed") as process:
         try:
             wait_until(lambda: "1 arriving" in cluster("status").stdout or process.poll() is not None)
             process.send_signal(signal.SIGSTOP)
@@ -378,3 +379,75 @@ def test_an_import_overwrites_no_version_that_came_meanwhile(start_cluster, tmp_
         finally:
             process.send_signal(signal.SIGCONT)
     assert cluster.json("info", "x")["dims"] == [8, 8, 8]
+
+
+def test_a_disc_that_lacks_images_of_its_index_is_reported(cluster, tmp_path):
+    records = [element(0x00041430, "CS", "SERIES") + element(0x0020000E, "UI", "2.25.7.91")]
+    records += [element(0x00041430, "CS", "IMAGE")] * 8
+    items = b"".join(struct.pack("<HHI", 0xFFFE, 0xE000, len(record)) + record for record in records)
+    meta = element(0x00020002, "UI", "1.2.840.10008.1.3.10") + element(
+        0x00020010, "UI", "1.2.840.10008.1.2.1"
+    )
+    start = bytes(128) + b"DICM" + element(0x00020000, "UL", struct.pack("<I", len(meta))) + meta
+    (tmp_path / "DICOMDIR").write_bytes(start + struct.pack("<HH2s2xI", 4, 0x1220, b"SQ", len(items)) + items)
+    write_series(tmp_path / "DICOM/1", 91, planes=range(5))
+    assert "the DICOMDIR lists 8" in cluster("import", tmp_path, status=2).stdout
+    write_series(tmp_path / "DICOM/1", 91)
+    cluster("import", tmp_path)
+    assert depths(cluster, 91) == [(1, 8)]
+
+
+def test_an_odd_end_slice_is_reported_as_ingest_does(cluster, tmp_path):
+    write_series(tmp_path, 92, planes=range(7))
+    write_series(tmp_path, 92, planes=[7], more={0x00280030: ("DS", "0.51\\0.51")})
+    (failed,) = cluster.json("import", tmp_path, status=2)["failed"]
+    cluster("ingest", tmp_path, "--name", "without-its-end", "--series", failed["series"])
+    assert names(cluster.json("import", tmp_path), "skipped") == ["without-its-end"]
+
+
+def test_slices_beside_a_dicom_scout_are_stored(cluster, tmp_path):
+    volume = write_series(tmp_path, 93, planes=[0]).astype(np.uint8)
+    for z, plane in enumerate(volume):
+        Image.fromarray(plane).save(tmp_path / f"rec{z}.tif")
+    (name,) = names(cluster.json("import", tmp_path), "imported")
+    assert exported(cluster, name) == volume.tobytes()
+
+
+def test_the_labels_inside_a_zarr_are_stored(cluster, tmp_path):
+    for seed, path in ((94, "a.zarr"), (95, "cells.zarr")):
+        ingest_array(cluster, f"zarr-{seed}", volume_of(seed))
+        cluster("export", f"zarr-{seed}", "-o", tmp_path / path)
+    (tmp_path / "a.zarr/labels").mkdir()
+    (tmp_path / "cells.zarr").rename(tmp_path / "a.zarr/labels/cells")
+    found = {exported(cluster, name) for name in names(cluster.json("import", tmp_path), "imported")}
+    assert found == {volume_of(seed).tobytes() for seed in (94, 95)}
+
+
+def test_zip_files_wait_for_room_to_be_unpacked(cluster, tmp_path, monkeypatch):
+    for seed in range(6):
+        write_nrrd(tmp_path / "work/x.nrrd", np.full((8, 256, 256), seed, np.int16))
+        shutil.make_archive(tmp_path / f"archive/{seed}", "zip", tmp_path / "work")
+    if subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", "size=2m", "none", tmp_path / "work"], check=False
+    ).returncode:
+        pytest.skip("cannot mount a file system here")
+    try:
+        monkeypatch.setitem(cluster.env, "TMPDIR", str(tmp_path / "work"))
+        assert len(cluster.json("import", tmp_path / "archive")["imported"]) == 6
+    finally:
+        subprocess.run(["umount", "-l", tmp_path / "work"], check=True)
+
+
+@pytest.mark.parametrize("parts", [1, 3])
+def test_a_truncated_stack_is_reported_and_its_other_parts_are_no_scans(cluster, tmp_path, parts):
+    for part in range(parts):
+        first, *rest = map(Image.fromarray, volume_of(part).astype(np.uint8))
+        first.save(tmp_path / f"kidney_part{part}.tif", save_all=True, append_images=rest)
+    cut = tmp_path / "kidney_part0.tif"
+    cut.write_bytes(cut.read_bytes()[: cut.stat().st_size // 2])
+    assert cluster.json("import", tmp_path, status=2)["imported"] == []
+
+
+def test_a_file_that_cannot_be_read_is_reported(cluster, tmp_path):
+    (tmp_path / "IM001").symlink_to(tmp_path / "unmounted/IM001")
+    assert "IM001" in cluster("import", tmp_path, status=2).stdout

@@ -193,11 +193,33 @@ def test_confirmed_images_survive_a_power_cut(start_receiver, tmp_path, after):
         disk.unmount()
 
 
-@pytest.mark.parametrize("spare_bytes", [-200_000, 100])
-def test_an_image_that_cannot_be_written_whole_is_refused(start_receiver, tmp_path, spare_bytes):
-    volume = write_series(tmp_path / "a", 1, volume_of(1, (1, 512, 512)))
+@pytest.mark.parametrize(("side", "spare_bytes"), [(512, -200_000), (512, 100), (128, -20_000)])
+def test_an_image_that_cannot_be_written_whole_is_refused(start_receiver, tmp_path, side, spare_bytes):
+    volume = write_series(tmp_path / "a", 1, volume_of(1, (1, side, side)))
     limit = (volume.nbytes + spare_bytes,) * 2
     receiver = start_receiver(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, limit))
+    assert "Refused: OutOfResources" in receiver.send(tmp_path / "a").communicate()[0]
+    assert list(receiver.folder.rglob("*.dcm")) == []
+
+
+@pytest.mark.parametrize("call", ["write", "fsync", "close"])
+def test_an_image_is_refused_if_any_step_of_writing_it_fails(start_receiver, tmp_path, call):
+    """A network file system may report a lost write only at the close."""
+    (tmp_path / "fault.c").write_text(f"""
+        long syscall(long, ...); int sprintf(char*, const char*, ...); char* strstr(const char*, const char*);
+        #include <errno.h>
+        #include <sys/syscall.h>
+        long {call}(int file, const void* bytes, long count) {{
+          char link[64], path[4096] = "";
+          sprintf(link, "/proc/self/fd/%d", file);
+          syscall(SYS_readlinkat, -1, link, path, sizeof path - 1);
+          const long result = syscall(SYS_{call}, file, bytes, count);
+          return strstr(path, "/.incoming/") ? (errno = EIO, -1) : result;
+        }}""")
+    subprocess.run(["clang-19", "-shared", "-fPIC", "-o", "fault.so", "fault.c"], cwd=tmp_path, check=True)
+    write_series(tmp_path / "a", 1, planes=[0])
+    preload = {"LD_PRELOAD": str(tmp_path / "fault.so"), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    receiver = start_receiver(env=os.environ | preload)
     assert "Refused: OutOfResources" in receiver.send(tmp_path / "a").communicate()[0]
     assert list(receiver.folder.rglob("*.dcm")) == []
 
@@ -228,20 +250,21 @@ def test_only_named_senders_are_served(start_receiver, tmp_path):
         assert (done.returncode, word in done.stderr) == (2, True)
 
 
-def test_replaced_images_go_with_their_series_and_only_on_request(cluster, start_receiver, tmp_path):
+def test_replaced_images_go_only_on_request_and_if_the_scan_holds_them(cluster, start_receiver, tmp_path):
     receiver = start_receiver()
-    for seed in (1, 2):
-        volume = write_series(tmp_path / "a", 20, volume_of(seed))
+    for seed, patient, station in ((1, "A", "CT1"), (2, "B", "CT1"), (2, "A", "CT1"), (2, "A", "CT2")):
+        more = {0x00100020: ("LO", patient), 0x00081010: ("SH", station)}
+        volume = write_series(tmp_path / "a", 20, volume_of(seed), more=more)
         assert confirmed(receiver.send(tmp_path / "a")) == 8
     unit = (Path(__file__).parents[2] / "packaging/systemd/microtome-import.service").read_text()
     packaged = re.search(r'"IMPORT_OPTIONS=--quiet-s \d+(.*)"', unit)[1].split()
     assert packaged == []
     with watching(cluster, receiver.folder, "--quiet-s", 0) as printed:
         wait_until(lambda: "imported" in printed())
-    assert len(list(receiver.folder.rglob("*.dcm"))) == 16
+    assert len(list(receiver.folder.rglob("*.dcm"))) == 32
     with watching(cluster, receiver.folder, "--quiet-s", 0, "--remove-after-s", 0):
         wait_until(lambda: not (receiver.folder / "2.25.7.20").exists())
-    assert list(receiver.folder.rglob("*.dcm")) == []
+    assert sorted(path.stem[-1] for path in receiver.folder.rglob("*.dcm")) == ["1"] * 8 + ["2"] * 8
     assert exported(cluster, stored(cluster, 20)[0]["name"]) == volume.tobytes()
 
 

@@ -1,0 +1,333 @@
+#include "import/filing.h"
+
+#include "base/json.h"
+#include "catalog/edits.h"
+#include "import/naming.h"
+
+namespace microtome::import {
+namespace {
+
+using Kind = Outcome::Kind;
+
+constexpr int kMostSuffixes = 100;
+constexpr std::size_t kRememberedImports = 32;  // By one name. See catalog::kImportId.
+
+Outcome held_by(const ScanInfo& scan, Kind kind, bool verified) {
+  return {.kind = kind,
+          .name = scan.name,
+          .version = scan.version,
+          .verified = verified,
+          .doubts = scan.volume.doubts};
+}
+
+// Whether the catalog could have made it, and it is no user's own word.
+bool is_generated(std::string_view pseudonym) {
+  return pseudonym.size() == 20 && pseudonym.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
+// A source without its attributes, and with one more check before the commit.
+class CheckedSource final : public Source {
+ public:
+  CheckedSource(Source& inner, std::function<Result<>()> check) : inner_(inner), check_(std::move(check)) {}
+
+  [[nodiscard]] const Volume& volume() const override { return inner_.volume(); }
+  [[nodiscard]] Access access() const override { return inner_.access(); }
+  Result<> read(const Box& box, std::span<std::byte> voxels) override { return inner_.read(box, voxels); }
+  Result<> finish() override {
+    MT_TRY(inner_.finish());
+    return check_();
+  }
+  [[nodiscard]] std::string fingerprint() const override { return inner_.fingerprint(); }
+  [[nodiscard]] std::vector<std::string> doubts_from_reads() const override {
+    return inner_.doubts_from_reads();
+  }
+
+ private:
+  Source& inner_;
+  const std::function<Result<>()> check_;
+};
+
+}  // namespace
+
+Filing::Filing(const Cluster& cluster, const Settings& settings, const std::string& path, const Item& item,
+               const formats::OpenOptions& options, formats::Opened& opened,
+               const std::set<std::string>& taken, bool strict)
+    : cluster_(cluster),
+      settings_(settings),
+      path_(path),
+      item_(item),
+      options_(options),
+      opened_(opened),
+      taken_(taken),
+      strict_(strict),
+      candidate_(candidate_of(path, item, opened, options)) {}
+
+Result<std::optional<Outcome>> Filing::find_unchanged() {
+  candidate_.attributes = MT_TRY(with_tags(candidate_.attributes, settings_.tags));
+  MT_TRY(add_kin(candidate_.is_dicom() ? "series_uid=" + candidate_.attributes.at("series_uid")
+                                       : fmt::format("import_source={}.*", candidate_.provenance.place)));
+  const auto same = std::ranges::find(kin_, Relation::same, &Kin::relation);
+  if (same == kin_.end()) return std::nullopt;
+  return held_by(same->scan, Kind::skipped, false);
+}
+
+Result<std::optional<Outcome>> Filing::find_copy() {
+  ids_ = MT_TRY(lasting_ids(opened_, options_, settings_.stop));
+  if (!(*opened_.source)->attributes().contains("series_uid")) candidate_.bytes_id = ids_.own;
+  for (const std::string& id : {ids_.own, ids_.sampled}) {
+    if (!id.empty() && !live_ids_.contains(id)) MT_TRY(add_kin(fmt::format("{}={}", catalog::kImportId, id)));
+  }
+  // Two subjects may have the same blank mask, and each is stored if its name differs.
+  std::erase_if(kin_, [&](const Kin& kin) {
+    const std::string place = Provenance::of(kin.scan).place;
+    return !candidate_.is_dicom() && place != candidate_.provenance.place &&
+           item_.places->contains(place, item_, opened_, options_);
+  });
+  for (Kin& kin : kin_) {
+    kin.relation = MT_TRY(relation_to(kin.scan));
+    if (kin.relation == Relation::same) return MT_TRY(adopt(kin.scan));
+  }
+  std::ranges::sort(kin_, {},
+                    [](const Kin& kin) { return std::pair(kin.relation, -kin.scan.created_unix_ms); });
+  return std::nullopt;
+}
+
+Result<Outcome> Filing::store(const TransferOptions& transfer) {
+  const bool replacing = !kin_.empty() && replaces(kin_[0]);
+  if (replacing && candidate_.bytes_id.empty()) return ingest(kin_[0].scan.name, &kin_[0].scan, transfer);
+  MT_TRY(choose_id());
+  const std::optional<std::string> former = MT_TRY(former_name());
+  if (replacing && former.value_or(kin_[0].scan.name) == kin_[0].scan.name)
+    return ingest(kin_[0].scan.name, &kin_[0].scan, transfer);
+  if (former) return Outcome{.kind = Kind::skipped, .name = *former, .removed = true};
+  if (const std::optional<std::string> first = MT_TRY(former_name(ids_.alone)))
+    return Outcome{.kind = Kind::skipped, .name = *first, .removed = true, .or_a_sibling = true};
+  if (const std::optional<std::string> alike = MT_TRY(former_name(ids_.sampled))) {
+    return formats::refuse(item_.path,
+                           "may be the scan {} that was removed or replaced, of whose bytes only a sample is "
+                           "known; if it is another, store it with ingest",
+                           dump(*alike));
+  }
+  for (const Kin& kin : kin_) MT_TRY(check_no_conflict(kin));
+  Outcome outcome = MT_TRY(store_anew(transfer));
+  if (!kin_.empty() && (candidate_.is_dicom() || kin_[0].relation != Relation::other)) {
+    outcome.doubts.push_back(fmt::format("{} holds {}", dump(kin_[0].scan.name),
+                                         candidate_.is_dicom()
+                                             ? "other images of this series"
+                                             : "what was at this path before, and was kept"));
+  }
+  return outcome;
+}
+
+Result<> Filing::add_kin(const std::string& filter) {
+  std::vector<ScanInfo> scans;
+  for (ListOptions options{.where = {filter}};
+       add_page(scans, MT_TRY(cluster_.client.list(options)), options);) {
+  }
+  for (const ScanInfo& scan : scans) {
+    if (scan.attributes.contains(catalog::kImportId))
+      live_ids_.insert(scan.attributes.at(catalog::kImportId));
+    const auto is_it = [&](const Kin& kin) { return kin.scan.name == scan.name; };
+    if (!taken_.contains(scan.name) && std::ranges::none_of(kin_, is_it))
+      kin_.push_back({scan, compare(candidate_, scan, Patient::unknown, strict_)});
+  }
+  return {};
+}
+
+Result<Patient> Filing::patient_of(const ScanInfo& scan) {
+  const auto verdict = [](bool same) { return same ? Patient::same : Patient::other; };
+  const Attributes& own = candidate_.attributes;
+  const std::string pseudonym = scan.attributes.contains("pseudonym") ? scan.attributes.at("pseudonym") : "";
+  if (own.contains("pseudonym") && !pseudonym.empty()) return verdict(own.at("pseudonym") == pseudonym);
+  const bool named = own.contains("patient_key");
+  if (named && is_generated(pseudonym)) {
+    const ScanPage page = MT_TRY(cluster_.client.list(
+        {.prefix = scan.name, .limit = 1, .where = {"patient_key=" + own.at("patient_key")}}));
+    return verdict(!page.scans.empty() && page.scans[0].name == scan.name);
+  }
+  const std::optional<bool> was_named = Provenance::of(scan).had_patient;
+  if (!named && (pseudonym.empty() || was_named == false)) return Patient::same;
+  return was_named == !named ? Patient::other : Patient::unknown;
+}
+
+Result<Relation> Filing::relation_to(const ScanInfo& scan) {
+  if (candidate_.plane_crcs.empty()) {
+    const Relation relation = compare(candidate_, scan, Patient::unknown, strict_);
+    if (relation != Relation::unread) return relation;
+  }
+  const Patient patient = MT_TRY(patient_of(scan));
+  MT_TRY(read());
+  return compare(candidate_, scan, patient, strict_);
+}
+
+Result<> Filing::read() {
+  return candidate_.plane_crcs.empty() ? read_voxels(candidate_, opened_, options_, settings_.stop)
+                                       : Result<>();
+}
+
+// A scan is given the id that its files have now, so that its removal lasts, also if `ingest` stored it. One
+// that is known by its path follows its files when they move.
+Result<Outcome> Filing::adopt(const ScanInfo& scan) {
+  Attributes tags;
+  const Provenance& now = candidate_.provenance;
+  Provenance was = Provenance::of(scan);
+  const auto id = scan.attributes.find(catalog::kImportId);
+  if (id == scan.attributes.end()) {
+    MT_TRY(choose_id());
+    tags[catalog::kImportId] = ids_.own;
+  } else if (!candidate_.bytes_id.empty() && was.place == now.place) {
+    if (id->second != ids_.own && id->second != ids_.sampled) tags[catalog::kImportId] = ids_.own;
+  } else if (!candidate_.bytes_id.empty() && !was.place.empty() &&
+             !item_.places->contains(was.place, item_, opened_, options_)) {
+    std::tie(was.place, was.first, was.last, was.stamp) = std::tie(now.place, now.first, now.last, now.stamp);
+    tags = was.tags();
+    tags[catalog::kImportId] = id->second == ids_.sampled ? ids_.sampled : ids_.own;
+  }
+  if (!tags.empty()) MT_TRY(cluster_.client.correct(scan.name, {.tags = tags}, scan.version));
+  return held_by(scan, Kind::skipped, strict_);
+}
+
+// A second scan with the UIDs of another is known by its voxels too, so that each can be removed by itself.
+Result<> Filing::choose_id() {
+  if (!candidate_.bytes_id.empty() || !live_ids_.contains(ids_.own)) return {};
+  MT_TRY(read());
+  ids_.earlier.push_back(ids_.own);
+  ids_.own = mark_of(ids_.own, candidate_.crc());
+  return {};
+}
+
+// The name of a scan that had the id, and was removed or replaced. An import never undoes that.
+Result<std::optional<std::string>> Filing::former_name(const std::string& id) {
+  if (id.empty()) return std::nullopt;
+  std::optional<std::string> name = MT_TRY(cluster_.directory.call(catalog::FindFormerName(id))).name;
+  if (!name || !live_ids_.contains(id)) return name;
+  const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(*name)));
+  return state.removed_version != 0 && !state.renamed ? name : std::nullopt;
+}
+
+Result<std::optional<std::string>> Filing::former_name() {
+  for (const std::string& id : ids_.earlier) {
+    if (std::optional<std::string> name = MT_TRY(former_name(id))) return name;
+  }
+  return former_name(ids_.own);
+}
+
+bool Filing::replaces(const Kin& kin) const {
+  if (kin.relation == Relation::grown) return true;
+  return settings_.replace_changed &&
+         (kin.relation == Relation::changed || kin.relation == Relation::redescribed) &&
+         Provenance::of(kin.scan).place == candidate_.provenance.place && !was_corrected(kin.scan);
+}
+
+Result<> Filing::check_no_conflict(const Kin& kin) const {
+  const std::string name = dump(kin.scan.name);
+  const std::string& path = item_.path;
+  switch (kin.relation) {
+    case Relation::other_patient:
+      return formats::refuse(
+          path,
+          "has the images of {}, but not its patient; if the files are right, give the scan "
+          "their Patient ID with set --tag patient_key=ID",
+          name);
+    case Relation::read_otherwise:
+      return formats::refuse(path,
+                             "was stored as {} with another order, spacing, scaling or labels flag; give the "
+                             "options of that import, or use ingest --replace",
+                             name);
+    case Relation::corrected:
+      return formats::refuse(path,
+                             "has changed, and a new version of {} would undo its correction; use ingest "
+                             "--replace, and correct it again",
+                             name);
+    case Relation::redescribed:
+      return formats::refuse(
+          path,
+          "has the voxels of {}, with another geometry or other attributes; correct the scan "
+          "with set, or give --replace-changed",
+          name);
+    case Relation::overlapping:
+      if (settings_.deletes_files) return {};  // Nobody could add the slices that it has deleted.
+      [[fallthrough]];
+    case Relation::lacking:
+      return formats::refuse(
+          path,
+          "lacks slices that {} version {} has, so it does not replace it; add them, or use "
+          "ingest --replace",
+          name, kin.scan.version);
+    case Relation::changed:
+      if (!candidate_.is_dicom()) return {};
+      return formats::refuse(
+          path,
+          "has the UIDs of {}, and other voxels; store it under a name of its own with ingest, "
+          "or give --replace-changed if it is a correction at the same path",
+          name);
+    default:
+      return {};
+  }
+}
+
+// It never replaces a scan that came from elsewhere. If the name is taken, it adds a suffix. So it does if
+// one more removal would make the name forget an earlier one.
+Result<Outcome> Filing::store_anew(const TransferOptions& transfer) {
+  const Path within = Path(path_).lexically_relative(settings_.root);
+  std::string text = settings_.name_template;
+  if (text.empty())
+    text.append(settings_.start_of_names)
+        .append((*opened_.source)->attributes().empty() ? kOtherNames : kDicomNames);
+  const std::string id = ids_.own.substr(0, 8);
+  const std::string plain = fill_template(
+      text, name_fields(candidate_.attributes, within == "." ? settings_.root.filename() : within, id,
+                        candidate_.volume.dims));
+  for (int suffix = 0; suffix < kMostSuffixes; ++suffix) {
+    std::string name = plain;
+    if (suffix > 0) name += fmt::format("-{}", id);
+    if (suffix > 1) name += fmt::format("-{}", suffix);
+    const ScanPage page = MT_TRY(cluster_.client.list({.prefix = name, .limit = 1}));
+    if (page.scans.empty() || page.scans[0].name != name) {
+      const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(name)));
+      if (state.former_imports.size() < kRememberedImports) return ingest(name, nullptr, transfer);
+    } else if (!taken_.contains(name) && MT_TRY(relation_to(page.scans[0])) == Relation::same) {
+      return adopt(page.scans[0]);
+    }
+  }
+  return formats::refuse(item_.path, "the name {} is taken, with every suffix", dump(plain));
+}
+
+Result<Outcome> Filing::ingest(const std::string& name, const ScanInfo* earlier,
+                               const TransferOptions& transfer) {
+  if (const std::uint64_t stamp = opened_.stamp; !candidate_.plane_crcs.empty()) {
+    opened_.source = nullptr;
+    opened_ = formats::open_volume(item_.path, options_);
+    if (!opened_.source || opened_.stamp != stamp) return formats::refuse_changed(item_.path);
+  }
+  IngestOptions options{transfer};
+  options.replace = earlier != nullptr;
+  options.metadata = Metadata::drop;  // The files describe themselves.
+  options.only_replace_version = earlier != nullptr ? earlier->version : 0;
+  // Of two values for a key the first stays. A DICOM volume keeps its first id as its series grows.
+  options.tags = candidate_.provenance.tags();
+  if (earlier == nullptr || !candidate_.bytes_id.empty() || !earlier->attributes.contains(catalog::kImportId))
+    options.tags.emplace(catalog::kImportId, ids_.own);
+  if (earlier == nullptr) {
+    options.tags.merge(Attributes(candidate_.attributes));
+  } else {
+    // What users have set or removed stays so, unless the files themselves now say something else.
+    const std::string stated = Provenance::of(*earlier).attributes;
+    const bool restated = !stated.empty() && stated != candidate_.provenance.attributes;
+    for (const auto& [key, value] : (*opened_.source)->attributes()) {
+      if (!settings_.tags.contains(key) &&
+          (key.starts_with("patient") ? earlier->attributes.contains(key) : restated))
+        options.tags.emplace(key, value);
+    }
+    options.tags.merge(Attributes(earlier->attributes));
+    options.tags_from = earlier->attributes;
+  }
+  // An upload may take long enough for another import to store the volume, and for a user to remove that.
+  CheckedSource source(**opened_.source, [&]() -> Result<> {
+    if (earlier != nullptr || !MT_TRY(former_name(ids_.own))) return {};
+    return fail(Code::conflict, "a scan of the same files was removed during the import");
+  });
+  return held_by(MT_TRY(cluster_.client.ingest(name, source, options)), Kind::imported, true);
+}
+
+}  // namespace microtome::import

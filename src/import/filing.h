@@ -1,0 +1,57 @@
+// Finding the scan that holds one volume of an archive, or storing the volume if none does or did.
+#pragma once
+
+#include "import/importer.h"
+#include "import/origin.h"
+
+namespace microtome::import {
+
+// For one attempt. `opened` holds a source, which was opened with `options`.
+class Filing {
+ public:
+  // `path` is the item's, as the user knows it. `taken` names the scans that hold its other volumes. For
+  // `strict`, see `compare`.
+  Filing(const Cluster& cluster, const Settings& settings, const std::string& path, const Item& item,
+         const formats::OpenOptions& options, formats::Opened& opened, const std::set<std::string>& taken,
+         bool strict);
+
+  // Call these in turn, until one gives an outcome. The first reads no voxels, and only the last stores any.
+  Result<std::optional<Outcome>> find_unchanged();
+  Result<std::optional<Outcome>> find_copy();
+  Result<Outcome> store(const TransferOptions& transfer);
+
+ private:
+  // A scan that may have come from the volume.
+  struct Kin {
+    ScanInfo scan;
+    Relation relation = Relation::other;
+  };
+
+  Result<> add_kin(const std::string& filter);
+  Result<Patient> patient_of(const ScanInfo& scan);
+  Result<Relation> relation_to(const ScanInfo& scan);
+  Result<> read();
+  Result<Outcome> adopt(const ScanInfo& scan);
+  Result<> choose_id();
+  Result<std::optional<std::string>> former_name(const std::string& id);
+  Result<std::optional<std::string>> former_name();
+  [[nodiscard]] bool replaces(const Kin& kin) const;
+  [[nodiscard]] Result<> check_no_conflict(const Kin& kin) const;
+  Result<Outcome> store_anew(const TransferOptions& transfer);
+  Result<Outcome> ingest(const std::string& name, const ScanInfo* earlier, const TransferOptions& transfer);
+
+  const Cluster& cluster_;
+  const Settings& settings_;
+  const std::string& path_;
+  const Item& item_;
+  const formats::OpenOptions& options_;
+  formats::Opened& opened_;
+  const std::set<std::string>& taken_;
+  const bool strict_;
+  Candidate candidate_;
+  LastingIds ids_;
+  std::vector<Kin> kin_;            // The nearest comes first, once all have been compared.
+  std::set<std::string> live_ids_;  // Of all the scans that were listed.
+};
+
+}  // namespace microtome::import

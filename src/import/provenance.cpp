@@ -1,0 +1,223 @@
+#include "import/provenance.h"
+
+#include <zlib.h>
+
+#include "base/json.h"
+#include "catalog/edits.h"
+#include "formats/text.h"
+
+namespace microtome::import {
+namespace {
+
+constexpr const char* kSource = "import_source";  // PLACE.FIRST.LAST
+constexpr const char* kStamp = "import_stamp";    // STAMP.DESCRIPTION
+constexpr const char* kFacts = "import_facts";    // FRAME.ATTRIBUTES.SLICES.HAD_PATIENT.ARRANGEMENT
+
+std::string description_of(const Volume& volume) {
+  return mark_of(dump(Json::array({volume.dims, volume.type, volume.slope, volume.intercept, volume.affine,
+                                   volume.spacing_mm, volume.labels, volume.inverted})));
+}
+
+std::string frame_of(const Volume& volume) {
+  return mark_of(dump(Json::array({volume.origin_mm, volume.space, volume.unit})));
+}
+
+std::string_view value_of(const Attributes& attributes, const std::string& key) {
+  const auto found = attributes.find(key);
+  return found == attributes.end() ? std::string_view() : found->second;
+}
+
+z_off_t plane_bytes(const Volume& volume) {
+  return static_cast<z_off_t>(voxel_bytes(volume.type) * volume.dims[0] * volume.dims[1]);
+}
+
+// Entry n is the CRC of the first n planes.
+std::vector<std::uint32_t> running_crcs(const Candidate& candidate) {
+  std::vector<std::uint32_t> crcs{0};
+  for (const std::uint32_t plane : candidate.plane_crcs)
+    crcs.push_back(crc32_combine(crcs.back(), plane, plane_bytes(candidate.volume)));
+  return crcs;
+}
+
+class Comparison {
+ public:
+  Comparison(const Candidate& candidate, const ScanInfo& scan, Patient patient, bool strict)
+      : candidate_(candidate),
+        scan_(scan),
+        now_(candidate.provenance),
+        was_(Provenance::of(scan)),
+        patient_(patient),
+        strict_(strict) {}
+
+  [[nodiscard]] Relation relation() const {
+    const bool related = same_files() || has(was_.first) || has(was_.last);
+    const bool same_shape =
+        candidate_.volume.dims == scan_.volume.dims && candidate_.volume.type == scan_.volume.type;
+    if (!related && !(same_shape && agree_on("study_uid") && agree_on("series_uid"))) return Relation::other;
+    const bool same_options = was_.description == now_.description && was_.arrangement == now_.arrangement;
+    if (!strict_ && same_files() && (candidate_.plain || same_options)) return Relation::same;
+    if (candidate_.plane_crcs.empty()) return Relation::unread;
+
+    const bool same_voxels = same_shape && candidate_.crc() == scan_.voxels_crc32;
+    if (same_voxels && is_anothers()) return Relation::other_patient;
+    if (same_voxels && same_geometry()) return same_attributes() ? Relation::same : Relation::redescribed;
+    if (!related) return Relation::other;
+    if (same_files()) return Relation::read_otherwise;
+    if (same_voxels) return unless_corrected(Relation::redescribed);
+    return of_other_voxels();
+  }
+
+ private:
+  [[nodiscard]] Relation of_other_voxels() const {
+    const bool in_planes = has_its_planes();
+    if (in_planes || has_its_files()) {
+      if (is_anothers()) return Relation::other_patient;
+      if (was_corrected()) return Relation::corrected;
+      if (!is_read_alike(in_planes)) return Relation::read_otherwise;
+      return same_attributes() ? Relation::grown : Relation::redescribed;
+    }
+    if (patient_ == Patient::other) return Relation::other;
+    if (!has(was_.first)) return now_.last == was_.last ? Relation::lacking : Relation::overlapping;
+    if (!has(was_.last)) return now_.first == was_.first ? Relation::lacking : Relation::overlapping;
+    if (now_.slices > 0 && (now_.slices < was_.slices || candidate_.volume.dims[2] < scan_.volume.dims[2]))
+      return Relation::lacking;
+    return Relation::changed;
+  }
+
+  [[nodiscard]] bool has(const std::string& mark) const {
+    return std::ranges::count(candidate_.marks, mark) > 0;
+  }
+
+  [[nodiscard]] bool agree_on(const std::string& key) const {
+    return value_of(candidate_.attributes, key) == value_of(scan_.attributes, key);
+  }
+
+  [[nodiscard]] bool same_files() const {
+    return was_.stamp == now_.stamp ||
+           (!candidate_.bytes_id.empty() &&
+            candidate_.bytes_id == value_of(scan_.attributes, catalog::kImportId));
+  }
+
+  [[nodiscard]] bool was_corrected() const { return import::was_corrected(scan_); }
+
+  [[nodiscard]] Relation unless_corrected(Relation relation) const {
+    return was_corrected() ? Relation::corrected : relation;
+  }
+
+  // If the files are as they were, a user has named another patient. But release 0.6 could itself store files
+  // under another patient.
+  [[nodiscard]] bool is_anothers() const {
+    if (same_files() && was_.had_patient.has_value()) return false;
+    return patient_ == Patient::other || (strict_ && patient_ == Patient::unknown);
+  }
+
+  // The scan may have been corrected since, so what its files gave counts as well as what it has.
+  [[nodiscard]] bool same_geometry() const {
+    const std::string frame = frame_of(scan_.volume);
+    return (was_.description == now_.description &&
+            (was_.frame.empty() ? frame : was_.frame) == now_.frame) ||
+           (description_of(scan_.volume) == now_.description && frame == now_.frame);
+  }
+
+  // The same for attributes. Where those of the files were not recorded, a difference may be a user's tag.
+  [[nodiscard]] bool same_attributes() const {
+    if (same_files()) return true;
+    const bool as_they_were = was_.attributes.empty() ? !strict_ : was_.attributes == now_.attributes;
+    return std::ranges::all_of(candidate_.attributes, [&](const auto& attribute) {
+      const std::string& key = attribute.first;
+      return agree_on(key) || (key.starts_with("patient") ? !scan_.attributes.contains(key) : as_they_were);
+    });
+  }
+
+  // Whether a run of the planes has the scan's checksum. Blank planes say nothing of whose they are.
+  [[nodiscard]] bool has_its_planes() const {
+    const auto& [volume, planes] = std::tie(candidate_.volume, candidate_.plane_crcs);
+    const auto [width, height, depth] = scan_.volume.dims;
+    if (volume.type != scan_.volume.type || volume.dims[0] != width || volume.dims[1] != height) return false;
+    const std::vector<std::uint32_t> crcs = running_crcs(candidate_);
+    for (std::size_t z = 0; z + depth <= planes.size(); ++z) {
+      if (crc32_combine(crcs[z], scan_.voxels_crc32, plane_bytes(volume) * depth) != crcs[z + depth])
+        continue;
+      const bool varied = std::ranges::count(std::span(planes).subspan(z, depth), planes[z]) < depth;
+      return varied || (candidate_.is_dicom() && has(was_.first) && has(was_.last));
+    }
+    return false;
+  }
+
+  // New slices change the earlier planes if they fill a gap, or bring another scaling. Without an affine or a
+  // record of the options, the slices might now be in reverse.
+  [[nodiscard]] bool has_its_files() const {
+    return candidate_.earlier_stamps.contains(was_.stamp) &&
+           (was_.frame.empty() ? scan_.volume.affine.has_value() : was_.arrangement == now_.arrangement);
+  }
+
+  [[nodiscard]] bool is_read_alike(bool same_planes) const {
+    constexpr double kSlack = 0.02;  // A spacing is a mean of rounded positions.
+    const Volume& now = candidate_.volume;
+    const Volume& was = scan_.volume;
+    for (std::size_t axis = 0; was.spacing_mm && axis < (same_planes ? 3U : 2U); ++axis) {
+      if (!now.spacing_mm || std::abs(((*now.spacing_mm)[axis] / (*was.spacing_mm)[axis]) - 1) > kSlack)
+        return false;
+    }
+    return now.labels == was.labels && (now.affine || !was.affine) &&
+           (!same_planes || (now.slope == was.slope && now.intercept == was.intercept));
+  }
+
+  const Candidate& candidate_;
+  const ScanInfo& scan_;
+  const Provenance& now_;
+  const Provenance was_;
+  const Patient patient_;
+  const bool strict_;
+};
+
+}  // namespace
+
+std::string mark_of(std::string_view text, std::uint64_t seed) {
+  return fmt::format("{:016x}", catalog::version_id(text, seed));
+}
+
+Provenance Provenance::of(const ScanInfo& scan) {
+  const auto part = [&](const char* key, std::size_t index) {
+    const std::vector<std::string_view> parts = formats::split(value_of(scan.attributes, key), ".");
+    return std::string(index < parts.size() ? parts[index] : "");
+  };
+  return {.place = part(kSource, 0),
+          .first = part(kSource, 1),
+          .last = part(kSource, 2),
+          .stamp = part(kStamp, 0),
+          .description = part(kStamp, 1),
+          .frame = part(kFacts, 0),
+          .attributes = part(kFacts, 1),
+          .arrangement = part(kFacts, 4),
+          .slices = formats::parse_number<std::uint32_t>(part(kFacts, 2)).value_or(0),
+          .had_patient = part(kFacts, 3).empty() ? std::nullopt : std::optional(part(kFacts, 3) == "1")};
+}
+
+// No digest covers the patient, since anyone who guessed an id could check it against that.
+void Provenance::describe(const Volume& volume, const Attributes& stated) {
+  description = description_of(volume);
+  frame = frame_of(volume);
+  attributes = mark_of(dump(Json(without_patient(stated)))).substr(0, 8);
+  had_patient = stated.contains("patient_key");
+}
+
+Attributes Provenance::tags() const {
+  Attributes all{{kSource, fmt::format("{}.{}.{}", place, first, last)},
+                 {kStamp, fmt::format("{}.{}", stamp, description)}};
+  if (had_patient)
+    all[kFacts] = fmt::format("{}.{}.{}.{:d}.{}", frame, attributes, slices, *had_patient, arrangement);
+  return all;
+}
+
+std::uint32_t Candidate::crc() const { return running_crcs(*this).back(); }
+
+bool was_corrected(const ScanInfo& scan) {
+  return Provenance::of(scan).description != description_of(scan.volume);
+}
+
+Relation compare(const Candidate& candidate, const ScanInfo& scan, Patient patient, bool strict) {
+  return Comparison(candidate, scan, patient, strict).relation();
+}
+
+}  // namespace microtome::import

@@ -1,0 +1,78 @@
+// How an import knows a volume again. All that it needs is in the `import_` attributes of the stored scan, so
+// it keeps no state of its own that could be lost or fall out of step. Nothing here touches a file or a node.
+#pragma once
+
+#include <set>
+
+#include "microtome/scan.h"
+
+namespace microtome::import {
+
+// A digest in hex, and the same in every release.
+std::string mark_of(std::string_view text, std::uint64_t seed = 0);
+
+// Where a scan came from. A scan that `ingest` stored has none of this.
+struct Provenance {
+  std::string place{};  // Stands for the path and the choice of volume.
+  std::string first{};  // These two are the marks of its end slices, or else the place.
+  std::string last{};
+  std::string stamp{};        // Of its files' paths, sizes and times.
+  std::string description{};  // Of the shape, scaling, grid and flags that the files gave.
+
+  // Release 0.6 did not record the rest.
+  std::string frame{};        // Stands for the origin, space and unit.
+  std::string attributes{};   // Stands for those of the files, without the patient's.
+  std::string arrangement{};  // --order and --depth.
+  std::uint32_t slices = 0;   // That the files held, before any gap was filled. 0 for a single file.
+  std::optional<bool> had_patient{};
+
+  static Provenance of(const ScanInfo& scan);
+  // Sets the fields that follow from what the files state.
+  void describe(const Volume& volume, const Attributes& stated);
+  [[nodiscard]] Attributes tags() const;
+};
+
+// A volume in the archive.
+struct Candidate {
+  Provenance provenance{};
+  Volume volume{};
+  Attributes attributes{};           // With the import's tags.
+  std::vector<std::string> marks{};  // One for each slice's DICOM image or file, or else only the place.
+  bool plain = true;                 // No option overrules what its files state.
+  std::string bytes_id{};            // Its id, if that is known and stands for every byte of its files.
+
+  // These two are empty until its voxels have been read.
+  std::vector<std::uint32_t> plane_crcs{};
+  std::set<std::string> earlier_stamps{};  // What Provenance::stamp was before its latest files arrived.
+
+  [[nodiscard]] bool is_dicom() const { return attributes.contains("series_uid"); }
+  // As ScanInfo::voxels_crc32.
+  [[nodiscard]] std::uint32_t crc() const;
+};
+
+// Whose a scan is, compared with a candidate. Only the catalog can compare a Patient ID with a pseudonym.
+enum class Patient : std::uint8_t { same, other, unknown };
+
+// What a candidate is to a scan. Of several scans, the one whose relation comes first decides.
+enum class Relation : std::uint8_t {
+  same,
+  unread,  // Only its voxels can tell.
+  grown,   // It has all of the scan's slices, and more.
+  // Conflicts.
+  other_patient,   // It has the scan's voxels, under another patient.
+  read_otherwise,  // It has the scan's files, and other options.
+  corrected,       // It has changed, and so has the scan's geometry or labels flag.
+  redescribed,     // It has the scan's voxels, with another geometry or other attributes.
+  lacking,         // It has some of the scan's slices, and no others.
+  overlapping,     // It has some of the scan's slices, and others beyond them.
+  changed,         // It has the scan's path or UIDs, and other voxels.
+  other,
+};
+
+// Whether an imported scan's geometry or labels flag is no longer the one that its files gave.
+bool was_corrected(const ScanInfo& scan);
+
+// With `strict` nothing is `same` on trust, since the files are to be deleted.
+Relation compare(const Candidate& candidate, const ScanInfo& scan, Patient patient, bool strict);
+
+}  // namespace microtome::import

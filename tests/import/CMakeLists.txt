@@ -1,0 +1,1 @@
+microtome_tests(import mt_import)
