@@ -9,3 +9,5 @@
 **Test.** `test_an_image_that_cannot_be_written_whole_is_refused`, which fails on 0.6.0.
 
 **Cost.** None that was measured.
+
+The first test passed on 0.6.0 too, since its write failed before the last packet. It needs an image that fits in one.

@@ -10,3 +10,6 @@ the scan unasked was rejected, since nothing says which of two sendings is right
 **Test.** `test_a_corrected_patient_id_is_reported_until_the_scan_has_it`, which fails on 0.6.0.
 
 **Cost.** None that was measured.
+
+The first fix missed a correction that arrives in two halves. The first half became a scan, which then grew, and the wrong patient's scan
+was reported no more. A scan with the same voxels under another patient now counts before any other.

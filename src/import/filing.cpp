@@ -73,7 +73,8 @@ Result<std::optional<Outcome>> Filing::find_unchanged() {
 
 Result<std::optional<Outcome>> Filing::find_copy() {
   ids_ = MT_TRY(lasting_ids(opened_, options_, settings_.stop));
-  if (!(*opened_.source)->attributes().contains("series_uid")) candidate_.bytes_id = ids_.own;
+  candidate_.id = ids_.own;
+  candidate_.id_is_of_bytes = !(*opened_.source)->attributes().contains("series_uid");
   for (const std::string& id : {ids_.own, ids_.sampled}) {
     if (!id.empty() && !live_ids_.contains(id)) MT_TRY(add_kin(fmt::format("{}={}", catalog::kImportId, id)));
   }
@@ -83,18 +84,16 @@ Result<std::optional<Outcome>> Filing::find_copy() {
     return !candidate_.is_dicom() && place != candidate_.provenance.place &&
            item_.places->contains(place, item_, opened_, options_);
   });
-  for (Kin& kin : kin_) {
-    kin.relation = MT_TRY(relation_to(kin.scan));
-    if (kin.relation == Relation::same) return MT_TRY(adopt(kin.scan));
-  }
+  for (Kin& kin : kin_) kin.relation = MT_TRY(relation_to(kin.scan));
   std::ranges::sort(kin_, {},
                     [](const Kin& kin) { return std::pair(kin.relation, -kin.scan.created_unix_ms); });
-  return std::nullopt;
+  if (kin_.empty() || kin_[0].relation != Relation::same) return std::nullopt;
+  return MT_TRY(adopt(kin_[0].scan));
 }
 
 Result<Outcome> Filing::store(const TransferOptions& transfer) {
   const bool replacing = !kin_.empty() && replaces(kin_[0]);
-  if (replacing && candidate_.bytes_id.empty()) return ingest(kin_[0].scan.name, &kin_[0].scan, transfer);
+  if (replacing && !candidate_.id_is_of_bytes) return ingest(kin_[0].scan.name, &kin_[0].scan, transfer);
   MT_TRY(choose_id());
   const std::optional<std::string> former = MT_TRY(former_name());
   if (replacing && former.value_or(kin_[0].scan.name) == kin_[0].scan.name)
@@ -175,9 +174,9 @@ Result<Outcome> Filing::adopt(const ScanInfo& scan) {
   if (id == scan.attributes.end()) {
     MT_TRY(choose_id());
     tags[catalog::kImportId] = ids_.own;
-  } else if (!candidate_.bytes_id.empty() && was.place == now.place) {
+  } else if (candidate_.id_is_of_bytes && was.place == now.place) {
     if (id->second != ids_.own && id->second != ids_.sampled) tags[catalog::kImportId] = ids_.own;
-  } else if (!candidate_.bytes_id.empty() && !was.place.empty() &&
+  } else if (candidate_.id_is_of_bytes && !was.place.empty() &&
              !item_.places->contains(was.place, item_, opened_, options_)) {
     std::tie(was.place, was.first, was.last, was.stamp) = std::tie(now.place, now.first, now.last, now.stamp);
     tags = was.tags();
@@ -189,7 +188,7 @@ Result<Outcome> Filing::adopt(const ScanInfo& scan) {
 
 // A second scan with the UIDs of another is known by its voxels too, so that each can be removed by itself.
 Result<> Filing::choose_id() {
-  if (!candidate_.bytes_id.empty() || !live_ids_.contains(ids_.own)) return {};
+  if (candidate_.id_is_of_bytes || !live_ids_.contains(ids_.own)) return {};
   MT_TRY(read());
   ids_.earlier.push_back(ids_.own);
   ids_.own = mark_of(ids_.own, candidate_.crc());
@@ -306,7 +305,7 @@ Result<Outcome> Filing::ingest(const std::string& name, const ScanInfo* earlier,
   options.only_replace_version = earlier != nullptr ? earlier->version : 0;
   // Of two values for a key the first stays. A DICOM volume keeps its first id as its series grows.
   options.tags = candidate_.provenance.tags();
-  if (earlier == nullptr || !candidate_.bytes_id.empty() || !earlier->attributes.contains(catalog::kImportId))
+  if (earlier == nullptr || candidate_.id_is_of_bytes || !earlier->attributes.contains(catalog::kImportId))
     options.tags.emplace(catalog::kImportId, ids_.own);
   if (earlier == nullptr) {
     options.tags.merge(Attributes(candidate_.attributes));

@@ -50,7 +50,7 @@ class Comparison {
         strict_(strict) {}
 
   [[nodiscard]] Relation relation() const {
-    const bool related = same_files() || has(was_.first) || has(was_.last);
+    const bool related = same_files() || has(was_.first) || has(was_.last) || lies_inside();
     const bool same_shape =
         candidate_.volume.dims == scan_.volume.dims && candidate_.volume.type == scan_.volume.type;
     if (!related && !(same_shape && agree_on("study_uid") && agree_on("series_uid"))) return Relation::other;
@@ -77,6 +77,7 @@ class Comparison {
       return same_attributes() ? Relation::grown : Relation::redescribed;
     }
     if (patient_ == Patient::other) return Relation::other;
+    if (lies_inside()) return Relation::lacking;
     if (!has(was_.first)) return now_.last == was_.last ? Relation::lacking : Relation::overlapping;
     if (!has(was_.last)) return now_.first == was_.first ? Relation::lacking : Relation::overlapping;
     if (now_.slices > 0 && (now_.slices < was_.slices || candidate_.volume.dims[2] < scan_.volume.dims[2]))
@@ -92,10 +93,30 @@ class Comparison {
     return value_of(candidate_.attributes, key) == value_of(scan_.attributes, key);
   }
 
+  [[nodiscard]] bool same_id() const {
+    return !candidate_.id.empty() && candidate_.id == value_of(scan_.attributes, catalog::kImportId);
+  }
+
   [[nodiscard]] bool same_files() const {
-    return was_.stamp == now_.stamp ||
-           (!candidate_.bytes_id.empty() &&
-            candidate_.bytes_id == value_of(scan_.attributes, catalog::kImportId));
+    return was_.stamp == now_.stamp || (candidate_.id_is_of_bytes && same_id());
+  }
+
+  // A series that has lost both of its ends has neither mark, but lies between them.
+  [[nodiscard]] bool lies_inside() const {
+    const std::optional<Affine>& own = candidate_.volume.affine;
+    const std::optional<Affine>& whole = scan_.volume.affine;
+    if (!same_id() || !own || !whole) return false;
+    const auto depth_in_scan = [&own = *own, &whole = *whole](double z) {
+      double along = 0;
+      double step = 0;
+      for (std::size_t row = 0; row < 3; ++row) {
+        along += (own[row][3] + (z * own[row][2]) - whole[row][3]) * whole[row][2];
+        step += whole[row][2] * whole[row][2];
+      }
+      return along / step;
+    };
+    return depth_in_scan(0) > 0.5 &&
+           depth_in_scan(candidate_.volume.dims[2] - 1) < scan_.volume.dims[2] - 1.5;
   }
 
   [[nodiscard]] bool was_corrected() const { return import::was_corrected(scan_); }

@@ -39,7 +39,8 @@ struct Candidate {
   Attributes attributes{};           // With the import's tags.
   std::vector<std::string> marks{};  // One for each slice's DICOM image or file, or else only the place.
   bool plain = true;                 // No option overrules what its files state.
-  std::string bytes_id{};            // Its id, if that is known and stands for every byte of its files.
+  std::string id{};                  // As LastingIds::own, once that is known.
+  bool id_is_of_bytes = false;
 
   // These two are empty until its voxels have been read.
   std::vector<std::uint32_t> plane_crcs{};
@@ -55,11 +56,11 @@ enum class Patient : std::uint8_t { same, other, unknown };
 
 // What a candidate is to a scan. Of several scans, the one whose relation comes first decides.
 enum class Relation : std::uint8_t {
+  other_patient,  // It has the scan's voxels, under another patient. No other scan makes up for that.
   same,
   unread,  // Only its voxels can tell.
   grown,   // It has all of the scan's slices, and more.
-  // Conflicts.
-  other_patient,   // It has the scan's voxels, under another patient.
+  // More conflicts.
   read_otherwise,  // It has the scan's files, and other options.
   corrected,       // It has changed, and so has the scan's geometry or labels flag.
   redescribed,     // It has the scan's voxels, with another geometry or other attributes.

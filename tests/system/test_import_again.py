@@ -5,6 +5,7 @@ import shutil
 import signal
 
 import numpy as np
+import pytest
 from conftest import wait_until
 from dicoms import volume_of, write_series
 from PIL import Image
@@ -230,3 +231,36 @@ def test_a_second_echo_is_not_taken_for_the_removed_first(cluster, tmp_path):
     cluster("rm", *names(cluster.json("import", tmp_path), "imported"))
     write_echo(tmp_path, 213, 2)
     assert "ingest --series" in refusal(cluster, tmp_path)
+
+
+def test_a_series_that_has_lost_both_ends_is_reported(cluster, tmp_path):
+    write_series(tmp_path / "whole", 216)
+    cluster("import", tmp_path / "whole")
+    write_series(tmp_path / "copy", 216, planes=range(1, 7))
+    assert "lacks slices" in refusal(cluster, tmp_path / "copy")
+
+
+def test_a_corrected_patient_id_is_reported_though_its_first_half_was_stored(cluster, tmp_path):
+    write_series(tmp_path, 217, more=patient("WRONG-1"))
+    cluster("import", tmp_path)
+    write_series(tmp_path, 217, planes=range(4), more=patient("RIGHT-2"))
+    cluster("import", tmp_path, status=2)
+    write_series(tmp_path, 217, more=patient("RIGHT-2"))
+    assert "not its patient" in refusal(cluster, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="pictures are known only by their path or by all of their bytes")
+def test_a_folder_of_pictures_that_moves_and_grows_at_once_stays_one_scan(cluster, tmp_path):
+    volume = volume_of(218).astype(np.uint8)
+    write_pictures(tmp_path / "a", volume, range(6))
+    first = names(cluster.json("import", tmp_path), "imported")
+    write_pictures((tmp_path / "a").rename(tmp_path / "b"), volume, [6, 7])
+    assert names(cluster.json("import", tmp_path), "imported") == first
+
+
+@pytest.mark.xfail(strict=True, reason="a purge keeps nothing that names the patient")
+def test_another_patient_with_the_uids_of_a_purged_series_is_stored(cluster, tmp_path):
+    write_series(tmp_path, 219, volume_of(1), more=patient("P-1"))
+    cluster("rm", *names(cluster.json("import", tmp_path), "imported"), "--purge")
+    write_series(tmp_path, 219, volume_of(2), more=patient("P-2"))
+    assert len(cluster.json("import", tmp_path)["imported"]) == 1

@@ -325,3 +325,10 @@ def test_it_takes_more_than_dcmtk_knows(start_receiver, sop_class, syntax):
     assert (syntax.encode() in header, found, rest) == (True, data, b"")
     query = "1.2.840.10008.5.1.4.1.2.2.1"
     assert store(receiver.port, query, syntax, data) is None
+
+
+@pytest.mark.parametrize("service", ["receive", "import"])
+def test_a_service_waits_for_the_mount_of_its_folder(service):
+    unit = (Path(__file__).parents[2] / f"packaging/systemd/microtome-{service}.service").read_text()
+    folder = re.search(r"ExecStart=.* (/var/\S+)", unit)[1]
+    assert f"RequiresMountsFor={folder}" in unit.partition("[Service]")[0].splitlines()
