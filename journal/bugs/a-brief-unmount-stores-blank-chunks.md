@@ -10,6 +10,7 @@ DICOM file with no extension whose first read failed was skipped as no image. A 
 destination that it could not look at.
 
 **Test.** `FailedLooks.AReadFailsWhileTheSourceIsAwayOrIsAnother`, and `FailedLooks.EachSystemCallMayFail`, which fails each open, stat,
-listing and read of six formats in turn. Seen to fail without the fix. The end slice and the export have no test.
+listing and read of six formats in turn. Without the fix the first failed for all six,
+and the second for Zarr and DICOM. The end slice and the export have no test.
 
 **Cost.** A look-up for each opened file, 12 bytes for each chunk's file, and one more stamp for each DICOM slice.

@@ -6,6 +6,7 @@
 
 **Fix.** The longer of the two counts.
 
-**Test.** `Drafts.ThatAreRenewedOutliveAKeepingTimeOfZero`. Seen to fail without the fix.
+**Test.** `Drafts.ThatAreRenewedOutliveAKeepingTimeOfZero`. It was not run on the old code, where only the
+tester's script showed the fault.
 
 **Cost.** None.
