@@ -8,6 +8,7 @@ made the change when it woke. With a cut link, `rm` said only that no node had a
 **Fix.** `Directory::change` turns any failure after an unanswered attempt into "cannot tell". `rm` has a ticket as the edits do,
 so any later edit voids it, and it knows itself after an `undelete`. Recording refusals in the commit record would give a sure
 answer, at the price of a replicated write for each refusal.
+A ticket also lists the name's drafts, so that a late purge or `rm --drafts` spares newer ones. That part has no test of its own.
 
 **Test.** The first three tests of `Outcomes`.
 

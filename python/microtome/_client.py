@@ -29,7 +29,7 @@ from microtome._types import (
     text,
     whole,
 )
-from microtome.errors import ConflictError, DoubtWarning, Error, InvalidError, NotFoundError
+from microtome.errors import ConflictError, DoubtWarning, Error, InvalidError, UnavailableError
 
 Path: TypeAlias = str | os.PathLike[str]
 
@@ -142,16 +142,18 @@ class Client:
             query["after"] = scans[-1].name if scans else ""
             page, more = self._connection.transport.page(query, conditions)
             scans += map(ScanInfo.of, page)
-        return scans if deleted else [*filter(None, map(self._current, scans))]
+        return scans if deleted else [*filter(None, (self._current(scan, conditions) for scan in scans))]
 
-    def _current(self, listed: ScanInfo) -> ScanInfo | None:
-        """Another thread may have been shown a newer version during the listing."""
-        if self._connection.raise_floor(listed.name, listed.version):
-            return listed
-        try:
-            return self.open(listed.name).info
-        except NotFoundError:
-            return None
+    def _current(self, listed: ScanInfo, conditions: builtins.list[str]) -> ScanInfo | None:
+        """Another thread may have been shown a newer version during the listing, and that may not match."""
+        for _ in range(32):
+            if self._connection.raise_floor(listed.name, listed.version):
+                return listed
+            rows = self._connection.transport.page({"prefix": listed.name}, conditions)[0]
+            if not rows or rows[0]["name"] != listed.name:
+                return None
+            listed = ScanInfo.of(rows[0])
+        raise UnavailableError("the catalog lists older versions than this client has been shown")
 
     def open(self, name: str, *, version: int | None = None) -> Scan:
         """The newest version of a scan. With `version`, this and every read raise ConflictError if it is another."""

@@ -394,9 +394,12 @@ void bind_client(py::module_& module) {
                  [&](const std::stop_token& stop) { return client.open(name, {stop, time_of(asked_s)}); });
            })
       .def("list",
-           [](Client& client, const ListOptions& options) {
-             const ScanPage page = blocking<ListOptions>(&Client::list)(client, options);
-             return without_gil([&] { return std::pair(dump(page.scans), page.more); });
+           [](Client& client, ListOptions options) {
+             // All pages come as one, since a rename can revise an earlier page.
+             std::vector<ScanInfo> scans;
+             while (add_page(scans, blocking<ListOptions>(&Client::list)(client, options), options)) {
+             }
+             return without_gil([&] { return std::pair(dump(scans), false); });
            })
       .def("remove", blocking<string>(&Client::remove))
       .def("drafts",

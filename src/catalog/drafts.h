@@ -71,7 +71,8 @@ struct ListDrafts {
 
 struct RemoveDrafts {
   std::string name;
-  MT_REQUEST(RemoveDrafts, "draft.remove", wire::Done, name)
+  std::optional<std::set<std::uint64_t>> nonces;  // See EditTicket::drafts. If it is absent, all go.
+  MT_REQUEST(RemoveDrafts, "draft.remove", wire::Done, name, nonces)
 };
 
 // One client's view of a draft. For one thread at a time.

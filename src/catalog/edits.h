@@ -24,8 +24,10 @@ struct EditTicket {
   std::uint64_t version = 0;    // The name's last.
   std::uint64_t last_edit = 0;  // See Commit record::edits.
   std::uint64_t edit = 0;
+  // The nonces of the name's drafts, so that a late removal spares newer ones. Releases up to 0.6 give none.
+  std::optional<std::set<std::uint64_t>> drafts{};
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EditTicket, version, last_edit, edit)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EditTicket, version, last_edit, edit, drafts)
 
 struct BeginEdit {
   std::string name;

@@ -26,12 +26,8 @@ Result<ScanPage> read_pages(Client& client, ListOptions options, std::size_t lim
   while (all.more && all.scans.size() < limit) {
     if (!only && !options.deleted)
       options.limit = std::min<std::size_t>(options.limit, limit - all.scans.size());
-    ScanPage page = MT_TRY(client.list(options));
-    all.more = page.more;
-    if (page.scans.empty()) break;
-    options.after = page.scans.back().name;
-    if (only) std::erase_if(page.scans, [&](const ScanInfo& scan) { return !only->contains(scan.name); });
-    std::ranges::move(page.scans, std::back_inserter(all.scans));
+    all.more = add_page(all.scans, MT_TRY(client.list(options)), options);
+    if (only) std::erase_if(all.scans, [&](const ScanInfo& scan) { return !only->contains(scan.name); });
   }
   // A name's deleted versions stay together, since the next page starts after the name.
   while (limit < all.scans.size() && all.scans[limit].name == all.scans[limit - 1].name) ++limit;

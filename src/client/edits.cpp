@@ -9,13 +9,23 @@ using catalog::Edit;
 
 Result<ScanInfo> apply(Client::Parts& parts, const std::string& name, const Edit& edit,
                        const CallOptions& call) {
-  const auto directory = parts.directory->within({call.stop, call.asked_at.value_or(Clock::now())});
-  const auto record = MT_TRY(catalog::edit_scan(*directory, name, edit, call.stop));
-  parts.engine->loop().run([&] {
+  const Time asked_at = call.asked_at.value_or(Clock::now());
+  const auto record =
+      MT_TRY(catalog::edit_scan(*parts.directory->within({call.stop, asked_at}), name, edit, call.stop));
+  const bool stays = record && record->info.name == name;
+  const ops::Version next = stays ? parts.host->version_of(*record) : nullptr;
+  const bool reopens = parts.engine->loop().run([&] {
+    const ops::Version open = parts.viewer->newest(name);
+    if (open && next && open->record.layout == next->record.layout) {
+      std::ignore = parts.viewer->show(next, asked_at);
+      return false;
+    }
     parts.viewer->forget(name);
     // Only the floor is raised, since the engine may not know the record's nodes yet.
     if (ScanInfo info = record ? record->info : ScanInfo(); record) parts.viewer->show(info);
+    return open && next;
   });
+  if (reopens) std::ignore = parts.open(name, {call.stop});  // The edit stands even if this fails.
   return record ? record->info : ScanInfo();
 }
 

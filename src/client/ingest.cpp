@@ -5,6 +5,7 @@
 #include "base/floating_point.h"
 #include "base/shared_state.h"
 #include "base/sleep.h"
+#include "catalog/edits.h"
 #include "client/blocks.h"
 #include "client/ingest_upload.h"
 #include "client/parts.h"
@@ -20,8 +21,8 @@ namespace {
 constexpr Duration kSettlingTime = 4s;  // For a stop to learn what became of a commit.
 constexpr Duration kTidyingTime = 2s;
 constexpr int kMostAttempts = 3;
-// A client's first ingests leave their scans open. Later ones only raise the floor, since a loader would
-// otherwise poll most nodes twice a second about scans that it never reads.
+// A client's first ingests are followed at once. Later ones are followed from their first use, since a loader
+// would otherwise poll most nodes twice a second about scans that it never reads.
 constexpr std::uint64_t kMostFollowed = 8;
 constexpr std::size_t kKeyDigits = 32;
 constexpr std::size_t kLeastMemoryBytes = 16 * kMiB;
@@ -106,6 +107,7 @@ Result<catalog::ScanRecord> commit_over_rivals(catalog::Directory& directory, ca
                                                const std::stop_token& stop) {
   for (;;) {
     ingest.replaces = replacement.required_version();
+    ingest.stated = replacement.stated_keys(info.attributes);
     auto record = commit(directory, ingest, info, stop);
     if (record || record.error().code != Code::conflict) return record;
     MT_TRY(replacement.follow_rival(record.error(), info));
@@ -121,12 +123,15 @@ Result<ScanInfo> store_and_commit(client::Upload& upload, catalog::PendingIngest
   ingest.is_draft = upload.draft.in_catalog();
   const catalog::ScanRecord record =
       MT_TRY(commit_over_rivals(*parts.directory, ingest, *stored, replacement, upload.options.stop));
-  if (++parts.ingested <= kMostFollowed) {
-    const ops::Version version = parts.host->version_of(record);
-    parts.engine->loop().run([&] { std::ignore = parts.viewer->show(version); });
-  } else {
-    parts.engine->loop().run([&, info = record.info]() mutable { parts.viewer->show(info); });
-  }
+  const bool follows = ++parts.ingested <= kMostFollowed;
+  const ops::Version version = parts.host->version_of(record);
+  parts.engine->loop().run([&] {
+    if (follows) {
+      std::ignore = parts.viewer->show(version);
+    } else {
+      parts.viewer->keep(version);
+    }
+  });
   return record.info;
 }
 
@@ -221,7 +226,9 @@ Result<std::vector<DraftInfo>> Client::drafts(const std::string& prefix, const C
 
 Result<> Client::remove_drafts(const std::string& name, const CallOptions& call) {
   MT_TRY(check_scan_name(name));
-  std::ignore = MT_TRY(parts_->directory->within(call)->call(catalog::RemoveDrafts(name)));
+  const auto directory = parts_->directory->within(call);
+  const catalog::RemoveDrafts request(name, MT_TRY(directory->call(catalog::BeginEdit(name))).drafts);
+  MT_TRY(directory->change(name, catalog::RemoveDrafts::kMethod, request.to_fields()));
   return {};
 }
 

@@ -3,7 +3,9 @@
 #include <fmt/ranges.h>
 
 #include <cmath>
+#include <ranges>
 
+#include "base/attributes.h"
 #include "client/parts.h"
 #include "client/patience.h"
 #include "geometry/grid.h"
@@ -130,8 +132,14 @@ Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const Inge
     volume.inverted |= old.inverted;
     if (keep && same_scaling && !volume.window) volume.window = old.window;
   }
+  // Only a node can tell whether a `patient_key` is the same patient's. If so, the commit puts these back.
+  Attributes inherited = current.attributes;
+  if (given.attributes.contains("patient_key") || options.tags.contains("patient_key")) {
+    inherited = without_patient(std::move(inherited));
+    inherited.erase("pseudonym");
+  }
   // With its own attributes, `import` would take the new voxels for those of its files.
-  for (const auto& attribute : current.attributes) {
+  for (const auto& attribute : inherited) {
     if (!attribute.first.starts_with("import_")) given.attributes.insert(attribute);
   }
   return given;
@@ -156,6 +164,7 @@ Result<ScanInfo> Replacement::describe() {
         patiently(options_.stop, [&] { return directory_.within({options_.stop})->open(given_.name); });
     if (!current && current.error().code != Code::not_found) return std::unexpected(current.error());
     seen_version_ = current ? current->info.version : 0;
+    seen_attributes_ = current ? current->info.attributes : Attributes();
     if (current) {
       MT_TRY(check_version(current->info, options_.only_replace_version));
       scan = MT_TRY(in_place_of(current->info, given_, options_));
@@ -176,6 +185,22 @@ Result<ScanInfo> Replacement::describe() {
 
 std::optional<std::uint64_t> Replacement::required_version() const {
   return options_.only_replace_version != 0 ? options_.only_replace_version : seen_version_;
+}
+
+std::optional<std::set<std::string>> Replacement::stated_keys(const Attributes& stored) const {
+  const auto& seen = options_.tags_from ? options_.tags_from : seen_attributes_;
+  if (!seen) return std::nullopt;
+  Attributes stated;
+  if (options_.tags_from || options_.metadata != Metadata::keep)
+    std::ranges::set_symmetric_difference(stored, *seen, std::inserter(stated, stated.end()));
+  if (options_.tags_from) {
+    stated.erase("patient_key");  // It is never stored, so it always differs.
+  } else {
+    stated.insert(given_.attributes.begin(), given_.attributes.end());
+    stated.insert(options_.tags.begin(), options_.tags.end());
+  }
+  const auto keys = stated | std::views::keys;
+  return std::set<std::string>(keys.begin(), keys.end());
 }
 
 Result<> Replacement::follow_rival(const Error& conflict, ScanInfo& stored) {

@@ -24,6 +24,8 @@ class Replacement {
   Result<ScanInfo> describe();
   // For PendingIngest::replaces.
   [[nodiscard]] std::optional<std::uint64_t> required_version() const;
+  // For PendingIngest::stated.
+  [[nodiscard]] std::optional<std::set<std::string>> stated_keys(const Attributes& stored) const;
   // After a commit has failed with `conflict`. Succeeds if a rival's version is now current and `stored` may
   // replace that one too, and then updates its attributes. Otherwise it fails with the reason.
   Result<> follow_rival(const Error& conflict, ScanInfo& stored);
@@ -33,6 +35,7 @@ class Replacement {
   const ScanInfo& given_;
   const IngestOptions& options_;
   std::optional<std::uint64_t> seen_version_;  // 0 if the name had none. Absent if it was not read.
+  std::optional<Attributes> seen_attributes_;
   Volume described_;
 };
 

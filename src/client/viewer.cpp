@@ -175,6 +175,7 @@ void Viewer::use(const std::string& name) {
   const Time now = host_.now();
   const bool followed = scan.polled && now - scan.used_at < kInUse;
   scan.used_at = now;
+  scan.dormant = false;
   if (scan.version && !followed && now - scan.confirmed_at > kTrustTime) {
     // If the polls have failed to confirm it, another hint may use up the time and tell no more.
     if (std::exchange(scan.polled, true) && !scan.opening) refresh(name);
@@ -329,7 +330,7 @@ bool Viewer::can_wait(const OpenVersion& version) const {
 
 void Viewer::learn(const Version& version) {
   Scan& scan = scans_[version->record.info.name];
-  if (!scan.version) scan.used_at = host_.now();
+  if (std::exchange(scan.dormant, false) || !scan.version) scan.used_at = host_.now();
   if (!scan.version || rank(*version) > rank(*scan.version)) scan.version = version;
   if (scan.successor && rank(*scan.successor) <= rank(*scan.version)) scan.successor.reset();
   if (scans_.size() > kMaxOpenScans) {
@@ -353,12 +354,23 @@ Result<Viewer::Version> Viewer::show(const Version& version, std::optional<Time>
   return best;
 }
 
+void Viewer::keep(const Version& version) {
+  const std::string& name = version->record.info.name;
+  const bool in_use = scans_.contains(name) && !scans_.at(name).dormant;
+  std::ignore = show(version);
+  if (in_use) return;
+  scans_.at(name).dormant = true;
+  scans_.at(name).used_at = {};
+}
+
 void Viewer::adopt(const Version& version) {
   if (!scans_[version->record.info.name].polled) learn(version);
 }
 
 bool Viewer::show(ScanInfo& info) {
-  if (const Version known = newest(info.name); known && known->record.info.version > info.version)
+  // A row from release 0.6.0 tells no epoch, and may be the newer.
+  const std::uint64_t epoch = info.layout_epoch != 0 ? info.layout_epoch : UINT64_MAX;
+  if (const Version known = newest(info.name); known && rank(*known) > std::pair(info.version, epoch))
     info = known->record.info;
   if (info.version < floor(info.name)) return false;
   floors_[info.name] = info.version;
@@ -434,7 +446,7 @@ void Viewer::poll() {
   for (auto& [name, scan] : scans_) {
     scan.hand_over();
     if (held_.contains(name)) scan.used_at = host_.now();
-    if (scan.version) by_use.emplace_back(scan.used_at, &name);
+    if (scan.version && (!scan.dormant || held_.contains(name))) by_use.emplace_back(scan.used_at, &name);
   }
   std::ranges::sort(by_use, std::greater(), [](const auto& entry) { return entry.first; });
   std::vector<std::string> names;

@@ -74,6 +74,9 @@ class Viewer {
   // Starts from a version that was opened elsewhere, unless it follows the scan already. It is checked
   // before use.
   void adopt(const Version& version);
+  // Like `show`, but a scan that is not open yet costs no polls until it is used, and is the first to be
+  // closed.
+  void keep(const Version& version);
   // Until a hold is released, the scan counts as in use, and stays open however many others are opened.
   void hold(const std::string& name) { held_.insert(name); }
   void release(const std::string& name) { held_.erase(held_.find(name)); }
@@ -99,6 +102,7 @@ class Viewer {
     bool polled = false;      // No poll has left it out since it was last confirmed or checked.
     std::uint64_t opens = 0;  // Catalog reads that have been started.
     std::optional<catalog::ScanHint> news;  // Of a change, since the last catalog read began.
+    bool dormant = false;                   // See `keep`.
     bool opening = false;
     bool open_again = false;
 

@@ -1,6 +1,5 @@
 #include "cluster/node.h"
 
-#include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
@@ -18,6 +17,7 @@
 #include "cluster/joining/enrolment.h"
 #include "cluster/monitoring/folder_watch.h"
 #include "cluster/monitoring/metrics_server.h"
+#include "cluster/monitoring/node_log.h"
 #include "cluster/process.h"
 #include "cluster/token_service.h"
 #include "control/agent.h"
@@ -30,8 +30,6 @@
 namespace microtome::cluster {
 namespace {
 
-constexpr std::size_t kLogFileBytes = 32 * kMiB;
-constexpr std::size_t kOldLogFiles = 8;
 constexpr unsigned kStopSeconds = 20;
 constexpr Duration kLongestHandOver = 1s;  // A client whose other holder is away goes on asking.
 constexpr Duration kClaimPeriod = 3s;
@@ -191,6 +189,7 @@ class Node {
     options.catalog_run = [this] { return supervisor_.run(); };
     options.catalog_members = [this] { return supervisor_.hubs().size(); };
     options.stalled = [this] { return watch_.hung(); };
+    options.log_error = log_error;
     options.voters = [this] { return supervisor_.voters(); };
     if (config_.local) options.local = {{"pid", ::getpid()}, {"dir", dir_.string()}};
     options.local["release"] = MICROTOME_VERSION;
@@ -220,12 +219,6 @@ class Node {
   std::optional<Health> health_;
   std::unique_ptr<MetricsServer> metrics_;
 };
-
-void log_to(const Path& file) {
-  spdlog::set_default_logger(spdlog::rotating_logger_mt("node", file.string(), kLogFileBytes, kOldLogFiles));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
-  spdlog::flush_on(spdlog::level::info);
-}
 
 // etcd reads them from files.
 Result<> write_certificates(const Path& dir, const NodeConfig& config) {

@@ -121,7 +121,7 @@ Result<Json> TokenService::create(const wire::Principal& who, const Json& fields
   if (book_.grants().size() >= access::TokenBook::kMaxGrants) {
     return fail(Code::invalid, "the cluster has its limit of {} tokens", access::TokenBook::kMaxGrants);
   }
-  wire::audit_change(who, fmt::format("created the token {}", dump(grant)));
+  MT_TRY(wire::audit_or_refuse(who, fmt::format("created the token {}", dump(grant))));
   MT_TRY(record({grant}));
   Json answer = grant;
   answer["token"] = access::sign_token(grant, config_.token_key);

@@ -50,6 +50,7 @@ class NodeAgent final : public Agent {
   NodeAgent(wire::Router& router, store::Store& store, catalog::Kv& kv, wire::Rpc& rpc, AgentOptions options)
       : store_(store),
         local_(options.local),
+        log_error_(options.log_error),
         first_settings_(options.first_settings),
         catalog_run_(std::move(options.catalog_run)),
         catalog_members_(std::move(options.catalog_members)),
@@ -189,11 +190,8 @@ class NodeAgent final : public Agent {
     settings.pseudonym_key = {};
     settings.quorums = {};  // These grow with the cluster, and every node is asked.
     settings.maintenance = {};
-    return {{"disks", disks},
-            {"vitals", vitals()},
-            {"registered", election_.registered()},
-            {"local", local_},
-            {"settings", settings}};
+    return {{"disks", disks},  {"vitals", vitals()},        {"registered", election_.registered()},
+            {"local", local_}, {"log_error", log_error_()}, {"settings", settings}};
   }
 
   // Heartbeats are answered from this copy, since the store may block.
@@ -266,6 +264,7 @@ class NodeAgent final : public Agent {
 
   store::Store& store_;
   const Json local_;
+  const std::function<std::string()> log_error_;
   const Settings first_settings_;
   const std::function<std::uint64_t()> catalog_run_;
   const std::function<std::size_t()> catalog_members_;

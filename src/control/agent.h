@@ -39,6 +39,8 @@ struct AgentOptions {
   // block.
   std::function<std::size_t()> catalog_members = [] { return 0; };
   ExtentId part_extents = kPartExtents;  // A simulation lowers it, so that its small scans have parts.
+  // Why the node cannot write its log, or nothing. It must not block.
+  std::function<std::string()> log_error = [] { return ""; };
 };
 
 class Agent {

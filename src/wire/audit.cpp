@@ -23,6 +23,14 @@ AuditLog& process_log() {
   return log;
 }
 
+std::function<Result<>(const std::string&)>& change_writer() {
+  static std::function<Result<>(const std::string&)> write = [](const std::string& line) {
+    spdlog::info("{}", line);
+    return Result<>();
+  };
+  return write;
+}
+
 }  // namespace
 
 void AuditLog::change(const Principal& who, std::string_view deed) { write_(line_of(who, deed)); }
@@ -85,7 +93,17 @@ void AuditLog::write_first(const std::string& line, Time now) {
   write_(line);
 }
 
-void audit_change(const Principal& who, std::string_view deed) { process_log().change(who, deed); }
+Result<> audit_or_refuse(const Principal& who, std::string_view deed) {
+  const Result<> written = change_writer()(line_of(who, deed));
+  if (written) return {};
+  return fail(Code::unavailable, "a node cannot write its audit log: {}", written.error().message);
+}
+
+void audit_change(const Principal& who, std::string_view deed) { std::ignore = audit_or_refuse(who, deed); }
+
+void write_changes_with(std::function<Result<>(const std::string&)> write) {
+  change_writer() = std::move(write);
+}
 
 void audit_reading(const Principal& who, std::string_view deed) {
   process_log().reading(who, deed, Clock::now());

@@ -49,8 +49,14 @@ class AuditLog {
 
 // These write to the process's log. Whatever a caller chose must be in `deed` or `attempt` as JSON.
 
-// Something that changes the cluster. Each has a line.
+// Something that is about to change the cluster. Its line is synced. If that fails, as `unavailable`, the
+// change must not be made.
+Result<> audit_or_refuse(const Principal& who, std::string_view deed);
+// The same for what a full log must not stop: a revocation, a recovery, or the news that a change was not
+// made.
 void audit_change(const Principal& who, std::string_view deed);
+// Says how those two write and sync a line. Call it before other threads start.
+void write_changes_with(std::function<Result<>(const std::string&)> write);
 // Something that shows or copies data.
 void audit_reading(const Principal& who, std::string_view deed);
 // Does nothing unless `reason` is `denied`.

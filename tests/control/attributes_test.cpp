@@ -83,5 +83,17 @@ TEST(Tags, RaiseTheEpochInAListing) {
   });
 }
 
+TEST(Tags, AtTheirLimitShortenNoUndo) {
+  play_keeping([](Stage& stage) {
+    Attributes many;
+    for (int number = 0; number < 32; ++number) many[fmt::format("note{}", number)] = std::string(248, 'x');
+    for (const char* name : {"a", "b", "c"}) {
+      for (int count = 0; count < 31; ++count) ASSERT_TRUE(ingest_with(stage, name, scan_with(many)));
+    }
+    lose_catalog(stage, false);
+    EXPECT_EQ(deleted(stage, "c").size(), 30);
+  });
+}
+
 }  // namespace
 }  // namespace microtome::sim

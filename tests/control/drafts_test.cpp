@@ -128,7 +128,7 @@ TEST(Drafts, GoWithAPurgeAndStayWithinATokensPrefix) {
       const PendingIngest ingest = leave_draft(stage);
       const Client other(stage.world, {"other", wire::Role::ingest, "b"});
       EXPECT_TRUE(drafts(*other.directory).empty());
-      EXPECT_EQ(code_of(other.directory->call(catalog::RemoveDrafts("a"))), Code::denied);
+      EXPECT_EQ(code_of(other.directory->call(catalog::RemoveDrafts("a", {}))), Code::denied);
       EXPECT_EQ(code_of(catalog::Draft(ingest, "1").save(*other.directory, [](auto&) {})), Code::denied);
       EXPECT_TRUE(catalog::edit_scan(stage.directory(), "a", {catalog::Edit::Kind::purge}));
       EXPECT_EQ(code_of(stage.directory().begin_ingest("a", true, {.key = "1", .must_join = true})),

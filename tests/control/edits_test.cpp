@@ -167,10 +167,10 @@ TEST(Undo, OfTheLargestDescriptionsStaysWithinTheCatalogsLimits) {
   play_keeping([](Stage& stage) {
     ScanInfo info = small_scan();
     info.volume.doubts = {std::string(63 * kKiB, 'x')};
-    for (int count = 0; count < 40; ++count) EXPECT_TRUE(ingest_with(stage, std::to_string(count % 8), info));
-    EXPECT_LT(stage.world.catalog.entries.at("scan/7").value.size(), 200 * kKiB);
+    for (int count = 0; count < 64; ++count) EXPECT_TRUE(ingest_with(stage, std::to_string(count % 8), info));
+    EXPECT_LT(stage.world.catalog.entries.at("scan/7").value.size(), 392 * kKiB);
     lose_catalog(stage, false);
-    EXPECT_EQ(deleted(stage, "7"), (Versions{3, 4}));
+    EXPECT_EQ(deleted(stage, "7"), (Versions{3, 4, 5, 6, 7}));
   });
 }
 

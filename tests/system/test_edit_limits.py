@@ -61,3 +61,13 @@ def test_a_replica_with_no_free_byte_stores_the_record_of_a_removal(start_cluste
     cluster("rm", "a")
     if not any(disk.glob("records/*")):
         pytest.fail("the metadata replica has no record")
+
+
+@known_issue("the description that a correction replaced needs a number of the new name too")
+def test_a_corrected_scan_keeps_its_number_under_a_used_name(cluster):
+    for name in ("used", "corrected"):
+        ingest(cluster, name)
+    cluster("rm", "used")
+    cluster("set", "corrected", "--spacing", "1,1,2")
+    if cluster.json("rename", "corrected", "used")["version"] != 2:
+        pytest.fail("it got a higher number")

@@ -90,6 +90,12 @@ std::vector<std::string> find_warnings(const Json& status) {
     return rack.used_bytes + rack.room_bytes - rack.room_for_ingests();
   };
   std::vector<std::string> warnings;
+  for (const Json& node : status.at("nodes")) {
+    if (!node.contains("log_error")) continue;
+    warnings.push_back(
+        fmt::format("node {} cannot write its audit log, so it leaves changes to the others: {}",
+                    dump(node.at("id")), dump(node.at("log_error"))));
+  }
   for (const auto& [group, racks] : groups) {
     control::Vitals all;
     for (const auto& [number, rack] : racks) {

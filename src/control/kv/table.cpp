@@ -72,7 +72,8 @@ bool Change::full() const {
   constexpr std::size_t kFullOperations = 100;
   std::size_t bytes = 0;
   for (const auto& [key, value] : transaction_.puts) bytes += key.size() + value.size();
-  return bytes > 512 * kKiB ||
+  // The largest entry, which is written twice, must still fit.
+  return bytes > 192 * kKiB ||
          transaction_.guards.size() + transaction_.puts.size() + transaction_.deletes.size() >
              kFullOperations;
 }

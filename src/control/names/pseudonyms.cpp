@@ -57,7 +57,8 @@ Result<Json> exchange_key(const Context& context, const wire::Principal& who, co
   if (in.contains("key") &&
       (proposal.size() != kKeyDigits || proposal.find_first_not_of("0123456789abcdef") != std::string::npos))
     return fail(Code::invalid, "a key for pseudonyms is {} lower-case hex digits", kKeyDigits);
-  wire::audit_change(who, proposal.empty() ? "read the key for pseudonyms" : "gave a key for pseudonyms");
+  MT_TRY(wire::audit_or_refuse(
+      who, proposal.empty() ? "read the key for pseudonyms" : "gave a key for pseudonyms"));
   return Json{{"key", MT_TRY(settle_key(context, proposal, in.value("replace", false)))}};
 }
 

@@ -9,7 +9,7 @@ namespace {
 // They bound a commit record, which every holder stores and every open reads.
 constexpr std::size_t kMaxInfoBytes = 64 * kKiB;
 constexpr std::size_t kMostDeleted = 30;
-constexpr std::size_t kMostDeletedBytes = 128 * kKiB;
+constexpr std::size_t kMostDeletedBytes = 320 * kKiB;  // Room for that many with the most attributes.
 
 // Call it before the version gets another number.
 void note_first_number(CommitRecord& commit, const catalog::ScanRecord& record) {

@@ -84,6 +84,7 @@ Json describe_node(const Member& member, const Json* reply, bool in_use) {
   node.update(reply->at("local"));
   node["format_level"] = reply->at("vitals").get<Vitals>().format_level;
   node["disk_status"] = reply->at("disks");
+  if (!reply->value("log_error", "").empty()) node["log_error"] = reply->at("log_error");
   node["disks"] = Json::array();
   for (const Json& disk : reply->at("disks")) node["disks"].push_back(disk.at("path"));
   return node;
@@ -221,7 +222,7 @@ Result<Json> drain(const Context& context, const wire::Principal& who, const Jso
     row.value.apply(decision);
     membership.value = node;
     if (!MT_TRY(make_change(context, who, fmt::format("made node {} {}", node, dump(duty)),
-                            Change().put(membership).put(row).put(key::decision(node), decision))))
+                            Change().put(membership).put(row).put(key::decision(node), decision), true)))
       continue;
     MT_TRY(teach_nodes(context, {row.value}, std::nullopt));
     return Json{{"node", node}, {"duty", duty}, {"needed_by", needed_by}};

@@ -89,8 +89,8 @@ Result<Json> list(const Context& context, const wire::Principal& who, const cata
 Result<Json> discard(const Context& context, const wire::Principal& who,
                      const catalog::RemoveDrafts& request) {
   const std::string name = MT_TRY(permitted_name(who, request.name));
-  audit(who, "removed the drafts of", name, 0);
-  if (MT_TRY(remove_drafts(context, name)) == 0) return fail(Code::not_found, "{} has no draft", dump(name));
+  if (MT_TRY(remove_drafts(context, who, name, request.nonces)) == 0)
+    return fail(Code::not_found, "{} has no draft", dump(name));
   return Json::object();
 }
 
@@ -172,12 +172,22 @@ Result<> close_draft(const Context& context, const Pending& pending, bool commit
   return {};
 }
 
-Result<std::size_t> remove_drafts(const Context& context, const std::string& name) {
+Result<std::set<std::uint64_t>> draft_nonces(const Context& context, const std::string& name) {
+  std::set<std::uint64_t> nonces;
+  for (const auto& row : MT_TRY(read_rows<DraftRow>(context.kv, drafts_of(name).c_str())))
+    nonces.insert(row.value.nonce);
+  return nonces;
+}
+
+Result<std::size_t> remove_drafts(const Context& context, const wire::Principal& who, const std::string& name,
+                                  const std::optional<std::set<std::uint64_t>>& nonces) {
   std::size_t removed = 0;
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     bool all = true;
     for (const auto& row : MT_TRY(read_rows<DraftRow>(context.kv, drafts_of(name).c_str()))) {
+      if (nonces && !nonces->contains(row.value.nonce)) continue;
       const auto pending = MT_TRY(pending_of(context, name, row.value.nonce));
+      if (pending.exists()) MT_TRY(audit(who, "removed the drafts of", name, 0));
       const bool gone =
           MT_TRY(pending.exists() ? abandon(context, pending, {}) : Change().erase(row).attempt(context.kv));
       removed += gone && pending.exists() ? 1 : 0;

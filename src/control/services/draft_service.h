@@ -37,7 +37,10 @@ Result<std::optional<catalog::PendingIngest>> join_draft(const Context& context,
 Result<> close_draft(const Context& context, const Pending& pending, bool commits, Change& change);
 
 // Abandons the name's drafts and erases its receipts. Returns how many drafts there were.
-Result<std::size_t> remove_drafts(const Context& context, const std::string& name);
+// With `nonces`, it spares any others.
+Result<std::size_t> remove_drafts(const Context& context, const wire::Principal& who, const std::string& name,
+                                  const std::optional<std::set<std::uint64_t>>& nonces);
+Result<std::set<std::uint64_t>> draft_nonces(const Context& context, const std::string& name);
 
 // Whether its clients have been silent for so long that they must have been asleep or cut off.
 bool has_lapsed(const Context& context, const Pending& pending);

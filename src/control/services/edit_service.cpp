@@ -116,7 +116,9 @@ class Editor {
 Result<Json> begin(const Context& context, const wire::Principal& who, const Json& in) {
   const CommitRecord commit =
       MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.commit;
-  return ticket_for(context, commit);
+  catalog::EditTicket ticket = ticket_for(context, commit);
+  ticket.drafts = MT_TRY(draft_nonces(context, commit.name));
+  return ticket;
 }
 
 Json reply_with(const Context& context, std::optional<catalog::ScanRecord> record) {
@@ -197,8 +199,7 @@ Result<Json> edit(const Context& context, const wire::Principal& who, const Json
     MT_TRY(check_ticket(commit, in.ticket));
     if (in.edit.kind == Edit::Kind::purge) {
       MT_TRY(check_unprotected(commit));
-      if (MT_TRY(remove_drafts(context, name)) > 0) {
-        audit(who, "removed the drafts of", name, commit.version);
+      if (MT_TRY(remove_drafts(context, who, name, in.ticket.drafts)) > 0) {
         if (commit.stored().empty()) return reply_with(context, std::nullopt);
         continue;  // That has changed the row.
       }
@@ -210,10 +211,11 @@ Result<Json> edit(const Context& context, const wire::Principal& who, const Json
         MT_TRY(Editor(context, who, meta.value.settings, row.value, change).apply(in.edit));
     if (action.empty()) return reply_with(context, commit.record);
     append_recent(commit.edits, in.ticket.edit, kMostEdits);
-    audit(who, action, name, commit.version);  // First, since a write that times out may still take effect.
+    // First, since a write that times out may still take effect.
+    MT_TRY(audit(who, action, name, commit.version));
     const bool swapped = MT_TRY(change.require(meta).put(row).attempt(context.kv));
     made = swapped ? commit.record : std::nullopt;
-    if (!swapped) audit(who, "lost a race for", name, commit.version);
+    if (!swapped) std::ignore = audit(who, "lost a race for", name, commit.version);
   }
   return contended(name);
 }

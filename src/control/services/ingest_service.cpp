@@ -301,9 +301,9 @@ Result<bool> try_commit(const Context& context, const wire::Principal& who, cons
   std::ranges::set_difference(pending.value.nodes, used, std::inserter(entry.strays, entry.strays.end()));
   if (surplus) entry.strays = pending.value.nodes;
   // First, since a write that times out, or that this node does not outlive, may still take effect.
-  audit(who, "ingested", entry.commit.name, entry.commit.version);
+  MT_TRY(audit(who, "ingested", entry.commit.name, entry.commit.version));
   const bool swapped = MT_TRY(change.erase(pending).put(row).attempt(context.kv));
-  if (!swapped) audit(who, "lost a race for", entry.commit.name, entry.commit.version);
+  if (!swapped) std::ignore = audit(who, "lost a race for", entry.commit.name, entry.commit.version);
   return swapped;
 }
 

@@ -208,7 +208,8 @@ Result<Json> remove(const Context& context, const wire::Principal& who, const Js
     Change change;
     stamp_change(context, row.value);
     succeed(context, meta.value.settings, row.value, std::nullopt, change);
-    audit(who, "deleted", name, version);  // First, since a write that times out may still take effect.
+    // First, since a write that times out may still take effect.
+    MT_TRY(audit(who, "deleted", name, version));
     std::ignore = MT_TRY(change.require(meta).put(row).attempt(context.kv));
   }
   return contended(name);
@@ -238,7 +239,7 @@ Result<Json> reserve(const Context& context, const wire::Principal& who, const J
     }
     stamp_change(context, row.value);
     if (skips) commit.skip_to(up_to);
-    audit(who, "reserved", name, up_to);
+    MT_TRY(audit(who, "reserved", name, up_to));
     std::ignore = MT_TRY(Change().require(meta).put(row).attempt(context.kv));
   }
   return contended(name);
@@ -253,9 +254,9 @@ Result<std::string> permitted_name(const wire::Principal& who, const Json& name)
   return text;
 }
 
-void audit(const wire::Principal& who, std::string_view action, const std::string& name,
-           std::uint64_t version) {
-  wire::audit_change(who, fmt::format("{} {} version {}", action, dump(name), version));
+Result<> audit(const wire::Principal& who, std::string_view action, const std::string& name,
+               std::uint64_t version) {
+  return wire::audit_or_refuse(who, fmt::format("{} {} version {}", action, dump(name), version));
 }
 
 void serve_scans(wire::Router& router, const Context& context) {

@@ -24,8 +24,8 @@ inline std::unexpected<Error> changed_meanwhile(const std::string& name) {
   return fail(Code::conflict, "{} was changed meanwhile; look at it, and try again", dump(name));
 }
 
-// Adds a line to the node's log: who did what to which version.
-void audit(const wire::Principal& who, std::string_view action, const std::string& name,
-           std::uint64_t version);
+// Adds a line to the node's log: who does what to which version. If that fails, the change must not be made.
+Result<> audit(const wire::Principal& who, std::string_view action, const std::string& name,
+               std::uint64_t version);
 
 }  // namespace microtome::control

@@ -100,8 +100,8 @@ Result<Row<Meta>> read_settings(const Context& context) {
 }
 
 Result<bool> make_change(const Context& context, const wire::Principal& who, const std::string& deed,
-                         const Change& change) {
-  wire::audit_change(who, deed);
+                         const Change& change, bool recovers) {
+  if (const Result<> logged = wire::audit_or_refuse(who, deed); !recovers) MT_TRY(logged);
   const bool made = MT_TRY(change.attempt(context.kv));
   if (!made) wire::audit_change(who, "lost a race, so has not yet " + deed);
   return made;

@@ -13,8 +13,9 @@ Result<Row<Meta>> read_settings(const Context& context);
 
 // Logs the deed and then attempts the change, since a write that this node does not outlive may still take
 // effect.
+// One that `recovers` from a loss goes ahead even if its line cannot be written.
 Result<bool> make_change(const Context& context, const wire::Principal& who, const std::string& deed,
-                         const Change& change);
+                         const Change& change, bool recovers = false);
 
 // A rebuild takes the members and settings from the nodes, so they store a change before it is answered.
 // It fails unless more have than a rebuild can do without.

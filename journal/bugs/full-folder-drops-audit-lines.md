@@ -1,0 +1,12 @@
+# A full folder dropped audit lines without a word
+
+**Found by** a model as tester. Up to 19 of 60 confirmed purges were in no log, and `status` showed nothing.
+
+**Cause.** The logging library swallowed failed writes, and its buffer could drop one thread's line in another's flush.
+
+**Fix.** The log has no buffer and returns its errors. A node that cannot log a change answers `unavailable`, so that the client
+asks another. Revocations and recovery go ahead, and `status` warns.
+
+**Test.** `test_a_node_that_cannot_log_makes_no_change_but_revokes`.
+
+**Cost.** No scan can be changed while every log is full.

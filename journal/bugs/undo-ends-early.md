@@ -1,0 +1,12 @@
+# Many attributes ended undo at 15 versions
+
+**Found by** a model as tester. With 7.5 KiB of tags, only 15 of 24 replaced versions could be brought back.
+
+**Cause.** A commit record kept at most 128 KiB of deleted descriptions.
+
+**Fix.** The limit is 320 KiB, which holds 30 with the most attributes, and the manual states it. It cannot simply go, since an
+entry is written twice in a transaction of at most 1 MiB.
+
+**Test.** `Tags.AtTheirLimitShortenNoUndo`.
+
+**Cost.** A rebuild uses smaller batches. Very wide layouts with the most attributes can still reach the limit.
