@@ -5,6 +5,8 @@
 
 #include "base/dealing.h"
 
+#include "catalog/cells.h"
+
 namespace microtome::catalog {
 
 using Kind = Layout::Step::Kind;
@@ -33,7 +35,8 @@ bool Layout::outgrown() const {
     return std::ranges::binary_search(initial_nodes, member.node);
   };
   const std::size_t remaining = std::ranges::count_if(members, is_initial);
-  return has_cubes() && (members.size() >= 2 * initial_nodes.size() || 2 * remaining < initial_nodes.size());
+  const bool needs_cells = members.size() >= 2 * initial_nodes.size() && cell_count({.initial_nodes = nodes()}) > cell_count(*this);
+  return has_cubes() && (needs_cells || 2 * remaining < initial_nodes.size());
 }
 
 bool Layout::separates(std::span<const NodeId> some) const {

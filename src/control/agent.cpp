@@ -232,6 +232,7 @@ class NodeAgent final : public Agent {
       records_.reload();
       commits_.mend();
     }
+    commits_.spread_some();
     if (const auto saved = view_.save(); !saved)
       spdlog::warn("cannot remember the roster: {}", saved.error().message);
     announce();

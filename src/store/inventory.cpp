@@ -249,6 +249,12 @@ std::vector<VersionId> Inventory::versions() const {
   return ids;
 }
 
+std::optional<VersionId> Inventory::first_version_from(VersionId first) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = versions_.lower_bound(first);
+  return found == versions_.end() ? std::nullopt : std::optional(found->first);
+}
+
 std::uint64_t Inventory::used_bytes(std::uint32_t disk) const {
   const std::lock_guard lock(mutex_);
   return used_bytes_.at(disk);

@@ -111,6 +111,8 @@ class Inventory {
   [[nodiscard]] Version version(VersionId version) const;
   [[nodiscard]] std::uint64_t revision(VersionId version) const;
   [[nodiscard]] std::vector<VersionId> versions() const;
+  // The lowest that is at least `first`.
+  [[nodiscard]] std::optional<VersionId> first_version_from(VersionId first) const;
   [[nodiscard]] std::uint64_t used_bytes(std::uint32_t disk) const;
   [[nodiscard]] std::uint64_t loss_stamp() const { return loss_stamp_; }
   // Higher than any that this process has seen.

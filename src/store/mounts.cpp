@@ -15,11 +15,13 @@ namespace microtome::store {
 
 void to_json(Json& out, const KnownMounts::Known& known) {
   out = {{"point", known.mount.point}, {"inside", known.mount.inside}, {"disk_id", known.disk_id}};
+  if (known.apart) out["apart"] = true;
   if (known.covered) out["covered"] = *known.covered;
 }
 
 void from_json(const Json& in, KnownMounts::Known& known) {
   known = {{in.at("point"), in.at("inside")}, in.value("disk_id", std::uint64_t{0})};
+  known.apart = in.value("apart", false);
   if (in.contains("covered")) known.covered = in.at("covered").get<std::string>();
 }
 
@@ -71,6 +73,7 @@ Mount find_mount(const Path& folder, std::string_view table, std::string_view fs
     const std::string inside = rest == "." ? root : (root / rest).string();
     if (std::exchange(found_device, device) != device || inside != found.inside) found = {point, inside};
   }
+  found.device = found_device;
   lines = std::istringstream{std::string(fstab)};
   for (std::string line; std::getline(lines, line);) {
     std::string source;
@@ -104,28 +107,31 @@ KnownMounts::KnownMounts(Path file) : file_(std::move(file)) {
 
 Result<> KnownMounts::admit(const Path& disk, const Mount& mount, bool labelled, std::uint64_t disk_id) {
   if (!labelled) MT_TRY(check_mounted(mount));  // A line of fstab may be stale, and must not stop what works.
-  const auto own = FileSystem::real()->mount_of(file_.parent_path());
+  const Mount own = MT_TRY(FileSystem::real()->mount_of(file_.empty() ? "/" : file_.parent_path()));
+  const bool apart = file_.empty() || mount.device != own.device;
   const std::lock_guard lock(mutex_);
   const auto [known, first] = mounts_.try_emplace(disk, Known{mount, disk_id});
   Known& before = known->second;
   // The disk is the same, though it is reached another way. Releases up to 0.3 remembered a sandbox's mounts.
   const bool same =
       labelled && mount.inside == before.mount.inside && (before.disk_id == 0 || before.disk_id == disk_id);
-  if (!same && is_beneath(mount, before.mount)) {
+  // In a container, a bind mount that the host has yet to make can leave both paths as they were.
+  if (!same && (is_beneath(mount, before.mount) || (before.apart && !apart && !labelled))) {
     return fail(Code::not_found,
                 "its disk is not mounted at {}. If it has moved for good, delete {} and restart",
                 before.mount.point, file_.string());
   }
-  if (own && own->point == mount.point && !before.covered)
+  if (own.point == mount.point && !before.covered)
     folders_[disk] = Fd(::open(disk.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   const bool unmoved = before.mount.point == mount.point && before.mount.inside == mount.inside;
-  if (!first && unmoved && (disk_id == 0 || disk_id == before.disk_id)) return {};
+  if (!first && unmoved && before.apart == apart && (disk_id == 0 || disk_id == before.disk_id)) return {};
   const bool deeper = mount.point != before.mount.point && contains(before.mount.point, mount.point);
   // A disk with the same id, or with data from before there were ids, was moved there on purpose.
   const bool moved = labelled && (before.disk_id == 0 || before.disk_id == disk_id);
   if (deeper && !moved && (before.disk_id != 0 || disk_id != 0)) before.covered = before.mount.point;
   before.mount = mount;
   before.disk_id = disk_id;
+  before.apart = apart;
   save();
   return {};
 }

@@ -22,7 +22,10 @@ struct Mount {
   std::string point;      // The mount point above it.
   std::string inside;     // Its path from the root of its own file system.
   std::string awaited{};  // A mount point above it that fstab lists, and at which nothing is mounted.
-  bool operator==(const Mount&) const = default;
+  std::string device{};  // Of its file system. Another boot may number them anew, so it is never saved.
+  bool operator==(const Mount& other) const {
+    return std::tie(point, inside, awaited) == std::tie(other.point, other.inside, other.awaited);
+  }
 };
 
 // `folder` is canonical, and `table` is the text of /proc/self/mountinfo. A mount that binds a folder onto
@@ -52,6 +55,7 @@ class KnownMounts {
     Mount mount;
     std::uint64_t disk_id = 0;  // 0 from `join`, and from releases up to 0.3.
     std::optional<std::string> covered{};
+    bool apart = false;  // It lay on another file system than the node's own folder.
   };
 
  private:

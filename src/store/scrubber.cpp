@@ -1,7 +1,6 @@
 #include "store/scrubber.h"
 
-#include <random>
-
+#include "base/json.h"
 #include "base/sleep.h"
 
 namespace microtome::store {
@@ -12,48 +11,73 @@ constexpr std::size_t kSegmentCostBytes = 256 * kKiB;
 constexpr std::size_t kSmallFileCostBytes = 32 * kKiB;
 constexpr std::size_t kSmallFilesPerVersion = 4;  // A record and a note, on two disks each.
 constexpr int kRestsInAPeriod = 7;
+constexpr int kRestsBetweenSaves = 10;
 constexpr Duration kReturnTime = 2min;  // For a drive to give up on a sector.
 
 }  // namespace
 
-Scrubber::Scrubber(Context& context, Disks& disks, Notes& notes, DiskRecords& records, double mb_per_s,
-                   Duration rest)
+Scrubber::Scrubber(Context& context, Disks& disks, Notes& notes, DiskRecords& records, const StoreOptions& options)
     : context_(context),
       disks_(disks),
       notes_(notes),
       records_(records),
-      mb_per_s_(mb_per_s),
-      rest_(rest),
+      mb_per_s_(options.scrub_mb_per_s),
+      rest_(options.scrub_rest),
+      place_file_(options.mounts_file.empty() ? Path() : options.mounts_file.parent_path() / "scrub.json"),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void Scrubber::run(const std::stop_token& stop) {
   static auto& passes = metrics::number("scrub_passes_total", "Finished checks of all blobs.");
-  std::mt19937_64 random(std::random_device{}());
+  // Every pass goes round in one order, from where the last process stopped. So two reads of a segment are no
+  // further apart than the starts of two passes.
+  const Json saved = parse_json(read_file(place_file_).value_or("")).value_or(Json());
+  const Place start = decode<Place>(saved).value_or(Place());
   for (bool due = sleep_for(rest_, stop); due;) {
-    const Time began = paced_until_ = Clock::now();
+    const Time began = paced_until_ = progress_noted_ = Clock::now();
     pass_bytes_ = estimate_pass_bytes();
     for (Disk& disk : disks_) scrub_small_files(disk, stop);
-    // A random order is fair to every version even if the node restarts more often than a pass ends.
-    std::vector<VersionId> versions = context_.inventory.versions();
-    std::ranges::shuffle(versions, random);
-    for (const VersionId version : versions) {
-      // A trim may replace segments meanwhile, but it reads all that it copies.
-      for (const SegmentPtr& segment : context_.inventory.version(version).segments) {
-        if (segment->usable() && !stop.stop_requested()) scrub(segment, stop);
-      }
-    }
+    scrub_between(start, {~VersionId{0}, ~std::uint64_t{0}}, stop);
+    scrub_between({}, start, stop);
     if (stop.stop_requested()) return;
     ++passes;
     due = rest_after(began, stop);
   }
 }
 
+void Scrubber::scrub_between(Place first, Place end, const std::stop_token& stop) {
+  const auto place_of = [](const SegmentPtr& segment) { return Place(segment->name.version, segment->name.serial); };
+  const Inventory& inventory = context_.inventory;
+  for (auto id = inventory.first_version_from(first.first); id; id = inventory.first_version_from(*id + 1)) {
+    // A trim may replace segments meanwhile, but it reads all that it copies.
+    std::vector<SegmentPtr> segments = inventory.version(*id).segments;
+    std::ranges::sort(segments, {}, place_of);
+    for (const SegmentPtr& segment : segments) {
+      if (stop.stop_requested() || place_of(segment) >= end) return;
+      if (place_of(segment) < first || !segment->usable()) continue;
+      note_progress(place_of(segment));
+      scrub(segment, stop);
+    }
+    if (*id >= end.first) return;
+  }
+}
+
+void Scrubber::note_progress(Place place) {
+  if (Clock::now() - progress_noted_ < kRestsBetweenSaves * rest_) return;
+  progress_noted_ = Clock::now();
+  pass_bytes_ = estimate_pass_bytes();
+  // If this fails, the next process reads some segments early.
+  if (!place_file_.empty()) std::ignore = write_file_durably(place_file_, dump(place));
+}
+
 bool Scrubber::rest_after(Time began, const std::stop_token& stop) const {
   const Time ended = Clock::now();
-  while (sleep_for(rest_, stop)) {
-    if (Clock::now() - ended >= std::min(10 * (ended - began), period_.load() / kRestsInAPeriod)) return true;
+  const Time rested = ended + std::max<Duration>(rest_, 10 * (ended - began));
+  while (true) {
+    const Duration period = period_;
+    const Duration left = std::min<Time>({rested, ended + (period / kRestsInAPeriod), began + period}) - Clock::now();
+    if (left <= 0s) return true;
+    if (!sleep_for(std::min(left, rest_), stop)) return false;
   }
-  return false;
 }
 
 std::uint64_t Scrubber::estimate_pass_bytes() const {

@@ -153,7 +153,7 @@ class DiskStore final : public Store {
     for (Disk& disk : disks_) mounts.push_back(std::async(std::launch::async, first_look, std::ref(disk)));
     mounts.clear();  // Waits.
     if (options.scrub_mb_per_s > 0)
-      scrubber_.emplace(context_, disks_, notes_, records_, options.scrub_mb_per_s, options.scrub_rest);
+      scrubber_.emplace(context_, disks_, notes_, records_, options);
     return {};
   }
   ~DiskStore() override {

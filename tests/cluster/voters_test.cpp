@@ -1,7 +1,7 @@
 #include "cluster/etcd/voters.h"
 
 #include <fmt/ranges.h>
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <ranges>
@@ -47,6 +47,22 @@ TEST(Voters, TheyMoveOnlyForAGain) {
   Hosts hosts = in_racks({1, 1, 2, 3, 3});
   hosts["e"].present = false;
   EXPECT_EQ(rank_hosts(abc(), hosts), Names{"d"});
+}
+
+TEST(Voters, AMoveDoesNotGiveOneRackHalfOfThemOnTheWay) {
+  Hosts hosts = in_racks({1, 2, 3, 1, 1, 2, 2, 3, 3});
+  hosts["d"].leaving = true;
+  EXPECT_EQ(rank_hosts({.voters = {"a", "b", "c", "d", "f"}}, hosts).front(), "h");
+}
+
+// Expected to fail: members change one at a time, and either order leaves a rack with half of them.
+TEST(Voters, NoRackHasHalfOfThemOnTheWayThoughTheThirdHasOneNode) {
+  Hosts hosts = in_racks({1, 2, 3, 1, 1, 2, 2});
+  hosts["d"].leaving = true;
+  Membership view{.voters = {"a", "b", "c", "d", "f"}};
+  view.voters.insert(rank_hosts(view, hosts).at(0));
+  const auto in_first_rack = std::ranges::count(view.voters, 1U, [&](const std::string& voter) { return hosts[voter].rack; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(in_first_rack, 3), "in_first_rack");
 }
 
 TEST(Voters, SixNodesHaveFiveWhileFiveAreLeft) {

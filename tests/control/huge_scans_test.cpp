@@ -117,6 +117,40 @@ TEST(HugeScan, IsRepairedOverManyTurnsThatEachSurveyOnlyTheirOwnParts) {
   });
 }
 
+// Expected to fail in its last line: they go first only within each part.
+TEST(HugeScan, ExtentsWithOneCopyGoFirstInAllParts) {
+  play(7, [](Stage& stage) {
+    stage.world.part_extents = 1;
+    stage.world.first_settings.copies = 3;
+    stage.start_all();
+    stage.clock.sleep(30s);
+    const auto record = stage.ingest("a");
+    const auto with_copies = [&](int copies) {
+      std::set<ExtentId> extents;
+      for (ExtentId extent = 0; extent < geometry::extent_count(record.shape()); ++extent) {
+        const auto has = [&](const auto& node) {
+          return node.second.running && stage.world.holds(node.first, record.id(), extent);
+        };
+        if (std::ranges::count_if(stage.world.machines, has) == copies) extents.insert(extent);
+      }
+      return extents;
+    };
+    for (auto& [id, machine] : stage.world.machines) machine.ailments.write_time = 2s;
+    for (const NodeId node : record.placement()->holders(geometry::extent_count(record.shape()) - 1).first_two())
+      stage.world.kill(node);
+    const std::set<ExtentId> can_wait = with_copies(2);
+    bool in_order = true;
+    for (int second = 0; !with_copies(1).empty(); ++second) {
+      ASSERT_LT(second, 600);
+      in_order = in_order && std::ranges::includes(with_copies(2), can_wait);
+      stage.clock.sleep(1s);
+    }
+    stage.clock.sleep(5min);
+    EXPECT_TRUE(with_copies(2).empty());
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_order), "in_order");
+  });
+}
+
 TEST(HugeScan, RandomSchedulesKeepEveryInvariantInParts) {
   check_seeds(run_schedule_in_parts, "101:8", {"copied", "holdings.trim"});
 }

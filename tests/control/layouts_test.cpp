@@ -78,11 +78,11 @@ TEST(Layouts, VersionsComeToOneLayoutThoughANodeWasDownForAnIngest) {
   });
 }
 
-TEST(Layouts, CubesAreDealtAgainOnlyWhenTheNodesHaveDoubled) {
+TEST(Layouts, CubesAreDealtAgainOnlyWhenTheNodesHaveDoubledAndFillAnotherCell) {
   play(4, [](Stage& stage) {
     stage.start_all();
     stage.ingest("a");
-    for (NodeId node = 4; node < 8; ++node) {
+    for (NodeId node = 4; node < 24; ++node) {
       EXPECT_EQ(layout_of(stage, "a").initial_nodes.size(), 4);
       stage.world.start(node);
       stage.clock.sleep(15s);

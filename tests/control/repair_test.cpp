@@ -738,6 +738,28 @@ TEST(Room, OldCopiesAreFreedForARepairThoughAHolderIsLost) {
   }
 }
 
+TEST(Room, ARepairEndsThoughItsOwnSparesTakeTheRoomThatItNeeds) {
+  for (int scan = 0; scan < 3; ++scan) {
+    play(4, [&](Stage& stage) {
+      stage.start_all();
+      const std::string name = std::to_string(scan);
+      const ScanInfo large{.volume = {.dims = {280, 280, 280}}};
+      const auto pending = stage.directory().begin_ingest(name, false).value();
+      EXPECT_TRUE(stage.world.upload(pending, large));
+      const auto record = stage.directory().commit_ingest(pending, large).value();
+      grow(stage, 4);
+      ask_to_rebalance(stage, {name});
+      stage.clock.sleep(30s);
+      const std::size_t share = 2 * geometry::extent_count(record.shape()) / 4;
+      for (auto& [node, machine] : stage.world.machines)
+        machine.ailments.capacity = std::max(stored_on(machine), share * 112 / 100);
+      stage.world.kill(3);
+      stage.clock.sleep(10min);
+      EXPECT_EQ(stage.status().at("under_replicated"), 0) << name;
+    });
+  }
+}
+
 TEST(Room, ADrainThatCannotFitIsStuckAndFillsNoNode) {
   play(4, [](Stage& stage) {
     stage.start_all();

@@ -572,6 +572,20 @@ TEST(Mounts, AFolderWithoutALabelMayEnterAndLeaveASandboxButNotABindMount) {
   EXPECT_FALSE(admits(another_disk, plain));
 }
 
+TEST(Mounts, ABlankFolderThatHasMovedToTheNodesOwnFileSystemIsRefused) {
+  const Path file = fs::temp_directory_path() / fmt::format("mounts-{}.json", std::random_device()());
+  // A container's volume, before and after the host has made the bind mount beneath it.
+  Mount bare = FileSystem::real()->mount_of(file.parent_path()).value();
+  bare.point = "/data";
+  bare.inside = "/srv/scans";
+  const Mount bound = find_mount("/data", "30 22 999:17 /srv/scans /data rw - xfs /dev/sdb1 rw");
+  EXPECT_TRUE(KnownMounts(file).admit("disk", bound, true, 7));
+  EXPECT_FALSE(KnownMounts(file).admit("disk", bare, false, 8));
+  EXPECT_TRUE(KnownMounts(file).admit("disk", bound, false, 9));  // A new disk.
+  EXPECT_TRUE(KnownMounts(file).admit("disk", bare, true, 9));  // Its files were copied there.
+  fs::remove(file);
+}
+
 TEST(Mounts, ALabelShowsThatOnlyTheWayToTheDiskHasChanged) {
   const Mount bound{"/srv/0/mt", "/mt"};
   const Mount plain{"/srv/0", "/mt"};

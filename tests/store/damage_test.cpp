@@ -1,4 +1,6 @@
 // A copy counts only if it is known to be durable and readable, and damage costs only what is damaged.
+#include <ranges>
+
 #include "store/memory_store.h"
 
 namespace microtome::store {
@@ -313,6 +315,15 @@ TEST_F(Damage, AFileThatIsSeenHalfRestoredCountsOnceItIsWhole) {
   EXPECT_EQ(store->extents(1), all);
 }
 
+// Expected to fail: only the index tells where records begin and whose they are.
+TEST_F(Damage, ASectorUnderAnIndexCostsOnlyTheExtentsInIt) {
+  ASSERT_TRUE(put(*store, 1, all));
+  files->spoil(segment("a"), name_of(segment("a")).record_bytes);
+  restart();
+  const std::size_t unreadable = all.size() - readable(*store, 1, all).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(unreadable, 3), "unreadable");
+}
+
 TEST_F(Damage, TheScrubGoesOnPastAnUnreadableIndex) {
   const auto many = range(0, 200);
   ASSERT_TRUE(put(*store, 1, many));
@@ -464,6 +475,31 @@ TEST_F(Scrub, SpeedsUpToKeepItsPeriod) {
   const std::int64_t before = passes;
   store->set_scrub_period(100ms);
   EXPECT_TRUE(eventually([&] { return passes >= before + 2; }));
+}
+
+TEST_F(Scrub, KeepsItsOrderAndItsPlaceOverARestart) {
+  const Path folder = std::filesystem::temp_directory_path() / fmt::format("scrub-{}", std::random_device()());
+  std::filesystem::create_directory(folder);
+  options.disks = {"a"};
+  options.mounts_file = folder / "mounts.json";
+  restart();
+  constexpr VersionId kVersions = 40;
+  for (VersionId version = 1; version <= kVersions; ++version) ASSERT_TRUE(put(*store, version, tiny(1)));
+  const std::vector<Path> segments = paths("a/segments");
+  for (const Path& path : segments | std::views::drop(1)) files->flip(path, 0);
+  const auto found = [&](VersionId version) { return store->extents(version).empty(); };
+  options.scrub_rest = 1ms;
+  options.scrub_mb_per_s = 1;  // Four segments a second.
+  restart();
+  ASSERT_TRUE(eventually([&] { return found(4); }));
+  EXPECT_TRUE(found(2) && found(3));
+  store.reset();
+  files->flip(segments.front(), 0);
+  restart();
+  ASSERT_TRUE(eventually([&] { return found(7); }));
+  EXPECT_FALSE(found(1));
+  store.reset();
+  std::filesystem::remove_all(folder);
 }
 
 // Faults, writes and trims in any order. What must stay is judged by the files that a power cut would leave.

@@ -72,6 +72,23 @@ def test_a_scan_that_was_removed_while_a_disk_had_failed_is_freed_when_it_return
     assert cluster.json("ls")["scans"] == []
 
 
+def test_a_commit_record_reaches_a_disk_that_was_away(start_cluster):
+    cluster = start_cluster()
+    disks = sorted(cluster.dir.glob("node-*/disk-1"))
+    for disk in disks:
+        disk.rename(disk.with_name("away"))
+    ingest_array(cluster, "late-scan", noise(1))
+
+    def keepers(disk):
+        notes = cluster.dir.glob(f"node-*/{disk}/notes/*.note")
+        return {path.parents[2] for path in notes if b"late-scan" in path.read_bytes()}
+
+    assert keepers("disk-0")
+    for disk in disks:
+        disk.with_name("away").rename(disk)
+    wait_until(lambda: keepers("disk-1") == keepers("disk-0"), what="the second copies of the notes")
+
+
 def test_nothing_is_discarded_while_a_disk_is_away(start_cluster):
     cluster = start_cluster()
     ingest_array(cluster, "a", noise(1))

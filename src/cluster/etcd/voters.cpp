@@ -80,15 +80,17 @@ std::vector<std::string> rank_hosts(const Membership& view, const Hosts& hosts) 
   const bool full = view.voters.size() >= wanted;
   const Crowding now = crowding(view.voters, hosts);
   if (full && now == Crowding()) return {};
-  std::vector<std::tuple<unsigned, Crowding, bool, NodeId, std::string>> costs;
+  std::vector<std::tuple<unsigned, Crowding, Crowding, bool, NodeId, std::string>> costs;
   for (const auto& [address, host] : hosts) {
     if (view.has(address)) continue;
     const Crowding then = crowding_with(address, view.voters, hosts, wanted);
-    if (!full || (host.present && then < now))
-      costs.emplace_back(host.failures, then, !host.seed, host.id, address);
+    if (full && (!host.present || then >= now)) continue;
+    // A rack may fail while the successor votes beside the voter that it replaces.
+    const Crowding meanwhile = crowding_with(address, view.voters, hosts, view.voters.size() + 1);
+    costs.emplace_back(host.failures, then, meanwhile, !host.seed, host.id, address);
   }
   std::ranges::sort(costs);
-  const auto addresses = costs | std::views::elements<4>;
+  const auto addresses = costs | std::views::elements<5>;
   return {addresses.begin(), addresses.end()};
 }
 

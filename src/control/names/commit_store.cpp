@@ -185,14 +185,29 @@ void CommitStore::mend() {
   const std::scoped_lock writing(writing_);
   const Paths unread = load();
   const auto notes = store_.notes();
-  const std::set<std::pair<std::string, std::string>> on_disk(notes.begin(), notes.end());
-  if (const std::string fence = dump(fence_); !fence_.swept.empty() && !on_disk.contains({kFenceKey, fence}))
+  const std::multiset<std::pair<std::string, std::string>> on_disk(notes.begin(), notes.end());
+  const std::size_t wanted = std::ranges::count_if(store_.status(), &store::DiskStatus::changeable) > 1 ? 2 : 1;
+  if (const std::string fence = dump(fence_); !fence_.swept.empty() && on_disk.count({kFenceKey, fence}) < wanted)
     std::ignore = store_.put_note(kFenceKey, fence);
+  on_one_disk_.clear();
   for (const auto& [name, kept] : kept_) {
     const std::string key = note_key(name);
-    if (!on_disk.contains({key, kept.text}) && !store_.put_note(key, kept.text)) return;
+    const std::size_t copies = on_disk.count({key, kept.text});
+    if (copies == 0 && !store_.put_note(key, kept.text)) return;
+    if (copies > 0 && copies < wanted) on_one_disk_.push_back(name);
   }
   note_spared(unread);
+}
+
+void CommitStore::spread_some() {
+  constexpr int kNotesAtOnce = 32;
+  for (int written = 0; written < kNotesAtOnce; ++written) {
+    const std::unique_lock writing(writing_, std::try_to_lock);  // Its holder may be waiting for a hung disk.
+    if (!writing || on_one_disk_.empty()) return;
+    const std::string& name = on_one_disk_.back();
+    if (!store_.put_note(note_key(name), kept_.at(name).text)) return;
+    on_one_disk_.pop_back();
+  }
 }
 
 std::uint64_t CommitStore::discards() {

@@ -153,21 +153,34 @@ Pulls Copies::spares_for_last_copies(const catalog::Layout& target, std::map<Nod
   const Move& move = move_to(target);
   std::erase_if(room, [&](const auto& node) { return node.second == 0 || !answered_.contains(node.first); });
   Pulls pulls;
+  const auto give = [&](NodeId taker, ExtentId extent) {
+    add_pull(pulls, taker, extent, {});
+    if (--room.at(taker) == 0) room.erase(taker);
+  };
+  std::vector<ExtentId> misplaced;
   for (const auto& [extent, held, served] : short_) {
     if (room.empty()) break;
     const std::vector<NodeId> sound = sound_copies(extent);
-    if (sound.size() >= 2 || (served == 0 && spares_of(extent).empty())) continue;
     const Holders heirs = move.placement->holders(extent);
+    if (sound.size() >= 2 && !std::ranges::all_of(sound, [&](NodeId node) { return heirs.contains(node); }))
+      misplaced.push_back(extent);
+    if (sound.size() >= 2 || (served == 0 && spares_of(extent).empty())) continue;
     const std::uint32_t rack = sound.empty() ? 0 : rack_of(sound[0]);
     std::optional<std::tuple<bool, bool, std::uint64_t, NodeId>> best;
     for (const auto& [node, left] : room) {
       const std::tuple merit{rack == 0 || rack_of(node) != rack, heirs.contains(node), left, node};
       if (best < merit && !serves(node, extent)) best = merit;
     }
-    if (!best) continue;
-    const NodeId taker = std::get<NodeId>(*best);
-    add_pull(pulls, taker, extent, {});
-    if (--room.at(taker) == 0) room.erase(taker);
+    if (best) give(std::get<NodeId>(*best), extent);
+  }
+  for (const ExtentId extent : misplaced) {
+    if (std::ranges::all_of(placement_->holders(extent), [&](NodeId node) { return answered_.contains(node); })) continue;
+    for (const NodeId heir : move.placement->holders(extent)) {
+      if (room.contains(heir) && !has(heir, extent)) give(heir, extent);
+    }
+  }
+  for (auto& [taker, sources] : pulls) {
+    for (auto& [source, extents] : sources) std::ranges::sort(extents.ids);
   }
   return pulls;
 }
@@ -284,15 +297,18 @@ catalog::ExtentList Copies::unconfirmed() const {
   return extents;
 }
 
-catalog::ExtentList Copies::still_needed(std::span<const NodeId> nodes, const RackOf& rack_of) const {
+catalog::ExtentList Copies::still_needed(std::span<const NodeId> nodes, const catalog::Layout& target, const NodeSet& claimed, const RackOf& rack_of) const {
+  const auto next = catalog::Placement::of(target, id_, shape_);
   const NodeSet before(nodes.begin(), nodes.end() - 1);
   const auto wanted = static_cast<std::size_t>(std::popcount(all_));
   catalog::ExtentList extents = unconfirmed();
   std::erase_if(extents.ids, [&](ExtentId extent) {
     if (!std::ranges::binary_search(spares_, Spare(extent, nodes.back()))) return false;
+    const Holders heirs = next->holders(extent);
+    if (heirs.contains(nodes.back())) return false;
     std::vector<NodeId> others = sound_copies(extent);
     std::erase_if(others, [&](NodeId node) {
-      return !before.contains(node) && !placement_->holders(extent).contains(node);
+      return !before.contains(node) && !placement_->holders(extent).contains(node) && !(heirs.contains(node) && claimed.contains(node));
     });
     std::set<std::uint32_t> racks;
     for (const NodeId node : others) racks.insert(rack_of(node));

@@ -100,12 +100,17 @@ Result<> Jobs::trim(const ControllerJob& job) {
   }
   std::ranges::sort(
       order, {}, [&](NodeId node) { return std::tuple(full.contains(node), copies.lacks_some(node), node); });
+  // The spares of a repair that does not fit may take the very room that it needs. So any node frees those
+  // that have reached their heirs.
+  const catalog::Layout repaired = audit_.with([&](Mirror& mirror) {
+    if (holders == sharers(record, record.layout)) return record.layout;
+    return Planner(mirror, *view, context_.runtime.now()).wanted(record.layout, {.repairs = true}, {});
+  });
+  const NodeSet claimed(order.begin(), order.end());
   for (std::size_t k = 0; k < order.size(); ++k) {
     const NodeId node = order[k];
-    const TrimRequest request{
-        version,
-        full.contains(node) ? copies.still_needed(std::span(order).first(k + 1), rack_of) : unconfirmed,
-        tickets.at(node)};
+    const auto ranked = std::span(order).first(k + 1).last(full.contains(node) ? k + 1 : 1);
+    const TrimRequest request{version, copies.still_needed(ranked, repaired, claimed, rack_of), tickets.at(node)};
     calls.start(view->peer(node), "holdings.trim", request, kDiskTime);
   }
   NodeSet trimmed = MT_TRY(await_trims(calls, record, holders, !unconfirmed.ids.empty()));
