@@ -92,6 +92,17 @@ TEST(Membership, AMemberCountsOnlyWithAQuorumThatHoldsTheSame) {
   EXPECT_EQ(accord_of({.generation = 7, .voters = {"a"}}, {}, {}), Accord::agreed);
 }
 
+TEST(Membership, ARemovalThatWasNeverPublishedLowersTheQuorumButAnOldLogDoesNot) {
+  Membership four = three();
+  four.voters.insert("d");
+  Membership listed = three();
+  EXPECT_EQ(accord_of(after_removal(four, listed), {}, {{"b", true}}), Accord::unknown);
+  ++listed.index;
+  EXPECT_EQ(accord_of(after_removal(four, listed), {}, {{"b", true}}), Accord::agreed);
+  listed.voters.erase("c");
+  EXPECT_EQ(after_removal(four, listed), four);
+}
+
 TEST(Membership, AClusterThatIsDeclaredNewAgainDisplacesNoCatalog) {
   const std::uint64_t first = first_generation(1'800'000'000'000);
   const std::uint64_t rival = first_generation(1'800'000'000'001);

@@ -65,6 +65,12 @@ TEST(Voters, NoRackHasHalfOfThemOnTheWayThoughTheThirdHasOneNode) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(in_first_rack, 3), "in_first_rack");
 }
 
+TEST(Voters, ADrainedNodeDoesNotHideTheNodeThatTookItsAddress) {
+  Hosts hosts = in_racks({0, 0, 0, 0, 0, 0});
+  add_host(hosts, "f", {.id = 6, .present = true, .leaving = true});
+  EXPECT_EQ(wanted_voters(hosts), 5);
+}
+
 TEST(Voters, SixNodesHaveFiveWhileFiveAreLeft) {
   EXPECT_EQ(wanted_voters(in_racks({0, 0, 0, 0, 0})), 3);
   Hosts hosts = in_racks({0, 0, 0, 0, 0, 0});

@@ -1,4 +1,6 @@
 // A copy counts only if it is known to be durable and readable, and damage costs only what is damaged.
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "store/memory_store.h"

@@ -89,6 +89,12 @@ Accord accord_of(const Membership& view, const MemberStatuses& statuses,
   return view.voters.size() - against < view.quorum() ? Accord::outvoted : Accord::disputed;
 }
 
+Membership after_removal(Membership view, const Membership& listed) {
+  const bool one_fewer = listed.voters.size() + 1 == view.voters.size() && std::ranges::includes(view.voters, listed.voters);
+  if (one_fewer && listed.voters.size() > 1 && listed.index > view.index) view.voters = listed.voters;
+  return view;
+}
+
 std::size_t ready_voters(const Membership& view, const MemberStatuses& statuses) {
   return count_voters(view, statuses, [](const MemberStatus& member_status) { return member_status.ready; });
 }

@@ -123,6 +123,10 @@ enum class Accord : std::uint8_t {
 Accord accord_of(const Membership& view, const MemberStatuses& statuses,
                  const std::map<std::string, bool>& agrees);
 
+// The view without the one voter that etcd has removed since, if all nodes stopped before that was published.
+// `listed` has etcd's own voters, and an index at which they were. Any other difference changes nothing.
+Membership after_removal(Membership view, const Membership& listed);
+
 std::size_t ready_voters(const Membership& view, const MemberStatuses& statuses);
 
 // Of two catalogs that meet, the one with the higher generation stays. A cluster that is declared new by

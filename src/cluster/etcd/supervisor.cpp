@@ -358,13 +358,12 @@ Hosts EtcdSupervisor::known_hosts() {
   Hosts hosts;
   for (const control::Member& member : members) {
     const bool forgotten = member.duty == Duty::forgotten;
-    if (forgotten && hosts.contains(member.address)) continue;
-    hosts[member.address] = {.id = member.id,
+    add_host(hosts, member.address, {.id = member.id,
                              .rack = member.rack,
                              .present = member.duty != Duty::unregistered && !forgotten && !member.lost,
                              .leaving = member.duty >= Duty::draining,
                              .forgotten = forgotten,
-                             .registered = member.duty != Duty::unregistered};
+                             .registered = member.duty != Duty::unregistered});
   }
   for (const std::string& seed : config_.founders)
     hosts.try_emplace(seed, Host{.forgotten = true}).first->second.seed = true;

@@ -84,6 +84,8 @@ class EtcdSupervisor {
   void free_space();
   // Whether this leader's log ends before the change of members that `known` reflects.
   bool log_is_rewound(const catalog::EtcdStatus& status, const Membership& known);
+  // etcd's own list, once a quorum has confirmed that this member is up to date.
+  Result<Membership> listed_voters();
   // Compares this member's keys with those of other voters, when that is due.
   void compare_member(const MemberStatuses& statuses);
 

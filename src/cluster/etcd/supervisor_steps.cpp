@@ -127,6 +127,15 @@ bool EtcdSupervisor::log_is_rewound(const catalog::EtcdStatus& status, const Mem
   return now && known.index > now->committed && seat && seat->mark.generation == known.generation;
 }
 
+Result<Membership> EtcdSupervisor::listed_voters() {
+  if (!catalog::pass_barrier(http_, member_.endpoint())) return fail(Code::unavailable, "there is no quorum");
+  Membership listed{.index = MT_TRY(etcd_.status()).applied};
+  for (const catalog::EtcdMember& member : MT_TRY(etcd_.members())) {
+    if (!member.learner) listed.voters.insert(MT_TRY(Address::of_peer_url(member.peer_url)).text());
+  }
+  return listed;
+}
+
 void EtcdSupervisor::compare_member(const MemberStatuses& statuses) {
   const Membership known = view();
   const Time start = Clock::now();
@@ -156,6 +165,8 @@ void EtcdSupervisor::compare_member(const MemberStatuses& statuses) {
     if (same) agrees[other] = *same;
     if (same.value_or(false)) next_compared_key_ = from;
   }
+  if (member_.run() == 0 && !agrees.empty() && accord_of(asked, statuses, agrees) == Accord::unknown)
+    asked = after_removal(asked, listed_voters().value_or(Membership()));
   next_comparison_ = start + std::max(kComparePeriod, (Clock::now() - start) * kCompareShare);
   lock.lock();
   // Any of them may have taken a seat in another catalog meanwhile.

@@ -54,6 +54,12 @@ Crowding crowding_with(const std::string& address, Addresses voters, const Hosts
 
 }  // namespace
 
+void add_host(Hosts& hosts, const std::string& address, const Host& host) {
+  const auto claim = [](const Host& one) { return std::tuple(!one.forgotten, one.present, !one.leaving, one.id); };
+  Host& known = hosts.try_emplace(address, host).first->second;
+  if (claim(host) > claim(known)) known = host;
+}
+
 std::size_t wanted_voters(const Hosts& hosts) {
   std::size_t staying = 0;
   std::size_t lost = 0;

@@ -27,6 +27,9 @@ struct Host {
 // By address. One that is missing counts as a default Host.
 using Hosts = std::map<std::string, Host>;
 
+// A node may have taken over the address of one that has left or is lost. The one that stays has it.
+void add_host(Hosts& hosts, const std::string& address, const Host& host);
+
 // Five in a cluster that does without any two nodes, while five nodes are left to run them. Otherwise three.
 std::size_t wanted_voters(const Hosts& hosts);
 
