@@ -4,8 +4,8 @@
 
 **Cause.** Removing a damaged scan ends the alarm, so the tally left such a version out altogether.
 
-**Fix.** The tally counts them apart, and the warning for a node that is down includes them. They still raise no alarm.
+**Still open.** The tally could count them apart, for the warning alone.
 
-**Test.** `Undo.ForgettingANodeWarnsOfADeletedVersionsOnlyCopies`. It was not run before the fix.
+**Test.** `Repair.ForgettingANodeWarnsOfADeletedVersionsOnlyCopies` is expected to fail.
 
 **Cost.** The warning can name a node that had no part of the version, as it already can for damaged scans.

@@ -35,7 +35,8 @@ bool Layout::outgrown() const {
     return std::ranges::binary_search(initial_nodes, member.node);
   };
   const std::size_t remaining = std::ranges::count_if(members, is_initial);
-  const bool needs_cells = members.size() >= 2 * initial_nodes.size() && cell_count({.initial_nodes = nodes()}) > cell_count(*this);
+  const bool needs_cells = members.size() >= 2 * initial_nodes.size() &&
+                           cell_count({.initial_nodes = nodes()}) > cell_count(*this);
   return has_cubes() && (needs_cells || 2 * remaining < initial_nodes.size());
 }
 

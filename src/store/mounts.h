@@ -22,7 +22,7 @@ struct Mount {
   std::string point;      // The mount point above it.
   std::string inside;     // Its path from the root of its own file system.
   std::string awaited{};  // A mount point above it that fstab lists, and at which nothing is mounted.
-  std::string device{};  // Of its file system. Another boot may number them anew, so it is never saved.
+  std::string device{};   // Of its file system. Another boot may number them anew, so it is never saved.
   bool operator==(const Mount& other) const {
     return std::tie(point, inside, awaited) == std::tie(other.point, other.inside, other.awaited);
   }

@@ -16,7 +16,8 @@ constexpr Duration kReturnTime = 2min;  // For a drive to give up on a sector.
 
 }  // namespace
 
-Scrubber::Scrubber(Context& context, Disks& disks, Notes& notes, DiskRecords& records, const StoreOptions& options)
+Scrubber::Scrubber(Context& context, Disks& disks, Notes& notes, DiskRecords& records,
+                   const StoreOptions& options)
     : context_(context),
       disks_(disks),
       notes_(notes),
@@ -45,7 +46,9 @@ void Scrubber::run(const std::stop_token& stop) {
 }
 
 void Scrubber::scrub_between(Place first, Place end, const std::stop_token& stop) {
-  const auto place_of = [](const SegmentPtr& segment) { return Place(segment->name.version, segment->name.serial); };
+  const auto place_of = [](const SegmentPtr& segment) {
+    return Place(segment->name.version, segment->name.serial);
+  };
   const Inventory& inventory = context_.inventory;
   for (auto id = inventory.first_version_from(first.first); id; id = inventory.first_version_from(*id + 1)) {
     // A trim may replace segments meanwhile, but it reads all that it copies.
@@ -74,7 +77,8 @@ bool Scrubber::rest_after(Time began, const std::stop_token& stop) const {
   const Time rested = ended + std::max<Duration>(rest_, 10 * (ended - began));
   while (true) {
     const Duration period = period_;
-    const Duration left = std::min<Time>({rested, ended + (period / kRestsInAPeriod), began + period}) - Clock::now();
+    const Duration left =
+        std::min<Time>({rested, ended + (period / kRestsInAPeriod), began + period}) - Clock::now();
     if (left <= 0s) return true;
     if (!sleep_for(std::min(left, rest_), stop)) return false;
   }

@@ -152,8 +152,7 @@ class DiskStore final : public Store {
     std::vector<std::future<void>> mounts;
     for (Disk& disk : disks_) mounts.push_back(std::async(std::launch::async, first_look, std::ref(disk)));
     mounts.clear();  // Waits.
-    if (options.scrub_mb_per_s > 0)
-      scrubber_.emplace(context_, disks_, notes_, records_, options);
+    if (options.scrub_mb_per_s > 0) scrubber_.emplace(context_, disks_, notes_, records_, options);
     return {};
   }
   ~DiskStore() override {

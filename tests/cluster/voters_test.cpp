@@ -61,7 +61,8 @@ TEST(Voters, NoRackHasHalfOfThemOnTheWayThoughTheThirdHasOneNode) {
   hosts["d"].leaving = true;
   Membership view{.voters = {"a", "b", "c", "d", "f"}};
   view.voters.insert(rank_hosts(view, hosts).at(0));
-  const auto in_first_rack = std::ranges::count(view.voters, 1U, [&](const std::string& voter) { return hosts[voter].rack; });
+  const auto in_first_rack =
+      std::ranges::count(view.voters, 1U, [&](const std::string& voter) { return hosts[voter].rack; });
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(in_first_rack, 3), "in_first_rack");
 }
 

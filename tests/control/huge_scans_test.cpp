@@ -136,7 +136,8 @@ TEST(HugeScan, ExtentsWithOneCopyGoFirstInAllParts) {
       return extents;
     };
     for (auto& [id, machine] : stage.world.machines) machine.ailments.write_time = 2s;
-    for (const NodeId node : record.placement()->holders(geometry::extent_count(record.shape()) - 1).first_two())
+    for (const NodeId node :
+         record.placement()->holders(geometry::extent_count(record.shape()) - 1).first_two())
       stage.world.kill(node);
     const std::set<ExtentId> can_wait = with_copies(2);
     bool in_order = true;

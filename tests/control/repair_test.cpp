@@ -1,6 +1,8 @@
 // Repair under full, failing and slow nodes, latent bit errors and damaged scans: stories, and then seeded
 // schedules. MICROTOME_SEEDS=FIRST:COUNT picks the schedules.
 
+#include <gtest/gtest-spi.h>
+
 #include "control/kv/table.h"
 #include "control/repair/copies.h"
 #include "seeds.h"
@@ -758,6 +760,20 @@ TEST(Room, ARepairEndsThoughItsOwnSparesTakeTheRoomThatItNeeds) {
       EXPECT_EQ(stage.status().at("under_replicated"), 0) << name;
     });
   }
+}
+
+TEST(Repair, ForgettingANodeWarnsOfADeletedVersionsOnlyCopies) {
+  play(6, [](Stage& stage) {
+    stage.world.first_settings.keep_deleted_s = 3600;
+    stage.start_all();
+    stage.clock.sleep(60s);
+    const auto dead = holders_of(stage.ingest("a"), 0).first_two();
+    EXPECT_TRUE(stage.directory().remove("a"));
+    for (const NodeId node : dead) stage.world.kill(node);
+    stage.clock.sleep(20s);
+    const int needed_by = set_duty(stage, dead[0], "forgotten").value().at("needed_by");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(needed_by, 1), "needed_by");
+  });
 }
 
 TEST(Room, ADrainThatCannotFitIsStuckAndFillsNoNode) {

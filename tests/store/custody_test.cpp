@@ -582,7 +582,7 @@ TEST(Mounts, ABlankFolderThatHasMovedToTheNodesOwnFileSystemIsRefused) {
   EXPECT_TRUE(KnownMounts(file).admit("disk", bound, true, 7));
   EXPECT_FALSE(KnownMounts(file).admit("disk", bare, false, 8));
   EXPECT_TRUE(KnownMounts(file).admit("disk", bound, false, 9));  // A new disk.
-  EXPECT_TRUE(KnownMounts(file).admit("disk", bare, true, 9));  // Its files were copied there.
+  EXPECT_TRUE(KnownMounts(file).admit("disk", bare, true, 9));    // Its files were copied there.
   fs::remove(file);
 }
 

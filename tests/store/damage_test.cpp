@@ -480,7 +480,8 @@ TEST_F(Scrub, SpeedsUpToKeepItsPeriod) {
 }
 
 TEST_F(Scrub, KeepsItsOrderAndItsPlaceOverARestart) {
-  const Path folder = std::filesystem::temp_directory_path() / fmt::format("scrub-{}", std::random_device()());
+  const Path folder =
+      std::filesystem::temp_directory_path() / fmt::format("scrub-{}", std::random_device()());
   std::filesystem::create_directory(folder);
   options.disks = {"a"};
   options.mounts_file = folder / "mounts.json";

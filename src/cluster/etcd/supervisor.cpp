@@ -358,12 +358,13 @@ Hosts EtcdSupervisor::known_hosts() {
   Hosts hosts;
   for (const control::Member& member : members) {
     const bool forgotten = member.duty == Duty::forgotten;
-    add_host(hosts, member.address, {.id = member.id,
-                             .rack = member.rack,
-                             .present = member.duty != Duty::unregistered && !forgotten && !member.lost,
-                             .leaving = member.duty >= Duty::draining,
-                             .forgotten = forgotten,
-                             .registered = member.duty != Duty::unregistered});
+    add_host(hosts, member.address,
+             {.id = member.id,
+              .rack = member.rack,
+              .present = member.duty != Duty::unregistered && !forgotten && !member.lost,
+              .leaving = member.duty >= Duty::draining,
+              .forgotten = forgotten,
+              .registered = member.duty != Duty::unregistered});
   }
   for (const std::string& seed : config_.founders)
     hosts.try_emplace(seed, Host{.forgotten = true}).first->second.seed = true;

@@ -55,7 +55,9 @@ Crowding crowding_with(const std::string& address, Addresses voters, const Hosts
 }  // namespace
 
 void add_host(Hosts& hosts, const std::string& address, const Host& host) {
-  const auto claim = [](const Host& one) { return std::tuple(!one.forgotten, one.present, !one.leaving, one.id); };
+  const auto claim = [](const Host& one) {
+    return std::tuple(!one.forgotten, one.present, !one.leaving, one.id);
+  };
   Host& known = hosts.try_emplace(address, host).first->second;
   if (claim(host) > claim(known)) known = host;
 }

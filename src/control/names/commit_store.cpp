@@ -64,7 +64,7 @@ void learn_news(SharedView& view, const Json& reply) {
 CommitStore::CommitStore(wire::Router& router, store::Store& store, VersionRecords& records,
                          const SharedView& view)
     : store_(store), records_(records), view_(view) {
-  note_spared(load());
+  mend();
   using wire::Lane;
   const auto role = wire::Role::node;
   serve(router, "marker.put", role, Lane::bulk, [this](const auto&, const Json& in) -> Result<Json> {
@@ -186,8 +186,10 @@ void CommitStore::mend() {
   const Paths unread = load();
   const auto notes = store_.notes();
   const std::multiset<std::pair<std::string, std::string>> on_disk(notes.begin(), notes.end());
-  const std::size_t wanted = std::ranges::count_if(store_.status(), &store::DiskStatus::changeable) > 1 ? 2 : 1;
-  if (const std::string fence = dump(fence_); !fence_.swept.empty() && on_disk.count({kFenceKey, fence}) < wanted)
+  const std::size_t wanted =
+      std::ranges::count_if(store_.status(), &store::DiskStatus::changeable) > 1 ? 2 : 1;
+  if (const std::string fence = dump(fence_);
+      !fence_.swept.empty() && on_disk.count({kFenceKey, fence}) < wanted)
     std::ignore = store_.put_note(kFenceKey, fence);
   on_one_disk_.clear();
   for (const auto& [name, kept] : kept_) {

@@ -54,8 +54,8 @@ class CommitStore {
   // Takes in the commit records of disks that have returned, and writes again those that the disks have lost,
   // and the fence. It then notes which disks it does without, so that the next run does not wait for them.
   void mend();
-  // Writes again a few of the commit records that `mend` found on one disk, though two could have them. So few
-  // that other writes hardly wait.
+  // Writes again a few of the commit records that `mend` found on one disk, though two could have them. So
+  // few that other writes hardly wait.
   void spread_some();
   // Call it once nothing on the unread disks is needed. A node with any disk then counts as having lost them.
   // Returns whether that is news, and so calls for `mend`.
@@ -104,7 +104,7 @@ class CommitStore {
   std::mutex mutex_;    // `kept_` and `fence_` change only under both.
   std::map<std::string, Kept> kept_;
   Fence fence_;
-  Spared spared_;  // Under `writing_`, as is the next.
+  Spared spared_;                         // Under `writing_`, as is the next.
   std::vector<std::string> on_one_disk_;  // Names.
 };
 

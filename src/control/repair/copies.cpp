@@ -174,7 +174,9 @@ Pulls Copies::spares_for_last_copies(const catalog::Layout& target, std::map<Nod
     if (best) give(std::get<NodeId>(*best), extent);
   }
   for (const ExtentId extent : misplaced) {
-    if (std::ranges::all_of(placement_->holders(extent), [&](NodeId node) { return answered_.contains(node); })) continue;
+    if (std::ranges::all_of(placement_->holders(extent),
+                            [&](NodeId node) { return answered_.contains(node); }))
+      continue;
     for (const NodeId heir : move.placement->holders(extent)) {
       if (room.contains(heir) && !has(heir, extent)) give(heir, extent);
     }
@@ -297,7 +299,8 @@ catalog::ExtentList Copies::unconfirmed() const {
   return extents;
 }
 
-catalog::ExtentList Copies::still_needed(std::span<const NodeId> nodes, const catalog::Layout& target, const NodeSet& claimed, const RackOf& rack_of) const {
+catalog::ExtentList Copies::still_needed(std::span<const NodeId> nodes, const catalog::Layout& target,
+                                         const NodeSet& claimed, const RackOf& rack_of) const {
   const auto next = catalog::Placement::of(target, id_, shape_);
   const NodeSet before(nodes.begin(), nodes.end() - 1);
   const auto wanted = static_cast<std::size_t>(std::popcount(all_));
@@ -308,7 +311,8 @@ catalog::ExtentList Copies::still_needed(std::span<const NodeId> nodes, const ca
     if (heirs.contains(nodes.back())) return false;
     std::vector<NodeId> others = sound_copies(extent);
     std::erase_if(others, [&](NodeId node) {
-      return !before.contains(node) && !placement_->holders(extent).contains(node) && !(heirs.contains(node) && claimed.contains(node));
+      return !before.contains(node) && !placement_->holders(extent).contains(node) &&
+             !(heirs.contains(node) && claimed.contains(node));
     });
     std::set<std::uint32_t> racks;
     for (const NodeId node : others) racks.insert(rack_of(node));

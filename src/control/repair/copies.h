@@ -86,7 +86,9 @@ class Copies {
   // The part of `pulls` that is for extents with fewer than two copies anywhere that are not at risk.
   [[nodiscard]] Pulls most_urgent(const Pulls& pulls) const;
   // A second copy of each extent that has only one, as far as the nodes have `room`, which counts extents. A
-  // node in another rack is preferred, and then a holder under `target`. The room that is left brings other spares of a silent holder's extents to their holders under `target`, so that they can be freed where they are.
+  // node in another rack is preferred, and then a holder under `target`. The room that is left brings other
+  // spares of a silent holder's extents to their holders under `target`, so that they can be freed where they
+  // are.
   [[nodiscard]] Pulls spares_for_last_copies(const catalog::Layout& target,
                                              std::map<NodeId, std::uint64_t> room,
                                              const RackOf& rack_of) const;
@@ -104,9 +106,10 @@ class Copies {
   // Those of which the last of `nodes` must keep its spare. It need not if the
   // holders and the nodes before it have as many sound copies as the layout wants, unless the spare is in a
   // rack that those lack. So, whichever of the nodes free theirs, no copy and no rack that counts is lost.
-  // An extent's heirs are its holders under `target`. They always keep it, so those among the `claimed` count for
-  // every other node.
-  [[nodiscard]] catalog::ExtentList still_needed(std::span<const NodeId> nodes, const catalog::Layout& target, const NodeSet& claimed, const RackOf& rack_of) const;
+  // An extent's heirs are its holders under `target`. They always keep it, so those among the `claimed` count
+  // for every other node.
+  [[nodiscard]] catalog::ExtentList still_needed(std::span<const NodeId> nodes, const catalog::Layout& target,
+                                                 const NodeSet& claimed, const RackOf& rack_of) const;
   // The nodes that have a spare of one of the extents.
   [[nodiscard]] NodeSet with_spares_of(const catalog::ExtentList& extents) const;
   // Of the silent nodes, the `away` are expected back, and the `lost` have not been forgotten. The `diskless`

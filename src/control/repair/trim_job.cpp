@@ -110,7 +110,8 @@ Result<> Jobs::trim(const ControllerJob& job) {
   for (std::size_t k = 0; k < order.size(); ++k) {
     const NodeId node = order[k];
     const auto ranked = std::span(order).first(k + 1).last(full.contains(node) ? k + 1 : 1);
-    const TrimRequest request{version, copies.still_needed(ranked, repaired, claimed, rack_of), tickets.at(node)};
+    const TrimRequest request{version, copies.still_needed(ranked, repaired, claimed, rack_of),
+                              tickets.at(node)};
     calls.start(view->peer(node), "holdings.trim", request, kDiskTime);
   }
   NodeSet trimmed = MT_TRY(await_trims(calls, record, holders, !unconfirmed.ids.empty()));
