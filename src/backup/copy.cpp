@@ -4,6 +4,7 @@
 #include "flow/pipeline.h"
 #include "formats/writer.h"
 #include "formats/zarr/array.h"
+#include "formats/zarr/image.h"
 
 namespace microtome::backup {
 namespace {
@@ -119,10 +120,8 @@ Result<> write_copy(const Job& job, const ScanInfo& scan, const Path& copy, std:
   return check_copy(job, scan, copy);
 }
 
-}  // namespace
-
 // The note may be ahead of the chunks after a power cut. The check finds that, and the copy starts afresh.
-Result<> make_copy(const Job& job, const ScanInfo& scan, const Path& copy) {
+Result<> resume_copy(const Job& job, const ScanInfo& scan, const Path& copy) {
   const Path note = Path(copy) += ".planes";
   const std::uint32_t done =
       decode<std::uint32_t>(parse_json(read_file(note).value_or("")).value_or(0)).value_or(0);
@@ -133,8 +132,46 @@ Result<> make_copy(const Job& job, const ScanInfo& scan, const Path& copy) {
   return write_copy(job, scan, copy, 0, note);
 }
 
+// `restore` has no use for it, but `ingest` and other programs take the scaling and the geometry from it.
+Result<> check_metadata(const Volume& volume, const Path& copy) {
+  const formats::zarr::Image image({.volume = volume, .levels = 1}, kCheckUnit[0], true);
+  const std::map<std::string, Json> files{{".zattrs", image.attributes_v2()},
+                                          {".zgroup", Json({{"zarr_format", 2}})},
+                                          {"0/.zarray", image.array_v2(0)},
+                                          {"0/.zattrs", image.array_attributes()}};
+  for (const auto& [name, wanted] : files) {
+    Result<std::string> text = read_file(copy / name);
+    if (!text && text.error().code == Code::not_found) text = "{}";
+    if (!text) return damaged(copy, text.error().message);
+    Json stored = parse_json(*text).value_or(Json());
+    // The digest of a resumed copy covers only its last run's files.
+    if (stored.contains("microtome") && stored["microtome"].is_object()) stored["microtome"].erase("digest");
+    if (stored != wanted) return damaged(copy, fmt::format("its {} does not describe the scan", name));
+  }
+  return {};
+}
+
+}  // namespace
+
+// A copy that could not be read may yet be sound, so it stays until its successor has passed the check.
+Result<> make_copy(const Job& job, const ScanInfo& scan, const Path& copy) {
+  const Path home = copy.parent_path();
+  const bool replaces = std::ranges::count(MT_TRY(copies_in(home)), copy) > 0;
+  const Path fresh = replaces ? Path(copy) += ".new" : copy;
+  const Result<> made = resume_copy(job, scan, fresh);
+  // After a failed write nothing tells which chunks were stored, and other scans may need the room.
+  if (!made && made.error().code == Code::internal)
+    std::ignore = delete_copies(home, std::not_fn(is_finished));
+  if (!made || !replaces) return made;
+  MT_TRY(delete_copies(home, [&](const Path& other) { return other == copy; }));
+  if (::rename(fresh.c_str(), copy.c_str()) != 0) return fail_errno(Code::internal, copy.string());
+  return sync_folder(home);
+}
+
 Result<> check_copy(const Job& job, const ScanInfo& scan, const Path& copy) {
   const Volume& volume = scan.volume;
+  MT_TRY(uncache(copy));
+  MT_TRY(check_metadata(volume, copy));
   CopySource source(job, MT_TRY(open_array(job, volume, copy)), copy, kCheckCost);
   const client::Blocks blocks({{}, volume.dims}, {}, kCheckUnit, kCheckBytes / voxel_bytes(volume.type));
   client::VolumeCrc crc(volume);

@@ -9,7 +9,8 @@ namespace microtome::backup {
 // back. Fails as `conflict` if `scan` is no longer the current version.
 Result<> make_copy(const Job& job, const ScanInfo& scan, const Path& copy);
 
-// Reads every voxel. Fails as `damaged` unless they have the checksum that was taken at ingest.
+// Reads it all from the disk. Fails as `damaged` unless the voxels have the checksum that was taken at
+// ingest, and the metadata describes `scan`.
 Result<> check_copy(const Job& job, const ScanInfo& scan, const Path& copy);
 
 // The copy's voxels, described by `volume` and not by the copy's own metadata.

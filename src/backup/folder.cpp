@@ -69,7 +69,13 @@ Result<Folder> Folder::for_writing(const Path& path) {
                   path.string());
     MT_TRY(write_file_durably(path / kLabel, dump({{"format", kFormat}})));
   }
-  return open(path, true);
+  Folder folder = MT_TRY(open(path, true));
+  std::error_code error;
+  const fs::perms others = fs::perms::group_all | fs::perms::others_all;
+  if ((fs::status(path, error).permissions() & others) != fs::perms::none)
+    fs::permissions(path, others, fs::perm_options::remove, error);
+  folder.private_ = (fs::status(path, error).permissions() & others) == fs::perms::none;
+  return folder;
 }
 
 Result<Folder> Folder::for_reading(const Path& path) { return open(path, false); }
@@ -90,6 +96,16 @@ Result<Folder> Folder::open(const Path& path, bool writing) {
 }
 
 Result<std::vector<Path>> Folder::homes() const { return entries_like(path_, std::regex(".*-[0-9a-f]{16}")); }
+
+Result<std::vector<Path>> Folder::copies() const {
+  std::vector<Path> copies;
+  for (const Path& home : MT_TRY(homes()))
+    std::ranges::copy_if(copies_in(home).value_or(std::vector<Path>()), std::back_inserter(copies),
+                         is_finished);
+  return copies;
+}
+
+Path Folder::origin_file() const { return path_ / kOrigin; }
 
 // The hash tells names apart, on file systems that ignore case or forbid some characters too.
 Path Folder::home_of(const std::string& name) const {
@@ -124,7 +140,7 @@ Result<Origin> Folder::origin() const {
 Result<> Folder::write(const Origin& origin) const { return write_checked(path_ / kOrigin, origin); }
 
 Result<std::vector<Path>> copies_in(const Path& home) {
-  static const std::regex kCopy(R"(v[0-9]{1,19}-[0-9a-f]{8}\.zarr(\.part|\.planes.*)?)");
+  static const std::regex kCopy(R"(v[0-9]{1,19}-[0-9a-f]{8}\.zarr(\.new)?(\.part|\.planes.*)?)");
   return entries_like(home, kCopy);
 }
 
@@ -134,6 +150,26 @@ std::string voxels_of_copy(const Path& copy) {
   const std::string name = copy.filename();
   return name.substr(name.find('-') + 1, 8);
 }
+
+Result<> uncache(const Path& path) try {
+  const auto drop = [](const Path& file) -> Result<> {
+    const Fd handle(::open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+    if (!handle && errno == ENOENT) return {};
+    if (!handle) return fail_errno(Code::internal, file.string());
+    if (::fsync(handle.get()) != 0) return fail_errno(Code::damaged, file.string());
+    errno = ::posix_fadvise(handle.get(), 0, 0, POSIX_FADV_DONTNEED);
+    return errno == 0 ? Result<>() : fail_errno(Code::internal, file.string());
+  };
+  if (!is_directory(path)) return drop(path);
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path)) {
+    if (entry.is_regular_file()) MT_TRY(drop(entry));
+  }
+  return {};
+} catch (const fs::filesystem_error& error) {
+  return fail(Code::internal, "{}: {}", path.string(), error.code().message());
+}
+
+Path record_in(const Path& home) { return home / kRecord; }
 
 Result<> delete_copies(const Path& home, const std::function<bool(const Path&)>& doomed) {
   for (const Path& copy : MT_TRY(copies_in(home))) {

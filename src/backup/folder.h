@@ -10,6 +10,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/files.h"
@@ -24,8 +25,15 @@ struct Record {
   bool removed = false;            // The cluster had removed the scan.
   std::optional<ScanInfo> scan{};  // The version that was copied last.
   bool suspect = false;  // Its copy was found damaged or missing, and no new one has been checked yet.
+  bool reused = false;   // Another scan has had the name since the removal, and has not been copied yet.
+  // The next three hold the file names of copies.
+  std::set<std::string> ended{};    // A cluster has shown that no scan needs these.
+  std::set<std::string> foreign{};  // This cluster's versions with their numbers may be other ones.
+  std::map<std::string, std::string> renamed{};  // Their scans may live on, unsaved, under these names.
+  std::vector<ScanInfo> displaced{};             // Describes those of the last two that were once `scan`.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, name, last_version, removed, scan, suspect)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, name, last_version, removed, scan, suspect, reused,
+                                                ended, foreign, renamed, displaced)
 
 // By name, the hashes by which `import` knows the scans that were removed or replaced.
 using FormerImports = std::map<std::string, std::vector<std::uint64_t>>;
@@ -35,18 +43,27 @@ struct Origin {
   std::string cluster_id;
   std::string pseudonym_key{};  // Empty until a backup has run with an admin's token.
   FormerImports former_imports{};
+  std::set<std::string> former_pseudonym_keys{};
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Origin, cluster_id, pseudonym_key, former_imports)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Origin, cluster_id, pseudonym_key, former_imports,
+                                                former_pseudonym_keys)
 
 // It holds a lock, which keeps other commands from writing the backup, or from reading one that is written.
 class Folder {
  public:
-  // Makes the folder, for its owner alone, if there is none. Refuses one that holds other things.
+  // Makes the folder if there is none, and closes it to all but its owner. Refuses one that holds other
+  // things.
   static Result<Folder> for_writing(const Path& path);
   static Result<Folder> for_reading(const Path& path);
 
+  // False if its file system or its owner did not let it be closed to others.
+  [[nodiscard]] bool is_private() const { return private_; }
+
   // The folder of each name, in order.
   [[nodiscard]] Result<std::vector<Path>> homes() const;
+  // The finished copies in all homes that can be listed.
+  [[nodiscard]] Result<std::vector<Path>> copies() const;
+  [[nodiscard]] Path origin_file() const;
   [[nodiscard]] Path home_of(const std::string& name) const;
   [[nodiscard]] Path copy_of(const ScanInfo& scan) const;
 
@@ -66,13 +83,20 @@ class Folder {
 
   Path path_;
   Fd lock_;
+  bool private_ = true;
 };
 
 // The copies in a home, finished or only begun.
 Result<std::vector<Path>> copies_in(const Path& home);
+inline bool is_finished(const Path& copy) { return copy.extension() == ".zarr"; }
 std::uint64_t version_of_copy(const Path& copy);
 // The part of its name that is the same for every copy of the same voxels.
 std::string voxels_of_copy(const Path& copy);
+
+// Syncs a file, or all within a folder, and drops it from the kernel's cache, so that reads come from the
+// disk. The cache keeps what a failed write never stored, and hides what has rotted since.
+Result<> uncache(const Path& path);
+Path record_in(const Path& home);
 
 // Deletes the copies in a home that `doomed` picks. Nothing else there is touched.
 Result<> delete_copies(const Path& home, const std::function<bool(const Path&)>& doomed);

@@ -10,30 +10,35 @@ constexpr std::size_t kMostAtOnce = 8;
 
 }  // namespace
 
-Result<std::map<std::string, ScanInfo>> Job::list() const {
-  std::map<std::string, ScanInfo> scans;
+Result<Listing> Job::list() const {
+  Listing listing;
+  ListOptions options;
+  std::vector<ScanInfo> all;
   for (bool more = true; more;) {
-    const ScanPage page = MT_TRY(client.list({.after = scans.empty() ? "" : scans.rbegin()->first}));
-    for (const ScanInfo& scan : page.scans) scans[scan.name] = scan;
-    more = page.more;
+    ScanPage page = MT_TRY(client.list(options));
+    listing.follows_renames &= page.mark.has_value();
+    more = add_page(all, std::move(page), options);
   }
-  return scans;
+  for (const ScanInfo& scan : all) listing.scans.emplace(scan.name, scan);
+  return listing;
 }
 
-Result<bool> Job::run(std::vector<Task> tasks) const {
+Result<> Job::check_stop() const {
+  if (!transfer.stop.stop_requested()) return {};
+  return fail(Code::superseded, "interrupted; run the same command again to go on");
+}
+
+Result<> Job::run(std::vector<Task> tasks) const {
   std::mutex mutex;
-  bool all_well = true;
   const auto run_one = [&](const Task& task, const Job& job) -> Result<> {
     const Result<Outcome> outcome = task.run(job);
     if (outcome || !transfer.stop.stop_requested()) {
       const std::scoped_lock lock(mutex);
-      all_well = all_well && outcome;
       report(outcome ? *outcome
                      : Outcome{task.name, Outcome::Kind::failed, 0, outcome.error().message,
                                outcome.error().code});
     }
-    if (transfer.stop.stop_requested())
-      return fail(Code::superseded, "interrupted; run the same command again to go on");
+    MT_TRY(check_stop());
     if (!outcome) MT_TRY(client.list({.limit = 1}));
     return {};
   };
@@ -48,7 +53,7 @@ Result<bool> Job::run(std::vector<Task> tasks) const {
   share.transfer = {.memory_bytes = transfer.memory_bytes / at_once, .stop = transfer.stop};
   MT_TRY(parallel_for(small, at_once, [&](std::size_t index) { return run_one(tasks[index], share); }));
   for (const Task& task : large) MT_TRY(run_one(task, *this));
-  return all_well;
+  return {};
 }
 
 }  // namespace microtome::backup

@@ -21,6 +21,13 @@ struct Outcome {
   Code code = Code::internal;  // Of a failure.
 };
 
+using Scans = std::map<std::string, ScanInfo>;
+
+struct Listing {
+  Scans scans;
+  bool follows_renames = true;  // Otherwise it may lack a scan that was renamed meanwhile.
+};
+
 struct Job {
   Client& client;
   catalog::Directory& directory;
@@ -31,7 +38,9 @@ struct Job {
   std::function<void(const std::string&)> warn;
 
   // Every scan that the token may read, by name.
-  [[nodiscard]] Result<std::map<std::string, ScanInfo>> list() const;
+  [[nodiscard]] Result<Listing> list() const;
+  // Fails as `superseded` once told to stop.
+  [[nodiscard]] Result<> check_stop() const;
 
   // The work on one name. It is given a job with its share of the memory.
   struct Task {
@@ -40,9 +49,9 @@ struct Job {
     std::function<Result<Outcome>(const Job&)> run;
   };
   // Runs the small tasks several at once, since each mostly waits for syncs, and then the large ones in turn.
-  // It reports every outcome, and returns whether none was a failure. A failure ends it early only if it was
+  // It reports every outcome. A failure ends it early only if it was
   // told to stop, or the cluster is gone.
-  [[nodiscard]] Result<bool> run(std::vector<Task> tasks) const;
+  [[nodiscard]] Result<> run(std::vector<Task> tasks) const;
 };
 
 inline std::uint64_t bytes_in(const ScanInfo& scan) {

@@ -1,5 +1,6 @@
 #include "backup/origin.h"
 
+#include "base/checksum.h"
 #include "catalog/edits.h"
 
 namespace microtome::backup {
@@ -9,15 +10,21 @@ Result<std::string> ask(const Job& job, const char* method, const Json& fields, 
   return decode<std::string>(MT_TRY(job.directory.call(method, fields))[answer]);
 }
 
+// The latest come last, since a cluster keeps only so many.
+void merge(std::vector<std::uint64_t>& saved, const std::vector<std::uint64_t>& hashes) {
+  std::erase_if(saved, [&](std::uint64_t hash) { return std::ranges::count(hashes, hash) > 0; });
+  saved.insert(saved.end(), hashes.begin(), hashes.end());
+}
+
 // Only an admin may list former names, which can be patients'. Other tokens ask about the backup's own names.
 Result<> ask_former_imports(const Job& job, FormerImports& imports) {
   for (const Path& home : MT_TRY(job.folder.homes())) {
     const Result<Record> record = Folder::read(home);
     if (!record || !record->scan || !record->scan->attributes.contains(catalog::kImportId)) continue;
-    if (job.transfer.stop.stop_requested()) return fail(Code::superseded, "interrupted");
+    MT_TRY(job.check_stop());
     const auto state = job.directory.call(catalog::GetNameState(record->name));
     if (!state && state.error().code == Code::denied) continue;
-    if (!MT_TRY(state).former_imports.empty()) imports[record->name] = state->former_imports;
+    if (!MT_TRY(state).former_imports.empty()) merge(imports[record->name], state->former_imports);
   }
   return {};
 }
@@ -29,37 +36,98 @@ Result<> update_former_imports(const Job& job, FormerImports& imports) {
     if (!reply && reply.error().code == Code::denied) return ask_former_imports(job, imports);
     Json page = MT_TRY(reply);
     const FormerImports names = MT_TRY(decode<FormerImports>(page["names"]));
-    for (const auto& [name, hashes] : names) imports[name] = hashes;
+    for (const auto& [name, hashes] : names) merge(imports[name], hashes);
     if (names.empty() || !page.value("more", false)) return {};
     after = names.rbegin()->first;
   }
 }
 
+// The new cluster's numbers say nothing about the old one's copies, until it is seen to have the same scans.
+Result<> mark_foreign(const Folder& folder) {
+  for (const Path& home : MT_TRY(folder.homes())) {
+    Result<Record> record = Folder::read(home);
+    if (!record && (record.error().code == Code::not_found || record.error().code == Code::damaged)) continue;
+    for (const Path& copy : MT_TRY(copies_in(home))) {
+      if (is_finished(copy) && !MT_TRY(record).ended.contains(copy.filename()))
+        record->foreign.insert(copy.filename());
+    }
+    MT_TRY(folder.write(MT_TRY(record)));
+  }
+  return {};
+}
+
+// The key in a damaged file may still be legible.
+Result<> set_aside(const Path& file) {
+  const Result<std::string> text = read_file(file);
+  if (!text && text.error().code == Code::not_found) return {};
+  const std::string content = MT_TRY(text);
+  return write_file_durably(fmt::format("{}.damaged-{:08x}", file.string(), crc32(bytes_of(content))),
+                            content);
+}
+
+Result<> check_key(const Job& job, const std::string& saved) {
+  const auto hash = ask(job, "cluster.pseudonym_key_hash", Json::object(), "hash");
+  if (!hash && hash.error().code == Code::invalid) {  // A node before revision 4.
+    const auto has_pseudonym = [](const auto& one) { return one.second.attributes.contains("pseudonym"); };
+    if (!saved.empty() || std::ranges::none_of(MT_TRY(job.list()).scans, has_pseudonym)) return {};
+  } else if (MT_TRY(hash).empty() || (!saved.empty() && *hash == catalog::keyed_hash(saved, ""))) {
+    return {};
+  }
+  return fail(Code::denied,
+              "the backup lacks the key of patients' pseudonyms; run it once with an admin's token");
+}
+
 }  // namespace
 
-Result<> save_origin(const Job& job, bool adopt) {
+Result<> claim_folder(const Job& job, bool adopt) {
   const std::string cluster_id = MT_TRY(ask(job, "cluster.identity", Json::object(), "cluster_id"));
+  MT_TRY(uncache(job.folder.origin_file()));
   Result<Origin> stored = job.folder.origin();
-  if (!stored && (stored.error().code == Code::not_found || (adopt && stored.error().code == Code::damaged)))
-    stored = Origin{cluster_id};
-  if (!stored && stored.error().code == Code::damaged)
-    return fail(Code::damaged, "{}; if this is the backup of this cluster, add --adopt",
-                stored.error().message);
+  if (!stored && stored.error().code == Code::not_found) return job.folder.write(Origin{cluster_id});
+  if (!stored && stored.error().code == Code::damaged) {
+    if (!adopt)
+      return fail(Code::damaged, "{}; if this is the backup of this cluster, add --adopt",
+                  stored.error().message);
+    MT_TRY(set_aside(job.folder.origin_file()));
+    stored = Origin();
+  }
   Origin origin = MT_TRY(stored);
-  if (std::exchange(origin.cluster_id, cluster_id) != cluster_id && !adopt) {
+  if (std::exchange(origin.cluster_id, cluster_id) == cluster_id) return {};
+  if (!adopt) {
     return fail(
         Code::conflict,
         "this is the backup of another cluster; name a new folder, or add --adopt if this cluster was "
         "restored from it and takes its place");
   }
-  const auto key = ask(job, "cluster.pseudonym_key", Json::object(), "key");
-  if (key || key.error().code != Code::denied) {
-    if (!MT_TRY(key).empty()) origin.pseudonym_key = *key;
-  } else if (origin.pseudonym_key.empty()) {
-    job.warn("the backup lacks the key of patients' pseudonyms; run it once with an admin's token");
-  }
-  MT_TRY(update_former_imports(job, origin.former_imports));
+  MT_TRY(mark_foreign(job.folder));
   return job.folder.write(origin);
+}
+
+Result<> save_key(const Job& job) {
+  Origin origin = MT_TRY(job.folder.origin());
+  const auto key = ask(job, "cluster.pseudonym_key", Json::object(), "key");
+  if (!key && key.error().code == Code::denied) return check_key(job, origin.pseudonym_key);
+  if (MT_TRY(key).empty() || *key == origin.pseudonym_key) return {};
+  if (const std::string old = std::exchange(origin.pseudonym_key, *key); !old.empty()) {
+    origin.former_pseudonym_keys.insert(old);
+    job.warn(
+        fmt::format("the cluster has another key for pseudonyms than the backup had, so a patient may get "
+                    "two; the earlier key is kept under former_pseudonym_keys in {}",
+                    job.folder.origin_file().string()));
+  }
+  return job.folder.write(origin);
+}
+
+Result<> save_origin(const Job& job, const Scans& scans) {
+  Origin origin = MT_TRY(job.folder.origin());
+  MT_TRY(update_former_imports(job, origin.former_imports));
+  for (auto& [name, hashes] : origin.former_imports) {  // A scan may have been undeleted.
+    const auto scan = scans.find(name);
+    if (scan != scans.end() && scan->second.attributes.contains(catalog::kImportId))
+      std::erase(hashes, catalog::version_id(scan->second.attributes.at(catalog::kImportId), 0));
+  }
+  MT_TRY(job.folder.write(origin));
+  return save_key(job);
 }
 
 Result<> restore_origin(const Job& job) {

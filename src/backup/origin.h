@@ -7,7 +7,13 @@
 namespace microtome::backup {
 
 // Refuses the backup of another cluster, whose scans would be replaced by their namesakes, unless `adopt`.
-Result<> save_origin(const Job& job, bool adopt);
+Result<> claim_folder(const Job& job, bool adopt);
+
+// Adds to what the folder has, and takes nothing from it. `scans` are the cluster's.
+Result<> save_origin(const Job& job, const Scans& scans);
+
+// The part of that for the key. Fails as `denied` if the folder lacks the key, and the token may not read it.
+Result<> save_key(const Job& job);
 
 // Gives the cluster the backup's key, so that a patient's new scans get the pseudonym of the restored ones.
 Result<> restore_origin(const Job& job);

@@ -45,11 +45,13 @@ Result<> Throttle::wait(double bytes, const std::stop_token& stop) {
   const double rate = kBytesASecondForEachNode * static_cast<double>(nodes_.size());
   std::unique_lock lock(mutex_);
   const Time now = Clock::now();
-  const Time turn = std::max(now, std::min(next_turn_, viewed_until_));
+  const Time turn = now < viewed_until_ ? std::max(now, next_turn_) : now;
   next_turn_ = turn + std::chrono::duration_cast<Duration>(1.0s * bytes / rate);
-  lock.unlock();
-  if (sleep_until(turn, stop)) return {};
-  return flow::cancelled();
+  for (Time until; (until = std::min(turn, viewed_until_)) > Clock::now(); lock.lock()) {
+    lock.unlock();
+    if (!sleep_until(until, stop)) return flow::cancelled();
+  }
+  return stop.stop_requested() ? flow::cancelled() : Result<>();
 }
 
 }  // namespace microtome::backup

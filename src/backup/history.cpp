@@ -1,0 +1,43 @@
+#include "backup/history.h"
+
+#include "client/voxel_summary.h"
+
+namespace microtome::backup {
+
+bool had(const catalog::NameState& state, std::uint64_t version) {
+  const auto covers = [&](const auto& skip) { return skip.first < version && version < skip.second; };
+  return version <= state.version && !(state.history && std::ranges::any_of(state.history->skips, covers));
+}
+
+bool may_be_renamed(const catalog::NameState& state, std::uint64_t version) {
+  return state.history ? state.history->last_renamed >= version : state.renamed;
+}
+
+bool same_ingest(const ScanInfo& a, const ScanInfo& b) {
+  return a.created_unix_ms == b.created_unix_ms && client::same_voxels(a, b);
+}
+
+Result<> check_not_behind(const Record& record, const ScanInfo* current, const catalog::NameState& state) {
+  if (record.removed || !record.scan) return {};
+  const ScanInfo& saved = *record.scan;
+  if (current == nullptr) {
+    if (state.removed_version == 0 || state.removed_version >= saved.version) return {};
+    return fail(Code::conflict,
+                "the cluster is behind the backup: it removed version {}, and never had the backup's version "
+                "{}; to bring that back, run `microtome restore DIR NAME`",
+                state.removed_version, saved.version);
+  }
+  if (scan_digest(*current) == scan_digest(saved)) return {};
+  // A correction or an undelete gives older voxels a higher number.
+  if (current->version > saved.version &&
+      (had(state, saved.version) || current->created_unix_ms > saved.created_unix_ms))
+    return {};
+  return fail(
+      Code::conflict,
+      "the cluster is behind the backup: it has version {}, and never had the backup's version {}; to "
+      "bring that back, run `microtome restore DIR NAME --replace`, or rename the cluster's scan first "
+      "to keep both",
+      current->version, saved.version);
+}
+
+}  // namespace microtome::backup

@@ -1,0 +1,21 @@
+// What a cluster's history of a name says about the backup's copies of it. No I/O.
+#pragma once
+
+#include "backup/folder.h"
+#include "catalog/edits.h"
+
+namespace microtome::backup {
+
+// Whether this cluster gave out the number. After a forced rebuild or a restore it has passed over some.
+bool had(const catalog::NameState& state, std::uint64_t version);
+
+// Whether the version may live on under another name. A correction may have renumbered it before it left.
+bool may_be_renamed(const catalog::NameState& state, std::uint64_t version);
+
+// Whether both come from one ingest, whatever renames and corrections lie between them.
+bool same_ingest(const ScanInfo& a, const ScanInfo& b);
+
+// Fails as `conflict` if the backup has a later version than the cluster. `current` is null if it has none.
+Result<> check_not_behind(const Record& record, const ScanInfo* current, const catalog::NameState& state);
+
+}  // namespace microtome::backup

@@ -1,0 +1,254 @@
+"""Whatever has happened to a cluster, no backup leaves its folder able to restore less than before."""
+
+import json
+import os
+import random
+import resource
+import shutil
+import signal
+import subprocess
+
+import numpy_model
+import pytest
+from scans import exported, ingest_array
+
+
+def voxels(seed):
+    return numpy_model.noise("int16", seed, (9, 8, 7))
+
+
+@pytest.fixture(scope="module")
+def clusters(start_module_cluster):
+    return [start_module_cluster(nodes=2) for _ in range(2)]
+
+
+@pytest.fixture
+def old(clusters):
+    for cluster in clusters:
+        for scan in cluster.json("ls")["scans"]:
+            cluster("rm", scan["name"])
+    return clusters[0]
+
+
+@pytest.fixture
+def new(clusters, old):
+    return clusters[1]
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return tmp_path / "backup"
+
+
+def store(cluster, name, seed, *options):
+    return ingest_array(cluster, name, voxels(seed), "--replace", "--tag", f"seed={seed}", *options)
+
+
+def seeds(cluster):
+    return {scan["name"]: int(scan["attributes"]["seed"]) for scan in cluster.json("ls")["scans"]}
+
+
+def copies(folder):
+    return sorted(copy.name.split("-")[0] for copy in folder.glob("*/*.zarr"))
+
+
+def token(cluster, path, *options):
+    cluster("token", "create", path.stem, "-o", path, *options)
+    return "--cluster", path
+
+
+def files_of_at_most(size):
+    """For `preexec_fn`. A longer write fails, as on a full disk."""
+
+    def limit():
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (size, size))
+
+    return limit
+
+
+def fail_to_save(cluster, folder, name, *options):
+    """A backup that fails for a name which is new to the folder, since a file stands in place of its home."""
+    trial = folder.with_name("trial")
+    cluster("backup", trial)
+    home = folder / next(trial.glob(f"{name}-{'?' * 16}")).name
+    shutil.rmtree(trial)
+    home.touch(exist_ok=False)
+    cluster("backup", folder, *options, status=1)
+    home.unlink()
+
+
+def test_a_cluster_that_is_behind_its_backup_is_an_error(old, new, folder, tmp_path):
+    store(old, "behind", 1)
+    old("backup", tmp_path / "weekly")
+    store(old, "behind", 2)
+    old("backup", folder)
+    new("restore", tmp_path / "weekly")
+    for command in ["restore", folder], ["backup", folder, "--adopt", "--prune"]:
+        assert "restore DIR NAME --replace" in new(*command, status=2).stderr
+    new("rm", "behind", "--purge")
+    for command in ["restore", folder], ["backup", folder, "--prune"]:
+        assert "behind the backup" in new(*command, status=2).stderr
+    assert seeds(new) == {}
+    new("restore", folder, "behind")
+    assert exported(new, "behind") == voxels(2).tobytes()
+    new("backup", folder, "--prune")
+
+
+def test_a_version_that_the_cluster_passed_over_is_never_pruned(old, new, folder):
+    store(old, "passed", 1)
+    old("backup", folder)
+    for seed in 2, 3, 4:
+        store(new, "passing", seed)
+    new("rename", "passing", "passed")
+    assert "is kept" in new("backup", folder, "--adopt", "--prune").stderr
+    store(new, "passed", 5)
+    new("backup", folder, "--prune")
+    assert copies(folder) == ["v1", "v4"]
+
+
+def test_a_renamed_scan_outlasts_a_backup_that_saved_only_its_old_name(old, new, folder):
+    store(old, "head", 1)
+    old("backup", folder)
+    old("rename", "head", "baseline")
+    store(old, "head", 2)
+    fail_to_save(old, folder, "baseline", "--prune")
+    new("restore", folder)
+    assert seeds(new) == {"baseline": 1, "head": 2}
+    old("rm", "baseline", "--purge")
+    assert not old.json("restore", folder)["restored"]
+    old("backup", folder, "--prune")
+    assert copies(folder) == ["v2"]
+
+
+def test_a_scan_that_left_the_tokens_prefix_keeps_its_copy(old, new, folder, tmp_path):
+    team = token(old, tmp_path / "team.json", "--prefix", "trial-")
+    for seed in 1, 2:
+        store(old, f"trial-{seed}", seed)
+    old("backup", folder)
+    for seed in 1, 2:
+        old("rename", f"trial-{seed}", f"archive-{seed}")
+    store(old, "trial-2", 3)
+    old("backup", folder, "--prune", *team)
+    new("restore", folder)
+    assert seeds(new) == {"trial-1": 1, "trial-2.v1": 2, "trial-2": 3}
+
+
+def test_a_failed_copy_under_a_reused_name_revives_nothing_and_leaves_no_part(old, new, folder):
+    store(old, "withdrawn", 1)
+    old("backup", folder)
+    old("rm", "withdrawn", "--purge")
+    old("backup", folder)
+    ingest_array(old, "withdrawn", numpy_model.noise("int16", 2, (64, 64, 64)))
+    old("backup", folder, status=1, preexec_fn=files_of_at_most(20_000))
+    assert "holds no copy of version 2" in new("restore", folder, status=4).stderr
+    assert seeds(new) == {}
+    assert not list(folder.glob("*/*.part"))
+
+
+def test_no_key_for_pseudonyms_is_missed_or_lost(old, new, folder, tmp_path):
+    def set_key(cluster, digit):
+        (tmp_path / "key").write_text(digit * 64)
+        cluster("settings", "--load-pseudonym-key", tmp_path / "key", "--force")
+
+    nightly = token(old, tmp_path / "nightly.json")
+    old("backup", folder)
+    for digit in "ab":
+        old("backup", folder, *nightly)
+        set_key(old, digit)
+        refused = old("backup", folder, *nightly, status=None)
+        assert refused.returncode != 0 and "admin's token" in refused.stderr
+        old("backup", folder)
+    set_key(new, "c")
+    assert "another key" in new("backup", folder, "--adopt").stderr
+    origin = json.loads((folder / "cluster.json").read_text())
+    assert [*origin["former_pseudonym_keys"], origin["pseudonym_key"]] == [digit * 64 for digit in "abc"]
+
+
+def test_adoption_adds_to_the_record_of_purged_imports(old, new, folder):
+    for seed, cluster in enumerate([old, new]):
+        store(cluster, "review", seed, "--tag", f"import_id={seed}")
+        cluster("rm", "review", "--purge")
+        cluster("backup", folder, "--adopt")
+    assert len(json.loads((folder / "cluster.json").read_text())["former_imports"]["review"]) == 2
+
+
+@pytest.mark.parametrize("file", [".zattrs", "0/.zattrs"])
+def test_verify_replaces_a_copy_whose_metadata_has_rotted(old, folder, file):
+    store(old, "scaled", 1, "--intercept", "-1024")
+    old("backup", folder)
+    assert not old.json("backup", folder, "--verify")["copied"]
+    path = next(folder.glob("*/*.zarr")) / file
+    sound = path.read_text()
+    path.write_text(sound.replace("-1024", "-1124"))
+    assert len(old.json("backup", folder, "--verify")["copied"]) == 1
+    assert path.read_text() == sound
+
+
+def test_verify_reads_the_disk_and_not_the_cache(old, folder):
+    ingest_array(old, "cached", numpy_model.noise("int16", 2, (128, 128, 64)))
+    old("backup", folder)
+    if subprocess.check_output(["stat", "-fc%T", folder], text=True).strip() not in ("ext2/ext3", "xfs"):
+        pytest.skip("this file system may not count its reads")
+    size = sum(len(path.read_bytes()) for path in folder.glob("*/*.zarr/0/*/*/*"))
+    before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_inblock
+    old("backup", folder, "--verify")
+    assert 512 * (resource.getrusage(resource.RUSAGE_CHILDREN).ru_inblock - before) >= size
+
+
+def test_pruning_needs_no_room(old, folder):
+    store(old, "unwanted", 1)
+    old("backup", folder)
+    old("rm", "unwanted")
+    old("backup", folder, "--prune", status=1, preexec_fn=files_of_at_most(0))
+    assert copies(folder) == []
+
+
+def test_a_folder_that_exists_is_closed_to_others(old, folder):
+    folder.mkdir()
+    folder.chmod(0o755)
+    old("backup", folder)
+    assert folder.stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("MICROTOME_HISTORIES", "2"))))
+def test_random_histories_restore_every_living_scan_and_no_ended_one(old, new, folder, seed):
+    rng, live, saved = random.Random(seed), {}, set()
+    names = [f"h{seed}-{letter}" for letter in "abc"]
+    old("backup", folder)
+    for step in range(1, 25):
+        name, prune = rng.choice(names), ["--prune"] * rng.randrange(2)
+        free = [other for other in names if other not in live]
+        action = (
+            rng.choice(["store", "rename", "rename", "purge", "correct", "backup"])
+            if name in live
+            else "store"
+        )
+        if action == "store":
+            store(old, name, step, "--metadata", "drop")
+            live[name] = step
+        elif action == "rename":
+            live[target := rng.choice([*free, f"h{seed}-{step}"])] = live.pop(name)
+            old("rename", name, target)
+        elif action == "purge":
+            old("rm", name, "--purge")
+            del live[name]
+        elif action == "correct":
+            old("set", name, "--spacing", f"1,1,{step}")
+        if action == "backup" or step == 16:
+            old("backup", folder, *prune)
+            saved = set(live.values())
+    # The last backup fails for one scan that the one before has saved under another name.
+    name = next((name for name in live if live[name] in saved), None)
+    if name:
+        live[last := f"h{seed}-last"] = live[name]
+        old("rename", name, last)
+        store(old, name, 99)
+        live[name] = 99
+        fail_to_save(old, folder, last, "--prune")
+    else:
+        old("backup", folder)
+    new("restore", folder)
+    assert sorted(seeds(new).values()) == sorted(live.values())
+    new("backup", folder, "--adopt", "--prune")
+    assert len(copies(folder)) == len(live)
