@@ -63,6 +63,13 @@ groups:
         annotations:
           summary: Prometheus cannot read the metrics of {{ $labels.instance }}.
           description: The process is down or cut off, or Prometheus' token has ended.
+      - alert: MicrotomeNothingAnswers
+        expr: max by (job) (up{job=~"microtome.*"}) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No target of the job {{ $labels.job }} answers, so users may be served nothing.
+          description: Run `microtome status`. If all is well, check Prometheus' token and its link to the cluster.
       - alert: MicrotomeDiskFailed
         expr: microtome_disk_state{state=~"failed|foreign|read-only"}
         for: 1m

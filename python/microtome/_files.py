@@ -4,8 +4,9 @@ import contextlib
 import errno
 import os
 import secrets
-import shutil
+import stat
 import struct
+import sys
 import zlib
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -13,6 +14,7 @@ from pathlib import Path
 from microtome._threads import in_order
 from microtome.errors import InternalError, InvalidError
 
+_ACL = "system.posix_acl_access"
 _BLOCKS_IN_FLIGHT = 16
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"  # With no name or time.
 _CALLERS_MISTAKES = {errno.ENOENT, errno.ENOTDIR, errno.EACCES, errno.EROFS, errno.ENAMETOOLONG, errno.ELOOP}
@@ -68,8 +70,37 @@ def _sync_folder(path: Path) -> None:
         os.close(descriptor)
 
 
+def _keep_access(old: Path, new: int) -> None:
+    """Lets nobody read the open file `new` who could not read `old`. Without its group, no group may."""
+    status = old.stat()
+    mode = status.st_mode & 0o777
+    if sys.platform == "win32":
+        return
+    try:
+        try:
+            os.fchown(new, status.st_uid, status.st_gid)
+        except OSError:
+            os.fchown(new, -1, status.st_gid)
+        if sys.platform == "linux" and _ACL in _attributes(old):
+            os.setxattr(new, _ACL, os.getxattr(old, _ACL))
+        elif sys.platform == "linux" and _ACL in _attributes(new):
+            os.removexattr(new, _ACL)
+    except OSError:
+        mode &= ~stat.S_IRWXG
+    os.fchmod(new, mode)
+
+
+def _attributes(file: Path | int) -> list[str]:
+    try:
+        return os.listxattr(file)
+    except OSError as error:
+        if error.errno != errno.ENOTSUP:
+            raise
+        return []
+
+
 class Draft:
-    """A file that takes its name only once it is whole and synced, with the mode of the one that it replaces."""
+    """A file that takes its name only once it is whole and synced, with the access that the old one gave."""
 
     def __init__(self, path: str) -> None:
         self._path = path
@@ -83,7 +114,7 @@ class Draft:
     def write(self, blocks: Iterable[bytes | memoryview]) -> None:
         """What the iterator raises is passed on as it is."""
         with _writing(self._path), contextlib.suppress(FileNotFoundError):
-            shutil.copymode(self._target, self._hidden)
+            _keep_access(self._target, self._file.fileno())
         for block in blocks:
             with _writing(self._path):
                 self._file.write(block)

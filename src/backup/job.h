@@ -67,9 +67,10 @@ struct BackupOptions {
 Result<> back_up(const Job& job, const BackupOptions& options);
 
 struct RestoreOptions {
-  std::set<std::string> names;    // If there are any: only these, even if they were removed.
-  std::set<std::string> damaged;  // The cluster's damaged scans.
-  bool replace = false;           // Restore the names whatever the cluster holds under them.
+  std::set<std::string> names;        // If there are any: only these, even if they were removed.
+  std::set<std::string> damaged;      // The cluster's damaged scans.
+  std::set<std::string> unreachable;  // Those that may be.
+  bool replace = false;               // Restore the names whatever the cluster holds under them.
 };
 
 Result<> restore(const Job& job, const RestoreOptions& options);

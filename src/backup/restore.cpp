@@ -170,6 +170,11 @@ Result<Outcome> restore_name(const RestoreOptions& options, const Copies& copies
     if (record && record->scan && scan_digest(*record->scan) != scan_digest(*current))
       MT_TRY(
           check_not_behind(*record, current, MT_TRY(job.directory.call(catalog::GetNameState(saved.name)))));
+    if (options.unreachable.contains(saved.name)) {
+      return fail(Code::unavailable,
+                  "parts of it are out of reach, and may be damaged; start or forget the nodes that "
+                  "`microtome status` names");
+    }
     if (auto mended = options.damaged.contains(saved.name) ? mend(job, copies, *current) : std::nullopt)
       return *std::move(mended);
   }

@@ -20,7 +20,7 @@ constexpr double kBytesASecondForEachNode = 8e6;
 // Viewers are assumed until there have been two samples.
 Throttle::Throttle(wire::Rpc& rpc, catalog::Roster nodes)
     : nodes_(std::move(nodes)),
-      viewed_until_(Clock::now() + (2 * kSamplePeriod)),
+      turns_{Clock::now() + (2 * kSamplePeriod)},
       watcher_([this, &rpc](const std::stop_token& done) { watch(rpc, done); }) {}
 
 void Throttle::watch(wire::Rpc& rpc, const std::stop_token& done) {
@@ -35,7 +35,7 @@ void Throttle::watch(wire::Rpc& rpc, const std::stop_token& done) {
       const Json before = std::exchange(counts[answer->peer.id], *answer->fields);
       if (before.is_null() || before == *answer->fields) continue;
       const std::scoped_lock lock(mutex_);
-      viewed_until_ = Clock::now() + kLongestPause;
+      turns_.viewed_until = Clock::now() + kLongestPause;
     }
   }
 }
@@ -44,10 +44,8 @@ Result<> Throttle::wait(double bytes, const std::stop_token& stop) {
   ::setpriority(PRIO_PROCESS, ::gettid(), kNiceness);  // On Linux each thread has its own.
   const double rate = kBytesASecondForEachNode * static_cast<double>(nodes_.size());
   std::unique_lock lock(mutex_);
-  const Time now = Clock::now();
-  const Time turn = now < viewed_until_ ? std::max(now, next_turn_) : now;
-  next_turn_ = turn + std::chrono::duration_cast<Duration>(1.0s * bytes / rate);
-  for (Time until; (until = std::min(turn, viewed_until_)) > Clock::now(); lock.lock()) {
+  const Time turn = turns_.book(Clock::now(), std::chrono::duration_cast<Duration>(1.0s * bytes / rate));
+  for (Time until; (until = turns_.due(turn)) > Clock::now(); lock.lock()) {
     lock.unlock();
     if (!sleep_until(until, stop)) return flow::cancelled();
   }

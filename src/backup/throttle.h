@@ -10,6 +10,21 @@
 
 namespace microtome::backup {
 
+// Whose turn comes when. No clock.
+struct Turns {
+  Time viewed_until;
+  Time next{};
+
+  // Books work that takes `share` of the allowed rate, and returns its turn.
+  Time book(Time now, Duration share) {
+    const Time turn = now < viewed_until ? std::max(now, next) : now;
+    next = turn + share;
+    return turn;
+  }
+  // Until when that work waits, unless there is more viewing by then.
+  [[nodiscard]] Time due(Time turn) const { return std::min(turn, viewed_until); }
+};
+
 // It watches how many tiles the nodes have cut. Thread-safe.
 class Throttle {
  public:
@@ -25,8 +40,7 @@ class Throttle {
 
   const catalog::Roster nodes_;
   std::mutex mutex_;
-  Time viewed_until_;
-  Time next_turn_;
+  Turns turns_;
   std::jthread watcher_;
 };
 

@@ -1,9 +1,34 @@
 #include "cli/admin.h"
 
+#include <fmt/ranges.h>
+
 #include "client/known_nodes.h"
 #include "cluster/etcd/voters.h"
 
 namespace microtome::cli {
+namespace {
+
+Result<Damage> damage_in(const Json& status) {
+  Damage damage;
+  status.at("damaged_scans").get_to(damage.damaged);
+  status.at("unreachable_scans").get_to(damage.unknown);
+  // A node that is cut off tells no names, since the token may have been revoked.
+  const bool withheld = damage.damaged.empty() && damage.unknown.empty() &&
+                        (status.at("lost") != 0 || status.at("unreachable") != 0);
+  if (status.at("catalog") != "ok" || withheld)
+    return fail(Code::unavailable,
+                "cannot tell which scans are damaged without the catalog; see `microtome status`");
+  std::erase_if(damage.unknown, [&](const std::string& name) { return damage.damaged.contains(name); });
+  return damage;
+}
+
+}  // namespace
+
+std::string describe_bad_link(const client::Status& seen) {
+  return fmt::format("{} could not reach these nodes, which are running: {}",
+                     seen.first ? fmt::format("node {}", *seen.first) : "one node",
+                     fmt::join(seen.unreached, ", "));
+}
 
 Result<Admin> Admin::connect(const Globals& globals) { return connect(MT_TRY(globals.config())); }
 
@@ -44,10 +69,10 @@ Result<Json> Admin::change(const std::string& method, Json fields) {
 }
 
 // Each call of `status` assesses for a few seconds, so it is repeated for as long as that makes progress.
-Result<std::set<std::string>> Admin::damaged_scans() {
+Result<Damage> Admin::damage() {
   for (std::uint64_t before = ~std::uint64_t{0};;) {
-    const Json status = MT_TRY(call("cluster.status"));
-    if (status.at("unassessed_scans") == 0) return status.at("damaged_scans").get<std::set<std::string>>();
+    const Json status = MT_TRY(this->status()).report;
+    if (status.at("unassessed_scans") == 0) return damage_in(status);
     const std::uint64_t left = status.value("unassessed_extents", before);
     if (left >= std::exchange(before, left)) {
       return fail(Code::unavailable, "{} scans have not been examined yet; try again",

@@ -19,6 +19,14 @@ inline cluster::Waiting waiting_for(std::uint32_t seconds) {
           [](const std::string& reason) { remark("microtome: waiting: {}\n", printable(reason)); }};
 }
 
+// For a status that has a `reporter`.
+std::string describe_bad_link(const client::Status& seen);
+
+struct Damage {
+  std::set<std::string> damaged;  // The scans with an extent that has no good copy.
+  std::set<std::string> unknown;  // Others with one that no node in reach has.
+};
+
 class Admin {
  public:
   static Result<Admin> connect(const Globals& globals);
@@ -36,8 +44,8 @@ class Admin {
   // This client's configuration, with the nodes that the cluster has now as its seeds.
   Result<ClientConfig> current_config();
 
-  // The names of the scans with an extent that has no good copy.
-  Result<std::set<std::string>> damaged_scans();
+  // Fails as `unavailable` if the node that answers cannot name the scans.
+  Result<Damage> damage();
 
   wire::Rpc& rpc() { return *rpc_; }
   catalog::Directory& directory() { return *directory_; }

@@ -63,7 +63,9 @@ Result<> restore(Arguments arguments, const Globals& globals) {
   for (const std::string& name : arguments.restore.names) MT_TRY(check_scan_name(name));
   return run(arguments, globals, MT_TRY(backup::Folder::for_reading(arguments.dir)), "restore", "restored",
              [&](const backup::Job& job, Admin& admin) -> Result<> {
-               arguments.restore.damaged = MT_TRY(admin.damaged_scans());
+               Damage damage = MT_TRY(admin.damage());
+               arguments.restore.damaged = std::move(damage.damaged);
+               arguments.restore.unreachable = std::move(damage.unknown);
                return backup::restore(job, arguments.restore);
              });
 }

@@ -22,7 +22,7 @@ bool is_diskless(const Json& node) {
 
 Result<> wait_until_drained(Admin& admin, NodeId id) {
   for (std::string said;; std::this_thread::sleep_for(1s)) {
-    const Json status = MT_TRY(admin.call("cluster.status"));
+    const Json status = MT_TRY(admin.status()).report;
     for (const Json& node : status.at("nodes")) {
       if (node.at("id") != id) continue;
       if (node.at("state") == "drained") return {};

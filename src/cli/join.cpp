@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <pwd.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "cli/admin.h"
@@ -9,6 +11,25 @@
 
 namespace microtome::cli {
 namespace {
+
+Result<> give_node(const Path& dir, const cluster::NodeConfig& node, uid_t user, gid_t group) {
+  // An operator may name a disk by a link. The user can replace the others with links, so those are not
+  // followed.
+  std::vector<Path> folders{dir};
+  for (const std::string& disk : node.disks) folders.push_back(std::filesystem::canonical(disk));
+  std::vector<Path> made{dir / cluster::kNodeFile, dir / store::kMountsFile};
+  made.insert(made.end(), folders.begin(), folders.end());
+  for (const Path& path : made) {
+    if (::lchown(path.c_str(), user, group) != 0 && errno != ENOENT)
+      return fail_errno(Code::internal, fmt::format("cannot give {} to user {}", path.string(), user));
+  }
+  for (const std::string& disk : node.disks) MT_TRY(store::give_files(disk, node.cluster_id, user, group));
+  for (const Path& folder : folders) {
+    const Fd handle(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!handle || ::syncfs(handle.get()) != 0) return fail_errno(Code::internal, folder.string());
+  }
+  return {};
+}
 
 Result<> join(const cluster::JoinOptions& options, const std::string& user, std::uint32_t wait_s,
               const Globals& globals) {
@@ -27,18 +48,11 @@ Result<> join(const cluster::JoinOptions& options, const std::string& user, std:
       return fail(Code::invalid, "{}: {}", disk, mounted.error().message);
   }
   const cluster::NodeConfig node = MT_TRY(cluster::join_cluster(options, waiting_for(wait_s)));
+  struct stat folder{};
   if (owner != nullptr) {
-    std::vector<Path> made{Path(options.dir) / cluster::kNodeFile, Path(options.dir) / store::kMountsFile,
-                           options.dir};
-    // An operator may name a disk by a link. The user can replace the others with links, so those are
-    // not followed.
-    for (const std::string& disk : node.disks) made.push_back(std::filesystem::canonical(disk));
-    for (const Path& path : made) {
-      if (::lchown(path.c_str(), owner->pw_uid, owner->pw_gid) != 0 && errno != ENOENT)
-        return fail_errno(Code::internal, fmt::format("cannot give {} to {}", path.string(), user));
-    }
-    for (const std::string& disk : node.disks)
-      MT_TRY(store::give_files(disk, node.cluster_id, owner->pw_uid, owner->pw_gid));
+    MT_TRY(give_node(options.dir, node, owner->pw_uid, owner->pw_gid));
+  } else if (::geteuid() == 0 && ::stat(options.dir.c_str(), &folder) == 0 && folder.st_uid != 0) {
+    MT_TRY(give_node(options.dir, node, folder.st_uid, folder.st_gid));
   }
   std::string text = fmt::format("This is node {}. Start its service, or run: microtome node --dir {}",
                                  node.id, options.dir);
@@ -61,7 +75,9 @@ Action declare(CLI::App& app) {
       ->required();
   app.add_option("--address", options->address, "HOST[:PORT] at which others reach this node")->required();
   app.add_option("--disk", options->disks, "A folder on each of its disks")->required();
-  app.add_option("--user", *user, "For root: give the node's folder and disks to the user that will run it");
+  app.add_option("--user", *user,
+                 "For root: give the node's folder and disks to the user that will run it; by default the "
+                 "folder's owner");
   add_seeds(app, options->seeds, "Another node, if the first three have gone or moved");
   app.add_option("--rack", options->rack, "A number from 1; replicas go to different racks. 0 clears it");
   app.add_option("--cache-mb", options->cache_mb, "The extent cache; by default a quarter of the memory");

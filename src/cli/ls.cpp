@@ -82,12 +82,19 @@ Result<> list(const Arguments& arguments, const Globals& globals) {
     return {};
   }
   std::optional<Names> only;
-  if (arguments.damaged) only = MT_TRY(MT_TRY(Admin::connect(globals)).damaged_scans());
+  const Damage damage = arguments.damaged ? MT_TRY(MT_TRY(Admin::connect(globals)).damage()) : Damage();
+  if (arguments.damaged) only = damage.damaged;
   const ScanPage page =
       MT_TRY(read_pages(*client, arguments.list, arguments.limit.value_or(UINT32_MAX), only));
   globals.print({{"scans", page.scans}, {"more", page.more}}, table(page.scans, arguments.list.deleted));
   if (page.more && !page.scans.empty() && !globals.json) {
     remark("There are more. For the next page, add --after {}\n", printable(dump(page.scans.back().name)));
+  }
+  if (!damage.unknown.empty()) {
+    return fail(Code::unavailable,
+                "{} more scans may be damaged, since parts of them are out of reach; start or forget the "
+                "nodes that `microtome status` names",
+                damage.unknown.size());
   }
   return {};
 }

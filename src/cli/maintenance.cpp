@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include "cli/admin.h"
+#include "cluster/call_all.h"
 #include "cluster/monitoring/stop_check.h"
 #include "control/services/maintenance_service.h"
 
@@ -9,6 +10,8 @@ namespace microtome::cli {
 namespace {
 
 using control::NodeSet;
+
+constexpr Duration kHealthTime = 10s;
 
 struct Options {
   std::optional<NodeId> node;
@@ -53,16 +56,26 @@ Result<> announce(const Options& options, const Globals& globals) {
   return {};
 }
 
+// A voter that one node reaches may not reach the others, so each speaks for itself.
+Result<cluster::VoterViews> ask_voters(Admin& admin) {
+  const auto first = MT_TRY(decode<cluster::CatalogHealth>(MT_TRY(admin.call("catalog.health"))));
+  cluster::VoterViews views;
+  for (const auto& [address, health] :
+       cluster::call_all(admin.rpc(), first.running, "catalog.health", Json::object(), kHealthTime))
+    views[address] = MT_TRY(decode<cluster::CatalogHealth>(health));
+  return views;
+}
+
 Result<> can_stop(const Options& options, const Globals& globals) {
   Admin admin = MT_TRY(Admin::connect(globals));
   NodeSet nodes;
   std::vector<std::string> reasons;
   const Result<> safe = waiting_for(options.seconds).retry([&]() -> Result<> {
     reasons.clear();
-    const Json status = MT_TRY(admin.status()).report;
-    nodes = MT_TRY(chosen_nodes(options, status));
-    const Json health = MT_TRY(admin.call("catalog.health"));
-    reasons = cluster::reasons_not_to_stop(nodes, status, MT_TRY(decode<cluster::CatalogHealth>(health)));
+    const client::Status seen = MT_TRY(admin.status());
+    nodes = MT_TRY(chosen_nodes(options, seen.report));
+    reasons = cluster::reasons_not_to_stop(nodes, seen.report, MT_TRY(ask_voters(admin)));
+    if (seen.reporter) reasons.push_back(describe_bad_link(seen));
     if (reasons.empty()) return {};
     return fail(Code::unavailable, "{}", fmt::join(reasons, "; "));
   });

@@ -115,11 +115,7 @@ Result<> show_status(const Globals& globals, bool check) {
   std::vector<std::string> problems;
   for (cluster::Problem& problem : cluster::find_problems(status, health))
     problems.push_back(std::move(problem.text));
-  if (seen.reporter) {
-    problems.push_back(fmt::format("{} could not reach these nodes, which are running: {}",
-                                   seen.first ? fmt::format("node {}", *seen.first) : "one node",
-                                   fmt::join(seen.unreached, ", ")));
-  }
+  if (seen.reporter) problems.push_back(describe_bad_link(seen));
   status["catalog_health"] = health.value_or(Json());
   status["problems"] = problems;
   status["warnings"] = cluster::find_warnings(status);

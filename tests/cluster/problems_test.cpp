@@ -36,6 +36,15 @@ TEST(Problems, NodesOfAnEarlierReleaseAreJudgedByWhatTheyReport) {
             Problems{"fewer than two nodes have room, so no scan can be stored or repaired"});
 }
 
+TEST(Problems, AClusterThatCanStoreNoScanHasOne) {
+  Json status = status_of_0_3_0();
+  for (Json& disk : status["nodes"][2]["disk_status"]) disk.update({{"state", "full"}, {"free_bytes", 0}});
+  EXPECT_EQ(problems_of(status), Problems());
+  status["settings"]["copies"] = 3;
+  EXPECT_EQ(problems_of(status),
+            Problems{"fewer than three nodes have room, so no scan can be stored or repaired"});
+}
+
 TEST(Problems, AWarningOfRoomComesBeforeAnyProblem) {
   const auto warnings_at = [](int percent, int racks) {
     Json status = status_of_0_3_0();

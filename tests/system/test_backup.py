@@ -165,18 +165,22 @@ def test_another_clusters_namesake_prunes_nothing(old, new, folder):
     (folder / "cluster.json").unlink()
     assert "cluster.json is missing" in new("backup", folder, "--prune", status=1).stderr
 
-    new("backup", folder, "--prune", "--adopt")
-    assert len(list(folder.glob("namesake-*/v1-*.zarr"))) == 2
-    assert len(list(folder.glob("only-here-*/v1-*.zarr"))) == 1
+    copies = set(folder.glob("*/*.zarr"))
+    assert "behind the backup" in new("backup", folder, "--prune", "--adopt", status=2).stderr
+    assert set(folder.glob("*/*.zarr")) == copies
+    new("rename", "namesake", "own-name")
+    new("backup", folder, "--prune")
+    assert set(folder.glob("*/*.zarr")) > copies
 
 
 def test_a_reserved_number_is_no_removal(old, new, folder):
     for volume in SMALL, OTHER:
         ingest_array(old, "reserved", volume, "--replace")
     old("backup", folder)
-    old("rm", "reserved")
-    old("backup", folder)
-    assert not new.json("restore", folder)["restored"]
+    chunk = next(folder.glob("*/*.zarr/0/0/0/0"))
+    flip(chunk, 5000)
+    assert not new.json("restore", folder, status=1)["restored"]
+    flip(chunk, 5000)
     new("backup", folder, "--prune", "--adopt")
     new("restore", folder, "reserved")
     assert exported(new, "reserved") == OTHER.tobytes()

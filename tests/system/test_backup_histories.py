@@ -11,6 +11,7 @@ import subprocess
 import numpy_model
 import pytest
 from scans import exported, ingest_array
+from test_viewer import write_nifti
 
 
 def voxels(seed):
@@ -173,14 +174,35 @@ def test_adoption_adds_to_the_record_of_purged_imports(old, new, folder):
     assert len(json.loads((folder / "cluster.json").read_text())["former_imports"]["review"]) == 2
 
 
+def test_a_purged_scan_is_pruned_after_an_adoption(old, new, folder):
+    store(old, "purged", 1)
+    old("backup", folder)
+    old("rm", "purged", "--purge")
+    old("backup", folder)
+    new("restore", folder)
+    new("backup", folder, "--adopt", "--prune")
+    assert copies(folder) == []
+
+
+def test_a_scan_that_fails_keeps_no_other_rename_from_being_noted(old, new, folder):
+    store(old, "jane-doe", 1)
+    old("backup", folder)
+    old("rename", "jane-doe", "case-7")
+    store(old, "failing", 2)
+    fail_to_save(old, folder, "failing")
+    new("restore", folder)
+    assert seeds(new) == {"case-7": 1}
+
+
 @pytest.mark.parametrize("file", [".zattrs", "0/.zattrs"])
 def test_verify_replaces_a_copy_whose_metadata_has_rotted(old, folder, file):
-    store(old, "scaled", 1, "--intercept", "-1024")
+    scaled = write_nifti(folder.with_suffix(".nii"), voxels(1), [[1, 0, 0, 0], [0, 1, 0, 0], [0, 0, 1, 0]])
+    old("ingest", scaled, "--name", "scaled")
     old("backup", folder)
     assert not old.json("backup", folder, "--verify")["copied"]
     path = next(folder.glob("*/*.zarr")) / file
     sound = path.read_text()
-    path.write_text(sound.replace("-1024", "-1124"))
+    path.write_text(sound.replace("-100", "-110"))
     assert len(old.json("backup", folder, "--verify")["copied"]) == 1
     assert path.read_text() == sound
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "control/members/vitals.h"
+#include "cluster/monitoring/reported_fitness.h"
 #include "store/store.h"
 
 namespace microtome::cluster {
@@ -46,19 +46,20 @@ std::vector<Use> uses_of(const Json& nodes) {
 }
 
 // Whether a new scan can be stored, and the copies of any one node made again.
-void check_room(const Json& nodes, std::vector<Problem>& problems) {
-  const std::vector<Use> serving = uses_of(nodes);
-  std::uint64_t free_bytes = 0;
-  for (const Use& use : serving) free_bytes += use.free_bytes;
-  const auto too_large = std::ranges::find_if(
-      serving, [&](const Use& use) { return use.used_bytes > free_bytes - use.free_bytes; });
-  if (serving.size() >= 2 &&
-      std::ranges::count_if(serving, [](const Use& use) { return use.free_bytes > 0; }) < 2) {
-    problems.emplace_back(Kind::room, "fewer than two nodes have room, so no scan can be stored or repaired");
-  } else if (serving.size() > 2 && too_large != serving.end()) {
-    problems.emplace_back(
-        Kind::room, fmt::format("the other nodes have no room to repair the loss of node {}", too_large->id));
+void check_room(const Json& status, std::vector<Problem>& problems) {
+  const control::Fitness fitness = reported_fitness(status);
+  if (!fitness.stores && uses_of(status.at("nodes")).size() >= 2) {
+    problems.emplace_back(Kind::room,
+                          fmt::format("fewer than {} nodes have room, so no scan can be stored or repaired",
+                                      copies_in(status) == 3 ? "three" : "two"));
+  } else if (!fitness.irreparable.empty()) {
+    problems.emplace_back(Kind::room,
+                          fmt::format("the other nodes have no room to repair the loss of node {}",
+                                      *fitness.irreparable.begin()));
   }
+  if (problems.empty() && !(fitness.commits && fitness.stores))
+    problems.emplace_back(Kind::room,
+                          "too few nodes run with a disk that takes writes, so no scan can be stored");
 }
 
 // A node remembers the cluster by its disks, so one that cannot read them is no sign of a new cluster.
@@ -182,7 +183,7 @@ std::vector<Problem> find_problems(const Json& status, const Result<Json>& catal
                                                   "closing ingests; add nodes or disks, or remove scans",
                                                   dump(repair.at("without_room"))));
   }
-  check_room(status.at("nodes"), problems);
+  check_room(status, problems);
   if (const Json versions = status.value("unaccounted_versions", Json()); !versions.empty()) {
     problems.emplace_back(
         Kind::unaccounted,

@@ -6,8 +6,11 @@
 
 namespace microtome::cluster {
 
+// By a voter's address, its own reply to catalog.health.
+using VoterViews = std::map<std::string, CatalogHealth>;
+
 // One sentence for each reason not to stop those nodes now, given the reply of cluster.status.
 std::vector<std::string> reasons_not_to_stop(const control::NodeSet& stopping, const Json& status,
-                                             const CatalogHealth& catalog);
+                                             VoterViews voters);
 
 }  // namespace microtome::cluster

@@ -107,6 +107,17 @@ tests:
       - {expr: 'count(ALERTS{alertname="MicrotomeCatalogVoters", alertstate="firing"})', eval_time: 20m, exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'microtome_node_info{job="microtome",instance="n"}', values: '1x9 stale'}
+      - {series: 'microtome_problems{kind="catalog",job="microtome",instance="n"}', values: '0x9 stale'}
+      - {series: 'up{job="microtome",instance="n"}', values: '1x9 0x500'}
+      - {series: 'up{job="microtome-gateway",instance="g"}', values: '1x9 0x500'}
+      - {series: 'up{job="microtome-gateway",instance="h"}', values: '1x19 0x490'}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{severity="critical", alertstate="firing"})', eval_time: 11m}
+      - {expr: 'count(ALERTS{alertname="MicrotomeNothingAnswers", alertstate="firing"})', eval_time: 12m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{severity="critical", alertstate="firing"})', eval_time: 400m, exp_samples: [{value: 2}]}
+  - interval: 1m
+    input_series:
       - {series: 'microtome_catalog_alarms{job="microtome",instance="n"}', values: '0x9 1x500'}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="MicrotomeCatalogAlarm", alertstate="firing"})', eval_time: 11m}

@@ -1,0 +1,1 @@
+microtome_tests(backup mt_backup)

@@ -1,0 +1,50 @@
+"""An operator's commands never take what they cannot see for safe, and leave files to those who had them."""
+
+import os
+import pwd
+
+import pytest
+from conftest import BINARY, wait_until
+
+as_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can give files away")
+
+
+def test_a_stop_that_is_allowed_leaves_ingests_working(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1)
+    cluster("settings", "--copies", 3)
+    wait_until(lambda: "no scan could be stored" in cluster("can-stop", 1, status=1).stderr)
+    cluster("settings", "--copies", 2)
+    cluster("can-stop", 1, "--wait-s", 60)
+    cluster.kill(1)
+    cluster("ingest", "phantom:1", "--name", "ct", "--dims", "8,8,8")
+
+
+def test_a_scan_that_is_out_of_reach_is_not_called_sound(start_cluster):
+    cluster = start_cluster(nodes=4, disks=1)
+    cluster("ingest", "phantom:1", "--name", "ct", "--dims", "200,200,200")
+    cluster.kill(2, 3)
+    wait_until(lambda: cluster.status()["unreachable_scans"] == ["ct"])
+    cluster("ls", "--damaged", status=3)
+
+
+@as_root
+def test_a_repeated_join_leaves_the_node_to_its_user(deployment):
+    deployment.init(1)
+    deployment.enrol(0, "--user", "nobody")
+    deployment.enrol(0, "--disk", deployment.home(0) / "added")
+    paths = [next(deployment.home(0).rglob("node.json")), deployment.home(0) / "added"]
+    assert {path.stat().st_uid for path in paths} == {pwd.getpwnam("nobody").pw_uid}
+
+
+@as_root
+def test_a_file_that_python_replaces_keeps_its_group(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(BINARY.parents[1] / "python")
+    files = pytest.importorskip("microtome._files", reason="this build has no Python package")
+    path = tmp_path / "ct.png"
+    path.touch()
+    path.chmod(0o640)
+    os.chown(path, -1, 4242)
+    draft = files.Draft(str(path))
+    draft.write([b"new"])
+    draft.publish()
+    assert (path.stat().st_gid, path.stat().st_mode & 0o777) == (4242, 0o640)
