@@ -274,3 +274,11 @@ def test_random_histories_restore_every_living_scan_and_no_ended_one(old, new, f
     assert sorted(seeds(new).values()) == sorted(live.values())
     new("backup", folder, "--adopt", "--prune")
     assert len(copies(folder)) == len(live)
+
+
+@pytest.mark.xfail(reason="only an admin may list former names", raises=AssertionError, strict=True)
+def test_a_read_tokens_backup_notes_an_import_that_was_purged_the_same_day(old, folder, tmp_path):
+    store(old, "mistaken", 1, "--tag", "import_id=mistaken")
+    old("rm", "mistaken", "--purge")
+    old("backup", folder, *token(old, tmp_path / "reader.json"))
+    assert json.loads((folder / "cluster.json").read_text())["former_imports"]
