@@ -1,6 +1,6 @@
-# The unreleased work of 0.7.0
+# Features that were not released
 
-CI refused a955989e, which added time points and channels, scans side by side, sign-on, grants, an audit trail, DICOMweb, voxel edits, label names and uploads through a gateway. The work that followed was for bugs alone.
+CI refused a955989e, which added time points and channels, scans side by side, sign-on, grants, an audit trail, DICOMweb, voxel edits, label names and uploads through a gateway. It was to be 0.7.0, and its text says so. That number went to a release of fixes alone.
 
 That commit itself is gone, but its tree was recovered. It is in the history as **a6e62e4a**, merged without its code. `git diff 57828849 a6e62e4a` gives all of it, with its journal entries. Its protocol revision and format levels would need new numbers.
 
