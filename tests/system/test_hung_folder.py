@@ -20,6 +20,7 @@ def test_a_controller_whose_log_hangs_resigns_and_holds_up_no_command(deployment
         deployment.start(machine)
         wait_until((log.parent / "ca.pem").exists)
         log.unlink()
+    deployment.starting.clear()  # Their logs cannot be read.
     deployment.await_health(3)
     deployment("ingest", "phantom:1", "--name", "a", *SMALL)
     hung = wait_until(lambda: [n for n in [deployment.json("status")["controller"]] if n is not None])[0]
