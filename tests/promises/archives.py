@@ -119,6 +119,8 @@ class Archives:
                     entry.update(status="ok", version=stored[name])
                 elif outcome["status"] == "ok":
                     entry["status"] = "skipped"
+                else:  # An import names only the path of a series that failed.
+                    entry["failures"] = [each for each in lists["failed"] if each.get("name", name) == name]
             if outcome["status"] == "ok":
                 break
             yield 0.3

@@ -10,10 +10,17 @@ REVOKED_WITHIN_S = 7
 RECHECKED_WITHIN_S = 3.5  # "Every 3 s", by a timer that ticks twice a second.
 FOLLOW_S = 2  # "About a second", doubled.
 KEPT_S = 6
+LOST_AFTER_S = 4
+LISTED_WITHIN_S = 12  # A listing tries other nodes for 10 s, and its last try has the usual 2 s.
 SETTLE_S = 1  # For clients to notice that a fault has ended.
 READS = ("slice", "box", "export", "open", "ls", "backed up", "stats")
 # Each makes a version with a known content.
 WRITES = ("ingest", "undelete", "correct", "rename", "import", "restore")
+
+
+def is_in_doubt(write):
+    """A command that fails, and does not know what became of its change, has to say so."""
+    return write.get("status", "killed") in ("killed", "sent") or "cannot tell" in str(write)
 
 
 class Record:
@@ -21,6 +28,9 @@ class Record:
         self.ops = sorted(ops, key=lambda op: op.get("end", math.inf))
         self.faults = faults
         self.ended = [op for op in self.ops if "end" in op]
+        self.writes = collections.defaultdict(list)
+        for op in (op for op in self.ops if op["op"] in WRITES):
+            self.writes[op["name"]].append(op)
         self.groups = collections.defaultdict(list)
         for op in self.ended:
             self.groups[op["name"], op["op"]].append(op)
@@ -39,20 +49,41 @@ class Record:
         during = [f for f in self.faults if f["start"] < end and start < f.get("end", math.inf) + SETTLE_S]
         return {node for fault in during for node in fault["nodes"]}
 
-    def mendings(self, before=math.inf):
-        """The restores that may have met a damaged scan, which takes two nodes that have been given up. They
-        store its voxels again, as the next version."""
-        restores = (op for op in self.groups["", "needless restore"] if op["start"] < before)
-        return [op for op in restores if len(self.impaired(op["start"], op["end"])) > 1]
+    def may_meet_damage(self, op):
+        """No fault destroys a scan. One counts as damaged only while both holders of an extent are `lost`."""
+        stops = (f for f in self.faults if len(set(f["nodes"])) > 1 and f["fault"] != "rebuild")
+        spans = ((f["start"] + LOST_AFTER_S, f.get("end", math.inf)) for f in stops)
+        return any(max(lost, op["start"]) < min(healed, op["end"]) for lost, healed in spans)
 
     def mendings_of(self, name, before=math.inf):
-        """A restore that ran to its end has named every scan that it stored, or tried to."""
-        return [
-            op
-            for op in self.mendings(before)
-            if (op["status"] != "ok" and not op["failed"])
-            or any(each["name"] == name for each in op["restored"] + op["failed"])
-        ]
+        """The restores that may have stored its voxels again, as the next version. One that was not killed has
+        said so, or that it cannot tell."""
+
+        def may_have_stored(op):
+            told = op["restored"] + [each for each in op["failed"] if "cannot tell" in str(each)]
+            return op["status"] == "killed" or any(each["name"] == name for each in told)
+
+        restores = (op for op in self.groups["", "needless restore"] if op["start"] < before)
+        return [op for op in restores if self.may_meet_damage(op) and may_have_stored(op)]
+
+    def sources(self, name, version, by):
+        """The writes that may have made a version. One that was never acknowledged must be wholly one write
+        whose outcome is unknown, or a mending of an earlier version."""
+        writes = [op for op in self.writes[name] if op["start"] < by]
+        known = {op["version"]: op for op in writes if op.get("status") == "ok"}
+        if version in known:
+            return [known[version]]
+        earlier = range(version - len(self.mendings_of(name, by)), version)  # Nobody need have read those.
+        return [op for op in writes if is_in_doubt(op)] + [known[k] for k in earlier if k in known][-1:]
+
+    def current_during(self, name, op):
+        """The writes whose versions a fresh read may have met."""
+        shown = self.shown_before(name, op["start"])
+        floor = shown["version"] if shown else 1
+        later = [w["version"] for w in self.writes[name] if w["start"] > op["end"] and "version" in w]
+        last = max((first["version"] for first in self.groups[name, "firsts"]), default=0)
+        versions = range(floor, min(later, default=last + 2))
+        return [write for version in versions for write in self.sources(name, version, op["end"])]
 
     def calm_s(self, start, end):
         """How much of this time was free of faults."""
@@ -71,25 +102,11 @@ class Record:
 
 
 def answers_match_one_committed_version(record):
-    """A version that was never acknowledged must be wholly one ingest whose outcome is unknown."""
-    ingests = [op for op in record.ops if op["op"] in WRITES]
-    known = {(op["name"], op["version"]): [op] for op in ingests if op.get("status") == "ok"}
-    doubtful = [op for op in ingests if op.get("status", "killed") == "killed" or "cannot tell" in str(op)]
-    jobs = (op for op in ingests if op["op"] in ("import", "restore"))
-    doubtful += [op for op in jobs if op.get("status") in ("unavailable", "sent")]
+    known = {}
     for op in sorted((op for op in record.reads("ok") if "crc" in op), key=lambda op: op["version"]):
         key = op["name"], op["version"]
-        sources = known.get(key) or [source for source in doubtful if source["name"] == op["name"]]
-        if key not in known:  # Each mending adds one version, which nobody need have read.
-            steps = range(len(record.mendings_of(op["name"], op["end"])))
-            earlier = (known.get((op["name"], op["version"] - 1 - step)) for step in steps)
-            sources = sources + next(filter(None, earlier), [])
-        matches = [
-            source
-            for source in sources
-            if source["start"] < op["end"] and model.expected_crc(source, op) == op["crc"]
-        ]
-        if matches:
+        sources = known.get(key) or record.sources(*key, op["end"])
+        if matches := [source for source in sources if model.expected_crc(source, op) == op["crc"]]:
             known[key] = matches
         else:
             yield op
@@ -148,11 +165,15 @@ def held_back(op):
 
 
 def unavailable_comes_within_2_s(record):
-    """Listing has no stated limit."""
+    """Listings have a limit of their own."""
     connects = [op for op in record.ended if (op["op"], op["status"]) == ("connect", "unavailable")]
     late = (op for op in record.reads("unavailable") + connects if op["end"] - op["start"] > 2)
     yield from (op for op in late if op["op"] != "ls" and not held_back(op))
     yield from (op for op in record.groups["", "hot slice"] if op["status"] != "ok" and op["wait"] > 2)
+
+
+def listings_end_in_time(record):
+    return (op for op in record.ended if op["op"] == "ls" and op["end"] - op["start"] > LISTED_WITHIN_S)
 
 
 def no_slice_waits_out_an_outage(record):
@@ -176,9 +197,7 @@ def every_request_ends_with_a_documented_answer(record):
     special |= {"slice": {"dropped"}, "forbidden": {"denied"}, "revoked": {"denied"}}
     special |= {"rm protected": {"conflict"}, "backup": {"killed"}, "restore": {"killed", "skipped"}}
     special |= {"import": {"killed", "skipped", "sent"}, "needless restore": {"killed"}}
-    special |= {
-        "stats": {"conflict", "invalid"}
-    }  # A replacement may be RGB, or differ in size from the labels.
+    special |= {"stats": {"conflict", "invalid"}}  # measures.py asks for the reason of each.
     for op in record.ops:
         allowed = {"ok", "unavailable", "not_found"} | special.get(op["op"], set())
         allowed -= {"not_found"} if op["op"] == "connect" else set()
@@ -214,7 +233,7 @@ def only_replaced_versions_are_gone(record):
 def restoring_a_sound_cluster_changes_nothing(record):
     """Nor does it ask for a scan that the backup lacks."""
     for op in record.groups["", "needless restore"]:
-        reasons = {"it was damaged"} if op in record.mendings() else set()
+        reasons = {"it was damaged"} if record.may_meet_damage(op) else set()
         asked = op["status"] == "not_found" and not reasons
         if asked or any(each["reason"] not in reasons for each in op["restored"]):
             yield op
@@ -259,6 +278,7 @@ ALL = [
     new_versions_and_removals_are_seen,
     version_numbers_rise_and_never_repeat,
     unavailable_comes_within_2_s,
+    listings_end_in_time,
     no_slice_waits_out_an_outage,
     unavailable_is_justified,
     every_request_ends_with_a_documented_answer,

@@ -47,7 +47,10 @@ class Faults:
         self.log.append(entry)
         yield nodes
         self.cluster.up()
-        wait_until(self.healed, timeout=60, what=f"healing after {entry}")
+        try:
+            wait_until(self.healed, timeout=60, what=f"healing after {entry}")
+        except AssertionError as error:
+            raise AssertionError(f"{error}\n{self.cluster.run('status', status=None).stdout}") from None
         entry["end"] = time.monotonic()
 
     def healed(self):

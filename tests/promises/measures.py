@@ -4,7 +4,7 @@ import math
 
 import model
 import numpy as np
-from checks import WRITES
+from checks import is_in_doubt
 
 NAMES = [name for name in model.TYPES if name != "rgb8"]
 BINS, RANGE = 16, (0, 4096)
@@ -16,7 +16,7 @@ def measurer(workload, me, rng):
         name, labels = rng.choice(NAMES), rng.choice([None, "uint8"])
         box = [sorted(rng.sample(range(66), 2)) for _ in "zyx"]
         start, size = zip(*((low, high - low) for low, high in reversed(box)), strict=True)
-        with workload.record(me, "stats", name, box=box) as entry:
+        with workload.record(me, "stats", name, box=box, labels=labels, fresh=True) as entry:
             figures = client.stats(name, labels=labels, start=start, size=size, bins=BINS, range=RANGE)
             found = figures.get("labels") or {}
             figures["labels"] = [(k, found[k]) for k in rng.sample(sorted(found), min(len(found), 8))]
@@ -42,22 +42,51 @@ def agree(figures, values):
 
 
 def statistics_match_their_versions(record):
-    """It passes over a version whose ingest was never acknowledged."""
-    writes = (op for op in record.ended if op["op"] in WRITES and op["status"] == "ok")
-    contents = {(op["name"], op["version"]): op["content"] for op in writes}
+    """The labels must be current too. The other checks see to the scan's version."""
 
-    def voxels(name, version, box):
-        content = contents.get((name, version))
-        return content and model.voxels(*content)[tuple(slice(*span) for span in box)]
+    def boxes(op, name, version):
+        box = tuple(slice(*span) for span in op["box"])
+        return (model.voxels(*write["content"])[box] for write in record.sources(name, version, op["end"]))
+
+    def labels_agree(op, values):
+        figures, shown = op["figures"], record.shown_before(op["labels"], op["start"])
+        return (not shown or shown["version"] <= figures["labels_version"]) and any(
+            labels.shape == values.shape
+            and op["label_count"] == len(np.unique(labels))
+            and all(agree(each, values[labels == label]) for label, each in figures["labels"])
+            for labels in boxes(op, op["labels"], figures["labels_version"])
+        )
 
     for op in (op for op in record.reads("ok") if op["op"] == "stats"):
-        figures = op["figures"]
-        if (values := voxels(op["name"], op["version"], op["box"])) is None:
-            continue
-        right = agree(figures, values)
-        labels = voxels(figures.get("labels_name"), figures.get("labels_version"), op["box"])
-        if labels is not None:
-            right &= op["label_count"] == len(np.unique(labels))
-            right &= all(agree(each, values[labels == label]) for label, each in figures["labels"])
-        if not right:
+        matches = (values for values in boxes(op, op["name"], op["version"]) if agree(op["figures"], values))
+        if not any(not op["labels"] or labels_agree(op, values) for values in matches):
             yield op
+
+
+def statistics_are_refused_only_for_a_reason(record):
+    """`invalid` takes colours, labels that are not whole numbers, or two sizes. `conflict` takes a change to one
+    of the scans while they were measured."""
+
+    def forms(name, op):
+        return {
+            (write["content"][1], tuple(write["content"][2])) for write in record.current_during(name, op)
+        }
+
+    def unfit(op):
+        scans, labels = forms(op["name"], op), forms(op["labels"], op)
+        return any(kind == "rgb8" for kind, _ in scans) or any(
+            kind in ("rgb8", "float32") or dims != size for kind, dims in labels for _, size in scans
+        )
+
+    def changed(name, op):
+        removals = (rm for rm in record.groups[name, "rm"] if rm["start"] < op["end"])
+        removed = any(op["start"] < rm["end"] or is_in_doubt(rm) for rm in removals)
+        return removed or len(record.current_during(name, op)) > 1
+
+    yield from (op for op in record.reads("invalid") if op["op"] == "stats" and not unfit(op))
+    for op in (op for op in record.reads("conflict") if op["op"] == "stats"):
+        if not changed(op["name"], op) and not changed(op["labels"], op):
+            yield op
+
+
+ALL = [statistics_match_their_versions, statistics_are_refused_only_for_a_reason]

@@ -66,6 +66,17 @@ def stalled_clients_do_not_slow_others(staller):
         yield f"{beside / alone:.2f} times"
 
 
+def describe_starvation(cluster):
+    """Tells a machine that is too small from a fault of the cluster's. It excuses nothing."""
+    ran = waited = 0
+    for pid in cluster.pids(range(cluster.nodes)):
+        with contextlib.suppress(OSError):
+            for thread in Path(f"/proc/{pid}/task").iterdir():
+                running, waiting, _ = map(int, (thread / "schedstat").read_text().split())
+                ran, waited = ran + running / 1e9, waited + waiting / 1e9
+    return f"the running nodes have had a core for {ran:.1f} s, and waited for one for {waited:.1f} s"
+
+
 def cluster_heals_after_every_fault(faults, story):
     try:
         faults.workload.start()
@@ -74,6 +85,7 @@ def cluster_heals_after_every_fault(faults, story):
         yield str(error)
     finally:
         faults.workload.stop()
+    print("    ", describe_starvation(faults.cluster))
     yield from faults.workload.crashes
 
 
@@ -147,7 +159,7 @@ def check_all(cluster, options):
     cluster.run(
         "settings",
         "--lost-after-s",
-        4,
+        checks.LOST_AFTER_S,
         "--grace-s",
         3,
         "--abandon-after-s",
@@ -201,7 +213,7 @@ def check_all(cluster, options):
     record = checks.Record(workload.ops, faults.log)
     passed += [judge(check, record) for check in checks.ALL + versions.ALL]
     if options.stats:
-        passed.append(judge(measures.statistics_match_their_versions, record))
+        passed += [judge(check, record) for check in measures.ALL]
     if surge:
         passed.append(judge(surge.the_surge_made_a_crowd))
     if options.plant:
