@@ -49,6 +49,47 @@ TEST(KnownIssues, ANewControllerAnswersWithoutReadingEveryScan) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(with_many, with_one + 50), "with_many");
 }
 
+// Node 0 loses copies. Those of many scans must come from node 1, which crawls, and the last scan's from
+// node 2.
+TEST(KnownIssues, ManyScansBehindASlowLinkDelayNoOtherRepair) {
+  const auto repaired_beside = [](int slow_scans) {
+    bool whole = false;
+    play(4, [&](Stage& stage) {
+      stage.start_all();
+      std::vector<catalog::ScanRecord> slow(slow_scans);
+      for (int number = 0; auto& record : slow) record = stage.ingest(std::to_string(number++));
+      const catalog::ScanRecord other = stage.ingest("other");
+      Machine& taker = stage.world.machines[0];
+      const auto lose_those_shared_with = [&](NodeId source, const catalog::ScanRecord& record) {
+        ++taker.loss_stamp;
+        taker.harmed = stage.clock.now();
+        std::erase_if(taker.disks.extents.at(record.id()), [&](ExtentId extent) {
+          return std::ranges::count(record.placement()->holders(extent), source) > 0;
+        });
+      };
+      const auto copies = [&] {
+        std::size_t count = 0;
+        for (const auto& [node, machine] : stage.world.machines) {
+          if (machine.disks.extents.contains(other.id()))
+            count += machine.disks.extents.at(other.id()).size();
+        }
+        return count;
+      };
+      const std::size_t wanted = copies();
+      stage.world.machines[1].ailments.send_time = 20s;
+      for (const auto& record : slow) lose_those_shared_with(1, record);
+      stage.clock.sleep(5s);
+      lose_those_shared_with(2, other);
+      stage.clock.sleep(10s);
+      whole = copies() >= wanted;
+    });
+    return whole;
+  };
+  EXPECT_TRUE(repaired_beside(1));
+  const bool repaired = repaired_beside(48);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repaired), "repaired");
+}
+
 // Each of the two votes takes up to 950 ms.
 TEST(KnownIssues, ACommandOutlastsATiedElection) {
   play(4, [](Stage& stage) {

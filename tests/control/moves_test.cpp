@@ -156,6 +156,27 @@ TEST(Moves, ADeadDiskIsRefilledByItsCellAndItsReplacementGetsItsShareBack) {
   });
 }
 
+// Its few cubes can fall unevenly, so the node that takes most sets the pace.
+TEST(Moves, ADeadDiskWithOneScanIsRefilledByManyNodesAtOnce) {
+  play(12, [](Stage& stage) {
+    Site site(stage, 0, 0);
+    const ScanInfo large{.volume = {.dims = {600, 600, 600}}};
+    const auto pending = stage.directory().begin_ingest(site.names.emplace_back("a"), false).value();
+    ASSERT_TRUE(stage.world.upload(pending, large));
+    ASSERT_TRUE(stage.directory().commit_ingest(pending, large));
+    for (auto& [node, machine] : stage.world.machines) machine.ailments.write_time = 500ms;
+    const std::size_t whole = site.stored();
+    site.kill_disk(5, 4);
+    std::vector<std::size_t> taken(12);
+    for (NodeId node = 0; node < 12; ++node) taken[node] = site.stored(node);
+    Duration took{};
+    for (; site.stored() < whole && took < 5min; took += 1s) stage.clock.sleep(1s);
+    for (NodeId node = 0; node < 12; ++node) taken[node] = site.stored(node) - taken[node];
+    EXPECT_GE(12 - std::ranges::count(taken, 0), 5);
+    EXPECT_LE(took, (500ms * std::ranges::max(taken)) + 10s);
+  });
+}
+
 TEST(Moves, ANodeThatIsMostlyAwayIsLostAndHoldsUpNoRepair) {
   play(8, [](Stage& stage) {
     const Site site(stage, 4, 8);

@@ -471,22 +471,32 @@ TEST(LateWitness, BringsBackARemovalThoughItIsFullAndHeldNoExtent) {
   });
 }
 
-// Its tombstone has no numbers. If it lists more ids than versions, the scan's may be of an abandoned ingest.
-TEST(LateWitness, BringsBackARemovalOfAnEarlierReleaseUnlessThatIsAGuess) {
-  for (const bool ambiguous : {false, true}) {
-    play(kSeeds, [&](Stage& stage) {
-      remove_and_go_back(stage, true);
-      for (auto& [name, text] : stage.world.machines[2].disks.records) {
-        control::CommitRecord commit = Json::parse(text);
-        commit.ended_as.clear();
-        if (ambiguous) commit.ended.push_back(7);
-        text = dump(commit);
-      }
-      stage.world.start(2);
-      stage.clock.sleep(15s);
-      EXPECT_EQ(stage.directory().open("a").has_value(), ambiguous);
-    });
-  }
+// The tombstone of release 0.3.0 lists the ids that have ended, without their numbers.
+bool shown_after_a_removal_without_numbers(bool with_abandoned_ingest) {
+  bool shown = false;
+  play(kSeeds, [&](Stage& stage) {
+    remove_and_go_back(stage, true);
+    for (auto& [name, text] : stage.world.machines[2].disks.records) {
+      control::CommitRecord commit = Json::parse(text);
+      commit.ended_as.clear();
+      if (with_abandoned_ingest) commit.ended.push_back(7);
+      text = dump(commit);
+    }
+    stage.world.start(2);
+    stage.clock.sleep(15s);
+    shown = stage.directory().open("a").has_value();
+  });
+  return shown;
+}
+
+TEST(LateWitness, BringsBackARemovalOfAnEarlierRelease) {
+  EXPECT_FALSE(shown_after_a_removal_without_numbers(false));
+}
+
+// With more ids than versions, the scan's own id may be that of the abandoned ingest.
+TEST(KnownIssues, ARemovalOfRelease03HoldsThoughItsNameHadAnAbandonedIngest) {
+  const bool shown = shown_after_a_removal_without_numbers(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(shown), "shown");
 }
 
 // A move or an abandoned ingest stamps a commit record anew, so the nodes that missed a removal can outrank

@@ -61,6 +61,24 @@ TEST(Overload, PausedMachinesAreNotTakenForQueues) {
   EXPECT_LT(static_cast<double>(score.dropped), 0.03 * 3 * score.asked_per_s);
 }
 
+// The share of slices that are late or dropped, at half of what the paused machines could cut.
+double untimely_on_busy_hosts(Duration settling) {
+  Site site(13, {.thread = 240us, .viewer_link = 40us, .handshake = 4ms, .stolen = 0.25, .pause = 25ms});
+  site.set_viewers(kFitting);
+  site.run_for(settling);
+  const auto span = site.run_for(2s);
+  site.run_for(kTimely);
+  const Site::Score score = site.score(span);
+  return 1 - (score.timely_per_s / score.asked_per_s);
+}
+
+TEST(KnownIssues, BusyHostsLeaveUnderOneSliceInAHundredLateOrDropped) {
+  for (const Duration settling : {0ms, 1500ms}) {
+    const double untimely = untimely_on_busy_hosts(settling);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(untimely, 0.01), "untimely");
+  }
+}
+
 TEST(Overload, TwiceWhatTheThreadsCanCutIsSharedOutAndTheNodesHearOfTheDrops) {
   Site site(3, kThreads);
   expect_useful(surge(site, 2 * kFitting, 2s));

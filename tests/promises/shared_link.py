@@ -33,23 +33,36 @@ COMMAND_S = 12  # An export does not end on such a link.
 Request = collections.namedtuple("Request", "kind start end outcome")
 
 
+def cut(scan, **plane):
+    return model.crc(scan.slice(**plane))
+
+
+def box(scan):
+    return model.crc(scan[BOX])
+
+
 class Clients:
     def __init__(self, cluster, side):
         self.cluster, self.record, self.stopping = cluster, [], threading.Event()
         plane = {"u": (1, 0, 0.005), "v": (0, 1, 0.005), "size": (side, side * 4 // 5)}
-        self.planes = [{"origin": (40, 40, z), **plane} for z in (5, 8)]
+        self.slices = [functools.partial(cut, origin=(40, 40, z), **plane) for z in (5, 8)]
         with microtome.connect(cluster.dir) as client:
-            self.expected = {read: read(client.open("p")) for read in (self.slices, self.box)}
+            self.expected = {read: read(client.open("p")) for read in (*self.slices, box)}
 
-    def slices(self, scan):
-        return [model.crc(image) for image in scan.slices(self.planes, ahead=2)]
+    def start_client(self, kind, *reads):
+        """One client, with a thread for each of the reads, so that each request is timed by itself."""
+        scan, opening = (
+            functools.cache(lambda: microtome.connect(self.cluster.dir).open("p")),
+            threading.Lock(),
+        )
 
-    def box(self, scan):
-        return model.crc(scan[BOX])
+        def request(read):
+            with opening:
+                opened = scan()
+            return "ok" if read(opened) == self.expected[read] else "wrong"
 
-    def reader(self, read):
-        scan = functools.cache(lambda: microtome.connect(self.cluster.dir).open("p"))
-        self.repeat(read.__name__, lambda: "ok" if read(scan()) == self.expected[read] else "wrong")
+        for read in reads:
+            in_background(self.repeat, kind, functools.partial(request, read))
 
     def commander(self, verb, *options):
         def command():
@@ -99,10 +112,14 @@ def judge(record, freezes):
             ]
             if began and request.outcome != "wrong":
                 waits.append(request.end - max(request.start, began[-1]))
+                if waits[-1] > 2:
+                    since = request.start - began[-1]
+                    print(f"LATE {waits[-1]:.2f} s, asked {since:+.2f} s into a freeze: {request.outcome}")
             else:
                 false.append(request.outcome)
+                print(f"FALSE after {request.end - request.start:.2f} s: {request.outcome}")
         late = sum(wait > 2 for wait in waits)
-        print(f"{kind}: {len(requests)} requests; {len(false)} failed with no node frozen", *false[:1])
+        print(f"{kind}: {len(requests)} requests; {len(false)} failed with no node frozen")
         print(
             f"    {len(waits)} failed in a freeze, {late} late, the slowest in {max(waits, default=0):.1f} s"
         )
@@ -122,8 +139,9 @@ def check(cluster, options):
     os.setgid(slow_link.VIEWER_GROUP)
     for _ in range(options.downloads):
         clients.download()
-    for read in [clients.slices] * options.viewers + [clients.box]:
-        in_background(clients.reader, read)
+    for _ in range(options.viewers):
+        clients.start_client("slice", *clients.slices)
+    clients.start_client("box", box)
     in_background(clients.commander, "slice", "--size", "512x512")
     in_background(clients.commander, "export")
     rng, freezes = random.Random(options.seed), []
@@ -158,6 +176,7 @@ def main():
         finally:
             cluster.resume(*range(cluster.nodes))
             cluster.down()
+    print(f"The machine's load is {os.getloadavg()[0]:.0f}.")
     print("Every check passed." if passed else "A check failed.", flush=True)
     os._exit(0 if passed else 1)
 

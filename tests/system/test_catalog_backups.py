@@ -152,6 +152,14 @@ def forget_two_voters(deployment):
     assert "the change is made" in deployment("drain", 1, "--forget", status=3).stderr
 
 
+@pytest.mark.xfail(reason="they may be a quorum behind a cut", raises=AssertionError, strict=True)
+def test_a_running_member_does_not_wait_for_two_retired_voters_of_three(deployment):
+    forget_two_voters(deployment)
+    deployment.kill(0, 1)
+    deployment.start(3)
+    wait_until(lambda: deployment.voters() == {2, 3}, timeout=15)
+
+
 def test_founding_does_not_wait_for_two_retired_voters_of_three(deployment):
     forget_two_voters(deployment)
     deployment.kill(0, 1)
