@@ -8,7 +8,8 @@ that with three copies on three nodes it ended ingests.
 **Fix.** It asks `fitness_of` what the others could do, by their disks and the setting `copies`. If only ingests would stop, it
 says so. A cluster that is already full may still be upgraded.
 
-**Test.** `test_a_stop_that_is_allowed_leaves_ingests_working`, which fails on 0.6.0. `StopCheck.CountsOnlyNodesThatCanStore` has
+**Test.** `test_a_stop_that_is_allowed_leaves_ingests_working`.
+It was not run against the old code, on which the tester's script fails. `StopCheck.CountsOnlyNodesThatCanStore` has
 the disks.
 
 **Cost.** For three nodes with three copies it always exits with 1.

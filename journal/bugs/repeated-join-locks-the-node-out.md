@@ -9,6 +9,7 @@ not read `node.json`.
 everyone read, and no owner in a folder that everyone can write, since the content may be a token. `join` defaults to the folder's
 owner, and syncs.
 
-**Test.** `test_a_repeated_join_leaves_the_node_to_its_user`, which fails on 0.6.0.
+**Test.** `test_a_repeated_join_leaves_the_node_to_its_user`.
+It was not run against the old code, on which the tester's script fails.
 
 **Cost.** `join` syncs the file systems of the folder and the disks.
