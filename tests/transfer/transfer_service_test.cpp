@@ -33,6 +33,7 @@ struct FakeDirectory final : catalog::Directory {
   Result<std::vector<catalog::ScanHint>> hints(const std::vector<std::string>&) override { return unused(); }
   Result<ScanPage> list(const ListOptions&) override { return unused(); }
   Result<> remove(const std::string&) override { return unused(); }
+  Result<Json> change(const std::string&, const std::string&, const Json&) override { return unused(); }
   Result<catalog::PendingIngest> begin_ingest(const std::string&, bool, const catalog::IngestPlan&) override {
     return unused();
   }
