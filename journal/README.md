@@ -14,6 +14,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Typed requests](typed-requests.md)
 - [The manual](the-manual.md)
 - [Two features that were begun and left out](unfinished-features.md)
+- [Features that were not released](unreleased-features.md)
 - [What we assume of etcd and the kernel](checking-assumptions.md)
 - [The thresholds of the client, the disks and repair](thresholds.md)
 
@@ -47,6 +48,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 ## Latency under load and faults
 
+- [One watch for long reads](one-watch-for-long-reads.md)
 - [Credits at the client, turns at the node](credits-and-turns.md)
 - [Pauses are not queues](pauses-are-not-queues.md)
 - [Repair beside viewers](repair-beside-viewers.md)
@@ -82,6 +84,9 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 ## The catalog, repair and operations
 
+- [Following renames](following-renames.md)
+- [One function judges what a set of nodes can do](one-judge-of-fitness.md)
+- [What a backup may forget](what-a-backup-may-forget.md)
 - [Repairing a huge scan in parts](repair-in-parts.md)
 - [A new controller's load of a million scans](loading-a-million.md)
 - [Markers, and a catalog that forgets](markers.md)
@@ -105,6 +110,9 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 ## Ingest and files
 
+- [Every read of a source is checked](checked-reads.md)
+- [Comparing files with a stored scan](comparing-files-with-scans.md)
+- [An ingest widens its layout before its commit](widening-before-the-commit.md)
 - [Building every level in one pass, in bounded memory](ingest-levels-in-one-pass.md)
 - [Keeping nodes busy when neighbours share a node](ingest-into-cubes.md)
 - [What held ingest to 1.5 GB/s](ingest-speed.md)
