@@ -95,8 +95,13 @@ def apply(state, request):
             if old.seed == scan.seed:
                 names[k] = names[k].then(old, when).then(None, when)
         names[k] = names[k].then(scan, asked)
+    elif verb == "tag":  # Versions that differ only by corrections share their tags.
+        kept = (
+            (old._replace(arm=value) if old.seed == scan.seed else old, when) for old, when in name.deleted
+        )
+        names[k] = name._replace(scan=scan._replace(arm=value), deleted=tuple(kept))
     else:
-        names[k] = name._replace(scan=scan._replace(**{"arm" if verb == "tag" else "protected": value}))
+        names[k] = name._replace(scan=scan._replace(protected=value))
     return tuple(names), names[k].scan
 
 

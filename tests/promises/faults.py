@@ -1,6 +1,7 @@
 """Faults, one after another. None destroys both copies of anything, so no data may be lost."""
 
 import contextlib
+import itertools
 import os
 import shutil
 import signal
@@ -17,6 +18,8 @@ EVERY_EXTENT |= {"fill": 0, "slab": "mean", "samples": 9, "w": [0, 0, 12]}
 
 
 class Faults:
+    least = 0  # So many are dealt, however long they take.
+
     def __init__(self, cluster, workload, staller, rng):
         self.cluster, self.workload, self.staller, self.rng = cluster, workload, staller, rng
         self.log = []
@@ -35,7 +38,9 @@ class Faults:
     def run(self, seconds):
         """Deals from a shuffled deck, so that a long enough run has every kind."""
         kinds, deck, deadline = self.kinds(), [], time.monotonic() + seconds
-        while time.monotonic() < deadline:
+        for dealt in itertools.count():
+            if dealt >= self.least and time.monotonic() >= deadline:
+                break
             deck = deck or self.rng.sample(kinds, len(kinds))
             deck.pop()()
             time.sleep(self.rng.uniform(0.3, 1.5))

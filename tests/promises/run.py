@@ -181,6 +181,7 @@ def check_all(cluster, options):
     kind = Overlaps if options.overlaps else versions.Splits if options.splits else Faults
     kind = Outages if options.outages else kind
     faults = kind(cluster, workload, staller, random.Random(options.seed))
+    faults.least = options.faults
     holders = Holders(workload)
     archives = Archives(workload) if options.archives else None
     if options.hot:
@@ -238,6 +239,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=90, help="how long the faults go on")
+    parser.add_argument("--faults", type=int, default=0, help="deal at least so many, however long they take")
     parser.add_argument("--quiet-machine", action="store_true", help="also judge p99 beside stalled clients")
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--racks", type=int, default=0)

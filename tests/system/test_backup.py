@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import zlib
 
 import numpy as np
 import numpy_model
@@ -177,12 +178,18 @@ def test_a_reserved_number_is_no_removal(old, new, folder):
     for volume in SMALL, OTHER:
         ingest_array(old, "reserved", volume, "--replace")
     old("backup", folder)
+    # As if a third version could not be copied. A restore then reserves the copy's own number too.
+    (file,) = folder.glob("reserved-*/scan.json")
+    record = json.loads(file.read_text()) | {"last_version": 3}
+    del record["crc32"]
+    record["crc32"] = zlib.crc32(json.dumps(record, sort_keys=True, separators=(",", ":")).encode())
+    file.write_text(json.dumps(record))
     chunk = next(folder.glob("*/*.zarr/0/0/0/0"))
     flip(chunk, 5000)
     assert not new.json("restore", folder, status=1)["restored"]
     flip(chunk, 5000)
     new("backup", folder, "--prune", "--adopt")
-    new("restore", folder, "reserved")
+    assert new.json("restore", folder, "reserved")["restored"][0]["version"] == 4
     assert exported(new, "reserved") == OTHER.tobytes()
 
 
