@@ -29,7 +29,7 @@ from microtome._types import (
     text,
     whole,
 )
-from microtome.errors import ConflictError, DoubtWarning, Error, InvalidError, UnavailableError
+from microtome.errors import ConflictError, DoubtWarning, Error, InvalidError, NotFoundError, UnavailableError
 
 Path: TypeAlias = str | os.PathLike[str]
 
@@ -149,6 +149,11 @@ class Client:
         for _ in range(32):
             if self._connection.raise_floor(listed.name, listed.version):
                 return listed
+            if not conditions:  # Any version will do, and nothing overtakes an open.
+                try:
+                    return self.open(listed.name).info
+                except NotFoundError:
+                    return None
             rows = self._connection.transport.page({"prefix": listed.name}, conditions)[0]
             if not rows or rows[0]["name"] != listed.name:
                 return None
