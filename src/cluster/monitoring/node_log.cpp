@@ -42,7 +42,9 @@ class NodeLog final : public spdlog::sinks::sink {
   void sync() {
     const std::scoped_lock lock(file_mutex_);
     Result<> synced;
-    if (::fdatasync(descriptor_) != 0) synced = fail_errno(Code::unavailable, "cannot sync the log");
+    // EINVAL is of a pipe or a terminal, which has the line already.
+    if (::fdatasync(descriptor_) != 0 && errno != EINVAL)
+      synced = fail_errno(Code::unavailable, "cannot sync the log");
     if (synced && !named_) named_ = (synced = sync_folder(folder_)).has_value();
     if (synced) return;
     ++failed_syncs_;
