@@ -86,13 +86,16 @@ Result<> check_readable(const Path& path) {
   return {};
 }
 
-Result<std::shared_ptr<const File>> examine(const std::string& path, const Files& known) {
+// A file that cannot be read stays in the list, so that the reader of its series refuses the rest.
+std::shared_ptr<const File> examine(const std::string& path, const Files& known, Result<>& readable) {
   File file = glance_at(path);
   const auto found = std::ranges::lower_bound(known, path, {}, &File::path);
-  if (found != known.end() && (*found)->path == path && (*found)->stamp == file.stamp) return *found;
+  if (found != known.end() && (*found)->path == path && (*found)->stamp == file.stamp && (*found)->readable)
+    return *found;
   formats::Identity identity = formats::identify(path);
   if (!identity.whole) {
-    MT_TRY(check_readable(path));
+    readable = check_readable(path);
+    file.readable = readable.has_value();
     std::ignore = formats::stamp_of(path);  // After this, even a write through a memory map moves its times.
     identity = formats::identify(path);
   }
@@ -286,20 +289,24 @@ Result<Contents> Archive::survey(const std::stop_token& stop) {
   std::mutex mutex;
   MT_TRY(parallel_for(files.size(), usable_cores(), [&](std::size_t i) -> Result<> {
     if (stop.stop_requested()) return fail(Code::superseded, "interrupted");
-    auto file = examine(walk.paths[i], *known_);
-    files[i] = file.value_or(nullptr);
-    if (file) return {};
+    Result<> readable;
+    files[i] = examine(walk.paths[i], *known_, readable);
+    if (readable) return {};
     const std::scoped_lock lock(mutex);
-    contents.unreadable[walk.paths[i]] = file.error();
+    contents.unreadable[walk.paths[i]] = readable.error();
     return {};
   }));
-  std::erase(files, nullptr);
   known_ = std::make_shared<Files>(std::move(files));
   const Files marked = with_parts_as_slices(with_damaged_as_stacks(*known_), joins_stacks_);
   const Sorter sorter(marked);
   for (const auto& file : marked) sorter.sort(file, contents);
-  const auto unjudged = std::make_shared<Unjudged>(known_);
   const auto places = std::make_shared<Places>(contents);
+  // Unreadable files are reported as such, and not a second time.
+  std::erase_if(contents.strays, [&](const std::string& path) { return contents.unreadable.contains(path); });
+  for (const auto& file : marked) {
+    if (!file->readable) contents.items.erase(file->path);
+  }
+  const auto unjudged = std::make_shared<Unjudged>(known_);
   for (auto& [key, item] : contents.items) std::tie(item.unjudged, item.places) = std::tie(unjudged, places);
   add_indexes(*known_, contents);
   return contents;

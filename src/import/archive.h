@@ -25,6 +25,7 @@ struct File {
   bool several_frames = false;
   bool no_image = false;
   bool whole = false;  // As in formats::Identity.
+  bool readable = true;
 };
 
 // Only the path, the stamp and the size, from one `stat`. Unlike formats::stamp_of it never waits for a disk.
@@ -48,6 +49,7 @@ struct Item {
   std::shared_ptr<Unjudged> unjudged;  // These two are shared by the items of one survey.
   std::shared_ptr<Places> places;
   std::set<std::string> indexes;  // The DICOMDIRs above a series' files.
+  formats::Stamp zip_stamp = 0;   // Of the zip file that it was unpacked from, if any.
 
   [[nodiscard]] const File* find(const Path& file) const { return find_file(files, file); }
 };

@@ -10,6 +10,7 @@ namespace {
 using Kind = Outcome::Kind;
 
 constexpr int kMostSuffixes = 100;
+constexpr std::size_t kIdInName = 8;
 constexpr std::size_t kRememberedImports = 32;  // By one name. See catalog::kImportId.
 
 Outcome held_by(const ScanInfo& scan, Kind kind, bool verified) {
@@ -78,12 +79,7 @@ Result<std::optional<Outcome>> Filing::find_copy() {
   for (const std::string& id : {ids_.own, ids_.sampled}) {
     if (!id.empty() && !live_ids_.contains(id)) MT_TRY(add_kin(fmt::format("{}={}", catalog::kImportId, id)));
   }
-  // Two subjects may have the same blank mask, and each is stored if its name differs.
-  std::erase_if(kin_, [&](const Kin& kin) {
-    const std::string place = Provenance::of(kin.scan).place;
-    return !candidate_.is_dicom() && place != candidate_.provenance.place &&
-           item_.places->contains(place, item_, opened_, options_);
-  });
+  if (!candidate_.is_dicom()) MT_TRY(drop_twins());
   for (Kin& kin : kin_) kin.relation = MT_TRY(relation_to(kin.scan));
   std::ranges::sort(kin_, {},
                     [](const Kin& kin) { return std::pair(kin.relation, -kin.scan.created_unix_ms); });
@@ -93,11 +89,19 @@ Result<std::optional<Outcome>> Filing::find_copy() {
 
 Result<Outcome> Filing::store(const TransferOptions& transfer) {
   const bool replacing = !kin_.empty() && replaces(kin_[0]);
+  if (replacing && kin_[0].relation != Relation::grown && drops_options(candidate_, kin_[0].scan))
+    MT_TRY(check_no_conflict({kin_[0].scan, Relation::read_otherwise}));
   if (replacing && !candidate_.id_is_of_bytes) return ingest(kin_[0].scan.name, &kin_[0].scan, transfer);
   MT_TRY(choose_id());
   const std::optional<std::string> former = MT_TRY(former_name());
   if (replacing && former.value_or(kin_[0].scan.name) == kin_[0].scan.name)
     return ingest(kin_[0].scan.name, &kin_[0].scan, transfer);
+  if (replacing && former) {
+    return formats::refuse(item_.path,
+                           "has changed, and now has the bytes that {} had before it was removed or "
+                           "replaced; if they belong in {}, use ingest --replace",
+                           dump(*former), dump(kin_[0].scan.name));
+  }
   if (former) return Outcome{.kind = Kind::skipped, .name = *former, .removed = true};
   if (const std::optional<std::string> first = MT_TRY(former_name(ids_.alone)))
     return Outcome{.kind = Kind::skipped, .name = *first, .removed = true, .or_a_sibling = true};
@@ -108,6 +112,11 @@ Result<Outcome> Filing::store(const TransferOptions& transfer) {
                            dump(*alike));
   }
   for (const Kin& kin : kin_) MT_TRY(check_no_conflict(kin));
+  // These searches are many, so they come last.
+  for (const std::string& id : plane_ids_) {
+    if (const std::optional<std::string> name = MT_TRY(former_name(id)))
+      return Outcome{.kind = Kind::skipped, .name = *name, .removed = true};
+  }
   Outcome outcome = MT_TRY(store_anew(transfer));
   if (!kin_.empty() && (candidate_.is_dicom() || kin_[0].relation != Relation::other)) {
     outcome.doubts.push_back(fmt::format("{} holds {}", dump(kin_[0].scan.name),
@@ -131,6 +140,37 @@ Result<> Filing::add_kin(const std::string& filter) {
       kin_.push_back({scan, compare(candidate_, scan, Patient::unknown, strict_)});
   }
   return {};
+}
+
+// Equal bytes from another path are a file that has moved, unless that path is still there. But subjects may
+// share a blank mask or a template, and then only its name tells which scan is this file's.
+Result<> Filing::drop_twins() {
+  const auto is_from_elsewhere = [&](const Kin& kin) {
+    return Provenance::of(kin.scan).place != candidate_.provenance.place;
+  };
+  const bool shared = std::ranges::count_if(kin_, is_from_elsewhere) > 1;
+  std::erase_if(kin_, [&](const Kin& kin) {
+    return is_from_elsewhere(kin) &&
+           item_.places->contains(Provenance::of(kin.scan).place, item_, opened_, options_);
+  });
+  const auto is_doubtful = [&, name = plain_name()](const Kin& kin) {
+    return is_from_elsewhere(kin) && kin.scan.name != name;
+  };
+  if (std::ranges::none_of(kin_, is_doubtful)) return {};
+  if (!shared) MT_TRY(read());
+  if (shared || candidate_.is_blank()) std::erase_if(kin_, is_doubtful);
+  return {};
+}
+
+std::string Filing::plain_name() const {
+  const Path within = Path(path_).lexically_relative(settings_.root);
+  std::string text = settings_.name_template;
+  if (text.empty())
+    text.append(settings_.start_of_names)
+        .append((*opened_.source)->attributes().empty() ? kOtherNames : kDicomNames);
+  return fill_template(text,
+                       name_fields(candidate_.attributes, within == "." ? settings_.root.filename() : within,
+                                   ids_.own.substr(0, kIdInName), candidate_.volume.dims));
 }
 
 Result<Patient> Filing::patient_of(const ScanInfo& scan) {
@@ -186,12 +226,20 @@ Result<Outcome> Filing::adopt(const ScanInfo& scan) {
   return held_by(scan, Kind::skipped, strict_);
 }
 
-// A second scan with the UIDs of another is known by its voxels too, so that each can be removed by itself.
+// A second scan with the UIDs of another is known by one of its planes too, so that each can be removed by
+// itself. It may have grown since, so any plane may be that one.
 Result<> Filing::choose_id() {
   if (candidate_.id_is_of_bytes || !live_ids_.contains(ids_.own)) return {};
   MT_TRY(read());
   ids_.earlier.push_back(ids_.own);
-  ids_.own = mark_of(ids_.own, candidate_.crc());
+  // The search starts in the middle, since the ends are often blank, as those of other scans are.
+  std::vector<std::uint32_t> planes = candidate_.plane_crcs;
+  std::ranges::rotate(planes, planes.begin() + (std::ssize(planes) / 2));
+  std::erase_if(planes, [all = std::multiset(planes.begin(), planes.end())](std::uint32_t crc) {
+    return all.count(crc) > 1;
+  });
+  for (const std::uint32_t crc : planes) plane_ids_.push_back(mark_of(ids_.own, crc));
+  ids_.own = mark_of(ids_.own, planes.empty() ? candidate_.crc() : planes[0]);
   return {};
 }
 
@@ -268,15 +316,8 @@ Result<> Filing::check_no_conflict(const Kin& kin) const {
 // It never replaces a scan that came from elsewhere. If the name is taken, it adds a suffix. So it does if
 // one more removal would make the name forget an earlier one.
 Result<Outcome> Filing::store_anew(const TransferOptions& transfer) {
-  const Path within = Path(path_).lexically_relative(settings_.root);
-  std::string text = settings_.name_template;
-  if (text.empty())
-    text.append(settings_.start_of_names)
-        .append((*opened_.source)->attributes().empty() ? kOtherNames : kDicomNames);
-  const std::string id = ids_.own.substr(0, 8);
-  const std::string plain = fill_template(
-      text, name_fields(candidate_.attributes, within == "." ? settings_.root.filename() : within, id,
-                        candidate_.volume.dims));
+  const std::string id = ids_.own.substr(0, kIdInName);
+  const std::string plain = plain_name();
   for (int suffix = 0; suffix < kMostSuffixes; ++suffix) {
     std::string name = plain;
     if (suffix > 0) name += fmt::format("-{}", id);

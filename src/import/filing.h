@@ -28,6 +28,8 @@ class Filing {
   };
 
   Result<> add_kin(const std::string& filter);
+  Result<> drop_twins();
+  [[nodiscard]] std::string plain_name() const;
   Result<Patient> patient_of(const ScanInfo& scan);
   Result<Relation> relation_to(const ScanInfo& scan);
   Result<> read();
@@ -50,8 +52,9 @@ class Filing {
   const bool strict_;
   Candidate candidate_;
   LastingIds ids_;
-  std::vector<Kin> kin_;            // The nearest comes first, once all have been compared.
-  std::set<std::string> live_ids_;  // Of all the scans that were listed.
+  std::vector<std::string> plane_ids_;  // What choose_id may have given it before it grew.
+  std::vector<Kin> kin_;                // The nearest comes first, once all have been compared.
+  std::set<std::string> live_ids_;      // Of all the scans that were listed.
 };
 
 }  // namespace microtome::import

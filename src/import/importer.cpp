@@ -206,8 +206,6 @@ class Importer::Job {
   const std::function<void(double)>& progress_;
   formats::OpenOptions options_;
   formats::Opened opened_;
-  std::optional<std::uint32_t> checksum_;  // Of the source, which is then used up.
-  std::vector<std::string> ids_;           // As lasting_ids gives them.
   std::size_t volumes_ = 1;
   std::size_t done_ = 0;
   std::set<std::string> taken_;  // The scans that hold the item's earlier volumes.
@@ -246,10 +244,11 @@ Result<std::shared_ptr<const formats::Unpacked>> Importer::unpack(const Path& zi
 // A zip file is an archive of its own.
 Result<std::vector<Outcome>> Importer::store_zip(const Item& zip, const formats::Unpacked& unpacked,
                                                  Manner manner, const std::function<void(double)>& progress) {
-  const Contents contents = MT_TRY(settings_.archive_at(unpacked.folder()).survey(settings_.stop));
+  Contents contents = MT_TRY(settings_.archive_at(unpacked.folder()).survey(settings_.stop));
   std::vector<Outcome> outcomes;
   double done = 0;
-  for (const auto& [key, item] : contents.items) {
+  for (auto& [key, item] : contents.items) {
+    item.zip_stamp = zip.stamp;
     const std::string path = zip.path + item.path.substr(unpacked.folder().native().size());
     const std::function<void(double)> advance = [&](double fraction) {
       progress((done + fraction) / static_cast<double>(contents.items.size()));

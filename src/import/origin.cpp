@@ -115,7 +115,7 @@ Candidate candidate_of(const std::string& path, const Item& item, const formats:
   Provenance& provenance = candidate.provenance;
   const std::string volume_id = volume_id_of(opened, options);
   provenance.place = mark_of(path + end_of_place(item, opened, options));
-  provenance.stamp = mark_of(volume_id, opened.stamp);
+  provenance.spacing_given = options.spacing_mm.has_value();
   provenance.describe(candidate.volume, candidate.attributes);
   if (options.order) provenance.arrangement += formats::kOrderNames.at(std::to_underlying(*options.order));
   if (options.depth) provenance.arrangement += formats::kDepthNames.at(std::to_underlying(*options.depth));
@@ -127,6 +127,10 @@ Candidate candidate_of(const std::string& path, const Item& item, const formats:
   if (candidate.marks.empty()) candidate.marks = {provenance.place};
   provenance.first = candidate.marks.front();
   provenance.last = candidate.marks.back();
+  // Unpacked files have new paths and times in every run.
+  provenance.stamp = item.zip_stamp == 0
+                         ? mark_of(volume_id, opened.stamp)
+                         : mark_of(volume_id + provenance.place + provenance.first, item.zip_stamp);
   return candidate;
 }
 

@@ -11,7 +11,7 @@ namespace {
 
 constexpr const char* kSource = "import_source";  // PLACE.FIRST.LAST
 constexpr const char* kStamp = "import_stamp";    // STAMP.DESCRIPTION
-constexpr const char* kFacts = "import_facts";    // FRAME.ATTRIBUTES.SLICES.HAD_PATIENT.ARRANGEMENT
+constexpr const char* kFacts = "import_facts";    // FRAME.ATTRIBUTES.SLICES.HAD_PATIENT.SPACING.ARRANGEMENT
 
 std::string description_of(const Volume& volume) {
   return mark_of(dump(Json::array({volume.dims, volume.type, volume.slope, volume.intercept, volume.affine,
@@ -70,7 +70,7 @@ class Comparison {
  private:
   [[nodiscard]] Relation of_other_voxels() const {
     const bool in_planes = has_its_planes();
-    if (in_planes || has_its_files()) {
+    if (in_planes || has_its_files() || has_its_planes_apart()) {
       if (is_anothers()) return Relation::other_patient;
       if (was_corrected()) return Relation::corrected;
       if (!is_read_alike(in_planes)) return Relation::read_otherwise;
@@ -165,6 +165,23 @@ class Comparison {
     return false;
   }
 
+  // The first pass of an interleaved series has every second or third slice of the whole.
+  [[nodiscard]] bool has_its_planes_apart() const {
+    const auto& [now, marks] = std::tie(candidate_.volume, candidate_.marks);
+    const Volume& was = scan_.volume;
+    const std::size_t first = std::ranges::find(marks, was_.first) - marks.begin();
+    const std::size_t last = std::ranges::find(marks, was_.last) - marks.begin();
+    const std::size_t steps = was.dims[2] - 1;
+    if (marks.size() != now.dims[2] || first >= last || last == marks.size() || steps == 0 ||
+        (last - first) % steps != 0)
+      return false;
+    std::uint32_t crc = 0;
+    for (std::size_t z = first; z <= last; z += (last - first) / steps)
+      crc = crc32_combine(crc, candidate_.plane_crcs[z], plane_bytes(now));
+    return crc == scan_.voxels_crc32 && last - first > steps && now.slope == was.slope &&
+           now.intercept == was.intercept && candidate_.is_dicom();
+  }
+
   // New slices change the earlier planes if they fill a gap, or bring another scaling. Without an affine or a
   // record of the options, the slices might now be in reverse.
   [[nodiscard]] bool has_its_files() const {
@@ -210,9 +227,10 @@ Provenance Provenance::of(const ScanInfo& scan) {
           .description = part(kStamp, 1),
           .frame = part(kFacts, 0),
           .attributes = part(kFacts, 1),
-          .arrangement = part(kFacts, 4),
+          .arrangement = part(kFacts, 5),
           .slices = formats::parse_number<std::uint32_t>(part(kFacts, 2)).value_or(0),
-          .had_patient = part(kFacts, 3).empty() ? std::nullopt : std::optional(part(kFacts, 3) == "1")};
+          .had_patient = part(kFacts, 3).empty() ? std::nullopt : std::optional(part(kFacts, 3) == "1"),
+          .spacing_given = part(kFacts, 4) == "1"};
 }
 
 // No digest covers the patient, since anyone who guessed an id could check it against that.
@@ -227,14 +245,30 @@ Attributes Provenance::tags() const {
   Attributes all{{kSource, fmt::format("{}.{}.{}", place, first, last)},
                  {kStamp, fmt::format("{}.{}", stamp, description)}};
   if (had_patient)
-    all[kFacts] = fmt::format("{}.{}.{}.{:d}.{}", frame, attributes, slices, *had_patient, arrangement);
+    all[kFacts] = fmt::format("{}.{}.{}.{:d}.{:d}.{}", frame, attributes, slices, *had_patient, spacing_given,
+                              arrangement);
   return all;
 }
 
 std::uint32_t Candidate::crc() const { return running_crcs(*this).back(); }
 
+bool Candidate::is_blank() const {
+  return std::ranges::adjacent_find(plane_crcs, std::not_equal_to()) == plane_crcs.end();
+}
+
 bool was_corrected(const ScanInfo& scan) {
-  return Provenance::of(scan).description != description_of(scan.volume);
+  const Provenance was = Provenance::of(scan);
+  return was.description != description_of(scan.volume) ||
+         (!was.frame.empty() && was.frame != frame_of(scan.volume));
+}
+
+bool drops_options(const Candidate& candidate, const ScanInfo& scan) {
+  const Provenance was = Provenance::of(scan);
+  const Provenance& now = candidate.provenance;
+  return (!was.frame.empty() && was.arrangement != now.arrangement) ||
+         (was.spacing_given && !now.spacing_given) ||
+         (scan.volume.spacing_mm && !candidate.volume.spacing_mm) ||
+         (scan.volume.labels && !candidate.volume.labels);
 }
 
 Relation compare(const Candidate& candidate, const ScanInfo& scan, Patient patient, bool strict) {

@@ -25,6 +25,7 @@ struct Provenance {
   std::string arrangement{};  // --order and --depth.
   std::uint32_t slices = 0;   // That the files held, before any gap was filled. 0 for a single file.
   std::optional<bool> had_patient{};
+  bool spacing_given = false;  // With --spacing.
 
   static Provenance of(const ScanInfo& scan);
   // Sets the fields that follow from what the files state.
@@ -49,6 +50,8 @@ struct Candidate {
   [[nodiscard]] bool is_dicom() const { return attributes.contains("series_uid"); }
   // As ScanInfo::voxels_crc32.
   [[nodiscard]] std::uint32_t crc() const;
+  // Whether all its planes are alike. Such voxels say nothing of whose they are.
+  [[nodiscard]] bool is_blank() const;
 };
 
 // Whose a scan is, compared with a candidate. Only the catalog can compare a Patient ID with a pseudonym.
@@ -72,6 +75,9 @@ enum class Relation : std::uint8_t {
 
 // Whether an imported scan's geometry or labels flag is no longer the one that its files gave.
 bool was_corrected(const ScanInfo& scan);
+
+// Whether the candidate lacks an order, spacing or labels flag that options gave the scan.
+bool drops_options(const Candidate& candidate, const ScanInfo& scan);
 
 // With `strict` nothing is `same` on trust, since the files are to be deleted.
 Relation compare(const Candidate& candidate, const ScanInfo& scan, Patient patient, bool strict);

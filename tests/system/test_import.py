@@ -451,3 +451,13 @@ def test_a_truncated_stack_is_reported_and_its_other_parts_are_no_scans(cluster,
 def test_a_file_that_cannot_be_read_is_reported(cluster, tmp_path):
     (tmp_path / "IM001").symlink_to(tmp_path / "unmounted/IM001")
     assert "IM001" in cluster("import", tmp_path, status=2).stdout
+
+
+def test_a_series_is_not_stored_without_its_unreadable_end(cluster, tmp_path):
+    write_series(tmp_path / "dicom", 242, planes=range(7))
+    for z, plane in enumerate(volume_of(242).astype(np.uint8)[:7]):
+        Image.fromarray(plane).save(tmp_path / f"{z}.png")
+    for name in ("7.png", "dicom/IM008"):
+        (tmp_path / name).symlink_to(tmp_path / "unmounted")
+    report = cluster.json("import", tmp_path, status=2)
+    assert (report["imported"], report["ignored"]) == ([], [])

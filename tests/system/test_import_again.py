@@ -249,6 +249,86 @@ def test_a_corrected_patient_id_is_reported_though_its_first_half_was_stored(clu
     assert "not its patient" in refusal(cluster, tmp_path)
 
 
+def test_blank_masks_from_separate_imports_are_each_stored(cluster, tmp_path):
+    for subject in ("blank-1", "blank-2"):
+        write_nrrd(tmp_path / subject / "mask.nrrd", np.zeros((3, 4, 5), np.int16))
+        assert names(cluster.json("import", tmp_path / subject, "--name", subject), "imported") == [subject]
+
+
+def test_equal_masks_keep_their_own_scans_when_the_archive_moves(cluster, tmp_path):
+    options = ("--name", "equal-{path}", "--jobs", 1, "--replace-changed")
+    for subject in "123":
+        write_nrrd(tmp_path / f"a/{subject}.nrrd", volume_of(230))
+    cluster("import", tmp_path / "a", *options)
+    moved = (tmp_path / "a").rename(tmp_path / "b")
+    assert cluster.json("import", moved, *options)["imported"] == []
+    write_nrrd(moved / "1.nrrd", volume_of(231))
+    assert names(cluster.json("import", moved, *options), "imported") == ["equal-1"]
+
+
+def test_a_correction_with_the_former_bytes_of_another_scan_is_reported(cluster, tmp_path):
+    for status, seeds in ((0, (232, 233)), (2, (233, 232))):
+        for subject, seed in enumerate(seeds):
+            write_nrrd(tmp_path / f"{subject}.nrrd", volume_of(seed))
+        report = cluster.json("import", tmp_path, "--jobs", 1, "--replace-changed", status=status)
+    assert (report["skipped"], "ingest --replace" in report["failed"][0]["message"]) == ([], True)
+
+
+@pytest.mark.parametrize(
+    ("seed", "option"), [(234, "--order=falling"), (235, "--spacing=1,2,3"), (236, "--labels")]
+)
+def test_a_correction_needs_the_options_of_the_first_import(cluster, tmp_path, seed, option):
+    write_pictures(tmp_path, volume_of(seed).astype(np.uint8), range(8))
+    first = names(cluster.json("import", tmp_path, option), "imported")
+    write_pictures(tmp_path, volume_of(0).astype(np.uint8), [3])
+    assert "give the options" in refusal(cluster, tmp_path, "--replace-changed")
+    assert names(cluster.json("import", tmp_path, "--replace-changed", option), "imported") == first
+
+
+def test_an_interleaved_series_grows_though_all_of_it_is_sent_again(cluster, tmp_path):
+    for planes in (range(1, 8, 2), range(8)):
+        write_series(tmp_path, 237, planes=planes)
+        cluster("import", tmp_path)
+    assert depths(cluster, 237) == [(2, 8)]
+
+
+def test_the_purge_of_late_images_lasts_though_they_grow(cluster, tmp_path):
+    for folder, planes in (("early", [0, 1, 2]), ("late", [3, 4]), ("late", [5, 6])):
+        write_series(tmp_path / folder, 238, planes=planes)
+        (name,) = names(cluster.json("import", tmp_path / folder), "imported")
+    cluster("rm", name, "--purge")
+    for planes in ([], [7]):
+        write_series(tmp_path / "late", 238, planes=planes)
+        assert names(cluster.json("import", tmp_path / "late"), "skipped") == [name]
+
+
+def test_an_unchanged_zip_is_skipped_though_its_scan_has_another_patient_now(cluster, tmp_path):
+    write_series(tmp_path / "work", 239)
+    shutil.make_archive(tmp_path / "archive/a", "zip", tmp_path / "work")
+    (name,) = names(cluster.json("import", tmp_path / "archive"), "imported")
+    cluster("set", name, "--tag", "patient_key=RIGHT-2")
+    assert names(cluster.json("import", tmp_path / "archive"), "skipped") == [name]
+
+
+def test_growth_undoes_no_corrected_space(cluster, tmp_path):
+    write_series(tmp_path, 240, planes=range(6))
+    (name,) = names(cluster.json("import", tmp_path), "imported")
+    affine = ",".join(map(str, np.ravel(cluster.json("info", name)["affine"])))
+    cluster("set", name, f"--affine={affine}", "--space", "mni")
+    write_series(tmp_path, 240)
+    assert "its correction" in refusal(cluster, tmp_path)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="growth that alters the earlier planes is known only by the files' times"
+)
+def test_a_resampled_gap_closes_though_all_of_the_series_is_sent_again(cluster, tmp_path):
+    for planes in ([0, 1, 2, 3, 6, 7], range(8)):
+        write_series(tmp_path, 241, planes=planes)
+        cluster("import", tmp_path, "--resample")
+    assert depths(cluster, 241) == [(2, 8)]
+
+
 @pytest.mark.xfail(strict=True, reason="pictures are known only by their path or by all of their bytes")
 def test_a_folder_of_pictures_that_moves_and_grows_at_once_stays_one_scan(cluster, tmp_path):
     volume = volume_of(218).astype(np.uint8)
@@ -264,3 +344,10 @@ def test_another_patient_with_the_uids_of_a_purged_series_is_stored(cluster, tmp
     cluster("rm", *names(cluster.json("import", tmp_path), "imported"), "--purge")
     write_series(tmp_path, 219, volume_of(2), more=patient("P-2"))
     assert len(cluster.json("import", tmp_path)["imported"]) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a copy below another root looks just like a file that has moved")
+def test_copies_of_a_template_from_separate_imports_are_each_stored(cluster, tmp_path):
+    for subject in ("atlas-1", "atlas-2"):
+        write_nrrd(tmp_path / subject / "mask.nrrd", volume_of(243))
+        assert names(cluster.json("import", tmp_path / subject, "--name", subject), "imported") == [subject]
