@@ -19,6 +19,9 @@
 namespace microtome::store {
 namespace {
 
+constexpr Duration kFreeingTime = 5s;
+constexpr Duration kFreeingPoll = 20ms;
+
 Result<> check(const Throttle& throttle) {
   const bool rate_ok = throttle.mb_per_s == 0 || (throttle.mb_per_s >= 0.001 && throttle.mb_per_s <= 1e9);
   if (rate_ok && throttle.latency_ms >= 0 && throttle.latency_ms <= 60'000) return {};
@@ -245,6 +248,7 @@ class DiskStore final : public Store {
         if (auto removed = disk.remove(segments); !removed) outcome = std::move(removed);
       }
       reader_.drop_retired();
+      if (!segments.empty()) space_due_ = Clock::now() + kFreeingTime;
       const std::scoped_lock lock(listener_mutex_);
       if (on_removed_) on_removed_(version);
       return outcome;
@@ -258,7 +262,10 @@ class DiskStore final : public Store {
 
   void on_full(std::function<void()> listener) override {
     const std::scoped_lock lock(context_.on_full_mutex);
-    context_.on_full = std::move(listener);
+    context_.on_full = [this, listener = std::move(listener)] {
+      if (listener) listener();
+      await_freed_space();
+    };
   }
 
   bool all_disks_listed() override {
@@ -370,6 +377,16 @@ class DiskStore final : public Store {
     retry_failed_reads();
   }
 
+  // A removed segment's space comes later, once its file is closed and the file system has freed its blocks.
+  void await_freed_space() {
+    for (; Clock::now() < space_due_.load(); std::this_thread::sleep_for(kFreeingPoll)) {
+      for (Disk& disk : disks_) {
+        if (disk.state() == Disk::State::full) disk.check_space();
+        if (disk.state() == Disk::State::ok) return;
+      }
+    }
+  }
+
   // A copy that no client asks for would otherwise count as lost until the next scrub.
   void retry_failed_reads() {
     std::vector<Read> reads;
@@ -391,6 +408,7 @@ class DiskStore final : public Store {
   std::mutex listener_mutex_;
   std::function<void(VersionId)> on_removed_;
   std::atomic<std::uint64_t> seen_loss_stamp_ = 0;
+  std::atomic<Time> space_due_ = Time::min();  // That of the last version to be removed.
 };
 
 // The labels keep `joined`, if it is given, in place of the list in `options`.

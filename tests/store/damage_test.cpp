@@ -98,6 +98,22 @@ TEST_F(Damage, AWriterThatFillsTheDisksWaitsForRoom) {
   EXPECT_EQ(calls, 1);
 }
 
+TEST_F(Damage, AWriterWaitsUntilTheSpaceOfARemovedVersionIsFree) {
+  for (const char* disk : {"a", "b"}) files->set_capacity(disk, 16 * kMiB);
+  ASSERT_TRUE(put(*store, 1, all));
+  std::jthread file_system;
+  store->on_full([&] {
+    EXPECT_TRUE(store->remove(1));
+    for (const char* disk : {"a", "b"})  // Only writes that are under way have room so far.
+      files->set_capacity(disk, (17 * kMiB) - files->space(disk).value().free_bytes);
+    file_system = std::jthread([&] {
+      std::this_thread::sleep_for(300ms);
+      files->set_capacity("a", 200 * kMiB);
+    });
+  });
+  EXPECT_TRUE(put(*store, 2, range(0, 2000)));
+}
+
 TEST_F(Damage, ALackOfDescriptorsDoesNotHideAFailedWrite) {
   files->fail_creation("b", EIO);
   ASSERT_TRUE(put(*store, 1, all));
