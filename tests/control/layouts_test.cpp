@@ -1,4 +1,6 @@
 // How stored versions move between layouts: those of earlier releases, and cubes that have been outgrown.
+#include <gtest/gtest-spi.h>
+
 #include "catalog/sides.h"
 #include "sim/stage.h"
 
@@ -91,6 +93,21 @@ TEST(Layouts, CubesAreDealtAgainOnlyWhenTheNodesHaveDoubledAndFillAnotherCell) {
     EXPECT_TRUE(layout_of(stage, "a").fresh());
     stage.clock.sleep(70s);
     expect_exact_shares(stage, "a");
+  });
+}
+
+TEST(Layouts, TheNodeThatFillsAnotherCellMovesOnlyItsShare) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    const std::size_t share = 2 * geometry::extent_count(stage.ingest("a").shape()) / 24;
+    for (NodeId node = 4; node < 23; ++node) stage.world.start(node);
+    stage.clock.sleep(60s);
+    const std::size_t before = stage.status().at("repair").at("copied_extents");
+    stage.world.start(23);
+    stage.clock.sleep(60s);
+    EXPECT_EQ(layout_of(stage, "a").members.size(), 24);
+    const std::size_t moved = stage.status().at("repair").at("copied_extents").get<std::size_t>() - before;
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(moved, 4 * share), "moved");
   });
 }
 
