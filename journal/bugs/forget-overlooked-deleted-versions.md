@@ -4,8 +4,9 @@
 
 **Cause.** Removing a damaged scan ends the alarm, so the tally left such a version out altogether.
 
-**Still open.** The tally could count them apart, for the warning alone.
+**Fix.** The tally counts a deleted version for each node that may have its only copies. If the version is damaged, that is every node that cannot be read, since the layout may have
+dropped the holders. A running node with its only copies stays in use, so a drain waits for it. `status` shows the counts only while a current scan is affected, so removing a damaged scan still ends the alarm.
 
-**Test.** `Repair.ForgettingANodeWarnsOfADeletedVersionsOnlyCopies` is expected to fail.
+**Test.** `Repair.ForgettingANodeWarnsOfADeletedVersionsOnlyCopies` was an expected failure before the fix.
 
-**Cost.** The warning can name a node that had no part of the version, as it already can for damaged scans.
+**Cost.** The warning can name a node that had no part of the version, as it already can for damaged scans. `undelete` itself does not say that a version is damaged; `status` does afterwards.

@@ -65,7 +65,7 @@ Result<> drain(const Options& options, const Globals& globals) {
   if (needed_by > 0) {
     text += fmt::format(
         "\nWarning: it may hold the only copies of some extents of {} scans; `microtome ls --damaged` names "
-        "them.\n"
+        "them, unless they are deleted.\n"
         "Keep its disks. To get the extents back, put the disks in any node, or start it and run `microtome "
         "drain {} --undo`.",
         needed_by, options.node);

@@ -1,8 +1,6 @@
 // Repair under full, failing and slow nodes, latent bit errors and damaged scans: stories, and then seeded
 // schedules. MICROTOME_SEEDS=FIRST:COUNT picks the schedules.
 
-#include <gtest/gtest-spi.h>
-
 #include "control/kv/table.h"
 #include "control/repair/copies.h"
 #include "seeds.h"
@@ -771,8 +769,12 @@ TEST(Repair, ForgettingANodeWarnsOfADeletedVersionsOnlyCopies) {
     EXPECT_TRUE(stage.directory().remove("a"));
     for (const NodeId node : dead) stage.world.kill(node);
     stage.clock.sleep(20s);
-    const int needed_by = set_duty(stage, dead[0], "forgotten").value().at("needed_by");
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(needed_by, 1), "needed_by");
+    EXPECT_EQ(set_duty(stage, dead[0], "forgotten").value().at("needed_by"), 1);
+    stage.clock.sleep(5min);  // Repair takes both out of the layout.
+    EXPECT_EQ(set_duty(stage, dead[1], "forgotten").value().at("needed_by"), 1);
+    EXPECT_EQ(stage.status().at("damaged_scans"), Json::array());
+    stage.clock.sleep(1h);
+    EXPECT_EQ(set_duty(stage, dead[1], "forgotten").value().at("needed_by"), 0);
   });
 }
 

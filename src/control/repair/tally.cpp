@@ -216,6 +216,25 @@ void add_unassessed(Tally& tally, const ScanState& scan, const Attendance& nodes
   }
 }
 
+// Removing a damaged scan ends the alarm. But `undelete` can bring it back, so its only copies are still
+// needed. The layout may have dropped their nodes, so any that cannot be read may have them.
+void add_deleted(Tally& tally, const Condition& condition, bool unassessed, const Attendance& nodes,
+                 const ClusterView& view) {
+  if (condition.unreachable + condition.lost == 0) {
+    tally.under_replicated += condition.one_copy + condition.two_copies;
+    tally.two_copies += condition.two_copies;
+    tally.one_copy += condition.one_copy;
+    if (!unassessed) return;
+  }
+  for (const auto& [node, member] : view.members) {
+    const bool readable = nodes.present.contains(node) && !nodes.diskless.contains(node);
+    const bool unread = !readable || nodes.with_failed_disks.contains(node);
+    const bool needed = condition.needed.contains(node);
+    if (needed || (unread && (condition.damaged || unassessed))) ++tally.needed_by[node];
+    if (needed && readable) tally.in_use.insert(node);
+  }
+}
+
 // Counts what needs no call. A whole version costs it no more than a look at its layout and its replicas.
 class Counter {
  public:
@@ -323,10 +342,8 @@ Tally ReplicaAudit::tally(const LiveNodes& live) {
       found.two_copies = scan.extents - found.one_copy - found.unreachable - found.lost;
     if (!scan.deleted_stamp_ms) {
       add(tally, degraded.name, found, nodes);
-    } else if (found.unreachable + found.lost == 0) {  // Removing a damaged scan ends the alarm.
-      tally.under_replicated += found.one_copy + found.two_copies;
-      tally.two_copies += found.two_copies;
-      tally.one_copy += found.one_copy;
+    } else {
+      add_deleted(tally, found, in_doubt && scan.assessed_end < scan.extents, nodes, *view);
     }
   }
   return tally;
