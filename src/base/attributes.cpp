@@ -19,7 +19,7 @@ constexpr auto kNowhere = std::string_view::npos;
 
 // A search folds every name, and most are ASCII.
 std::string lowered(std::string_view text) {
-  if (std::ranges::any_of(text, [](unsigned char c) { return c > 0x7F; })) return fold_case(text);
+  if (std::ranges::any_of(text, [](unsigned char c) { return c > 0x7F; })) return fold_case_and_accents(text);
   std::string out(text);
   for (char& c : out) c = c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
   return out;
@@ -37,7 +37,7 @@ Result<> check_key(std::string_view key) {
 Result<std::pair<std::string, std::string_view>> split_pair(std::string_view text, std::string_view noun) {
   const std::size_t equals = text.find('=');
   if (equals == kNowhere) return fail(Code::invalid, "write a {} as KEY=VALUE, such as modality=CT", noun);
-  return std::pair(lowered(text.substr(0, equals)), text.substr(equals + 1));
+  return std::pair(fold_case(text.substr(0, equals)), text.substr(equals + 1));
 }
 
 // A star stands for any text. Taking each piece at its first place needs no backtracking.
@@ -60,6 +60,23 @@ std::string_view longest_literal(std::string_view pattern) {
   if (star == kNowhere) return pattern;
   const std::string_view later = longest_literal(pattern.substr(star + 1));
   return star > later.size() ? pattern.substr(0, star) : later;
+}
+
+bool is_date_key(std::string_view key) { return key.ends_with("date"); }
+
+// Absent if the value is to be matched as text.
+Result<std::optional<DateRange>> dates_of(std::string_view key, std::string_view value) {
+  if (!is_date_key(key)) return std::nullopt;
+  auto dates = DateRange::parse(value);
+  if (dates && dates->is_backwards())
+    return fail(Code::invalid, "the range of {} ends before it starts", key);
+  // Any other key is a user's tag, which may hold a date in any form.
+  const bool from_dicom = key == "study_date" || key == "series_date";
+  if (!dates && (value.contains("..") ||
+                 (from_dicom && !value.contains('*') && value.find_first_of("0123456789") != kNowhere)))
+    return fail(Code::invalid, "write {} with the year first, such as 2024-03-01, 20240301 or 2024-03..2025",
+                key);
+  return dates;
 }
 
 }  // namespace
@@ -116,25 +133,29 @@ Result<Filter> Filter::parse(std::string_view contains, std::span<const std::str
     if (key != "*") MT_TRY(check_key(key));
     if (value.size() > kMaxValueBytes)
       return fail(Code::invalid, "a filter's value may have at most {} bytes", kMaxValueBytes);
+    const auto dates = MT_TRY(dates_of(key, lowered(value)));
     filter.conditions_.push_back({.key = key == "*" ? "" : key,
                                   .pattern = lowered(value),
                                   .literal = lowered(longest_literal(value)),
-                                  .range = key.ends_with("date") && value.contains("..")});
+                                  .dates = dates});
   }
   return filter;
 }
 
 bool Filter::Condition::fits(std::string_view value) const {
   if (value.empty()) return pattern.empty();
-  if (!range) return matches(value, pattern);
-  const std::size_t dots = pattern.find("..");
-  const std::string_view last = std::string_view(pattern).substr(dots + 2);
-  return value >= std::string_view(pattern).substr(0, dots) && value.substr(0, last.size()) <= last;
+  if (dates) return dates->holds(value);
+  if (matches(value, pattern)) return true;
+  if (!is_date_key(key) || !pattern.contains('*')) return false;
+  std::string packed(value);  // As DICOM writes it.
+  std::erase(packed, '-');
+  return matches(packed, pattern);
 }
 
 bool Filter::Condition::looks_at(std::string_view attribute) const {
   return literal.size() >= kTellingBytes ||
-         !(attribute.ends_with("_uid") || attribute.starts_with("import_"));
+         !(attribute == "study_uid" || attribute == "series_uid" || attribute == "frame_of_reference_uid" ||
+           attribute.starts_with("import_"));
 }
 
 bool Filter::Condition::holds(std::string_view name, const Attributes& attributes) const {

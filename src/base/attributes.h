@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/date_range.h"
 #include "base/result.h"
 #include "microtome/attributes.h"
 
@@ -19,8 +20,8 @@ class Filter {
   struct Condition {
     std::string key;  // Empty for the name and any attribute.
     std::string pattern;
-    std::string literal;  // Text that any value which fits must hold, unless it is a range.
-    bool range = false;
+    std::string literal;             // Text that any value which fits must hold, if there is no key.
+    std::optional<DateRange> dates;  // In place of the pattern.
 
     // An empty value stands for an absent one.
     [[nodiscard]] bool fits(std::string_view value) const;
@@ -30,7 +31,7 @@ class Filter {
   };
 
   static Result<Filter> parse(std::string_view contains, std::span<const std::string> where);
-  // Removes differences of case.
+  // Removes differences of case and accents.
   static std::string fold(std::string_view text);
 
   [[nodiscard]] bool takes_name(std::string_view name) const;

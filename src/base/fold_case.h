@@ -9,4 +9,8 @@ namespace microtome {
 // same bytes. Text that is not UTF-8 is returned as it is.
 std::string fold_case(std::string_view text);
 
+// As fold_case, and also takes the accents off Latin, Greek and Cyrillic letters. The marks of other scripts
+// tell one letter from another, and stay.
+std::string fold_case_and_accents(std::string_view text);
+
 }  // namespace microtome
