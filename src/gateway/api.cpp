@@ -1,6 +1,7 @@
 #include "gateway/api.h"
 
 #include <fmt/ranges.h>
+#include "gateway/description.h"
 
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
@@ -136,13 +137,16 @@ std::uint64_t expected_version(Params& params) {
 
 Async<Result<Reply>> describe_scan(Call call) {
   const ScanInfo scan = MT_CO_TRY(co_await call.open_expected());
-  Reply reply = json_reply(scan);
+  Reply reply = json_reply(description_of(scan));
   reply.headers = {{"Microtome-Version", std::to_string(scan.version)}};
   co_return reply;
 }
 
 Async<Result<Reply>> describe_levels(Call call) {
-  co_return json_reply({{"levels", formats::levels_of(MT_CO_TRY(co_await call.open_expected()))}});
+  const ScanInfo scan = MT_CO_TRY(co_await call.open_expected());
+  Json levels = Json::array();
+  for (const ScanInfo& level : formats::levels_of(scan)) levels.push_back(description_of(level));
+  co_return json_reply({{"levels", levels}});
 }
 
 Async<Result<Reply>> link_to_scan(Call call) {
@@ -188,6 +192,7 @@ Result<Reply> slice_reply(const Slice& slice, const Encoding& encoding) {
   const Volume& volume = slice.scan->volume;
   Reply reply{.content_type = std::string(kMediaTypes.at(static_cast<std::size_t>(format))),
               .headers = {{"Microtome-Version", std::to_string(slice.scan->version)},
+                          {"Microtome-Layout-Epoch", std::to_string(slice.scan->layout_epoch)},
                           {"Microtome-Level", std::to_string(slice.level)},
                           {"Microtome-Size", fmt::format("{},{}", slice.width, slice.height)},
                           {"Microtome-Type", std::string(type_name(volume.type))},

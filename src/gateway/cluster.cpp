@@ -21,7 +21,8 @@ constexpr const char* kRosterMethod = "cluster.roster";
 bool judges_token(const Result<wire::Message>& reply) { return reply || reply.error().code == Code::denied; }
 
 bool confirms(const std::optional<catalog::ScanHint>& hint, const ScanInfo& scan) {
-  return hint && hint->version == scan.version && !hint->removed && !hint->unsure;
+  return hint && hint->version == scan.version && hint->layout_epoch == scan.layout_epoch && !hint->removed &&
+         !hint->unsure;
 }
 
 unsigned lane_count(Weight weight) {
@@ -165,6 +166,7 @@ Result<ops::Version> User::open(const std::string& name, Time asked_at) {
   const Time began = Clock::now();
   const auto record = cluster_.opener_.open(*directory_->within({.asked_at = asked_at}), name);
   if (!record && record.error().code != Code::not_found) return std::unexpected(record.error());
+  if (record) cluster_.confirmations.note({name, record->info.version, record->layout_epoch}, began);
   const auto seed = static_cast<std::uint16_t>(Runtime::real().random());
   Result<ops::Version> version = std::unexpected(record ? Error() : record.error());
   if (record) version = std::make_shared<const ops::OpenVersion>(*record, seed);
@@ -196,7 +198,13 @@ Result<Json> User::ask(const std::string& method, const Json& fields, Time asked
 void User::poll(std::vector<std::string> names, std::function<void(Polls::Hints)> done) {
   account();
   const auto call = [this, self = shared_from_this()](const Polls::Names& all) {
-    return cluster_.opener_.hints(*directory_, all);
+    const Time began = Clock::now();
+    Polls::Hints hints = cluster_.opener_.hints(*directory_, all);
+    for (std::size_t k = 0; k < hints.size(); ++k) {
+      if (!hints[k].unsure && !hints[k].removed)
+        cluster_.confirmations.note({all.at(k), hints[k].version, hints[k].layout_epoch}, began);
+    }
+    return hints;
   };
   cluster_.polls.add({caller_->token, std::move(names), call, std::move(done), prefix_});
 }

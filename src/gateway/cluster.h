@@ -9,6 +9,7 @@
 #include <set>
 
 #include "client/opener.h"
+#include "gateway/confirmations.h"
 #include "gateway/future.h"
 #include "gateway/polls.h"
 #include "ops/engine.h"
@@ -49,6 +50,7 @@ class Cluster {
   Pool catalog_reads{32};
   Pool listings{8};
   Pool scrapes{2};  // Their tokens have not been checked, so they share no thread with the others.
+  Confirmations confirmations;
   Polls polls{8};
 
  private:

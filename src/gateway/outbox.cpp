@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include "gateway/description.h"
 
 #include <cstring>
 
@@ -22,7 +23,7 @@ std::string head_of(const Wanted& wanted, std::string_view fields) {
 
 }  // namespace
 
-std::string first_head(const Wanted& wanted, const Parcel& parcel) {
+std::string first_head(const Wanted& wanted, const Parcel& parcel, bool confirmed) {
   const Slice& slice = parcel.slice;
   fmt::memory_buffer fields;
   const fmt::appender out(fields);
@@ -37,6 +38,7 @@ std::string first_head(const Wanted& wanted, const Parcel& parcel) {
   }
   if (slice.request.curve) fmt::format_to(out, R"(,"curved":true)");
   if (slice.cluster_busy) fmt::format_to(out, R"(,"busy":true)");
+  if (!confirmed) fmt::format_to(out, R"(,"unconfirmed":true)");
   if (!parcel.tiles) {
     fmt::format_to(out, R"(,"pixel_bytes":{})", slice.pixels.size());
     return head_of(wanted, {fields.data(), fields.size()});
@@ -121,10 +123,11 @@ std::optional<Outbox::Message> Outbox::next() {
     return std::nullopt;
   const auto& scan = item->parcel->slice.scan;
   const bool first = item->sent == 0;
-  if (first && (!described_ || described_->name != scan->name || described_->version != scan->version)) {
+  if (first && (!described_ || described_->name != scan->name || described_->version != scan->version ||
+                described_->layout_epoch < scan->layout_epoch)) {
     described_ = scan;
     floors_[scan->name] = scan->version;
-    return Message{dump({{"type", "scan"}, {"scan", *scan}})};
+    return Message{dump({{"type", "scan"}, {"scan", description_of(*scan)}})};
   }
   Message message{.payload = item->parts[item->sent++], .parcel = item->parcel};
   std::string joined;  // Tiles that were reordered are a part each, and are copied into larger messages.

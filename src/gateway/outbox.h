@@ -71,7 +71,7 @@ class Outbox {
 
 // What a slice's first message starts with. With `inside` it visits every row of every plane of a slab, so
 // keep that off the network threads.
-std::string first_head(const Wanted& wanted, const Parcel& parcel);
+std::string first_head(const Wanted& wanted, const Parcel& parcel, bool confirmed = true);
 // The most that `inside` adds to it: two columns of five digits, each with a comma, for each row.
 inline std::size_t inside_bytes(const Wanted& wanted) {
   return wanted.inside ? 12 * static_cast<std::size_t>(wanted.request.height) : 0;

@@ -234,6 +234,13 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     return std::max(wanted.min_version, outbox_.floor(wanted.scan));
   }
 
+  [[nodiscard]] std::string head_for(const Wanted& wanted, const Parcel& parcel) const {
+    const ScanInfo& scan = *parcel.slice.scan;
+    return first_head(
+        wanted, parcel,
+        commons_.cluster.confirmations.holds({scan.name, scan.version, scan.layout_epoch}, Clock::now()));
+  }
+
   // The last answer to the same request, if it is new enough. Its version has yet to be confirmed.
   [[nodiscard]] const Parcel* last_answer(const Wanted& wanted) const {
     const Parcel* last = repeats_.find(wanted);
@@ -246,7 +253,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     if (last == nullptr || !readers_->user()->is_confirmed(*last->slice.scan)) return false;
     dropped_[wanted.pane] = false;
     scrubber_.cut(wanted);
-    outbox_.add_slice(wanted, *last, first_head(wanted, *last), part_bytes_.value_or(SIZE_MAX));
+    outbox_.add_slice(wanted, *last, head_for(wanted, *last), part_bytes_.value_or(SIZE_MAX));
     return true;
   }
 
@@ -284,9 +291,9 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     Result<std::string> head = std::unexpected(parcel ? Error() : parcel.error());
     if (parcel && wanted.inside) {
       head = co_await on_pool(commons_.encoders(parcel->weight), Time::max(),
-                              [&] { return Result<std::string>(first_head(wanted, *parcel)); });
+                              [&] { return Result<std::string>(head_for(wanted, *parcel)); });
     } else if (parcel) {
-      head = first_head(wanted, *parcel);
+      head = head_for(wanted, *parcel);
     }
     dropped_[wanted.pane] = !head && head.error().code == Code::superseded && !stop.stop_requested();
     if (stop.stop_requested()) head = fail(Code::superseded, "cancelled");

@@ -14,6 +14,8 @@ export interface DisplayWindow {
 export interface Scan {
   name: string;
   version: number;
+  layout_epoch?: number; // Rises when the version's tags change.
+  digest: string;
   dims: Vec;
   type: VoxelType;
   slope: number;

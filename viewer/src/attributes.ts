@@ -14,12 +14,14 @@ export function shownAttributes({ attributes }: Scan): [string, string][] {
   return Object.entries(attributes).filter(([key]) => !key.startsWith("import_"));
 }
 
+export const plainQuotes = (text: string): string => text.replace(/[“”„‟«»＂]/g, '"');
+
 /**
  * Each word must be in the name or in an attribute, and quotes join words. A word KEY=VALUE that
  * does not start with a quote is a condition on that attribute.
  */
 export function conditions(search: string): string[] {
-  const words = search.match(/(?:"[^"]*"?|[^\s"])+/g) ?? [];
+  const words = plainQuotes(search).match(/(?:"[^"]*"?|[^\s"])+/g) ?? [];
   return words.map((word) => {
     const bare = word.replaceAll('"', "");
     return /^[\w.-]+=/.test(word) ? bare : `*=*${bare}*`;

@@ -2,6 +2,7 @@
 
 import { describeScan, type Failure, type Scan } from "./api";
 import { notify } from "./dom";
+import type { Scans } from "./scans";
 import { Space } from "./space";
 import { dimensions, nameText, sentence } from "./text";
 import { AXES, length, subtract } from "./vector";
@@ -59,16 +60,30 @@ function doubt(image: Space, labels: Space): string {
 export class Labels {
   /** Null unless they are drawn. */
   space: Space | null = null;
-  /** Why they are not, or why they may be misplaced, or else empty. */
-  problem = "";
   token = "";
+  private refusal = ""; // Why they are not drawn.
   private name: string | null = null;
   private open: { space: Space; view: View } | null = null;
   private retryMs = Infinity;
   private latestLoad = 0;
 
   /** `changed` is called when `space` has. */
-  constructor(private readonly changed: () => void) {}
+  constructor(
+    private readonly scans: Scans,
+    private readonly changed: () => void,
+  ) {}
+
+  /** Why they are not drawn, or why they may be misplaced, or else empty. */
+  get problem(): string {
+    const reason = this.doubt();
+    return reason ? `${nameText(this.name ?? "")} may not line up. ${reason}` : this.refusal;
+  }
+
+  /** The same in brief, for the panes. */
+  get caution(): string {
+    const reason = this.doubt();
+    return reason ? `The overlay may not line up. ${reason}` : this.refusal && "The overlay is not drawn.";
+  }
 
   /** Follows the view's choice of labels. It is called often, and tries again when that is due. */
   want(open: { space: Space; view: View } | null): void {
@@ -80,7 +95,7 @@ export class Labels {
     if (performance.now() >= this.retryMs) void this.load();
   }
 
-  /** The gateway or the list has described some scan. */
+  /** Some scan has a new description. */
   described(scan: Scan): void {
     if (scan.name === this.name && this.space && scan.version > this.space.scan.version) this.match(scan);
   }
@@ -89,12 +104,16 @@ export class Labels {
     if (this.space) this.refuse(failure.message, failure.error === "not_found" ? RETRY_MS : RETRY_SLICES_MS);
   }
 
+  private doubt(): string {
+    return this.open && this.space ? doubt(this.open.space, this.space) : "";
+  }
+
   private async load(): Promise<void> {
     const load = ++this.latestLoad;
     this.retryMs = Infinity;
     try {
       const scan = await describeScan(this.token, this.name ?? "");
-      if (load === this.latestLoad) this.match(scan);
+      if (load === this.latestLoad) this.match(this.scans.learn(scan));
     } catch (error) {
       if (load === this.latestLoad) this.refuse((error as Error).message, RETRY_MS);
     }
@@ -104,23 +123,23 @@ export class Labels {
     if (!this.open) return;
     const { space: image, view } = this.open;
     const space = new Space(scan);
-    const [problem, caution] = [mismatch(image, space), doubt(image, space)];
+    const problem = mismatch(image, space);
     if (view.labelsVersion > 0 && view.labelsVersion !== scan.version)
       notify(`Version ${scan.version} of the labels has replaced version ${view.labelsVersion}.`);
     view.labelsVersion = scan.version;
     if (problem) this.refuse(problem, RETRY_MS);
-    else this.settle(space, caution && `${nameText(scan.name)} may not line up. ${caution}`, Infinity);
+    else this.settle(space, "", Infinity);
   }
 
   private refuse(message: string, retryAfterMs: number): void {
     this.settle(null, `${nameText(this.name ?? "")} is not drawn. ${sentence({ message })}.`, retryAfterMs);
   }
 
-  private settle(space: Space | null, problem: string, retryAfterMs: number): void {
+  private settle(space: Space | null, refusal: string, retryAfterMs: number): void {
     const before = this.space;
     this.latestLoad++;
     this.space = space;
-    this.problem = problem;
+    this.refusal = refusal;
     this.retryMs = performance.now() + retryAfterMs;
     if (space !== before) this.changed();
   }

@@ -118,6 +118,12 @@ export function followLink(link: URLSearchParams, space: Space): { view: View; n
   const plain = refused
     ? `The link's path is not drawn: it must be at most ${MAX_POINTS} points, each of three finite numbers.`
     : "";
+  const listed = Number(link.get("listed"));
+  if (listed > 0 && listed !== version)
+    return {
+      view,
+      notice: `The list showed version ${listed}. This is version ${version}, which may be of another patient.`,
+    };
   const madeFor = versionOf(link);
   if (madeFor === undefined) {
     if (version === 1 || view.rulers.length === 0) return { view, notice: plain };

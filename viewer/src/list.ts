@@ -1,10 +1,12 @@
 // The side bar: the searchable list of scans, and the facts about the open one.
 
-import { listScans, type Scan, type ScanPage } from "./api";
-import { conditions, description, shownAttributes } from "./attributes";
+import type { Scan, ScanPage } from "./api";
+import { description, shownAttributes } from "./attributes";
 import { find, make, setText } from "./dom";
 import { mayHoldLabels } from "./labels";
 import type { Login } from "./login";
+import type { Scans } from "./scans";
+import { findScans } from "./search";
 import { dimensions, nameText, sentence, short } from "./text";
 
 const TYPING_PAUSE_MS = 150;
@@ -13,66 +15,69 @@ const UNATTENDED_REFRESH_MS = 120_000; // A listing costs a gateway more than al
 const ATTENDED_MS = 60_000; // After the reader's last input.
 const RETRY_MS = 2000;
 const PAGE = 100;
-const MAX_PAGE = 1000;
-const MAX_CONDITIONS = 16;
+const NOTHING: ScanPage & { search: string } = { search: "", scans: [], more: false };
 
 export interface ListEvents {
   leaving(): void; // A row is about to open another scan.
-  listed(scan: Scan): void;
-  overlay(name: string): void; // The reader wants this scan drawn over the open one, or taken off it.
+  overlay(scan: Scan): void; // The reader wants this scan drawn over the open one, or taken off it.
 }
 
 export class ScanList {
   private readonly search = find("search", HTMLInputElement);
   private readonly rows = find("scans", HTMLUListElement);
   private readonly more = find("more", HTMLButtonElement);
-  private scans: Scan[] = [];
-  private readonly newest = new Map<string, Scan>(); // By name. Answers can come in any order.
+  private asked = { search: "", count: PAGE }; // By the latest load.
+  private found = NOTHING;
   private selected: string | null = null;
-  private latestLoad = 0;
   private renderedKey = "";
+  private renderDue = false;
   private loadedMs = 0; // When the latest load began or failed.
-  private failed = false;
+  private due = false; // It has failed, or a row may no longer match its search.
 
   constructor(
     private readonly login: Pick<Login, "token" | "visit">,
+    private readonly scans: Scans,
     private readonly events: ListEvents,
   ) {
     let pause = 0;
     this.search.oninput = () => {
       clearTimeout(pause);
-      pause = setTimeout(this.reload.bind(this), TYPING_PAUSE_MS);
+      pause = setTimeout(this.refresh.bind(this), TYPING_PAUSE_MS);
+      this.render();
     };
     this.search.onkeydown = ({ key, isComposing }) => {
       if (key !== "Enter" || isComposing) return;
       clearTimeout(pause);
       void this.openSoleMatch();
     };
-    this.more.onclick = () => void this.load(this.scans);
-    find("refresh", HTMLButtonElement).onclick = this.reload.bind(this);
+    this.more.onclick = () => void this.load(PAGE);
+    find("refresh", HTMLButtonElement).onclick = this.refresh.bind(this);
     let inputMs = 0;
     for (const type of ["pointermove", "pointerdown", "keydown", "wheel", "focus"])
       addEventListener(type, () => (inputMs = performance.now()), { passive: true });
     setInterval(() => {
       const now = performance.now();
       const usualMs = now - inputMs < ATTENDED_MS ? REFRESH_MS : UNATTENDED_REFRESH_MS;
-      if (!document.hidden && now - this.loadedMs >= (this.failed ? RETRY_MS : usualMs)) this.refresh();
+      if (!document.hidden && now - this.loadedMs >= (this.due ? RETRY_MS : usualMs)) this.refresh();
     }, RETRY_MS / 2);
   }
 
   /** Brings the rows up to date, and keeps as many as are shown. */
   refresh(): void {
-    const shown = Math.max(PAGE, this.scans.length);
-    if (shown <= MAX_PAGE) void this.load([], { limit: shown, keep: true });
+    void this.load();
+  }
+
+  /** One listing can change many scans, and the rows are made once for all of them. */
+  renderSoon(): void {
+    if (this.renderDue) return;
+    this.renderDue = true;
+    queueMicrotask(this.render.bind(this));
   }
 
   /** Forgets the scans, and any that are on their way. */
   clear(): void {
-    this.latestLoad++;
-    this.scans = [];
-    this.newest.clear();
+    [this.asked, this.found] = [{ search: "", count: PAGE }, NOTHING];
     this.search.value = "";
-    this.more.hidden = true;
     setText("list-note", "");
     this.select(null);
   }
@@ -85,8 +90,6 @@ export class ScanList {
   }
 
   describe(scan: Scan): void {
-    this.learn(scan);
-    this.render();
     const spacing = scan.spacing_mm?.map((side) => short(side, 3)).join(" × ");
     const facts = {
       Version: String(scan.version),
@@ -109,18 +112,10 @@ export class ScanList {
     find("details", HTMLElement).hidden = false;
   }
 
-  private learn(scan: Scan): void {
-    if (scan.version >= (this.newest.get(scan.name)?.version ?? 0)) this.newest.set(scan.name, scan);
-  }
-
-  private reload(): void {
-    void this.load([]);
-  }
-
   /** The rows on screen may be those of an earlier search, so it searches first. */
   private async openSoleMatch(): Promise<void> {
     const search = this.search.value;
-    const page = await this.load([]);
+    const page = await this.load();
     const [scan, other] = page?.scans ?? [];
     if (!scan || other || page?.more || search !== this.search.value || !this.login.token) return;
     this.search.blur();
@@ -129,47 +124,44 @@ export class ScanList {
     location.hash = this.linkTo(scan);
   }
 
-  private linkTo({ name }: Scan): string {
-    return `#${new URLSearchParams({ scan: name, opener: this.login.visit }).toString()}`;
+  private linkTo({ name, version }: Scan): string {
+    const link = { scan: name, listed: String(version), opener: this.login.visit };
+    return `#${new URLSearchParams(link).toString()}`;
   }
 
-  /** A pasted name is always found, even if it has an equals sign, quotes or very many words. */
-  private async find(after: string, limit: number): Promise<ScanPage> {
-    const { token } = this.login;
-    const [where, contains] = [conditions(this.search.value), this.search.value.trim()];
-    const page = where.length <= MAX_CONDITIONS ? await listScans(token, { where }, after, limit) : null;
-    const settled = page && (page.scans.length > 0 || !/["=]/.test(contains));
-    return settled ? page : listScans(token, { contains }, after, limit);
-  }
-
-  /** Fetches the page that follows `before`. With `keep`, a failure leaves the rows as they are. */
-  private async load(before: Scan[], { limit = PAGE, keep = false } = {}): Promise<ScanPage | null> {
+  /** Lists what the search box asks for, from its first row. A search that has not changed gets `more` rows. */
+  private async load(more = 0): Promise<ScanPage | null> {
     if (!this.login.token) return null;
-    const load = ++this.latestLoad;
-    [this.loadedMs, this.failed] = [performance.now(), false];
+    const search = this.search.value;
+    const asked = (this.asked = { search, count: search === this.asked.search ? this.asked.count : PAGE });
+    if (search === this.found.search) asked.count = Math.max(asked.count, this.found.scans.length + more);
+    [this.loadedMs, this.due] = [performance.now(), false];
     let page: ScanPage | null = null;
+    let note = "";
     try {
-      page = await this.find(before.at(-1)?.name ?? "", limit);
-      if (load !== this.latestLoad) return page;
-      this.scans = [...before, ...page.scans];
-      for (const scan of page.scans) {
-        this.learn(scan);
-        this.events.listed(scan);
-      }
-      this.more.hidden = !page.more;
-      const nothing = this.search.value ? "No scan matches." : "No scans yet. Add one with microtome ingest.";
-      setText("list-note", this.scans.length > 0 ? "" : nothing);
+      page = await findScans(this.login.token, search, asked.count);
+      if (asked !== this.asked) return page;
+      this.found = { search, ...page };
+      for (const scan of page.scans) this.scans.learn(scan);
+      if (page.scans.length === 0)
+        note = search ? "No scan matches." : "No scans yet. Add one with microtome ingest.";
     } catch (error) {
-      if (load !== this.latestLoad) return null;
-      [this.loadedMs, this.failed] = [performance.now(), true];
-      if (!keep) this.scans = before;
-      setText("list-note", `The scans could not be listed. ${sentence(error as Error)}`);
+      if (asked !== this.asked) return null;
+      [this.loadedMs, this.due] = [performance.now(), true];
+      if (search !== this.found.search) this.found = { ...NOTHING, search };
+      const what = this.found.scans.length > 0 ? "These rows may be out of date. " : "";
+      note = `${what}The scans could not be listed. ${sentence(error as Error)}`;
     }
+    setText("list-note", note);
+    find("list-note", HTMLElement).classList.toggle("failed", !page);
     this.render();
     return page;
   }
 
   private render(): void {
+    this.renderDue = false;
+    this.rows.ariaBusy = String(this.search.value !== this.found.search);
+    this.more.hidden = !this.found.more;
     const row = (scan: Scan): HTMLElement => {
       const what = description(scan).join(" · ") || `${dimensions(scan)} · ${scan.type}`;
       const summary = `${what} · v${scan.version}`;
@@ -184,11 +176,16 @@ export class ScanList {
       if (this.selected === null || !mayHoldLabels(scan)) return make("li", "", link);
       const button = make("button", scan.labels ? "overlay labels" : "overlay", "Overlay");
       button.title = button.ariaLabel = `Draw ${nameText(scan.name)} in colour over the open scan`;
-      button.onclick = () => this.events.overlay(scan.name);
+      button.onclick = () => this.events.overlay(scan);
       return make("li", "", link, button);
     };
+    // Only the cluster can tell whether a scan that has changed still matches.
+    const { search, scans: listed } = this.found;
+    const scans = listed
+      .filter((scan) => !search || !this.scans.hasChanged(scan))
+      .map((scan) => this.scans.newest(scan));
+    this.due ||= scans.length < listed.length;
     // Rows that stay keep the keyboard's focus.
-    const scans = this.scans.map((scan) => this.newest.get(scan.name) ?? scan);
     const key = JSON.stringify([
       this.selected,
       scans.map(({ name, version, attributes }) => [name, version, attributes]),

@@ -5,13 +5,18 @@ import { Elsewhere } from "./elsewhere";
 import { ScanList } from "./list";
 import { Login } from "./login";
 import { listenToPointer } from "./pointer";
+import { Scans } from "./scans";
 import { sentence } from "./text";
 import { Viewer } from "./viewer";
 
 const SAVE_LINK_MS = 500; // Browsers limit how often a page may change its address.
 const MIN_LIFE_MS = 2000; // While gateways of two releases take turns, a page may have to reload again.
 
-const viewer: Viewer = new Viewer({
+const scans: Scans = new Scans((scan, retagged) => {
+  viewer.revised(scan, retagged);
+  list.renderSoon();
+});
+const viewer: Viewer = new Viewer(scans, {
   connected: () => {
     login.admitted();
     list.refresh();
@@ -31,10 +36,9 @@ const login: Login = new Login({
   },
   ended: forget, // A reader who mistypes a token still gets to where the link led.
 });
-const list = new ScanList(login, {
+const list = new ScanList(login, scans, {
   leaving: saveLink,
-  listed: (scan) => viewer.saw(scan),
-  overlay: (name) => viewer.toggleLabels(name),
+  overlay: (scan) => viewer.toggleLabels(scan),
 });
 const controls = new Controls(viewer, saveLink);
 const elsewhere = new Elsewhere(login, () => viewer.open?.space.scan);

@@ -77,6 +77,7 @@ export interface Reading {
   version: number;
   pixels: Pixels;
   labels: Pixels | null;
+  confirmed: boolean; // The cluster has lately told the gateway that both scans are current.
 }
 
 /** The versions of a scan up to `version` no longer exist. */

@@ -187,12 +187,18 @@ function planeCaptions(
   return lines;
 }
 
-/** What the pane is of. It must end above the orientation letter, and the names have first claim on the room. */
-function scanCaptions(pen: Pen, { space: { scan, oriented }, size }: Shot, { labels }: Picture): Caption[] {
+/** What the pane is of. It must end above the orientation letter, and warnings and names have first claim on the room. */
+function scanCaptions(
+  pen: Pen,
+  { space: { scan, oriented }, size }: Shot,
+  { labels }: Picture,
+  caution: string,
+): Caption[] {
   const width = Math.max(size[0] / 2 - 40, LEAST_CAPTION_WIDTH);
   const lines = (text: string, most: number, style: TextStyle = {}): Caption[] =>
     fit(pen, text, width, most, style).map((line) => [line, style]);
   const doubts: Caption[] = oriented ? [] : [["Orientation unknown", { colour: AMBER }]];
+  if (caution) doubts.push(...lines(caution, Infinity, { colour: AMBER }));
   const free = Math.floor((size[1] / 2 - EDGE - LINE / 2) / LINE) - 1 - doubts.length;
   const name = lines(scan.name, labels ? free - 2 : free, { name: true, bold: true });
   const overlaid = labels
@@ -239,6 +245,7 @@ export function drawAnnotations(
   shot: Shot,
   picture: Picture,
   view: View,
+  caution: string,
 ): string[] {
   if (view.crosshair && shot.line) drawLevel(pen, shot, shot.line.toPlane(view.cursor));
   else if (view.crosshair) drawCrosshair(pen, pane, shot, view);
@@ -255,7 +262,7 @@ export function drawAnnotations(
   const display = displayCaptions(shot, picture);
   const written = [
     ...corner(planeCaptions(pane, shot, picture, view), [EDGE, top]),
-    ...corner(scanCaptions(pen, shot, picture), [width - EDGE, top], { align: "right" }),
+    ...corner(scanCaptions(pen, shot, picture, caution), [width - EDGE, top], { align: "right" }),
     ...corner(display, [EDGE, height - top - LINE * (display.length - 1)]),
   ];
   for (const ruler of view.rulers) if (shows(shot, ruler)) drawRuler(pen, shot, ruler);

@@ -27,6 +27,18 @@ interface Asked {
   inputMs: number; // When the reader did what led to it.
 }
 
+/** What concerns every pane. */
+interface Standing {
+  trouble: Failure | null;
+  confirmed: boolean; // As Probe.confirmed.
+  caution: string; // As Labels.caution.
+}
+
+const UNCONFIRMED: Warning = {
+  state: "stale",
+  title: "Not confirmed",
+  detail: "The cluster is not answering, so this scan may have been changed or replaced.",
+};
 const STALE_AFTER_MS = 300;
 const RETRY_AFTER_MS = 1000;
 const MAX_ASKED = 4096;
@@ -81,6 +93,11 @@ export class Pane {
 
   measure(): void {
     this.size = [this.element.clientWidth, this.element.clientHeight];
+  }
+
+  locate({ clientX, clientY }: MouseEvent): Point {
+    const box = this.element.getBoundingClientRect();
+    return [clientX - box.left, clientY - box.top];
   }
 
   /** A hidden pane gets no slices, so it keeps none that could be old when it is shown again. */
@@ -163,19 +180,18 @@ export class Pane {
     this.describe([], null);
   }
 
-  /** `trouble` is a failure that concerns the whole scan. */
-  draw(view: View | null, trouble: Failure | null): void {
+  draw(view: View | null, { trouble, confirmed, caution }: Standing): void {
     if (!this.visible) {
       this.emptiedMs = performance.now();
       return;
     }
-    const warning = this.warning(trouble ?? this.failure);
+    const warning = this.warning(trouble ?? this.failure) ?? (this.shown && !confirmed ? UNCONFIRMED : null);
     const state =
       warning?.state ?? (!this.shown || !view ? "empty" : this.isFinal(view) ? "current" : "updating");
     if (this.element.dataset.state !== state) this.element.dataset.state = state;
     const [key, viewKey] = [
       JSON.stringify([this.size, devicePixelRatio, warning]),
-      JSON.stringify([view, canTrace(), this.shown?.shot.space.scan.attributes]),
+      JSON.stringify([view, canTrace(), this.shown?.shot.space.scan.attributes, caution]),
     ];
     // Drawing a large pane takes as long as merging its slice, so the crosshair waits for a picture that is due.
     const viewDrawn = viewKey === this.drawnViewKey || (this.asked.length > 0 && !warning);
@@ -189,7 +205,7 @@ export class Pane {
     this.drawPicture();
     const { shown } = this;
     const captions =
-      view && shown ? drawAnnotations(this.pen, this.name, shown.shot, shown.picture, view) : [];
+      view && shown ? drawAnnotations(this.pen, this.name, shown.shot, shown.picture, view, caution) : [];
     if (warning) drawWarning(this.pen, this.size, warning);
     this.describe(captions, warning);
     if (this.fresh) this.announce();

@@ -15,15 +15,37 @@ export interface Station {
   distance: number; // From the middle of the path.
 }
 
-const between = (a: Vec, b: Vec, t: number): Vec => along(a, subtract(b, a), t);
+/** The places that the line goes through. Neighbouring points of the path that coincide share one. */
+interface Knots {
+  voxels: Vec[];
+  ofPoints: number[];
+}
+
+const SAME_PLACE_VOXELS = 1e-3; // The direction between closer points would be that of their rounding.
+
+function knotsOf(path: Vec[], space: Space): Knots {
+  const voxels: Vec[] = [];
+  const ofPoints = path.map((point) => {
+    const [voxel, before] = [space.toVoxel(point), voxels.at(-1)];
+    if (!before || length(subtract(voxel, before)) > SAME_PLACE_VOXELS) voxels.push(voxel);
+    return voxels.length - 1;
+  });
+  return { voxels, ofPoints };
+}
+
+export const between = (a: Vec, b: Vec, t: number): Vec => along(a, subtract(b, a), t);
 
 /** The curved pane's plane has x across the line and y along it, both from the middle of the path. */
 export class Centreline {
   readonly length: number;
   private readonly stations: Station[] = []; // With one beyond each end of the path.
 
-  /** `numbers` has seven for each station, as Merger.trace gives them. */
-  constructor(numbers: Float64Array, space: Space) {
+  /** `numbers` has seven for each station, as Merger.trace gives them for the `knots`. */
+  constructor(
+    numbers: Float64Array,
+    space: Space,
+    readonly knots: Knots,
+  ) {
     const at = (i: number): Vec => [numbers[i] ?? 0, numbers[i + 1] ?? 0, numbers[i + 2] ?? 0];
     const origin = space.toWorld([0, 0, 0]);
     this.length = numbers.at(-8) ?? 0;
@@ -62,9 +84,9 @@ export class Centreline {
   }
 
   /** How far along the line each of the path's own points is. */
-  distances(count: number): number[] {
-    const chords = (this.stations.length - 3) / (count - 1);
-    return Array.from({ length: count }, (_, i) => this.stations[1 + Math.round(i * chords)]?.distance ?? 0);
+  distances(): number[] {
+    const chords = (this.stations.length - 3) / (this.knots.voxels.length - 1);
+    return this.knots.ofPoints.map((knot) => this.stations[1 + knot * chords]?.distance ?? 0);
   }
 
   private chord(next: number): [Station, Station] {
@@ -99,9 +121,9 @@ export function centreline({ path, angle }: View, space: Space): Centreline | st
 }
 
 function trace(merger: Merger, path: Vec[], angle: number, space: Space): Centreline | string {
-  const voxels = path.map((point) => space.toVoxel(point));
+  const knots = knotsOf(path, space);
   try {
-    return new Centreline(merger.trace(space.steps(), voxels, angle), space);
+    return new Centreline(merger.trace(space.steps(), knots.voxels, angle), space, knots);
   } catch (error) {
     if (error instanceof MergeError) return error.message;
     throw error;
@@ -110,8 +132,11 @@ function trace(merger: Merger, path: Vec[], angle: number, space: Space): Centre
 
 /** Adds a point before the one at `index`, and chooses it. Returns false if the path is full. */
 export function insertPoint(view: View, point: Vec, index = view.path.length): boolean {
-  const repeats = [index - 1, index].some((i) => view.path[i]?.every((x, axis) => x === point[axis]));
-  if (repeats) return true;
+  const repeated = [index - 1, index].find((i) => view.path[i]?.every((x, axis) => x === point[axis]));
+  if (repeated !== undefined) {
+    view.chosen = repeated;
+    return true;
+  }
   if (view.path.length === MAX_POINTS) return false;
   view.path.splice(index, 0, point);
   view.chosen = index;

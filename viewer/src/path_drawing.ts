@@ -2,24 +2,19 @@
 
 import { centreline } from "./path";
 import { stroke, type Pen } from "./pen";
-import { toPane, type Point, type Shot } from "./shot";
-import { dot, subtract, type Vec } from "./vector";
-import { normalOf, type View } from "./view";
+import { inSlice, toPane, type Point, type Shot } from "./shot";
+import type { View } from "./view";
 
 export const PATH_COLOUR = "#e58cf5";
 
 /** Where the path's points are in a pane. The curved pane has them down its middle. */
 export function handles(shot: Shot, view: View): Point[] {
   if (!shot.line) return view.path.map((point) => toPane(shot, point));
-  return shot.line.distances(view.path.length).map((y) => toPane(shot, [0, y, 0]));
+  return shot.line.distances().map((y) => toPane(shot, [0, y, 0]));
 }
 
 /** What lies outside the slice is faint and hollow. */
 export function drawPath(pen: Pen, shot: Shot, view: View): void {
-  const normal = normalOf(shot);
-  const reach = Math.max(shot.space.step(normal), shot.slab === "none" ? 0 : shot.thickness / 2);
-  const inSlice = (point: Vec): boolean =>
-    !!shot.line || Math.abs(dot(subtract(point, shot.middle), normal)) <= reach;
   pen.save();
   const line = shot.line ? "" : centreline(view, shot.space); // It would hide the vessel that it straightens.
   const points = typeof line === "string" ? [] : line.points();
@@ -28,7 +23,7 @@ export function drawPath(pen: Pen, shot: Shot, view: View): void {
   pen.globalAlpha = 1;
   let run: Point[] = [];
   for (const point of [...points, null]) {
-    if (point && inSlice(point)) {
+    if (point && inSlice(shot, point, true)) {
       run.push(toPane(shot, point));
     } else if (run.length > 0) {
       stroke(pen, PATH_COLOUR, 2, ...run);
@@ -41,7 +36,7 @@ export function drawPath(pen: Pen, shot: Shot, view: View): void {
     pen.fillStyle = pen.strokeStyle = i === view.chosen ? "#fff" : PATH_COLOUR;
     pen.lineWidth = 1.25;
     pen.stroke();
-    if (!shot.line && inSlice(view.path[i] ?? shot.middle)) pen.fill();
+    if (!shot.line && inSlice(shot, view.path[i] ?? shot.middle)) pen.fill();
   });
   pen.restore();
 }

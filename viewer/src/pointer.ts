@@ -1,10 +1,10 @@
 // What the mouse, a pen or a finger does in a pane.
 
-import { toast } from "./dom";
+import { find, toast } from "./dom";
 import type { Pane } from "./pane";
-import { MAX_POINTS, centreline, insertPoint } from "./path";
-import { handles } from "./path_drawing";
-import { holds, toPane, toPlane, toWorld, type Point, type Shot } from "./shot";
+import { MAX_POINTS, insertPoint } from "./path";
+import { placeInPath, pressedPoint, type Press } from "./path_picking";
+import { holds, toPlane, toWorld, type Point, type Shot } from "./shot";
 import type { Space } from "./space";
 import { add, subtract, type Vec } from "./vector";
 import { MAX_RULERS, normalOf, pan, pointAt, scrub, turn, turnRoundPath, zoomAbout, type View } from "./view";
@@ -13,13 +13,9 @@ import type { Viewer } from "./viewer";
 export const TOOLS = ["navigate", "scroll", "window", "pan", "zoom", "ruler", "path"] as const;
 export type Tool = (typeof TOOLS)[number];
 
-interface Grip {
-  view: View;
+interface Grip extends Press {
   space: Space;
   pane: Pane;
-  start: Point;
-  shot: Shot; // What was on screen when the drag began.
-  reach: number; // How near to a point of the path counts as on it.
 }
 
 /** Called for each movement of a drag, with the place, the step that led there and what is now on screen. */
@@ -40,29 +36,21 @@ export function addPoint(view: View, point: Vec, index?: number): boolean {
   return added;
 }
 
-/** The index of the nearest place, if it is within reach. */
-function nearest(places: Point[], { start: [x, y], reach }: Grip): number {
-  const gaps = places.map((place) => Math.hypot(place[0] - x, place[1] - y));
-  return gaps.indexOf(Math.min(reach, ...gaps));
-}
-
-/** Where in the path a new point goes: between two others if it is on the line, and otherwise at the end. */
-function placeInPath(grip: Grip): { index: number; point: Vec } {
-  const { view, space, shot, start } = grip;
-  const line = shot.line ?? centreline(view, space);
-  const point = toWorld(shot, start);
-  if (typeof line === "string") return { index: view.path.length, point };
-  const before = (y: number): number => line.distances(view.path.length).filter((each) => each < y).length;
-  if (shot.line) return { index: before(toPlane(shot, start)[1]), point };
-  const onLine = line.points();
-  const found =
-    onLine[
-      nearest(
-        onLine.map((each) => toPane(shot, each)),
-        { ...grip, reach: grip.reach / 2 },
-      )
-    ];
-  return found ? { index: before(line.toPlane(found)[1]), point: found } : { index: view.path.length, point };
+/** Chooses a point of the path, or adds one. It keeps its depth in a drag, so that two panes can place it. */
+function holdPoint(grip: Grip, atAnyDepth: boolean): Drag {
+  const { view, shot, start } = grip;
+  const held = pressedPoint(grip, atAnyDepth);
+  if (held >= 0) {
+    view.chosen = held;
+  } else {
+    const { point, index } = placeInPath(grip);
+    if (!addPoint(view, point, index)) return () => null;
+  }
+  const [index, from] = [view.chosen, view.path[view.chosen]];
+  return (at) => {
+    if (from && index < view.path.length)
+      view.path[index] = add(from, subtract(toWorld(shot, at), toWorld(shot, start)));
+  };
 }
 
 const DRAGS: Record<Tool | "tilt" | "spin" | "orbit", (grip: Grip) => Drag> = {
@@ -111,22 +99,7 @@ const DRAGS: Record<Tool | "tilt" | "spin" | "orbit", (grip: Grip) => Drag> = {
     (_, [dx]) => {
       turnRoundPath(view, dx * DEGREES_PER_PIXEL);
     },
-  // A point keeps its depth, so that two panes can place it between them.
-  path: (grip) => {
-    const { view, shot, start } = grip;
-    const held = nearest(handles(shot, view), grip);
-    if (held >= 0) {
-      view.chosen = held;
-    } else {
-      const { point, index } = placeInPath(grip);
-      if (!addPoint(view, point, index)) return () => null;
-    }
-    const [index, from] = [view.chosen, view.path[view.chosen]];
-    return (at) => {
-      if (from && index < view.path.length)
-        view.path[index] = add(from, subtract(toWorld(shot, at), toWorld(shot, start)));
-    };
-  },
+  path: (grip) => holdPoint(grip, true),
   ruler: ({ view, shot, start }) => {
     if (shot.line) {
       toast("A reformat bends distances. Measure in a flat pane.");
@@ -147,11 +120,11 @@ const DRAGS: Record<Tool | "tilt" | "spin" | "orbit", (grip: Grip) => Drag> = {
 };
 
 // What a press does if it ends without a drag.
-const CLICKS: Partial<Record<keyof typeof DRAGS, Tool>> = {
-  navigate: "navigate",
-  tilt: "navigate",
-  orbit: "navigate",
-  path: "path",
+const CLICKS: Partial<typeof DRAGS> = {
+  navigate: DRAGS.navigate,
+  tilt: DRAGS.navigate,
+  orbit: DRAGS.navigate,
+  path: (grip) => holdPoint(grip, false),
 };
 
 function chooseDrag(event: PointerEvent, pane: Pane, tool: Tool): keyof typeof DRAGS {
@@ -160,11 +133,6 @@ function chooseDrag(event: PointerEvent, pane: Pane, tool: Tool): keyof typeof D
   if (pane.name === "curved" && tool === "navigate") return "orbit";
   if (tool !== "navigate" || pane.name !== "oblique") return tool;
   return event.ctrlKey || event.metaKey ? "spin" : "tilt";
-}
-
-function placeIn(pane: Pane, event: MouseEvent): Point {
-  const box = pane.element.getBoundingClientRect();
-  return [event.clientX - box.left, event.clientY - box.top];
 }
 
 /** Zooms and pans as one of two fingers moves, keeping the picture under both. */
@@ -203,7 +171,7 @@ class Gesture {
     const pane = (this.pane = this.fingers.size > 0 && this.pane ? this.pane : touched);
     this.presses = open ? [...this.presses.slice(-1), { view: open.view, cursor: open.view.cursor }] : [];
     if (!open || !pane.shown) return;
-    const start = placeIn(pane, event);
+    const start = pane.locate(event);
     const reach = event.pointerType === "touch" ? FINGER_REACH : MOUSE_REACH;
     const grip = { ...open, pane, start, shot: pane.shown.shot, reach };
     this.fingers.set(event.pointerId, start);
@@ -216,7 +184,7 @@ class Gesture {
     const { pane, held, fingers, viewer } = this;
     const from = fingers.get(event.pointerId);
     if (!pane || !from) return;
-    const at = placeIn(pane, event);
+    const at = pane.locate(event);
     const other = [...fingers].find(([id]) => id !== event.pointerId)?.[1];
     fingers.set(event.pointerId, at);
     if (other && viewer.open) pinch(viewer.open.view, pane, from, at, other);
@@ -230,7 +198,7 @@ class Gesture {
   up(event: PointerEvent): void {
     const { held } = this;
     const click = event.type === "pointerup" && held && !held.drag && CLICKS[held.kind];
-    if (held && click) DRAGS[click](held.grip)(held.grip.start, [0, 0], held.grip.shot);
+    if (held && click) click(held.grip)(held.grip.start, [0, 0], held.grip.shot);
     this.held = null;
     this.fingers.delete(event.pointerId);
   }
@@ -239,12 +207,12 @@ class Gesture {
 function listenForDrags(viewer: Viewer, pane: Pane, gesture: Gesture): void {
   const { element } = pane;
   element.onpointerdown = (event) => gesture.down(pane, event);
+  element.onpointerenter = (event) => (viewer.pointer = event);
   element.onpointermove = (event) => {
-    viewer.pointer = { pane, at: placeIn(pane, event) };
+    viewer.pointer = event;
     gesture.move(event);
     viewer.changed(event.timeStamp);
   };
-  element.onpointerleave = () => (viewer.pointer = null);
 }
 
 function listenForWheel(viewer: Viewer, pane: Pane): void {
@@ -257,7 +225,7 @@ function listenForWheel(viewer: Viewer, pane: Pane): void {
       (event.deltaY || event.deltaX) * (event.deltaMode === WheelEvent.DOM_DELTA_PIXEL ? 1 : WHEEL_NOTCH);
     viewer.active = pane;
     if (event.ctrlKey || event.metaKey) {
-      zoomAbout(view.cameras[pane.name], toPlane(pane.wanted, placeIn(pane, event)), Math.exp(-pixels / 500));
+      zoomAbout(view.cameras[pane.name], toPlane(pane.wanted, pane.locate(event)), Math.exp(-pixels / 500));
     } else if (Math.abs((turned += pixels)) >= WHEEL_NOTCH) {
       scrub(view, space, pane.name, -Math.sign(turned) * (event.shiftKey ? 10 : 1));
       turned = 0;
@@ -269,6 +237,7 @@ function listenForWheel(viewer: Viewer, pane: Pane): void {
 
 export function listenToPointer(viewer: Viewer): void {
   const gesture = new Gesture(viewer);
+  find("panes", HTMLElement).onpointerleave = () => (viewer.pointer = null);
   // A pane that is hidden under a finger never hears it lift, so the page listens.
   for (const type of ["pointerup", "pointercancel"] as const) {
     addEventListener(type, (event) => {

@@ -77,7 +77,9 @@ export function planQualities(request: SliceRequest, dims: Vec, mayCoarsen: bool
     const layer = storedLayer(exact, dims);
     if (layer && pixels(layer.voxels) <= pixels(exact)) {
       [exact, preview] = [layer.exact, layer.voxels];
-      if (!exact.slab) stored = layer.size;
+      // Pixels as large as these voxels would let an automatic level merge layers that are finer.
+      if (!exact.slab)
+        [exact, preview, stored] = [{ ...exact, level: 0 }, { ...preview, level: 0 }, layer.size];
     } else {
       const [width, height] = exact.viewport;
       preview = widened(exact, clamp(across * skew, 1, width), clamp(down * skew, 1, height));

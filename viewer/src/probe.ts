@@ -3,13 +3,15 @@
 // a new version or a removed scan, be it the image or its labels.
 
 import type { Failure } from "./api";
-import type { Reading } from "./messages";
+import { SILENT_AFTER_MS, type Reading } from "./messages";
 import type { Source } from "./source";
 import type { Space } from "./space";
+import type { Spot } from "./spot";
 import { realValue } from "./text";
 import type { Vec } from "./vector";
 
 const REPEAT_MS = 1000;
+const TRUSTED_MS = SILENT_AFTER_MS + REPEAT_MS; // A reading's word on the version lasts this long.
 const OUTSIDE: Vec = [-2, -2, -2]; // A slice here reads no extent.
 
 export class Probe {
@@ -17,10 +19,16 @@ export class Probe {
   private key = "";
   private askedMs = -Infinity;
   private toldMs = -Infinity; // When a reading last named the version.
+  private vouched = false; // The cluster stood behind that reading.
   private unanswered = false;
   private bypassing = false; // The latest request is only for the version.
   private answer: Reading | null = null;
   private failure: Failure | null = null;
+
+  /** Whether the cluster has lately called the open versions current. */
+  get confirmed(): boolean {
+    return this.vouched && performance.now() - this.toldMs < TRUSTED_MS;
+  }
 
   ask(
     source: Source,
@@ -28,10 +36,10 @@ export class Probe {
     minVersion: number,
     space: Space | null,
     labels: Space | null,
-    point: Vec | null,
+    spot: Spot | null,
   ): void {
-    const voxel = (point && space?.voxelAt(point)) ?? OUTSIDE;
-    const label = (point && labels?.voxelAt(point)) ?? OUTSIDE;
+    const voxel = (spot && space?.voxelAt(spot.point)) ?? OUTSIDE;
+    const label = spot?.labelVoxel ?? OUTSIDE;
     const key = JSON.stringify([
       scan,
       minVersion,
@@ -71,7 +79,7 @@ export class Probe {
 
   /** This and `fail` return whether the latest request was the one answered. */
   receive(reading: Reading): boolean {
-    this.toldMs = performance.now();
+    [this.toldMs, this.vouched] = [performance.now(), reading.confirmed];
     return this.bypassing
       ? this.settle(reading.id, null, this.failure)
       : this.settle(reading.id, reading, null);
@@ -105,10 +113,10 @@ export class Probe {
     return { position, voxel: voxel.join(", "), value };
   }
 
-  /** The id of the label at the point, which is 0 where there is none. Null until it is known. */
-  label(labels: Space, point: Vec): number | null {
+  /** The id of the label at the spot, which is 0 where there is none. Null until it is known. */
+  label(labels: Space, { labelVoxel }: Spot): number | null {
     const stored = this.answer?.labels?.[0];
-    if (!labels.voxelAt(point)) return 0;
+    if (!labelVoxel) return 0;
     return stored === undefined ? null : stored * labels.scan.slope + labels.scan.intercept;
   }
 

@@ -83,7 +83,7 @@ export function planCurvedShot(
   const { right, down, centre: middle, zoom } = view.cameras.curved;
   const voxel = Math.min(...space.steps().map(length));
   const pitch = (Math.max(line.length, voxel) * CURVED_MARGIN) / size[1] / zoom;
-  const path = view.path.map((point) => space.toVoxel(point));
+  const path = line.knots.voxels;
   const request = (pixel: number): CurveRequest => {
     const side = (css: number): number => Math.max(1, Math.ceil((css * pitch) / pixel - 0.5));
     const viewport = [side(size[0]), side(size[1])] as const;
@@ -164,14 +164,19 @@ export function lastInPane(from: Point, to: Point, size: Point): Point | null {
     : [from[0] + leaves * (to[0] - from[0]), from[1] + leaves * (to[1] - from[1])];
 }
 
+/** How far a point of the world is from a flat pane's plane, with a sign. */
+export const depthOf = (shot: Shot, point: Vec): number => dot(subtract(point, shot.middle), normalOf(shot));
+
+/** Whether a point is nearer to this slice than to the next or, with `orSlab`, is within its slab. */
+export function inSlice(shot: Shot, point: Vec, orSlab = false): boolean {
+  const slab = orSlab && shot.slab !== "none" ? shot.thickness : 0;
+  return !!shot.line || Math.abs(depthOf(shot, point)) <= Math.max(shot.space.step(normalOf(shot)), slab) / 2;
+}
+
 /** Whether a ruler lies flat in the slice, so that it is drawn at its true length. */
 export function holds(shot: Shot, [from, to]: readonly [Vec, Vec]): boolean {
   const [normal, line] = [normalOf(shot), subtract(to, from)];
-  return (
-    !shot.line &&
-    Math.abs(dot(subtract(from, shot.middle), normal)) <= shot.space.step(normal) / 2 &&
-    Math.abs(dot(line, normal)) <= MAX_RULER_SLOPE * length(line)
-  );
+  return !shot.line && inSlice(shot, from) && Math.abs(dot(line, normal)) <= MAX_RULER_SLOPE * length(line);
 }
 
 /** Whether any of a ruler can be seen in the pane. */

@@ -14,6 +14,7 @@ import {
   type Status,
   type ToWorker,
 } from "./messages";
+import type { Scans } from "./scans";
 
 export interface SourceEvents {
   ready(answering: boolean): void; // As in FromWorker.
@@ -43,9 +44,11 @@ export class Source {
   private silenceTimer = 0; // Runs until the worker has said anything.
   private restartTimer = 0; // Runs until the worker is ready.
   private lastId = 0;
-  private readonly floors = new Map<string, number>();
 
-  constructor(private readonly events: SourceEvents) {}
+  constructor(
+    private readonly scans: Scans,
+    private readonly events: SourceEvents,
+  ) {}
 
   get started(): boolean {
     return this.worker !== null;
@@ -80,23 +83,14 @@ export class Source {
       else fail();
     });
     this.greeting = true;
-    this.send({ type: "connect", token, floors: this.floors });
+    this.send({ type: "connect", token, floors: this.scans.floors() });
     if ("checksums" in sessionStorage) this.send({ type: "checksums" });
   }
 
   /** Ends the sign-in, and forgets what it has seen. */
   close(): void {
     this.stop();
-    this.floors.clear();
-  }
-
-  /** The newest version of a scan that the reader has been shown, in a pane or in the list. */
-  floor(name: string): number {
-    return this.floors.get(name) ?? 0;
-  }
-
-  saw({ name, version }: Scan): void {
-    this.floors.set(name, Math.max(version, this.floor(name)));
+    this.scans.clear();
   }
 
   newId(): number {
@@ -145,7 +139,7 @@ export class Source {
         this.silence = message.reason;
         break;
       case "scan":
-        this.saw(message.scan);
+        this.scans.learn(message.scan);
         this.events.scan((this.described = message.scan));
         break;
       case "removed":

@@ -100,7 +100,11 @@ export class Space {
 
   /** The index of the voxel that holds `point`, or null outside the scan. */
   voxelAt(point: Vec): Vec | null {
-    const voxel = this.toVoxel(point);
+    return this.nearestVoxel(this.toVoxel(point));
+  }
+
+  /** The same for a place that is given in voxels. */
+  nearestVoxel(voxel: Vec): Vec | null {
     const index = vec((i) => Math.floor(voxel[i] + 0.5));
     return AXES.every((i) => index[i] >= 0 && index[i] < this.scan.dims[i]) ? index : null;
   }

@@ -3,13 +3,11 @@
 import { find, setText } from "./dom";
 import type { Status } from "./messages";
 
-export function drawStatus(connected: boolean, { busy, stack }: Status): void {
-  setText(
-    "connection",
-    !connected ? "Not connected" : busy ? "Service busy: fewer frames as you move" : "Connected",
-  );
-  find("connection", HTMLElement).classList.toggle("up", connected);
-  find("connection", HTMLElement).classList.toggle("busy", connected && busy);
+export function drawStatus(connected: boolean, confirmed: boolean, { busy, stack }: Status): void {
+  const service = busy ? "Service busy: fewer frames as you move" : "Connected";
+  setText("connection", !connected ? "Not connected" : confirmed ? service : "No word from the cluster");
+  find("connection", HTMLElement).classList.toggle("up", connected && confirmed);
+  find("connection", HTMLElement).classList.toggle("busy", connected && confirmed && busy);
 
   const shown = stack && stack.count > 1 ? stack : null;
   const all = shown?.loaded === shown?.count;

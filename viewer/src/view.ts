@@ -53,6 +53,7 @@ export interface View {
   opacity: number;
 }
 
+export const DEFAULT_OPACITY = 0.4;
 export const MAX_RULERS = 20;
 export const MIN_ZOOM = 0.1;
 export const MAX_ZOOM = 100_000;
@@ -115,7 +116,7 @@ export function initialView(space: Space): View {
     angle: 0,
     labels: null,
     labelsVersion: 0,
-    opacity: 0.4,
+    opacity: DEFAULT_OPACITY,
   };
 }
 

@@ -10,13 +10,15 @@ import { labelColour } from "./palette";
 import { Pane, sameGreys } from "./pane";
 import type { Tool } from "./pointer";
 import { Probe } from "./probe";
-import { toWorld, type Point } from "./shot";
+import type { Scans } from "./scans";
+import type { Point } from "./shot";
 import { Source } from "./source";
 import { Space } from "./space";
+import { spotInPane, spotInWorld, type Spot } from "./spot";
 import { drawStatus } from "./status";
 import { nameText } from "./text";
 import type { Vec } from "./vector";
-import { ALL_PANES, carriedOver, initialView, marksOf, viewsAhead, type View } from "./view";
+import { ALL_PANES, DEFAULT_OPACITY, carriedOver, initialView, marksOf, viewsAhead, type View } from "./view";
 
 export interface ViewerEvents {
   connected(): void;
@@ -37,8 +39,12 @@ function succeed(
   const [before, after] = [old.space.scan, space.scan];
   const place = (scan: Scan): string =>
     JSON.stringify([scan.dims, scan.affine, scan.spacing_mm, scan.origin_mm]);
+  const returned =
+    before.digest === after.digest
+      ? `The same voxels are back as version ${after.version}.`
+      : `Version ${after.version} is another scan under the same name.`;
   const news = removed
-    ? `Version ${before.version} was removed. Version ${after.version} is a new scan under the same name.`
+    ? `Version ${before.version} was removed. ${returned}`
     : `Version ${after.version} has replaced version ${before.version}.`;
   const marks = marksOf(old.view);
   return {
@@ -48,38 +54,19 @@ function succeed(
 }
 
 export class Viewer {
-  private readonly source = new Source({
-    ready: this.onReady.bind(this),
-    outdated: () => this.events.outdated(),
-    lost: this.onLost.bind(this),
-    scan: (scan) => {
-      this.labels.described(scan);
-      if (this.open) this.openScan(scan);
-    },
-    removed: this.onRemoved.bind(this),
-    failure: this.onFailure.bind(this),
-    labelsFailed: (failure) => this.labels.fail(failure),
-    picture: (picture) => {
-      this.numbered(picture.pane)?.receive(picture);
-      this.changed();
-    },
-    reading: (reading) => {
-      // Only the answer to a request made for this link shows that a description is still true.
-      const { described } = this.source;
-      if (this.probe.receive(reading) && !this.open && described) this.openScan(described);
-      this.changed();
-    },
-  });
-  readonly panes: Pane[] = ALL_PANES.map((name) => new Pane(name, this.source, this.changed.bind(this)));
+  readonly panes: Pane[];
   /** Null until the gateway has described the scan. */
   open: { space: Space; view: View } | null = null;
-  active = this.panes[0];
+  active: Pane | undefined;
   tool: Tool = "navigate";
-  pointer: { pane: Pane; at: Point } | null = null;
+  pointer: MouseEvent | null = null; // Its last move over the panes.
 
   private readonly grid = find("panes", HTMLElement);
   private readonly probe = new Probe();
-  private readonly labels = new Labels(this.askAgain.bind(this));
+  private readonly source: Source;
+  private readonly labels: Labels;
+  private spot: Spot | null = null; // What the probe was last asked about.
+  private retagNotice = "";
   private greys: Greys | null = null; // As the worker has them.
   private activated: number | null | undefined; // Likewise.
   private cursor: Vec | null = null; // Where it was at the last change.
@@ -91,7 +78,34 @@ export class Viewer {
   private layout = "";
   private drawing = false;
 
-  constructor(private readonly events: ViewerEvents) {
+  constructor(
+    private readonly scans: Scans,
+    private readonly events: ViewerEvents,
+  ) {
+    this.labels = new Labels(scans, this.askAgain.bind(this));
+    this.source = new Source(scans, {
+      ready: this.onReady.bind(this),
+      outdated: () => events.outdated(),
+      lost: this.onLost.bind(this),
+      scan: (scan) => {
+        if (this.open) this.openScan(scan);
+      },
+      removed: this.onRemoved.bind(this),
+      failure: this.onFailure.bind(this),
+      labelsFailed: (failure) => this.labels.fail(failure),
+      picture: (picture) => {
+        this.numbered(picture.pane)?.receive(picture);
+        this.changed();
+      },
+      reading: (reading) => {
+        // Only the answer to a request made for this link shows that a description is still true.
+        const { described } = this.source;
+        if (this.probe.receive(reading) && !this.open && described) this.openScan(described);
+        this.changed();
+      },
+    });
+    this.panes = ALL_PANES.map((name) => new Pane(name, this.source, this.changed.bind(this)));
+    this.active = this.panes[0];
     this.grid.append(...this.panes.map((pane) => pane.element));
     setInterval(() => {
       if (!document.hidden) this.changed();
@@ -120,33 +134,32 @@ export class Viewer {
     this.reopen();
     this.probe.reset();
     [this.removed, this.linkedVersion] = [null, versionOf(link) ?? 0];
-    notify("");
+    notify((this.retagNotice = ""));
     this.grid.classList.toggle("idle", this.name === null);
     document.title = this.name === null ? "Microtome" : `${nameText(this.name)} – Microtome`;
     this.changed();
   }
 
-  /** The reader has been told of this version, and is shown no older one from now on. */
-  saw(scan: Scan): void {
-    this.source.saw(scan);
+  /** As the callback of `Scans`. */
+  revised(scan: Scan, retagged: string[]): void {
     this.labels.described(scan);
-    const shown = this.open?.space.scan;
-    // A change of attributes makes no new version.
-    if (
-      shown?.name === scan.name &&
-      shown.version === scan.version &&
-      JSON.stringify(shown.attributes) !== JSON.stringify(scan.attributes)
-    ) {
-      shown.attributes = scan.attributes;
-      this.events.described(shown);
+    if (scan.name !== this.name) return;
+    if (retagged.length > 0) {
+      this.retagNotice = `This scan's attributes have been changed: ${retagged.join(", ")}.`;
+      if (scan === this.open?.space.scan) {
+        notify(this.retagNotice);
+        this.events.described(scan);
+      }
     }
     if (this.superseded()) this.changed();
   }
 
   /** Draws a scan's labels over the open one, or takes them off if they are there. */
-  toggleLabels(name: string): void {
+  toggleLabels({ name, version }: Scan): void {
     const view = this.open?.view;
-    if (view) [view.labels, view.labelsVersion] = [view.labels === name ? null : name, 0];
+    if (!view) return;
+    [view.labels, view.labelsVersion] = view.labels === name ? [null, 0] : [name, version];
+    view.opacity ||= DEFAULT_OPACITY;
     this.changed();
   }
 
@@ -177,22 +190,24 @@ export class Viewer {
       if (loading !== this.activated)
         this.source.send({ type: "activate", pane: (this.activated = loading) });
       this.arrange(view.only, curved);
+      const pointed = this.pointed();
       for (const pane of this.panes) {
         pane.element.classList.toggle("active", pane === this.active);
         if (!this.superseded())
-          pane.ask(view, space, inputMs, next, this.pointer?.pane === pane ? this.pointer.at : null);
+          pane.ask(view, space, inputMs, next, pointed?.pane === pane ? pointed.at : null);
         else if (pane.wanted) pane.clear();
       }
     }
+    this.spot = this.probed();
     if (this.name !== null) {
-      const minVersion = Math.max(this.linkedVersion, this.source.floor(this.name));
+      const minVersion = Math.max(this.linkedVersion, this.scans.floor(this.name));
       this.probe.ask(
         this.source,
         this.name,
         minVersion,
         this.open?.space ?? null,
         this.labels.space,
-        this.probed(),
+        this.spot,
       );
     }
     if (this.drawing) return;
@@ -213,7 +228,7 @@ export class Viewer {
   /** Whether the reader has been told of a newer version than the open one, which is then shown no more. */
   private superseded(): boolean {
     const scan = this.open?.space.scan;
-    return scan !== undefined && scan.version < this.source.floor(scan.name);
+    return scan !== undefined && scan.version < this.scans.floor(scan.name);
   }
 
   /** Has the worker forget its orders, and work on the scan that is now open. */
@@ -233,10 +248,10 @@ export class Viewer {
     for (const pane of this.panes) pane.askAgain();
   }
 
-  private drawLabels(point: Vec | null): void {
+  private drawLabels(spot: Spot | null): void {
     const { space, problem } = this.labels;
-    const id = space && point && this.probe.label(space, point);
-    setText("label", !space || !point ? "–" : id === 0 ? "none" : String(id ?? "…"));
+    const id = space && spot && this.probe.label(space, spot);
+    setText("label", !space || !spot ? "–" : id === 0 ? "none" : String(id ?? "…"));
     const colour = id ? labelColour(id) : null;
     const swatch =
       colour === null ? "transparent" : `rgb(${colour & 255} ${(colour >> 8) & 255} ${colour >> 16})`;
@@ -248,10 +263,24 @@ export class Viewer {
     return this.panes.find((pane) => pane.number === number);
   }
 
-  private probed(): View["cursor"] | null {
-    if (this.superseded()) return null;
-    const shot = this.pointer?.pane.shown?.shot;
-    return this.pointer && shot ? toWorld(shot, this.pointer.at) : (this.open?.view.cursor ?? null);
+  /** Panes come and go under a pointer that lies still, so this is worked out each time. */
+  private pointed(): { pane: Pane; at: Point } | null {
+    if (!this.pointer) return null;
+    for (const pane of this.panes) {
+      const at = pane.locate(this.pointer);
+      if (pane.visible && Math.min(...at) >= 0 && at[0] < pane.size[0] && at[1] < pane.size[1])
+        return { pane, at };
+    }
+    return null;
+  }
+
+  private probed(): Spot | null {
+    if (!this.open || this.superseded()) return null;
+    const pointed = this.pointed();
+    const shot = pointed?.pane.shown?.shot;
+    return pointed && shot
+      ? spotInPane(shot, pointed.at, this.labels.space)
+      : spotInWorld(this.open.view.cursor, this.labels.space);
   }
 
   private draw(): void {
@@ -259,13 +288,14 @@ export class Viewer {
     const { view = null, space } = this.open ?? {};
     const lost = this.lost ?? this.source.silence;
     const trouble = this.removed ?? lost ?? this.probe.trouble(view !== null && !this.superseded());
-    for (const pane of this.panes) pane.draw(view, trouble);
+    const confirmed = !view || this.probe.confirmed;
+    for (const pane of this.panes) pane.draw(view, { trouble, confirmed, caution: this.labels.caution });
 
-    const point = this.probed();
+    const point = this.spot?.point;
     const reading = space && point && !trouble ? this.probe.describe(space, point) : null;
     for (const field of ["position", "voxel", "value"] as const) setText(field, reading?.[field] ?? "–");
-    this.drawLabels(trouble ? null : point);
-    drawStatus(this.source.ready && !lost, this.source.status);
+    this.drawLabels(trouble ? null : this.spot);
+    drawStatus(this.source.ready && !lost, confirmed || trouble !== null, this.source.status);
     this.events.drawn();
   }
 
@@ -283,7 +313,9 @@ export class Viewer {
     if (reason.error === "denied") this.events.denied(reason);
   }
 
-  private openScan(scan: Scan): void {
+  private openScan(described: Scan): void {
+    const newest = this.scans.newest(described);
+    const scan = newest.version === described.version ? newest : described; // The worker has no later one yet.
     if (scan.name !== this.name || scan.version === this.open?.space.scan.version) return;
     const space = new Space(scan);
     const { view, notice } = this.open
@@ -292,7 +324,7 @@ export class Viewer {
     if (!this.open)
       this.active = this.panes.find(({ name }) => name === this.link.get("active")) ?? this.panes[0];
     for (const pane of this.panes) pane.clear();
-    notify(notice);
+    notify(notice || this.retagNotice);
     [this.open, this.removed] = [{ space, view }, null];
     this.reopen();
     this.events.described(scan);

@@ -2,8 +2,8 @@
 // the labels of another plane.
 
 import type { AnyRequest, Failure, Scan } from "../api";
+import { curveOfLabels, planeOfLabels, type Spaces } from "../label_request";
 import { Space } from "../space";
-import { subtract, type Vec } from "../vector";
 import type { Bandwidth } from "./bandwidth";
 import type { Merger } from "./merger";
 import { Stream, type RequestOptions, type Slice, type StreamEvents, type Unfinished } from "./stream";
@@ -17,20 +17,10 @@ interface Pair {
   labels?: Slice;
 }
 
-/** Labels are never blended, and those of a slab are its middle plane's. */
-function forLabels(request: AnyRequest, image: Space, labels: Space): AnyRequest {
-  const point = (voxel: Vec): Vec => labels.toVoxel(image.toWorld(voxel));
-  const step = (voxels: Vec): Vec => subtract(point(voxels), point([0, 0, 0]));
-  const level = labels.scan.labels ? request.level : 0; // Other scans' levels are averages.
-  const sampling = { viewport: request.viewport, interp: "nearest", level } as const;
-  return "path" in request
-    ? { ...request, ...sampling, path: request.path.map(point) }
-    : { ...sampling, origin: point(request.origin), u: step(request.u), v: step(request.v) };
-}
-
 export class Layers {
   private readonly stream: Stream;
-  private spaces: { image: Space; labels: Space } | null = null;
+  private spaces: Spaces | null = null;
+  private merger: Merger | null = null; // There before the stream is ready.
   private readonly pairs = new Map<number, Pair>(); // By each of their ids, until its request has ended.
 
   constructor(
@@ -39,6 +29,7 @@ export class Layers {
     loading: Promise<Merger>,
     private readonly events: StreamEvents & { labelsFailed(failure: Failure): void },
   ) {
+    loading.then((merger) => (this.merger = merger), reportError);
     this.stream = new Stream(token, floors, loading, {
       ...events,
       slice: this.onSlice.bind(this),
@@ -76,9 +67,13 @@ export class Layers {
     ofLabels?: AnyRequest,
   ): number {
     const id = this.stream.request(lane, scan, request, options);
-    if (!this.spaces || !this.ready) return id;
-    const { image, labels } = this.spaces;
-    const other = ofLabels ?? forLabels(request, image, labels);
+    if (!this.spaces || !this.merger || !this.ready) return id;
+    const { labels } = this.spaces;
+    const other =
+      ofLabels ??
+      ("path" in request
+        ? curveOfLabels(request, this.spaces, this.merger)
+        : planeOfLabels(request, this.spaces));
     const pair: Pair = {
       scan: labels.scan,
       ids: [

@@ -39,11 +39,12 @@ function connect(token: string, floors: Map<string, number>): void {
       post({ type: "scan", scan });
     },
     slice: (slice) => {
-      const { id, version, pixels } = slice;
+      const { id, version, pixels, labels } = slice;
+      const confirmed = !slice.unconfirmed && !labels?.unconfirmed;
       if (id === probe.requestId)
         post({
           type: "reading",
-          reading: { id: probe.id, version, pixels, labels: slice.labels?.pixels ?? null },
+          reading: { id: probe.id, version, pixels, labels: labels?.pixels ?? null, confirmed },
         });
       else scheduler?.receive(slice);
     },

@@ -53,11 +53,13 @@ export class Shader {
   private gain = NaN; // grey = stored * gain + bias
   private bias = NaN;
   private signed = false;
+  private lowest = BLACK; // The shade of the lowest values, which NaN has too.
 
   configure(scan: Scan, { window, invert }: Greys): void {
     const perUnit = (invert ? -255 : 255) / window.width;
     const [gain, bias] = [scan.slope * perUnit, 127.5 + (scan.intercept - window.centre) * perUnit];
     const signed = scan.type === "int16";
+    this.lowest = opaqueGrey(invert ? 255 : 0);
     if (gain === this.gain && bias === this.bias && signed === this.signed) return;
     [this.gain, this.bias, this.signed] = [gain, bias, signed];
     for (let bits = 0; bits < this.table.length; bits++)
@@ -78,7 +80,8 @@ export class Shader {
   }
 
   private colour(stored: number): number {
-    return opaqueGrey((clamp(stored * this.gain + this.bias, 0, 255) + 0.5) | 0); // NaN is black.
+    if (Number.isNaN(stored)) return this.lowest;
+    return opaqueGrey((clamp(stored * this.gain + this.bias, 0, 255) + 0.5) | 0);
   }
 
   private shadeIntegers(bits: Uint8Array | Uint16Array, out: Uint32Array, from: number, to: number): void {

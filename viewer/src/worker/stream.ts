@@ -18,6 +18,7 @@ export interface SliceHeader {
   coarse: boolean;
   curved?: boolean;
   busy?: boolean; // The cluster is past its capacity.
+  unconfirmed?: boolean; // The cluster has not said for some seconds that this version is current.
   width: number;
   height: number;
   voxel_type: VoxelType;
