@@ -170,8 +170,8 @@ class Connection:
 
     def saw(self, version: Version) -> Version:
         with self.lock:
-            if self._newest.setdefault(version.name, version).number <= version.number:
-                self._newest[version.name] = version  # Its tags may have changed under the same number.
+            if self._newest.setdefault(version.name, version).stamp <= version.stamp:
+                self._newest[version.name] = version
             self._floors[version.name] = max(self._floors.get(version.name, 0), version.number)
         return version
 

@@ -57,7 +57,13 @@ def _cut(headers: Message, body: memoryview, with_rows: bool) -> Cut:
         body, rows = body[: -height * _ROW_BYTES], body[-height * _ROW_BYTES :]
         facts["rows"] = np.frombuffer(bytearray(rows), "<f8").reshape(-1, 2, 3)
     return Cut(
-        body, width, height, int(headers["Microtome-Version"]), facts, doubt=headers["Microtome-Doubt"]
+        body,
+        width,
+        height,
+        int(headers["Microtome-Version"]),
+        facts,
+        doubt=headers["Microtome-Doubt"],
+        epoch=int(headers.get("Microtome-Layout-Epoch", 0)),
     )
 
 
@@ -135,7 +141,9 @@ class Gateway:
 
     def open(self, name: str, asked_at: float) -> Version:
         levels = self._json(f"{scan_path(name)}/levels", "levels", waited_ms=_waited_ms(asked_at))["levels"]
-        return Version(name, levels[0]["version"], list(map(json.dumps, levels)))
+        return Version(
+            name, levels[0]["version"], list(map(json.dumps, levels)), levels[0].get("layout_epoch", 0)
+        )
 
     def link(self, version: Version, **params: Any) -> Fields:
         return self._json(f"{scan_path(version.name)}/link", "token", version=version.number, **params)
@@ -144,7 +152,7 @@ class Gateway:
         answer = self._json("/v1/scans", "scans", **query, where=Repeated(where))
         return answer["scans"], answer["more"]
 
-    def start_slice(self, order: Order, _known: int, floor: int, /) -> _PendingSlice:
+    def start_slice(self, order: Order, _known: tuple[int, int], floor: int, /) -> _PendingSlice:
         params = {"viewport" if key == "size" else key: value for key, value in order.plane.items()}
         params.pop("background", None)  # A gateway decides that itself.
         params |= {"min_version": floor, "in_level": order.level, "waited_ms": _waited_ms(order.asked_at)}

@@ -13,6 +13,7 @@ class ListOptions: ...
 class ScanInfo:
     name: str
     version: int
+    epoch: int
     def __init__(self, json: str, /) -> None: ...
     def levels(self) -> list[str]: ...
 
@@ -21,6 +22,7 @@ class Slice:
     height: int
     level: int
     version: int
+    epoch: int
     coarse: bool
     curved: bool
     affine: list[list[float]] | None

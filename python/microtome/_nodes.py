@@ -22,7 +22,11 @@ def _native_of(version: Version) -> _native.ScanInfo:
 
 class _PendingSlice:
     def __init__(
-        self, pending: _native.PendingSlice, order: Order, known: int, like: _native.ScanInfo | None
+        self,
+        pending: _native.PendingSlice,
+        order: Order,
+        known: tuple[int, int],
+        like: _native.ScanInfo | None,
     ) -> None:
         self._pending = pending
         self._order = order
@@ -39,9 +43,9 @@ class _PendingSlice:
         content = memoryview(image)
         if order.extension:
             content = memoryview(image.encode(order.extension, order.window, "fill" not in order.plane))
-        described = None if image.version == self._known else Nodes.describe(image.scan())
+        described = None if (image.version, image.epoch) == self._known else Nodes.describe(image.scan())
         doubt = image.doubt(self._like) if self._like else None
-        return Cut(content, image.width, image.height, image.version, facts, described, doubt)
+        return Cut(content, image.width, image.height, image.version, facts, described, doubt, image.epoch)
 
     def ended_s(self) -> float:
         return self._pending.ended_s()
@@ -53,7 +57,7 @@ class Nodes:
 
     @staticmethod
     def describe(native: _native.ScanInfo) -> Version:
-        return Version(native.name, native.version, native.levels(), native)
+        return Version(native.name, native.version, native.levels(), native.epoch, native)
 
     @staticmethod
     def open_options(options: Mapping[str, Any]) -> _native.OpenOptions:
@@ -73,7 +77,7 @@ class Nodes:
         scans, more = self.client.list(filled(_native.ListOptions(), {**query, "where": where}))
         return json.loads(scans), more
 
-    def start_slice(self, order: Order, known: int, floor: int) -> _PendingSlice:
+    def start_slice(self, order: Order, known: tuple[int, int], floor: int) -> _PendingSlice:
         options: dict[str, Any] = {
             **order.plane,
             "in_level": order.level,

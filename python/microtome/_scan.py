@@ -48,7 +48,7 @@ class _Request:
     def _start(self) -> None:
         connection, name = self._connection, self._order.name
         self._transport, self._floor = connection.transport, connection.floor(name)
-        self._pending = self._transport.start_slice(self._order, connection.newest(name).number, self._floor)
+        self._pending = self._transport.start_slice(self._order, connection.newest(name).stamp, self._floor)
         self._pid = os.getpid()
 
     def result(self) -> tuple[Cut, Version]:
@@ -61,6 +61,9 @@ class _Request:
             cut = self._pending.wait()
             if cut.version > connection.newest(name).number:
                 connection.saw(cut.described or self._transport.open(name, self._order.asked_at))
+            elif (cut.version, cut.epoch) > connection.newest(name).stamp:
+                with contextlib.suppress(UnavailableError):  # An open version needs no catalog to be sliced.
+                    connection.saw(cut.described or self._transport.open(name, self._order.asked_at))
             version = connection.newest(name)
             if cut.version == version.number == connection.floor(name):
                 return cut, version
@@ -140,7 +143,7 @@ class Scan:
         if self._shared.pinned:
             version.require(self.version)
         with self._connection.lock:
-            if version.number >= self._shared.latest.number:
+            if version.stamp >= self._shared.latest.stamp:
                 self._shared.latest = version
         if cut.doubt:
             warnings.warn(f"{self.name}: {cut.doubt}", DoubtWarning, stacklevel=3)

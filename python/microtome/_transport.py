@@ -22,16 +22,22 @@ class Version:
     name: str
     number: int
     levels: list[str] = field(repr=False)  # JSON, which is parsed only for the levels that are used.
+    epoch: int = 0  # It rises when the tags change. Release 0.6 gives none.
     native: Any = field(default=None, compare=False)  # The native client's form, once it has been needed.
     _infos: dict[int, ScanInfo] = field(default_factory=dict, compare=False)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Version, (self.name, self.number, self.levels)
+        return Version, (self.name, self.number, self.levels, self.epoch)
+
+    @property
+    def stamp(self) -> tuple[int, int]:
+        """Of two descriptions of a scan, the later has the higher."""
+        return self.number, self.epoch
 
     def without_patient(self) -> "Version":
         kept = without_patient(self.info(0).attributes)
         levels = [json.dumps(self.fields(level) | {"attributes": kept}) for level in range(len(self.levels))]
-        return Version(self.name, self.number, levels)
+        return Version(self.name, self.number, levels, self.epoch)
 
     def fields(self, level: int) -> Fields:
         return dict(json.loads(self.levels[level]))
@@ -91,8 +97,9 @@ class Cut:
     height: int
     version: int
     facts: Mapping[str, Any]  # The attributes of a Slice other than `info` and `version`.
-    described: Version | None = None  # If its version is not the known one, and the transport has it at hand.
+    described: Version | None = None  # If its stamp is not the known one, and the transport has it at hand.
     doubt: str | None = None  # Why the scan may not belong with the one that it was cut like.
+    epoch: int = 0
 
 
 class Pending(Protocol):
@@ -115,8 +122,8 @@ class Transport(Protocol):
     def page(self, query: Mapping[str, Any], where: list[str]) -> tuple[list[Fields], bool]:
         """One page of a listing, and whether more follow."""
 
-    def start_slice(self, order: Order, known: int, floor: int, /) -> Pending:
-        """Cuts version `floor` or later. The caller has a description of version `known`."""
+    def start_slice(self, order: Order, known: tuple[int, int], floor: int, /) -> Pending:
+        """Cuts version `floor` or later. The caller has a description with the stamp `known`."""
 
     def export(
         self, part: Part, path: str, transfer: Transfer, confirm: Callable[[Version], None], /

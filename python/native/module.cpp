@@ -332,6 +332,7 @@ void bind_results(py::module_& module) {
           [](const std::string& json) { return unwrap(decode<ScanInfo>(unwrap(parse_json(json)))); }))
       .def_readonly("name", &ScanInfo::name)
       .def_readonly("version", &ScanInfo::version)
+      .def_readonly("epoch", &ScanInfo::layout_epoch)
       .def("levels", [](const ScanInfo& scan) {
         std::vector<std::string> levels;
         for (const ScanInfo& level : formats::levels_of(scan)) levels.push_back(dump(level));
@@ -354,6 +355,7 @@ void bind_results(py::module_& module) {
                        const ScanInfo& other) { return client::pairing_doubt(*slice.scan, other); })
       .def("encode", &encode_slice)
       .def_property_readonly("version", [](const Slice& slice) { return slice.scan->version; })
+      .def_property_readonly("epoch", [](const Slice& slice) { return slice.scan->layout_epoch; })
       .def("rows",
            [](const Slice& slice) {
              static_assert(sizeof(Row) == 6 * sizeof(double));

@@ -114,6 +114,20 @@ def test_python_tags_and_filters_through_the_nodes_and_a_gateway(cluster, tmp_pa
             direct.remove(name)
 
 
+def test_pythons_info_follows_tags(cluster):
+    mt = pytest.importorskip("test_python").mt
+    cluster("ingest", "phantom:1", "--dims", "8,8,8", "--name", "retagged", "--tag", "side=left")
+    with mt.connect(cluster.dir) as direct, mt.connect(cluster.status()["gateway"]) as remote:
+        scans = [client.open("retagged") for client in (direct, remote)]
+        cluster("set", "retagged", "--tag", "side=right")
+        wait_until(
+            lambda: {scan.slice(normal=(0, 0, 1)).info.attributes["side"] for scan in scans} == {"right"},
+            timeout=10,
+        )
+        assert [scan.info.attributes["side"] for scan in scans] == ["right", "right"]
+    cluster("rm", "retagged")
+
+
 @pytest.mark.parametrize("tag", ["plain", "=x", "a b=x", "a=x\ny", "a=" + "x" * 1025])
 def test_a_bad_tag_is_refused(cluster, tag):
     cluster("ingest", "phantom:1", "--dims", "8,8,8", "--name", "bad", "--tag", tag, status=2)
