@@ -18,11 +18,12 @@ MANY_ROWS = """
 const [scan] = arguments;
 window.part = "HEAD";
 window.fetch = async (path, { body }) => {
-  if (!part) throw new Error();
+  const body_part = window.part;
+  if (!body_part) throw new Error();
   const query = body ?? new URL(path, location).searchParams;
   const names = Array.from({ length: body ? 200 : 1200 }, (_, i) => `${body ? "b" : "a"}${1000 + i}`)
     .filter((name) => name > query.get("after"));
-  const scans = names.slice(0, query.get("limit")).map((name) => ({ ...scan, name, attributes: { body_part: part } }));
+  const scans = names.slice(0, query.get("limit")).map((name) => ({ ...scan, name, attributes: { body_part } }));
   return Response.json({ scans, more: scans.length < names.length });
 };
 """
@@ -135,10 +136,10 @@ def test_rows_belong_to_one_search_and_are_current_or_say_not(client, gateway, b
         wait_until(lambda count=count: len(listed(browser)) == count)
         browser.execute_script("more.click()")
     wait_until(lambda: len(listed(browser)) == 1200)
-    browser.execute_script("part = 'KNEE'; refresh.click()")
+    browser.execute_script("window.part = 'KNEE'; refresh.click()")
     wait_until(lambda: browser.execute_script("return scans.textContent").count("KNEE") == 1200, timeout=10)
 
-    browser.execute_script("part = ''; refresh.click()")
+    browser.execute_script("window.part = ''; refresh.click()")
     wait_until(lambda: "may be out of date" in browser.text("list-note"))
     assert browser.by_id("list-note").rect["y"] < browser.find_element(By.TAG_NAME, "nav").rect["y"]
 
