@@ -8,6 +8,7 @@ import os
 import selectors
 import socket
 import ssl
+import time
 import urllib.request
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -89,6 +90,9 @@ class Watch(Protocol):
     def heard(self) -> None:
         """Something has come from the gateway."""
 
+    def shook_hands(self, seconds: float) -> None:
+        """Connecting took so long. It is no sign of the gateway's life, since a reverse proxy may end TLS."""
+
     def tick(self, ticks: int) -> None:
         """The channel has waited for that many times TICK_S. An exception ends the wait."""
 
@@ -127,6 +131,7 @@ class Channel:
 
     def connect(self) -> None:
         route = self._route
+        began_at = time.monotonic()
         self._dial(route.proxy or route)
         if route.proxy:
             status = self.ask("CONNECT", route.authority, route.proxy.headers).status
@@ -140,7 +145,7 @@ class Channel:
                     self._socket, server_hostname=route.host, do_handshake_on_connect=False
                 )
             self._complete(selectors.EVENT_READ, self._socket.do_handshake)
-            self.watch.heard()
+            self.watch.shook_hands(time.monotonic() - began_at)
 
     def ask(
         self, method: str, target: str, headers: dict[str, str], body: bytes = b""

@@ -17,6 +17,7 @@ import numpy as np
 
 from microtome._files import MEDIA_TYPES, Draft, extension_of, gzipped
 from microtome._http import Http, Repeated, Request, not_a_gateway
+from microtome._lookout import Lookout
 from microtome._threads import Task, in_order
 from microtome._transport import Cut, Fields, Order, Part, Progress, Transfer, Version, Voxels
 from microtome.errors import DamagedError, InvalidError, NotFoundError
@@ -208,8 +209,23 @@ class Gateway:
 
         if len(pieces) == 1:
             fetch(pieces[0])
-        else:
-            list(in_order(fetch, pieces, _PIECES_IN_FLIGHT))
+            return
+        # A longer step passes extents over, and their loss must not fail the read.
+        dense = max(voxels.step) <= _EXTENT_STEP
+        with Lookout(partial(self._watch, version, voxels, time.monotonic()) if dense else None) as lookout:
+            list(
+                in_order(
+                    lambda piece, cancelled: fetch(piece, lookout.guard(cancelled)), pieces, _PIECES_IN_FLIGHT
+                )
+            )
+
+    def _watch(self, version: Version, voxels: Voxels, asked_at: float, cancelled: threading.Event) -> None:
+        size = [(count - 1) * step + 1 for count, step in zip(voxels.size, voxels.step, strict=True)]
+        params = {"version": version.number, "level": voxels.level, "start": voxels.start, "size": size}
+        request = self._request(
+            f"{scan_path(version.name)}/watch", params | {"waited_ms": _waited_ms(asked_at)}
+        )
+        self._http.get(replace(request, lengthy=True), cancelled)
 
     def stats(self, part: Part, options: Mapping[str, Any], _transfer: Transfer, /) -> Fields:
         where = {"level": part.level, "start": part.start, "size": part.size, "version": part.version or None}

@@ -3,14 +3,16 @@
 import contextlib
 import http.client
 import json
+import secrets
 import ssl
 import threading
 import time
 import zlib
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from email.message import Message
+from functools import partial
 from typing import Any, Self
 from urllib.parse import urlencode
 
@@ -22,9 +24,11 @@ from microtome._types import refusing
 # Waits are counted in ticks, so that a pause of this process is not taken for the gateway's silence.
 _PROBE_TICKS = round(0.3 / TICK_S)
 _OUTAGE_TICKS = round(1.7 / TICK_S)
+_HEDGE_TICKS = round(1.5 / TICK_S)
 _LOST_TICKS = round(60 / TICK_S)  # For one connection, while the gateway answers on others.
 _MOST_IDLE_S = 30  # Firewalls forget idle connections without telling either end.
-_OVERLOAD_PATIENCE_S = 20
+_OVERLOAD_PATIENCE_S = 60
+_MOST_REASON_BYTES = 1 << 13
 _BLOCK_BYTES = 1 << 20
 _LEAST_TIMED_BYTES = 1 << 16  # A smaller body may arrive together with its headers.
 _GZIP_BELOW_BYTES_PER_S = 40e6  # On a faster link, gzip takes longer than it saves.
@@ -86,13 +90,31 @@ def _refusal(status: int, body: bytes) -> errors.Error:
         return not_a_gateway(status)
 
 
+class _BrokenOffError(ConnectionResetError):
+    def __init__(self, arrived: memoryview) -> None:
+        super().__init__("its answer broke off; the gateway's log may say why")
+        self.arrived = arrived
+
+
 def _fill(response: http.client.HTTPResponse, room: memoryview) -> memoryview:
-    if response.readinto(room) != len(room):
-        raise ConnectionResetError(
-            "its answer broke off, as when the scan is replaced, goes out of reach or fails its checksum; "
-            "the gateway's log says why"
-        )
+    if (count := response.readinto(room)) != len(room):
+        raise _BrokenOffError(room[:count])
     return room
+
+
+def _blocks(response: http.client.HTTPResponse, mark: bytes) -> Iterator[memoryview]:
+    """A gateway that breaks a download off ends it with the mark, an error's code and its message."""
+    block = memoryview(b"")
+    while response.length:
+        try:
+            block = _fill(response, memoryview(bytearray(min(response.length, _BLOCK_BYTES))))
+        except _BrokenOffError as error:
+            tail = bytes(block[-_MOST_REASON_BYTES:]) + bytes(error.arrived)
+            code, whole, message = tail.partition(mark)[2].partition(b" ")
+            if whole:
+                raise errors.from_code(code.decode(errors="replace"), message) from None
+            raise
+        yield block
 
 
 def _body(response: http.client.HTTPResponse, room: memoryview | None = None) -> memoryview:
@@ -110,11 +132,36 @@ def _unpacked(response: http.client.HTTPResponse, body: memoryview) -> memoryvie
     return memoryview(bytearray(zlib.decompress(body, wbits=zlib.MAX_WBITS + 16)))
 
 
+class _OvertakenError(Exception):
+    pass
+
+
+class _Hedge:
+    """A second try of a request that is silent. Behind a reverse proxy, its gateway may be frozen while another
+    gives the signs of life."""
+
+    def __init__(self, work: Callable[[threading.Event], tuple[Message, memoryview]]) -> None:
+        self._work = work
+        self._task: Task[tuple[Message, memoryview]] | None = None
+
+    def tick(self, ticks: int) -> None:
+        if not self._task:
+            self._task = Task(self._work) if ticks >= _HEDGE_TICKS else None
+        elif self._task.outcome.done() and not isinstance(
+            self._task.outcome.exception(), errors.OverloadedError
+        ):
+            raise _OvertakenError(self._task)
+
+
 class _Watch:
     """Tells a gateway that is busy or far from one that is out of reach. Only the last is silent on every
     connection, including one that asks for /healthz."""
 
-    def __init__(self, http: "Http", cancelled: threading.Event | None, lengthy: bool) -> None:
+    def __init__(
+        self, http: "Http", cancelled: threading.Event | None, lengthy: bool, hedge: _Hedge | None
+    ) -> None:
+        self._hedge = hedge
+        self._handshakes = http.handshakes
         self._http = http
         self._lengthy = lengthy
         self._cancelled = cancelled
@@ -129,12 +176,22 @@ class _Watch:
         self._http.signs_of_life += 1
         self._heed_cancel()
 
+    def shook_hands(self, seconds: float) -> None:
+        self._http.handshakes += 1
+        self._http.handshake_ticks = min(int(seconds / TICK_S), _OUTAGE_TICKS)
+
     def tick(self, ticks: int) -> None:
         self._heed_cancel()
+        if self._hedge:
+            self._hedge.tick(ticks)
         signs = self._http.signs_of_life
         self._quiet_ticks = self._quiet_ticks + 1 if ticks > 1 and signs == self._signs else 1
         self._signs = signs
-        if self._quiet_ticks >= _OUTAGE_TICKS or (ticks >= _LOST_TICKS and not self._lengthy):
+        if self._quiet_ticks == 1:
+            self._handshakes = self._http.handshakes
+        # A probe of a far gateway must connect first.
+        excused = self._http.handshake_ticks if self._http.handshakes != self._handshakes else 0
+        if self._quiet_ticks >= _OUTAGE_TICKS + excused or (ticks >= _LOST_TICKS and not self._lengthy):
             raise TimeoutError("it does not answer")
         if self._quiet_ticks >= _PROBE_TICKS:
             self._http.probe()
@@ -165,13 +222,34 @@ class Http:
         self._probing = threading.Lock()
         self._probe: Task[Any] | None = None
         self._throughput = _Throughput()
+        self._proxied = False
         self.signs_of_life = 0
+        self.handshakes = 0
+        self.handshake_ticks = 0  # How long the last one took.
 
     def get(
         self, request: Request, cancelled: threading.Event | None = None, room: memoryview | None = None
     ) -> tuple[Message, memoryview]:
         """The headers, and the body, which may be in `room`."""
-        with self._response(request, cancelled) as response, self._reaching():
+        if not self._proxied or request.lengthy:
+            return self._get(request, cancelled, room)
+        try:
+            return self._get(request, cancelled, room, _Hedge(partial(self._get, request)))
+        except _OvertakenError as overtaken:
+            second: Task[tuple[Message, memoryview]] = overtaken.args[0]
+        return second.result()
+
+    def _get(
+        self,
+        request: Request,
+        cancelled: threading.Event | None,
+        room: memoryview | None = None,
+        hedge: _Hedge | None = None,
+    ) -> tuple[Message, memoryview]:
+        with self._response(request, cancelled, {}, hedge) as response, self._reaching():
+            self._proxied = (
+                "Server" in response.headers or "Via" in response.headers
+            )  # A gateway sends neither.
             began_at = time.monotonic()
             body = _body(response, room)
             self._throughput.add(len(body), time.monotonic() - began_at)
@@ -180,14 +258,14 @@ class Http:
     @contextlib.contextmanager
     def download(self, request: Request) -> Iterator[tuple[int, Iterator[memoryview]]]:
         """The length of a body of any size, and its blocks."""
+        mark = secrets.token_hex(16)
 
         def blocks(response: http.client.HTTPResponse) -> Iterator[memoryview]:
-            while response.length:
-                with self._reaching():
-                    block = _fill(response, memoryview(bytearray(min(response.length, _BLOCK_BYTES))))
-                yield block
+            with self._reaching():
+                yield from _blocks(response, mark.encode())
 
-        with self._response(request, None, packed=False) as response:
+        headers = {"Accept-Encoding": "identity", "Microtome-Break-Mark": mark}
+        with self._response(request, None, headers) as response:
             if not response.length:  # A download that broke off could not be told from a whole one.
                 raise not_a_gateway()
             yield response.length, blocks(response)
@@ -199,7 +277,7 @@ class Http:
 
     def _ask_health(self, cancelled: threading.Event) -> None:
         with contextlib.suppress(errors.Error):
-            self.get(Request("/healthz"), cancelled)
+            self._get(Request("/healthz"), cancelled)
 
     @contextlib.contextmanager
     def _reaching(self) -> Iterator[None]:
@@ -216,16 +294,22 @@ class Http:
 
     @contextlib.contextmanager
     def _response(
-        self, request: Request, cancelled: threading.Event | None, *, packed: bool = True
+        self,
+        request: Request,
+        cancelled: threading.Event | None,
+        extra: dict[str, str],
+        hedge: _Hedge | None = None,
     ) -> Iterator[http.client.HTTPResponse]:
         """One with status 200. It waits its turn while the gateway is overloaded."""
-        headers = {"Accept-Encoding": "gzip" if packed and self._throughput.is_slow() else "identity"}
+        headers = {"Accept-Encoding": "gzip" if self._throughput.is_slow() else "identity"} | extra
         if request.token:
             headers["Authorization"] = f"Bearer {request.token}"
         give_up_at = time.monotonic() + _OVERLOAD_PATIENCE_S
         while True:
             with self._reaching():
-                channel, response = self._begin(request, headers, _Watch(self, cancelled, request.lengthy))
+                channel, response = self._begin(
+                    request, headers, _Watch(self, cancelled, request.lengthy, hedge)
+                )
             try:
                 if response.status == http.HTTPStatus.OK:
                     yield response

@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "base/floating_point.h"
-#include "base/shared_state.h"
+#include "base/threads.h"
 #include "base/types.h"
 #include "microtome/error.h"
 
@@ -173,10 +173,11 @@ inline py::object hold_back(const py::object& interrupt) {
   const auto release = [](void* exception) {
     const auto held = std::make_shared<Held>(static_cast<PyObject*>(exception));
     Py_AddPendingCall(kRaise, new std::shared_ptr(held));
-    std::thread([held, main = ::pthread_self()] {
+    auto reminder = try_start_thread([held, main = ::pthread_self()] {
       std::this_thread::sleep_for(100ms);
       if (!held->raised.exchange(true)) ::pthread_kill(main, SIGINT);
-    }).detach();
+    });
+    if (reminder) reminder->detach();
   };
   return py::capsule(static_cast<const void*>(interrupt.inc_ref().ptr()), +release);
 }

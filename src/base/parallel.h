@@ -41,9 +41,11 @@ Result<> parallel_for(Pool& pool, std::size_t count, std::size_t threads, const 
   std::vector<std::future<void>> runs;
   while (runs.size() < std::min(threads, count)) {
     std::packaged_task<void()> task(run);
-    runs.push_back(task.get_future());
-    pool.submit(std::move(task));
+    std::future<void> ended = task.get_future();
+    if (!pool.try_submit(std::move(task))) break;
+    runs.push_back(std::move(ended));
   }
+  if (runs.empty()) run();
   for (const auto& each : runs) each.wait();
   for (auto& each : runs) each.get();
   return outcome;

@@ -12,7 +12,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/shared_state.h"
+#include "base/threads.h"
 #include "base/types.h"
 
 namespace microtome {
@@ -29,15 +29,15 @@ class Pool {
       : max_threads_(max_threads), max_queued_(max_queued), term_(term) {}
   ~Pool() { stop(); }
 
-  // False, and the task is dropped, if the queue is full or the pool has stopped.
+  // False, and the task is dropped, if the queue is full or the pool has stopped, or if it has no thread and
+  // none can start.
+  [[nodiscard]] bool try_submit(Task task) { return offer(task) == Offer::taken; }
+
+  // The same, for a server's task that nothing can refuse: the caller waits until a first thread can start.
   bool submit(Task task) {
-    const std::scoped_lock lock(mutex_);
-    if (stopped_ || queue_.size() >= max_queued_) return false;
-    queue_.push_back(std::move(task));
-    if (queue_.size() > idle_ && threads_.size() < max_threads_)
-      threads_.push_back(start_thread([this] { work(); }));
-    wake_.notify_one();
-    return true;
+    for (;; std::this_thread::sleep_for(kThreadRetry)) {
+      if (const Offer outcome = offer(task); outcome != Offer::no_thread) return outcome == Offer::taken;
+    }
   }
 
   // Waits for the running tasks. Queued ones never run.
@@ -46,6 +46,20 @@ class Pool {
   void drain() { end(true); }
 
  private:
+  enum class Offer : std::uint8_t { taken, refused, no_thread };
+
+  Offer offer(Task& task) {
+    const std::scoped_lock lock(mutex_);
+    if (stopped_ || queue_.size() >= max_queued_) return Offer::refused;
+    if (queue_.size() >= idle_ && threads_.size() < max_threads_) {
+      if (auto thread = try_start_thread([this] { work(); })) threads_.push_back(*std::move(thread));
+      if (threads_.empty()) return Offer::no_thread;
+    }
+    queue_.push_back(std::move(task));
+    wake_.notify_one();
+    return Offer::taken;
+  }
+
   void end(bool run_queued) {
     {
       const std::scoped_lock lock(mutex_);

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/result.h"
-#include "base/shared_state.h"
+#include "base/threads.h"
 
 namespace microtome {
 namespace {
@@ -34,10 +34,15 @@ class RealSignal final : public Signal {
 
 class RealThread final : public Thread {
  public:
-  explicit RealThread(std::function<void()> body) : thread_(start_thread(std::move(body))) {}
+  // Only a node spawns these, and it cannot do without them.
+  explicit RealThread(std::function<void()> body) {
+    const auto run = [kept = std::make_shared<std::function<void()>>(std::move(body))] { (*kept)(); };
+    for (thread_ = try_start_thread(run); !thread_; thread_ = try_start_thread(run))
+      std::this_thread::sleep_for(kThreadRetry);
+  }
 
  private:
-  std::jthread thread_;
+  Result<std::jthread> thread_;
 };
 
 class RealRuntime final : public Runtime {

@@ -24,7 +24,8 @@ class Sampler {
   void refresh() {
     collect(Time());
     if (next_.valid() || Clock::now() < last_.ended + (kRestFactor * (last_.ended - last_.began))) return;
-    next_ = std::async(std::launch::async, [this, began = Clock::now()] {
+    // If no thread can start, `collect` makes the reading.
+    next_ = std::async(std::launch::async | std::launch::deferred, [this, began = Clock::now()] {
       std::string text = read_();
       return Reading{std::move(text), began, Clock::now()};
     });
@@ -44,7 +45,7 @@ class Sampler {
   };
 
   void collect(Time deadline) {
-    if (next_.valid() && next_.wait_until(deadline) == std::future_status::ready) last_ = next_.get();
+    if (next_.valid() && next_.wait_until(deadline) != std::future_status::timeout) last_ = next_.get();
   }
 
   const std::function<std::string()> read_;

@@ -29,10 +29,11 @@ void in_child() {
   lock = kFreeLock;
 }
 
-// OpenSSL heeds this only if nothing in the process has used it yet. Otherwise `close_shared_state` is
-// needed.
+// OpenSSL agrees to stay whole at exit only if nothing in the process has used it yet. Otherwise it calls
+// `close_shared_state` before it frees anything.
 [[gnu::constructor]] void prepare_process() {
   ::OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  ::OPENSSL_atexit(close_shared_state);
   ::pthread_atfork([] { ending.lock(); }, [] { ending.unlock(); }, [] { ending.unlock(); });
   ::pthread_atfork(before_fork, in_parent, in_child);
 }

@@ -371,7 +371,8 @@ Result<std::pair<Json, Json>> hash_of(EtcdHttp& http, const Address& member, Rev
 }
 
 bool hashes_agree(EtcdHttp& http, const Address& one, const Address& other, Revision revision) {
-  auto others = std::async(std::launch::async, [&] { return hash_of(http, other, revision); });
+  auto others =
+      std::async(std::launch::async | std::launch::deferred, [&] { return hash_of(http, other, revision); });
   const auto own = hash_of(http, one, revision);
   const auto theirs = others.get();
   return own && theirs && *own == *theirs;

@@ -27,7 +27,8 @@ Newest followed_by(Client::Parts& parts) {
 
 BoxReader::BoxReader(Client::Parts& parts, const catalog::ScanRecord& record, Time asked_at)
     : engine_(*parts.engine),
-      watch_(engine_, followed_by(parts), std::make_shared<const ops::OpenVersion>(record), asked_at) {}
+      watch_({engine_, *parts.rpc, followed_by(parts)}, std::make_shared<const ops::OpenVersion>(record),
+             asked_at) {}
 
 // Blobs are decoded here, and not as they arrive, so that the engine's one thread only copies.
 void BoxReader::start(flow::Group& group, Pass& pass, std::size_t memory_bytes, const Deliver& deliver) {

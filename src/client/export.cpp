@@ -108,7 +108,7 @@ class ExportGraph {
 
   Result<> write(std::uint32_t level, const Box& box, Bytes& voxels) {
     done_bytes_ += voxels.size();
-    return client::write_to_sink(sink_, level, box, voxels, reader_.outage());
+    return client::write_to_sink(sink_, level, box, voxels, reader_.outage(), options_.stop);
   }
 
   BoxReader& reader_;

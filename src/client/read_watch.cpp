@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/json.h"
+#include "ops/lacks.h"
 
 namespace microtome::client {
 namespace {
@@ -13,9 +14,8 @@ bool among(const Holders& holders, const std::vector<NodeId>& sorted) {
 
 }  // namespace
 
-ReadWatch::ReadWatch(ops::Engine& engine, Newest newest, ops::Version version, Time asked_at)
-    : engine_(engine),
-      newest_(std::move(newest)),
+ReadWatch::ReadWatch(ReadHost host, ops::Version version, Time asked_at)
+    : host_(std::move(host)),
       shape_(geometry::shape_of(version->record.info)),
       deadline_{asked_at},
       version_(std::move(version)) {}
@@ -27,7 +27,8 @@ ReadWatch::Pass& ReadWatch::plan(std::uint32_t level, const Blocks& blocks) {
 Result<> ReadWatch::look_ahead() {
   ops::Version used = version();
   // A read by an outdated layout does not fail, since it searches, but it costs much more.
-  if (const auto now = newest_(used, false); now && move_on(used, *now)) used = *now;
+  if (const auto now = host_.newest(used, false); now && move_on(used, *now)) used = *now;
+  MT_TRY(look_for_lacks(used));
   const std::vector<NodeId> gone = silent_nodes(used);
   if (gone.size() < 2 || std::pair(gone, used) == harmless_) return {};
   const std::optional<Holders> pair = find_pair(used, gone);
@@ -40,6 +41,52 @@ Result<> ReadWatch::look_ahead() {
       {Code::unavailable, fmt::format("extents of {} are unavailable: nodes {} hold them, and do not answer",
                                       dump(used->record.info.name), fmt::join(*pair, " and "))},
       true);
+}
+
+Result<> ReadWatch::look_for_lacks(const ops::Version& used) {
+  if (survey_) {
+    const std::optional<Result<>> outcome = survey_->poll();
+    if (!outcome) return {};
+    const ops::Version surveyed = survey_->version();
+    const std::vector<ExtentId> doubted = survey_->doubted();
+    survey_.reset();
+    if (!*outcome && outcome->error().code == Code::unavailable) {
+      MT_TRY(recover(surveyed, doubted, outcome->error()));
+      for (Pass& pass : passes_) pass.surveyed = 0;
+    }
+  }
+  if (will_end_soon()) return {};
+  if (const auto extents = next_to_survey(used); !extents.empty())
+    survey_.emplace(host_, used, deadline_, extents);
+  return {};
+}
+
+// Such a read meets any loss in time by itself.
+bool ReadWatch::will_end_soon() const {
+  constexpr Duration kSoon = 1s;
+  const Duration spent = Clock::now() - deadline_.asked_at;
+  if (spent >= kSoon) return false;
+  std::ptrdiff_t planned = 0;
+  std::ptrdiff_t fetched = 0;
+  for (const Pass& pass : passes_) {
+    planned += std::ssize(pass.fetched);
+    fetched += std::ranges::count_if(pass.fetched, [](const auto& done) { return done.load(); });
+  }
+  return spent * planned <= kSoon * fetched;
+}
+
+// The extents of the next blocks, in rising order.
+std::vector<ExtentId> ReadWatch::next_to_survey(const ops::Version& used) {
+  const std::size_t enough = std::clamp(used->nodes.size(), 16UZ, 64UZ) * ops::AskLacks::kMostExtents / 2;
+  std::vector<ExtentId> extents;
+  for (Pass& pass : passes_) {
+    for (; !pass.rebuilds && pass.surveyed < pass.blocks.size() && extents.size() < enough; ++pass.surveyed) {
+      if (!pass.fetched[pass.surveyed])
+        std::ranges::copy(extents_of(pass.level, pass.blocks[pass.surveyed]), std::back_inserter(extents));
+    }
+  }
+  std::ranges::sort(extents);
+  return extents;
 }
 
 ops::Version ReadWatch::version() {
@@ -73,7 +120,7 @@ Result<> ReadWatch::recover(const ops::Version& used, std::span<const ExtentId> 
 // An old version stays for a while, so its replacement is the cause only if its holders answer, and not in an
 // `outage`. Asking the catalog in one would delay the error.
 Result<> ReadWatch::follow(const ops::Version& used, const Error& unavailable, bool outage) {
-  const ops::Version now = MT_TRY(newest_(used, !outage));
+  const ops::Version now = MT_TRY(host_.newest(used, !outage));
   if (move_on(used, now)) return {};
   if (now->record.id() != used->record.id() && !outage)
     return fail(Code::conflict, "{} was replaced while it was being read", used->record.info.name);
@@ -91,7 +138,7 @@ bool ReadWatch::move_on(const ops::Version& used, const ops::Version& now) {
 
 // In rising order.
 std::vector<NodeId> ReadWatch::silent_nodes(const ops::Version& used) {
-  return engine_.loop().run([&] { return engine_.watch(used->nodes, deadline_); });
+  return host_.engine.loop().run([&] { return host_.engine.watch(used->nodes, deadline_); });
 }
 
 // Those of the `nodes`, which are in rising order, that are the holders of an extent yet to be fetched.

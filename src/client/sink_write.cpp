@@ -6,11 +6,14 @@
 #include "base/result.h"
 #include "base/shared_state.h"
 #include "base/types.h"
+#include "flow/group.h"
 
 namespace microtome::client {
 namespace {
 
 constexpr Duration kGrace = 100ms;  // For an interrupted write to return. It comes out of the promised 2 s.
+// A write that is left behind keeps its draft from being removed, so one that is only slow is awaited.
+constexpr Duration kCancelGrace = 3s;
 
 struct Write {
   std::shared_ptr<Sink> sink;
@@ -23,7 +26,7 @@ struct Write {
 }  // namespace
 
 Result<> write_to_sink(const std::shared_ptr<Sink>& sink, std::uint32_t level, const Box& box, Bytes& voxels,
-                       const std::stop_token& outage) {
+                       const std::stop_token& outage, const std::stop_token& cancel) {
   if (!sink->self_contained()) return sink->write(level, box, voxels.view());
   const auto write = std::make_shared<Write>(sink, std::move(voxels));
   std::packaged_task task(
@@ -35,10 +38,15 @@ Result<> write_to_sink(const std::shared_ptr<Sink>& sink, std::uint32_t level, c
     write->ended = true;
     write->changed.notify_one();
   });
+  std::stop_source unwanted;
+  const std::stop_callback on_outage(outage, [&] { unwanted.request_stop(); });
+  const std::stop_callback on_cancel(cancel, [&] { unwanted.request_stop(); });
   std::unique_lock lock(write->mutex);
   const auto ended = [&] { return write->ended; };
-  if (!write->changed.wait(lock, outage, ended) && !write->changed.wait_for(lock, kGrace, ended)) {
+  if (!write->changed.wait(lock, unwanted.get_token(), ended) &&
+      !write->changed.wait_for(lock, outage.stop_requested() ? kGrace : kCancelGrace, ended)) {
     writer.detach();
+    if (!outage.stop_requested()) return flow::cancelled();
     return fail(Code::unavailable, "extents of the scan are unavailable, and the output does not answer");
   }
   voxels = std::move(write->voxels);

@@ -33,7 +33,7 @@ struct Inputs {
 struct Watched {
   Watched(const StatisticsHost& host, ops::Version version, std::uint32_t level, const Blocks& blocks,
           Time asked_at)
-      : watch(host.engine, host.newest, std::move(version), asked_at), last_pass(watch.plan(level, blocks)) {}
+      : watch(host.reads, std::move(version), asked_at), last_pass(watch.plan(level, blocks)) {}
 
   ReadWatch watch;
   ReadWatch::Pass& last_pass;  // A block is wanted until this has read it.
@@ -281,7 +281,7 @@ class Measurement {
         std::forward<Arguments>(arguments)...,
         [promise = std::move(promise)](Result<> result) mutable { promise.set_value(std::move(result)); });
     job->deadline = scans_[0].watch.deadline();
-    return host_.engine.await(std::move(job), std::move(outcome), group_.stop(), host_.prepare);
+    return host_.reads.engine.await(std::move(job), std::move(outcome), group_.stop(), host_.reads.prepare);
   }
 
   const StatisticsHost& host_;
@@ -414,8 +414,8 @@ Result<Statistics> Client::statistics(const std::string& name, const StatisticsO
     return std::make_shared<const ops::OpenVersion>(record);
   };
   constexpr std::size_t kThreads = 16;  // They mostly wait for nodes.
-  Statistics result =
-      MT_TRY(client::measure({*parts_->engine, kThreads, open, client::followed_by(*parts_)}, name, timed));
+  const client::ReadHost reads{*parts_->engine, *parts_->rpc, client::followed_by(*parts_)};
+  Statistics result = MT_TRY(client::measure({reads, kThreads, open}, name, timed));
   for (const ScanInfo& scan : opened) MT_TRY(parts_->check_floor(scan));
   return result;
 }

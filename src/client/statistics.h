@@ -18,11 +18,9 @@ namespace client {
 
 // What a measurement needs of the client or gateway that runs it. Several threads call the functions.
 struct StatisticsHost {
-  ops::Engine& engine;
+  ReadHost reads;
   std::size_t threads = 1;
   std::function<Result<ops::Version>(const std::string& name)> open;
-  Newest newest;
-  std::function<void(flow::Job&)> prepare{};          // On the engine's thread, before each job starts.
   std::function<Result<>(std::size_t bytes)> grow{};  // To the labels' total, one call at a time.
 };
 

@@ -60,19 +60,20 @@ Result<ops::Version> ViewerHost::open(const std::string& name, const CallOptions
 
 void ViewerHost::look_up(const std::string& name, Duration extra,
                          std::function<void(const Result<ops::Version>&)> done) {
-  lookups_.submit([this, name, extra, done = std::move(done), asked_at = now()] {
+  const bool taken = lookups_.try_submit([this, name, extra, done, asked_at = now()] {
     const bool late = now() >= std::max(asked_at + patience_, heard_out_at(asked_at));
     post([done, found = late ? std::unexpected(catalog::cluster_is_silent())
                              : open(name, {.asked_at = asked_at + extra})] { done(found); });
   });
+  if (!taken) post([done = std::move(done)] { done(no_thread()); });
 }
 
 void ViewerHost::ask_hints(std::vector<std::string> names,
                            std::function<void(std::span<const catalog::ScanHint>)> done) {
-  if (names.empty()) return post([done = std::move(done)] { done({}); });
-  checks_.submit([this, names = std::move(names), done = std::move(done)] {
+  const bool asked = !names.empty() && checks_.try_submit([this, names = std::move(names), done] {
     post([done, hints = opener_.hints(directory_, names)] { done(hints); });
   });
+  if (!asked) post([done = std::move(done)] { done({}); });
 }
 
 }  // namespace microtome::client

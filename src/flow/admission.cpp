@@ -20,6 +20,11 @@ constexpr float kBusyLoad = 0.5F;
 constexpr float kFullLoad = 0.75F;
 constexpr int kSlowStartTrips = 4;  // Round trips that TCP may need for one ask's answers.
 
+struct Running {
+  std::size_t jobs = 0;
+  std::size_t memory_bytes = 0;
+};
+
 template <class T>
 T percentile(std::span<AskSample> asks, std::ptrdiff_t percent, T AskSample::* field) {
   const auto chosen = asks.begin() + ((std::ssize(asks) - 1) * percent / 100);
@@ -61,8 +66,8 @@ bool Gather::drop_late_jobs() {
 // other order would read more just when the disks have fallen behind. Views take turns, so one whose jobs
 // replace each other keeps its place.
 Gather::Run* Gather::next_to_begin() {
-  std::size_t running = 0;
-  std::size_t memory_bytes = 0;
+  Running all;
+  Running viewed;  // Background work waits for all jobs, but no other job waits for it.
   for (auto& [token, user] : users_) user = {user.jobs, user.begun_at};
   const auto first_of = [](const auto& entry) { return entry.second.runs.begin()->second; };
   const auto firsts = queues_ | std::views::transform(first_of);
@@ -70,13 +75,16 @@ Gather::Run* Gather::next_to_begin() {
   for (const auto& [id, run] : active_) run->job->pacer->running = 0;
   for (const auto& [id, run] : active_) {
     if (run->outcome || !(run->begun || run->planning)) continue;
-    ++running;
+    const bool background = run->job->order.background;
+    ++all.jobs;
+    if (!background) ++viewed.jobs;
     ++run->user->second.running;
     if (!run->begun || run->held()) continue;
     // A job that has stalled on a few nodes holds up no others.
     const bool stalled = !run->working() && clock_ - run->progress_at >= Peers::kSilence;
     const auto is_open = [&](AskId ask) { return asks_.contains(ask); };
-    if (!stalled) memory_bytes += run->job->memory_bytes;
+    if (!stalled) all.memory_bytes += run->job->memory_bytes;
+    if (!stalled && !background) viewed.memory_bytes += run->job->memory_bytes;
     if (!stalled || std::ranges::count_if(run->asks, is_open) > kFewAsks) ++run->job->pacer->running;
   }
   const auto turn = [](const Run& run) {
@@ -87,23 +95,28 @@ Gather::Run* Gather::next_to_begin() {
   };
   for (Run* run : firsts) {
     if (!run->job->pacer->allows(now_) || room_for(*run->job) == 0) continue;
+    const Running& rivals = run->job->order.background ? all : viewed;
+    if (rivals.jobs >= kLeastRunning && rivals.memory_bytes > window_.most()) continue;
+    // Up to an equal share, a user is not held up by the others' jobs.
+    if (rivals.jobs >= kMaxRunning && run->user->second.running * users_.size() >= kMaxRunning) continue;
     Run*& next = run->user->second.next;
     if (next == nullptr || turn(*run) < turn(*next)) next = run;
   }
-  if (users_.empty() || (running >= kLeastRunning && memory_bytes > window_.most())) return nullptr;
-  // The user with the fewest running goes first, and up to an equal share is not held up by the others' jobs.
+  if (users_.empty()) return nullptr;
+  // The user with the fewest running goes first.
   const User& user =
       std::ranges::min_element(users_, {}, [](const auto& entry) {
         return std::tuple(entry.second.next == nullptr, entry.second.running, entry.second.begun_at);
       })->second;
-  return running >= kMaxRunning && user.running * users_.size() >= kMaxRunning ? nullptr : user.next;
+  return user.next;
 }
 
 // In extents.
 std::size_t Gather::room_for(const Job& job) const {
   const std::size_t each = std::max(job.answer_cost, 1UZ);
-  if (!job.order.background) return window_.room(each);
-  return background_window_.has_room() ? std::min(window_.room(each), background_window_.room(each)) : 0;
+  const std::size_t shared = window_open_ ? window_.room(each) : 0;
+  if (!job.order.background) return std::max(shared, window_.reserve(each, background_window_));
+  return background_window_.has_room() ? std::min(shared, background_window_.room(each)) : 0;
 }
 
 // What the job's viewer has been sent, and the background work that shares its link by the caller's choice.

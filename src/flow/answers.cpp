@@ -1,5 +1,6 @@
 // The life of an ask: its answers, and what becomes of the extents that it leaves unanswered.
 #include "flow/run.h"
+#include "wire/long_orders.h"
 
 namespace microtome::flow {
 namespace {
@@ -127,9 +128,10 @@ void Gather::settle(Run& run, std::uint32_t index, const Ask& ask, wire::Answer 
     --run.remaining;
     if (token.lacked) run.lacking_since.reset();
     if (!run.stuck.empty()) run.screened_at.reset();
-    if (const Result<> merged = run.job->merge(answer.extent, {bytes, answer.bytes}); !merged)
-      run.fail(merged.error());
-    return;
+    return run.attempt([&] {
+      if (const Result<> merged = run.job->merge(answer.extent, {bytes, answer.bytes}); !merged)
+        run.fail(merged.error());
+    });
   }
   if (ask.searches) return;
   if (answer.bytes == wire::Answer::kLate || place == kCachingPlace) {
@@ -195,8 +197,9 @@ void Gather::ask_again(NodeId node, std::size_t count, Time now) {
     for (std::size_t at = 0; at < ask.tokens.size(); ++at) {
       if (ask.tokens[at] != Ask::kAnswered) extents.push_back(ask.extents[at]);
     }
-    wire::Ask::append(port_.outbox(node), number_of(ids.front()), ask.mode, running(ask.job)->job->order,
-                      extents);
+    Run& run = *running(ask.job);
+    wire::Ask::append(port_.outbox(node), number_of(ids.front()), ask.mode, run.job->order, extents);
+    if (wire::is_long(run.job->order)) run.ordered_by[node] = ids.front();
     ask.turned_away = false;
     ask.sent_at = now;
     ask.delivered_before = window_.delivered();
@@ -230,6 +233,7 @@ void Gather::close(AskId id) {
 }
 
 void Gather::close_asks(NodeId node) {
+  for (const auto& [id, run] : active_) run->ordered_by.erase(node);
   for (auto entry = asks_.begin(); entry != asks_.end();) {
     const auto& [id, ask] = *entry++;
     if (ask->peer->id != node) continue;

@@ -28,6 +28,12 @@ class CongestionWindow {
   [[nodiscard]] std::size_t room(std::size_t each) const {
     return out_ <= size_ ? ((size_ - out_) / each) + 1 : 0;
   }
+  // The same for a quarter of the window that is kept beyond the reach of `background`, whose credit also
+  // counts here. That work may lie in the disks' queues for seconds.
+  [[nodiscard]] std::size_t reserve(std::size_t each, const CongestionWindow& background) const {
+    const std::size_t used = out_ - background.out_;
+    return background.out_ > 0 && used <= size_ / 8 ? (((size_ / 4) - used) / each) + 1 : 0;
+  }
   [[nodiscard]] std::size_t delivered() const { return delivered_; }
 
   void lend(std::size_t bytes, Time now) {

@@ -82,8 +82,8 @@ void Gather::take_step() {
   stepped_ = next->first;
   Run& run = *next->second;
   if (run.planning) return list(run);
-  if (run.job->behind) return run.job->catch_up();
-  if (run.job->complete()) run.outcome.emplace();
+  if (run.job->behind) return run.attempt([&] { run.job->catch_up(); });
+  run.complete();
 }
 
 // Brings the job's places in `queues_` and `active_` up to date. One that salvages can be in both.
@@ -110,12 +110,15 @@ void Gather::file(Run& run) {
 void Gather::list(Run& run) const {
   if (run.listed) return;
   Job& job = *run.job;
-  run.listed = job.plan();
-  run.planning = !run.listed;
-  if (run.planning) return;
-  run.extents = job.split();
-  run.tokens.reserve(run.extents.size());
-  for (const Route& route : job.route(run.extents)) run.tokens.emplace_back(route);
+  run.attempt([&] {
+    run.planning = !job.plan();
+    if (run.planning) return;
+    run.extents = job.split();
+    run.tokens.reserve(run.extents.size());
+    for (const Route& route : job.route(run.extents)) run.tokens.emplace_back(route);
+    run.listed = true;
+  });
+  if (!run.listed) return;
   run.remaining = job.stats.extents = run.extents.size();
   job.answer_cost = std::max(job.answer_cost, kLeastAnswerCost);
   if (job.traced) job.trace.push_back({"plan", kAnyNode, now_, Clock::now(), job.stats.extents});
@@ -217,10 +220,7 @@ void Gather::pump(Time now, bool listening) {
       Run& run = *entry->second;
       if (run.listed && !run.outcome) screen(run);
       if (!run.outcome) search(run);
-      if (!run.outcome && run.begun && run.remaining == 0 && !run.working()) {
-        run.completing = true;
-        if (run.job->complete()) run.outcome.emplace();
-      }
+      if (!run.outcome && run.begun && run.remaining == 0 && !run.working()) run.complete();
       ++entry;
       file(run);
       if (!run.outcome) continue;
@@ -248,9 +248,9 @@ bool Gather::share_credit() {
   const auto retries = [](const auto& entry) {
     return entry.second->wants_credit() && !entry.second->again.empty();
   };
-  if (!window_.has_room() && std::ranges::none_of(active_, retries)) return false;
+  window_open_ = window_.has_room() || std::ranges::any_of(active_, retries);
   bool changed = false;
-  while (window_.room(1) > 0) {
+  while ((window_open_ && window_.room(1) > 0) || window_.reserve(1, background_window_) > 0) {
     Run* next = next_to_begin();
     if (next != nullptr) {
       list(*next);

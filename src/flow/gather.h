@@ -143,7 +143,7 @@ class Gather {
   [[nodiscard]] bool route(Run& run, std::uint32_t index);
   void assign(Run& run, std::uint32_t index, Source source);
   [[nodiscard]] bool is_covered(const Token& token, NodeId node);
-  void write_ask(const Run& run, AskId id, Ask& ask, std::span<const ExtentId> extents);
+  void write_ask(Run& run, AskId id, Ask& ask, std::span<const ExtentId> extents);
   void on_popularity(Run& run, const Ask& ask, std::uint32_t popularity, Time now);
   void read_ahead(const Run& run, std::span<const ExtentId> extents);
   [[nodiscard]] std::string excuses(const Token& token);
@@ -188,6 +188,7 @@ class Gather {
   CongestionWindow window_;
   // Background work needs credit from both. This one keeps its queue short on a link that viewers share.
   CongestionWindow background_window_;
+  bool window_open_ = true;  // Enough of `window_` was free when credit was last shared out.
   Arrivals arrivals_;
   std::uint64_t background_bytes_ = 0;  // Received.
   std::uint16_t untold_drops_ = 0;      // The next ask reports them.

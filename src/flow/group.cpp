@@ -3,7 +3,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include "base/shared_state.h"
+#include "base/threads.h"
 #include "base/types.h"
 
 namespace microtome::flow {
@@ -27,14 +27,19 @@ Group::Group(const std::stop_token& outer, bool background)
 Group::~Group() { stop_.request_stop(); }
 
 void Group::spawn(std::function<Result<>()> task) {
-  const std::scoped_lock lock(mutex_);
-  threads_.push_back(start_thread([this, task = std::move(task)] {
+  std::unique_lock lock(mutex_);
+  Result<std::jthread> thread = try_start_thread([this, task = std::move(task)] {
     // On Linux each thread has its own niceness. This fails only if the thread is already nicer.
     if (background_) ::setpriority(PRIO_PROCESS, ::gettid(), kBulkNiceness);
     if (Result<> result = run(task); !result) abort(std::move(result).error());
     const std::scoped_lock ending(mutex_);
     if (--running_ == 0) idle_.notify_all();
-  }));
+  });
+  if (!thread) {
+    lock.unlock();
+    return abort(thread.error());
+  }
+  threads_.push_back(*std::move(thread));
   ++running_;
 }
 

@@ -17,7 +17,10 @@ constexpr Duration kHarmlessLag = 10ms;
 constexpr float kLeastWeight = 0.05F;
 constexpr double kLagMargin = 3;  // A node may take this many times the usual wait before it loses weight.
 constexpr double kDeepestLagCut = 0.5;
-constexpr double kLoadMargin = 0.2;  // Or it may be this much busier than the mean.
+constexpr Duration kSlowDisks =
+    150ms;  // Disks that keep an ask this long, and far longer than others, are slow.
+constexpr Duration kDiskRecovery = 10s;  // As kRecovery, for their node.
+constexpr double kLoadMargin = 0.2;      // Or it may be this much busier than the mean.
 constexpr double kDeepestLoadCut = 0.25;
 constexpr Duration kLoadInterval = 60ms;  // A node's report of its load follows a cut in about this time.
 constexpr Duration kDoubleLoad = 40ms;    // A busy node that keeps an ask this long has twice its load to do.
@@ -155,7 +158,12 @@ void Peers::on_ask_ended(Peer& peer, Duration sent, Duration ended, std::optiona
   };
   // Only an ask that was sent since the last cut shows whether that was enough. So one pause counts once.
   const bool is_news = sent >= peer.cut_at;
-  if (held && peer.load > bearable_load) {
+  const double read_ms = std::min(peer.disk_wait_ms, to_ms(waited));
+  if (is_news && read_ms >= to_ms(kSlowDisks) && read_ms >= kLagMargin * others_wait_ms(peer)) {
+    // A client that waits this long makes few asks, and would forget each lesson before the next.
+    cut(std::min(peer.weight, 1.0F), others_wait_ms(peer) / read_ms, kDeepestLoadCut);
+    peer.slow_disks = true;
+  } else if (held && peer.load > bearable_load) {
     // Load is a mean over time and no lone event, so it gets no slack.
     const double demand = peer.load * (1 + (to_ms(*held) / to_ms(kDoubleLoad)));
     if (is_news || ended - peer.cut_at > kLoadInterval)
@@ -219,13 +227,16 @@ bool Peers::watch(Peer& peer, const Deadline& deadline, Time now) {
 void Peers::advance(Time now, Duration clock, Duration passed, bool needed) {
   clock_ = clock;
   const auto recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(kRecovery)));
+  const auto disk_recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(kDiskRecovery)));
   for (Peer& peer : peers_) {
     peer.disk_wait_ms /= recovery;
     peer.queue_ms /= recovery;
     // The longer a node is away, the less of what viewers now look at is in its cache.
     const bool away = peer.avoided || !peer.in_reach();
+    if (peer.weight >= 1 || peer.down) peer.slow_disks = false;
+    const float gain = peer.slow_disks ? disk_recovery : recovery;
     peer.weight =
-        std::clamp(away ? peer.weight / recovery : peer.weight * recovery, kLeastWeight, Peer::kFullWeight);
+        std::clamp(away ? peer.weight / recovery : peer.weight * gain, kLeastWeight, Peer::kFullWeight);
     if (!peer.probed_at) continue;
     const Duration silent_for = silence(peer, now);
     if (!peer.down && silent_for >= kSilence + travel(peer)) set_reach(peer, false, true);

@@ -44,6 +44,7 @@ struct Peer {
   // Below 1, it gets only that part of the units that prefer it. The slack above 1 absorbs a lone delay.
   float weight = kFullWeight;
   Duration cut_at{};        // On the listening clock: when it last lost weight.
+  bool slow_disks = false;  // They have cost it weight, which it has yet to regain.
   float load = 0;           // The busy part of its time, as it last said.
   double disk_wait_ms = 0;  // The longest that its disks have lately kept an ask. It fades.
   double queue_ms = 0;      // The same for its thread's other work.

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "flow/run.h"
+#include "wire/long_orders.h"
 
 namespace microtome::flow {
 namespace {
@@ -102,7 +103,7 @@ void Gather::assign(Run& run, std::uint32_t index, Source source) {
   token.dealt |= source.dealt;
 }
 
-void Gather::write_ask(const Run& run, AskId id, Ask& ask, std::span<const ExtentId> extents) {
+void Gather::write_ask(Run& run, AskId id, Ask& ask, std::span<const ExtentId> extents) {
   wire::Spreading spreading;
   if (ask.dealt) {
     // If holders have seen the crowd on this very plane, the caching node needs less proof of it.
@@ -115,7 +116,14 @@ void Gather::write_ask(const Run& run, AskId id, Ask& ask, std::span<const Exten
     spreading.threshold = ask.decline_from =
         spread_.decline_from(*run.job, *ask.peer, extents.size(), waited);
   }
-  wire::Ask::append(port_.outbox(ask.peer->id), number_of(id), ask.mode, run.job->order, extents,
+  const wire::Order& order = run.job->order;
+  std::optional<wire::Order> recall;
+  if (wire::is_long(order)) {
+    const AskId first = run.ordered_by.try_emplace(ask.peer->id, id).first->second;
+    if (first != id && ask.peer->revision >= wire::kRecallSince)
+      recall = wire::recall_of(order, number_of(first));
+  }
+  wire::Ask::append(port_.outbox(ask.peer->id), number_of(id), ask.mode, recall ? *recall : order, extents,
                     std::exchange(untold_drops_, 0), spreading);
 }
 

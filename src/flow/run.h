@@ -57,7 +57,8 @@ struct Gather::Run {
   std::vector<std::uint32_t> sought;  // The batch that it asks of other nodes than the holders.
   boost::unordered_flat_map<NodeId, AskId> searched;  // For that batch.
   boost::unordered_flat_set<NodeId> nodes;
-  std::vector<NodeId> listed_holders;  // Empty until `holders` needs them.
+  boost::unordered_flat_map<NodeId, AskId> ordered_by;  // The ask that took its long order to each node.
+  std::vector<NodeId> listed_holders;                   // Empty until `holders` needs them.
   // These are on the listening clock.
   Duration asked_at{};
   Duration ended_at{};     // One of its first asks last ended.
@@ -71,6 +72,21 @@ struct Gather::Run {
   }
   void fail(const Error& error) {
     if (!outcome) outcome = std::unexpected(error);
+  }
+  // Takes one of the job's own steps. If memory runs out, only this job fails.
+  template <class Step>
+  void attempt(const Step& step) {
+    try {
+      step();
+    } catch (const std::bad_alloc&) {
+      fail({Code::overloaded, "this process has no memory for the request"});
+    }
+  }
+  void complete() {
+    completing = true;
+    attempt([this] {
+      if (job->complete()) outcome.emplace();
+    });
   }
   // The nodes that it may need.
   std::span<const NodeId> holders() {

@@ -268,7 +268,9 @@ void Gather::watch_job(Run& run) {
   screen(run);
   const bool has_asks = std::ranges::any_of(run.asks, [&](AskId id) { return asks_.contains(id); });
   const Duration passed = clock_ - std::exchange(run.watched_at, clock_);
-  if (has_asks || (run.begun && run.held())) run.unanswered += passed;
+  // An ask that a hedge has answered stays open, though the job no longer waits for it.
+  if ((has_asks && run.remaining > 0 && !run.working()) || (run.begun && run.held()))
+    run.unanswered += passed;
   if (run.unanswered >= kStallLimit)
     return run.fail({Code::overloaded, "the nodes answer, but have sent nothing of this request for 20 s"});
   if (!has_asks) run.progress_at = clock_;

@@ -346,9 +346,9 @@ using Route = Async<Result<Reply>> (*)(Call);
 
 // Null if the path is none of those that need a token.
 Route route_of(const std::vector<std::string>& path) {
-  static const std::map<std::string, Route> kOfScan{{"slice", slice_scan},   {"levels", describe_levels},
-                                                    {"voxels", read_voxels}, {"link", link_to_scan},
-                                                    {"stats", measure_scan}, {"export", export_scan}};
+  static const std::map<std::string, Route> kOfScan{
+      {"slice", slice_scan},   {"levels", describe_levels}, {"voxels", read_voxels}, {"link", link_to_scan},
+      {"stats", measure_scan}, {"export", export_scan},     {"watch", watch_box}};
   if (path == std::vector<std::string>{"v1", "token"}) return accept_token;
   if (path.size() < 2 || path[0] != "v1" || path[1] != "scans") return nullptr;
   if (path.size() <= 3) return path.size() == 2 ? list_scans : describe_scan;

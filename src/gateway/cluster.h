@@ -78,6 +78,8 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
 
   [[nodiscard]] Cluster& cluster() const { return cluster_; }
   [[nodiscard]] const std::shared_ptr<const wire::Caller>& caller() const { return caller_; }
+  // Its calls carry the token.
+  wire::Rpc& rpc() { return *this; }
   // As account_of gives it. Call it only once `check` has passed.
   const std::string& account();
 

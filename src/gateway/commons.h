@@ -5,6 +5,7 @@
 #include "gateway/budget.h"
 #include "gateway/idlers.h"
 #include "gateway/origins.h"
+#include "gateway/reach.h"
 #include "gateway/readers.h"
 #include "gateway/token_watch.h"
 #include "gateway/turns.h"
@@ -32,6 +33,8 @@ struct Commons {
   Turns copies{cluster.lanes(Weight::heavy).size() * Cluster::kWindowBytes / 2, 3};
   Turns measurements{8, 1};  // Each has a thread of the next pool.
   Pool measurers{8};
+  Pool lookouts{8};
+  Reach reach{*cluster.lanes(Weight::light).front().engine};
   Pool light_encoders{std::min(usable_cores(), 16U)};
   Pool heavy_encoders{cluster.lanes(Weight::heavy).size()};
   std::atomic<std::uint64_t> next_connection = 0;

@@ -9,6 +9,7 @@
 #include "base/pages.h"
 #include "client/voxel_summary.h"
 #include "formats/flat_file.h"
+#include "gateway/lookout.h"
 #include "gateway/voxels.h"
 
 namespace microtome::gateway {
@@ -83,6 +84,8 @@ class Download {
         asked_at_(call.request.asked_at()),
         on_leaving_(call.request.stop, [this] { stop_.request_stop(); }) {
     if (level == 0 && box.size == scan_.volume.dims) crc_ = std::make_shared<client::VolumeCrc>(scan_.volume);
+    const ops::Version opened = readers_->user()->opened(scan_.name);
+    if (opened && opened->record.info.version == scan_.version) look_ahead(call, opened);
   }
   Download(const Download&) = delete;
   Download& operator=(const Download&) = delete;
@@ -93,25 +96,9 @@ class Download {
 
   // Waits until the next piece is at hand.
   Async<Result<>> prepare() {
-    if (!slabs_.empty() && pieces_sent_ == slabs_.front().pieces()) {
-      slabs_.pop_front();
-      pieces_sent_ = 0;
-    }
-    if (slabs_.empty()) {
-      Slab slab = plan();
-      const Time until = Clock::now() + (asked_at_ ? kMemoryPatience : kPatience);
-      MT_CO_TRY(co_await wait_for_memory(*slab.lease, slab.bytes, until, stop_.get_token()));
-      start(std::move(slab));
-    }
-    if (pieces_sent_ == 0) read_ahead();
-    Slab& first = slabs_.front();
-    while (first.bands.size() < first.coming.size())
-      first.bands.push_back(MT_CO_TRY(co_await first.coming[first.bands.size()].get()));
-    asked_at_.reset();
-    // The last slab is withheld, so a file with a wrong voxel is never whole.
-    if (crc_ && all_started() && slabs_.size() == 1 && crc_->value() != scan_.voxels_crc32)
-      co_return fail(Code::damaged, "the voxels of {} do not match the checksum taken at ingest", scan_.name);
-    co_return Result<>();
+    const Result<> ready = co_await read_next();
+    MT_CO_TRY(*outlook_);
+    co_return ready;
   }
 
   // One plane of one band. It is valid until the next call.
@@ -135,6 +122,40 @@ class Download {
 
     [[nodiscard]] std::size_t pieces() const { return coming.size() * box.size[2]; }
   };
+
+  Async<Result<>> read_next() {
+    if (!slabs_.empty() && pieces_sent_ == slabs_.front().pieces()) {
+      slabs_.pop_front();
+      pieces_sent_ = 0;
+    }
+    if (slabs_.empty()) {
+      Slab slab = plan();
+      const Time until = Clock::now() + (asked_at_ ? kMemoryPatience : kPatience);
+      MT_CO_TRY(co_await wait_for_memory(*slab.lease, slab.bytes, until, stop_.get_token()));
+      start(std::move(slab));
+    }
+    if (pieces_sent_ == 0) read_ahead();
+    Slab& first = slabs_.front();
+    while (first.bands.size() < first.coming.size())
+      first.bands.push_back(MT_CO_TRY(co_await first.coming[first.bands.size()].get()));
+    asked_at_.reset();
+    if (lookout_ && client::end_of(first.box, 1) == client::end_of(box_, 1))
+      lookout_->pass_planes(client::end_of(first.box, 2) - box_.start[2]);
+    // The last slab is withheld, so a file with a wrong voxel is never whole.
+    if (crc_ && all_started() && slabs_.size() == 1 && crc_->value() != scan_.voxels_crc32)
+      co_return fail(Code::damaged, "the voxels of {} do not match the checksum taken at ingest", scan_.name);
+    co_return Result<>();
+  }
+
+  void look_ahead(const Call& call, const ops::Version& version) {
+    lookout_ = std::make_shared<Lookout>(call, version, level_, box_);
+    boost::asio::co_spawn(
+        executor_, Lookout::keep(lookout_, Time::max(), stop_.get_token()),
+        [outlook = outlook_, stop = stop_](const std::exception_ptr&, const Result<>& seen) {
+          *outlook = seen;
+          if (!seen) stop.request_stop();
+        });
+  }
 
   [[nodiscard]] bool all_started() const {
     return rows_started_ == std::uint64_t{box_.size[1]} * box_.size[2];
@@ -207,6 +228,8 @@ class Download {
   std::optional<Time> asked_at_;            // Until the first slab has come, the request's deadline holds.
   std::stop_source stop_;
   std::stop_callback<std::function<void()>> on_leaving_;
+  std::shared_ptr<Lookout> lookout_;  // Null if the version has just been replaced.
+  const std::shared_ptr<Result<>> outlook_ = std::make_shared<Result<>>();  // What that has found.
   std::deque<Slab> slabs_;
   std::uint64_t rows_started_ = 0;
   std::size_t pieces_sent_ = 0;  // Of the first slab.

@@ -84,7 +84,7 @@ using MovingDeadline = std::function<Time()>;
 template <class Work, class R = std::invoke_result_t<Work>>
 Async<R> on_pool(Pool& pool, MovingDeadline deadline, Work work) {
   Future<R> result(co_await own_executor());
-  pool.submit([deadline, work = std::move(work), done = result.setter()]() mutable {
+  const bool taken = pool.try_submit([deadline, work = std::move(work), done = result.setter()]() mutable {
     if (Clock::now() >= deadline()) return;
     try {
       done(work());
@@ -92,6 +92,7 @@ Async<R> on_pool(Pool& pool, MovingDeadline deadline, Work work) {
       done(fail(Code::internal, "{}", error.what()));
     }
   });
+  if (!taken) co_return no_thread();
   std::optional<R> outcome = co_await result.until(deadline());
   while (!outcome && Clock::now() < deadline()) outcome = co_await result.until(deadline());
   co_return outcome ? *std::move(outcome) : std::unexpected(catalog::cluster_is_silent());

@@ -90,8 +90,18 @@ std::string origin_of(const std::string& address, const HttpRequest& request) {
   return origin.substr(0, wire::Caller::kMaxOriginBytes);
 }
 
+// A 503 cannot say this, since a proxy would then pass over every gateway for one scan's outage.
+bool should_be_passed_over(const HttpRequest& request, Commons& commons) {
+  return request.count("Microtome-Failover") > 0 && commons.reach.cut_off();
+}
+
 awaitable<Reply> answer_parsed(const HttpRequest* message, Result<Request> request, const Guest* guest,
                                Commons* commons) {
+  if (should_be_passed_over(*message, *commons)) {
+    Reply reply = error_reply({Code::unavailable, "this gateway reaches no node"});
+    reply.status = 502;
+    co_return reply;
+  }
   if (message->method() == http::verb::options && request && names_zarr(request->path))
     co_return Reply{.content_type = "text/plain"};  // A browser asks whether its page may send a token.
   if (message->method() != http::verb::get && message->method() != http::verb::head &&
@@ -225,12 +235,13 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     normalise(request);
     guest_.origin = origin_of(address_, request);
     if (request.target() == "/v1/stream" && beast::websocket::is_upgrade(request) &&
-        !is_from_another_site(request)) {
+        !is_from_another_site(request) && !should_be_passed_over(request, commons_)) {
       limit_stalls(0s);
       start_websocket(std::move(stream_), request, commons_, std::exchange(guest_, {}));
       co_return false;
     }
     Reply reply = co_await answer_while_wanted(&request);
+    break_mark_ = request["Microtome-Break-Mark"];
     const std::string account = std::move(reply.account);
     co_await send(std::move(reply), request.method() != http::verb::head, request.keep_alive());
     idle_ = commons_.idlers.add(account, guest_.place, evictor());
@@ -284,6 +295,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       if (!part) {
         meters().count_error(part.error().code);
         spdlog::warn("a download was cut short: {}", dump(part.error().message));
+        if (!break_mark_.empty()) co_await explain_break(part.error(), left);
         throw std::runtime_error(part.error().message);
       }
       if (part->lease) part->lease->await_reader(SIZE_MAX, Clock::now(), evictor());
@@ -291,6 +303,13 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       left -= part->body.size();
     }
     if (!keep_alive) co_await linger();
+  }
+
+  // The body must stay short, so the text is cut to less than the bytes that are `left`.
+  awaitable<void> explain_break(Error error, std::uint64_t left) {
+    const std::string text =
+        fmt::format("{}{} {}", break_mark_, code_name(error.code), error.message).substr(0, left - 1);
+    co_await send_body(bytes_of(text));
   }
 
   // The pixels go from the merge's own buffer to the socket.
@@ -327,6 +346,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   beast::flat_buffer incoming_{2 * kMaxHeaderBytes};  // The parser does not limit a chunk's header.
   std::shared_ptr<void> idle_;                        // Until a whole request has come.
   bool answer_begun_ = false;                         // kEveryAnswersStart has been sent.
+  std::string break_mark_;  // The caller's own text, to precede the reason if its download breaks off.
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 // A measurement blocks a thread of its own pool, and runs its jobs on a heavy lane with the caller's token.
 #include "client/statistics.h"
 
+#include "gateway/lookout.h"
 #include "gateway/voxels.h"
 
 namespace microtome::gateway {
@@ -8,34 +9,14 @@ namespace {
 
 constexpr std::size_t kThreads = 4;
 constexpr std::size_t kTableBytes = 256 * kMiB;
-constexpr Duration kFollowPeriod = 1s;
-
-Result<ops::Version> newest_for(User& user, const ops::Version& used, bool may_wait) {
-  const std::string& name = used->record.info.name;
-  if (may_wait) return user.open(name, Clock::now());
-  if (!user.opened_since(name, Clock::now() - kFollowPeriod)) user.open_ahead(name, UINT64_MAX);
-  const ops::Version known = user.opened(name);
-  return known ? known : used;
-}
 
 Result<Reply> measure_for(User& user, const std::string& name, const StatisticsOptions& options,
                           const std::shared_ptr<Budget::Lease>& lease) {
-  Lane& lane = *std::ranges::min_element(user.cluster().lanes(Weight::heavy), {},
-                                         [](const Lane& each) { return each.load.load(); });
-  ++lane.load;
-  const std::shared_ptr<Lane> unload(&lane, [](Lane* used) { --used->load; });
   const client::StatisticsHost host{
-      .engine = *lane.engine,
+      .reads = read_host_for(user.shared_from_this()),
       .threads = kThreads,
       .open =
           [&](const std::string& scan) { return user.open(scan, options.asked_at.value_or(Clock::now())); },
-      .newest = std::bind_front(newest_for, std::ref(user)),
-      .prepare =
-          [&](flow::Job& job) {
-            job.order.caller = user.caller();
-            job.user = user.account();
-            lane.engine->vouch(user.caller()->token);
-          },
       .grow = [&](std::size_t bytes) { return lease->grow(bytes); }};
   Reply reply = json_reply(statistics_json(MT_TRY(client::measure(host, name, options))));
   reply.lease = lease;

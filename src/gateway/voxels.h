@@ -19,6 +19,8 @@ Async<Result<Reply>> export_scan(Call call);
 
 // /v1/scans/NAME/stats
 Async<Result<Reply>> measure_scan(Call call);
+// Answers as soon as a box cannot be read, or else after a while.
+Async<Result<Reply>> watch_box(Call call);
 
 // An order for a box of about so many voxels of the call's scan, with the call's deadline and stop. A version
 // that is yet to come is a conflict, and not an outage that a reader would wait out.

@@ -7,6 +7,7 @@
 #include "node/extent_reader.h"
 #include "node/load.h"
 #include "node/tile_session.h"
+#include "ops/lacks.h"
 #include "wire/connection.h"
 
 namespace microtome::node {
@@ -126,6 +127,23 @@ class BackedCache : public TileService {
   std::jthread thread_;
 };
 
+Result<ops::Lacked> find_lacks(store::Store& store, const std::string& pass_key,
+                               const wire::Principal& caller, const ops::AskLacks& request) {
+  MT_TRY(caller.may_touch(catalog::claimed_name(request.scan)));
+  const VersionId id = MT_TRY(catalog::identify(request.scan, request.nonce, pass_key));
+  const std::vector<ExtentId>& asked = request.extents;
+  if (asked.empty() || !std::ranges::is_sorted(asked) ||
+      asked.back() - asked.front() > ops::AskLacks::kMostSpan)
+    return fail(Code::invalid, "the extents must rise, and lie close together");
+  const store::Held held = store.held(id, {asked.front(), std::uint64_t{asked.back()} + 1});
+  ops::Lacked lacked{asked};
+  std::erase_if(lacked.extents, [&](ExtentId extent) {
+    return std::ranges::binary_search(held.extents, extent) ||
+           std::ranges::binary_search(held.at_risk, extent);
+  });
+  return lacked;
+}
+
 }  // namespace
 
 std::int64_t tile_threads() { return thread_meters().count; }
@@ -152,6 +170,10 @@ Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, 
   server.on(
       "tiles.count", wire::Role::read, wire::Lane::quick,
       [](const wire::Principal&, const wire::Message&) { return wire::Message{{{"tiles", tiles_cut()}}}; });
+  wire::serve<ops::AskLacks>(server, wire::Role::read, wire::Lane::bulk,
+                             [&store, pass_key](const wire::Principal& caller, const ops::AskLacks& request) {
+                               return find_lacks(store, pass_key, caller, request);
+                             });
   wire::serve<ReadLoad>(
       server, wire::Role::admin, wire::Lane::control,
       [&store](const wire::Principal&, const ReadLoad&) -> Result<Load> { return read_load(store); });

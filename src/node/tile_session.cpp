@@ -69,6 +69,12 @@ std::uint64_t next_client() {
 constexpr std::size_t kMostSpareBuffers = 8;
 thread_local std::vector<Bytes> spare_buffers;
 
+// A read can outlast its task, so the task's number tells whether it was background work.
+std::uint64_t task_number(std::uint64_t serial, bool background) {
+  return (2 * serial) + (background ? 1 : 0);
+}
+bool is_background(std::uint64_t task) { return task % 2 == 1; }
+
 std::uint32_t micros(Duration duration) {
   return static_cast<std::uint32_t>(std::clamp<std::int64_t>(duration / 1us, 0, UINT32_MAX));
 }
@@ -130,6 +136,7 @@ Result<> TileSession::admit(wire::Ask ask) {
   }
   MT_TRY(wire::check_revision(order.needs));
   if (ask.mode > wire::Ask::Mode::prefetch) return fail(Code::invalid, "an ask has an unknown mode");
+  MT_TRY(long_orders_.resolve(ask.id, ask.order));
   const auto operation = operations_.find(order.operation);
   if (operation == operations_.end())
     return fail(Code::invalid, "unknown operation {}", dump(order.operation));
@@ -141,8 +148,13 @@ Result<> TileSession::admit(wire::Ask ask) {
     const VersionId id = MT_TRY(catalog::identify(order.scan, order.nonce, key));
     last_version_ = {order.scan, order.nonce, id};
   }
-  Demand demand{last_version_.id, leaf.type,    ask.mode == wire::Ask::Mode::must_answer,
-                client_,          next_task_++, weak_from_this()};
+  const bool background = order.background || !leaf.on_voxels;
+  Demand demand{last_version_.id,
+                leaf.type,
+                ask.mode == wire::Ask::Mode::must_answer,
+                client_,
+                task_number(next_task_++, background),
+                weak_from_this()};
   demand.bulk = order.background;
   if (leaf.on_voxels && ask.mode != wire::Ask::Mode::prefetch)
     popularity_ = extents_.count_ask(demand, ask.extents, host_.now());
@@ -166,7 +178,6 @@ Result<> TileSession::admit(wire::Ask ask) {
   std::ranges::reverse(ask.extents);
   const Work work = std::max(leaf.work, kLeastWork);
   const std::size_t count = ask.extents.size();
-  const bool background = order.background || !leaf.on_voxels;
   (background ? account_->background_extents : account_->viewed_extents) += std::ssize(ask.extents);
   background ? void(meters().background += std::ssize(ask.extents)) : void(++viewer_tasks_);
   tasks_.emplace(demand.task, Task{.ask = ask.id,
@@ -209,6 +220,8 @@ void TileSession::audit(const wire::Order& order, bool copies) {
 
 void TileSession::drop(Tasks::iterator task) {
   extents_.unpin(task->second.pinned);
+  waiting_blobs_ -= task->second.blobs.size();
+  meters().blobs -= std::ssize(task->second.blobs);
   if (!task->second.background) --viewer_tasks_;
   tasks_.erase(task);
   MT_CHECK(viewer_tasks_ <= tasks_.size());
@@ -247,6 +260,7 @@ void TileSession::answer(Task& task, Fill fill) {
 void TileSession::arrive(const Arrival& arrival) {
   MT_CHECK(reading_ > 0 && (blobs_ > 0 || !arrival.stored));
   --reading_;
+  if (!is_background(arrival.task)) --reading_for_viewers_;
   if (arrival.stored) {
     --blobs_;
     --meters().blobs;
@@ -279,13 +293,35 @@ void TileSession::arrive(const Arrival& arrival) {
   }
   if (arrival.kind == Kind::retry) return task.todo.push_back(extent);
   if (task.leaf.on_voxels) return task.pinned.push_back(arrival.extent);
+  if (task.leaf.work == 0) return answer_blob(task, extent, arrival.blob);  // It only copies.
+  task.blobs.emplace_back(extent, Bytes()).second.append(arrival.blob);
+  ++waiting_blobs_;
+  ++meters().blobs;
+}
+
+// Works on the blobs that wait until the allowance is spent, and returns how much it did. A stalled client
+// keeps none.
+Work TileSession::run_blob_leaf(Task& task, Work allowance) {
+  Work done = 0;
+  for (; !task.blobs.empty() && (done < allowance || host_.backlog() > 0); task.blobs.pop_back()) {
+    const auto& [extent, blob] = task.blobs.back();
+    done < allowance ? answer_blob(task, extent, blob.view()) : task.todo.push_back(extent);
+    done += task.work;
+    --waiting_blobs_;
+    --meters().blobs;
+  }
+  if (host_.backlog() == 0) look_up(task, task.todo.size());
+  return done;
+}
+
+void TileSession::answer_blob(Task& task, ExtentId extent, ByteView blob) {
   if (out_.size() >= shrunk(kTurnBytes)) flush();
   // A blob that the client is too slow to take is dropped, and read again when it is ready.
   const bool fits = host_.backlog() < shrunk(kTurnBytes);
   blob_depth_ = std::clamp<std::size_t>(fits ? blob_depth_ + 1 : blob_depth_ / 2, 1, kMaxBlobDepth);
   if (!fits) return task.todo.push_back(extent);
   answer(task, [&] {
-    task.leaf.on_blob(extent, arrival.blob, out_);
+    task.leaf.on_blob(extent, blob, out_);
     return 1;
   });
 }
@@ -304,12 +340,9 @@ bool TileSession::work_on(bool background, Work& allowance) {
     const auto current = entry++;
     Task& task = current->second;
     if (task.background != background) continue;
-    if (task.leaf.on_voxels) {
-      allowance -= std::min(allowance, run_leaf(task, allowance));
-    } else if (host_.backlog() == 0) {
-      look_up(task, task.todo.size());
-    }
-    more = more || (!task.todo.empty() && room_to_read(task) > 0);
+    allowance -=
+        std::min(allowance, task.leaf.on_voxels ? run_leaf(task, allowance) : run_blob_leaf(task, allowance));
+    more = more || !task.blobs.empty() || (!task.todo.empty() && room_to_read(task) > 0);
     if (task.unanswered > 0) continue;
     meters().ask.record(host_.now() - task.asked_at);
     drop(current);
@@ -360,10 +393,12 @@ void TileSession::flush() {
 }
 
 std::size_t TileSession::room_to_read(const Task& task) const {
-  if (task.leaf.on_voxels) return kMaxReading - std::min(kMaxReading, reading_);
+  if (task.leaf.on_voxels)
+    return kMaxReading - std::min(kMaxReading, task.background ? reading_ : reading_for_viewers_);
   // A session may always read one blob, whatever the others are reading.
   const auto node_room = static_cast<std::size_t>(std::max<std::int64_t>(kMaxNodeBlobs - meters().blobs, 0));
-  return blobs_ == 0 && node_room == 0 ? 1 : std::min(node_room, blob_depth_ - std::min(blob_depth_, blobs_));
+  const std::size_t held = blobs_ + waiting_blobs_;
+  return held == 0 && node_room == 0 ? 1 : std::min(node_room, blob_depth_ - std::min(blob_depth_, held));
 }
 
 std::size_t TileSession::room_to_send() const {
@@ -381,6 +416,7 @@ void TileSession::look_up(Task& task, std::size_t count) {
   task.leaf.on_voxels ? extents_.get(task.demand, next, task.pinned) : extents_.get_stored(task.demand, next);
   const std::size_t reads = count - (task.pinned.size() - before);
   reading_ += reads;
+  if (!task.background) reading_for_viewers_ += reads;
   if (!task.leaf.on_voxels) {
     blobs_ += reads;
     meters().blobs += static_cast<std::int64_t>(reads);

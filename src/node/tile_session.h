@@ -11,6 +11,7 @@
 
 #include "node/extents.h"
 #include "ops/operation.h"
+#include "wire/long_orders.h"
 
 namespace microtome::node {
 
@@ -61,9 +62,10 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
     geometry::Work work = 0;     // What an extent is expected to take.
     std::vector<ExtentId> todo;  // The next is at the back.
     std::size_t unanswered = 0;
-    std::vector<geometry::ExtentView> pinned;  // Until the end of the next turn.
-    Time asked_at;                             // When it reached the socket.
-    Duration queued{};                         // In the socket, and for its latest turns.
+    std::vector<geometry::ExtentView> pinned;       // Until the end of the next turn.
+    std::vector<std::pair<ExtentId, Bytes>> blobs;  // Read, and waiting for a turn.
+    Time asked_at;                                  // When it reached the socket.
+    Duration queued{};                              // In the socket, and for its latest turns.
     bool background = false;
     Time read_at;  // When a read last ended.
     std::uint32_t popularity = 0;
@@ -78,6 +80,8 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   void answer(Task& task, Fill fill);
   void look_up(Task& task, std::size_t count);
   geometry::Work run_leaf(Task& task, geometry::Work allowance);
+  void answer_blob(Task& task, ExtentId extent, ByteView blob);
+  geometry::Work run_blob_leaf(Task& task, geometry::Work allowance);
   [[nodiscard]] std::size_t room_to_read(const Task& task) const;
   [[nodiscard]] std::size_t room_to_send() const;
   bool work_on(bool background, geometry::Work& allowance);
@@ -91,12 +95,15 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   const ops::Operations& operations_;
   const std::string pass_key_;
   const std::uint64_t client_;
+  wire::LongOrders long_orders_;
   Tasks tasks_;
   std::uint64_t next_task_ = 0;
-  std::size_t reading_ = 0;  // For cancelled tasks too.
-  std::size_t blobs_ = 0;    // Of those, the ones that are read as stored.
-  std::size_t blob_depth_;   // How many blobs may be read at once. Less while the socket is full.
-  Bytes out_;                // Frames that wait for the rest of their reply.
+  std::size_t reading_ = 0;              // For cancelled tasks too.
+  std::size_t reading_for_viewers_ = 0;  // Of those, the ones that are not background work.
+  std::size_t blobs_ = 0;                // And the ones that are read as stored.
+  std::size_t waiting_blobs_ = 0;        // In all tasks.
+  std::size_t blob_depth_;               // How many blobs may be read at once. Less while the socket is full.
+  Bytes out_;                            // Frames that wait for the rest of their reply.
   Time out_since_;
   bool urgent_ = false;  // `out_` ends an ask, or has something for the client to act on.
   std::optional<Time> turn_due_since_;

@@ -41,6 +41,7 @@ void Engine::stop() {
 void Engine::set_roster(const catalog::Roster& roster, Duration round_trip) {
   loop_->post([this, roster, round_trip] {
     gather_.set_round_trip(round_trip);
+    roster_ = roster;
     std::vector<NodeId> members;
     for (const auto& node : roster) link(members.emplace_back(node.id)).set_address(node.address);
     gather_.set_members(members);

@@ -59,6 +59,9 @@ class Engine : private flow::Port {
   void pump();
   // For shared connections: new ones are opened with this token, which a node has lately accepted.
   void vouch(const std::string& token) { context_.hello.token = token; }
+  [[nodiscard]] const wire::Peer& peer(NodeId node) { return link(node).peer(); }
+  [[nodiscard]] const catalog::Roster& roster() const { return roster_; }
+  [[nodiscard]] bool has_tls() const { return context_.tls != nullptr; }
   // These three are as in flow::Gather.
   [[nodiscard]] bool in_reach(NodeId node) { return gather_.in_reach(node); }
   void connect(std::span<const NodeId> nodes);
@@ -80,6 +83,7 @@ class Engine : private flow::Port {
   std::unique_ptr<wire::Loop> loop_;
   flow::Gather gather_;
   LinkContext context_;
+  catalog::Roster roster_;
   std::unordered_map<NodeId, Link> links_;
   std::vector<Link*> unflushed_;
   std::vector<std::pair<NodeId, flow::Dial>> to_dial_;

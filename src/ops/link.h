@@ -26,6 +26,7 @@ class Link {
   Link(LinkContext& context, NodeId node) : context_(context), peer_{node, ""} {}
 
   void set_address(const std::string& address) { peer_.address = address; }
+  [[nodiscard]] const wire::Peer& peer() const { return peer_; }
 
   // Frames gather here until `flush`, so that one pump costs one system call for each node.
   Bytes& outbox() { return outbox_; }

@@ -20,7 +20,8 @@ struct Leaf {
   // least one, stops when the allowance is spent, and moves those that it has answered to the front.
   std::function<geometry::Progress(std::span<geometry::ExtentView>, geometry::Allowance, Bytes& out)>
       on_voxels;
-  // Takes an extent as it is stored. Its read is bulk work, and leaves the cache alone.
+  // Takes an extent as it is stored. Its read is bulk work, and leaves the cache alone. With `work` it runs
+  // in background turns, and without as soon as the read ends.
   std::function<void(ExtentId, ByteView blob, Bytes& out)> on_blob;
 };
 

@@ -8,7 +8,7 @@ Result<Leaf> SummaryJob::leaf(ByteView parameters) {
   MT_TRY(binning.check());
   const auto crop = MT_TRY(geometry::Crop::decode(in.rest()));
   if (crop.type() == VoxelType::rgb8) return fail(Code::invalid, "colours cannot be summed");
-  return Leaf{.on_blob = [crop, binning](ExtentId extent, ByteView blob, Bytes& out) {
+  const auto sum = [crop, binning](ExtentId extent, ByteView blob, Bytes& out) {
     thread_local Bytes padded;
     thread_local Bytes voxels;
     padded.clear();
@@ -22,7 +22,9 @@ Result<Leaf> SummaryJob::leaf(ByteView parameters) {
     sums.encode(out);
     const std::size_t bytes = out.size() - start - sizeof(wire::Answer);
     out.patch(start, wire::Answer{extent, static_cast<std::uint32_t>(bytes)});
-  }};
+  };
+  constexpr geometry::Work kExtentWork = 128'000;  // About four for each voxel.
+  return Leaf{.work = kExtentWork, .on_blob = sum};
 }
 
 SummaryJob::SummaryJob(const geometry::Crop& crop, const Binning& binning, const Version& version,

@@ -85,11 +85,12 @@ std::vector<std::pair<std::string, std::string>> Notes::all() {
       shelf = {};
     } else if (*stamp != shelf.stamp) {
       shelf.stamp = 0;
-      rereads.push_back(
-          std::async(std::launch::async, [this, &disk, &shelf] { return reread(disk, shelf); }));
+      rereads.push_back(std::async(std::launch::async | std::launch::deferred,
+                                   [this, &disk, &shelf] { return reread(disk, shelf); }));
     }
   }
-  rereads.clear();  // Waits. A shelf that could not be read stays as it was, and is tried again next time.
+  // A shelf that could not be read stays as it was, and is tried again next time.
+  for (const auto& each : rereads) each.wait();
 
   std::vector<std::pair<std::string, std::string>> notes;
   for (const Shelf& shelf : shelves_) {

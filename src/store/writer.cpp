@@ -182,7 +182,8 @@ class SegmentWriter final : public Writer {
     if (std::exchange(sealed_, true) || !health_) return health_;
     std::vector<std::future<Result<>>> seals;
     for (Stream& stream : streams_) {
-      if (!stream.empty()) seals.push_back(std::async(std::launch::async, &Stream::seal, &stream));
+      if (!stream.empty())
+        seals.push_back(std::async(std::launch::async | std::launch::deferred, &Stream::seal, &stream));
     }
     for (auto& seal : seals) {
       if (auto outcome = seal.get(); !outcome) health_ = std::move(outcome);

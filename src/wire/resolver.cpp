@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "base/shared_state.h"
+#include "base/threads.h"
 
 namespace microtome::wire {
 namespace {
@@ -41,9 +41,14 @@ struct Resolver::State : std::enable_shared_from_this<State> {
       return;
     entry.endpoints.empty() ? queue.push_front(address) : queue.push_back(address);
     if (threads == kMaxThreads) return;
-    ++threads;
     // A look-up cannot be interrupted, and a program that is ending must not wait for one.
-    start_thread([self = shared_from_this()] { self->work(); }).detach();
+    if (auto thread = try_start_thread([self = shared_from_this()] { self->work(); })) {
+      thread->detach();
+      ++threads;
+    } else if (threads == 0) {
+      queue.clear();
+      entry.sought = false;
+    }
   }
 
   void work() {
@@ -100,14 +105,14 @@ Resolver::Ticket Resolver::resolve(const std::string& address, Done done) {
   std::unique_lock lock(state_->mutex);
   State::Entry& entry = state_->entries[address];
   state_->seek(address, entry);
-  if (entry.endpoints.empty()) {
+  if (entry.endpoints.empty() && entry.sought) {
     auto ticket = std::make_shared<Request>(state_, address);
     entry.waiters[ticket.get()] = std::move(done);
     return ticket;
   }
   Endpoints endpoints = entry.endpoints;
   lock.unlock();
-  done(std::move(endpoints));
+  done(endpoints.empty() ? no_thread() : Result<Endpoints>(std::move(endpoints)));
   return nullptr;
 }
 

@@ -264,8 +264,8 @@ Result<> Principal::may_touch(std::string_view scan) const {
 }
 
 Result<> Principal::may_call(std::string_view method, Role least_role) const {
-  constexpr std::array<std::string_view, 5> kOfLinks{"cluster.hello", "cluster.roster", "scan.open",
-                                                     "scan.hints", "token.link"};
+  constexpr std::array<std::string_view, 6> kOfLinks{"cluster.hello", "cluster.roster", "scan.open",
+                                                     "scan.hints",    "token.link",     "version.lacks"};
   if (linked_version != 0 && std::ranges::count(kOfLinks, method) == 0)
     return fail(Code::denied, "this link reads only {}", dump(prefix));
   if (role < least_role) {

@@ -297,8 +297,8 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
     call_bytes_ += bytes;
     shared_.call_bytes += bytes;
     const bool queued =
-        route.pool->submit([&shared = shared_, &loop = connection_.loop(), &route, bytes, serial,
-                            self = weak_from_this(), principal, call = std::move(call)]() mutable {
+        route.pool->try_submit([&shared = shared_, &loop = connection_.loop(), &route, bytes, serial,
+                                self = weak_from_this(), principal, call = std::move(call)]() mutable {
           if (shared.stopped) return;
           Bytes frame = run(route, principal, std::move(call));
           shared.call_bytes -= bytes;
@@ -309,7 +309,8 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
     if (!queued) {
       shared_.call_bytes -= bytes;
       end_call(serial, bytes,
-               answer(id, fail(Code::overloaded, "node {} has too many calls waiting", shared_.options.id)));
+               answer(id, fail(Code::overloaded, "node {} has too many calls waiting for a thread",
+                               shared_.options.id)));
     }
     pace();
   }

@@ -168,5 +168,28 @@ TEST(SharedStateDeathTest, AThreadThatUsedItCanBeJoinedOnceItIsClosed) {
   EXPECT_EXIT(end_program(), testing::ExitedWithCode(0), "");
 }
 
+// OpenSSL does this at exit if the host used it before the library was loaded.
+TEST(SharedStateDeathTest, OpenSslIsNotTornDownDuringAUse) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto tear_down = [] {
+    std::atomic<bool> in_use = false;
+    std::latch begun(1);
+    const std::jthread user([&] {
+      {
+        const SharedStateUse use;
+        in_use = true;
+        begun.count_down();
+        std::this_thread::sleep_for(200ms);
+        in_use = false;
+      }
+      ::pause();
+    });
+    begun.wait();
+    ::OPENSSL_cleanup();
+    ::_exit(in_use ? 1 : 0);
+  };
+  EXPECT_EXIT(tear_down(), testing::ExitedWithCode(0), "");
+}
+
 }  // namespace
 }  // namespace microtome

@@ -211,5 +211,25 @@ TEST_F(BlockedExport, FailsInTimeThoughItsSinkBorrowsMemoryAndIgnoresInterrupt) 
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ended_in_time), "ended_in_time");
 }
 
+TEST_F(BlockedExport, CanBeCancelledWhileItsOutputHangs) {
+  const auto client = Client::connect(open().value().client_config().value()).value();
+  ASSERT_TRUE(client->ingest("a", *formats::phantom_source(1, {40, 40, 40})));
+  const auto gate = std::make_shared<HungOutput::Gate>();
+  const auto make_sink = [&](const ScanInfo& scan) -> Result<std::unique_ptr<Sink>> {
+    return std::make_unique<HungOutput>(MT_TRY(create_sink(folder_ / "a.nii", scan)), gate);
+  };
+  const std::stop_source stop;
+  auto exporting = std::async(
+      std::launch::async, [&] { return client->export_scan("a", make_sink, {{.stop = stop.get_token()}}); });
+  EXPECT_TRUE(eventually([&] { return gate->entered.test(); }));
+  stop.request_stop();
+  EXPECT_EQ(exporting.wait_for(20s), std::future_status::ready);
+  gate->released.test_and_set();
+  gate->released.notify_all();
+  const Result<ScanInfo> exported = exporting.get();
+  EXPECT_TRUE(!exported && exported.error().code == Code::superseded);
+  EXPECT_TRUE(eventually([&] { return gate.use_count() == 1; }));
+}
+
 }  // namespace
 }  // namespace microtome

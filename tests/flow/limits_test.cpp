@@ -105,5 +105,61 @@ TEST(Gather, AJobCanBeCancelledBetweenItsOwnSteps) {
   }
 }
 
+TEST(Gather, AJobThatRunsOutOfMemoryFailsAlone) {
+  const auto cluster = warm_cluster(3);
+  cluster->out_of_memory = true;
+  const auto starved = cluster->start(0, 60).second;
+  cluster->run_for(100ms);
+  EXPECT_EQ(error_of(*starved).code, Code::overloaded);
+  cluster->out_of_memory = false;
+  const auto next = cluster->start(0, 60).second;
+  cluster->run_for(100ms);
+  expect_whole(*next);
+}
+
+TEST(Gather, LongWorkOfItsOwnBesideAFrozenNodeFailsNoJob) {
+  const auto cluster = warm_cluster(3);
+  cluster->nodes[0].frozen = true;
+  cluster->own_steps = 30s / Gather::kTick;
+  const auto record = cluster->start(0, 60).second;
+  cluster->run_for(120s);
+  expect_whole(*record);
+  EXPECT_GT(record->ended - record->started, 40s);
+}
+
+TEST(Gather, ALongOrderGoesToEachNodeOnce) {
+  constexpr std::size_t kOrderBytes = 50 * kKiB;
+  const auto cluster = warm_cluster(4, 16 * SimCluster::kTileBytes);
+  cluster->prepare = [](Job& job) { job.order.parameters.resize(kOrderBytes); };
+  cluster->sent_bytes = 0;
+  const auto record = cluster->start(0, 600).second;
+  cluster->run_for(5s);
+  expect_whole(*record);
+  EXPECT_LT(cluster->sent_bytes, 5 * kOrderBytes);
+}
+
+TEST(Gather, ALongOrderThatANodeHasForgottenIsSentAgain) {
+  const auto cluster = warm_cluster(3);
+  cluster->prepare = [](Job& job) { job.order.parameters.resize(4 * kKiB); };
+  cluster->nodes[0].slow_disk = true;
+  std::vector<std::shared_ptr<Record>> records(12);
+  for (auto& record : records) record = cluster->start(0, 30).second;
+  cluster->run_for(2s);
+  for (const auto& record : records) expect_whole(*record);
+}
+
+TEST(Gather, BackgroundWorkThatWaitsForDisksHoldsUpNoViewer) {
+  const auto cluster = warm_cluster(3);
+  for (auto& node : cluster->nodes) node.hung_disk = true;
+  cluster->prepare = [](Job& job) { job.order.background = true; };
+  for (int job = 0; job < 4; ++job) cluster->start(0, 5000);
+  cluster->run_for(200ms);
+  for (auto& node : cluster->nodes) node.hung_disk = false;  // Those reads still hang.
+  cluster->prepare = nullptr;
+  const auto viewed = cluster->start(6000, 60).second;
+  cluster->run_for(50ms);
+  expect_whole(*viewed);
+}
+
 }  // namespace
 }  // namespace microtome::flow

@@ -37,5 +37,33 @@ TEST(Peers, NorOneThatWasHeldBackForMostOfThem) {
   EXPECT_TRUE(given_up_after(2400ms, 1700ms));
 }
 
+TEST(Peers, ANodeWithSlowDisksGetsLittleOfTheNextSlicesAndRecoversLater) {
+  DeafPort port;
+  Peers peers(port);
+  const Time now = Time() + 1h;
+  for (const NodeId node : {1, 2, 0}) {
+    const Duration read = node == 0 ? 500ms : 100ms;
+    peers.on_heard(peers[node], now);
+    peers.on_answers(peers[node], 0, read, {});
+    peers.on_ask_ended(peers[node], {}, read, read);
+  }
+  peers.advance(now + 3s, 3s, 3s, false);
+  EXPECT_LT(peers[0].share(), 0.4);
+  EXPECT_EQ(peers[1].share(), 1);
+  peers.advance(now + 30s, 30s, 27s, false);
+  EXPECT_EQ(peers[0].share(), 1);
+}
+
+// The ping waits behind a long curve for 3 s, while the node shows on another connection that it runs.
+TEST(KnownIssues, ANodeIsNotGivenUpWhileItsAskIsStillUploading) {
+  DeafPort port;
+  Peers peers(port);
+  const Time asked_at = Time() + 1h;
+  peers.on_heard(peers[0], asked_at);
+  peers.probe(peers[0], asked_at + 50ms);
+  Peers::on_alive(peers[0], asked_at + 2900ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(peers.given_up(peers[0], {asked_at}, asked_at + 3s)), "given_up");
+}
+
 }  // namespace
 }  // namespace microtome::flow

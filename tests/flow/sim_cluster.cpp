@@ -182,6 +182,7 @@ class SimCluster::SimJob : public Job {
   [[nodiscard]] std::span<const NodeId> nodes() const override { return cluster_.ids_; }
   Result<> merge(ExtentId extent, ByteView answer) override {
     EXPECT_EQ(ByteReader(answer).get<ExtentId>(), extent);
+    if (cluster_.out_of_memory) throw std::bad_alloc();
     ++record_->merges[extent];
     behind = record_->steps < 2 * steps_;
     return {};
@@ -228,6 +229,7 @@ std::pair<JobId, std::shared_ptr<Record>> SimCluster::start(ExtentId first, std:
   job->deadline = {now - spent};
   job->salvages = salvaging;
   job->order.needs = needs;
+  if (prepare) prepare(*job);
   const JobId id = gather.start(std::move(job));
   pump();
   return {id, record};
@@ -313,6 +315,7 @@ void SimCluster::pump() {
       node.asked += ask.extents.size();
       connection.asks.push_back(ask.id);
     });
+    sent_bytes += node.outbox.size();
     connection.to_node(node.outbox.view());
     node.outbox.clear();
   }

@@ -118,11 +118,14 @@ class SimCluster : public Port {
   bool kernels_run = false;       // What a node wrote before it froze still arrives.
   int handshake_round_trips = 0;  // Before the hello: 2 with TCP and TLS.
   std::size_t dials = 0;
+  std::size_t sent_bytes = 0;
   std::size_t narrow_dials = 0;
   std::size_t read_ahead = 0;  // Extents, by all nodes.
   // These are of the jobs that are started.
   std::size_t extents_ahead = 0;
   bool salvaging = false;
+  std::function<void(Job&)> prepare;
+  bool out_of_memory = false;  // For any merge.
   wire::Revision needs = 0;
   int own_steps = 0;  // To plan, to catch up with the first merge, and to complete.
 

@@ -7,6 +7,7 @@
 #include "geometry/cut_code.h"
 #include "geometry/extent.h"
 #include "geometry/scratch.h"
+#include "ops/summary.h"
 
 namespace microtome::node {
 namespace {
@@ -37,6 +38,30 @@ class StalledClient : TileSession::Host, Extents {
     return unsent_;
   }
 
+  // Asks for the sums of 16 extents whose reads all end at once. Returns the turns until all are answered.
+  int turns_to_sum() {
+    const geometry::Shape shape{{497, 32, 32}, VoxelType::uint8};
+    const auto crop = geometry::Crop::make(shape, {.size = shape.dims}).value();
+    Bytes parameters;
+    parameters.put(ops::Binning{});
+    parameters.append(crop.encode().view());
+    Bytes frame;
+    wire::Ask::append(frame, 1, wire::Ask::Mode::must_answer,
+                      {ops::SummaryJob::kName, std::string(text_of(parameters.view()))}, crop.plan());
+    const auto session = std::make_shared<TileSession>(static_cast<Host&>(*this), wire::Principal{},
+                                                       static_cast<Extents&>(*this), ops::all_operations());
+    EXPECT_TRUE(session->on_frame(wire::Kind::ask, frame.view().subspan(wire::kHeaderBytes)));
+    session->take_turn();
+    EXPECT_EQ(reads_.size(), 16U);
+    for (const Arrival& read : reads_) session->arrive(read);
+    int turns = 0;
+    for (; !session->idle() && turns < 100; ++turns) {
+      session->take_turn();
+      unsent_ = 0;
+    }
+    return turns;
+  }
+
   std::vector<wire::Kind> kinds;  // Of the first frame of each reply.
 
  private:
@@ -55,10 +80,14 @@ class StalledClient : TileSession::Host, Extents {
   }
   void unpin(std::span<const geometry::ExtentView> /*extents*/) override {}
   void prefetch(const Demand& /*demand*/, std::span<const ExtentId> /*extents*/) override {}
-  void get_stored(const Demand& /*demand*/, std::span<const ExtentId> /*extents*/) override {}
+  void get_stored(const Demand& demand, std::span<const ExtentId> extents) override {
+    for (const ExtentId extent : extents)
+      reads_.push_back({.task = demand.task, .extent = {extent}, .stored = true, .blob = bytes_of("a blob")});
+  }
 
   geometry::Scratch<std::byte> noise_;
   std::size_t unsent_ = 0;
+  std::vector<Arrival> reads_;
 };
 
 TEST(TileSession, HoldsOneTurnsBytesForAStalledClientWhateverItsPixelsShape) {
@@ -83,6 +112,12 @@ TEST(TileSession, RefusesAnAskThatNeedsALaterRevision) {
     client.ask({32, 32, 32}, {.u = {1, 0, 0}, .v = {0, 1, 0}, .width = 8, .height = 8}, needs);
     EXPECT_EQ(client.kinds, std::vector{needs > wire::kRevision ? wire::Kind::failure : wire::Kind::answers});
   }
+}
+
+TEST(TileSession, SumsOnlyAFewExtentsInATurn) {
+  const int turns = StalledClient().turns_to_sum();
+  EXPECT_GE(turns, 4);
+  EXPECT_LE(turns, 17);
 }
 
 }  // namespace

@@ -113,7 +113,8 @@ def test_the_description_matches_the_api(cluster, gateway):
     )
     for path, item in api["paths"].items():
         target = path.format(name="phantom", version=1)
-        required = {"voxels": "?version=1&size=1,1,1", "export": "?format=nii"}.get(path.split("/")[-1], "")
+        box = "?version=1&size=1,1,1"
+        required = {"voxels": box, "watch": box, "export": "?format=nii"}.get(path.split("/")[-1], "")
         assert gateway.get(target + required).status == (426 if "stream" in path else 200)
         for name in (each["name"] for each in item["get"].get("parameters", []) if "name" in each):
             answer = gateway.get(target + f"?{name}=1", Accept="image/png")

@@ -121,7 +121,8 @@ Health::Health(const NodeConfig& config, store::Store& store, wire::Rpc& rpc, Ro
                }),
                kLifetime),
       cluster_(empty_on_failure([this]() -> Result<std::string> {
-                 auto catalog = std::async(std::launch::async, [this] { return ask("catalog.health"); });
+                 auto catalog = std::async(std::launch::async | std::launch::deferred,
+                                           [this] { return ask("catalog.health"); });
                  const Json status = MT_TRY(ask("cluster.status"));
                  return describe_cluster(status, catalog.get());
                }),

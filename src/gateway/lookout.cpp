@@ -1,0 +1,82 @@
+#include "gateway/lookout.h"
+
+#include "formats/flat_file.h"
+#include "gateway/voxels.h"
+
+namespace microtome::gateway {
+namespace {
+
+constexpr Duration kFollowPeriod = 1s;
+constexpr Duration kLookInterval = 100ms;
+constexpr Duration kLongestWatch = 20s;  // Well within the patience of proxies.
+constexpr Dims kExtentUnit{geometry::kExtentStep, geometry::kExtentStep, geometry::kExtentStep};
+constexpr std::uint64_t kBlockVoxels = 1 << 26;
+
+Result<ops::Version> newest_for(const std::shared_ptr<User>& user, const ops::Version& used, bool may_wait) {
+  const std::string& name = used->record.info.name;
+  if (may_wait) return user->open(name, Clock::now());
+  if (!user->opened_since(name, Clock::now() - kFollowPeriod)) user->open_ahead(name, UINT64_MAX);
+  const ops::Version known = user->opened(name);
+  return known ? known : used;
+}
+
+}  // namespace
+
+client::ReadHost read_host_for(const std::shared_ptr<User>& user) {
+  Lane& least = *std::ranges::min_element(user->cluster().lanes(Weight::heavy), {},
+                                          [](const Lane& each) { return each.load.load(); });
+  ++least.load;
+  const std::shared_ptr<Lane> lane(&least, [](Lane* used) { --used->load; });
+  return {.engine = *lane->engine,
+          .rpc = user->rpc(),
+          .newest = std::bind_front(newest_for, user),
+          .prepare = [user, lane](flow::Job& job) {
+            job.order.caller = user->caller();
+            job.user = user->account();
+            lane->engine->vouch(user->caller()->token);
+          }};
+}
+
+Lookout::Lookout(const Call& call, const ops::Version& version, std::uint32_t level, const Box& box)
+    : pool_(call.commons.lookouts),
+      box_(box),
+      watch_(read_host_for(call.readers->user()), version, call.request.asked_at()),
+      pass_(watch_.plan(level, {box, {}, kExtentUnit, kBlockVoxels})) {}
+
+void Lookout::pass_planes(std::uint32_t count) {
+  while (passed_ < pass_.blocks.size() && client::end_of(pass_.blocks[passed_], 2) <= box_.start[2] + count)
+    pass_.fetched[passed_++] = true;
+}
+
+// A look that gets no thread is only left out.
+Async<Result<>> Lookout::keep(std::shared_ptr<Lookout> self, Time until, std::stop_token stop) {
+  boost::asio::steady_timer timer(co_await own_executor());
+  const auto look = [self] { return self->watch_.look_ahead(); };
+  for (;;) {
+    timer.expires_after(kLookInterval);
+    co_await timer.async_wait(boost::asio::use_awaitable);
+    if (stop.stop_requested() || Clock::now() >= until) co_return Result<>();
+    const Result<> seen = co_await on_pool(self->pool_, Time::max(), look);
+    if (!seen && seen.error().code != Code::overloaded) co_return seen;
+  }
+}
+
+Async<Result<Reply>> watch_box(Call call) {
+  Params& params = call.request.params;
+  const auto level = params.number<std::uint32_t>("level").value_or(0);
+  const auto start = params.numbers<std::uint32_t, 3>("start");
+  const auto size = params.numbers<std::uint32_t, 3>("size");
+  const auto wanted = params.number<std::uint64_t>("version");
+  MT_CO_TRY(params.finish());
+  if (!wanted || !size) co_return fail(Code::invalid, "a box needs a version and a size");
+  ops::Version version = call.readers->user()->opened(call.request.path[2], *wanted);
+  if (!version) version = MT_CO_TRY(co_await call.open());
+  MT_CO_TRY(ops::require_version(version->record.info, *wanted));
+  const Box box{start.value_or(Dims{}), *size};
+  MT_CO_TRY(formats::part_of(version->record.info, level, box));
+  const auto lookout = std::make_shared<Lookout>(call, version, level, box);
+  MT_CO_TRY(co_await Lookout::keep(lookout, Clock::now() + kLongestWatch, call.request.stop));
+  co_return json_reply({{"ok", true}});
+}
+
+}  // namespace microtome::gateway

@@ -1,0 +1,103 @@
+"""Python and HTTP behind the manual's nginx, when a gateway freezes or loses the nodes."""
+
+import contextlib
+import http.server
+import time
+import types
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import freeze, wait_until
+from protocol import call
+from proxies import balanced_gateway, behind_nginx, nginx_folder
+from test_python import mt
+from web import Gateway, another_gateway
+
+
+@pytest.fixture
+def site(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, gateway=True)
+    cluster("ingest", "phantom:1", "--name", "ct", "--dims", "20,20,20")
+    return cluster
+
+
+def connect(site, proxy):
+    return mt.connect(proxy.url, token=proxy.token, ca_file=site.dir.with_name("nginx") / "ca.pem")
+
+
+@pytest.fixture(autouse=True)
+def _no_forward_proxy(monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+
+
+@pytest.mark.timed
+def test_the_proxys_handshakes_are_no_sign_of_a_frozen_gateway(site, monkeypatch):
+    with another_gateway(site, Gateway.of(site).token) as gateway:
+        monkeypatch.setattr(Gateway, "of", lambda _: gateway)
+        with ThreadPoolExecutor(8) as pool, behind_nginx(site) as proxy:
+            scan = connect(site, proxy).open("ct")
+            freeze(gateway.pid)
+            first = pool.submit(scan.slice)
+            for _ in range(3):
+                time.sleep(0.5)
+                pool.submit(scan.slice)
+            assert isinstance(first.exception(0.5), mt.UnavailableError)
+
+
+HELD = pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="nginx cannot tell a frozen gateway from a busy one"
+)
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("client", ["python", pytest.param("http", marks=HELD)])
+def test_a_request_whose_gateway_freezes_goes_on_through_another(site, client):
+    folder = nginx_folder(site)
+    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
+        gateways = [stack.enter_context(balanced_gateway(site, folder)) for _ in range(2)]
+        proxy = stack.enter_context(behind_nginx(site, gateways))
+        scan = connect(site, proxy).open("ct")  # Two requests, so the first gateway has the next turn.
+        for node in range(2):
+            call(site, node, "cache.drop", {})
+            call(site, node, "disk.throttle", {"disk": 0, "latency_ms": 600})
+        outcome = pool.submit(scan.slice if client == "python" else lambda: proxy.slice("ct").body)
+        time.sleep(0.3)
+        freeze(gateways[0].pid)
+        assert len(outcome.result(3)) > 0
+
+
+def test_a_gateway_that_reaches_no_node_asks_to_be_passed_over(site):
+    gateway = Gateway.of(site)
+    assert gateway.slice("ct").status == 200
+
+    def health():
+        return gateway.get("/healthz", **{"Microtome-Failover": "1"}).status
+
+    assert health() == 200
+    site.pause(0, 1)
+    try:
+        wait_until(lambda: health() == 502, 10)
+        assert gateway.get("/healthz").status == 200
+    finally:
+        site.resume(0, 1)
+    wait_until(lambda: health() == 200)
+
+
+def test_a_busy_gateway_is_awaited_for_a_minute(monkeypatch):
+    clock = [0]
+
+    class Busy(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):  # noqa: N802
+            clock[0] += 55
+            self.send_response(429 if clock[0] < 60 else 200)
+            self.end_headers()
+            self.wfile.write(b'{"ok": true, "error": "overloaded", "message": ""}')
+
+    monkeypatch.setattr("microtome._http.time", types.SimpleNamespace(monotonic=lambda: clock[0]))
+    with http.server.HTTPServer(("127.0.0.1", 0), Busy) as server, ThreadPoolExecutor() as pool:
+        pool.submit(server.serve_forever)
+        try:
+            mt.connect(f"http://127.0.0.1:{server.server_port}", token="any")
+        finally:
+            server.shutdown()
+    assert clock[0] > 60

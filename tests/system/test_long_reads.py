@@ -1,0 +1,115 @@
+"""Every long read, direct and through a gateway, names a fault in time, though it lies far ahead."""
+
+import contextlib
+import os
+import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from conftest import freeze
+from protocol import call
+from test_python import mt
+from web import Gateway
+
+SEGMENTS = "node-*/disk-*/segments/*.seg"
+NODES, SHAPE = 3, (64 * 31, 8 * 31, 8 * 31)
+LAST_EXTENT = 64 * 8 * 8 - 1
+READS = {
+    "stats": lambda client, _: client.stats("scan"),
+    "labels": lambda client, _: client.stats(
+        "sound", labels="scan", bins=4
+    ),  # Its first pass reads no labels.
+    "export": lambda client, path: client.export("scan", path, memory_mb=32),
+    "index": lambda client, _: client.open("scan")[...],
+}
+
+
+def clients_of(cluster):
+    gateway = Gateway.of(cluster)
+    return {"direct": mt.connect(cluster.dir), "gateway": mt.connect(gateway.url, token=gateway.token)}
+
+
+def spoil(cluster, wanted):
+    """Breaks the checksum of every copy of an extent."""
+    for path in cluster.dir.glob(SEGMENTS):
+        _, _, size, count = (int(field, 16) for field in path.stem.split("-"))
+        with path.open("r+b") as file:
+            offset = 0
+            for extent, length in struct.iter_unpack("<II", os.pread(file.fileno(), 8 * count, size)):
+                if extent == wanted:
+                    os.pwrite(file.fileno(), b"spoilt", offset)
+                offset += 4 + length
+
+
+def seconds_to_fail(read, *arguments):
+    began = time.monotonic()
+    with pytest.raises(mt.UnavailableError, match="extents of"):
+        read(*arguments)
+    return time.monotonic() - began
+
+
+@pytest.mark.timed
+def test_an_extent_that_its_holders_lack_is_reported_in_time(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=NODES, disks=1, cache_mb=1, gateway=True)
+    clients = clients_of(cluster)
+    scan = clients["direct"].ingest("scan", np.broadcast_to(np.uint8(1), SHAPE))
+    spoil(cluster, LAST_EXTENT)
+    clients["direct"].ingest("sound", np.broadcast_to(np.uint8(1), SHAPE))
+    seconds_to_fail(lambda: scan[-1, -1, -1])  # So the holders know.
+    for node in range(NODES):
+        call(cluster, node, "disk.throttle", {"disk": 0, "latency_ms": 4, "serial": True})
+    waits = {
+        (way, name): seconds_to_fail(read, client, tmp_path / "out.raw")
+        for way, client in clients.items()
+        for name, read in READS.items()
+    }
+    by_boxes = max(waits.pop(("gateway", name)) for name in ("export", "index"))
+    assert max(waits.values()) < 2, waits
+    assert by_boxes < 4, "it looks ahead, since the extent's turn comes after 5 s"
+    if by_boxes >= 2:
+        pytest.xfail("a gateway's download and indexing can confirm the loss a little late")
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("way", ["direct", "gateway"])
+def test_frozen_holders_of_labels_are_reported_before_their_pass(start_cluster, way):
+    cluster = start_cluster(nodes=NODES, disks=1, cache_mb=1, gateway=True)
+    clients = clients_of(cluster)
+
+    def store(name):
+        """Returns the holders of its one extent."""
+        before = set(cluster.dir.glob(SEGMENTS))
+        clients["direct"].ingest(name, np.ones((8, 8, 8), "u1"))
+        return {
+            int(path.parts[-4].removeprefix("node-")) for path in set(cluster.dir.glob(SEGMENTS)) - before
+        }
+
+    of_scan = store("scan")
+    tries = ((f"labels-{number}", store(f"labels-{number}")) for number in range(100))
+    labels, holders = next(each for each in tries if each[1] != of_scan)
+    for node in of_scan:
+        call(cluster, node, "disk.throttle", {"disk": 0, "latency_ms": 3000})
+    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
+        stack.callback(cluster.kill_all)
+        outcome = pool.submit(clients[way].stats, "scan", labels=labels, bins=4)
+        time.sleep(0.3)
+        freeze(*map(cluster.pid, holders))
+        assert f'extents of "{labels}"' in str(outcome.exception(2))
+
+
+def test_a_download_that_breaks_off_says_why(start_cluster, tmp_path):
+    clients = clients_of(start_cluster(nodes=2, disks=1, gateway=True))
+    clients["direct"].ingest("scan", np.broadcast_to(np.uint8(1), SHAPE))
+    replacements = [np.zeros((2, 2, 2), "u1")]
+
+    def replace(*_):
+        if replacements:
+            clients["direct"].ingest("scan", replacements.pop(), replace=True)
+            clients["gateway"].open("scan")
+            time.sleep(2)  # Every reader follows within a second.
+
+    with pytest.raises(mt.ConflictError):
+        clients["gateway"].export("scan", tmp_path / "out.raw", progress=replace)
+    assert not list(tmp_path.iterdir())
