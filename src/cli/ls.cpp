@@ -23,11 +23,15 @@ using Names = std::set<std::string>;
 Result<ScanPage> read_pages(Client& client, ListOptions options, std::size_t limit,
                             const std::optional<Names>& only) {
   ScanPage all{.more = true};
+  // A node takes all earlier names for those of earlier pages, and so reports their renames too.
+  const auto unwanted = [&only, after = options.after](const ScanInfo& scan) {
+    return scan.name <= after || (only && !only->contains(scan.name));
+  };
   while (all.more && all.scans.size() < limit) {
     if (!only && !options.deleted)
       options.limit = std::min<std::size_t>(options.limit, limit - all.scans.size());
     all.more = add_page(all.scans, MT_TRY(client.list(options)), options);
-    if (only) std::erase_if(all.scans, [&](const ScanInfo& scan) { return !only->contains(scan.name); });
+    std::erase_if(all.scans, unwanted);
   }
   // A name's deleted versions stay together, since the next page starts after the name.
   while (limit < all.scans.size() && all.scans[limit].name == all.scans[limit - 1].name) ++limit;
