@@ -89,9 +89,23 @@ Losses lost_tags(const Attributes& old, const Attributes& given, const Attribute
   return losses;
 }
 
+// Whether the ingest gives the `patient_key` that the current version's pseudonym came from. Only a node can
+// tell.
+Result<bool> names_same_patient(catalog::Directory& directory, const ScanInfo& given,
+                                const IngestOptions& options) {
+  const Attributes stated = MT_TRY(with_tags(given.attributes, options.tags));
+  if (!stated.contains("patient_key")) return false;
+  const ListOptions search{
+      .prefix = given.name, .limit = 1, .where = {"patient_key=" + stated.at("patient_key")}};
+  const ScanPage page =
+      MT_TRY(patiently(options.stop, [&] { return directory.within({options.stop})->list(search); }));
+  return !page.scans.empty() && page.scans.front().name == given.name;
+}
+
 }  // namespace
 
-Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const IngestOptions& options) {
+Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const IngestOptions& options,
+                             bool same_patient) {
   if (options.metadata == Metadata::drop) return given;
   const bool keep = options.metadata == Metadata::keep;
   const Volume& old = current.volume;
@@ -132,10 +146,9 @@ Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const Inge
     volume.inverted |= old.inverted;
     if (keep && same_scaling && !volume.window) volume.window = old.window;
   }
-  // Only a node can tell whether a `patient_key` is the same patient's. If so, the commit puts these back.
   Attributes inherited = current.attributes;
   if (given.attributes.contains("patient_key") || options.tags.contains("patient_key")) {
-    inherited = without_patient(std::move(inherited));
+    if (!same_patient) inherited = without_patient(std::move(inherited));
     inherited.erase("pseudonym");
   }
   // With its own attributes, `import` would take the new voxels for those of its files.
@@ -167,7 +180,9 @@ Result<ScanInfo> Replacement::describe() {
     seen_attributes_ = current ? current->info.attributes : Attributes();
     if (current) {
       MT_TRY(check_version(current->info, options_.only_replace_version));
-      scan = MT_TRY(in_place_of(current->info, given_, options_));
+      const bool identified = without_patient(current->info.attributes) != current->info.attributes;
+      const bool same_patient = identified && MT_TRY(names_same_patient(directory_, given_, options_));
+      scan = MT_TRY(in_place_of(current->info, given_, options_, same_patient));
     }
   }
   MT_TRY(check_numbers(scan.volume));

@@ -7,7 +7,9 @@ namespace microtome::client {
 
 // `given` as it is to be stored in place of `current`, by `options.metadata`. Fails as `invalid` if something
 // would be lost, or cannot be kept. The result's attributes are still without `options.tags`.
-Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const IngestOptions& options);
+// An ingest with a `patient_key` inherits the patient's attributes only if `same_patient`.
+Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const IngestOptions& options,
+                             bool same_patient = false);
 
 // Completes `options.stated` for the volume of a user's file. A phantom is no edit of anything, and drops
 // all.

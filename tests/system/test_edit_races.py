@@ -33,6 +33,16 @@ def test_a_replacement_by_another_patient_inherits_no_identity(client):
     assert scan.info.attributes == {**other, "arm": "a"}
 
 
+@pytest.mark.parametrize("metadata", ["keep", None])
+def test_a_replacement_keeps_the_name_only_of_the_same_patient(client, metadata):
+    name, patient = f"again-{metadata}", {"patient_key": "1", "patient_name": "Doe"}
+    before = client.ingest(name, VOXELS, tags=patient).info.attributes
+    other = client.ingest(f"{name}-2", VOXELS, tags={"patient_key": "2"}).info.attributes
+    for key, attributes in (("1", before), ("2", other)):
+        scan = client.ingest(name, VOXELS, replace=True, metadata=metadata, tags={"patient_key": key})
+        assert scan.info.attributes == attributes
+
+
 def test_a_search_gives_only_scans_that_match_beside_replacements(client, monkeypatch):
     for name in ("trial-1", "trial-2"):
         client.ingest(name, VOXELS, tags={"arm": "placebo"})
