@@ -77,7 +77,7 @@ def test_slices_are_the_command_lines(cluster, gateway, tmp_path, scan, plane):
         with gateway.stream() as stream:
             message = stream.slice(scan, id=5, pane=2, **plane)
         assert (message["id"], message["pane"], message["pixels"]) == (5, 2, expected)
-        assert stream.scans == [cluster.json("info", scan)]
+        assert stream.scans == [cluster.json("info", scan) | {"layout_epoch": 0}]
 
 
 def test_npy_and_windowed_png(cluster, gateway, tmp_path):
