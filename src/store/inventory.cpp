@@ -58,6 +58,11 @@ void Inventory::add(const SegmentName& name, std::uint32_t disk) {
   }
 }
 
+void Inventory::note_scrubbed(Segment& segment) {
+  const std::scoped_lock lock(mutex_, segment.mutex_);
+  if (segment.flaws_.empty()) segment.repairs_ = 0;
+}
+
 void Inventory::count_relapses_locked(Segment& segment, std::size_t flaws) {
   const std::uint64_t relapses = flaws * segment.repairs_;
   relapses_.at(segment.disk) += relapses - std::exchange(segment.relapses_, relapses);

@@ -97,6 +97,8 @@ class Inventory {
   // Whether the copies that were written to make up for its flaws have gone bad too, so that writing more of
   // them there would never end. Damage to older data never counts, however wide it is.
   [[nodiscard]] bool loses_repairs(std::uint32_t disk) const { return relapses_[disk] >= kMostRelapses; }
+  // Call it once all of the segment has been read. If it has no flaw, it counts as older data from then on.
+  void note_scrubbed(Segment& segment);
   // Changes with the disk's flaws.
   [[nodiscard]] std::uint64_t flaws_revision(std::uint32_t disk) const;
   [[nodiscard]] std::vector<SegmentPtr> flawed(std::uint32_t disk) const;

@@ -112,7 +112,7 @@ void Scrubber::scrub(const SegmentPtr& segment, const std::stop_token& stop) {
   std::vector<Index::Entry> entries = index->entries;
   std::erase_if(entries,
                 [&](const Index::Entry& entry) { return index->condition(entry) == Condition::lost; });
-  std::ignore =
+  const Result<> finished =
       for_each_blob(context_, disks_, *index, entries, [&](std::span<const Blob> blobs) -> Result<> {
         std::size_t bytes = kBlockBytes;
         for (const Blob& blob : blobs) bytes += std::max(blob.bytes.size(), kBlockBytes);
@@ -121,6 +121,7 @@ void Scrubber::scrub(const SegmentPtr& segment, const std::stop_token& stop) {
         if (!pace(bytes, stop) || !segment->usable()) return fail(Code::superseded, "it need not go on");
         return {};
       });
+  if (finished && !entries.empty()) context_.inventory.note_scrubbed(*segment);
 }
 
 void Scrubber::scrub_small_files(Disk& disk, const std::stop_token& stop) {

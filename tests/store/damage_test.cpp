@@ -8,7 +8,18 @@
 namespace microtome::store {
 namespace {
 
-using Damage = MemoryStore;
+class Damage : public MemoryStore {
+ protected:
+  void spoil_and_repair() {
+    for (const Path& path : paths("b/segments")) {
+      for (std::uint64_t at = 0; at + kBlockBytes <= name_of(path).record_bytes; at += kBlockBytes)
+        files->spoil(path, at);
+    }
+    std::vector<ExtentId> lost;
+    std::ranges::set_difference(all, readable(*store, 1, all), std::back_inserter(lost));
+    ASSERT_TRUE(put(*store, 1, lost));
+  }
+};
 
 TEST_F(Damage, ASegmentWhoseFolderSyncFailedNeverCounts) {
   files->fail_journal("b");
@@ -123,15 +134,6 @@ TEST_F(Damage, ALackOfDescriptorsDoesNotHideAFailedWrite) {
 }
 
 TEST_F(Damage, ADiskThatLosesItsRepairsIsNoLongerWritten) {
-  const auto spoil_and_repair = [&] {
-    for (const Path& path : paths("b/segments")) {
-      for (std::uint64_t at = 0; at + kBlockBytes <= name_of(path).record_bytes; at += kBlockBytes)
-        files->spoil(path, at);
-    }
-    std::vector<ExtentId> lost;
-    std::ranges::set_difference(all, readable(*store, 1, all), std::back_inserter(lost));
-    ASSERT_TRUE(put(*store, 1, lost));
-  };
   ASSERT_TRUE(put(*store, 1, all));
   spoil_and_repair();
   EXPECT_EQ(state(1), "ok");
@@ -140,6 +142,18 @@ TEST_F(Damage, ADiskThatLosesItsRepairsIsNoLongerWritten) {
   EXPECT_NE(store->status()[1].problem, "");
   EXPECT_EQ(paths("b/segments").size(), 2);
   EXPECT_EQ(store->extents(1), all);
+}
+
+TEST_F(Damage, ARepairThatTheScrubHasReadBackIsAsAnyOtherData) {
+  restart_and_scrub();
+  const auto& passes = metrics::number("scrub_passes_total", "");
+  ASSERT_TRUE(put(*store, 1, all));
+  for (int scratch = 0; scratch < 2; ++scratch) {
+    const std::int64_t before = passes;
+    ASSERT_TRUE(eventually([&] { return passes >= before + 2; }));
+    spoil_and_repair();
+    EXPECT_EQ(state(1), "ok");
+  }
 }
 
 TEST_F(Damage, ADiskThatCannotBeWrittenShowsNoFreeSpace) {
