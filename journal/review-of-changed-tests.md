@@ -1,6 +1,6 @@
 # The tests that the fixes after 0.6.0 changed
 
-A model that wrote none of the fixes read every line that they removed from or altered in an existing test or harness, from 57828849 to b82a9b2f.
+A model that wrote none of the fixes read every line that they removed from or altered in an existing test or harness, from 57828849 to ceaa4ba0.
 Each test had to stay as strict, unless it asserted a bug that is now fixed. The review was by reading: no bug was planted to see a changed test fail.
 
 **One had got weaker.** `test_a_reserved_number_is_no_removal` rightly stopped using a removed scan. But its restore then reserved number 1 beside a copy of version 2,
@@ -25,6 +25,6 @@ The reviewer wrote that change, and nobody else has checked it.
 | `test_a_saved_pickle_works_…` | The reader needs a token of their own | It asserted the leak. No token of any kind may now be in the pickle |
 | `test_many_blocks_and_a_level…` | Its labels are ingested as labels | Averaged levels are now refused as labels. The counts are compared as before |
 | The viewer's test of links | Its gateway names a Neuroglancer | There is no default one now |
-| Tests of drafts, reformats and the receiver's failed writes | Helpers and further cases | As strict |
+| Tests of drafts, reformats, tile sessions, the API's description and the receiver's failed writes | Helpers and further cases | As strict |
 
 The 86 patterns of `tests/control/plant_bugs.py` all still match the source. It was not run.

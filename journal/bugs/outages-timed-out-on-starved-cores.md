@@ -18,6 +18,6 @@ A timeout of the healing did not recur, so the same cause is only likely for tha
 
 **Wrong guess.** We expected a repair that stands still after one of these faults. None did.
 
-**Test.** `tests/system/test_promises.py` now also runs three of these faults with TLS, edits and statistics, and `edits.py` for 20 s. On three shared cores, side by side, the first passed 8 runs of 8 in 123 to 166 s,
-and the second 15 of 15 in 39 to 83 s. The three faults are files lost from a stopped node, `can-stop` beside a wiped one, and an ingest in shares with a fault between them.
+**Test.** `tests/system/test_promises.py` now also runs three of these faults with TLS, edits and statistics, and `edits.py` for 20 s. On three shared cores, side by side, the first passed 9 runs of 9 in 123 to 166 s,
+and the second 17 of 17 in 39 to 83 s. The three faults are files lost from a stopped node, `can-stop` beside a wiped one, and an ingest in shares with a fault between them.
 Power cuts and destroyed racks are left out, since a late `unavailable` after a restart with TLS is a known issue and would fail the test now and then.
