@@ -10,7 +10,8 @@ bool had(const catalog::NameState& state, std::uint64_t version) {
 }
 
 bool may_be_renamed(const catalog::NameState& state, std::uint64_t version) {
-  return state.history ? state.history->last_renamed >= version : state.renamed;
+  if (!state.history) return state.renamed;
+  return state.history->last_renamed >= version && std::ranges::count(state.history->ended, version) == 0;
 }
 
 bool same_ingest(const ScanInfo& a, const ScanInfo& b) {

@@ -97,6 +97,10 @@ class Tidier {
       if (!is_finished(copy) || record.ended.contains(copy.filename())) continue;
       if (record.scan && !record.removed && copy == folder_.copy_of(*record.scan)) continue;
       if (current != nullptr && copy == folder_.copy_of(*current)) continue;
+      // A foreign copy stays, but no restore may bring it back as a scan that has merely lost its name.
+      const std::uint64_t version = version_of_copy(copy);
+      if (had(state, version) && may_be_renamed(state, version) && is_settled(record, state, copy))
+        record.renamed.erase(copy.filename());
       if (has_ended(record, state, copy)) {
         record.ended.insert(copy.filename());
       } else if (prune_) {

@@ -50,9 +50,10 @@ struct EditScan {
 struct NameHistory {
   std::map<std::uint64_t, std::uint64_t> skips;  // No version is known between the numbers of each pair.
   std::uint64_t last_renamed = 0;                // The highest version that went to another name, or 0.
-  bool sees_all = false;  // The caller's token has no prefix, so it can list that other name.
+  bool sees_all = false;               // The caller's token has no prefix, so it can list that other name.
+  std::vector<std::uint64_t> ended{};  // Recent versions that were replaced or removed under this name.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NameHistory, skips, last_renamed, sees_all)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NameHistory, skips, last_renamed, sees_all, ended)
 
 // What has become of a name. Unlike a hint, it is as sure as an open.
 struct NameState {

@@ -184,6 +184,33 @@ def test_a_purged_scan_is_pruned_after_an_adoption(old, new, folder):
     assert copies(folder) == []
 
 
+@pytest.mark.parametrize("adopted_first", [False, True])
+def test_a_scan_that_was_renamed_and_purged_after_a_restore_stays_purged(old, new, folder, adopted_first):
+    name = f"reused-{adopted_first}"
+    store(old, name, 1)
+    old("backup", folder)
+    new("restore", folder)
+    if adopted_first:
+        new("backup", folder, "--adopt")
+    new("rename", name, "mistake")
+    new("rm", "mistake", "--purge")
+    store(new, name, 2)
+    new("backup", folder, "--adopt")
+    assert "holds no copy" in new("restore", folder, f"{name}.v1", status=4).stderr
+
+
+def test_a_later_rename_revives_no_purged_scan_for_a_token_with_a_prefix(old, new, folder, tmp_path):
+    team = token(old, tmp_path / "ward.json", "--prefix", "ward-")
+    store(old, "ward-new", 1)
+    old("backup", folder)
+    old("rm", "ward-new", "--purge")
+    store(old, "ward-new", 2)
+    old("rename", "ward-new", "ward-7")
+    old("backup", folder, *team)
+    new("restore", folder)
+    assert seeds(new) == {"ward-7": 2}
+
+
 def test_a_scan_that_fails_keeps_no_other_rename_from_being_noted(old, new, folder):
     store(old, "jane-doe", 1)
     old("backup", folder)
@@ -282,3 +309,16 @@ def test_a_read_tokens_backup_notes_an_import_that_was_purged_the_same_day(old, 
     old("rm", "mistaken", "--purge")
     old("backup", folder, *token(old, tmp_path / "reader.json"))
     assert json.loads((folder / "cluster.json").read_text())["former_imports"]
+
+
+@pytest.mark.xfail(
+    reason="a name's history does not tell where a scan went", raises=AssertionError, strict=True
+)
+def test_a_token_with_a_prefix_notes_the_purge_of_a_renamed_scan(old, new, folder, tmp_path):
+    store(old, "lab-1", 1)
+    old("backup", folder)
+    old("rename", "lab-1", "lab-2")
+    old("rm", "lab-2", "--purge")
+    old("backup", folder, *token(old, tmp_path / "lab.json", "--prefix", "lab-"))
+    new("restore", folder)
+    assert seeds(new) == {}

@@ -140,9 +140,10 @@ Result<Json> former_imports(const Context& context, const wire::Principal& who, 
 }
 
 catalog::NameHistory history_of(const CommitRecord& commit, const wire::Principal& who) {
-  catalog::NameHistory history{commit.skips, 0, who.prefix.empty()};
+  catalog::NameHistory history{commit.skips, 0, who.prefix.empty(), commit.ended_as};
   for (const Numbered& gone : commit.departed)
     history.last_renamed = std::max(history.last_renamed, gone.version);
+  for (const auto& old : commit.deleted) history.ended.push_back(old.record.info.version);
   return history;
 }
 
