@@ -144,7 +144,8 @@ Result<Json> Controller::report(const LiveNodes& live) {
               {"tally", audit_.tally(live)},
               {"repair", repair},
               {"awaited_nodes", awaited},
-              {"unaccounted_versions", orphan_scan_.unaccounted()}};
+              {"unaccounted_versions", orphan_scan_.unaccounted()},
+              {"unfreeable_versions", orphan_scan_.unfreeable()}};
 }
 
 bool Controller::outdated() { return was_sound_ && !audit_.with(std::mem_fn(&Mirror::sound)); }

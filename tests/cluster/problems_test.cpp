@@ -45,6 +45,16 @@ TEST(Problems, AClusterThatCanStoreNoScanHasOne) {
             Problems{"fewer than three nodes have room, so no scan can be stored or repaired"});
 }
 
+TEST(Problems, DataOfNoScanThatCannotBeFreedIsAWarning) {
+  Json status = status_of_0_3_0();
+  status["unfreeable_versions"] = Json::parse(R"([{"id": "0000000000000007", "nodes": [2]}])");
+  EXPECT_EQ(problems_of(status), Problems());
+  EXPECT_EQ(
+      find_warnings(status),
+      Problems{
+          "1 versions belong to no scan, and cannot be freed from the read-only disks of these nodes: 2"});
+}
+
 TEST(Problems, AWarningOfRoomComesBeforeAnyProblem) {
   const auto warnings_at = [](int percent, int racks) {
     Json status = status_of_0_3_0();

@@ -1,6 +1,8 @@
 // Stories in which an operator acts on what `status` and `drain` say.
 #include "client/status.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/stage.h"
 
 namespace microtome::sim {
@@ -92,6 +94,40 @@ TEST(Status, DoesNotWaitForTheReportOfANodeThatIsCutOffFromAllOthers) {
     const Time start = stage.clock.now();
     EXPECT_NE(status_through(stage, 3).report.at("under_replicated"), 0);
     EXPECT_LT(stage.clock.now() - start, 1s);
+  });
+}
+
+// A report is made by one node, and no node reaches both sides. Clients do.
+TEST(KnownIssues, StatusCallsNoScanDamagedThatClientsReadAcrossASplit) {
+  play(6, [](Stage& stage) {
+    stage.start_all();
+    for (const char* name : {"a", "b", "c"}) stage.ingest(name);
+    stage.world.weather.cuts_refuse = true;
+    for (const NodeId small : {4, 5}) {
+      stage.world.weather.without_quorum.insert(small);
+      for (NodeId large = 0; large < 4; ++large)
+        stage.world.weather.cuts.insert({{small, large}, {large, small}});
+    }
+    stage.clock.sleep(100s);
+    const Json damaged = status_through(stage, 0).report.at("damaged_scans");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(damaged, Json::array()), "damaged");
+  });
+}
+
+TEST(Status, NamesDataOfNoScanOnAReadOnlyDisk) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    Machine& machine = stage.world.machines.at(3);
+    machine.disks.extents[7].insert(0);
+    for (const bool read_only : {true, false}) {
+      machine.ailments.read_only = read_only;
+      machine.harmed = stage.clock.now();
+      ++machine.loss_stamp;
+      stage.clock.sleep(10s);
+      const Json named{{{"id", "0000000000000007"}, {"nodes", {3}}}};
+      EXPECT_EQ(stage.status().at("unfreeable_versions"), read_only ? named : Json::array());
+    }
   });
 }
 

@@ -97,6 +97,13 @@ std::vector<std::string> find_warnings(const Json& status) {
         fmt::format("node {} cannot write its audit log, so it leaves changes to the others: {}",
                     dump(node.at("id")), dump(node.at("log_error"))));
   }
+  if (const Json versions = status.value("unfreeable_versions", Json()); !versions.empty()) {
+    std::set<NodeId> nodes;
+    for (const Json& version : versions) nodes.merge(version.at("nodes").get<std::set<NodeId>>());
+    warnings.push_back(fmt::format(
+        "{} versions belong to no scan, and cannot be freed from the read-only disks of these nodes: {}",
+        versions.size(), some_of(nodes)));
+  }
   for (const auto& [group, racks] : groups) {
     control::Vitals all;
     for (const auto& [number, rack] : racks) {

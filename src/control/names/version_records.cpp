@@ -31,8 +31,9 @@ constexpr Duration kListTime = 10s;
 struct HeldPage {
   std::vector<HeldVersion> held;
   bool more = false;
+  std::set<VersionId> unfreeable{};  // Of `held`.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeldPage, held, more)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeldPage, held, more, unfreeable)
 
 store::Records::Name file_of(VersionId id, const RecordTag& tag) {
   const Rank& rank = tag.rank;
@@ -168,13 +169,18 @@ Json VersionRecords::list(VersionId first) {
   for (const VersionId id : store_.freeable_versions()) {
     if (id >= first) held[id] = {id, true};
   }
+  for (const VersionId id : store_.versions()) {
+    if (id >= first) held.try_emplace(id, id, false, std::nullopt, true);
+  }
   std::unique_lock lock(mutex_);
   for (auto next = tags_.lower_bound(first); next != tags_.end(); ++next)
     held.try_emplace(next->first, next->first).first->second.record = next->second;
   lock.unlock();
   HeldPage page{.more = held.size() > kPageVersions};
-  for (auto next = held.begin(); page.held.size() < std::min(held.size(), kPageVersions); ++next)
+  for (auto next = held.begin(); page.held.size() < std::min(held.size(), kPageVersions); ++next) {
     page.held.push_back(next->second);
+    if (next->second.unfreeable) page.unfreeable.insert(next->first);
+  }
   return page;
 }
 
@@ -276,8 +282,9 @@ NodeSet list_held(const Context& context, const NodeSet& nodes,
     while (unasked != nodes.end() && calls.in_flight() < kListsAtOnce) ask(*unasked++, 0);
     const auto answer = calls.next();
     if (!answer) return finished;
-    const auto page = Context::reply_as<HeldPage>(*answer);
+    auto page = Context::reply_as<HeldPage>(*answer);
     if (!page) continue;
+    for (HeldVersion& held : page->held) held.unfreeable = page->unfreeable.contains(held.id);
     visit(answer->peer.id, page->held);
     if (page->more && !page->held.empty()) {
       ask(answer->peer.id, page->held.back().id + 1);

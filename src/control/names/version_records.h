@@ -28,6 +28,7 @@ struct HeldVersion {
   VersionId id = 0;
   bool has_extents = false;  // On a disk that can free them.
   std::optional<RecordTag> record;
+  bool unfreeable = false;  // It has extents, but only on read-only disks.
 };
 
 // Serves records.put, records.get, records.committed, records.list and records.ranks. Thread-safe.

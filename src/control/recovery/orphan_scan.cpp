@@ -238,7 +238,9 @@ Result<> OrphanScan::visit(const LiveNodes& nodes) {
   for (const auto& [node, vitals] : nodes) {
     visits_[node] = {vitals.loss_stamp,
                      context_.runtime.now() + (listed.contains(node) ? revisit_time(node) : kRetryTime)};
-    if (listed.contains(node)) unaccounted_[node] = std::move(found.unaccounted[node]);
+    if (!listed.contains(node)) continue;
+    unaccounted_[node] = std::move(found.unaccounted[node]);
+    unfreeable_[node] = std::move(found.unfreeable[node]);
   }
   return {};
 }
@@ -250,15 +252,18 @@ OrphanScan::Findings OrphanScan::compare(const Mirror& mirror, const Held& held)
     found.twins[id] = {name_in(subjects.at(subjects.size() - 2)), name_in(subjects.back())};
   }
   for (const auto& [node, versions] : held) {
-    for (const auto& [id, has_extents, record] : versions) {
+    for (const auto& [id, has_extents, record, unfreeable] : versions) {
       if (record) {
         const Rank known = mirror.rank_of(record->name_hash);
         if (record->rank > known) found.ahead = id;
         if (std::pair(record->rank.version, record->rank.removed) > std::pair(known.version, known.removed))
           found.further_on[id] = node;
       }
-      if (!has_extents) continue;
       const auto name = mirror.subject_of(id);
+      if (unfreeable && !name && !mirror.pending.contains(key::pending(id)) &&
+          !mirror.garbage.contains(key::garbage(id)))
+        found.unfreeable[node].push_back(id);
+      if (!has_extents) continue;
       const ScanState* scan = name ? &mirror.scans.at(*name) : nullptr;
       if (scan != nullptr && scan->id == id) {
         const bool lacks = !record || is_outdated(*record, *name, *scan);
@@ -305,10 +310,13 @@ Result<> OrphanScan::replay(VersionId id, NodeId node) {
   });
 }
 
-Json OrphanScan::unaccounted() {
+Json OrphanScan::unaccounted() { return describe(unaccounted_); }
+Json OrphanScan::unfreeable() { return describe(unfreeable_); }
+
+Json OrphanScan::describe(const ByNode& found) {
   const auto view = context_.view.get();
   Unaccounted versions;
-  for (const std::scoped_lock lock(mutex_); const auto& [node, ids] : unaccounted_) {
+  for (const std::scoped_lock lock(mutex_); const auto& [node, ids] : found) {
     if (view->forgotten(node)) continue;
     for (const VersionId id : ids) versions[id].insert(node);
   }

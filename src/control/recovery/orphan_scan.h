@@ -25,8 +25,10 @@ class OrphanScan {
   Duration step();
   // For `status`. Thread-safe.
   Json unaccounted();
+  Json unfreeable();  // The same for read-only disks, where a discard would free nothing.
 
  private:
+  using ByNode = std::map<NodeId, std::vector<VersionId>>;
   struct Visit {
     std::uint64_t loss_stamp = 0;
     Time next;
@@ -36,11 +38,13 @@ class OrphanScan {
     std::map<VersionId, Garbage> ended;
     std::map<VersionId, NodeId> further_on;  // Records that may tell of a change which the catalog has lost.
     std::map<VersionId, std::array<std::string, 2>> twins;  // Versions that two names store.
-    std::map<NodeId, std::vector<VersionId>> unaccounted;
+    ByNode unaccounted;
+    ByNode unfreeable;
     std::set<VersionId> recorded;  // Those of them that have a record, and so may be rivals.
   };
   using Held = std::map<NodeId, std::vector<HeldVersion>>;
 
+  Json describe(const ByNode& found);
   void send_records();
   void judge_suspects();
   LiveNodes due();
@@ -59,7 +63,8 @@ class OrphanScan {
   std::set<VersionId> judged_;
   Time next_judgement_;
   std::mutex mutex_;
-  std::map<NodeId, std::vector<VersionId>> unaccounted_;  // Under `mutex_`.
+  ByNode unaccounted_;  // Under `mutex_`, as is the next.
+  ByNode unfreeable_;
 };
 
 }  // namespace microtome::control

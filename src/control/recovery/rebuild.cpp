@@ -64,7 +64,7 @@ Result<> survey_records(const Context& context, Survey& survey, Voided& voided) 
   NodeSet nodes;
   for (const auto& [node, ranks] : survey) nodes.insert(node);
   const NodeSet listed = list_held(context, nodes, [&](NodeId node, const std::vector<HeldVersion>& page) {
-    for (const auto& [id, has_extents, record] : page) {
+    for (const auto& [id, has_extents, record, unfreeable] : page) {
       if (!record) continue;
       if (voided.has(record->name_hash, record->rank)) continue;
       voided.recorded.emplace(record->name_hash, record->rank);
