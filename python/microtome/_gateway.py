@@ -150,8 +150,21 @@ class Gateway:
         return self._json(f"{scan_path(version.name)}/link", "token", version=version.number, **params)
 
     def page(self, query: Mapping[str, Any], where: list[str]) -> tuple[list[Fields], bool]:
-        answer = self._json("/v1/scans", "scans", **query, where=Repeated(where))
-        return answer["scans"], answer["more"]
+        """The later pages come with it if the gateway reports renames, since those can revise earlier ones."""
+        ask = partial(self._json, "/v1/scans", "scans", **query, where=Repeated(where))
+        answer = ask()
+        rows = answer["scans"]
+        while answer["more"] and "since" in answer:
+            after = answer["scans"][-1]["name"]
+            try:
+                answer = ask(after=after, since=answer["since"])
+            except InvalidError:  # A gateway of release 0.6.0 may be behind the same address.
+                break
+            revised = answer.get("revised", {})
+            kept = [row for row in rows if row["name"] not in revised]
+            rows = [*kept, *itertools.chain(*revised.values()), *answer["scans"]]
+        rows = [row for row in rows if row["name"] > query.get("after", "")]
+        return sorted(rows, key=lambda row: row["name"]), answer["more"]
 
     def start_slice(self, order: Order, _known: tuple[int, int], floor: int, /) -> _PendingSlice:
         params = {"viewport" if key == "size" else key: value for key, value in order.plane.items()}

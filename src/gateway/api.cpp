@@ -99,7 +99,8 @@ Async<Result<Reply>> list_scans(Call call) {
                             .after = params.text("after").value_or(""),
                             .limit = params.number<std::uint32_t>("limit").value_or(kMaxPage),
                             .where = params.texts("where"),
-                            .deleted = params.choice<bool>("deleted", {"false", "true"}).value_or(false)};
+                            .deleted = params.choice<bool>("deleted", {"false", "true"}).value_or(false),
+                            .mark = params.number<std::int64_t>("since")};
   MT_CO_TRY(params.finish());
   if (options.limit == 0 || options.limit > kMaxPage)
     co_return fail(Code::invalid, "limit must be 1 to {}", kMaxPage);

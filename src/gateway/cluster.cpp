@@ -181,14 +181,11 @@ Result<ops::Version> User::open(const std::string& name, Time asked_at) {
 }
 
 Result<Json> User::list(const ListOptions& options, Time asked_at) {
-  return ask("scan.list",
-             {{"prefix", options.prefix},
-              {"contains", options.contains},
-              {"where", options.where},
-              {"deleted", options.deleted},
-              {"after", options.after},
-              {"limit", options.limit}},
-             asked_at);
+  Json page = MT_TRY(ask("scan.list", catalog::list_request(options), asked_at));
+  // A gateway of release 0.6.0 passes `mark` on but refuses to take it back, so this one uses another word.
+  if (page.contains("mark")) page["since"] = page.at("mark");
+  page.erase("mark");
+  return page;
 }
 
 Result<Json> User::ask(const std::string& method, const Json& fields, Time asked_at) {
