@@ -136,6 +136,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 ## The gateway, the viewer and Python
 
+- [The viewer's one store of scans](one-store-of-scans.md)
 - [One gateway for many users](sharing-a-gateway.md)
 - [Making the gateway's memory option a bound](gateway-memory.md)
 - [What a stalled reader may hold in a gateway](gateway-stalls.md)
@@ -162,6 +163,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 ## Testing and measuring
 
+- [The tests that the fixes after 0.6.0 changed](review-of-changed-tests.md)
 - [Simulating the control plane](simulating-the-control-plane.md)
 - [Random faults whose failures can be judged](chaos.md)
 - [A check counts only once it has been seen to fail](checks-that-can-fail.md)

@@ -201,7 +201,7 @@ def test_a_download_larger_than_the_gateways_memory_is_whole_or_visibly_short(cl
                     )
                     time.sleep(2)  # Each reader in a gateway follows a new version within about a second.
 
-            with pytest.raises(mt.UnavailableError, match="broke off"):
+            with pytest.raises(mt.ConflictError, match="now at version 2"):
                 client.export("wide", output, progress=replace_once)
             assert not output.exists()
 
