@@ -10,7 +10,7 @@ draft begins.
 
 **Test.** `test_repeated_shares_store_a_scan_that_has_been_changed_or_damaged`. Seen to fail without the fix.
 
-**Cost.** While a holder is down, a repeated share begins a new draft, or without `--replace` is told that the name exists.
+**Cost.** While a holder lacks a copy, a repeated share begins a new draft, or without `--replace` is told that the name exists.
 
 **Not mended.** Holders answer from their indexes, so rot that no read or scrub has met goes unseen. Reading the scan for each of 1,024
 shares would cost too much.

@@ -44,10 +44,12 @@ class TimeLimit {
 // Two ingests with one key store the same bytes under the same description.
 std::string draft_key(const std::string& fingerprint, const Volume& volume, const IngestOptions& options) {
   const ScanInfo stored = options.copy_of.value_or(geometry::with_levels(volume));
-  const Json facts =
-      Json::array({fingerprint, volume, stored, options.share.count, options.replace, options.tags,
-                   options.only_replace_version, options.metadata, options.stated.slope,
-                   options.stated.intercept, options.stated.labels, options.protect});
+  // A file that is not refused is stored as with `drop`, which is what 0.6.0 gave it.
+  const bool as_dropped = options.stated.attributes && options.metadata == Metadata::refuse_loss;
+  const Metadata metadata = as_dropped ? Metadata::drop : options.metadata;
+  const Json facts = Json::array({fingerprint, volume, stored, options.share.count, options.replace,
+                                  options.tags, options.only_replace_version, metadata, options.stated.slope,
+                                  options.stated.intercept, options.stated.labels, options.protect});
   // Unlike JSON's text, this keeps the bytes of a path that is not UTF-8.
   std::string bytes;
   Json::to_cbor(facts, bytes);
@@ -151,7 +153,16 @@ Result<std::optional<ScanInfo>> committed_by_shares(const Client::Parts& parts,
     return parts.directory->within({stop})->call("scan.copies",
                                                  {{"name", ingest.name}, {"version", record.info.version}});
   }));
-  return copies.value("whole", false) ? std::optional(record.info) : std::nullopt;
+  // A node of 0.6.0 says only whether it is whole.
+  return copies.value("sound", copies.value("whole", false)) ? std::optional(record.info) : std::nullopt;
+}
+
+// Whether the draft may hold what an ingest with `--metadata drop` could still commit.
+bool holds_work(catalog::Directory& directory, const catalog::PendingIngest& ingest,
+                const catalog::IngestPlan& plan) {
+  catalog::Draft draft(ingest, plan.key);
+  return !draft.load(*directory.within({TimeLimit(kTidyingTime).stop()})) ||
+         !draft.progress().sealed.empty() || !draft.progress().ended_shares.empty();
 }
 
 // This cannot undo a commit that did land. If it fails, the ingest lapses by itself.
@@ -198,7 +209,9 @@ Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const I
     client::Replacement replacement(*parts_->directory, given, options);
     const Result<ScanInfo> blank = replacement.describe();
     if (!blank) {
-      if (!ingest.is_draft || blank.error().code == Code::invalid) abandon(*parts_->directory, ingest);
+      if (!ingest.is_draft ||
+          (blank.error().code == Code::invalid && !holds_work(*parts_->directory, ingest, plan)))
+        abandon(*parts_->directory, ingest);
       return blank;
     }
     catalog::Draft draft(ingest, plan.key);

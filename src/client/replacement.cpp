@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/attributes.h"
+#include "catalog/name_taken.h"
 #include "client/parts.h"
 #include "client/patience.h"
 #include "geometry/grid.h"
@@ -102,6 +103,18 @@ Result<bool> names_same_patient(catalog::Directory& directory, const ScanInfo& g
   return !page.scans.empty() && page.scans.front().name == given.name;
 }
 
+// A file states its slope and intercept together. Any writer but DICOM's may give 1 and 0 without knowing.
+StatedDefaults stated_by(const Volume& volume, const IngestOptions& options) {
+  StatedDefaults stated = options.stated;
+  if (!stated.attributes) return stated;
+  const bool dicom = volume.source.starts_with("DICOM");
+  const bool scaled = dicom || volume.slope != 1 || volume.intercept != 0;
+  stated.labels |= dicom && options.metadata != Metadata::keep;
+  stated.slope |= scaled;
+  stated.intercept |= scaled;
+  return stated;
+}
+
 }  // namespace
 
 Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const IngestOptions& options,
@@ -111,18 +124,23 @@ Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const Inge
   const Volume& old = current.volume;
   Volume& volume = given.volume;
 
-  const Losses scaling = keep_scaling(old, options.stated, volume);
+  const StatedDefaults stated = stated_by(volume, options);
+  const Losses scaling = keep_scaling(old, stated, volume);
   const Losses grid = keep_grid(old, volume);
   Losses all = scaling;
   const bool inherits = keep || !options.stated.attributes;
   for (const Losses& more :
-       {grid, keep_space(old, volume), keep_labels(old, options.stated, volume),
+       {grid, keep_space(old, volume), keep_labels(old, stated, volume),
         inherits ? Losses() : lost_tags(current.attributes, given.attributes, options.tags)})
     all.insert(all.end(), more.begin(), more.end());
 
   if (!keep && !all.empty()) {
-    return fail(Code::invalid, "replacing {} would lose its {}; give --metadata keep or --metadata drop",
-                dump(current.name), fmt::join(all, ", its "));
+    // Nothing in a file shows which kind of values it holds, and `keep` would scale real ones twice.
+    const std::string_view caution =
+        scaling.empty() ? ""
+                        : ". Keep the scaling only for stored values, not for real ones as in a NRRD export";
+    return fail(Code::invalid, "replacing {} would lose its {}; give --metadata keep or --metadata drop{}",
+                dump(current.name), fmt::join(all, ", its "), caution);
   }
   if (!inherits) return given;
   // They may be real values already, which the old scaling would scale a second time.
@@ -159,12 +177,6 @@ Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const Inge
 }
 
 void note_what_file_states(const Volume& volume, IngestOptions& options) {
-  // A file states its slope and intercept together. Any writer but DICOM's may give 1 and 0 without knowing.
-  const bool dicom = volume.source.starts_with("DICOM");
-  const bool scaled = dicom || volume.slope != 1 || volume.intercept != 0;
-  options.stated.labels |= dicom && options.metadata != Metadata::keep;
-  options.stated.slope |= scaled;
-  options.stated.intercept |= scaled;
   options.stated.attributes = volume.source != "raw file";
   if (options.metadata == Metadata::refuse_loss && volume.source.starts_with("phantom"))
     options.metadata = Metadata::drop;
@@ -223,7 +235,9 @@ Result<> Replacement::follow_rival(const Error& conflict, ScanInfo& stored) {
   const auto version_before = seen_version_;
   const Json volume_before = described_;
   const ScanInfo now = MT_TRY(describe());
-  if (seen_version_ == version_before) return std::unexpected(conflict);
+  // A name that was free may have been taken, and be free again.
+  const bool was_taken = conflict.message == catalog::name_taken(given_.name).error().message;
+  if (seen_version_ == version_before && !was_taken) return std::unexpected(conflict);
   // The levels that are stored depend on the spacing and the labels flag.
   if (Json(described_) != volume_before)
     return fail(Code::conflict, "{} got a version with other metadata during the ingest", dump(given_.name));

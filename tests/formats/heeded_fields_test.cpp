@@ -210,6 +210,31 @@ TEST_F(HeededFields, ADescriptionThatCountsChannelsNeedsADepth) {
   EXPECT_EQ(loaded(tiff("a.tif", 4, 0, R"({"channels": 1, "channel": 2})")).stored(), counting(24));
 }
 
+TEST_F(HeededFields, SettingsAndOneChannelsDetailsCountNoChannels) {
+  for (const char* description :
+       {R"({"channels": [{"name": "DAPI", "colour": "blue"}]})", R"({"channels": ["DAPI, 405"]})",
+        "Channels: 488 nm", "Average Frames = 4", R"(<Scan SkipFrames="2"/>)"})
+    EXPECT_EQ(loaded(tiff("a.tif", 4, 0, description)).stored(), counting(24)) << description;
+  for (const char* description :
+       {R"({"channels": [{"range": [0]}, {"range": [1]}]})", "mode=average\nframes=4"})
+    EXPECT_TRUE(refused(tiff("a.tif", 4, 0, description), {"--depth files"})) << description;
+}
+
+TEST_F(HeededFields, ACalibrationCurveCountsInAnySlice) {
+  tiff("z0.tif", 1, 0, "ImageJ=1.53\n");
+  tiff("z1.tif", 1, 6, "ImageJ=1.53\ncf=1\nc0=1\nc1=2\nc2=3\n");
+  EXPECT_TRUE(refused(folder, {"z1.tif", "calibrated differently"}));
+}
+
+TEST_F(HeededFields, AZarrArrayIsReadBelowOtherKindsOfMultiscales) {
+  for (const char* listing : {R"({"layout": [{"asset": "0"}]})", R"([{"name": "a"}])",
+                              R"([{"datasets": [{"path": "../raw"}, {"path": "0"}]}])"}) {
+    put("a/.zattrs", fmt::format(R"({{"multiscales": {}}})", listing));
+    for (const char* name : {"a/0", "a/other/array"})
+      EXPECT_EQ(loaded(zarr(name, "{}")).stored(), counting(24)) << listing;
+  }
+}
+
 TEST_F(HeededFields, UnlabelledChannelsMayBeUnequalAndOutOfTurn) {
   const std::string_view channels = "010001001010";
   for (std::size_t i = 0; i < channels.size(); ++i) tiff(fmt::format("scan_{:04}_{}.tif", i, channels[i]), 1);

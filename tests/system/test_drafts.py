@@ -314,3 +314,26 @@ def test_a_source_that_is_away_when_a_share_ends_costs_no_other_share(cluster, t
         link.symlink_to("a.raw")
         client.ingest("away", link, share=(1, 2), **options)
     assert exported(cluster, "away") == voxels().tobytes()
+
+
+def test_a_share_that_is_repeated_while_a_node_is_down_reports_the_version(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3)
+    command = [*raw_file(tmp_path / "a.raw"), "--name", "a", "--share"]
+    cluster(*command, "0/2")
+    cluster(*command, "1/2")
+    cluster.kill(2)
+    assert cluster.json(*command, "0/2")["version"] == 1
+
+
+def test_a_file_joins_the_draft_that_drops_metadata_and_no_refusal_discards_it(cluster, tmp_path):
+    """Every draft that 0.6.0 made of a file is of that kind."""
+    header = b"NRRD0004\ntype: uchar\ndimension: 3\nsizes: 6 5 4\nspacings: 1 1 1\nencoding: raw\n\n"
+    (tmp_path / "a.nrrd").write_bytes(header + bytes(range(120)))
+    command = ["ingest", tmp_path / "a.nrrd", "--name", "dropping", "--replace"]
+    drop = ["--metadata", "drop"]
+    cluster(*command, "--share", "0/2", *drop)
+    assert cluster.json(*command, "--share", "1/2")["version"] == 1
+    cluster(*command, "--labels")
+    cluster(*command, "--share", "0/2", *drop)
+    assert "labels flag" in cluster(*command, "--share", "1/2", status=2).stderr
+    assert cluster.json(*command, "--share", "1/2", *drop)["version"] == 3

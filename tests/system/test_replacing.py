@@ -67,6 +67,7 @@ def test_the_command_refuses_any_file_that_would_lose_something(cluster, client,
     ingest = ("ingest", tmp_path / "a.nrrd", "--name", ct.name, "--replace")
     refusal = cluster(*ingest, status=2).stderr
     assert all(loss in refusal for loss in ("intercept of -1024", "affine", "labels flag", "tag project"))
+    assert "only for stored values" in refusal
     assert cluster.json(*ingest, "--metadata", "drop")["intercept"] == 0
 
 

@@ -2,6 +2,7 @@
 
 #include "catalog/directory.h"
 #include "catalog/layout_changes.h"
+#include "catalog/name_taken.h"
 #include "control/members/vitals.h"
 #include "control/names/names.h"
 #include "control/names/pseudonyms.h"
@@ -154,9 +155,7 @@ Result<catalog::Layout> choose_layout(const Context& context, Surveys& surveys, 
   }
 }
 
-std::unexpected<Error> name_taken(const std::string& name) {
-  return fail(Code::conflict, "a scan named {} exists; use --replace to give it a new version", dump(name));
-}
+using catalog::name_taken;
 
 // Gives nothing if a row has changed meanwhile. `pending` has all that the request decides.
 // The nonce is drawn here, so that a repeated request cannot revive an ingest that has ended.

@@ -175,8 +175,11 @@ Result<Json> copies(const Context& context, const wire::Principal& who, const Js
   }
   const auto held = locate(context, request, waits);
   const auto complete = [](const auto& node) { return node.second.lacks.ids.empty(); };
-  return Json{{"whole", held.size() == waits.size() && std::ranges::all_of(held, complete)},
-              {"next", request.end < extents ? request.end : 0}};
+  // It is `sound` if that holds but for silent holders, who are too few to have every copy of an extent.
+  const std::size_t silent = waits.size() - held.size();
+  const bool sound = silent < record->layout.copies() && std::ranges::all_of(held, complete);
+  return Json{
+      {"whole", sound && silent == 0}, {"sound", sound}, {"next", request.end < extents ? request.end : 0}};
 }
 
 // It is done once a replicated entry shows that the version was deleted, whoever made it so. A correction or

@@ -66,6 +66,7 @@ Result<Arrangement> read_imagej(const Contents& contents, Volume& volume) {
     volume.slope = number("c1");
     volume.unit = value_unit(text("vunit"));
   } else if (!text("cf").empty()) {
+    volume.slope = NAN;  // So it is calibrated like no other slice of a stack.
     return refuse(
         path,
         "its calibration curve is not a straight line: in ImageJ, convert it to 32-bit, which applies "
@@ -160,19 +161,43 @@ Result<Arrangement> read_shape(const Contents& contents, const Json& description
   return pages;
 }
 
+// The number at the start of `value`, or else how many items the list there has.
+std::int64_t count_or_length(std::string_view value) {
+  if (!value.starts_with('[')) return count_in(value.substr(0, value.find_first_not_of("0123456789")), 1);
+  std::int64_t items = 1;
+  int depth = 0;
+  bool quoted = false;
+  for (const char letter : value) {
+    quoted ^= letter == '"';
+    if (quoted) continue;
+    if (letter == '[' || letter == '{') ++depth;
+    if (letter == ']' || letter == '}') --depth;
+    if (letter == ',' && depth == 1) ++items;
+    if (depth == 0) break;
+  }
+  return items;
+}
+
 // Whether a description of no known kind counts or lists several channels or time points.
 bool counts_more_than_depth(const Contents& contents) {
-  std::string text = lower(contents.description);
-  std::erase_if(text, [](char letter) { return std::string_view("_\"' \t\r\n").contains(letter); });
+  constexpr std::size_t kLongestValue = 4096;
+  std::string squeezed = lower(contents.description);
+  std::erase_if(squeezed, [](char letter) { return std::string_view("_' \t").contains(letter); });
+  const std::string_view text = squeezed;
+  // After these words, a key tells how each page was taken.
+  const auto settings = split("average averaged averaging avg skip skipped pixel voxel");
   for (const std::string_view key : split("channels channelcount timepoints frames framecount sizec sizet")) {
+    const bool of_channels = key.starts_with("channel") || key == "sizec";
     for (std::size_t at = text.find(key); at != std::string::npos; at = text.find(key, at + 1)) {
-      constexpr std::size_t kLongestValue = 256;
-      const std::string_view value =
-          trim(std::string_view(text).substr(at + key.size(), kLongestValue), "=:>");
-      const std::int64_t count = value.starts_with('[')
-                                     ? std::ranges::count(between(value, "[", "]"), ',') + 1
-                                     : count_in(value.substr(0, value.find_first_not_of("0123456789")), 1);
-      if (count > 1 && count != contents.format.samples) return true;
+      if (std::ranges::any_of(settings,
+                              [&](std::string_view word) { return text.substr(0, at).ends_with(word); }))
+        continue;
+      const std::int64_t count =
+          count_or_length(trim(text.substr(at + key.size(), kLongestValue), "=:>\"\r\n"));
+      // Each page may hold all the channels, and a number beyond the pages' is a wavelength.
+      const bool harmless =
+          of_channels && (count == contents.format.samples || count > std::ssize(contents.pages));
+      if (count > 1 && !harmless) return true;
     }
   }
   return false;

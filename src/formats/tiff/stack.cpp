@@ -1,4 +1,6 @@
 // Numbered TIFF files that make one volume: each holds a slice, or a part of the stack.
+#include <cmath>
+
 #include "base/parallel.h"
 #include "formats/numbering/folder.h"
 #include "formats/tiff/pixels.h"
@@ -125,7 +127,7 @@ Result<Reader> open_tiff_stack(const Opening& opening, const numbering::Stack& s
     if (contents.description.size() < kLongDescription || i == 0 || i + 1 == files.size()) {
       Volume own;
       const Result<tiff::Arrangement> stated = tiff::read_description(nullptr, contents, own);
-      if (stated && !calibrated_alike(own, reader.volume))
+      if ((stated || std::isnan(own.slope)) && !calibrated_alike(own, reader.volume))
         return refuse(files[i], "is calibrated differently from {}", files[0].filename().string());
       if (stated) places[i] = stated->own_z;
     }

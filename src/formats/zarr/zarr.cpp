@@ -105,6 +105,17 @@ struct Parent {
   Json axes;
 };
 
+// Other conventions than OME's have "multiscales" too, in forms of their own.
+bool lists_level(const Path& group, const Json& image, const Path& level) {
+  if (!image.contains("datasets")) return false;
+  const Json& datasets = image["datasets"];
+  return std::any_of(datasets.begin(), datasets.end(), [&](const Json& dataset) {
+    return dataset.contains("path") && dataset["path"].is_string() &&
+           (group / Path(dataset["path"].get<std::string>()).relative_path() / "").lexically_normal() ==
+               level / "";
+  });
+}
+
 // For an array that is named without its group. A level's path may be as deep as "scale0/image".
 Result<Parent> find_parent(const Array& level, Watch& watch) {
   std::error_code error;
@@ -116,10 +127,8 @@ Result<Parent> find_parent(const Array& level, Watch& watch) {
     }
     const Json attributes = MT_TRY(attributes_of(group));
     for (const Json& image : attributes.value("multiscales", Json::array())) {
-      for (const Json& dataset : image.at("datasets")) {
-        if (MT_TRY(level_folder(group, dataset)) / "" == folder / "")
-          return Parent{attributes, MT_TRY(zarr::image_axes(group, attributes, image))};
-      }
+      if (lists_level(group, image, folder))
+        return Parent{attributes, MT_TRY(zarr::image_axes(group, attributes, image))};
     }
     if (group == folder.parent_path() &&
         (attributes.contains("multiscales") || attributes.contains("image-label")))

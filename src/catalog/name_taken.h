@@ -1,0 +1,13 @@
+// The refusal of an ingest that needs its name to be free.
+#pragma once
+
+#include "catalog/directory.h"
+
+namespace microtome::catalog {
+
+// Clients know it by its text, which nodes of 0.6.0 send too.
+inline std::unexpected<Error> name_taken(const std::string& name) {
+  return fail(Code::conflict, "a scan named {} exists; use --replace to give it a new version", dump(name));
+}
+
+}  // namespace microtome::catalog
