@@ -27,7 +27,10 @@ client::ReadHost read_host_for(const std::shared_ptr<User>& user) {
                                           [](const Lane& each) { return each.load.load(); });
   ++least.load;
   const std::shared_ptr<Lane> lane(&least, [](Lane* used) { --used->load; });
-  return {.engine = *lane->engine,
+  // A watch connects before any job has run, and nodes close a connection that brings no token.
+  ops::Engine& engine = *lane->engine;
+  engine.loop().post([&engine, token = user->caller()->token] { engine.vouch(token); });
+  return {.engine = engine,
           .rpc = user->rpc(),
           .newest = std::bind_front(newest_for, user),
           .prepare = [user, lane](flow::Job& job) {

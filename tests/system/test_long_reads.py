@@ -113,3 +113,18 @@ def test_a_download_that_breaks_off_says_why(start_cluster, tmp_path):
     with pytest.raises(mt.ConflictError):
         clients["gateway"].export("scan", tmp_path / "out.raw", progress=replace)
     assert not list(tmp_path.iterdir())
+
+
+def test_a_long_watch_of_healthy_nodes_finds_no_outage(start_cluster):
+    """It spans two of the 10 s after which a node closes a connection that has brought no token."""
+    cluster = start_cluster(nodes=4, disks=1, gateway=True)
+    cluster("ingest", "phantom:1", "--name", "scan", "--dims", "200,200,40")
+    gateway = Gateway.of(cluster)
+
+    def watch(delay_s):
+        time.sleep(delay_s)
+        return gateway.get("/v1/scans/scan/watch?version=1&size=200,200,40")
+
+    with ThreadPoolExecutor() as pool:
+        for answer in pool.map(watch, [0, 3, 3.03, 3.06]):
+            assert answer.status == 200, answer.body
