@@ -190,3 +190,12 @@ def test_a_search_finds_more_scans_than_one_request_to_etcd_can_name(start_clust
     for name in names:
         own("ingest", "phantom:1", "--dims", "2,2,2", "--name", name, "--tag", "arm=a")
     assert found(own, "arm=a") == names
+
+
+@pytest.mark.xfail(reason="a range skips values that it cannot parse", raises=AssertionError, strict=True)
+def test_a_range_takes_a_tag_that_starts_with_a_date(start_cluster):
+    own = start_cluster(nodes=2)
+    dates = ["2024-03-01Z", "2024-03-01_1200", "202403"]
+    for date in dates:
+        own("ingest", "phantom:1", "--dims", "8,8,8", "--name", date, "--tag", f"scan_date={date}")
+    assert found(own, "scan_date=2024..2025") == dates

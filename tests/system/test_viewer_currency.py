@@ -27,6 +27,15 @@ window.fetch = async (path, { body }) => {
   return Response.json({ scans, more: scans.length < names.length });
 };
 """
+# Gives the state in the first frame. The page's clock jumps, and then stands still with its probe unanswered.
+BACK_AFTER_A_MINUTE = """
+const [done] = arguments;
+Worker.prototype.postMessage = () => {};
+const later = performance.now() + 60000;
+performance.now = () => later;
+document.dispatchEvent(new Event("visibilitychange"));
+requestAnimationFrame(() => done(axial.dataset.state));
+"""
 
 browser = pytest.fixture(scope="module")(watched_browser)
 gateway = pytest.fixture(scope="module")(viewers_gateway)
@@ -90,18 +99,20 @@ def test_a_row_does_not_bring_old_tags_back(cluster, client, gateway, browser):
 def test_the_warning_on_labels_follows_tags_and_is_in_the_picture(
     cluster, client, gateway, browser, retagged
 ):
-    for name in "image", "mask":
-        client.ingest(name, ONES, affine=np.eye(4), tags={"patient_id": "1"}, replace=True)
-    browser.show(gateway, "image", labels="mask")
+    # Each case has its own scans, since a page that sees its image replaced takes the labels off.
+    names = {role: f"{role}-{retagged}" for role in ("image", "mask")}
+    for name in names.values():
+        client.ingest(name, ONES, affine=np.eye(4), tags={"patient_id": "1"})
+    browser.show(gateway, names["image"], labels=names["mask"])
     search(browser, "other", ["other"])
     wait_until(lambda: "Labels: mask" in browser.label("axial"))
     browser.settle()
     assert not has_amber(browser)
-    cluster("set", retagged, "--tag", "patient_id=2")
+    cluster("set", names[retagged], "--tag", "patient_id=2")
     wait_until(lambda: "another patient" in browser.text("labels-problem"), timeout=10)
     wait_until(lambda: "may not line up" in browser.label("axial"))
     assert has_amber(browser)
-    cluster("set", retagged, "--tag", "patient_id=1")
+    cluster("set", names[retagged], "--tag", "patient_id=1")
     wait_until(lambda: not browser.text("labels-problem"))
 
 
@@ -114,6 +125,18 @@ def test_a_gateway_without_its_nodes_vouches_for_nothing(start_cluster, browser)
     assert (browser.states(), browser.text("connection")) == ({"stale"}, "No word from the cluster")
     own.resume(0, 1, 2)
     browser.settle()
+
+
+def test_a_tab_that_is_shown_again_raises_no_alarm(client, gateway, browser):
+    browser.show(gateway, "other")
+    assert browser.execute_async_script(BACK_AFTER_A_MINUTE) == "current"
+
+
+def test_curly_quotes_may_be_part_of_what_is_sought(client, gateway, browser):
+    client.ingest("quoted", ONES, tags={"site": "Clinique «Les Pins» Nord"})
+    for text in 'site="Clinique «Les Pins» Nord"', '"«Les Pins» Nord"', "«Les Pins»":
+        browser.show(gateway, "other")
+        search(browser, text, ["quoted"])
 
 
 def test_a_row_whose_name_has_gone_to_another_scan_opens_with_a_notice(cluster, client, line, browser):

@@ -21,7 +21,7 @@ export const plainQuotes = (text: string): string => text.replace(/[“”„‟
  * does not start with a quote is a condition on that attribute.
  */
 export function conditions(search: string): string[] {
-  const words = plainQuotes(search).match(/(?:"[^"]*"?|[^\s"])+/g) ?? [];
+  const words = search.match(/(?:"[^"]*"?|[^\s"])+/g) ?? [];
   return words.map((word) => {
     const bare = word.replaceAll('"', "");
     return /^[\w.-]+=/.test(word) ? bare : `*=*${bare}*`;

@@ -12,6 +12,7 @@ import type { Vec } from "./vector";
 
 const REPEAT_MS = 1000;
 const TRUSTED_MS = SILENT_AFTER_MS + REPEAT_MS; // A reading's word on the version lasts this long.
+const ANSWER_MS = 2000; // The gateway may first check an idle scan, for over a second.
 const OUTSIDE: Vec = [-2, -2, -2]; // A slice here reads no extent.
 
 export class Probe {
@@ -19,15 +20,21 @@ export class Probe {
   private key = "";
   private askedMs = -Infinity;
   private toldMs = -Infinity; // When a reading last named the version.
+  private waitingMs: number | null = null; // When the first request since then was made.
   private vouched = false; // The cluster stood behind that reading.
   private unanswered = false;
   private bypassing = false; // The latest request is only for the version.
   private answer: Reading | null = null;
   private failure: Failure | null = null;
 
-  /** Whether the cluster has lately called the open versions current. */
+  /**
+   * Whether the cluster has lately called the open versions current. A hidden page asks nothing, so its first
+   * request is given time for an answer.
+   */
   get confirmed(): boolean {
-    return this.vouched && performance.now() - this.toldMs < TRUSTED_MS;
+    const now = performance.now();
+    const justAsked = this.waitingMs !== null && now - this.waitingMs < ANSWER_MS;
+    return this.vouched && (now - this.toldMs < TRUSTED_MS || justAsked);
   }
 
   ask(
@@ -63,6 +70,7 @@ export class Probe {
     this.bypassing = untold && voxel !== OUTSIDE && !this.bypassing;
     this.key = this.bypassing && key !== this.key ? "" : key;
     this.askedMs = now;
+    this.waitingMs ??= now;
     this.unanswered = true;
     const [origin, labelVoxel] = this.bypassing ? [OUTSIDE, OUTSIDE] : [voxel, label];
     const plane = { origin, u: [1, 0, 0], v: [0, 1, 0], viewport: [1, 1] } as const;
@@ -79,7 +87,7 @@ export class Probe {
 
   /** This and `fail` return whether the latest request was the one answered. */
   receive(reading: Reading): boolean {
-    [this.toldMs, this.vouched] = [performance.now(), reading.confirmed];
+    [this.toldMs, this.waitingMs, this.vouched] = [performance.now(), null, reading.confirmed];
     return this.bypassing
       ? this.settle(reading.id, null, this.failure)
       : this.settle(reading.id, reading, null);

@@ -17,13 +17,24 @@ async function firstScans(token: string, filter: Filter, count: number): Promise
   return all;
 }
 
-/** A pasted name is always found, even if it has an equals sign, quotes or very many words. */
+/**
+ * The first reading of the search that finds anything counts. Curly quotes may join words or be part of the text,
+ * and a pasted name is always found, even if it has an equals sign, quotes or very many words.
+ */
 export async function findScans(token: string, search: string, count: number): Promise<ScanPage> {
-  const where = conditions(search);
-  const byName = (): Promise<ScanPage> => firstScans(token, { contains: search.trim() }, count);
-  if (where.length > MAX_CONDITIONS) return byName();
-  const byWords = firstScans(token, { where }, count);
-  if (!/["=]/.test(plainQuotes(search)) || (await byWords.catch(() => null))?.scans.length) return byWords;
-  const named = await byName();
-  return named.scans.length > 0 ? named : byWords;
+  const readings: Filter[] = [...new Set([plainQuotes(search), search])]
+    .map((text) => ({ where: conditions(text) }))
+    .filter(({ where }) => where.length <= MAX_CONDITIONS);
+  if (readings.length === 0 || /["=]/.test(plainQuotes(search))) readings.push({ contains: search.trim() });
+  const failures: unknown[] = [];
+  for (const filter of readings) {
+    try {
+      const page = await firstScans(token, filter, count);
+      if (page.scans.length > 0) return page;
+    } catch (error) {
+      failures.push(error);
+    }
+  }
+  if (failures.length > 0) throw failures[0];
+  return { scans: [], more: false };
 }
