@@ -58,7 +58,9 @@ std::optional<DateRange> DateRange::parse(std::string_view text) {
 }
 
 bool DateRange::holds(std::string_view text) const {
-  const auto date = in_iso_form(text);
+  auto date = in_iso_form(text);
+  // A tag such as 2024-Q1 or 2024-03-01_1200 is compared as it is written.
+  if (!date && leading_digits(text) >= kYearDigits) date = std::string(text);
   return date && *date >= first_ && date->substr(0, last_.size()) <= last_;
 }
 

@@ -192,7 +192,6 @@ def test_a_search_finds_more_scans_than_one_request_to_etcd_can_name(start_clust
     assert found(own, "arm=a") == names
 
 
-@pytest.mark.xfail(reason="a range skips values that it cannot parse", raises=AssertionError, strict=True)
 def test_a_range_takes_a_tag_that_starts_with_a_date(start_cluster):
     own = start_cluster(nodes=2)
     dates = ["2024-03-01Z", "2024-03-01_1200", "202403"]
