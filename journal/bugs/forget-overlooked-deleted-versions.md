@@ -10,3 +10,5 @@ dropped the holders. A running node with its only copies stays in use, so a drai
 **Test.** `Repair.ForgettingANodeWarnsOfADeletedVersionsOnlyCopies` was an expected failure before the fix.
 
 **Cost.** The warning can name a node that had no part of the version, as it already can for damaged scans. `undelete` itself does not say that a version is damaged; `status` does afterwards.
+
+**Not taken.** 66ab56ff also counts deleted versions in the `needed_by` of `status`. It is in the history without its code, since the simulator had not been run on it.

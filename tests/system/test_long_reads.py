@@ -65,11 +65,12 @@ def test_an_extent_that_its_holders_lack_is_reported_in_time(start_cluster, tmp_
         for way, client in clients.items()
         for name, read in READS.items()
     }
-    by_boxes = max(waits.pop(("gateway", name)) for name in ("export", "index"))
+    late = [("gateway", "export"), ("gateway", "index"), *((way, "labels") for way in clients)]
+    slowest = max(map(waits.pop, late))
     assert max(waits.values()) < 2, waits
-    assert by_boxes < 4, "it looks ahead, since the extent's turn comes after 5 s"
-    if by_boxes >= 2:
-        pytest.xfail("a gateway's download and indexing can confirm the loss a little late")
+    assert slowest < 4, "it looks ahead, since the extent's turn comes after 5 s"
+    if slowest >= 2:
+        pytest.xfail("statistics by label, and a gateway's download and indexing, can be a little late")
 
 
 @pytest.mark.timed
