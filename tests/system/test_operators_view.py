@@ -50,10 +50,11 @@ def test_a_file_that_python_replaces_keeps_its_group(tmp_path, monkeypatch):
     assert (path.stat().st_gid, path.stat().st_mode & 0o777) == (4242, 0o640)
 
 
-@pytest.mark.xfail(reason="a deleted version makes no node needed", raises=AssertionError, strict=True)
 def test_a_node_with_a_deleted_versions_only_copies_is_needed(start_cluster):
     cluster = start_cluster(nodes=4, disks=1)
     cluster("ingest", "phantom:1", "--name", "ct", "--dims", "200,200,200")
     cluster("rm", "ct")
     cluster.kill(2, 3)
-    assert any(node["needed_by"] for node in cluster.status()["nodes"])
+    status = cluster.status()
+    assert any(node["needed_by"] for node in status["nodes"])
+    assert not any("only copies" in problem for problem in status["problems"])

@@ -112,9 +112,7 @@ Result<Json> status(const Context& context, const wire::Principal& who, const Js
     out.update(Json(out.at("tally")));
     // The commit records know of no ingest or move in progress.
     if (out.at("catalog") == "ok") out.at("in_use").get_to(in_use);
-    // Nodes that only deleted versions need raise no alarm.
-    if (out.at("unreachable") != 0 || out.at("lost") != 0 || out.at("unassessed_scans") != 0)
-      out.at("needed_by").get_to(needed_by);
+    out.at("needed_by").get_to(needed_by);
     // The nodes that are awaited may all run, and it is unknown ones that are missing.
     if ((context.view.in_doubt() || settings.stamp_ms == 0) && !out.at("awaited_nodes").empty())
       out.update({{"catalog", CatalogState::not_founded}, {"awaited_nodes", Json::array()}});
