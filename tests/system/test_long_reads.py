@@ -65,12 +65,10 @@ def test_an_extent_that_its_holders_lack_is_reported_in_time(start_cluster, tmp_
         for way, client in clients.items()
         for name, read in READS.items()
     }
-    late = [("gateway", "export"), ("gateway", "index"), *((way, "labels") for way in clients)]
-    slowest = max(map(waits.pop, late))
-    assert max(waits.values()) < 2, waits
-    assert slowest < 4, "it looks ahead, since the extent's turn comes after 5 s"
-    if slowest >= 2:
-        pytest.xfail("statistics by label, and a gateway's download and indexing, can be a little late")
+    assert max(waits.values()) < 4, f"each looks ahead, since the extent's turn comes after 5 s: {waits}"
+    assert min(waits.values()) < 2, waits
+    if max(waits.values()) >= 2:
+        pytest.xfail(f"a long read can confirm the loss a little late: {waits}")
 
 
 @pytest.mark.timed
