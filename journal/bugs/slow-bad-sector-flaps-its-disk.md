@@ -19,9 +19,12 @@ The harm was the hang and not the sector, which costs no more than any other bad
 The bar grows only if the disk has read other data in between, so a disk that was cut off for hours is not shunned for days: `SlowSector.ADiskThatWasCutOffForHoursIsReadAgainWithinMinutes`. A good read of that sector starts it afresh.
 The first form grew a hundredfold. A model as tester pointed out that two outages which caught the same read would then bar an only copy for hours: `SlowSector.AReadThatThreeOutagesInARowHaveCaughtIsTriedAgainWithinTenMinutes`.
 
-**Still open.** The hangs are rarer and do not end, which the last line of `SlowSector.HangsItsDiskEverMoreRarely` shows as an expected failure. Two designs would have replaced the sector: a trim that deletes a segment unread, and a serial in a note's name. Both add a way to destroy stored bytes, and the second is a new format.
-So such a segment keeps its space until its version ends, and such a note stays until it changes (`Damage.ANoteThatWasNeverReadIsNotWrittenOverAndItsOtherCopyServes`).
+**Indexes, in 0.7.1.** A segment's records can now be [found without its index](../records-without-an-index.md), so no read of an index is needed any more. Once the same one has hung its disk twice, with good reads between, this process never tries it again.
+A bar also covers the smaller reads of the index that lie within it. A blob in the same blocks is still tried. `SlowSector.UnderAnIndexHangsItsDiskOnlyTwice` counts 2 hangs in two weeks, where the same reads without the rule are the 13 above. It was not tried on a real slow drive.
 
-**Cost.** If a device hangs and then fails all that it had, those few reads are refused for up to 10 minutes, though it may have recovered. Each further hang in a row that catches the same read doubles that, so it is refused for about as long as it has been failing. Bars are kept in memory, so each restart of the node costs the hangs again.
+**Still open.** Under a note that was never read, the hangs are rarer and do not end, which the last line of `SlowSector.HangsItsDiskEverMoreRarely` shows as an expected failure. Nothing can stand in for such a note, and a serial in its name would be a new format.
+So it stays until it changes (`Damage.ANoteThatWasNeverReadIsNotWrittenOverAndItsOtherCopyServes`). A segment with a bad index keeps its space until its version ends, since a trim that deleted it unread would add a way to destroy stored bytes.
+
+**Cost.** If a device hangs and then fails all that it had, those few reads are refused for up to 10 minutes, though it may have recovered. Each further hang in a row that catches the same read doubles that, so it is refused for about as long as it has been failing. Bars are kept in memory, so each restart of the node costs the hangs again. If two outages catch the same read of a sound index, repair writes that segment's extents again, and the duplicates are freed only after a restart.
 
 **Rejected.** A back-off for hangs would condemn a whole disk for one sector. One for every read that timed out would punish those that only waited behind it.

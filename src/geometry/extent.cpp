@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/result.h"
+#include "geometry/blob_length.h"
 #include "geometry/bricks.h"
 #include "geometry/words.h"
 
@@ -98,9 +99,9 @@ void encode_flat(VoxelType type, const Channels& flat, std::uint32_t sheets, Byt
 }
 
 // Decodes each channel `step` words at a time, into room_for(channel), and calls `visit` after each step.
-Result<> decode_steps(VoxelType type, ByteView blob, std::size_t step, const auto& room_for,
-                      const auto& visit) {
-  ByteReader reader(blob);
+// It leaves `reader` at the blob's end, or failed.
+Result<> read_steps(VoxelType type, ByteReader& reader, std::size_t step, const auto& room_for,
+                    const auto& visit) {
   const auto header = reader.get<BlobHeader>();
   if (header.format != kBlobFormat || header.type != type || header.sheets > kExtentSide) {
     return fail(Code::damaged, "the blob is not a {} extent in format {}", type_name(type), kBlobFormat);
@@ -121,6 +122,13 @@ Result<> decode_steps(VoxelType type, ByteView blob, std::size_t step, const aut
     }
     if (count > 0) reader.take(code.end());
   }
+  return {};
+}
+
+Result<> decode_steps(VoxelType type, ByteView blob, std::size_t step, const auto& room_for,
+                      const auto& visit) {
+  ByteReader reader(blob);
+  MT_TRY(read_steps(type, reader, step, room_for, visit));
   if (!reader.ok() || !reader.done()) return fail(Code::damaged, "the extent's blob has the wrong length");
   return {};
 }
@@ -180,6 +188,16 @@ void encode_packed_extent(VoxelType type, const std::byte* extent, std::uint32_t
   const Channels& flat = flat_extent(type);
   unpack_extent(type, extent, flat);
   encode_flat(type, flat, depth, out);
+}
+
+std::optional<std::size_t> blob_length(ByteView bytes) {
+  const auto header = ByteReader(bytes).get<BlobHeader>();
+  if (header.format != kBlobFormat || header.type > VoxelType::uint32) return std::nullopt;
+  const Channels& flat = flat_extent(header.type);
+  const auto room = [&](std::size_t channel) { return flat[channel]; };
+  ByteReader reader(bytes);
+  if (!read_steps(header.type, reader, kExtentVoxels, room, [](auto) {}) || !reader.ok()) return std::nullopt;
+  return bytes.size() - reader.rest().size();
 }
 
 Result<ByteView> decode_extent(VoxelType type, ByteView blob) {

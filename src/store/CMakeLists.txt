@@ -1,1 +1,1 @@
-microtome_module(store mt_base uring)
+microtome_module(store mt_base mt_geometry uring)

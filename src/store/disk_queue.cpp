@@ -17,6 +17,14 @@ bool can_hurry(const Operation& operation) {
 bool DiskQueue::Device::refuses(const Operation& read, Time now) const {
   if (model.throttle().unreadable) return true;
   if (bars.empty() || !read.file) return false;
+  if (read.of_index) {
+    // An index that has failed is read again in parts, and one of those would hang as the whole did.
+    return std::ranges::any_of(bars, [&](const auto& bar) {
+      const auto [stamp, offset, bytes] = bar.first;
+      return stamp == read.file->stamp_when_opened() && offset <= read.offset &&
+             read.offset + read.bytes <= offset + bytes && (bar.second.ends_index || now < bar.second.until);
+    });
+  }
   const auto bar = bars.find(range_of(read));
   return bar != bars.end() && now < bar->second.until;
 }
@@ -145,14 +153,16 @@ void DiskQueue::report_slow_failure(const Operation& operation, Time now) {
   if (operation.is_write) return;
   const std::lock_guard lock(mutex_);
   Device& device = devices_.at(operation.disk);
-  std::erase_if(device.bars, [&](const auto& bar) { return bar.second.until + kLongestBar <= now; });
+  std::erase_if(device.bars, [&](const auto& bar) {
+    return !bar.second.ends_index && bar.second.until + kLongestBar <= now;
+  });
   Bar& bar = device.bars[range_of(operation)];
   if (operation.started < bar.until) return;  // It was under way beside the read that set the bar.
   // A disk that has read nothing in between may be cut off as a whole.
   const Duration grown = device.good_reads > bar.good_reads ? 2 * bar.length : 0s;
   const Duration length =
       std::clamp(grown, std::min(10 * (now - operation.started), kLongestFirstBar), kLongestBar);
-  bar = {now + length, length, device.good_reads};
+  bar = {now + length, length, device.good_reads, operation.of_index && grown > 0s};
 }
 
 // A queued read means a busy disk, whose next completion brings the next decision.

@@ -64,7 +64,8 @@ class DiskQueue {
   // For an operation that was given up as hung, and has then failed. A drive can take that long over a bad
   // sector, so the same read fails at once for ten times as long, and the disk stays in use. If that happens
   // again though the disk has read other data since, the bar is twice as long as the last. So a sector that
-  // nothing may write over, as under an index, hangs its disk ever more rarely.
+  // nothing may write over hangs its disk ever more rarely. Those bytes are then never again read as an
+  // index.
   void report_slow_failure(const Operation& operation, Time now);
 
   void hurry(std::uint64_t tag);
@@ -86,6 +87,7 @@ class DiskQueue {
     Time until;
     Duration length{};
     std::uint64_t good_reads = 0;  // The device's, when it was set.
+    bool ends_index = false;       // It bars the reads of an index for good.
   };
 
   struct Device {

@@ -87,6 +87,16 @@ std::uint32_t blob_checksum(VersionId version, ExtentId extent, ByteView blob) {
   return crc32c(blob, crc32c(std::as_bytes(std::span(identity))));
 }
 
+// A CRC is linear. So the difference from extent 0's checksum is the extent's number, after the CRC's
+// register has been shifted once for each bit from there to the end. Those shifts are undone.
+ExtentId extent_by_checksum(VersionId version, ByteView blob, std::uint32_t checksum) {
+  constexpr std::uint32_t kPolynomial = 0x82f63b78;
+  std::uint32_t state = checksum ^ blob_checksum(version, 0, blob);
+  for (std::size_t bits = 8 * (sizeof(std::uint64_t) + blob.size()); bits > 0; --bits)
+    state = (state << 1) ^ ((state >> 31) * ((kPolynomial << 1) | 1));
+  return state;
+}
+
 std::optional<ByteView> parse_record(VersionId version, ExtentId extent, ByteView record) {
   ByteReader in(record);
   const auto checksum = in.get<std::uint32_t>();

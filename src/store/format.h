@@ -41,6 +41,8 @@ struct IndexEntry {
 
 std::uint32_t crc32c(ByteView bytes, std::uint32_t crc = 0);
 std::uint32_t blob_checksum(VersionId version, ExtentId extent, ByteView blob);
+// The one extent for which the blob has this checksum. There always is one, so it confirms nothing.
+ExtentId extent_by_checksum(VersionId version, ByteView blob, std::uint32_t checksum);
 // The record's blob, if it is intact and is this extent's.
 std::optional<ByteView> parse_record(VersionId version, ExtentId extent, ByteView record);
 

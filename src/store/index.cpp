@@ -6,6 +6,7 @@
 #include <unordered_set>
 
 #include "store/index_reads.h"
+#include "store/lost_index.h"
 #include "store/radix_sort.h"
 
 namespace microtome::store {
@@ -39,9 +40,15 @@ void add_entries(Index& index, Index::Source source, std::span<const PlacedEntry
   index.sources.push_back(std::move(source));
 }
 
-// Adds the segments to the index. Returns those of which nothing could be read.
+bool lists_all_of(const Index* index, const SegmentPtr& segment) {
+  return index != nullptr && std::ranges::any_of(index->sources, [&](const Index::Source& source) {
+           return source.segment == segment && !source.salvaged;
+         });
+}
+
+// Adds the segments to the index. Returns those of which it has learnt nothing, or less than `earlier` has.
 std::vector<SegmentPtr> read_indexes(Context& context, Disks& disks, const std::vector<SegmentPtr>& segments,
-                                     Index& index) {
+                                     const Index* earlier, Index& index) {
   std::vector<SegmentPtr> unread;
   std::vector<Index::Source> opened;
   IndexReads tails;
@@ -63,11 +70,16 @@ std::vector<SegmentPtr> read_indexes(Context& context, Disks& disks, const std::
     Index::Source& source = opened[i];
     if (const auto entries = check_tail(context, disks, source, tails[i])) {
       add_entries(index, source, place_entries(*entries));
-    } else if (tails[i].empty()) {
+      continue;
+    }
+    std::vector<PlacedEntry> guesses = salvage_tail(source.segment->name, tails[i]);
+    if (tails[i].empty() && !lists_all_of(earlier, source.segment))
+      guesses = recover_index(context, disks, source);
+    source.salvaged = true;
+    if (guesses.empty()) {
       unread.push_back(source.segment);
     } else {
-      source.salvaged = true;
-      add_entries(index, source, salvage_tail(source.segment->name, tails[i]));
+      add_entries(index, source, guesses);
     }
   }
   return unread;
@@ -80,7 +92,7 @@ std::shared_ptr<const Index> Index::load(Context& context, Disks& disks, const I
   auto index = std::make_shared<Index>(Index{{version.revision}});
   std::vector<SegmentPtr> wanted = version.segments;
   if (earlier != nullptr) carry_over(*earlier, *index, wanted, false);
-  std::vector<SegmentPtr> unread = read_indexes(context, disks, wanted, *index);
+  std::vector<SegmentPtr> unread = read_indexes(context, disks, wanted, earlier, *index);
   std::optional<Time>& retry_at = index->freshness.retry_at;
   if (!retry_at && (!unread.empty() || std::ranges::any_of(index->sources, &Source::salvaged)))
     retry_at = Clock::now() + kLeastBetweenReads;

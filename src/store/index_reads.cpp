@@ -81,6 +81,7 @@ void IndexReads::add(const Index::Source& source, std::uint64_t offset, std::uin
   Operation& read = reads_.emplace_back(read_range(source, offset, bytes));
   read.priority = Priority::slice;
   read.client = kIndexClient;
+  read.of_index = offset >= source.segment->name.record_bytes;
   read_bytes += read.bytes;
   wanted_.push_back({source.segment->disk, offset, bytes});
 }

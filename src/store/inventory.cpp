@@ -39,6 +39,16 @@ FreedRanges Segment::freed() const {
   return freed_;
 }
 
+std::shared_ptr<const RecoveredIndex> Segment::recovered() const {
+  const std::lock_guard lock(mutex_);
+  return recovered_;
+}
+
+void Segment::keep_recovered(std::shared_ptr<const RecoveredIndex> index) {
+  const std::lock_guard lock(mutex_);
+  recovered_ = std::move(index);
+}
+
 Inventory::Inventory(std::size_t disks)
     : used_bytes_(disks),
       flaws_revisions_(disks),
@@ -149,6 +159,7 @@ bool Inventory::note_read(const SegmentPtr& segment, Part part, bool succeeded) 
   if (!segment->usable_ || segment->freed_.contains(part.first)) return false;
   if (succeeded) {
     if (segment->flaws_.erase(part) == 0) return false;
+    if (part == kIndexPart) segment->recovered_.reset();
   } else {
     const Time now = Clock::now();
     const auto [flaw, first] = segment->flaws_.try_emplace(part, now, now, now + kLeastBetweenReads);

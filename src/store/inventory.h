@@ -32,6 +32,8 @@ inline constexpr Part kIndexPart{~std::uint64_t{0}, ~ExtentId{0}};
 // The parts whose last read failed, or gave bytes that fail their checksum.
 using Flaws = std::map<SegmentName, std::vector<Part>>;
 
+struct RecoveredIndex;
+
 class Segment {
  public:
   Segment(const SegmentName& segment_name, std::uint32_t disk_number)
@@ -45,6 +47,9 @@ class Segment {
   [[nodiscard]] bool flawed() const { return flawed_; }
   // Changes when the file of a flawed segment may have been replaced, so that it must be opened again.
   [[nodiscard]] std::uint64_t file_stamp() const { return file_stamp_; }
+  // What has been found of its records without its index, or null. See lost_index.h.
+  [[nodiscard]] std::shared_ptr<const RecoveredIndex> recovered() const;
+  void keep_recovered(std::shared_ptr<const RecoveredIndex> index);
 
   const SegmentName name;
   const std::uint32_t disk;
@@ -68,6 +73,7 @@ class Segment {
   FreedRanges freed_;  // Changed only under both mutexes, this one and the inventory's.
   std::map<Part, Flaw> flaws_;
   Time retry_at_{};  // No flaw's is earlier.
+  std::shared_ptr<const RecoveredIndex> recovered_;
 };
 
 using SegmentPtr = std::shared_ptr<Segment>;

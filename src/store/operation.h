@@ -17,6 +17,7 @@ struct Operation : Job {
   std::shared_ptr<File> file;  // If null, nothing is done but to call `done`.
   std::uint64_t offset = 0;
   bool is_write = false;
+  bool of_index = false;  // The store can do without it. See lost_index.h.
   std::uint64_t tag = 0;  // Names a prefetch for `hurry`.
   Blocks buffer;          // A read gets its buffer when it starts.
   // Runs once, on its port's thread, and must not block.

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "store/index_reads.h"
+#include "store/lost_index.h"
 #include "store/radix_sort.h"
 
 namespace microtome::store {
@@ -186,8 +187,9 @@ void PagedIndex::read_listings(Context& context, Disks& disks, std::span<Listing
     const std::size_t k = asked[i];
     if (const auto entries = check_tail(context, disks, *sources[k], tails[i])) {
       take_table(k, PageTable::of(*entries));
-    } else if (!tails[i].empty()) {
-      std::vector<PlacedEntry> guesses = salvage_tail(segments[k]->name, tails[i]);
+    } else if (auto guesses = tails[i].empty() ? recover_index(context, disks, *sources[k])
+                                               : salvage_tail(segments[k]->name, tails[i]);
+               !guesses.empty()) {
       std::ranges::sort(guesses, {}, [](const PlacedEntry& guess) { return guess.entry.extent; });
       *listings[k] = {{.segment = segments[k], .salvaged = true, .file_stamp = sources[k]->file_stamp},
                       nullptr,

@@ -1,6 +1,4 @@
 // A copy counts only if it is known to be durable and readable, and damage costs only what is damaged.
-#include <gtest/gtest-spi.h>
-
 #include <ranges>
 
 #include "store/memory_store.h"
@@ -345,15 +343,6 @@ TEST_F(Damage, AFileThatIsSeenHalfRestoredCountsOnceItIsWhole) {
   files->edit(path, [&](std::string& bytes) { bytes = whole; });
   EXPECT_TRUE(eventually([&] { return store->loss_stamp() != stamp; }));
   EXPECT_EQ(store->extents(1), all);
-}
-
-// Expected to fail: only the index tells where records begin and whose they are.
-TEST_F(Damage, ASectorUnderAnIndexCostsOnlyTheExtentsInIt) {
-  ASSERT_TRUE(put(*store, 1, all));
-  files->spoil(segment("a"), name_of(segment("a")).record_bytes);
-  restart();
-  const std::size_t unreadable = all.size() - readable(*store, 1, all).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(unreadable, 3), "unreadable");
 }
 
 TEST_F(Damage, TheScrubGoesOnPastAnUnreadableIndex) {

@@ -13,10 +13,11 @@ class SlowSector : public testing::Test {
   static constexpr std::uint64_t kGood = kBlockBytes;
 
   // Plays a port's part. Returns whether the read reached the disk.
-  bool read(std::uint64_t offset, bool fails) {
+  bool read(std::uint64_t offset, bool fails, bool of_index = false, std::uint32_t blocks = 1) {
     DiskQueue::Exchange exchange;
-    exchange.submitted.push_back(std::make_unique<Operation>(Operation{.file = file, .offset = offset}));
-    exchange.submitted.back()->bytes = kBlockBytes;
+    exchange.submitted.push_back(
+        std::make_unique<Operation>(Operation{.file = file, .offset = offset, .of_index = of_index}));
+    exchange.submitted.back()->bytes = blocks * kBlockBytes;
     queue.exchange(mailbox, exchange, now);
     if (exchange.to_start.empty()) return false;
     const OperationPtr operation = std::move(exchange.to_start.at(0));
@@ -36,7 +37,18 @@ class SlowSector : public testing::Test {
   Time now{1h};
 };
 
-// Expected to fail in its last line: the sector is never replaced.
+TEST_F(SlowSector, UnderAnIndexHangsItsDiskOnlyTwice) {
+  int hangs = 0;
+  for (const Time end = now + (14 * 24h); now < end; now += 30s) {
+    hangs += read(kBad, true, true, 2) ? 1 : 0;
+    hangs += read(kBad, true, true) ? 1 : 0;  // As when the index is read a block at a time.
+    ASSERT_TRUE(read(2 * kBlockBytes, false, true));
+  }
+  EXPECT_EQ(hangs, 2);
+  EXPECT_TRUE(read(kBad, false, false, 2)) << "a blob in the same blocks may be an only copy";
+}
+
+// Expected to fail in its last line: the sector under an unread note is never replaced.
 TEST_F(SlowSector, HangsItsDiskEverMoreRarely) {
   int hangs = 0;
   for (const Time end = now + (14 * 24h); now < end; now += 30s) {

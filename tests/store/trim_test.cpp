@@ -67,7 +67,9 @@ TEST_F(Trim, ASegmentWhoseListIsDamagedClaimsNoCopyAndServesWhatItHas) {
     files->flip(path, name_of(path).freed_offset() + byte);
     restart();
     EXPECT_TRUE(store->extents(1).empty());
-    EXPECT_TRUE(std::ranges::includes(readable(*store, 1, all), most_of(all)));
+    const auto served = readable(*store, 1, all);
+    EXPECT_TRUE(std::ranges::includes(served, most_of(all)));
+    EXPECT_EQ(store->held(1).at_risk, served) << "a hole is not even offered once it has been read";
     files->flip(path, name_of(path).freed_offset() + byte);
   }
 }
