@@ -40,6 +40,5 @@ One found a fault, since mended: the last survey did not ask the nodes that an e
 
 ## Open
 
-- With three copies, extents that have only one go first within a part, and not across parts.
 - A node of release 0.5 ignores a part's end, so surveys of a huge scan are slow until all nodes are upgraded.
 - A disk on which flaws keep turning up costs a whole census in each turn.

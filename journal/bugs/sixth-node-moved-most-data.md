@@ -8,6 +8,10 @@
 
 **Still open.** That move stays, since larger cells would raise the odds of loss. It is a known issue, and `Layouts.TheNodeThatFillsAnotherCellMovesOnlyItsShare` is expected to fail.
 
+Both ways out were measured later, on the placement of a scan of 3,000³ voxels that grew from 12 nodes. Without the deal, a node shares data with 23 others at 24 nodes and 57 at 96, and not with 11. The odds of loss are calculated from that number.
+A gentler split does not help either. The best division of those 24 nodes into two cells that a search found still moves 24% of all copies, where the new node's share is 4%.
+So one node cannot both move only its share and keep cells small. Spreading the split over many additions would need a new layout format.
+
 **Test.** `Layouts.CubesAreDealtAgainOnlyWhenTheNodesHaveDoubledAndFillAnotherCell` replaces a test that asserted the deal at eight nodes. It was not run without the fix.
 
 **Cost.** Until `microtome rebalance` is run, the cubes of such a scan are spread by hashing, and so less evenly. The effect on slices was not measured.

@@ -1,6 +1,9 @@
 #include "catalog/layout_changes.h"
 
 #include <algorithm>
+#include <bit>
+#include <ranges>
+#include <set>
 
 namespace microtome::catalog {
 namespace {
@@ -9,7 +12,12 @@ using Member = Layout::Member;
 using Step = Layout::Step;
 using Kind = Step::Kind;
 
-constexpr std::size_t kMostSteps = 256;  // Every record carries them, and every reader replays them.
+constexpr std::size_t kMostSteps = 256;       // Every record carries them, and every reader replays them.
+constexpr std::size_t kMostLotSteps = 32;     // For one move.
+constexpr std::size_t kMostSizes = 8;         // Of rations. No more hand-overs apply to one extent.
+constexpr std::uint32_t kLotSalt = 1U << 31;  // Far from the salts by which nodes deal to their disks.
+
+bool hands_over_lots(const Step& step) { return step.disks.salt >= kLotSalt; }
 
 void insert(std::vector<Member>& members, const Member& member) {
   members.insert(std::ranges::lower_bound(members, member), member);
@@ -109,8 +117,52 @@ void hand_over(Layout& layout, NodeId node, const Layout::DiskSet& disks, std::s
 }
 
 void take_back(Layout& layout, NodeId node) {
-  std::erase_if(layout.steps,
-                [&](const Step& step) { return step.kind == Kind::hand_over && step.nodes[0].node == node; });
+  std::vector<Step> kept;
+  bool has_left = false;
+  for (Step& step : layout.steps | std::views::reverse) {
+    const bool names_it = std::ranges::count(step.nodes, node, &Member::node) > 0;
+    has_left = has_left || (names_it && step.kind == Kind::leave);
+    if (!names_it || step.kind != Kind::hand_over || (has_left && hands_over_lots(step)))
+      kept.push_back(std::move(step));
+  }
+  layout.steps.assign(kept.rbegin(), kept.rend());
+}
+
+// A lot that one step has handed over is no longer the node's, so each mask can include the earlier ones.
+void hand_over_in_lots(Layout& layout, std::span<const NodeId> nodes, const Rations& rations,
+                       std::span<const NodeId> avoided) {
+  if (nodes.empty()) return;
+  const std::size_t most_sizes =
+      std::bit_floor(std::clamp<std::size_t>(kMostLotSteps / nodes.size(), 1, kMostSizes));
+  const std::uint32_t grain = rations.size() > most_sizes ? kLots / most_sizes : 1;
+  const auto rounded = [&](std::uint32_t lots) { return (lots + grain - 1) / grain * grain; };
+  std::set<std::uint32_t> sizes;
+  for (const auto& [node, lots] : rations) sizes.insert(rounded(lots));
+  const std::uint32_t salt = kLotSalt + layout.steps.size();
+  for (const std::uint32_t size : sizes) {
+    MT_CHECK(size > 0 && size <= kLots);
+    std::set<NodeId> spared(avoided.begin(), avoided.end());
+    spared.insert(nodes.begin(), nodes.end());
+    for (const auto& [node, lots] : rations) {
+      if (rounded(lots) >= size) spared.insert(node);
+    }
+    for (const NodeId node : nodes) {
+      hand_over(layout, node, {kLots, ~std::uint64_t{0} >> (kLots - size), salt},
+                std::vector(spared.begin(), spared.end()));
+    }
+  }
+}
+
+Rations rations_between(const Layout& layout, const Layout& next) {
+  Rations rations;
+  for (const Step& step : next.steps | std::views::drop(layout.steps.size())) {
+    if (!hands_over_lots(step)) continue;
+    for (const NodeId node : step.avoided) {
+      if (std::ranges::binary_search(next.members, node, {}, &Member::node))
+        rations[node] = std::popcount(step.disks.mask);
+    }
+  }
+  return rations;
 }
 
 void settle_steps(Layout& layout) {

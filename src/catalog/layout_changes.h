@@ -2,6 +2,8 @@
 // only changes the members of any other. Lists of nodes are in rising order.
 #pragma once
 
+#include <map>
+
 #include "catalog/layout.h"
 
 namespace microtome::catalog {
@@ -18,7 +20,19 @@ void set_copies(Layout& layout, std::size_t copies, std::span<const NodeId> avoi
 
 // Does nothing unless the layout has cubes, and the other members span as many racks.
 void hand_over(Layout& layout, NodeId node, const Layout::DiskSet& disks, std::span<const NodeId> avoided);
+// The lots of a node that has left stay where they are.
 void take_back(Layout& layout, NodeId node);
+
+// The copies of nodes that leave fall into this many lots, by a hash.
+inline constexpr std::uint32_t kLots = Layout::DiskSet::kMaxDisks;
+// For each node that has room for only a part of its share of those copies, how many lots avoid it.
+using Rations = std::map<NodeId, std::uint32_t>;
+
+// Call it just before the nodes are removed. It hands those lots over, in a step for each size of ration.
+void hand_over_in_lots(Layout& layout, std::span<const NodeId> nodes, const Rations& rations,
+                       std::span<const NodeId> avoided);
+// The rations in the steps that `next` has beyond those of `layout`.
+Rations rations_between(const Layout& layout, const Layout& next);
 
 // Call it after the other changes. A step keeps copies in as many racks as they were in. So once there are
 // racks to spread them further, or very many steps, the members are placed as if there had been none.

@@ -424,7 +424,7 @@ Result<> Controller::compare_commits(const LiveNodes& live) {
 Duration Controller::work(JobQueue::Pool pool) {
   auto job = queue_.take(pool, context_.runtime.now());
   if (!job) return 1h;
-  job->others_wait = [this] { return queue_.has_waiting_move(context_.runtime.now()); };
+  job->others_wait = [this] { return queue_.waiting_moves(context_.runtime.now()); };
   const Result<> outcome = jobs_.run(*job);
   if (queue_.finish(*job, outcome, context_.runtime.now())) {
     spdlog::warn("will try {} again: {}", dump(job->subject), outcome.error().message);

@@ -117,7 +117,6 @@ TEST(HugeScan, IsRepairedOverManyTurnsThatEachSurveyOnlyTheirOwnParts) {
   });
 }
 
-// Expected to fail in its last line: they go first only within each part.
 TEST(HugeScan, ExtentsWithOneCopyGoFirstInAllParts) {
   play(7, [](Stage& stage) {
     stage.world.part_extents = 1;
@@ -148,7 +147,7 @@ TEST(HugeScan, ExtentsWithOneCopyGoFirstInAllParts) {
     }
     stage.clock.sleep(5min);
     EXPECT_TRUE(with_copies(2).empty());
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_order), "in_order");
+    EXPECT_TRUE(in_order);
   });
 }
 

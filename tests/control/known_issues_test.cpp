@@ -50,7 +50,7 @@ TEST(KnownIssues, ANewControllerAnswersWithoutReadingEveryScan) {
 }
 
 // Node 0 loses copies. Those of many scans must come from node 1, which crawls, and the last scan's from
-// node 2.
+// node 2. It waits until the link has been found to be slow.
 TEST(KnownIssues, ManyScansBehindASlowLinkDelayNoOtherRepair) {
   const auto repaired_beside = [](int slow_scans) {
     bool whole = false;

@@ -186,10 +186,10 @@ TEST(Repair, GoesRoundTheLinkBetweenTheOnlyTwoNodesThatShareAScan) {
 }
 
 // As many scans need that source as can move at once.
-TEST(Repair, OfOtherScansDoesNotWaitBehindASourceThatCrawls) {
-  play(4, [](Stage& stage) {
+void repair_behind_a_crawling_source(int slow_scans, std::optional<Duration> all_within) {
+  play(4, [&](Stage& stage) {
     stage.start_all();
-    const auto names = ingest_many(stage, 17);
+    const auto names = ingest_many(stage, slow_scans + 1);
     const auto lose_those_shared_with = [&](NodeId source, const std::string& name) {
       const auto record = record_of(stage, name);
       std::erase_if(harm(stage, 0).disks.extents.at(record.id()), [&](ExtentId extent) {
@@ -197,15 +197,20 @@ TEST(Repair, OfOtherScansDoesNotWaitBehindASourceThatCrawls) {
       });
     };
     stage.world.machines[1].ailments.send_time = 20s;
-    for (const std::string& name : std::span(names).first(16)) lose_those_shared_with(1, name);
+    for (const std::string& name : std::span(names).first(slow_scans)) lose_those_shared_with(1, name);
     stage.clock.sleep(5s);
     lose_those_shared_with(2, names.back());
     stage.clock.sleep(30s);
     EXPECT_EQ(truth_of(stage, {names.back()}).undone, 0);
-    stage.clock.sleep(10min);
+    if (!all_within) return;
+    stage.clock.sleep(*all_within);
     EXPECT_EQ(truth_of(stage, names).undone, 0);
   });
 }
+
+TEST(Repair, OfOtherScansDoesNotWaitBehindASourceThatCrawls) { repair_behind_a_crawling_source(16, 10min); }
+
+TEST(Repair, NorLongerIfManyScansNeedThatSource) { repair_behind_a_crawling_source(96, {}); }
 
 TEST(Repair, LeavesAFullNodeItsShareWhileItNeedsNoMore) {
   play(5, [](Stage& stage) {

@@ -94,6 +94,22 @@ NodeSet Booking::book(const ExtentCounts& pulls, bool hurry) {
   });
 }
 
+NodeSet Booking::fullest(const NodeSet& nodes) {
+  NodeSet cramped = nodes;
+  audit_.with([&](const Mirror& mirror) {
+    std::erase_if(cramped, [&](NodeId node) {
+      const Vitals& vitals = mirror.node(node).vitals;
+      return !vitals.cramped(vitals.room_for_ingests() + (vitals.used_bytes / nodes.size()));
+    });
+  });
+  if (cramped.empty()) return cramped;
+  auto rooms = room_in_extents(nodes);
+  std::uint64_t total = 0;
+  for (const auto& [node, extents] : rooms) total += extents;
+  std::erase_if(cramped, [&](NodeId node) { return 2 * rooms[node] * nodes.size() >= total; });
+  return cramped;
+}
+
 bool Booking::worth_waiting_for(const NodeSet& nodes) {
   if (nodes.empty()) return false;
   const Time since = context_.runtime.now() - (1s * context_.view.get()->settings.grace_s) - kTrimPatience;

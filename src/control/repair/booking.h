@@ -20,6 +20,9 @@ class Booking {
   // Returns the nodes that lack room for their pulls. If there are none, it has booked the room.
   // In a `hurry`, no node is asked if all had ample room at their last heartbeat.
   NodeSet book(const ExtentCounts& pulls, bool hurry = false);
+  // Those of the nodes that lack room for their share of a lost node as full as they are, and have under half
+  // as much as the nodes have on average.
+  NodeSet fullest(const NodeSet& nodes);
   // Whether one of the nodes may soon have more room: a move to it is running, or it has copies that moved.
   bool worth_waiting_for(const NodeSet& nodes);
 

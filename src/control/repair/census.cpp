@@ -54,6 +54,7 @@ Result<Copies::Demand> Census::demand(const catalog::Layout& target) {
   for (std::size_t part = 0; part < parts(); ++part) {
     Copies::Demand some = MT_TRY(demand(target, part));
     for (const auto& [node, extents] : some.extents) sum.extents[node] += extents;
+    for (const auto& [node, extents] : some.urgent) sum.urgent[node] += extents;
     sum.gainers.merge(some.gainers);
   }
   return sum;

@@ -1,5 +1,7 @@
 // How a move finds a layout that fits. journal/moving-only-what-must-move.md has the reasons.
 #include <algorithm>
+#include <numeric>
+#include <ranges>
 
 #include "control/repair/place_job.h"
 
@@ -12,6 +14,7 @@ constexpr Duration kNoRoomTime = 30s;  // Nothing tells the planner when a disk 
 constexpr std::size_t kLeastToHandOver = 8;
 // A node that was emptied copies a share of fewer extents sooner than a layout can be switched.
 constexpr std::size_t kSmallShare = 64;
+constexpr int kMostRationings = 32;  // Each takes a look at all of the version.
 
 }  // namespace
 
@@ -90,15 +93,81 @@ bool Jobs::Place::exclude(const NodeSet& nodes, const NodeSet& lacking) {
   return true;
 }
 
+bool Jobs::Place::keeps_racks(std::size_t racks) const {
+  return target_.racks_spanned() >= std::min(racks, record_.layout.racks_spanned()) &&
+         (target_.copies() <= record_.layout.copies() || target_.racks_spanned() >= racks);
+}
+
+// An extent whose last copy is on the roomiest node can only go to another. So if nodes filled up one after
+// another, the last scans would find no place. A move that has begun keeps its choice.
+Result<bool> Jobs::Place::spare_the_fullest(Census& census, const NodeSet& answered, std::size_t racks) {
+  if (jobs_.present(holders_) == holders_) return false;
+  NodeSet fullest;
+  if (const auto& announced = *row_.value.stored(job_.id).target) {
+    for (const auto& step : announced->steps | std::views::drop(record_.layout.steps.size())) {
+      if (step.kind == catalog::Layout::Step::Kind::leave)
+        fullest.insert(step.avoided.begin(), step.avoided.end());
+    }
+    if (!catalog::rations_between(record_.layout, *announced).empty()) return false;
+  } else {
+    fullest = booking_.fullest(filler_.takers(nodes_of(target_)));
+  }
+  if (std::ranges::includes(limits_.avoided, fullest)) return false;
+  const Planner::Limits before = limits_;
+  limits_.avoided.merge(fullest);
+  target_ = wanted();
+  if (keeps_racks(racks) && target_ != record_.layout) {
+    const Copies::Demand demand = MT_TRY(census.demand(target_));
+    if (unable(answered, demand).empty() && booking_.book(demand.extents).empty()) return true;
+  }
+  limits_ = before;
+  target_ = wanted();
+  return false;
+}
+
+// Sparing one node gives the others more, so rations only ever grow, and by no more than seems needed. They
+// start from those of the announced move, since the copies that it has made have taken room.
+Result<bool> Jobs::Place::ration(Census& census, const Copies::Overview& overview) {
+  if (const auto& announced = *row_.value.stored(job_.id).target)
+    limits_.rations = catalog::rations_between(record_.layout, *announced);
+  target_ = wanted();
+  const std::size_t racks = target_.racks_spanned();
+  if (!target_.has_cubes() || std::ranges::includes(target_.nodes(), record_.layout.nodes())) return false;
+  for (int tries = 0; tries < kMostRationings && keeps_racks(racks); ++tries, target_ = wanted()) {
+    const Copies::Demand demand = MT_TRY(census.demand(target_));
+    if (const NodeSet blocked = unable(overview.answered, demand); !blocked.empty()) {
+      if (!exclude(blocked, overview.lacking)) break;
+      continue;
+    }
+    const NodeSet cramped = booking_.book(demand.extents);
+    if (cramped.empty()) return target_ != record_.layout;
+    auto rooms = booking_.room_in_extents(nodes_of(target_));
+    const auto add = [](std::uint64_t sum, const auto& node) { return sum + node.second; };
+    if (std::accumulate(demand.extents.begin(), demand.extents.end(), std::uint64_t{0}, add) >
+        std::accumulate(rooms.begin(), rooms.end(), std::uint64_t{0}, add))
+      break;
+    const catalog::Rations before = limits_.rations;
+    for (const NodeId node : cramped) {
+      const std::uint64_t extents = demand.extents.at(node);
+      std::uint32_t& lots = limits_.rations[node];
+      const std::uint64_t more =
+          (catalog::kLots - lots) * (extents - std::min(extents, rooms[node])) / extents;
+      lots = std::min<std::uint64_t>(lots + std::max<std::uint64_t>(more, 1), catalog::kLots);
+    }
+    if (limits_.rations == before) break;
+  }
+  return false;
+}
+
 Result<> Jobs::Place::choose_target(Census& census) {
   const Copies::Overview overview = MT_TRY(census.overview());
   MT_TRY(find_emptied_disks(census, overview.lacking));
   target_ = wanted();
   const std::size_t racks = target_.racks_spanned();
+  if (MT_TRY(spare_the_fullest(census, overview.answered, racks))) return {};
+  Planner::Limits first_limits = limits_;
   NodeSet cramped;
-  for (; target_.racks_spanned() >= std::min(racks, record_.layout.racks_spanned()) &&
-         (target_.copies() <= record_.layout.copies() || target_.racks_spanned() >= racks);
-       target_ = wanted()) {
+  for (; keeps_racks(racks); target_ = wanted()) {
     const Copies::Demand demand = MT_TRY(census.demand(target_));
     NodeSet blocked = unable(overview.answered, demand);
     if (blocked.empty() && target_ == record_.layout) {
@@ -114,6 +183,11 @@ Result<> Jobs::Place::choose_target(Census& census) {
         break;
     }
     if (!exclude(blocked, overview.lacking)) break;
+  }
+  if (!cramped.empty()) {
+    std::swap(limits_, first_limits);
+    if (MT_TRY(ration(census, overview))) return {};
+    std::swap(limits_, first_limits);
   }
   stall_ = explain_stall(cramped);
   target_ = record_.layout;

@@ -213,7 +213,8 @@ NodeSet Copies::gainers(const catalog::Layout& target) const {
 }
 
 Copies::Demand Copies::demand(const catalog::Layout& target) const {
-  return {count_by_taker(pulls(target, nodes_of(target))), gainers(target)};
+  const Pulls all = pulls(target, nodes_of(target));
+  return {count_by_taker(all), gainers(target), count_by_taker(most_urgent(all))};
 }
 
 // The store salts its hash in a small layout, and the layout's size may have changed since. So both are

@@ -49,6 +49,7 @@ class Copies {
   struct Demand {
     ExtentCounts extents;  // That they lack and can get.
     NodeSet gainers;       // The nodes that it gives an extent outside their present share.
+    ExtentCounts urgent;   // Of `extents`. See `most_urgent`.
   };
   struct DiskCount {
     std::size_t lacked = 0;
@@ -95,6 +96,8 @@ class Copies {
   [[nodiscard]] Demand demand(const catalog::Layout& target) const;
   // Of the node's share, on each of so many disks.
   [[nodiscard]] DiskCounts disk_counts(NodeId node, std::uint32_t disks) const;
+  // The nodes with a copy that is not at risk.
+  [[nodiscard]] std::vector<NodeId> sound_copies(ExtentId extent) const;
   // The nodes that have a copy of any of these extents.
   [[nodiscard]] NodeSet sources_of(const Pulls::mapped_type& wanted) const;
   // A silent holder is taken to have its share, unless it is among the `gone`.
@@ -135,8 +138,6 @@ class Copies {
   [[nodiscard]] State state_of(ExtentId extent) const;
   // Valid until it is called with another layout.
   [[nodiscard]] const Move& move_to(const catalog::Layout& target) const;
-  // The nodes with a copy that is not at risk.
-  [[nodiscard]] std::vector<NodeId> sound_copies(ExtentId extent) const;
   void add_pull(Pulls& pulls, NodeId taker, ExtentId extent, std::span<const Pulls> tried) const;
   [[nodiscard]] std::span<const Spare> spares_of(ExtentId extent) const;
   [[nodiscard]] bool has(NodeId node, ExtentId extent) const;

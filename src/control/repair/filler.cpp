@@ -57,12 +57,13 @@ struct Filler::Transfer {
 };
 
 Filler::Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
-               std::atomic<std::uint64_t>& copied, const std::atomic<bool>& stopping,
-               std::function<bool()> current, std::function<bool()> others_wait)
+               std::atomic<std::uint64_t>& copied, SlowLinks& slow_links, const std::atomic<bool>& stopping,
+               std::function<bool()> current, std::function<Waiting()> others_wait)
     : context_(context),
       audit_(audit),
       record_(record),
       copied_(copied),
+      slow_links_(slow_links),
       stopping_(stopping),
       current_(std::move(current)),
       others_wait_(std::move(others_wait)) {}
@@ -137,32 +138,46 @@ Result<Census> Filler::fill(const catalog::Layout& target, NodeSet nodes, Distru
     return Census(MT_TRY(fill_part(target, version.extents_of(0), nodes, distrust, std::move(copies))));
   }
   distrust.always.insert(afresh_.begin(), afresh_.end());
-  for (std::size_t left = version.parts(); left > 0; --left) {
-    const std::size_t part = notes_->next_part++ % version.parts();
-    if (known != nullptr) {
-      const ExtentCounts lacked = MT_TRY(known->demand(target, part)).extents;
-      if (std::ranges::none_of(takers(nodes), [&](NodeId node) { return lacked.contains(node); })) continue;
-    }
-    notes_->parts.erase(part);
-    std::ignore = MT_TRY(fill_part(target, version.extents_of(part), nodes, distrust, std::nullopt));
+  if (known != nullptr) {
+    if (const Copies::Demand demand = MT_TRY(known->demand(target)); demand.urgent != demand.extents)
+      MT_TRY(fill_parts(target, nodes, distrust, known, Scope::urgent));
   }
+  MT_TRY(fill_parts(target, nodes, distrust, known, Scope::all));
   distrust.always.merge(distrust.after_a_failure);
   return census(std::move(distrust.always), std::make_shared<CensusNotes>());
 }
 
+Result<> Filler::fill_parts(const catalog::Layout& target, NodeSet& nodes, Distrust& distrust, Census* known,
+                            Scope scope) {
+  const Census version = census({}, notes_);
+  for (std::size_t left = version.parts(); left > 0; --left) {
+    const std::size_t part = notes_->next_part++ % version.parts();
+    if (known != nullptr) {
+      const Copies::Demand demand = MT_TRY(known->demand(target, part));
+      const ExtentCounts& lacked = scope == Scope::urgent ? demand.urgent : demand.extents;
+      if (std::ranges::none_of(takers(nodes), [&](NodeId node) { return lacked.contains(node); })) continue;
+    }
+    notes_->parts.erase(part);
+    std::ignore = MT_TRY(fill_part(target, version.extents_of(part), nodes, distrust, std::nullopt, scope));
+  }
+  return {};
+}
+
 // Each round starts from what the nodes say that they have, since reading a copy can show that it is bad.
 Result<Copies> Filler::fill_part(const catalog::Layout& target, const Ranges::Run& extents, NodeSet& nodes,
-                                 Distrust& distrust, std::optional<Copies> known) {
+                                 Distrust& distrust, std::optional<Copies> known, Scope scope) {
   NodeSet& afresh = distrust.always;
   bool relayed = false;
   for (std::vector<Pulls> tried;; known.reset()) {
     if (has_failed_) afresh.merge(distrust.after_a_failure);
     Copies copies = known ? std::move(*known) : survey(afresh, extents);
     Pulls pulls = copies.pulls(target, takers(nodes), tried);
+    if (scope == Scope::urgent) pulls = copies.most_urgent(pulls);
     if (pulls.empty() && known && !afresh.empty()) continue;
     if (pulls.empty() && !tried.empty() && !std::exchange(relayed, true))
       pulls = relay(copies, target, takers(nodes));
     for (const auto& [node, sources] : pulls) afresh.insert(node);
+    if (pulls.empty() && scope == Scope::urgent) return copies;
     if (pulls.empty()) {
       // One bad source can fail any node. One that fails with several sources is probably cut off itself.
       for (const auto& [node, left] : tried.empty() ? Pulls() : copies.pulls(target, takers(nodes))) {
@@ -173,7 +188,7 @@ Result<Copies> Filler::fill_part(const catalog::Layout& target, const Ranges::Ru
     }
     // There may not be room for all.
     if (Pulls urgent = copies.most_urgent(pulls); !urgent.empty()) pulls = std::move(urgent);
-    for (const NodeId node : MT_TRY(pull(pulls, target.members.size()))) nodes.erase(node);
+    for (const NodeId node : MT_TRY(pull(copies, pulls, target.members.size()))) nodes.erase(node);
     tried.push_back(std::move(pulls));
   }
 }
@@ -195,10 +210,12 @@ Pulls Filler::relay(const Copies& copies, const catalog::Layout& target, const N
   return relayed;
 }
 
-Result<NodeSet> Filler::pull(const Pulls& pulls, std::size_t nodes) {
+Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t nodes) {
   const auto view = context_.view.get();
   const Time start = context_.runtime.now();
   end_ = std::min(end_, start + kTurn);
+  const Result<> whole =
+      others_wait_() == Waiting::for_a_first_turn ? slow_links_.put_off(copies, pulls, start) : Result<>();
   auto calls = context_.calls();
   std::map<NodeId, Transfer> transfers;
   const auto ask = [&](NodeId node) {
@@ -241,7 +258,12 @@ Result<NodeSet> Filler::pull(const Pulls& pulls, std::size_t nodes) {
     if (now < check) continue;
     check = now + kCheckInterval;
     if (!current_()) return fail(Code::superseded, "the scan or the cluster has changed");
-    if (now - brisk_at >= kCrawlingTurn && others_wait_()) end_ = std::min(end_, now);
+    if (now - brisk_at >= kCrawlingTurn) {
+      for (const auto& [node, transfer] : transfers) {
+        if (!transfer.ended) slow_links_.note(copies, node, transfer.next().front().extents.ids.front(), now);
+      }
+      if (others_wait_() != Waiting::none) end_ = std::min(end_, now);
+    }
     if (now >= end_ + kLastCalls) break;
     if (const auto node = straggler(transfers, start))
       pass_over(*node, "it copies far more slowly than the others", true);
@@ -254,6 +276,7 @@ Result<NodeSet> Filler::pull(const Pulls& pulls, std::size_t nodes) {
   }
   if (std::ranges::any_of(transfers, [](const auto& each) { return each.second.tried < each.second.total; }))
     return fail(Code::overloaded, "other scans have their turn");
+  MT_TRY(whole);
   return gave_up;
 }
 

@@ -4,7 +4,9 @@
 #include <atomic>
 #include <functional>
 
+#include "control/repair/planner.h"
 #include "control/repair/replica_audit.h"
+#include "control/repair/slow_links.h"
 
 namespace microtome::control {
 
@@ -19,8 +21,8 @@ class Filler {
 
   // All must outlive it. `current` is asked twice a second, and false ends the turn as `superseded`.
   Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
-         std::atomic<std::uint64_t>& copied, const std::atomic<bool>& stopping, std::function<bool()> current,
-         std::function<bool()> others_wait);
+         std::atomic<std::uint64_t>& copied, SlowLinks& slow_links, const std::atomic<bool>& stopping,
+         std::function<bool()> current, std::function<Waiting()> others_wait);
 
   // Asks the nodes that are up what they have. A node outside `afresh` is not asked if its audit is current
   // and found exactly its share. It takes over the last turn's notes, if those still hold.
@@ -32,19 +34,24 @@ class Filler {
   // where the copies then are. `known` spares the first survey. Fails as `overloaded` if the turn ends first.
   Result<Census> fill(const catalog::Layout& target, NodeSet nodes, Distrust distrust,
                       Census* known = nullptr);
-  // One round of that, for a layout of so many `nodes`. Returns the nodes that gave up.
-  Result<NodeSet> pull(const Pulls& pulls, std::size_t nodes);
+  // One round of that, for a layout of so many `nodes`. Returns the nodes that gave up. Fails as
+  // `unavailable`, once the rest is copied, if some extents must wait for a slow link.
+  Result<NodeSet> pull(const Copies& copies, Pulls pulls, std::size_t nodes);
   [[nodiscard]] bool has_copied() const { return has_copied_; }
 
  private:
   struct Transfer;
   using Call = NodeState::Call;
+  enum class Scope : std::uint8_t { all, urgent };  // See Copies::most_urgent.
 
   Census census(NodeSet afresh, std::shared_ptr<CensusNotes> notes);
   Copies survey(const NodeSet& afresh, const Ranges::Run& extents);
+  // Gives a turn to each part in which, as far as is `known`, the nodes lack something.
+  Result<> fill_parts(const catalog::Layout& target, NodeSet& nodes, Distrust& distrust, Census* known,
+                      Scope scope);
   // Drops the nodes that give up, and distrusts those that it has had copy.
   Result<Copies> fill_part(const catalog::Layout& target, const Ranges::Run& extents, NodeSet& nodes,
-                           Distrust& distrust, std::optional<Copies> known);
+                           Distrust& distrust, std::optional<Copies> known, Scope scope = Scope::all);
   // Has other nodes of `target` take the extents with one copy that those among the `nodes` could not get.
   Pulls relay(const Copies& copies, const catalog::Layout& target, const NodeSet& nodes);
   // Returns whether the node can go on.
@@ -60,9 +67,10 @@ class Filler {
   ReplicaAudit& audit_;
   const catalog::ScanRecord& record_;
   std::atomic<std::uint64_t>& copied_;
+  SlowLinks& slow_links_;
   const std::atomic<bool>& stopping_;
   const std::function<bool()> current_;
-  const std::function<bool()> others_wait_;
+  const std::function<Waiting()> others_wait_;
   NodeSet afresh_;
   std::shared_ptr<CensusNotes> notes_;
   Time end_ = Time::max();  // A turn counts from its first copy, however long the census took.

@@ -97,13 +97,17 @@ bool JobQueue::finish(const ControllerJob& job, const Result<>& outcome, Time no
   return ++rest.failures == 1;
 }
 
-bool JobQueue::has_waiting_move(Time now) const {
+Waiting JobQueue::waiting_moves(Time now) const {
   const std::scoped_lock lock(mutex_);
-  const auto moves = waiting_.find(Pool::copying);
-  return moves != waiting_.end() && std::ranges::any_of(moves->second, [&](const ControllerJob& job) {
-           const auto rest = resting_.find({job.kind, job.subject});
-           return !running_.contains(job.key()) && (rest == resting_.end() || now >= rest->second.until);
-         });
+  Waiting found = Waiting::none;
+  if (!waiting_.contains(Pool::copying)) return found;
+  for (const ControllerJob& job : waiting_.at(Pool::copying)) {
+    if (running_.contains(job.key())) continue;
+    const auto rest = resting_.find({job.kind, job.subject});
+    if (rest == resting_.end()) return Waiting::for_a_first_turn;
+    if (now >= rest->second.until) found = Waiting::for_another_turn;
+  }
+  return found;
 }
 
 Json JobQueue::progress() const {

@@ -28,8 +28,7 @@ class JobQueue {
   // Returns whether this failure is news.
   bool finish(const ControllerJob& job, const Result<>& outcome, Time now);
 
-  // Whether some move is neither running nor resting.
-  [[nodiscard]] bool has_waiting_move(Time now) const;
+  [[nodiscard]] Waiting waiting_moves(Time now) const;
 
   // {jobs, running, failing, stuck, error}. A job is stuck once it has failed several times in a row.
   [[nodiscard]] Json progress() const;

@@ -7,6 +7,7 @@
 #include "control/names/names.h"
 #include "control/repair/planner.h"
 #include "control/repair/replica_audit.h"
+#include "control/repair/slow_links.h"
 
 namespace microtome::control {
 
@@ -65,6 +66,7 @@ class Jobs {
   const Row<NodeId> term_;
   const std::atomic<bool>& stopping_;
   std::atomic<std::uint64_t> copied_extents_ = 0;
+  SlowLinks slow_links_;
   std::atomic<bool> making_room_ = false;
 };
 

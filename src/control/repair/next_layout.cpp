@@ -1,7 +1,6 @@
 // The part of the Planner that decides which layout a version should have.
 #include <algorithm>
 
-#include "catalog/layout_changes.h"
 #include "catalog/sides.h"
 #include "control/repair/groups.h"
 #include "control/repair/planner.h"
@@ -128,6 +127,7 @@ Layout Planner::stepped(Layout layout, const std::vector<Layout::Member>& member
   std::ranges::set_difference(layout.nodes(), Layout{members}.nodes(), std::back_inserter(leaving));
   catalog::set_copies(layout, std::min(copies, layout.copies()), avoided);
   catalog::add_nodes(layout, joining, avoided.empty());
+  catalog::hand_over_in_lots(layout, leaving, limits.rations, avoided);
   catalog::remove_nodes(layout, leaving, avoided);
   for (const auto& [node, disks] : limits.emptied) catalog::hand_over(layout, node, disks, avoided);
   catalog::set_copies(layout, copies, avoided);

@@ -23,7 +23,7 @@ Jobs::Place::Place(Jobs& jobs, const ControllerJob& job, ScanRow row)
       record_(*row_.value.stored(job.id).record),
       holders_(sharers(record_, record_.layout)),
       filler_(
-          context_, audit_, record_, jobs.copied_extents_, jobs.stopping_,
+          context_, audit_, record_, jobs.copied_extents_, jobs.slow_links_, jobs.stopping_,
           [this] {
             const auto id = audit_.with([&](Mirror& mirror) { return mirror.scan(job_.subject).id; });
             return !jobs_.stopping_ && id == job_.id && (stall_ || wanted() == target_);
@@ -113,7 +113,7 @@ Result<> Jobs::Place::copy_last_copies(Census& census) {
     if (pulls.empty() || !booking_.book(count_by_taker(pulls)).empty()) continue;
     for (const auto& [node, sources] : pulls) row_.value.stored(job_.id).strays->insert(node);
     MT_TRY(jobs_.fenced().save(context_.kv, row_));
-    std::ignore = MT_TRY(filler_.pull(pulls, record_.layout.members.size()));
+    std::ignore = MT_TRY(filler_.pull(copies, pulls, record_.layout.members.size()));
   }
   return {};
 }

@@ -25,6 +25,13 @@ class Jobs::Place {
   // Sets `target_` to a layout whose nodes can take all that it gives them, and books the room. If there is
   // none, the version keeps its layout and `stall_` says why.
   Result<> choose_target(Census& census);
+  // Tries a repair that gives the fullest nodes nothing. Returns whether it fits, and is booked.
+  Result<bool> spare_the_fullest(Census& census, const NodeSet& answered, std::size_t racks);
+  // Looks for a target in which the nodes that are short of room take just as much as they can. Returns
+  // whether it has found and booked one.
+  Result<bool> ration(Census& census, const Copies::Overview& overview);
+  // Whether `target_` spans the racks that the version must have, if the best layout spans so many.
+  [[nodiscard]] bool keeps_racks(std::size_t racks) const;
   Result<> find_emptied_disks(Census& census, const NodeSet& lacking);
   // The nodes that would have to copy under `target_`, and cannot.
   NodeSet unable(const NodeSet& answered, const Copies::Demand& demand);

@@ -1,10 +1,14 @@
 // Decides what the controller should do next. Pure logic over a Mirror.
 #pragma once
 
+#include "catalog/layout_changes.h"
 #include "control/members/cluster_view.h"
 #include "control/repair/mirror.h"
 
 namespace microtome::control {
+
+// Whether some move is neither running nor resting.
+enum class Waiting : std::uint8_t { none, for_another_turn, for_a_first_turn };
 
 struct ControllerJob {
   enum class Kind : std::uint8_t {
@@ -29,7 +33,7 @@ struct ControllerJob {
   std::uint64_t version = 0;        // For expire: its number.
   std::vector<NodeId> nodes{};      // For place: the version's holders.
   std::uint32_t extents = 0;        // For place.
-  std::function<bool()> others_wait = [] { return false; };  // For place: whether a move lacks only a place.
+  std::function<Waiting()> others_wait = [] { return Waiting::none; };  // For place.
 
   // Jobs with the same key never run at once.
   [[nodiscard]] std::string key() const { return kind <= Kind::trim ? key::scan(subject) : subject; }
@@ -59,6 +63,7 @@ class Planner {
     NodeSet unfit;                                       // Those of them that must leave its layout.
     std::map<NodeId, catalog::Layout::DiskSet> emptied;  // These hand the extents of those disks over.
     bool refills = false;                                // The above make up for copies that are missing.
+    catalog::Rations rations;  // These can take only a part of their share from the nodes that leave.
   };
 
   // The planner holds the mirror's lock, so it looks at no more subjects than this in one tick.

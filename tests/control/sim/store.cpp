@@ -6,6 +6,7 @@ namespace {
 
 constexpr std::size_t kExtentsPerFill = 5;
 constexpr std::uint64_t kExtentBytes = 30'000;
+constexpr std::size_t kMostRelapses = 8;  // As in store::Inventory.
 
 class Records final : public store::Records {
  public:
@@ -127,6 +128,7 @@ class Store final : public store::Store {
 
   // A dead process that saw a new stamp would write its roster into the folder of the next run.
   std::uint64_t loss_stamp() override {
+    if (!process_.dead && machine_.ailments.unreadable) scrub();
     return process_.dead ? loss_stamp_ : loss_stamp_ = machine_.loss_stamp;
   }
 
@@ -145,7 +147,7 @@ class Store final : public store::Store {
   store::Records& records() override { return records_; }
   std::vector<store::DiskStatus> status() override {
     if (room() == 0) machine_.seen_full = world_.scheduler.now();
-    const char* state = machine_.ailments.read_only ? "read-only" : room() == 0 ? "full" : "ok";
+    const char* state = machine_.ailments.read_only ? "read-only" : takes_no_write() ? "full" : "ok";
     std::vector<store::DiskStatus> disks{
         {.path = "disk", .state = state, .room_bytes = room() * kExtentBytes, .first_use = first_use_}};
     for (const auto& [id, extents] : machine_.disks.extents)
@@ -167,6 +169,23 @@ class Store final : public store::Store {
     for (const auto& [id, extents] : machine_.disks.extents) used += extents.size();
     const Ailments& ailments = machine_.ailments;
     return ailments.full || ailments.read_only ? 0 : ailments.capacity - std::min(used, ailments.capacity);
+  }
+
+  [[nodiscard]] bool takes_no_write() const { return room() == 0 || machine_.ailments.shortage; }
+
+  // Finds some of the bad copies. A disk that has lost enough of its repairs is no longer written.
+  void scrub() {
+    const std::size_t found = std::erase_if(machine_.disks.rotten, [&](const auto& copy) {
+      const auto version = machine_.disks.extents.find(copy.first);
+      if (version == machine_.disks.extents.end() || !world_.scheduler.chance(0.5)) return false;
+      version->second.erase(copy.second);
+      if (version->second.empty()) machine_.disks.extents.erase(version);
+      return true;
+    });
+    if (found == 0) return;
+    machine_.ailments.read_only |= relapses_ >= kMostRelapses;
+    ++machine_.loss_stamp;
+    machine_.harmed = world_.scheduler.now();
   }
 
   // A copy that fails its checksum is forgotten, as in the real store.
@@ -204,14 +223,16 @@ class Store final : public store::Store {
     world_.scheduler.sleep(world_.scheduler.between(5ms, 500ms) +
                            (machine_.ailments.write_time * std::ssize(pulled)));
     if (process_.dead) return unused();
-    if (room() == 0 || machine_.ailments.refuses_writes) {
+    if (takes_no_write() || machine_.ailments.refuses_writes) {
       ++world_.counts["refused write"];
       return wire::Message{catalog::FillReply{.unwritable = "no room"}};
     }
     for (const ExtentId extent : pulled) {
       machine_.disks.extents[id].insert(extent);
       machine_.disks.rotten.erase({id, extent});
+      if (machine_.ailments.unreadable) machine_.disks.rotten.emplace(id, extent);
     }
+    if (machine_.ailments.unreadable) relapses_ += pulled.size();
     reply.copied = pulled.size();
     world_.counts["copied"] += pulled.size();
     return wire::Message{reply};
@@ -224,6 +245,7 @@ class Store final : public store::Store {
   const bool first_use_ = !std::exchange(machine_.disks.labelled, true);
   sim::Records records_{world_, process_, machine_};
   std::uint64_t loss_stamp_ = 0;
+  std::size_t relapses_ = 0;
 };
 
 }  // namespace

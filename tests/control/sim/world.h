@@ -105,6 +105,8 @@ struct Ailments {
   Duration send_time{};            // For each extent that repair reads from it.
   int disks = 1;                   // In all. Those that are not absent count as one.
   Duration trim_time{};            // To rewrite what stays.
+  bool unreadable = false;         // It takes writes, and all that it is given goes bad.
+  bool shortage = false;           // Of descriptors or memory. It has room, and takes no write.
 };
 
 struct Machine {

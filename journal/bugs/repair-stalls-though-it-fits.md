@@ -1,0 +1,16 @@
+# Repair stalled on nearly full disks, though its copies fitted
+
+**Found by** a model, in the simulator. Five nodes lost one. With one large scan, repair stalled for good in 1 of 8 runs if the rest would end 89% full, in 5 at 93% and in all at 96%. The extents got spares, but `status` showed missing copies for ever.
+
+**Cause.** A layout could give a node its whole share of the lost copies, or nothing. With a large scan, the first overfilled that node and the second overfilled the others. With many scans, nodes filled up one after another, and the last scans found room only on the node that held their other copy.
+
+**Fix.** A node can now [take a part of its share](../rationing-a-repair.md), and the fullest nodes are spared while others have twice their room. A drain is rationed too.
+
+**Test.** `RepairEnds.*`. Before the fix, a sweep of the same story stalled in 24 of 120 runs between 89% and 96%. After it, none of 128 runs stalled at 93% or 96%, and 6 of 64 did at 97%. Repair may fill a node to 98%.
+`RepairEnds.RandomBadDisksShortagesAndDeathsDuringMoves` is new too. It gives the simulator unreadable disks and shortages, beside racks, read-only disks and deaths during moves. Once faults stop, all jobs must end, layouts must stop changing, every holder must have a sound copy, and a deleted version must still be there. It found nothing in 620 seeds.
+
+**Still open.** If all the room that is left is on one node, the extents whose last copy is there have nowhere to go. Other scans would first have to move. `RepairEnds.ThoughAllTheRoomThatIsLeftIsOnOneNode` is expected to fail.
+
+**Cost.** A rationed layout has up to 32 more steps, or one for each node that left. Finding it takes up to 32 more looks at the version, and only where repair used to stall.
+
+**A wrong guess.** Nodes were first spared only under a tenth of free room. In a small cluster a node's share of a loss is larger than that, so it came too late.

@@ -1,0 +1,42 @@
+#include "control/repair/slow_links.h"
+
+#include <algorithm>
+
+namespace microtome::control {
+namespace {
+
+constexpr Duration kMemory = 40s;  // Each move that waits for the link renews it.
+
+}  // namespace
+
+void SlowLinks::note(const Copies& copies, NodeId taker, ExtentId extent, Time now) {
+  const std::scoped_lock lock(mutex_);
+  for (const NodeId source : copies.sound_copies(extent)) slow_until_[{source, taker}] = now + kMemory;
+}
+
+Result<> SlowLinks::put_off(const Copies& copies, Pulls& pulls, Time now) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(slow_until_, [&](const auto& link) { return link.second <= now; });
+  if (slow_until_.empty()) return {};
+  std::optional<std::pair<NodeId, NodeId>> needed;
+  Pulls quick;
+  for (const auto& [taker, sources] : pulls) {
+    const auto is_slow = [&](NodeId source) { return slow_until_.contains({source, taker}); };
+    for (const auto& [source, extents] : sources) {
+      for (const ExtentId extent : extents.ids) {
+        if (const auto givers = copies.sound_copies(extent);
+            givers.empty() || !std::ranges::all_of(givers, is_slow)) {
+          quick[taker][source].ids.push_back(extent);
+        } else {
+          needed = {givers.front(), taker};
+        }
+      }
+    }
+  }
+  if (!needed) return {};
+  pulls = std::move(quick);
+  return fail(Code::unavailable, "the link from node {} to node {} is very slow", needed->first,
+              needed->second);
+}
+
+}  // namespace microtome::control

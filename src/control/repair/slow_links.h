@@ -1,0 +1,24 @@
+// The links between nodes over which copies have lately crawled. No move waits for those until every other
+// move has had a turn.
+#pragma once
+
+#include <mutex>
+
+#include "control/repair/copies.h"
+
+namespace microtome::control {
+
+// Thread-safe.
+class SlowLinks {
+ public:
+  // The taker has long waited for the extent.
+  void note(const Copies& copies, NodeId taker, ExtentId extent, Time now);
+  // Removes from `pulls` the extents that only slow links can bring, and fails if there were any.
+  Result<> put_off(const Copies& copies, Pulls& pulls, Time now);
+
+ private:
+  std::mutex mutex_;
+  std::map<std::pair<NodeId, NodeId>, Time> slow_until_;  // By source and taker.
+};
+
+}  // namespace microtome::control
