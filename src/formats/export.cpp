@@ -17,8 +17,8 @@ constexpr std::size_t kMaxPieces = 16;
 // A header, and then the voxels.
 class PlainSink final : public Sink {
  public:
-  PlainSink(Draft draft, const Volume& volume, FlatFormat format)
-      : draft_(std::move(draft)), dims_(volume.dims), file_(format, volume) {}
+  PlainSink(Draft draft, const Dims& dims, FlatFile file)
+      : draft_(std::move(draft)), dims_(dims), file_(std::move(file)) {}
 
   [[nodiscard]] Access access() const override { return Access::any_box; }
 
@@ -123,8 +123,9 @@ Result<std::unique_ptr<Sink>> create_sink(const Path& path, const ScanInfo& scan
     if (!has_extension(gzip ? path.stem() : path, extension)) continue;
     Draft draft = MT_TRY(Draft::file(path));
     MT_TRY(draft.watch_destination());
-    if (gzip) return std::make_unique<GzipSink>(std::move(draft), Bytes(FlatFile(format, volume).header()));
-    return std::make_unique<PlainSink>(std::move(draft), volume, format);
+    FlatFile file(format, scan, volume);
+    if (gzip) return std::make_unique<GzipSink>(std::move(draft), Bytes(file.header()));
+    return std::make_unique<PlainSink>(std::move(draft), volume.dims, std::move(file));
   }
   return refuse(path, "a scan is exported as .nii, .nii.gz, .nrrd, .zarr or .raw");
 }

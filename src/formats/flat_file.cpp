@@ -27,17 +27,23 @@ Sample real_sample(const Volume& volume, FlatFormat format) {
 
 }  // namespace
 
-FlatFile::FlatFile(FlatFormat format, const Volume& volume, const Lattice& lattice)
+FlatFile::FlatFile(FlatFormat format, const Volume& volume, const Lattice& lattice,
+                   std::optional<std::uint32_t> voxels_crc32)
     : stored_(sample_of(volume.type)),
       slope_(volume.slope),
       intercept_(volume.intercept),
       real_((format == FlatFormat::nrrd || format == FlatFormat::tiff) && stored_ != Sample::rgb8 &&
             (slope_ != 1 || intercept_ != 0)),
       written_(real_ ? real_sample(volume, format) : stored_) {
-  if (format == FlatFormat::nifti) header_ = nifti_header(volume, lattice);
+  if (format == FlatFormat::nifti) header_ = nifti_header(volume, lattice, voxels_crc32);
   if (format == FlatFormat::nrrd) header_ = nrrd_header(volume, lattice, written_);
   if (format == FlatFormat::tiff) header_ = tiff_header(volume, lattice, written_);
 }
+
+FlatFile::FlatFile(FlatFormat format, const ScanInfo& scan, const Volume& part)
+    : FlatFile(format, part, Lattice::of(part),
+               part.dims == scan.volume.dims && scan.voxels_crc32 != 0 ? std::optional(scan.voxels_crc32)
+                                                                       : std::nullopt) {}
 
 ByteView FlatFile::convert(ByteView voxels, Bytes& room) const {
   if (!real_) return voxels;

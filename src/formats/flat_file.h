@@ -13,10 +13,11 @@ enum class FlatFormat : std::uint8_t { raw, nifti, nrrd, tiff };
 class FlatFile {
  public:
   // `lattice` places the voxels, in the coordinates that the volume has: see `coordinates_of`. TIFF takes
-  // only one plane.
-  FlatFile(FlatFormat format, const Volume& volume, const geometry::Lattice& lattice);
-  FlatFile(FlatFormat format, const Volume& volume)
-      : FlatFile(format, volume, geometry::Lattice::of(volume)) {}
+  // only one plane. NIfTI keeps the voxels' checksum beside their unit.
+  FlatFile(FlatFormat format, const Volume& volume, const geometry::Lattice& lattice,
+           std::optional<std::uint32_t> voxels_crc32 = {});
+  // For what `part_of` gives.
+  FlatFile(FlatFormat format, const ScanInfo& scan, const Volume& part);
 
   [[nodiscard]] ByteView header() const { return header_.view(); }
   [[nodiscard]] std::size_t bytes_per_voxel() const { return sample_bytes(written_); }

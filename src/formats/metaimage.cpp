@@ -1,4 +1,6 @@
 // MetaImage, as ITK writes it: a .mha file, or a .mhd header and its data files.
+#include <set>
+
 #include "formats/nrrd/header.h"
 #include "formats/space.h"
 #include "formats/spacing.h"
@@ -13,12 +15,15 @@ using nrrd::Header;
 constexpr std::size_t kMaxHeaderBytes = 8 * kMiB;
 constexpr std::size_t kMaxAxes = 4;
 
-// Whether the field bears on the voxels' place, order or value.
-bool matters(std::string_view name) {
+// Whether a line that starts with `name` states a field that bears on the voxels' place, order or value.
+bool matters(std::string_view name, std::string_view line) {
+  // Free text may start with these too.
+  if (std::ranges::count(split("Offset Position Origin Rotation Orientation"), name) > 0)
+    return trim(line.substr(name.size()), " \t:=([").find_first_of("+-.0123456789") == 0;
   constexpr std::string_view kFields =
       "NDims DimSize Kinds ElementType ElementNumberOfChannels ElementSpacing ElementSize DistanceUnits "
-      "Offset "
-      "Position Origin TransformMatrix Rotation Orientation AnatomicalOrientation BinaryData CompressedData "
+      "ElementOrigin ElementDirection FileFormatVersion TransformMatrix AnatomicalOrientation BinaryData "
+      "CompressedData "
       "BinaryDataByteOrderMSB ElementByteOrderMSB ElementToIntensityFunctionSlope "
       "ElementToIntensityFunctionOffset HeaderSize ElementDataFile";
   return std::ranges::count(split(kFields), name) > 0;
@@ -37,11 +42,11 @@ Result<Header> read_header(const Path& path) {
     if (line.empty()) continue;
     // ITK takes a colon for an equals sign. Other lines may be free text, which writers do not escape.
     const std::string_view name = line.substr(0, line.find_first_of(" \t:="));
-    const std::size_t equals = line.find_first_of(matters(name) ? ":=" : "=");
+    const std::size_t equals = line.find_first_of(matters(name, line) ? ":=" : "=");
     if (!header["ElementDataFile"].empty()) {
       header.listed_files.emplace_back(line);
     } else if (equals == std::string_view::npos) {
-      if (matters(name)) return refuse(path, "its header has no equals sign after {}", name);
+      if (matters(name, line)) return refuse(path, "its header has no equals sign after {}", name);
     } else {
       const std::string_view value = trim(line.substr(equals + 1));
       const auto field = header.fields.try_emplace(std::string(trim(line.substr(0, equals))), value).first;
@@ -114,9 +119,18 @@ Result<Sample> number_type(const Header& header) {
 // Positions are LPS, and each row of the matrix is the direction of an axis.
 Result<> read_geometry(const Opening& opening, const Header& header, std::size_t axes, Volume& volume) {
   const std::vector<double> spacing = MT_TRY(read_spacing(opening, header, axes, volume));
-  const std::vector<double> origin = MT_TRY(numbers(header, "Offset Position Origin", axes));
-  const std::vector<double> matrix =
-      MT_TRY(numbers(header, "TransformMatrix Rotation Orientation", axes * axes));
+  // From version 1 on, the voxels have fields of their own, and the older ones place an object in its parent.
+  const auto overrules = [&](std::string_view name) {
+    return parse_number(header["FileFormatVersion"]) > 0 && !header[name].empty();
+  };
+  const std::string_view of_origin = overrules("ElementOrigin") ? "ElementOrigin"
+                                     : parse_numbers(header["ImagePosition"]).size() == axes
+                                         ? "ImagePosition"
+                                         : "Offset Position Origin";
+  const std::vector<double> origin = MT_TRY(numbers(header, of_origin, axes));
+  const std::vector<double> matrix = MT_TRY(numbers(
+      header, overrules("ElementDirection") ? "ElementDirection" : "TransformMatrix Rotation Orientation",
+      axes * axes));
   if (axes < 3 || spacing.empty()) return {};
   Lattice lattice;
   for (std::size_t i = 0; i < 3; ++i) {
@@ -153,12 +167,15 @@ Result<> read_scaling(const Header& header, Volume& volume) {
   return refuse(header.path, "its ElementToIntensityFunction is not a slope and an offset");
 }
 
-// PLUS and Slicer save frames along the last axis, each with a time and a pose of its own.
+// PLUS and Slicer save frames along the last axis, each with a time and a pose of its own. A volume that was
+// taken from a sequence may keep the fields of its one frame.
 bool is_sequence(const Header& header) {
   const std::string kinds = lower(header["Kinds"]);
-  const auto is_of_frame = [](const auto& field) { return field.first.starts_with("Seq_Frame"); };
-  return kinds.ends_with("list") || kinds.ends_with("time") ||
-         (kinds.empty() && std::ranges::any_of(header.fields, is_of_frame));
+  std::set<std::string_view> frames;
+  for (const auto& [name, value] : header.fields) {
+    if (name.starts_with("Seq_Frame")) frames.insert(split(name, "_")[1]);
+  }
+  return kinds.ends_with("list") || kinds.ends_with("time") || (kinds.empty() && frames.size() > 1);
 }
 
 Result<> state_as_nrrd(Header& header) {

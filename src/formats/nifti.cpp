@@ -1,10 +1,10 @@
 // NIfTI-1 and NIfTI-2, as one file or a .hdr and .img pair, gzipped or not, and Analyze 7.5.
 #include <fmt/ranges.h>
-#include <nifti2_io.h>
 
+#include "base/checksum.h"
 #include "base/json.h"
 #include "formats/dense.h"
-#include "formats/space.h"
+#include "formats/nifti_forms.h"
 #include "formats/spacing.h"
 #include "formats/text.h"
 #include "formats/writer.h"
@@ -15,6 +15,8 @@ namespace {
 constexpr std::int32_t kNifti1Bytes = sizeof(nifti_1_header);
 constexpr std::int32_t kNifti2Bytes = sizeof(nifti_2_header);
 static_assert(kNifti1Bytes == 348 && kNifti2Bytes == 540);
+constexpr std::string_view kValuesWereChanged =
+    "the values were changed after the export, whose unit and polarity were dropped";
 
 Encoding encoding_of(const Path& path) {
   // A bare .img may start with any bytes at all.
@@ -56,25 +58,6 @@ std::optional<Sample> sample_of_code(int datatype) {
   return found == kCodes.end() ? std::nullopt : std::optional(found->second);
 }
 
-template <class Header>
-Lattice sform_of(const Header& header) {
-  Affine affine{};
-  for (std::size_t i = 0; i < 4; ++i) {
-    affine[0][i] = header.srow_x[i];
-    affine[1][i] = header.srow_y[i];
-    affine[2][i] = header.srow_z[i];
-  }
-  return Lattice::of(affine);
-}
-
-template <class Header>
-Lattice qform_of(const Header& h) {
-  const nifti_dmat44 matrix = nifti_quatern_to_dmat44(
-      h.quatern_b, h.quatern_c, h.quatern_d, h.qoffset_x, h.qoffset_y, h.qoffset_z, std::abs(h.pixdim[1]),
-      std::abs(h.pixdim[2]), std::abs(h.pixdim[3]), h.pixdim[0] < 0 ? -1 : 1);
-  return Lattice::of(std::bit_cast<Affine>(matrix));
-}
-
 // The sform and pixdim both state the size of a voxel, and tools differ in which they follow. Ones in pixdim
 // state nothing. Beside a qform, the sform may lead to a template, which is a little larger or smaller than
 // the patient.
@@ -103,7 +86,7 @@ template <class Header>
 Result<> read_geometry(const Opening& opening, const Header& header, bool analyze, Volume& volume) {
   const int units = analyze ? NIFTI_UNITS_UNKNOWN : XYZT_TO_SPACE(header.xyzt_units);
   std::optional<double> stated_mm;
-  if (units != NIFTI_UNITS_UNKNOWN)
+  if (units >= NIFTI_UNITS_METER && units <= NIFTI_UNITS_MICRON)
     stated_mm = units == NIFTI_UNITS_METER ? 1000 : units == NIFTI_UNITS_MICRON ? 0.001 : 1;
   // Analyze spells its unit in the four bytes that NIfTI gave to the first parameter of the intent.
   if (analyze)
@@ -184,8 +167,14 @@ Result<> read_values(const Path& path, const Header& header, bool analyze, Reade
   return {};
 }
 
-// The scan that an export of ours describes in its first extension, within the `room` before the voxels.
-std::optional<Volume> read_own_extension(ByteStream& stream, double room) {
+// What an export of ours says in its first extension.
+struct Exported {
+  Volume volume;
+  std::optional<std::uint32_t> voxels_crc32;
+};
+
+// It must lie within the `room` before the voxels.
+std::optional<Exported> read_own_extension(ByteStream& stream, double room) {
   constexpr std::uint32_t kMostBytes = 1 << 16;
   std::array<std::uint32_t, 3> head{};  // Whether there are extensions, and the first one's size and code.
   if (!(room >= sizeof head) || !stream.read(std::as_writable_bytes(std::span(head)))) return std::nullopt;
@@ -197,7 +186,9 @@ std::optional<Volume> read_own_extension(ByteStream& stream, double room) {
   const Json json = parse_json(trim(text_of(text.view()))).value_or(Json());
   if (!json.contains("microtome")) return std::nullopt;
   const Result<Volume> own = decode<Volume>(json["microtome"]);
-  return own && own->slope != 0 ? std::optional(*own) : std::nullopt;
+  if (!own || own->slope == 0) return std::nullopt;
+  const auto crc = decode<std::uint32_t>(json.value("voxels_crc32", Json()));
+  return Exported{*own, crc ? std::optional(*crc) : std::nullopt};
 }
 
 // Tools keep an extension when they edit the header, so each part of it counts only while the header's own
@@ -214,8 +205,7 @@ void restore(const Volume& own, const Header& header, Reader& reader) {
     restore_values(own, reader);
     if (was.cal_min != header.cal_min || was.cal_max != header.cal_max) volume.window = window;
   } else if (own.inverted || own.unit) {
-    volume.doubts.emplace_back(
-        "the values were changed after the export, whose unit and polarity were dropped");
+    volume.doubts.emplace_back(kValuesWereChanged);
   }
   const bool by_sform = !volume.affine || places_alike(Lattice::of(volume),
                                                        sform_of(header).scaled(kSwapRasAndLps), volume.dims);
@@ -229,9 +219,39 @@ void restore(const Volume& own, const Header& header, Reader& reader) {
   }
 }
 
+// Tools also save derived values under the header of their input, so a unit or a polarity that was restored
+// holds only for the voxels that were exported. This takes a pass over them.
+Result<> check_meaning(const Opening& opening, const Exported& exported, Reader& reader) {
+  constexpr std::size_t kBatchBytes = 4 * kMiB;
+  Volume& volume = reader.volume;
+  if (!volume.unit && !volume.inverted) return {};
+  if (!exported.voxels_crc32) {
+    volume.doubts.emplace_back(
+        "the export has no checksum, so its unit and polarity may be those of other values");
+    return {};
+  }
+  const Dims& dims = volume.dims;
+  const std::size_t width = sample_bytes(reader.sample);
+  const Dims least = reader.access == Access::any_box ? Dims{1, 1, 1} : Dims{dims[0], dims[1], 1};
+  const Dims batch = grown(least, dims, std::min(kBatchBytes, opening.options.memory_bytes) / width);
+  std::uint32_t crc = 0;
+  Bytes voxels;
+  MT_TRY(for_each_box({{}, dims}, batch, [&](const Box& box) -> Result<> {
+    voxels.resize(box.voxels() * width);
+    MT_TRY(reader.read(box, voxels.span()));
+    crc = crc32(voxels.view(), crc);
+    return {};
+  }));
+  if (crc == exported.voxels_crc32) return {};
+  volume.unit.reset();
+  volume.inverted = false;
+  volume.doubts.emplace_back(kValuesWereChanged);
+  return {};
+}
+
 template <class Header>
 Result<Reader> open_with(const Opening& opening, const Header& header, bool big_endian,
-                         const std::optional<Volume>& own) {
+                         const std::optional<Exported>& own) {
   const Path& path = opening.path;
   const int version = NIFTI_VERSION(header);
   const bool analyze = version == 0;
@@ -259,7 +279,7 @@ Result<Reader> open_with(const Opening& opening, const Header& header, bool big_
   }
   if (!moves_depth(opening, axes.time.size, axes.channel.size))
     MT_TRY(read_geometry(opening, header, analyze, reader.volume));
-  if (own) restore(*own, header, reader);
+  if (own) restore(own->volume, header, reader);
   DenseLayout layout = MT_TRY(choose_layout(opening, axes, reader.volume));
 
   const auto offset = static_cast<double>(header.vox_offset);
@@ -279,6 +299,7 @@ Result<Reader> open_with(const Opening& opening, const Header& header, bool big_
         read_from_stream(reader, [data, end] { return open_stream(data, 0, Encoding::gzip, end); }, layout));
   }
   if (alpha && reader.sample == Sample::uint32) drop_alpha(path, reader);
+  if (own) MT_TRY(check_meaning(opening, *own, reader));
   return reader;
 }
 
@@ -286,7 +307,7 @@ template <class Header>
 Result<Reader> open_as(const Opening& opening, ByteStream& stream, bool big_endian) {
   Header header{};
   MT_TRY(stream.read(std::as_writable_bytes(std::span(&header, 1)).subspan(sizeof header.sizeof_hdr)));
-  const std::optional<Volume> own =
+  const std::optional<Exported> own =
       big_endian ? std::nullopt
                  : read_own_extension(stream, static_cast<double>(header.vox_offset) - sizeof header);
   // A file that also has the voxels reaches its checksum when they are read.

@@ -1,7 +1,5 @@
-#include <nifti2_io.h>
-
 #include "base/json.h"
-#include "formats/space.h"
+#include "formats/nifti_forms.h"
 #include "formats/writer.h"
 
 namespace microtome::formats {
@@ -30,6 +28,30 @@ Lattice squared(const Lattice& lattice, const Dims& dims) {
   return rigid;
 }
 
+// The header leaves out the quaternion's first number, and readers take it from the length of the others.
+// Near a half turn, as for any nearly axial scan, their rounding becomes a visible turn. So this tries the
+// neighbouring numbers too.
+template <class Header>
+void round_quaternion(const Lattice& lattice, const Dims& dims, Header& header) {
+  using Real = decltype(header.quatern_b);
+  const auto error = [&](const Header& tried) { return farthest_apart(lattice, qform_of(tried), dims); };
+  if (error(header) < 0.01 * std::ranges::min(lattice.spacing())) return;
+  const auto around = [](Real number) {
+    return std::array{number, std::nextafter(number, 2 * number), std::nextafter(number, Real{0})};
+  };
+  Header tried = header;
+  const std::array choices{around(header.quatern_b), around(header.quatern_c), around(header.quatern_d)};
+  for (std::size_t i = 0; i < 27; ++i) {
+    tried.quatern_b = choices[0][i % 3];
+    tried.quatern_c = choices[1][i / 3 % 3];
+    tried.quatern_d = choices[2][i / 9];
+    // Some readers refuse a quaternion that is too long.
+    const bool valid = std::hypot(double{tried.quatern_b}, double{tried.quatern_c}, double{tried.quatern_d}) <
+                       1 + std::numeric_limits<Real>::epsilon();
+    if (valid && error(tried) < error(header)) header = tried;
+  }
+}
+
 template <class Header>
 void write_geometry(const Volume& volume, const Lattice& lps, Header& header) {
   using Real = decltype(header.qoffset_x);
@@ -55,7 +77,6 @@ void write_geometry(const Volume& volume, const Lattice& lps, Header& header) {
   std::array<double, 10> q{};
   nifti_dmat44_to_quatern(std::bit_cast<nifti_dmat44>(rigid.affine()), q.data(), &q[1], &q[2], &q[3], &q[4],
                           &q[5], &q[6], &q[7], &q[8], &q[9]);
-  header.qform_code = space_code(volume);
   header.quatern_b = static_cast<Real>(q[0]);
   header.quatern_c = static_cast<Real>(q[1]);
   header.quatern_d = static_cast<Real>(q[2]);
@@ -63,6 +84,8 @@ void write_geometry(const Volume& volume, const Lattice& lps, Header& header) {
   header.qoffset_y = static_cast<Real>(q[4]);
   header.qoffset_z = static_cast<Real>(q[5]);
   header.pixdim[0] = static_cast<Real>(q[9]);
+  round_quaternion(lattice, volume.dims, header);
+  if (places_alike(sform_of(header), qform_of(header), volume.dims)) header.qform_code = space_code(volume);
 }
 
 // Whether the header's own fields would give the same scan back.
@@ -84,14 +107,16 @@ bool fits_header(const Volume& volume) {
 
 // The four bytes that say whether extensions follow, and a comment with what the header cannot hold.
 template <class Real>
-Bytes make_extensions(Volume volume) {
+Bytes make_extensions(Volume volume, std::optional<std::uint32_t> voxels_crc32) {
   Bytes out;
   const bool extended = !fits_header<Real>(volume);
   out.put<std::uint32_t>(extended ? 1 : 0);
   if (!extended) return out;
   volume.source.clear();
   volume.doubts.clear();
-  std::string text = dump({{"microtome", volume}});
+  Json comment{{"microtome", volume}};
+  if (voxels_crc32 && (volume.unit || volume.inverted)) comment["voxels_crc32"] = *voxels_crc32;
+  std::string text = dump(comment);
   text.resize(((text.size() + 8 + 15) / 16 * 16) - 8, ' ');
   out.put(std::array<std::uint32_t, 2>{static_cast<std::uint32_t>(text.size() + 8), NIFTI_ECODE_COMMENT});
   out.append(bytes_of(text));
@@ -99,13 +124,14 @@ Bytes make_extensions(Volume volume) {
 }
 
 template <class Header>
-Bytes make_header(const Volume& volume, const Lattice& lattice, std::string_view magic) {
+Bytes make_header(const Volume& volume, const Lattice& lattice, std::optional<std::uint32_t> voxels_crc32,
+                  std::string_view magic) {
   using Real = decltype(Header::scl_slope);
   constexpr std::array<std::int16_t, 6> kCodes{DT_UINT8,   DT_INT16, DT_UINT16,
                                                DT_FLOAT32, DT_RGB24, DT_UINT32};
   Header header{};
   header.sizeof_hdr = sizeof header;
-  const Bytes extensions = make_extensions<Real>(volume);
+  const Bytes extensions = make_extensions<Real>(volume, voxels_crc32);
   header.vox_offset = static_cast<decltype(header.vox_offset)>(sizeof header + extensions.size());
   std::ranges::copy(magic, header.magic);
   header.dim[0] = 3;
@@ -129,9 +155,10 @@ Bytes make_header(const Volume& volume, const Lattice& lattice, std::string_view
 }  // namespace
 
 // More tools read NIfTI-1, so NIfTI-2 is only for sizes that need it.
-Bytes nifti_header(const Volume& volume, const Lattice& lattice) {
-  if (std::ranges::max(volume.dims) <= INT16_MAX) return make_header<nifti_1_header>(volume, lattice, "n+1");
-  return make_header<nifti_2_header>(volume, lattice, {"n+2\0\r\n\x1A\n", 8});
+Bytes nifti_header(const Volume& volume, const Lattice& lattice, std::optional<std::uint32_t> voxels_crc32) {
+  if (std::ranges::max(volume.dims) <= INT16_MAX)
+    return make_header<nifti_1_header>(volume, lattice, voxels_crc32, "n+1");
+  return make_header<nifti_2_header>(volume, lattice, voxels_crc32, {"n+2\0\r\n\x1A\n", 8});
 }
 
 }  // namespace microtome::formats

@@ -38,6 +38,12 @@ std::string choices_in(const OpenOptions& options) {
                            options.keep_patient, options.depth, options.order, options.absent_is_blank}));
 }
 
+void add_doubts_from_reads(const Source& source, Volume& volume) {
+  for (const std::string& doubt : source.doubts_from_reads()) {
+    if (std::ranges::count(volume.doubts, doubt) == 0) volume.doubts.push_back(doubt);
+  }
+}
+
 class ReaderSource final : public Source {
  public:
   ReaderSource(Reader reader, Watch watch, std::string choices)
@@ -59,18 +65,14 @@ class ReaderSource final : public Source {
 
   Result<> finish() override {
     MT_TRY(watch_.check());
-    std::vector<std::string>& doubts = reader_.volume.doubts;
-    for (const std::string& doubt : doubts_from_reads()) {
-      if (std::ranges::count(doubts, doubt) == 0) doubts.push_back(doubt);
-    }
+    add_doubts_from_reads(*this, reader_.volume);
     return reader_.finish ? reader_.finish() : Result<>();
   }
 
   [[nodiscard]] std::vector<std::string> doubts_from_reads() const override {
     auto doubts = reader_.doubts_from_reads ? reader_.doubts_from_reads() : std::vector<std::string>();
     // Only one machine can see this, so it is no part of the volume that shares must agree on.
-    if (watch_.had_writer())
-      doubts.emplace_back("a program had a file open for writing, and may not have finished it");
+    if (!watch_.writer_doubt().empty()) doubts.emplace_back(watch_.writer_doubt());
     return doubts;
   }
 
@@ -284,7 +286,9 @@ Survey survey(const Path& path, const OpenOptions& options) {
   if (!opened.source) return {std::move(opened.series), std::unexpected(opened.source.error())};
   Attributes attributes = (*opened.source)->attributes();
   attributes.erase("patient_key");  // It identifies the patient, and is never stored.
-  return {std::move(opened.series), (*opened.source)->volume(), std::move(attributes)};
+  Volume volume = (*opened.source)->volume();
+  add_doubts_from_reads(**opened.source, volume);
+  return {std::move(opened.series), std::move(volume), std::move(attributes)};
 }
 
 bool says_incomplete(std::string_view message) {

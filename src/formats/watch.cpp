@@ -62,11 +62,18 @@ std::uint32_t expose_mapped_writes(const Fd& file, const struct statfs& system, 
   return 0;
 }
 
+// Whether it has room that was set aside and never written.
+bool has_hole(const Fd& file, off_t size) {
+  const off_t hole = ::lseek(file.get(), 0, SEEK_HOLE);
+  return hole >= 0 && hole < size;
+}
+
 // All zero for a file that is absent.
 struct Look {
   Stamp stamp = 0;
   FileState state = 0;
   bool has_writer = false;
+  bool has_hole = false;  // Only looked for if it has a writer, or may have one.
 };
 
 // The stamp covers `name`.
@@ -89,6 +96,7 @@ Result<Look> look_at(const Path& path, const Path& name) {
     const bool may_be_mapped = refused != 0 && ::fstatfs(file.get(), &system) == 0;
     facts.put(may_be_mapped ? expose_mapped_writes(file, system, status.st_ctim) : std::uint32_t{0});
     look.has_writer = may_be_mapped && refused == EAGAIN && !leases_need_server(system);
+    look.has_hole = may_be_mapped && has_hole(file, status.st_size);
   }
   look.stamp = std::hash<std::string_view>()(text_of(facts.view()));
   return look;
@@ -133,13 +141,6 @@ Result<> check_tree(const Path& folder, Stamp stamp, const TreeState& before) {
   return !changed && files < before.size() ? refuse_gone(folder) : refuse_changed(folder);
 }
 
-// Whether it has room that was set aside and never written.
-bool has_hole(const Path& path) {
-  const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  const off_t hole = file ? ::lseek(file.get(), 0, SEEK_HOLE) : -1;
-  return hole >= 0 && hole < ::lseek(file.get(), 0, SEEK_END);
-}
-
 }  // namespace
 
 Result<Stamp> stamp_of(const Path& file) {
@@ -161,7 +162,7 @@ void Watch::add(const Path& file) {
   entries_.push_back({file.native(), look ? look->stamp : 0, nullptr});
   if (!look) return witness_->object(look.error());
   witness_->expect(file, look->state);
-  if (look->has_writer) note_writer(file);
+  note_writer(file, look->has_writer, look->has_hole);
 }
 
 void Watch::add(const Path& file, Stamp stamp) {
@@ -179,7 +180,7 @@ void Watch::add_tree(const Path& folder) {
   TreeState tree(folder);
   const Result<Stamp> stamp = look_below(folder, [&](const Path& file, const Look& look) {
     tree.add(file.native(), look.state);
-    if (look.has_writer) note_writer(file);
+    note_writer(file, look.has_writer, look.has_hole);
   });
   if (!stamp) witness_->object(stamp.error());
   tree.sort();
@@ -187,9 +188,14 @@ void Watch::add_tree(const Path& folder) {
 }
 
 // A copy that is paused throughout keeps its stamp.
-void Watch::note_writer(const Path& file) {
-  had_writer_ = true;
-  if (!finished_ || !has_hole(file)) return;
+void Watch::note_writer(const Path& file, bool seen, bool has_hole) {
+  // Finished files can have holes too, so those alone refuse nothing.
+  if (seen) {
+    writer_doubt_ = "a program had a file open for writing, and may not have finished it";
+  } else if (has_hole && writer_doubt_.empty()) {
+    writer_doubt_ = "part of a file was never written, and a program may still have it open for writing";
+  }
+  if (!finished_ || !seen || !has_hole) return;
   finished_ =
       refuse(file,
              "may be incomplete: a program has it open for writing, and has not written all of it; try "

@@ -43,8 +43,8 @@ class Watch {
   [[nodiscard]] Result<> check_finished() const { return finished_; }
   // Both of those, and it looks at every file again.
   [[nodiscard]] Result<> check() const;
-  // Whether a program had one of the files open for writing when it was added.
-  [[nodiscard]] bool had_writer() const { return had_writer_; }
+  // What suggests that a program had not finished one of the files when it was added. Empty if nothing does.
+  [[nodiscard]] std::string_view writer_doubt() const { return writer_doubt_; }
   // The files and trees, in the order in which they were added, and the sum of their stamps.
   [[nodiscard]] std::vector<Path> paths() const;
   [[nodiscard]] Stamp stamp() const;
@@ -59,12 +59,12 @@ class Watch {
     const TreeState* tree;  // Null for a file.
     bool listed = true;
   };
-  void note_writer(const Path& file);
+  void note_writer(const Path& file, bool seen, bool has_hole);
 
   std::vector<Entry> entries_;
   std::shared_ptr<Witness> witness_;
   Result<> finished_;
-  bool had_writer_ = false;
+  std::string_view writer_doubt_;
 };
 
 std::unexpected<Error> refuse_changed(const Path& path);

@@ -16,7 +16,8 @@ namespace microtome::formats {
 inline constexpr std::string_view kOrientationUnknown = "orientation unknown";
 
 // Everything that precedes the voxels in a file. See FlatFile.
-Bytes nifti_header(const Volume& volume, const geometry::Lattice& lattice);
+Bytes nifti_header(const Volume& volume, const geometry::Lattice& lattice,
+                   std::optional<std::uint32_t> voxels_crc32 = {});
 Bytes nrrd_header(const Volume& volume, const geometry::Lattice& lattice, Sample sample);
 Bytes tiff_header(const Volume& volume, const geometry::Lattice& lattice, Sample sample);
 

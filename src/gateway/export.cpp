@@ -252,8 +252,8 @@ Async<Result<Reply>> export_scan(Call call) {
   const Volume volume = MT_CO_TRY(formats::part_of(scan, level, size ? std::optional(box) : std::nullopt));
   box.size = volume.dims;
   const FlatFormat chosen = format.value_or(FlatFormat::raw);
-  const auto download =
-      std::make_shared<Download>(call, co_await own_executor(), scan, level, box, FlatFile(chosen, volume));
+  const auto download = std::make_shared<Download>(call, co_await own_executor(), scan, level, box,
+                                                   FlatFile(chosen, scan, volume));
   MT_CO_TRY(co_await download->prepare());  // So an outage gets a status, and not a short body.
   co_return Reply{
       .content_type = "application/octet-stream",

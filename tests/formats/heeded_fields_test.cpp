@@ -1,7 +1,9 @@
 // A field or an option that bears on place, order or value is used, or the input is refused.
 #include "base/json.h"
 #include "formats/codecs/codecs.h"
+#include "formats/nifti_forms.h"
 #include "formats/pictures.h"
+#include "formats/writer.h"
 
 namespace microtome::formats {
 namespace {
@@ -136,9 +138,173 @@ TEST_F(HeededFields, AJpeg2000OfInksOrWithAPaletteIsRefusedByName) {
   };
   EXPECT_EQ(error_with(17, ""), "");
   EXPECT_TRUE(mentions(error_with(12, ""), {"CMYK"}));
+  EXPECT_TRUE(mentions(error_with(24, ""), {"e-sYCC"}));
   EXPECT_TRUE(mentions(error_with(16, box("pclr" + std::string{0, 1, 3, 7, 7, 7, 1, 2, 3}) +
                                           box("cmap" + std::string{0, 0, 1, 0, 0, 0, 1, 1, 0, 0, 1, 2})),
                        {"palette"}));
+}
+
+TEST_F(HeededFields, OtherWordsForTheUsualZarrAxesAddNothing) {
+  for (const std::string names :
+       {R"(["depth", null, null])", R"([null, "row", "col"])", R"(["Slice", null, "x"])"})
+    EXPECT_EQ(loaded(zarr("a", R"({"dimension_names": )" + names + "}")).volume.dims, (Dims{2, 3, 4}));
+  for (const std::string names : {R"([null, "col", "row"])", R"(["wavelength", null, null])"})
+    EXPECT_TRUE(refused(zarr("a", R"({"dimension_names": )" + names + "}"), {"axis"}));
+}
+
+TEST_F(HeededFields, AZarrExtensionIsRefusedUnlessItMayBeIgnored) {
+  EXPECT_TRUE(refused(zarr("a", R"({"offset": {"by": [1, 0, 0]}})"), {"extension", "offset"}));
+  EXPECT_TRUE(refused(zarr("a", R"({"chunk_key_encoding": "fanout"})"), {"key encoding"}));
+  EXPECT_TRUE(try_load(zarr("a", R"({"notes": {"must_understand": false}, "attributes": {"a": {}}})")));
+}
+
+TEST_F(HeededFields, AZarrLevelNeedsNoCoordinateSystem) {
+  put("a/.zattrs",
+      R"({"multiscales": [{"version": "0.6", "coordinateSystems": [], "datasets": [{"path": "0"}]}]})");
+  EXPECT_EQ(loaded(zarr("a/0", "{}")).volume.dims, (Dims{2, 3, 4}));
+}
+
+TEST_F(HeededFields, AZarrImageThatItsGroupListsHoldsLabels) {
+  put("a/labels/.zattrs", R"({"labels": ["cells"]})");
+  for (const std::string name : {"cells", "cells2"}) {
+    const Path image = zarr("a/labels/" + name + "/0", "{}").parent_path();
+    put(image / ".zattrs", R"({"multiscales": [{"datasets": [{"path": "0"}]}]})");
+    EXPECT_EQ(loaded(image).volume.labels, name == "cells");
+    EXPECT_EQ(loaded(image / "0").volume.labels, name == "cells");
+  }
+}
+
+TEST_F(HeededFields, AnN5OrderingHasEitherCase) {
+  const Path path = n5("a", R"("transform": {"ordering": "c", "axes": ["z", "y", "x"]})");
+  EXPECT_EQ(loaded(path).volume.dims, (Dims{3, 2, 1}));
+}
+
+TEST_F(HeededFields, AnN5AxisThatOmeCallsTimeIsNoDepth) {
+  const auto with_last = [&](std::string_view type) {
+    return n5("a", fmt::format(
+                       R"("multiscales": [{{"axes": [{{"name": "x"}}, {{"name": "y"}}, {{"type": "{}"}}]}}])",
+                       type));
+  };
+  EXPECT_TRUE(refused(with_last("time"), {"attribute axes"}));
+  EXPECT_TRUE(try_load(with_last("space")));
+}
+
+TEST_F(HeededFields, MetaImageProseAndTheFieldsOfOneFrameLeaveAVolume) {
+  for (const std::string more :
+       {"Note = a\nPosition supine\n", "Note = a\nOrientation: axial\n", "Origin:site = x\n",
+        "Seq_Frame0000_Timestamp = 0\nSeq_Frame0000_ImageStatus = OK\n"}) {
+    const Path path = put("a.mha", metaimage_file(more + "ElementSpacing = 1 2 3\n"));
+    EXPECT_EQ(loaded(path).volume.spacing_mm, (Vec3{1, 2, 3}));
+  }
+}
+
+TEST_F(HeededFields, MetaImageHasOtherFieldsForThePlaceOfItsVoxels) {
+  const auto lattice = [&](const std::string& more) {
+    const std::string usual = "ElementSpacing = 1 1 1\nOffset = 0 0 0\nTransformMatrix = 1 0 0 0 1 0 0 0 1\n";
+    return loaded(put("a.mha", metaimage_file(usual + more))).lattice();
+  };
+  const std::string own = "ElementOrigin = 5 6 7\nElementDirection = -1 0 0 0 1 0 0 0 1\n";
+  EXPECT_EQ(lattice("FileFormatVersion = 1\n" + own).point_mm({1, 0, 0}), (Vec3{4, 6, 7}));
+  EXPECT_EQ(lattice(own).point_mm({1, 0, 0}), (Vec3{1, 0, 0}));
+  EXPECT_EQ(lattice("ImagePosition = 5 6 7\n").origin, (Vec3{5, 6, 7}));
+}
+
+TEST_F(HeededFields, ANiftiUnitThatTheStandardLacksIsNoMillimetre) {
+  nifti_1_header header = nifti();
+  header.pixdim[1] = 2;
+  header.xyzt_units = 5;
+  EXPECT_TRUE(
+      mentions(describe(loaded(put("a.nii", nifti_file(header))).volume), {"millimetres were assumed"}));
+}
+
+TEST_F(HeededFields, TheQformOfANearlyAxialExportIsRightOrAbsent) {
+  const Volume volume{.dims = {2000, 2000, 500}, .affine = Lattice{}.affine()};
+  for (int i = 1; i < 200; ++i) {
+    const double c = std::cos(1e-5 * i * i);
+    const double s = std::sin(1e-5 * i * i);
+    for (const bool tilted : {false, true}) {
+      const Lattice lattice{tilted ? std::array<Vec3, 3>{{{1, 0, 0}, {0, c, s}, {0, -s, c}}}
+                                   : std::array<Vec3, 3>{{{c, s, 0}, {-s, c, 0}, {0, 0, 1}}}};
+      const auto header = load<nifti_1_header>(nifti_header(volume, lattice).data(), 0);
+      if (header.qform_code != 0)
+        EXPECT_LE(farthest_apart(sform_of(header), qform_of(header), volume.dims), 0.25);
+      if (tilted) EXPECT_NE(header.qform_code, 0);
+    }
+  }
+}
+
+TEST_F(HeededFields, SlicesThatCountInHexadecimalAreRefused) {
+  for (const int count : {11, 16, 26, 40, 300}) {
+    remove_all(folder);
+    for (int z = 0; z < count; ++z) put(fmt::format("s2_{:03x}.png", z), grey_png(z));
+    EXPECT_TRUE(refused(folder, {"hexadecimal"})) << count;
+  }
+  remove_all(folder);
+  for (int z = 1; z < 20; ++z) put(fmt::format("s{}.png", z), grey_png(z));
+  put("s1a.png", grey_png(0));
+  EXPECT_EQ(loaded(folder).volume.dims[2], 19);
+}
+
+TEST_F(HeededFields, LabelsInAPngOfFewBitsKeepTheirNumbers) {
+  for (const char* name : {"0.png", "1.png"}) put(name, png_file("\x18\xC0", 0, 2));
+  EXPECT_EQ(loaded(folder, {.labels = true}).stored(), (Values{0, 1, 2, 3, 0, 0, 0, 1, 2, 3, 0, 0}));
+  EXPECT_EQ(loaded(folder).stored()[1], 85);
+  put("1.png", grey_png(0));
+  EXPECT_EQ(loaded(folder, {.labels = true}).stored()[1], 85);
+}
+
+TEST_F(HeededFields, APngWithACalibrationIsRefused) {
+  put("0.png", grey_png(0));
+  const auto with_chunk = [&](const std::string& body) {
+    put("1.png", grey_png(0).insert(33, big_endian(body.size() - 4) + body + big_endian(crc_of(body))));
+    return folder;
+  };
+  EXPECT_TRUE(refused(with_chunk("pCALdensity"), {"pCAL"}));
+  EXPECT_TRUE(try_load(with_chunk("tEXtno pCAL or acTL")));
+}
+
+TEST_F(HeededFields, TiffPagesOutOfTheirStatedOrderAreRefused) {
+  const auto numbered = [&](const std::vector<std::uint16_t>& numbers) {
+    std::string file = tiff_file(counting_strips(3), {{297, 3, 2, "PAGE"}});
+    for (const std::uint16_t number : numbers)
+      file.replace(file.find("PAGE"), 4, packed<std::uint16_t>({number, 3}));
+    return put("a.tif", file);
+  };
+  EXPECT_TRUE(refused(numbered({2, 0, 1}), {"page numbers", "--depth files"}));
+  EXPECT_EQ(loaded(numbered({2, 0, 1}), {.depth = DepthAxis::files}).stored(), counting(18));
+  EXPECT_TRUE(try_load(numbered({0, 1, 2})));
+  EXPECT_TRUE(try_load(numbered({0, 1, 0})));
+}
+
+TEST_F(HeededFields, AResizedOmeTiffDoesNotGetItsFormerSpacing) {
+  const auto spacing = [&](int width) {
+    const std::string image = fmt::format(R"(<Pixels DimensionOrder="XYZCT" SizeX="{}" SizeY="2" SizeZ="2"
+        PhysicalSizeX="1" PhysicalSizeY="1" PhysicalSizeZ="1"></Pixels>)",
+                                          width);
+    return loaded(tiff("a.tif", 2, 0, ome(0, image))).volume.spacing_mm;
+  };
+  EXPECT_TRUE(spacing(3));
+  EXPECT_FALSE(spacing(6));
+}
+
+TEST_F(HeededFields, ASeriesNumberDoesNotPickItsLocaliser) {
+  for (int z = 0; z < 3; ++z) put(std::to_string(z), Dicom::slice(z).series(1).instance(z + 2).file());
+  for (const char* way : {R"(0\1\0\0\0\-1)", R"(1\0\0\0\0\-1)", R"(1\0\0\0\1\0)"}) {
+    put("scout", Dicom::slice(9)
+                     .series(1)
+                     .instance(1)
+                     .text(0x0008'0008, "CS", "ORIGINAL\\PRIMARY\\LOCALIZER")
+                     .text(0x0020'0037, "DS", way)
+                     .pixels(2, 2, {1, 2, 3, 4})
+                     .file());
+    EXPECT_EQ(loaded(folder, {.series = "1"}).volume.dims[2], 3);
+  }
+}
+
+TEST_F(HeededFields, SlicesInSeveralFramesOfReferenceGetADoubt) {
+  for (int z = 0; z < 3; ++z)
+    put(std::to_string(z), Dicom::slice(z).text(0x0020'0052, "UI", z < 2 ? "1.1" : "1.2").file());
+  EXPECT_TRUE(mentions(describe(loaded(folder).volume), {"frames of reference"}));
 }
 
 TEST_F(HeededFields, DicomsOrdersMeanNothingToNumberedSlices) {
@@ -167,7 +333,8 @@ TEST_F(HeededFields, AMetaImageFieldMayHaveAColon) {
 }
 
 TEST_F(HeededFields, AMetaImageSequenceIsNoVolume) {
-  for (const std::string sign : {"Kinds = domain domain list\n", "Seq_Frame0000_Timestamp = 0\n"}) {
+  for (const std::string sign :
+       {"Kinds = domain domain list\n", "Seq_Frame0000_Timestamp = 0\nSeq_Frame0001_Timestamp = 1\n"}) {
     const Path path = put("a.mha", metaimage_file(sign + "ElementSpacing = 1 1 1\n"));
     EXPECT_TRUE(refused(path, {"--time", "--depth time"}));
     EXPECT_EQ(loaded(path, {.time = 1}).stored(), counting(6, 6));

@@ -1,6 +1,7 @@
 // An export, ingested again, is the same scan.
 #include <random>
 
+#include "base/checksum.h"
 #include "base/json.h"
 #include "formats/files.h"
 #include "microtome/files.h"
@@ -44,7 +45,8 @@ class RoundTripTest : public FolderTest {
   }
 
   Path exported(const Loaded& scan, const char* name) {
-    const auto sink = must(create_sink(folder / name, {.volume = scan.volume}));
+    const auto sink = must(
+        create_sink(folder / name, {.volume = scan.volume, .voxels_crc32 = crc32(bytes_of(scan.voxels))}));
     must(sink->write(0, {{}, scan.volume.dims}, bytes_of(scan.voxels)));
     must(sink->finish());
     return folder / name;

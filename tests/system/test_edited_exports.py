@@ -41,16 +41,21 @@ def test_a_mirrored_export_does_not_get_its_old_side_back(cluster, tmp_path, edi
         assert affine is None or affine[0][0] < 0
 
 
-@pytest.mark.xfail(reason="only the header is compared", raises=AssertionError, strict=True)
 def test_values_derived_from_an_export_do_not_silently_get_its_unit(cluster, tmp_path):
     activity, file = np.full((9, 9, 9), 12000, "f4"), tmp_path / "pet.nii"
     with mt.connect(cluster.dir) as client:
         client.ingest("pet", activity, affine=np.eye(4), unit="Bq/ml")
         client.export("pet", file)
+        client.export("pet", tmp_path / "pet.nii.gz")
+        client.export("pet", tmp_path / "part.nii", size=(9, 9, 4))
+    for name, doubts in ("pet.nii", 0), ("pet.nii.gz", 0), ("part.nii", 1):
+        info = cluster.json("ingest", tmp_path / name, "--dry-run")
+        assert (info["unit"], len(info["doubts"])) == ("Bq/ml", doubts)
     file.write_bytes(file.read_bytes()[: -activity.nbytes] + np.full_like(activity, 2.4).tobytes())
     cluster("ingest", file, "--name", "suv")
     info = cluster.json("info", "suv")
-    assert info["unit"] is None or info["doubts"]
+    assert info["unit"] is None
+    assert info["doubts"]
 
 
 def test_a_retyped_export_must_state_its_scaling(cluster, tmp_path):

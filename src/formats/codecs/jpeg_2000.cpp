@@ -58,14 +58,26 @@ Result<> expect_components(const opj_image_t& image, const Raster& raster) {
 
 // Inks or lightness would pass for red, green and blue. `boxes` is what a JP2 file has before its stream.
 Result<> check_colour_space(std::string_view boxes) {
-  constexpr std::array<std::string_view, 4> kFromEleven{"CMY", "CMYK", "YCCK", "CIELab"};
+  using Space = std::pair<std::uint32_t, std::string_view>;
+  constexpr std::array<Space, 12> kUnread{{{1, "YCbCr"},
+                                           {3, "YCbCr"},
+                                           {4, "YCbCr"},
+                                           {9, "PhotoYCC"},
+                                           {11, "CMY"},
+                                           {12, "CMYK"},
+                                           {13, "YCCK"},
+                                           {14, "CIELab"},
+                                           {19, "CIEJab"},
+                                           {22, "YPbPr"},
+                                           {23, "YPbPr"},
+                                           {24, "e-sYCC"}}};
   ByteReader box(bytes_of(boxes.substr(std::min(boxes.find("colr"), boxes.size()))));
   box.take(4);
   const bool by_number = box.get<std::uint8_t>() == 1;
   box.take(2);
-  const std::uint32_t space = std::byteswap(box.get<std::uint32_t>()) - 11;
-  if (!box.ok() || !by_number || space >= kFromEleven.size()) return {};
-  return fail(Code::invalid, "its colours are {}, which is not read: convert it to RGB", kFromEleven[space]);
+  const auto* space = std::ranges::find(kUnread, std::byteswap(box.get<std::uint32_t>()), &Space::first);
+  if (!box.ok() || !by_number || space == kUnread.end()) return {};
+  return fail(Code::invalid, "its colours are {}, which is not read: convert it to RGB", space->second);
 }
 
 // From the SIZ segment: the far corner, the near one, and the tiles' size and corner.

@@ -427,6 +427,10 @@ Result<Reader> open_dicom(const Opening& opening) {
   stacks.clear();
   (void)tidy_heap();  // The ingest needs the memory that sorting took.
   MT_TRY(check_one_study(opening.path, slices, volume));
+  // Some anonymisers give each file a new UID, so this is no reason to refuse.
+  if (std::ranges::any_of(slices,
+                          [&](const Frame& slice) { return slice.image->space != slices[0].image->space; }))
+    volume.doubts.emplace_back("the slices name different frames of reference, and were placed as if in one");
   if (slices.size() == 1) volume.doubts.emplace_back(kSingleSlice);
   MT_TRY(describe_values(slices, reader));
   MT_TRY(apply_palette(opening, slices, reader));

@@ -62,6 +62,7 @@ Result<Image> image_of(const Elements& elements) {
               .segmentation = !file.text(Tag::segmentation_type).empty() || file.text(Tag::modality) == "SEG",
               .patient = patient_of(file),
               .study = std::hash<std::string_view>()(file.text(Tag::study_uid)),
+              .space = std::hash<std::string_view>()(file.text(Tag::frame_of_reference_uid)),
               .series_uid = std::string(file.text(Tag::series_uid)),
               .instance_uid = std::string(file.text(Tag::instance_uid)),
               .series_number = file.number<std::int64_t>(Tag::series_number),

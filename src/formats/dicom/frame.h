@@ -87,6 +87,7 @@ struct Image {
 
   std::size_t patient = 0;  // A hash of what names the patient, or else the study.
   std::size_t study = 0;    // A hash of its UID.
+  std::size_t space = 0;    // A hash of its Frame of Reference UID.
   std::string series_uid;
   std::string instance_uid;
   std::string modality;  // Empty unless it is one of the standard's codes.

@@ -36,6 +36,11 @@ std::string long_id(const Stack& stack) {
   return (uid_of(stack).empty() ? "v" : uid_of(stack)) + suffix_of(stack);
 }
 
+// Localisers and single pictures can be asked for, but do not compete with their patient's volume.
+bool is_minor(const Stack& stack) {
+  return image_of(stack).localiser || (stack.positions.size() == 1 && !image_of(stack).segmentation);
+}
+
 // A short id is the Series Number, with .1, .2 for the volumes of one series. Those of a folder's only series
 // also count from 1. Returns the stacks that `wanted` may mean.
 std::vector<std::size_t> by_short_id(const std::vector<Stack>& stacks, std::string_view wanted) {
@@ -45,7 +50,9 @@ std::vector<std::size_t> by_short_id(const std::vector<Stack>& stacks, std::stri
   for (std::size_t i = 0, nth = 0; i < stacks.size(); ++i) {
     nth = i > 0 && same_series(image_of(stacks[i]), image_of(stacks[i - 1])) ? nth + 1 : 1;
     const std::string number = std::to_string(number_of(stacks[i]));
-    if (one_series && wanted == std::to_string(nth)) return {i};
+    // A count that is also the Series Number may mean the series, and so its volume.
+    const bool gives_way = wanted == number && is_minor(stacks[i]) && !std::ranges::all_of(stacks, is_minor);
+    if (one_series && wanted == std::to_string(nth) && !gives_way) return {i};
     if (wanted == number || wanted == fmt::format("{}.{}", number, nth)) matches.push_back(i);
   }
   return matches;
@@ -128,12 +135,8 @@ Result<std::size_t> choose_stack(const Opening& opening, const std::vector<Stack
       const Image& image = image_of(stacks[i]);
       return opening.options.series.empty() ? image.patient == some.patient : same_series(image, some);
     });
-    // Localisers and single pictures can be asked for, but do not compete with their patient's volume.
     const std::vector<std::size_t> all = matches;
-    std::erase_if(matches, [&](std::size_t i) {
-      const Stack& stack = stacks[i];
-      return image_of(stack).localiser || (stack.positions.size() == 1 && !image_of(stack).segmentation);
-    });
+    std::erase_if(matches, [&](std::size_t i) { return is_minor(stacks[i]); });
     const auto is_rival = [&](std::size_t i) {
       return i != matches[0] && continues(stacks[i], stacks[matches[0]]);
     };

@@ -83,10 +83,10 @@ Result<Json> inherited_attributes(const Path& dataset, Watch& watch) {
 Result<Json> transform_of(const Path& dataset, const Json& attributes) {
   Json transform = attributes.value("transform", Json());
   if (!transform.is_object()) return Json::object();
-  const Json order = transform.value("order", transform.value("ordering", Json("C")));
-  if (order != "C" && order != "F") return refuse(dataset, "the order of its transform is not C or F");
+  const std::string order = lower(transform.value("order", transform.value("ordering", "C")));
+  if (order != "c" && order != "f") return refuse(dataset, "the order of its transform is not C or F");
   for (Json& list : transform) {
-    if (order == "C" && list.is_array()) std::ranges::reverse(list.get_ref<Json::array_t&>());
+    if (order == "c" && list.is_array()) std::ranges::reverse(list.get_ref<Json::array_t&>());
   }
   return transform;
 }
@@ -96,6 +96,15 @@ bool is_coarser(const Path& dataset, const Json& attributes) {
   const auto factors = decode<std::vector<double>>(attributes.value("downsamplingFactors", Json()));
   return level_of(dataset) > 0 || level_of(canonical(dataset)) > 0 ||
          (factors && std::ranges::count(*factors, 1) != std::ssize(*factors));
+}
+
+// Whether OME's attributes, whose order in N5 writers differ on, call one of only three axes time or channel.
+bool has_other_axis(const Json& attributes, std::size_t count) {
+  const Json::json_pointer place("/multiscales/0/axes");
+  const Json axes = attributes.contains(place) ? attributes[place] : Json::array();
+  return count == 3 && axes.size() == 3 && std::any_of(axes.begin(), axes.end(), [](const Json& axis) {
+           return axis.contains("type") && (axis["type"] == "time" || axis["type"] == "channel");
+         });
 }
 
 Result<Json> axis_names(const chunks::Array& array, const Json& attributes) {
@@ -116,7 +125,8 @@ Result<Json> axis_names(const chunks::Array& array, const Json& attributes) {
   if (std::ranges::adjacent_find(stated, std::not_equal_to()) != stated.end())
     return refuse(array.folder, "its attributes name its axes in different orders");
   if (!stated.empty()) return stated[0];
-  if (std::ranges::any_of(array.shape | std::views::drop(3), [](std::uint64_t side) { return side > 1; }))
+  if (has_other_axis(attributes, axes) ||
+      std::ranges::any_of(array.shape | std::views::drop(3), [](std::uint64_t side) { return side > 1; }))
     return refuse(array.folder,
                   "does not say which of its {} axes are space: name them in the attribute axes", axes);
   std::vector<std::string> usual{"x", "y", "z"};

@@ -89,7 +89,10 @@ Result<Reader> open_by_numbers(const Opening& opening) {
   std::vector<Path> files = opening.options.files.empty() ? listed : opening.options.files;
   std::erase_if(files, std::not_fn(numbering::named_as_slice));
   if (files.empty()) return refuse(opening.path, "holds no slices");
-  Sorted sorted = sort_files(opening, std::exchange(files, {}));
+  Sorted sorted = sort_files(opening, files);
+  const Table& largest =
+      *std::ranges::max_element(sorted.volumes, {}, [](const Table& t) { return t.names.size(); });
+  MT_TRY(numbering::check_not_hexadecimal(opening.path, std::exchange(files, {}), largest.names));
   Table table = std::move(sorted.volumes[MT_TRY(choose_volume(opening, sorted))]);
   OpenOptions options = opening.options;
   if (options.series.empty()) MT_TRY(numbering::check_subfolders(opening.path, table.names));

@@ -74,6 +74,41 @@ bool are_previews(const Group& others, const Group& slices) {
   return std::abs((1.0 * (*large)[1] * (*small)[0] / (*large)[0]) - (*small)[1]) <= 1;
 }
 
+Result<> check_not_hexadecimal(const Path& folder, const std::vector<Path>& files, const Group& slices) {
+  constexpr std::string_view kDigits = "0123456789";
+  // What all the slices' names have before and after their count.
+  const std::string first = slices[0].path.filename();
+  std::string_view start = first;
+  std::string_view end = first;
+  for (const Name& slice : slices) {
+    const std::string name = slice.path.filename();
+    while (!name.starts_with(start)) start.remove_suffix(1);
+    while (!name.ends_with(end)) end.remove_prefix(1);
+  }
+  start = start.substr(0, start.find_last_not_of(kDigits) + 1);
+  end.remove_prefix(std::min(end.find_first_not_of(kDigits), end.size()));
+  std::set<std::uint64_t> counts;
+  std::string lettered;
+  for (const Path& file : files) {
+    const std::string name = file.filename();
+    if (name.size() <= start.size() + end.size() || !name.starts_with(start) || !name.ends_with(end))
+      continue;
+    const std::string_view digits =
+        std::string_view(name).substr(start.size(), name.size() - start.size() - end.size());
+    std::uint64_t count = 0;
+    if (std::from_chars(digits.begin(), digits.end(), count, 16).ptr != digits.end()) continue;
+    counts.insert(count);
+    if (lettered.empty() && !trim(digits, kDigits).empty()) lettered = name;
+  }
+  // A decimal count, read as hexadecimal, skips six in every sixteen.
+  if (lettered.empty() || counts.size() <= slices.size() ||
+      *counts.rbegin() - *counts.begin() > counts.size() + (counts.size() / 10))
+    return {};
+  return refuse(folder,
+                "names such as {} count in hexadecimal, which is not read: number the slices in decimal",
+                lettered);
+}
+
 Result<> check_subfolders(const Path& folder, const Group& slices) {
   std::map<Path, std::vector<Path>> below;
   for (Path& file : MT_TRY(list_files(folder, Depth::with_subfolders))) {

@@ -29,4 +29,8 @@ Result<std::size_t> settle_strays(const Opening& opening, const Group& strays, c
 // at once or when their copy is finished. It changes when one of them arrives or grows.
 Stamp stamp_of_newcomers(const std::vector<Path>& known, const Path& slice, const std::vector<Path>& now);
 
+// Refuses if the `slices` and others of the `files` are one count in hexadecimal, from which they would be
+// taken without those that have a letter.
+Result<> check_not_hexadecimal(const Path& folder, const std::vector<Path>& files, const Group& slices);
+
 }  // namespace microtome::formats::numbering

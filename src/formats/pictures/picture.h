@@ -11,6 +11,7 @@ struct Picture {
   bool is_signed = false;
   bool lossy = false;
   Palette palette;
+  std::uint8_t grey_step = 1;  // Greys of under 8 bits are multiplied by this, so that white is 255.
 
   bool operator==(const Picture&) const = default;
 };

@@ -67,13 +67,29 @@ std::uint16_t orientation_in(std::string_view start) {
   return 1;
 }
 
+// Refuses the chunks that give the pixels another meaning.
+Result<> check_png_chunks(const Path& path, std::string_view start) {
+  ByteReader in(bytes_of(start));
+  in.take(8);
+  for (std::string_view type; in.ok() && type != "IDAT";) {
+    const std::size_t bytes = std::byteswap(in.get<std::uint32_t>());
+    type = text_of(in.take(4));
+    if (type == "acTL") return refuse(path, "is an animation: save each frame as a file of its own");
+    if (type == "pCAL")
+      return refuse(
+          path,
+          "has a calibration of its values (pCAL), which is not read: save the calibrated values as TIFF");
+    in.take(bytes + 4);
+  }
+  return {};
+}
+
 Result<File> describe_file(const Path& path) {
   const InputFile input = MT_TRY(InputFile::open(path));
   const std::string start = first_bytes(path, kUsualHeaderBytes);
   const auto* kind = std::ranges::find_if(kKinds, [&](const Kind& k) { return start.starts_with(k.magic); });
   if (kind == kKinds.end()) return refuse(path, "is empty or damaged, or is not PNG, BMP, JPEG or JPEG 2000");
-  if (kind->name == "PNG" && start.substr(0, start.find("IDAT")).contains("acTL"))
-    return refuse(path, "is an animation: save each frame as a file of its own");
+  if (kind->name == "PNG") MT_TRY(check_png_chunks(path, start));
   const std::string head =
       kind->read(bytes_of(start), nullptr) ? start : first_bytes(path, 1024 * kUsualHeaderBytes);
   const Picture picture = MT_TRY(naming(path, kind->read(bytes_of(head), nullptr)));
@@ -120,12 +136,15 @@ struct Selection {
   std::size_t first_sample = 0;
   std::size_t samples = 1;
   bool one_channel = false;  // The user chose it, so the others need no check.
+  std::uint8_t divisor = 1;  // It undoes Picture::grey_step.
 };
 
 Result<> read_part(const File& file, const Box& box, const Selection& wanted, Alpha& alpha,
                    std::span<std::byte> plane) {
   Bytes pixels = MT_TRY(decode_pixels(file, box));
-  const auto& [raster, is_signed, lossy, palette] = file.picture;
+  const auto& [raster, is_signed, lossy, palette, grey_step] = file.picture;
+  for (std::size_t i = 0; wanted.divisor > 1 && i < pixels.size(); ++i)
+    pixels.span()[i] = static_cast<std::byte>(std::to_integer<int>(pixels.view()[i]) / wanted.divisor);
   const std::size_t width = raster.sample_bytes;
   if (!palette.empty() && !wanted.indices)
     return look_up(file.path, palette, pixels.view(), 1, wanted.first_sample, wanted.samples, plane);
@@ -178,7 +197,12 @@ Result<Selection> select(const Opening& opening, const std::vector<File>& files,
   if (colour) reader.sample = Sample::rgb8;
   const int alphas = (chosen || !(grey || colour)) && !any(std::not_fn(has_alpha)) ? 1 : 0;
   const Choice choice = MT_TRY(choose(opening, 1, (grey || indices || colour ? 1 : 3) + alphas, volume));
-  return Selection{indices, grey, choice.channel, colour ? 3U : 1U, chosen};
+  // Where the slices differ in depth, an optimiser chose it, and only the greys are the labels.
+  const bool ids = opening.options.labels && first.grey_step > 1 &&
+                   !any([&](const Picture& p) { return p.grey_step != first.grey_step; });
+  if (ids) volume.source += fmt::format(", labels from 0 to {}", UINT8_MAX / first.grey_step);
+  return Selection{indices,          grey,   choice.channel,
+                   colour ? 3U : 1U, chosen, ids ? first.grey_step : std::uint8_t{1}};
 }
 
 }  // namespace

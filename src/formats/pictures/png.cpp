@@ -25,11 +25,14 @@ class PngDecoder {
   ~PngDecoder() { png_destroy_read_struct(&png_, &info_, nullptr); }
 
   Result<Picture> describe() {
+    std::uint8_t grey_step = 1;
     MT_TRY(guarded([&] {
       png_set_keep_unknown_chunks(png_, PNG_HANDLE_CHUNK_NEVER, nullptr, -1);  // Skips all but the pixels.
       png_read_info(png_, info_);
       // Optimisers save an 8-bit slice with fewer bits if that shows the same greys.
       if (png_get_color_type(png_, info_) == PNG_COLOR_TYPE_GRAY) {
+        if (const int bits = png_get_bit_depth(png_, info_); bits < 8)
+          grey_step = UINT8_MAX / ((1 << bits) - 1);
         png_set_invalid(png_, info_, PNG_INFO_tRNS);
         png_set_expand_gray_1_2_4_to_8(png_);
       }
@@ -40,6 +43,7 @@ class PngDecoder {
     }));
     Picture picture{{png_get_image_width(png_, info_), png_get_image_height(png_, info_),
                      png_get_channels(png_, info_), png_get_bit_depth(png_, info_) / 8U}};
+    picture.grey_step = grey_step;
     png_colorp colours = nullptr;
     int count = 0;
     if (png_get_color_type(png_, info_) == PNG_COLOR_TYPE_PALETTE)

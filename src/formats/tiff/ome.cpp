@@ -218,8 +218,16 @@ Result<Arrangement> read_ome(const Opening* opening, const Contents& contents, V
            millimetres_in(unit_name).value_or(NAN);
   };
   volume.source = "OME-TIFF";
-  set_known_spacing({mm('X'), mm('Y'), mm('Z')}, volume);
-  const std::uint16_t samples = first_format(contents, document, pixels).samples;
+  const PageFormat& format = first_format(contents, document, pixels);
+  // Tools that resize the pages keep the description, whose pixels are then not these.
+  if (count_in(text("SizeX"), format.width) == format.width &&
+      count_in(text("SizeY"), format.height) == format.height) {
+    set_known_spacing({mm('X'), mm('Y'), mm('Z')}, volume);
+  } else {
+    volume.doubts.emplace_back(
+        "the pages have another size than the description says, so the spacing was left unknown");
+  }
+  const std::uint16_t samples = format.samples;
   Sizes sizes;
   for (const char letter : text("DimensionOrder")) {
     if (letter == 'X' || letter == 'Y') continue;

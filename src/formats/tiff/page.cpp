@@ -3,6 +3,7 @@
 #include <tiffio.h>
 
 #include <cstdio>
+#include <set>
 
 #include "base/json.h"
 #include "base/types.h"
@@ -389,6 +390,7 @@ Result<Contents> read_contents(const Path& path) {
   std::uint64_t end = 0;
   std::uint64_t directory_bytes = 0;
   std::string of_thumbnail;  // The description of the first directory, if that is one.
+  std::vector<std::uint16_t> page_numbers;
   for (std::int64_t number = 1;; ++number) {
     const std::uint64_t offset = TIFFCurrentDirOffset(file.get());
     Directory directory = MT_TRY(
@@ -407,6 +409,8 @@ Result<Contents> read_contents(const Path& path) {
           static_cast<std::uint32_t>(blocks.width),
           contents.pages.back().flat_offset ? 1 : static_cast<std::uint32_t>(blocks.height)};
       share_palette(contents.pages[0], contents.pages.back());
+      if (std::uint16_t page = 0, total = 0; TIFFGetField(file.get(), TIFFTAG_PAGENUMBER, &page, &total) != 0)
+        page_numbers.push_back(page);
       std::string second = MT_TRY(second_description(bytes, directory));
       if (contents.pages.size() == 1) {
         contents.format = format;
@@ -427,6 +431,8 @@ Result<Contents> read_contents(const Path& path) {
     if (number == kMaxPages) return refuse(path, "has more than {} pages", kMaxPages);
   }
   if (contents.pages.empty()) return refuse(path, "holds only thumbnails");
+  contents.shuffled = !std::ranges::is_sorted(page_numbers) &&
+                      std::set(page_numbers.begin(), page_numbers.end()).size() == contents.pages.size();
   contents.blank_tail = MT_TRY(is_blank_from(bytes, end, directory_bytes / 2));
   if (const auto text = contents.first.entries.find(TIFFTAG_IMAGEDESCRIPTION);
       text != contents.first.entries.end()) {

@@ -49,6 +49,7 @@ struct Contents {
   std::vector<Place> pages;  // Thumbnails are left out.
   bool blank_tail = false;   // Zeros that nothing points to follow the last page, and could hold another.
   std::optional<std::size_t> later_stack;  // The first page after the first at which tifffile begins a stack.
+  bool shuffled = false;                   // Each page has a Page Number of its own, and those do not rise.
   // The rest is from the first page.
   PageFormat format;
   Directory first;

@@ -98,6 +98,11 @@ Result<Reader> open_file(const Opening& opening, Contents contents, Reader reade
                   "they are the parts of one stack, give --depth files",
                   *contents.later_stack + 1);
   }
+  if (contents.shuffled && pages.listed.empty() && !opening.options.depth) {
+    return refuse(path,
+                  "its pages are not in the order of their page numbers; to store them in the file's order, "
+                  "give --depth files");
+  }
   if (pages.hints_at_more && !opening.options.depth) {
     return refuse(
         path,

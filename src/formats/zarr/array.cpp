@@ -116,12 +116,14 @@ Result<Shape> transposed(const Shape& order, const Json& codec) {
 
 // A null is an axis with no name. If the others are where an array without names has them, they add nothing.
 std::vector<std::string> axis_names(const Json& stated) {
-  constexpr std::array<std::string_view, 5> kUsual{"x", "y", "z", "channel", "time"};
+  constexpr std::array<std::string_view, 5> kUsual{"x columns cols width", "y rows height",
+                                                   "z depth slices planes sections", "channels", "time"};
   std::vector<std::string> names;
   bool usual = stated.size() <= kUsual.size();
   for (const Json& name : stated) {
     names.push_back(name.is_string() ? name.get<std::string>() : "");
-    usual = usual && kUsual[stated.size() - names.size()].starts_with(lower(names.back()));
+    const auto is_meant = [&](std::string_view word) { return word.starts_with(lower(names.back())); };
+    usual = usual && std::ranges::any_of(split(kUsual[stated.size() - names.size()]), is_meant);
   }
   if (usual && std::ranges::count(names, "") > 0) names.clear();
   return names;
@@ -146,17 +148,30 @@ Result<Json> read_sharding(const Json& settings, const Shape& order, StoredArray
   return settings.at("codecs");
 }
 
+// An extension is an object, and may change what the chunks mean unless it says otherwise.
+Result<> check_extensions(const Json& metadata) {
+  const auto known = split("attributes chunk_grid chunk_key_encoding data_type");
+  for (const auto& [key, value] : metadata.items()) {
+    if (value.is_object() && std::ranges::count(known, key) == 0 && value.value("must_understand", true))
+      return fail(Code::invalid, "its extension {:.40} is not read", dump(key));
+  }
+  return {};
+}
+
 Result<> read_version_3(const Json& metadata, StoredArray& array) {
   array.shape = MT_TRY(shape_of(metadata.at("shape")));
   if (name_of(metadata.at("chunk_grid")) != "regular" ||
       !metadata.value("storage_transformers", Json()).empty()) {
     return fail(Code::invalid, "only regular chunk grids without storage transformers are supported");
   }
+  MT_TRY(check_extensions(metadata));
   array.file = array.chunk = MT_TRY(shape_of(configuration(metadata.at("chunk_grid")).at("chunk_shape")));
   array.sample = MT_TRY(chunks::sample_named(name_of(metadata.at("data_type"))));
   MT_TRY(set_fill(metadata.at("fill_value"), array));
   const Json& keys = metadata.at("chunk_key_encoding");
   const bool prefixed = name_of(keys) == "default";
+  if (!prefixed && name_of(keys) != "v2")
+    return fail(Code::invalid, "its chunk key encoding {:.40} is not read", dump(name_of(keys)));
   MT_TRY(set_separator(configuration(keys).value("separator", prefixed ? "/" : "."), array));
   if (prefixed) array.key_prefix = {'c', array.key_separator};
   array.axis_names = axis_names(metadata.value("dimension_names", Json()));

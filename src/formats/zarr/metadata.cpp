@@ -92,7 +92,8 @@ Result<Json> image_axes(const Path& folder, const Json& attributes, const Json& 
   if (parse_numbers<int>(digits, ".") >= std::vector{0, 7}) {
     return refuse(folder, "is OME-Zarr {:.20}, and only versions up to 0.6 are read", version);
   }
-  if (image.contains("axes") || !image.contains("coordinateSystems")) return image.value("axes", Json());
+  if (image.contains("axes") || image.value("coordinateSystems", Json()).empty())
+    return image.value("axes", Json());
   // From 0.6 on, each level's transformation names the system that it leads to.
   const Json output = steps_of(finest(image)).at(0).at("output");
   const Json name = output.is_object() ? output.at("name") : output;

@@ -99,6 +99,22 @@ Result<Json> choose_image(const Opening& opening, const Path& folder, const Json
   return images.at(MT_TRY(choose_series(opening)));
 }
 
+// A label image need not say that it is one, since the group "labels" lists it, perhaps through further
+// groups.
+bool is_listed_as_labels(const Path& array) {
+  constexpr int kDeepest = 4;
+  std::error_code ignored;
+  const Path folder = canonical(array, ignored);
+  Path group = folder.parent_path();
+  for (int depth = 1; depth < kDeepest && group.filename() != "labels"; ++depth) group = group.parent_path();
+  if (group.filename() != "labels") return false;
+  const Json names = attributes_of(group).value_or(Json::object()).value("labels", Json::array());
+  return std::any_of(names.begin(), names.end(), [&](const Json& name) {
+    return name.is_string() &&
+           (folder / "").native().starts_with((group / name.get<std::string>() / "").native());
+  });
+}
+
 // What is said of a level by the image that it belongs to.
 struct Parent {
   Json attributes = Json::object();
@@ -175,7 +191,7 @@ Result<Reader> open_image(const Opening& opening, const Path& folder) {
   }
   const chunks::Axes named(opening, letters, array.shape);
   MT_TRY(named.set_space(folder, view, volume));
-  volume.labels = parent.attributes.contains("image-label");
+  volume.labels = parent.attributes.contains("image-label") || is_listed_as_labels(array.folder);
   if (image.empty() && parent.attributes.contains("multiscales")) {
     volume.doubts.emplace_back("this is one level of an image; name the folder above it for its geometry");
   }
