@@ -12,5 +12,9 @@ draft begins.
 
 **Cost.** While a holder lacks a copy, a repeated share begins a new draft, or without `--replace` is told that the name exists.
 
-**Not mended.** Holders answer from their indexes, so rot that no read or scrub has met goes unseen. Reading the scan for each of 1,024
-shares would cost too much.
+**Rot.** In 0.7.0 holders answered from their indexes, so rot that no read or scrub had met went unseen. Now a repeated share first has
+them read every copy. Reading only its own part was rejected: the shares before the damaged one would report the commit, and the new draft
+would wait for them in vain. `test_a_repeated_share_does_not_report_a_rotten_scan_as_committed` was an expected failure.
+
+Each repeated share therefore costs one read of the scan on the nodes. That was not timed. A share that was at work when another committed
+reads nothing, and holders of 0.6.0 still answer from their indexes.

@@ -116,6 +116,8 @@ class ArraySource:
             raise InvalidError(f"an array's sides can be at most {_LONGEST_SIDE} voxels, not {shape}")
         volume |= {"dims": shape[2::-1], "type": self._type}
         self.any_box = isinstance(array, np.ndarray)  # Others may not be thread-safe.
+        # Another program can write to a memory map, to Zarr's store or to h5py's file.
+        self.in_storage = isinstance(array, np.memmap) or hasattr(array, "store") or hasattr(array, "file")
         self.fingerprint = text(options.get("fingerprint") or "", "fingerprint")
         self._failure: BaseException | None = None
         try:

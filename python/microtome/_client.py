@@ -274,7 +274,7 @@ class Client:
         Returns once it is durable on two nodes. Each doubt about the input is a DoubtWarning.
         `tags` are kept as attributes. Those of a Scan are not copied.
 
-        An array or a file that would replace a scan and lose its scaling, geometry or labels flag is refused,
+        Whatever would replace a scan and lose its scaling, geometry or labels flag is refused,
         unless `metadata` says to "keep" or "drop" them.
 
         Repeating an ingest that was cut short resumes it. With `share=(k, n)`, it is one of n calls that store the
@@ -288,8 +288,11 @@ class Client:
                 "replace": flag(replace, "replace"),
                 "share": _share(share),
                 "tags": _attributes("tags", tags),
-                "stated": [options.get(key) is not None for key in ("slope", "intercept", "labels")],
-                "metadata": metadata or ("drop" if isinstance(data, Scan) else None),  # A Scan has its own.
+                "stated": [
+                    *(options.get(key) is not None for key in ("slope", "intercept", "labels")),
+                    isinstance(data, Scan),  # Like a file, it may be another patient's.
+                ],
+                "metadata": metadata,
             }
         )
         # `_held` keeps back a Ctrl-C that came too late to stop the commit, until this has returned.
@@ -302,7 +305,14 @@ class Client:
             source = ArraySource(data, options)  # type: ignore[arg-type]
             with source.raising_its_failure(), _naming_keywords():
                 stored, _held = nodes.client.ingest_array(
-                    name, source.volume, source.any_box, source.fingerprint, source.read, how, *transfer
+                    name,
+                    source.volume,
+                    source.any_box,
+                    source.in_storage,
+                    source.fingerprint,
+                    source.read,
+                    how,
+                    *transfer,
                 )
         if stored.version == 0:
             self._warn_of_other_drafts(name)

@@ -77,6 +77,7 @@ class Client:
         name: str,
         volume: str,
         any_box: bool,
+        reread: bool,
         fingerprint: str,
         read: _Read,
         how: IngestOptions,

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <cstring>
 
+#include "base/checksum.h"
 #include "base/json.h"
 #include "base/shared_state.h"
 #include "catalog/drafts.h"
@@ -13,6 +14,7 @@
 #include "client/pairing.h"
 #include "client/replacement.h"
 #include "client/statistics.h"
+#include "flow/group.h"
 #include "formats/image.h"
 #include "formats/levels.h"
 #include "formats/phantom_source.h"
@@ -102,6 +104,36 @@ class CallbackSource final : public Source {
   [[nodiscard]] Access access() const override { return access_; }
   [[nodiscard]] std::string fingerprint() const override { return fingerprint_; }
   Result<> read(const Box& box, std::span<std::byte> voxels) override {
+    MT_TRY(fetch(box, voxels));
+    if (!rereads_) return {};
+    const std::uint32_t crc = crc32(voxels);
+    const std::scoped_lock lock(mutex_);
+    pieces_.emplace_back(box, crc);
+    return {};
+  }
+
+  // Makes `finish` read everything a second time, since an array has no stamp that would show a change.
+  void reread_until(std::stop_token stop) {
+    rereads_ = true;
+    stop_ = std::move(stop);
+  }
+
+  Result<> finish() override {
+    Bytes voxels;
+    for (const auto& [box, crc] : pieces_) {
+      voxels.resize(box.voxels() * voxel_bytes(volume_.type));
+      Result<> read = stop_.stop_requested() ? flow::cancelled() : fetch(box, voxels.span());
+      if (!read) read.error().os_error = EIO;  // It may be unchanged, so its draft is kept.
+      MT_TRY(read);
+      if (crc32(voxels.view()) != crc)
+        return fail(Code::invalid,
+                    "the array changed while it was being read; try again when nothing is writing to it");
+    }
+    return {};
+  }
+
+ private:
+  Result<> fetch(const Box& box, std::span<std::byte> voxels) {
     const WithGil locked;
     const py::object bytes = call(read_, box.start, box.size);
     if (bytes.is_none()) return fail(Code::invalid, "the array could not be read");
@@ -112,11 +144,14 @@ class CallbackSource final : public Source {
     return {};
   }
 
- private:
   Volume volume_;
   Access access_;
   std::string fingerprint_;
   py::function read_;
+  bool rereads_ = false;
+  std::stop_token stop_;
+  std::mutex mutex_;                                   // Guards the next while reads run.
+  std::vector<std::pair<Box, std::uint32_t>> pieces_;  // With their checksums.
 };
 
 // Runs work(TransferOptions), and reports its progress on the calling thread. The work waits for the last
@@ -174,12 +209,13 @@ Stored settle(Outcome<ScanInfo> outcome) {
 }
 
 Stored ingest_array(Client& client, const std::string& name, const std::string& volume, bool any_box,
-                    const std::string& fingerprint, const py::function& read, IngestOptions how,
+                    bool reread, const std::string& fingerprint, const py::function& read, IngestOptions how,
                     std::size_t memory_bytes, const py::object& progress) {
   CallbackSource source(unwrap(decode<Volume>(unwrap(parse_json(volume)))),
                         any_box ? Access::any_box : Access::planes_in_order, fingerprint, read);
   return settle(transfer(memory_bytes, progress, [&](const TransferOptions& options) {
     static_cast<TransferOptions&>(how) = options;
+    if (reread) source.reread_until(options.stop);
     return client.ingest(name, source, how);
   }));
 }
@@ -298,8 +334,8 @@ void bind_options(py::module_& module) {
           "share", nullptr,
           [](IngestOptions& how, std::array<std::uint32_t, 2> share) { how.share = {share[0], share[1]}; })
       .def_property("stated", nullptr,
-                    [](IngestOptions& how, std::array<bool, 3> stated) {
-                      how.stated = {stated[0], stated[1], stated[2]};
+                    [](IngestOptions& how, std::array<bool, 4> stated) {
+                      how.stated = {stated[0], stated[1], stated[2], stated[3]};
                     })
       .def_property("metadata", nullptr, [](IngestOptions& how, const std::optional<std::string>& word) {
         if (word) how.metadata = *word == "keep" ? Metadata::keep : Metadata::drop;

@@ -36,7 +36,13 @@ Result<bool> Draft::exchange(Directory& directory, std::optional<DraftProgress> 
   serial_ = state.serial;
   progress_ = std::move(state.progress);
   info_ = std::move(state.info);
+  expired_shares_ = std::move(state.expired_shares);
   return state.saved;
+}
+
+Ranges Draft::shares_to_repeat(std::uint32_t share) const {
+  const Ranges missing = Ranges(0, info_.shares).without(progress_.ended_shares);
+  return !expired_shares_.contains(share) && missing.without(expired_shares_).empty() ? missing : Ranges();
 }
 
 Result<> Draft::load(Directory& directory) {

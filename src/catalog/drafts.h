@@ -46,7 +46,9 @@ struct DraftState {
   std::uint64_t serial;
   DraftProgress progress;
   DraftInfo info;
-  MT_FIELDS(DraftState, saved, serial, progress, info)
+  // Those that ended in an earlier draft of the same key, which then expired. Their users think them done.
+  Ranges expired_shares;
+  MT_FIELDS(DraftState, saved, serial, progress, info, expired_shares)
 };
 
 // A compare-and-swap on the progress, or without `progress` a read. The first save makes an ingest a draft.
@@ -93,6 +95,9 @@ class Draft {
   [[nodiscard]] bool in_catalog() const { return ingest_.is_draft; }
   [[nodiscard]] const DraftProgress& progress() const { return progress_; }
   [[nodiscard]] const DraftInfo& info() const { return info_; }
+  // For a share that has ended. If it would have been the last but for an expiry, gives those that nobody may
+  // know to run again. A share that is itself being run again has no such news.
+  [[nodiscard]] Ranges shares_to_repeat(std::uint32_t share) const;
 
  private:
   Result<bool> exchange(Directory& directory, std::optional<DraftProgress> progress);
@@ -102,6 +107,7 @@ class Draft {
   std::uint64_t serial_ = 0;
   DraftProgress progress_;
   DraftInfo info_;
+  Ranges expired_shares_;
 };
 
 }  // namespace microtome::catalog

@@ -1,5 +1,3 @@
-#include <fmt/ranges.h>
-
 #include "base/attributes.h"
 #include "base/printable.h"
 #include "cli/long_job.h"
@@ -63,16 +61,6 @@ Result<> dry_run(const Arguments& arguments, const Globals& globals) {
   return {};
 }
 
-// Such as "0, 2-7".
-std::string list_shares(const std::vector<std::uint32_t>& shares) {
-  Ranges ranges;
-  for (const std::uint32_t share : shares) ranges.add(share, share + 1);
-  std::vector<std::string> runs;
-  for (const auto& [first, end] : ranges.runs())
-    runs.push_back(end - first == 1 ? std::to_string(first) : fmt::format("{}-{}", first, end - 1));
-  return fmt::format("{}", fmt::join(runs, ", "));
-}
-
 // Shares that disagree about their source fill separate drafts, none of which ever commits. Returns whether
 // there was anything to say.
 bool note_other_drafts(Client& client, const std::string& name, const std::string& input,
@@ -92,12 +80,14 @@ bool note_other_drafts(Client& client, const std::string& name, const std::strin
 
 void report_share(const std::string& share, const DraftInfo& draft, const std::string& summary,
                   const Globals& globals) {
+  Ranges missing;
+  for (const std::uint32_t other : draft.missing_shares) missing.add(other, other + 1);
   globals.print({{"name", draft.name},
                  {"version", nullptr},
                  {"committed", false},
                  {"missing_shares", draft.missing_shares}},
                 fmt::format("{} share {}: {}. Nothing is committed yet; shares still to end: {}", draft.name,
-                            share, summary, list_shares(draft.missing_shares)));
+                            share, summary, client::list_shares(missing)));
 }
 
 Result<> ingest(Arguments arguments, const Globals& globals) {

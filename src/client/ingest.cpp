@@ -7,6 +7,7 @@
 #include "base/sleep.h"
 #include "catalog/edits.h"
 #include "client/blocks.h"
+#include "client/ingest_passes.h"
 #include "client/ingest_upload.h"
 #include "client/parts.h"
 #include "client/patience.h"
@@ -137,10 +138,29 @@ Result<ScanInfo> store_and_commit(client::Upload& upload, catalog::PendingIngest
   return record.info;
 }
 
+// Whether no holder that answers lacks a copy. With `read` they first read every copy, which finds any rot.
+Result<bool> is_sound(const Client::Parts& parts, const ScanInfo& scan, bool read,
+                      const std::stop_token& stop) {
+  const auto ask = [&](Json request) {
+    request.update({{"name", scan.name}, {"version", scan.version}});
+    return client::patiently(stop,
+                             [&] { return parts.directory->within({stop})->call("scan.copies", request); });
+  };
+  // Holders of 0.6.0 refuse to read, so the verdict is that of the indexes, in which the reads note damage.
+  for (std::uint64_t from = 0; read; read = from != 0) {
+    const Json run = MT_TRY(ask({{"read", true}, {"from", from}}));
+    from = run.value("next", std::uint64_t{0});
+  }
+  const Json copies = MT_TRY(ask(Json::object()));
+  // A node of 0.6.0 says only whether it is whole.
+  return copies.value("sound", copies.value("whole", false));
+}
+
 // The version that the ingest's shares have committed. Nothing if it has lost a copy or a stated tag since.
+// It is `fresh` if this share was at work on its draft when another committed that.
 Result<std::optional<ScanInfo>> committed_by_shares(const Client::Parts& parts,
                                                     const catalog::PendingIngest& ingest,
-                                                    const IngestOptions& options) {
+                                                    const IngestOptions& options, bool fresh) {
   const std::stop_token& stop = options.stop;
   const catalog::ScanRecord record =
       MT_TRY(client::patiently(stop, [&] { return parts.open(ingest.name, {stop}); }));
@@ -149,12 +169,17 @@ Result<std::optional<ScanInfo>> committed_by_shares(const Client::Parts& parts,
   Attributes tagged = MT_TRY(with_tags(record.info.attributes, options.tags));
   tagged.erase("patient_key");  // It is never stored.
   if (options.replace && tagged != record.info.attributes) return std::nullopt;
-  const Json copies = MT_TRY(client::patiently(stop, [&] {
-    return parts.directory->within({stop})->call("scan.copies",
-                                                 {{"name", ingest.name}, {"version", record.info.version}});
-  }));
-  // A node of 0.6.0 says only whether it is whole.
-  return copies.value("sound", copies.value("whole", false)) ? std::optional(record.info) : std::nullopt;
+  return MT_TRY(is_sound(parts, record.info, !fresh, stop)) ? std::optional(record.info) : std::nullopt;
+}
+
+Result<> check_no_share_expired(const std::string& name, const catalog::Draft& draft,
+                                const IngestShare& share) {
+  const Ranges lost = draft.shares_to_repeat(share.index);
+  if (lost.empty()) return {};
+  return fail(Code::conflict,
+              "share {}/{} is saved, but {} is not committed: the draft in which the other shares ended has "
+              "expired, or gave way for room. Run these again: {}",
+              share.index, share.count, dump(name), client::list_shares(lost));
 }
 
 // Whether the draft may hold what an ingest with `--metadata drop` could still commit.
@@ -198,7 +223,8 @@ Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const I
     if (!begun && conflict && begun.error().code == Code::conflict) return std::unexpected(*conflict);
     catalog::PendingIngest ingest = MT_TRY(std::move(begun));
     if (ingest.committed) {
-      if (const auto scan = MT_TRY(committed_by_shares(*parts_, ingest, options))) return *scan;
+      if (const auto scan = MT_TRY(committed_by_shares(*parts_, ingest, options, conflict.has_value())))
+        return *scan;
       if (std::exchange(plan.spent_receipt, ingest.nonce) != ingest.nonce) continue;
       // A node of 0.6.0 ignores that field.
       return fail(Code::conflict,
@@ -217,6 +243,7 @@ Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const I
     catalog::Draft draft(ingest, plan.key);
     client::Upload upload{*parts_, source, options, *blank, draft, !plan.key.empty()};
     const Result<ScanInfo> scan = store_and_commit(upload, ingest, replacement);
+    if (scan && scan->version == 0) MT_TRY(check_no_share_expired(name, draft, options.share));
     if (scan) return scan;
     if (!draft.in_catalog() || upload.spoiled) abandon(*parts_->directory, ingest);
     if (upload.spoiled && options.share.count > 1)

@@ -22,6 +22,15 @@ Ranges whole_layers(const geometry::Shape& shape, const Planes& planes) {
 
 }  // namespace
 
+std::string list_shares(const Ranges& shares) {
+  std::string list;
+  for (const auto& [first, end] : shares.runs()) {
+    if (!list.empty()) list += ", ";
+    list += end - first == 1 ? std::to_string(first) : fmt::format("{}-{}", first, end - 1);
+  }
+  return list;
+}
+
 Result<IngestShare> parse_share(std::string_view text) {
   IngestShare share;
   const auto read = [](std::string_view digits, std::uint32_t& number) {

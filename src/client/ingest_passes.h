@@ -17,6 +17,8 @@ struct Planes {
 
 // Reads K/N.
 Result<IngestShare> parse_share(std::string_view text);
+// Such as "0, 2-7".
+std::string list_shares(const Ranges& shares);
 
 // The planes of each level that a pass handles, from those that it reads to the last that hold a whole layer.
 std::vector<Planes> levels_of_pass(const geometry::Shape& shape, const Planes& read);

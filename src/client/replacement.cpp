@@ -178,8 +178,6 @@ Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const Inge
 
 void note_what_file_states(const Volume& volume, IngestOptions& options) {
   options.stated.attributes = volume.source != "raw file";
-  if (options.metadata == Metadata::refuse_loss && volume.source.starts_with("phantom"))
-    options.metadata = Metadata::drop;
 }
 
 Result<ScanInfo> Replacement::describe() {

@@ -11,8 +11,7 @@ namespace microtome::client {
 Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const IngestOptions& options,
                              bool same_patient = false);
 
-// Completes `options.stated` for the volume of a user's file. A phantom is no edit of anything, and drops
-// all.
+// Completes `options.stated` for the volume of a user's file, or of a phantom.
 void note_what_file_states(const Volume& volume, IngestOptions& options);
 
 // Applies that rule to one ingest. Its commit requires the version that was looked at, so the rule also holds

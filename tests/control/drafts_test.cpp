@@ -56,6 +56,29 @@ TEST(Drafts, OutlastSilenceAndARestartUntilTheirTimeIsUp) {
   });
 }
 
+TEST(Drafts, TheShareThatWouldHaveBeenLastLearnsOfAnExpiry) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    EXPECT_TRUE(stage.directory().call("cluster.settings", {{"keep_drafts_s", 100}}));
+    const auto end_share = [&](std::uint32_t share) {
+      catalog::Draft draft(begin(stage, 3).value(), "1");
+      EXPECT_TRUE(draft.save(stage.directory(),
+                             [&](auto& progress) { progress.ended_shares.add(share, share + 1); }));
+      return draft.shares_to_repeat(share);
+    };
+    for (const std::uint32_t share : {0, 1}) {
+      EXPECT_TRUE(end_share(share).empty());
+      stage.clock.sleep(150s);
+      EXPECT_TRUE(drafts(stage.directory()).empty());
+    }
+    EXPECT_EQ(end_share(2), Ranges(0, 2));
+    EXPECT_TRUE(end_share(0).empty());
+    stage.clock.sleep(150s);
+    std::ignore = stage.directory().call(catalog::RemoveDrafts("a", std::nullopt));
+    expect_nothing_left(stage);
+  });
+}
+
 TEST(Drafts, ConflictIfTheNameHasChangedSinceTheyBegan) {
   for (const std::string_view when : {"before resuming", "after resuming", "while asleep"}) {
     for (const bool removed : {false, true}) {

@@ -1,4 +1,7 @@
-"""Open faults of an ingest. Each test calls pytest.fail on its fault, so that no other failure is excused."""
+"""What an ingest can and cannot notice.
+
+A test of an open fault calls pytest.fail on that fault, so that no other failure is excused.
+"""
 
 import os
 import subprocess
@@ -16,7 +19,6 @@ def known(reason):
     return pytest.mark.xfail(reason=reason, raises=pytest.fail.Exception, strict=True)
 
 
-@known("holders answer from their indexes")
 def test_a_repeated_share_does_not_report_a_rotten_scan_as_committed(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3)
     command = [*raw_file(tmp_path / "a.raw"), "--name", "a", "--replace", "--share"]
@@ -28,12 +30,12 @@ def test_a_repeated_share_does_not_report_a_rotten_scan_as_committed(start_clust
             with path.open("r+b") as file:
                 byte = os.pread(file.fileno(), 1, offset)[0]
                 os.pwrite(file.fileno(), bytes([byte ^ 1]), offset)
-    if cluster.json(*command, "0/2")["committed"]:
-        pytest.fail("every copy of an extent is bad")
+    assert not cluster.json(*command, "0/2")["committed"]
+    assert cluster.json(*command, "1/2")["version"] == 2
+    assert cluster.json(*command, "0/2")["version"] == 2
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
-@known("only a file's owner can ask whether it has a writer")
 def test_another_users_paused_copy_does_not_look_finished(cluster, tmp_path):
     path = tmp_path / "a.raw"
     with path.open("wb", 0) as copy:
@@ -47,9 +49,7 @@ def test_another_users_paused_copy_does_not_look_finished(cluster, tmp_path):
             text=True,
             check=False,
         )
-    if "open for writing" not in done.stdout + done.stderr:
-        assert done.returncode == 0, done.stderr
-        pytest.fail("there is no refusal and no doubt")
+    assert "open for writing" in done.stdout
 
 
 @known("a count from 1 has the same names")
@@ -62,17 +62,24 @@ def test_positions_that_end_at_minus_one_are_stored_rising(cluster, tmp_path):
             pytest.fail("they are reversed")
 
 
-@known("a Scan is taken to state everything")
 def test_a_scan_with_no_spacing_does_not_replace_one_with_it_unasked(cluster):
     voxels = np.ones((4, 4, 4), "u1")
     with mt.connect(cluster.dir) as client:
         bare = client.ingest("bare", voxels)
         client.ingest("spaced", voxels, spacing=(1, 1, 2))
-        with pytest.raises(mt.InvalidError):
-            client.ingest("spaced", bare, replace=True)
+        for source, options in (bare, {}), ("phantom:1", {"dims": (4, 4, 4)}):
+            with pytest.raises(mt.InvalidError, match="lose its spacing"):
+                client.ingest("spaced", source, replace=True, **options)
+        assert client.ingest("spaced", bare, replace=True, metadata="keep").info.spacing == (1, 1, 2)
+        assert client.ingest("bare", client.open("spaced"), replace=True).info.spacing == (1, 1, 2)
+        client.correct("bare", tags={"project": "knee"})
+        with pytest.raises(mt.InvalidError, match="tag project"):
+            client.ingest("bare", client.open("spaced"), replace=True)
+        assert (
+            client.ingest("bare", client.open("spaced"), replace=True, metadata="drop").info.attributes == {}
+        )
 
 
-@known("an expired draft leaves no trace")
 def test_a_share_fails_if_the_others_draft_has_expired(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3)
     command = [*raw_file(tmp_path / "a.raw"), "--name", "a", "--share"]
@@ -80,5 +87,41 @@ def test_a_share_fails_if_the_others_draft_has_expired(start_cluster, tmp_path):
     cluster("settings", "--keep-drafts-s", 0, "--abandon-after-s", 6)
     with mt.connect(cluster.dir) as client:
         wait_until(lambda: not client.drafts(), 90)
-    if cluster(*command, "1/2", status=None).returncode == 0:
-        pytest.fail("both shares have succeeded, and nothing is stored")
+    cluster("settings", "--keep-drafts-s", 600)
+    assert "Run these again: 0" in cluster(*command, "1/2", status=2).stderr
+    assert cluster.json(*command, "0/2")["committed"]
+
+
+class Rewritten:
+    """A lazy array that another program fills with ones as soon as its first planes have been read."""
+
+    shape, dtype = (300, 64, 64), np.dtype("u1")
+
+    def __init__(self):
+        self.value = 0
+
+    def __getitem__(self, box):
+        piece, self.value = np.full(self.shape, self.value, "u1")[box], 1
+        return piece
+
+
+@pytest.mark.parametrize("kind", ["store", "file", pytest.param("computed", marks=known("it is read once"))])
+def test_an_array_that_changes_during_its_ingest_is_refused(cluster, kind):
+    array = Rewritten()
+    setattr(array, kind, None)  # As in Zarr's and h5py's arrays.
+    with mt.connect(cluster.dir) as client:
+        with pytest.raises(mt.InvalidError, match="changed while"):
+            client.ingest(kind, array)
+        assert client.ingest(kind, array)[...].all()
+
+
+@known("only a NIfTI export's values are checked")
+def test_values_written_into_a_zarr_export_do_not_silently_get_its_unit(cluster, tmp_path):
+    with mt.connect(cluster.dir) as client:
+        for name, value in ("activity", 12000), ("suv", 2.4):
+            client.ingest(name, np.full((9, 9, 9), value, "f4"), unit="Bq/ml")
+            client.export(name, tmp_path / f"{name}.zarr")
+    (tmp_path / "suv.zarr/0/0/0/0").replace(tmp_path / "activity.zarr/0/0/0/0")
+    info = cluster.json("ingest", tmp_path / "activity.zarr", "--dry-run")
+    if info["unit"] and not info["doubts"]:
+        pytest.fail("the values are not those that had this unit")

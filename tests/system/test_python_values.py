@@ -75,7 +75,7 @@ def test_a_copy_keeps_all_that_is_known(client, ramp, level):
     assert np.array_equal(copy, source)
     for field in "dims", "type", "slope", "intercept", "unit", "affine", "spacing", "window", "labels":
         assert getattr(copy.info, field) == getattr(source.info, field), field
-    changed = client.ingest("copy", source, replace=True, spacing=(1, 2, 3)).info
+    changed = client.ingest("copy", source, replace=True, metadata="drop", spacing=(1, 2, 3)).info
     assert (changed.affine, changed.spacing, changed.intercept) == (None, (1, 2, 3), -1024)
 
 

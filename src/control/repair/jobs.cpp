@@ -70,7 +70,8 @@ Result<> Jobs::replicate_again(const std::string& name) {
 
 Result<> Jobs::abandon_silent(const ControllerJob& job) {
   const auto pending = MT_TRY(read_row<Pending>(context_.kv, job.subject));
-  if (pending.modified != job.revision || !MT_TRY(abandon(context_, pending, fenced()))) return overtaken();
+  if (pending.modified != job.revision || !MT_TRY(abandon(context_, pending, fenced(), IngestEnd::expired)))
+    return overtaken();
   spdlog::info("abandoned a silent ingest of {}", dump(pending.value.name));
   return {};
 }

@@ -66,7 +66,7 @@ Result<Json> save(const Context& context, const wire::Principal& who, const cata
       if (!MT_TRY(change.put(row).attempt(context.kv))) continue;
     }
     return catalog::DraftState(saves, draft.serial, draft.progress,
-                               describe_draft(context, pending.value, draft));
+                               describe_draft(context, pending.value, draft), draft.expired_shares);
   }
   return contended(name);
 }
@@ -158,14 +158,21 @@ Result<std::optional<catalog::PendingIngest>> join_draft(const Context& context,
   return ingest;
 }
 
-Result<> close_draft(const Context& context, const Pending& pending, bool commits, Change& change) {
+Result<> close_draft(const Context& context, const Pending& pending, IngestEnd end, Change& change) {
   if (pending.draft.empty()) return {};
+  const bool commits = end == IngestEnd::committed;
   for (Row<DraftRow>& row : MT_TRY(read_rows<DraftRow>(context.kv, drafts_of(pending.name).c_str()))) {
     const bool own = row.value.nonce == pending.nonce;
+    const bool earlier_receipt = !row.value.layout && row.value.expired_shares.empty();
+    Ranges ended = row.value.progress.ended_shares;
+    ended.add(row.value.expired_shares);
     if (own && commits && row.value.shares > 1) {
       row.value = {.nonce = pending.nonce};
       change.put(row);
-    } else if (own || (commits && !row.value.layout)) {  // The latter is the receipt of an earlier version.
+    } else if (own && end == IngestEnd::expired && !ended.empty()) {
+      row.value = {.nonce = pending.nonce, .expired_shares = ended};
+      change.put(row);
+    } else if (own || (commits && earlier_receipt)) {
       change.erase(row);
     }
   }

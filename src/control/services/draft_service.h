@@ -3,19 +3,23 @@
 
 #include "catalog/drafts.h"
 #include "control/context.h"
+#include "control/services/scan_service.h"
 
 namespace microtome::control {
 
 // The row lives as long as its pending ingest. After the commit of a shared draft it stays as a receipt with
-// only the nonce, from which a repeated share learns that its work is done.
+// only the nonce, from which a repeated share learns that its work is done. If the draft expires after a
+// share has ended, it stays with only `expired_shares`, which the next draft of its key inherits.
 struct DraftRow {
   std::uint64_t nonce = 0;
   std::uint32_t shares = 1;
   std::optional<catalog::Layout> layout{};
   std::uint64_t serial = 0;  // Counts the saves.
   catalog::DraftProgress progress{};
+  Ranges expired_shares{};  // As in catalog::DraftState.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DraftRow, nonce, shares, layout, serial, progress)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DraftRow, nonce, shares, layout, serial, progress,
+                                                expired_shares)
 
 // The draft of a name that has an IngestPlan::key. Either row may be absent.
 struct FoundDraft {
@@ -34,7 +38,7 @@ Result<std::optional<catalog::PendingIngest>> join_draft(const Context& context,
                                                          const CommitRecord& commit);
 
 // Adds the end of the ingest's draft, if it has one, to the change that erases its pending row.
-Result<> close_draft(const Context& context, const Pending& pending, bool commits, Change& change);
+Result<> close_draft(const Context& context, const Pending& pending, IngestEnd end, Change& change);
 
 // Abandons the name's drafts and erases its receipts. Returns how many drafts there were.
 // With `nonces`, it spares any others.

@@ -196,7 +196,10 @@ Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, 
   pending.bound = ingest.is_draft || plan.base;
   Change change = Change().require(membership);
   if (ingest.is_draft) {  // Of shares that begin together, one wins this row and the others join it.
-    found.draft.value = {ingest.nonce, plan.shares, ingest.layout};
+    found.draft.value = {.nonce = ingest.nonce,
+                         .shares = plan.shares,
+                         .layout = ingest.layout,
+                         .expired_shares = found.draft.value.expired_shares};
     pending.draft = found.draft.key;
     change.put(found.draft);
   }
@@ -293,7 +296,7 @@ Result<bool> try_commit(const Context& context, const wire::Principal& who, cons
                 dump(record.info.name));
   ScanEntry& entry = row.value;
   Change change = Change().require(meta);
-  MT_TRY(close_draft(context, pending.value, true, change));
+  MT_TRY(close_draft(context, pending.value, IngestEnd::committed, change));
   record.info.created_unix_ms = context.runtime.unix_ms();
   stamp_change(context, entry);
   succeed(context, meta.value.settings, entry, std::move(record), change);
@@ -407,11 +410,11 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
 
 }  // namespace
 
-Result<bool> abandon(const Context& context, const Row<Pending>& pending, Change change) {
+Result<bool> abandon(const Context& context, const Row<Pending>& pending, Change change, IngestEnd end) {
   const Pending& ingest = pending.value;
   const auto meta = MT_TRY(read_sound_meta(context));
   change.require(meta).erase(pending);
-  MT_TRY(close_draft(context, ingest, false, change));
+  MT_TRY(close_draft(context, ingest, end, change));
   // Its data then stays as unaccounted, and gets its name back if a record of it turns up.
   if (ingest.version_floor < meta.value.settings.version_floor) return change.attempt(context.kv);
   ScanRow row = MT_TRY(read_name(context, ingest.name));

@@ -14,8 +14,12 @@ void serve_edits(wire::Router& router, const Context& context);
 // ingest.begin, ingest.renew, ingest.commit and ingest.abandon.
 void serve_ingests(wire::Router& router, const Context& context, RelayedKv& relay);
 
+// An ingest is `given_up` in answer to a client, which knows of it. No client hears that one has `expired`.
+enum class IngestEnd : std::uint8_t { committed, given_up, expired };
+
 // Turns a pending ingest into garbage, together with `change`. False if a row has changed meanwhile.
-Result<bool> abandon(const Context& context, const Row<Pending>& pending, Change change);
+Result<bool> abandon(const Context& context, const Row<Pending>& pending, Change change,
+                     IngestEnd end = IngestEnd::given_up);
 
 // Fails unless the name is valid and within the caller's prefix.
 Result<std::string> permitted_name(const wire::Principal& who, const Json& name);
