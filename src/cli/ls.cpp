@@ -19,18 +19,26 @@ struct Arguments {
 
 using Names = std::set<std::string>;
 
-// With `only`, other names are left out.
+// With `only`, other names are left out. With a mark, `revised` has the names up to the first `after`.
 Result<ScanPage> read_pages(Client& client, ListOptions options, std::size_t limit,
                             const std::optional<Names>& only) {
   ScanPage all{.more = true};
   // A node takes all earlier names for those of earlier pages, and so reports their renames too.
-  const auto unwanted = [&only, after = options.after](const ScanInfo& scan) {
+  const std::string after = options.after;
+  const bool continues = options.mark.has_value();
+  const auto unwanted = [&](const ScanInfo& scan) {
     return scan.name <= after || (only && !only->contains(scan.name));
   };
   while (all.more && all.scans.size() < limit) {
     if (!only && !options.deleted)
       options.limit = std::min<std::size_t>(options.limit, limit - all.scans.size());
-    all.more = add_page(all.scans, MT_TRY(client.list(options)), options);
+    ScanPage page = MT_TRY(client.list(options));
+    for (const auto& [name, rows] : page.revised) {
+      if (continues && name <= after)
+        all.revised[name] = only && !only->contains(name) ? decltype(rows)() : rows;
+    }
+    all.more = add_page(all.scans, std::move(page), options);
+    all.mark = options.mark;
     std::erase_if(all.scans, unwanted);
   }
   // A name's deleted versions stay together, since the next page starts after the name.
@@ -78,6 +86,23 @@ std::string table(const std::vector<DraftInfo>& drafts) {
   return text;
 }
 
+// Scans that have been renamed into earlier pages come first.
+void print_page(const ScanPage& page, bool deleted, const Globals& globals) {
+  Json fields{{"scans", page.scans}, {"more", page.more}};
+  if (page.more && page.mark) fields["since"] = *page.mark;
+  if (!page.revised.empty()) fields["revised"] = page.revised;
+  std::vector<ScanInfo> rows;
+  for (const auto& [name, now] : page.revised) rows.insert(rows.end(), now.begin(), now.end());
+  rows.insert(rows.end(), page.scans.begin(), page.scans.end());
+  globals.print(fields, table(rows, deleted));
+  if (globals.json) return;
+  for (const auto& [name, now] : page.revised)
+    remark("A rename has outdated any earlier page's row for {}.\n", printable(dump(name)));
+  if (!page.more || page.scans.empty()) return;
+  remark("There are more. For the next page, add --after {}{}\n", printable(dump(page.scans.back().name)),
+         page.mark ? fmt::format(" --since {}", *page.mark) : "");
+}
+
 Result<> list(const Arguments& arguments, const Globals& globals) {
   const auto client = MT_TRY(globals.connect());
   if (arguments.drafts) {
@@ -90,10 +115,7 @@ Result<> list(const Arguments& arguments, const Globals& globals) {
   if (arguments.damaged) only = damage.damaged;
   const ScanPage page =
       MT_TRY(read_pages(*client, arguments.list, arguments.limit.value_or(UINT32_MAX), only));
-  globals.print({{"scans", page.scans}, {"more", page.more}}, table(page.scans, arguments.list.deleted));
-  if (page.more && !page.scans.empty() && !globals.json) {
-    remark("There are more. For the next page, add --after {}\n", printable(dump(page.scans.back().name)));
-  }
+  print_page(page, arguments.list.deleted, globals);
   if (!damage.unknown.empty()) {
     return fail(Code::unavailable,
                 "{} more scans may be damaged, since parts of them are out of reach; start or forget the "
@@ -114,6 +136,9 @@ Action declare(CLI::App& app) {
       ->allow_extra_args(false);
   app.add_option("--limit", arguments->limit, "List at most this many")->check(CLI::Range(1, INT32_MAX));
   app.add_option("--after", arguments->list.after, "Only names after this one, such as a page's last");
+  app.add_option("--since", arguments->list.mark,
+                 "The number that the page before gave, so that scans renamed since then are not missed")
+      ->needs("--after");
   auto* damaged = app.add_flag("--damaged", arguments->damaged,
                                "Only scans with an extent that has no good copy; for admins");
   app.add_flag("--deleted", arguments->list.deleted,

@@ -85,6 +85,8 @@ export function forReaders(failure: Failure): Failure {
 export interface ScanPage {
   scans: Scan[];
   more: boolean;
+  since?: number; // For the next page.
+  revised?: Record<string, Scan[]>; // The present rows of earlier pages' names that a rename has touched.
 }
 
 /** An expiring link to one version, for other programs. */
@@ -137,8 +139,10 @@ export function listScans(
   { where = [], contains = "" }: Filter,
   after: string,
   limit: number,
+  since?: number,
 ): Promise<ScanPage> {
   const parameters = new URLSearchParams({ contains, after, limit: String(limit) });
+  if (since !== undefined) parameters.set("since", String(since));
   for (const condition of where) parameters.append("where", condition);
   // Proxies log URLs, and a search may name a patient.
   const searches = where.length > 0 || contains !== "";

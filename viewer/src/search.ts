@@ -1,18 +1,31 @@
 // Asks the gateway for what the search box means.
 
-import { listScans, type Filter, type ScanPage } from "./api";
+import { listScans, type Filter, type Scan, type ScanPage } from "./api";
 import { conditions, plainQuotes } from "./attributes";
 
 const MAX_PAGE = 1000;
 const MAX_CONDITIONS = 16;
 
+/** The cluster's order of names. JavaScript's own differs beyond U+FFFF. */
+function byBytes(one: Scan, other: Scan): number {
+  const [a, b] = [new TextEncoder().encode(one.name), new TextEncoder().encode(other.name)];
+  const at = a.findIndex((byte, index) => byte !== b[index]);
+  return at < 0 ? a.length - b.length : (a[at] ?? 0) - (b[at] ?? -1);
+}
+
 async function firstScans(token: string, filter: Filter, count: number): Promise<ScanPage> {
   const all: ScanPage = { scans: [], more: true };
+  let after = "";
+  let since: number | undefined;
   while (all.more && all.scans.length < count) {
-    const limit = Math.min(MAX_PAGE, count - all.scans.length);
-    const { scans, more } = await listScans(token, filter, all.scans.at(-1)?.name ?? "", limit);
-    all.scans.push(...scans);
-    all.more = more;
+    const page = await listScans(token, filter, after, Math.min(MAX_PAGE, count - all.scans.length), since);
+    const revised = new Map(Object.entries(page.revised ?? {}));
+    if (revised.size > 0) {
+      const kept = all.scans.filter(({ name }) => !revised.has(name));
+      all.scans = kept.concat(...revised.values()).sort(byBytes);
+    }
+    all.scans.push(...page.scans);
+    [all.more, after, since] = [page.more, page.scans.at(-1)?.name ?? after, page.since];
   }
   return all;
 }

@@ -2,4 +2,5 @@ import "./connection.test.js";
 import "./patch.test.js";
 import "./rulers.test.js";
 import "./scheduler.test.js";
+import "./search.test.js";
 import "./stack.test.js";
