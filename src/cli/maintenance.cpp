@@ -48,7 +48,8 @@ Result<> announce(const Options& options, const Globals& globals) {
   Admin admin = MT_TRY(Admin::connect(globals));
   const Json status = MT_TRY(admin.call("cluster.status", {{"brief", true}}));
   const NodeSet nodes = MT_TRY(chosen_nodes(options, status));
-  std::ignore = MT_TRY(admin.directory().call(control::SetMaintenance(nodes, options.seconds)));
+  const control::SetMaintenance request(nodes, options.seconds, std::nullopt);
+  MT_TRY(admin.change(control::SetMaintenance::kMethod, request.to_fields()));
   globals.print({{"nodes", nodes}, {"for_s", options.seconds}},
                 options.seconds == 0
                     ? fmt::format("The maintenance of {} has ended.", name_of(nodes))

@@ -57,7 +57,7 @@ Result<> load_pseudonym_key(const Path& file, bool force, const Globals& globals
   if (!text) return fail(Code::invalid, "{}", text.error().message);
   const std::string key = text->substr(0, text->find_last_not_of("\r\n") + 1);
   Admin admin = MT_TRY(Admin::connect(globals));
-  if (MT_TRY(admin.call("cluster.pseudonym_key", {{"key", key}, {"replace", force}})).at("key") != key) {
+  if (MT_TRY(admin.change("cluster.pseudonym_key", {{"key", key}, {"replace", force}})).at("key") != key) {
     return fail(Code::conflict,
                 "the cluster has made pseudonyms with another key. With --force it takes this one, and those "
                 "patients' later scans get other pseudonyms");

@@ -189,12 +189,12 @@ TEST(Outages, NoRepairStartsDuringMaintenanceThoughTheCatalogIsLost) {
   play(6, [](Stage& stage) {
     start_in_racks(stage, 3);
     stage.ingest("a");
-    EXPECT_EQ(code_of(stage.directory().call(control::SetMaintenance({6}, 1))), Code::invalid);
-    EXPECT_TRUE(stage.directory().call(control::SetMaintenance({2, 5}, 200)));
+    EXPECT_EQ(code_of(stage.directory().call(control::SetMaintenance({6}, 1, {}))), Code::invalid);
+    EXPECT_TRUE(stage.directory().call(control::SetMaintenance({2, 5}, 200, {})));
     cut_power(stage, {2, 5}, {});
     EXPECT_EQ(stage.calls_during(150s)["copied"], 0);
     EXPECT_EQ(stage.status().at("nodes").at(2).at("state"), "down");
-    EXPECT_TRUE(stage.directory().call(control::SetMaintenance({2}, 0)));
+    EXPECT_TRUE(stage.directory().call(control::SetMaintenance({2}, 0, {})));
     stage.clock.sleep(5s);
     EXPECT_EQ(stage.status().at("nodes").at(2).at("state"), "lost");
     EXPECT_GT(stage.status().at("nodes").at(5).at("maintenance_s"), 0);

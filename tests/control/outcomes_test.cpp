@@ -69,6 +69,24 @@ TEST(Outcomes, ARemovalKnowsItselfAfterAnUndeleteAndIsVoidAfterAnotherEdit) {
   });
 }
 
+TEST(Outcomes, ALateRepeatOfAnOperatorsChangeUndoesNoLaterOne) {
+  const auto with_key = [](char digit) { return Json{{"key", std::string(64, digit)}, {"replace", true}}; };
+  const auto lasting = [](int seconds) { return Json{{"nodes", {2}}, {"seconds", seconds}}; };
+  for (const auto& [method, first, second] : {std::tuple("cluster.maintenance", lasting(600), lasting(0)),
+                                              {"cluster.pseudonym_key", with_key('a'), with_key('b')}}) {
+    play_keeping([&](Stage& stage) {
+      const auto stamped = [&](Json request) {
+        request.update(stage.directory().call("cluster.stamp", request).value());
+        return request;
+      };
+      const Json late = stamped(first);
+      ASSERT_TRUE(stage.directory().call(method, late));
+      ASSERT_TRUE(stage.directory().call(method, stamped(second)));
+      EXPECT_EQ(code_of(stage.directory().call(method, late)), Code::conflict) << method;
+    });
+  }
+}
+
 TEST(Outcomes, AnEditReportsTheVersionThatItMade) {
   const Edit tagging{.changes = {.tags = {{"read", "yes"}}}};
   for (const Edit& change : {respacing(), tagging, renaming("b"), Edit{Edit::Kind::undelete}}) {

@@ -15,8 +15,9 @@ constexpr std::size_t kPseudonymDigits = 20;
 constexpr std::size_t kKeyDigits = 64;
 
 // Returns the key in force, which two nodes have stored, or nothing if there is none. A `proposal` becomes
-// the key if there is none, or with `replace`.
-Result<std::string> settle_key(const Context& context, const std::string& proposal, bool replace) {
+// the key if there is none, or with `replace`, unless a key of a generation above `after` has come first.
+Result<std::string> settle_key(const Context& context, const std::string& proposal, bool replace,
+                               std::uint32_t after = UINT32_MAX) {
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     auto meta = MT_TRY(read_settings(context));
     PseudonymKey& key = meta.value.settings.pseudonym_key;
@@ -25,6 +26,7 @@ Result<std::string> settle_key(const Context& context, const std::string& propos
       return fail(Code::unavailable,
                   "nodes that are silent may have the key for pseudonyms; bring them back");
     if (!proposal.empty() && (none || (replace && key.secret != proposal))) {
+      if (key.generation > after) return overtaken_change();
       key = {proposal, none ? 0 : key.generation + 1, false, context.view.clock().unix_ms(context.runtime)};
     } else if (none || key.stored) {
       return key.secret;
@@ -59,7 +61,8 @@ Result<Json> exchange_key(const Context& context, const wire::Principal& who, co
     return fail(Code::invalid, "a key for pseudonyms is {} lower-case hex digits", kKeyDigits);
   MT_TRY(wire::audit_or_refuse(
       who, proposal.empty() ? "read the key for pseudonyms" : "gave a key for pseudonyms"));
-  return Json{{"key", MT_TRY(settle_key(context, proposal, in.value("replace", false)))}};
+  return Json{{"key", MT_TRY(settle_key(context, proposal, in.value("replace", false),
+                                        in.value("after_generation", UINT32_MAX)))}};
 }
 
 // Lets a reader tell whether a backup has the key in force. No patient's pseudonym is the hash of no text.

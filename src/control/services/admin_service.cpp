@@ -183,11 +183,17 @@ Result<Row<Member>> read_member(const Context& context, const ClusterView& view,
   return row;
 }
 
-// The stamp of a node's duty, or without `node` that of the settings. A command passes it back as `after`, so
-// that a request which a paused node takes up late cannot undo what was confirmed meanwhile.
+// The stamp of what a request is to change: a node's duty, the maintenance, the key for pseudonyms, or else
+// the settings. A command adds the reply to its request, so that a paused node that takes it up late cannot
+// undo what was confirmed meanwhile. Releases up to 0.7 give `after` for all, so the other two have their own
+// words.
 Result<Json> stamp(const Context& context, const wire::Principal&, const Json& in) {
-  if (!in.contains("node"))
-    return Json{{"after", MT_TRY(read_settings(context)).value.settings.last_change_ms()}};
+  if (!in.contains("node")) {
+    const Settings settings = MT_TRY(read_settings(context)).value.settings;
+    if (in.contains("nodes")) return Json{{"after_maintenance", settings.maintenance.stamp_ms}};
+    if (in.contains("key")) return Json{{"after_generation", settings.pseudonym_key.generation}};
+    return Json{{"after", settings.last_change_ms()}};
+  }
   const ClusterView view = MT_TRY(context.current_view());
   return Json{{"after", MT_TRY(read_member(context, view, in.at("node"))).value.duty_stamp_ms}};
 }

@@ -18,6 +18,7 @@ Result<> set_maintenance(const Context& context, const wire::Principal& who, con
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     auto meta = MT_TRY(read_settings(context));
     Maintenance& windows = meta.value.settings.maintenance;
+    if (windows.stamp_ms > request.after_maintenance.value_or(windows.stamp_ms)) return overtaken_change();
     const std::int64_t now_ms = context.view.clock().unix_ms(context.runtime);
     windows.stamp_ms = std::max(windows.stamp_ms + 1, now_ms);
     for (const NodeId node : request.nodes) windows.until_unix_ms[node] = now_ms + (1000LL * request.seconds);

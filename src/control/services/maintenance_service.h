@@ -12,7 +12,8 @@ inline constexpr std::uint32_t kLongestMaintenanceS = 7 * 24 * 3600;
 struct SetMaintenance {
   NodeSet nodes;
   std::uint32_t seconds;
-  MT_REQUEST(SetMaintenance, "cluster.maintenance", wire::Done, nodes, seconds)
+  std::optional<std::int64_t> after_maintenance;  // From cluster.stamp. Releases up to 0.7 give none.
+  MT_REQUEST(SetMaintenance, "cluster.maintenance", wire::Done, nodes, seconds, after_maintenance)
 };
 
 // `context` must outlive the router's use.
