@@ -25,4 +25,7 @@ Result<catalog::Revision> rename_mark(const Context& context);
 // any.
 Result<std::vector<Renamed>> renamed_since(const Context& context, catalog::Revision mark);
 
+// False if a node that runs has release 0.6.0 or older, and so renames without an entry.
+bool renames_are_logged(const Context& context);
+
 }  // namespace microtome::control

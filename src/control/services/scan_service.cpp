@@ -8,6 +8,7 @@
 #include "control/names/listing.h"
 #include "control/names/names.h"
 #include "control/names/pseudonyms.h"
+#include "control/names/rename_log.h"
 #include "control/names/search.h"
 #include "control/names/version_records.h"
 #include "control/names/versions.h"
@@ -143,7 +144,10 @@ catalog::NameHistory history_of(const CommitRecord& commit, const wire::Principa
   catalog::NameHistory history{commit.skips, 0, who.prefix.empty(), commit.ended_as};
   for (const Numbered& gone : commit.departed)
     history.last_renamed = std::max(history.last_renamed, gone.version);
-  for (const auto& old : commit.deleted) history.ended.push_back(old.record.info.version);
+  for (const auto& old : commit.deleted) {
+    const std::uint64_t number = old.record.info.version;  // A rename may have given it one that no scan had.
+    if (number <= commit.version && !commit.skipped(number)) history.ended.push_back(number);
+  }
   return history;
 }
 
@@ -271,6 +275,9 @@ void serve_scans(wire::Router& router, const Context& context) {
   add("scan.version", wire::Role::ingest, version);
   add("scan.hints", wire::Role::read, hints);
   add("scan.list", wire::Role::read, list);
+  add("scan.renames_logged", wire::Role::read, [](const Context& own, const wire::Principal&, const Json&) {
+    return Json{{"logged", renames_are_logged(own)}};
+  });
   add("scan.former_name", wire::Role::ingest, former_name);
   add("scan.former_imports", wire::Role::admin, former_imports);
   add("scan.state", wire::Role::read, state);
