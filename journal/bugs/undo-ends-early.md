@@ -10,3 +10,8 @@ entry is written twice in a transaction of at most 1 MiB.
 **Test.** `Tags.AtTheirLimitShortenNoUndo`.
 
 **Cost.** A rebuild uses smaller batches. Very wide layouts with the most attributes can still reach the limit.
+
+**Later.** That limit still ended undo early: at 21 versions for attributes that JSON must escape, and at 5 for very long doubts. It is now
+560 KiB, which is the most that etcd's 1.5 MiB allows. Past it, the longest doubts are dropped before any version is. The same test now
+uses quotation marks, and `Undo.OfTheLargestDescriptionsStaysWithinTheCatalogsLimits` keeps all its versions. Only over 18 KiB of
+attributes, source and layout in each of 30 versions still reaches the limit.

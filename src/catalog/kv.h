@@ -33,7 +33,7 @@ struct Range {
   }
 };
 
-// Atomic. At most 128 operations and 1 MiB.
+// Atomic. At most 128 operations and 1,500 KiB.
 struct Transaction {
   struct Guard {
     std::string key;

@@ -65,12 +65,37 @@ TEST(Tags, OutlastTheUndoingOfACorrectionAndLeaveNoTraceInARename) {
   });
 }
 
-TEST(Tags, DoNotPassToOtherVoxelsThatAreBroughtBack) {
-  play_keeping([](Stage& stage) {
-    for (int count = 0; count < 2; ++count) ASSERT_TRUE(ingest_with(stage, "a", scan_with(consenting())));
-    edited(stage, "a", withdrawal());
-    EXPECT_EQ(edited(stage, "a", {Edit::Kind::undelete}).info.attributes, consenting());
+// The first scan's attributes, after it has been replaced, the second has been tagged, and that is undone.
+Attributes brought_back(const Attributes& first, const Attributes& second, const Edit& tagging) {
+  Attributes back;
+  play_keeping([&](Stage& stage) {
+    ASSERT_TRUE(ingest_with(stage, "a", scan_with(first)));
+    edited(stage, "a", respacing());
+    ASSERT_TRUE(ingest_with(stage, "a", scan_with(second)));
+    edited(stage, "a", tagging);
+    back = edited(stage, "a", {Edit::Kind::undelete, 1}).info.attributes;
   });
+  return back;
+}
+
+Attributes of_patient(const char* pseudonym, Attributes attributes) {
+  attributes["pseudonym"] = pseudonym;
+  return attributes;
+}
+
+TEST(Tags, OutlastTheUndoingOfAReplacement) {
+  EXPECT_EQ(brought_back(consenting(), consenting(), withdrawal()), withdrawn());
+  EXPECT_EQ(brought_back(of_patient("1", consenting()), of_patient("1", {}), withdrawal()),
+            of_patient("1", withdrawn()));
+}
+
+TEST(Tags, DoNotPassToAnotherPatientsVoxels) {
+  const Attributes first = of_patient("1", consenting());
+  EXPECT_EQ(brought_back(first, of_patient("2", consenting()), withdrawal()), first);
+  EXPECT_EQ(brought_back(consenting(), {{"consent", "given"}, {"patient_name", "Roe"}}, withdrawal()),
+            consenting());
+  EXPECT_EQ(brought_back(first, first, {.changes = {.tags = of_patient("2", withdrawn())}}), first);
+  EXPECT_EQ(brought_back(withdrawn(), {}, {.changes = {.tags = consenting()}}), withdrawn());
 }
 
 TEST(Tags, RaiseTheEpochInAListing) {
@@ -86,7 +111,7 @@ TEST(Tags, RaiseTheEpochInAListing) {
 TEST(Tags, AtTheirLimitShortenNoUndo) {
   play_keeping([](Stage& stage) {
     Attributes many;
-    for (int number = 0; number < 32; ++number) many[fmt::format("note{}", number)] = std::string(248, 'x');
+    for (int number = 0; number < 32; ++number) many[fmt::format("note{}", number)] = std::string(248, '"');
     for (const char* name : {"a", "b", "c"}) {
       for (int count = 0; count < 31; ++count) ASSERT_TRUE(ingest_with(stage, name, scan_with(many)));
     }

@@ -167,10 +167,12 @@ TEST(Undo, OfTheLargestDescriptionsStaysWithinTheCatalogsLimits) {
   play_keeping([](Stage& stage) {
     ScanInfo info = small_scan();
     info.volume.doubts = {std::string(63 * kKiB, 'x')};
-    for (int count = 0; count < 64; ++count) EXPECT_TRUE(ingest_with(stage, std::to_string(count % 8), info));
-    EXPECT_LT(stage.world.catalog.entries.at("scan/7").value.size(), 392 * kKiB);
+    for (int count = 0; count < 96; ++count) EXPECT_TRUE(ingest_with(stage, std::to_string(count % 8), info));
+    EXPECT_LT(stage.world.catalog.entries.at("scan/7").value.size(), 632 * kKiB);
     lose_catalog(stage, false);
-    EXPECT_EQ(deleted(stage, "7"), (Versions{3, 4, 5, 6, 7}));
+    EXPECT_EQ(deleted(stage, "7").size(), 11);
+    EXPECT_EQ(edited(stage, "7", {Edit::Kind::undelete, 11}).info.volume.doubts, info.volume.doubts);
+    EXPECT_TRUE(edited(stage, "7", {Edit::Kind::undelete, 1}).info.volume.doubts.at(0).contains("dropped"));
   });
 }
 
@@ -331,7 +333,7 @@ TEST(Rename, TakesAlongWhatACorrectionReplaced) {
       const auto first = stage.ingest("a");
       edited(stage, "a", respacing());
       edited(stage, "a", renaming("b"));
-      EXPECT_EQ(deleted(stage, "b"), name_was_used ? (Versions{1, 2}) : Versions{1});
+      EXPECT_EQ(deleted(stage, "b"), name_was_used ? (Versions{1, 3}) : Versions{1});
       const auto back = edited(stage, "b", {Edit::Kind::undelete});
       EXPECT_EQ(std::pair(back.id(), scan_digest(back.info)), std::pair(first.id(), scan_digest(first.info)));
     });

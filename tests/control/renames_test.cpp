@@ -114,5 +114,23 @@ TEST(Renames, ThatANameHasForgottenBringNoRemovedScanBack) {
   });
 }
 
+TEST(Renames, KeepACorrectedScansNumberAndEveryUndoUnderAUsedName) {
+  play_keeping([](Stage& stage) {
+    const VersionId removed = stage.ingest("used").id();
+    ASSERT_TRUE(stage.directory().remove("used"));
+    const auto first = stage.ingest("a");
+    edited(stage, "a", respacing());
+    edited(stage, "a", {.changes = {.spacing_mm = Vec3{4, 5, 6}}});
+    EXPECT_EQ(edited(stage, "a", renaming("used")).info.version, 3);
+    EXPECT_EQ(deleted(stage, "used"), (Versions{1, 2, 4}));
+    lose_catalog(stage, false);
+    const auto back = edited(stage, "used", {Edit::Kind::undelete});
+    EXPECT_EQ(back.info.version, 5);
+    EXPECT_EQ(back.info.volume.spacing_mm, respacing().changes.spacing_mm);
+    EXPECT_EQ(Json(edited(stage, "used", {Edit::Kind::undelete, 2}).info.volume), Json(first.info.volume));
+    EXPECT_EQ(edited(stage, "used", {Edit::Kind::undelete, 1}).id(), removed);
+  });
+}
+
 }  // namespace
 }  // namespace microtome::sim

@@ -11,16 +11,25 @@ namespace {
 void take(const Context& context, const Settings& settings, const ScanEntry& from, ScanEntry& to,
           Change& change) {
   catalog::ScanRecord record = from.commit.record.value();
-  // Only one name may store the extents, so the descriptions that corrections replaced go with them.
+  record.info.version = next_number(settings, to.commit, record.info);
+  // Only one name may store the extents, so the descriptions that corrections replaced go with them. Those
+  // for which no number is free below the scan's own get the ones above it.
   for (Deleted old : from.commit.deleted) {
     if (old.record.id() != record.id()) continue;
     old.record.rename(to.commit.name);
-    give_number(settings, to.commit, old.record.info);
+    if (next_number(settings, to.commit, old.record.info) < record.info.version) {
+      give_number(settings, to.commit, old.record.info);
+    } else {
+      old.record.info.version = 0;
+    }
     to.commit.deleted.push_back(std::move(old));
   }
   record.rename(to.commit.name);
   ++record.layout_epoch;
   succeed(context, settings, to, std::move(record), change);
+  for (Deleted& old : to.commit.deleted) {
+    if (old.record.info.version == 0) old.record.info.version = next_number(settings, to.commit, {});
+  }
   to.strays = from.strays;
   if (from.target) to.strays.merge(nodes_of(*from.target));
   to.commit.renaming_from = from.commit.name;

@@ -1,5 +1,7 @@
 #include "control/names/versions.h"
 
+#include <cstring>
+
 #include "base/attributes.h"
 #include "catalog/edits.h"
 
@@ -9,7 +11,10 @@ namespace {
 // They bound a commit record, which every holder stores and every open reads.
 constexpr std::size_t kMaxInfoBytes = 64 * kKiB;
 constexpr std::size_t kMostDeleted = 30;
-constexpr std::size_t kMostDeletedBytes = 320 * kKiB;  // Room for that many with the most attributes.
+constexpr std::size_t kMostDeletedBytes =
+    560 * kKiB;  // Room for that many, though every attribute is escaped.
+constexpr const char* kDoubtsDropped =
+    "its doubts were dropped while it was deleted, since they were very long";
 
 // Call it before the version gets another number.
 void note_first_number(CommitRecord& commit, const catalog::ScanRecord& record) {
@@ -32,10 +37,34 @@ void expire_oldest(ScanEntry& entry, Change& change) {
   commit.end(order.id, order.version);
 }
 
+std::string value_of(const Attributes& attributes, const std::string& key) {
+  return attributes.contains(key) ? attributes.at(key) : "";
+}
+
+bool names_patient(const std::string& key) { return key == "pseudonym" || key.starts_with("patient"); }
+
+// Whether some part of the patient's identity is stated by both, and differs. A pseudonym outweighs the rest.
+bool other_patients(const Attributes& one, const Attributes& other) {
+  const auto differs = [&](const auto& stated) {
+    return names_patient(stated.first) && !stated.second.empty() && other.contains(stated.first) &&
+           other.at(stated.first) != stated.second;
+  };
+  const auto pseudonym = one.find("pseudonym");
+  if (pseudonym != one.end() && other.contains("pseudonym")) return differs(*pseudonym);
+  return std::ranges::any_of(one, differs);
+}
+
 }  // namespace
 
+std::uint64_t next_number(const Settings& settings, const CommitRecord& commit, const ScanInfo& info) {
+  std::uint64_t last = std::max(settings.version_floor, commit.version);
+  for (const Deleted& old : commit.deleted)
+    last = std::max(last, old.record.info.version);  // See rename.cpp.
+  return std::max(last + 1, info.version);
+}
+
 void give_number(const Settings& settings, CommitRecord& commit, ScanInfo& info) {
-  commit.advance(std::max(settings.version_floor + 1, info.version) - 1);
+  commit.advance(next_number(settings, commit, info) - 1);
   info.version = commit.version;
 }
 
@@ -88,13 +117,36 @@ void drop_outdated_tags(CommitRecord& commit) {
   }
 }
 
+bool tag_replaced(ScanEntry& entry, const Attributes& tags, Change& change) {
+  CommitRecord& commit = entry.commit;
+  const Attributes& now = commit.record.value().info.attributes;
+  if (other_patients(tags, now)) return false;  // They say that these voxels are someone else's.
+  bool changed = false;
+  for (Deleted& old : commit.deleted) {
+    const Attributes theirs = attributes_of(commit, old.record);
+    if (commit.is_current(old.record.id()) || other_patients(theirs, now)) continue;
+    const bool same_patient = theirs.contains("pseudonym") && now.contains("pseudonym");
+    const bool newest = commit.stored(old.record.id()) == &old.record;
+    Attributes& kept = old.record.info.attributes;
+    const Attributes before = kept;
+    for (const auto& [key, value] : tags) {
+      const bool shared = theirs.contains(key) && theirs.at(key) == value_of(now, key);
+      if (key.starts_with("import_") || !(same_patient || shared) || value_of(theirs, key) == value) continue;
+      kept.erase(key);
+      // An identity is only ever removed, since it may have been inherited by another patient's voxels.
+      if (newest && !value.empty() && !names_patient(key)) kept.emplace(key, value);
+      if (!check_attributes(kept)) kept.erase(key);
+    }
+    changed |= kept != before;
+  }
+  expire(entry, 0, change);
+  return changed;
+}
+
 Attributes inherit(const Attributes& current, Attributes proposed, std::set<std::string> stated) {
-  const auto pseudonym = [](const Attributes& all) {
-    return all.contains("pseudonym") ? all.at("pseudonym") : "";
-  };
-  const bool names_patient = stated.contains("patient_key");
-  const bool other_patient = names_patient && pseudonym(proposed) != pseudonym(current);
-  if (names_patient) stated.insert("pseudonym");
+  const bool keyed = stated.contains("patient_key");
+  const bool other_patient = keyed && value_of(proposed, "pseudonym") != value_of(current, "pseudonym");
+  if (keyed) stated.insert("pseudonym");
   const auto inherited = [&](const auto& one) {
     return !stated.contains(one.first) && !one.first.starts_with("import_");
   };
@@ -105,9 +157,19 @@ Attributes inherit(const Attributes& current, Attributes proposed, std::set<std:
 }
 
 void expire(ScanEntry& entry, std::size_t count, Change& change) {
-  const auto& deleted = entry.commit.deleted;
+  auto& deleted = entry.commit.deleted;
   const std::size_t kept = std::min(deleted.size() - count, kMostDeleted);
-  while (deleted.size() > kept || dump(deleted).size() > kMostDeletedBytes) expire_oldest(entry, change);
+  while (deleted.size() > kept) expire_oldest(entry, change);
+  // Doubts have no limit of their own, and are worth less than voxels.
+  const auto doubt_bytes = [](const Deleted& old) { return dump(old.record.info.volume.doubts).size(); };
+  while (dump(deleted).size() > kMostDeletedBytes) {
+    Deleted& longest = *std::ranges::max_element(deleted, {}, doubt_bytes);
+    if (doubt_bytes(longest) > 2 * std::strlen(kDoubtsDropped)) {
+      longest.record.info.volume.doubts = {kDoubtsDropped};
+    } else {
+      expire_oldest(entry, change);
+    }
+  }
 }
 
 void let_go(ScanEntry& entry, VersionId id) {

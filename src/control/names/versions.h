@@ -7,7 +7,10 @@
 
 namespace microtome::control {
 
-// Gives the version a number above the name's last and the version floor, unless its own is higher still.
+// The first number above all that the name has, and above the version floor, unless `info` has a higher one.
+std::uint64_t next_number(const Settings& settings, const CommitRecord& commit, const ScanInfo& info);
+
+// Gives the version that number.
 void give_number(const Settings& settings, CommitRecord& commit, ScanInfo& info);
 
 // Deletes the current version, if there is one, and makes `next` the current one. See `give_number`.
@@ -23,6 +26,11 @@ Attributes attributes_of(const CommitRecord& commit, const catalog::ScanRecord& 
 
 // Erases, from earlier descriptions of the current voxels, the values that those no longer have.
 void drop_outdated_tags(CommitRecord& commit);
+
+// Passes tags that the current version is about to get on to the same patient's deleted versions, so that an
+// `undelete` does not undo them. Without a pseudonym, only the values that the two share change. Returns
+// whether any did.
+bool tag_replaced(ScanEntry& entry, const Attributes& tags, Change& change);
 
 // `proposed`, with the attributes of `current` in place of all that are not `stated`. Those of an import are
 // never inherited. Nor are the patient's, if a stated `patient_key` is another patient's.

@@ -14,7 +14,7 @@ namespace microtome::control {
 namespace {
 
 constexpr Duration kCallTime = 10s;
-constexpr std::size_t kBatchNames = 16;  // The largest commit records still fit one message.
+constexpr std::size_t kBatchNames = 12;  // The largest commit records still fit one message.
 
 using Holders = std::map<std::string, std::pair<Rank, NodeSet>>;
 

@@ -66,6 +66,7 @@ class Editor {
     // Otherwise the next import would take it for an outdated copy of its file, and replace it again.
     if (commit_.record && import_hash(*commit_.record) != 0 && !commit_.is_current(record.id()))
       std::erase_if(record.info.attributes, [](const auto& one) { return one.first.starts_with("import_"); });
+    record.info.version = next_number(settings_, commit_, {});
     deleted.erase(std::next(found).base());
     succeed(context_, settings_, entry_, std::move(record), change_);
     return fmt::format("brought back version {} as", version);
@@ -93,12 +94,13 @@ class Editor {
     catalog::ScanRecord next = MT_TRY(corrected(record, changes));
     MT_TRY(check_description(next.info));
     ++next.layout_epoch;
+    const bool earlier_too = tag_replaced(entry_, changes.tags, change_);
     if (Json(next.info.volume) != Json(record.info.volume)) {
       MT_TRY(check_unprotected(commit_));
       succeed(context_, settings_, entry_, std::move(next), change_);
       return "corrected";
     }
-    if (next.info.attributes == record.info.attributes) return "";
+    if (next.info.attributes == record.info.attributes && !earlier_too) return "";
     if (import_hash(next) != import_hash(record)) note_former_import(commit_, record);
     record = std::move(next);
     drop_outdated_tags(commit_);
@@ -200,8 +202,10 @@ Result<Json> edit(const Context& context, const wire::Principal& who, const Json
     if (in.edit.kind == Edit::Kind::purge) {
       MT_TRY(check_unprotected(commit));
       if (MT_TRY(remove_drafts(context, who, name, in.ticket.drafts)) > 0) {
-        if (commit.stored().empty()) return reply_with(context, std::nullopt);
-        continue;  // That has changed the row.
+        if (!commit.stored().empty()) continue;  // That has changed the row.
+        Change erasure;
+        MT_TRY(erasure.commit(context.kv));
+        return reply_with(context, std::nullopt);
       }
     }
     if (const auto stored = commit.stored(); !stored.empty()) before = *stored.front();

@@ -45,7 +45,7 @@ Result<Revision> apply(World& world, const Transaction& transaction) {
   MT_CHECK(transaction.guards.size() + transaction.puts.size() + transaction.deletes.size() <= 128);
   std::size_t bytes = 0;
   for (const auto& [key, value] : transaction.puts) bytes += key.size() + value.size();
-  MT_CHECK(bytes <= kMiB);
+  MT_CHECK(bytes <= 1500 * kKiB);  // etcd takes 1,536 KiB, with its framing.
   std::set<std::string> written(transaction.deletes.begin(), transaction.deletes.end());
   for (const auto& [key, value] : transaction.puts) MT_CHECK(written.insert(key).second);  // As etcd demands.
   if (world.scheduler.chance(0.1)) world.stale_catalog = world.catalog;
