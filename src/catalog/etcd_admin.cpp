@@ -53,23 +53,37 @@ Result<> EtcdAdmin::hand_over(std::uint64_t id) {
   return {};
 }
 
-Result<> EtcdAdmin::free_space() {
+// Both branches of a transaction are logged, and with no condition the second never runs.
+Result<> EtcdAdmin::fill_log(std::size_t bytes) {
+  const Json put{{"key", "AA=="}, {"value", std::string(bytes / 3 * 4, 'A')}};
+  MT_TRY(
+      http_.post(endpoint_, {"/v3/kv/txn", {{"failure", Json::array({{{"request_put", put}}})}}}, kTimeout));
+  return {};
+}
+
+Result<> EtcdAdmin::compact() {
   const Json compaction{{"revision", std::to_string(MT_TRY(status()).revision)}, {"physical", true}};
-  // It fails if another member has just done the same.
-  std::ignore = http_.post(endpoint_, {"/v3/kv/compaction", compaction}, kShrinkTimeout);
+  MT_TRY(http_.post(endpoint_, {"/v3/kv/compaction", compaction}, kShrinkTimeout));
+  return {};
+}
+
+Result<> EtcdAdmin::defragment(Duration timeout) {
+  MT_TRY(http_.post(endpoint_, {"/v3/maintenance/defragment"}, timeout));
+  return {};
+}
+
+Result<> EtcdAdmin::free_space() {
+  std::ignore = compact();
   // Shrinking copies the whole file and stops the member meanwhile, so it must gain something.
   if (const EtcdStatus now = MT_TRY(status()); now.used_bytes < now.file_bytes / 10 * 9)
-    MT_TRY(http_.post(endpoint_, {"/v3/maintenance/defragment"}, kShrinkTimeout));
+    MT_TRY(defragment(kShrinkTimeout));
   const Json raised = MT_TRY(http_.post(endpoint_, {"/v3/maintenance/alarm", {{"action", "GET"}}}, kTimeout));
   for (Json alarm : raised.value("alarms", Json::array())) {
     if (alarm.value("alarm", "") != "NOSPACE") continue;
     alarm["action"] = "DEACTIVATE";
     MT_TRY(http_.post(endpoint_, {"/v3/maintenance/alarm", alarm}, kTimeout));
   }
-  // etcd checks its quota against both branches of a transaction, and this one stores nothing.
-  const Json probe{{"failure", Json::array({{{"request_put", {{"key", "AA=="}}}}})}};
-  MT_TRY(http_.post(endpoint_, {"/v3/kv/txn", probe}, kTimeout));
-  return {};
+  return fill_log(0);  // etcd checks its quota against both branches.
 }
 
 }  // namespace microtome::catalog

@@ -26,7 +26,7 @@ struct EtcdStatus {
   std::set<std::string> alarms;  // Of any member, such as NOSPACE.
 };
 
-// Thread-safe. Calls block for at most 2 s, except `free_space`. `http` must outlive it.
+// Thread-safe. Calls block for at most 2 s, except those that free space. `http` must outlive it.
 class EtcdAdmin {
  public:
   EtcdAdmin(EtcdHttp& http, std::string endpoint) : http_(http), endpoint_(std::move(endpoint)) {}
@@ -40,6 +40,12 @@ class EtcdAdmin {
   virtual Result<> hand_over(std::uint64_t id);  // This member must lead.
   [[nodiscard]] EtcdAdmin at(std::string endpoint) const { return {http_, std::move(endpoint)}; }
 
+  // Adds an entry of about that size to every member's log, and stores nothing.
+  Result<> fill_log(std::size_t bytes);
+  // Drops all history. It fails if another member has just done the same.
+  Result<> compact();
+  // Copies this member's keys to a new file. The member votes meanwhile, but answers no call.
+  Result<> defragment(Duration timeout);
   // Drops all history, shrinks this member's file, and ends the NOSPACE alarms. If the member is still over
   // its quota, it raises the alarm again before this returns.
   Result<> free_space();

@@ -10,6 +10,7 @@
 #include "catalog/directory.h"
 #include "catalog/etcd.h"
 #include "cluster/admin.h"
+#include "cluster/etcd/eraser.h"
 #include "cluster/etcd/gated_kv.h"
 #include "cluster/etcd/supervisor.h"
 #include "cluster/joining/clone_guard.h"
@@ -18,6 +19,7 @@
 #include "cluster/monitoring/folder_watch.h"
 #include "cluster/monitoring/metrics_server.h"
 #include "cluster/monitoring/node_log.h"
+#include "cluster/name_gate.h"
 #include "cluster/process.h"
 #include "cluster/token_service.h"
 #include "control/agent.h"
@@ -128,10 +130,12 @@ class Node {
     metrics_ = std::move(metrics).value_or(nullptr);
 
     supervisor_.set_agent(*agent_);
+    gate_.emplace(*agent_);
     server_->start();
     supervisor_.start();
     tokens_.start();
     agent_->start();
+    eraser_.emplace(dir_, *agent_, supervisor_, http_).start();
     return {};
   }
 
@@ -178,9 +182,10 @@ class Node {
     directory_ = catalog::Directory::make(*rpc_, {config_.address});
     const std::size_t cache = cache_bytes(config_);
     spdlog::info("using a cache of {} MB and {} network threads", cache / kMiB, network_threads(config_));
-    tiles_ = MT_TRY(
-        node::TileService::install(*server_, *store_, cache, config_.token_key,
-                                   {config_.id, config_.credentials(), [this] { return agent_->roster(); }}));
+    tiles_ = MT_TRY(node::TileService::install(
+        *server_, *store_, cache, config_.token_key,
+        {config_.id, config_.credentials(), [this] { return agent_->roster(); }},
+        [this](std::string_view name, VersionId id) { return gate_->check(name, id); }));
     transfers_ = MT_TRY(
         node::TransferService::install(*server_, *store_, config_.id, config_.credentials(), *directory_));
     control::AgentOptions options{config_.id, config_.address, config_.rack, config_.cluster_id,
@@ -216,6 +221,8 @@ class Node {
   std::unique_ptr<node::TileService> tiles_;
   std::unique_ptr<node::TransferService> transfers_;
   std::unique_ptr<control::Agent> agent_;
+  std::optional<NameGate> gate_;
+  std::optional<Eraser> eraser_;
   std::optional<Health> health_;
   std::unique_ptr<MetricsServer> metrics_;
 };

@@ -8,7 +8,9 @@
 #include "control/members/fitness.h"
 #include "control/members/newcomer.h"
 #include "control/names/commit_store.h"
+#include "control/names/names.h"
 #include "control/names/pseudonyms.h"
+#include "control/recovery/rivals.h"
 #include "control/services/admin_service.h"
 #include "control/services/maintenance_service.h"
 #include "control/services/scan_service.h"
@@ -142,6 +144,18 @@ class NodeAgent final : public Agent {
     return view_.last_heartbeat().controller == context_.self && !controller_silent();
   }
   [[nodiscard]] Runs recorded_runs() const override { return view_.last_heartbeat().runs; }
+  [[nodiscard]] Duration grace() const override { return 1s * view_.get()->settings.grace_s; }
+  Result<Row<Purge>> last_purge() override { return control::last_purge(relayed_); }
+  Result<> replace_outdated() override { return control::replace_outdated(relayed_, commits_, records_); }
+  bool vouches(const std::string& name, VersionId id) override { return records_.vouches(name, id); }
+
+  Result<bool> has_name(const std::string& name, VersionId id) override {
+    if (records_.read(id) && records_.vouches(name, id)) return true;
+    if (!check_scan_name(name)) return false;
+    // A rival is read by the name under which it was ingested.
+    return MT_TRY(read_name(relayed_, name)).value.commit.is_current(id) ||
+           MT_TRY(read_name(relayed_, rival_name(name, id))).value.commit.is_current(id);
+  }
 
  private:
   [[nodiscard]] Json hello() const {

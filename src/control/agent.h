@@ -12,6 +12,7 @@
 #include "catalog/record.h"
 #include "control/context.h"
 #include "control/kv/schema.h"
+#include "control/names/purge_log.h"
 #include "store/store.h"
 #include "wire/rpc.h"
 
@@ -67,6 +68,15 @@ class Agent {
   [[nodiscard]] virtual bool is_controller() const = 0;  // Never blocks.
   // The runs that the catalog records, as last heard from the controller. Never blocks.
   [[nodiscard]] virtual Runs recorded_runs() const = 0;
+  // Settings::grace_s, as last heard. Never blocks.
+  [[nodiscard]] virtual Duration grace() const = 0;
+  // See purge_log.h.
+  virtual Result<Row<Purge>> last_purge() = 0;
+  virtual Result<> replace_outdated() = 0;
+  // See VersionRecords::vouches.
+  virtual bool vouches(const std::string& name, VersionId id) = 0;
+  // Whether the version is the scan that is read by that name, by this node's record or else by the catalog.
+  virtual Result<bool> has_name(const std::string& name, VersionId id) = 0;
 };
 
 }  // namespace microtome::control

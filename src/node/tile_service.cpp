@@ -48,8 +48,9 @@ Load read_load(store::Store& store) {
 class SocketSession : public wire::Session, TileSession::Host {
  public:
   SocketSession(wire::Connection& connection, const wire::Principal& principal, Extents& extents,
-                const std::string& pass_key)
-      : connection_(connection),
+                const std::string& pass_key, TileService::NameCheck check_name)
+      : check_name_(std::move(check_name)),
+        connection_(connection),
         turn_(connection.loop(),
               [this] {
                 session_->take_turn();
@@ -63,6 +64,9 @@ class SocketSession : public wire::Session, TileSession::Host {
   [[nodiscard]] bool idle() const override { return session_->idle(); }
 
  private:
+  Result<> check_name(std::string_view name, VersionId id) override {
+    return check_name_ ? check_name_(name, id) : Result<>();
+  }
   void send(ByteView frames) override { connection_.send(frames); }
   [[nodiscard]] std::size_t backlog() const override { return connection_.backlog(); }
   void schedule_turn(Duration delay) override {
@@ -72,6 +76,7 @@ class SocketSession : public wire::Session, TileSession::Host {
   [[nodiscard]] double load() const override { return connection_.loop().load(); }
   [[nodiscard]] Duration unread_for() const override { return connection_.unread_for(); }
 
+  const TileService::NameCheck check_name_;
   wire::Connection& connection_;
   wire::Event turn_;
   std::shared_ptr<TileSession> session_;
@@ -150,16 +155,16 @@ std::int64_t tile_threads() { return thread_meters().count; }
 
 Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, store::Store& store,
                                                           std::size_t cache_bytes,
-                                                          const std::string& pass_key,
-                                                          Neighbours neighbours) {
+                                                          const std::string& pass_key, Neighbours neighbours,
+                                                          NameCheck check_name) {
   auto service =
       std::make_unique<BackedCache>(MT_TRY(ExtentCache::make(cache_bytes)), store, std::move(neighbours));
   ExtentCache& cache = service->cache();
-  server.on_stream([&backed = *service, pass_key](
+  server.on_stream([&backed = *service, pass_key, check_name = std::move(check_name)](
                        wire::Connection& connection,
                        const wire::Principal& principal) -> Result<std::unique_ptr<wire::Session>> {
-    return std::make_unique<SocketSession>(connection, principal,
-                                           *MT_TRY(backed.reader_for(connection.loop())), pass_key);
+    return std::make_unique<SocketSession>(
+        connection, principal, *MT_TRY(backed.reader_for(connection.loop())), pass_key, check_name);
   });
   server.on("cache.drop", wire::Role::admin, wire::Lane::control,
             [&cache, &backed = *service](const wire::Principal&, const wire::Message&) {

@@ -148,6 +148,7 @@ Result<> TileSession::admit(wire::Ask ask) {
     const VersionId id = MT_TRY(catalog::identify(order.scan, order.nonce, key));
     last_version_ = {order.scan, order.nonce, id};
   }
+  if (!principal_.prefix.empty()) MT_TRY(host_.check_name(name, last_version_.id));
   const bool background = order.background || !leaf.on_voxels;
   Demand demand{last_version_.id,
                 leaf.type,

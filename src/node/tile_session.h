@@ -36,6 +36,8 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
     [[nodiscard]] virtual double load() const = 0;
     // How long the frame that is being handled had lain in the socket.
     [[nodiscard]] virtual Duration unread_for() const { return {}; }
+    // See TileService::NameCheck.
+    virtual Result<> check_name(std::string_view /*name*/, VersionId /*id*/) { return {}; }
   };
 
   // `pass_key` is for catalog::identify.

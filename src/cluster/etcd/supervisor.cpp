@@ -288,6 +288,11 @@ Membership EtcdSupervisor::view() {
 
 std::set<std::string> EtcdSupervisor::hubs() { return hubs_of(view(), joined({}, config_.founders)); }
 
+std::ptrdiff_t EtcdSupervisor::place() {
+  const std::set<std::string> members = hubs();
+  return std::distance(members.begin(), members.lower_bound(config_.address));
+}
+
 // This node comes first if it is one of them.
 std::vector<std::string> EtcdSupervisor::voters() {
   const Membership known = view();

@@ -47,6 +47,11 @@ class EtcdSupervisor {
   bool has_seat() { return own_status().seat.has_value(); }
   // See LocalMember::run. It is 0 after `leave`, so that other nodes turn to other members.
   [[nodiscard]] std::uint64_t run() const { return stopping_ ? 0 : member_.run(); }
+  [[nodiscard]] std::string own_endpoint() const { return member_.endpoint(); }
+  // The number of members that come before this node's, in an order that all share.
+  std::ptrdiff_t place();
+  // While it is set, the member's silence does not count against it.
+  void excuse_member(bool excused) { excused_ = excused; }
 
  private:
   static constexpr Duration kExchangeTimeout = 1s;
@@ -118,6 +123,7 @@ class EtcdSupervisor {
   const Time born_ = Clock::now();
   std::atomic<control::Agent*> agent_ = nullptr;
   std::atomic<bool> stopping_ = false;
+  std::atomic<bool> excused_ = false;
 
   std::mutex view_mutex_;  // Never held for long, and no other is taken under it.
   Membership view_;

@@ -101,7 +101,7 @@ void EtcdSupervisor::look_around(const std::set<std::string>& peers) {
 
 Duration EtcdSupervisor::tend_member(std::uint64_t generation, const MemberStatuses& statuses) {
   const auto status = etcd_.status();
-  {
+  if (status || !excused_) {
     const std::scoped_lock lock(member_mutex_);
     member_.note_status(status);
   }

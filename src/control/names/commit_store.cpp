@@ -181,6 +181,12 @@ Result<Json> CommitStore::offer(const CommitRecord& commit, bool first) {
   return Json{{"rank", commit.rank()}};
 }
 
+bool CommitStore::keeps_below(const std::string& name, const Rank& rank) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = kept_.find(name);
+  return found != kept_.end() && found->second.rank < rank;
+}
+
 void CommitStore::mend() {
   const std::scoped_lock writing(writing_);
   const Paths unread = load();

@@ -51,6 +51,8 @@ class CommitStore {
   // Keeps the commit record unless the node has a newer one, and answers with the rank now held. `first` is
   // for a change that has never been replicated.
   Result<Json> offer(const CommitRecord& commit, bool first);
+  // Whether it has a commit record of the name with a lower rank.
+  bool keeps_below(const std::string& name, const Rank& rank);
   // Takes in the commit records of disks that have returned, and writes again those that the disks have lost,
   // and the fence. It then notes which disks it does without, so that the next run does not wait for them.
   void mend();

@@ -1,5 +1,6 @@
 #include "control/names/rename.h"
 
+#include "control/names/purge_log.h"
 #include "control/names/rename_log.h"
 #include "control/names/version_records.h"
 #include "control/names/versions.h"
@@ -53,6 +54,7 @@ Result<> advance_rename(const Context& context, ScanRow row, ScanRow partner) {
     stamp_change(context, from.value);
     if (old.is_current(taken->id())) old.renaming_to.clear();
     let_go(from.value, taken->id());
+    log_departure(old, change);
     change.require(to).put(from);
   } else if (!leaving) {
     // The holders' records are about to pass to the new name, and the old name's numbers must outlast that.

@@ -27,6 +27,7 @@ constexpr std::size_t kListsAtOnce = 16;
 constexpr std::size_t kMostToldAtOnce = 16;  // More would cost a commit a handshake with every node.
 constexpr Duration kTellTime = 1s;
 constexpr Duration kListTime = 10s;
+constexpr Duration kFollowTime = 5s;  // For viewers to move on from a version that is replaced.
 
 struct HeldPage {
   std::vector<HeldVersion> held;
@@ -138,7 +139,13 @@ Result<> VersionRecords::put(VersionId id, const CommitRecord& commit, bool as_r
   const auto written = as_replica ? store_.records().put_anywhere(file_of(id, tag), dump(commit))
                                   : store_.records().put(file_of(id, tag), dump(commit));
   if (!written) return written.error().code == Code::not_found ? Result<>() : written;
+  const bool replaced = commit.record && vouches(commit.name, id);
   index(id, tag);
+  if (commit.is_current(id)) {
+    vouch(id, tag.rank, Time::max());
+  } else if (replaced) {
+    vouch(id, tag.rank, Clock::now() + kFollowTime);
+  }
   if (old) std::ignore = store_.records().remove(file_of(id, *old));  // Or the next reload does it.
   return {};
 }
@@ -157,6 +164,7 @@ std::optional<CommitRecord> VersionRecords::read(VersionId id) {
   auto commit = [&]() -> Result<CommitRecord> {
     return decode<CommitRecord>(MT_TRY(parse_json(MT_TRY(store_.records().read(file_of(id, *tag))))));
   }();
+  if (commit && commit->is_current(id)) vouch(id, tag->rank, Time::max());
   if (commit) return *std::move(commit);
   spdlog::warn("{}", commit.error().message);
   index(id, std::nullopt);
@@ -193,6 +201,7 @@ std::optional<RecordTag> VersionRecords::tag_of(VersionId id) {
 void VersionRecords::index(VersionId id, const std::optional<RecordTag>& tag) {
   const std::scoped_lock lock(mutex_);
   if (const auto old = tags_.extract(id)) by_name_.erase({old.mapped().name_hash, id});
+  vouchers_.erase(id);
   if (!tag) return;
   tags_[id] = *tag;
   by_name_.emplace(tag->name_hash, id);
@@ -205,6 +214,30 @@ std::optional<std::pair<Rank, VersionId>> VersionRecords::find_newest(const std:
   for (auto next = by_name_.lower_bound({hash, 0}); next != by_name_.end() && next->first == hash; ++next)
     newest = std::max(newest, std::optional(std::pair(tags_.at(next->second).rank, next->second)));
   return newest;
+}
+
+void VersionRecords::vouch(VersionId id, const Rank& rank, Time until) {
+  const std::scoped_lock lock(mutex_);
+  vouchers_[id] = {rank, until};
+}
+
+bool VersionRecords::vouches(const std::string& name, VersionId id) {
+  const std::uint64_t hash = name_hash(name);
+  const std::scoped_lock lock(mutex_);
+  const auto tag = tags_.find(id);
+  const auto voucher = vouchers_.find(id);
+  return tag != tags_.end() && voucher != vouchers_.end() && tag->second.name_hash == hash &&
+         tag->second.rank == voucher->second.rank && Clock::now() < voucher->second.until;
+}
+
+std::vector<VersionId> VersionRecords::ids_below(const std::string& name, const Rank& rank) {
+  const std::uint64_t hash = name_hash(name);
+  std::vector<VersionId> ids;
+  const std::scoped_lock lock(mutex_);
+  for (auto next = by_name_.lower_bound({hash, 0}); next != by_name_.end() && next->first == hash; ++next) {
+    if (tags_.at(next->second).rank < rank) ids.push_back(next->second);
+  }
+  return ids;
 }
 
 std::optional<Rank> VersionRecords::rank_of(const std::string& name) {

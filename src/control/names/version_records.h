@@ -45,12 +45,23 @@ class VersionRecords {
 
   // The rank of the name's newest record. Never blocks.
   std::optional<Rank> rank_of(const std::string& name);
+  // The versions whose records are of that name, with a lower rank. Never blocks.
+  std::vector<VersionId> ids_below(const std::string& name, const Rank& rank);
+  // Whether the version's record shows it as the scan of that name, or as replaced just now. Only a record
+  // that has been written or read in this run can. Never blocks.
+  bool vouches(const std::string& name, VersionId id);
+  std::optional<CommitRecord> read(VersionId id);
   std::optional<CommitRecord> newest(const std::string& name);
   // The newest record of any name.
   std::optional<CommitRecord> latest();
 
  private:
-  std::optional<CommitRecord> read(VersionId id);
+  struct Voucher {
+    Rank rank;  // Of the record.
+    Time until;
+  };
+
+  void vouch(VersionId id, const Rank& rank, Time until);
   Json list(VersionId first);
   std::optional<RecordTag> tag_of(VersionId id);
   std::optional<std::pair<Rank, VersionId>> find_newest(const std::string& name);
@@ -63,6 +74,7 @@ class VersionRecords {
   std::mutex mutex_;
   std::map<VersionId, RecordTag> tags_;
   std::set<std::pair<std::uint64_t, VersionId>> by_name_;
+  std::map<VersionId, Voucher> vouchers_;
 };
 
 // The nodes to which the record's layout gives at least one extent.

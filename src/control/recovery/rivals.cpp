@@ -49,12 +49,18 @@ bool takes_name(const CommitRecord& found, const CommitRecord& current) {
   return !current.record || found.origin_ms < current.origin_ms;
 }
 
-// The start is kept, so that a token's prefix still covers it.
-std::string own_name(const catalog::ScanRecord& record) {
-  const std::string suffix = fmt::format("~{:016x}", record.id());
-  std::string start = record.info.name;
-  while (!start.empty() && !check_scan_name(start + suffix)) start.pop_back();
-  return start + suffix;
+// By number, except that the newest description of some voxels stays their last. A rename may have given
+// earlier ones higher numbers.
+void sort_deleted(std::vector<Deleted>& deleted) {
+  std::map<VersionId, std::pair<std::uint64_t, std::uint64_t>> newest;  // Its epoch and its number.
+  for (const Deleted& old : deleted) {
+    auto& known = newest[old.record.id()];
+    known = std::max(known, std::pair(old.record.layout_epoch, old.record.info.version));
+  }
+  std::ranges::sort(deleted, {}, [&](const Deleted& old) {
+    return std::pair(std::min(old.record.info.version, newest.at(old.record.id()).second),
+                     old.record.layout_epoch);
+  });
 }
 
 // Gives `found` what `last` knows of the name's earlier versions.
@@ -72,7 +78,7 @@ void merge_pasts(CommitRecord& found, const CommitRecord& last) {
     return std::ranges::count(listed, old.record.id()) == 0 &&
            (replaced || !last.is_current(old.record.id()));
   });
-  std::ranges::sort(found.deleted, {}, [](const Deleted& old) { return old.record.info.version; });
+  sort_deleted(found.deleted);
   // Each addition drops the oldest of a full list, which must not then be taken for missing.
   for (const VersionId id : last.ended) {
     if (std::ranges::count(listed, id) == 0) found.end(id, last.number_of(id).value_or(0));
@@ -124,7 +130,7 @@ Result<bool> give_name(const Context& context, CommitRecord found) {
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     const VersionId id = found.record.value().id();
     const auto meta = MT_TRY(read_sound_meta(context));
-    const ScanRow own = MT_TRY(read_name(context, own_name(found.record.value())));
+    const ScanRow own = MT_TRY(read_name(context, rival_name(found.record.value().info.name, id)));
     const ScanRow row = MT_TRY(read_name(context, found.name));
     const CommitRecord& current = row.value.commit;
     const auto& record = current.record;
@@ -157,6 +163,12 @@ bool is_discarded(const Context& context, VersionId id) {
 }
 
 }  // namespace
+
+std::string rival_name(std::string name, VersionId id) {
+  const std::string suffix = fmt::format("~{:016x}", id);
+  while (!name.empty() && !check_scan_name(name + suffix)) name.pop_back();
+  return name + suffix;
+}
 
 void RecordIndex::add(NodeId node, const HeldVersion& held) {
   if (!held.record) return;

@@ -26,6 +26,10 @@ class RecordIndex {
   std::map<VersionId, std::pair<RecordTag, NodeId>> records_;
 };
 
+// The name that a version gets if another keeps `name`. It starts alike, so that a token's prefix still
+// covers it.
+std::string rival_name(std::string name, VersionId id);
+
 // Names those of the versions that nothing has ended, and takes them out of `versions`.
 // `records` must be from all nodes but one, or a version could seem to be the newest and not be.
 Result<> name_rivals(const Context& context, const RecordIndex& records, Unaccounted& versions);

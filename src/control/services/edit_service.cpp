@@ -5,6 +5,7 @@
 #include "control/names/corrections.h"
 #include "control/names/names.h"
 #include "control/names/pseudonyms.h"
+#include "control/names/purge_log.h"
 #include "control/names/version_records.h"
 #include "control/names/versions.h"
 #include "control/services/draft_service.h"
@@ -48,6 +49,8 @@ class Editor {
     MT_TRY(check_unprotected(commit_));
     succeed(context_, settings_, entry_, std::nullopt, change_);
     expire(entry_, commit_.deleted.size(), change_);
+    log_departure(commit_, change_);
+    log_purge(context_, change_);
     return "purged";
   }
 
@@ -204,6 +207,7 @@ Result<Json> edit(const Context& context, const wire::Principal& who, const Json
       if (MT_TRY(remove_drafts(context, who, name, in.ticket.drafts)) > 0) {
         if (!commit.stored().empty()) continue;  // That has changed the row.
         Change erasure;
+        log_purge(context, erasure);
         MT_TRY(erasure.commit(context.kv));
         return reply_with(context, std::nullopt);
       }
