@@ -114,6 +114,16 @@ TEST(Renames, ThatANameHasForgottenBringNoRemovedScanBack) {
   });
 }
 
+TEST(Renames, AreNotTakenForLoggedBesideAnOldNode) {
+  play_keeping([](Stage& stage) {
+    const auto logged = [&] { return stage.directory().call("scan.renames_logged", Json::object())->at("logged"); };
+    stage.world.kill(3);
+    EXPECT_EQ(logged(), true);
+    stage.world.machines[4].revision = 3;
+    EXPECT_EQ(logged(), false);
+  });
+}
+
 TEST(Renames, KeepACorrectedScansNumberAndEveryUndoUnderAUsedName) {
   play_keeping([](Stage& stage) {
     const VersionId removed = stage.ingest("used").id();

@@ -16,13 +16,14 @@ constexpr Duration kHealTime = 120s;
 // Anything else may happen to any number at once.
 class Schedule {
  public:
-  explicit Schedule(Scheduler& scheduler, bool drafts = false, ExtentId part_extents = control::kPartExtents)
+  explicit Schedule(Scheduler& scheduler, bool drafts = false, ExtentId part_extents = control::kPartExtents, NodeId voters = 3)
       : drafts_(drafts),
         scheduler_(scheduler),
-        world_(scheduler, 4 + scheduler.below(3)),
+        world_(scheduler, voters == 5 ? 6 : 4 + scheduler.below(3)),
         oracle_(world_),
         admin_(world_, {"admin", wire::Role::admin}) {
     world_.part_extents = part_extents;
+    world_.voters = voters;
   }
 
   Outcome run() {
@@ -284,6 +285,13 @@ Outcome run_schedule_in_parts(std::uint64_t seed) {
   Scheduler scheduler(seed);
   Outcome outcome;
   scheduler.run([&] { outcome = Schedule(scheduler, false, 7).run(); });
+  return outcome;
+}
+
+Outcome run_schedule_with_five_voters(std::uint64_t seed) {
+  Scheduler scheduler(seed);
+  Outcome outcome;
+  scheduler.run([&] { outcome = Schedule(scheduler, false, control::kPartExtents, 5).run(); });
   return outcome;
 }
 
