@@ -267,6 +267,47 @@ BUGS = [
     ("make no room for a move", "repair/place_job.cpp", "MT_TRY(make_room(census));", ""),
     ("search damaged entries", "names/search.cpp", "MT_TRY(check_entries(context.kv, entries));", ""),
     ("make a second key for pseudonyms", "names/pseudonyms.cpp", "none && !is_assured(context)", "false"),
+    ("discard a scan that is being renamed", "recovery/orphan_scan.cpp", "held.erase(one.id);", "(void)one;"),
+    (
+        "list without following renames",
+        "names/listing.cpp",
+        "MT_TRY(follow(context, renames, search.prefix, seen));",
+        "",
+    ),
+    ("undo tags with a replacement", "names/versions.cpp", "!(same_patient || shared)", "true"),
+    ("take a late maintenance", "services/maintenance_service.cpp", "return overtaken_change();", "{}"),
+    (
+        "take an old node's renames for logged",
+        "names/rename_log.cpp",
+        ".size() == running.size()",
+        ".size() <= running.size()",
+    ),
+    (
+        "end undo for long doubts",
+        "names/versions.cpp",
+        "doubt_bytes(longest) >",
+        "false && doubt_bytes(longest) >",
+    ),
+    (
+        "number the earlier descriptions first",
+        "names/rename.cpp",
+        "old.record.info) < record.info.version",
+        "old.record.info) > 0",
+    ),
+    (
+        "remove without a ticket",
+        "services/scan_service.cpp",
+        "if (ticket) MT_TRY(check_ticket(commit, *ticket));",
+        "",
+    ),
+    ("tag another patient's voxels", "names/versions.cpp", "|| other_patients(theirs, now)", ""),
+    ("take a late key for pseudonyms", "names/pseudonyms.cpp", "key.generation > after", "false"),
+    (
+        "undo tags with a correction",
+        "names/versions.cpp",
+        "record.info.attributes = stored.info.attributes;",
+        "",
+    ),
 ]
 
 
