@@ -7,6 +7,7 @@
 **Fix.** A node can now [take a part of its share](../rationing-a-repair.md), and the fullest nodes are spared while others have twice their room. A drain is rationed too.
 
 **Test.** `RepairEnds.*`. Before the fix, a sweep of the same story stalled in 24 of 120 runs between 89% and 96%. After it, none of 128 runs stalled at 93% or 96%, and 6 of 64 did at 97%. Repair may fill a node to 98%.
+On five real nodes with one scan, at the same size of scan and disks, 0.7.0 had not ended after 60 s, and the fix had within 8 s. Clients of 0.6.0 and 0.7.0 exported the rationed scan whole. That was one run each.
 `RepairEnds.RandomBadDisksShortagesAndDeathsDuringMoves` is new too. It gives the simulator unreadable disks and shortages, beside racks, read-only disks and deaths during moves. Once faults stop, all jobs must end, layouts must stop changing, every holder must have a sound copy, and a deleted version must still be there. It found nothing in 620 seeds.
 
 **Still open.** If all the room that is left is on one node, the extents whose last copy is there have nowhere to go. Other scans would first have to move. `RepairEnds.ThoughAllTheRoomThatIsLeftIsOnOneNode` is expected to fail.

@@ -71,5 +71,22 @@ TEST(Fitness, RoomInAnotherStripeGroupRepairsNothing) {
   EXPECT_EQ(cluster.without({}).irreparable, NodeSet{0});
 }
 
+TEST(Fitness, NorDoesTheRoomThatIsLeftForIngests) {
+  Cluster cluster({0, 0, 0}, 2);
+  for (const NodeId id : {1, 2}) cluster.set_disk(id, "ok", 25);
+  EXPECT_EQ(cluster.without({}).irreparable, NodeSet{0});
+  for (const NodeId id : {1, 2}) cluster.set_disk(id, "ok", 26);
+  EXPECT_EQ(cluster.without({}).irreparable, NodeSet{});
+}
+
+TEST(Fitness, NorDoesRoomInTheRackThatHasTheOtherCopies) {
+  Cluster cluster({1, 1, 2, 2}, 2);
+  cluster.set_disk(1, "ok", 10);
+  EXPECT_EQ(cluster.without({}).irreparable, NodeSet{0});
+  EXPECT_EQ(cluster.without({1}).irreparable, NodeSet{}) << "a rack's last node is repaired in the other";
+  cluster.add(4, 3);
+  EXPECT_EQ(cluster.without({}).irreparable, NodeSet{});
+}
+
 }  // namespace
 }  // namespace microtome::control

@@ -21,13 +21,29 @@ bool can_commit(const ClusterView& view, const Running& running) {
   return may_acknowledge(view, read_only, keepers);
 }
 
+// As in a repair, each node keeps its room for ingests, and copies do not leave a rack that they need.
+bool has_room_for_loss(const ClusterView& view, const Running& group, NodeId lost) {
+  const std::size_t copies = view.settings.copies;
+  const std::uint32_t rack = view.members.at(lost).rack;
+  std::vector<catalog::Layout::Member> others;
+  std::uint64_t anywhere = 0;
+  std::optional<std::uint64_t> in_its_rack;
+  for (const auto& [id, vitals] : group) {
+    if (id == lost) continue;
+    others.push_back({id, view.members.at(id).rack});
+    const std::uint64_t room = vitals.room_bytes - std::min(vitals.room_bytes, vitals.room_for_ingests());
+    anywhere += room;
+    if (rack != 0 && others.back().rack == rack) in_its_rack = in_its_rack.value_or(0) + room;
+  }
+  const bool stays_in_rack = in_its_rack && catalog::count_racks(others, copies + 1) == copies;
+  return group.at(lost).used_bytes <= (stays_in_rack ? *in_its_rack : anywhere);
+}
+
 // `group` has the active nodes of one stripe group.
 void judge_group(const ClusterView& view, const Running& group, Fitness& fitness) {
   const std::size_t copies = view.settings.copies;
   std::vector<catalog::Layout::Member> takers;
-  std::uint64_t room_bytes = 0;
   for (const auto& [id, vitals] : group) {
-    room_bytes += vitals.room_bytes;
     if (vitals.writable) takers.push_back({id, view.members.at(id).rack});
   }
   if (takers.size() >= copies) {
@@ -35,8 +51,7 @@ void judge_group(const ClusterView& view, const Running& group, Fitness& fitness
     fitness.racks = std::max(fitness.racks, catalog::count_racks(takers, copies));
   }
   for (const auto& [id, vitals] : group) {
-    if (group.size() > copies && vitals.used_bytes > room_bytes - vitals.room_bytes)
-      fitness.irreparable.insert(id);
+    if (group.size() > copies && !has_room_for_loss(view, group, id)) fitness.irreparable.insert(id);
   }
 }
 
