@@ -40,11 +40,32 @@ bool nearly_full(const Vitals& vitals, std::uint64_t room_bytes, std::uint64_t c
 
 }  // namespace
 
-void Planner::plan_expiry(std::vector<ControllerJob>& jobs) const {
+std::span<const Deletion> Planner::overdue(std::span<const Deletion> deletions) const {
   const auto due = [&](const Deletion& one) { return older(one.since, view_.settings.keep_deleted_s); };
+  return {deletions.begin(), std::ranges::find_if_not(deletions, due)};
+}
+
+bool Planner::is_silent(const Aged<Pending>& pending) const {
+  const bool is_draft = !pending.row.value.draft.empty();
+  const Settings& settings = view_.settings;
+  return older(pending.since, std::max(settings.abandon_after_s, is_draft ? settings.keep_drafts_s : 0));
+}
+
+bool Planner::is_overdue(const ControllerJob& job) const {
+  if (job.kind == ControllerJob::Kind::abandon) {
+    const auto pending = mirror_.pending.find(job.subject);
+    return pending != mirror_.pending.end() && is_silent(pending->second);
+  }
+  const auto list = mirror_.deletions.find(job.subject);
+  return list != mirror_.deletions.end() &&
+         std::ranges::any_of(overdue(list->second), [&](const Deletion& one) {
+           return one.id == job.id && one.version == job.version;
+         });
+}
+
+void Planner::plan_expiry(std::vector<ControllerJob>& jobs) const {
   for (const auto& [name, list] : mirror_.deletions) {
-    if (const auto kept = std::ranges::find_if_not(list, due); kept != list.begin())
-      jobs.push_back(expiry_of(name, *std::prev(kept)));
+    if (const auto due = overdue(list); !due.empty()) jobs.push_back(expiry_of(name, due.back()));
   }
   NodeSet full = cramped();
   std::erase_if(full, [&](NodeId node) {
@@ -96,7 +117,48 @@ std::vector<ControllerJob> Planner::idle_drafts_on(const NodeSet& nodes) const {
   return jobs;
 }
 
-Result<> Jobs::end_deleted(const ControllerJob& job, Older older) {
+std::optional<Grounds> Grounds::if_overdue(const Planner& planner, const ControllerJob& job) {
+  return planner.is_overdue(job) ? std::optional(Grounds(job, std::nullopt)) : std::nullopt;
+}
+
+std::optional<Grounds> Grounds::if_room_lacks(const Context& context, ReplicaAudit& audit,
+                                              const ControllerJob& job, Needs& needs) {
+  const ExtentId extents =
+      audit.with([&](Mirror& mirror) { return mirror.scan(mirror.subject_of(job.id).value_or("")).extents; });
+  const auto rooms = ask_each(context, nodes_in(needs), AskRoom(job.id, extents), kSilence);
+  audit.with([&](const Mirror& mirror) {
+    std::erase_if(needs, [&](const auto& need) {
+      const auto& [node, bytes] = need;
+      return !rooms.contains(node) ||
+             rooms.at(node).room_bytes >= mirror.node(node).vitals.wanted_room(bytes);
+    });
+  });
+  const bool is_draft = job.kind == ControllerJob::Kind::abandon;
+  const auto holder = audit.with([&](const Mirror& mirror) {
+    return std::ranges::find_if(needs, [&](const auto& need) {
+      const auto& [node, bytes] = need;
+      const Room& room = rooms.at(node);
+      return room.held_extents > 0 &&
+             (!is_draft || nearly_full(mirror.node(node).vitals, room.room_bytes, bytes));
+    });
+  });
+  return holder != needs.end() ? std::optional(Grounds(job, holder->first)) : std::nullopt;
+}
+
+Result<> Jobs::end_overdue(const ControllerJob& job) {
+  const auto view = context_.view.get();
+  const auto grounds = audit_.with([&](Mirror& mirror) {
+    return Grounds::if_overdue(Planner(mirror, *view, context_.runtime.now()), job);
+  });
+  return grounds ? end(*grounds) : overtaken();
+}
+
+Result<> Jobs::end(const Grounds& grounds) {
+  return grounds.job().kind == ControllerJob::Kind::abandon ? abandon_silent(grounds) : end_deleted(grounds);
+}
+
+Result<> Jobs::end_deleted(const Grounds& grounds) {
+  const ControllerJob& job = grounds.job();
   Change change = fenced().require(MT_TRY(read_sound_meta(context_)));
   ScanRow row = MT_TRY(read_name(context_, job.subject));
   auto& deleted = row.value.commit.deleted;
@@ -107,8 +169,8 @@ Result<> Jobs::end_deleted(const ControllerJob& job, Older older) {
   MT_TRY(check_replicable(context_, job.subject));
   const catalog::ScanRecord record = last->record;
   stamp_change(context_, row.value);
-  if (older == Older::stay) std::rotate(deleted.begin(), last, std::next(last));
-  expire(row.value, older == Older::stay ? 1 : last - deleted.begin() + 1, change);
+  if (grounds.cramped()) std::rotate(deleted.begin(), last, std::next(last));
+  expire(row.value, grounds.cramped() ? 1 : last - deleted.begin() + 1, change);
   MT_TRY(change.put(row).commit(context_.kv));
   tell_holders(context_, record, MT_TRY(read_name(context_, job.subject)).value);
   return {};
@@ -154,31 +216,14 @@ Result<> Jobs::make_room(Needs needs) {
 }
 
 Result<> Jobs::give_up(const ControllerJob& expiry, Needs& needs) {
-  const ExtentId extents = audit_.with(
-      [&](Mirror& mirror) { return mirror.scan(mirror.subject_of(expiry.id).value_or("")).extents; });
-  const auto rooms = ask_each(context_, nodes_in(needs), AskRoom(expiry.id, extents), kSilence);
-  audit_.with([&](const Mirror& mirror) {
-    std::erase_if(needs, [&](const auto& need) {
-      const auto& [node, bytes] = need;
-      return !rooms.contains(node) ||
-             rooms.at(node).room_bytes >= mirror.node(node).vitals.wanted_room(bytes);
-    });
-  });
+  const auto grounds = Grounds::if_room_lacks(context_, audit_, expiry, needs);
+  if (!grounds) return {};
   const bool is_draft = expiry.kind == ControllerJob::Kind::abandon;
-  const auto holder = audit_.with([&](const Mirror& mirror) {
-    return std::ranges::find_if(needs, [&](const auto& need) {
-      const auto& [node, bytes] = need;
-      const Room& room = rooms.at(node);
-      return room.held_extents > 0 &&
-             (!is_draft || nearly_full(mirror.node(node).vitals, room.room_bytes, bytes));
-    });
-  });
-  if (holder == needs.end()) return {};
   spdlog::info("giving up {}, since node {} needs the room",
                is_draft ? "an idle draft"
                         : fmt::format("the deleted version {} of {}", expiry.version, dump(expiry.subject)),
-               holder->first);
-  MT_TRY(is_draft ? abandon_silent(expiry) : end_deleted(expiry, Older::stay));
+               grounds->cramped().value_or(kAnyNode));
+  MT_TRY(end(*grounds));
   std::ignore = MT_TRY(audit_.follow(Freshness::linearizable));
   return reclaim(key::garbage(expiry.id));
 }

@@ -19,14 +19,13 @@ Result<> Jobs::run(const ControllerJob& job) {
     case ControllerJob::Kind::reclaim:
       return reclaim(job.subject);
     case ControllerJob::Kind::expire:
-      return end_deleted(job, Older::end_too);
+    case ControllerJob::Kind::abandon:
+      return end_overdue(job);
     case ControllerJob::Kind::make_room: {
       Needs none;
       for (const NodeId node : context_.view.get()->nodes()) none[node] = 0;
       return make_room(none);
     }
-    case ControllerJob::Kind::abandon:
-      return abandon_silent(job);
     case ControllerJob::Kind::enrol:
       return enrol(job);
   }
@@ -68,7 +67,8 @@ Result<> Jobs::replicate_again(const std::string& name) {
   return replicated ? overtaken() : std::unexpected(replicated.error());
 }
 
-Result<> Jobs::abandon_silent(const ControllerJob& job) {
+Result<> Jobs::abandon_silent(const Grounds& grounds) {
+  const ControllerJob& job = grounds.job();
   const auto pending = MT_TRY(read_row<Pending>(context_.kv, job.subject));
   if (pending.modified != job.revision || !MT_TRY(abandon(context_, pending, fenced(), IngestEnd::expired)))
     return overtaken();

@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "control/names/names.h"
+#include "control/repair/grounds.h"
 #include "control/repair/planner.h"
 #include "control/repair/replica_audit.h"
 #include "control/repair/slow_links.h"
@@ -40,15 +41,16 @@ class Jobs {
   // lacks extents. If some were `short_of_copies` at the start, only a change in those counts.
   Result<NodeSet> await_trims(wire::Calls& calls, const catalog::ScanRecord& record, const NodeSet& holders,
                               bool short_of_copies);
-  enum class Older : std::uint8_t { end_too, stay };  // The name's deleted versions before the job's.
-  Result<> end_deleted(const ControllerJob& job, Older older);
+  Result<> end_overdue(const ControllerJob& job);
+  Result<> end(const Grounds& grounds);
+  Result<> end_deleted(const Grounds& grounds);
   // Drops the nodes that have room by now, and frees the version if it lies on any of the rest.
   Result<> give_up(const ControllerJob& expiry, Needs& needs);
   // Whether anything could be given up on a node that lacks room for so much.
   bool may_make_room(std::uint64_t most_bytes);
   Result<> reclaim(const std::string& key);
   Result<> undo_abandonment(const Row<Garbage>& order);
-  Result<> abandon_silent(const ControllerJob& job);
+  Result<> abandon_silent(const Grounds& grounds);
   Result<> enrol(const ControllerJob& job);
 
   // The members of the layout that have a share of the version.

@@ -160,9 +160,7 @@ void Planner::plan_members(std::vector<ControllerJob>& jobs) const {
 
 void Planner::plan_garbage(std::vector<ControllerJob>& jobs) const {
   for (const auto& [key, pending] : mirror_.pending) {
-    const bool is_draft = !pending.row.value.draft.empty();
-    const Settings& settings = view_.settings;
-    if (older(pending.since, std::max(settings.abandon_after_s, is_draft ? settings.keep_drafts_s : 0))) {
+    if (is_silent(pending)) {
       jobs.push_back(
           {.kind = ControllerJob::Kind::abandon, .subject = key, .revision = pending.row.modified});
     }

@@ -87,6 +87,8 @@ class Planner {
   // The commit records of enough of the nodes that are not lost have been compared with the
   // catalog. Nothing is freed or abandoned before then.
   [[nodiscard]] bool verified() const;
+  // Whether the time is up for what a job would expire or abandon.
+  [[nodiscard]] bool is_overdue(const ControllerJob& job) const;
   // The jobs that would expire the deleted versions which have extents on the nodes, the oldest first. Those
   // that are within their grace period are left out.
   [[nodiscard]] std::vector<ControllerJob> expendable_on(const NodeSet& nodes) const;
@@ -105,6 +107,9 @@ class Planner {
   [[nodiscard]] Member judged(Member member, bool may_lose) const;
   void plan_garbage(std::vector<ControllerJob>& jobs) const;
   void plan_expiry(std::vector<ControllerJob>& jobs) const;
+  // Those of a name's deleted versions whose time is up.
+  [[nodiscard]] std::span<const Deletion> overdue(std::span<const Deletion> deletions) const;
+  [[nodiscard]] bool is_silent(const Aged<Pending>& pending) const;
   [[nodiscard]] bool needs_replicating(const std::string& name, const ScanState& scan) const;
   [[nodiscard]] double danger(const ScanState& scan) const;
   [[nodiscard]] bool needs_placing(const ScanState& scan);
