@@ -68,10 +68,14 @@ bool describe(X509* certificate, const std::string& name, int days, EVP_PKEY* ke
          X509_set_pubkey(certificate, key) == 1;
 }
 
-// Without an issuer, the certificate signs itself.
+Key read_key(const std::string& pem) {
+  return Key(PEM_read_bio_PrivateKey(reading(pem).get(), nullptr, wire::no_passphrase, nullptr));
+}
+
+// Without an issuer, the certificate signs itself. Without a key, it gets a new one.
 Result<Identity> issue(const std::string& name, int days, const Extensions& extensions, X509* issuer,
-                       EVP_PKEY* issuer_key) {
-  const Key key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+                       EVP_PKEY* issuer_key, Key key = {}) {
+  if (!key) key.reset(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
   const Certificate certificate(X509_new());
   if (!key || !describe(certificate.get(), name, days, key.get()))
     return openssl_failed("make a certificate");
@@ -96,10 +100,9 @@ Result<Identity> issue(const std::string& name, int days, const Extensions& exte
 }
 
 Result<Identity> issue_leaf(const Identity& authority, const char* name, int days, const char* purposes,
-                            const std::vector<Address>& hosts) {
+                            const std::vector<Address>& hosts, Key key = {}) {
   const Certificate issuer = read_certificate(authority.cert_pem);
-  const Key issuer_key(
-      PEM_read_bio_PrivateKey(reading(authority.key_pem).get(), nullptr, wire::no_passphrase, nullptr));
+  const Key issuer_key = read_key(authority.key_pem);
   if (!issuer_key && authority.key_pem.contains("ENCRYPTED")) {
     ERR_clear_error();
     return fail(Code::invalid, "the authority's key has a passphrase; remove that with `openssl pkey`");
@@ -113,7 +116,7 @@ Result<Identity> issue_leaf(const Identity& authority, const char* name, int day
                 {NID_ext_key_usage, purposes},
                 {NID_authority_key_identifier, "keyid"},
                 {NID_subject_alt_name, fmt::format("{}", fmt::join(names, ","))}},
-               issuer.get(), issuer_key.get());
+               issuer.get(), issuer_key.get(), std::move(key));
 }
 
 // A kind of name that the constraints do not mention is unconstrained, and a permitted domain takes in all
@@ -176,9 +179,12 @@ Result<Identity> make_gateway_authority(const std::string& name, const std::vect
                nullptr, nullptr);
 }
 
-Result<Identity> issue_gateway_certificate(const Identity& authority, const std::vector<Address>& hosts) {
-  Identity server =
-      MT_TRY(issue_leaf(authority, "Microtome gateway", kGatewayCertificateDays, "serverAuth", hosts));
+Result<Identity> issue_gateway_certificate(const Identity& authority, const std::vector<Address>& hosts,
+                                           const std::string& key_pem) {
+  Key key = read_key(key_pem);
+  ERR_clear_error();
+  Identity server = MT_TRY(issue_leaf(authority, "Microtome gateway", kGatewayCertificateDays, "serverAuth",
+                                      hosts, std::move(key)));
   MT_TRY(verify_server(server, authority));
   return server;
 }

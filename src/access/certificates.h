@@ -31,7 +31,9 @@ Result<Identity> make_gateway_authority(const std::string& name, const std::vect
 inline constexpr int kGatewayCertificateDays = 396;
 
 // Fails as `invalid` if a browser would refuse the result, as when the authority is for other hosts.
-Result<Identity> issue_gateway_certificate(const Identity& authority, const std::vector<Address>& hosts);
+// It is for the key in `key_pem`, or for a new one if that holds none which a gateway could use.
+Result<Identity> issue_gateway_certificate(const Identity& authority, const std::vector<Address>& hosts,
+                                           const std::string& key_pem = "");
 
 // From the system's secure generator.
 std::string random_hex(std::size_t bytes);

@@ -41,14 +41,18 @@ Result<> issue(const Options& options, const Globals& globals) {
   const std::string ca = dir / kAuthority;
   const std::string cert = dir / "server.pem";
   const std::string key = dir / "server-key.pem";
-  const auto identity = access::issue_gateway_certificate(MT_TRY(authority_in(dir, name, hosts)), hosts);
+  // A renewal keeps the key, so that replacing the certificate is its only step.
+  const Result<std::string> old_key = read_file(key);
+  if (!old_key && old_key.error().code != Code::not_found) return std::unexpected(old_key.error());
+  const auto identity =
+      access::issue_gateway_certificate(MT_TRY(authority_in(dir, name, hosts)), hosts, old_key.value_or(""));
   if (!identity) {
     return fail(Code::invalid,
                 "{} cannot sign for these hosts ({}); name another --dir to make a new authority", ca,
                 identity.error().message);
   }
+  if (old_key != identity->key_pem) MT_TRY(write_file_durably(key, identity->key_pem));
   MT_TRY(write_file_durably(cert, identity->cert_pem));
-  MT_TRY(write_file_durably(key, identity->key_pem));
   globals.print({{"ca", ca}, {"cert", cert}, {"key", key}, {"days", access::kGatewayCertificateDays}},
                 fmt::format("Give the gateway --tls-cert {} --tls-key {}\nBrowsers must trust {}\n"
                             "Keep {} off the gateway, and repeat this command within {} days",

@@ -80,6 +80,20 @@ def test_a_certificate_suits_browsers_and_is_renewed_under_the_same_authority(mi
     assert openssl(*verify, "-verify_hostname", "localhost", made["cert"]).returncode == 0
 
 
+def test_a_renewal_changes_one_file_so_that_no_crash_parts_the_certificate_from_its_key(microtome, tmp_path):
+    def renew():
+        microtome("certificate", "--dir", tmp_path, "--host", "localhost")
+        ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(
+            tmp_path / "server.pem", tmp_path / "server-key.pem"
+        )
+        return {path.name: path.read_bytes() for path in tmp_path.glob("*.pem")}
+
+    before, after = renew(), renew()
+    assert [name for name in before if before[name] != after[name]] == ["server.pem"]
+    (tmp_path / "server-key.pem").write_text("half written")
+    assert renew()["server-key.pem"] != before["server-key.pem"]
+
+
 def test_a_gateway_needs_no_token_and_takes_a_renewed_certificate(cluster, tmp_path):
     cluster("client-file", "-o", tmp_path / "gateway.json")
     tokenless = Program(tmp_path / "gateway.json")
