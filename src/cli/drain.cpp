@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -18,6 +20,19 @@ bool is_diskless(const Json& node) {
   return std::ranges::none_of(node.at("disk_status"), [](const Json& disk) {
     return store::DiskStatus{.state = disk.at("state")}.readable();
   });
+}
+
+// A scan does not leave a node while another of its holders is down, until that is back or lost.
+std::string awaited_holders(const Json& nodes) {
+  std::vector<std::string> down;
+  for (const Json& node : nodes) {
+    if (node.at("state") != "down") continue;
+    down.push_back(dump(node.at("id")) + (node.contains("maintenance_s") ? " (in maintenance)" : ""));
+  }
+  if (down.empty()) return "";
+  return fmt::format(
+      "the scans that it shares with these nodes wait until they are back, or count as lost: {}",
+      fmt::join(down, ", "));
 }
 
 Result<> wait_until_drained(Admin& admin, NodeId id) {
@@ -47,6 +62,7 @@ Result<> wait_until_drained(Admin& admin, NodeId id) {
     } else if (status.at("pending_ingests") != 0 && status.at("moving_scans") == 0) {
       obstacle = "waiting for any ingest in progress that writes to the node";
     }
+    if (obstacle.empty()) obstacle = awaited_holders(status.at("nodes"));
     if (!obstacle.empty() && std::exchange(said, obstacle) != obstacle) remark("{}\n", obstacle);
   }
 }

@@ -115,10 +115,16 @@ Result<> show_status(const Globals& globals, bool check) {
   std::vector<std::string> problems;
   for (cluster::Problem& problem : cluster::find_problems(status, health))
     problems.push_back(std::move(problem.text));
-  if (seen.reporter) problems.push_back(describe_bad_link(seen));
+  if (!seen.unreached.empty()) problems.push_back(describe_bad_link(seen));
+  if (check && problems.empty()) {
+    for (const auto& [node, unreached] : client::find_broken_links(status, admin.rpc()))
+      problems.push_back(describe_bad_link({.first = node, .unreached = unreached}));
+  }
   status["catalog_health"] = health.value_or(Json());
   status["problems"] = problems;
   status["warnings"] = cluster::find_warnings(status);
+  for (const Json& warning : health ? health->value("warnings", Json()) : Json())
+    status["warnings"].push_back(warning);
   add_local_facts(status, globals.cluster);
   globals.print(status, describe(status));
   if (check && !problems.empty()) return fail(Code::damaged, "the check failed: {}", problems.front());

@@ -149,6 +149,18 @@ TEST(Voters, HealthNamesAMissingVoterAnAlarmAndACrowdedRack) {
   EXPECT_TRUE(problems(abc(), in_racks({0, 0, 0}), statuses).contains("NOSPACE"));
 }
 
+TEST(Voters, HealthNamesARackThatHasMostOfThemThoughNoneCanMove) {
+  const Membership five{.generation = 1, .voters = {"a", "b", "c", "e", "f"}};
+  const auto health = [&](const std::vector<std::uint32_t>& racks) {
+    return catalog_health(five, in_racks(racks), running(five));
+  };
+  EXPECT_TRUE(health({1, 1, 1, 1, 2, 3}).unsafe_racks.at(0).contains("Rack 1 has 3 of the catalog's 5"));
+  EXPECT_EQ(health({1, 1, 1, 2, 2, 2}).unsafe_racks, Names());
+  EXPECT_EQ(health({1, 1, 1, 2, 2, 2}).warnings.size(), 1);
+  for (const CatalogHealth& safe : {health({1, 1, 2, 2, 3, 3}), health({0, 0, 0, 0, 0, 0})})
+    EXPECT_EQ(safe.unsafe_racks.size() + safe.warnings.size(), 0);
+}
+
 // One more stop would then lose the quorum.
 TEST(Voters, HealthNamesASilentVoterOfFour) {
   const Membership four{.generation = 1, .voters = {"a", "b", "c", "d"}};

@@ -1,8 +1,6 @@
 // Stories in which an operator acts on what `status` and `drain` say.
 #include "client/status.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/stage.h"
 
 namespace microtome::sim {
@@ -98,7 +96,7 @@ TEST(Status, DoesNotWaitForTheReportOfANodeThatIsCutOffFromAllOthers) {
 }
 
 // A report is made by one node, and no node reaches both sides. Clients do.
-TEST(KnownIssues, StatusCallsNoScanDamagedThatClientsReadAcrossASplit) {
+TEST(Status, CallsNoScanDamagedThatClientsReadAcrossASplit) {
   play(6, [](Stage& stage) {
     stage.start_all();
     for (const char* name : {"a", "b", "c"}) stage.ingest(name);
@@ -109,8 +107,43 @@ TEST(KnownIssues, StatusCallsNoScanDamagedThatClientsReadAcrossASplit) {
         stage.world.weather.cuts.insert({{small, large}, {large, small}});
     }
     stage.clock.sleep(100s);
-    const Json damaged = status_through(stage, 0).report.at("damaged_scans");
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(damaged, Json::array()), "damaged");
+    const client::Status status = status_through(stage, 0);
+    EXPECT_EQ(status.report.at("damaged_scans"), Json::array());
+    EXPECT_EQ(status.report.at("unreachable"), 0);
+    EXPECT_EQ(status.unreached, (std::vector<NodeId>{4, 5}));
+    for (const NodeId small : {4, 5}) stage.world.kill(small);
+    EXPECT_NE(status_through(stage, 0).report.at("damaged_scans"), Json::array());
+  });
+}
+
+TEST(Status, FindsABrokenLinkBetweenTwoOtherNodes) {
+  play(6, [](Stage& stage) {
+    stage.start_all();
+    const Json report = stage.status();
+    const auto links = [&] {
+      return client::find_broken_links(report, *stage.admin.rpc, stage.admin.process);
+    };
+    EXPECT_EQ(links(), client::BrokenLinks());
+    stage.world.weather.cuts.insert({{3, 4}, {4, 3}});
+    stage.world.kill(5);
+    EXPECT_EQ(links(), (client::BrokenLinks{{3, {4}}, {4, {3}}}));
+  });
+}
+
+TEST(Status, NamesEveryHarmedScanThoughOneReplyHoldsOnlyAFew) {
+  play(6, [](Stage& stage) {
+    stage.start_all();
+    for (const char* name : {"a", "b", "c", "d", "e"}) stage.ingest(name);
+    for (const NodeId node : {4, 5}) stage.world.kill(node);
+    for (const char* list : {"unreachable_scans", "damaged_scans"}) {
+      const Json all = stage.status().at(list);
+      EXPECT_GT(all.size(), 2);
+      EXPECT_EQ(stage.directory().call("cluster.status", {{"names", {{"bytes", 8}}}}).value().at(list).size(),
+                2);
+      const auto paged = client::ask_status(stage.directory(), *stage.admin.rpc, stage.admin.process, 8);
+      EXPECT_EQ(paged.value().report.at(list), all);
+      stage.clock.sleep(100s);
+    }
   });
 }
 

@@ -2,6 +2,8 @@
 
 import os
 import pwd
+import select
+import subprocess
 
 import pytest
 from conftest import BINARY, wait_until
@@ -50,10 +52,24 @@ def test_a_file_that_python_replaces_keeps_its_group(tmp_path, monkeypatch):
     assert (path.stat().st_gid, path.stat().st_mode & 0o777) == (4242, 0o640)
 
 
-@pytest.mark.xfail(reason="a deleted version makes no node needed", raises=AssertionError, strict=True)
 def test_a_node_with_a_deleted_versions_only_copies_is_needed(start_cluster):
     cluster = start_cluster(nodes=4, disks=1)
     cluster("ingest", "phantom:1", "--name", "ct", "--dims", "200,200,200")
     cluster("rm", "ct")
     cluster.kill(2, 3)
-    assert any(node["needed_by"] for node in cluster.status()["nodes"])
+    status = cluster.status()
+    assert any(node["needed_by"] for node in status["nodes"])
+    assert not any("only copies" in problem for problem in status["problems"])
+
+
+def test_a_drain_says_that_it_waits_for_a_holder_in_maintenance(start_cluster):
+    cluster = start_cluster(nodes=5, disks=1)
+    cluster("ingest", "phantom:1", "--name", "ct", "--dims", "200,200,200")
+    cluster("maintenance", 3, "--for-s", 600)
+    cluster.kill(3)
+    with cluster.popen("drain", 4, stderr=subprocess.PIPE) as drain:
+        try:
+            assert select.select([drain.stderr], [], [], 20)[0]
+            assert "3 (in maintenance)" in os.read(drain.stderr.fileno(), 4096).decode()
+        finally:
+            drain.kill()

@@ -52,6 +52,21 @@ Crowding crowding_with(const std::string& address, Addresses voters, const Hosts
   return least;
 }
 
+// With two racks one always has most of the voters. With more, the cluster is meant to do without any one.
+void check_racks(const Membership& view, const Hosts& hosts, CatalogHealth& health) {
+  std::map<std::uint32_t, std::size_t> voters;  // By rack.
+  for (const auto& [address, host] : hosts) {
+    if (host.rack != 0 && host.present && !host.leaving) voters[host.rack] += view.voters.count(address);
+  }
+  for (const auto& [rack, count] : voters) {
+    if (voters.size() < 2 || view.voters.size() < 3 || view.voters.size() - count >= view.quorum()) continue;
+    (voters.size() > 2 ? health.unsafe_racks : health.warnings)
+        .push_back(fmt::format("Rack {} has {} of the catalog's {} voters, so no scan would open without it. "
+                               "If that lasts, add nodes to other racks.",
+                               rack, count, view.voters.size()));
+  }
+}
+
 }  // namespace
 
 void add_host(Hosts& hosts, const std::string& address, const Host& host) {
@@ -174,6 +189,7 @@ CatalogHealth catalog_health(const Membership& view, const Hosts& hosts, const M
   };
   if (view.voters.size() == wanted && std::ranges::any_of(rank_hosts(view, hosts), spreads))
     health.problems.emplace_back("Some of the catalog's voters share a rack, while another rack has fewer.");
+  check_racks(view, hosts, health);
   return health;
 }
 

@@ -66,9 +66,13 @@ struct CatalogHealth {
   bool lost = false;                  // Only `catalog found` can mend it.
   std::size_t quorum = 0;
   std::set<std::string> running{};  // The addresses of the voters that are.
+  // Sentences on a rack that the catalog cannot do without. With two racks that cannot be helped, and is only
+  // a warning.
+  std::vector<std::string> unsafe_racks{};
+  std::vector<std::string> warnings{};
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CatalogHealth, voters, wanted_voters, alarms, problems, lost,
-                                                quorum, running)
+                                                quorum, running, unsafe_racks, warnings)
 
 CatalogHealth catalog_health(const Membership& view, const Hosts& hosts, const MemberStatuses& statuses);
 

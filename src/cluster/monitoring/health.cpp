@@ -81,7 +81,7 @@ std::string describe_cluster(const Json& status, const Result<Json>& catalog) {
   add("extents_unreachable", status.at("unreachable"),
       "Extents that no client can read now, and that may come back.");
   add("extents_lost", status.at("lost"), "Extents of which no node has a good copy.");
-  add("scans_damaged", status.at("damaged_scans"),
+  add("scans_damaged", status.value("damaged_count", status.at("damaged_scans")),
       "Scans with an extent that is lost, or that only a lost node may have.");
   add("scans_moving", status.at("moving_scans"), "Scans that are changing their layout.");
   add("ingests_pending", status.at("pending_ingests"), "Ingests in progress.");
@@ -123,13 +123,13 @@ Health::Health(const NodeConfig& config, store::Store& store, wire::Rpc& rpc, Ro
       cluster_(empty_on_failure([this]() -> Result<std::string> {
                  auto catalog = std::async(std::launch::async | std::launch::deferred,
                                            [this] { return ask("catalog.health"); });
-                 const Json status = MT_TRY(ask("cluster.status"));
+                 const Json status = MT_TRY(ask("cluster.status", {{"names", Json::object()}}));
                  return describe_cluster(status, catalog.get());
                }),
                kLifetime) {}
 
-Result<Json> Health::ask(const std::string& method) const {
-  return MT_TRY(rpc_.call(self_, method, {}, kCallTimeout)).fields;
+Result<Json> Health::ask(const std::string& method, const Json& fields) const {
+  return MT_TRY(rpc_.call(self_, method, {fields}, kCallTimeout)).fields;
 }
 
 std::string Health::page() {

@@ -24,7 +24,7 @@ class Health {
 
  private:
   // Sends this node a request that `microtome status` sends.
-  [[nodiscard]] Result<Json> ask(const std::string& method) const;
+  [[nodiscard]] Result<Json> ask(const std::string& method, const Json& fields = Json::object()) const;
 
   wire::Rpc& rpc_;
   const wire::Peer self_;

@@ -151,7 +151,9 @@ std::vector<Problem> find_problems(const Json& status, const Result<Json>& catal
   for (const Json& node : status.at("nodes")) {
     if (node.at("needed_by") != 0) needed.push_back(node.at("id"));
   }
-  if (!needed.empty())
+  // A node that only deleted versions need raises no alarm.
+  const auto any = [&](const char* key) { return status.value(key, Json(0)) != 0; };
+  if (!needed.empty() && (any("unreachable") || any("lost") || any("unassessed_scans")))
     problems.emplace_back(Kind::unreachable, "their only copies may be on these nodes: " + some_of(needed));
   count(Kind::unassessed, "unassessed_scans",
         "scans have not been examined yet, and may be damaged; run `microtome status` again");
@@ -177,6 +179,8 @@ std::vector<Problem> find_problems(const Json& status, const Result<Json>& catal
     problems.emplace_back(Kind::voters,
                           "the catalog's voters could not be counted: " + catalog.error().message);
   for (const Json& problem : catalog ? catalog->at("problems") : Json::array())
+    problems.emplace_back(Kind::voters, problem.get<std::string>());
+  for (const Json& problem : catalog ? catalog->value("unsafe_racks", Json()) : Json())
     problems.emplace_back(Kind::voters, problem.get<std::string>());
   if (lacks_controller(status))
     problems.emplace_back(Kind::controller, "no node is the controller, so nothing is repaired or freed");

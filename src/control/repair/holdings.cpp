@@ -81,14 +81,16 @@ Holdings::Holdings(wire::Router& router, const Context& context, store::Store& s
   };
   add("holdings.audit", wire::Lane::bulk,
       [this](const Json& in) -> Result<Json> { return MT_TRY(audit(in)); });
-  add("holdings.locate", wire::Lane::bulk, [this](const Json& in) -> Result<Json> {
-    LocateReply reply = compare(in);
-    if (!reply.holding.lacks.ids.empty() || !reply.holding.spares.ids.empty() || reply.duplicates > 0) {
-      const std::scoped_lock lock(mutex_);
-      complete_.erase(in.at("version").at("id").get<VersionId>());
-    }
-    return reply;
-  });
+  // An admin's `status` asks too, if its client reaches nodes that the others do not.
+  serve(router, "holdings.locate", wire::Role::admin, wire::Lane::bulk,
+        [this](const auto&, const Json& in) -> Result<Json> {
+          LocateReply reply = compare(in);
+          if (!reply.holding.lacks.ids.empty() || !reply.holding.spares.ids.empty() || reply.duplicates > 0) {
+            const std::scoped_lock lock(mutex_);
+            complete_.erase(in.at("version").at("id").get<VersionId>());
+          }
+          return reply;
+        });
   using wire::Lane;
   wire::serve<AskRoom>(router, wire::Role::node, Lane::bulk, [this](const auto&, const AskRoom& in) {
     Room room;

@@ -18,6 +18,31 @@ constexpr Duration kReportTime = 15s;
 constexpr Duration kLoadPoll = 250ms;
 constexpr std::uint64_t kRetrySpreadMs = 100;
 
+// The names of a report's damaged and unreachable scans may not fit in a message. A caller that gives `names`
+// gets those `after` a name, up to so many `bytes`, and `names_after` says where any next page starts.
+Json page_of(Json report, const Json& names) {
+  if (names.is_null() || !report.contains("tally")) return report;
+  const std::string after = names.value("after", "");
+  std::vector<std::pair<std::string, const char*>> all;
+  Json& tally = report.at("tally");
+  report["damaged_count"] = tally.at("damaged_scans").size();
+  for (const char* list : {"damaged_scans", "unreachable_scans"}) {
+    for (const Json& name : std::exchange(tally.at(list), Json::array())) {
+      if (name.get_ref<const std::string&>() > after) all.emplace_back(name.get<std::string>(), list);
+    }
+  }
+  std::ranges::sort(all, {}, [](const auto& one) -> const std::string& { return one.first; });
+  const std::size_t most_bytes = names.value("bytes", wire::kMaxMessageBytes / 2);
+  for (std::size_t bytes = 0; const auto& [name, list] : all) {
+    tally.at(list).push_back(name);
+    bytes += dump(name).size() + 1;
+    if (bytes < most_bytes || name == all.back().first) continue;
+    report["names_after"] = name;
+    break;
+  }
+  return report;
+}
+
 // Without a controller this node reads what it can: the catalog, a stale copy of it, or the commit records.
 Result<Json> own_report(const Context& context, const LiveNodes& live) {
   const auto meta = read_row<Meta>(context.kv, key::kMeta);
@@ -45,12 +70,13 @@ NodeId find_controller(const Context& context) {
   return parse_row<NodeId>(entries->front()).value_or(Row<NodeId>{"", kAnyNode}).value;
 }
 
-Result<Json> report(const Context& context, const LiveNodes& live) {
+Result<Json> report(const Context& context, const LiveNodes& live, const Json& names) {
   const NodeId controller = find_controller(context);
   Json loaded;
   for (Time advanced = context.runtime.now();
        live.contains(controller) && context.runtime.now() < advanced + kReportTime;) {
-    auto replies = context.ask({controller}, "controller.report", {{"live", live}}, kReportTime);
+    auto replies =
+        context.ask({controller}, "controller.report", {{"live", live}, {"names", names}}, kReportTime);
     if (replies.empty()) break;
     Json& reply = replies[controller];
     reply["controller"] = controller;
@@ -58,7 +84,7 @@ Result<Json> report(const Context& context, const LiveNodes& live) {
     if (std::exchange(loaded, reply["loading"]) != reply["loading"]) advanced = context.runtime.now();
     context.runtime.sleep(kLoadPoll);
   }
-  return own_report(context, live);
+  return page_of(MT_TRY(own_report(context, live)), names);
 }
 
 std::string state_of(const Member& member, const Json* reply, bool in_use) {
@@ -108,13 +134,11 @@ Result<Json> status(const Context& context, const wire::Principal& who, const Js
   if (!in.value("brief", false)) {
     LiveNodes live;
     for (const auto& [node, reply] : replies) live[node] = reply.at("vitals");
-    out.update(MT_TRY(report(context, live)));
+    out.update(MT_TRY(report(context, live, in.value("names", Json()))));
     out.update(Json(out.at("tally")));
     // The commit records know of no ingest or move in progress.
     if (out.at("catalog") == "ok") out.at("in_use").get_to(in_use);
-    // Nodes that only deleted versions need raise no alarm.
-    if (out.at("unreachable") != 0 || out.at("lost") != 0 || out.at("unassessed_scans") != 0)
-      out.at("needed_by").get_to(needed_by);
+    out.at("needed_by").get_to(needed_by);
     // The nodes that are awaited may all run, and it is unknown ones that are missing.
     if ((context.view.in_doubt() || settings.stamp_ms == 0) && !out.at("awaited_nodes").empty())
       out.update({{"catalog", CatalogState::not_founded}, {"awaited_nodes", Json::array()}});
@@ -122,7 +146,10 @@ Result<Json> status(const Context& context, const wire::Principal& who, const Js
       out["catalog"] = CatalogState::not_founded;
     for (const char* inner : {"tally", "in_use", "needed_by"}) out.erase(inner);
     // The token may have been revoked, so it is told no name.
-    if (who.doubted()) out["damaged_scans"] = out["unreachable_scans"] = Json::array();
+    if (who.doubted()) {
+      out["damaged_scans"] = out["unreachable_scans"] = Json::array();
+      out.erase("names_after");
+    }
   }
   for (const NodeId node : view->nodes()) {
     const auto reply = replies.find(node);
@@ -157,7 +184,8 @@ Result<> skip_version_numbers(const Context& context) {
 // Returns the number of scans whose only copies the node may have.
 Result<std::uint64_t> check_may_forget(const Context& context, const Member& member) {
   const LiveNodes live = context.probe<Vitals>(context.view.get()->nodes(), "node.ping");
-  Tally tally = MT_TRY(report(context, live)).at("tally");
+  const Json counted = MT_TRY(report(context, live, {{"bytes", 0}}));
+  Tally tally = counted.at("tally");
   const bool up = live.contains(member.id) && live.at(member.id).readable;
   if (up && (member.duty == Duty::active || tally.in_use.contains(member.id)))
     return fail(Code::invalid, "node {} is up and in use; drain it first", member.id);
@@ -170,8 +198,9 @@ Result<std::uint64_t> check_may_forget(const Context& context, const Member& mem
   if (!context.view.get()->tolerates(silent) && witnesses.contains(member.id))
     MT_TRY(skip_version_numbers(context));
   // Once layouts have dropped a node, only its own disks tell what it has.
-  return std::max<std::uint64_t>(tally.needed_by[member.id],
-                                 up ? 0 : tally.damaged_scans.size() + tally.unassessed_scans);
+  return std::max<std::uint64_t>(
+      tally.needed_by[member.id],
+      up ? 0 : counted.value("damaged_count", tally.damaged_scans.size()) + tally.unassessed_scans);
 }
 
 // The catalog's row, with whatever this node knows to be later.
@@ -321,8 +350,9 @@ void serve_admin(wire::Router& router, const Context& context, const Election& e
             return MT_TRY(method(*controller, in));
           });
   };
-  add_for_nodes("controller.report",
-                [](Controller& self, const Json& in) { return self.report(in.at("live")); });
+  add_for_nodes("controller.report", [](Controller& self, const Json& in) -> Result<Json> {
+    return page_of(MT_TRY(self.report(in.at("live"))), in.value("names", Json()));
+  });
   add_for_nodes("controller.search", [](Controller& self, const Json& in) { return self.search(in); });
   add_for_nodes("controller.page_end", [](Controller& self, const Json& in) { return self.page_end(in); });
   add_for_nodes("controller.make_room", [](Controller& self, const Json& in) -> Result<Json> {
