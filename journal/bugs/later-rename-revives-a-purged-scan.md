@@ -14,4 +14,4 @@ cannot list every name, so it never learned otherwise.
 
 **Still open.** A commit record keeps only the last number of each of 32 ended ingests. So a scan that was also corrected or undeleted
 since the last backup, or renamed and then purged, stays in doubt until a backup runs with a token that has no prefix.
-`test_a_token_with_a_prefix_notes_the_purge_of_a_renamed_scan` shows the last case, and is expected to fail.
+`test_a_token_with_a_prefix_notes_the_purge_of_a_renamed_scan` shows the last case, which was [fixed later](prefix-token-missed-the-purge-of-a-renamed-scan.md).

@@ -50,6 +50,7 @@ class Run {
         job_.warn(fmt::format("{}: {}", dump(outcome.name), outcome.reason));
       }
     }
+    if (options_.verify) MT_TRY(verify_the_rest());
     // A scan that has been copied since may have made the key, and pruning may have made room.
     origin = origin ? save_key(job_) : save_origin(job_, known_.listed);
     if (!origin)
@@ -104,6 +105,37 @@ class Run {
       tasks.push_back({name, bytes_in(scan), std::bind_front(&Run::save_current, this, std::cref(scan))});
     }
     return job_.run(std::move(tasks));
+  }
+
+  // The cluster cannot replace the copies of scans that it lacks, so those matter most.
+  Result<> verify_the_rest() {
+    for (const Path& home : MT_TRY(job_.folder.homes())) {
+      MT_TRY(uncache(record_in(home)));
+      const Result<Record> record = Folder::read(home);
+      if (!record) continue;  // `tidy` has reported it.
+      if (record->scan) MT_TRY(verify(*record->scan, !record->removed));
+      for (const ScanInfo& scan : record->displaced) MT_TRY(verify(scan, false));
+    }
+    return {};
+  }
+
+  // A copy that is not `in_force` may have been deleted by hand.
+  Result<> verify(const ScanInfo& scan, bool in_force) {
+    const Path copy = job_.folder.copy_of(scan);
+    const auto listed = known_.listed.find(scan.name);
+    if (known_.checked.contains(copy) ||
+        (listed != known_.listed.end() && job_.folder.copy_of(listed->second) == copy))
+      return {};
+    if (std::error_code error; !in_force && !exists(copy, error) && !error) return {};
+    const Result<> sound = check_copy(job_, scan, copy);
+    MT_TRY(job_.check_stop());
+    if (sound) return {};
+    job_.report({scan.name, Kind::failed, 0,
+                 fmt::format("{}, and the cluster does not have that version; take it from another backup, "
+                             "or delete {} to give it up",
+                             sound.error().message, (in_force ? copy.parent_path() : copy).string()),
+                 sound.error().code});
+    return {};
   }
 
   Result<Outcome> save_current(ScanInfo scan, const Job& job) {

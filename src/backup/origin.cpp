@@ -29,11 +29,36 @@ Result<> ask_former_imports(const Job& job, FormerImports& imports) {
   return {};
 }
 
+// They get the other names as aliases, under which a restore keeps the hashes just as well.
+Result<> ask_aliases(const Job& job, FormerImports& imports) {
+  std::set<std::uint64_t> saved;
+  for (const auto& [name, hashes] : imports) saved.insert(hashes.begin(), hashes.end());
+  for (Json request{{"aliases", true}};;) {
+    const auto reply = job.directory.call("scan.former_imports", request);
+    if (!reply && reply.error().code == Code::denied) {
+      job.warn(
+          "a node of an earlier release tells only an admin of the imports that were purged since the "
+          "last backup, so after a restore `import` may store them again");
+      return {};
+    }
+    Json page = MT_TRY(reply);
+    for (const auto& [alias, hashes] : MT_TRY(decode<FormerImports>(page["names"]))) {
+      if (std::ranges::any_of(hashes, [&](std::uint64_t hash) { return !saved.contains(hash); }))
+        merge(imports[alias], hashes);
+    }
+    if (!page.contains("place")) return {};
+    request["place"] = page["place"];
+  }
+}
+
 // Names that the token may not see keep what an earlier backup saved.
 Result<> update_former_imports(const Job& job, FormerImports& imports) {
   for (std::string after;;) {
     const auto reply = job.directory.call("scan.former_imports", {{"after", after}});
-    if (!reply && reply.error().code == Code::denied) return ask_former_imports(job, imports);
+    if (!reply && reply.error().code == Code::denied) {
+      MT_TRY(ask_former_imports(job, imports));
+      return ask_aliases(job, imports);
+    }
     Json page = MT_TRY(reply);
     const FormerImports names = MT_TRY(decode<FormerImports>(page["names"]));
     for (const auto& [name, hashes] : names) merge(imports[name], hashes);

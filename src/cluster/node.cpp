@@ -195,6 +195,11 @@ class Node {
     options.catalog_members = [this] { return supervisor_.hubs().size(); };
     options.stalled = [this] { return watch_.hung(); };
     options.log_error = log_error;
+    options.token_prefixes = [this] {
+      std::set<std::string> prefixes;
+      for (const access::Grant& grant : book_.grants()) prefixes.insert(grant.prefix);
+      return prefixes;
+    };
     options.voters = [this] { return supervisor_.voters(); };
     if (config_.local) options.local = {{"pid", ::getpid()}, {"dir", dir_.string()}};
     options.local["release"] = MICROTOME_VERSION;

@@ -12,6 +12,7 @@
 #include "control/names/pseudonyms.h"
 #include "control/recovery/rivals.h"
 #include "control/services/admin_service.h"
+#include "control/services/former_imports.h"
 #include "control/services/maintenance_service.h"
 #include "control/services/scan_service.h"
 
@@ -79,6 +80,7 @@ class NodeAgent final : public Agent {
     serve_scans(router, relayed_);
     serve_ingests(router, relayed_, relayed_kv_);
     serve_edits(router, relayed_);
+    serve_former_imports(router, relayed_, options.token_prefixes);
     serve_pseudonym_key(router, context_);
     serve_admin(router, context_, election_);
     serve_maintenance(router, context_);

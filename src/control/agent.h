@@ -42,6 +42,8 @@ struct AgentOptions {
   ExtentId part_extents = kPartExtents;  // A simulation lowers it, so that its small scans have parts.
   // Why the node cannot write its log, or nothing. It must not block.
   std::function<std::string()> log_error = [] { return ""; };
+  // The prefix of every known token. It must not block.
+  std::function<std::set<std::string>()> token_prefixes = [] { return std::set<std::string>(); };
 };
 
 class Agent {

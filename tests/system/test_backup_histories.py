@@ -7,11 +7,16 @@ import resource
 import shutil
 import signal
 import subprocess
+from contextlib import ExitStack
 
 import numpy_model
 import pytest
+from conftest import wait_until
 from scans import exported, ingest_array
+from test_import import write_nrrd
 from test_viewer import write_nifti
+
+SCANNER = ("--role", "ingest", "--prefix", "scanner-")
 
 
 def voxels(seed):
@@ -54,6 +59,7 @@ def copies(folder):
 
 
 def token(cluster, path, *options):
+    path.parent.mkdir(exist_ok=True)
     cluster("token", "create", path.stem, "-o", path, *options)
     return "--cluster", path
 
@@ -260,12 +266,13 @@ def test_a_folder_that_exists_is_closed_to_others(old, folder):
     assert folder.stat().st_mode & 0o077 == 0
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("MICROTOME_HISTORIES", "2"))))
-def test_random_histories_restore_every_living_scan_and_no_ended_one(old, new, folder, seed):
-    rng, live, saved = random.Random(seed), {}, set()
-    names = [f"h{seed}-{letter}" for letter in "abc"]
-    old("backup", folder)
-    for step in range(1, 25):
+SEEDS = range(int(os.environ.get("MICROTOME_HISTORIES", "2")))
+
+
+def random_steps(cluster, folder, rng, prefix, live, steps):
+    """Keeps `live`, the seed of each name's voxels, up to date. Returns the seeds that the last backup saved."""
+    names, saved = [f"{prefix}-{letter}" for letter in "abc"], set()
+    for step in steps:
         name, prune = rng.choice(names), ["--prune"] * rng.randrange(2)
         free = [other for other in names if other not in live]
         action = (
@@ -274,19 +281,66 @@ def test_random_histories_restore_every_living_scan_and_no_ended_one(old, new, f
             else "store"
         )
         if action == "store":
-            store(old, name, step, "--metadata", "drop")
+            store(cluster, name, step, "--metadata", "drop")
             live[name] = step
         elif action == "rename":
-            live[target := rng.choice([*free, f"h{seed}-{step}"])] = live.pop(name)
-            old("rename", name, target)
+            live[target := rng.choice([*free, f"{prefix}-{step}"])] = live.pop(name)
+            cluster("rename", name, target)
         elif action == "purge":
-            old("rm", name, "--purge")
+            cluster("rm", name, "--purge")
             del live[name]
         elif action == "correct":
-            old("set", name, "--spacing", f"1,1,{step}")
+            cluster("set", name, "--spacing", f"1,1,{step}")
         if action == "backup" or step == 16:
-            old("backup", folder, *prune)
+            cluster("backup", folder, *prune)
             saved = set(live.values())
+    return saved
+
+
+def rebuild_from(cluster, snapshots):
+    """Leaves only what nodes 0 and 1 once knew. The others are given up, and then return blank."""
+    cluster.kill_all()
+    cluster.wipe(2, 3)
+    with ExitStack() as stack:
+        for node, snapshot in enumerate(snapshots):
+            cluster.roll_back(node, snapshot)
+            process = cluster.popen("node", "--dir", cluster.node_dir(node), stderr=subprocess.DEVNULL)
+            stack.enter_context(process)
+            stack.callback(process.kill)
+        wait_until(lambda: cluster("token", "list", status=None).returncode == 0, 60)
+        wait_until(lambda: cluster("rebuild", "--force", status=None).returncode == 0, 60)
+    cluster.kill_all()
+    cluster.up()
+    wait_until(lambda: cluster("status", "--check", status=None).returncode == 0, 60)
+
+
+@pytest.mark.parametrize("seed", SEEDS[1:])
+def test_random_histories_lose_no_saved_scan_to_a_forced_rebuild(start_cluster, new, folder, seed):
+    rng, live, cluster = random.Random(seed), {}, start_cluster(nodes=4, disks=1)
+    cluster("settings", "--copies", 3)
+    random_steps(cluster, folder, rng, f"r{seed}", live, range(1, 7))
+    snapshots, earlier = [cluster.snapshot(node) for node in (0, 1)], dict(live)
+    random_steps(cluster, folder, rng, f"r{seed}", live, range(7, 17))
+    rebuild_from(cluster, snapshots)
+    assert seeds(cluster) == earlier
+    store(cluster, f"r{seed}-later", 99)
+    assert cluster.json("info", f"r{seed}-later")["version"] > 10**12
+    if rng.randrange(2):
+        cluster("restore", folder, status=None)
+    cluster("backup", folder, "--prune", "--verify", status=None)
+    new("restore", folder, status=None)
+    restored = seeds(new)
+    assert restored.items() >= (live | {f"r{seed}-later": 99}).items()
+    # The rebuilt cluster has brought back what it still had, and nothing else may return.
+    assert set(restored.values()) <= {*live.values(), *earlier.values(), 99}
+    assert all(exported(new, name) == voxels(restored[name]).tobytes() for name in restored)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_histories_restore_every_living_scan_and_no_ended_one(old, new, folder, seed):
+    live = {}
+    old("backup", folder)
+    saved = random_steps(old, folder, random.Random(seed), f"h{seed}", live, range(1, 25))
     # The last backup fails for one scan that the one before has saved under another name.
     name = next((name for name in live if live[name] in saved), None)
     if name:
@@ -303,22 +357,43 @@ def test_random_histories_restore_every_living_scan_and_no_ended_one(old, new, f
     assert len(copies(folder)) == len(live)
 
 
-@pytest.mark.xfail(reason="only an admin may list former names", raises=AssertionError, strict=True)
-def test_a_read_tokens_backup_notes_an_import_that_was_purged_the_same_day(old, folder, tmp_path):
-    store(old, "mistaken", 1, "--tag", "import_id=mistaken")
-    old("rm", "mistaken", "--purge")
-    old("backup", folder, *token(old, tmp_path / "reader.json"))
-    assert json.loads((folder / "cluster.json").read_text())["former_imports"]
-
-
-@pytest.mark.xfail(
-    reason="a name's history does not tell where a scan went", raises=AssertionError, strict=True
-)
-def test_a_token_with_a_prefix_notes_the_purge_of_a_renamed_scan(old, new, folder, tmp_path):
-    store(old, "lab-1", 1)
+def test_a_read_tokens_backup_notes_an_import_that_was_purged_the_same_day(old, new, folder, tmp_path):
     old("backup", folder)
-    old("rename", "lab-1", "lab-2")
-    old("rm", "lab-2", "--purge")
-    old("backup", folder, *token(old, tmp_path / "lab.json", "--prefix", "lab-"))
+    write_nrrd(tmp_path / "archive/a.nrrd", voxels(1))
+    old(
+        "import",
+        tmp_path / "archive",
+        "--name",
+        "scanner-jane-doe",
+        *token(old, tmp_path / "a/in.json", *SCANNER),
+    )
+    old("rm", "scanner-jane-doe", "--purge")
+    old("backup", folder, *token(old, tmp_path / "reader.json", "--prefix", "scan"))
+    assert "scanner-jane" not in (folder / "cluster.json").read_text()
     new("restore", folder)
-    assert seeds(new) == {}
+    report = new.json("import", tmp_path / "archive", *token(new, tmp_path / "b/in.json", *SCANNER))
+    assert (report["imported"], report["skipped"][0]["removed"]) == ([], True)
+
+
+@pytest.mark.parametrize("ending", [["--purge"], [], None])
+def test_a_token_with_a_prefix_notes_the_purge_of_a_renamed_scan(old, new, folder, tmp_path, ending):
+    prefix = f"lab{len(str(ending))}-"
+    store(old, f"{prefix}1", 1)
+    old("backup", folder)
+    old("set", f"{prefix}1", "--spacing", "1,2,3")
+    old("rename", f"{prefix}1", f"{prefix}2")
+    old("rename", f"{prefix}2", f"outside-{prefix}")
+    if ending is not None:
+        old("rm", f"outside-{prefix}", *ending)
+    old("backup", folder, "--prune", *token(old, tmp_path / f"{prefix}.json", "--prefix", prefix))
+    new("restore", folder)
+    assert seeds(new) == ({f"{prefix}1": 1} if ending is None else {})
+
+
+def test_verify_reads_the_copies_of_scans_that_the_cluster_lacks(old, new, folder):
+    store(old, "lacked", 1)
+    old("backup", folder)
+    new("backup", folder, "--adopt", "--verify")
+    next(folder.glob("*/*.zarr/0/*/*/*")).write_bytes(b"rot")
+    new("backup", folder)
+    assert "another backup" in new("backup", folder, "--verify", status=1).stderr

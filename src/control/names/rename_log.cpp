@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/names/names.h"
+
 namespace microtome::control {
 namespace {
 
@@ -62,6 +64,26 @@ bool renames_are_logged(const Context& context) {
   for (const auto& [node, reply] : context.probe(context.view.get()->nodes(), "cluster.hello"))
     running.insert(node);
   return context.probe(running, "cluster.hello", {{wire::kNeedsRevision, 4}}).size() == running.size();
+}
+
+Result<std::set<VersionId>> ended_elsewhere(const Context& context, const std::set<VersionId>& versions) {
+  std::set<VersionId> ended;
+  if (versions.empty()) return ended;
+  const auto parts = MT_TRY(context.kv.read(catalog::Range::under(kParts)));
+  MT_TRY(check_entries(context.kv, parts));
+  std::set<std::pair<VersionId, std::string>> homes;
+  for (const catalog::Entry& entry : parts) {
+    const auto row = MT_TRY(parse_row<Part>(entry));
+    for (const Renamed& one : row.value.entries) {
+      if (versions.contains(one.id)) homes.emplace(one.id, one.to);
+    }
+  }
+  for (const auto& [id, name] : homes) {
+    const CommitRecord commit = MT_TRY(read_name(context, name)).value.commit;
+    if (commit.is_current(id) || commit.has_departed(id)) continue;
+    if (commit.stored(id) != nullptr || std::ranges::count(commit.ended, id) > 0) ended.insert(id);
+  }
+  return ended;
 }
 
 }  // namespace microtome::control

@@ -4,6 +4,7 @@
 
 #include "base/attributes.h"
 #include "catalog/edits.h"
+#include "catalog/likeness.h"
 
 namespace microtome::control {
 namespace {
@@ -194,8 +195,20 @@ std::uint64_t import_hash(const catalog::ScanRecord& record) {
 
 void note_former_import(CommitRecord& commit, const catalog::ScanRecord& record) {
   const std::uint64_t hash = import_hash(record);
-  std::erase(commit.former_imports, hash);
-  if (hash != 0) append_recent(commit.former_imports, hash, kMostEnded);
+  if (hash == 0) return;
+  std::vector<std::uint64_t>& list = commit.former_imports;
+  const auto is_pair = [](std::uint64_t word, std::uint64_t next) {
+    return catalog::Likeness(word).belongs_to(next);
+  };
+  if (const auto old = std::ranges::find(list, hash); old != list.end())
+    list.erase(old - (old != list.begin() && is_pair(old[-1], hash) ? 1 : 0), old + 1);
+  if (record.info.attributes.contains("series_uid"))
+    list.push_back(catalog::Likeness(hash, record.info).word());
+  list.push_back(hash);
+  while (list.size() > kMostEnded) {  // No hash gives way to a likeness.
+    const auto likeness = std::ranges::adjacent_find(list, is_pair);
+    list.erase(likeness == list.end() ? list.begin() : likeness);
+  }
 }
 
 Result<> check_unprotected(const CommitRecord& commit) {

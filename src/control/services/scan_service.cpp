@@ -14,6 +14,7 @@
 #include "control/names/versions.h"
 #include "control/names/witnesses.h"
 #include "control/repair/holdings.h"
+#include "control/services/former_imports.h"
 #include "control/services/tickets.h"
 #include "wire/audit.h"
 
@@ -116,34 +117,21 @@ Result<Json> list(const Context& context, const wire::Principal& who, const Json
   return reply;
 }
 
-Result<Json> former_name(const Context& context, const wire::Principal& who, const Json& in) {
-  const Search search{.prefix = who.prefix, .former_import = name_hash(in.at("import_id"))};
-  const Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
-  return catalog::FormerName(found.rows.empty() ? std::nullopt
-                                                : std::optional(found.rows[0].value.commit.name));
-}
-
-// CommitRecord::former_imports, without that of the current version.
-std::vector<std::uint64_t> ended_imports(const CommitRecord& commit) {
-  std::vector<std::uint64_t> hashes = commit.former_imports;
-  if (commit.record) std::erase(hashes, import_hash(*commit.record));
-  return hashes;
-}
-
-// A page of every name's `ended_imports`, which a backup gives back through scan.reserve.
-Result<Json> former_imports(const Context& context, const wire::Principal& who, const Json& in) {
-  const Search search{
-      .prefix = who.prefix, .after = in.at("after"), .limit = kMaxPage, .former_import = kAnyImport};
-  const Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
-  Json names = Json::object();
-  for (const ScanRow& row : found.rows) names[row.value.commit.name] = ended_imports(row.value.commit);
-  return Json{{"names", std::move(names)}, {"more", found.more}};
-}
-
-catalog::NameHistory history_of(const CommitRecord& commit, const wire::Principal& who) {
+// A caller with a prefix cannot list every name, so it is told which renamed versions have ended since.
+Result<catalog::NameHistory> history_of(const Context& context, const CommitRecord& commit,
+                                        const wire::Principal& who) {
   catalog::NameHistory history{commit.skips, 0, who.prefix.empty(), commit.ended_as};
-  for (const Numbered& gone : commit.departed)
-    history.last_renamed = std::max(history.last_renamed, gone.version);
+  std::set<VersionId> departed;
+  for (const Numbered& gone : commit.departed) departed.insert(gone.id);
+  const auto ended = history.sees_all ? std::set<VersionId>() : MT_TRY(ended_elsewhere(context, departed));
+  for (const Numbered& gone : commit.departed) {
+    if (!ended.contains(gone.id)) history.last_renamed = std::max(history.last_renamed, gone.version);
+  }
+  for (const auto* numbers : {&commit.departed, &commit.renumbered}) {
+    for (const Numbered& one : *numbers) {
+      if (ended.contains(one.id)) history.ended.push_back(one.version);
+    }
+  }
   for (const auto& old : commit.deleted) {
     const std::uint64_t number = old.record.info.version;  // A rename may have given it one that no scan had.
     if (number <= commit.version && !commit.skipped(number)) history.ended.push_back(number);
@@ -154,7 +142,7 @@ catalog::NameHistory history_of(const CommitRecord& commit, const wire::Principa
 Result<Json> state(const Context& context, const wire::Principal& who, const Json& in) {
   const CommitRecord commit =
       MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.commit;
-  const catalog::NameHistory history = history_of(commit, who);
+  const catalog::NameHistory history = MT_TRY(history_of(context, commit, who));
   if (commit.record) return catalog::NameState(commit.version, 0, false, ended_imports(commit), history);
   const std::uint64_t last = commit.skipped(commit.version) ? commit.skips.rbegin()->first : commit.version;
   const bool renamed = !commit.departed.empty() && commit.departed.back().version == last;
@@ -278,8 +266,6 @@ void serve_scans(wire::Router& router, const Context& context) {
   add("scan.renames_logged", wire::Role::read, [](const Context& own, const wire::Principal&, const Json&) {
     return Json{{"logged", renames_are_logged(own)}};
   });
-  add("scan.former_name", wire::Role::ingest, former_name);
-  add("scan.former_imports", wire::Role::admin, former_imports);
   add("scan.state", wire::Role::read, state);
   add("scan.copies", wire::Role::ingest, copies);
   add("scan.remove", wire::Role::ingest, remove);
