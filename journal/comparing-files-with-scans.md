@@ -12,12 +12,25 @@ files go. `filing.cpp` asks the catalog and acts on the answer.
   Blank planes prove nothing, so they count only for DICOM with the same end slices.
 - New slices change the old planes if they fill a resampled gap, or bring another scaling. The stamp is a sum over files, so the sum over
   the oldest files then shows that all of the earlier ones are there unchanged.
+- Files that were sent again have other stamps. Then the earlier slices are opened by themselves, and must give the scan's CRC. If they were
+  evenly spaced, their ends and their count say which they were. For a resampled series a sum of hashes says so (`slice_sum.h`). Reading the scan back
+  and matching planes was the other option. It needs no record, but proves nothing where every plane is interpolated.
+
+## A move or a copy
+
+Paths name patients, so only their hashes are stored, and nothing can look whether an old path is still there.
+
+- **A hash for each folder on the path** would let the importer walk to it. It would also let any reader guess patients' names one level at a time.
+- **The scan's name alone**, as in 0.6.0, stores a file twice when it moves under a `{path}` template.
+- **The inode and its time of birth** were chosen, of the file and of the imported folder. The same file has moved. So has an equal file that
+  the same folder no longer has at its old path. For anything else the name decides, and the scan remembers which place is its own file's.
 
 ## The patient
 
 A hash of the Patient ID beside the scan would let any reader check a guess. So the importer searches by `patient_key`, and the catalog
-compares pseudonyms. Only whether the files named a patient is recorded. For the same reason a lasting id leaves the patient out, so after a
-purge another patient's series with the same study and series UIDs is called removed.
+compares pseudonyms. Only whether the files named a patient is recorded. For the same reason a lasting id leaves the patient out. When a name loses a
+DICOM scan, the catalog keeps 20 bits each of its pseudonym's hash and of its CRC, in one more word of `former_imports`. A series with its UIDs is another's only
+if both differ. A field of its own would have needed a format level, and an id made of the pseudonym would revive a purged series under a corrected Patient ID.
 
 ## What it costs
 

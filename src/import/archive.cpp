@@ -216,6 +216,7 @@ class Sorter {
     if (key.empty()) return;
     Item& item = contents.items.try_emplace(key, Item{std::string(folder_of(*file)), kind}).first->second;
     item.files.push_back(file);
+    if (is_in_series(*file)) item.series = file->series;
     if (file->kind != FileKind::other)
       add(item, *file);  // A log that keeps growing must not hold a series up.
   }

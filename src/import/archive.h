@@ -50,6 +50,7 @@ struct Item {
   std::shared_ptr<Places> places;
   std::set<std::string> indexes;  // The DICOMDIRs above a series' files.
   formats::Stamp zip_stamp = 0;   // Of the zip file that it was unpacked from, if any.
+  std::uint64_t series = 0;       // As in File, if it is one DICOM series.
 
   [[nodiscard]] const File* find(const Path& file) const { return find_file(files, file); }
 };

@@ -21,11 +21,6 @@ Outcome held_by(const ScanInfo& scan, Kind kind, bool verified) {
           .doubts = scan.volume.doubts};
 }
 
-// Whether the catalog could have made it, and it is no user's own word.
-bool is_generated(std::string_view pseudonym) {
-  return pseudonym.size() == 20 && pseudonym.find_first_not_of("0123456789abcdef") == std::string_view::npos;
-}
-
 // A source without its attributes, and with one more check before the commit.
 class CheckedSource final : public Source {
  public:
@@ -61,7 +56,7 @@ Filing::Filing(const Cluster& cluster, const Settings& settings, const std::stri
       opened_(opened),
       taken_(taken),
       strict_(strict),
-      candidate_(candidate_of(path, item, opened, options)) {}
+      candidate_(candidate_of(settings.root, path, item, opened, options)) {}
 
 Result<std::optional<Outcome>> Filing::find_unchanged() {
   candidate_.attributes = MT_TRY(with_tags(candidate_.attributes, settings_.tags));
@@ -79,7 +74,12 @@ Result<std::optional<Outcome>> Filing::find_copy() {
   for (const std::string& id : {ids_.own, ids_.sampled}) {
     if (!id.empty() && !live_ids_.contains(id)) MT_TRY(add_kin(fmt::format("{}={}", catalog::kImportId, id)));
   }
-  if (!candidate_.is_dicom()) MT_TRY(drop_twins());
+  if (!candidate_.is_dicom()) {
+    MT_TRY(drop_twins());
+    const Provenance& now = candidate_.provenance;
+    if (!now.home.first_name.empty()) MT_TRY(add_kin(fmt::format("import_home={}.*", now.home.file)));
+    if (settings_.replace_changed) MT_TRY(add_kin("import_home=*." + now.place));
+  }
   for (Kin& kin : kin_) kin.relation = MT_TRY(relation_to(kin.scan));
   std::ranges::sort(kin_, {},
                     [](const Kin& kin) { return std::pair(kin.relation, -kin.scan.created_unix_ms); });
@@ -87,7 +87,7 @@ Result<std::optional<Outcome>> Filing::find_copy() {
   return MT_TRY(adopt(kin_[0].scan));
 }
 
-Result<Outcome> Filing::store(const TransferOptions& transfer) {
+Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_removed) {
   const bool replacing = !kin_.empty() && replaces(kin_[0]);
   if (replacing && kin_[0].relation != Relation::grown && drops_options(candidate_, kin_[0].scan))
     MT_TRY(check_no_conflict({kin_[0].scan, Relation::read_otherwise}));
@@ -103,8 +103,14 @@ Result<Outcome> Filing::store(const TransferOptions& transfer) {
                            dump(*former), dump(kin_[0].scan.name));
   }
   if (former) return Outcome{.kind = Kind::skipped, .name = *former, .removed = true};
-  if (const std::optional<std::string> first = MT_TRY(former_name(ids_.alone)))
-    return Outcome{.kind = Kind::skipped, .name = *first, .removed = true, .or_a_sibling = true};
+  if (const std::optional<Former> first = MT_TRY(find_former(beside_removed ? "" : ids_.alone));
+      first && !MT_TRY(is_anothers(*first))) {
+    return Outcome{.kind = Kind::skipped,
+                   .name = first->name,
+                   .removed = true,
+                   .or_a_sibling = true,
+                   .resembles_it = MT_TRY(resembles(*first))};
+  }
   if (const std::optional<std::string> alike = MT_TRY(former_name(ids_.sampled))) {
     return formats::refuse(item_.path,
                            "may be the scan {} that was removed or replaced, of whose bytes only a sample is "
@@ -142,24 +148,45 @@ Result<> Filing::add_kin(const std::string& filter) {
   return {};
 }
 
-// Equal bytes from another path are a file that has moved, unless that path is still there. But subjects may
-// share a blank mask or a template, and then only its name tells which scan is this file's.
+// Equal bytes from another path may be a second copy, since subjects share blank masks and templates. Unless
+// this very file, or an equal one from this folder, has left that path, only its name tells which scan is
+// its.
 Result<> Filing::drop_twins() {
+  const Provenance& now = candidate_.provenance;
   const auto is_from_elsewhere = [&](const Kin& kin) {
-    return Provenance::of(kin.scan).place != candidate_.provenance.place;
+    const Provenance was = Provenance::of(kin.scan);
+    return was.place != now.place && was.home.place != now.place;
   };
+  const auto is_this_files = [&](const Kin& kin) { return Provenance::of(kin.scan).is_same_file(now); };
   const bool shared = std::ranges::count_if(kin_, is_from_elsewhere) > 1;
   std::erase_if(kin_, [&](const Kin& kin) {
     return is_from_elsewhere(kin) &&
-           item_.places->contains(Provenance::of(kin.scan).place, item_, opened_, options_);
+           item_.places->contains(Provenance::of(kin.scan).own_place(), item_, opened_, options_);
   });
-  const auto is_doubtful = [&, name = plain_name()](const Kin& kin) {
-    return is_from_elsewhere(kin) && kin.scan.name != name;
-  };
+  if (std::ranges::any_of(kin_, is_this_files)) {
+    std::erase_if(kin_, [&](const Kin& kin) { return is_from_elsewhere(kin) && !is_this_files(kin); });
+    return {};
+  }
+  const std::string name = plain_name();
+  const auto is_doubtful = [&](const Kin& kin) { return is_from_elsewhere(kin) && kin.scan.name != name; };
   if (std::ranges::none_of(kin_, is_doubtful)) return {};
-  if (!shared) MT_TRY(read());
-  if (shared || candidate_.is_blank()) std::erase_if(kin_, is_doubtful);
+  const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(name)));
+  const bool renamed = std::ranges::count(state.former_imports, digest_of(ids_.own)) > 0;
+  std::erase_if(kin_, [&](const Kin& kin) {
+    return is_doubtful(kin) && (shared || (!renamed && !has_moved(Provenance::of(kin.scan))));
+  });
+  if (std::ranges::none_of(kin_, is_doubtful)) return {};
+  MT_TRY(read());
+  if (candidate_.is_blank()) std::erase_if(kin_, is_doubtful);
   return {};
+}
+
+// For a scan with the volume's bytes, whose place the survey does not have. One that `ingest` stored has
+// none.
+bool Filing::has_moved(const Provenance& was) const {
+  const Provenance& now = candidate_.provenance;
+  return was.place.empty() || was.is_same_file(now) ||
+         (!now.home.root.empty() && was.home.root == now.home.root);
 }
 
 std::string Filing::plain_name() const {
@@ -179,7 +206,7 @@ Result<Patient> Filing::patient_of(const ScanInfo& scan) {
   const std::string pseudonym = scan.attributes.contains("pseudonym") ? scan.attributes.at("pseudonym") : "";
   if (own.contains("pseudonym") && !pseudonym.empty()) return verdict(own.at("pseudonym") == pseudonym);
   const bool named = own.contains("patient_key");
-  if (named && is_generated(pseudonym)) {
+  if (named && catalog::Likeness::is_generated(pseudonym)) {
     const ScanPage page = MT_TRY(cluster_.client.list(
         {.prefix = scan.name, .limit = 1, .where = {"patient_key=" + own.at("patient_key")}}));
     return verdict(!page.scans.empty() && page.scans[0].name == scan.name);
@@ -196,6 +223,13 @@ Result<Relation> Filing::relation_to(const ScanInfo& scan) {
   }
   const Patient patient = MT_TRY(patient_of(scan));
   MT_TRY(read());
+  const Relation relation = compare(candidate_, scan, patient, strict_);
+  if (relation != Relation::changed && relation != Relation::lacking) return relation;
+  // New slices may have altered the earlier planes, and files that were sent again have lost their stamps.
+  const std::optional<std::set<std::string>> earlier = earlier_slices(candidate_, scan);
+  if (!earlier || !MT_TRY(slices_give(scan, *earlier, item_, opened_, options_, settings_.stop)))
+    return relation;
+  candidate_.earlier_stamps.insert(Provenance::of(scan).stamp);
   return compare(candidate_, scan, patient, strict_);
 }
 
@@ -205,7 +239,8 @@ Result<> Filing::read() {
 }
 
 // A scan is given the id that its files have now, so that its removal lasts, also if `ingest` stored it. One
-// that is known by its path follows its files when they move.
+// that is known by its path follows its files when they move. It follows what may be a copy too, but
+// remembers its own file.
 Result<Outcome> Filing::adopt(const ScanInfo& scan) {
   Attributes tags;
   const Provenance& now = candidate_.provenance;
@@ -217,7 +252,13 @@ Result<Outcome> Filing::adopt(const ScanInfo& scan) {
   } else if (candidate_.id_is_of_bytes && was.place == now.place) {
     if (id->second != ids_.own && id->second != ids_.sampled) tags[catalog::kImportId] = ids_.own;
   } else if (candidate_.id_is_of_bytes && !was.place.empty() &&
-             !item_.places->contains(was.place, item_, opened_, options_)) {
+             (was.home.place == now.place ||
+              !item_.places->contains(was.own_place(), item_, opened_, options_))) {
+    if (was.home == Provenance::Home() || was.home.place == now.place || has_moved(was)) {
+      was.home = now.home;
+    } else {
+      was.home.place = was.own_place();
+    }
     std::tie(was.place, was.first, was.last, was.stamp) = std::tie(now.place, now.first, now.last, now.stamp);
     tags = was.tags();
     tags[catalog::kImportId] = id->second == ids_.sampled ? ids_.sampled : ids_.own;
@@ -229,7 +270,11 @@ Result<Outcome> Filing::adopt(const ScanInfo& scan) {
 // A second scan with the UIDs of another is known by one of its planes too, so that each can be removed by
 // itself. It may have grown since, so any plane may be that one.
 Result<> Filing::choose_id() {
-  if (candidate_.id_is_of_bytes || !live_ids_.contains(ids_.own)) return {};
+  if (candidate_.id_is_of_bytes) return {};
+  if (!live_ids_.contains(ids_.own)) {
+    const std::optional<Former> former = MT_TRY(find_former(ids_.own));
+    if (!former || !MT_TRY(is_anothers(*former))) return {};
+  }
   MT_TRY(read());
   ids_.earlier.push_back(ids_.own);
   // The search starts in the middle, since the ends are often blank, as those of other scans are.
@@ -243,18 +288,46 @@ Result<> Filing::choose_id() {
   return {};
 }
 
-// The name of a scan that had the id, and was removed or replaced. An import never undoes that.
-Result<std::optional<std::string>> Filing::former_name(const std::string& id) {
+// An import never undoes a removal or a replacement.
+Result<std::optional<Filing::Former>> Filing::find_former(const std::string& id) {
   if (id.empty()) return std::nullopt;
-  std::optional<std::string> name = MT_TRY(cluster_.directory.call(catalog::FindFormerName(id))).name;
-  if (!name || !live_ids_.contains(id)) return name;
-  const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(*name)));
-  return state.removed_version != 0 && !state.renamed ? name : std::nullopt;
+  Json request = catalog::FindFormerName(id).to_fields();
+  for (const char* key : {"patient_key", "pseudonym"}) {
+    if (candidate_.attributes.contains(key)) request["patient"][key] = candidate_.attributes.at(key);
+  }
+  request.emplace("patient", Json::object());
+  Json reply = MT_TRY(cluster_.directory.call(catalog::FindFormerName::kMethod, request));
+  const std::optional<std::string> name = MT_TRY(decode<catalog::FormerName>(reply)).name;
+  if (!name) return std::nullopt;
+  if (live_ids_.contains(id)) {
+    const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(*name)));
+    if (state.removed_version == 0 || state.renamed) return std::nullopt;
+  }
+  Former former{*name, std::nullopt, reply["other_patient"] == true};
+  if (reply.contains("likeness")) former.likeness.emplace(MT_TRY(decode<std::uint64_t>(reply["likeness"])));
+  return former;
+}
+
+Result<bool> Filing::resembles(const Former& former) {
+  if (!former.likeness) return false;
+  MT_TRY(read());
+  return std::ranges::any_of(candidate_.crcs_from_ends(),
+                             std::bind_front(&catalog::Likeness::has_voxels, *former.likeness));
+}
+
+// The same images under another Patient ID are no other patient's.
+Result<bool> Filing::is_anothers(const Former& former) {
+  return former.other_patient && !MT_TRY(resembles(former));
+}
+
+Result<std::optional<std::string>> Filing::former_name(const std::string& id) {
+  return MT_TRY(find_former(id)).transform([](const Former& former) { return former.name; });
 }
 
 Result<std::optional<std::string>> Filing::former_name() {
   for (const std::string& id : ids_.earlier) {
-    if (std::optional<std::string> name = MT_TRY(former_name(id))) return name;
+    const std::optional<Former> former = MT_TRY(find_former(id));
+    if (former && !MT_TRY(is_anothers(*former))) return former->name;
   }
   return former_name(ids_.own);
 }
@@ -263,7 +336,7 @@ bool Filing::replaces(const Kin& kin) const {
   if (kin.relation == Relation::grown) return true;
   return settings_.replace_changed &&
          (kin.relation == Relation::changed || kin.relation == Relation::redescribed) &&
-         Provenance::of(kin.scan).place == candidate_.provenance.place && !was_corrected(kin.scan);
+         Provenance::of(kin.scan).own_place() == candidate_.provenance.place && !was_corrected(kin.scan);
 }
 
 Result<> Filing::check_no_conflict(const Kin& kin) const {
@@ -287,6 +360,8 @@ Result<> Filing::check_no_conflict(const Kin& kin) const {
                              "--replace, and correct it again",
                              name);
     case Relation::redescribed:
+      if (!candidate_.is_dicom() && Provenance::of(kin.scan).own_place() != candidate_.provenance.place)
+        return {};  // The scan is of another copy.
       return formats::refuse(
           path,
           "has the voxels of {}, with another geometry or other attributes; correct the scan "
@@ -359,7 +434,7 @@ Result<Outcome> Filing::ingest(const std::string& name, const ScanInfo* earlier,
           (key.starts_with("patient") ? earlier->attributes.contains(key) : restated))
         options.tags.emplace(key, value);
     }
-    options.tags.merge(Attributes(earlier->attributes));
+    options.tags.merge(without_provenance(earlier->attributes));
     options.tags_from = earlier->attributes;
   }
   // An upload may take long enough for another import to store the volume, and for a user to remove that.

@@ -1,6 +1,7 @@
 // Finding the scan that holds one volume of an archive, or storing the volume if none does or did.
 #pragma once
 
+#include "catalog/likeness.h"
 #include "import/importer.h"
 #include "import/origin.h"
 
@@ -18,7 +19,8 @@ class Filing {
   // Call these in turn, until one gives an outcome. The first reads no voxels, and only the last stores any.
   Result<std::optional<Outcome>> find_unchanged();
   Result<std::optional<Outcome>> find_copy();
-  Result<Outcome> store(const TransferOptions& transfer);
+  // With `beside_removed`, another volume of the series is known to be the one that was once alone in it.
+  Result<Outcome> store(const TransferOptions& transfer, bool beside_removed);
 
  private:
   // A scan that may have come from the volume.
@@ -27,14 +29,25 @@ class Filing {
     Relation relation = Relation::other;
   };
 
+  // A scan that had some id, and was removed or replaced.
+  struct Former {
+    std::string name;
+    std::optional<catalog::Likeness> likeness;
+    bool other_patient = false;
+  };
+
   Result<> add_kin(const std::string& filter);
   Result<> drop_twins();
+  [[nodiscard]] bool has_moved(const Provenance& was) const;
   [[nodiscard]] std::string plain_name() const;
   Result<Patient> patient_of(const ScanInfo& scan);
   Result<Relation> relation_to(const ScanInfo& scan);
   Result<> read();
   Result<Outcome> adopt(const ScanInfo& scan);
   Result<> choose_id();
+  Result<std::optional<Former>> find_former(const std::string& id);
+  Result<bool> resembles(const Former& former);
+  Result<bool> is_anothers(const Former& former);
   Result<std::optional<std::string>> former_name(const std::string& id);
   Result<std::optional<std::string>> former_name();
   [[nodiscard]] bool replaces(const Kin& kin) const;

@@ -84,15 +84,22 @@ class Importer::Job {
         slices && opened_.series.size() > 1 ? std::vector<formats::Series>() : opened_.series;
     volumes_ = std::max<std::size_t>(series.size(), 1);
     std::vector<Outcome> outcomes;
-    for (; done_ < volumes_; ++done_) {
+    const auto take = [&](std::size_t index) {
       if (series.size() > 1) {
-        options_.series = series[done_].id;
+        options_.series = series[index].id;
         open();
       }
-      outcomes.push_back(store_volume());
-      if (!series.empty()) outcomes.back().series = series[done_].id;
-      taken_.insert(outcomes.back().name);
-      if (settings_.stop.stop_requested()) break;
+      Outcome outcome = store_volume();
+      if (!series.empty()) outcome.series = series[index].id;
+      taken_.insert(outcome.name);
+      return outcome;
+    };
+    for (; done_ < volumes_ && (done_ == 0 || !settings_.stop.stop_requested()); ++done_)
+      outcomes.push_back(take(done_));
+    beside_removed_ = std::ranges::any_of(outcomes, &Outcome::resembles_it);
+    for (done_ = 0; beside_removed_ && done_ < outcomes.size(); ++done_) {
+      if (outcomes[done_].resembles_it) outcomes[done_].or_a_sibling = false;
+      if (outcomes[done_].or_a_sibling) outcomes[done_] = take(done_);
     }
     if (std::ranges::count_if(outcomes, &Outcome::or_a_sibling) > 1)
       std::ranges::for_each(outcomes, doubt_removal);
@@ -100,7 +107,7 @@ class Importer::Job {
   }
 
  private:
-  // Only one of several such volumes was removed, and the others were never stored.
+  // Only one of several such volumes was removed, the others were never stored, and nothing tells which.
   static void doubt_removal(Outcome& outcome) {
     if (!outcome.or_a_sibling) return;
     outcome = {
@@ -159,7 +166,7 @@ class Importer::Job {
       progress_((static_cast<double>(done_) + static_cast<double>(done) / static_cast<double>(total)) /
                 static_cast<double>(volumes_));
     };
-    return filing.store(transfer);
+    return filing.store(transfer, beside_removed_);
   }
 
   // A user may have stored a volume by giving the option that its refusal asks for.
@@ -208,6 +215,7 @@ class Importer::Job {
   formats::Opened opened_;
   std::size_t volumes_ = 1;
   std::size_t done_ = 0;
+  bool beside_removed_ = false;  // See Filing::store.
   std::set<std::string> taken_;  // The scans that hold the item's earlier volumes.
 };
 
@@ -249,20 +257,50 @@ Result<std::vector<Outcome>> Importer::store_zip(const Item& zip, const formats:
   double done = 0;
   for (auto& [key, item] : contents.items) {
     item.zip_stamp = zip.stamp;
-    const std::string path = zip.path + item.path.substr(unpacked.folder().native().size());
     const std::function<void(double)> advance = [&](double fraction) {
       progress((done + fraction) / static_cast<double>(contents.items.size()));
     };
-    for (Outcome& outcome : Job(*this, path, item, manner, advance).run()) {
-      outcome.reason = unpacked.restate(outcome.reason);
-      outcome.files = {zip.path};
-      outcomes.push_back(std::move(outcome));
-    }
+    std::ranges::move(store_parts(key, {glance_at(zip.path), &unpacked, item}, manner, advance),
+                      std::back_inserter(outcomes));
     ++done;
   }
   if (outcomes.empty())
     outcomes.push_back(
         {.kind = Kind::ignored, .path = zip.path, .reason = {Code::invalid, "it holds no scan"}});
+  return outcomes;
+}
+
+// The other parts of a series are unpacked at once, since waiting for room with one part held might never
+// end.
+std::vector<Outcome> Importer::store_parts(const std::string& key, ZipPart own, Manner manner,
+                                           const std::function<void(double)>& progress) {
+  const bool is_series = own.item.series != 0;
+  const ZipParts::Turn turn = is_series ? zip_parts_.take_turn(key, own) : ZipParts::Turn();
+  std::vector<ZipPart> parts{std::move(own)};
+  std::vector<std::shared_ptr<const formats::Unpacked>> held;
+  const auto add_part = [&](const File& zip) -> Result<> {
+    held.push_back(MT_TRY(formats::unpack(zip.path)));
+    Contents contents = MT_TRY(settings_.archive_at(held.back()->folder()).survey(settings_.stop));
+    if (!contents.items.contains(key)) return formats::refuse_changed(zip.path);
+    parts.push_back({zip, held.back().get(), contents.items.at(key)});
+    parts.back().item.zip_stamp = zip.stamp;
+    return {};
+  };
+  for (const File& zip : turn.others) {
+    if (const Result<> added = add_part(zip); !added) return {failure(parts[0].path(), added.error())};
+  }
+  std::ranges::sort(parts, {}, &ZipPart::path);
+  const Item item = joined(parts);
+  std::vector<Outcome> outcomes = Job(*this, parts[0].path(), item, manner, progress).run();
+  for (Outcome& outcome : outcomes) {
+    outcome.files.clear();
+    for (const ZipPart& part : parts) {
+      outcome.reason = part.unpacked->restate(outcome.reason);
+      outcome.files.emplace_back(part.zip.path);
+    }
+    std::ranges::sort(outcome.files);
+    if (is_series) outcome.zipped_series = key;
+  }
   return outcomes;
 }
 

@@ -8,6 +8,7 @@
 #include "formats/archive.h"
 #include "formats/open.h"
 #include "import/archive.h"
+#include "import/zip_parts.h"
 #include "microtome/client.h"
 
 namespace microtome::import {
@@ -46,10 +47,14 @@ struct Outcome {
   std::uint64_t version = 0;
   bool removed = false;       // It was skipped because `name` once held it. No version does now.
   bool or_a_sibling = false;  // With `removed`: that scan may have held another volume of its series.
+  bool resembles_it = false;  // With that: this volume has its voxels.
   bool verified = false;      // The files were read whole just now, and that version has their voxels.
   Error reason{};             // Unless a scan holds it.
   std::vector<std::string> doubts{};
-  std::vector<Path> files{};  // That the volume rests on.
+  std::vector<Path> files{};  // That the volume rests on. For zip files it is those, in order.
+  // If it is of a DICOM series in zip files, which further zip files may complete: its key in
+  // Contents::items.
+  std::string zipped_series{};
 };
 
 Outcome failure(const std::string& path, const Error& error);
@@ -76,10 +81,13 @@ class Importer {
   Result<std::shared_ptr<const formats::Unpacked>> unpack(const Path& zip);
   Result<std::vector<Outcome>> store_zip(const Item& zip, const formats::Unpacked& unpacked, Manner manner,
                                          const std::function<void(double)>& progress);
+  std::vector<Outcome> store_parts(const std::string& key, ZipPart own, Manner manner,
+                                   const std::function<void(double)>& progress);
 
   const Cluster cluster_;
   const Settings& settings_;
   std::mutex turn_;  // Held while waiting for memory, so that small scans do not starve a large one.
+  ZipParts zip_parts_;
   std::mutex unpacking_;
   std::mutex mutex_;
   std::condition_variable returned_;

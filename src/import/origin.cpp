@@ -1,8 +1,11 @@
 #include "import/origin.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include "base/checksum.h"
+#include "formats/archive.h"
+#include "import/slice_sum.h"
 
 namespace microtome::import {
 namespace {
@@ -24,6 +27,43 @@ std::string volume_id_of(const formats::Opened& opened, const formats::OpenOptio
 std::string end_of_place(const Item& item, const formats::Opened& opened,
                          const formats::OpenOptions& options) {
   return '\0' + (item.files.empty() ? volume_id_of(opened, options) : choice_of(options));
+}
+
+std::string mark_of_slice(const File& file, const formats::Opened& opened,
+                          const formats::OpenOptions& options) {
+  return mark_of(file.several_frames ? volume_id_of(opened, options) : choice_of(options), file.image);
+}
+
+// Stands for a file or folder under any name, and for no copy of it. Inode numbers are used again, so a time
+// goes with it. It is absent for a file that has several names at once.
+std::optional<std::uint64_t> identity_of(const Path& path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS | STATX_BTIME, &status) != 0 ||
+      (!S_ISDIR(status.stx_mode) && status.stx_nlink > 1))
+    return std::nullopt;
+  const bool born = (status.stx_mask & STATX_BTIME) != 0 && status.stx_btime.tv_sec != 0;
+  const statx_timestamp time = born ? status.stx_btime : status.stx_mtime;
+  return digest_of(fmt::format("{}.{}", time.tv_sec, time.tv_nsec), status.stx_ino);
+}
+
+// A survey does not look into other zip files, so it cannot tell that a file has left one, and they get no
+// root.
+void find_home(Candidate& candidate, const Path& root, const std::string& path, const Item& item,
+               const formats::Opened& opened, const formats::OpenOptions& options) {
+  Provenance::Home& home = candidate.provenance.home;
+  const std::string holder =
+      item.zip_stamp == 0 ? path : formats::enclosing_zip(path).value_or(path).native();
+  if (const auto identity = identity_of(root); identity && item.zip_stamp == 0)
+    home.root = mark_of("", *identity);
+  const std::optional<std::uint64_t> identity = identity_of(holder);
+  if (!identity) return;
+  home.file = mark_of(path.substr(std::min(holder.size(), path.size())) + end_of_place(item, opened, options),
+                      *identity);
+  for (const Path& slice : opened.files) {
+    if (item.find(slice) != nullptr) candidate.names.push_back(mark_of(slice.filename().native(), *identity));
+  }
+  if (!candidate.names.empty())
+    std::tie(home.first_name, home.last_name) = std::tie(candidate.names.front(), candidate.names.back());
 }
 
 // Digests of files' sizes and bytes. The two are equal below 64 MiB.
@@ -106,8 +146,8 @@ Result<LastingIds> lasting_ids(const formats::Opened& opened, const formats::Ope
   return ids;
 }
 
-Candidate candidate_of(const std::string& path, const Item& item, const formats::Opened& opened,
-                       const formats::OpenOptions& options) {
+Candidate candidate_of(const Path& root, const std::string& path, const Item& item,
+                       const formats::Opened& opened, const formats::OpenOptions& options) {
   const Source& source = **opened.source;
   Candidate candidate{.volume = source.volume(),
                       .attributes = source.attributes(),
@@ -120,9 +160,15 @@ Candidate candidate_of(const std::string& path, const Item& item, const formats:
   if (options.order) provenance.arrangement += formats::kOrderNames.at(std::to_underlying(*options.order));
   if (options.depth) provenance.arrangement += formats::kDepthNames.at(std::to_underlying(*options.depth));
   for (const Path& slice : opened.files) {
-    if (const File* file = item.find(slice))
-      candidate.marks.push_back(mark_of(file->several_frames ? volume_id : choice_of(options), file->image));
+    if (const File* file = item.find(slice)) candidate.marks.push_back(mark_of_slice(*file, opened, options));
   }
+  if (options.resample && !candidate.marks.empty()) {
+    constexpr std::size_t kMostGrowth = 4;  // Between its ends.
+    provenance.slice_sum =
+        sum_of_slices({candidate.marks.begin(), candidate.marks.end()},
+                      kMostGrowth * std::max<std::size_t>(candidate.marks.size(), candidate.volume.dims[2]));
+  }
+  if (!candidate.is_dicom()) find_home(candidate, root, path, item, opened, options);
   provenance.slices = candidate.marks.size();
   if (candidate.marks.empty()) candidate.marks = {provenance.place};
   provenance.first = candidate.marks.front();
@@ -153,6 +199,33 @@ Result<> read_voxels(Candidate& candidate, const formats::Opened& opened, const 
     candidate.earlier_stamps = MT_TRY(earlier_stamps(opened.files, volume_id_of(opened, options)));
   candidate.plane_crcs = MT_TRY(plane_crcs_of(**opened.source, stop));
   return {};
+}
+
+Result<bool> slices_give(const ScanInfo& scan, const std::set<std::string>& marks, const Item& item,
+                         const formats::Opened& opened, formats::OpenOptions options,
+                         const std::stop_token& stop) {
+  std::set<Path> files;
+  for (const Path& slice : opened.files) {
+    const File* file = item.find(slice);
+    if (file != nullptr && marks.contains(mark_of_slice(*file, opened, options))) files.insert(slice);
+  }
+  options.files.assign(files.begin(), files.end());
+  options.series.clear();
+  options.resample = true;  // Or a count in the files might call these few incomplete.
+  formats::Opened part = formats::open_volume(item.path, options);
+  if (!part.source && options.time) {  // Each file may hold only the chosen time point.
+    options.time.reset();
+    part = formats::open_volume(item.path, options);
+  }
+  if (!part.source) return false;
+  Candidate earlier{.volume = (*part.source)->volume()};
+  const Volume& volume = earlier.volume;
+  if (volume.dims != scan.volume.dims || volume.type != scan.volume.type ||
+      volume.slope != scan.volume.slope || volume.intercept != scan.volume.intercept)
+    return false;
+  earlier.plane_crcs = MT_TRY(plane_crcs_of(**part.source, stop));
+  return earlier.crc() == scan.voxels_crc32 &&
+         (!earlier.is_blank() || scan.attributes.contains("series_uid"));
 }
 
 Places::Places(const Contents& contents) {

@@ -21,14 +21,19 @@ struct LastingIds {
 Result<LastingIds> lasting_ids(const formats::Opened& opened, const formats::OpenOptions& options,
                                const std::stop_token& stop);
 
-// `path` is the item's, as the user knows it.
-Candidate candidate_of(const std::string& path, const Item& item, const formats::Opened& opened,
-                       const formats::OpenOptions& options);
+// `path` is the item's, as the user knows it, and `root` is the folder that is imported.
+Candidate candidate_of(const Path& root, const std::string& path, const Item& item,
+                       const formats::Opened& opened, const formats::OpenOptions& options);
 
 // These two use the source up.
 Result<std::vector<std::uint32_t>> plane_crcs_of(Source& source, const std::stop_token& stop);
 Result<> read_voxels(Candidate& candidate, const formats::Opened& opened, const formats::OpenOptions& options,
                      const std::stop_token& stop);
+
+// Whether the files of just these slices give the scan's voxels, when they are read by themselves.
+Result<bool> slices_give(const ScanInfo& scan, const std::set<std::string>& marks, const Item& item,
+                         const formats::Opened& opened, formats::OpenOptions options,
+                         const std::stop_token& stop);
 
 // The places of a survey's items, which tell a second file with the same bytes from one that has moved.
 // Thread-safe.

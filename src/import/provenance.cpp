@@ -5,6 +5,7 @@
 #include "base/json.h"
 #include "catalog/edits.h"
 #include "formats/text.h"
+#include "import/slice_sum.h"
 
 namespace microtome::import {
 namespace {
@@ -12,6 +13,9 @@ namespace {
 constexpr const char* kSource = "import_source";  // PLACE.FIRST.LAST
 constexpr const char* kStamp = "import_stamp";    // STAMP.DESCRIPTION
 constexpr const char* kFacts = "import_facts";    // FRAME.ATTRIBUTES.SLICES.HAD_PATIENT.SPACING.ARRANGEMENT
+constexpr const char* kHome = "import_home";      // FILE.ROOT.FIRST_NAME.LAST_NAME.PLACE
+constexpr const char* kSlices = "import_slices";
+constexpr std::string_view kNone = "-";  // Stands for an empty part.
 
 std::string description_of(const Volume& volume) {
   return mark_of(dump(Json::array({volume.dims, volume.type, volume.slope, volume.intercept, volume.affine,
@@ -39,13 +43,28 @@ std::vector<std::uint32_t> running_crcs(const Candidate& candidate) {
   return crcs;
 }
 
+// A scan's provenance, with the marks that its end slices have where the candidate is, if that is its own
+// file.
+Provenance as_seen_by(const Candidate& candidate, const ScanInfo& scan) {
+  Provenance was = Provenance::of(scan);
+  const Provenance& now = candidate.provenance;
+  if (was.place == now.place) return was;
+  if (now.slices == 0 && was.home.place == now.place) was.first = was.last = now.place;
+  if (!was.is_same_file(now)) return was;
+  for (std::size_t z = 0; z < candidate.names.size(); ++z) {
+    if (candidate.names[z] == was.home.first_name) was.first = candidate.marks[z];
+    if (candidate.names[z] == was.home.last_name) was.last = candidate.marks[z];
+  }
+  return was;
+}
+
 class Comparison {
  public:
   Comparison(const Candidate& candidate, const ScanInfo& scan, Patient patient, bool strict)
       : candidate_(candidate),
         scan_(scan),
         now_(candidate.provenance),
-        was_(Provenance::of(scan)),
+        was_(as_seen_by(candidate, scan)),
         patient_(patient),
         strict_(strict) {}
 
@@ -218,7 +237,7 @@ std::string mark_of(std::string_view text, std::uint64_t seed) {
 Provenance Provenance::of(const ScanInfo& scan) {
   const auto part = [&](const char* key, std::size_t index) {
     const std::vector<std::string_view> parts = formats::split(value_of(scan.attributes, key), ".");
-    return std::string(index < parts.size() ? parts[index] : "");
+    return std::string(index < parts.size() && parts[index] != kNone ? parts[index] : "");
   };
   return {.place = part(kSource, 0),
           .first = part(kSource, 1),
@@ -230,7 +249,9 @@ Provenance Provenance::of(const ScanInfo& scan) {
           .arrangement = part(kFacts, 5),
           .slices = formats::parse_number<std::uint32_t>(part(kFacts, 2)).value_or(0),
           .had_patient = part(kFacts, 3).empty() ? std::nullopt : std::optional(part(kFacts, 3) == "1"),
-          .spacing_given = part(kFacts, 4) == "1"};
+          .spacing_given = part(kFacts, 4) == "1",
+          .slice_sum = part(kSlices, 0),
+          .home = {part(kHome, 0), part(kHome, 1), part(kHome, 2), part(kHome, 3), part(kHome, 4)}};
 }
 
 // No digest covers the patient, since anyone who guessed an id could check it against that.
@@ -247,10 +268,29 @@ Attributes Provenance::tags() const {
   if (had_patient)
     all[kFacts] = fmt::format("{}.{}.{}.{:d}.{:d}.{}", frame, attributes, slices, *had_patient, spacing_given,
                               arrangement);
+  if (!slice_sum.empty()) all[kSlices] = slice_sum;
+  if (home == Home()) return all;
+  for (const std::string* part : {&home.file, &home.root, &home.first_name, &home.last_name, &home.place})
+    all[kHome] += fmt::format("{}{}", part == &home.file ? "" : ".", part->empty() ? kNone : *part);
   return all;
 }
 
+Attributes without_provenance(Attributes attributes) {
+  for (const char* key : {kSource, kStamp, kFacts, kHome, kSlices}) attributes.erase(key);
+  return attributes;
+}
+
 std::uint32_t Candidate::crc() const { return running_crcs(*this).back(); }
+
+std::vector<std::uint32_t> Candidate::crcs_from_ends() const {
+  std::vector<std::uint32_t> crcs = running_crcs(*this);
+  const std::size_t depth = plane_crcs.size();
+  for (std::size_t z = 1; z < depth; ++z)  // Combining with the first planes' CRC takes those off again.
+    crcs.push_back(
+        crc32_combine(crcs[z], crcs[depth], plane_bytes(volume) * static_cast<z_off_t>(depth - z)));
+  crcs.erase(crcs.begin());
+  return crcs;
+}
 
 bool Candidate::is_blank() const {
   return std::ranges::adjacent_find(plane_crcs, std::not_equal_to()) == plane_crcs.end();
@@ -269,6 +309,22 @@ bool drops_options(const Candidate& candidate, const ScanInfo& scan) {
          (was.spacing_given && !now.spacing_given) ||
          (scan.volume.spacing_mm && !candidate.volume.spacing_mm) ||
          (scan.volume.labels && !candidate.volume.labels);
+}
+
+// Slices that were not resampled were evenly spaced.
+std::optional<std::set<std::string>> earlier_slices(const Candidate& candidate, const ScanInfo& scan) {
+  const Provenance was = as_seen_by(candidate, scan);
+  const std::vector<std::string>& marks = candidate.marks;
+  const std::size_t first = std::ranges::find(marks, was.first) - marks.begin();
+  const std::size_t last = std::ranges::find(marks, was.last) - marks.begin();
+  if (was.slices < 2 || marks.size() <= was.slices || first >= last || last == marks.size())
+    return std::nullopt;
+  const auto span = std::span(marks).subspan(first, last - first + 1);
+  if (auto summed = summed_slices(was.slice_sum, {span.begin(), span.end()})) return summed;
+  if ((last - first) % (was.slices - 1) != 0) return std::nullopt;
+  std::set<std::string> even;
+  for (std::size_t z = first; z <= last; z += (last - first) / (was.slices - 1)) even.insert(marks[z]);
+  return even;
 }
 
 Relation compare(const Candidate& candidate, const ScanInfo& scan, Patient patient, bool strict) {

@@ -27,11 +27,32 @@ struct Provenance {
   std::optional<bool> had_patient{};
   bool spacing_given = false;  // With --spacing.
 
+  // Releases up to 0.7.0 did not record the rest.
+  std::string slice_sum{};  // If it may have been resampled. See slice_sum.h.
+  // What tells a file that has moved from a copy of it. DICOM has none of this.
+  struct Home {
+    std::string file{};        // Stands for the file or folder itself, and outlasts a move on its disk.
+    std::string root{};        // The same for the folder that was imported.
+    std::string first_name{};  // As `first` and `last`, but of the slices' names within that `file`.
+    std::string last_name{};
+    std::string place{};  // Where that file is, if Provenance::place is now that of what may be a copy.
+
+    bool operator==(const Home&) const = default;
+  } home{};
+
+  [[nodiscard]] bool is_same_file(const Provenance& other) const {
+    return !home.file.empty() && home.file == other.home.file;
+  }
+  // The place whose changes are the scan's own.
+  [[nodiscard]] const std::string& own_place() const { return home.place.empty() ? place : home.place; }
+
   static Provenance of(const ScanInfo& scan);
   // Sets the fields that follow from what the files state.
   void describe(const Volume& volume, const Attributes& stated);
   [[nodiscard]] Attributes tags() const;
 };
+
+Attributes without_provenance(Attributes attributes);
 
 // A volume in the archive.
 struct Candidate {
@@ -39,6 +60,7 @@ struct Candidate {
   Volume volume{};
   Attributes attributes{};           // With the import's tags.
   std::vector<std::string> marks{};  // One for each slice's DICOM image or file, or else only the place.
+  std::vector<std::string> names{};  // The same as in Home::first_name, if there is a Home::file.
   bool plain = true;                 // No option overrules what its files state.
   std::string id{};                  // As LastingIds::own, once that is known.
   bool id_is_of_bytes = false;
@@ -50,6 +72,8 @@ struct Candidate {
   [[nodiscard]] bool is_dicom() const { return attributes.contains("series_uid"); }
   // As ScanInfo::voxels_crc32.
   [[nodiscard]] std::uint32_t crc() const;
+  // The same for every run of planes that has its first or its last.
+  [[nodiscard]] std::vector<std::uint32_t> crcs_from_ends() const;
   // Whether all its planes are alike. Such voxels say nothing of whose they are.
   [[nodiscard]] bool is_blank() const;
 };
@@ -78,6 +102,9 @@ bool was_corrected(const ScanInfo& scan);
 
 // Whether the candidate lacks an order, spacing or labels flag that options gave the scan.
 bool drops_options(const Candidate& candidate, const ScanInfo& scan);
+
+// The marks of the slices that the scan was probably made of, if the candidate has those and more.
+std::optional<std::set<std::string>> earlier_slices(const Candidate& candidate, const ScanInfo& scan);
 
 // With `strict` nothing is `same` on trust, since the files are to be deleted.
 Relation compare(const Candidate& candidate, const ScanInfo& scan, Patient patient, bool strict);

@@ -121,6 +121,37 @@ class Watcher {
   Pool pool_{settings_.jobs};  // Last, so that its tasks end first.
 };
 
+// Holds back the failures of series in zip files, since a later zip file may have the images that they lack.
+class Reporter {
+ public:
+  explicit Reporter(const Listener& listener) : listener_(listener) {}
+
+  void add(const Outcome& outcome) {
+    const std::string& series = outcome.zipped_series;
+    if (!series.empty() && outcome.files.size() > 1) attempts_.emplace(series, outcome.files);
+    if (series.empty() || outcome.kind != Kind::failed) return listener_.outcome(outcome);
+    held_[series].push_back(outcome);
+  }
+
+  // A failure is dropped if its zip files were also opened together with others.
+  void finish() {
+    for (const auto& [series, failures] : held_) {
+      const auto [first, last] = attempts_.equal_range(series);
+      for (const Outcome& failure : failures) {
+        const auto is_wider = [&](const auto& attempt) {
+          return attempt.second != failure.files && std::ranges::includes(attempt.second, failure.files);
+        };
+        if (std::none_of(first, last, is_wider)) listener_.outcome(failure);
+      }
+    }
+  }
+
+ private:
+  const Listener& listener_;
+  std::map<std::string, std::vector<Outcome>> held_;  // Both are by series.
+  std::multimap<std::string, std::vector<Path>> attempts_;
+};
+
 }  // namespace
 
 Result<> import_once(const Cluster& cluster, const Settings& settings, const Listener& listener) {
@@ -139,7 +170,8 @@ Result<> import_once(const Cluster& cluster, const Settings& settings, const Lis
   Importer importer(cluster, settings);
   std::mutex mutex;
   std::uint64_t done_bytes = 1;
-  return parallel_for(items.size(), settings.jobs, [&](std::size_t i) -> Result<> {
+  Reporter reporter(listener);
+  const Result<> ended = parallel_for(items.size(), settings.jobs, [&](std::size_t i) -> Result<> {
     std::uint64_t counted = 0;
     const auto advance = [&](double fraction) {
       const auto bytes = static_cast<std::uint64_t>(fraction * static_cast<double>(items[i]->bytes));
@@ -152,12 +184,14 @@ Result<> import_once(const Cluster& cluster, const Settings& settings, const Lis
       const Code code = outcome.reason.code;
       if (code == Code::unavailable || code == Code::superseded) ending = std::unexpected(outcome.reason);
       const std::scoped_lock lock(mutex);
-      if (code != Code::superseded) listener.outcome(outcome);
+      if (code != Code::superseded) reporter.add(outcome);
     }
     if (settings.stop.stop_requested()) return fail(Code::superseded, "interrupted");
     advance(1);
     return ending;
   });
+  reporter.finish();
+  return ended;
 }
 
 void watch(const Cluster& cluster, const Settings& settings, const Waits& waits, const Listener& listener) {

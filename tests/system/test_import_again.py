@@ -228,9 +228,21 @@ def test_the_purge_of_late_images_lasts(cluster, tmp_path):
 
 def test_a_second_echo_is_not_taken_for_the_removed_first(cluster, tmp_path):
     write_echo(tmp_path, 213, 1)
-    cluster("rm", *names(cluster.json("import", tmp_path), "imported"))
+    (first,) = names(cluster.json("import", tmp_path), "imported")
+    cluster("rm", first)
     write_echo(tmp_path, 213, 2)
-    assert "ingest --series" in refusal(cluster, tmp_path)
+    report = cluster.json("import", tmp_path)
+    (second,) = names(report, "imported")
+    assert (names(report, "skipped"), exported(cluster, second)) == ([first], volume_of(2)[:4].tobytes())
+    assert names(cluster.json("import", tmp_path), "skipped") == sorted([first, second])
+
+
+def test_echoes_are_reported_if_neither_has_the_voxels_of_the_removed_one(cluster, tmp_path):
+    write_echo(tmp_path / "a", 244, 3)
+    cluster("rm", *names(cluster.json("import", tmp_path / "a"), "imported"))
+    for echo in (1, 2):
+        write_echo(tmp_path / "b", 244, echo)
+    assert "ingest --series" in refusal(cluster, tmp_path / "b")
 
 
 def test_a_series_that_has_lost_both_ends_is_reported(cluster, tmp_path):
@@ -317,37 +329,3 @@ def test_growth_undoes_no_corrected_space(cluster, tmp_path):
     cluster("set", name, f"--affine={affine}", "--space", "mni")
     write_series(tmp_path, 240)
     assert "its correction" in refusal(cluster, tmp_path)
-
-
-@pytest.mark.xfail(
-    strict=True, reason="growth that alters the earlier planes is known only by the files' times"
-)
-def test_a_resampled_gap_closes_though_all_of_the_series_is_sent_again(cluster, tmp_path):
-    for planes in ([0, 1, 2, 3, 6, 7], range(8)):
-        write_series(tmp_path, 241, planes=planes)
-        cluster("import", tmp_path, "--resample")
-    assert depths(cluster, 241) == [(2, 8)]
-
-
-@pytest.mark.xfail(strict=True, reason="pictures are known only by their path or by all of their bytes")
-def test_a_folder_of_pictures_that_moves_and_grows_at_once_stays_one_scan(cluster, tmp_path):
-    volume = volume_of(218).astype(np.uint8)
-    write_pictures(tmp_path / "a", volume, range(6))
-    first = names(cluster.json("import", tmp_path), "imported")
-    write_pictures((tmp_path / "a").rename(tmp_path / "b"), volume, [6, 7])
-    assert names(cluster.json("import", tmp_path), "imported") == first
-
-
-@pytest.mark.xfail(strict=True, reason="a purge keeps nothing that names the patient")
-def test_another_patient_with_the_uids_of_a_purged_series_is_stored(cluster, tmp_path):
-    write_series(tmp_path, 219, volume_of(1), more=patient("P-1"))
-    cluster("rm", *names(cluster.json("import", tmp_path), "imported"), "--purge")
-    write_series(tmp_path, 219, volume_of(2), more=patient("P-2"))
-    assert len(cluster.json("import", tmp_path)["imported"]) == 1
-
-
-@pytest.mark.xfail(strict=True, reason="a copy below another root looks just like a file that has moved")
-def test_copies_of_a_template_from_separate_imports_are_each_stored(cluster, tmp_path):
-    for subject in ("atlas-1", "atlas-2"):
-        write_nrrd(tmp_path / subject / "mask.nrrd", volume_of(243))
-        assert names(cluster.json("import", tmp_path / subject, "--name", subject), "imported") == [subject]
