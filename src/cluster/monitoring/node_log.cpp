@@ -1,11 +1,13 @@
 #include "cluster/monitoring/node_log.h"
 
-#include <spdlog/sinks/rotating_file_sink.h>
+#include <fcntl.h>
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/sinks/sink.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
-#include <cstdio>
 #include <mutex>
 
 #include "wire/audit.h"
@@ -16,17 +18,26 @@ namespace {
 constexpr std::size_t kLogFileBytes = 32 * kMiB;
 constexpr std::size_t kOldLogFiles = 8;
 
-// Rotating files that can be synced, and that remember a failure. Thread-safe.
+Fd open_log(const Path& file) {
+  return Fd(::open(file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+}
+
+// Rotating files that can be synced, and that remember a failure. Thread-safe. spdlog's own are left closed
+// or empty by a rotation that fails.
 class NodeLog final : public spdlog::sinks::sink {
  public:
-  explicit NodeLog(const Path& file)
-      : folder_(file.parent_path()), files_(file.string(), kLogFileBytes, kOldLogFiles, false, handlers()) {}
+  explicit NodeLog(const Path& file) : path_(file), file_(open_log(file)) {
+    if (!file_) spdlog::throw_spdlog_ex("cannot open " + file.string(), errno);
+  }
 
   void log(const spdlog::details::log_msg& line) override { std::ignore = write(line); }
   void flush() override {}  // The files have no buffer.
-  void set_pattern(const std::string& pattern) override { files_.set_pattern(pattern); }
+  void set_pattern(const std::string& pattern) override {
+    set_formatter(std::make_unique<spdlog::pattern_formatter>(pattern));
+  }
   void set_formatter(std::unique_ptr<spdlog::formatter> formatter) override {
-    files_.set_formatter(std::move(formatter));
+    const std::scoped_lock lock(write_mutex_);
+    formatter_ = std::move(formatter);
   }
 
   Result<> write_durably(const std::string& line) {
@@ -43,9 +54,9 @@ class NodeLog final : public spdlog::sinks::sink {
     const std::scoped_lock lock(file_mutex_);
     Result<> synced;
     // EINVAL is of a pipe or a terminal, which has the line already.
-    if (::fdatasync(descriptor_) != 0 && errno != EINVAL)
+    if (::fdatasync(file_.get()) != 0 && errno != EINVAL)
       synced = fail_errno(Code::unavailable, "cannot sync the log");
-    if (synced && !named_) named_ = (synced = sync_folder(folder_)).has_value();
+    if (synced && !named_) named_ = (synced = sync_folder(path_.parent_path())).has_value();
     if (synced) return;
     ++failed_syncs_;
     note_error(synced.error().message);
@@ -60,35 +71,47 @@ class NodeLog final : public spdlog::sinks::sink {
   }
 
  private:
-  spdlog::file_event_handlers handlers() {
-    spdlog::file_event_handlers events;
-    events.after_open = [this](const std::string&, std::FILE* file) {
-      // With a buffer, one thread's failed flush could drop another's line.
-      MT_CHECK(std::setvbuf(file, nullptr, _IONBF, 0) == 0);
-      use(::fileno(file));
-    };
-    events.before_close = [this](const std::string&, std::FILE*) {
-      sync();
-      use(-1);
-    };
-    return events;
+  [[nodiscard]] Path old_file(std::size_t number) const {
+    return number == 0
+               ? path_
+               : Path(path_).replace_extension(fmt::format("{}{}", number, path_.extension().native()));
   }
 
-  void use(int descriptor) {
+  // The new file is opened first, so that after any failure the present one goes on, and a later line tries
+  // again. Only the files before a gap move, so those attempts push no old file out.
+  void rotate() {
+    const Path fresh = Path(path_) += ".new";
+    Fd next = open_log(fresh);
+    if (!next) return;
+    std::error_code error;
+    std::size_t gap = 0;
+    while (gap < kOldLogFiles && exists(old_file(gap), error)) ++gap;
+    for (; gap > 0 && !error; --gap) rename(old_file(gap - 1), old_file(gap), error);
+    if (!error) rename(fresh, path_, error);
+    if (error) return;
+    sync();
     const std::scoped_lock lock(file_mutex_);
-    descriptor_ = descriptor;
+    file_ = std::move(next);
     named_ = false;
   }
 
   Result<> write(const spdlog::details::log_msg& line) {
     const std::scoped_lock lock(write_mutex_);
-    try {
-      files_.log(line);
-      return {};
-    } catch (const spdlog::spdlog_ex& error) {
-      note_error(error.what());
-      return fail(Code::unavailable, "{}", error.what());
+    spdlog::memory_buf_t text;
+    formatter_->format(line, text);
+    if (struct stat status{};
+        ::fstat(file_.get(), &status) == 0 && status.st_size + text.size() > kLogFileBytes)
+      rotate();
+    for (std::string_view rest(text.data(), text.size()); !rest.empty();) {
+      const ssize_t count = TEMP_FAILURE_RETRY(::write(file_.get(), rest.data(), rest.size()));
+      if (count <= 0) {
+        const auto failure = fail_errno(Code::unavailable, path_.string());
+        note_error(failure.error().message);
+        return failure;
+      }
+      rest.remove_prefix(count);
     }
+    return {};
   }
 
   void note_error(std::string error) {
@@ -96,15 +119,15 @@ class NodeLog final : public spdlog::sinks::sink {
     error_ = std::move(error);
   }
 
-  const Path folder_;
+  const Path path_;
   std::mutex write_mutex_;  // The three are taken in this order.
   std::mutex file_mutex_;
   std::mutex error_mutex_;
-  int descriptor_ = -1;
+  Fd file_;             // It is replaced only under the first two.
   bool named_ = false;  // The file's entry in its folder is synced.
   std::atomic<std::uint64_t> failed_syncs_ = 0;
   std::string error_;
-  spdlog::sinks::rotating_file_sink_st files_;
+  std::unique_ptr<spdlog::formatter> formatter_ = std::make_unique<spdlog::pattern_formatter>();
 };
 
 NodeLog& process_log() { return dynamic_cast<NodeLog&>(*spdlog::default_logger_raw()->sinks().front()); }
