@@ -154,6 +154,7 @@ Result<> read_geometry(const Opening& opening, const Header& header, std::size_t
     volume.doubts.emplace_back(
         "AnatomicalOrientation contradicts the matrix, so the orientation was left unknown");
   (matrix.empty() || contradicted ? set_unoriented : set_lattice)(volume, lattice);
+  if (!stated_mm) doubt_unit_if_unplaced(lattice, volume);
   return check_size(opening, volume, stated_mm.has_value());
 }
 

@@ -1,7 +1,5 @@
 #include "formats/spacing.h"
 
-#include "formats/space.h"
-
 namespace microtome::formats {
 
 Result<> require_spacing(const Opening& opening, std::string_view cause) {
@@ -27,6 +25,11 @@ Result<> check_size(const Opening& opening, const Volume& volume, bool unit_stat
                   "be in microns",
                   unit_stated ? "its unit of length may be its writer's default" : "names no unit of length",
                   x, y, z, longest / 1000));
+}
+
+void doubt_unit_if_unplaced(const Lattice& stated, Volume& volume) {
+  if (volume.spacing_mm && is_upright(stated) && stated.origin == Vec3{})
+    volume.doubts.emplace_back(kUnitWasAssumed);
 }
 
 Result<> apply_spacing(const Vec3& spacing_mm, Volume& volume) {

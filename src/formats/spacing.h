@@ -2,6 +2,7 @@
 #pragma once
 
 #include "formats/reader.h"
+#include "formats/space.h"
 
 namespace microtome::formats {
 
@@ -14,5 +15,9 @@ Result<> check_size(const Opening& opening, const Volume& volume, bool unit_stat
 
 // Gives the voxels the size that the user states, and keeps their directions.
 Result<> apply_spacing(const Vec3& spacing_mm, Volume& volume);
+
+// For a file with no unit. ITK writes a patient's axes for every image, so only a turn or an origin suggests
+// that it came from a scanner, in millimetres.
+void doubt_unit_if_unplaced(const Lattice& stated, Volume& volume);
 
 }  // namespace microtome::formats

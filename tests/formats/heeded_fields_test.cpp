@@ -209,6 +209,19 @@ TEST_F(HeededFields, MetaImageHasOtherFieldsForThePlaceOfItsVoxels) {
   EXPECT_EQ(lattice("ImagePosition = 5 6 7\n").origin, (Vec3{5, 6, 7}));
 }
 
+TEST_F(HeededFields, WhatItkWritesForAMicroscopeGetsADoubtAboutItsUnit) {
+  for (const int x : {0, -120}) {
+    const std::string nrrd = fmt::format(
+        "dimension: 3\nsizes: 3 2 2\nencoding: raw\nspace: LPS\n"
+        "space directions: (0.3,0,0) (0,0.3,0) (0,0,1)\nspace origin: ({},0,0)\n",
+        x);
+    const std::string meta =
+        fmt::format("ElementSpacing = 0.3 0.3 1\nTransformMatrix = 1 0 0 0 1 0 0 0 1\nOffset = {} 0 0\n", x);
+    for (const Path& path : {put("a.nrrd", nrrd_file(nrrd)), put("a.mha", metaimage_file(meta))})
+      EXPECT_EQ(describe(loaded(path).volume).contains("millimetres were assumed"), x == 0) << path;
+  }
+}
+
 TEST_F(HeededFields, ANiftiUnitThatTheStandardLacksIsNoMillimetre) {
   nifti_1_header header = nifti();
   header.pixdim[1] = 2;

@@ -237,6 +237,7 @@ Result<> read_geometry(const Opening& opening, const Header& header, const std::
 
   if (const std::optional<Vec3> signs = signs_to_lps(header["space"]); signs && directed) {
     set_lattice(volume, lattice.scaled(*signs));
+    if (!has_units) doubt_unit_if_unplaced(lattice, volume);
     if (!has_origin) volume.doubts.emplace_back("the file gives no origin; the first voxel was put at zero");
   } else if (has_units || lattice.spacing() != Vec3{1, 1, 1}) {
     set_unoriented(volume, lattice);
