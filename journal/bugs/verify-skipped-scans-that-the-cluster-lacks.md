@@ -9,3 +9,6 @@
 **Test.** `test_verify_reads_the_copies_of_scans_that_the_cluster_lacks`, which fails on 0.7.0.
 
 **Cost.** `--verify` also reads the copies of removed scans that were not pruned.
+
+Two more gaps in the tests of backups were closed with it, and showed no fault. `test_random_histories_lose_no_saved_scan_to_a_forced_rebuild` takes a cluster back
+by force, and `test_a_backup_of_release_05_restores_whole_and_is_continued` uses a folder that a build of 0.5.0 wrote.
