@@ -90,7 +90,6 @@ bool drop_readable_scans(Json& report, const std::vector<wire::Peer>& nodes, cat
     report[list] = names;
   }
   if (!dropped) return false;
-  report["damaged_count"] = report.at("damaged_scans").size();
   if (!saw_all) return true;
   // What was found still lacks a copy that repair can reach, so the sum of the counts stays.
   for (const char* count : {"lost", "unreachable"}) {

@@ -59,6 +59,7 @@ void ask_others(Status& status, const wire::Peer& missed, const Json& request, w
 
 Result<> add_other_names(Status& status, Json request, catalog::Directory& directory, wire::Rpc& rpc) {
   Json& report = status.report;
+  report.erase("damaged_count");
   while (report.contains("names_after")) {
     const std::string after = report.at("names_after");
     report.erase("names_after");
