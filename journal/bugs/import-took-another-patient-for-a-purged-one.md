@@ -8,4 +8,6 @@
 
 **Test.** `test_another_patient_with_the_uids_of_a_purged_series_is_stored` and `test_a_second_echo_is_not_taken_for_the_removed_first`, which fail on 0.7.0. Another test sends the purged images again under another Patient ID.
 
-**Cost.** One more catalog call for a new DICOM scan. The checksum is tried on the runs of planes that start or end the series. So a purged series returns if it comes under another Patient ID and has also lost slices, or grown at both ends.
+**Cost.** One more catalog call for a new DICOM scan. Another patient's series with fewer slices than the purged one is reported, and needs `ingest`. Purged images can return under another Patient ID if they are no run of the new planes, as when the gaps between them are filled.
+
+**What failed.** The first likeness had no depth. So a part of a purged series was stored again if it came under another Patient ID.

@@ -11,19 +11,21 @@ class Likeness {
  public:
   explicit Likeness(std::uint64_t word) : word_(word) {}
   Likeness(std::uint64_t import_hash, const ScanInfo& scan)
-      : word_((tag_of(import_hash) << (2 * kBits)) | (patient_of(scan.attributes, import_hash) << kBits) |
-              (scan.voxels_crc32 & kMask)) {}
+      : word_(kTag.with(version_id("likeness", import_hash)) | patient_of(scan.attributes, import_hash) |
+              kDepth.with(scan.volume.dims[2] <= kDepth.most() ? scan.volume.dims[2] : 0) |
+              kCrc.with(scan.voxels_crc32)) {}
 
   [[nodiscard]] std::uint64_t word() const { return word_; }
   [[nodiscard]] bool belongs_to(std::uint64_t import_hash) const {
-    return word_ >> (2 * kBits) == tag_of(import_hash);
+    return kTag.of(word_) == kTag.cut(version_id("likeness", import_hash));
   }
-  [[nodiscard]] bool has_voxels(std::uint32_t crc) const { return (word_ & kMask) == (crc & kMask); }
+  // The scan's planes, or 0 if they were too many to record.
+  [[nodiscard]] std::size_t depth() const { return kDepth.of(word_); }
+  [[nodiscard]] bool has_voxels(std::uint32_t crc) const { return kCrc.of(word_) == kCrc.cut(crc); }
   // Whether both have a pseudonym that the catalog made, and those differ.
   [[nodiscard]] bool is_of_other_patient(const Attributes& attributes, std::uint64_t import_hash) const {
-    const std::uint64_t own = (word_ >> kBits) & kMask;
-    const std::uint64_t other = patient_of(attributes, import_hash);
-    return own != 0 && other != 0 && own != other;
+    const std::uint64_t other = kPatient.of(patient_of(attributes, import_hash));
+    return kPatient.of(word_) != 0 && other != 0 && kPatient.of(word_) != other;
   }
 
   // Whether the catalog could have made it, and it is no user's own word.
@@ -33,16 +35,24 @@ class Likeness {
   }
 
  private:
-  static constexpr unsigned kBits = 20;
-  static constexpr std::uint64_t kMask = (1U << kBits) - 1;
+  struct Field {
+    unsigned shift;
+    unsigned bits;
 
-  static std::uint64_t tag_of(std::uint64_t import_hash) {
-    return version_id("likeness", import_hash) >> (2 * kBits);
-  }
+    [[nodiscard]] std::uint64_t most() const { return (std::uint64_t{1} << bits) - 1; }
+    [[nodiscard]] std::uint64_t cut(std::uint64_t value) const { return value & most(); }
+    [[nodiscard]] std::uint64_t with(std::uint64_t value) const { return cut(value) << shift; }
+    [[nodiscard]] std::uint64_t of(std::uint64_t word) const { return cut(word >> shift); }
+  };
+  static constexpr Field kTag{44, 20};
+  static constexpr Field kPatient{28, 16};
+  static constexpr Field kDepth{16, 12};
+  static constexpr Field kCrc{0, 16};
+
   static std::uint64_t patient_of(const Attributes& attributes, std::uint64_t import_hash) {
     const auto found = attributes.find("pseudonym");
     if (found == attributes.end() || !is_generated(found->second)) return 0;
-    return version_id(found->second, import_hash) & kMask;
+    return kPatient.with(version_id(found->second, import_hash));
   }
 
   std::uint64_t word_;

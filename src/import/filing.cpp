@@ -64,6 +64,13 @@ Result<std::optional<Outcome>> Filing::find_unchanged() {
                                        : fmt::format("import_source={}.*", candidate_.provenance.place)));
   const auto same = std::ranges::find(kin_, Relation::same, &Kin::relation);
   if (same == kin_.end()) return std::nullopt;
+  // An earlier release recorded no home. Only a later move needs this to succeed.
+  if (Provenance was = Provenance::of(same->scan); was.place == candidate_.provenance.place &&
+                                                   was.home == Provenance::Home() &&
+                                                   was.home != candidate_.provenance.home) {
+    was.home = candidate_.provenance.home;
+    std::ignore = cluster_.client.correct(same->scan.name, {.tags = was.tags()}, same->scan.version);
+  }
   return held_by(same->scan, Kind::skipped, false);
 }
 
@@ -104,7 +111,7 @@ Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_remov
   }
   if (former) return Outcome{.kind = Kind::skipped, .name = *former, .removed = true};
   if (const std::optional<Former> first = MT_TRY(find_former(beside_removed ? "" : ids_.alone));
-      first && !MT_TRY(is_anothers(*first))) {
+      first && (may_be_part_of(*first) || !MT_TRY(is_anothers(*first)))) {
     return Outcome{.kind = Kind::skipped,
                    .name = first->name,
                    .removed = true,
@@ -309,9 +316,9 @@ Result<std::optional<Filing::Former>> Filing::find_former(const std::string& id)
 }
 
 Result<bool> Filing::resembles(const Former& former) {
-  if (!former.likeness) return false;
+  if (!former.likeness || former.likeness->depth() == 0) return false;
   MT_TRY(read());
-  return std::ranges::any_of(candidate_.crcs_from_ends(),
+  return std::ranges::any_of(candidate_.crcs_of_runs(former.likeness->depth()),
                              std::bind_front(&catalog::Likeness::has_voxels, *former.likeness));
 }
 
@@ -320,16 +327,29 @@ Result<bool> Filing::is_anothers(const Former& former) {
   return former.other_patient && !MT_TRY(resembles(former));
 }
 
+// No checksum shows whether a shorter series is a part of the scan.
+bool Filing::may_be_part_of(const Former& former) const {
+  return former.likeness &&
+         (former.likeness->depth() == 0 || former.likeness->depth() > candidate_.volume.dims[2]);
+}
+
 Result<std::optional<std::string>> Filing::former_name(const std::string& id) {
   return MT_TRY(find_former(id)).transform([](const Former& former) { return former.name; });
 }
 
 Result<std::optional<std::string>> Filing::former_name() {
+  if (std::optional<std::string> name = MT_TRY(former_name(ids_.own))) return name;
   for (const std::string& id : ids_.earlier) {
     const std::optional<Former> former = MT_TRY(find_former(id));
-    if (former && !MT_TRY(is_anothers(*former))) return former->name;
+    if (!former) continue;
+    if (!MT_TRY(is_anothers(*former))) return former->name;
+    if (!may_be_part_of(*former)) continue;
+    return formats::refuse(item_.path,
+                           "has the UIDs of {}, which was removed, and may be a part of it under another "
+                           "Patient ID; if it is another series, store it with ingest",
+                           dump(former->name));
   }
-  return former_name(ids_.own);
+  return std::nullopt;
 }
 
 bool Filing::replaces(const Kin& kin) const {

@@ -48,6 +48,7 @@ class Filing {
   Result<std::optional<Former>> find_former(const std::string& id);
   Result<bool> resembles(const Former& former);
   Result<bool> is_anothers(const Former& former);
+  [[nodiscard]] bool may_be_part_of(const Former& former) const;
   Result<std::optional<std::string>> former_name(const std::string& id);
   Result<std::optional<std::string>> former_name();
   [[nodiscard]] bool replaces(const Kin& kin) const;

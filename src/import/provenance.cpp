@@ -174,10 +174,9 @@ class Comparison {
     const auto& [volume, planes] = std::tie(candidate_.volume, candidate_.plane_crcs);
     const auto [width, height, depth] = scan_.volume.dims;
     if (volume.type != scan_.volume.type || volume.dims[0] != width || volume.dims[1] != height) return false;
-    const std::vector<std::uint32_t> crcs = running_crcs(candidate_);
-    for (std::size_t z = 0; z + depth <= planes.size(); ++z) {
-      if (crc32_combine(crcs[z], scan_.voxels_crc32, plane_bytes(volume) * depth) != crcs[z + depth])
-        continue;
+    const std::vector<std::uint32_t> crcs = candidate_.crcs_of_runs(depth);
+    for (std::size_t z = 0; z < crcs.size(); ++z) {
+      if (crcs[z] != scan_.voxels_crc32) continue;
       const bool varied = std::ranges::count(std::span(planes).subspan(z, depth), planes[z]) < depth;
       return varied || (candidate_.is_dicom() && has(was_.first) && has(was_.last));
     }
@@ -282,13 +281,13 @@ Attributes without_provenance(Attributes attributes) {
 
 std::uint32_t Candidate::crc() const { return running_crcs(*this).back(); }
 
-std::vector<std::uint32_t> Candidate::crcs_from_ends() const {
-  std::vector<std::uint32_t> crcs = running_crcs(*this);
-  const std::size_t depth = plane_crcs.size();
-  for (std::size_t z = 1; z < depth; ++z)  // Combining with the first planes' CRC takes those off again.
+// Combining with the CRC of the planes before a run takes those off again.
+std::vector<std::uint32_t> Candidate::crcs_of_runs(std::size_t depth) const {
+  const std::vector<std::uint32_t> running = running_crcs(*this);
+  std::vector<std::uint32_t> crcs;
+  for (std::size_t z = 0; z + depth < running.size(); ++z)
     crcs.push_back(
-        crc32_combine(crcs[z], crcs[depth], plane_bytes(volume) * static_cast<z_off_t>(depth - z)));
-  crcs.erase(crcs.begin());
+        crc32_combine(running[z], running[z + depth], plane_bytes(volume) * static_cast<z_off_t>(depth)));
   return crcs;
 }
 

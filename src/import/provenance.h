@@ -72,8 +72,8 @@ struct Candidate {
   [[nodiscard]] bool is_dicom() const { return attributes.contains("series_uid"); }
   // As ScanInfo::voxels_crc32.
   [[nodiscard]] std::uint32_t crc() const;
-  // The same for every run of planes that has its first or its last.
-  [[nodiscard]] std::vector<std::uint32_t> crcs_from_ends() const;
+  // The same for every run of so many planes.
+  [[nodiscard]] std::vector<std::uint32_t> crcs_of_runs(std::size_t depth) const;
   // Whether all its planes are alike. Such voxels say nothing of whose they are.
   [[nodiscard]] bool is_blank() const;
 };

@@ -102,7 +102,7 @@ def test_a_purge_outlasts_another_patient_id_and_the_same_patients_late_images(c
     write_series(tmp_path / "first", 252, planes=range(2, 6), more=patient("P-1"))
     cluster("rm", *imported(cluster, tmp_path / "first"), "--purge")
     for number, (planes, who) in enumerate(
-        [(range(2, 6), "P-2"), (range(2, 8), "P-2"), (range(6), "P-2"), ([6, 7], "P-1")]
+        [(range(2, 6), "P-2"), (range(2, 8), "P-2"), (range(8), "P-2"), ([6, 7], "P-1")]
     ):
         write_series(tmp_path / str(number), 252, planes=planes, more=patient(who))
         assert imported(cluster, tmp_path / str(number)) == []
@@ -121,3 +121,35 @@ def test_a_series_that_is_split_over_zips_is_one_scan(cluster, tmp_path, series,
     assert imported(cluster, tmp_path / "archive") == []
     cluster("rm", scan["name"], "--purge")
     assert imported(cluster, tmp_path / "archive") == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the same folder is compared with the scan"
+)
+def test_a_folder_that_goes_to_another_disk_and_grows_at_once_stays_one_scan(cluster, tmp_path):
+    volume = volume_of(255).astype(np.uint8)
+    write_pictures(tmp_path / "a", volume, range(6))
+    first = imported(cluster, tmp_path)
+    write_pictures(tmp_path / "b", volume, range(8))
+    shutil.rmtree(tmp_path / "a")
+    assert imported(cluster, tmp_path) == first
+
+
+def test_what_may_be_part_of_a_purged_series_is_reported_under_another_patient_id(cluster, tmp_path):
+    write_series(tmp_path / "whole", 256, more=patient("P-1"))
+    cluster("rm", *imported(cluster, tmp_path / "whole"), "--purge")
+    write_series(tmp_path / "part", 256, planes=range(6), more=patient("P-2"))
+    assert "store it with ingest" in refusal(cluster, tmp_path / "part")
+    cluster("ingest", tmp_path / "part", "--name", "wanted")
+    assert names(cluster.json("import", tmp_path / "part"), "skipped") == ["wanted"]
+    cluster("rm", "wanted", "--purge")
+    assert imported(cluster, tmp_path / "part") == []
+
+
+def test_a_scan_of_an_earlier_release_is_followed_once_it_has_been_seen(cluster, tmp_path):
+    write_nrrd(tmp_path / "a.nrrd", volume_of(257))
+    (name,) = imported(cluster, tmp_path, "--name", "earlier-{path}")
+    cluster("set", name, "--tag", "import_home=")
+    assert imported(cluster, tmp_path, "--name", "earlier-{path}") == []
+    (tmp_path / "a.nrrd").rename(tmp_path / "b.nrrd")
+    assert imported(cluster, tmp_path, "--name", "earlier-{path}") == []
