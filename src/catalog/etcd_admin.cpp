@@ -61,9 +61,9 @@ Result<> EtcdAdmin::fill_log(std::size_t bytes) {
   return {};
 }
 
-Result<> EtcdAdmin::compact() {
+Result<> EtcdAdmin::compact(Duration timeout) {
   const Json compaction{{"revision", std::to_string(MT_TRY(status()).revision)}, {"physical", true}};
-  MT_TRY(http_.post(endpoint_, {"/v3/kv/compaction", compaction}, kShrinkTimeout));
+  MT_TRY(http_.post(endpoint_, {"/v3/kv/compaction", compaction}, timeout));
   return {};
 }
 
@@ -73,7 +73,7 @@ Result<> EtcdAdmin::defragment(Duration timeout) {
 }
 
 Result<> EtcdAdmin::free_space() {
-  std::ignore = compact();
+  std::ignore = compact(kShrinkTimeout);
   // Shrinking copies the whole file and stops the member meanwhile, so it must gain something.
   if (const EtcdStatus now = MT_TRY(status()); now.used_bytes < now.file_bytes / 10 * 9)
     MT_TRY(defragment(kShrinkTimeout));

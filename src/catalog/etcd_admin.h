@@ -43,7 +43,7 @@ class EtcdAdmin {
   // Adds an entry of about that size to every member's log, and stores nothing.
   Result<> fill_log(std::size_t bytes);
   // Drops all history. It fails if another member has just done the same.
-  Result<> compact();
+  Result<> compact(Duration timeout);
   // Copies this member's keys to a new file. The member votes meanwhile, but answers no call.
   Result<> defragment(Duration timeout);
   // Drops all history, shrinks this member's file, and ends the NOSPACE alarms. If the member is still over

@@ -45,7 +45,8 @@ TEST(Simulation, SchedulesFrom21KeepEveryInvariant) { check_schedules("21:20"); 
 TEST(Simulation, SchedulesFrom41KeepEveryInvariant) { check_schedules("41:20"); }
 
 TEST(Simulation, SchedulesWithFiveVotersKeepEveryInvariant) {
-  check_seeds(run_schedule_with_five_voters, "1:15", {"renamed", "purged", "late commit", "found behind"});
+  check_seeds(run_schedule_with_five_voters, "1:15",
+              {"renamed", "purged", "replaced outdated records", "late commit", "found behind"});
 }
 
 TEST(Simulation, RandomSchedulesOfMistakesKeepEveryInvariant) {

@@ -141,7 +141,7 @@ Result<> Eraser::renew_database() {
   const Duration turn = (1s * copy_s) + (agent_.grace() / kLooksPerGrace);
   if (!sleep_for(turn * supervisor_.place(), stopping_.get_token()))
     return fail(Code::superseded, "the node stops");
-  MT_TRY(etcd_.compact());
+  MT_TRY(etcd_.compact(10s * copy_s));
   supervisor_.excuse_member(true);
   Result<> copied = etcd_.defragment(10s * copy_s);
   supervisor_.excuse_member(false);

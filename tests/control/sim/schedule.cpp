@@ -16,7 +16,8 @@ constexpr Duration kHealTime = 120s;
 // Anything else may happen to any number at once.
 class Schedule {
  public:
-  explicit Schedule(Scheduler& scheduler, bool drafts = false, ExtentId part_extents = control::kPartExtents, NodeId voters = 3)
+  explicit Schedule(Scheduler& scheduler, bool drafts = false, ExtentId part_extents = control::kPartExtents,
+                    NodeId voters = 3)
       : drafts_(drafts),
         scheduler_(scheduler),
         world_(scheduler, voters == 5 ? 6 : 4 + scheduler.below(3)),
@@ -75,6 +76,17 @@ class Schedule {
     if (node != gone_) world_.start(node);
   }
 
+  // As a node does after a purge.
+  void replace_outdated(NodeId node) {
+    const auto run = world_.machines[node].running;
+    if (!run) return;
+    ++run->running_handlers;
+    run->process.launch([&world = world_, run] {
+      if (!run->process.dead && run->agent->replace_outdated()) ++world.counts["replaced outdated records"];
+      --run->running_handlers;
+    });
+  }
+
   void storm(bool loses_catalog) {
     const double level = scheduler_.chance(0.5) ? 0.03 : 0.003;
     world_.weather = {.late_commit = level, .lost_commit_reply = level, .stale_peek = 0.2, .slow_free = 0.2};
@@ -87,6 +99,7 @@ class Schedule {
       const NodeId node = victim();
       old_catalogs_.push_back(world_.catalog);
       old_disks_.emplace(node, world_.machines[node].disks);
+      if (world_.voters == 5) replace_outdated(any_node());
       const auto die = scheduler_.below(10);
       if (die < 4) disturb(node);
       if (die == 4) destroy(node);

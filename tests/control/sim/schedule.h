@@ -19,7 +19,7 @@ Outcome run_schedule(std::uint64_t seed);
 Outcome run_schedule_with_drafts(std::uint64_t seed);
 // The same as the first, but the controller takes each scan in four parts, as it does a huge one.
 Outcome run_schedule_in_parts(std::uint64_t seed);
-// The same as the first, with six nodes of which five vote.
+// The same as the first, with six nodes of which five vote. They also replace outdated commit records.
 Outcome run_schedule_with_five_voters(std::uint64_t seed);
 
 }  // namespace microtome::sim
