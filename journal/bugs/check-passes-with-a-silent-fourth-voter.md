@@ -10,9 +10,15 @@
 
 **Cost.** None.
 
-**Still open.** If both are stopped at once, the members that remain wait for `catalog reset`, since forgotten voters count as lost only while no member runs
-(`test_a_running_member_does_not_wait_for_two_retired_voters_of_three`, expected to fail).
+**What was left.** If both were stopped at once, the members that remained waited for `catalog reset`, since forgotten voters count as lost only while no member runs
+(`test_a_running_member_does_not_wait_for_two_retired_voters_of_three`).
 
 **Two attempts failed.** In both, a member that had had no leader for 10 s stopped itself, so that the nodes would found a catalog. With two voters of three only cut off, the first left two working catalogs.
 The second was limited to two of four, and a model, as tester, broke it twice. The list of four can be a second older than etcd's, in which the two are a quorum. And beside two dead nodes the new catalog could not be filled,
 so a cut of 16 s closed a cluster that would have recovered. It was undone.
+
+**The third attempt** acts earlier, while the forgotten voters still run and can commit their own removal. If no node can succeed them and a quorum needs them, the leader removes them, down to one voter if need be. No catalog is founded, so a cut cannot leave two.
+Our first form passed its test, though by reading it gave a removed node its seat back, as the only candidate. A forgotten node now gets none.
+The tests are `Reconciling.ForgottenVotersGoWithoutSuccessorsOnceAQuorumNeedsThem` and the system test above, which fails on 0.7.0 and now waits for the removal before it stops the nodes.
+
+That takes a few seconds. Nodes that are stopped sooner still need `catalog found`, and no fix is possible for them: the third voter cannot tell two stopped voters from two that are cut off, and may have undone the forgetting together.

@@ -21,17 +21,26 @@ struct FakeEtcd final : catalog::EtcdAdmin {
     all.reserve(voters.size());
     for (const std::uint64_t id : voters)
       all.push_back({id, Address::parse(address_of(id)).value().url(Service::catalog_peer)});
+    if (learner) all.push_back({*learner, Address::parse(address_of(*learner)).value().url(Service::catalog_peer), true});
     return all;
   }
   Result<> remove(std::uint64_t id) override {
     std::erase(voters, id);
+    if (learner == id) learner.reset();
+    return {};
+  }
+
+  Result<> hand_over(std::uint64_t id) override {
+    leader = id;
     return {};
   }
 
   Ids voters{1, 2, 3};
+  std::optional<std::uint64_t> learner;
+  std::uint64_t leader = 1;
 };
 
-// Member 1 leads, and no node but the `spare` could take a seat.
+// Member 1 leads at first, and no node but the `spare` could take a seat.
 struct Reconciling : testing::Test {
   Reconciling() {
     for (const std::uint64_t id : etcd.voters) set_status(id, true);
@@ -46,7 +55,8 @@ struct Reconciling : testing::Test {
     now += wait;
     Membership view{.generation = 1};
     for (const std::uint64_t id : etcd.voters) view.voters.insert(address_of(id));
-    EXPECT_TRUE(reconciler.step({.self = 1, .leader = 1}, 1, view, statuses));
+    if (etcd.learner) view.learners.insert(address_of(*etcd.learner));
+    EXPECT_TRUE(reconciler.step({.self = etcd.leader, .leader = etcd.leader}, 1, view, statuses));
     return etcd.voters;
   }
 
@@ -114,6 +124,34 @@ TEST_F(Reconciling, ASilentVoterGoesWithoutASuccessorOnlyIfItIsForgotten) {
   EXPECT_EQ(look_after(2 * kReplaceAfter), (Ids{1, 2, 3}));
   hosts[address_of(3)].forgotten = true;
   EXPECT_EQ(look_after(1s), (Ids{1, 2}));
+}
+
+TEST_F(Reconciling, ForgottenVotersGoWithoutSuccessorsOnceAQuorumNeedsThem) {
+  hosts[address_of(1)] = {.leaving = true, .forgotten = true};
+  hosts[address_of(2)] = {.leaving = true};
+  EXPECT_EQ(look_after(1s), (Ids{1, 2, 3}));
+  hosts[address_of(2)].forgotten = true;
+  spare = address_of(1);  // It answers, but must not get its seat back.
+  for (int step = 0; step < 4; ++step) look_after(1s);
+  EXPECT_EQ(etcd.voters, Ids{3});
+  EXPECT_EQ(etcd.leader, 3);
+}
+
+TEST_F(Reconciling, ButNotWhileTheOneThatStaysIsUnwell) {
+  for (const std::uint64_t id : {1, 2}) hosts[address_of(id)] = {.leaving = true, .forgotten = true};
+  set_status(3, false);
+  for (int step = 0; step < 4; ++step) EXPECT_EQ(look_after(1s), (Ids{1, 2, 3}));
+}
+
+TEST_F(Reconciling, ALearnerThatMakesNoLogIsNotGivenTheTimeToCatchUp) {
+  for (const bool unborn : {false, true}) {
+    etcd.learner = unborn ? 5 : 4;
+    set_status(*etcd.learner, false);
+    statuses[address_of(*etcd.learner)].unborn = unborn;
+    look_after(1s);
+    look_after(31s);
+    EXPECT_EQ(etcd.learner.has_value(), !unborn);
+  }
 }
 
 }  // namespace

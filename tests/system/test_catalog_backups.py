@@ -1,5 +1,7 @@
 """Catalog members whose folders are restored or rot, and the manual's steps for a backup."""
 
+import signal
+import os
 import base64
 import json
 import re
@@ -141,28 +143,33 @@ def test_restored_folders_do_not_wait_for_voters_that_were_retired_since(deploym
     assert is_whole(deployment, "a")
 
 
-def forget_two_voters(deployment):
-    """Machines 0 and 1, of four."""
+def forget_two_voters(deployment, stay_voters=False):
+    """Machines 0 and 1, of four. They stay voters if the third is frozen."""
     grow(deployment, 4)
     deployment("settings", "--lost-after-s", 600)
     deployment.kill(3)  # So no voter has a successor.
     for machine in (0, 1):
         deployment("drain", machine)
+    if stay_voters:
+        os.kill(deployment.etcd_pid(2), signal.SIGSTOP)
     deployment("drain", 0, "--forget")
     assert "the change is made" in deployment("drain", 1, "--forget", status=3).stderr
 
 
-@pytest.mark.xfail(reason="they may be a quorum behind a cut", raises=AssertionError, strict=True)
 def test_a_running_member_does_not_wait_for_two_retired_voters_of_three(deployment):
     forget_two_voters(deployment)
-    deployment.kill(0, 1)
+    wait_until(lambda: deployment.voters() == {2})
+    deployment.kill(0, 1, 2)
+    deployment.start(2)
     deployment.start(3)
-    wait_until(lambda: deployment.voters() == {2, 3}, timeout=15)
+    wait_until(lambda: deployment.voters() == {2, 3})
+    assert "catalog: founding" not in deployment.log(2)
 
 
 def test_founding_does_not_wait_for_two_retired_voters_of_three(deployment):
-    forget_two_voters(deployment)
+    forget_two_voters(deployment, stay_voters=True)
     deployment.kill(0, 1)
+    os.kill(deployment.etcd_pid(2), signal.SIGCONT)
     deployment.start(3)
     deployment.found_again(2)
     wait_until(lambda: deployment.voters() == {2, 3}, timeout=15)

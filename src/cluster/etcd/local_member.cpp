@@ -52,6 +52,19 @@ Result<Version> supported_version(const Path& etcd) {
               etcd.string(), fmt::join(version, "."), fmt::join(kOldestEtcd, "."));
 }
 
+// Moves a member's folder out of the way, if there is one. It replaces the last such folder, or else gets
+// a name of its own.
+Result<> set_aside(const Path& folder) {
+  std::error_code error;
+  if (fs::symlink_status(folder, error).type() == fs::file_type::not_found) return {};
+  Path old = folder.string() + ".old";
+  fs::remove_all(old, error);
+  if (error) old += fmt::format("-{}", Runtime::real().unix_ms());
+  fs::rename(folder, old, error);
+  if (error) return fail(Code::internal, "cannot set {} aside: {}", folder.string(), error.message());
+  return sync_folder(folder.parent_path());
+}
+
 }  // namespace
 
 Result<Path> find_etcd() {
@@ -98,12 +111,11 @@ std::string LocalMember::endpoint() const {
 
 Result<> LocalMember::take_seat(Seat seat) {
   if (seat_) give_up_seat("it has been given a new seat");
-  std::error_code error;
-  fs::remove_all(folder(), error);
-  if (error) return fail(Code::internal, "{}: {}", folder().string(), error.message());
+  MT_TRY(set_aside(folder()));
   MT_TRY(make_private_folder(folder()));
   MT_TRY(save_json(folder() / kSeatFile, seat));
   spdlog::info("catalog: took a seat as a {}", seat.member_id == 0 ? "founder" : "learner");
+  joining_ = seat.member_id != 0;
   seat_ = std::move(seat);
   return {};
 }
@@ -112,12 +124,11 @@ void LocalMember::give_up_seat(const std::string& reason) {
   spdlog::warn("catalog: set the member aside, because {}", reason);
   end_process(SIGKILL);
   seat_.reset();
+  joining_ = false;
   quick_ends_ = 0;
   std::error_code error;
   fs::remove(dir_ / kReserveFile, error);
-  fs::remove_all(dir_ / "catalog.old", error);
-  fs::rename(folder(), dir_ / "catalog.old", error);
-  std::ignore = sync_folder(dir_);
+  if (const auto moved = set_aside(folder()); !moved) spdlog::error("catalog: {}", moved.error().message);
 }
 
 void LocalMember::witness(const Seat& peer) {
@@ -204,7 +215,7 @@ Result<> LocalMember::start() {
 void LocalMember::supervise() {
   if (seat_) tend_reserve(dir_ / kReserveFile);
   if (!running()) return;
-  if (Clock::now() - started_ > kSteadyAfter) quick_ends_ = 0;
+  if (!joining_ && Clock::now() - started_ > kSteadyAfter) quick_ends_ = 0;
   if (has_ended(pid_)) {
     pid_ = 0;
     run_ = 0;
@@ -221,6 +232,7 @@ void LocalMember::supervise() {
 void LocalMember::note_status(const Result<catalog::EtcdStatus>& status) {
   ready_pid_ = status ? pid_ : 0;
   if (status) alarms_ = status->alarms;
+  if (status) joining_ = false;
 }
 
 void LocalMember::note_accord(Accord accord) {

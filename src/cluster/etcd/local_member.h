@@ -32,11 +32,13 @@ class LocalMember {
   [[nodiscard]] bool running() const { return pid_ != 0; }
   [[nodiscard]] bool ready() const { return running() && ready_pid_ == pid_ && !disputed_; }
   [[nodiscard]] bool unborn() const { return seat_ && !seat_->has_log && !log_exists(); }
-  [[nodiscard]] bool failing() const { return quick_ends_ >= 2 || (running() && disputed_); }
+  // A new etcd takes its id from any peer, so one that lags can give it that of a removed member. It then
+  // ends once, and at its next start knows no peer and waits for ever.
+  [[nodiscard]] bool failing() const { return quick_ends_ >= (joining_ ? 1 : 2) || (running() && disputed_); }
   [[nodiscard]] std::set<std::string> alarms() const { return running() ? alarms_ : std::set<std::string>(); }
   [[nodiscard]] std::string endpoint() const;  // Of its etcd, from this machine.
 
-  // With an empty folder.
+  // With an empty folder. It fails if an earlier one cannot be set aside.
   Result<> take_seat(Seat seat);
   // Ends etcd and renames the folder to catalog.old, in place of the last such folder.
   void give_up_seat(const std::string& reason);
@@ -73,6 +75,7 @@ class LocalMember {
   std::set<std::string> alarms_;
   Time started_;
   bool skipped_ = false;  // See Seat::skip.
+  bool joining_ = false;  // It has been given a learner's seat, and etcd has yet to answer.
   int quick_ends_ = 0;
   bool disputed_ = false;
 };

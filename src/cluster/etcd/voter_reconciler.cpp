@@ -10,6 +10,7 @@ namespace microtome::cluster {
 namespace {
 
 constexpr Duration kSilentLearnerLimit = 5s;  // A learner has no vote, so dropping one risks nothing.
+constexpr Duration kBirthLimit = 30s;         // etcd makes its log before it fetches any data.
 constexpr Duration kCatchUpLimit = 120s;
 constexpr Duration kRecordLimit =
     10s;  // The controller cannot record the run of a node that it does not hear.
@@ -21,7 +22,12 @@ bool is_ready(const std::string& address, const MemberStatuses& statuses) {
   return statuses.contains(address) && statuses.at(address).ready;
 }
 
-// It never leaves one voter. If that one restarted before it had published the change, it would wait for ever
+// An operator has forgotten its node. An address that a node has merely left is not `leaving`.
+bool is_retired(const std::string& address, const Hosts& hosts) {
+  return hosts.contains(address) && hosts.at(address).leaving && hosts.at(address).forgotten;
+}
+
+// It never leaves one voter, as only `retire` does. If that one restarted before it had published the change, it would wait for ever
 // to be compared with the other.
 bool keeps_quorum_without(const std::string& address, Membership view, const MemberStatuses& statuses) {
   if (view.voters.erase(address) > 0 && view.voters.size() < 2) return false;
@@ -70,10 +76,12 @@ Result<bool> VoterReconciler::step(const catalog::EtcdStatus& status, std::uint6
     return true;
   }
   if (view.learners.empty()) {
-    const std::size_t wanted = wanted_voters(peers_.hosts());
+    const Hosts hosts = peers_.hosts();
+    const std::size_t wanted = wanted_voters(hosts);
     if (view.voters.size() > wanted) return shrink(view, members, statuses, status.self);
     const bool may_move = ready_voters(view, statuses) == view.voters.size();
-    return view.voters.size() < wanted || may_move ? grow(view) : false;
+    if ((view.voters.size() < wanted || may_move) && MT_TRY(grow(view))) return true;
+    return may_move ? retire(view, members, hosts, status.self) : false;
   }
   const std::string& learner = *view.learners.begin();
   // Until its status shows it running, a new voter would be taken for the surplus one.
@@ -139,7 +147,8 @@ std::optional<std::string> VoterReconciler::why_remove(const std::string& addres
   }
   if (found->second.failing) return "its etcd keeps ending, or differs from another";
   if (member.learner) {
-    return unwell > kCatchUpLimit ? std::optional<std::string>("it does not catch up") : std::nullopt;
+    const Duration limit = found->second.unborn ? kBirthLimit : kCatchUpLimit;
+    return unwell > limit ? std::optional<std::string>("it does not catch up") : std::nullopt;
   }
   return unwell > replace_after_ ? std::optional<std::string>("its etcd does not answer") : std::nullopt;
 }
@@ -151,7 +160,7 @@ std::optional<std::string> VoterReconciler::find_host(const Membership& view) {
   }
   std::vector<std::string> ranked = rank_hosts(view, hosts);
   std::erase_if(ranked, [&](const std::string& host) {
-    return attempts_.contains(host) && peers_.now() < attempts_[host].next_at;
+    return is_retired(host, hosts) || (attempts_.contains(host) && peers_.now() < attempts_[host].next_at);
   });
   return ranked.empty() ? std::nullopt : peers_.find_host(ranked);
 }
@@ -169,6 +178,23 @@ Result<bool> VoterReconciler::shrink(const Membership& view, const Members& memb
     spdlog::info("catalog: removing the member on {}, which has a successor", surplus);
     MT_TRY(etcd_.remove(members.at(surplus).id));
     troubles_.erase(members.at(surplus).id);
+  }
+  return true;
+}
+
+// Forgotten nodes may stop at any moment, so a quorum that needs them does not wait for their successors.
+Result<bool> VoterReconciler::retire(const Membership& view, const Members& members, const Hosts& hosts,
+                                     std::uint64_t self) {
+  std::vector<std::string> staying;
+  std::vector<std::string> forgotten;
+  for (const std::string& voter : view.voters) (is_retired(voter, hosts) ? forgotten : staying).push_back(voter);
+  if (staying.empty() || staying.size() >= view.quorum()) return false;
+  const auto leads = [&](const std::string& voter) { return members.at(voter).id == self; };
+  if (std::ranges::any_of(forgotten, leads)) {
+    MT_TRY(etcd_.hand_over(members.at(staying.front()).id));
+  } else {
+    spdlog::info("catalog: removing the member on {}, whose node is forgotten", forgotten.front());
+    MT_TRY(etcd_.remove(members.at(forgotten.front()).id));
   }
   return true;
 }

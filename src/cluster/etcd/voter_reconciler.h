@@ -53,6 +53,7 @@ class VoterReconciler {
   Result<bool> grow(const Membership& view);
   Result<bool> shrink(const Membership& view, const Members& members, const MemberStatuses& statuses,
                       std::uint64_t self);
+  Result<bool> retire(const Membership& view, const Members& members, const Hosts& hosts, std::uint64_t self);
 
   catalog::EtcdAdmin& etcd_;
   const Duration replace_after_;
