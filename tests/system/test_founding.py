@@ -345,7 +345,6 @@ def test_blank_first_machines_give_no_id_of_a_machine_that_has_yet_to_start(depl
     assert 4 not in addresses(deployment)
 
 
-@pytest.mark.xfail(reason="neither side can hear of the other's", raises=AssertionError, strict=True)
 def test_the_sides_of_a_forced_split_give_different_ids(deployment):
     grow(deployment, 5)
     deployment.kill(3, 4)
@@ -356,7 +355,7 @@ def test_the_sides_of_a_forced_split_give_different_ids(deployment):
     seed = ("--seed", deployment.address(3))
     wait_until(lambda: deployment("catalog", "reset", *seed, status=None).returncode == 0)
     wait_until(lambda: deployment("rebuild", "--force", *seed, status=None).returncode == 0)
-    assert deployment.enrol(6, *seed)["id"] != first
+    assert deployment.enrol(6, *seed)["id"] in range(first + 16, 256)
 
 
 def test_an_unused_copy_of_the_files_does_not_found_the_cluster_again(deployment):

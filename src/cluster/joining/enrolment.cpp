@@ -28,6 +28,14 @@ std::string moved_key(NodeId id) { return fmt::format("join/moved/{}", id); }
 
 Result<NodeId> id_in(const catalog::Entry& entry) { return decode<NodeId>(MT_TRY(parse_json(entry.value))); }
 
+// The first id that a catalog gives. If it is new, the silent nodes may have the old one's quorum, and go on
+// giving ids. So it skips some, but stays in the same stripe group. The gap is uneven, since they may have
+// made a new catalog too.
+NodeId first_id(NodeId unused, std::size_t silent, std::uint64_t random) {
+  const NodeId gap = (control::kGroupNodes - (unused % control::kGroupNodes)) / 8;
+  return silent < 2 ? unused : unused + gap + static_cast<NodeId>(random % (gap + 1));
+}
+
 }  // namespace
 
 Enrolment::Enrolment(const Path& dir, catalog::Kv& kv, wire::Rpc& rpc, Cluster cluster)
@@ -105,7 +113,7 @@ bool Enrolment::has_left(const control::Member& member) {
 }
 
 // A request that is repeated gets the same id. Another `join` at that address may be another machine's.
-Result<NodeId> Enrolment::allocate(const Application& application, NodeId least) {
+Result<NodeId> Enrolment::allocate(const Application& application, const Used& used) {
   const std::string& address = application.address;
   const std::unique_lock lock(allocating_, kQueueTimeout);
   if (!lock) return fail(Code::overloaded, "many nodes are joining");
@@ -118,7 +126,8 @@ Result<NodeId> Enrolment::allocate(const Application& application, NodeId least)
   }
   // The guard catches a stale counter.
   const auto next = MT_TRY(kv_.peek({kNextKey}));
-  const NodeId id = next.empty() ? least : std::max(least, MT_TRY(id_in(next.front())));
+  const NodeId id = next.empty() ? first_id(used.below, used.silent, Runtime::real().random())
+                                 : std::max(used.below, MT_TRY(id_in(next.front())));
   const auto revision = [](const auto& entries) { return entries.empty() ? 0 : entries.front().modified; };
   std::ignore = MT_TRY(kv_.commit({.guards = {{key, revision(given)}, {kNextKey, revision(next)}},
                                    .puts = {{key, std::to_string(id)}, {kNextKey, std::to_string(id + 1)}}}));
@@ -135,13 +144,14 @@ Result<NodeId> Enrolment::note_used(NodeId below) {
   return std::max(saved_, past_members);
 }
 
-Result<NodeId> Enrolment::share_used(NodeId below) {
+Result<Enrolment::Used> Enrolment::share_used(NodeId below) {
   NodeId highest = MT_TRY(note_used(below));
   std::set<std::string> addresses = cluster_.hubs();
   for (const catalog::NodeAddress& node : contacts()) addresses.insert(node.address);
-  for (const auto& [address, answer] : call_all(rpc_, addresses, "node.ids", UsedIds{below}, kCallTimeout))
+  const auto answers = call_all(rpc_, addresses, "node.ids", UsedIds{below}, kCallTimeout);
+  for (const auto& [address, answer] : answers)
     highest = std::max(highest, MT_TRY(decode<UsedIds>(answer)).below);
-  return highest;
+  return Used{highest, addresses.size() - answers.size()};
 }
 
 catalog::Roster Enrolment::contacts() const {

@@ -52,13 +52,18 @@ class Enrolment {
   Result<Admission> enrol(const Application& application);
 
  private:
+  struct Used {
+    NodeId below = 0;
+    std::size_t silent = 0;  // The nodes that were asked, and may know of more.
+  };
+
   Result<> check_vacant(const control::Member& member, const std::string& address);
-  Result<NodeId> allocate(const Application& application, NodeId least);
+  Result<NodeId> allocate(const Application& application, const Used& used);
   void note_move(const control::Member& member, const std::string& address);
   bool has_left(const control::Member& member);
   // Each takes an id below which all are used, and returns the highest such id that is known.
   Result<NodeId> note_used(NodeId below);
-  Result<NodeId> share_used(NodeId below);
+  Result<Used> share_used(NodeId below);
   [[nodiscard]] catalog::Roster contacts() const;
 
   const Path file_;
