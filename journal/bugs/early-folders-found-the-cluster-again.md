@@ -33,3 +33,7 @@ and that nodes in doubt advised giving one another up. They now say to start the
 
 **What is left.** If the data disks go back with the folders, it is [the case that no design mends](21-forgetful-nodes.md). Nor are folders of 0.2.0 or earlier doubted (`KnownIssues.EarlyFoldersOfAnOldReleaseBesideBlankDisksDenyNoScan`,
 expected to fail). Those releases kept no roster on the disks, so the upgrade of an empty cluster looks the same. The one fix left would make that upgrade wait for `catalog found`.
+
+**Folders of 0.2.0, later.** They came to be doubted if every disk had no label at the start. That was known only in memory, so a node that was killed between labelling its disks and saving its roster forgot it.
+`mounts.json` is written before the label, and now says that the disk `came_blank`. `RealDisks.ADiskThatCameBlankIsKnownAsSuchAfterARestart` shows that, and `LateDecisions.EarlyFoldersOfAnOldReleaseBesideBlankDisksDenyNoScan` what follows from it.
+They replace an expected failure in the simulation, whose store has no such file. A node that cannot write its own folder just then still forgets.

@@ -44,7 +44,13 @@ So a starting node also reads its labels in the folders beside its own (`RealDis
 The first form read any file called `label`. Beside a FUSE mount that shows a disk image under every name, that delayed the start by seconds, so only small files are read.
 It does not search every mount: that would wake automounts, and would find the disks of a restore drill on the same machine.
 
-**Still open** in two cases. The added disks may lie under another parent folder. Or no label has a list, because the folder was restored before 0.4.0 or a later release first ran.
-In the second, an added disk is byte for byte what a dropped disk or a backup of one would be, and adopting a backup would write to it.
-To the cluster it is a node that has lost those disks. One such node costs nothing, and several are [forgetful nodes](21-forgetful-nodes.md).
-The other nodes could remember each member's list, but not when all folders go back together, which is the case that was found. `RealDisks.AFolderWhoseDisksWereNeverToldOfAnotherFindsThatDisk` is expected to fail.
+**Disks under another parent folder** are found through other nodes. Each node tells its list to the voters and the next three nodes, which keep it as a note and answer with the latest that they have.
+That is only a place to look, and the labels still decide, so a list from a clock that ran ahead cannot send a node to dead paths. A node asks the voters before it opens its disks. If the news comes later, as when all start together, it starts again within its process.
+`test_a_restored_folder_hears_from_other_nodes_where_its_disks_are` shows both, and fails on 0.7.0.
+
+We did not put the lists in the roster. It is sent whole to every node, would grow by every disk's path, and a node of an earlier release would drop the field and then never agree with the controller.
+The cost is one call to each keeper at each start, and up to half a second if a voter is frozen. A node that hears late is a witness for those moments.
+
+**Still open** in two cases, in which nothing that the node can reach knows of the disks. All of its keepers may have lost sight of their own disks too. Or no label has a list, because the folder was restored before 0.4.0 or a later release first ran.
+In the second, an added disk is byte for byte what a dropped disk or a backup of one would be, and adopting a backup would write to it. No node can have been told of it, since those releases told none.
+To the cluster it is a node that has lost those disks. One such node costs nothing, and several are [forgetful nodes](21-forgetful-nodes.md). `RealDisks.AFolderWhoseDisksWereNeverToldOfAnotherFindsThatDisk` is expected to fail.

@@ -15,6 +15,7 @@
 #include "cluster/etcd/supervisor.h"
 #include "cluster/joining/clone_guard.h"
 #include "cluster/joining/deploy.h"
+#include "cluster/joining/disk_lists.h"
 #include "cluster/joining/enrolment.h"
 #include "cluster/monitoring/folder_watch.h"
 #include "cluster/monitoring/metrics_server.h"
@@ -33,6 +34,7 @@ namespace microtome::cluster {
 namespace {
 
 constexpr unsigned kStopSeconds = 20;
+constexpr int kStartAgain = SIGUSR1;
 constexpr Duration kLongestHandOver = 1s;  // A client whose other holder is away goes on asking.
 constexpr Duration kClaimPeriod = 3s;
 constexpr Duration kPortPatience = 3s;  // A killed process drops its lock a little before its sockets.
@@ -87,6 +89,7 @@ class Node {
                    {[this] { return agent_->members(); }, [this] { return supervisor_.hubs(); },
                     [this] { return agent_->founded(); }}),
         guard_(config, *rpc_),
+        disk_lists_(*rpc_, config.id, {config.disks_stamp_ms, config.disks}),
         turn_(config.id) {}
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
@@ -95,11 +98,13 @@ class Node {
     http_.cancel();
     if (directory_) directory_->close();  // The server waits for its handlers, and some of those call it.
     if (server_) server_->stop();
+    disk_lists_.stop();
     tokens_.stop();
     supervisor_.stop();
   }
 
-  Result<> start() {
+  // `rumour` is the latest list of this node's disks that others have told, and must outlive the node.
+  Result<> start(store::DiskList& rumour) {
     const Address address = MT_TRY(Address::parse(config_.address));
     std::set<std::string> judges = supervisor_.hubs();
     judges.insert(config_.address);
@@ -109,13 +114,18 @@ class Node {
     for (const std::string& disk : config_.disks) disks.push_back(dir_ / disk);
     // A local cluster's disks are inside its folder, and a copy of that must not use the original's.
     const auto stamp_ms = config_.local ? std::nullopt : std::optional(config_.disks_stamp_ms);
+    if (stamp_ms) {
+      const store::DiskList told = disk_lists_.tell(supervisor_.hubs());
+      if (told.stamp_ms > rumour.stamp_ms) rumour = told;
+    }
     store_ = MT_TRY(store::Store::open({.cluster_id = config_.cluster_id,
                                         .node = config_.id,
                                         .disks = disks,
                                         .throttle = config_.throttle,
                                         .mounts_file = dir_ / store::kMountsFile,
                                         .disks_stamp_ms = stamp_ms,
-                                        .keep_list = std::bind_front(keep_disks, dir_)}));
+                                        .keep_list = std::bind_front(keep_disks, dir_),
+                                        .rumoured_disks = {rumour.paths.begin(), rumour.paths.end()}}));
     if (const auto kept = book_.keep_on(*store_); !kept) spdlog::error("{}", kept.error().message);
     enrolment_.keep_on(*store_);
     tokens_.catch_up();
@@ -136,6 +146,10 @@ class Node {
     tokens_.start();
     agent_->start();
     eraser_.emplace(dir_, *agent_, supervisor_, http_).start();
+    if (stamp_ms) {
+      disk_lists_.start([this] { return keepers_of(config_.id, agent_->roster(), supervisor_.hubs()); },
+                        [this, &rumour](const store::DiskList& told) { heed(told, rumour); });
+    }
     return {};
   }
 
@@ -159,6 +173,19 @@ class Node {
   }
 
  private:
+  // The disks are chosen only at the start.
+  void heed(const store::DiskList& told, store::DiskList& rumour) {
+    if (told.stamp_ms <= rumour.stamp_ms) return;
+    rumour = told;
+    const auto disks = store_->status();
+    const auto in_use = [&](const Path& path) {
+      return std::ranges::count(disks, path, &store::DiskStatus::path) > 0;
+    };
+    if (std::ranges::all_of(told.paths, in_use)) return;
+    spdlog::warn("starting again, since another node knows of later disks: {}", dump(told.paths));
+    ::kill(::getpid(), kStartAgain);
+  }
+
   Result<> bind(const Address& listen) {
     const wire::ServerOptions options{
         .id = config_.id,
@@ -177,6 +204,7 @@ class Node {
     supervisor_.install(*server_);
     tokens_.install(*server_);
     enrolment_.install(*server_);
+    disk_lists_.install(*server_, *store_);
     guard_.install(*server_, [this] { return agent_->roster(); });
     install_admin_methods(*server_, *store_);
     directory_ = catalog::Directory::make(*rpc_, {config_.address});
@@ -219,6 +247,7 @@ class Node {
   GatedKv kv_;
   Enrolment enrolment_;
   CloneGuard guard_;
+  DiskLists disk_lists_;
   std::size_t turn_;
   std::unique_ptr<store::Store> store_;
   std::unique_ptr<wire::Server> server_;
@@ -250,11 +279,13 @@ bool still_in_place(const Fd& lock, const Path& path) {
   return ::fstat(lock.get(), &held) != 0 || (held.st_dev == named.st_dev && held.st_ino == named.st_ino);
 }
 
-Result<> serve(const Path& dir, const NodeConfig& config, const Fd& lock) {
+// Returns whether to start again.
+Result<bool> serve_once(const Path& dir, const NodeConfig& config, const Fd& lock, store::DiskList& rumour) {
   sigset_t stops;
   ::sigemptyset(&stops);
   ::sigaddset(&stops, SIGTERM);
   ::sigaddset(&stops, SIGINT);
+  ::sigaddset(&stops, kStartAgain);
   ::pthread_sigmask(SIG_BLOCK, &stops, nullptr);
 
   limit_arenas(network_threads(config));
@@ -264,11 +295,12 @@ Result<> serve(const Path& dir, const NodeConfig& config, const Fd& lock) {
   if (!config.local) MT_TRY(check_etcd_version(etcd));  // `up` has checked once for all its nodes.
   MT_TRY(write_certificates(dir, config));
   Node node(dir, config, lock, etcd, MT_TRY(wire::Rpc::start(config.credentials())));
-  MT_TRY(node.start());
+  MT_TRY(node.start(rumour));
   spdlog::info("node {} serves on {} as process {}", config.id, config.address, ::getpid());
   const timespec period{.tv_sec = 1};
   Time claim_at = Clock::now() + kClaimPeriod;
-  for (Time tidy_at; ::sigtimedwait(&stops, nullptr, &period) < 0;) {
+  int signal = 0;
+  for (Time tidy_at; (signal = ::sigtimedwait(&stops, nullptr, &period)) < 0;) {
     if (const Time now = Clock::now(); now >= tidy_at) tidy_at = now + tidy_heap();
     if (!still_in_place(lock, dir / kNodeLock)) return fail(Code::internal, "{} was removed", dir.string());
     MT_TRY(node.check_formats());
@@ -279,6 +311,11 @@ Result<> serve(const Path& dir, const NodeConfig& config, const Fd& lock) {
   spdlog::info("stopping");
   ::alarm(kStopSeconds);  // A disk that hangs would keep the process. A node may be killed at any moment.
   node.leave();
+  return signal == kStartAgain;
+}
+
+Result<> serve(const Path& dir, const NodeConfig& config, const Fd& lock) {
+  for (store::DiskList rumour; MT_TRY(serve_once(dir, config, lock, rumour));) ::alarm(0);
   return {};
 }
 

@@ -160,7 +160,6 @@ Result<> Disk::mount() {
   if (!writing_.fault() || writing_.trial_due(Clock::now()) || another_folder || !label) {
     prepared =
         prepare(label.has_value(), later || (mine && !label->outdated && listed_disks == context_.disks));
-    if (prepared && !label) new_id_ = id_.load();
     if (prepared && !label && (mounted_ || use_.fault()))
       spdlog::warn("disk {} had no label, and is taken into use as a new disk", root_.string());
     if (prepared) {

@@ -101,6 +101,8 @@ class Disk {
   Result<FreedRanges> read_freed_lists(const SegmentPtr& segment, const std::shared_ptr<File>& file);
   // Replaces a small file atomically and durably. On a full disk it draws on the reserve.
   Result<> write_note(const Path& path, const Note& note);
+  // Whether the reserve can do without that much, and still has half of its space for notes.
+  bool can_spare(std::uint64_t bytes) { return reserve_.can_spare(bytes); }
   // Not durably. Its space goes to the reserve, if that is short.
   Result<> remove_note(const Path& path) { return reserve_.take_in(path) ? Result<>() : files_.unlink(path); }
   // Fails for a file whose folder could not be synced when it was written.
@@ -123,7 +125,6 @@ class Disk {
   [[nodiscard]] bool unconfirmed(const Path& path) const;
   [[nodiscard]] bool locked_by_another() const;
   [[nodiscard]] std::uint64_t id() const { return id_; }
-  [[nodiscard]] bool first_use() const { return new_id_ != 0 && new_id_ == id_; }
   // That of the first disk here whose label, as it was found, had the node's present list of disks. Or 0.
   [[nodiscard]] std::uint64_t joined_id() const { return joined_id_; }
   // Rises when its drafts are lost, since it has left use, or been replaced or emptied.
@@ -172,7 +173,6 @@ class Disk {
   WatchedFiles files_;
   Reserve reserve_;
   std::atomic<std::uint64_t> id_ = 0;      // From its label, or for it.
-  std::atomic<std::uint64_t> new_id_ = 0;  // Of the last disk that came without a label.
   std::atomic<std::uint64_t> joined_id_ = 0;
   std::atomic<std::uint64_t> generation_ = 0;
   std::atomic<bool> mounted_ = false;

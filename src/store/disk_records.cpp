@@ -64,9 +64,9 @@ Result<> DiskRecords::put(const Name& name, const std::string& text, bool anywhe
   for (std::size_t k = 0; k < disks_.size() && copies < kCopies; ++k) {
     Disk& disk = disks_[(name.version % disks_.size() + k) % disks_.size()];
     const auto is_here = [&](const SegmentPtr& segment) { return segment->disk == disk.number(); };
-    // A full disk has a margin left. Only its reserve of files is kept for notes.
-    const bool stands_in =
-        anywhere && segments.empty() && disk.changeable() && disk.free_bytes() > 2 * text.size();
+    // A full disk has a margin left. If that has gone too, half of its reserve is kept for notes.
+    const bool stands_in = anywhere && segments.empty() && disk.changeable() &&
+                           (disk.free_bytes() > 2 * text.size() || disk.can_spare(2 * text.size()));
     if (!stands_in && std::ranges::none_of(segments, is_here)) continue;
     if (auto written = write(disk, {context_.cluster_id, file_name(name), text})) {
       ++copies;

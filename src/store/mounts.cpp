@@ -16,12 +16,14 @@ namespace microtome::store {
 void to_json(Json& out, const KnownMounts::Known& known) {
   out = {{"point", known.mount.point}, {"inside", known.mount.inside}, {"disk_id", known.disk_id}};
   if (known.apart) out["apart"] = true;
+  if (known.came_blank) out["came_blank"] = true;
   if (known.covered) out["covered"] = *known.covered;
 }
 
 void from_json(const Json& in, KnownMounts::Known& known) {
   known = {{in.at("point"), in.at("inside")}, in.value("disk_id", std::uint64_t{0})};
   known.apart = in.value("apart", false);
+  known.came_blank = in.value("came_blank", false);
   if (in.contains("covered")) known.covered = in.at("covered").get<std::string>();
 }
 
@@ -129,6 +131,7 @@ Result<> KnownMounts::admit(const Path& disk, const Mount& mount, bool labelled,
   // A disk with the same id, or with data from before there were ids, was moved there on purpose.
   const bool moved = labelled && (before.disk_id == 0 || before.disk_id == disk_id);
   if (deeper && !moved && (before.disk_id != 0 || disk_id != 0)) before.covered = before.mount.point;
+  before.came_blank = !labelled || (before.came_blank && disk_id == before.disk_id);
   before.mount = mount;
   before.disk_id = disk_id;
   before.apart = apart;
@@ -141,6 +144,13 @@ void KnownMounts::save() {
   if (file_.empty()) return;
   if (const auto saved = write_file_durably(file_, dump(mounts_)); !saved)
     spdlog::warn("cannot remember where the disks are mounted: {}", saved.error().message);
+}
+
+bool KnownMounts::came_blank(const Path& disk, std::uint64_t disk_id) {
+  const std::lock_guard lock(mutex_);
+  const auto known = mounts_.find(disk);
+  return known != mounts_.end() && known->second.came_blank && disk_id != 0 &&
+         known->second.disk_id == disk_id;
 }
 
 std::optional<std::string> KnownMounts::covered(const Path& disk) {

@@ -45,6 +45,9 @@ class KnownMounts {
   // says whether the folder has this cluster's label, and `disk_id` what its label has or will have.
   Result<> admit(const Path& disk, const Mount& mount, bool labelled = false, std::uint64_t disk_id = 0);
 
+  // Whether this node gave the disk its first label, in this run or an earlier one.
+  bool came_blank(const Path& disk, std::uint64_t disk_id);
+
   // The mount point of the file system on which the disk's folder lay before another was mounted over it.
   std::optional<std::string> covered(const Path& disk);
   // A way to that folder. If this process has not used the folder, that takes the right to mount.
@@ -56,6 +59,7 @@ class KnownMounts {
     std::uint64_t disk_id = 0;  // 0 from `join`, and from releases up to 0.3.
     std::optional<std::string> covered{};
     bool apart = false;  // It lay on another file system than the node's own folder.
+    bool came_blank = false;
   };
 
  private:

@@ -55,6 +55,11 @@ Result<> Reserve::spend(std::uint64_t bytes, const std::function<Result<>(const 
   return write(largest);
 }
 
+bool Reserve::can_spare(std::uint64_t bytes) {
+  const auto names = files_.list(root_ / kReserveFolder);
+  return names && names->size() > (kFiles / 2) + (bytes / kFileBytes);
+}
+
 bool Reserve::take_in(const Path& file) {
   const std::lock_guard lock(mutex_);
   if (!spent_) return false;

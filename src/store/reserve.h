@@ -28,6 +28,8 @@ class Reserve {
   void renew();
   // Has `write` fill one of the files and rename it. For more bytes than one holds, others are freed first.
   Result<> spend(std::uint64_t bytes, const std::function<Result<>(const Path&)>& write);
+  // Whether half of the files would be left after `spend`.
+  bool can_spare(std::uint64_t bytes);
   // Moves a file that is no longer wanted into the place of a missing one. Returns whether it did.
   bool take_in(const Path& file);
 

@@ -137,7 +137,9 @@ class DiskStore final : public Store {
     return found;
   }
   std::vector<LabelledDisk> identify_neighbours(const StoreOptions& options) {
-    neighbours_.emplace(options.disks, options.cluster_id, options.node);
+    std::vector<Path> places = options.disks;
+    places.insert(places.end(), options.rumoured_disks.begin(), options.rumoured_disks.end());
+    neighbours_.emplace(places, options.cluster_id, options.node);
     Neighbours::Survey survey = neighbours_->survey(context_.file_calls, kNeighbourPatience);
     for (const Error& error : survey.unread)
       spdlog::warn("cannot tell whether this is a disk of the node: {}", error.message);
@@ -302,7 +304,7 @@ class DiskStore final : public Store {
                      context_.inventory.used_bytes(disk.number()), disk.changeable() ? disk.free_bytes() : 0,
                      activity.reads, activity.read_bytes, activity.busy_s, activity.service_ms,
                      activity.queued, disk.problem().empty() ? covered_.problem(disk) : disk.problem(),
-                     disk.room_bytes(), disk.first_use()});
+                     disk.room_bytes(), context_.mounts.came_blank(disk.root(), disk.id())});
     }
     return all;
   }

@@ -57,6 +57,8 @@ struct StoreOptions {
   std::vector<Path> need_labels{};
   // Given such a list if all of its disks can be read, so that the next start does not depend on the labels.
   std::function<void(const DiskList&)> keep_list{};
+  // Where else the node may have disks. A later list is sought in and beside these too.
+  std::vector<Path> rumoured_disks{};
 };
 
 // Slices go first. Bulk work (ingest, export, repair, scrub) keeps a minimum share.
@@ -127,7 +129,7 @@ struct DiskStatus {
   std::uint32_t queued = 0;
   std::string problem;  // For an operator: the error that put the disk in its state, if there was one.
   std::uint64_t room_bytes = 0;  // The space that is left before it is full.
-  bool first_use = false;        // It had no label until this process wrote one.
+  bool first_use = false;        // It had no label until this node wrote one, in any run.
 
   [[nodiscard]] bool writable() const { return state == "ok" || state == "slow"; }
   [[nodiscard]] bool changeable() const { return writable() || state == "full"; }

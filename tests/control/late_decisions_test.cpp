@@ -1,5 +1,4 @@
 // Stories of a node or a request that acts on what is no longer so.
-#include <gtest/gtest-spi.h>
 #include <spdlog/sinks/ostream_sink.h>
 
 #include <sstream>
@@ -235,7 +234,7 @@ TEST(LateDecisions, SeedsWithEarlyFoldersAndLateBlankDisksDenyNoScan) {
 
 // The first machines get blank disks and an early catalog. Their folders have that day's roster in the form
 // of 0.2.0, or none.
-std::optional<Code> refusal_beside_an_early_catalog(bool with_roster, bool labelled = false) {
+std::optional<Code> refusal_beside_an_early_catalog(bool with_roster) {
   std::optional<Code> refusal;
   play(3, [&](Stage& stage) {
     stage.start_all();
@@ -249,7 +248,7 @@ std::optional<Code> refusal_beside_an_early_catalog(bool with_roster, bool label
     stage.world.witness = &stage.world.nobody;
     stage.world.replace_catalog(early);
     for (NodeId node = 0; node < 3; ++node) {
-      stage.world.machines[node].disks = {.labelled = labelled};
+      stage.world.machines[node].disks = {.labelled = false};
       stage.world.machines[node].has_catalog = true;
       const Path file = stage.world.dir(node) / control::kRosterFile;
       std::filesystem::remove(file);
@@ -260,12 +259,6 @@ std::optional<Code> refusal_beside_an_early_catalog(bool with_roster, bool label
     refusal = code_of(stage.directory().open("a"));
   });
   return refusal;
-}
-
-// The nodes were killed after they had labelled their blank disks, and before they had saved their rosters.
-TEST(KnownIssues, FoldersOfRelease02BesideDisksThatWereJustLabelledDenyNoScan) {
-  const auto refusal = refusal_beside_an_early_catalog(true, true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(refusal, Code::not_found), "refusal");
 }
 
 TEST(LateDecisions, AnEarlyCatalogInNewFoldersDeniesNoScan) {

@@ -83,6 +83,23 @@ TEST(Records, ReachEveryHolderOfAWideLayoutSoonAfterTheCommit) {
   });
 }
 
+TEST(Records, OfARemovalReachAFullReplicaWhenItHasRoomAgain) {
+  play(3, [](Stage& stage) {
+    Machine& full = stage.world.machines[2];
+    full.ailments.full = true;
+    stage.start_all();
+    stage.ingest("a");
+    stage.world.keeps_records = false;
+    EXPECT_TRUE(stage.directory().remove("a"));
+    stage.clock.sleep(100s);
+    EXPECT_TRUE(full.disks.records.empty());
+    stage.world.keeps_records = true;
+    full.ailments.full = false;
+    stage.clock.sleep(5s);
+    EXPECT_EQ(full.disks.records.size(), 1);
+  });
+}
+
 TEST(Roster, ReinstalledSeedsKnowFromTheirDisksThatTheyAreNotTheWholeCluster) {
   for (const bool by_roster : {true, false}) {  // Or by a scan's layout.
     play(3, [&](Stage& stage) {

@@ -1,5 +1,4 @@
 // Stories in which a name gets a second history while all nodes that know of the first are away.
-#include <gtest/gtest-spi.h>
 
 #include "replicas.h"
 
@@ -493,10 +492,26 @@ TEST(LateWitness, BringsBackARemovalOfAnEarlierRelease) {
   EXPECT_FALSE(shown_after_a_removal_without_numbers(false));
 }
 
-// With more ids than versions, the scan's own id may be that of the abandoned ingest.
-TEST(KnownIssues, ARemovalOfRelease03HoldsThoughItsNameHadAnAbandonedIngest) {
-  const bool shown = shown_after_a_removal_without_numbers(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(shown), "shown");
+TEST(LateWitness, AlsoIfItsNameHadAnAbandonedIngest) {
+  EXPECT_FALSE(shown_after_a_removal_without_numbers(true));
+}
+
+// Versions 2 and 3 would have been listed after version 1.
+TEST(LateWitness, ButNotIfTheScanStandsWhereOnlyAnAbandonedIngestCould) {
+  play(kSeeds, [](Stage& stage) {
+    remove_and_go_back(stage, true);
+    const VersionId id = stage.directory().open("a").value().id();
+    for (auto& [name, text] : stage.world.machines[2].disks.records) {
+      control::CommitRecord commit = Json::parse(text);
+      commit.deleted.clear();
+      commit.ended = {7, 8, 9, id};
+      commit.ended_as.clear();
+      text = dump(commit);
+    }
+    stage.world.start(2);
+    stage.clock.sleep(15s);
+    EXPECT_EQ(stage.directory().open("a").value_or(catalog::ScanRecord()).id(), id);
+  });
 }
 
 // A move or an abandoned ingest stamps a commit record anew, so the nodes that missed a removal can outrank

@@ -466,6 +466,18 @@ TEST_F(RealDisks, ARecordIsKeptWithoutExtentsOnlyIfThatIsAskedFor) {
   EXPECT_EQ(store->records().read({7, "tag"}).value_or(""), "text");
 }
 
+// The node may have been killed before it had noted that its folder has outlived its disks.
+TEST_F(RealDisks, ADiskThatCameBlankIsKnownAsSuchAfterARestart) {
+  open(1, {"b"});
+  fs::remove(root / "mounts-1.json");
+  label_as_an_earlier_release("b");
+  for (int run = 0; run < 2; ++run) {
+    const auto disks = open(1, {"a", "b"}, 2)->status();
+    EXPECT_TRUE(disks.at(0).first_use) << run;
+    EXPECT_FALSE(disks.at(1).first_use) << run;
+  }
+}
+
 TEST_F(RealDisks, FilesAreMovedOntoADiskThatIsInUse) {
   {
     const auto before = open(1, {"b"});

@@ -5,6 +5,7 @@ import json
 import shutil
 import time
 
+import pytest
 from conftest import Program, wait_until
 
 SMALL = ("--dims", "70,70,40")
@@ -60,6 +61,29 @@ def test_folders_from_before_disks_were_added_use_all_the_disks(deployment):
     deployment.join(2)  # A `join` may still leave disks out.
     deployment.await_health(3)
     assert [len(node["disks"]) for node in deployment.json("status")["nodes"]] == [6, 6, 2]
+
+
+@pytest.mark.parametrize("alone", [False, True], ids=["beside the others", "before the others"])
+def test_a_restored_folder_hears_from_other_nodes_where_its_disks_are(deployment, alone):
+    grow(deployment, 3)
+    home, far = deployment.home(2), deployment.folder / "far/disk"
+    deployment.stop(2)
+    backup = (home / "node/node.json").read_text()
+    options = ("--dir", home / "node", "--address", deployment.address(2), "--disk", far)
+    deployment("join", deployment.folder / "files/join.json", *options)
+    deployment.start(2)
+    deployment.await_health(3)
+    wait_until(lambda: any(b"far/disk" in note.read_bytes() for note in deployment.home(0).glob("*/notes/*")))
+    deployment.stop(*(range(3) if alone else [2]))
+    (home / "node/node.json").write_text(backup)
+    deployment.start(2)
+    if alone:
+        wait_until(deployment.have_started)
+        deployment.start(0)
+        deployment.start(1)
+    wait_until(lambda: json.loads((home / "node/node.json").read_text())["disks"] == [str(far)])
+    deployment.await_health(3)
+    assert [disk["path"] for disk in deployment.json("status")["nodes"][2]["disk_status"]] == [str(far)]
 
 
 def test_an_id_is_never_given_twice(deployment):

@@ -192,6 +192,8 @@ void OrphanScan::send_records() {
   }
   const CommitRecord& commit = row->value.commit;
   const auto* record = commit.stored(audit_.with([&](Mirror& mirror) { return mirror.scan(subject).id; }));
+  if (!commit.record && commit.version > 0 && subject == name)
+    tell_holders(context_, std::nullopt, row->value);
   if (record == nullptr) return;
   NodeSet nodes = holders_of(*record);
   NodeSet failed;
@@ -208,7 +210,8 @@ LiveNodes OrphanScan::due() {
     LiveNodes nodes;
     for (const auto& [id, node] : mirror.nodes) {
       const Visit& last = visits_[id];
-      const bool wanted = last.loss_stamp != node.vitals.loss_stamp || context_.runtime.now() >= last.next;
+      const bool wanted = last.loss_stamp != node.vitals.loss_stamp || (last.full && node.vitals.writable) ||
+                          context_.runtime.now() >= last.next;
       if (node.up && wanted && nodes.size() < kNodesPerStep) nodes[id] = node.vitals;
     }
     return nodes;
@@ -237,7 +240,8 @@ Result<> OrphanScan::visit(const LiveNodes& nodes) {
   const std::scoped_lock lock(mutex_);
   for (const auto& [node, vitals] : nodes) {
     visits_[node] = {vitals.loss_stamp,
-                     context_.runtime.now() + (listed.contains(node) ? revisit_time(node) : kRetryTime)};
+                     context_.runtime.now() + (listed.contains(node) ? revisit_time(node) : kRetryTime),
+                     !vitals.writable};
     if (!listed.contains(node)) continue;
     unaccounted_[node] = std::move(found.unaccounted[node]);
     unfreeable_[node] = std::move(found.unfreeable[node]);
@@ -281,7 +285,24 @@ OrphanScan::Findings OrphanScan::compare(const Mirror& mirror, const Held& held)
       }
     }
   }
+  find_missing_removals(mirror, held);
   return found;
+}
+
+// A metadata replica may have had no room for the record of a removal.
+void OrphanScan::find_missing_removals(const Mirror& mirror, const Held& held) {
+  for (const auto& [name, scan] : mirror.scans) {
+    if (scan.layout || scan.rank.version == 0) continue;
+    const VersionId id = name_hash(name);
+    const auto lacks_it = [&](NodeId node) {
+      if (!held.contains(node) || mirror.node(node).vitals.read_only) return false;
+      const std::vector<HeldVersion>& all = held.at(node);
+      const auto one = std::ranges::lower_bound(all, id, {}, &HeldVersion::id);
+      return one == all.end() || one->id != id || !one->record ||
+             one->record->rank.version < scan.rank.version;
+    };
+    if (std::ranges::any_of(scan.replicas, lacks_it)) unsent_.insert(name);
+  }
 }
 
 // The order that ended the version was lost with a catalog, or the node has come back with old disks.

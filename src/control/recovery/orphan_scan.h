@@ -14,8 +14,8 @@ namespace microtome::control {
 // that is not forgotten answers with every disk.
 Result<Unaccounted> find_unaccounted(const Context& context, bool discard);
 
-// The controller's part. It sends the holders their records, and looks at a node when that has restarted or
-// lost data, and about every ten minutes. One thread calls `step`.
+// The controller's part. It sends the holders their records, and looks at a node when that has restarted,
+// lost data or regained room, and about every ten minutes. One thread calls `step`.
 class OrphanScan {
  public:
   OrphanScan(const Context& context, ReplicaAudit& audit, const Row<NodeId>& term)
@@ -32,6 +32,7 @@ class OrphanScan {
   struct Visit {
     std::uint64_t loss_stamp = 0;
     Time next;
+    bool full = false;  // It had no disk with room.
   };
   struct Findings {
     std::optional<VersionId> ahead;  // A version whose record is newer than the catalog.
@@ -50,6 +51,7 @@ class OrphanScan {
   LiveNodes due();
   Result<> visit(const LiveNodes& nodes);
   Findings compare(const Mirror& mirror, const Held& held);
+  void find_missing_removals(const Mirror& mirror, const Held& held);
   Result<> order_freed(const Garbage& ended);
   Result<> replay(VersionId id, NodeId node);
 
