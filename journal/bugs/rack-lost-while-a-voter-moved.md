@@ -15,4 +15,4 @@ is no safer. Only a change of two members at once would be. `Voters.NoRackHasHal
 
 **Why no order helps.** With one node in the third rack, the voters outlast any rack only as 1+1+1 or 2+2+1. Adding or removing one voter gives an even number, of which one rack has half: 2+1+1, 3+2+1, 1+1+0 or 2+2+0.
 So every move passes through such a state. Raft's joint consensus would avoid it, but etcd's calls add, promote or remove one member at a time. A sixth voter on the third rack's only node would too, but a seat is named by its node's address.
-The state lasts until the controller has recorded the successor's run, which took under 2 s in the moves that we logged.
+The state lasts until the controller has recorded the successor's run, which took about 2 s in the moves that we logged.

@@ -172,7 +172,7 @@ class Disk {
   const Path root_;
   WatchedFiles files_;
   Reserve reserve_;
-  std::atomic<std::uint64_t> id_ = 0;      // From its label, or for it.
+  std::atomic<std::uint64_t> id_ = 0;  // From its label, or for it.
   std::atomic<std::uint64_t> joined_id_ = 0;
   std::atomic<std::uint64_t> generation_ = 0;
   std::atomic<bool> mounted_ = false;

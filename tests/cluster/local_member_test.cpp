@@ -2,8 +2,8 @@
 
 #include <fstream>
 
-#include "cluster/scratch.h"
 #include "cluster/process.h"
+#include "cluster/scratch.h"
 
 namespace microtome::cluster {
 namespace {

@@ -21,7 +21,9 @@ struct FakeEtcd final : catalog::EtcdAdmin {
     all.reserve(voters.size());
     for (const std::uint64_t id : voters)
       all.push_back({id, Address::parse(address_of(id)).value().url(Service::catalog_peer)});
-    if (learner) all.push_back({*learner, Address::parse(address_of(*learner)).value().url(Service::catalog_peer), true});
+    if (learner)
+      all.push_back(
+          {*learner, Address::parse(address_of(*learner)).value().url(Service::catalog_peer), true});
     return all;
   }
   Result<> remove(std::uint64_t id) override {

@@ -1,11 +1,11 @@
 """Catalog members whose folders are restored or rot, and the manual's steps for a backup."""
 
-import signal
-import os
 import base64
 import json
+import os
 import re
 import shutil
+import signal
 
 import pytest
 from conftest import ask_member, freeze, wait_until
@@ -151,7 +151,7 @@ def forget_two_voters(deployment, stay_voters=False):
     for machine in (0, 1):
         deployment("drain", machine)
     if stay_voters:
-        os.kill(deployment.etcd_pid(2), signal.SIGSTOP)
+        freeze(deployment.etcd_pid(2))
     deployment("drain", 0, "--forget")
     assert "the change is made" in deployment("drain", 1, "--forget", status=3).stderr
 

@@ -27,8 +27,8 @@ bool is_retired(const std::string& address, const Hosts& hosts) {
   return hosts.contains(address) && hosts.at(address).leaving && hosts.at(address).forgotten;
 }
 
-// It never leaves one voter, as only `retire` does. If that one restarted before it had published the change, it would wait for ever
-// to be compared with the other.
+// It never leaves one voter, as only `retire` does. If that one restarted before it had published the change,
+// it would wait for ever to be compared with the other.
 bool keeps_quorum_without(const std::string& address, Membership view, const MemberStatuses& statuses) {
   if (view.voters.erase(address) > 0 && view.voters.size() < 2) return false;
   return ready_voters(view, statuses) >= view.quorum();
@@ -187,7 +187,8 @@ Result<bool> VoterReconciler::retire(const Membership& view, const Members& memb
                                      std::uint64_t self) {
   std::vector<std::string> staying;
   std::vector<std::string> forgotten;
-  for (const std::string& voter : view.voters) (is_retired(voter, hosts) ? forgotten : staying).push_back(voter);
+  for (const std::string& voter : view.voters)
+    (is_retired(voter, hosts) ? forgotten : staying).push_back(voter);
   if (staying.empty() || staying.size() >= view.quorum()) return false;
   const auto leads = [&](const std::string& voter) { return members.at(voter).id == self; };
   if (std::ranges::any_of(forgotten, leads)) {

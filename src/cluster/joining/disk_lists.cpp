@@ -59,9 +59,9 @@ void DiskLists::install(wire::Router& router, store::Store& store) {
 }
 
 // Nodes that start together answer one another within moments, and one that is away may stay so for days.
-void DiskLists::start(std::function<std::set<std::string>()> keepers,
-                      std::function<void(const store::DiskList&)> on_later) {
-  ticker_.start([this, keepers = std::move(keepers), on_later = std::move(on_later), began = Clock::now()] {
+void DiskLists::start(const std::function<std::set<std::string>()>& keepers,
+                      const std::function<void(const store::DiskList&)>& on_later) {
+  ticker_.start([this, keepers, on_later, began = Clock::now()] {
     const store::DiskList before = latest_;
     if (tell(keepers()) != before) on_later(latest_);
     return std::clamp<Duration>((Clock::now() - began) / 10, kShortestPause, kLongestPause);

@@ -28,8 +28,8 @@ class DiskLists {
   // `store` must outlive the handler and `stop`.
   void install(wire::Router& router, store::Store& store);
   // Goes on telling the keepers. `on_later` is called, on another thread, with any list that is news.
-  void start(std::function<std::set<std::string>()> keepers,
-             std::function<void(const store::DiskList&)> on_later);
+  void start(const std::function<std::set<std::string>()>& keepers,
+             const std::function<void(const store::DiskList&)>& on_later);
   void stop() { ticker_.stop(); }
 
  private:
