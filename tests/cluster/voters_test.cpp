@@ -81,6 +81,14 @@ TEST(Voters, SixNodesHaveFiveWhileFiveAreLeft) {
   EXPECT_EQ(wanted_voters(hosts), 3);
 }
 
+TEST(Voters, ADrainingNodeCountsTowardsSix) {
+  Hosts hosts = in_racks({0, 0, 0, 0, 0, 0});
+  hosts["f"].leaving = true;
+  EXPECT_EQ(wanted_voters(hosts), 5);
+  hosts["f"].forgotten = true;
+  EXPECT_EQ(wanted_voters(hosts), 3);
+}
+
 TEST(Voters, TheLeadGoesToAnotherRackAndToNoNodeThatIsStopping) {
   MemberStatuses statuses = running(abc());
   EXPECT_EQ(next_leader(abc(), in_racks({1, 1, 2}), statuses, "a"), "c");
@@ -111,7 +119,7 @@ TEST(Voters, MovesEndOnAsManyRacksAsThereAreAndOffLeavingNodes) {
       if (!host.leaving) staying_racks.insert(host.rack);
       staying += host.leaving ? 0 : 1;
     }
-    const std::size_t wanted = staying < 6 ? 3 : 5;
+    const std::size_t wanted = racks.size() < 6 || staying < 5 ? 3 : 5;
     Membership view = abc();
     for (std::size_t moves = 0; !rank_hosts(view, hosts).empty(); ++moves) {
       ASSERT_LT(moves, wanted) << seed;

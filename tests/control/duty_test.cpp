@@ -1,4 +1,6 @@
 // Stories in which a confirmed drain, or its undoing, meets an older account of the same node.
+#include <gtest/gtest-spi.h>
+
 #include "sim/stage.h"
 
 namespace microtome::sim {
@@ -50,6 +52,22 @@ TEST(Duty, OutlastsAnEmptyCatalogBesideOldDisks) {
                   stage.world.replace_catalog({});
                 });
   }
+}
+
+// It is expected to fail. The five that stay keep each commit record only three times.
+TEST(Drain, OfOneOfSixStillOpensWithoutTwoAfterAFullRestart) {
+  play(6, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    EXPECT_TRUE(set_duty(stage, "draining"));
+    stage.clock.sleep(30s);
+    for (NodeId node = 0; node < 6; ++node) stage.world.kill(node);
+    stage.world.replace_catalog(stage.world.catalog);
+    for (NodeId node = 0; node < 4; ++node) stage.world.start(node);
+    stage.clock.sleep(15s);
+    const auto refusal = code_of(stage.directory().open("a"));
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, std::nullopt), "refusal");
+  });
 }
 
 TEST(Duty, IsNotConfirmedWhileOnlyOneNodeHasStoredIt) {

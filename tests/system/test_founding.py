@@ -227,7 +227,7 @@ def test_reinstalled_nodes_do_not_wait_for_a_node_that_missed_two_retirements(de
         deployment.join(machine)
     deployment.await_health(6)
     deployment("drain", 3)  # Only the two that are retired have lower addresses.
-    wait_until(lambda: len(voters := deployment.voters()) == 3 and 3 not in voters, timeout=60)
+    wait_until(lambda: deployment.voters() == {0, 1, 2, 4, 5}, timeout=60)
     deployment.kill(3)
     for machine in (0, 2):
         deployment("drain", machine)

@@ -78,14 +78,14 @@ void add_host(Hosts& hosts, const std::string& address, const Host& host) {
 }
 
 std::size_t wanted_voters(const Hosts& hosts) {
-  std::size_t staying = 0;
-  std::size_t lost = 0;
+  std::size_t nodes = 0;
+  std::size_t able = 0;
   for (const auto& [address, host] : hosts) {
-    if (host.leaving || host.forgotten) continue;
-    ++staying;
-    lost += host.lost() ? 1 : 0;
+    if (host.forgotten) continue;
+    ++nodes;
+    able += host.leaving || host.lost() ? 0 : 1;
   }
-  return staying >= control::kNodesToTolerateTwo && staying - lost >= 5 ? 5 : 3;
+  return nodes >= control::kNodesToTolerateTwo && able >= 5 ? 5 : 3;
 }
 
 std::set<std::string> first_nodes(const Hosts& hosts) { return addresses_where(hosts, &Host::seed); }
