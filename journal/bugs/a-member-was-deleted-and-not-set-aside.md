@@ -4,8 +4,8 @@
 
 **Cause.** Taking a seat removed whatever was in `catalog/`. That is meant to be empty by then, but the rename to `catalog.old` ignored its errors, and a failed look at the folder counted as its absence.
 
-**Fix.** Taking a seat renames the folder, and fails if it cannot. If the last `catalog.old` cannot be removed, the folder gets the name `catalog.old-TIME`, so that the node can still vote.
+**Fix.** Taking a seat renames the folder, and fails if it cannot.
 
 **Test.** `Member.ALogThatIsInTheWayOfASeatIsSetAside`.
 
-**Cost.** None that was measured.
+**Cost.** A node that cannot remove its last `catalog.old` takes no further seat until an operator does, as its log says. We first gave the folder another name then, but a purge would have overlooked it.

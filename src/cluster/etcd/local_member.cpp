@@ -52,14 +52,13 @@ Result<Version> supported_version(const Path& etcd) {
               etcd.string(), fmt::join(version, "."), fmt::join(kOldestEtcd, "."));
 }
 
-// Moves a member's folder out of the way, if there is one. It replaces the last such folder, or else gets
-// a name of its own.
+// Moves a member's folder out of the way, if there is one. It replaces the last such folder.
 Result<> set_aside(const Path& folder) {
   std::error_code error;
   if (fs::symlink_status(folder, error).type() == fs::file_type::not_found) return {};
-  Path old = folder.string() + ".old";
+  const Path old = folder.string() + ".old";
   fs::remove_all(old, error);
-  if (error) old += fmt::format("-{}", Runtime::real().unix_ms());
+  if (error) return fail(Code::internal, "cannot remove {}: {}", old.string(), error.message());
   fs::rename(folder, old, error);
   if (error) return fail(Code::internal, "cannot set {} aside: {}", folder.string(), error.message());
   return sync_folder(folder.parent_path());
