@@ -6,8 +6,8 @@
 
 **Fix.** The readable blocks of the index place their records, and the rest are [found by their own bytes](../records-without-an-index.md). The tester's case now costs 1 extent of 822, the one that shares the sector.
 
-**Test.** `LostIndex.*` and `FindRecords.TakesNoDamagedRecordForAnotherExtent`. They replace an expected failure whose blobs were arbitrary bytes, which no search can delimit. That test and the tester's script failed before the fix. The new tests were not run without it.
+**Test.** `LostIndex.*` and `FindRecords.TakesNoDamagedRecordForAnotherExtent`. They replace an expected failure whose blobs were arbitrary bytes, which no search can delimit. The tester's script failed before the fix, and the tests of what is found fail with the search switched off.
 
 **Cost.** The first read of such a segment waits for up to 64 MiB of records to be read and searched. The store now links the blob decoder.
 
-**A wrong guess.** An earlier attempt gave up because a CRC can be solved for an extent at any length. It overlooked that a blob states its own length.
+**Wrong guesses.** The first form also searched a file of which nothing can be read, one failing read after another. Two probes now come first: `LostIndex.AFileThatCannotBeReadAtAllIsNotSearched`. An earlier attempt gave up because a CRC can be solved for an extent at any length. It overlooked that a blob states its own length.

@@ -6,7 +6,7 @@
 
 **Fix.** `fitness_of` applies both rules.
 
-**Test.** `Fitness.NorDoesTheRoomThatIsLeftForIngests` and `Fitness.NorDoesRoomInTheRackThatHasTheOtherCopies`.
+**Test.** `Fitness.NorDoesTheRoomThatIsLeftForIngests` and `Fitness.NorDoesRoomInTheRackThatHasTheOtherCopies`. Both fail without the rules.
 
 **Cost.** The problem is reported a little sooner as a cluster fills.
 

@@ -51,6 +51,15 @@ Stretch read_around_bad_blocks(Context& context, Disks& disks, const Index::Sour
   return stretch;
 }
 
+// On a dying disk, a search would keep the version's other reads waiting through one failure after another.
+bool gives_any_data(Context& context, Disks& disks, const Index::Source& source) {
+  IndexReads probes;
+  probes.add(source, 0, 1);
+  probes.add(source, source.segment->name.record_bytes / 2, 1);
+  probes.run(context, disks);
+  return !probes[0].empty() || !probes[1].empty();
+}
+
 std::uint64_t record_bytes(const IndexEntry& entry) { return kChecksumBytes + entry.blob_bytes; }
 
 // The entries before the first bad block are placed from the file's start, and those after the last from the
@@ -143,6 +152,7 @@ std::vector<PlacedEntry> recover_index(Context& context, Disks& disks, const Ind
   const auto earlier = source.segment->recovered();
   const bool goes_on = earlier && earlier->file_stamp == source.file_stamp;
   if (goes_on && earlier->unsearched.begin == earlier->unsearched.end) return earlier->entries;
+  if (!goes_on && !gives_any_data(context, disks, source)) return {};
   RecoveredIndex found = goes_on ? *earlier : read_entries(context, disks, source);
   search_records(context, disks, source, found, !goes_on);
   if (found.unsearched.begin > 0 || !found.entries.empty())

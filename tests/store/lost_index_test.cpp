@@ -140,6 +140,15 @@ TEST_F(LostIndex, IsSearchedOnceAndItsSegmentIsNeverFreed) {
   EXPECT_LT(read_bytes - before, name.record_bytes / 4);
 }
 
+// The reads of the version's other segments wait meanwhile, and each failure can take seconds.
+TEST_F(LostIndex, AFileThatCannotBeReadAtAllIsNotSearched) {
+  store_extents(range(0, 40), 32);
+  for (std::uint64_t at = 0; at < name.freed_offset(); at += kBlockBytes) files->spoil(segment("a"), at);
+  restart();
+  EXPECT_TRUE(offered().empty());
+  EXPECT_LE(files->bad_reads, 3);
+}
+
 TEST(FindRecords, TakesNoDamagedRecordForAnotherExtent) {
   std::string records;
   for (const ExtentId extent : range(0, 6)) {
