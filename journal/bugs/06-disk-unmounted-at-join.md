@@ -25,4 +25,7 @@
 
 **Tried,** as `nobody` in a user and mount namespace of its own, on Linux 7.3: unmounting the disk, moving its mount, binding the parent folder without it, and an overlay on the parent. The kernel refuses all four. With no mount in the way, the bind and the overlay work and show the file.
 
-**What is left to try.** The node alone can do nothing: without rights or an open descriptor, no path leads beneath a mount. The last row is the one fix left. It needs a test under systemd, and would help only the packaged service.
+**The last row, tried** with the mount that such a unit would make, though not under systemd. As root, a bind without the mounts on it shows the hidden file. As the root of a user namespace, the kernel refuses it, since the mounts that it inherits are locked.
+That is how unprivileged containers run, and systemd does not start a service whose bind fails. So the line would stop every packaged node in such a container, to spare three commands after one mistake. It was not shipped.
+
+The node alone can do nothing: without rights or an open descriptor, no path leads beneath a mount. What is left is a step that runs as root before the service and may fail, binds the root file system in a namespace of its own, and moves the files as the node's user. That needs a new command, and a test under systemd.

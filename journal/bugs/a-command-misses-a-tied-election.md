@@ -16,3 +16,12 @@ etcd draws each timeout between the setting and its double, so members cannot be
 But if the dead leader and one more silent node hold both copies of an extent, a slice would then be told `unavailable` after 2 s, since the client learns the holders only from the open.
 The sound way is to open without a leader: read the entry from one member, and require the markers of all witnesses but one, as for a catalog that may have forgotten.
 That changes the proof of the third promise, and needs the control plane's simulation.
+
+**A second look,** by reading the code, found that each of these breaks a promise, so none was built.
+
+- *Waiting.* At 1.45 s a client cannot tell a second vote that will end at 1.9 s from one that ties again. A slice learns its holders only from the open, and needs about half a second more to find them silent. So any longer wait can report a lost extent later than 2 s. Waiting only if all nodes but one answer avoids that, except for an extent with one copy. But each waiting client would call every node, just when the catalog is slow.
+- *Opening without a leader.* A member may lag without having lost anything. If the nodes with a name's newer commit record have lost their disks, a read from that member shows the older version, though the catalog has the newer. The third promise allows that only if the catalog has lost data too.
+  Asking most members does not help, since each answers from what it has applied, and only a leader knows what is committed.
+- *Fewer ties.* Two members tie if their timers end within one round of votes. The chance is that round's length over the timeout's range, whatever the tick, and a wider range makes every election slower.
+
+Listings and changes wait 10 s, and are not affected. `info` and `link` read no extent, and could wait 250 ms longer. By calculation that saves nine in ten of their failures, but leaves them no time to end within 2 s on a crowded machine.

@@ -6,7 +6,7 @@
 
 **Fix.** A node counts until it is forgotten. The five voters run on the five nodes that stay.
 
-**Test.** `Voters.ADrainingNodeCountsTowardsSix`. On real nodes, a listing, an open and an ingest now work after the two kills.
+**Test.** `Voters.ADrainingNodeCountsTowardsSix`, which fails without the fix. On real nodes, a listing, an open and an ingest now work after the two kills.
 
 **Cost.** Such a drain moves a voter, and two more leave when the node is forgotten.
 

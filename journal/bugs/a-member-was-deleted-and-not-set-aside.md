@@ -6,6 +6,6 @@
 
 **Fix.** Taking a seat renames the folder, and fails if it cannot.
 
-**Test.** `Member.ALogThatIsInTheWayOfASeatIsSetAside`.
+**Test.** `Member.ALogThatIsInTheWayOfASeatIsSetAside`, which fails without the fix.
 
 **Cost.** A node that cannot remove its last `catalog.old` takes no further seat until an operator does, as its log says. We first gave the folder another name then, but a purge would have overlooked it.

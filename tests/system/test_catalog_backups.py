@@ -166,11 +166,21 @@ def test_a_running_member_does_not_wait_for_two_retired_voters_of_three(deployme
     assert "catalog: founding" not in deployment.log(2)
 
 
-def test_founding_does_not_wait_for_two_retired_voters_of_three(deployment):
+def stop_two_forgotten_voters(deployment):
     forget_two_voters(deployment, stay_voters=True)
     deployment.kill(0, 1)
     os.kill(deployment.etcd_pid(2), signal.SIGCONT)
     deployment.start(3)
+
+
+@pytest.mark.xfail(reason="they may be a quorum behind a cut", raises=AssertionError, strict=True)
+def test_two_forgotten_voters_may_stop_before_they_have_given_up_their_votes(deployment):
+    stop_two_forgotten_voters(deployment)
+    wait_until(lambda: deployment.voters() == {2, 3}, timeout=10)
+
+
+def test_founding_does_not_wait_for_two_retired_voters_of_three(deployment):
+    stop_two_forgotten_voters(deployment)
     deployment.found_again(2)
     wait_until(lambda: deployment.voters() == {2, 3}, timeout=15)
 
