@@ -11,6 +11,7 @@ On five real nodes with one scan, at the same size of scan and disks, 0.7.0 had 
 `RepairEnds.RandomBadDisksShortagesAndDeathsDuringMoves` is new too. It gives the simulator unreadable disks and shortages, beside racks, read-only disks and deaths during moves. Once faults stop, all jobs must end, layouts must stop changing, every holder must have a sound copy, and a deleted version must still be there. It found nothing in 620 seeds.
 
 **Still open.** If all the room that is left is on one node, the extents whose last copy is there have nowhere to go. Other scans would first have to move. `RepairEnds.ThoughAllTheRoomThatIsLeftIsOnOneNode` is expected to fail.
+A repair that has already stalled is not helped either, because its spares have taken the room. Two real clusters that stalled under 0.7.0 at about 97% stayed so after the upgrade. That case has no test.
 
 **Cost.** A rationed layout has up to 32 more steps, or one for each node that left. Finding it takes up to 32 more looks at the version, and only where repair used to stall.
 
