@@ -7,6 +7,7 @@ import io
 import json
 import os
 import threading
+import time
 from urllib.parse import unquote
 
 import numpy as np
@@ -148,3 +149,15 @@ def test_a_block_is_drawn_to_scale_through_the_scans_window(cluster, client, sit
             view = {"crossSectionScale": 0.5, "showAxisLines": False, "layout": layout}
             browser.execute_script("viewer.state.restoreState(arguments[0])", view)
             wait_until(functools.partial(shows, *pixels), what=f"the block's size in {layout}")
+
+
+@pytest.mark.xfail(strict=True, reason="Neuroglancer takes a refused connection for an absent chunk")
+def test_a_gateway_that_stops_with_no_proxy_before_it_leaves_no_zeros(cluster, client, site, browser):
+    client.ingest("long", np.full((600, 62, 62), 77, "u1"), spacing=(1, 1, 1))
+    with another_gateway(cluster, Gateway.of(cluster).token, "--neuroglancer", site) as gateway:
+        link = json.loads(gateway.get("/v1/scans/long/link").body)
+        visit(browser, link["neuroglancer_url"].replace("4panel", "xy"))
+        await_value(browser, (5, 5, 300), 77)
+    for _ in range(200):
+        assert browser.execute_script(VALUE_AT, [5, 5, 10]) != 0
+        time.sleep(0.1)

@@ -1,0 +1,13 @@
+# Neuroglancer showed zeros after an outage behind nginx
+
+**Found by** a model as tester, on 0.7.0. With two gateways behind the manual's nginx, all nodes were paused for 9 s. Neuroglancer then showed 0 for voxels of 77, also after the nodes were back.
+
+**Cause.** Since 0.7.0 a gateway that reaches no node answers 502, so nginx marks every gateway as down and sends its own 502. That has no CORS header, so the browser withholds it, and Neuroglancer takes such a chunk for an absent one. A single gateway's restart behind nginx gave the same answer.
+
+**Fix.** The manual's block turns every 502 and 504 into a fixed 503 that any page may read. Neuroglancer retries that. It says nothing of any scan.
+
+**Test.** `test_a_page_can_read_the_error_for_a_chunk_behind_nginx`, which failed with the earlier block. With Neuroglancer itself, the first case then showed 77 throughout.
+
+**Cost.** Operators must take the new block.
+
+**Still open.** With no proxy, or when the reader's own network fails, the browser gets no answer at all, and Neuroglancer shows zeros until the page is reloaded. No server can mend that. `test_a_gateway_that_stops_with_no_proxy_before_it_leaves_no_zeros` is expected to fail.
