@@ -5,6 +5,7 @@
 #include <unordered_set>
 
 #include "client/box_reader.h"
+#include "client/labels.h"
 #include "client/pairing.h"
 #include "client/region.h"
 #include "flow/pipeline.h"
@@ -296,13 +297,6 @@ class Measurement {
   flow::Group group_;
 };
 
-// A writer that scales a mask into 16 bits leaves each label a little off its number.
-std::optional<std::int64_t> real_label(const Volume& labels, std::int64_t stored) {
-  const double real = (static_cast<double>(stored) * labels.slope) + labels.intercept;
-  if (std::abs(real) > 0x1p53 || std::abs(real - std::round(real)) > 0.05) return std::nullopt;
-  return std::llround(real);
-}
-
 RegionStatistics describe_all(const Regions& regions, const Volume& volume) {
   Region all;
   for (const auto& [label, region] : regions) all.add(region);
@@ -377,7 +371,8 @@ Result<Statistics> measure(const StatisticsHost& host, const std::string& name,
   if (inputs.labels) {
     const ScanInfo& labels = inputs.labels->record.info;
     for (const auto& [stored, region] : regions) {
-      const std::optional<std::int64_t> label = real_label(labels.volume, stored);
+      const std::optional<std::int64_t> label =
+          label_near((static_cast<double>(stored) * labels.volume.slope) + labels.volume.intercept);
       if (!label || !result.labels.emplace(*label, region.describe(volume)).second)
         return fail(Code::invalid, "labels must be whole numbers, but the scaling of {} gives others",
                     dump(labels.name));

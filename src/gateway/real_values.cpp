@@ -1,11 +1,22 @@
 #include "gateway/real_values.h"
 
 #include <cmath>
+#include <utility>
 
 #include "base/result.h"
+#include "client/labels.h"
 #include "formats/sample.h"
 
 namespace microtome::gateway {
+namespace {
+
+// Only the stored value that is nearest to a label stands for it, so that no two regions become one.
+std::optional<std::int64_t> label_of(const Volume& volume, double real) {
+  const double step = volume.type == VoxelType::float32 ? 0 : std::abs(volume.slope);
+  return std::abs(real - std::round(real)) <= 0.51 * step ? client::label_near(real) : std::nullopt;
+}
+
+}  // namespace
 
 bool stores_real_values(const Volume& volume) {
   if (volume.type == VoxelType::rgb8) return true;
@@ -31,10 +42,10 @@ Result<ByteView> real_values(const Volume& volume, ByteView stored, Bytes& room)
         formats::store(room.data(), i, static_cast<float>(real));
         continue;
       }
-      const double label = std::isnan(real) ? 0 : real;
-      if (label < 0 || label > UINT32_MAX || label != std::floor(label))
-        return fail(Code::invalid, "the label {} is not a whole number from 0 to {}", label, UINT32_MAX);
-      formats::store(room.data(), i, static_cast<std::uint32_t>(label));
+      const std::optional<std::int64_t> label = label_of(volume, std::isnan(real) ? 0 : real);
+      if (!label || !std::in_range<std::uint32_t>(*label))
+        return fail(Code::invalid, "the label {} is not a whole number from 0 to {}", real, UINT32_MAX);
+      formats::store(room.data(), i, static_cast<std::uint32_t>(*label));
     }
     return room.view();
   });

@@ -246,3 +246,17 @@ def test_an_image_has_the_recommended_fields_and_labels_are_marked(client, gatew
         assert (image["name"], image["type"], "image-label" in ome) == (name, reduction, marked)
         assert reduction in image["metadata"]["description"]
     assert b"1.5 is not a whole number" in gateway.get("/v1/scans/halves/zarr/1/real/0/c/0/0/0").body
+
+
+@pytest.mark.parametrize(("kind", "slope", "intercept"), [("i2", 7 / 65535, 3.5000534), ("u1", 7 / 255, 0)])
+def test_a_mask_that_its_writer_scaled_has_whole_labels(client, gateway, kind, slope, intercept):
+    stored = np.rint((np.arange(8).reshape(2, 2, 2) - intercept) / slope).astype(kind)
+    client.ingest(f"scaled-{kind}", stored, slope=slope, intercept=intercept, labels=True)
+    client.ingest(f"whole-{kind}", np.arange(8, dtype="u4").reshape(2, 2, 2))
+    stored.flat[0] = stored.flat[1] + 1  # Another region, which is as near to 1 as statistics ask.
+    client.ingest(f"close-{kind}", stored, slope=slope, intercept=intercept, labels=True)
+    scaled, whole, close = (
+        gateway.get(f"/v1/scans/{name}-{kind}/zarr/1/real/0/c/0/0/0") for name in ("scaled", "whole", "close")
+    )
+    assert (scaled.status, scaled.body) == (200, whole.body)
+    assert b"is not a whole number" in close.body

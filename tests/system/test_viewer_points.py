@@ -116,3 +116,10 @@ def test_zooming_in_on_a_plane_across_the_finest_axis_reaches_full_resolution(cl
     browser.show(gateway, "fine-z", only="axial")
     browser.press("+" * 12)
     assert "level 0," in browser.label("axial")
+
+
+def test_a_label_that_its_scaling_leaves_a_little_off_has_its_number(client, gateway, browser):
+    affine = client.open("cube").info.affine
+    client.ingest("scaled", np.full((101, 101, 101), 73, "u1"), affine=affine, slope=7 / 255, labels=True)
+    browser.show(gateway, "cube", labels="scaled")
+    assert wait_until(lambda: (text := browser.text("label"))[:1].isdigit() and text) == "2"

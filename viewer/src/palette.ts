@@ -1,6 +1,17 @@
-// Each label's colour, which depends on its id alone.
+// Each label's id, and its colour, which depends on that alone.
+
+import type { Scan } from "./api";
 
 const GOLDEN = 0.6180339887498949; // Hues this far apart stay distinct for neighbouring ids.
+
+const MOST_OFF = 0.05; // As in statistics.
+
+/** A writer that scales a mask into 8 or 16 bits leaves each label a little off its number. */
+export function labelId({ type, slope, intercept }: Scan, stored: number): number {
+  const real = stored * slope + intercept;
+  const rounding = type === "float32" ? 0 : Math.min(MOST_OFF, 0.51 * Math.abs(slope));
+  return Math.abs(real - Math.round(real)) <= rounding ? Math.round(real) : real;
+}
 
 /** As 0xBBGGRR. */
 export function labelColour(id: number): number {

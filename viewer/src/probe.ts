@@ -4,6 +4,7 @@
 
 import type { Failure } from "./api";
 import { SILENT_AFTER_MS, type Reading } from "./messages";
+import { labelId } from "./palette";
 import type { Source } from "./source";
 import type { Space } from "./space";
 import type { Spot } from "./spot";
@@ -125,7 +126,7 @@ export class Probe {
   label(labels: Space, { labelVoxel }: Spot): number | null {
     const stored = this.answer?.labels?.[0];
     if (!labelVoxel) return 0;
-    return stored === undefined ? null : stored * labels.scan.slope + labels.scan.intercept;
+    return stored === undefined ? null : labelId(labels.scan, stored);
   }
 
   private settle(id: number | undefined, answer: Reading | null, failure: Failure | null): boolean {

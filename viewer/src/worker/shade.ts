@@ -2,7 +2,7 @@
 
 import type { Scan } from "../api";
 import type { Greys } from "../messages";
-import { labelColour } from "../palette";
+import { labelColour, labelId } from "../palette";
 import { clamp } from "../vector";
 import type { Slice } from "./stream";
 
@@ -30,7 +30,7 @@ export function tint(
     ) {
       if (pixels[i] !== last) {
         last = pixels[i] ?? 0;
-        const id = last * scan.slope + scan.intercept;
+        const id = labelId(scan, last);
         const colour = id ? labelColour(id) : 0;
         [redBlue, green, kept] = [
           (colour & 0xff00ff) * share,
