@@ -58,6 +58,19 @@ def test_a_stranger_is_served_with_a_warning(cluster, clients, tmp_path, tags, s
     assert all(doubt in text if doubt else not text for text in said), said
 
 
+@pytest.mark.xfail(
+    strict=True, raises=mt.DoubtWarning, reason="an array names no space, which is stored as the scanner's"
+)
+def test_a_mask_that_takes_its_scans_affine_is_no_stranger(clients):
+    client = clients[0]
+    client.ingest("atlas", MASK, affine=np.eye(4))
+    affine = client.correct("atlas", affine=np.eye(4), space="mni").info.affine
+    client.ingest("drawn", MASK, affine=affine, labels=True)
+    with warnings.catch_warnings():
+        warnings.simplefilter("error")
+        client.stats("atlas", labels="drawn")
+
+
 def test_labels_with_another_spacing_or_origin_are_refused(clients, tmp_path):
     client = clients[0]
     client.ingest("bare", MASK, spacing=(1, 1, 1))
