@@ -472,7 +472,7 @@ Async<Reply> answer_from_cluster(Request request, const Guest& guest, Commons& c
   if (named) reply = co_await route_of(request.path)({request, *readers, guest.id, commons});
   if (!reply && reply.error().code != Code::denied) reply = error_reply(reply.error());
   if (reply) {
-    reply->account = account;
+    reply->user = (*readers)->user();
     co_return *std::move(reply);
   }
   // Neuroglancer takes a chunk's 403 for zeros.

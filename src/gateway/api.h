@@ -40,7 +40,7 @@ struct Reply {
   std::shared_ptr<Budget::Lease> lease;                      // Outlives `storage`.
   ByteView body;
   std::shared_ptr<const void> storage;  // Keeps `body` alive.
-  std::string account;                  // The caller's, if the cluster has accepted its token.
+  std::shared_ptr<User> user;           // The caller, if the cluster has accepted its token.
   // The body goes on for this many bytes, which are the bodies of the replies that `more` gives in turn.
   std::uint64_t more_bytes = 0;
   std::function<Async<Result<Reply>>()> more{};

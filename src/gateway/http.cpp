@@ -92,7 +92,7 @@ std::string origin_of(const std::string& address, const HttpRequest& request) {
 
 // A 503 cannot say this, since a proxy would then pass over every gateway for one scan's outage.
 bool should_be_passed_over(const HttpRequest& request, Commons& commons) {
-  return request.count("Microtome-Failover") > 0 && commons.reach.cut_off();
+  return allows_failover(request) && commons.reach.cut_off();
 }
 
 awaitable<Reply> answer_parsed(const HttpRequest* message, Result<Request> request, const Guest* guest,
@@ -149,6 +149,33 @@ std::optional<Reply> refusal_for(const beast::error_code& error) {
                                                              : 400;
   return refusal(status, "the request is not accepted: " + error.message());
 }
+
+// Checks a token again while its answer is sent, which to a slow reader can take hours. It never waits for
+// the cluster, so an outage holds up no answer that is at hand. It lives on the connection's thread.
+class Access {
+ public:
+  Access(Executor executor, std::shared_ptr<User> user)
+      : executor_(std::move(executor)), user_(std::move(user)) {}
+
+  // Fails once a check has been denied.
+  Result<> holds() {
+    if (const Time now = Clock::now(); user_ && now - checked_at_ >= TokenWatch::kInterval) {
+      checked_at_ = now;
+      if (!verdict_) verdict_ = std::make_shared<Result<>>();
+      asio::co_spawn(executor_, user_->check(TokenWatch::kInterval, now),
+                     [user = user_, verdict = verdict_](const std::exception_ptr&, const Result<>& checked) {
+                       if (!checked && checked.error().code == Code::denied) *verdict = checked;
+                     });
+    }
+    return verdict_ ? *verdict_ : Result<>();
+  }
+
+ private:
+  const Executor executor_;
+  const std::shared_ptr<User> user_;  // Null for an answer that needed no token.
+  Time checked_at_ = Clock::now();
+  std::shared_ptr<Result<>> verdict_;
+};
 
 // A failed read or write throws, which ends the coroutine and so closes the connection.
 template <class Stream>
@@ -242,7 +269,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     }
     Reply reply = co_await answer_while_wanted(&request);
     break_mark_ = request["Microtome-Break-Mark"];
-    const std::string account = std::move(reply.account);
+    const std::string account = reply.user ? reply.user->account() : "";
     co_await send(std::move(reply), request.method() != http::verb::head, request.keep_alive());
     idle_ = commons_.idlers.add(account, guest_.place, evictor());
     co_return request.keep_alive();
@@ -286,37 +313,40 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       serializer.consume(kEveryAnswersStart.size());
     }
     co_await http::async_write(stream_, serializer, use_awaitable);
-    if (with_body) co_await send_body(reply.body);
+    Access access(stream_.get_executor(), reply.user);
+    std::uint64_t left = with_body ? reply.body.size() + reply.more_bytes : 0;
+    if (with_body) co_await send_part(reply.body, access, left);
     reply.storage = nullptr;
     reply.lease = nullptr;
-    for (std::uint64_t left = with_body ? reply.more_bytes : 0; left > 0;) {
+    while (left > 0) {
       const Result<Reply> part = co_await reply.more();
-      // It is too late for a status, so the reader learns of a failure by the body's being short.
-      if (!part) {
-        meters().count_error(part.error().code);
-        spdlog::warn("a download was cut short: {}", dump(part.error().message));
-        if (!break_mark_.empty()) co_await explain_break(part.error(), left);
-        throw std::runtime_error(part.error().message);
-      }
+      if (!part) co_await break_off(part.error(), left);
       if (part->lease) part->lease->await_reader(SIZE_MAX, Clock::now(), evictor());
-      co_await send_body(part->body);
-      left -= part->body.size();
+      co_await send_part(part->body, access, left);
     }
     if (!keep_alive) co_await linger();
   }
 
-  // The body must stay short, so the text is cut to less than the bytes that are `left`.
-  awaitable<void> explain_break(Error error, std::uint64_t left) {
-    const std::string text =
-        fmt::format("{}{} {}", break_mark_, code_name(error.code), error.message).substr(0, left - 1);
-    co_await send_body(bytes_of(text));
+  // It is too late for a status, so the reader learns of a failure by the body's being short. The reason is
+  // therefore cut to less than the bytes that are `left`. Always throws.
+  awaitable<void> break_off(Error error, std::uint64_t left) {
+    meters().count_error(error.code);
+    spdlog::warn("a download was cut short: {}", dump(error.message));
+    if (!break_mark_.empty()) {
+      const std::string text = fmt::format("{}{} {}", break_mark_, code_name(error.code), error.message);
+      co_await asio::async_write(stream_, asio::buffer(text, left - 1), use_awaitable);
+    }
+    throw std::runtime_error(error.message);
   }
 
-  // The pixels go from the merge's own buffer to the socket.
-  awaitable<void> send_body(ByteView rest) {
+  // The pixels go from the merge's own buffer to the socket. `left` counts the bytes that the body lacks.
+  awaitable<void> send_part(ByteView rest, Access& access, std::uint64_t& left) {
     while (!rest.empty()) {
-      rest = rest.subspan(
-          co_await stream_.async_write_some(asio::buffer(rest.data(), rest.size()), use_awaitable));
+      if (const Result<> allowed = access.holds(); !allowed) co_await break_off(allowed.error(), left);
+      const std::size_t sent =
+          co_await stream_.async_write_some(asio::buffer(rest.data(), rest.size()), use_awaitable);
+      rest = rest.subspan(sent);
+      left -= sent;
     }
   }
 

@@ -37,6 +37,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
       : socket_(std::move(stream)), commons_(commons), guest_(std::move(guest)) {}
 
   void start(const HttpRequest& upgrade) {
+    allows_failover_ = allows_failover(upgrade);
     beast::get_lowest_layer(socket_).expires_never();
     ::setsockopt(beast::get_lowest_layer(socket_).socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT,
                  &kKernelUnsentBytes, sizeof kKernelUnsentBytes);
@@ -77,6 +78,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     const auto message = parse_json(beast::buffers_to_string(incoming_.data()));
     incoming_.clear();
     alive_at_ = Clock::now();
+    leave_if_cut_off();
     if (closing_) return;
     if (!message || !message->is_object()) return hang_up({Code::invalid, "a message must be a JSON object"});
     if (!readers_) return spawn(greet(Params::from_json(*message)));
@@ -109,11 +111,18 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     while (!closing_) {
       deadline_.expires_at(watch.due());
       co_await deadline_.async_wait(asio::as_tuple(asio::use_awaitable));
+      leave_if_cut_off();
       if (!closing_) keep_alive();
       if (closing_ || !watch.claim(Clock::now())) continue;
       const Result<> checked = co_await user->check(0s, Clock::now());
       if (!checked && checked.error().code == Code::denied) watch.deny(checked.error());
     }
+  }
+
+  // A proxy chooses a gateway only for a new connection, and a reader stays while its pings are answered.
+  void leave_if_cut_off() {
+    if (allows_failover_ && commons_.reach.cut_off())
+      hang_up({Code::unavailable, "this gateway reaches no node"});
   }
 
   TokenWatch::Denied denier() {
@@ -201,7 +210,8 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
   }
 
   void pass_over(const Wanted& wanted) {
-    if (wanted.tiles) answer_error(wanted, {Code::superseded, "a newer request took its place"});
+    if (wanted.tiles || wanted.queued)
+      answer_error(wanted, {Code::superseded, "a newer request took its place"});
   }
 
   // Starts whatever can start now. A wait behind another slice counts towards a request's 2 s. One that ends
@@ -410,6 +420,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
   std::optional<std::size_t> part_bytes_;
   Time alive_at_ = Clock::now();
   Time pinged_at_;
+  bool allows_failover_ = false;
   bool closing_ = false;
 };
 

@@ -11,6 +11,9 @@ namespace microtome::gateway {
 
 using HttpRequest = boost::beast::http::request<boost::beast::http::string_body>;
 
+// Whether the request's proxy wants to hear that this gateway reaches no node, so as to turn to another.
+inline bool allows_failover(const HttpRequest& request) { return request.count("Microtome-Failover") > 0; }
+
 // Takes over a connection that has asked to be upgraded. Call it on the stream's thread.
 template <class Stream>
 void start_websocket(Stream stream, const HttpRequest& upgrade, Commons& commons, Guest guest);

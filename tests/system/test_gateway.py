@@ -233,6 +233,15 @@ def test_credit_comes_first_and_the_newest_request_wins(gateway):
         assert stream.slice("absent", id=502, **OBLIQUE)["error"] == "not_found"
 
 
+def test_every_bulk_request_is_answered_though_the_queue_is_full(gateway):
+    with gateway.stream() as stream:
+        for number in range(40):
+            stream.send(type="slice", id=number, scan="phantom", bulk=True, **OBLIQUE)
+        stream.send(type="credit", slices=40)
+        errors = {answer["id"]: answer.get("error") for answer in (stream.receive(10) for _ in range(40))}
+        assert errors == {number: "superseded" if number < 8 else None for number in range(40)}
+
+
 def test_stalled_readers_cannot_lock_out_the_others(cluster, gateway):
     with another_gateway(cluster, gateway.token, "--memory-mb", 40) as small:
         stalled = [small.connect() for _ in range(4)]

@@ -2,9 +2,13 @@
 
 import contextlib
 import http.server
+import json
+import os
+import signal
 import time
 import types
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
 
 import pytest
 from conftest import freeze, wait_until
@@ -81,6 +85,41 @@ def test_a_gateway_that_reaches_no_node_asks_to_be_passed_over(site):
     finally:
         site.resume(0, 1)
     wait_until(lambda: health() == 200)
+
+
+def test_a_gateway_that_loses_the_nodes_ends_the_websockets_that_a_proxy_can_move(site):
+    gateway = Gateway.of(site)
+    pixel = {"origin": [-2, -2, -2], "u": [1, 0, 0], "v": [0, 1, 0], "viewport": [1, 1]}
+    with gateway.stream(extra_headers={"Microtome-Failover": "1"}) as movable, gateway.stream() as plain:
+        assert "pixels" in movable.slice("ct", **pixel)
+        site.pause(0, 1)
+        try:
+            answer = movable.receive(10)
+            assert (answer["error"], "id" in answer) == ("unavailable", False)
+            plain.send(type="ping")
+            assert plain.receive() == {"type": "pong"}
+        finally:
+            site.resume(0, 1)
+
+
+@pytest.mark.parametrize("fault", ["outage", "no gateway"])
+def test_a_page_can_read_the_error_for_a_chunk_behind_nginx(site, fault):
+    """Neuroglancer shows zeros for a chunk whose answer the browser withholds, and retries only some statuses."""
+    folder, origin = nginx_folder(site), "http://localhost:1"
+    with contextlib.ExitStack() as stack:
+        gateways = [stack.enter_context(balanced_gateway(site, folder)) for _ in range(2)]
+        proxy = stack.enter_context(behind_nginx(site, gateways))
+        chunk = urlsplit(connect(site, proxy).open("ct").link()).path + "0/c/0/0/0"
+        if fault == "outage":
+            site.kill_all()
+            wait_until(lambda: proxy.get("/healthz").status != 200)
+        else:
+            for gateway in gateways:
+                os.kill(gateway.pid, signal.SIGKILL)
+        for answer in (proxy.get(chunk, Origin=origin) for _ in range(3)):
+            assert answer.status == 503
+            assert answer.headers["Access-Control-Allow-Origin"] in ("*", origin)
+            assert json.loads(answer.body)["error"] == "unavailable"
 
 
 def test_a_busy_gateway_is_awaited_for_a_minute(monkeypatch):
