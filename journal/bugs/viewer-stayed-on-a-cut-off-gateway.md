@@ -9,3 +9,5 @@
 **Test.** `test_a_gateway_that_loses_the_nodes_ends_the_websockets_that_a_proxy_can_move`, which fails on 0.7.0.
 
 **Cost.** In an outage of the whole cluster, such viewers are disconnected too, and try again every second or two.
+
+**Still open.** A request that reaches the gateway in the 2 s before it knows of the cut can fail as `unavailable`, though another gateway is sound. Passing that request on would double the time to report a real outage. `test_a_request_whose_gateway_has_just_lost_the_nodes_goes_on_through_another` is expected to fail.

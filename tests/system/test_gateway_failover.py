@@ -102,6 +102,24 @@ def test_a_gateway_that_loses_the_nodes_ends_the_websockets_that_a_proxy_can_mov
             site.resume(0, 1)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=mt.UnavailableError,
+    reason="a gateway fails a request before it knows that it is cut off",
+)
+def test_a_request_whose_gateway_has_just_lost_the_nodes_goes_on_through_another(site, start_cluster):
+    lost = start_cluster(nodes=2, disks=1, gateway=True)  # Its gateway stands for one that is cut off.
+    folder = nginx_folder(site)
+    with contextlib.ExitStack() as stack:
+        gateways = [stack.enter_context(balanced_gateway(each, folder)) for each in (lost, site)]
+        proxy = stack.enter_context(behind_nginx(site, gateways))
+        own_token = Gateway.of(lost).token
+        assert {proxy.get("/v1/token", own_token).status for _ in range(2)} == {200, 401}
+        lost.pause(0, 1)
+        stack.callback(lost.resume, 0, 1)
+        connect(site, proxy).open("ct")
+
+
 @pytest.mark.parametrize("fault", ["outage", "no gateway"])
 def test_a_page_can_read_the_error_for_a_chunk_behind_nginx(site, fault):
     """Neuroglancer shows zeros for a chunk whose answer the browser withholds, and retries only some statuses."""
