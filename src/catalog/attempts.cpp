@@ -16,6 +16,11 @@ std::vector<std::string> voters_in(const wire::Calls::Answer& hello) {
   return decode<Addresses>(hello.fields->at("voters")).value_or(Addresses());
 }
 
+std::optional<Duration> quorum_age_in(const wire::Calls::Answer& hello) {
+  if (!hello.fields->contains("quorum_seen_ms_ago")) return {};
+  return decode<std::uint32_t>(hello.fields->at("quorum_seen_ms_ago")).value_or(UINT32_MAX) * 1ms;
+}
+
 }  // namespace
 
 bool lacks_controller(const wire::Calls::Answer& hello) {
@@ -50,6 +55,8 @@ std::optional<wire::Calls::Answer> Attempts::await(Time deadline) {
   heard_ |= answer && answer->fields;
   if (answer && (asked_.extract(answer->peer.address).mapped() != Sign::greeted || !answer->fields)) {
     patient_until_ = {};
+    if (const auto seen = quorum_seen_at_.extract(answer->peer.address); seen && answer->fields)
+      answered_with_quorum_ |= runtime_.now() - seen.mapped() < 3 * kBusyDelay;
     return answer;
   }
   if (answer) bring_forward_voters(*answer);
@@ -61,6 +68,11 @@ std::optional<wire::Calls::Answer> Attempts::await(Time deadline) {
   }
   if (hear_probes()) patient_until_ = start + kBusyDelay;
   return std::nullopt;
+}
+
+Time Attempts::quorum_seen_at() const {
+  if (answered_with_quorum_ || quorum_seen_at_.empty()) return {};
+  return std::ranges::max(quorum_seen_at_ | std::views::values);
 }
 
 std::ptrdiff_t Attempts::count(Sign sign) const {
@@ -79,9 +91,11 @@ void Attempts::bring_forward_voters(const wire::Calls::Answer& hello) {
 
 void Attempts::probe() {
   for (auto& [address, sign] : asked_) {
-    if (sign != Sign::none) continue;
+    const auto due = probe_at_.find(address);
+    if (sign != Sign::none && (due == probe_at_.end() || runtime_.now() < due->second)) continue;
     greet(probes_, {kAnyNode, address}, kBriefCall);
-    sign = Sign::probed;
+    probe_at_.erase(address);
+    if (sign == Sign::none) sign = Sign::probed;
   }
 }
 
@@ -90,9 +104,12 @@ bool Attempts::hear_probes() {
   while (const auto probe = probes_.next(runtime_.now())) {
     const auto found = asked_.find(probe->peer.address);
     if (!probe->fields || found == asked_.end() || found->second == Sign::greeted) continue;
-    found->second = sign_in(*probe);
+    const Sign before = std::exchange(found->second, sign_in(*probe));
     bring_forward_voters(*probe);
-    heard |= found->second == Sign::alive;
+    const auto age = quorum_age_in(*probe);
+    if (age) quorum_seen_at_[found->first] = runtime_.now() - *age;
+    if (age || found->second == Sign::alive) probe_at_[found->first] = runtime_.now() + kBusyDelay;
+    heard |= found->second == Sign::alive && before != Sign::alive;
     heard_ = true;
   }
   return heard;

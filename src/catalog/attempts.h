@@ -46,6 +46,10 @@ class Attempts {
   // Whether some nodes have the request, and each that has been turned to has shown that it runs.
   [[nodiscard]] bool all_alive() const { return any() && !any_silent() && count(Sign::none) == 0; }
 
+  // When the catalog's quorum was last seen by a node that is working on the request. That is no reason to
+  // wait once such a node has answered, since its trouble was then of another kind.
+  [[nodiscard]] Time quorum_seen_at() const;
+
   // Turns to one more node, if there is room.
   void start(const std::string& method, const Json& fields, Duration timeout, std::ptrdiff_t max_silent);
   // The next answer, if it comes within the hedge's delay.
@@ -65,7 +69,7 @@ class Attempts {
   }
   // Those that are seeds have their turn soon enough.
   void bring_forward_voters(const wire::Calls::Answer& hello);
-  // Sends a hello to each node that has the request and has given no sign.
+  // Sends a hello to each node that has the request and has given no sign, or none lately.
   void probe();
   // Whether one more node has turned out to be alive.
   bool hear_probes();
@@ -76,8 +80,11 @@ class Attempts {
   const std::vector<std::string>& seeds_;
   std::set<std::string> placed_;  // Those that have been turned to, or brought forward.
   std::deque<std::string> untried_;
-  std::map<std::string, Sign> awake_;  // Those of them that have answered a hello.
-  std::map<std::string, Sign> asked_;  // Those that have yet to answer, by address.
+  std::map<std::string, Sign> awake_;           // Those of them that have answered a hello.
+  std::map<std::string, Sign> asked_;           // Those that have yet to answer, by address.
+  std::map<std::string, Time> probe_at_;        // When each of those that are alive is due another hello.
+  std::map<std::string, Time> quorum_seen_at_;  // As their hellos say.
+  bool answered_with_quorum_ = false;
   const std::stop_token stop_;
   Time patient_until_;
   std::size_t passed_over_ = 0;

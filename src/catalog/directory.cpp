@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kStarved = 500ms;
 constexpr Duration kWriteTime = 10s;  // Outlasts an election in the catalog.
 constexpr Duration kLongestRush = 30s;
+constexpr Duration kQuorumTrust = 1400ms;  // So a quorum that is lost is still reported within 2 s.
 constexpr Duration kLongCall = 10min;
 constexpr std::size_t kHintBytes =
     4 * kKiB;                             // Of names in one call. A node takes little from a new connection.
@@ -89,9 +90,9 @@ class AnyNodeDirectory final : public Directory {
   [[nodiscard]] Duration round_trip() const override { return nodes_->connections.delays().round_trip; }
 
   [[nodiscard]] Time heard_out_at(Time began) const override {
-    const wire::Delays delays = nodes_->connections.delays();
-    return std::max(began + flow::Deadline::least_proof(2 * delays.round_trip),
-                    std::min(delays.awaited_until, began + kLongestRush));
+    const Time busy_until =
+        std::max(nodes_->connections.delays().awaited_until, nodes_->catalog_busy_until.load());
+    return std::max(far_heard_out_at(began), std::min(busy_until, began + kLongestRush));
   }
 
   Result<Roster> roster_for(const Layout& layout) override {
@@ -192,6 +193,10 @@ class AnyNodeDirectory final : public Directory {
     return {};
   }
 
+  [[nodiscard]] Time far_heard_out_at(Time began) const {
+    return began + flow::Deadline::least_proof(2 * round_trip());
+  }
+
   void pause_until(Time time) const {
     const auto stopped = runtime_.signal();
     const std::stop_callback on_stop(stop_.token(), [&] { stopped->notify(); });
@@ -247,14 +252,18 @@ class AnyNodeDirectory final : public Directory {
     std::optional<Error> shortage;
     std::string failure = attempts.exhausted() ? "it has no addresses" : "the nodes are silent";
     while (!attempts.exhausted()) {
+      const Time busy_until = attempts.quorum_seen_at() + kQuorumTrust;
+      if (busy_until > nodes_->catalog_busy_until.load()) nodes_->catalog_busy_until = busy_until;
       heard_out = std::max(heard_out, heard_out_at(start));
+      deadline = std::max(deadline, std::min(busy_until, start + kLongestRush));
       // What the request has lost was not lost to the cluster, if this is its first word with it or a node
       // runs.
       if ((first_contact || attempts.heard()) && nodes_->troubled_at.load() < asked_at)
         deadline = std::max(deadline, start + std::min(patience_, flow::Deadline::kProof));
       const Time turn_began = runtime_.now();
-      // Busy or far nodes explain a silence, but not an excuse from nodes that have all been heard.
-      const Time until = excuse && attempts.all_alive() ? deadline : std::max(deadline, heard_out);
+      // A rush explains a silence, but not an excuse. Far nodes that are yet to be heard may still help.
+      const Time others_until = attempts.all_alive() ? deadline : far_heard_out_at(start);
+      const Time until = std::max(deadline, excuse ? others_until : heard_out);
       if (turn_began >= until) break;
       MT_TRY(check_stop());
       // More handshakes would only lengthen the queues, and no answer is late before its round trip.
@@ -293,7 +302,7 @@ class AnyNodeDirectory final : public Directory {
     if (const auto order = in_order(); !order.empty()) move_to(order.front(), false);
     if (excuse) return std::unexpected(*excuse);
     if (heard_out_at(start) == start + kLongestRush)
-      return fail(Code::overloaded, "the nodes have too many new connections waiting");
+      return fail(Code::overloaded, "the nodes run, but have too many connections or requests waiting");
     if (shortage) return std::unexpected(*shortage);
     if (attempts.any()) {
       return fail(Code::unavailable,
@@ -364,6 +373,7 @@ class AnyNodeDirectory final : public Directory {
     std::stop_source closing;
     std::atomic<bool> contacted = false;
     std::atomic<Time> starved_at{};
+    std::atomic<Time> catalog_busy_until{};
     std::atomic<Time> troubled_at{};       // A read last failed, or had to pass silent nodes.
     std::atomic<bool> all_silent = false;  // Throughout a request, and since.
     std::mutex mutex;

@@ -11,12 +11,14 @@
 #include <thread>
 
 #include "catalog/paging.h"
+#include "catalog/roll_call.h"
 
 namespace microtome::catalog {
 namespace {
 
 // Longer than an election, and short enough for an open without a quorum to fail within 2 s.
 constexpr Duration kReadBarrierTimeout = 1600ms;
+constexpr Duration kLongestBarrier = 10s;  // While a quorum runs.
 constexpr Duration kJustPassed = 20ms;
 constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kPeekTimeout = 1s;
@@ -197,7 +199,7 @@ class EtcdKv final : public Kv {
 
   Result<std::vector<Entry>> peek(const Range& range) override {
     const auto answer = read_range(range, [&](const EtcdHttp::Request& request) -> Result<Json> {
-      return MT_TRY(race(request, kPeekTimeout)).body;
+      return MT_TRY(race(request, {[end = Clock::now() + kPeekTimeout] { return end; }})).body;
     });
     if (!answer) return catalog_failed(answer.error());
     return entries_of(*answer);
@@ -216,6 +218,7 @@ class EtcdKv final : public Kv {
 
   // Raft's term: members that start from a copy must first hold an election.
   [[nodiscard]] std::uint64_t epoch() const override { return epoch_; }
+  [[nodiscard]] Time quorum_seen_at() const override { return roll_call_.quorum_seen_at(); }
 
  private:
   using Read = std::function<Result<Reading>(const Ask&)>;
@@ -273,22 +276,26 @@ class EtcdKv final : public Kv {
   }
 
   // Waits for a barrier that began after this call. One is in flight at a time, and all who arrive
-  // meanwhile share the next, so a crowd costs etcd one connection and few requests.
-  Result<std::shared_ptr<const Passed>> barrier(Time deadline,
+  // meanwhile share the next, so a crowd costs etcd one connection and few requests. It gives up at
+  // `soonest`, unless a quorum has been seen since.
+  Result<std::shared_ptr<const Passed>> barrier(Time soonest,
                                                 const std::optional<std::string>& key = std::nullopt) {
+    const auto deadline = [&, latest = Clock::now() + kLongestBarrier] {
+      return std::clamp(quorum_seen_at() + kReadBarrierTimeout, soonest, latest);
+    };
     std::unique_lock lock(mutex_);
-    while (Clock::now() < deadline) {
+    while (Clock::now() < deadline()) {
       if (!open_round_ || open_round_->keys.size() == kMaxRoundKeys) open_round_ = std::make_shared<Round>();
       const auto round = open_round_;
       if (key && std::ranges::count(round->keys, *key) == 0) round->keys.push_back(*key);
-      if (!finished_.wait_until(lock, deadline, [&] { return round->ended || !in_flight_; })) break;
-      if (!round->ended) MT_TRY(send(*round, deadline, lock));
+      while (!round->ended && in_flight_ && Clock::now() < deadline()) finished_.wait_until(lock, deadline());
+      if (!round->ended && !in_flight_) MT_TRY(send(*round, deadline, lock));
       if (round->passed) return round->passed;
     }
     return fail(Code::unavailable, "no quorum answered");
   }
 
-  Result<> send(Round& round, Time deadline, std::unique_lock<std::mutex>& lock) {
+  Result<> send(Round& round, const std::function<Time()>& deadline, std::unique_lock<std::mutex>& lock) {
     if (open_round_.get() == &round) open_round_.reset();
     in_flight_ = true;
     lock.unlock();
@@ -305,15 +312,16 @@ class EtcdKv final : public Kv {
 
   // Entries that are too large for one answer are read after a bare barrier: once for the whole round, and
   // within the same deadline.
-  Result<Passed> pass(const std::vector<std::string>& keys, Time deadline) {
-    auto raced = race(barrier_request(keys), deadline - Clock::now());
+  Result<Passed> pass(const std::vector<std::string>& keys, const std::function<Time()>& deadline) {
+    const EtcdHttp::Patience patience{deadline, [this] { roll_call_.call(endpoints_()); }};
+    auto raced = race(barrier_request(keys), patience);
     const bool apart = keys.size() > 1 && too_large(raced);
-    if (apart) raced = race(barrier_request({}), deadline - Clock::now());
+    if (apart) raced = race(barrier_request({}), patience);
     const EtcdHttp::Answer answer = MT_TRY(std::move(raced));
     Passed passed{answer.endpoint, revision_of(answer.body)};
     if (apart) {
       passed.entries =
-          MT_TRY(read_from(passed, std::bind_front(read_each, std::span(keys), keys.size() / 2), deadline));
+          MT_TRY(read_from(passed, std::bind_front(read_each, std::span(keys), keys.size() / 2), deadline()));
       return passed;
     }
     for (std::size_t step = 1; step <= keys.size(); ++step)
@@ -321,17 +329,22 @@ class EtcdKv final : public Kv {
     return passed;
   }
 
+  bool has_leader(const std::string& voter) {
+    EtcdHttp::Request request = range_request({"barrier"});
+    request.needs_leader = true;
+    return http_.post(voter, request, kRequestTimeout).has_value();
+  }
+
   // Starts with the member that last answered, and puts last any that may not answer.
-  Result<EtcdHttp::Answer> race(const EtcdHttp::Request& request, Duration timeout) {
-    const Time deadline = Clock::now() + timeout;
+  Result<EtcdHttp::Answer> race(const EtcdHttp::Request& request, const EtcdHttp::Patience& patience) {
     std::vector<std::string> endpoints = endpoints_();
     std::unique_lock lock(mutex_);
     std::ranges::rotate(endpoints, std::ranges::find(endpoints, preferred_));
     lock.unlock();
     std::size_t doubts = 0;
-    for (Time now = Clock::now(); now < deadline; now = Clock::now()) {
-      auto answer = MT_TRY(http_.race(endpoints, request, deadline - now));
-      const bool believed = may_answer_(answer.endpoint, (deadline - Clock::now()) / 3);
+    while (Clock::now() < patience.deadline()) {
+      auto answer = MT_TRY(http_.race(endpoints, request, patience));
+      const bool believed = may_answer_(answer.endpoint, (patience.deadline() - Clock::now()) / 3);
       const auto place = std::ranges::find(endpoints, answer.endpoint);
       std::rotate(place, place + 1, endpoints.end());
       lock.lock();
@@ -341,7 +354,8 @@ class EtcdKv final : public Kv {
       if (believed) return answer;
       // Every node asks at a start, and must leave the members time to compare themselves.
       const int rounds = static_cast<int>(doubts++ / endpoints.size());
-      std::this_thread::sleep_until(std::min(deadline, Clock::now() + kDoubtPause * (1 + rounds * rounds)));
+      std::this_thread::sleep_until(
+          std::min(patience.deadline(), Clock::now() + kDoubtPause * (1 + rounds * rounds)));
     }
     return fail(Code::unavailable, "no member that answers is known to agree with a quorum");
   }
@@ -357,6 +371,7 @@ class EtcdKv final : public Kv {
   bool in_flight_ = false;
   std::shared_ptr<Round> open_round_;  // Not yet sent.
   std::atomic<std::uint64_t> epoch_ = 0;
+  RollCall roll_call_{std::bind_front(&EtcdKv::has_leader, this)};
 };
 
 // A checksum of the member's keys and their histories up to the revision, with the revision from which it

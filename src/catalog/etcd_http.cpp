@@ -213,24 +213,25 @@ Result<Json> EtcdHttp::post(const std::string& endpoint, const Request& request,
 }
 
 Result<EtcdHttp::Answer> EtcdHttp::race(const std::vector<std::string>& endpoints, const Request& request,
-                                        Duration timeout) {
+                                        const Patience& patience) {
   if (endpoints.empty()) return fail(Code::unavailable, "it has not started yet");
-  const Time deadline = Clock::now() + timeout;
-
   auto lane = borrow();
   Result<Answer> answer = fail(Code::unavailable, "no member answered");
   const auto undecided = [&] { return !cancelled_ && !answer && answer.error().code == Code::unavailable; };
-  for (std::size_t turn = 0; undecided() && Clock::now() < deadline; ++turn) {
+  for (std::size_t turn = 0; undecided() && Clock::now() < patience.deadline(); ++turn) {
     const std::string& endpoint = endpoints[turn % endpoints.size()];
     if (!lane->connecting(endpoint)) lane->begin(endpoint, request);
-    Time next_turn = std::min(deadline, Clock::now() + kAfterSilence);
+    Time next_turn = std::min(patience.deadline(), Clock::now() + kAfterSilence);
+    bool silent = true;
     while (undecided()) {
       auto outcome = lane->next(next_turn, cancelled_);
       if (!outcome) break;
       answer = *std::move(outcome);
+      silent = false;
       next_turn =
           std::min(next_turn, Clock::now() + kAfterRefusal * static_cast<int>(turn / endpoints.size()));
     }
+    if (silent) patience.on_silence();
   }
   lane->leave(true);
   give_back(std::move(lane));

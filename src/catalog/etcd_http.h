@@ -37,6 +37,12 @@ class EtcdHttp {
     const char* method = "POST";
   };
 
+  struct Patience {
+    std::function<Time()> deadline;  // It may move.
+    // Called five times a second while no member answers or refuses.
+    std::function<void()> on_silence = [] {};
+  };
+
   explicit EtcdHttp(EtcdCredentials credentials);
   ~EtcdHttp();
 
@@ -46,7 +52,8 @@ class EtcdHttp {
   // For requests that may safely run many times. Asks the endpoints in turn, round and round, until one
   // answers. A slow attempt stays open while later ones start, so neither a frozen member nor a slow
   // disk uses up the timeout.
-  Result<Answer> race(const std::vector<std::string>& endpoints, const Request& request, Duration timeout);
+  Result<Answer> race(const std::vector<std::string>& endpoints, const Request& request,
+                      const Patience& patience);
 
   // Fails every call, now and later, so that a node that is stopping need not wait for a quorum.
   void cancel() { cancelled_ = true; }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/types.h"
 
 namespace microtome::catalog {
 
@@ -67,6 +68,8 @@ class Kv {
   // As of the last read or commit. It changes when the store may have been stopped and put back from a
   // recent copy, and at other times too. Never blocks.
   [[nodiscard]] virtual std::uint64_t epoch() const = 0;
+  // When a quorum last showed that it runs, while a call was waiting long for it. Never blocks.
+  [[nodiscard]] virtual Time quorum_seen_at() const = 0;
 };
 
 }  // namespace microtome::catalog

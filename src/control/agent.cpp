@@ -163,6 +163,8 @@ class NodeAgent final : public Agent {
   [[nodiscard]] Json hello() const {
     Json out{{"voters", voters_()}};
     if (controller_silent()) out["controller_silent"] = true;
+    if (const Duration age = context_.runtime.now() - context_.kv.quorum_seen_at(); age < kUnheardTime)
+      out["quorum_seen_ms_ago"] = std::max(age, Duration()) / 1ms;
     return out;
   }
 

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "catalog/etcd_admin.h"
+#include "catalog/roll_call.h"
 #include "cluster/etcd/local_member.h"
 #include "cluster/faulty_link.h"
 #include "cluster/joining/enrolment.h"
@@ -265,6 +266,22 @@ TEST_F(Etcd, ReadsStoreNothingAndARestartChangesTheEpoch) {
   for (LocalMember& member : members_) ASSERT_TRUE(member.start());
   ASSERT_TRUE(wait_until([&] { return kv_->read({"key"}).has_value(); }, 60s));
   EXPECT_GT(kv_->epoch(), epoch);
+}
+
+TEST(RollCall, OnlyAMajorityShowsAQuorum) {
+  std::atomic<int> calls = 0;
+  std::atomic<char> last_running = 'b';
+  catalog::RollCall roll([&](const std::string& voter) {
+    ++calls;
+    return voter[0] <= last_running;
+  });
+  const auto seen = [&] {
+    roll.call({"a", "b", "c", "d"});
+    return roll.quorum_seen_at() != Time();
+  };
+  while (calls < 40) ASSERT_FALSE(seen());
+  last_running = 'c';
+  EXPECT_TRUE(wait_until(seen, 30s));
 }
 
 TEST_F(Etcd, OnlyPeekWorksWithoutAQuorum) {

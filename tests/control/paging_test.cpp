@@ -71,6 +71,7 @@ TEST(Paging, KeepsToAnyRangeOfAnyBytes) {
 
 // Slow enough for reads to overlap. One read fails.
 struct SlowKeys final : Kv {
+  [[nodiscard]] Time quorum_seen_at() const override { return {}; }
   Result<std::vector<Entry>> read(const Range& range) override {
     if (++reads == 20) return fail(Code::unavailable, "no answer in time");
     overlaps += ++reading > 1 ? 1 : 0;

@@ -53,6 +53,19 @@ TEST(Directory, ACommandInARushThatSlowsTheCatalogOpensItsScan) {
   });
 }
 
+TEST(Directory, ASlowCatalogIsAwaitedForAsLongAsItsQuorumRuns) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    stage.world.weather.read_delay = 6s;
+    EXPECT_TRUE(stage.directory().open("a"));
+    const Time lost_at = stage.admin.process.now() + 2s;
+    stage.world.scheduler.after(2s, [&] { stage.world.weather.without_quorum = {0, 1, 2, 3, 4}; });
+    EXPECT_EQ(code_of(stage.directory().open("a")), Code::unavailable);
+    EXPECT_LT(stage.admin.process.now() - lost_at, 1800ms);
+  });
+}
+
 TEST(Directory, TimeThatARequestHasLostToAnOutageCountsAgainstIt) {
   play(5, [](Stage& stage) {
     stage.start_all();
@@ -85,6 +98,43 @@ TEST(Directory, FindsTheOneNodeThatIsNotSilent) {
       const Time start = stage.clock.now();
       EXPECT_TRUE(catalog::Directory::make(rpc, seeds, stage.admin.process)->hints({"a"})) << awake;
       EXPECT_LE(stage.clock.now() - start, 1101ms) << awake;
+    }
+  });
+}
+
+// Nodes keep saying that handshakes queue. Only the first has let this client in.
+class RushRpc : public wire::Rpc {
+ public:
+  explicit RushRpc(Runtime& runtime) : runtime_(runtime) {}
+
+  void call_async(const wire::Peer& peer, const std::string& method, wire::Message, Duration,
+                  Done done) override {
+    if (first_.empty()) first_ = peer.address;
+    if (peer.address != first_) return;
+    if (method == "cluster.hello") return done(wire::Message{.fields = Json::object()});
+    if (excuses) done(wire::Message{.fields = {{"catalog_unavailable", "no quorum answered"}}});
+  }
+  Duration catch_up() override { return {}; }
+  [[nodiscard]] wire::Delays delays() const override {
+    return {.queued_until = runtime_.now() + 400ms, .awaited_until = runtime_.now() + 1s};
+  }
+
+  bool excuses = false;
+
+ private:
+  Runtime& runtime_;
+  std::string first_;
+};
+
+TEST(Directory, ARushExplainsSilenceButPutsOffNoNewsOfALostQuorum) {
+  play(3, [](Stage& stage) {
+    for (const bool excuses : {false, true}) {
+      RushRpc rpc(stage.admin.process);
+      rpc.excuses = excuses;
+      const Time start = stage.clock.now();
+      EXPECT_EQ(code_of(catalog::Directory::make(rpc, {"a", "b", "c"}, stage.admin.process)->open("x")),
+                excuses ? Code::unavailable : Code::overloaded);
+      EXPECT_EQ(stage.clock.now() - start < 2s, excuses);
     }
   });
 }

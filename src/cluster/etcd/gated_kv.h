@@ -31,6 +31,7 @@ class GatedKv final : public catalog::Kv {
     return inner_->commit(transaction);
   }
   [[nodiscard]] std::uint64_t epoch() const override { return inner_->epoch(); }
+  [[nodiscard]] Time quorum_seen_at() const override { return inner_->quorum_seen_at(); }
 
  private:
   const std::function<Result<>()> gate_;

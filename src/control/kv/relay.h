@@ -28,6 +28,7 @@ class RelayedKv final : public catalog::Kv {
   }
   Result<catalog::Revision> commit(const catalog::Transaction& transaction) override;
   [[nodiscard]] std::uint64_t epoch() const override { return epoch_; }
+  [[nodiscard]] Time quorum_seen_at() const override { return direct_.kv.quorum_seen_at(); }
 
   // Linearizable. Every node of every ingest asks this, so a node's callers share one call to a host, and a
   // host's callers share one read.

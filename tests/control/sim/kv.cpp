@@ -72,7 +72,10 @@ class Kv final : public catalog::Kv {
   Kv(World& world, Process& process, NodeId node) : world_(world), process_(process), node_(node) {}
 
   Result<std::vector<Entry>> read(const Range& range) override {
-    if (world_.weather.read_delay > 0s) world_.scheduler.sleep(world_.weather.read_delay);
+    for (Duration left = world_.weather.read_delay; left > 0s; left -= kRollCall) {
+      world_.scheduler.sleep(std::min(left, kRollCall));
+      if (!world_.weather.without_quorum.contains(node_)) quorum_seen_at_ = process_.now();
+    }
     MT_TRY(travel("kv.read"));
     auto entries = back(counted(select(answering(), range)));
     if (entries && after_read) after_read(node_, *entries);
@@ -102,8 +105,11 @@ class Kv final : public catalog::Kv {
   }
 
   [[nodiscard]] std::uint64_t epoch() const override { return epoch_; }
+  [[nodiscard]] Time quorum_seen_at() const override { return quorum_seen_at_; }
 
  private:
+  static constexpr Duration kRollCall = 400ms;
+
   static std::unexpected<Error> no_quorum() { return fail(Code::unavailable, "the catalog has no quorum"); }
 
   const Catalog& answering() {
@@ -136,6 +142,7 @@ class Kv final : public catalog::Kv {
   World& world_;
   Process& process_;
   NodeId node_;
+  Time quorum_seen_at_;
   std::uint64_t epoch_ = 0;
 };
 

@@ -1,0 +1,34 @@
+#include "catalog/roll_call.h"
+
+#include <algorithm>
+
+namespace microtome::catalog {
+
+void RollCall::call(const std::vector<std::string>& voters) {
+  const std::scoped_lock lock(mutex_);
+  voters_ = voters;
+  std::erase_if(calls_,
+                [](const auto& call) { return call.second.wait_for(0s) != std::future_status::timeout; });
+  // A voter for which there is no thread is not asked this time.
+  for (const std::string& voter : voters) {
+    if (!calls_.contains(voter))
+      calls_[voter] = std::async(std::launch::async | std::launch::deferred, &RollCall::ask, this, voter);
+  }
+}
+
+void RollCall::ask(const std::string& voter) {
+  if (!has_leader_(voter)) return;
+  const std::scoped_lock lock(mutex_);
+  answered_at_[voter] = Clock::now();
+  std::vector<Time> times(voters_.size());
+  std::ranges::transform(voters_, times.begin(), [&](const std::string& each) { return answered_at_[each]; });
+  std::ranges::sort(times, std::greater());
+  if (!times.empty()) quorum_seen_at_ = std::max(quorum_seen_at_, times[times.size() / 2]);
+}
+
+Time RollCall::quorum_seen_at() const {
+  const std::scoped_lock lock(mutex_);
+  return quorum_seen_at_;
+}
+
+}  // namespace microtome::catalog
