@@ -104,6 +104,21 @@ TEST(Outages, TwoVotersThatRestartInQuickTurnBesideTwoSilentNodesCloseNoScan) {
   });
 }
 
+TEST(Outages, NorDoTwoThatRestartWithAGap) {
+  play(7, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    kill(stage, {5, 6});
+    for (const NodeId node : {0, 1}) {
+      stage.world.kill(node);
+      stage.world.start(node);
+      stage.clock.sleep(10s);
+    }
+    stage.clock.sleep(10s);
+    EXPECT_EQ(shown_version(stage), 1);
+  });
+}
+
 TEST(Outages, TwoOfFiveVotersDoNotVouchForThreeThatWereRestored) {
   play(12, [](Stage& stage) {
     stage.world.keeps_records = false;

@@ -588,6 +588,62 @@ TEST(GivenUpNodes, TakeNoNameFromAVersionThatWasIngestedSince) {
   }
 }
 
+void give_up_the_rest(Stage& stage) {
+  for (NodeId node = 0; node < kSeeds; ++node)
+    EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", node}, {"duty", "active"}}));
+  EXPECT_TRUE(stage.directory().call("cluster.rebuild", {{"force", true}}));
+}
+
+TEST(GivenUpNodes, BringBackNoVersionWhoseRemovalOnlyAnotherRecordTellsOf) {
+  play_rivals([](Stage& stage) {
+    const Snapshot snapshot(stage);
+    const VersionId id = stage.ingest("a").id();
+    const auto before = stage.world.machines[kSeeds].disks.records;
+    EXPECT_TRUE(stage.directory().remove("a"));
+    snapshot.restore(stage);
+    for (NodeId node = kSeeds; node < kNodes; ++node) {
+      Disks& disks = stage.world.machines[node].disks;
+      disks.notes.erase(commit_note("a"));
+      std::erase_if(disks.records, [&](const auto& record) { return record.first.first == id; });
+      disks.records.insert(before.begin(), before.end());
+    }
+    give_up_the_rest(stage);
+    stage.ingest("a");
+    start_the_rest(stage);
+    EXPECT_EQ(stage.directory().list({}).value().scans.size(), 1);
+  });
+}
+
+TEST(GivenUpNodes, KeepAPendingVersionThoughOneWithoutItsRecordReturnsFirst) {
+  play_rivals([](Stage& stage) {
+    const auto pending = stage.directory().begin_ingest("a", true).value();
+    EXPECT_TRUE(stage.world.upload(pending, small_scan()));
+    const Snapshot snapshot(stage);
+    const auto committed = stage.directory().commit_ingest(pending, small_scan()).value();
+    snapshot.restore(stage);
+    stage.world.machines[kSeeds].disks.records.clear();
+    stage.world.machines[kSeeds].disks.notes.erase(commit_note("a"));
+    give_up_the_rest(stage);
+    stage.clock.sleep(200s);
+    stage.world.start(kSeeds);
+    stage.clock.sleep(200s);
+    EXPECT_TRUE(holds_share(stage, committed, kSeeds));
+  });
+}
+
+TEST(Tombstones, OutlastTheExtentsOnEveryHolder) {
+  play(kNodes, [](Stage& stage) {
+    stage.start_all();
+    const auto record = stage.ingest("a");
+    EXPECT_TRUE(stage.directory().remove("a"));
+    stage.clock.sleep(300s);
+    for (const NodeId node : control::nodes_of(record.layout)) {
+      EXPECT_TRUE(stage.world.machines[node].disks.extents.empty());
+      EXPECT_FALSE(stage.world.machines[node].disks.records.empty()) << node;
+    }
+  });
+}
+
 TEST(GivenUpNodes, CostNoNumbersIfTheCatalogHasForgottenNothing) {
   play_rivals([](Stage& stage) {
     stage.ingest("a");

@@ -398,6 +398,21 @@ TEST(Gather, ARushOfSlowHandshakesIsWaitedOutIfItEndsInTime) {
   expect_whole(*record);
 }
 
+// The last node's queue of handshakes ends after 5 s.
+TEST(Gather, ARushIsWaitedOutByAClientThatItHasAlreadyDelayed) {
+  for (const auto& [spent, starved] : {std::pair(0ms, 0ms), {0ms, 400ms}, {2500ms, 0ms}}) {
+    SimCluster cluster(1, 64);
+    Time turn = cluster.now + 600ms;
+    for (NodeId id = 0; id < 64; ++id) cluster.nodes[id].lobby_busy_until = turn += id < 20 ? 10ms : 100ms;
+    const auto record = cluster.start(0, 2000, spent).second;
+    cluster.run_for(600ms - starved);
+    cluster.run_blind(starved);
+    cluster.run_for(turn + 1s - cluster.now);
+    expect_whole(*record);
+    EXPECT_LE(cluster.dials, 3 * 64) << "the client must not add to the rush";
+  }
+}
+
 // Its thread gets so little of a core that it has hardly begun its handshakes when the 2 s are over.
 TEST(Gather, AStarvedClientDoesNotBlameNodesThatItHasYetToGreet) {
   for (const auto& [spent, turn] : {std::pair(400ms, 700ms), {1500ms, 300ms}, {1700ms, 170ms}}) {
@@ -470,6 +485,22 @@ TEST(Gather, ANewClientBehindOthersTrafficFinishesItsHandshakes) {
     cluster.run_for(1s);
     for (NodeId id = 0; id < count; ++id) cluster.gather.on_handshake(id, cluster.now);
     cluster.run_for(500ms);
+    for (NodeId id = 0; id < count; ++id) cluster.thaw(id);
+    cluster.run_for(1s);
+    expect_whole(*record);
+  }
+}
+
+// The open has taken 1.4 s, and the nodes' first bytes come 0.8 s later.
+TEST(Gather, AFirstClientHearsOutHoldersThatAreSlowerThanItsOpen) {
+  for (const NodeId count : {3, 24}) {
+    SimCluster cluster(1, count);
+    cluster.gather.set_round_trip(1400ms / 4);
+    for (auto& node : cluster.nodes) node.frozen = true;
+    const auto record = cluster.start(0, 600, 1400ms).second;
+    cluster.run_for(800ms);
+    for (NodeId id = 0; id < count; ++id) cluster.gather.on_handshake(id, cluster.now);
+    cluster.run_for(400ms);
     for (NodeId id = 0; id < count; ++id) cluster.thaw(id);
     cluster.run_for(1s);
     expect_whole(*record);
