@@ -47,7 +47,7 @@ Result<> Gather::on_answers(Peer& peer, ByteView body, Time now) {
   const wire::Answers head = MT_TRY(wire::Answers::parse(body));
   const AskId id = id_of(head.ask);
   const auto found = asks_.find(id);
-  if (found == asks_.end() || found->second->peer != &peer || found->second->turned_away) return malformed();
+  if (found == asks_.end() || found->second->peer != &peer || !found->second->at_node()) return malformed();
   Ask& ask = *found->second;
   Run* run = running(ask.job);
   std::uint32_t count = 0;
@@ -149,7 +149,7 @@ void Gather::settle(Run& run, std::uint32_t index, const Ask& ask, wire::Answer 
 void Gather::on_failure(const Peer& peer, const wire::Failure& failure) {
   const AskId id = id_of(failure.id);
   const auto found = asks_.find(id);
-  if (found == asks_.end() || found->second->peer != &peer) return;
+  if (found == asks_.end() || found->second->peer != &peer || found->second->withheld) return;
   Ask& ask = *found->second;
   if (ask.dealt) return close(id);  // Only a holder's refusal counts.
   if (failure.error.code != Code::overloaded) {

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "flow/run.h"
+#include "wire/long_orders.h"
 
 namespace microtome::flow {
 namespace {
@@ -180,7 +181,8 @@ void Gather::send(Run& run) {
     std::vector<ExtentId>& extents = ask->extents;
     extents.reserve(ask->tokens.size());
     for (const std::uint32_t index : ask->tokens) extents.push_back(run.extents[index]);
-    write_ask(run, id, *ask, extents);
+    ask->withheld = wire::is_long(run.job->order) && !can_recall(run, *ask->peer);
+    ask->withheld ? withheld_.push_back(id) : write_ask(run, id, *ask);
     ask->open = extents.size();
     window_.lend(ask->open * ask->cost, now_);
     if (ask->background) background_window_.lend(ask->open * ask->cost, now_);
@@ -190,6 +192,34 @@ void Gather::send(Run& run) {
   filling_.clear();
 }
 
+// An ask for a node that has meanwhile gone out of reach is routed afresh.
+void Gather::send_withheld() {
+  uploads_.settle(now_, peers_.round_trip(), !withheld_.empty());
+  std::erase_if(withheld_, [&](AskId id) {
+    const auto found = asks_.find(id);
+    if (found == asks_.end()) return true;
+    Ask& ask = *found->second;
+    Run* run = running(ask.job);
+    if (run == nullptr || !ask.peer->in_reach()) {
+      if (run != nullptr && ask.searches) run->searched.erase(ask.peer->id);
+      close(id);
+      return true;
+    }
+    ask.sent_at = now_;
+    ask.sent_clock = ask.progress_at = clock_;
+    ask.delivered_before = window_.delivered();
+    ask.background_before = background_window_.delivered();
+    const std::size_t bytes = can_recall(*run, *ask.peer) ? 0 : run->job->order.parameters.size();
+    if (bytes > 0 && !uploads_.admits(bytes)) return false;
+    ask.withheld = false;
+    write_ask(*run, id, ask);
+    if (bytes == 0) return true;
+    peers_.ping(*ask.peer, now_);
+    uploads_.add(*ask.peer, bytes, now_);
+    return true;
+  });
+}
+
 void Gather::end(Run& run) {
   MT_CHECK(run.outcome && !run.queue);
   MT_CHECK(!run.outcome->has_value() || run.remaining == 0);
@@ -197,7 +227,7 @@ void Gather::end(Run& run) {
   for (const AskId id : run.asks) {
     const auto ask = asks_.find(id);
     if (ask == asks_.end()) continue;
-    if (ask->second->turned_away) {
+    if (!ask->second->at_node()) {
       close(id);
     } else {
       port_.outbox(ask->second->peer->id)
@@ -211,6 +241,7 @@ void Gather::end(Run& run) {
 
 void Gather::pump(Time now, bool listening) {
   now_ = now;
+  if (!runs_.empty()) watching_until_ = std::max(watching_until_, peers_.busy_until());
   if (now - ticked_at_ >= kTick / 2) tick(now, listening);
   take_step();
   for (bool changed = true; std::exchange(changed, false);) {
@@ -232,6 +263,7 @@ void Gather::pump(Time now, bool listening) {
     if (drop_late_jobs()) changed = true;
     changed = changed || share_credit();
   }
+  send_withheld();
   was_idle_ = !has_requests();
 }
 

@@ -20,6 +20,7 @@
 #include "flow/peers.h"
 #include "flow/spread.h"
 #include "flow/token.h"
+#include "flow/upload_window.h"
 
 namespace microtome::flow {
 
@@ -124,6 +125,7 @@ class Gather {
   void release(Run& run, std::size_t count);
   Ask& open_ask(Run& run, Peer& peer, wire::Ask::Mode mode);
   void send(Run& run);
+  void send_withheld();
   void end(Run& run);
 
   // admission.cpp: which jobs begin.
@@ -143,7 +145,8 @@ class Gather {
   [[nodiscard]] bool route(Run& run, std::uint32_t index);
   void assign(Run& run, std::uint32_t index, Source source);
   [[nodiscard]] bool is_covered(const Token& token, NodeId node);
-  void write_ask(Run& run, AskId id, Ask& ask, std::span<const ExtentId> extents);
+  [[nodiscard]] static bool can_recall(const Run& run, const Peer& peer);
+  void write_ask(Run& run, AskId id, Ask& ask);
   void on_popularity(Run& run, const Ask& ask, std::uint32_t popularity, Time now);
   void read_ahead(const Run& run, std::span<const ExtentId> extents);
   [[nodiscard]] std::string excuses(const Token& token);
@@ -189,6 +192,8 @@ class Gather {
   // Background work needs credit from both. This one keeps its queue short on a link that viewers share.
   CongestionWindow background_window_;
   bool window_open_ = true;  // Enough of `window_` was free when credit was last shared out.
+  UploadWindow uploads_;
+  std::deque<AskId> withheld_;  // Asks of long orders that wait for that window. Some may have been closed.
   Arrivals arrivals_;
   std::uint64_t background_bytes_ = 0;  // Received.
   std::uint16_t untold_drops_ = 0;      // The next ask reports them.
@@ -210,7 +215,7 @@ class Gather {
   std::size_t grants_ = 0;       // Of credit to a job.
   double hedge_budget_;          // In extents.
   Time needed_at_;               // When `watch` last found nodes out of reach.
-  Time watching_until_;          // Some request that has no job may still be calling `watch`.
+  Time watching_until_;          // A request that has no job yet may be calling `watch`, or come late.
   bool unread_ = false;          // The last tick ended a gap, and what came in that may not have been read.
   bool was_idle_ = true;         // At the end of the last pump.
   Time now_;

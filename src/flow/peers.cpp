@@ -176,8 +176,11 @@ void Peers::on_ask_ended(Peer& peer, Duration sent, Duration ended, std::optiona
 }
 
 void Peers::probe(Peer& peer, Time now) {
-  if (peer.probed_at) return;
-  peer.probed_at = now;
+  if (!peer.probed_at) ping(peer, now);
+}
+
+void Peers::ping(Peer& peer, Time now) {
+  peer.probed_at = peer.probed_at.value_or(now);
   if (peer.first_probed_at == Time())
     std::tie(peer.first_probed_at, peer.first_probed_clock) = std::pair(now, clock_);
   port_.outbox(peer.id).append(wire::number_frame(wire::Kind::ping, stamp_of(now)).view());
@@ -224,6 +227,8 @@ bool Peers::watch(Peer& peer, const Deadline& deadline, Time now) {
   return true;
 }
 
+Time Peers::busy_until() const { return long_queue_at_ + kQueueMemory; }
+
 void Peers::advance(Time now, Duration clock, Duration passed, bool needed) {
   clock_ = clock;
   const auto recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(kRecovery)));
@@ -237,6 +242,8 @@ void Peers::advance(Time now, Duration clock, Duration passed, bool needed) {
     const float gain = peer.slow_disks ? disk_recovery : recovery;
     peer.weight =
         std::clamp(away ? peer.weight / recovery : peer.weight * gain, kLeastWeight, Peer::kFullWeight);
+    if (now < busy_until() && peer.heard_at != Time() && now - peer.heard_at >= kWatchInterval)
+      probe(peer, now);
     if (!peer.probed_at) continue;
     const Duration silent_for = silence(peer, now);
     if (!peer.down && silent_for >= kSilence + travel(peer)) set_reach(peer, false, true);
@@ -273,7 +280,7 @@ bool Peers::given_up(const Peer& peer, const Deadline& deadline, Time now) const
   if (!peer.probed_at || may_yet_greet(peer, deadline, now)) return false;
   // A node that has reason to be slow gets a whole proof. One that is connected answers pings ahead of its
   // queue, so its proof is shortened to keep the 2 s.
-  const bool busy = peer.mid_handshake || now - long_queue_at_ < kQueueMemory;
+  const bool busy = peer.mid_handshake || now < busy_until();
   const bool has_time = peer.yet_to_greet() || peer.mid_handshake ||
                         now < std::max(deadline.asked_at, peer.heard_at) + Deadline::kLatest;
   if (busy && !peer.down && silence(peer, now) < (has_time ? Deadline::kProof : kLeastBusyProof))

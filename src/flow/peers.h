@@ -107,6 +107,7 @@ class Peers {
   // It was paused or busy until now. That much of any silence proves nothing, and the rest still counts.
   void on_gap(Time began, Time now, Duration excused);
 
+  void ping(Peer& peer, Time now);
   // Pings the node, unless it already owes an answer to a probe.
   void probe(Peer& peer, Time now);
   // Starts again on a new connection.
@@ -134,6 +135,9 @@ class Peers {
   // Whether a request must no longer wait for the node.
   [[nodiscard]] bool given_up(const Peer& peer, const Deadline& deadline, Time now) const;
 
+  // Until then a node has reason to be slow, and its proof takes so long that it cannot begin with a late
+  // request. So `advance` probes the nodes meanwhile, and must be called.
+  [[nodiscard]] Time busy_until() const;
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   [[nodiscard]] std::size_t out_of_reach() const { return out_of_reach_; }
   // Rises whenever a node leaves or comes back into reach.

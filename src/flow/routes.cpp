@@ -103,7 +103,12 @@ void Gather::assign(Run& run, std::uint32_t index, Source source) {
   token.dealt |= source.dealt;
 }
 
-void Gather::write_ask(Run& run, AskId id, Ask& ask, std::span<const ExtentId> extents) {
+bool Gather::can_recall(const Run& run, const Peer& peer) {
+  return peer.revision >= wire::kRecallSince && run.ordered_by.contains(peer.id);
+}
+
+void Gather::write_ask(Run& run, AskId id, Ask& ask) {
+  const std::vector<ExtentId>& extents = ask.extents;
   wire::Spreading spreading;
   if (ask.dealt) {
     // If holders have seen the crowd on this very plane, the caching node needs less proof of it.
@@ -118,11 +123,8 @@ void Gather::write_ask(Run& run, AskId id, Ask& ask, std::span<const ExtentId> e
   }
   const wire::Order& order = run.job->order;
   std::optional<wire::Order> recall;
-  if (wire::is_long(order)) {
-    const AskId first = run.ordered_by.try_emplace(ask.peer->id, id).first->second;
-    if (first != id && ask.peer->revision >= wire::kRecallSince)
-      recall = wire::recall_of(order, number_of(first));
-  }
+  if (can_recall(run, *ask.peer)) recall = wire::recall_of(order, number_of(run.ordered_by[ask.peer->id]));
+  if (wire::is_long(order)) run.ordered_by.try_emplace(ask.peer->id, id);
   wire::Ask::append(port_.outbox(ask.peer->id), number_of(id), ask.mode, recall ? *recall : order, extents,
                     std::exchange(untold_drops_, 0), spreading);
 }

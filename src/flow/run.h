@@ -126,6 +126,7 @@ struct Gather::Ask {
   bool hedged = false;
   bool searches = false;  // Its node is no holder of these extents, so only an answer that gives one counts.
   bool turned_away = false;  // The node had no room for it. It waits here, with its credit, to be sent again.
+  bool withheld = false;     // It waits for its turn on the uplink, and the node has not heard of it.
   bool dealt = false;        // Its node is asked as a caching node.
   std::uint32_t decline_from = 0;  // A popularity, as Spread gave it.
   Time sent_at;
@@ -136,6 +137,7 @@ struct Gather::Ask {
   bool background = false;
   wire::Ask::Mode mode{};
 
+  [[nodiscard]] bool at_node() const { return !turned_away && !withheld; }
   // The token of an extent that has yet to be answered.
   std::optional<std::uint32_t> take(ExtentId extent) {
     for (std::size_t tried = 0; tried < tokens.size(); ++tried) {

@@ -36,7 +36,9 @@ void Gather::tick(Time now, bool listening) {
   if (listening) clock_ += std::min(passed, 2 * kTick);
   // Patience grows as the hedge budget drains, so that what is left of it goes to the longest waits.
   const double price = kMostHedgeBudget / std::max(hedge_budget_, 1.0);
-  for (const auto& [id, ask] : asks_) watch_ask(id, *ask, price);
+  for (const auto& [id, ask] : asks_) {
+    if (!ask->withheld) watch_ask(id, *ask, price);
+  }
   oldest_answered_.clear();
   // Handshakes are costly, so a job's own come first.
   const std::size_t connects = runs_.empty() ? kConnectsPerTick : 0;
@@ -295,7 +297,7 @@ Error Gather::unavailable(const Run& run, std::uint32_t index) {
 
 std::vector<NodeId> Gather::watch(std::span<const NodeId> nodes, const Deadline& deadline, Time now) {
   std::vector<NodeId> gone;
-  watching_until_ = now + kBetweenWatches;
+  watching_until_ = std::max(watching_until_, now + kBetweenWatches);
   if (peers_.out_of_reach() >= 2) needed_at_ = now;
   if (unread_ || now - deadline.asked_at < Peers::kSilence) return gone;
   for (const NodeId node : nodes) {

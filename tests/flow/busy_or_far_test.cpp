@@ -218,6 +218,25 @@ TEST(Gather, AFarClientWithAnOpenScanIsToldOfFrozenHoldersInTime) {
   }
 }
 
+// The nodes tell of long queues, and two freeze. A request that is asked just then reaches the runtime late.
+TEST(Gather, ARecentQueueTakesNoHeldBackRequestPastTwoSeconds) {
+  for (const bool frozen : {true, false}) {
+    for (const Duration held_back : {900ms, 1300ms, 1500ms, 1700ms, 1850ms}) {
+      const auto cluster = warm_cluster(6);
+      for (auto& node : cluster->nodes) node.turn_wait = 400ms;
+      for (const auto busy = cluster->start(0, 60).second; !busy->outcome;) cluster->run_for(10ms);
+      for (const NodeId id : cluster->holders(0)) cluster->nodes[id].frozen = frozen;
+      cluster->run_for(held_back);
+      const auto record = cluster->start(0, 60, held_back).second;
+      cluster->run_for(frozen ? 1990ms - held_back : 5s);
+      if (!frozen) expect_whole(*record);
+      if (frozen) {
+        EXPECT_EQ(error_of(*record).code, Code::unavailable) << to_ms(held_back);
+      }
+    }
+  }
+}
+
 // A known fault. At 400 ms, healthy holders' first bytes would come only after 2.4 s.
 TEST(Gather, AFarFirstCommandIsToldOfFrozenHoldersInTime) {
   const auto told_after_ms = [](Duration round_trip) {

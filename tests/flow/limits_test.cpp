@@ -138,6 +138,46 @@ TEST(Gather, ALongOrderGoesToEachNodeOnce) {
   EXPECT_LT(cluster->sent_bytes, 5 * kOrderBytes);
 }
 
+std::unique_ptr<SimCluster> cluster_for_long_orders(std::size_t nodes, double uplink_bytes_per_s) {
+  auto cluster = warm_cluster(nodes);
+  cluster->uplink_bytes_per_s = uplink_bytes_per_s;
+  cluster->prepare = [](Job& job) { job.order.parameters.resize(49 * kKiB); };
+  cluster->sent_bytes = 0;
+  return cluster;
+}
+
+TEST(Gather, NoNodeIsGivenUpWhileLongOrdersCrossASlowUplink) {
+  for (const auto& [nodes, bytes_per_s] : {std::pair(16, 2.5e5), {16, 6e4}, {64, 2.5e5}}) {
+    const auto cluster = cluster_for_long_orders(nodes, bytes_per_s);
+    for (int job = 0; job < 2; ++job) {
+      const auto record = cluster->start(0, 600).second;
+      cluster->run_for(20s);
+      expect_whole(*record);
+    }
+    EXPECT_LT(cluster->sent_bytes, 2 * nodes * 56 * kKiB);
+  }
+}
+
+TEST(Gather, FrozenHoldersAreReportedInTimeThoughLongOrdersWaitForTheUplink) {
+  const auto cluster = cluster_for_long_orders(16, 2.5e5);
+  for (const NodeId id : cluster->holders(599)) cluster->nodes[id].frozen = true;
+  const auto doomed = cluster->start(0, 600).second;
+  cluster->run_for(1900ms);
+  EXPECT_EQ(error_of(*doomed).code, Code::unavailable);
+}
+
+TEST(Gather, LongOrdersSoonGoToAllNodesAtOnceOnAFastUplinkAndPassAFrozenOne) {
+  for (NodeId frozen = 0; frozen < 64; frozen += 7) {
+    const auto cluster = cluster_for_long_orders(64, 1e9);
+    cluster->nodes[frozen].frozen = true;
+    for (const Duration limit : {200ms, 100ms}) {
+      const auto record = cluster->start(0, 600).second;
+      cluster->run_for(limit);
+      expect_whole(*record);
+    }
+  }
+}
+
 TEST(Gather, ALongOrderThatANodeHasForgottenIsSentAgain) {
   const auto cluster = warm_cluster(3);
   cluster->prepare = [](Job& job) { job.order.parameters.resize(4 * kKiB); };

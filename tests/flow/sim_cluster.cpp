@@ -60,7 +60,10 @@ struct SimCluster::Connection : node::TileSession::Host,
 
   void to_node(ByteView frames) {
     if (!admitted) return early.append(frames);
-    node_free_at = std::max({node_free_at, stalled_until, cluster.now + cluster.delay()});
+    Time& left_at = cluster.uplink_free_at_ = std::max(cluster.uplink_free_at_, cluster.now);
+    if (const auto rate = cluster.uplink_bytes_per_s)
+      left_at += static_cast<std::int64_t>(1e9 * static_cast<double>(frames.size()) / *rate) * 1ns;
+    node_free_at = std::max({node_free_at, stalled_until, left_at + cluster.delay()});
     at(node_free_at, [this, bytes = std::string(text_of(frames))] {
       each_frame(bytes_of(bytes), [&](Kind kind, ByteView body) {
         const auto number = ByteReader(body).get<std::uint32_t>();

@@ -112,6 +112,7 @@ class SimCluster : public Port {
   Time now = Time(1h);
   // The replies of all nodes share one link. Each connection has its own queue, and they take turns.
   double link_bytes_per_s = 1e9;
+  std::optional<double> uplink_bytes_per_s;  // All that the client sends waits in one queue for it.
   Duration one_way{};
   int copies = 2;
   bool slow_start = false;  // A connection sends ten packets in its first round trip, and then twice as many.
@@ -147,6 +148,7 @@ class SimCluster : public Port {
   std::vector<NodeId> unflushed_;
   std::vector<std::pair<NodeId, Dial>> to_dial_;
   std::deque<std::shared_ptr<Connection>> sending_;
+  Time uplink_free_at_;
   bool transmitting_ = false;
   bool news_ = false;  // The client has read something since its last pump.
   bool blind_ = false;
