@@ -110,13 +110,27 @@ Async<Result<Reply>> list_scans(Call call) {
                              });
 }
 
+// Queues an open, unless `instead` has an answer when its turn comes.
+Async<Result<ops::Version>> open_unless(const std::shared_ptr<User>& user, const std::string& name,
+                                        Time asked_at, std::function<std::optional<ops::Version>()> instead) {
+  Cluster& cluster = user->cluster();
+  const Time queued_at = Clock::now();
+  const MovingDeadline deadline = [&cluster, queued_at, usual = cluster.give_up_at(asked_at)] {
+    return std::max(usual(), cluster.open_ends_at(queued_at));
+  };
+  return on_pool(
+      cluster.catalog_reads, deadline, [=, instead = std::move(instead)]() -> Result<ops::Version> {
+        if (const auto known = instead()) return *known;
+        return user->open(name, asked_at + (user->cluster().open_counts_from(queued_at) - queued_at));
+      });
+}
+
 Async<Result<ops::Version>> open_scan(const std::shared_ptr<User>& user, const std::string& name,
                                       Time asked_at) {
-  return on_pool(user->cluster().catalog_reads, user->cluster().give_up_at(asked_at),
-                 [user, name, asked_at, queued_at = Clock::now()]() -> Result<ops::Version> {
-                   if (ops::Version shared = user->opened_since(name, queued_at)) return shared;
-                   return user->open(name, asked_at);
-                 });
+  return open_unless(user, name, asked_at, [=, queued_at = Clock::now()] {
+    const ops::Version shared = user->opened_since(name, queued_at);
+    return shared ? std::optional(shared) : std::nullopt;
+  });
 }
 
 // Null if the user has `floor` or a later version open, which takes no read of the catalog. It looks again
@@ -124,9 +138,8 @@ Async<Result<ops::Version>> open_scan(const std::shared_ptr<User>& user, const s
 Async<Result<ops::Version>> open_if_below(std::shared_ptr<User> user, std::string name, std::uint64_t floor,
                                           Time asked_at) {
   if (user->opened(name, floor)) co_return ops::Version();
-  const auto read = [=] { return user->opened(name, floor) ? ops::Version() : user->open(name, asked_at); };
-  const MovingDeadline deadline = user->cluster().give_up_at(asked_at);
-  co_return co_await on_pool(user->cluster().catalog_reads, deadline, read);
+  const auto none = [=] { return user->opened(name, floor) ? std::optional(ops::Version()) : std::nullopt; };
+  co_return co_await open_unless(user, name, asked_at, none);
 }
 
 // 0 if the caller expects none.

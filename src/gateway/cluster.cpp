@@ -150,12 +150,34 @@ std::optional<Error> User::missing(const std::string& name, Time since) {
   return found->second.second.error();
 }
 
+void User::open_in_turn(const std::string& name, Duration extra, Opened done) {
+  std::unique_lock lock(mutex_);
+  QueuedOpen& queued = queued_opens_[name];
+  queued.joined_at = Clock::now();
+  queued.extra = std::max(queued.extra, extra);
+  queued.waiters.push_back(std::move(done));
+  if (queued.waiters.size() > 1) return;
+  lock.unlock();
+  cluster_.catalog_reads.submit([self = shared_from_this(), name] { self->run_queued_open(name); });
+}
+
+void User::run_queued_open(const std::string& name) {
+  std::unique_lock lock(mutex_);
+  const auto [joined_at, extra, waiters] = std::move(queued_opens_.extract(name).mapped());
+  lock.unlock();
+  const bool late =
+      Clock::now() >= std::max(joined_at + Cluster::kPatience, cluster_.open_ends_at(joined_at));
+  const auto found = late ? std::unexpected(catalog::cluster_is_silent())
+                          : open(name, cluster_.open_counts_from(joined_at) + extra);
+  for (const Opened& done : waiters) done(found);
+}
+
 void User::open_ahead(const std::string& name, std::uint64_t min_version) {
   if (opened(name, min_version)) return;
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (opening_ahead_.size() >= kMaxOpeningAhead || !opening_ahead_.insert(name).second) return;
-  cluster_.catalog_reads.submit([this, self = shared_from_this(), name, asked_at = Clock::now()] {
-    if (Clock::now() < asked_at + Cluster::kPatience) std::ignore = open(name, asked_at);
+  lock.unlock();
+  open_in_turn(name, {}, [this, name](const Result<ops::Version>&) {
     const std::scoped_lock ending(mutex_);
     opening_ahead_.erase(name);
   });
@@ -166,6 +188,7 @@ Result<ops::Version> User::open(const std::string& name, Time asked_at) {
   const Time began = Clock::now();
   const auto record = cluster_.opener_.open(*directory_->within({.asked_at = asked_at}), name);
   if (!record && record.error().code != Code::not_found) return std::unexpected(record.error());
+  cluster_.opened_at_ = Clock::now();
   if (record) cluster_.confirmations.note({name, record->info.version, record->layout_epoch}, began);
   const auto seed = static_cast<std::uint16_t>(Runtime::real().random());
   Result<ops::Version> version = std::unexpected(record ? Error() : record.error());

@@ -41,6 +41,16 @@ class Cluster {
     };
   }
 
+  // When the time of an open that joined the queue for `catalog_reads` at `queued_at` starts to count. A wait
+  // behind opens that are being answered is no sign of an outage.
+  [[nodiscard]] Time open_counts_from(Time queued_at) const {
+    return std::clamp(opened_at_.load(), queued_at, queued_at + kLongestQueue);
+  }
+  [[nodiscard]] Time open_ends_at(Time queued_at) const {
+    const Time counted_from = open_counts_from(queued_at);
+    return std::max(heard_out_at(queued_at), counted_from > queued_at ? counted_from + kPatience : Time());
+  }
+
   // The configuration's token is not used.
   static Result<std::unique_ptr<Cluster>> start(const ClientConfig& config);
 
@@ -54,6 +64,8 @@ class Cluster {
   Polls polls{8};
 
  private:
+  static constexpr Duration kLongestQueue = 30s;
+
   friend class User;
   explicit Cluster(const std::string& ca_pem);
 
@@ -62,6 +74,7 @@ class Cluster {
 
   std::mutex mutex_;
   std::string judge_;
+  std::atomic<Time> opened_at_{};  // When the catalog last answered an open.
   std::atomic<bool> reading_roster_ = false;
   Pool roster_reads_{1};
   std::unique_ptr<wire::Rpc> rpc_;
@@ -74,6 +87,8 @@ class Cluster {
 // Thread-safe.
 class User : private wire::Rpc, public std::enable_shared_from_this<User> {
  public:
+  using Opened = std::function<void(Result<ops::Version>)>;
+
   User(Cluster& cluster, wire::Caller caller);
 
   [[nodiscard]] Cluster& cluster() const { return cluster_; }
@@ -92,6 +107,9 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
   // What an open that began after `since` found, or null. It is as current as one made at that time.
   ops::Version opened_since(const std::string& name, Time since);
 
+  // Queues an open, which gets `extra` time, or joins its own open of the name that is still in the queue.
+  // `done` runs once, on any thread.
+  void open_in_turn(const std::string& name, Duration extra, Opened done);
   // Starts to open a scan for a request that must wait for its turn, unless a version that suits it is open.
   // The wait counts towards the request's 2 s, and may leave no time for the catalog.
   void open_ahead(const std::string& name, std::uint64_t min_version);
@@ -112,6 +130,13 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
   Result<Json> ask(const std::string& method, const Json& fields, Time asked_at);
 
  private:
+  struct QueuedOpen {
+    Time joined_at;  // By the last of its waiters.
+    Duration extra{};
+    std::vector<Opened> waiters;
+  };
+
+  void run_queued_open(const std::string& name);
   void call_async(const wire::Peer& peer, const std::string& method, wire::Message request, Duration timeout,
                   Done done) override;
   Duration catch_up() override { return cluster_.rpc_->catch_up(); }
@@ -127,6 +152,7 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
   std::optional<std::string> prefix_;  // Read with the account.
   std::mutex mutex_;
   std::map<std::string, std::pair<Time, Result<ops::Version>>> opened_;  // With the time of each open.
+  std::map<std::string, QueuedOpen> queued_opens_;
   std::set<std::string> opening_ahead_;
 };
 

@@ -68,7 +68,7 @@ class Readers::Reader final : client::Viewer::Host, public std::enable_shared_fr
   [[nodiscard]] Time now() const override { return Clock::now(); }
   void post(Task task) override { poster()(std::move(task)); }
   void cancel(flow::JobId job, const Error& reason) override { lane.engine->cancel(job, reason); }
-  [[nodiscard]] Time heard_out_at(Time began) const override { return user_->cluster().heard_out_at(began); }
+  [[nodiscard]] Time heard_out_at(Time began) const override { return user_->cluster().open_ends_at(began); }
   void schedule_poll() override {
     resting_ = unfinished == 0 && now() - used_at_ > kRestTime;
     poll_.after(until_tick(resting_ ? kRestTime : client::Viewer::kPollInterval));
@@ -86,13 +86,9 @@ class Readers::Reader final : client::Viewer::Host, public std::enable_shared_fr
 
   void look_up(const std::string& name, Duration extra,
                std::function<void(const Result<ops::Version>&)> done) override {
-    user_->cluster().catalog_reads.submit(
-        [user = user_, name, extra, done = std::move(done), post = poster(), asked_at = now()] {
-          const bool late =
-              Clock::now() >= std::max(asked_at + Cluster::kPatience, user->cluster().heard_out_at(asked_at));
-          post([done, found = late ? std::unexpected(catalog::cluster_is_silent())
-                                   : user->open(name, asked_at + extra)] { done(found); });
-        });
+    user_->open_in_turn(name, extra, [done = std::move(done), post = poster()](Result<ops::Version> version) {
+      post([done, found = std::move(version)] { done(found); });
+    });
   }
 
   void ask_hints(std::vector<std::string> names,

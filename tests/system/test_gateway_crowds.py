@@ -138,18 +138,43 @@ def test_slices_stop_when_their_callers_have_left(cluster):
     assert tiles_cut() - start < each * callers / 2
 
 
+@contextlib.contextmanager
+def far_gateway(cluster, folder, token):
+    with contextlib.ExitStack() as stack:
+        ports = [stack.enter_context(far_from(port, 0.1)) for port in seeds(cluster)]
+        far = {"format": 1, "seeds": [f"127.0.0.1:{port}" for port in ports]}
+        (folder / "far.json").write_text(json.dumps(far))
+        yield stack.enter_context(another_gateway(Program(folder / "far.json"), token))
+
+
 @pytest.mark.timed
 @pytest.mark.skipif(MOST_FILES < 4096, reason="it needs a descriptor for each request")
 def test_a_rush_of_requests_shares_its_opens(cluster, tmp_path):
     """One by one, on the gateway's 32 threads, these opens would take over 3 s."""
     token = cluster.json("token", "create", "rushing")["token"]
     request = f"GET /v1/scans/a HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n".encode()
-    with contextlib.ExitStack() as stack:
-        ports = [stack.enter_context(far_from(port, 0.1)) for port in seeds(cluster)]
-        far = {"format": 1, "seeds": [f"127.0.0.1:{port}" for port in ports]}
-        (tmp_path / "far.json").write_text(json.dumps(far))
-        gateway = stack.enter_context(another_gateway(Program(tmp_path / "far.json"), token))
+    with far_gateway(cluster, tmp_path, token) as gateway, contextlib.ExitStack() as stack:
         links = [stack.enter_context(socket.create_connection(gateway.address, 20)) for _ in range(1000)]
         for link in links:
             link.sendall(request)
         assert {link.recv(12) for link in links} == {b"HTTP/1.1 200"}
+
+
+@pytest.mark.timed
+@pytest.mark.skipif(MOST_FILES < 4096, reason="it needs a descriptor for each request")
+def test_opens_that_queue_behind_others_get_the_catalogs_answer(cluster, tmp_path):
+    """No two share a name, so they take over 3 s."""
+    token = cluster.json("token", "create", "queueing")["token"]
+    with far_gateway(cluster, tmp_path, token) as gateway, contextlib.ExitStack() as stack:
+        links = [stack.enter_context(socket.create_connection(gateway.address, 30)) for _ in range(500)]
+        streams = [stack.enter_context(RawStream(gateway)) for _ in range(500)]
+        for stream in streams:
+            stream.settimeout(30)
+            stream.send(type="hello", token=token)
+        assert {stream.receive()["type"] for stream in streams} == {"ready"}
+        for k, (link, stream) in enumerate(zip(links, streams, strict=True)):
+            link.sendall(f"GET /v1/scans/b{k} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n".encode())
+            stream.send(type="credit", slices=1)
+            stream.send(type="slice", scan=f"c{k}", **PLANE)
+        answers = {link.recv(12) for link in links}, {stream.receive()["error"] for stream in streams}
+        assert answers == ({b"HTTP/1.1 404"}, {"not_found"})
