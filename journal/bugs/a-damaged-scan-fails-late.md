@@ -12,4 +12,4 @@
 
 The first version did nothing in a gateway, which the test showed: a new shared connection refuses a long frame until a token has been accepted. The first call is now short. Damage that no read or scrub has met is still found only in its turn.
 
-On slow disks and busy cores, a gateway's download took 2.35 s and indexing 2.02 s, against 1.5 to 1.75 s for the other reads. The deciding fetch probably waits behind their reads at the disks. The test marks that as an expected failure.
+On slow disks this was still late in 0.7.0, for [a cause in the nodes](a-look-ahead-waits-behind-its-read.md).

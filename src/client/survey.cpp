@@ -101,7 +101,7 @@ void Survey::start_fetch() {
       version_, doubted_, [](ExtentId, ByteView) { return Result<>(); },
       [promise = std::move(promise)](Result<> outcome) mutable { promise.set_value(std::move(outcome)); });
   job->deadline = {deadline_.asked_at, flow::Deadline::kEarlier};  // Its end is seen only at the next poll.
-  job->order.background = false;  // It must not wait for the credit that the read holds.
+  job->order.background = false;  // It must not wait behind the read, here or at the nodes.
   job_ = host_.engine.loop().run([&] {
     if (host_.prepare) host_.prepare(*job);
     return host_.engine.run(std::move(job));

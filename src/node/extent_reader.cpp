@@ -23,6 +23,7 @@ ExtentReader::ExtentReader(wire::Loop& loop, const ExtentSources& sources,
 }
 
 void ExtentReader::get_stored(const Demand& demand, std::span<const ExtentId> extents) {
+  const auto priority = demand.bulk ? store::Priority::bulk : store::Priority::slice;
   std::vector<store::Read> reads;
   for (const ExtentId extent : extents) {
     const auto done = [this, demand, extent](store::Outcome outcome, ByteView blob) {
@@ -31,7 +32,7 @@ void ExtentReader::get_stored(const Demand& demand, std::span<const ExtentId> ex
       deliver(demand,
               {demand.task, outcome == store::Outcome::ok ? Kind::ready : failed, {extent}, true, blob});
     };
-    reads.push_back({demand.version, extent, store::Priority::bulk, false, demand.client, done});
+    reads.push_back({demand.version, extent, priority, false, demand.client, done});
   }
   port_->read(std::move(reads));
 }

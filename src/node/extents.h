@@ -60,7 +60,7 @@ class Extents {
                                   Time /*now*/) {
     return 0;
   }
-  // Reads blobs as bulk work. Each comes as an Arrival.
+  // Reads blobs, past the cache. Each comes as an Arrival.
   virtual void get_stored(const Demand& demand, std::span<const ExtentId> extents) = 0;
 };
 

@@ -149,14 +149,14 @@ Result<> TileSession::admit(wire::Ask ask) {
     last_version_ = {order.scan, order.nonce, id};
   }
   if (!principal_.prefix.empty()) MT_TRY(host_.check_name(name, last_version_.id));
-  const bool background = order.background || !leaf.on_voxels;
+  const bool background = order.background;
   Demand demand{last_version_.id,
                 leaf.type,
                 ask.mode == wire::Ask::Mode::must_answer,
                 client_,
                 task_number(next_task_++, background),
                 weak_from_this()};
-  demand.bulk = order.background;
+  demand.bulk = background;
   if (leaf.on_voxels && ask.mode != wire::Ask::Mode::prefetch)
     popularity_ = extents_.count_ask(demand, ask.extents, host_.now());
   const bool crowded = popularity_ >= ask.spreading.threshold;
@@ -264,6 +264,7 @@ void TileSession::arrive(const Arrival& arrival) {
   if (!is_background(arrival.task)) --reading_for_viewers_;
   if (arrival.stored) {
     --blobs_;
+    if (!is_background(arrival.task)) --urgent_blobs_;
     --meters().blobs;
   }
   want_turn();
@@ -398,7 +399,7 @@ std::size_t TileSession::room_to_read(const Task& task) const {
     return kMaxReading - std::min(kMaxReading, task.background ? reading_ : reading_for_viewers_);
   // A session may always read one blob, whatever the others are reading.
   const auto node_room = static_cast<std::size_t>(std::max<std::int64_t>(kMaxNodeBlobs - meters().blobs, 0));
-  const std::size_t held = blobs_ + waiting_blobs_;
+  const std::size_t held = task.background ? blobs_ + waiting_blobs_ : urgent_blobs_ + task.blobs.size();
   return held == 0 && node_room == 0 ? 1 : std::min(node_room, blob_depth_ - std::min(blob_depth_, held));
 }
 
@@ -420,6 +421,7 @@ void TileSession::look_up(Task& task, std::size_t count) {
   if (!task.background) reading_for_viewers_ += reads;
   if (!task.leaf.on_voxels) {
     blobs_ += reads;
+    if (!task.background) urgent_blobs_ += reads;
     meters().blobs += static_cast<std::int64_t>(reads);
   }
   task.todo.resize(task.todo.size() - count);

@@ -103,9 +103,10 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   std::size_t reading_ = 0;              // For cancelled tasks too.
   std::size_t reading_for_viewers_ = 0;  // Of those, the ones that are not background work.
   std::size_t blobs_ = 0;                // And the ones that are read as stored.
-  std::size_t waiting_blobs_ = 0;        // In all tasks.
-  std::size_t blob_depth_;               // How many blobs may be read at once. Less while the socket is full.
-  Bytes out_;                            // Frames that wait for the rest of their reply.
+  std::size_t urgent_blobs_ = 0;   // Those of them that are not background work, which have their own room.
+  std::size_t waiting_blobs_ = 0;  // In all tasks.
+  std::size_t blob_depth_;         // How many blobs may be read at once. Less while the socket is full.
+  Bytes out_;                      // Frames that wait for the rest of their reply.
   Time out_since_;
   bool urgent_ = false;  // `out_` ends an ask, or has something for the client to act on.
   std::optional<Time> turn_due_since_;

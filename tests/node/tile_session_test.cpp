@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "geometry/bricks.h"
 #include "geometry/cut_code.h"
 #include "geometry/extent.h"
@@ -62,6 +64,25 @@ class StalledClient : TileSession::Host, Extents {
     return turns;
   }
 
+  // Asks for many blobs as background work, and then for one that is not. Returns whether that one's read
+  // begins though none has ended.
+  bool reads_an_urgent_blob_at_once() {
+    constexpr ExtentId kUrgent = 1000;
+    std::vector<ExtentId> many(kUrgent);
+    std::iota(many.begin(), many.end(), 0);
+    const auto session = std::make_shared<TileSession>(static_cast<Host&>(*this), wire::Principal{},
+                                                       static_cast<Extents&>(*this), ops::all_operations());
+    for (const bool background : {true, false}) {
+      Bytes frame;
+      wire::Ask::append(frame, background ? 1 : 2, wire::Ask::Mode::must_answer,
+                        {.operation = ops::FetchJob::kName, .background = background},
+                        background ? many : std::vector{kUrgent});
+      EXPECT_TRUE(session->on_frame(wire::Kind::ask, frame.view().subspan(wire::kHeaderBytes)));
+      session->take_turn();
+    }
+    return reads_.back().extent.id == kUrgent;
+  }
+
   std::vector<wire::Kind> kinds;  // Of the first frame of each reply.
 
  private:
@@ -112,6 +133,11 @@ TEST(TileSession, RefusesAnAskThatNeedsALaterRevision) {
     client.ask({32, 32, 32}, {.u = {1, 0, 0}, .v = {0, 1, 0}, .width = 8, .height = 8}, needs);
     EXPECT_EQ(client.kinds, std::vector{needs > wire::kRevision ? wire::Kind::failure : wire::Kind::answers});
   }
+}
+
+// A long read asks so whether an extent that lies far ahead is lost.
+TEST(TileSession, ABlobThatIsNotBackgroundWorkPassesThoseThatAre) {
+  EXPECT_TRUE(StalledClient().reads_an_urgent_blob_at_once());
 }
 
 TEST(TileSession, SumsOnlyAFewExtentsInATurn) {

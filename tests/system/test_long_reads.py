@@ -65,11 +65,7 @@ def test_an_extent_that_its_holders_lack_is_reported_in_time(start_cluster, tmp_
         for way, client in clients.items()
         for name, read in READS.items()
     }
-    others = {read: wait for read, wait in waits.items() if read != ("gateway", "index")}
-    assert max(others.values()) < 4, f"each looks ahead, since the extent's turn comes after 5 s: {waits}"
-    assert min(waits.values()) < 2, waits
-    if max(waits.values()) >= 2:
-        pytest.xfail(f"a long read can confirm the loss late: {waits}")
+    assert max(waits.values()) < 2, waits
 
 
 @pytest.mark.timed
