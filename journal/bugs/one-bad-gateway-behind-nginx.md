@@ -10,4 +10,8 @@
 
 **Cost.** Behind a proxy, a slow slice or box is asked for twice.
 
-Other HTTP clients, and Python's downloads and statistics, still wait for a request that a gateway took before it froze. A short `proxy_read_timeout` would cut off slow slabs. The test's `http` case is expected to fail.
+Plain HTTP still waited 60 s for a request that a gateway had taken before it froze. A short `proxy_read_timeout` alone would cut off slow slabs, so the manual's block now has two stages: 2.1 s, and then the same request again with patience. The `http` case of the test had been an expected failure, and passes.
+
+nginx counts each timeout against the gateway, so two slow slabs could leave it with none. Each gateway is therefore listed again as a backup that is never counted out. `test_slow_answers_on_every_gateway_fail_no_request` guards that. A GET that takes over 2.1 s now takes that much longer.
+
+Signs of life from the gateway were weighed. nginx 1.22 takes an interim status for the answer, and as we recall its timer does not restart while a header trickles in; we tried neither. Downloads, statistics and POSTs still wait, since their work is long or cannot be sent to an error page.

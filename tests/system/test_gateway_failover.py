@@ -10,6 +10,7 @@ import types
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
+import numpy as np
 import pytest
 from conftest import freeze, wait_until
 from protocol import call
@@ -48,14 +49,9 @@ def test_the_proxys_handshakes_are_no_sign_of_a_frozen_gateway(site, monkeypatch
             assert isinstance(first.exception(0.5), mt.UnavailableError)
 
 
-HELD = pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="nginx cannot tell a frozen gateway from a busy one"
-)
-
-
-@pytest.mark.timed
-@pytest.mark.parametrize("client", ["python", pytest.param("http", marks=HELD)])
-def test_a_request_whose_gateway_freezes_goes_on_through_another(site, client):
+@contextlib.contextmanager
+def frozen_during(site, request):
+    """Yields the outcome of request(proxy, scan), whose gateway has frozen since it took that."""
     folder = nginx_folder(site)
     with ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
         gateways = [stack.enter_context(balanced_gateway(site, folder)) for _ in range(2)]
@@ -64,10 +60,40 @@ def test_a_request_whose_gateway_freezes_goes_on_through_another(site, client):
         for node in range(2):
             call(site, node, "cache.drop", {})
             call(site, node, "disk.throttle", {"disk": 0, "latency_ms": 600})
-        outcome = pool.submit(scan.slice if client == "python" else lambda: proxy.slice("ct").body)
+        outcome = pool.submit(request, proxy, scan)
         time.sleep(0.3)
         freeze(gateways[0].pid)
+        yield outcome
+
+
+REQUESTS = {"python": lambda _, scan: scan.slice(), "http": lambda proxy, _: proxy.slice("ct").body}
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("client", REQUESTS)
+def test_a_request_whose_gateway_freezes_goes_on_through_another(site, client):
+    with frozen_during(site, REQUESTS[client]) as outcome:
         assert len(outcome.result(3)) > 0
+
+
+@pytest.mark.timed
+def test_slow_answers_on_every_gateway_fail_no_request(site):
+    folder = nginx_folder(site)
+    with ThreadPoolExecutor(8) as pool, contextlib.ExitStack() as stack:
+        gateways = [stack.enter_context(balanced_gateway(site, folder)) for _ in range(2)]
+        proxy = stack.enter_context(behind_nginx(site, gateways))
+        scan = connect(site, proxy).open("ct")
+        long_path = [(x, 10, 10) for x in np.linspace(1, 18, 1500)]  # It goes as a POST.
+        expected = proxy.slice("ct").body, scan.slice(path=long_path, width=9)
+        for node in range(2):
+            call(site, node, "cache.drop", {})
+            call(site, node, "disk.throttle", {"disk": 0, "latency_ms": 3000})
+        slices = [pool.submit(proxy.slice, "ct") for _ in range(4)]
+        reformat = pool.submit(scan.slice, path=long_path, width=9)
+        while not reformat.done():
+            assert proxy.get("/v1/scans/ct").status == 200
+        assert {each.result().body for each in slices} == {expected[0]}
+        assert np.array_equal(reformat.result(), expected[1])
 
 
 def test_a_gateway_that_reaches_no_node_asks_to_be_passed_over(site):
@@ -158,3 +184,12 @@ def test_a_busy_gateway_is_awaited_for_a_minute(monkeypatch):
         finally:
             server.shutdown()
     assert clock[0] > 60
+
+
+@pytest.mark.timed
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="nginx cannot tell a frozen gateway from long work"
+)
+def test_statistics_whose_gateway_freezes_go_on_through_another(site):
+    with frozen_during(site, lambda _, scan: scan.stats()) as outcome:
+        assert outcome.result(3).voxels > 0
