@@ -51,22 +51,26 @@ def test_the_proxys_handshakes_are_no_sign_of_a_frozen_gateway(site, monkeypatch
 
 @contextlib.contextmanager
 def frozen_during(site, request):
-    """Yields the outcome of request(proxy, scan), whose gateway has frozen since it took that."""
+    """Yields the outcome of request(proxy, client, scan), whose gateway has frozen since it took that."""
     folder = nginx_folder(site)
     with ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
         gateways = [stack.enter_context(balanced_gateway(site, folder)) for _ in range(2)]
         proxy = stack.enter_context(behind_nginx(site, gateways))
-        scan = connect(site, proxy).open("ct")  # Two requests, so the first gateway has the next turn.
+        client = connect(site, proxy)
+        scan = client.open("ct")  # Two requests, so the first gateway has the next turn.
         for node in range(2):
             call(site, node, "cache.drop", {})
             call(site, node, "disk.throttle", {"disk": 0, "latency_ms": 600})
-        outcome = pool.submit(request, proxy, scan)
+        outcome = pool.submit(request, proxy, client, scan)
         time.sleep(0.3)
         freeze(gateways[0].pid)
         yield outcome
 
 
-REQUESTS = {"python": lambda _, scan: scan.slice(), "http": lambda proxy, _: proxy.slice("ct").body}
+REQUESTS = {
+    "python": lambda _proxy, _client, scan: scan.slice(),
+    "http": lambda proxy, *_: proxy.slice("ct").body,
+}
 
 
 @pytest.mark.timed
@@ -191,5 +195,5 @@ def test_a_busy_gateway_is_awaited_for_a_minute(monkeypatch):
     strict=True, raises=TimeoutError, reason="nginx cannot tell a frozen gateway from long work"
 )
 def test_statistics_whose_gateway_freezes_go_on_through_another(site):
-    with frozen_during(site, lambda _, scan: scan.stats()) as outcome:
+    with frozen_during(site, lambda _proxy, client, _scan: client.stats("ct")) as outcome:
         assert outcome.result(3).voxels > 0
