@@ -43,6 +43,16 @@ def run(command: str, text: str | None = None) -> str:
     return subprocess.run(command.split(), input=text, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
+def use_own_router() -> None:
+    """Sends all that comes to the processes of VIEWER_GROUP through the device `router`."""
+    if len(json.loads(run("ip -json link"))) > 1 or any(json.loads(run("ip -json link show up"))):
+        raise SystemExit("run this under `unshare --net`")
+    run("ip link set lo up")
+    # A queue on the sender's side would hold the senders back, where a router's drops their packets.
+    run("ip link add name router up txqueuelen 10000 type ifb")
+    run("nft -f -", RULES)
+
+
 def set_link(mbit: float, queue_ms: float) -> None:
     run(f"tc qdisc replace dev router root tbf rate {mbit}mbit burst 64k latency {queue_ms}ms")
 
@@ -120,15 +130,8 @@ def main() -> None:
     parser.add_argument("--frozen", type=int, default=2, help="enough to hold both copies of an extent")
     parser.add_argument("--slices", type=int, default=5)
     args = parser.parse_args()
-    if len(json.loads(run("ip -json link"))) > 1 or json.loads(run("ip -json link show up")) not in (
-        [],
-        [{}],
-    ):
-        raise SystemExit("run this under `unshare --net`")
-    run("ip link set lo up mtu 1500 gso_max_segs 1")
-    # A queue on the sender's side would hold the senders back, where a router's drops their packets.
-    run("ip link add name router up txqueuelen 10000 type ifb")
-    run("nft -f -", RULES)
+    use_own_router()
+    run("ip link set lo mtu 1500 gso_max_segs 1")
     args.dir.mkdir()
     try:
         run(
