@@ -116,12 +116,28 @@ TEST(Renames, ThatANameHasForgottenBringNoRemovedScanBack) {
 
 TEST(Renames, AreNotTakenForLoggedBesideAnOldNode) {
   play_keeping([](Stage& stage) {
-    const auto logged = [&] { return stage.directory().call("scan.renames_logged", Json::object())->at("logged"); };
+    const auto logged = [&] {
+      return stage.directory().call("scan.renames_logged", Json::object())->at("logged");
+    };
     stage.world.kill(3);
     EXPECT_EQ(logged(), true);
     stage.world.machines[4].revision = 3;
     EXPECT_EQ(logged(), false);
   });
+}
+
+TEST(Renames, SpendTheNumberThatADescriptionGetsAboveTheScansOwn) {
+  for (const Edit& ending : {Edit{Edit::Kind::purge}, renaming("b")}) {
+    play_keeping([&](Stage& stage) {
+      for (const char* name : {"used", "a"}) stage.ingest(name);
+      ASSERT_TRUE(stage.directory().remove("used"));
+      edited(stage, "a", respacing());
+      edited(stage, "a", renaming("used"));
+      EXPECT_EQ(deleted(stage, "used"), (Versions{1, 3}));
+      ASSERT_TRUE(edit(stage, "used", ending));
+      EXPECT_EQ(stage.ingest("used").info.version, 4);
+    });
+  }
 }
 
 TEST(Renames, KeepACorrectedScansNumberAndEveryUndoUnderAUsedName) {

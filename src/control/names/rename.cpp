@@ -29,7 +29,9 @@ void take(const Context& context, const Settings& settings, const ScanEntry& fro
   ++record.layout_epoch;
   succeed(context, settings, to, std::move(record), change);
   for (Deleted& old : to.commit.deleted) {
-    if (old.record.info.version == 0) old.record.info.version = next_number(settings, to.commit, {});
+    if (old.record.info.version != 0) continue;
+    old.record.info.version = next_number(settings, to.commit, {});
+    to.commit.skips[to.commit.version] = old.record.info.version + 1;  // So that no later version gets it.
   }
   to.strays = from.strays;
   if (from.target) to.strays.merge(nodes_of(*from.target));

@@ -59,8 +59,7 @@ bool other_patients(const Attributes& one, const Attributes& other) {
 
 std::uint64_t next_number(const Settings& settings, const CommitRecord& commit, const ScanInfo& info) {
   std::uint64_t last = std::max(settings.version_floor, commit.version);
-  for (const Deleted& old : commit.deleted)
-    last = std::max(last, old.record.info.version);  // See rename.cpp.
+  if (!commit.skips.empty()) last = std::max(last, commit.skips.rbegin()->second - 1);  // See rename.cpp.
   return std::max(last + 1, info.version);
 }
 

@@ -69,7 +69,6 @@ class Editor {
     // Otherwise the next import would take it for an outdated copy of its file, and replace it again.
     if (commit_.record && import_hash(*commit_.record) != 0 && !commit_.is_current(record.id()))
       std::erase_if(record.info.attributes, [](const auto& one) { return one.first.starts_with("import_"); });
-    record.info.version = next_number(settings_, commit_, {});
     deleted.erase(std::next(found).base());
     succeed(context_, settings_, entry_, std::move(record), change_);
     return fmt::format("brought back version {} as", version);

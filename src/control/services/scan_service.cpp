@@ -134,7 +134,7 @@ Result<catalog::NameHistory> history_of(const Context& context, const CommitReco
   }
   for (const auto& old : commit.deleted) {
     const std::uint64_t number = old.record.info.version;  // A rename may have given it one that no scan had.
-    if (number <= commit.version && !commit.skipped(number)) history.ended.push_back(number);
+    if (!commit.skipped(number)) history.ended.push_back(number);
   }
   return history;
 }
