@@ -6,7 +6,7 @@
 
 **Fix.** A learner that ends before it has ever answered is failing, so the leader drops it at once and gives out a new seat. One that runs and has made no log gets 30 s.
 
-**Test.** `Member.ALearnerWhoseFirstStartEndsIsFailing` and `Reconciling.ALearnerThatMakesNoLogIsNotGivenTheTimeToCatchUp`, which both fail without the fix. On real nodes, a wrapper gave a learner the folder of a removed one. The move took 125 s on 0.7.0, and 4 s now.
+**Test.** `Member.ALearnerWhoseFirstStartEndsIsFailing` and `Reconciling.ALearnerThatMakesNoLogIsNotGivenTheTimeToCatchUp`, which both fail without the fix. On real nodes, a wrapper gave a learner the folder of a removed one. The move took 125 s on 0.7.0, and 4 s now. The run of faults that first showed it met the same failure again, and the learner was dropped after 0.1 s.
 
 **Cost.** A learner whose first start fails by chance gets a new seat, a second later, in place of a second start.
 
