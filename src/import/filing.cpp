@@ -60,8 +60,10 @@ Filing::Filing(const Cluster& cluster, const Settings& settings, const std::stri
 
 Result<std::optional<Outcome>> Filing::find_unchanged() {
   candidate_.attributes = MT_TRY(with_tags(candidate_.attributes, settings_.tags));
+  candidate_.tags = settings_.tags;
   MT_TRY(add_kin(candidate_.is_dicom() ? "series_uid=" + candidate_.attributes.at("series_uid")
                                        : fmt::format("import_source={}.*", candidate_.provenance.place)));
+  std::ranges::sort(kin_, {}, [&](const Kin& kin) { return is_derived(candidate_, kin.scan); });
   const auto same = std::ranges::find(kin_, Relation::same, &Kin::relation);
   if (same == kin_.end()) return std::nullopt;
   // An earlier release recorded no home. Only a later move needs this to succeed.
@@ -77,6 +79,7 @@ Result<std::optional<Outcome>> Filing::find_unchanged() {
 Result<std::optional<Outcome>> Filing::find_copy() {
   ids_ = MT_TRY(lasting_ids(opened_, options_, settings_.stop));
   candidate_.id = ids_.own;
+  candidate_.provenance.chunks = ids_.chunks;
   candidate_.id_is_of_bytes = !(*opened_.source)->attributes().contains("series_uid");
   for (const std::string& id : {ids_.own, ids_.sampled}) {
     if (!id.empty() && !live_ids_.contains(id)) MT_TRY(add_kin(fmt::format("{}={}", catalog::kImportId, id)));
@@ -88,14 +91,17 @@ Result<std::optional<Outcome>> Filing::find_copy() {
     if (settings_.replace_changed) MT_TRY(add_kin("import_home=*." + now.place));
   }
   for (Kin& kin : kin_) kin.relation = MT_TRY(relation_to(kin.scan));
-  std::ranges::sort(kin_, {},
-                    [](const Kin& kin) { return std::pair(kin.relation, -kin.scan.created_unix_ms); });
+  std::ranges::sort(kin_, {}, [&](const Kin& kin) {
+    return std::tuple(kin.relation, is_derived(candidate_, kin.scan), -kin.scan.created_unix_ms);
+  });
   if (kin_.empty() || kin_[0].relation != Relation::same) return std::nullopt;
   return MT_TRY(adopt(kin_[0].scan));
 }
 
 Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_removed) {
+  beside_removed_ = beside_removed;
   const bool replacing = !kin_.empty() && replaces(kin_[0]);
+  if (replacing) MT_TRY(check_sole_heir());
   if (replacing && kin_[0].relation != Relation::grown && drops_options(candidate_, kin_[0].scan))
     MT_TRY(check_no_conflict({kin_[0].scan, Relation::read_otherwise}));
   if (replacing && !candidate_.id_is_of_bytes) return ingest(kin_[0].scan.name, &kin_[0].scan, transfer);
@@ -109,7 +115,7 @@ Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_remov
                            "replaced; if they belong in {}, use ingest --replace",
                            dump(*former), dump(kin_[0].scan.name));
   }
-  if (former) return Outcome{.kind = Kind::skipped, .name = *former, .removed = true};
+  if (former) return skip_removed(*former);
   if (const std::optional<Former> first = MT_TRY(find_former(beside_removed ? "" : ids_.alone));
       first && (may_be_part_of(*first) || !MT_TRY(is_anothers(*first)))) {
     return Outcome{.kind = Kind::skipped,
@@ -126,7 +132,7 @@ Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_remov
   }
   for (const Kin& kin : kin_) MT_TRY(check_no_conflict(kin));
   // These searches are many, so they come last.
-  for (const std::string& id : plane_ids_) {
+  for (const std::string& id : ids_.own == candidate_.id ? std::vector<std::string>() : MT_TRY(plane_ids())) {
     if (const std::optional<std::string> name = MT_TRY(former_name(id)))
       return Outcome{.kind = Kind::skipped, .name = *name, .removed = true};
   }
@@ -231,12 +237,17 @@ Result<Relation> Filing::relation_to(const ScanInfo& scan) {
   const Patient patient = MT_TRY(patient_of(scan));
   MT_TRY(read());
   const Relation relation = compare(candidate_, scan, patient, strict_);
-  if (relation != Relation::changed && relation != Relation::lacking) return relation;
-  // New slices may have altered the earlier planes, and files that were sent again have lost their stamps.
-  const std::optional<std::set<std::string>> earlier = earlier_slices(candidate_, scan);
-  if (!earlier || !MT_TRY(slices_give(scan, *earlier, item_, opened_, options_, settings_.stop)))
+  if (relation != Relation::changed && relation != Relation::lacking && relation != Relation::redescribed)
     return relation;
+  // New slices may have altered the earlier planes or the attributes, and files that were sent again have
+  // lost their stamps.
+  const std::optional<std::set<std::string>> earlier = earlier_slices(candidate_, scan);
+  if (!earlier) return relation;
+  const std::optional<Attributes> stated =
+      MT_TRY(slices_give(scan, *earlier, item_, opened_, options_, settings_.stop));
+  if (!stated) return relation;
   candidate_.earlier_stamps.insert(Provenance::of(scan).stamp);
+  candidate_.restated = !states_the_same(*stated, scan);
   return compare(candidate_, scan, patient, strict_);
 }
 
@@ -275,24 +286,51 @@ Result<Outcome> Filing::adopt(const ScanInfo& scan) {
 }
 
 // A second scan with the UIDs of another is known by one of its planes too, so that each can be removed by
-// itself. It may have grown since, so any plane may be that one.
+// itself.
 Result<> Filing::choose_id() {
   if (candidate_.id_is_of_bytes) return {};
   if (!live_ids_.contains(ids_.own)) {
     const std::optional<Former> former = MT_TRY(find_former(ids_.own));
     if (!former || !MT_TRY(is_anothers(*former))) return {};
   }
-  MT_TRY(read());
   ids_.earlier.push_back(ids_.own);
+  ids_.own = MT_TRY(plane_ids()).front();
+  return {};
+}
+
+// It may have grown since it was given one of these, so any plane may be that one.
+Result<std::vector<std::string>> Filing::plane_ids() {
+  MT_TRY(read());
   // The search starts in the middle, since the ends are often blank, as those of other scans are.
   std::vector<std::uint32_t> planes = candidate_.plane_crcs;
   std::ranges::rotate(planes, planes.begin() + (std::ssize(planes) / 2));
   std::erase_if(planes, [all = std::multiset(planes.begin(), planes.end())](std::uint32_t crc) {
     return all.count(crc) > 1;
   });
-  for (const std::uint32_t crc : planes) plane_ids_.push_back(mark_of(ids_.own, crc));
-  ids_.own = mark_of(ids_.own, planes.empty() ? candidate_.crc() : planes[0]);
-  return {};
+  if (planes.empty()) planes = {candidate_.crc()};
+  std::vector<std::string> ids;
+  ids.reserve(planes.size());
+  for (const std::uint32_t crc : planes) ids.push_back(mark_of(candidate_.id, crc));
+  return ids;
+}
+
+// Of a series' volumes that share an id only the first was stored under it, so its removal may be a
+// sibling's.
+Result<Outcome> Filing::skip_removed(const std::string& name) {
+  Outcome outcome{.kind = Kind::skipped, .name = name, .removed = true};
+  const std::optional<Former> first = MT_TRY(find_former(ids_.shared ? candidate_.id : ""));
+  if (!first || first->name != name) return outcome;
+  std::vector<std::string> others = MT_TRY(plane_ids());
+  others.insert(others.begin(), {ids_.earlier.front(), ids_.alone});
+  for (const std::string& id : others) {
+    if (const std::optional<std::string> own = MT_TRY(former_name(id))) {
+      outcome.name = *own;
+      return outcome;
+    }
+  }
+  outcome.or_a_sibling = true;
+  outcome.resembles_it = MT_TRY(resembles(*first));
+  return outcome;
 }
 
 // An import never undoes a removal or a replacement.
@@ -322,9 +360,11 @@ Result<bool> Filing::resembles(const Former& former) {
                              std::bind_front(&catalog::Likeness::has_voxels, *former.likeness));
 }
 
-// The same images under another Patient ID are no other patient's.
+// Whether it was another patient's, or a sibling's with the same id. The same images under another Patient ID
+// are no other patient's.
 Result<bool> Filing::is_anothers(const Former& former) {
-  return former.other_patient && !MT_TRY(resembles(former));
+  const bool of_sibling = beside_removed_ && ids_.shared && former.likeness;
+  return (former.other_patient || of_sibling) && !MT_TRY(resembles(former));
 }
 
 // No checksum shows whether a shorter series is a part of the scan.
@@ -343,7 +383,7 @@ Result<std::optional<std::string>> Filing::former_name() {
     const std::optional<Former> former = MT_TRY(find_former(id));
     if (!former) continue;
     if (!MT_TRY(is_anothers(*former))) return former->name;
-    if (!may_be_part_of(*former)) continue;
+    if (!former->other_patient || !may_be_part_of(*former)) continue;
     return formats::refuse(item_.path,
                            "has the UIDs of {}, which was removed, and may be a part of it under another "
                            "Patient ID; if it is another series, store it with ingest",
@@ -357,6 +397,21 @@ bool Filing::replaces(const Kin& kin) const {
   return settings_.replace_changed &&
          (kin.relation == Relation::changed || kin.relation == Relation::redescribed) &&
          Provenance::of(kin.scan).own_place() == candidate_.provenance.place && !was_corrected(kin.scan);
+}
+
+// If scans with different voxels name the same files as their source, one of them is a user's own work.
+Result<> Filing::check_sole_heir() const {
+  const ScanInfo& heir = kin_[0].scan;
+  for (const Kin& kin : kin_) {
+    if (!replaces(kin) || is_derived(candidate_, kin.scan) || kin.scan.voxels_crc32 == heir.voxels_crc32 ||
+        Provenance::of(kin.scan).stamp != Provenance::of(heir).stamp)
+      continue;
+    return formats::refuse(item_.path,
+                           "has changed, and both {} and {} name it as their source; clear the one that "
+                           "import did not store with set --tag import_source=",
+                           dump(heir.name), dump(kin.scan.name));
+  }
+  return {};
 }
 
 Result<> Filing::check_no_conflict(const Kin& kin) const {
@@ -382,6 +437,12 @@ Result<> Filing::check_no_conflict(const Kin& kin) const {
     case Relation::redescribed:
       if (!candidate_.is_dicom() && Provenance::of(kin.scan).own_place() != candidate_.provenance.place)
         return {};  // The scan is of another copy.
+      if (candidate_.volume.dims != kin.scan.volume.dims) {
+        return formats::refuse(path,
+                               "has more slices than {}, and other attributes; correct those with set, or "
+                               "give --replace-changed",
+                               name);
+      }
       return formats::refuse(
           path,
           "has the voxels of {}, with another geometry or other attributes; correct the scan "
@@ -446,11 +507,12 @@ Result<Outcome> Filing::ingest(const std::string& name, const ScanInfo* earlier,
   if (earlier == nullptr) {
     options.tags.merge(Attributes(candidate_.attributes));
   } else {
-    // What users have set or removed stays so, unless the files themselves now say something else.
+    // What users have set or removed stays so, unless the files were corrected and now say something else.
+    const bool corrected = kin_[0].relation != Relation::grown;
     const std::string stated = Provenance::of(*earlier).attributes;
     const bool restated = !stated.empty() && stated != candidate_.provenance.attributes;
     for (const auto& [key, value] : (*opened_.source)->attributes()) {
-      if (!settings_.tags.contains(key) &&
+      if (corrected && !settings_.tags.contains(key) &&
           (key.starts_with("patient") ? earlier->attributes.contains(key) : restated))
         options.tags.emplace(key, value);
     }

@@ -45,6 +45,9 @@ class Filing {
   Result<> read();
   Result<Outcome> adopt(const ScanInfo& scan);
   Result<> choose_id();
+  Result<std::vector<std::string>> plane_ids();
+  Result<Outcome> skip_removed(const std::string& name);
+  [[nodiscard]] Result<> check_sole_heir() const;
   Result<std::optional<Former>> find_former(const std::string& id);
   Result<bool> resembles(const Former& former);
   Result<bool> is_anothers(const Former& former);
@@ -66,9 +69,9 @@ class Filing {
   const bool strict_;
   Candidate candidate_;
   LastingIds ids_;
-  std::vector<std::string> plane_ids_;  // What choose_id may have given it before it grew.
-  std::vector<Kin> kin_;                // The nearest comes first, once all have been compared.
-  std::set<std::string> live_ids_;      // Of all the scans that were listed.
+  bool beside_removed_ = false;
+  std::vector<Kin> kin_;            // The nearest comes first, once all have been compared.
+  std::set<std::string> live_ids_;  // Of all the scans that were listed.
 };
 
 }  // namespace microtome::import

@@ -96,13 +96,23 @@ class Importer::Job {
     };
     for (; done_ < volumes_ && (done_ == 0 || !settings_.stop.stop_requested()); ++done_)
       outcomes.push_back(take(done_));
-    beside_removed_ = std::ranges::any_of(outcomes, &Outcome::resembles_it);
+    std::set<std::string> recognised;
+    for (const Outcome& outcome : outcomes) {
+      if (outcome.resembles_it) recognised.insert(outcome.name);
+    }
+    beside_removed_ = !recognised.empty();
     for (done_ = 0; beside_removed_ && done_ < outcomes.size(); ++done_) {
       if (outcomes[done_].resembles_it) outcomes[done_].or_a_sibling = false;
-      if (outcomes[done_].or_a_sibling) outcomes[done_] = take(done_);
+      if (outcomes[done_].or_a_sibling && recognised.contains(outcomes[done_].name))
+        outcomes[done_] = take(done_);
     }
-    if (std::ranges::count_if(outcomes, &Outcome::or_a_sibling) > 1)
-      std::ranges::for_each(outcomes, doubt_removal);
+    std::multiset<std::string> claimed;
+    for (const Outcome& outcome : outcomes) {
+      if (outcome.or_a_sibling) claimed.insert(outcome.name);
+    }
+    for (Outcome& outcome : outcomes) {
+      if (claimed.count(outcome.name) > 1) doubt_removal(outcome);
+    }
     return outcomes;
   }
 

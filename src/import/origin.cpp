@@ -70,12 +70,14 @@ void find_home(Candidate& candidate, const Path& root, const std::string& path, 
 struct Fingerprint {
   std::uint64_t whole = 0;
   std::uint64_t sampled = 0;
+  std::uint64_t names = 0;  // Of the files within folders, or 0 if there are none.
 };
 
 Result<Fingerprint> fingerprint_of(const std::vector<Path>& paths, const std::stop_token& stop) {
   constexpr std::uint64_t kBlockBytes = 64 * kKiB;
   constexpr std::uint64_t kSampleBytes = 64 * kMiB;
   std::set<Path> files;
+  std::uint64_t names = 0;
   for (const Path& path : paths) {
     std::error_code error;
     if (!exists(path, error) && !error) continue;  // A reader also watches for files that must stay absent.
@@ -83,6 +85,8 @@ Result<Fingerprint> fingerprint_of(const std::vector<Path>& paths, const std::st
                                          ? MT_TRY(list_files(path, formats::Depth::with_subfolders))
                                          : std::vector{path};
     files.insert(inside.begin(), inside.end());
+    for (const Path& file : inside)
+      names += file == path ? 0 : digest_of(file.lexically_relative(path).native());
   }
   std::uint64_t total_bytes = 0;
   for (const Path& path : files) total_bytes += MT_TRY(formats::InputFile::open(path)).size();
@@ -101,8 +105,8 @@ Result<Fingerprint> fingerprint_of(const std::vector<Path>& paths, const std::st
     return digest;
   };
   const std::uint64_t whole = MT_TRY(digest_with(kBlockBytes));
-  if (total_bytes < kSampleBytes) return Fingerprint{whole, whole};
-  return Fingerprint{whole, MT_TRY(digest_with(((total_bytes / kSampleBytes) + 1) * kBlockBytes))};
+  if (total_bytes < kSampleBytes) return Fingerprint{whole, whole, names};
+  return Fingerprint{whole, MT_TRY(digest_with(((total_bytes / kSampleBytes) + 1) * kBlockBytes)), names};
 }
 
 // Opened::stamp is a sum, so its earlier values are the sums over the files that had arrived by then.
@@ -136,12 +140,14 @@ Result<LastingIds> lasting_ids(const formats::Opened& opened, const formats::Ope
     const Fingerprint bytes = MT_TRY(fingerprint_of(opened.files, stop));
     ids.own = id(chosen.id, bytes.whole);
     if (!alone) ids.alone = id("", bytes.whole);
+    if (bytes.names != 0) ids.chunks = mark_of("", bytes.names);
     if (bytes.sampled != bytes.whole) ids.sampled = id(chosen.id, bytes.sampled);
   } else {
     const std::uint64_t uids = digest_of(attributes["study_uid"] + '/' + series_uid);
     ids.own = id(chosen.variant, uids);
     if (!alone) ids.earlier = {id(chosen.id, uids)};
     if (!alone) ids.alone = id("", uids);
+    ids.shared = std::ranges::count(opened.series, chosen.variant, &formats::Series::variant) > 1;
   }
   return ids;
 }
@@ -201,9 +207,9 @@ Result<> read_voxels(Candidate& candidate, const formats::Opened& opened, const 
   return {};
 }
 
-Result<bool> slices_give(const ScanInfo& scan, const std::set<std::string>& marks, const Item& item,
-                         const formats::Opened& opened, formats::OpenOptions options,
-                         const std::stop_token& stop) {
+Result<std::optional<Attributes>> slices_give(const ScanInfo& scan, const std::set<std::string>& marks,
+                                              const Item& item, const formats::Opened& opened,
+                                              formats::OpenOptions options, const std::stop_token& stop) {
   std::set<Path> files;
   for (const Path& slice : opened.files) {
     const File* file = item.find(slice);
@@ -217,15 +223,16 @@ Result<bool> slices_give(const ScanInfo& scan, const std::set<std::string>& mark
     options.time.reset();
     part = formats::open_volume(item.path, options);
   }
-  if (!part.source) return false;
+  if (!part.source) return std::nullopt;
   Candidate earlier{.volume = (*part.source)->volume()};
   const Volume& volume = earlier.volume;
   if (volume.dims != scan.volume.dims || volume.type != scan.volume.type ||
       volume.slope != scan.volume.slope || volume.intercept != scan.volume.intercept)
-    return false;
+    return std::nullopt;
   earlier.plane_crcs = MT_TRY(plane_crcs_of(**part.source, stop));
-  return earlier.crc() == scan.voxels_crc32 &&
-         (!earlier.is_blank() || scan.attributes.contains("series_uid"));
+  if (earlier.crc() != scan.voxels_crc32 || (earlier.is_blank() && !scan.attributes.contains("series_uid")))
+    return std::nullopt;
+  return (*part.source)->attributes();
 }
 
 Places::Places(const Contents& contents) {

@@ -15,6 +15,8 @@ struct LastingIds {
   std::vector<std::string> earlier;  // Others that a scan of it may have had, as in release 0.6.
   std::string alone;                 // That of whichever volume was once alone in its series.
   std::string sampled;  // What release 0.6 made of a part of its bytes. Other files may share it.
+  std::string chunks;   // As in Provenance.
+  bool shared = false;  // Another volume of its series has the same `own`.
 };
 
 // In all of these, `opened` holds a source, which was opened with `options`.
@@ -30,10 +32,11 @@ Result<std::vector<std::uint32_t>> plane_crcs_of(Source& source, const std::stop
 Result<> read_voxels(Candidate& candidate, const formats::Opened& opened, const formats::OpenOptions& options,
                      const std::stop_token& stop);
 
-// Whether the files of just these slices give the scan's voxels, when they are read by themselves.
-Result<bool> slices_give(const ScanInfo& scan, const std::set<std::string>& marks, const Item& item,
-                         const formats::Opened& opened, formats::OpenOptions options,
-                         const std::stop_token& stop);
+// The attributes that the files of just these slices state, if they give the scan's voxels when they are read
+// by themselves.
+Result<std::optional<Attributes>> slices_give(const ScanInfo& scan, const std::set<std::string>& marks,
+                                              const Item& item, const formats::Opened& opened,
+                                              formats::OpenOptions options, const std::stop_token& stop);
 
 // The places of a survey's items, which tell a second file with the same bytes from one that has moved.
 // Thread-safe.

@@ -15,6 +15,7 @@ constexpr const char* kStamp = "import_stamp";    // STAMP.DESCRIPTION
 constexpr const char* kFacts = "import_facts";    // FRAME.ATTRIBUTES.SLICES.HAD_PATIENT.SPACING.ARRANGEMENT
 constexpr const char* kHome = "import_home";      // FILE.ROOT.FIRST_NAME.LAST_NAME.PLACE
 constexpr const char* kSlices = "import_slices";
+constexpr const char* kChunks = "import_chunks";
 constexpr std::string_view kNone = "-";  // Stands for an empty part.
 
 std::string description_of(const Volume& volume) {
@@ -89,11 +90,15 @@ class Comparison {
  private:
   [[nodiscard]] Relation of_other_voxels() const {
     const bool in_planes = has_its_planes();
-    if (in_planes || has_its_files() || has_its_planes_apart()) {
+    const bool in_voxels = in_planes || has_its_planes_apart();
+    if (!in_voxels && is_derived(candidate_, scan_)) return Relation::other;
+    if (in_voxels || has_its_files()) {
       if (is_anothers()) return Relation::other_patient;
       if (was_corrected()) return Relation::corrected;
       if (!is_read_alike(in_planes)) return Relation::read_otherwise;
-      return same_attributes() ? Relation::grown : Relation::redescribed;
+      // If the earlier files state what they did, any difference comes from the new ones or from a user.
+      return same_attributes() || (has_its_files() && !candidate_.restated) ? Relation::grown
+                                                                            : Relation::redescribed;
     }
     if (patient_ == Patient::other) return Relation::other;
     if (lies_inside()) return Relation::lacking;
@@ -117,7 +122,9 @@ class Comparison {
   }
 
   [[nodiscard]] bool same_files() const {
-    return was_.stamp == now_.stamp || (candidate_.id_is_of_bytes && same_id());
+    // Where some chunks are absent, the same bytes may lie in other places.
+    const bool same_chunks = was_.chunks.empty() || was_.chunks == now_.chunks;
+    return was_.stamp == now_.stamp || (candidate_.id_is_of_bytes && same_id() && same_chunks);
   }
 
   // A series that has lost both of its ends has neither mark, but lies between them.
@@ -165,7 +172,9 @@ class Comparison {
     const bool as_they_were = was_.attributes.empty() ? !strict_ : was_.attributes == now_.attributes;
     return std::ranges::all_of(candidate_.attributes, [&](const auto& attribute) {
       const std::string& key = attribute.first;
-      return agree_on(key) || (key.starts_with("patient") ? !scan_.attributes.contains(key) : as_they_were);
+      if (agree_on(key)) return true;
+      if (key.starts_with("patient")) return !scan_.attributes.contains(key);
+      return as_they_were || candidate_.tags.contains(key);
     });
   }
 
@@ -250,6 +259,7 @@ Provenance Provenance::of(const ScanInfo& scan) {
           .had_patient = part(kFacts, 3).empty() ? std::nullopt : std::optional(part(kFacts, 3) == "1"),
           .spacing_given = part(kFacts, 4) == "1",
           .slice_sum = part(kSlices, 0),
+          .chunks = part(kChunks, 0),
           .home = {part(kHome, 0), part(kHome, 1), part(kHome, 2), part(kHome, 3), part(kHome, 4)}};
 }
 
@@ -268,6 +278,7 @@ Attributes Provenance::tags() const {
     all[kFacts] = fmt::format("{}.{}.{}.{:d}.{:d}.{}", frame, attributes, slices, *had_patient, spacing_given,
                               arrangement);
   if (!slice_sum.empty()) all[kSlices] = slice_sum;
+  if (!chunks.empty()) all[kChunks] = chunks;
   if (home == Home()) return all;
   for (const std::string* part : {&home.file, &home.root, &home.first_name, &home.last_name, &home.place})
     all[kHome] += fmt::format("{}{}", part == &home.file ? "" : ".", part->empty() ? kNone : *part);
@@ -275,7 +286,7 @@ Attributes Provenance::tags() const {
 }
 
 Attributes without_provenance(Attributes attributes) {
-  for (const char* key : {kSource, kStamp, kFacts, kHome, kSlices}) attributes.erase(key);
+  for (const char* key : {kSource, kStamp, kFacts, kHome, kSlices, kChunks}) attributes.erase(key);
   return attributes;
 }
 
@@ -299,6 +310,22 @@ bool was_corrected(const ScanInfo& scan) {
   const Provenance was = Provenance::of(scan);
   return was.description != description_of(scan.volume) ||
          (!was.frame.empty() && was.frame != frame_of(scan.volume));
+}
+
+bool is_derived(const Candidate& candidate, const ScanInfo& scan) {
+  const std::string& source = scan.volume.source;
+  return candidate.volume.source.starts_with("DICOM") ? !source.starts_with("DICOM")
+                                                      : source == "Python array";
+}
+
+bool states_the_same(const Attributes& stated, const ScanInfo& scan) {
+  Provenance now;
+  now.describe(scan.volume, stated);
+  return now.attributes == Provenance::of(scan).attributes &&
+         std::ranges::all_of(stated, [&](const auto& one) {
+           return !one.first.starts_with("patient") || !scan.attributes.contains(one.first) ||
+                  scan.attributes.at(one.first) == one.second;
+         });
 }
 
 bool drops_options(const Candidate& candidate, const ScanInfo& scan) {

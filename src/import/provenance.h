@@ -29,6 +29,7 @@ struct Provenance {
 
   // Releases up to 0.7.0 did not record the rest.
   std::string slice_sum{};  // If it may have been resampled. See slice_sum.h.
+  std::string chunks{};     // Stands for the names of its chunks' files.
   // What tells a file that has moved from a copy of it. DICOM has none of this.
   struct Home {
     std::string file{};        // Stands for the file or folder itself, and outlasts a move on its disk.
@@ -59,6 +60,7 @@ struct Candidate {
   Provenance provenance{};
   Volume volume{};
   Attributes attributes{};           // With the import's tags.
+  Attributes tags{};                 // The import's.
   std::vector<std::string> marks{};  // One for each slice's DICOM image or file, or else only the place.
   std::vector<std::string> names{};  // The same as in Home::first_name, if there is a Home::file.
   bool plain = true;                 // No option overrules what its files state.
@@ -68,6 +70,7 @@ struct Candidate {
   // These two are empty until its voxels have been read.
   std::vector<std::uint32_t> plane_crcs{};
   std::set<std::string> earlier_stamps{};  // What Provenance::stamp was before its latest files arrived.
+  bool restated = false;                   // Its earlier files may state other attributes now.
 
   [[nodiscard]] bool is_dicom() const { return attributes.contains("series_uid"); }
   // As ScanInfo::voxels_crc32.
@@ -90,7 +93,7 @@ enum class Relation : std::uint8_t {
   // More conflicts.
   read_otherwise,  // It has the scan's files, and other options.
   corrected,       // It has changed, and so has the scan's geometry or labels flag.
-  redescribed,     // It has the scan's voxels, with another geometry or other attributes.
+  redescribed,     // It has the scan's voxels and perhaps more, with another geometry or other attributes.
   lacking,         // It has some of the scan's slices, and no others.
   overlapping,     // It has some of the scan's slices, and others beyond them.
   changed,         // It has the scan's path or UIDs, and other voxels.
@@ -99,6 +102,13 @@ enum class Relation : std::uint8_t {
 
 // Whether an imported scan's geometry or labels flag is no longer the one that its files gave.
 bool was_corrected(const ScanInfo& scan);
+
+// Whether the scan cannot have been read from such files, whatever its attributes say. A program that makes
+// one scan from another may pass those on.
+bool is_derived(const Candidate& candidate, const ScanInfo& scan);
+
+// Whether these are known to be the attributes that the scan's files stated.
+bool states_the_same(const Attributes& stated, const ScanInfo& scan);
 
 // Whether the candidate lacks an order, spacing or labels flag that options gave the scan.
 bool drops_options(const Candidate& candidate, const ScanInfo& scan);

@@ -1,0 +1,122 @@
+"""`microtome import` neither skips nor replaces a scan for looking like another."""
+
+import json
+
+import numpy as np
+import pytest
+from conftest import wait_until
+from dicoms import volume_of, write_series
+from scans import exported
+from test_import import depths, names, stored, watching, write_nrrd
+from test_python import mt
+
+
+@pytest.mark.parametrize("series", [260, 261], ids=["grown", "corrected"])
+def test_a_scan_that_was_given_an_imported_scans_attributes_is_not_replaced(cluster, tmp_path, series):
+    volume = write_series(tmp_path, series, planes=range(6))
+    (name,) = names(cluster.json("import", tmp_path), "imported")
+    with mt.connect(cluster.dir) as client:
+        info = client.open(name).info
+        client.ingest(f"denoised-{series}", volume[:6] // 2, affine=info.affine, tags=info.attributes)
+    if series == 260:
+        write_series(tmp_path, series, planes=[6, 7])
+    else:
+        write_series(tmp_path, series, volume_of(1), planes=range(6))
+    assert names(cluster.json("import", tmp_path, "--replace-changed"), "imported") == [name]
+    assert exported(cluster, f"denoised-{series}") == (volume[:6] // 2).tobytes()
+
+
+def test_neither_of_two_scans_that_name_one_file_is_replaced_on_a_guess(cluster, tmp_path):
+    archive = tmp_path / "archive"
+    write_nrrd(archive / "scan.nrrd", volume_of(262))
+    (name,) = names(cluster.json("import", archive), "imported")
+    write_nrrd(tmp_path / "edited.nrrd", volume_of(263))
+    tags = [f"--tag={key}={value}" for key, value in cluster.json("info", name)["attributes"].items()]
+    cluster("ingest", tmp_path / "edited.nrrd", "--name", "edited-263", *tags)
+    write_nrrd(archive / "scan.nrrd", volume_of(264))
+    assert (
+        "edited-263" in cluster.json("import", archive, "--replace-changed", status=2)["failed"][0]["message"]
+    )
+    cluster("set", "edited-263", "--tag", "import_source=")
+    assert names(cluster.json("import", archive, "--replace-changed"), "imported") == [name]
+
+
+def test_the_same_chunk_in_another_place_is_another_scan(cluster, tmp_path):
+    chunk = np.pad(np.full((4, 4, 4), 7, np.uint8), 2)
+    array = {"zarr_format": 2, "shape": [8, 8, 16], "chunks": [8, 8, 8], "dtype": "|u1", "order": "C"}
+    for place in range(2):
+        folder = tmp_path / f"masks/{place}.zarr"
+        folder.mkdir(parents=True)
+        (folder / ".zarray").write_text(json.dumps(array | {"compressor": None, "fill_value": 0}))
+        (folder / f"0.0.{place}").write_bytes(chunk.tobytes())
+    scans = names(cluster.json("import", tmp_path / "masks", "--jobs", 1), "imported")
+    masks = {np.pad(chunk, [(0, 0), (0, 0), side]).tobytes() for side in [(0, 8), (8, 0)]}
+    assert {exported(cluster, name) for name in scans} == masks
+    moved = (tmp_path / "masks").rename(tmp_path / "moved")
+    assert sorted(names(cluster.json("import", moved), "skipped")) == sorted(scans)
+    cluster("rm", scans[1], "--purge")
+    assert cluster.json("import", moved)["imported"] == []
+
+
+def write_stack(folder, series, axis):
+    directions = ["0\\1\\0\\0\\0\\-1", "1\\0\\0\\0\\0\\-1", "1\\0\\0\\0\\1\\0"][axis]
+    for z in range(4):
+        more = {
+            0x00080018: ("UI", f"2.25.9.{series}.{axis}.{z}"),
+            0x00200032: ("DS", "\\".join(str(z * (a == axis)) for a in range(3))),
+            0x00200037: ("DS", directions),
+        }
+        write_series(folder / str(axis), series, volume_of(axis), [z], more)
+
+
+def test_a_new_stack_is_not_taken_for_a_removed_one_of_the_same_size(cluster, tmp_path):
+    for axis in range(2):
+        write_stack(tmp_path, 265, axis)
+    scans = names(cluster.json("import", tmp_path), "imported")
+    for name in scans:
+        cluster("rm", name, "--purge")
+        assert len(cluster.json("import", tmp_path)["skipped"]) == 2
+    write_stack(tmp_path, 265, 2)
+    (name,) = names(cluster.json("import", tmp_path), "imported")
+    assert exported(cluster, name) == volume_of(2)[:4].tobytes()
+    cluster("rm", name, "--purge")
+    assert (len(cluster.json("import", tmp_path)["skipped"]), stored(cluster, 265)) == (3, [])
+
+
+def test_new_slices_are_stored_whatever_attributes_they_or_the_scan_have(cluster, tmp_path):
+    write_series(tmp_path, 266, planes=range(4, 8))
+    (name,) = names(cluster.json("import", tmp_path, "--keep-patient"), "imported")
+    cluster("set", name, "--tag", "patient_name=Corrected", "--tag", "series_description=Mine")
+    write_series(tmp_path, 266, planes=range(4), more={0x00180015: ("CS", "NECK")})
+    cluster("import", tmp_path, "--keep-patient")
+    assert depths(cluster, 266) == [(2, 8)]
+    attributes = cluster.json("info", name)["attributes"]
+    assert (attributes["patient_name"], attributes["series_description"]) == ("Corrected", "Mine")
+
+
+def test_a_series_that_is_sent_again_grows_unless_its_earlier_slices_were_corrected(cluster, tmp_path):
+    neck = {0x00180015: ("CS", "NECK")}
+    write_series(tmp_path, 268, planes=range(4, 8))
+    cluster("import", tmp_path)
+    write_series(tmp_path, 268, more=neck)
+    assert "other attributes" in cluster.json("import", tmp_path, status=2)["failed"][0]["message"]
+    write_series(tmp_path, 268, planes=range(4, 8))
+    cluster("import", tmp_path)
+    assert depths(cluster, 268) == [(2, 8)]
+
+
+def test_the_imports_own_tags_are_no_change_in_the_files(cluster, tmp_path):
+    write_series(tmp_path / "series", 267)
+    cluster("ingest", tmp_path / "series", "--name", "by-hand-267")
+    with watching(cluster, tmp_path, "--quiet-s", 0, "--remove-after-s", 0, "--project", "p") as printed:
+        wait_until(printed)
+    assert "failed  " not in printed()
+    assert list(tmp_path.rglob("*.dcm")) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removal keeps only a hash of the bytes")
+def test_a_blank_mask_is_stored_though_another_subjects_was_purged(cluster, tmp_path):
+    for subject in ("withdrawn", "next"):
+        write_nrrd(tmp_path / subject / "mask.nrrd", np.zeros((3, 4, 7), np.int16))
+        assert names(cluster.json("import", tmp_path / subject, "--name", subject), "imported") == [subject]
+        cluster("rm", subject, "--purge")
