@@ -37,26 +37,36 @@ void add_doubts(std::vector<std::string>& doubts, const std::vector<std::string>
   }
 }
 
-// Keeps the ingest pending until the thread is destroyed. If the catalog has abandoned it, stops `work`
-// early.
-std::jthread keep_pending(const Upload& upload, const catalog::PendingIngest& ingest, Uploader& uploader,
+// Keeps the ingest pending, and any `uploader` alive, until the thread is destroyed. If the catalog has
+// abandoned the ingest, stops `work` early.
+std::jthread keep_pending(const Upload& upload, const catalog::PendingIngest& ingest, Uploader* uploader,
                           flow::Group& work) {
   return start_thread(
-      [&, id = catalog::PendingIngest{ingest.name, ingest.nonce}](const std::stop_token& done) {
+      [&, uploader, id = catalog::PendingIngest{ingest.name, ingest.nonce}](const std::stop_token& done) {
         const auto directory = upload.parts.directory->within({done});
         while (sleep_for(kRenewalPeriod, done)) {
-          uploader.keep_alive();
+          if (uploader != nullptr) uploader->keep_alive();
           const Result<> renewed = directory->renew_ingest(id);
           if (!renewed && renewed.error().code == Code::conflict) work.abort(renewed.error());
         }
       });
 }
 
+// It waits while too few nodes run for the copies, and the ingest must not count as silent meanwhile.
+Result<catalog::WiderLayout> ask_to_widen(const Upload& upload, const catalog::PendingIngest& ingest) {
+  flow::Group work(upload.options.stop);
+  const auto directory = upload.parts.directory->within({work.stop()});
+  const std::jthread renewer = keep_pending(upload, ingest, nullptr, work);
+  auto answer = patiently(work.stop(), [&] { return directory->call(catalog::WidenIngest(ingest)); });
+  MT_TRY(work.wait());
+  return answer;
+}
+
 // Gives the stored scan the copies and racks that the cluster now calls for.
 Result<> widen(const Upload& upload, catalog::PendingIngest& ingest) {
   const std::stop_token& stop = upload.options.stop;
   const auto directory = upload.parts.directory->within({stop});
-  const auto answer = patiently(stop, [&] { return directory->call(catalog::WidenIngest(ingest)); });
+  const auto answer = ask_to_widen(upload, ingest);
   // A node of 0.6.0 lacks the method. Repair then adds the copies after the commit.
   if (!answer && answer.error().code == Code::invalid) return {};
   const std::optional<catalog::Layout> wider = MT_TRY(answer).layout;
@@ -66,7 +76,7 @@ Result<> widen(const Upload& upload, catalog::PendingIngest& ingest) {
   Uploader uploader(std::array{upload.parts.rpc.get()}, {ingest.name, ingest.nonce, *wider}, upload.blank,
                     roster, upload.options.memory_bytes / 12, false);
   flow::Group work(stop);
-  const std::jthread renewer = keep_pending(upload, ingest, uploader, work);
+  const std::jthread renewer = keep_pending(upload, ingest, &uploader, work);
   const Ranges all(0, geometry::extent_count(geometry::shape_of(upload.blank)));
   const Result<> copied = uploader.take_over(ingest.layout, all, work.stop());
   MT_TRY(work.wait());
@@ -91,7 +101,7 @@ class Attempt {
   }
 
   Result<std::optional<ScanInfo>> run() {
-    const std::jthread renewer = keep_pending(upload_, ingest_, uploader_, work_);
+    const std::jthread renewer = keep_pending(upload_, ingest_, &uploader_, work_);
     auto stored = store();
     checkpointer_ = {};
     MT_TRY(work_.wait());  // Why it was stopped, if it was.

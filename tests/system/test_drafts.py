@@ -253,6 +253,24 @@ def test_a_running_ingest_gets_the_third_copy_that_is_set_meanwhile(start_cluste
         assert fewest_copies(held_when_killed(cluster, 4)) >= 3
 
 
+def test_an_ingest_that_waits_for_a_third_node_is_not_abandoned(start_cluster):
+    cluster = start_cluster(nodes=3)
+    reboot = threading.Timer(12, cluster.up)
+
+    def lose_the_third():
+        cluster("settings", "--copies", 3, "--abandon-after-s", 6)
+        cluster.kill((cluster.status()["controller"] + 1) % 3)
+        reboot.start()
+
+    try:
+        with mt.connect(cluster.dir) as client:
+            assert client.ingest("a", Planes(lose_the_third)).version == 1
+    finally:
+        reboot.join()
+    assert not any("abandoned" in log.read_text() for log in cluster.dir.glob("node-*/node.log"))
+    assert fewest_copies(held_when_killed(cluster, 3)) >= 3
+
+
 @pytest.mark.parametrize("lacking", ["rack", "copy"])
 def test_a_draft_gains_the_node_that_was_down_when_it_began(start_cluster, tmp_path, lacking):
     cluster = start_cluster("--racks", 2, nodes=3)
