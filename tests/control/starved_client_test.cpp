@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "catalog/directory.h"
@@ -136,6 +137,31 @@ TEST(Directory, ARushExplainsSilenceButPutsOffNoNewsOfALostQuorum) {
                 excuses ? Code::unavailable : Code::overloaded);
       EXPECT_EQ(stage.clock.now() - start < 2s, excuses);
     }
+  });
+}
+
+// A restarting node takes part in a handshake for 1.3 s, and then nothing more comes.
+class HalfStartedRpc : public OneNodeRpc {
+ public:
+  explicit HalfStartedRpc(Runtime& runtime) : runtime_(runtime) {}
+  [[nodiscard]] wire::Delays delays() const override {
+    return {.awaited_until = std::min(runtime_.now(), last_word_at_) + 1s};
+  }
+
+ private:
+  Runtime& runtime_;
+  const Time last_word_at_ = runtime_.now() + 1300ms;
+};
+
+// Until its last word, such a node sounds like a busy one that will answer.
+TEST(KnownIssues, AnOpenFailsInTimeThoughAHandshakeHadBegun) {
+  play(3, [](Stage& stage) {
+    HalfStartedRpc rpc(stage.admin.process);
+    const Time start = stage.clock.now();
+    EXPECT_EQ(code_of(catalog::Directory::make(rpc, {"a"}, stage.admin.process)->open("a")), Code::unavailable);
+    const double told_ms = to_ms(stage.clock.now() - start);
+    EXPECT_LT(told_ms, 1300 + 2000);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(told_ms, 2000), "told_ms");
   });
 }
 

@@ -169,6 +169,20 @@ TEST(Overload, ASurgeIsSharedOutFromItsStart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(site.score(span).least_share, 0.5), "least_share");
 }
 
+// The suspected cause of late slices when a rack's repair starts.
+TEST(KnownIssues, ColdCachesAtPeakLoadLeaveSlicesTimely) {
+  Site site(12, {.disk = 4ms, .cache_extents = 250});
+  site.set_viewers(68);
+  site.run_for(6s);
+  const auto before = site.run_for(1s);
+  site.chill_a_third();
+  const auto after = site.run_for(1s);
+  site.run_for(kTimely);
+  const auto timely = [&](auto span) { return site.score(span).timely_per_s / site.score(span).asked_per_s; };
+  EXPECT_GT(timely(before), 0.9);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(timely(after), 0.7), "timely");
+}
+
 // A known fault. These disks and caches serve 75 viewers.
 TEST(Overload, TwiceWhatTheDisksCanReadLeavesMostOfCapacityOnTime) {
   Site site(12, {.disk = 4ms, .cache_extents = 250});

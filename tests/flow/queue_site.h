@@ -80,6 +80,13 @@ class Site {
     Viewer& reader = viewers_.emplace_back(viewers_.size(), random_());
     for (int job = 0; job < 8; ++job) read_box(reader);
   }
+  // As when a new layout sends a third of the reads to nodes that have not cached them.
+  void chill_a_third() {
+    for (NodeId id = 0; id < kNodes; id += 3) {
+      nodes_[id].cached.clear();
+      nodes_[id].by_use.clear();
+    }
+  }
   void kill(NodeId id) {
     nodes_[id].dead = true;
     for (Viewer& viewer : viewers_) viewer.gather.on_lost(id, {Code::unavailable, "closed"}, now_);
