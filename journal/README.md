@@ -69,6 +69,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [A rush of new clients](a-rush-of-clients.md)
 - [A rush of opens](a-rush-of-opens.md)
 - [Host names](names-and-dialling.md)
+- [A slow catalog is not a lost one](a-slow-catalog.md)
 
 ## Disks
 
@@ -81,6 +82,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [A disk that hangs](hung-disks.md)
 - [Whose disk it is, and what a failure proves](whose-disk.md)
 - [What many small scans cost a node](many-small-scans.md)
+- [Records without an index](records-without-an-index.md)
 
 ## The catalog, repair and operations
 
@@ -107,6 +109,9 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Who reports the cluster's health](health-metrics.md)
 - [Backup and restore](backup.md)
 - [Undoing, protecting, renaming and correcting](undoing-and-renaming.md)
+- [Grounds for deleting](grounds-for-deleting.md)
+- [Rationing a repair](rationing-a-repair.md)
+- [Erasing purged attributes from etcd's files](erasing-purged-attributes.md)
 
 ## Ingest and files
 
@@ -133,6 +138,8 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [The DICOM receiver](dicom-receiver.md)
 - [An export is durable, destroys nothing, and is in the right place](exports.md)
 - [Planes in millimetres, and slices and parts as files](millimetres-and-files.md)
+- [The fields of each format](fields-of-the-formats.md)
+- [Inputs that mean two things](inputs-that-mean-two-things.md)
 
 ## The gateway, the viewer and Python
 
