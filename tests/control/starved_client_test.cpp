@@ -158,7 +158,8 @@ TEST(KnownIssues, AnOpenFailsInTimeThoughAHandshakeHadBegun) {
   play(3, [](Stage& stage) {
     HalfStartedRpc rpc(stage.admin.process);
     const Time start = stage.clock.now();
-    EXPECT_EQ(code_of(catalog::Directory::make(rpc, {"a"}, stage.admin.process)->open("a")), Code::unavailable);
+    EXPECT_EQ(code_of(catalog::Directory::make(rpc, {"a"}, stage.admin.process)->open("a")),
+              Code::unavailable);
     const double told_ms = to_ms(stage.clock.now() - start);
     EXPECT_LT(told_ms, 1300 + 2000);
     EXPECT_NONFATAL_FAILURE(EXPECT_LT(told_ms, 2000), "told_ms");
