@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "base/floating_point.h"
-#include "base/shared_state.h"
 #include "base/sleep.h"
+#include "base/threads.h"
 #include "catalog/edits.h"
 #include "client/blocks.h"
 #include "client/ingest_passes.h"
@@ -28,18 +28,20 @@ constexpr std::uint64_t kMostFollowed = 8;
 constexpr std::size_t kKeyDigits = 32;
 constexpr std::size_t kLeastMemoryBytes = 16 * kMiB;
 
-// Requests a stop once its time has passed.
+// Requests a stop once its time has passed, or at once if no thread can keep the time.
 class TimeLimit {
  public:
   explicit TimeLimit(Duration limit)
-      : timer_(start_thread([this, limit](const std::stop_token& ended) {
+      : timer_(try_start_thread([this, limit](const std::stop_token& ended) {
           if (sleep_for(limit, ended)) source_.request_stop();
-        })) {}
+        })) {
+    if (!timer_) source_.request_stop();
+  }
   [[nodiscard]] std::stop_token stop() const { return source_.get_token(); }
 
  private:
   std::stop_source source_;
-  std::jthread timer_;
+  Result<std::jthread> timer_;
 };
 
 // Two ingests with one key store the same bytes under the same description.

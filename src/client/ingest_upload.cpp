@@ -1,7 +1,7 @@
 #include "client/ingest_upload.h"
 
-#include "base/shared_state.h"
 #include "base/sleep.h"
+#include "base/threads.h"
 #include "catalog/widening.h"
 #include "client/ingest_graph.h"
 #include "client/ingest_readback.h"
@@ -39,9 +39,9 @@ void add_doubts(std::vector<std::string>& doubts, const std::vector<std::string>
 
 // Keeps the ingest pending, and any `uploader` alive, until the thread is destroyed. If the catalog has
 // abandoned the ingest, stops `work` early.
-std::jthread keep_pending(const Upload& upload, const catalog::PendingIngest& ingest, Uploader* uploader,
-                          flow::Group& work) {
-  return start_thread(
+Result<std::jthread> keep_pending(const Upload& upload, const catalog::PendingIngest& ingest,
+                                  Uploader* uploader, flow::Group& work) {
+  return try_start_thread(
       [&, uploader, id = catalog::PendingIngest{ingest.name, ingest.nonce}](const std::stop_token& done) {
         const auto directory = upload.parts.directory->within({done});
         while (sleep_for(kRenewalPeriod, done)) {
@@ -56,7 +56,7 @@ std::jthread keep_pending(const Upload& upload, const catalog::PendingIngest& in
 Result<catalog::WiderLayout> ask_to_widen(const Upload& upload, const catalog::PendingIngest& ingest) {
   flow::Group work(upload.options.stop);
   const auto directory = upload.parts.directory->within({work.stop()});
-  const std::jthread renewer = keep_pending(upload, ingest, nullptr, work);
+  const std::jthread renewer = MT_TRY(keep_pending(upload, ingest, nullptr, work));
   auto answer = patiently(work.stop(), [&] { return directory->call(catalog::WidenIngest(ingest)); });
   MT_TRY(work.wait());
   return answer;
@@ -76,7 +76,7 @@ Result<> widen(const Upload& upload, catalog::PendingIngest& ingest) {
   Uploader uploader(std::array{upload.parts.rpc.get()}, {ingest.name, ingest.nonce, *wider}, upload.blank,
                     roster, upload.options.memory_bytes / 12, false);
   flow::Group work(stop);
-  const std::jthread renewer = keep_pending(upload, ingest, &uploader, work);
+  const std::jthread renewer = MT_TRY(keep_pending(upload, ingest, &uploader, work));
   const Ranges all(0, geometry::extent_count(geometry::shape_of(upload.blank)));
   const Result<> copied = uploader.take_over(ingest.layout, all, work.stop());
   MT_TRY(work.wait());
@@ -101,7 +101,7 @@ class Attempt {
   }
 
   Result<std::optional<ScanInfo>> run() {
-    const std::jthread renewer = keep_pending(upload_, ingest_, &uploader_, work_);
+    const std::jthread renewer = MT_TRY(keep_pending(upload_, ingest_, &uploader_, work_));
     auto stored = store();
     checkpointer_ = {};
     MT_TRY(work_.wait());  // Why it was stopped, if it was.
@@ -115,7 +115,8 @@ class Attempt {
     MT_TRY(adopt(own));
     total_bytes_ = bytes_of(planner_.layers_with(0, missing(own)));
     if (upload_.rewinds())
-      checkpointer_ = start_thread([this](const std::stop_token& done) { make_checkpoints(done); });
+      checkpointer_ =
+          MT_TRY(try_start_thread([this](const std::stop_token& done) { make_checkpoints(done); }));
     MT_TRY(complete(own));
     if (options_.share.count > 1) {
       MT_TRY(check_source());

@@ -4,7 +4,7 @@
 #include <future>
 
 #include "base/result.h"
-#include "base/shared_state.h"
+#include "base/threads.h"
 #include "base/types.h"
 #include "flow/group.h"
 
@@ -32,12 +32,13 @@ Result<> write_to_sink(const std::shared_ptr<Sink>& sink, std::uint32_t level, c
   std::packaged_task task(
       [level, box, &own = *write] { return own.sink->write(level, box, own.voxels.view()); });
   std::future outcome = task.get_future();
-  std::jthread writer = start_thread([write, task = std::move(task)]() mutable {
+  auto started = try_start_thread([write, task = std::move(task)]() mutable {
     task();
     const std::scoped_lock lock(write->mutex);
     write->ended = true;
     write->changed.notify_one();
   });
+  std::jthread writer = MT_TRY(std::move(started));
   std::stop_source unwanted;
   const std::stop_callback on_outage(outage, [&] { unwanted.request_stop(); });
   const std::stop_callback on_cancel(cancel, [&] { unwanted.request_stop(); });

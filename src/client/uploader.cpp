@@ -1,8 +1,8 @@
 #include "client/uploader.h"
 
 #include "base/checksum.h"
-#include "base/shared_state.h"
 #include "base/sleep.h"
+#include "base/threads.h"
 #include "client/uploader_links.h"
 #include "ops/blob_batch.h"
 
@@ -120,7 +120,7 @@ void Uploader::keep_alive() {
         });
   }
   if (!shared_->troubled || mending_.exchange(true)) return;
-  mender_ = start_thread([this](const std::stop_token& ending) {
+  auto mender = try_start_thread([this](const std::stop_token& ending) {
     const std::scoped_lock alone(layout_mutex_);
     std::stop_source either;
     const auto stop = [&] { either.request_stop(); };
@@ -129,6 +129,8 @@ void Uploader::keep_alive() {
     std::ignore = mend(either.get_token());
     mending_ = false;
   });
+  if (mender) mender_ = *std::move(mender);
+  if (!mender) mending_ = false;  // The next call tries again.
 }
 
 Result<> Uploader::open(const std::stop_token& stop) {

@@ -111,7 +111,7 @@ void Peers::on_handshake(Peer& peer, Time now) {
 
 void Peers::on_lost(Peer& peer, const Error& reason, Time now) {
   peer.probed_at = peer.probed_at.value_or(now);
-  peer.lost_at = peer.lost_at.value_or(now);
+  if (!peer.lost_at || peer.heard_at - peer.dialled_at >= Deadline::kWait) peer.lost_at = now;
   peer.dialled_at = now;
   peer.refused = true;
   peer.leaving = false;

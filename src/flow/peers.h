@@ -57,7 +57,7 @@ struct Peer {
   Time alive_at;                  // It ran at this time or later. Its bytes can take long to be heard.
   std::optional<Time> probed_at;  // The first probe that it has not answered.
   Duration probe_took{};          // The last that it did answer.
-  std::optional<Time> lost_at;    // The first break of its connection since it last did some work.
+  std::optional<Time> lost_at;  // The first break of its connection since it last did work, or stood a while.
   Time dialled_at;
   Time knocked_at;
   Time queued_at;          // When it last had a handshake of this client's in its queue.

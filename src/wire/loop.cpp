@@ -11,7 +11,7 @@
 #include <utility>
 
 #include "base/floating_point.h"
-#include "base/shared_state.h"
+#include "base/threads.h"
 
 namespace microtome::wire {
 namespace {
@@ -106,13 +106,18 @@ Result<std::unique_ptr<Loop>> Loop::start(const char* thread_name) {
   if (base == nullptr) return fail_errno(Code::internal, "cannot start a network thread");
   std::unique_ptr<Loop> loop(new Loop(base, std::move(bell)));
   loop->rung_.enable(true);
-  loop->thread_ = std::thread([base, thread_name, self = loop.get()] {
+  const auto run = [base, thread_name, self = loop.get()] {
     const DefaultFloatingPoint exact;
     self->thread_id_ = std::this_thread::get_id();
     ::pthread_setname_np(::pthread_self(), thread_name);
     event_base_dispatch(base);
     for (Task& task : self->at_stop_) task();
-  });
+  };
+  try {
+    loop->thread_ = std::thread(run);
+  } catch (const std::system_error&) {
+    return no_thread();
+  }
   return loop;
 }
 

@@ -1,35 +1,13 @@
 // A process that can start no thread.
 #include <gtest/gtest.h>
-#include <pthread.h>
 
 #include <latch>
 
+#include "base/no_threads.h"
 #include "base/parallel.h"
 
 namespace microtome {
 namespace {
-
-// While it lives, a new thread asks for a stack that cannot be mapped.
-class NoThreads {
- public:
-  NoThreads() {
-    ::pthread_getattr_default_np(&usual_);
-    pthread_attr_t huge;
-    ::pthread_attr_init(&huge);
-    ::pthread_attr_setstacksize(&huge, 1UZ << 60);
-    ::pthread_setattr_default_np(&huge);
-    ::pthread_attr_destroy(&huge);
-  }
-  NoThreads(const NoThreads&) = delete;
-  NoThreads& operator=(const NoThreads&) = delete;
-  ~NoThreads() {
-    ::pthread_setattr_default_np(&usual_);
-    ::pthread_attr_destroy(&usual_);
-  }
-
- private:
-  pthread_attr_t usual_{};
-};
 
 TEST(Shortage, APoolMakesDoWithTheThreadThatItHas) {
   std::latch released(1);

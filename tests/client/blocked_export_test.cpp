@@ -3,13 +3,12 @@
 
 #include <atomic>
 #include <csignal>
-#include <cstdlib>
 #include <future>
 #include <mutex>
 #include <thread>
 
 #include "catalog/directory.h"
-#include "cluster/local/local.h"
+#include "client/two_nodes.h"
 #include "formats/phantom_source.h"
 #include "microtome/files.h"
 
@@ -79,24 +78,8 @@ bool eventually(const std::function<bool()>& condition) {
   return false;
 }
 
-// Two nodes, so that they are the holders of every extent.
-class BlockedExport : public testing::Test {
+class BlockedExport : public TwoNodes {
  protected:
-  void SetUp() override {
-    ::setenv("MICROTOME_BIN", PROGRAM, 1);  // NOLINT(concurrency-mt-unsafe)
-    const auto cluster =
-        cluster::LocalCluster::create(folder_, {.nodes = 2, .disks = 1, .cache_mb = 16, .gateway = false});
-    ASSERT_TRUE(cluster) << cluster.error().message;
-    const auto up = cluster->up();
-    ASSERT_TRUE(up) << up.error().message;
-  }
-  void TearDown() override {
-    if (const auto cluster = open()) (void)cluster->down();
-    remove_all(folder_);
-  }
-
-  [[nodiscard]] Result<cluster::LocalCluster> open() const { return cluster::LocalCluster::open(folder_); }
-
   void signal_nodes(int signal) const {
     for (const NodeId node : {0, 1}) {
       const auto pid = open().value().node_pid(node);
@@ -128,8 +111,6 @@ class BlockedExport : public testing::Test {
     EXPECT_TRUE(!exported && exported.error().code == Code::unavailable);
     return ended_in_time;
   }
-
-  const Path folder_ = Path(testing::TempDir()) / fmt::format("microtome-export-{}", ::getpid());
 };
 
 TEST_F(BlockedExport, InterruptsItsSinkAndFailsWithinTwoSecondsWhenBothHoldersFreeze) {

@@ -30,6 +30,23 @@ TEST(Peers, ARecentQueueDoesNotTakeAHeldBackRequestPastTwoSeconds) {
   }
 }
 
+// A long read only pings a node until its extents' turn comes.
+TEST(Peers, ABreakLongAgoDoesNotShortenTheWaitAfterAnother) {
+  for (const Duration stood : {200ms, 5000ms}) {
+    DeafPort port;
+    Peers peers(port);
+    const Time asked_at = Time() + 1h;
+    const Time lost_again_at = asked_at + 2s + stood;
+    peers.on_lost(peers[0], {Code::unavailable, "reset"}, asked_at);
+    peers.on_lost(peers[0], {Code::unavailable, "refused"}, asked_at + 2s);
+    peers.on_heard(peers[0], lost_again_at);
+    Peers::on_alive(peers[0], lost_again_at);
+    peers.on_lost(peers[0], {Code::unavailable, "reset"}, lost_again_at);
+    EXPECT_EQ(peers.given_up(peers[0], {asked_at}, lost_again_at + 100ms), stood < Deadline::kWait);
+    EXPECT_TRUE(peers.given_up(peers[0], {asked_at}, lost_again_at + 1600ms));
+  }
+}
+
 TEST(Peers, ANodeWithSlowDisksGetsLittleOfTheNextSlicesAndRecoversLater) {
   DeafPort port;
   Peers peers(port);
