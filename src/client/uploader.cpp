@@ -129,8 +129,11 @@ void Uploader::keep_alive() {
     std::ignore = mend(either.get_token());
     mending_ = false;
   });
-  if (mender) mender_ = *std::move(mender);
-  if (!mender) mending_ = false;  // The next call tries again.
+  if (mender) {
+    mender_ = *std::move(mender);
+  } else {
+    mending_ = false;  // The next call tries again.
+  }
 }
 
 Result<> Uploader::open(const std::stop_token& stop) {
