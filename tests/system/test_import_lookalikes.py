@@ -1,6 +1,7 @@
 """`microtome import` neither skips nor replaces a scan for looking like another."""
 
 import json
+import shutil
 
 import numpy as np
 import pytest
@@ -41,14 +42,20 @@ def test_neither_of_two_scans_that_name_one_file_is_replaced_on_a_guess(cluster,
     assert names(cluster.json("import", archive, "--replace-changed"), "imported") == [name]
 
 
-def test_the_same_chunk_in_another_place_is_another_scan(cluster, tmp_path):
-    chunk = np.pad(np.full((4, 4, 4), 7, np.uint8), 2)
+def write_mask(folder, place, value):
+    """A Zarr of two chunks, of which only the one at `place` is there. Returns that."""
+    chunk = np.pad(np.full((4, 4, 4), value, np.uint8), 2)
     array = {"zarr_format": 2, "shape": [8, 8, 16], "chunks": [8, 8, 8], "dtype": "|u1", "order": "C"}
+    folder /= f"{place}.zarr"
+    folder.mkdir(parents=True)
+    (folder / ".zarray").write_text(json.dumps(array | {"compressor": None, "fill_value": 0}))
+    (folder / f"0.0.{place}").write_bytes(chunk.tobytes())
+    return chunk
+
+
+def test_the_same_chunk_in_another_place_is_another_scan(cluster, tmp_path):
     for place in range(2):
-        folder = tmp_path / f"masks/{place}.zarr"
-        folder.mkdir(parents=True)
-        (folder / ".zarray").write_text(json.dumps(array | {"compressor": None, "fill_value": 0}))
-        (folder / f"0.0.{place}").write_bytes(chunk.tobytes())
+        chunk = write_mask(tmp_path / "masks", place, 7)
     scans = names(cluster.json("import", tmp_path / "masks", "--jobs", 1), "imported")
     masks = {np.pad(chunk, [(0, 0), (0, 0), side]).tobytes() for side in [(0, 8), (8, 0)]}
     assert {exported(cluster, name) for name in scans} == masks
@@ -120,3 +127,42 @@ def test_a_blank_mask_is_stored_though_another_subjects_was_purged(cluster, tmp_
         write_nrrd(tmp_path / subject / "mask.nrrd", np.zeros((3, 4, 7), np.int16))
         assert names(cluster.json("import", tmp_path / subject, "--name", subject), "imported") == [subject]
         cluster("rm", subject, "--purge")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removal keeps only a hash of the bytes")
+def test_a_chunk_of_a_removed_scan_in_another_place_is_another_scan(cluster, tmp_path):
+    write_mask(tmp_path, 0, 9)
+    cluster("rm", *names(cluster.json("import", tmp_path), "imported"))
+    write_mask(tmp_path, 1, 9)
+    assert len(cluster.json("import", tmp_path)["imported"]) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it may be the removed stack, with other slices"
+)
+def test_a_new_stack_is_stored_though_a_removed_ones_files_are_gone(cluster, tmp_path):
+    for axis in range(2):
+        write_stack(tmp_path, 269, axis)
+    first = cluster.json("import", tmp_path)["imported"][0]["name"]
+    axis = [volume_of(n)[:4].sum() for n in range(2)].index(
+        np.frombuffer(exported(cluster, first), np.int16).sum()
+    )
+    cluster("rm", first)
+    shutil.rmtree(tmp_path / str(axis))
+    write_stack(tmp_path, 269, 2)
+    assert len(cluster.json("import", tmp_path)["imported"]) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its attributes are all that names a scan's file"
+)
+def test_a_scan_with_the_attributes_of_a_removed_import_is_not_replaced(cluster, tmp_path):
+    archive = tmp_path / "archive"
+    write_nrrd(archive / "scan.nrrd", volume_of(270))
+    (name,) = names(cluster.json("import", archive), "imported")
+    write_nrrd(tmp_path / "edited.nrrd", volume_of(271))
+    tags = [f"--tag={key}={value}" for key, value in cluster.json("info", name)["attributes"].items()]
+    cluster("ingest", tmp_path / "edited.nrrd", "--name", "edited-271", *tags)
+    cluster("rm", name)
+    write_nrrd(archive / "scan.nrrd", volume_of(272))
+    assert "edited-271" not in names(cluster.json("import", archive, "--replace-changed"), "imported")
