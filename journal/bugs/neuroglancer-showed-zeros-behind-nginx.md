@@ -8,6 +8,8 @@
 
 **Test.** `test_a_page_can_read_the_error_for_a_chunk_behind_nginx`, which failed with the earlier block. With Neuroglancer itself, the first case then showed 77 throughout.
 
+**It came back** before the release, and a second model as tester found the test failing. The block for several gateways had meanwhile gained a location with an error page of its own, for repeats, and nginx then inherits none. It also gives a request only one error page unless told otherwise, so a repeat that failed got the bare 504. That location now names both pages, and allows a second. The test's new case, `frozen gateways`, failed without the latter.
+
 **Cost.** Operators must take the new block.
 
 **Still open.** With no proxy, or when the reader's own network fails, the browser gets no answer at all, and Neuroglancer shows zeros until the page is reloaded. No server can mend that. `test_a_gateway_that_stops_with_no_proxy_before_it_leaves_no_zeros` is expected to fail.

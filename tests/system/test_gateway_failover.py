@@ -150,7 +150,7 @@ def test_a_request_whose_gateway_has_just_lost_the_nodes_goes_on_through_another
         connect(site, proxy).open("ct")
 
 
-@pytest.mark.parametrize("fault", ["outage", "no gateway"])
+@pytest.mark.parametrize("fault", ["outage", "no gateway", "frozen gateways"])
 def test_a_page_can_read_the_error_for_a_chunk_behind_nginx(site, fault):
     """Neuroglancer shows zeros for a chunk whose answer the browser withholds, and retries only some statuses."""
     folder, origin = nginx_folder(site), "http://localhost:1"
@@ -161,6 +161,8 @@ def test_a_page_can_read_the_error_for_a_chunk_behind_nginx(site, fault):
         if fault == "outage":
             site.kill_all()
             wait_until(lambda: proxy.get("/healthz").status != 200)
+        elif fault == "frozen gateways":  # The request fails only when it is repeated.
+            freeze(*(gateway.pid for gateway in gateways))
         else:
             for gateway in gateways:
                 os.kill(gateway.pid, signal.SIGKILL)
