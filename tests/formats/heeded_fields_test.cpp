@@ -148,7 +148,8 @@ TEST_F(HeededFields, OtherWordsForTheUsualZarrAxesAddNothing) {
   for (const std::string names :
        {R"(["depth", null, null])", R"([null, "row", "col"])", R"(["Slice", null, "x"])"})
     EXPECT_EQ(loaded(zarr("a", R"({"dimension_names": )" + names + "}")).volume.dims, (Dims{2, 3, 4}));
-  for (const std::string names : {R"([null, "col", "row"])", R"(["wavelength", null, null])"})
+  for (const std::string names : {R"([null, "col", "row"])", R"(["wavelength", null, null])",
+                                  R"([null, null, "c"])", R"(["s", null, null])"})
     EXPECT_TRUE(refused(zarr("a", R"({"dimension_names": )" + names + "}"), {"axis"}));
 }
 

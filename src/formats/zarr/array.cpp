@@ -116,14 +116,17 @@ Result<Shape> transposed(const Shape& order, const Json& codec) {
 
 // A null is an axis with no name. If the others are where an array without names has them, they add nothing.
 std::vector<std::string> axis_names(const Json& stated) {
-  constexpr std::array<std::string_view, 5> kUsual{"x columns cols width", "y rows height",
-                                                   "z depth slices planes sections", "channels", "time"};
+  // Initials would be guesses: c may be a column or a channel, and s a slice or a sample.
+  constexpr std::array<std::string_view, 5> kUsual{"x col cols column columns width", "y row rows height",
+                                                   "z depth slice slices plane planes section sections",
+                                                   "c ch chan channel channels", "t time"};
   std::vector<std::string> names;
   bool usual = stated.size() <= kUsual.size();
   for (const Json& name : stated) {
     names.push_back(name.is_string() ? name.get<std::string>() : "");
-    const auto is_meant = [&](std::string_view word) { return word.starts_with(lower(names.back())); };
-    usual = usual && std::ranges::any_of(split(kUsual[stated.size() - names.size()]), is_meant);
+    const std::string word = lower(names.back());
+    usual =
+        usual && (word.empty() || std::ranges::count(split(kUsual[stated.size() - names.size()]), word) > 0);
   }
   if (usual && std::ranges::count(names, "") > 0) names.clear();
   return names;
