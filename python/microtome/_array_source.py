@@ -98,6 +98,14 @@ def _stated(options: ArrayOptions) -> dict[str, Any]:
     return stated
 
 
+def _is_in_storage(array: Any) -> bool:
+    """Whether another program can write to it, as to a memory map, to Zarr's store or to h5py's file."""
+    if isinstance(array, np.ndarray):
+        return isinstance(array, np.memmap) or _is_in_storage(array.base)
+    # Dask's `store` is a method, and a second read of its array would repeat the computation.
+    return any(hasattr(array, place) and not callable(getattr(array, place)) for place in ("store", "file"))
+
+
 class ArraySource:
     """Reads the array piece by piece, so that a lazy one (dask, zarr, h5py) is never whole in memory."""
 
@@ -116,8 +124,7 @@ class ArraySource:
             raise InvalidError(f"an array's sides can be at most {_LONGEST_SIDE} voxels, not {shape}")
         volume |= {"dims": shape[2::-1], "type": self._type}
         self.any_box = isinstance(array, np.ndarray)  # Others may not be thread-safe.
-        # Another program can write to a memory map, to Zarr's store or to h5py's file.
-        self.in_storage = isinstance(array, np.memmap) or hasattr(array, "store") or hasattr(array, "file")
+        self.in_storage = _is_in_storage(array)
         self.fingerprint = text(options.get("fingerprint") or "", "fingerprint")
         self._failure: BaseException | None = None
         try:

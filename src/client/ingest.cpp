@@ -149,9 +149,12 @@ Result<bool> is_sound(const Client::Parts& parts, const ScanInfo& scan, bool rea
                              [&] { return parts.directory->within({stop})->call("scan.copies", request); });
   };
   // Holders of 0.6.0 refuse to read, so the verdict is that of the indexes, in which the reads note damage.
-  for (std::uint64_t from = 0; read; read = from != 0) {
-    const Json run = MT_TRY(ask({{"read", true}, {"from", from}}));
-    from = run.value("next", std::uint64_t{0});
+  for (Json request{{"read", true}}; read;) {
+    const Json run = MT_TRY(ask(request));
+    const std::uint64_t next = run.value("next", std::uint64_t{0});
+    // Each run would wait for a hung holder anew, and a node of 0.7.0 cannot leave one out.
+    read = next != 0 && (run.contains("silent") || run.value("whole", false));
+    request.update({{"from", next}, {"silent", run.value("silent", Json::array())}});
   }
   const Json copies = MT_TRY(ask(Json::object()));
   // A node of 0.6.0 says only whether it is whole.

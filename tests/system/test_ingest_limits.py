@@ -8,7 +8,7 @@ import subprocess
 
 import numpy as np
 import pytest
-from conftest import wait_until
+from conftest import freeze, wait_until
 from PIL import Image
 from test_backups import copies
 from test_drafts import raw_file
@@ -35,6 +35,20 @@ def test_a_repeated_share_does_not_report_a_rotten_scan_as_committed(start_clust
     assert cluster.json(*command, "0/2")["version"] == 2
 
 
+def test_a_repeated_share_does_not_wait_for_a_hung_holder_in_each_run_of_reads(start_cluster):
+    cluster = start_cluster(nodes=3)
+    cluster("settings", "--lost-after-s", 3600)
+    # Its 2,048 extents take over 40 runs, and each wait would take seconds.
+    command = ["ingest", "phantom:1", "--dims", "1024,1024,33", "--name", "a", "--share"]
+    cluster(*command, "0/2")
+    cluster(*command, "1/2")
+    freeze(cluster.pid(2))
+    try:
+        assert cluster.json(*command, "0/2", timeout=90)["version"] == 1
+    finally:
+        cluster.resume(2)
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
 def test_another_users_paused_copy_does_not_look_finished(cluster, tmp_path):
     path = tmp_path / "a.raw"
@@ -50,6 +64,16 @@ def test_another_users_paused_copy_does_not_look_finished(cluster, tmp_path):
             check=False,
         )
     assert "open for writing" in done.stdout
+
+
+@known("a finished file that ends in zeros looks the same")
+def test_a_paused_copy_whose_writer_and_holes_cannot_be_seen_does_not_look_finished(cluster, tmp_path):
+    path = tmp_path / "a.raw"
+    path.write_bytes((b"a" * 4096).ljust(64**3, b"\0"))  # As NFS before 4.2 shows another machine's copy.
+    done = cluster("ingest", path, "--dims", "64,64,64", "--type", "uint8", "--dry-run", status=None)
+    if done.returncode == 0 and "writ" not in done.stdout + done.stderr:
+        pytest.fail("there is no refusal and no doubt")
+    assert "writ" in done.stdout + done.stderr
 
 
 @known("a count from 1 has the same names")
@@ -113,6 +137,34 @@ def test_an_array_that_changes_during_its_ingest_is_refused(cluster, kind):
         with pytest.raises(mt.InvalidError, match="changed while"):
             client.ingest(kind, array)
         assert client.ingest(kind, array)[...].all()
+
+
+def test_a_plain_view_of_a_memory_map_that_changes_is_refused(cluster, tmp_path):
+    mapped = np.memmap(tmp_path / "a.raw", "u1", "w+", shape=(40, 8, 8))
+
+    class View(np.ndarray):
+        def __getitem__(self, box):
+            piece, mapped[...] = mapped[box].copy(), 1
+            return piece
+
+    with mt.connect(cluster.dir) as client, pytest.raises(mt.InvalidError, match="changed while"):
+        client.ingest("view", np.asarray(mapped).view(View))
+
+
+def test_a_computed_array_is_not_computed_twice(cluster):
+    planes = []
+
+    class Computed(Rewritten):
+        def store(self):
+            """Dask's arrays have this method."""
+
+        def __getitem__(self, box):
+            planes.extend(range(self.shape[0])[box[0]])
+            return np.ones(self.shape, "u1")[box]
+
+    with mt.connect(cluster.dir) as client:
+        client.ingest("once", Computed())
+    assert planes == list(range(300))
 
 
 @known("only a NIfTI export's values are checked")

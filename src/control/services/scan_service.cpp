@@ -151,7 +151,7 @@ Result<Json> state(const Context& context, const wire::Principal& who, const Jso
 
 // Whether the version is current, and every holder says now that it has a good copy of all its share.
 // With `read` they first read their copies of one run of extents, and `next` is the `from` of the next run,
-// or 0.
+// or 0. The holders in `silent` are not asked, and the reply's list adds those that did not answer.
 Result<Json> copies(const Context& context, const wire::Principal& who, const Json& in) {
   const auto record =
       MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.commit.record;
@@ -165,13 +165,19 @@ Result<Json> copies(const Context& context, const wire::Principal& who, const Js
     request.from = std::min(in.value("from", std::uint64_t{0}), extents);
     request.end = std::min(request.from + (kReadsPerNode * waits.size()), extents);
   }
+  for (const NodeId node : in.value("silent", std::vector<NodeId>())) waits.erase(node);
   const auto held = locate(context, request, waits);
   const auto complete = [](const auto& node) { return node.second.lacks.ids.empty(); };
   // It is `sound` if that holds but for silent holders, who are too few to have every copy of an extent.
-  const std::size_t silent = waits.size() - held.size();
-  const bool sound = silent < record->layout.copies() && std::ranges::all_of(held, complete);
-  return Json{
-      {"whole", sound && silent == 0}, {"sound", sound}, {"next", request.end < extents ? request.end : 0}};
+  std::vector<NodeId> silent;
+  for (const NodeId node : placement->nodes()) {
+    if (!held.contains(node)) silent.push_back(node);
+  }
+  const bool sound = silent.size() < record->layout.copies() && std::ranges::all_of(held, complete);
+  return Json{{"whole", sound && silent.empty()},
+              {"sound", sound},
+              {"silent", silent},
+              {"next", request.end < extents ? request.end : 0}};
 }
 
 // It is done once a replicated entry shows that the version was deleted, whoever made it so. A correction or
