@@ -230,6 +230,25 @@ def test_a_rebuild_waits_for_three_silent_nodes_unless_forced(start_cluster):
     assert cluster.json("info", "a")["version"] == 1
 
 
+def test_a_forced_rebuild_through_a_lone_node_repeats_no_number(start_cluster):
+    cluster = start_cluster(disks=1)
+    ingest_array(cluster, "a", noise(14))
+    snapshot = cluster.snapshot(0)
+    ingest_array(cluster, "b", noise(15))
+    cluster.kill_all()
+    cluster.wipe(1, 2, 3)
+    cluster.roll_back(0, snapshot)
+    with cluster.popen("node", "--dir", cluster.node_dir(0), stderr=subprocess.DEVNULL) as alone:
+        try:
+            for command in (["catalog", "reset", "--dir", cluster.node_dir(0)], ["rebuild", "--force"]):
+                wait_until(lambda command=command: cluster(*command, status=None).returncode == 0, 60)
+        finally:
+            alone.kill()
+    cluster.kill_all()
+    cluster.up()
+    assert cluster.json("ingest", "phantom:1", "--name", "b", "--dims", "9,9,9")["version"] > 10**12
+
+
 @pytest.mark.parametrize("records", ["kept", "lost"])
 def test_a_rolled_back_catalog_shows_no_old_version_while_the_new_markers_are_away(
     start_cluster, tmp_path, records

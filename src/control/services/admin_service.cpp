@@ -318,12 +318,13 @@ Result<Json> rebuild_now(const Context& context, const wire::Principal& who, con
   wire::audit_change(who, fmt::format("asked for a rebuild with {}", dump(in)));
   auto rebuilt = rebuild(context, false);
   if (force && (!rebuilt || !context.view.get()->tolerates(rebuilt->silent))) {
-    if (!who.doubted()) MT_TRY(skip_version_numbers(context));  // A doubted token gives up no node.
+    MT_TRY(skip_version_numbers(context));  // Also for a doubted token, since the catalog opens for it too.
     rebuilt = rebuild(context, true);
   }
   const RebuildReport report = MT_TRY(std::move(rebuilt));
   const bool heard = context.view.get()->tolerates(report.silent);
   if (!force && !heard) return too_silent(*context.view.get(), report.silent);
+  // A doubted token gives up no node.
   if (force && !heard && !who.doubted()) MT_TRY(give_up_commits(context, report.silent));
   Json out = report;
   out["unmarked_versions"] = MT_TRY(find_unaccounted(context, discard)).size();
