@@ -30,7 +30,7 @@ Paths name patients, so only their hashes are stored, and nothing can look wheth
 A hash of the Patient ID beside the scan would let any reader check a guess. So the importer searches by `patient_key`, and the catalog
 compares pseudonyms. Only whether the files named a patient is recorded. For the same reason a lasting id leaves the patient out. When a name loses a
 DICOM scan, the catalog keeps its depth, and 16 bits each of its pseudonym's hash and of its CRC, in one more word of `former_imports`. A series with its UIDs is another's only
-if the pseudonym differs and no run of that many planes has the CRC. A field of its own would have needed a format level, and an id made of the pseudonym would revive a purged series under a corrected Patient ID.
+if the pseudonym differs and no run of that many planes has the CRC. A second word has 22 bits of the CRC of each end image, and a series that has one of those is reported. A field of its own would have needed a format level, and an id made of the pseudonym would revive a purged series under a corrected Patient ID.
 
 ## What it costs
 

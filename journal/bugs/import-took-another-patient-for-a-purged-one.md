@@ -8,6 +8,6 @@
 
 **Test.** `test_another_patient_with_the_uids_of_a_purged_series_is_stored` and `test_a_second_echo_is_not_taken_for_the_removed_first`, which fail on 0.7.0. Another test sends the purged images again under another Patient ID.
 
-**Cost.** One more catalog call for a new DICOM scan. Another patient's series with fewer slices than the purged one is reported, and needs `ingest`. Purged images can return under another Patient ID if they are no run of the new planes, as when the gaps between them are filled.
+**Cost.** One more catalog call for a new DICOM scan. Another patient's series with fewer slices than the purged one is reported, and needs `ingest`. This fix let purged images return, which [was mended](purged-images-returned-under-another-patient-id.md).
 
 **What failed.** The first likeness had no depth. So a part of a purged series was stored again if it came under another Patient ID.

@@ -1,11 +1,17 @@
 // What a name remembers of a DICOM scan that it has lost, so that an importer can tell other series with the
 // same UIDs from it. That is one word, which precedes the hash of the scan's import_id in `former_imports`.
-// Earlier releases take it for one more hash, and it is too short to name a patient.
+// Another may precede that, for the scan's end images. Earlier releases take them for more hashes, and they
+// are too short to name a patient.
 #pragma once
+
+#include <charconv>
 
 #include "catalog/record.h"
 
 namespace microtome::catalog {
+
+// An attribute that holds the CRCs of a DICOM scan's first and last images, as 16 hex digits.
+inline constexpr const char* kImportEnds = "import_ends";
 
 class Likeness {
  public:
@@ -14,6 +20,21 @@ class Likeness {
       : word_(kTag.with(version_id("likeness", import_hash)) | patient_of(scan.attributes, import_hash) |
               kDepth.with(scan.volume.dims[2] <= kDepth.most() ? scan.volume.dims[2] : 0) |
               kCrc.with(scan.voxels_crc32)) {}
+
+  // The word for the end images, which belongs to this word as this one does to the hash.
+  [[nodiscard]] std::optional<Likeness> ends_of(const ScanInfo& scan) const {
+    const auto found = scan.attributes.find(kImportEnds);
+    if (found == scan.attributes.end()) return std::nullopt;
+    std::uint64_t crcs = 0;
+    if (const std::string& text = found->second;
+        std::from_chars(text.data(), text.data() + text.size(), crcs, 16).ec != std::errc())
+      return std::nullopt;
+    return Likeness(kTag.with(version_id("likeness", word_)) | kFirst.with(crcs >> 32) | kLast.with(crcs));
+  }
+  // For such a word.
+  [[nodiscard]] bool has_end(std::uint32_t crc) const {
+    return kFirst.of(word_) == kFirst.cut(crc) || kLast.of(word_) == kLast.cut(crc);
+  }
 
   [[nodiscard]] std::uint64_t word() const { return word_; }
   [[nodiscard]] bool belongs_to(std::uint64_t import_hash) const {
@@ -48,6 +69,8 @@ class Likeness {
   static constexpr Field kPatient{28, 16};
   static constexpr Field kDepth{16, 12};
   static constexpr Field kCrc{0, 16};
+  static constexpr Field kFirst{22, 22};
+  static constexpr Field kLast{0, 22};
 
   static std::uint64_t patient_of(const Attributes& attributes, std::uint64_t import_hash) {
     const auto found = attributes.find("pseudonym");
@@ -57,5 +80,14 @@ class Likeness {
 
   std::uint64_t word_;
 };
+
+// Takes a hash out of a list of former imports, with the words that belong to it.
+inline void forget_import(std::vector<std::uint64_t>& list, std::uint64_t hash) {
+  const auto last = std::ranges::find(list, hash);
+  if (last == list.end()) return;
+  auto first = last;
+  while (first != list.begin() && Likeness(first[-1]).belongs_to(*first)) --first;
+  list.erase(first, last + 1);
+}
 
 }  // namespace microtome::catalog

@@ -104,7 +104,16 @@ Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_remov
   if (replacing) MT_TRY(check_sole_heir());
   if (replacing && kin_[0].relation != Relation::grown && drops_options(candidate_, kin_[0].scan))
     MT_TRY(check_no_conflict({kin_[0].scan, Relation::read_otherwise}));
-  if (replacing && !candidate_.id_is_of_bytes) return ingest(kin_[0].scan.name, &kin_[0].scan, transfer);
+  if (replacing && !candidate_.id_is_of_bytes) {
+    MT_TRY(check_revives_nothing(kin_[0].scan));
+    return ingest(kin_[0].scan.name, &kin_[0].scan, transfer);
+  }
+  if (replacing && !earlier_scan_.empty()) {
+    return formats::refuse(item_.path,
+                           "is the file of {}, and has moved to the path of {}; if it belongs in that scan, "
+                           "use ingest --replace",
+                           dump(earlier_scan_), dump(kin_[0].scan.name));
+  }
   MT_TRY(choose_id());
   const std::optional<std::string> former = MT_TRY(former_name());
   if (replacing && former.value_or(kin_[0].scan.name) == kin_[0].scan.name)
@@ -117,7 +126,7 @@ Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_remov
   }
   if (former) return skip_removed(*former);
   if (const std::optional<Former> first = MT_TRY(find_former(beside_removed ? "" : ids_.alone));
-      first && (may_be_part_of(*first) || !MT_TRY(is_anothers(*first)))) {
+      first && (!MT_TRY(is_anothers(*first)) || MT_TRY(may_share_images(*first)))) {
     return Outcome{.kind = Kind::skipped,
                    .name = first->name,
                    .removed = true,
@@ -172,6 +181,9 @@ Result<> Filing::drop_twins() {
   };
   const auto is_this_files = [&](const Kin& kin) { return Provenance::of(kin.scan).is_same_file(now); };
   const bool shared = std::ranges::count_if(kin_, is_from_elsewhere) > 1;
+  const auto has_left = [&](const Kin& kin) { return is_from_elsewhere(kin) && is_this_files(kin); };
+  if (const auto left = std::ranges::find_if(kin_, has_left); left != kin_.end())
+    earlier_scan_ = left->scan.name;
   std::erase_if(kin_, [&](const Kin& kin) {
     return is_from_elsewhere(kin) &&
            item_.places->contains(Provenance::of(kin.scan).own_place(), item_, opened_, options_);
@@ -266,6 +278,7 @@ Result<Outcome> Filing::adopt(const ScanInfo& scan) {
   const auto id = scan.attributes.find(catalog::kImportId);
   if (id == scan.attributes.end()) {
     MT_TRY(choose_id());
+    tags = end_images();
     tags[catalog::kImportId] = ids_.own;
   } else if (candidate_.id_is_of_bytes && was.place == now.place) {
     if (id->second != ids_.own && id->second != ids_.sampled) tags[catalog::kImportId] = ids_.own;
@@ -298,11 +311,19 @@ Result<> Filing::choose_id() {
   return {};
 }
 
-// It may have grown since it was given one of these, so any plane may be that one.
-Result<std::vector<std::string>> Filing::plane_ids() {
+// It may have grown since it was given one of these, so any plane may be that one. Those that `beyond` has
+// are left out.
+Result<std::vector<std::string>> Filing::plane_ids(const ScanInfo* beyond) {
   MT_TRY(read());
   // The search starts in the middle, since the ends are often blank, as those of other scans are.
   std::vector<std::uint32_t> planes = candidate_.plane_crcs;
+  if (beyond != nullptr) {
+    const std::vector<std::uint32_t> runs = candidate_.crcs_of_runs(beyond->volume.dims[2]);
+    if (const auto run = std::ranges::find(runs, beyond->voxels_crc32); run != runs.end()) {
+      const auto first = planes.begin() + (run - runs.begin());
+      planes.erase(first, first + beyond->volume.dims[2]);
+    }
+  }
   std::ranges::rotate(planes, planes.begin() + (std::ssize(planes) / 2));
   std::erase_if(planes, [all = std::multiset(planes.begin(), planes.end())](std::uint32_t crc) {
     return all.count(crc) > 1;
@@ -350,6 +371,7 @@ Result<std::optional<Filing::Former>> Filing::find_former(const std::string& id)
   }
   Former former{*name, std::nullopt, reply["other_patient"] == true};
   if (reply.contains("likeness")) former.likeness.emplace(MT_TRY(decode<std::uint64_t>(reply["likeness"])));
+  if (reply.contains("ends")) former.ends.emplace(MT_TRY(decode<std::uint64_t>(reply["ends"])));
   return former;
 }
 
@@ -367,10 +389,55 @@ Result<bool> Filing::is_anothers(const Former& former) {
   return (former.other_patient || of_sibling) && !MT_TRY(resembles(former));
 }
 
-// No checksum shows whether a shorter series is a part of the scan.
-bool Filing::may_be_part_of(const Former& former) const {
-  return former.likeness &&
-         (former.likeness->depth() == 0 || former.likeness->depth() > candidate_.volume.dims[2]);
+// A shorter series may lie between the scan's end images. Any other that overlaps it has one of those.
+Result<bool> Filing::may_share_images(const Former& former) {
+  if (!former.likeness || former.likeness->depth() == 0 ||
+      former.likeness->depth() > candidate_.volume.dims[2])
+    return true;
+  return has_an_end_of(former);
+}
+
+// True also if that cannot be told.
+Result<bool> Filing::has_an_end_of(const Former& former) {
+  const std::vector<Path> images = single_images(item_, opened_);
+  if (!former.ends || images.empty()) return true;
+  for (const Path& image : images) {
+    if (settings_.stop.stop_requested()) return fail(Code::superseded, "interrupted");
+    if (const auto crc = crc_of_image(image); !crc || former.ends->has_end(*crc)) return true;
+  }
+  return false;
+}
+
+// Parts of a series may have been stored apart, and one that was removed must not return inside another.
+Result<> Filing::check_revives_nothing(const ScanInfo& heir) {
+  const auto refusal = [&](const std::string& name) {
+    return formats::refuse(item_.path,
+                           "may have images of {}, which was removed, so it does not replace {}; take them "
+                           "out, or use ingest --replace",
+                           dump(name), dump(heir.name));
+  };
+  const auto own = heir.attributes.find(catalog::kImportId);
+  const auto find_other = [&](const std::string& id) {
+    return find_former(own != heir.attributes.end() && own->second == id ? "" : id);
+  };
+  if (const std::optional<Former> first = MT_TRY(find_other(ids_.own))) {
+    const bool known = first->ends ? MT_TRY(has_an_end_of(*first)) : MT_TRY(resembles(*first));
+    if (known || (!first->likeness && !ids_.shared)) return refusal(first->name);
+  }
+  for (const std::string& id : MT_TRY(plane_ids(&heir))) {
+    if (const std::optional<Former> part = MT_TRY(find_other(id))) return refusal(part->name);
+  }
+  return {};
+}
+
+// The tag by which the catalog remembers them once the scan has gone.
+Attributes Filing::end_images() const {
+  const std::vector<Path> images = single_images(item_, opened_);
+  if (!candidate_.is_dicom() || images.empty()) return {};
+  const std::optional<std::uint32_t> first = crc_of_image(images.front());
+  const std::optional<std::uint32_t> last = crc_of_image(images.back());
+  if (!first || !last) return {};
+  return {{catalog::kImportEnds, fmt::format("{:08x}{:08x}", *first, *last)}};
 }
 
 Result<std::optional<std::string>> Filing::former_name(const std::string& id) {
@@ -383,9 +450,9 @@ Result<std::optional<std::string>> Filing::former_name() {
     const std::optional<Former> former = MT_TRY(find_former(id));
     if (!former) continue;
     if (!MT_TRY(is_anothers(*former))) return former->name;
-    if (!former->other_patient || !may_be_part_of(*former)) continue;
+    if (!former->other_patient || !MT_TRY(may_share_images(*former))) continue;
     return formats::refuse(item_.path,
-                           "has the UIDs of {}, which was removed, and may be a part of it under another "
+                           "has the UIDs of {}, which was removed, and may have its images under another "
                            "Patient ID; if it is another series, store it with ingest",
                            dump(former->name));
   }
@@ -394,9 +461,13 @@ Result<std::optional<std::string>> Filing::former_name() {
 
 bool Filing::replaces(const Kin& kin) const {
   if (kin.relation == Relation::grown) return true;
+  // Once its bytes have been seen elsewhere, a new file at its path may follow a move to another disk.
+  const Provenance was = Provenance::of(kin.scan);
+  const Provenance& now = candidate_.provenance;
   return settings_.replace_changed &&
          (kin.relation == Relation::changed || kin.relation == Relation::redescribed) &&
-         Provenance::of(kin.scan).own_place() == candidate_.provenance.place && !was_corrected(kin.scan);
+         was.own_place() == now.place && (was.place == now.place || was.is_same_file(now)) &&
+         !was_corrected(kin.scan);
 }
 
 // If scans with different voxels name the same files as their source, one of them is a user's own work.
@@ -502,6 +573,7 @@ Result<Outcome> Filing::ingest(const std::string& name, const ScanInfo* earlier,
   options.only_replace_version = earlier != nullptr ? earlier->version : 0;
   // Of two values for a key the first stays. A DICOM volume keeps its first id as its series grows.
   options.tags = candidate_.provenance.tags();
+  options.tags.merge(end_images());
   if (earlier == nullptr || candidate_.id_is_of_bytes || !earlier->attributes.contains(catalog::kImportId))
     options.tags.emplace(catalog::kImportId, ids_.own);
   if (earlier == nullptr) {

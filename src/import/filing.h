@@ -34,6 +34,7 @@ class Filing {
     std::string name;
     std::optional<catalog::Likeness> likeness;
     bool other_patient = false;
+    std::optional<catalog::Likeness> ends{};
   };
 
   Result<> add_kin(const std::string& filter);
@@ -45,13 +46,16 @@ class Filing {
   Result<> read();
   Result<Outcome> adopt(const ScanInfo& scan);
   Result<> choose_id();
-  Result<std::vector<std::string>> plane_ids();
+  Result<std::vector<std::string>> plane_ids(const ScanInfo* beyond = nullptr);
   Result<Outcome> skip_removed(const std::string& name);
   [[nodiscard]] Result<> check_sole_heir() const;
   Result<std::optional<Former>> find_former(const std::string& id);
   Result<bool> resembles(const Former& former);
   Result<bool> is_anothers(const Former& former);
-  [[nodiscard]] bool may_be_part_of(const Former& former) const;
+  Result<bool> may_share_images(const Former& former);
+  Result<bool> has_an_end_of(const Former& former);
+  Result<> check_revives_nothing(const ScanInfo& heir);
+  [[nodiscard]] Attributes end_images() const;
   Result<std::optional<std::string>> former_name(const std::string& id);
   Result<std::optional<std::string>> former_name();
   [[nodiscard]] bool replaces(const Kin& kin) const;
@@ -70,6 +74,7 @@ class Filing {
   Candidate candidate_;
   LastingIds ids_;
   bool beside_removed_ = false;
+  std::string earlier_scan_;        // What was stored of this very file, under a path that another has now.
   std::vector<Kin> kin_;            // The nearest comes first, once all have been compared.
   std::set<std::string> live_ids_;  // Of all the scans that were listed.
 };

@@ -27,6 +27,11 @@ bool worth_repeating(const Error& error) {
   return error.code == Code::conflict || error.code == Code::unavailable || error.code == Code::overloaded;
 }
 
+// Zip files with different images for the same places are no parts of one scan, whatever their UIDs say.
+bool has_rival_images(const Outcome& outcome) {
+  return outcome.reason.message.contains("nothing says which comes first");
+}
+
 }  // namespace
 
 // A part of the memory budget, which returns itself.
@@ -286,7 +291,7 @@ std::vector<Outcome> Importer::store_parts(const std::string& key, ZipPart own, 
                                            const std::function<void(double)>& progress) {
   const bool is_series = own.item.series != 0;
   const ZipParts::Turn turn = is_series ? zip_parts_.take_turn(key, own) : ZipParts::Turn();
-  std::vector<ZipPart> parts{std::move(own)};
+  std::vector<ZipPart> parts{own};
   std::vector<std::shared_ptr<const formats::Unpacked>> held;
   const auto add_part = [&](const File& zip) -> Result<> {
     held.push_back(MT_TRY(formats::unpack(zip.path)));
@@ -300,8 +305,15 @@ std::vector<Outcome> Importer::store_parts(const std::string& key, ZipPart own, 
     if (const Result<> added = add_part(zip); !added) return {failure(parts[0].path(), added.error())};
   }
   std::ranges::sort(parts, {}, &ZipPart::path);
-  const Item item = joined(parts);
-  std::vector<Outcome> outcomes = Job(*this, parts[0].path(), item, manner, progress).run();
+  const auto store_together = [&] {
+    const Item item = joined(parts);
+    return Job(*this, parts[0].path(), item, manner, progress).run();
+  };
+  std::vector<Outcome> outcomes = store_together();
+  if (parts.size() > 1 && std::ranges::all_of(outcomes, has_rival_images)) {
+    parts = {std::move(own)};
+    outcomes = store_together();
+  }
   for (Outcome& outcome : outcomes) {
     outcome.files.clear();
     for (const ZipPart& part : parts) {

@@ -207,6 +207,25 @@ Result<> read_voxels(Candidate& candidate, const formats::Opened& opened, const 
   return {};
 }
 
+std::vector<Path> single_images(const Item& item, const formats::Opened& opened) {
+  std::vector<Path> images;
+  for (const Path& slice : opened.files) {
+    const File* file = item.find(slice);
+    if (file != nullptr && file->several_frames) return {};
+    if (file != nullptr) images.push_back(slice);
+  }
+  return images;
+}
+
+std::optional<std::uint32_t> crc_of_image(const Path& file) {
+  formats::OpenOptions options{.threads = 1};
+  options.resample = options.round = true;
+  const auto source = formats::open_source(file, options);
+  if (!source) return std::nullopt;
+  const auto crcs = plane_crcs_of(**source, {});
+  return crcs ? std::optional(crcs->front()) : std::nullopt;
+}
+
 Result<std::optional<Attributes>> slices_give(const ScanInfo& scan, const std::set<std::string>& marks,
                                               const Item& item, const formats::Opened& opened,
                                               formats::OpenOptions options, const std::stop_token& stop) {

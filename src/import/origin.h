@@ -32,6 +32,12 @@ Result<std::vector<std::uint32_t>> plane_crcs_of(Source& source, const std::stop
 Result<> read_voxels(Candidate& candidate, const formats::Opened& opened, const formats::OpenOptions& options,
                      const std::stop_token& stop);
 
+// The files of the volume's slices, in order. There are none if a file may hold several.
+std::vector<Path> single_images(const Item& item, const formats::Opened& opened);
+
+// Of the image's values when it is read by itself, so that no other slice and no option alters it.
+std::optional<std::uint32_t> crc_of_image(const Path& file);
+
 // The attributes that the files of just these slices state, if they give the scan's voxels when they are read
 // by themselves.
 Result<std::optional<Attributes>> slices_give(const ScanInfo& scan, const std::set<std::string>& marks,

@@ -4,6 +4,7 @@
 
 #include "base/json.h"
 #include "catalog/edits.h"
+#include "catalog/likeness.h"
 #include "formats/text.h"
 #include "import/slice_sum.h"
 
@@ -286,7 +287,8 @@ Attributes Provenance::tags() const {
 }
 
 Attributes without_provenance(Attributes attributes) {
-  for (const char* key : {kSource, kStamp, kFacts, kHome, kSlices, kChunks}) attributes.erase(key);
+  for (const char* key : {kSource, kStamp, kFacts, kHome, kSlices, kChunks, catalog::kImportEnds})
+    attributes.erase(key);
   return attributes;
 }
 

@@ -153,3 +153,79 @@ def test_a_scan_of_an_earlier_release_is_followed_once_it_has_been_seen(cluster,
     assert imported(cluster, tmp_path, "--name", "earlier-{path}") == []
     (tmp_path / "a.nrrd").rename(tmp_path / "b.nrrd")
     assert imported(cluster, tmp_path, "--name", "earlier-{path}") == []
+
+
+@pytest.mark.parametrize(
+    ("series", "purged", "later"),
+    [
+        (280, [0, 2, 4, 6], range(8)),
+        (281, [0, 1, 2, 3, 6, 7], range(8)),
+        (282, range(6), range(2, 8)),
+    ],
+    ids=["interleaved", "resampled", "shifted"],
+)
+def test_purged_images_do_not_return_among_others_under_another_patient_id(
+    cluster, tmp_path, series, purged, later
+):
+    write_series(tmp_path / "purged", series, planes=purged, more=patient("P-1"))
+    cluster("rm", *imported(cluster, tmp_path / "purged", "--resample"), "--purge")
+    write_series(tmp_path / "later", series, planes=later, more=patient("P-2"))
+    assert "store it with ingest" in refusal(cluster, tmp_path / "later")
+    assert stored(cluster, series) == []
+
+
+def write_zip(tmp_path, name, series, **options):
+    write_series(tmp_path / "work" / name, series, **options)
+    return shutil.make_archive(tmp_path / "archive" / name, "zip", tmp_path / "work" / name)
+
+
+@pytest.mark.parametrize("purged", [0, 1])
+def test_a_purged_part_of_a_series_does_not_return_inside_another_part(cluster, tmp_path, purged):
+    series = 283 + purged
+    zips = [write_zip(tmp_path, str(z), series, planes=range(z, z + 4)) for z in (0, 4)]
+    scans = [name for part in zips for name in imported(cluster, part)]
+    cluster("rm", scans[purged], "--purge")
+    for folder in ("archive", "work"):
+        assert scans[purged] in refusal(cluster, tmp_path / folder)
+    assert depths(cluster, series) == [(1, 4)]
+
+
+def test_a_part_of_a_series_grows_beside_a_purged_one(cluster, tmp_path):
+    write_series(tmp_path / "first", 285, planes=range(3))
+    write_series(tmp_path / "late", 285, planes=range(3, 6))
+    (first,), (late,) = imported(cluster, tmp_path / "first"), imported(cluster, tmp_path / "late")
+    cluster("rm", first, "--purge")
+    write_series(tmp_path / "late", 285, planes=[6, 7])
+    assert imported(cluster, tmp_path / "late") == [late]
+
+
+def test_zips_with_other_images_for_the_same_places_are_scans_of_their_own(cluster, tmp_path):
+    for seed in (1, 2):
+        for z in range(8):
+            image = {0x00080018: ("UI", f"2.25.9.{seed}.{z}")}
+            write_zip(tmp_path, str(seed), 286, volume=volume_of(seed), planes=[z], more=image)
+    scans = imported(cluster, tmp_path / "archive")
+    assert {exported(cluster, name) for name in scans} == {volume_of(seed).tobytes() for seed in (1, 2)}
+    assert imported(cluster, tmp_path / "archive") == []
+
+
+def test_the_next_file_at_a_path_does_not_replace_one_that_went_to_another_disk(cluster, tmp_path):
+    write_nrrd(tmp_path / "inbox/scan.nrrd", volume_of(287))
+    (name,) = imported(cluster, tmp_path / "inbox")
+    shutil.copytree(tmp_path / "inbox", tmp_path / "done")
+    assert imported(cluster, tmp_path / "done") == []
+    write_nrrd(tmp_path / "next.nrrd", volume_of(288))
+    (tmp_path / "next.nrrd").replace(tmp_path / "inbox/scan.nrrd")
+    assert len(imported(cluster, tmp_path / "inbox", "--replace-changed")) == 1
+    assert exported(cluster, name) == volume_of(287).tobytes()
+
+
+def test_files_that_swap_their_names_do_not_replace_each_others_scans(cluster, tmp_path):
+    for seed in (289, 290):
+        write_nrrd(tmp_path / f"{seed}.nrrd", volume_of(seed))
+    scans = imported(cluster, tmp_path)
+    for old, new in [(289, 0), (290, 289), (0, 290)]:
+        (tmp_path / f"{old}.nrrd").rename(tmp_path / f"{new}.nrrd")
+    report = cluster.json("import", tmp_path, "--replace-changed", status=2)
+    assert (report["imported"], len(report["failed"])) == ([], 2)
+    assert [cluster.json("info", name)["version"] for name in scans] == [1, 1]

@@ -199,10 +199,12 @@ void note_former_import(CommitRecord& commit, const catalog::ScanRecord& record)
   const auto is_pair = [](std::uint64_t word, std::uint64_t next) {
     return catalog::Likeness(word).belongs_to(next);
   };
-  if (const auto old = std::ranges::find(list, hash); old != list.end())
-    list.erase(old - (old != list.begin() && is_pair(old[-1], hash) ? 1 : 0), old + 1);
-  if (record.info.attributes.contains("series_uid"))
-    list.push_back(catalog::Likeness(hash, record.info).word());
+  catalog::forget_import(list, hash);
+  if (record.info.attributes.contains("series_uid")) {
+    const catalog::Likeness likeness(hash, record.info);
+    if (const auto ends = likeness.ends_of(record.info)) list.push_back(ends->word());
+    list.push_back(likeness.word());
+  }
   list.push_back(hash);
   while (list.size() > kMostEnded) {  // No hash gives way to a likeness.
     const auto likeness = std::ranges::adjacent_find(list, is_pair);

@@ -29,6 +29,8 @@ Result<Json> former_name(const Context& context, const wire::Principal& who, con
   if (!in.contains("patient") || listed == commit.former_imports.begin()) return reply;
   if (const catalog::Likeness likeness(listed[-1]); likeness.belongs_to(hash)) {
     reply["likeness"] = likeness.word();
+    if (listed - 1 != commit.former_imports.begin() && catalog::Likeness(listed[-2]).belongs_to(listed[-1]))
+      reply["ends"] = listed[-2];
     reply["other_patient"] =
         likeness.is_of_other_patient(MT_TRY(with_pseudonym(context, in.at("patient"))), hash);
   }
@@ -115,10 +117,7 @@ Result<Json> former_imports(const Context& context, const TokenPrefixes& prefixe
 
 std::vector<std::uint64_t> ended_imports(const CommitRecord& commit) {
   std::vector<std::uint64_t> hashes = commit.former_imports;
-  if (!commit.record) return hashes;
-  std::erase_if(hashes, [own = import_hash(*commit.record)](std::uint64_t word) {
-    return own != 0 && (word == own || catalog::Likeness(word).belongs_to(own));
-  });
+  if (commit.record) catalog::forget_import(hashes, import_hash(*commit.record));
   return hashes;
 }
 
