@@ -22,6 +22,8 @@ The result is kept with the segment, and a call searches at most 64 MiB. Found r
 ## What it gives up
 
 Solving a checksum uses it up. A record that has also rotted silently gives a random number, and not a mismatch. So a number is believed only if it is within 16,384 of a neighbour's, or no higher than that.
-By calculation, a rotten record under a lost index passes at most once in 50,000 times, where the plain checksum passes one in four billion. It is then served only if the number is that of an extent which this node is asked for.
+By calculation, a rotten record under a lost index passes at most once in 50,000 times, where the plain checksum passes one in four billion. The first form then served it if the node was asked for that extent, and repair [copied it over the true one](bugs/rotten-record-served-as-another-extent.md).
+Now it comes after the node's other copies of the extent, and two found records with one number are both ignored. So it can be served only for an extent of which the node has no other readable record, as when that record lay in the bad sector.
+For each such extent the chance is one in four billion. A sector holds parts of two noisy extents, or about 450 blank ones.
 
 A record whose neighbours' numbers are all further away is not found. That can happen in a segment with a few scattered extents of a large scan.

@@ -73,8 +73,8 @@ std::vector<SegmentPtr> read_indexes(Context& context, Disks& disks, const std::
       continue;
     }
     std::vector<PlacedEntry> guesses = salvage_tail(source.segment->name, tails[i]);
-    if (tails[i].empty() && !lists_all_of(earlier, source.segment))
-      guesses = recover_index(context, disks, source);
+    source.searched = tails[i].empty() && !lists_all_of(earlier, source.segment);
+    if (source.searched) guesses = recover_index(context, disks, source);
     source.salvaged = true;
     if (guesses.empty()) {
       unread.push_back(source.segment);
@@ -104,17 +104,23 @@ std::shared_ptr<const Index> Index::load(Context& context, Disks& disks, const I
 void Index::sort() {
   radix_sort(entries, &Entry::extent);
   entries.shrink_to_fit();
-  const auto age = [&](const Entry& entry) {
+  const auto searched = [&](const Entry& entry) { return sources[entry.source].searched; };
+  const auto rank = [&](const Entry& entry) {
     const Segment& segment = *sources[entry.source].segment;
-    return std::tuple(segment.name.serial, segment.disk, std::uint64_t{entry.offset});
+    return std::tuple(!searched(entry), segment.name.serial, segment.disk, std::uint64_t{entry.offset});
   };
+  std::unordered_set<ExtentId> disputed;
   for (auto next = entries.begin();;) {
     const auto first = std::ranges::adjacent_find(next, entries.end(), {}, &Entry::extent);
-    if (first == entries.end()) return;
+    if (first == entries.end()) break;
     next =
         std::find_if(first, entries.end(), [&](const Entry& entry) { return entry.extent != first->extent; });
-    std::ranges::sort(first, next, std::greater(), age);
+    std::ranges::sort(first, next, std::greater(), rank);
+    if (std::count_if(first, next, searched) > 1) disputed.insert(first->extent);
   }
+  if (disputed.empty()) return;
+  std::erase_if(entries,
+                [&](const Entry& entry) { return searched(entry) && disputed.contains(entry.extent); });
 }
 
 const Index::Entry* Index::find(ExtentId extent, Condition worst) const {

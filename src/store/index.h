@@ -25,6 +25,7 @@ struct Index {
     std::shared_ptr<File> file;
     bool salvaged = false;         // Its entries are guesses from a damaged index, or incomplete.
     std::uint64_t file_stamp = 0;  // The segment's, from before the file was opened.
+    bool searched = false;         // Some entries were worked out from checksums, which so confirm nothing.
 
     [[nodiscard]] bool outdated() const { return !segment->usable() || file_stamp != segment->file_stamp(); }
   };
@@ -42,10 +43,11 @@ struct Index {
   static std::shared_ptr<const Index> load(Context& context, Disks& disks, const Inventory::Version& version,
                                            const Index* earlier);
 
-  // Puts the entries in their order. It is the last step of a load.
+  // Puts the entries in their order. It is the last step of a load. A damaged record of a searched segment
+  // may pass for any extent. So such entries come after all others, and go if two claim the same extent.
   void sort();
 
-  // The extent's entries, newest first.
+  // The extent's entries, newest first but for those of searched segments.
   [[nodiscard]] std::span<const Entry> copies_of(ExtentId extent) const;
   // The newest of the copies that are in the best condition, or null if that is worse than `worst`.
   [[nodiscard]] const Entry* find(ExtentId extent, Condition worst) const;
@@ -59,7 +61,7 @@ struct Index {
 
   Freshness freshness;
   std::vector<Source> sources;
-  std::vector<Entry> entries;  // By extent, then newest first.
+  std::vector<Entry> entries;  // By extent, then as in `copies_of`.
 };
 
 // The blob from a finished `read_of`. Tells the inventory if it is damaged or could not be read.

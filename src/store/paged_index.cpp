@@ -191,7 +191,10 @@ void PagedIndex::read_listings(Context& context, Disks& disks, std::span<Listing
                                                : salvage_tail(segments[k]->name, tails[i]);
                !guesses.empty()) {
       std::ranges::sort(guesses, {}, [](const PlacedEntry& guess) { return guess.entry.extent; });
-      *listings[k] = {{.segment = segments[k], .salvaged = true, .file_stamp = sources[k]->file_stamp},
+      *listings[k] = {{.segment = segments[k],
+                       .salvaged = true,
+                       .file_stamp = sources[k]->file_stamp,
+                       .searched = tails[i].empty()},
                       nullptr,
                       std::make_shared<const std::vector<PlacedEntry>>(std::move(guesses))};
     }
@@ -263,6 +266,7 @@ std::map<std::uint32_t, Result<Index::Source>> PagedIndex::open(Context& context
   for (std::size_t k = 0; k < closed.size(); ++k) {
     if (opened[k]) {
       opened[k]->salvaged |= listings_[closed[k]].source.salvaged;
+      opened[k]->searched = listings_[closed[k]].source.searched;
       files_[closed[k]] = opened[k]->file;
     }
     sources.at(closed[k]) = std::move(opened[k]);

@@ -1,6 +1,8 @@
 // An unreadable sector under a segment's index costs only the records that lie in it.
 #include "store/lost_index.h"
 
+#include <cstring>
+
 #include "geometry/extent.h"
 #include "store/memory_store.h"
 
@@ -27,13 +29,27 @@ class LostIndex : public MemoryStore {
     options.disks = {"a"};
     restart();
     blobs.clear();
+    add_segment(extents, depth, type);
+    name = name_of(segment("a"));
+  }
+
+  void add_segment(const std::vector<ExtentId>& extents, std::uint32_t depth,
+                   VoxelType type = VoxelType::int16) {
     const auto writer = store->write(1, 2).value();
     for (const ExtentId extent : extents) {
       const Blob blob{extent, bytes_of(blobs[extent] = coded_blob(type, extent, depth))};
       ASSERT_TRUE(writer->append({&blob, 1}));
     }
     ASSERT_TRUE(writer->seal());
-    name = name_of(segment("a"));
+  }
+
+  // Damages a record in just the way that makes it fit another extent. `first` is the segment's first.
+  void rot_into(const Path& path, ExtentId first, ExtentId extent, ExtentId other) {
+    ASSERT_NE(blobs.at(extent), blobs.at(other));
+    std::uint64_t offset = 0;
+    for (const ExtentId before : range(first, extent)) offset += kChecksumBytes + blobs.at(before).size();
+    const std::uint32_t checksum = blob_checksum(1, other, bytes_of(blobs.at(extent)));
+    files->edit(path, [&](std::string& text) { std::memcpy(&text.at(offset), &checksum, kChecksumBytes); });
   }
 
   // Those whose records touch none of the blocks that hold these bytes.
@@ -122,6 +138,34 @@ TEST_F(LostIndex, TheSearchGoesOnPastBadSectorsRotAndHoles) {
   const std::set<ExtentId> found = served();
   EXPECT_TRUE(std::ranges::includes(found, whole));
   EXPECT_EQ(offered(), found);
+}
+
+TEST_F(LostIndex, NeitherOfTwoRecordsThatFitOneExtentIsServed) {
+  store_extents(range(0, 40), 32);
+  rot_into(segment("a"), 0, 20, 10);
+  rot_into(segment("a"), 0, 5, 15);
+  files->spoil(segment("a"), name.record_bytes);
+  restart();
+  std::set<ExtentId> certain = clear_of({name.record_bytes});
+  for (const ExtentId extent : {5, 10, 15, 20}) certain.erase(extent);
+  EXPECT_EQ(served(), certain);
+  EXPECT_EQ(offered(), certain);
+}
+
+// The larger version's index is read in pages.
+TEST_F(LostIndex, ARottenRecordDoesNotHideACopyThatAnIndexLists) {
+  for (const ExtentId listed : {40U, 17'000U}) {
+    store_extents(range(0, listed), 1);
+    add_segment(range(listed, listed + 40), 32);
+    const Path newer = std::ranges::max(paths("a/segments"));
+    rot_into(newer, listed, listed + 20, listed - 10);
+    files->spoil(newer, name_of(newer).record_bytes);
+    restart();
+    std::erase_if(blobs, [&](const auto& blob) { return blob.first + 40 < listed; });
+    const std::set<ExtentId> found = served();
+    EXPECT_TRUE(found.contains(listed - 10));
+    EXPECT_TRUE(found.contains(listed + 21));
+  }
 }
 
 TEST_F(LostIndex, IsSearchedOnceAndItsSegmentIsNeverFreed) {
