@@ -1,14 +1,16 @@
-# A rename changed a corrected scan's number
+# A rename changes a corrected scan's number (open)
 
 **Found by** a model as tester. Version 2 became version 3 of a name that had had only version 1.
 
-**Cause.** The descriptions that corrections had replaced go with the scan, and took their numbers first.
+**Cause.** The descriptions that corrections have replaced go with the scan, and take their numbers first.
 
-**Fix.** The scan keeps its number. Descriptions that find none free below it get the ones above, and later versions pass over those. Dropping them would have ended their undo, and keeping their own numbers would have repeated some.
+**What was tried.** The scan kept its number, and descriptions that found none free below it got the ones above. At first a purge or a
+further rename freed those numbers, and a run of racing edits saw one number on two scans. They were then kept as a gap in `skips`.
+But release 0.7.0 gives out the number after the scan's own, whatever `skips` says, and another model as tester saw a number repeat in a
+mixed cluster. That is worse than the bug, so the fix was undone before any release had it.
 
-The first fix looked for those numbers among the deleted versions, so a purge or a further rename freed them. A run of racing edits
-then saw one number on two scans. They are now kept as a gap in `skips`: `Renames.SpendTheNumberThatADescriptionGetsAboveTheScansOwn`.
+Waiting until every node is upgraded would not do, since a node may go back. Dropping the descriptions would end their undo, and keeping
+their own numbers would repeat some. So a fix needs a new format level.
 
-**Test.** `Renames.KeepACorrectedScansNumberAndEveryUndoUnderAUsedName`. The expected failure that it replaces showed the bug.
-
-**Cost.** A deleted version can have a higher number than the current one. A node of 0.7.0 or older can give that number again, and `undelete` then takes the later of the two.
+**Test.** `test_a_corrected_scan_keeps_its_number_under_a_used_name` is expected to fail.
+`Renames.GiveNoDescriptionANumberAboveTheScansOwn` guards against the undone fix.

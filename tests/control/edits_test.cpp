@@ -333,7 +333,7 @@ TEST(Rename, TakesAlongWhatACorrectionReplaced) {
       const auto first = stage.ingest("a");
       edited(stage, "a", respacing());
       edited(stage, "a", renaming("b"));
-      EXPECT_EQ(deleted(stage, "b"), name_was_used ? (Versions{1, 3}) : Versions{1});
+      EXPECT_EQ(deleted(stage, "b"), name_was_used ? (Versions{1, 2}) : Versions{1});
       const auto back = edited(stage, "b", {Edit::Kind::undelete});
       EXPECT_EQ(std::pair(back.id(), scan_digest(back.info)), std::pair(first.id(), scan_digest(first.info)));
     });

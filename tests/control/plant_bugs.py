@@ -213,7 +213,7 @@ BUGS = [
         "return undo_abandonment(row);",
         "break;",
     ),
-    ("give numbers again", "names/versions.cpp", "settings.version_floor,", "std::uint64_t{0},"),
+    ("give numbers again", "names/versions.cpp", "settings.version_floor + 1", "std::uint64_t{1}"),
     ("let a fast clock undo a decision", "members/decisions.cpp", "stamp_ms <= own.stamp_ms ||", "true ||"),
     (
         "restate a decision that was replaced",
@@ -287,12 +287,6 @@ BUGS = [
         "names/versions.cpp",
         "doubt_bytes(longest) >",
         "false && doubt_bytes(longest) >",
-    ),
-    (
-        "number the earlier descriptions first",
-        "names/rename.cpp",
-        "old.record.info) < record.info.version",
-        "old.record.info) > 0",
     ),
     (
         "remove without a ticket",

@@ -126,29 +126,30 @@ TEST(Renames, AreNotTakenForLoggedBesideAnOldNode) {
   });
 }
 
-TEST(Renames, SpendTheNumberThatADescriptionGetsAboveTheScansOwn) {
+// Earlier releases give out the number after the scan's own.
+TEST(Renames, GiveNoDescriptionANumberAboveTheScansOwn) {
   for (const Edit& ending : {Edit{Edit::Kind::purge}, renaming("b")}) {
     play_keeping([&](Stage& stage) {
       for (const char* name : {"used", "a"}) stage.ingest(name);
       ASSERT_TRUE(stage.directory().remove("used"));
       edited(stage, "a", respacing());
-      edited(stage, "a", renaming("used"));
-      EXPECT_EQ(deleted(stage, "used"), (Versions{1, 3}));
+      const std::uint64_t own = edited(stage, "a", renaming("used")).info.version;
+      for (const std::uint64_t number : deleted(stage, "used")) EXPECT_LT(number, own);
       ASSERT_TRUE(edit(stage, "used", ending));
       EXPECT_EQ(stage.ingest("used").info.version, 4);
     });
   }
 }
 
-TEST(Renames, KeepACorrectedScansNumberAndEveryUndoUnderAUsedName) {
+TEST(Renames, KeepEveryUndoUnderAUsedName) {
   play_keeping([](Stage& stage) {
     const VersionId removed = stage.ingest("used").id();
     ASSERT_TRUE(stage.directory().remove("used"));
     const auto first = stage.ingest("a");
     edited(stage, "a", respacing());
     edited(stage, "a", {.changes = {.spacing_mm = Vec3{4, 5, 6}}});
-    EXPECT_EQ(edited(stage, "a", renaming("used")).info.version, 3);
-    EXPECT_EQ(deleted(stage, "used"), (Versions{1, 2, 4}));
+    edited(stage, "a", renaming("used"));
+    EXPECT_EQ(deleted(stage, "used"), (Versions{1, 2, 3}));
     lose_catalog(stage, false);
     const auto back = edited(stage, "used", {Edit::Kind::undelete});
     EXPECT_EQ(back.info.version, 5);

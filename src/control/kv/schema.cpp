@@ -64,8 +64,7 @@ std::vector<const catalog::ScanRecord*> CommitRecord::stored() const {
 void CommitRecord::skip_to(std::uint64_t floor) {
   if (version == 0) origin_ms = stamp_ms;
   if (floor <= version) return;
-  std::uint64_t& end = skipped(version) ? skips.rbegin()->second : skips[version];
-  end = std::max(end, floor + 1);  // A rename may have begun the gap already.
+  (skipped(version) ? skips.rbegin()->second : skips[version]) = floor + 1;
   if (skips.size() > kMostSkips) skips.erase(skips.begin());
   version = floor;
 }

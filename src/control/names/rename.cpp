@@ -12,27 +12,17 @@ namespace {
 void take(const Context& context, const Settings& settings, const ScanEntry& from, ScanEntry& to,
           Change& change) {
   catalog::ScanRecord record = from.commit.record.value();
-  record.info.version = next_number(settings, to.commit, record.info);
-  // Only one name may store the extents, so the descriptions that corrections replaced go with them. Those
-  // for which no number is free below the scan's own get the ones above it.
+  // Only one name may store the extents, so the descriptions that corrections replaced go with them. They are
+  // numbered first, since earlier releases give out any number above the scan's own.
   for (Deleted old : from.commit.deleted) {
     if (old.record.id() != record.id()) continue;
     old.record.rename(to.commit.name);
-    if (next_number(settings, to.commit, old.record.info) < record.info.version) {
-      give_number(settings, to.commit, old.record.info);
-    } else {
-      old.record.info.version = 0;
-    }
+    give_number(settings, to.commit, old.record.info);
     to.commit.deleted.push_back(std::move(old));
   }
   record.rename(to.commit.name);
   ++record.layout_epoch;
   succeed(context, settings, to, std::move(record), change);
-  for (Deleted& old : to.commit.deleted) {
-    if (old.record.info.version != 0) continue;
-    old.record.info.version = next_number(settings, to.commit, {});
-    to.commit.skips[to.commit.version] = old.record.info.version + 1;  // So that no later version gets it.
-  }
   to.strays = from.strays;
   if (from.target) to.strays.merge(nodes_of(*from.target));
   to.commit.renaming_from = from.commit.name;

@@ -57,14 +57,8 @@ bool other_patients(const Attributes& one, const Attributes& other) {
 
 }  // namespace
 
-std::uint64_t next_number(const Settings& settings, const CommitRecord& commit, const ScanInfo& info) {
-  std::uint64_t last = std::max(settings.version_floor, commit.version);
-  if (!commit.skips.empty()) last = std::max(last, commit.skips.rbegin()->second - 1);  // See rename.cpp.
-  return std::max(last + 1, info.version);
-}
-
 void give_number(const Settings& settings, CommitRecord& commit, ScanInfo& info) {
-  commit.advance(next_number(settings, commit, info) - 1);
+  commit.advance(std::max(settings.version_floor + 1, info.version) - 1);
   info.version = commit.version;
 }
 

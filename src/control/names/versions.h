@@ -7,10 +7,7 @@
 
 namespace microtome::control {
 
-// The first number above all that the name has, and above the version floor, unless `info` has a higher one.
-std::uint64_t next_number(const Settings& settings, const CommitRecord& commit, const ScanInfo& info);
-
-// Gives the version that number.
+// Gives the version a number above the name's last and the version floor, unless its own is higher still.
 void give_number(const Settings& settings, CommitRecord& commit, ScanInfo& info);
 
 // Deletes the current version, if there is one, and makes `next` the current one. See `give_number`.

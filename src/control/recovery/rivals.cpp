@@ -49,20 +49,6 @@ bool takes_name(const CommitRecord& found, const CommitRecord& current) {
   return !current.record || found.origin_ms < current.origin_ms;
 }
 
-// By number, except that the newest description of some voxels stays their last. A rename may have given
-// earlier ones higher numbers.
-void sort_deleted(std::vector<Deleted>& deleted) {
-  std::map<VersionId, std::pair<std::uint64_t, std::uint64_t>> newest;  // Its epoch and its number.
-  for (const Deleted& old : deleted) {
-    auto& known = newest[old.record.id()];
-    known = std::max(known, std::pair(old.record.layout_epoch, old.record.info.version));
-  }
-  std::ranges::sort(deleted, {}, [&](const Deleted& old) {
-    return std::pair(std::min(old.record.info.version, newest.at(old.record.id()).second),
-                     old.record.layout_epoch);
-  });
-}
-
 // Gives `found` what `last` knows of the name's earlier versions.
 void merge_pasts(CommitRecord& found, const CommitRecord& last) {
   // The version that gives way stays as deleted only if `found` replaced it. Otherwise it gets a name of its
@@ -78,7 +64,7 @@ void merge_pasts(CommitRecord& found, const CommitRecord& last) {
     return std::ranges::count(listed, old.record.id()) == 0 &&
            (replaced || !last.is_current(old.record.id()));
   });
-  sort_deleted(found.deleted);
+  std::ranges::sort(found.deleted, {}, [](const Deleted& old) { return old.record.info.version; });
   // Each addition drops the oldest of a full list, which must not then be taken for missing.
   for (const VersionId id : last.ended) {
     if (std::ranges::count(listed, id) == 0) found.end(id, last.number_of(id).value_or(0));
