@@ -25,8 +25,8 @@ That overlooked its length. Each number up to the tombstone's was committed and 
 
 **What cannot be mended.** The scan is shown until a holder or keeper is back, and for about a second more. And take a tombstone of 0.3.0 with version 1 and the list `[X, Z]`, beside a catalog that shows X. Either X was removed and Z abandoned,
 or a restored catalog abandoned X, and Z was stored and removed. The bytes are the same, and in the second case X is an acknowledged scan that nobody removed. So X is kept.
+`KnownIssues.ARemovalOfRelease03HoldsThoughItsNameHadAnAbandonedIngest` is expected to fail.
 
-**That last judgement is reversed.** In both histories the cluster's latest state has ended X, and release 0.3.0 had ordered its extents freed. And whenever the tombstone has the later stamp, a rebuild already restores it and frees X. Only an unrelated later stamp kept X.
-The removal is now repeated if X stands where its number allows: after an entry for each earlier number, and before one for each later number. Since that is an inference, X is kept as a deleted version, which `undelete` can bring back for a day.
-`LateWitness.AlsoIfItsNameHadAnAbandonedIngest` was the expected failure, and `LateWitness.ButNotIfTheScanStandsWhereOnlyAnAbandonedIngestCould` guards the limit.
-The cost falls on the second history, which needs two restores that each went unnoticed: X is deleted there a second time.
+**An attempt that was undone.** We repeated the removal if X stood where its number allowed, and kept X as a deleted version for a day. The argument was that such a tombstone already freed X whenever it had the later stamp.
+A model, as tester, showed in the simulation that this loses X in the second history: after the day, sooner if a node is short of room, and at once if deleted versions are not kept. Nobody would know to run `undelete`.
+A scan that is listed again costs one `rm`, so the attempt was never released (`LateWitness.EndsNoVersionThatRelease03MayHaveAbandoned`, which failed with it). The freeing that it cited was [a bug of its own](an-id-without-a-number-was-freed.md).

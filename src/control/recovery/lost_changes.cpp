@@ -2,25 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-#include <utility>
-
 #include "control/names/names.h"
 #include "control/names/versions.h"
 
 namespace microtome::control {
 namespace {
-
-// Release 0.3 listed ended versions and abandoned ingests alike, without their numbers. Each earlier number
-// has an entry before that of the version, and each later one has an entry after it.
-bool lists_without_number(const CommitRecord& tombstone, const CommitRecord& commit) {
-  if (!commit.record || tombstone.version < commit.version) return false;
-  const std::vector<VersionId>& ended = tombstone.ended;
-  const auto found = std::ranges::find(ended, commit.record->id());
-  if (found == ended.end() || tombstone.number_of(*found)) return false;
-  return std::cmp_greater(ended.end() - found, tombstone.version - commit.version) &&
-         (ended.size() == kMostEnded || std::cmp_greater_equal(found - ended.begin() + 1, commit.version));
-}
 
 // The name's numbers go on from the tombstone's. A version that stays, as one that a second founding has
 // numbered below it, gets the next. Returns whether the entry has changed.
@@ -28,8 +14,7 @@ bool repeat_removal(const Context& context, const Settings& settings, const Comm
                     ScanEntry& entry, Change& change) {
   CommitRecord& commit = entry.commit;
   const VersionId id = commit.record ? commit.record->id() : 0;
-  const bool inferred = lists_without_number(tombstone, commit);
-  if (!inferred && !tombstone.ends(commit)) {
+  if (!tombstone.ends(commit)) {
     if (commit.record ? commit.version > tombstone.version || commit.origin_ms == tombstone.origin_ms
                       : commit.version >= tombstone.version)
       return false;
@@ -37,7 +22,7 @@ bool repeat_removal(const Context& context, const Settings& settings, const Comm
     let_go(entry, id);
   } else if (check_unprotected(commit)) {
     succeed(context, settings, entry, std::nullopt, change);
-    if (!inferred && tombstone.stored(id) == nullptr) expire(entry, commit.deleted.size(), change);
+    if (tombstone.stored(id) == nullptr) expire(entry, commit.deleted.size(), change);
   }
   commit.version = std::max(commit.version, tombstone.version);
   if (commit.record) commit.record->info.version = ++commit.version;

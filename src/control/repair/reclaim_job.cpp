@@ -26,8 +26,9 @@ Result<> Jobs::reclaim(const std::string& key) {
   NodeSet nodes = live(garbage.nodes);
   std::size_t asked = nodes.size();
   // Unless the order or the commit record shows that it was replaced or removed, it may have committed
-  // unseen.
-  const bool ended = std::ranges::count(commit.ended, garbage.id) > 0 && commit.number_of(garbage.id) != 0;
+  // unseen. An entry without a number, as release 0.3 wrote them, does not show that.
+  const bool ended =
+      std::ranges::count(commit.ended, garbage.id) > 0 && commit.number_of(garbage.id).value_or(0) != 0;
   const bool abandoned = !garbage.name.empty() && garbage.version == 0 && !ended;
   if (abandoned) {
     // A record is written only after a commit, which the catalog has then forgotten.
