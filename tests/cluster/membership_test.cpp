@@ -101,6 +101,8 @@ TEST(Membership, ARemovalThatWasNeverPublishedLowersTheQuorumButAnOldLogDoesNot)
   EXPECT_EQ(accord_of(after_removal(four, listed), {}, {{"b", true}}), Accord::agreed);
   listed.voters.erase("c");
   EXPECT_EQ(after_removal(four, listed), four);
+  const Membership last{.index = listed.index + 1, .voters = {"a"}};
+  EXPECT_EQ(accord_of(after_removal(listed, last), {}, {}), Accord::agreed);
 }
 
 TEST(Membership, AClusterThatIsDeclaredNewAgainDisplacesNoCatalog) {

@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import signal
+import time
 
 import pytest
 from conftest import ask_member, freeze, wait_until
@@ -160,6 +161,27 @@ def test_a_running_member_does_not_wait_for_two_retired_voters_of_three(deployme
     forget_two_voters(deployment)
     wait_until(lambda: deployment.voters() == {2})
     deployment.kill(0, 1, 2)
+    deployment.start(2)
+    deployment.start(3)
+    wait_until(lambda: deployment.voters() == {2, 3})
+    assert "catalog: founding" not in deployment.log(2)
+
+
+def test_the_last_voter_may_be_killed_as_it_removes_a_forgotten_one(deployment):
+    """The kill mostly comes after etcd has made the change, and before the nodes have saved it."""
+    grow(deployment, 4)
+    deployment("settings", "--lost-after-s", 600)
+    deployment.kill(3)
+    for machine in (0, 1):
+        deployment("drain", machine)
+    deployment("drain", 0, "--forget")
+    with deployment.popen("drain", 1, "--forget") as forgetting:
+        try:
+            wait_until(lambda: deployment.log(2).count("whose node is forgotten") >= 2, period=0.01)
+            time.sleep(0.02)
+            deployment.kill(2)
+        finally:
+            forgetting.kill()
     deployment.start(2)
     deployment.start(3)
     wait_until(lambda: deployment.voters() == {2, 3})

@@ -92,7 +92,7 @@ Accord accord_of(const Membership& view, const MemberStatuses& statuses,
 Membership after_removal(Membership view, const Membership& listed) {
   const bool one_fewer =
       listed.voters.size() + 1 == view.voters.size() && std::ranges::includes(view.voters, listed.voters);
-  if (one_fewer && listed.voters.size() > 1 && listed.index > view.index) view.voters = listed.voters;
+  if (one_fewer && listed.index > view.index) view.voters = listed.voters;
   return view;
 }
 

@@ -165,7 +165,14 @@ void EtcdSupervisor::compare_member(const MemberStatuses& statuses) {
     if (same) agrees[other] = *same;
     if (same.value_or(false)) next_compared_key_ = from;
   }
-  if (member_.run() == 0 && !agrees.empty() && accord_of(asked, statuses, agrees) == Accord::unknown)
+  // The last voter has nobody to be compared with once it has removed a forgotten one.
+  const std::set<std::string> gone = own_status().gone;
+  const bool may_be_last =
+      known.voters == asked.voters && std::ranges::all_of(known.voters, [&](const auto& voter) {
+        return voter == config_.address || gone.contains(voter);
+      });
+  if (member_.run() == 0 && (!agrees.empty() || may_be_last) &&
+      accord_of(asked, statuses, agrees) == Accord::unknown)
     asked = after_removal(asked, listed_voters().value_or(Membership()));
   next_comparison_ = start + std::max(kComparePeriod, (Clock::now() - start) * kCompareShare);
   lock.lock();

@@ -27,8 +27,8 @@ bool is_retired(const std::string& address, const Hosts& hosts) {
   return hosts.contains(address) && hosts.at(address).leaving && hosts.at(address).forgotten;
 }
 
-// It never leaves one voter, as only `retire` does. If that one restarted before it had published the change,
-// it would wait for ever to be compared with the other.
+// It never leaves one voter. If that one restarted before it had published the change, it would wait for ever
+// to be compared with the other. `retire` may, since a forgotten voter is not waited for.
 bool keeps_quorum_without(const std::string& address, Membership view, const MemberStatuses& statuses) {
   if (view.voters.erase(address) > 0 && view.voters.size() < 2) return false;
   return ready_voters(view, statuses) >= view.quorum();

@@ -1,0 +1,13 @@
+# The last voter waited for the forgotten one that it had removed
+
+**Found by** a model as tester, before the change that caused it was released. Of four nodes one was down, and two voters were forgotten and still ran. The third voter was killed within 50 ms of removing the second, and started again.
+In six runs of six the catalog stayed closed. While the forgotten nodes ran, `status` advised `catalog reset`.
+
+**Cause.** The saved list still had two voters, so the member counted only once the other agreed, and that one's etcd never runs again. [The cure for this](restart-after-a-voters-removal.md) asked etcd for its list only after one comparison,
+and refused a list of one. Until [forgotten voters gave up their votes](check-passes-with-a-silent-fourth-voter.md), no removal had left one.
+
+**Fix.** A member whose fellow voters are all forgotten asks etcd without a comparison. As before, the list must come from behind a barrier, be later than the saved one, and lack exactly one voter.
+
+**Test.** `test_the_last_voter_may_be_killed_as_it_removes_a_forgotten_one` failed four times of four before the fix. It passes wherever the kill falls.
+
+**Cost.** None was measured. If the forgotten node stops in that moment too, the member does not start, and `status` asks for `catalog found`, as it does whenever forgotten voters stop too soon.
