@@ -25,6 +25,16 @@ Paths name patients, so only their hashes are stored, and nothing can look wheth
 - **The inode and its time of birth** were chosen, of the file and of the imported folder. The same file has moved. So has an equal file that
   the same folder no longer has at its old path. For anything else the name decides, and the scan remembers which place is its own file's.
 
+## Whose removal it is
+
+A name remembered only the id of a lost scan, so one subject's removal shut out every file with those bytes. Now it also keeps a word with
+14 bits each of the path and the file, and 16 of the chunks' names (`catalog::Trace`). A removal is a volume's own on the evidence that
+makes a living scan its own: the file, the path or the name. With none of these, the volume is reported.
+
+- **A new kind of id** would need no change to the nodes, but earlier clients would not find such removals, and would undo them.
+- **The name alone** would report a purged file that moves under a `{path}` template.
+- **Storing what is in doubt** would bring back a purged file that went to another disk and got another name. Only a volume of zeros is stored so.
+
 ## The patient
 
 A hash of the Patient ID beside the scan would let any reader check a guess. So the importer searches by `patient_key`, and the catalog

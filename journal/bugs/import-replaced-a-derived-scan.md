@@ -10,8 +10,10 @@ imported scan as it was, and exited with 0. The script passes on 0.6.0.
 if the files have all of its voxels, and no other scan is theirs. Where two scans with different voxels still name the same
 files, the change is reported.
 
-**Test.** `test_a_scan_that_was_given_an_imported_scans_attributes_is_not_replaced` and
-`test_neither_of_two_scans_that_name_one_file_is_replaced_on_a_guess`, which fail on 0.7.0.
+That left a derived scan from a file or a C++ program, which could be replaced once the imported scan was gone. So `import` now adds the stored
+voxels' CRC to `import_stamp`, and a scan with another CRC is not its own. If the CRC is absent, and a removed scan had the same id, the change is reported.
 
-**Cost.** None. One case is left: a derived scan from a file or a C++ program, with the attributes of a scan that is not DICOM, can still be
-replaced once the imported scan is gone. A checksum among the attributes would settle that, but it is known only after the upload.
+**Test.** `test_a_scan_that_was_given_an_imported_scans_attributes_is_not_replaced`,
+`test_neither_of_two_scans_that_name_one_file_is_replaced_on_a_guess` and `test_a_scan_with_the_attributes_of_a_removed_import_is_not_replaced`, which fail on 0.7.0.
+
+**Cost.** One tag edit for each version that is not DICOM, since the CRC is known only after the upload.

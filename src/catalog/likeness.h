@@ -1,7 +1,7 @@
-// What a name remembers of a DICOM scan that it has lost, so that an importer can tell other series with the
-// same UIDs from it. That is one word, which precedes the hash of the scan's import_id in `former_imports`.
-// Another may precede that, for the scan's end images. Earlier releases take them for more hashes, and they
-// are too short to name a patient.
+// What a name remembers of an imported scan that it has lost, so that an importer can tell other volumes with
+// the same import_id from it. That is one word, which precedes the hash of that id in `former_imports`.
+// Another may precede that, for a DICOM scan's end images. Earlier releases take them for more hashes, and
+// they are too short to name a patient or a path.
 #pragma once
 
 #include <charconv>
@@ -13,6 +13,17 @@ namespace microtome::catalog {
 // An attribute that holds the CRCs of a DICOM scan's first and last images, as 16 hex digits.
 inline constexpr const char* kImportEnds = "import_ends";
 
+struct WordField {
+  unsigned shift;
+  unsigned bits;
+
+  [[nodiscard]] std::uint64_t most() const { return (std::uint64_t{1} << bits) - 1; }
+  [[nodiscard]] std::uint64_t cut(std::uint64_t value) const { return value & most(); }
+  [[nodiscard]] std::uint64_t with(std::uint64_t value) const { return cut(value) << shift; }
+  [[nodiscard]] std::uint64_t of(std::uint64_t word) const { return cut(word >> shift); }
+};
+
+// The word of a DICOM scan.
 class Likeness {
  public:
   explicit Likeness(std::uint64_t word) : word_(word) {}
@@ -56,15 +67,7 @@ class Likeness {
   }
 
  private:
-  struct Field {
-    unsigned shift;
-    unsigned bits;
-
-    [[nodiscard]] std::uint64_t most() const { return (std::uint64_t{1} << bits) - 1; }
-    [[nodiscard]] std::uint64_t cut(std::uint64_t value) const { return value & most(); }
-    [[nodiscard]] std::uint64_t with(std::uint64_t value) const { return cut(value) << shift; }
-    [[nodiscard]] std::uint64_t of(std::uint64_t word) const { return cut(word >> shift); }
-  };
+  using Field = WordField;
   static constexpr Field kTag{44, 20};
   static constexpr Field kPatient{28, 16};
   static constexpr Field kDepth{16, 12};
@@ -81,12 +84,60 @@ class Likeness {
   std::uint64_t word_;
 };
 
+// The word of any other scan. It tells where the files were, from the first part of three of its attributes.
+class Trace {
+ public:
+  static constexpr const char* kSource = "import_source";
+  static constexpr const char* kHome = "import_home";
+  static constexpr const char* kChunks = "import_chunks";
+
+  explicit Trace(std::uint64_t word) : word_(word) {}
+  Trace(std::uint64_t import_hash, const Attributes& attributes)
+      : word_(kTag.with(version_id("trace", import_hash))) {
+    for (const auto& [key, field] : {std::pair(kSource, kPlace), {kHome, kFile}, {kChunks, kNames}}) {
+      const auto found = attributes.find(key);
+      if (found == attributes.end() || found->second.starts_with('-')) continue;  // The field stays 0.
+      const std::string part = found->second.substr(0, found->second.find('.'));
+      word_ |= field.with((version_id(part, import_hash) % field.most()) + 1);
+    }
+  }
+
+  [[nodiscard]] std::uint64_t word() const { return word_; }
+  [[nodiscard]] bool belongs_to(std::uint64_t import_hash) const {
+    return kTag.of(word_) == kTag.cut(version_id("trace", import_hash));
+  }
+  // Whether the scan is known to be from another path, and not known to be from the same file.
+  [[nodiscard]] bool is_from_elsewhere(const Trace& now) const {
+    return differs(kPlace, now) && (kFile.of(word_) == 0 || differs(kFile, now));
+  }
+  [[nodiscard]] bool has_other_chunks(const Trace& now) const {
+    return differs(kNames, now) && kNames.of(now.word_) != 0;
+  }
+
+ private:
+  static constexpr WordField kTag{44, 20};
+  static constexpr WordField kPlace{30, 14};
+  static constexpr WordField kFile{16, 14};
+  static constexpr WordField kNames{0, 16};
+
+  [[nodiscard]] bool differs(const WordField& field, const Trace& now) const {
+    return field.of(word_) != 0 && field.of(word_) != field.of(now.word_);
+  }
+
+  std::uint64_t word_;
+};
+
+// Whether the word is the likeness or the trace that goes with the hash.
+inline bool describes_import(std::uint64_t word, std::uint64_t import_hash) {
+  return Likeness(word).belongs_to(import_hash) || Trace(word).belongs_to(import_hash);
+}
+
 // Takes a hash out of a list of former imports, with the words that belong to it.
 inline void forget_import(std::vector<std::uint64_t>& list, std::uint64_t hash) {
   const auto last = std::ranges::find(list, hash);
   if (last == list.end()) return;
   auto first = last;
-  while (first != list.begin() && Likeness(first[-1]).belongs_to(*first)) --first;
+  while (first != list.begin() && describes_import(first[-1], *first)) --first;
   list.erase(first, last + 1);
 }
 

@@ -21,6 +21,13 @@ Outcome held_by(const ScanInfo& scan, Kind kind, bool verified) {
           .doubts = scan.volume.doubts};
 }
 
+std::size_t count_imports(const std::vector<std::uint64_t>& words) {
+  std::size_t count = words.size();
+  for (std::size_t i = 1; i < words.size(); ++i)
+    count -= catalog::describes_import(words[i - 1], words[i]) ? 1 : 0;
+  return count;
+}
+
 // A source without its attributes, and with one more check before the commit.
 class CheckedSource final : public Source {
  public:
@@ -115,7 +122,10 @@ Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_remov
                            dump(earlier_scan_), dump(kin_[0].scan.name));
   }
   MT_TRY(choose_id());
-  const std::optional<std::string> former = MT_TRY(former_name());
+  const std::optional<Former> twin = MT_TRY(find_former(candidate_.id_is_of_bytes ? ids_.own : ""));
+  std::optional<std::string> former;
+  if (!candidate_.id_is_of_bytes) former = MT_TRY(former_name());
+  if (twin && (replacing || !twin->maybe_twin)) former = twin->name;
   if (replacing && former.value_or(kin_[0].scan.name) == kin_[0].scan.name)
     return ingest(kin_[0].scan.name, &kin_[0].scan, transfer);
   if (replacing && former) {
@@ -126,13 +136,8 @@ Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_remov
   }
   if (former) return skip_removed(*former);
   if (const std::optional<Former> first = MT_TRY(find_former(beside_removed ? "" : ids_.alone));
-      first && (!MT_TRY(is_anothers(*first)) || MT_TRY(may_share_images(*first)))) {
-    return Outcome{.kind = Kind::skipped,
-                   .name = first->name,
-                   .removed = true,
-                   .or_a_sibling = true,
-                   .resembles_it = MT_TRY(resembles(*first))};
-  }
+      first && (!MT_TRY(is_anothers(*first)) || MT_TRY(may_share_images(*first))))
+    return skip_as_sibling(*first);
   if (const std::optional<std::string> alike = MT_TRY(former_name(ids_.sampled))) {
     return formats::refuse(item_.path,
                            "may be the scan {} that was removed or replaced, of whose bytes only a sample is "
@@ -145,7 +150,7 @@ Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_remov
     if (const std::optional<std::string> name = MT_TRY(former_name(id)))
       return Outcome{.kind = Kind::skipped, .name = *name, .removed = true};
   }
-  Outcome outcome = MT_TRY(store_anew(transfer));
+  Outcome outcome = MT_TRY(store_anew(transfer, twin));
   if (!kin_.empty() && (candidate_.is_dicom() || kin_[0].relation != Relation::other)) {
     outcome.doubts.push_back(fmt::format("{} holds {}", dump(kin_[0].scan.name),
                                          candidate_.is_dicom()
@@ -275,12 +280,17 @@ Result<Outcome> Filing::adopt(const ScanInfo& scan) {
   Attributes tags;
   const Provenance& now = candidate_.provenance;
   Provenance was = Provenance::of(scan);
+  const Attributes recorded = was.tags();
+  was.chunks = now.chunks;
+  if (!candidate_.plane_crcs.empty() && candidate_.crc() == scan.voxels_crc32)
+    was.voxels_crc32 = scan.voxels_crc32;
   const auto id = scan.attributes.find(catalog::kImportId);
   if (id == scan.attributes.end()) {
     MT_TRY(choose_id());
     tags = end_images();
     tags[catalog::kImportId] = ids_.own;
   } else if (candidate_.id_is_of_bytes && was.place == now.place) {
+    if (was.tags() != recorded) tags = was.tags();
     if (id->second != ids_.own && id->second != ids_.sampled) tags[catalog::kImportId] = ids_.own;
   } else if (candidate_.id_is_of_bytes && !was.place.empty() &&
              (was.home.place == now.place ||
@@ -349,9 +359,19 @@ Result<Outcome> Filing::skip_removed(const std::string& name) {
       return outcome;
     }
   }
-  outcome.or_a_sibling = true;
-  outcome.resembles_it = MT_TRY(resembles(*first));
-  return outcome;
+  return skip_as_sibling(*first);
+}
+
+Result<Outcome> Filing::skip_as_sibling(const Former& former) {
+  const bool alike = MT_TRY(resembles(former));
+  const bool unlike = !alike && former.likeness && former.likeness->depth() > 0 &&
+                      !(former.ends && MT_TRY(has_an_end_of(former)));
+  return Outcome{.kind = Kind::skipped,
+                 .name = former.name,
+                 .removed = true,
+                 .or_a_sibling = true,
+                 .resembles_it = alike,
+                 .unlike_it = unlike};
 }
 
 // An import never undoes a removal or a replacement.
@@ -362,17 +382,44 @@ Result<std::optional<Filing::Former>> Filing::find_former(const std::string& id)
     if (candidate_.attributes.contains(key)) request["patient"][key] = candidate_.attributes.at(key);
   }
   request.emplace("patient", Json::object());
+  request["traces"] = candidate_.id_is_of_bytes && id == ids_.own;
   Json reply = MT_TRY(cluster_.directory.call(catalog::FindFormerName::kMethod, request));
   const std::optional<std::string> name = MT_TRY(decode<catalog::FormerName>(reply)).name;
-  if (!name) return std::nullopt;
-  if (live_ids_.contains(id)) {
-    const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(*name)));
-    if (state.removed_version == 0 || state.renamed) return std::nullopt;
-  }
+  if (reply.contains("traces")) return nearest_former(id, reply["traces"]);
+  if (!name || !MT_TRY(is_lost(id, *name))) return std::nullopt;
   Former former{*name, std::nullopt, reply["other_patient"] == true};
   if (reply.contains("likeness")) former.likeness.emplace(MT_TRY(decode<std::uint64_t>(reply["likeness"])));
   if (reply.contains("ends")) former.ends.emplace(MT_TRY(decode<std::uint64_t>(reply["ends"])));
   return former;
+}
+
+// If a scan still has the id, a name that lists it may only have been that scan's earlier one.
+Result<bool> Filing::is_lost(const std::string& id, const std::string& name) {
+  if (!live_ids_.contains(id)) return true;
+  const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(name)));
+  return state.removed_version != 0 && !state.renamed;
+}
+
+// Subjects share masks and templates. So a removal is this file's only if the scan came from this file or
+// path, or had the name that it would get, or if nothing is known of where it came from.
+Result<std::optional<Filing::Former>> Filing::nearest_former(const std::string& id, const Json& traces) {
+  const std::uint64_t hash = digest_of(id);
+  const catalog::Trace now(hash, candidate_.provenance.tags());
+  const std::string plain = plain_name();
+  const auto is_own_name = [&](const std::string& name) {
+    return name == plain || name.starts_with(fmt::format("{}-{}", plain, id.substr(0, kIdInName)));
+  };
+  std::optional<Former> twin;
+  for (const auto& [name, word] : MT_TRY(decode<std::map<std::string, std::uint64_t>>(traces))) {
+    const catalog::Trace was(word);
+    const bool known = was.belongs_to(hash);
+    if (known && was.has_other_chunks(now)) continue;
+    const bool maybe_twin = known && was.is_from_elsewhere(now) && !is_own_name(name);
+    if ((maybe_twin && twin) || !MT_TRY(is_lost(id, name))) continue;
+    if (!maybe_twin) return Former{name, std::nullopt};
+    twin = Former{.name = name, .likeness = std::nullopt, .maybe_twin = true};
+  }
+  return twin;
 }
 
 Result<bool> Filing::resembles(const Former& former) {
@@ -441,7 +488,8 @@ Attributes Filing::end_images() const {
 }
 
 Result<std::optional<std::string>> Filing::former_name(const std::string& id) {
-  return MT_TRY(find_former(id)).transform([](const Former& former) { return former.name; });
+  const std::optional<Former> former = MT_TRY(find_former(id));
+  return former && !former->maybe_twin ? std::optional(former->name) : std::nullopt;
 }
 
 Result<std::optional<std::string>> Filing::former_name() {
@@ -471,7 +519,8 @@ bool Filing::replaces(const Kin& kin) const {
 }
 
 // If scans with different voxels name the same files as their source, one of them is a user's own work.
-Result<> Filing::check_sole_heir() const {
+// That holds for a removed one too, unless the heir is known to have the voxels that an import stored.
+Result<> Filing::check_sole_heir() {
   const ScanInfo& heir = kin_[0].scan;
   for (const Kin& kin : kin_) {
     if (!replaces(kin) || is_derived(candidate_, kin.scan) || kin.scan.voxels_crc32 == heir.voxels_crc32 ||
@@ -482,7 +531,16 @@ Result<> Filing::check_sole_heir() const {
                            "import did not store with set --tag import_source=",
                            dump(heir.name), dump(kin.scan.name));
   }
-  return {};
+  const auto id = heir.attributes.find(catalog::kImportId);
+  if (candidate_.is_dicom() || kin_[0].relation != Relation::changed || Provenance::of(heir).voxels_crc32 ||
+      id == heir.attributes.end())
+    return {};
+  const std::optional<std::string> removed = MT_TRY(former_name(id->second));
+  if (!removed) return {};
+  return formats::refuse(item_.path,
+                         "has changed, and {0} may have been made from {1}, which was removed; use ingest "
+                         "--replace if it is this file's, or else set {0} --tag import_source=",
+                         dump(heir.name), dump(*removed));
 }
 
 Result<> Filing::check_no_conflict(const Kin& kin) const {
@@ -541,8 +599,11 @@ Result<> Filing::check_no_conflict(const Kin& kin) const {
 }
 
 // It never replaces a scan that came from elsewhere. If the name is taken, it adds a suffix. So it does if
-// one more removal would make the name forget an earlier one.
-Result<Outcome> Filing::store_anew(const TransferOptions& transfer) {
+// one more removal would make the name forget an earlier one, or if the name remembers another scan with this
+// id. A volume that may be a removed `twin` is left to the user, unless it holds nothing that could come
+// back.
+Result<Outcome> Filing::store_anew(const TransferOptions& transfer, const std::optional<Former>& twin) {
+  if (twin) MT_TRY(read());
   const std::string id = ids_.own.substr(0, kIdInName);
   const std::string plain = plain_name();
   for (int suffix = 0; suffix < kMostSuffixes; ++suffix) {
@@ -552,7 +613,17 @@ Result<Outcome> Filing::store_anew(const TransferOptions& transfer) {
     const ScanPage page = MT_TRY(cluster_.client.list({.prefix = name, .limit = 1}));
     if (page.scans.empty() || page.scans[0].name != name) {
       const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(name)));
-      if (state.former_imports.size() < kRememberedImports) return ingest(name, nullptr, transfer);
+      if (count_imports(state.former_imports) >= kRememberedImports ||
+          (!ids_.chunks.empty() && std::ranges::count(state.former_imports, digest_of(ids_.own)) > 0))
+        continue;
+      if (!twin || candidate_.is_zero()) return ingest(name, nullptr, transfer);
+      // Names that are made from the bytes tell no subjects apart, whatever the project.
+      if (plain.contains(id) && twin->name.contains(id)) return skip_removed(twin->name);
+      return formats::refuse(
+          item_.path,
+          "has the bytes of {}, which came from another file and was removed or replaced; if "
+          "it is another scan, store it with ingest --name {}",
+          dump(twin->name), dump(name));
     } else if (!taken_.contains(name) && MT_TRY(relation_to(page.scans[0])) == Relation::same) {
       return adopt(page.scans[0]);
     }
@@ -596,7 +667,13 @@ Result<Outcome> Filing::ingest(const std::string& name, const ScanInfo* earlier,
     if (earlier != nullptr || !MT_TRY(former_name(ids_.own))) return {};
     return fail(Code::conflict, "a scan of the same files was removed during the import");
   });
-  return held_by(MT_TRY(cluster_.client.ingest(name, source, options)), Kind::imported, true);
+  const ScanInfo scan = MT_TRY(cluster_.client.ingest(name, source, options));
+  if (!candidate_.is_dicom()) {  // A scan without this is judged as those of earlier releases are.
+    Provenance stored = candidate_.provenance;
+    stored.voxels_crc32 = scan.voxels_crc32;
+    std::ignore = cluster_.client.correct(name, {.tags = stored.tags()}, scan.version);
+  }
+  return held_by(scan, Kind::imported, true);
 }
 
 }  // namespace microtome::import

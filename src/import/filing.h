@@ -35,6 +35,7 @@ class Filing {
     std::optional<catalog::Likeness> likeness;
     bool other_patient = false;
     std::optional<catalog::Likeness> ends{};
+    bool maybe_twin = false;  // It had these bytes, but from another file and path, under another name.
   };
 
   Result<> add_kin(const std::string& filter);
@@ -48,8 +49,11 @@ class Filing {
   Result<> choose_id();
   Result<std::vector<std::string>> plane_ids(const ScanInfo* beyond = nullptr);
   Result<Outcome> skip_removed(const std::string& name);
-  [[nodiscard]] Result<> check_sole_heir() const;
+  Result<> check_sole_heir();
   Result<std::optional<Former>> find_former(const std::string& id);
+  Result<bool> is_lost(const std::string& id, const std::string& name);
+  Result<std::optional<Former>> nearest_former(const std::string& id, const Json& traces);
+  Result<Outcome> skip_as_sibling(const Former& former);
   Result<bool> resembles(const Former& former);
   Result<bool> is_anothers(const Former& former);
   Result<bool> may_share_images(const Former& former);
@@ -60,7 +64,7 @@ class Filing {
   Result<std::optional<std::string>> former_name();
   [[nodiscard]] bool replaces(const Kin& kin) const;
   [[nodiscard]] Result<> check_no_conflict(const Kin& kin) const;
-  Result<Outcome> store_anew(const TransferOptions& transfer);
+  Result<Outcome> store_anew(const TransferOptions& transfer, const std::optional<Former>& twin);
   Result<Outcome> ingest(const std::string& name, const ScanInfo* earlier, const TransferOptions& transfer);
 
   const Cluster& cluster_;

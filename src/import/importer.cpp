@@ -116,13 +116,13 @@ class Importer::Job {
       if (outcome.or_a_sibling) claimed.insert(outcome.name);
     }
     for (Outcome& outcome : outcomes) {
-      if (claimed.count(outcome.name) > 1) doubt_removal(outcome);
+      if (claimed.count(outcome.name) > 1 || outcome.unlike_it) doubt_removal(outcome);
     }
     return outcomes;
   }
 
  private:
-  // Only one of several such volumes was removed, the others were never stored, and nothing tells which.
+  // The removed scan may have been another volume of the series, and then this one was never stored.
   static void doubt_removal(Outcome& outcome) {
     if (!outcome.or_a_sibling) return;
     outcome = {

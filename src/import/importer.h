@@ -48,6 +48,7 @@ struct Outcome {
   bool removed = false;       // It was skipped because `name` once held it. No version does now.
   bool or_a_sibling = false;  // With `removed`: that scan may have held another volume of its series.
   bool resembles_it = false;  // With that: this volume has its voxels.
+  bool unlike_it = false;     // Or it is known not to have them.
   bool verified = false;      // The files were read whole just now, and that version has their voxels.
   Error reason{};             // Unless a scan holds it.
   std::vector<std::string> doubts{};

@@ -86,7 +86,8 @@ Result<Fingerprint> fingerprint_of(const std::vector<Path>& paths, const std::st
                                          : std::vector{path};
     files.insert(inside.begin(), inside.end());
     for (const Path& file : inside)
-      names += file == path ? 0 : digest_of(file.lexically_relative(path).native());
+      names +=
+          file == path || file_size(file, error) == 0 ? 0 : digest_of(file.lexically_relative(path).native());
   }
   std::uint64_t total_bytes = 0;
   for (const Path& path : files) total_bytes += MT_TRY(formats::InputFile::open(path)).size();

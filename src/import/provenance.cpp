@@ -11,12 +11,12 @@
 namespace microtome::import {
 namespace {
 
-constexpr const char* kSource = "import_source";  // PLACE.FIRST.LAST
-constexpr const char* kStamp = "import_stamp";    // STAMP.DESCRIPTION
-constexpr const char* kFacts = "import_facts";    // FRAME.ATTRIBUTES.SLICES.HAD_PATIENT.SPACING.ARRANGEMENT
-constexpr const char* kHome = "import_home";      // FILE.ROOT.FIRST_NAME.LAST_NAME.PLACE
+constexpr const char* kSource = catalog::Trace::kSource;  // PLACE.FIRST.LAST
+constexpr const char* kStamp = "import_stamp";            // STAMP.DESCRIPTION.VOXELS_CRC32
+constexpr const char* kFacts = "import_facts";  // FRAME.ATTRIBUTES.SLICES.HAD_PATIENT.SPACING.ARRANGEMENT
+constexpr const char* kHome = catalog::Trace::kHome;  // FILE.ROOT.FIRST_NAME.LAST_NAME.PLACE
 constexpr const char* kSlices = "import_slices";
-constexpr const char* kChunks = "import_chunks";
+constexpr const char* kChunks = catalog::Trace::kChunks;
 constexpr std::string_view kNone = "-";  // Stands for an empty part.
 
 std::string description_of(const Volume& volume) {
@@ -124,7 +124,9 @@ class Comparison {
 
   [[nodiscard]] bool same_files() const {
     // Where some chunks are absent, the same bytes may lie in other places.
-    const bool same_chunks = was_.chunks.empty() || was_.chunks == now_.chunks;
+    const bool same_chunks =
+        was_.chunks == now_.chunks ||
+        (was_.chunks.empty() && !candidate_.plane_crcs.empty() && candidate_.crc() == scan_.voxels_crc32);
     return was_.stamp == now_.stamp || (candidate_.id_is_of_bytes && same_id() && same_chunks);
   }
 
@@ -261,6 +263,7 @@ Provenance Provenance::of(const ScanInfo& scan) {
           .spacing_given = part(kFacts, 4) == "1",
           .slice_sum = part(kSlices, 0),
           .chunks = part(kChunks, 0),
+          .voxels_crc32 = formats::parse_number<std::uint32_t>(part(kStamp, 2)),
           .home = {part(kHome, 0), part(kHome, 1), part(kHome, 2), part(kHome, 3), part(kHome, 4)}};
 }
 
@@ -275,6 +278,7 @@ void Provenance::describe(const Volume& volume, const Attributes& stated) {
 Attributes Provenance::tags() const {
   Attributes all{{kSource, fmt::format("{}.{}.{}", place, first, last)},
                  {kStamp, fmt::format("{}.{}", stamp, description)}};
+  if (voxels_crc32) all[kStamp] += fmt::format(".{}", *voxels_crc32);
   if (had_patient)
     all[kFacts] = fmt::format("{}.{}.{}.{:d}.{:d}.{}", frame, attributes, slices, *had_patient, spacing_given,
                               arrangement);
@@ -308,6 +312,11 @@ bool Candidate::is_blank() const {
   return std::ranges::adjacent_find(plane_crcs, std::not_equal_to()) == plane_crcs.end();
 }
 
+bool Candidate::is_zero() const {
+  const std::vector<Bytef> zeros(plane_bytes(volume));
+  return is_blank() && plane_crcs.front() == crc32_z(0, zeros.data(), zeros.size());
+}
+
 bool was_corrected(const ScanInfo& scan) {
   const Provenance was = Provenance::of(scan);
   return was.description != description_of(scan.volume) ||
@@ -315,6 +324,8 @@ bool was_corrected(const ScanInfo& scan) {
 }
 
 bool is_derived(const Candidate& candidate, const ScanInfo& scan) {
+  if (const std::optional<std::uint32_t> stored = Provenance::of(scan).voxels_crc32)
+    return *stored != scan.voxels_crc32;
   const std::string& source = scan.volume.source;
   return candidate.volume.source.starts_with("DICOM") ? !source.starts_with("DICOM")
                                                       : source == "Python array";

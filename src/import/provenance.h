@@ -28,8 +28,9 @@ struct Provenance {
   bool spacing_given = false;  // With --spacing.
 
   // Releases up to 0.7.0 did not record the rest.
-  std::string slice_sum{};  // If it may have been resampled. See slice_sum.h.
-  std::string chunks{};     // Stands for the names of its chunks' files.
+  std::string slice_sum{};                      // If it may have been resampled. See slice_sum.h.
+  std::string chunks{};                         // Stands for the names of its chunks' files.
+  std::optional<std::uint32_t> voxels_crc32{};  // Of what the import stored, unless it is DICOM.
   // What tells a file that has moved from a copy of it. DICOM has none of this.
   struct Home {
     std::string file{};        // Stands for the file or folder itself, and outlasts a move on its disk.
@@ -79,6 +80,7 @@ struct Candidate {
   [[nodiscard]] std::vector<std::uint32_t> crcs_of_runs(std::size_t depth) const;
   // Whether all its planes are alike. Such voxels say nothing of whose they are.
   [[nodiscard]] bool is_blank() const;
+  [[nodiscard]] bool is_zero() const;
 };
 
 // Whose a scan is, compared with a candidate. Only the catalog can compare a Patient ID with a pseudonym.

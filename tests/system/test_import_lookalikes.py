@@ -9,6 +9,7 @@ from conftest import wait_until
 from dicoms import volume_of, write_series
 from scans import exported
 from test_import import depths, names, stored, watching, write_nrrd
+from test_import_again import refusal
 from test_python import mt
 
 
@@ -27,13 +28,21 @@ def test_a_scan_that_was_given_an_imported_scans_attributes_is_not_replaced(clus
     assert exported(cluster, f"denoised-{series}") == (volume[:6] // 2).tobytes()
 
 
+def derive(cluster, name, path, volume, older):
+    """Ingests the volume with the scan's attributes, which lack the checksum in `older` releases."""
+    if older:
+        stamp = cluster.json("info", name)["attributes"]["import_stamp"]
+        cluster("set", name, "--tag", "import_stamp=" + ".".join(stamp.split(".")[:2]))
+    write_nrrd(path, volume)
+    tags = [f"--tag={key}={value}" for key, value in cluster.json("info", name)["attributes"].items()]
+    cluster("ingest", path, "--name", path.stem, *tags)
+
+
 def test_neither_of_two_scans_that_name_one_file_is_replaced_on_a_guess(cluster, tmp_path):
     archive = tmp_path / "archive"
     write_nrrd(archive / "scan.nrrd", volume_of(262))
     (name,) = names(cluster.json("import", archive), "imported")
-    write_nrrd(tmp_path / "edited.nrrd", volume_of(263))
-    tags = [f"--tag={key}={value}" for key, value in cluster.json("info", name)["attributes"].items()]
-    cluster("ingest", tmp_path / "edited.nrrd", "--name", "edited-263", *tags)
+    derive(cluster, name, tmp_path / "edited-263.nrrd", volume_of(263), older=True)
     write_nrrd(archive / "scan.nrrd", volume_of(264))
     assert (
         "edited-263" in cluster.json("import", archive, "--replace-changed", status=2)["failed"][0]["message"]
@@ -121,26 +130,53 @@ def test_the_imports_own_tags_are_no_change_in_the_files(cluster, tmp_path):
     assert list(tmp_path.rglob("*.dcm")) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removal keeps only a hash of the bytes")
+def imported(cluster, *arguments):
+    return names(cluster.json("import", *arguments), "imported")
+
+
 def test_a_blank_mask_is_stored_though_another_subjects_was_purged(cluster, tmp_path):
     for subject in ("withdrawn", "next"):
-        write_nrrd(tmp_path / subject / "mask.nrrd", np.zeros((3, 4, 7), np.int16))
-        assert names(cluster.json("import", tmp_path / subject, "--name", subject), "imported") == [subject]
+        write_nrrd(tmp_path / f"a/{subject}/mask.nrrd", np.zeros((3, 4, 7), np.int16))
+        assert imported(cluster, tmp_path / "a" / subject, "--name", subject) == [subject]
         cluster("rm", subject, "--purge")
+    assert imported(cluster, (tmp_path / "a").rename(tmp_path / "b"), "--name", "blank-{path}") == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removal keeps only a hash of the bytes")
+def test_a_template_is_reported_if_another_subjects_was_purged(cluster, tmp_path):
+    options = ("--name", "shared-{path}")
+    write_nrrd(tmp_path / "a/1.nrrd", volume_of(273))
+    cluster("rename", *imported(cluster, tmp_path / "a", *options), "shared-one")
+    cluster("rm", "shared-one", "--purge")
+    archive = shutil.copytree(tmp_path / "a", tmp_path / "other-disk")
+    assert imported(cluster, archive, *options) == []
+    write_nrrd(archive / "2.nrrd", volume_of(273))
+    assert 'ingest --name "shared-2"' in refusal(cluster, archive, *options)
+    cluster("ingest", archive / "2.nrrd", "--name", "shared-2")
+    assert [imported(cluster, archive, *options) for _ in range(2)] == [[], []]
+    cluster("rm", "shared-2", "--purge")
+    assert imported(cluster, archive, *options) == []
+
+
 def test_a_chunk_of_a_removed_scan_in_another_place_is_another_scan(cluster, tmp_path):
-    write_mask(tmp_path, 0, 9)
-    cluster("rm", *names(cluster.json("import", tmp_path), "imported"))
-    write_mask(tmp_path, 1, 9)
-    assert len(cluster.json("import", tmp_path)["imported"]) == 1
+    for place in range(2):
+        write_mask(tmp_path / "a", place, 9)
+        (name,) = imported(cluster, tmp_path / "a")
+        assert imported(cluster, tmp_path / "a") == []
+        cluster("rm", name)
+    (tmp_path / "a/0.zarr/done").touch()
+    assert imported(cluster, shutil.copytree(tmp_path / "a", tmp_path / "b")) == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it may be the removed stack, with other slices"
-)
-def test_a_new_stack_is_stored_though_a_removed_ones_files_are_gone(cluster, tmp_path):
+def test_a_chunk_in_another_place_is_not_taken_for_an_earlier_releases_scan(cluster, tmp_path):
+    write_mask(tmp_path / "a", 0, 11)
+    (name,) = imported(cluster, tmp_path / "a", "--spacing", "1,2,3")
+    cluster("set", name, "--tag", "import_chunks=")
+    write_mask(tmp_path / "b", 1, 11)
+    assert len(imported(cluster, tmp_path / "b")) == 1
+    assert imported(cluster, (tmp_path / "a").rename(tmp_path / "c")) == []
+
+
+def test_a_new_stack_is_reported_if_a_removed_ones_files_are_gone(cluster, tmp_path):
     for axis in range(2):
         write_stack(tmp_path, 269, axis)
     first = cluster.json("import", tmp_path)["imported"][0]["name"]
@@ -149,20 +185,27 @@ def test_a_new_stack_is_stored_though_a_removed_ones_files_are_gone(cluster, tmp
     )
     cluster("rm", first)
     shutil.rmtree(tmp_path / str(axis))
+    assert imported(cluster, tmp_path) == []
     write_stack(tmp_path, 269, 2)
-    assert len(cluster.json("import", tmp_path)["imported"]) == 1
+    series = refusal(cluster, tmp_path).split("ingest --series ")[1]
+    cluster("ingest", tmp_path, "--series", series, "--name", "stack-269")
+    assert "stack-269" in names(cluster.json("import", tmp_path), "skipped")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its attributes are all that names a scan's file"
-)
-def test_a_scan_with_the_attributes_of_a_removed_import_is_not_replaced(cluster, tmp_path):
-    archive = tmp_path / "archive"
-    write_nrrd(archive / "scan.nrrd", volume_of(270))
-    (name,) = names(cluster.json("import", archive), "imported")
-    write_nrrd(tmp_path / "edited.nrrd", volume_of(271))
-    tags = [f"--tag={key}={value}" for key, value in cluster.json("info", name)["attributes"].items()]
-    cluster("ingest", tmp_path / "edited.nrrd", "--name", "edited-271", *tags)
+@pytest.mark.parametrize("older", [False, True])
+def test_a_scan_with_the_attributes_of_a_removed_import_is_not_replaced(cluster, tmp_path, older):
+    seed = 274 + 3 * older
+    archive, edited = tmp_path / "archive", f"edited-{seed}"
+    write_nrrd(archive / "scan.nrrd", volume_of(seed))
+    (name,) = imported(cluster, archive)
+    derive(cluster, name, tmp_path / f"{edited}.nrrd", volume_of(seed + 1), older)
     cluster("rm", name)
-    write_nrrd(archive / "scan.nrrd", volume_of(272))
-    assert "edited-271" not in names(cluster.json("import", archive, "--replace-changed"), "imported")
+    assert imported(cluster, archive, "--replace-changed") == []
+    write_nrrd(archive / "scan.nrrd", volume_of(seed + 2))
+    if older:
+        assert "--tag import_source=" in refusal(cluster, archive, "--replace-changed")
+        cluster("set", edited, "--tag", "import_source=")
+    (new,) = imported(cluster, archive, "--replace-changed")
+    assert [exported(cluster, scan) for scan in (edited, new)] == [
+        volume_of(seed + n).tobytes() for n in (1, 2)
+    ]

@@ -190,18 +190,17 @@ void note_former_import(CommitRecord& commit, const catalog::ScanRecord& record)
   const std::uint64_t hash = import_hash(record);
   if (hash == 0) return;
   std::vector<std::uint64_t>& list = commit.former_imports;
-  const auto is_pair = [](std::uint64_t word, std::uint64_t next) {
-    return catalog::Likeness(word).belongs_to(next);
-  };
   catalog::forget_import(list, hash);
   if (record.info.attributes.contains("series_uid")) {
     const catalog::Likeness likeness(hash, record.info);
     if (const auto ends = likeness.ends_of(record.info)) list.push_back(ends->word());
     list.push_back(likeness.word());
+  } else if (record.info.attributes.contains(catalog::Trace::kSource)) {
+    list.push_back(catalog::Trace(hash, record.info.attributes).word());
   }
   list.push_back(hash);
   while (list.size() > kMostEnded) {  // No hash gives way to a likeness.
-    const auto likeness = std::ranges::adjacent_find(list, is_pair);
+    const auto likeness = std::ranges::adjacent_find(list, catalog::describes_import);
     list.erase(likeness == list.end() ? list.begin() : likeness);
   }
 }

@@ -18,17 +18,27 @@ constexpr std::uint32_t kMaxPage = 1000;
 constexpr std::size_t kAliasDigits = 16;
 
 // With `patient`, which holds the attributes that name one, it also compares the scan's catalog::Likeness.
+// With `traces`, it lists all such names, each with its catalog::Trace or 0, unless they are too many.
 Result<Json> former_name(const Context& context, const wire::Principal& who, const Json& in) {
   const std::uint64_t hash = name_hash(in.at("import_id"));
-  const Search search{.prefix = who.prefix, .former_import = hash};
+  Search search{.prefix = who.prefix, .former_import = hash};
+  if (in.value("traces", false)) search.limit = kMaxPage;
   const Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
   if (found.rows.empty()) return catalog::FormerName(std::nullopt);
   const CommitRecord& commit = found.rows[0].value.commit;
   Json reply = catalog::FormerName(commit.name);
-  const auto listed = std::ranges::find(commit.former_imports, hash);
-  if (!in.contains("patient") || listed == commit.former_imports.begin()) return reply;
-  if (const catalog::Likeness likeness(listed[-1]); likeness.belongs_to(hash)) {
+  const auto word_of = [&](const CommitRecord& one) -> std::uint64_t {
+    const auto listed = std::ranges::find(one.former_imports, hash);
+    return listed != one.former_imports.begin() && catalog::describes_import(listed[-1], hash) ? listed[-1]
+                                                                                               : 0;
+  };
+  if (in.value("traces", false) && !found.more) {
+    for (const auto& row : found.rows) reply["traces"][row.value.commit.name] = word_of(row.value.commit);
+  }
+  if (!in.contains("patient") || word_of(commit) == 0) return reply;
+  if (const catalog::Likeness likeness(word_of(commit)); likeness.belongs_to(hash)) {
     reply["likeness"] = likeness.word();
+    const auto listed = std::ranges::find(commit.former_imports, hash);
     if (listed - 1 != commit.former_imports.begin() && catalog::Likeness(listed[-2]).belongs_to(listed[-1]))
       reply["ends"] = listed[-2];
     reply["other_patient"] =
