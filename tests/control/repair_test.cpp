@@ -212,6 +212,30 @@ TEST(Repair, OfOtherScansDoesNotWaitBehindASourceThatCrawls) { repair_behind_a_c
 
 TEST(Repair, NorLongerIfManyScansNeedThatSource) { repair_behind_a_crawling_source(96, {}); }
 
+// The disks are so busy that the larger scan's copies seem to crawl.
+TEST(Repair, StaysAheadOfALongDrainThoughItsCopiesHaveCrawled) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    ingest_many(stage, 500);
+    const ScanInfo info{.volume = {.dims = {200, 200, 200}}};
+    const auto pending = stage.directory().begin_ingest("large", false).value();
+    ASSERT_TRUE(stage.world.upload(pending, info));
+    const catalog::ScanRecord record = stage.directory().commit_ingest(pending, info).value();
+    for (auto& [node, machine] : stage.world.machines) machine.ailments.write_time = 500ms;
+    ASSERT_TRUE(set_duty(stage, 4, "draining"));
+    std::vector<ExtentId> lost;
+    std::set<ExtentId>& held = harm(stage, 0).disks.extents.at(record.id());
+    std::ranges::copy_if(held, std::back_inserter(lost),
+                         [&](ExtentId extent) { return holders_of(record, extent).contains(1); });
+    ASSERT_FALSE(lost.empty());
+    for (const ExtentId extent : lost) held.erase(extent);
+    stage.clock.sleep(60s);
+    const auto single = [&](ExtentId extent) { return running_copies(stage, record, extent) < 2; };
+    EXPECT_EQ(std::ranges::count_if(lost, single), 0);
+    EXPECT_GT(stage.status().at("repair").at("jobs"), 50) << "the drain is far from its end";
+  });
+}
+
 TEST(Repair, LeavesAFullNodeItsShareWhileItNeedsNoMore) {
   play(5, [](Stage& stage) {
     stage.start_all();

@@ -35,7 +35,7 @@ class Filler {
   Result<Census> fill(const catalog::Layout& target, NodeSet nodes, Distrust distrust,
                       Census* known = nullptr);
   // One round of that, for a layout of so many `nodes`. Returns the nodes that gave up. Fails as
-  // `unavailable`, once the rest is copied, if some extents must wait for a slow link.
+  // `overloaded`, once the rest is copied, if some extents must wait for a slow link.
   Result<NodeSet> pull(const Copies& copies, Pulls pulls, std::size_t nodes);
   [[nodiscard]] bool has_copied() const { return has_copied_; }
 

@@ -10,6 +10,7 @@ constexpr int kMaxDoublings = 4;
 constexpr int kFailuresWhenStuck = 4;
 constexpr int kMostLoad = 16;  // Each move can hold one of a node's threads for bulk calls.
 constexpr std::ptrdiff_t kLookAhead = 256;
+constexpr double kShortOfCopies = 1;  // The least danger of a repair. See Planner::danger.
 
 // A small version's move mostly waits for syncs and round trips, so many can overlap. Four large ones keep a
 // node's disks and link busy.
@@ -104,8 +105,9 @@ Waiting JobQueue::waiting_moves(Time now) const {
   for (const ControllerJob& job : waiting_.at(Pool::copying)) {
     if (running_.contains(job.key())) continue;
     const auto rest = resting_.find({job.kind, job.subject});
-    if (rest == resting_.end()) return Waiting::for_a_first_turn;
-    if (now >= rest->second.until) found = Waiting::for_another_turn;
+    const bool is_new = rest == resting_.end();
+    if (is_new && job.danger >= kShortOfCopies) return Waiting::for_a_first_turn;
+    if (is_new || now >= rest->second.until) found = Waiting::for_another_turn;
   }
   return found;
 }

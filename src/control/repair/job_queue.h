@@ -28,6 +28,7 @@ class JobQueue {
   // Returns whether this failure is news.
   bool finish(const ControllerJob& job, const Result<>& outcome, Time now);
 
+  // Only a repair counts as waiting for a first turn, so that nothing is put off for a drain.
   [[nodiscard]] Waiting waiting_moves(Time now) const;
 
   // {jobs, running, failing, stuck, error}. A job is stuck once it has failed several times in a row.

@@ -18,7 +18,7 @@ Result<> SlowLinks::put_off(const Copies& copies, Pulls& pulls, Time now) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(slow_until_, [&](const auto& link) { return link.second <= now; });
   if (slow_until_.empty()) return {};
-  std::optional<std::pair<NodeId, NodeId>> needed;
+  bool needed = false;
   Pulls quick;
   for (const auto& [taker, sources] : pulls) {
     const auto is_slow = [&](NodeId source) { return slow_until_.contains({source, taker}); };
@@ -28,15 +28,15 @@ Result<> SlowLinks::put_off(const Copies& copies, Pulls& pulls, Time now) {
             givers.empty() || !std::ranges::all_of(givers, is_slow)) {
           quick[taker][source].ids.push_back(extent);
         } else {
-          needed = {givers.front(), taker};
+          needed = true;
         }
       }
     }
   }
   if (!needed) return {};
   pulls = std::move(quick);
-  return fail(Code::unavailable, "the link from node {} to node {} is very slow", needed->first,
-              needed->second);
+  // It only ends the turn. A failure would put the job behind every move, even those of a drain.
+  return fail(Code::overloaded, "other scans have their turn before a slow link");
 }
 
 }  // namespace microtome::control

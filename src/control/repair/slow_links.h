@@ -1,5 +1,5 @@
-// The links between nodes over which copies have lately crawled. No move waits for those until every other
-// move has had a turn.
+// The links between nodes over which copies have lately crawled. No move waits for those until every
+// repair has had a turn.
 #pragma once
 
 #include <mutex>
