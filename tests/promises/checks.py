@@ -45,6 +45,11 @@ class Record:
         """The operation that first showed the newest version that anyone had seen by then."""
         return next((op for op in reversed(self.groups[name, "firsts"]) if op["end"] < time), None)
 
+    def changes(self, name, *kinds):
+        """Those that may have been made. One that was refused never is."""
+        asked = (op for kind in kinds for op in self.groups[name, kind])
+        return [op for op in asked if op["status"] == "ok" or is_in_doubt(op)]
+
     def impaired(self, start, end):
         during = [f for f in self.faults if f["start"] < end and start < f.get("end", math.inf) + SETTLE_S]
         return {node for fault in during for node in fault["nodes"]}
@@ -118,7 +123,7 @@ def acknowledged_scans_are_kept(record):
         newest = record.shown_before(op["name"], op["start"] - (0 if op.get("fresh") else FOLLOW_S))
         ingests = [i for kind in WRITES for i in record.groups[op["name"], kind] if i["status"] == "ok"]
         since = max((i["start"] for i in ingests if newest and i["end"] <= newest["end"]), default=0)
-        removals = record.groups[op["name"], "rm"]
+        removals = record.changes(op["name"], "rm")
         if newest and not any(rm["start"] < op["end"] and rm["end"] > since for rm in removals):
             yield op
 
@@ -221,8 +226,7 @@ def deleted_versions_are_kept_for_their_time(record):
 def only_replaced_versions_are_gone(record):
     """A read of one version is refused only if another change to its name can have come after that version."""
     for op in record.reads("conflict"):
-        changes = [c for kind in (*WRITES, "rm") for c in record.groups[op["name"], kind]]
-        changes += record.mendings_of(op["name"])
+        changes = record.changes(op["name"], *WRITES, "rm") + record.mendings_of(op["name"])
         if wanted := op.get("wanted"):
             since = max((c["start"] for c in changes if c.get("version", math.inf) <= wanted), default=0)
             later = (c for c in changes if c.get("version", math.inf) > wanted and c["end"] > since)

@@ -91,14 +91,12 @@ def apply(state, request):
     elif verb == "rename":
         names[k] = Name(name.last, None, tuple(old for old in name.deleted if old[0].seed != scan.seed))
         k = value
-        for old, when in name.deleted:
+        for old, when in name.deleted:  # A known issue: their numbers can make the scan lose its own.
             if old.seed == scan.seed:
                 names[k] = names[k].then(old, when).then(None, when)
         names[k] = names[k].then(scan, asked)
-    elif verb == "tag":  # Versions that differ only by corrections share their tags.
-        kept = (
-            (old._replace(arm=value) if old.seed == scan.seed else old, when) for old, when in name.deleted
-        )
+    elif verb == "tag":  # No scan has a pseudonym, so it reaches the deleted versions that had the same value.
+        kept = ((old._replace(arm=value) if old.arm == scan.arm else old, when) for old, when in name.deleted)
         names[k] = name._replace(scan=scan._replace(arm=value), deleted=tuple(kept))
     else:
         names[k] = name._replace(scan=scan._replace(protected=value))
@@ -178,10 +176,13 @@ class Writer:
         except (mt.NotFoundError, mt.ConflictError, *OUTAGE) as error:
             self.log.append(repr(error))
             answer = type(error)
-            if isinstance(error, OUTAGE) or "start it again" in str(error):
+            if "cannot tell" in str(error):
                 self.log.append(f"{time.strftime('%T')} {request}: unknown")
                 self.run.counts["changes of unknown outcome"] += 1
                 self.worlds = {(state, late | {request}) for state, late in self.worlds}
+                return
+            if isinstance(error, OUTAGE) or "start it again" in str(error):
+                self.run.counts["changes that failed"] += 1  # A change that was refused is never made.
                 return
         self.run.counts["refusals" if isinstance(answer, type) else verb] += 1
         self.explain(request, answer, lambda state: apply(state, request))

@@ -79,7 +79,7 @@ def statistics_are_refused_only_for_a_reason(record):
         )
 
     def changed(name, op):
-        removals = (rm for rm in record.groups[name, "rm"] if rm["start"] < op["end"])
+        removals = (rm for rm in record.changes(name, "rm") if rm["start"] < op["end"])
         removed = any(op["start"] < rm["end"] or is_in_doubt(rm) for rm in removals)
         return removed or len(record.current_during(name, op)) > 1
 

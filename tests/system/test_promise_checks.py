@@ -76,6 +76,17 @@ def test_a_failed_write_has_stored_nothing_unless_it_cannot_tell(op):
         assert explained == (message == "cannot tell")
 
 
+@pytest.mark.parametrize("message", ["cannot tell", "no quorum"])
+def test_a_failed_removal_explains_nothing_unless_it_cannot_tell(message):
+    ops = write(1, version=1), entry("rm", 10, "unavailable", took=5, message=message)
+    for check, read in {
+        checks.acknowledged_scans_are_kept: entry("open", 11, "not_found"),
+        checks.only_replaced_versions_are_gone: entry("box", 11, "conflict", wanted=1),
+        measures.statistics_are_refused_only_for_a_reason: entry("stats", 11, "conflict", labels=None),
+    }.items():
+        assert passes(check, *ops, read) == (message == "cannot tell")
+
+
 def test_a_listing_has_a_time_limit():
     assert passes(checks.listings_end_in_time, entry("ls", 0, "unavailable", took=11))
     assert not passes(checks.listings_end_in_time, entry("ls", 0, took=13))
