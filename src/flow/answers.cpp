@@ -249,9 +249,7 @@ void Gather::on_reconnected(NodeId node) {
 }
 
 void Gather::on_lost(NodeId node, const Error& reason, Time now) {
-  // The address of a node that was lost may be another cluster's by now.
-  const bool stranger = peers_[node].bystander && peers_[node].heard_at == Time();
-  if (reason.code == Code::denied && !stranger) cancel_all(reason);
+  if (peers_[node].bars_token(reason)) cancel_all(reason);
   peers_.on_lost(peers_[node], reason, now);
   close_asks(node);
 }

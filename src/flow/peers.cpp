@@ -117,7 +117,8 @@ void Peers::on_lost(Peer& peer, const Error& reason, Time now) {
   peer.leaving = false;
   peer.successor_bytes.reset();
   peer.weight = kLeastWeight;  // It will probably come back with an empty cache.
-  peer.shortage = reason.code == Code::overloaded ? reason.message : "";
+  peer.own_fault.reset();
+  if (reason.code == Code::overloaded || peer.bars_token(reason)) peer.own_fault = reason;
   set_reach(peer, true, false);
 }
 

@@ -66,13 +66,17 @@ struct Peer {
   bool bystander = false;  // A job that had no other need of it has searched it.
   bool choked = false;     // Its last connection greeted, and fell silent before any byte of an answer.
   bool mid_handshake = false;
-  bool mid_frame = false;  // The bytes that were last heard did not end a frame.
-  std::string shortage;    // Why it is down, if this process is at fault.
+  bool mid_frame = false;          // The bytes that were last heard did not end a frame.
+  std::optional<Error> own_fault;  // Why it is down, if this process or its token is at fault.
   // The bytes of the frames that its connection has brought, if that took the place of a silent one.
   std::optional<std::size_t> successor_bytes;
 
   [[nodiscard]] bool in_reach() const { return !down && !silent; }
   [[nodiscard]] bool yet_to_greet() const { return heard_at == Time() && first_probed_at != Time() && !down; }
+  // The address of a node that was lost may be another cluster's by now.
+  [[nodiscard]] bool bars_token(const Error& reason) const {
+    return reason.code == Code::denied && !(bystander && heard_at == Time());
+  }
   [[nodiscard]] bool yet_to_admit() const { return queued_at > heard_at; }
   [[nodiscard]] double wait_ms() const { return std::max(disk_wait_ms, queue_ms); }
   [[nodiscard]] float share() const { return avoided || silent || leaving ? 0 : std::min(weight, 1.0F); }

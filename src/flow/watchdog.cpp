@@ -287,8 +287,7 @@ void Gather::watch_job(Run& run) {
 Error Gather::unavailable(const Run& run, std::uint32_t index) {
   const Token& token = run.tokens[index];
   for (const NodeId id : token.holders) {
-    if (const Peer& peer = peers_[id]; peer.down && !peer.shortage.empty())
-      return {Code::overloaded, peer.shortage};
+    if (const Peer& peer = peers_[id]; peer.down && peer.own_fault) return *peer.own_fault;
   }
   return {Code::unavailable, fmt::format("extents of {} are unavailable; for extent {}, {}",
                                          dump(run.job->order.scan.substr(0, run.job->order.scan.find('/'))),

@@ -1,6 +1,6 @@
 #include "flow/peers.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 namespace microtome::flow {
 namespace {
@@ -28,6 +28,19 @@ TEST(Peers, ARecentQueueDoesNotTakeAHeldBackRequestPastTwoSeconds) {
     EXPECT_FALSE(given_up_after(1750ms, held_back));
     EXPECT_TRUE(given_up_after(1900ms, held_back));
   }
+}
+
+// The node is back, but its handshake needs the client, which stands still just after it has dialled.
+TEST(KnownIssues, ANodeThatHasReturnedIsHeardOutAfterTheClientStalls) {
+  DeafPort port;
+  Peers peers(port);
+  const Time asked_at = Time() + 1h;
+  peers.on_lost(peers[0], {Code::unavailable, "refused"}, asked_at - 10s);
+  peers.on_waking(asked_at);
+  peers.advance(asked_at, {}, {}, true);
+  peers.on_gap(asked_at, asked_at + 1900ms, 1650ms);
+  const bool given_up = peers.given_up(peers[0], {asked_at}, asked_at + 1950ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(given_up), "given_up");
 }
 
 // A long read only pings a node until its extents' turn comes.
