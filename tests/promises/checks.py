@@ -122,7 +122,7 @@ def acknowledged_scans_are_kept(record):
     for op in record.reads("not_found"):
         newest = record.shown_before(op["name"], op["start"] - (0 if op.get("fresh") else FOLLOW_S))
         ingests = [i for kind in WRITES for i in record.groups[op["name"], kind] if i["status"] == "ok"]
-        since = max((i["start"] for i in ingests if newest and i["end"] <= newest["end"]), default=0)
+        since = max((i["start"] for i in ingests if newest and i["version"] <= newest["version"]), default=0)
         removals = record.changes(op["name"], "rm")
         if newest and not any(rm["start"] < op["end"] and rm["end"] > since for rm in removals):
             yield op

@@ -95,7 +95,9 @@ def apply(state, request):
             if old.seed == scan.seed:
                 names[k] = names[k].then(old, when).then(None, when)
         names[k] = names[k].then(scan, asked)
-    elif verb == "tag":  # No scan has a pseudonym, so it reaches the deleted versions that had the same value.
+    elif (
+        verb == "tag"
+    ):  # No scan has a pseudonym, so it reaches the deleted versions that had the same value.
         kept = ((old._replace(arm=value) if old.arm == scan.arm else old, when) for old, when in name.deleted)
         names[k] = name._replace(scan=scan._replace(arm=value), deleted=tuple(kept))
     else:

@@ -87,6 +87,11 @@ def test_a_failed_removal_explains_nothing_unless_it_cannot_tell(message):
         assert passes(check, *ops, read) == (message == "cannot tell")
 
 
+def test_an_earlier_removal_explains_nothing_though_a_reader_saw_the_version_first():
+    ops = write(1, version=1), entry("rm", 5), write(10, took=5, version=2), entry("open", 11, version=2)
+    assert not passes(checks.acknowledged_scans_are_kept, *ops, entry("open", 20, "not_found"))
+
+
 def test_a_listing_has_a_time_limit():
     assert passes(checks.listings_end_in_time, entry("ls", 0, "unavailable", took=11))
     assert not passes(checks.listings_end_in_time, entry("ls", 0, took=13))
