@@ -7,7 +7,7 @@ An entry of the log needs several members to run in turn, so it is the first thi
 
 ## The design
 
-Once a barrier has met 200 ms of silence, the node asks each voter for a local read that needs a leader (`catalog/roll_call.h`). While a majority answer, the barrier is awaited, for up to 10 s.
+Once a barrier has met 200 ms of silence, the node asks each voter whether it has a leader (`catalog/roll_call.h`). While a majority do, and [the log moves or an answer is slow](bugs/voters-with-hung-disks-were-awaited.md), the barrier is awaited, for up to 10 s.
 The node's hello says how long ago that was. A client repeats its hello to the nodes that have its request, and waits until 1.4 s after the latest such time. Older nodes say nothing, and are treated as before.
 
 ## Measured

@@ -329,10 +329,11 @@ class EtcdKv final : public Kv {
     return passed;
   }
 
-  bool has_leader(const std::string& voter) {
-    EtcdHttp::Request request = range_request({"barrier"});
-    request.needs_leader = true;
-    return http_.post(voter, request, kRequestTimeout).has_value();
+  std::optional<std::uint64_t> applied_under_leader(const std::string& voter) {
+    const auto status =
+        http_.post(voter, {.path = "/v3/maintenance/status", .harmless = true}, kRequestTimeout);
+    if (!status || etcd_number(*status, "leader") == 0) return std::nullopt;
+    return etcd_number(*status, "raftAppliedIndex");
   }
 
   // Starts with the member that last answered, and puts last any that may not answer.
@@ -371,7 +372,7 @@ class EtcdKv final : public Kv {
   bool in_flight_ = false;
   std::shared_ptr<Round> open_round_;  // Not yet sent.
   std::atomic<std::uint64_t> epoch_ = 0;
-  RollCall roll_call_{std::bind_front(&EtcdKv::has_leader, this)};
+  RollCall roll_call_{std::bind_front(&EtcdKv::applied_under_leader, this)};
 };
 
 // A checksum of the member's keys and their histories up to the revision, with the revision from which it

@@ -1,8 +1,12 @@
 #include "catalog/roll_call.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace microtome::catalog {
+namespace {
+constexpr Duration kRecent = 500ms;  // Since an older answer, the log may have moved and then stopped.
+}  // namespace
 
 void RollCall::call(const std::vector<std::string>& voters) {
   const std::scoped_lock lock(mutex_);
@@ -17,13 +21,19 @@ void RollCall::call(const std::vector<std::string>& voters) {
 }
 
 void RollCall::ask(const std::string& voter) {
-  if (!has_leader_(voter)) return;
+  const Time asked_at = now_();
+  const std::optional<std::uint64_t> applied = applied_by_(voter);
+  if (!applied) return;
   const std::scoped_lock lock(mutex_);
-  answered_at_[voter] = Clock::now();
+  const Time now = now_();
+  const bool recent = now - std::exchange(answered_at_[voter], now) < kRecent;
+  const bool moved = std::exchange(applied_[voter], *applied) != *applied;
+  if ((recent && moved) || now - asked_at >= kSlowAnswer) excused_at_ = now;
   std::vector<Time> times(voters_.size());
   std::ranges::transform(voters_, times.begin(), [&](const std::string& each) { return answered_at_[each]; });
   std::ranges::sort(times, std::greater());
-  if (!times.empty()) quorum_seen_at_ = std::max(quorum_seen_at_, times[times.size() / 2]);
+  if (!times.empty())
+    quorum_seen_at_ = std::max(quorum_seen_at_, std::min(times[times.size() / 2], excused_at_));
 }
 
 Time RollCall::quorum_seen_at() const {

@@ -272,8 +272,8 @@ TEST(RollCall, OnlyAMajorityShowsAQuorum) {
   std::atomic<int> calls = 0;
   std::atomic<char> last_running = 'b';
   catalog::RollCall roll([&](const std::string& voter) {
-    ++calls;
-    return voter[0] <= last_running;
+    const std::uint64_t applied = ++calls;
+    return voter[0] <= last_running ? std::optional(applied) : std::nullopt;
   });
   const auto seen = [&] {
     roll.call({"a", "b", "c", "d"});
@@ -282,6 +282,37 @@ TEST(RollCall, OnlyAMajorityShowsAQuorum) {
   while (calls < 40) ASSERT_FALSE(seen());
   last_running = 'c';
   EXPECT_TRUE(wait_until(seen, 30s));
+}
+
+// Members whose disks hang, or that have just been cut off, answer at once that they have a leader.
+TEST(RollCall, ALogThatStandsStillIsAwaitedOnlyWhileMembersAreSlowToAnswer) {
+  // Each pause is known, so a busy machine cannot make a prompt answer slow.
+  std::atomic<Time> now = Time(1h);
+  std::atomic<Duration> pause{};
+  std::atomic<std::uint64_t> applied = 7;
+  std::atomic<int> calls = 0;
+  catalog::RollCall roll(
+      [&](const std::string&) {
+        now = now.load() + 1ms + pause.load();
+        const std::optional answer(applied.load());
+        ++calls;
+        return answer;
+      },
+      [&] { return now.load(); });
+  const auto sees_a_quorum = [&] {
+    const auto call_thrice = [&] {
+      for (const int before = calls; calls < before + 3; std::this_thread::yield()) roll.call({"a"});
+    };
+    const Time before = roll.quorum_seen_at();
+    call_thrice();
+    return roll.quorum_seen_at() > before;
+  };
+  EXPECT_FALSE(sees_a_quorum());
+  ++applied;
+  EXPECT_TRUE(sees_a_quorum());
+  EXPECT_FALSE(sees_a_quorum());
+  pause = catalog::RollCall::kSlowAnswer;
+  EXPECT_TRUE(sees_a_quorum());
 }
 
 TEST_F(Etcd, OnlyPeekWorksWithoutAQuorum) {
