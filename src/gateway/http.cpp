@@ -7,6 +7,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
@@ -95,9 +96,19 @@ bool should_be_passed_over(const HttpRequest& request, Commons& commons) {
   return allows_failover(request) && commons.reach.cut_off();
 }
 
+// The nodes may have moved. A gateway learns their addresses as it checks a token, since it has none itself.
+awaitable<void> look_for_nodes(wire::Caller caller, Commons* commons) {
+  if (const Turns::Turn place = commons->requests.take(caller.token))
+    std::ignore = co_await commons->visitors.admit(std::move(caller), Clock::now());
+}
+
 awaitable<Reply> answer_parsed(const HttpRequest* message, Result<Request> request, const Guest* guest,
                                Commons* commons) {
   if (should_be_passed_over(*message, *commons)) {
+    if (request && !request->token.empty()) {
+      const Executor executor = co_await own_executor();
+      asio::co_spawn(executor, look_for_nodes(guest->caller(request->token), commons), asio::detached);
+    }
     Reply reply = error_reply({Code::unavailable, "this gateway reaches no node"});
     reply.status = 502;
     co_return reply;

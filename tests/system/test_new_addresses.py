@@ -37,3 +37,25 @@ def test_an_open_scan_and_a_gateway_follow_nodes_to_new_addresses(deployment):
             deployment.await_health(5)
         wait_until(read, 20, "reading from the new addresses")
         wait_until(lambda: deployment.address(14) in remembered(), 20, "the gateway's remembering them")
+
+
+def test_a_gateway_that_asks_to_be_passed_over_finds_the_nodes_at_new_addresses(deployment):
+    def status(path):
+        return gateway.get(path, **{"Microtome-Failover": "1"}).status
+
+    deployment.init(3)
+    for machine in range(3):
+        deployment.join(machine)
+    deployment.await_health(3)
+    file = deployment.folder / "files/admin.json"
+    config = json.loads(file.read_text())
+    config["seeds"] += [deployment.address(machine + 10) for machine in range(3)]  # As names in DNS would.
+    file.write_text(json.dumps(config))
+    with another_gateway(deployment, config["token"]) as gateway:
+        assert status("/v1/token") == 200
+        for machine in range(3):
+            deployment.kill(machine)
+            deployment.join(machine, at=machine + 10)
+            deployment.await_health(3)
+        wait_until(lambda: status("/healthz") == 502)
+        wait_until(lambda: status("/v1/token") == 200, 20, "the gateway's return")
