@@ -138,15 +138,18 @@ class _OvertakenError(Exception):
 
 class _Hedge:
     """A second try of a request that is silent. Behind a reverse proxy, its gateway may be frozen while another
-    gives the signs of life."""
+    gives the signs of life. A link that queues explains as much silence, and a second try would add to it."""
 
-    def __init__(self, work: Callable[[threading.Event], tuple[Message, memoryview]]) -> None:
+    def __init__(
+        self, work: Callable[[threading.Event], tuple[Message, memoryview]], link_ticks: Callable[[], int]
+    ) -> None:
         self._work = work
+        self._link_ticks = link_ticks
         self._task: Task[tuple[Message, memoryview]] | None = None
 
     def tick(self, ticks: int) -> None:
         if not self._task:
-            self._task = Task(self._work) if ticks >= _HEDGE_TICKS else None
+            self._task = Task(self._work) if ticks >= _HEDGE_TICKS + self._link_ticks() else None
         elif self._task.outcome.done() and not isinstance(
             self._task.outcome.exception(), errors.OverloadedError
         ):
@@ -207,6 +210,9 @@ class _Throughput:
         if size >= _LEAST_TIMED_BYTES:
             self._recent = self._recent[0] / 2 + size, self._recent[1] / 2 + seconds
 
+    def body_s(self) -> float:
+        return self._recent[1] / 2
+
     def is_slow(self) -> bool:
         """Also while it is unknown."""
         size, seconds = self._recent
@@ -234,10 +240,13 @@ class Http:
         if not self._proxied or request.lengthy:
             return self._get(request, cancelled, room)
         try:
-            return self._get(request, cancelled, room, _Hedge(partial(self._get, request)))
+            return self._get(request, cancelled, room, _Hedge(partial(self._get, request), self._link_ticks))
         except _OvertakenError as overtaken:
             second: Task[tuple[Message, memoryview]] = overtaken.args[0]
         return second.result()
+
+    def _link_ticks(self) -> int:
+        return self.handshake_ticks + int(self._throughput.body_s() / TICK_S)
 
     def _get(
         self,

@@ -199,3 +199,13 @@ def test_a_busy_gateway_is_awaited_for_a_minute(monkeypatch):
 def test_statistics_whose_gateway_freezes_go_on_through_another(site):
     with frozen_during(site, lambda _proxy, client, _scan: client.stats("ct")) as outcome:
         assert outcome.result(3).voxels > 0
+
+
+@pytest.mark.parametrize(("body_s", "handshake_s", "repeats"), [(0, 0, True), (8, 0, False), (0, 1.5, False)])
+def test_silence_that_the_link_explains_is_no_reason_to_ask_again(body_s, handshake_s, repeats):
+    link = mt._http.Http("http://127.0.0.1:1", None)
+    link._throughput.add(1 << 20, body_s)
+    mt._http._Watch(link, None, False, None).shook_hands(handshake_s)
+    hedge = mt._http._Hedge(lambda _cancelled: None, link._link_ticks)
+    hedge.tick(round(2.5 / mt._http.TICK_S))
+    assert (hedge._task is not None) == repeats
