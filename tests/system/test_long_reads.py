@@ -124,3 +124,18 @@ def test_a_long_watch_of_healthy_nodes_finds_no_outage(start_cluster):
     with ThreadPoolExecutor() as pool:
         for answer in pool.map(watch, [0, 3, 3.03, 3.06]):
             assert answer.status == 200, answer.body
+
+
+NOT_REBUILT = pytest.mark.xfail(
+    strict=True, raises=mt.UnavailableError, reason="a gateway only reads what is stored"
+)
+
+
+@pytest.mark.parametrize("way", ["direct", pytest.param("gateway", marks=NOT_REBUILT)])
+def test_an_export_makes_a_lost_extent_of_a_reduced_level_again(start_cluster, tmp_path, way):
+    cluster = start_cluster(nodes=2, disks=1, gateway=True)
+    clients = clients_of(cluster)
+    clients["direct"].ingest("scan", np.full((125, 125, 125), 7, "u1"))
+    spoil(cluster, 4**3)  # The first after those of level 0.
+    clients[way].export("scan", tmp_path / "out.raw", level=1)
+    assert set((tmp_path / "out.raw").read_bytes()) == {7}
