@@ -231,7 +231,7 @@ class Sorter {
   // Images that are alone in their series are opened together, since some programs give each slice its own.
   [[nodiscard]] std::pair<std::string, FileKind> place_of(const File& file) const {
     const auto of_series = [](std::uint64_t series) {
-      return std::pair(fmt::format("{:016x}", series), FileKind::dicom);
+      return std::pair(key_of_series(series), FileKind::dicom);
     };
     if (is_in_series(file)) return of_series(file.series);
     const std::string_view folder = folder_of(file);
@@ -262,6 +262,8 @@ class Sorter {
 }  // namespace
 
 std::uint64_t digest_of(std::string_view text, std::uint64_t seed) { return catalog::version_id(text, seed); }
+
+std::string key_of_series(std::uint64_t series) { return fmt::format("{:016x}", series); }
 
 File glance_at(std::string path) {
   struct stat status{};

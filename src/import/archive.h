@@ -55,6 +55,9 @@ struct Item {
   [[nodiscard]] const File* find(const Path& file) const { return find_file(files, file); }
 };
 
+// Its key in Contents::items.
+std::string key_of_series(std::uint64_t series);
+
 struct Contents {
   std::map<std::string, Item> items;        // By a key that lasts as an item grows.
   std::vector<std::string> strays;          // Files that belong to no item.

@@ -32,6 +32,10 @@ bool has_rival_images(const Outcome& outcome) {
   return outcome.reason.message.contains("nothing says which comes first");
 }
 
+Result<Contents> survey_zip(const Settings& settings, const formats::Unpacked& unpacked) {
+  return with_lone_images_as_series(MT_TRY(settings.archive_at(unpacked.folder()).survey(settings.stop)));
+}
+
 }  // namespace
 
 // A part of the memory budget, which returns itself.
@@ -267,7 +271,7 @@ Result<std::shared_ptr<const formats::Unpacked>> Importer::unpack(const Path& zi
 // A zip file is an archive of its own.
 Result<std::vector<Outcome>> Importer::store_zip(const Item& zip, const formats::Unpacked& unpacked,
                                                  Manner manner, const std::function<void(double)>& progress) {
-  Contents contents = MT_TRY(settings_.archive_at(unpacked.folder()).survey(settings_.stop));
+  Contents contents = MT_TRY(survey_zip(settings_, unpacked));
   std::vector<Outcome> outcomes;
   double done = 0;
   for (auto& [key, item] : contents.items) {
@@ -295,7 +299,7 @@ std::vector<Outcome> Importer::store_parts(const std::string& key, ZipPart own, 
   std::vector<std::shared_ptr<const formats::Unpacked>> held;
   const auto add_part = [&](const File& zip) -> Result<> {
     held.push_back(MT_TRY(formats::unpack(zip.path)));
-    Contents contents = MT_TRY(settings_.archive_at(held.back()->folder()).survey(settings_.stop));
+    Contents contents = MT_TRY(survey_zip(settings_, *held.back()));
     if (!contents.items.contains(key)) return formats::refuse_changed(zip.path);
     parts.push_back({zip, held.back().get(), contents.items.at(key)});
     parts.back().item.zip_stamp = zip.stamp;

@@ -1,8 +1,20 @@
 #include "import/zip_parts.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace microtome::import {
+
+Contents with_lone_images_as_series(Contents contents) {
+  for (auto& [key, item] : std::exchange(contents.items, {})) {
+    const auto is_image = [](const auto& file) { return file->series != 0 && !file->no_image; };
+    const bool lone = item.series == 0 && std::ranges::count_if(item.files, is_image) == 1;
+    if (lone) item.series = (*std::ranges::find_if(item.files, is_image))->series;
+    const std::string place = lone ? key_of_series(item.series) : key;
+    contents.items.emplace(place, std::move(item));
+  }
+  return contents;
+}
 
 Item joined(const std::vector<ZipPart>& parts) {
   Item all = parts.front().item;

@@ -20,6 +20,9 @@ struct ZipPart {
   }
 };
 
+// An image that is alone in its series becomes that series' item, since other zip files may have the rest.
+Contents with_lone_images_as_series(Contents contents);
+
 // One item with the files of all, which must be of one series.
 Item joined(const std::vector<ZipPart>& parts);
 

@@ -109,7 +109,13 @@ def test_a_purge_outlasts_another_patient_id_and_the_same_patients_late_images(c
 
 
 @pytest.mark.parametrize(
-    ("series", "parts"), [(253, [range(4), range(4, 8)]), (254, [[0, 1, 2], [6, 7], [3, 4, 5]])]
+    ("series", "parts"),
+    [
+        (253, [range(4), range(4, 8)]),
+        (254, [[0, 1, 2], [6, 7], [3, 4, 5]]),
+        (280, [[0], range(1, 8)]),
+        (281, [range(7), [7]]),
+    ],
 )
 def test_a_series_that_is_split_over_zips_is_one_scan(cluster, tmp_path, series, parts):
     for number, planes in enumerate(parts):
@@ -133,6 +139,15 @@ def test_a_folder_that_goes_to_another_disk_and_grows_at_once_stays_one_scan(clu
     write_pictures(tmp_path / "b", volume, range(8))
     shutil.rmtree(tmp_path / "a")
     assert imported(cluster, tmp_path) == first
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its id is a hash of all of its files")
+def test_a_purged_folder_of_pictures_stays_out_though_it_grows(cluster, tmp_path):
+    volume = volume_of(282).astype(np.uint8)
+    write_pictures(tmp_path / "a", volume, range(6))
+    cluster("rm", *imported(cluster, tmp_path), "--purge")
+    write_pictures(tmp_path / "a", volume, [6, 7])
+    assert cluster.json("import", tmp_path, status=None)["imported"] == []
 
 
 def test_what_may_be_part_of_a_purged_series_is_reported_under_another_patient_id(cluster, tmp_path):
