@@ -76,7 +76,7 @@ At 2 Mbit/s, with 60% dropped, the first two failed a third of slices, and a new
   made it rarer, as above. A spare connection to every node would pass that test, double the descriptors, and fail in the same way once it lost packets too.
 - **A lost extent is told late behind other searches' copies** on a slow link. A search that first only asked who has the extent would not be enough: its answer too would come behind copies that are already on their way. It needs a second connection, which we did not build.
 - **A long backlog** of 51 viewers that do not supersede did not drain in one run. [Draining a backlog](backlogs.md) has the mend, and the limits.
-- **Busy can hide dead for a while.** An open waits out a rush for up to 30 s, [unless a node says that there is no quorum](bugs/a-rush-hides-a-lost-quorum.md). Holders that keep queueing a client's handshakes and never finish one give `overloaded` after 20 s.
+- **Busy can hide dead for a while.** An open waits out a rush for up to 30 s, [even with no quorum](bugs/a-rush-hides-a-lost-quorum.md). Holders that keep queueing a client's handshakes and never finish one give `overloaded` after 20 s.
 - **In a rush, few slices are timely** until the handshakes are done, about 10 s here. Nothing paces viewers when disks are the limit.
 
 ## Tests that were replaced

@@ -1,13 +1,14 @@
-# A rush of handshakes hid a lost quorum for 30 s
+# A rush of handshakes can hide a lost quorum for 30 s
 
-**Found by** a model that read the journal, where the entry on busy nodes notes it. It had no test.
+**Found by** a model that read the journal, where the entry on busy nodes notes it. It is still open.
 
-**Cause.** While any node said that handshakes were queueing, an open waited for the nodes that it had not yet heard, even after one had answered that the catalog has no quorum.
+**Cause.** While any node says that handshakes are queueing, an open waits for the nodes that it has not yet heard, even after one has answered that it reaches no quorum.
 
-**Fix.** A rush now explains only silence. After such an answer the open has its usual time, and what far nodes need.
+**Tried, and undone.** We let one such answer end the wait. Our own test passed, and we landed it having run only the tests that we thought related.
+The whole suite then failed `Rush.IsWaitedOutWhileANodeThatMayHaveAQuorumIsSilent`, which is right: that one node may be cut off. The cluster promises to open scans without any one node, so we had traded a late error for a false one.
 
-**Test.** `Directory.ARushExplainsSilenceButPutsOffNoNewsOfALostQuorum`, which failed without the fix. Its first form failed with the fix too: the seeds are shuffled, so the client never turned to the one node that would answer.
+**Left to try.** The answer could say more. If most voters refuse the node's connections, or tell it that they have no leader, no other node has a quorum either. Frozen voters would still look like a cut.
 
-**Cost.** If the client's node is cut off from the catalog while all the others are in a rush, the open fails after 2 s where it used to wait and succeed.
+**Test.** `KnownIssues.ARushPutsOffNoNewsOfALostQuorumThoughOnlyOneNodeIsHeard` is expected to fail.
 
-Waiting for such answers from a majority of voters would be sure, but needs the very handshakes that are queueing. A client that no node has yet admitted still waits, since a knock's answer says only that the node runs.
+**Cost.** None, since nothing changed.

@@ -11,3 +11,5 @@
 **Cost.** While a read is slow, each waiting node sends every voter five small reads a second, and a client greets its nodes every 400 ms. An open can now take 10 s before it fails.
 
 A majority that is silent for 1.4 s still gives `unavailable`. Nothing tells it from a frozen one, which must be reported within 2 s.
+
+`Request.OnlyThreeNodesAreSentAnOpenThatWaitsForABusyCatalog` asserted the false error. It now wants the open to succeed, with three requests in the first 2 s as before, and at most one more.

@@ -92,7 +92,8 @@ class AnyNodeDirectory final : public Directory {
   [[nodiscard]] Time heard_out_at(Time began) const override {
     const Time busy_until =
         std::max(nodes_->connections.delays().awaited_until, nodes_->catalog_busy_until.load());
-    return std::max(far_heard_out_at(began), std::min(busy_until, began + kLongestRush));
+    return std::max(began + flow::Deadline::least_proof(2 * round_trip()),
+                    std::min(busy_until, began + kLongestRush));
   }
 
   Result<Roster> roster_for(const Layout& layout) override {
@@ -193,10 +194,6 @@ class AnyNodeDirectory final : public Directory {
     return {};
   }
 
-  [[nodiscard]] Time far_heard_out_at(Time began) const {
-    return began + flow::Deadline::least_proof(2 * round_trip());
-  }
-
   void pause_until(Time time) const {
     const auto stopped = runtime_.signal();
     const std::stop_callback on_stop(stop_.token(), [&] { stopped->notify(); });
@@ -261,9 +258,8 @@ class AnyNodeDirectory final : public Directory {
       if ((first_contact || attempts.heard()) && nodes_->troubled_at.load() < asked_at)
         deadline = std::max(deadline, start + std::min(patience_, flow::Deadline::kProof));
       const Time turn_began = runtime_.now();
-      // A rush explains a silence, but not an excuse. Far nodes that are yet to be heard may still help.
-      const Time others_until = attempts.all_alive() ? deadline : far_heard_out_at(start);
-      const Time until = std::max(deadline, excuse ? others_until : heard_out);
+      // Busy or far nodes explain a silence, but not an excuse from nodes that have all been heard.
+      const Time until = excuse && attempts.all_alive() ? deadline : std::max(deadline, heard_out);
       if (turn_began >= until) break;
       MT_TRY(check_stop());
       // More handshakes would only lengthen the queues, and no answer is late before its round trip.

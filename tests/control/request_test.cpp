@@ -177,8 +177,10 @@ TEST(Request, OnlyThreeNodesAreSentAnOpenThatWaitsForABusyCatalog) {
     stage.world.weather.read_delay = 5s;
     stage.world.counts.clear();
     const auto client = catalog::Directory::make(*stage.admin.rpc, {"9", "8", "7"}, stage.admin.process);
-    EXPECT_EQ(code_of(client->open("a")), Code::unavailable);
-    EXPECT_EQ(stage.world.counts["scan.open"], 3);
+    // After 2 s, a node that has to relay its read gives up, and another is asked in its place.
+    stage.world.scheduler.after(2s, [&] { EXPECT_EQ(stage.world.counts["scan.open"], 3); });
+    EXPECT_TRUE(client->open("a"));
+    EXPECT_LE(stage.world.counts["scan.open"], 4);
   });
 }
 

@@ -27,14 +27,26 @@ window.fetch = async (path, { body }) => {
   return Response.json({ scans, more: scans.length < names.length });
 };
 """
-# Gives the state in the first frame. The page's clock jumps, and then stands still with its probe unanswered.
+# Gives the state in the first frame. Once no probe is under way, the page's clock jumps, and then stands still with
+# its next probe unanswered.
 BACK_AFTER_A_MINUTE = """
 const [done] = arguments;
-Worker.prototype.postMessage = () => {};
-const later = performance.now() + 60000;
-performance.now = () => later;
-document.dispatchEvent(new Event("visibilitychange"));
-requestAnimationFrame(() => done(axial.dataset.state));
+const post = Worker.prototype.postMessage;
+let last;
+function jump({ data }) {
+  if (data.reading?.id !== last || !data.reading.confirmed) return;
+  Worker.prototype.postMessage = () => {};
+  const later = performance.now() + 60000;
+  performance.now = () => later;
+  document.dispatchEvent(new Event("visibilitychange"));
+  requestAnimationFrame(() => done(axial.dataset.state));
+}
+Worker.prototype.postMessage = function (message, ...rest) {
+  post.call(this, message, ...rest);
+  if (message.type !== "probe") return;
+  last = message.id;
+  this.addEventListener("message", jump);
+};
 """
 
 browser = pytest.fixture(scope="module")(watched_browser)
