@@ -184,7 +184,7 @@ def test_the_last_voter_may_be_killed_as_it_removes_a_forgotten_one(deployment):
             forgetting.kill()
     deployment.start(2)
     deployment.start(3)
-    wait_until(lambda: deployment.voters() == {2, 3})
+    wait_until(lambda: deployment.voters() >= {2, 3})  # Machine 1 stays one if the kill came first.
     assert "catalog: founding" not in deployment.log(2)
 
 
