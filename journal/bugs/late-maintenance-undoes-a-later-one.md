@@ -10,4 +10,4 @@
 
 **Cost.** One more call for each command.
 
-A late `token revoke NAME` can still revoke a newer token of that name. That errs on the safe side, and was left.
+`token revoke NAME` had [the same flaw](late-revoke-takes-a-newer-token.md).

@@ -83,7 +83,11 @@ std::vector<NodeId> notify(Admin& admin, const catalog::Roster& roster, const Js
 Result<> revoke(const std::string& id_or_name, const Globals& globals) {
   Admin admin = MT_TRY(connect(globals));
   const auto roster = MT_TRY(decode<catalog::Roster>(MT_TRY(admin.call("cluster.roster")).at("nodes")));
-  const Json answer = MT_TRY(admin.call("token.revoke", {{"token", id_or_name}}));
+  std::set<std::string> standing;
+  for (const auto& grant : MT_TRY(decode<std::vector<access::Grant>>(MT_TRY(admin.call("token.list")).at("tokens")))) {
+    if (grant.name == id_or_name && !grant.revoked) standing.insert(grant.id);
+  }
+  const Json answer = MT_TRY(admin.call("token.revoke", {{"token", id_or_name}, {"standing", standing}}));
   Json report{{"tokens", answer.at("tokens")}};
   std::string text = table(answer.at("tokens"));
   const auto untold = notify(admin, roster, answer.at("notices"));

@@ -66,7 +66,7 @@ void TokenService::install(wire::Router& router) {
   for_admins("token.create",
              [this](const Principal& who, const Json& fields) { return create(who, fields); });
   for_admins("token.revoke",
-             [this](const Principal& who, const Json& fields) { return revoke(who, fields.at("token")); });
+             [this](const Principal& who, const Json& fields) { return revoke(who, fields); });
   for_admins("token.list", [this](const Principal&, const Json&) -> Result<Json> {
     return Json{{"tokens", book_.grants()}};
   });
@@ -149,8 +149,13 @@ Result<std::vector<access::Grant>> TokenService::find(const std::string& id_or_n
               id_or_name);
 }
 
-Result<Json> TokenService::revoke(const wire::Principal& who, const std::string& id_or_name) {
-  std::vector<access::Grant> grants = MT_TRY(find(id_or_name));
+Result<Json> TokenService::revoke(const wire::Principal& who, const Json& fields) {
+  std::vector<access::Grant> grants = MT_TRY(find(fields.at("token")));
+  // `standing` has those that were unrevoked when the command began. Once none is, this is a repeat, which a
+  // paused node may take up after the name has been given a new token.
+  const auto standing = fields.value("standing", std::set<std::string>());
+  if (!standing.empty() && std::ranges::all_of(standing, [&](const auto& id) { return book_.revoked(id); }))
+    std::erase_if(grants, [](const access::Grant& grant) { return !grant.revoked; });
   const bool of_admin = std::ranges::any_of(grants, &access::Grant::manages);
   if (of_admin) MT_TRY(book_.spares_an_admin(grants));
   for (access::Grant& grant : grants) grant.revoked = true;

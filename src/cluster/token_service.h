@@ -37,7 +37,7 @@ class TokenService {
  private:
   Result<Json> create(const wire::Principal& who, const Json& fields);
   Result<std::vector<access::Grant>> find(const std::string& id_or_name);
-  Result<Json> revoke(const wire::Principal& who, const std::string& id_or_name);
+  Result<Json> revoke(const wire::Principal& who, const Json& fields);
   Result<> decide(const std::vector<access::Grant>& revoked);
   Result<> record(const std::vector<access::Grant>& grants);
   void step();

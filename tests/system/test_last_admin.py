@@ -3,6 +3,7 @@
 import os
 import subprocess
 
+import protocol
 from conftest import Program, wait_until
 from test_machines import grow
 
@@ -70,3 +71,12 @@ def test_init_keeps_an_admin_file_whose_join_file_was_put_away(microtome, tmp_pa
     (tmp_path / "join.json").unlink()
     assert "admin.json" in microtome(*init, status=2).stderr
     assert (tmp_path / "admin.json").read_bytes() == before
+
+
+def test_a_late_repeat_of_a_revocation_spares_the_names_next_token(cluster):
+    old = cluster.json("token", "create", "ann")["id"]
+    request = {"token": "ann", "standing": [old]}
+    for node in 0, 1:
+        assert [token["id"] for token in protocol.call(cluster, node, "token.revoke", request)["tokens"]] == [old]
+        cluster("token", "create", "ann")
+    assert [token["revoked"] for token in cluster.json("token", "revoke", "ann")["tokens"]] == [True] * 3
