@@ -1,6 +1,7 @@
 // Promises that are broken today. Each story ends in one expectation, which is expected to fail.
 #include <gtest/gtest-spi.h>
 
+#include "edits.h"
 #include "replicas.h"
 
 namespace microtome::sim {
@@ -104,6 +105,17 @@ TEST(KnownIssues, ACommandOutlastsATiedElection) {
         catalog::Directory::make(*stage.admin.rpc, {"0", "1", "2"}, stage.admin.process, 1450ms);
     const auto refusal = code_of(command->open("a"));
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, std::nullopt), "refusal");
+  });
+}
+
+// A commit record must fit one of the catalog's transactions.
+TEST(KnownIssues, TheLargestDescriptionsShortenNoUndo) {
+  play_keeping([](Stage& stage) {
+    ScanInfo info = small_scan();
+    info.volume.source = std::string(24 * kKiB, 'x');
+    for (int count = 0; count < 31; ++count) ASSERT_TRUE(ingest_with(stage, "a", info));
+    const std::size_t kept = deleted(stage, "a").size();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, 30), "kept");
   });
 }
 
