@@ -11,3 +11,5 @@
 **Cost.** One hash and one lock for each ask of such a token. After a restart its first ask of a scan waits for the record to be read. Neither was measured. Without a catalog a node keeps serving, since open scans must keep slicing.
 
 A first draft doubted only a record that showed another name. A node with no record would then have borrowed the extents for the token.
+
+This fix [refused ordinary reads](prefix-check-refused-ordinary-reads.md), and its rules have changed since.

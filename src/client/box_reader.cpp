@@ -110,7 +110,7 @@ Result<> BoxReader::fetch(const std::vector<ExtentId>& extents, Bytes& blobs, co
     blobs.clear();
     Result<> fetched =
         engine_.fetch(used->record, extents, keep, {.stop = stop, .deadline = watch_.deadline()});
-    if (fetched || fetched.error().code != Code::unavailable) return fetched;
+    if (fetched || !ReadWatch::may_recover(fetched.error())) return fetched;
     MT_TRY(watch_.recover(used, extents, fetched.error()));
   }
 }

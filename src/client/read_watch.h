@@ -39,7 +39,11 @@ class ReadWatch {
   [[nodiscard]] const flow::Deadline& deadline() const { return deadline_; }
   [[nodiscard]] ops::Version version();
   [[nodiscard]] std::vector<ExtentId> extents_of(std::uint32_t level, const Box& box) const;
-  // For a read of `extents` that failed as `unavailable`. It moves to a newer layout than the one that was
+  // A node answers `not_found` to a token with a prefix, for a version that has been replaced or has left it.
+  static bool may_recover(const Error& error) {
+    return error.code == Code::unavailable || error.code == Code::not_found;
+  }
+  // For a read of `extents` that failed in one of those ways. It moves to a newer layout than the one that was
   // `used`, or says why the read cannot go on.
   Result<> recover(const ops::Version& used, std::span<const ExtentId> extents, const Error& unavailable);
 

@@ -187,7 +187,7 @@ class Measurement {
       regions.clear();
       Result<> read = read_block(used, block, regions);
       if (read) break;
-      if (read.error().code != Code::unavailable) return read;
+      if (!client::ReadWatch::may_recover(read.error())) return read;
       MT_TRY(recover(used, block, read.error()));
     }
     const std::scoped_lock lock(mutex_);
@@ -199,7 +199,7 @@ class Measurement {
   Result<> recover(const Inputs& used, const Box& block, const Error& unavailable) {
     const std::vector<ExtentId> extents = scans_[0].watch.extents_of(options_.level, block);
     Result<> moved = scans_[0].watch.recover(used.scan, extents, unavailable);
-    if (moved || moved.error().code != Code::unavailable || !used.labels) return moved;
+    if (moved || !client::ReadWatch::may_recover(moved.error()) || !used.labels) return moved;
     return scans_[1].watch.recover(used.labels, extents, unavailable);
   }
 

@@ -56,7 +56,11 @@ class Viewer::Request : public ops::ImageListener, public std::enable_shared_fro
     const bool overtaken = slice && slice->scan->version < viewer.floor(name);
     const Version newest = viewer.newest(name);
     const bool outdated = !slice && slice.error().code == Code::unavailable && newest && newest != version;
-    if (std::exchange(restart, false) || overtaken || outdated) {
+    // A node has found that the version has left the token's prefix. The name may have another by now.
+    const bool left = !slice && slice.error().code == Code::not_found &&
+                      std::exchange(refused, version->record.id()) != version->record.id();
+    if (left && newest == version) viewer.forget(name);
+    if (std::exchange(restart, false) || overtaken || outdated || left) {
       viewer.dispatch(shared_from_this());
     } else {
       viewer.settle(shared_from_this(), std::move(slice));
@@ -77,6 +81,7 @@ class Viewer::Request : public ops::ImageListener, public std::enable_shared_fro
   std::optional<Time> gives_up_at;  // Of that wait.
   Time wakes_at = Time::max();
   Version version;
+  VersionId refused = 0;  // The last version that a node would not serve it.
   std::uint64_t opens_before = 0;        // Only a later catalog read can prove that the request must fail.
   bool unchecked = false;                // It was cut while its version was being checked.
   std::optional<Result<Slice>> outcome;  // Of that cut, until the check ends.

@@ -13,18 +13,18 @@ NameGate::NameGate(control::Agent& agent) : agent_(agent) {
   ticker_.start([this] { return judge(); });
 }
 
-Result<> NameGate::check(std::string_view name, VersionId id) {
+Result<> NameGate::check(const wire::Principal& who, Time connected_at, std::string_view name, VersionId id) {
+  if (const auto own = agent_.name_of(id, connected_at); own && who.may_touch(*own)) return {};
   const Claim claim(name, id);
-  if (agent_.vouches(claim.first, id)) return {};
   const std::scoped_lock lock(mutex_);
   if (verdicts_.size() < kMostClaims || verdicts_.contains(claim)) {
     Verdict& verdict = verdicts_[claim];
     const bool holds = verdict.holds.value_or(false);
     const bool fresh =
-        verdict.holds && Clock::now() - verdict.given_at < (holds ? kConsentLife : kRefusalLife);
+        Clock::now() - verdict.given_at < (holds ? kConsentLife : kRefusalLife);
     if (!fresh && !std::exchange(verdict.wanted, true)) ticker_.hurry();
     if (holds) return {};
-    if (fresh)
+    if (fresh && verdict.holds)
       return fail(Code::not_found, "that version of {} was renamed, removed or replaced", dump(name));
   }
   return fail(Code::overloaded, "the node is asking the catalog about {}", dump(name));
@@ -37,17 +37,25 @@ Duration NameGate::judge() {
   });
   for (auto& [claim, verdict] : verdicts_) {  // Only this thread erases any.
     if (!verdict.wanted) continue;
-    bool holds = verdict.holds.value_or(true);
-    if (Clock::now() >= blind_until_) {
-      lock.unlock();
-      const Result<bool> answer = agent_.has_name(claim.first, claim.second);
-      lock.lock();
-      holds = answer.value_or(holds);
-      if (!answer) blind_until_ = Clock::now() + kVerdictMemory;
-    }
+    const std::optional<bool> before = verdict.holds;
+    lock.unlock();
+    const std::optional<bool> holds = decide(claim, before);
+    lock.lock();
     verdict = {holds, Clock::now()};
   }
   return 1s;
+}
+
+// It gives no verdict where the node's record vouches, since that would outlast the record.
+std::optional<bool> NameGate::decide(const Claim& claim, std::optional<bool> before) {
+  const auto& [name, id] = claim;
+  const bool recorded = agent_.read_record(id);
+  if (agent_.name_of(id, Clock::now()) == name) return std::nullopt;
+  if (Clock::now() >= blind_until_) {
+    if (const Result<bool> answer = agent_.has_name(name, id)) return *answer;
+    blind_until_ = Clock::now() + kVerdictMemory;
+  }
+  return recorded ? before : before.value_or(true);
 }
 
 }  // namespace microtome::cluster

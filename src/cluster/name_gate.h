@@ -1,8 +1,9 @@
-// Stops a token that is limited to a prefix from reading a version that is no longer the scan of the name by
-// which it asks.
+// Stops a token that is limited to a prefix from reading a version that is no longer a scan within that prefix.
+// A connection may finish with a version that was replaced while it was open.
 //
 // The node's own record of the version vouches for nearly every read. That record may be absent or out of
-// date, so the catalog decides the rest. While the catalog cannot tell, open scans keep slicing.
+// date, so the catalog decides the rest. While the catalog cannot tell, a node with no record serves, so that
+// open scans keep slicing. One whose record is against the read leaves it to the other holders.
 #pragma once
 
 #include <map>
@@ -10,6 +11,7 @@
 
 #include "base/result.h"
 #include "cluster/ticker.h"
+#include "wire/rpc.h"
 
 namespace microtome::control {
 class Agent;
@@ -24,7 +26,7 @@ class NameGate {
   explicit NameGate(control::Agent& agent);
 
   // Never blocks. Fails as `not_found`, or as `overloaded` until the catalog has been asked.
-  Result<> check(std::string_view name, VersionId id);
+  Result<> check(const wire::Principal& who, Time connected_at, std::string_view name, VersionId id);
 
  private:
   using Claim = std::pair<std::string, VersionId>;
@@ -35,6 +37,7 @@ class NameGate {
   };
 
   Duration judge();
+  std::optional<bool> decide(const Claim& claim, std::optional<bool> before);
 
   control::Agent& agent_;
   std::mutex mutex_;

@@ -149,10 +149,10 @@ class NodeAgent final : public Agent {
   [[nodiscard]] Duration grace() const override { return 1s * view_.get()->settings.grace_s; }
   Result<Row<Purge>> last_purge() override { return control::last_purge(relayed_); }
   Result<> replace_outdated() override { return control::replace_outdated(relayed_, commits_, records_); }
-  bool vouches(const std::string& name, VersionId id) override { return records_.vouches(name, id); }
+  std::optional<std::string> name_of(VersionId id, Time since) override { return records_.name_of(id, since); }
+  bool read_record(VersionId id) override { return records_.read(id).has_value(); }
 
   Result<bool> has_name(const std::string& name, VersionId id) override {
-    if (records_.read(id) && records_.vouches(name, id)) return true;
     if (!check_scan_name(name)) return false;
     // A rival is read by the name under which it was ingested.
     return MT_TRY(read_name(relayed_, name)).value.commit.is_current(id) ||

@@ -75,9 +75,11 @@ class Agent {
   // See purge_log.h.
   virtual Result<Row<Purge>> last_purge() = 0;
   virtual Result<> replace_outdated() = 0;
-  // See VersionRecords::vouches.
-  virtual bool vouches(const std::string& name, VersionId id) = 0;
-  // Whether the version is the scan that is read by that name, by this node's record or else by the catalog.
+  // See VersionRecords::name_of.
+  virtual std::optional<std::string> name_of(VersionId id, Time since) = 0;
+  // Reads this node's record of the version, for `name_of`. False if it has none.
+  virtual bool read_record(VersionId id) = 0;
+  // Whether the catalog has the version as the scan that is read by that name.
   virtual Result<bool> has_name(const std::string& name, VersionId id) = 0;
 };
 

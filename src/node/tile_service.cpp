@@ -50,6 +50,7 @@ class SocketSession : public wire::Session, TileSession::Host {
   SocketSession(wire::Connection& connection, const wire::Principal& principal, Extents& extents,
                 const std::string& pass_key, TileService::NameCheck check_name)
       : check_name_(std::move(check_name)),
+        principal_(principal),
         connection_(connection),
         turn_(connection.loop(),
               [this] {
@@ -65,7 +66,7 @@ class SocketSession : public wire::Session, TileSession::Host {
 
  private:
   Result<> check_name(std::string_view name, VersionId id) override {
-    return check_name_ ? check_name_(name, id) : Result<>();
+    return check_name_ ? check_name_(principal_, connected_at_, name, id) : Result<>();
   }
   void send(ByteView frames) override { connection_.send(frames); }
   [[nodiscard]] std::size_t backlog() const override { return connection_.backlog(); }
@@ -77,6 +78,8 @@ class SocketSession : public wire::Session, TileSession::Host {
   [[nodiscard]] Duration unread_for() const override { return connection_.unread_for(); }
 
   const TileService::NameCheck check_name_;
+  const wire::Principal principal_;
+  const Time connected_at_ = Clock::now();
   wire::Connection& connection_;
   wire::Event turn_;
   std::shared_ptr<TileSession> session_;

@@ -1,14 +1,32 @@
 """What becomes of a scan that has been renamed, replaced or purged: in listings, for tokens, and in the nodes' files."""
 
+import contextlib
 import json
+import struct
 import subprocess
+import time
 
+import numpy as np
 import protocol
-from conftest import wait_until
+import pytest
+from conftest import freeze, wait_until
+from test_edit_limits import known_issue
+from test_python import mt
 
 
 def ingest(cluster, name, *options):
     cluster("ingest", "phantom:1", "--name", name, "--dims", "8,8,8", *options)
+
+
+def inbox_token(cluster, folder):
+    cluster("token", "create", "inbox", "--prefix", "inbox-", "-o", folder / "inbox.json")
+    return json.loads((folder / "inbox.json").read_text())["token"]
+
+
+def ask(link, name, nonce):
+    with link.makefile("rb") as stream:
+        link.sendall(protocol.ask(1, "fetch", name, nonce, None, None, [0]))
+        return protocol.read_answer(stream)[0]
 
 
 def test_a_listing_shows_a_scan_that_is_renamed_meanwhile(cluster):
@@ -34,13 +52,11 @@ def test_a_token_with_a_prefix_reads_only_what_has_the_name_now(start_cluster, t
     for name in names:
         ingest(cluster, name)
     nonces = {name: protocol.record_of(cluster, name)["nonce"] for name in names}
-    cluster("token", "create", "inbox", "--prefix", "inbox-", "-o", tmp_path / "inbox.json")
-    token = json.loads((tmp_path / "inbox.json").read_text())["token"]
+    token = inbox_token(cluster, tmp_path)
 
     def fetch(name):
-        with protocol.connect(cluster, 0, token) as link, link.makefile("rb") as stream:
-            link.sendall(protocol.ask(1, "fetch", name, nonces[name], None, None, [0]))
-            return protocol.read_answer(stream)[0]
+        with protocol.connect(cluster, 0, token) as link:
+            return ask(link, name, nonces[name])
 
     served = fetch("inbox-kept")
     assert served not in {"not_found", "overloaded", "denied"}
@@ -56,6 +72,70 @@ def test_a_token_with_a_prefix_reads_only_what_has_the_name_now(start_cluster, t
     cluster.up()
     cluster("export", "inbox-kept", "-o", tmp_path / "kept.nii", "--cluster", tmp_path / "inbox.json")
     wait_until(lambda: fetch("inbox-renamed") == fetch("inbox-replaced") == "not_found")
+
+
+def test_a_read_outlasts_a_replacement_and_a_rename_within_its_prefix(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2)
+    names = ["inbox-replaced", "inbox-renamed"]
+    for name in names:
+        ingest(cluster, name)
+    nonces = {name: protocol.record_of(cluster, name)["nonce"] for name in names}
+    token = inbox_token(cluster, tmp_path)
+
+    def fetch(name):
+        with protocol.connect(cluster, 0, token) as other:
+            return ask(other, name, nonces[name])
+
+    with protocol.connect(cluster, 0, token) as link:
+        wait_until(lambda: all(ask(link, name, nonces[name]) == "served" for name in names))
+        ingest(cluster, "inbox-replaced", "--replace")
+        cluster("rename", "inbox-renamed", "inbox-moved")
+        wait_until(lambda: ask(link, "inbox-renamed", nonces["inbox-renamed"]) and fetch("inbox-replaced") == "not_found")
+        assert [ask(link, name, nonces[name]) for name in names] == ["served"] * 2
+
+
+def test_a_token_with_a_prefix_follows_its_name_to_another_scan(cluster, tmp_path):
+    inbox_token(cluster, tmp_path)
+    plane = {"origin": (0, 0, 0), "u": (1, 0, 0), "v": (0, 1, 0), "size": (4, 4)}
+    with mt.connect(cluster.dir) as admin, mt.connect(tmp_path / "inbox.json") as reader:
+        admin.ingest("inbox-1", np.zeros((4, 4, 4), "u1"))
+        scan = reader.open("inbox-1")
+        for value in range(1, 6):
+            scan.slice(**plane)
+            admin.remove("inbox-1")
+            admin.ingest("inbox-1", np.full((4, 4, 4), value, "u1"))
+            assert scan.slice(**plane)[0, 0] <= value  # It may lag by a second, but not fail.
+
+
+@pytest.mark.parametrize(
+    "away", [False, pytest.param(True, marks=known_issue("nothing can tell the node, and open scans must slice"))]
+)
+def test_a_node_with_no_catalog_keeps_a_renamed_scan_from_a_prefix(start_cluster, tmp_path, away):
+    cluster = start_cluster(nodes=3, disks=1)
+    cluster("settings", "--copies", 3)
+    ingest(cluster, "inbox-1")
+    nonce = protocol.record_of(cluster, "inbox-1")["nonce"]
+    token = inbox_token(cluster, tmp_path)
+    if away:
+        cluster.kill(2)
+    cluster("rename", "inbox-1", "study-1")
+    freeze(cluster.etcd_pid(0), cluster.etcd_pid(1))
+    starting = cluster.popen("up", "--dir", cluster.dir)
+
+    def fetch():
+        with contextlib.suppress(OSError, struct.error), protocol.connect(cluster, 2, token) as link:
+            return ask(link, "inbox-1", nonce)
+
+    try:
+        wait_until(lambda: fetch() in {"served", "overloaded"})
+        until = time.monotonic() + 4  # The catalog is given up after 2 s.
+        while time.monotonic() < until:
+            if fetch() == "served":
+                pytest.fail("the node served it")
+            time.sleep(0.1)
+    finally:
+        cluster.resume(0, 1)
+        starting.wait(120)
 
 
 def test_a_purge_erases_a_scans_attributes_from_the_nodes_files(start_cluster):

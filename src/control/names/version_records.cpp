@@ -139,12 +139,12 @@ Result<> VersionRecords::put(VersionId id, const CommitRecord& commit, bool as_r
   const auto written = as_replica ? store_.records().put_anywhere(file_of(id, tag), dump(commit))
                                   : store_.records().put(file_of(id, tag), dump(commit));
   if (!written) return written.error().code == Code::not_found ? Result<>() : written;
-  const bool replaced = commit.record && vouches(commit.name, id);
+  const auto before = voucher_of(id);
   index(id, tag);
   if (commit.is_current(id)) {
-    vouch(id, tag.rank, Time::max());
-  } else if (replaced) {
-    vouch(id, tag.rank, Clock::now() + kFollowTime);
+    vouch(id, commit, Time::max());
+  } else if (commit.record && before && before->name == commit.name) {
+    vouch(id, commit, std::min(before->until, Clock::now() + kFollowTime));
   }
   if (old) std::ignore = store_.records().remove(file_of(id, *old));  // Or the next reload does it.
   return {};
@@ -164,7 +164,7 @@ std::optional<CommitRecord> VersionRecords::read(VersionId id) {
   auto commit = [&]() -> Result<CommitRecord> {
     return decode<CommitRecord>(MT_TRY(parse_json(MT_TRY(store_.records().read(file_of(id, *tag))))));
   }();
-  if (commit && commit->is_current(id)) vouch(id, tag->rank, Time::max());
+  if (commit && commit->is_current(id)) vouch(id, *commit, Time::max());
   if (commit) return *std::move(commit);
   spdlog::warn("{}", commit.error().message);
   index(id, std::nullopt);
@@ -216,18 +216,24 @@ std::optional<std::pair<Rank, VersionId>> VersionRecords::find_newest(const std:
   return newest;
 }
 
-void VersionRecords::vouch(VersionId id, const Rank& rank, Time until) {
+void VersionRecords::vouch(VersionId id, const CommitRecord& commit, Time until) {
   const std::scoped_lock lock(mutex_);
-  vouchers_[id] = {rank, until};
+  vouchers_[id] = {commit.rank(), commit.name, until};
 }
 
-bool VersionRecords::vouches(const std::string& name, VersionId id) {
-  const std::uint64_t hash = name_hash(name);
+std::optional<VersionRecords::Voucher> VersionRecords::voucher_of(VersionId id) {
   const std::scoped_lock lock(mutex_);
   const auto tag = tags_.find(id);
   const auto voucher = vouchers_.find(id);
-  return tag != tags_.end() && voucher != vouchers_.end() && tag->second.name_hash == hash &&
-         tag->second.rank == voucher->second.rank && Clock::now() < voucher->second.until;
+  if (tag == tags_.end() || voucher == vouchers_.end() || tag->second.rank != voucher->second.rank)
+    return std::nullopt;
+  return voucher->second;
+}
+
+std::optional<std::string> VersionRecords::name_of(VersionId id, Time since) {
+  auto voucher = voucher_of(id);
+  if (!voucher || since >= voucher->until) return std::nullopt;
+  return std::move(voucher->name);
 }
 
 std::vector<VersionId> VersionRecords::ids_below(const std::string& name, const Rank& rank) {

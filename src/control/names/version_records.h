@@ -47,9 +47,9 @@ class VersionRecords {
   std::optional<Rank> rank_of(const std::string& name);
   // The versions whose records are of that name, with a lower rank. Never blocks.
   std::vector<VersionId> ids_below(const std::string& name, const Rank& rank);
-  // Whether the version's record shows it as the scan of that name, or as replaced just now. Only a record
-  // that has been written or read in this run can. Never blocks.
-  bool vouches(const std::string& name, VersionId id);
+  // The name whose scan the version's record shows it to be, or to have been until a replacement about `since`
+  // or later. Only a record that has been written or read in this run can tell. Never blocks.
+  std::optional<std::string> name_of(VersionId id, Time since);
   std::optional<CommitRecord> read(VersionId id);
   std::optional<CommitRecord> newest(const std::string& name);
   // The newest record of any name.
@@ -58,10 +58,12 @@ class VersionRecords {
  private:
   struct Voucher {
     Rank rank;  // Of the record.
+    std::string name;
     Time until;
   };
 
-  void vouch(VersionId id, const Rank& rank, Time until);
+  void vouch(VersionId id, const CommitRecord& commit, Time until);
+  std::optional<Voucher> voucher_of(VersionId id);
   Json list(VersionId first);
   std::optional<RecordTag> tag_of(VersionId id);
   std::optional<std::pair<Rank, VersionId>> find_newest(const std::string& name);
