@@ -84,7 +84,8 @@ Result<> revoke(const std::string& id_or_name, const Globals& globals) {
   Admin admin = MT_TRY(connect(globals));
   const auto roster = MT_TRY(decode<catalog::Roster>(MT_TRY(admin.call("cluster.roster")).at("nodes")));
   std::set<std::string> standing;
-  for (const auto& grant : MT_TRY(decode<std::vector<access::Grant>>(MT_TRY(admin.call("token.list")).at("tokens")))) {
+  for (const auto& grant :
+       MT_TRY(decode<std::vector<access::Grant>>(MT_TRY(admin.call("token.list")).at("tokens")))) {
     if (grant.name == id_or_name && !grant.revoked) standing.insert(grant.id);
   }
   const Json answer = MT_TRY(admin.call("token.revoke", {{"token", id_or_name}, {"standing", standing}}));

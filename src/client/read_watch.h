@@ -43,8 +43,8 @@ class ReadWatch {
   static bool may_recover(const Error& error) {
     return error.code == Code::unavailable || error.code == Code::not_found;
   }
-  // For a read of `extents` that failed in one of those ways. It moves to a newer layout than the one that was
-  // `used`, or says why the read cannot go on.
+  // For a read of `extents` that failed in one of those ways. It moves to a newer layout than the one that
+  // was `used`, or says why the read cannot go on.
   Result<> recover(const ops::Version& used, std::span<const ExtentId> extents, const Error& unavailable);
 
  private:

@@ -81,7 +81,7 @@ class Viewer::Request : public ops::ImageListener, public std::enable_shared_fro
   std::optional<Time> gives_up_at;  // Of that wait.
   Time wakes_at = Time::max();
   Version version;
-  VersionId refused = 0;  // The last version that a node would not serve it.
+  VersionId refused = 0;                 // The last version that a node would not serve it.
   std::uint64_t opens_before = 0;        // Only a later catalog read can prove that the request must fail.
   bool unchecked = false;                // It was cut while its version was being checked.
   std::optional<Result<Slice>> outcome;  // Of that cut, until the check ends.

@@ -20,8 +20,7 @@ Result<> NameGate::check(const wire::Principal& who, Time connected_at, std::str
   if (verdicts_.size() < kMostClaims || verdicts_.contains(claim)) {
     Verdict& verdict = verdicts_[claim];
     const bool holds = verdict.holds.value_or(false);
-    const bool fresh =
-        Clock::now() - verdict.given_at < (holds ? kConsentLife : kRefusalLife);
+    const bool fresh = Clock::now() - verdict.given_at < (holds ? kConsentLife : kRefusalLife);
     if (!fresh && !std::exchange(verdict.wanted, true)) ticker_.hurry();
     if (holds) return {};
     if (fresh && verdict.holds)

@@ -1,5 +1,5 @@
-// Stops a token that is limited to a prefix from reading a version that is no longer a scan within that prefix.
-// A connection may finish with a version that was replaced while it was open.
+// Stops a token that is limited to a prefix from reading a version that is no longer a scan within that
+// prefix. A connection may finish with a version that was replaced while it was open.
 //
 // The node's own record of the version vouches for nearly every read. That record may be absent or out of
 // date, so the catalog decides the rest. While the catalog cannot tell, a node with no record serves, so that

@@ -149,7 +149,9 @@ class NodeAgent final : public Agent {
   [[nodiscard]] Duration grace() const override { return 1s * view_.get()->settings.grace_s; }
   Result<Row<Purge>> last_purge() override { return control::last_purge(relayed_); }
   Result<> replace_outdated() override { return control::replace_outdated(relayed_, commits_, records_); }
-  std::optional<std::string> name_of(VersionId id, Time since) override { return records_.name_of(id, since); }
+  std::optional<std::string> name_of(VersionId id, Time since) override {
+    return records_.name_of(id, since);
+  }
   bool read_record(VersionId id) override { return records_.read(id).has_value(); }
 
   Result<bool> has_name(const std::string& name, VersionId id) override {

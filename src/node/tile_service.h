@@ -15,7 +15,8 @@ namespace microtome::node {
 class TileService {
  public:
   // Fails if the version, which a token asks for by `name`, has left that token's prefix. It must not block.
-  using NameCheck = std::function<Result<>(const wire::Principal& who, Time connected_at, std::string_view name, VersionId id)>;
+  using NameCheck = std::function<Result<>(const wire::Principal& who, Time connected_at,
+                                           std::string_view name, VersionId id)>;
 
   static Result<std::unique_ptr<TileService>> install(wire::Server& server, store::Store& store,
                                                       std::size_t cache_bytes, const std::string& pass_key,

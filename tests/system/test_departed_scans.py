@@ -90,7 +90,11 @@ def test_a_read_outlasts_a_replacement_and_a_rename_within_its_prefix(start_clus
         wait_until(lambda: all(ask(link, name, nonces[name]) == "served" for name in names))
         ingest(cluster, "inbox-replaced", "--replace")
         cluster("rename", "inbox-renamed", "inbox-moved")
-        wait_until(lambda: ask(link, "inbox-renamed", nonces["inbox-renamed"]) and fetch("inbox-replaced") == "not_found")
+        wait_until(
+            lambda: (
+                ask(link, "inbox-renamed", nonces["inbox-renamed"]) and fetch("inbox-replaced") == "not_found"
+            )
+        )
         assert [ask(link, name, nonces[name]) for name in names] == ["served"] * 2
 
 
@@ -108,7 +112,8 @@ def test_a_token_with_a_prefix_follows_its_name_to_another_scan(cluster, tmp_pat
 
 
 @pytest.mark.parametrize(
-    "away", [False, pytest.param(True, marks=known_issue("nothing can tell the node, and open scans must slice"))]
+    "away",
+    [False, pytest.param(True, marks=known_issue("nothing can tell the node, and open scans must slice"))],
 )
 def test_a_node_with_no_catalog_keeps_a_renamed_scan_from_a_prefix(start_cluster, tmp_path, away):
     cluster = start_cluster(nodes=3, disks=1)

@@ -77,6 +77,8 @@ def test_a_late_repeat_of_a_revocation_spares_the_names_next_token(cluster):
     old = cluster.json("token", "create", "ann")["id"]
     request = {"token": "ann", "standing": [old]}
     for node in 0, 1:
-        assert [token["id"] for token in protocol.call(cluster, node, "token.revoke", request)["tokens"]] == [old]
+        assert [token["id"] for token in protocol.call(cluster, node, "token.revoke", request)["tokens"]] == [
+            old
+        ]
         cluster("token", "create", "ann")
     assert [token["revoked"] for token in cluster.json("token", "revoke", "ann")["tokens"]] == [True] * 3

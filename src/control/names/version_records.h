@@ -47,8 +47,8 @@ class VersionRecords {
   std::optional<Rank> rank_of(const std::string& name);
   // The versions whose records are of that name, with a lower rank. Never blocks.
   std::vector<VersionId> ids_below(const std::string& name, const Rank& rank);
-  // The name whose scan the version's record shows it to be, or to have been until a replacement about `since`
-  // or later. Only a record that has been written or read in this run can tell. Never blocks.
+  // The name whose scan the version's record shows it to be, or to have been until a replacement about
+  // `since` or later. Only a record that has been written or read in this run can tell. Never blocks.
   std::optional<std::string> name_of(VersionId id, Time since);
   std::optional<CommitRecord> read(VersionId id);
   std::optional<CommitRecord> newest(const std::string& name);
