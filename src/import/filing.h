@@ -23,6 +23,8 @@ class Filing {
   Result<Outcome> store(const TransferOptions& transfer, bool beside_removed);
 
  private:
+  static constexpr std::size_t kIdInName = 8;
+
   // A scan that may have come from the volume.
   struct Kin {
     ScanInfo scan;
