@@ -7,7 +7,7 @@ Each test had to stay as strict, unless it asserted a bug that is now fixed. The
 which even a real removal of 1 would have spared. The backup now knows of a third version, so the reservation covers the copy's number again.
 
 **One had been left behind.** The model in `tests/promises/edits.py` gave each correction its own tags, which is the bug that brought back removed tags. It failed on the fixed code, and now shares them.
-The reviewer wrote that change, and nobody else has checked it.
+The reviewer wrote that change, and [a second model](#the-checker-of-promises) has checked it.
 
 | Test | Change | Why it stands |
 |---|---|---|
@@ -31,9 +31,41 @@ The 86 patterns of `tests/control/plant_bugs.py` all still match the source. It 
 
 ## Changed after that review
 
-Nobody else has checked these three.
+A second model, which wrote none of them, read these three.
 
-- `test_a_download_larger_than_the_gateways_memory_is_whole_or_visibly_short` expects a conflict for a replaced scan, as the nodes give, where it had expected an outage.
-- `test_the_warning_on_labels_follows_tags_and_is_in_the_picture` gives each case its own scans.
-- `test_an_extent_that_its_holders_lack_is_reported_in_time` is new. A model as tester saw statistics by label take 2.2 s in it on busy cores, and plain ones 2.01 s. That is an open bug. So any read, and no longer only two of the gateway's, is an expected failure from 2 s and fails outright from 4 s.
-  Indexing through a gateway then took 6.1 s on a quiet machine, so its look ahead does not always work. The cause is not traced. That read is an expected failure however late it is, and nothing guards its look ahead.
+| Test | Change | Why it stands |
+|---|---|---|
+| `test_a_download_larger_than_the_gateways_memory_…` | A replaced scan gives a conflict, and not an outage | The manual promises that. One exact error is still demanded, and no file |
+| `test_the_warning_on_labels_follows_tags_…` | Each case has its own scans | A page rightly takes the labels off a replaced scan. Every assertion is the same |
+| `test_an_extent_that_its_holders_lack_is_reported_in_time` | In 0.7.0 it was an expected failure from 2 s, with no limit for indexing through a gateway | It has its 2 s back for all eight reads, and excuses none |
+
+## The checker of promises
+
+The second model also read every change to `tests/promises` since 57828849, and compared each excuse and each rule of the model of edits with the manual.
+The [narrowed excuses](bugs/the-checker-excused-too-much.md) for restores and statistics stand, as do the limit for listings, the status 422 and the timing of each slice by itself.
+It found these faults, and nobody else has checked its changes.
+
+| Fault | Change |
+|---|---|
+| The model's tags had been left behind again, and its run in CI failed on a right answer | A tag reaches the deleted versions that had the same value. The model's scans have no pseudonyms, so it does not cover the rule for those |
+| In the model, any change that failed in an outage could take effect later | Only one that says "cannot tell" may |
+| A refused removal or write could explain a missing scan or a conflict | The same |
+| An earlier removal explained the absence of a later version, if a reader saw that before its ingest was acknowledged | The removal must end after that ingest began |
+
+`tests/system/test_promise_checks.py` has cases for the last two, which fail with the old checks.
+
+The model follows one known issue: a corrected scan can lose its number when it is renamed to a used name. It demands the exact number that the system gives, so it must change with that fix.
+
+**The checks can still fail.** With `--plant`, each caught its false entry in two runs. The reviewer also falsified one real answer at a time in a run's record, 15 of each kind. That showed the last fault above.
+
+| Falsified | Caught |
+|---|---|
+| Pixels; a version that is too high; one that is too low; a count of voxels; `unavailable` with no fault | 15 of each |
+| A scan that is not found | 13, and 15 after the change |
+| Statistics refused as `invalid` | 14 |
+| A box refused as `conflict` | 11 |
+| Statistics refused as `conflict` | 9 |
+
+The refusals that passed were on scans that had just been changed, or had a killed ingest. A killed ingest can excuse a conflict until a later version shows that it never committed.
+
+One run had failed on a revoked token. [The checker was right](bugs/a-revoked-token-is-told-that-nodes-are-down.md).
