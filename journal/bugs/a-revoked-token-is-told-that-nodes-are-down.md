@@ -13,8 +13,6 @@ If that is a needed holder's last word when the time runs out, the request fails
 
 **Test.** `Denied.HoldersWhoseLastWordRefusedTheTokenAreNotCalledDown` failed before the fix. With it, the stopped client got only `denied`, in 155 slices and ten stops.
 
-**What remains.** Any client that last found both holders dead, and stalls for about 2 s just as it dials them again, can still call them down though they are back.
-The tester's run may have been such a case. A longer wait there would put the 2 s for frozen holders at risk, and was not tried.
-`KnownIssues.ANodeThatHasReturnedIsHeardOutAfterTheClientStalls` shows it in simulation. In the checker, that takes a stall on an idle client's first request after a fault.
+The tester's run may instead have met [a related bug](a-stalled-client-calls-returned-nodes-down.md).
 
 **Cost.** None for a slice that succeeds. If a holder refuses a token and then freezes, that token is told `denied`, where it was told `unavailable`.

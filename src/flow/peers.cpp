@@ -54,6 +54,11 @@ void Peers::set_reach(Peer& peer, bool down, bool silent) {
 // A handshake needs this thread too, so it is timed on the listening clock. The 2 s come first while they can
 // be kept. A request that has missed them, or whose own process has been held up, listens for a second.
 bool Peers::may_yet_greet(const Peer& peer, const Deadline& deadline, Time now) const {
+  // A node that was down may be back, unless the latest attempt to connect has ended.
+  if (peer.down) {
+    return !peer.refused && now - held_up_at_ < Deadline::kProof &&
+           now - deadline.asked_at < kLongestGreeting;
+  }
   if (!peer.yet_to_greet()) return false;
   const bool delayed = held_up_at_ > peer.first_probed_at || now - deadline.asked_at > 2s;
   return clock_ - peer.first_probed_clock < (delayed ? Deadline::kProof : Deadline::kLeastProof / 2) &&

@@ -1,6 +1,6 @@
 #include "flow/peers.h"
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 namespace microtome::flow {
 namespace {
@@ -31,7 +31,7 @@ TEST(Peers, ARecentQueueDoesNotTakeAHeldBackRequestPastTwoSeconds) {
 }
 
 // The node is back, but its handshake needs the client, which stands still just after it has dialled.
-TEST(KnownIssues, ANodeThatHasReturnedIsHeardOutAfterTheClientStalls) {
+TEST(Peers, ANodeThatHasReturnedIsHeardOutAfterTheClientStalls) {
   DeafPort port;
   Peers peers(port);
   const Time asked_at = Time() + 1h;
@@ -39,8 +39,10 @@ TEST(KnownIssues, ANodeThatHasReturnedIsHeardOutAfterTheClientStalls) {
   peers.on_waking(asked_at);
   peers.advance(asked_at, {}, {}, true);
   peers.on_gap(asked_at, asked_at + 1900ms, 1650ms);
-  const bool given_up = peers.given_up(peers[0], {asked_at}, asked_at + 1950ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(given_up), "given_up");
+  EXPECT_FALSE(peers.given_up(peers[0], {asked_at}, asked_at + 1950ms));
+  EXPECT_TRUE(peers.given_up(peers[0], {asked_at}, asked_at + 2900ms));
+  peers.on_lost(peers[0], {Code::unavailable, "refused"}, asked_at + 1950ms);
+  EXPECT_TRUE(peers.given_up(peers[0], {asked_at}, asked_at + 1950ms));
 }
 
 // A long read only pings a node until its extents' turn comes.
