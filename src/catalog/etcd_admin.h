@@ -41,7 +41,7 @@ class EtcdAdmin {
   [[nodiscard]] EtcdAdmin at(std::string endpoint) const { return {http_, std::move(endpoint)}; }
 
   // Adds an entry of about that size to every member's log, and stores nothing.
-  Result<> fill_log(std::size_t bytes);
+  virtual Result<> fill_log(std::size_t bytes);
   // Drops all history. It fails if another member has just done the same.
   Result<> compact(Duration timeout);
   // Copies this member's keys to a new file. The member votes meanwhile, but answers no call.

@@ -29,6 +29,11 @@ struct FakeEtcd final : catalog::EtcdAdmin {
   Result<> remove(std::uint64_t id) override {
     std::erase(voters, id);
     if (learner == id) learner.reset();
+    ends_with_removal = true;
+    return {};
+  }
+  Result<> fill_log(std::size_t /*bytes*/) override {
+    ends_with_removal = false;
     return {};
   }
 
@@ -40,6 +45,7 @@ struct FakeEtcd final : catalog::EtcdAdmin {
   Ids voters{1, 2, 3};
   std::optional<std::uint64_t> learner;
   std::uint64_t leader = 1;
+  bool ends_with_removal = false;  // Of its log.
 };
 
 // Member 1 leads at first, and no node but the `spare` could take a seat.
@@ -137,6 +143,7 @@ TEST_F(Reconciling, ForgottenVotersGoWithoutSuccessorsOnceAQuorumNeedsThem) {
   for (int step = 0; step < 4; ++step) look_after(1s);
   EXPECT_EQ(etcd.voters, Ids{3});
   EXPECT_EQ(etcd.leader, 3);
+  EXPECT_FALSE(etcd.ends_with_removal);
 }
 
 TEST_F(Reconciling, ButNotWhileTheOneThatStaysIsUnwell) {

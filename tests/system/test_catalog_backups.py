@@ -6,7 +6,6 @@ import os
 import re
 import shutil
 import signal
-import time
 
 import pytest
 from conftest import ask_member, freeze, wait_until
@@ -169,6 +168,10 @@ def test_a_running_member_does_not_wait_for_two_retired_voters_of_three(deployme
 
 def test_the_last_voter_may_be_killed_as_it_removes_a_forgotten_one(deployment):
     """The kill mostly comes after etcd has made the change, and before the nodes have saved it."""
+
+    def is_alone():
+        return len(ask_etcd(deployment, 2, "cluster/member/list", {})["members"]) == 1
+
     grow(deployment, 4)
     deployment("settings", "--lost-after-s", 600)
     deployment.kill(3)
@@ -178,13 +181,16 @@ def test_the_last_voter_may_be_killed_as_it_removes_a_forgotten_one(deployment):
     with deployment.popen("drain", 1, "--forget") as forgetting:
         try:
             wait_until(lambda: deployment.log(2).count("whose node is forgotten") >= 2, period=0.01)
-            time.sleep(0.02)
+            wait_until(is_alone, period=0.001)
+            ask_etcd(
+                deployment, 2, "kv/deleterange", {"key": "AA=="}
+            )  # This entry makes the removal durable.
             deployment.kill(2)
         finally:
             forgetting.kill()
     deployment.start(2)
     deployment.start(3)
-    wait_until(lambda: deployment.voters() >= {2, 3})  # Machine 1 stays one if the kill came first.
+    wait_until(lambda: deployment.voters() == {2, 3})
     assert "catalog: founding" not in deployment.log(2)
 
 

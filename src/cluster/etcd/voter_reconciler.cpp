@@ -196,6 +196,9 @@ Result<bool> VoterReconciler::retire(const Membership& view, const Members& memb
   } else {
     spdlog::info("catalog: removing the member on {}, whose node is forgotten", forgotten.front());
     MT_TRY(etcd_.remove(members.at(forgotten.front()).id));
+    // etcd stores that an entry is committed only with the next. Without that, a last voter that restarts
+    // would wait for the removed one's vote.
+    MT_TRY(etcd_.fill_log(0));
   }
   return true;
 }
