@@ -162,7 +162,11 @@ TEST(Voters, HealthNamesARackThatHasMostOfThemThoughNoneCanMove) {
   const auto health = [&](const std::vector<std::uint32_t>& racks) {
     return catalog_health(five, in_racks(racks), running(five));
   };
-  EXPECT_TRUE(health({1, 1, 1, 1, 2, 3}).unsafe_racks.at(0).contains("Rack 1 has 3 of the catalog's 5"));
+  EXPECT_TRUE(health({1, 1, 1, 1, 2, 3}).warnings.at(0).contains("Rack 1 has 3 of the catalog's 5"));
+  EXPECT_EQ(health({1, 1, 1, 1, 2, 3}).unsafe_racks, Names());
+  Hosts two_away = in_racks({1, 1, 1, 1, 2, 3, 2, 3});
+  two_away["g"].present = two_away["h"].present = false;
+  EXPECT_TRUE(catalog_health(five, two_away, running(five)).unsafe_racks.at(0).contains("Rack 1 has 3"));
   EXPECT_EQ(health({1, 1, 1, 2, 2, 2}).unsafe_racks, Names());
   EXPECT_EQ(health({1, 1, 1, 2, 2, 2}).warnings.size(), 1);
   for (const CatalogHealth& safe : {health({1, 1, 2, 2, 3, 3}), health({0, 0, 0, 0, 0, 0})})

@@ -52,7 +52,8 @@ Crowding crowding_with(const std::string& address, Addresses voters, const Hosts
   return least;
 }
 
-// With two racks one always has most of the voters. With more, the cluster is meant to do without any one.
+// With two racks one always has most of the voters. With more, the cluster is meant to do without any one
+// that leaves four nodes.
 void check_racks(const Membership& view, const Hosts& hosts, CatalogHealth& health) {
   std::map<std::uint32_t, std::size_t> voters;  // By rack.
   for (const auto& [address, host] : hosts) {
@@ -60,7 +61,10 @@ void check_racks(const Membership& view, const Hosts& hosts, CatalogHealth& heal
   }
   for (const auto& [rack, count] : voters) {
     if (voters.size() < 2 || view.voters.size() < 3 || view.voters.size() - count >= view.quorum()) continue;
-    (voters.size() > 2 ? health.unsafe_racks : health.warnings)
+    const auto outside = std::ranges::count_if(hosts, [&, own = rack](const auto& entry) {
+      return entry.second.rack != own && !entry.second.leaving;
+    });
+    (voters.size() > 2 && outside >= 4 ? health.unsafe_racks : health.warnings)
         .push_back(fmt::format("Rack {} has {} of the catalog's {} voters, so no scan would open without it. "
                                "If that lasts, add nodes to other racks.",
                                rack, count, view.voters.size()));

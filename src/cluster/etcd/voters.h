@@ -66,8 +66,8 @@ struct CatalogHealth {
   bool lost = false;                  // Only `catalog found` can mend it.
   std::size_t quorum = 0;
   std::set<std::string> running{};  // The addresses of the voters that are.
-  // Sentences on a rack that the catalog cannot do without. With two racks that cannot be helped, and is only
-  // a warning.
+  // Sentences on a rack that the catalog cannot do without. With two racks, or under four nodes outside it,
+  // that cannot be helped, and is only a warning.
   std::vector<std::string> unsafe_racks{};
   std::vector<std::string> warnings{};
 };
