@@ -145,7 +145,7 @@ class Node {
     supervisor_.start();
     tokens_.start();
     agent_->start();
-    eraser_.emplace(dir_, *agent_, supervisor_, http_).start();
+    eraser_.emplace(dir_, *agent_, supervisor_, http_, *rpc_).start();
     if (stamp_ms) {
       disk_lists_.start([this] { return keepers_of(config_.id, agent_->roster(), supervisor_.hubs()); },
                         [this, &rumour](const store::DiskList& told) { heed(told, rumour); });
@@ -202,6 +202,7 @@ class Node {
 
   Result<> install_services() {
     supervisor_.install(*server_);
+    Eraser::install(*server_, dir_);
     tokens_.install(*server_);
     enrolment_.install(*server_);
     disk_lists_.install(*server_, *store_);

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import struct
 import subprocess
 import time
@@ -10,6 +11,7 @@ import numpy as np
 import protocol
 import pytest
 from conftest import freeze, wait_until
+from test_disk_faults import mount  # noqa: F401 - a fixture
 from test_edit_limits import known_issue
 from test_python import mt
 
@@ -167,3 +169,19 @@ def test_a_purge_erases_a_scans_attributes_from_the_nodes_files(start_cluster):
     cluster.up()
     assert cluster.json("info", "other")["attributes"] == {"donor": "Stays"}
     assert [scan["name"] for scan in cluster.json("ls")["scans"]] == ["other", "reused"]
+
+
+def test_no_voter_fills_the_log_of_one_that_is_short_of_space(start_cluster, mount, tmp_path):  # noqa: F811
+    cluster = start_cluster(nodes=3, disks=1)
+    cluster.down()
+    folder = cluster.node_dir(2) / "catalog"
+    shutil.copytree(folder, tmp_path / "catalog")
+    mount(folder, "300m")
+    shutil.copytree(tmp_path / "catalog", folder, dirs_exist_ok=True)
+    cluster.up()
+    cluster("settings", "--grace-s", 1)
+    ingest(cluster, "a")
+    cluster("rm", "a", "--purge")
+    log = cluster.node_dir(0) / "node.log"
+    wait_until(lambda: "erase" in log.read_text(), timeout=60)
+    assert len(list(folder.glob("member/wal/*.wal"))) == 1

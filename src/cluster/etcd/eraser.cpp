@@ -6,6 +6,7 @@
 
 #include "base/json_file.h"
 #include "base/sleep.h"
+#include "cluster/call_all.h"
 #include "cluster/etcd/supervisor.h"
 
 namespace microtome::cluster {
@@ -20,6 +21,7 @@ constexpr int kRestInGraces = 10;  // Between two rounds, so that many purges sh
 constexpr std::size_t kFillerBytes = 128 * kKiB;
 constexpr int kMostFillers = 8192;  // etcd starts a file each 64 MB, and a snapshot each 1,000 entries.
 constexpr std::uintmax_t kLogRoomBytes = 512 * kMiB;  // Five members may share a file system.
+constexpr Duration kAskTime = 5s;
 constexpr std::uint64_t kCopiedPerSecond = 20 * kMiB;
 
 // etcd's logs and snapshots are named NUMBER-INDEX, in hex. A log's index is that of its first entry.
@@ -47,13 +49,29 @@ Result<> remove_broken_logs(const Path& folder) {
   return {};
 }
 
+bool has_room(const Path& folder, std::uintmax_t bytes) {
+  std::error_code error;
+  return fs::space(folder, error).available >= bytes && !error;
+}
+
 }  // namespace
 
-Eraser::Eraser(Path node_dir, control::Agent& agent, EtcdSupervisor& supervisor, catalog::EtcdHttp& http)
+Eraser::Eraser(Path node_dir, control::Agent& agent, EtcdSupervisor& supervisor, catalog::EtcdHttp& http,
+               wire::Rpc& rpc)
     : dir_(std::move(node_dir)),
       agent_(agent),
       supervisor_(supervisor),
+      rpc_(rpc),
       etcd_(http, supervisor.own_endpoint()) {}
+
+void Eraser::install(wire::Router& router, const Path& node_dir) {
+  router.on(
+      "catalog.room", wire::Role::node, wire::Lane::bulk,
+      [folder = node_dir / "catalog"](const auto&, const auto&) -> Result<wire::Message> {
+        std::error_code error;
+        return wire::Message{{{"cramped", fs::exists(folder, error) && !has_room(folder, kLogRoomBytes)}}};
+      });
+}
 
 void Eraser::start() {
   ticker_.start([this] { return step(); });
@@ -112,15 +130,27 @@ Result<> Eraser::erase_set_aside() {
 
 Result<> Eraser::erase_member() {
   const Path folder = dir_ / "catalog";
-  // etcd ends when a write fails.
-  const std::uintmax_t needed = kLogRoomBytes + (2 * MT_TRY(etcd_.status()).used_bytes);
-  if (std::error_code error; fs::space(folder, error).available < needed || error)
-    return fail(Code::unavailable, "{} needs {} MB of free space", folder.string(), needed / kMiB);
+  MT_TRY(check_room());
   MT_TRY(renew_log(folder / "member"));
   MT_TRY(renew_database());
   if (supervisor_.run() != seen_.run) return fail(Code::unavailable, "the catalog's member has restarted");
   spdlog::info("catalog: erased what was purged");
   return save_json(folder / kErasedFile, seen_.purge.value);
+}
+
+// etcd ends when a write fails, and the filling goes to every member's log. A silent node holds up no round.
+Result<> Eraser::check_room() {
+  const Path folder = dir_ / "catalog";
+  const std::uintmax_t needed = kLogRoomBytes + (2 * MT_TRY(etcd_.status()).used_bytes);
+  if (!has_room(folder, needed))
+    return fail(Code::unavailable, "{} needs {} MB of free space", folder.string(), needed / kMiB);
+  for (const auto& [address, answer] :
+       call_all(rpc_, supervisor_.hubs(), "catalog.room", Json::object(), kAskTime)) {
+    if (answer.value("cramped", false))
+      return fail(Code::unavailable, "the member on {} needs {} MB of free space", address,
+                  kLogRoomBytes / kMiB);
+  }
+  return {};
 }
 
 // Within 30 s of a snapshot, etcd deletes the logs that end before it.

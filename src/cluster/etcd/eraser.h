@@ -17,9 +17,12 @@ class EtcdSupervisor;
 // Every argument must outlive it.
 class Eraser {
  public:
-  Eraser(Path node_dir, control::Agent& agent, EtcdSupervisor& supervisor, catalog::EtcdHttp& http);
+  Eraser(Path node_dir, control::Agent& agent, EtcdSupervisor& supervisor, catalog::EtcdHttp& http,
+         wire::Rpc& rpc);
   ~Eraser() { stopping_.request_stop(); }
 
+  // Serves "catalog.room", by which other members ask whether this node's has room for a round.
+  static void install(wire::Router& router, const Path& node_dir);
   void start();
 
  private:
@@ -35,12 +38,14 @@ class Eraser {
   [[nodiscard]] bool lacks(const Path& folder) const;
   Result<> erase_set_aside();
   Result<> erase_member();
+  Result<> check_room();
   Result<> renew_log(const Path& member);
   Result<> renew_database();
 
   const Path dir_;
   control::Agent& agent_;
   EtcdSupervisor& supervisor_;
+  wire::Rpc& rpc_;
   catalog::EtcdAdmin etcd_;
   Sighting seen_;
   std::uint64_t replaced_ = 0;  // The last purge after which the node's commit records were replaced.
