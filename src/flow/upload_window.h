@@ -17,8 +17,8 @@ class UploadWindow {
     bytes_ += bytes;
   }
 
-  // The window doubles in each round trip in which it is full and nothing queues. An upload that a node never
-  // confirms says nothing about the link.
+  // The window doubles in each round trip in which it is full and nothing queues. An upload that is confirmed
+  // late or never takes its bytes off, since a link that has become slow may lose all that the window holds.
   void settle(Time now, Duration round_trip, bool full) {
     const Duration prompt = kHarmlessQueue + (kSlowStartTrips * round_trip);
     std::erase_if(uploads_, [&](const Upload& upload) {
@@ -26,7 +26,7 @@ class UploadWindow {
       const Duration took = now - upload.sent_at;
       if (!arrived && !upload.peer->down && took < Deadline::kProof + prompt) return false;
       bytes_ -= upload.bytes;
-      if (arrived && took > prompt) most_ -= std::min(most_ - kLeast, upload.bytes);
+      if (!arrived || took > prompt) most_ -= std::min(most_ - kLeast, upload.bytes);
       if (arrived && took <= prompt && full) most_ += upload.bytes;
       return true;
     });

@@ -158,6 +158,25 @@ TEST(Gather, NoNodeIsGivenUpWhileLongOrdersCrossASlowUplink) {
   }
 }
 
+TEST(UploadWindow, ShrinksWhenALinkThatWasFastLosesItsUploads) {
+  constexpr std::size_t kOrder = 49 * kKiB;
+  UploadWindow window;
+  Peer peer;
+  Time now(1h);
+  const auto fill = [&](bool confirmed) {
+    int count = 0;
+    for (; window.admits(kOrder); ++count) window.add(peer, kOrder, now);
+    now += confirmed ? 1ms : 2s;
+    if (confirmed) peer.alive_at = now;
+    window.settle(now, {}, true);
+    now += 1s;
+    return count;
+  };
+  for (const int count : {1, 2, 4, 8}) EXPECT_EQ(fill(true), count);
+  EXPECT_EQ(fill(false), 16);
+  EXPECT_EQ(fill(false), 1);
+}
+
 TEST(Gather, FrozenHoldersAreReportedInTimeThoughLongOrdersWaitForTheUplink) {
   const auto cluster = cluster_for_long_orders(16, 2.5e5);
   for (const NodeId id : cluster->holders(599)) cluster->nodes[id].frozen = true;
