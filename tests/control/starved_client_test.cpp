@@ -113,17 +113,28 @@ class RushRpc : public wire::Rpc {
     if (first_.empty()) first_ = peer.address;
     if (peer.address != first_) return;
     if (method == "cluster.hello") return done(wire::Message{.fields = Json::object()});
-    done(wire::Message{.fields = {{"catalog_unavailable", "no quorum answered"}}});
+    if (excuses) done(wire::Message{.fields = {{"catalog_unavailable", "no quorum answered"}}});
   }
   Duration catch_up() override { return {}; }
   [[nodiscard]] wire::Delays delays() const override {
     return {.queued_until = runtime_.now() + 400ms, .awaited_until = runtime_.now() + 1s};
   }
 
+  bool excuses = true;
+
  private:
   Runtime& runtime_;
   std::string first_;
 };
+
+TEST(Directory, ARushThatNeverEndsIsNoOutage) {
+  play(3, [](Stage& stage) {
+    RushRpc rpc(stage.admin.process);
+    rpc.excuses = false;
+    EXPECT_EQ(code_of(catalog::Directory::make(rpc, {"a", "b", "c"}, stage.admin.process)->open("x")),
+              Code::overloaded);
+  });
+}
 
 // The others may have a quorum, as in Rush.IsWaitedOutWhileANodeThatMayHaveAQuorumIsSilent.
 TEST(KnownIssues, ARushPutsOffNoNewsOfALostQuorumThoughOnlyOneNodeIsHeard) {
