@@ -263,9 +263,11 @@ void Peers::advance(Time now, Duration clock, Duration passed, bool needed) {
     const Time tried_at = std::max(peer.dialled_at, *peer.probed_at);
     if (now - tried_at < (needed ? needed_pause : idle_pause)) continue;
     // If a successor has greeted and then fallen silent too, the path may be dropping large packets.
+    // A node whose asks have been withheld owes none.
     const bool brought_little = peer.successor_bytes && *peer.successor_bytes < wire::kLargePacketsPass;
     if (peer.heard_at >= peer.dialled_at)
-      peer.choked = brought_little && !peer.mid_frame && peer.answered_at < peer.dialled_at;
+      peer.choked = brought_little && !peer.mid_frame && peer.answered_at < peer.dialled_at &&
+                    peer.asked_at >= peer.dialled_at;
     redial(peer, now, brought_little ? Dial::narrow : Dial::successor);
   }
 }

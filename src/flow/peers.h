@@ -53,6 +53,7 @@ struct Peer {
   Time first_probed_at;
   Duration first_probed_clock{};  // The same on the listening clock.
   Time heard_at;
+  Time asked_at;
   Time answered_at;               // Some ask.
   Time alive_at;                  // It ran at this time or later. Its bytes can take long to be heard.
   std::optional<Time> probed_at;  // The first probe that it has not answered.

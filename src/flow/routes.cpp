@@ -121,6 +121,7 @@ void Gather::write_ask(Run& run, AskId id, Ask& ask) {
     spreading.threshold = ask.decline_from =
         spread_.decline_from(*run.job, *ask.peer, extents.size(), waited);
   }
+  ask.peer->asked_at = now_;
   const wire::Order& order = run.job->order;
   std::optional<wire::Order> recall;
   if (can_recall(run, *ask.peer)) recall = wire::recall_of(order, number_of(run.ordered_by[ask.peer->id]));

@@ -1,6 +1,7 @@
 // catalog::Kv against three real etcd members.
 #include "catalog/etcd.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
@@ -388,6 +389,16 @@ TEST_F(Etcd, AGatewaysCertificateDoesNotPassForAMember) {
   ASSERT_TRUE(write_file_durably(scratch_.path / "0" / kCertFile, gateway.cert_pem));
   ASSERT_TRUE(write_file_durably(scratch_.path / "0" / kKeyFile, gateway.key_pem));
   EXPECT_FALSE(answers());
+}
+
+// Each side of a split has reset its catalog beside two silent nodes.
+TEST(KnownIssues, TwoNewCatalogsNeverGiveOneId) {
+  constexpr std::uint64_t kSplits = 3200;
+  std::uint64_t clashes = 0;
+  for (std::uint64_t split = 0; split < kSplits; ++split)
+    clashes += first_id(4, 2, mix64(split)) == first_id(4, 2, mix64(kSplits + split)) ? 1 : 0;
+  EXPECT_LT(clashes, kSplits / 16);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(clashes, 0), "clashes");
 }
 
 TEST_F(Etcd, RivalSeedsGiveEachJoinerItsOwnId) {

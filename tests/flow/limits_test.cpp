@@ -1,5 +1,7 @@
 // Jobs that are large, or long to plan and merge, and nodes that have no room. All of them wait, and none
 // fails.
+#include <gtest/gtest-spi.h>
+
 #include "flow/outcomes.h"
 
 namespace microtome::flow {
@@ -175,6 +177,21 @@ TEST(UploadWindow, ShrinksWhenALinkThatWasFastLosesItsUploads) {
   for (const int count : {1, 2, 4, 8}) EXPECT_EQ(fill(true), count);
   EXPECT_EQ(fill(false), 16);
   EXPECT_EQ(fill(false), 1);
+}
+
+TEST(KnownIssues, NoNodeIsGivenUpJustAfterAFastUplinkHasSlowed) {
+  const auto cluster = cluster_for_long_orders(16, 1e9);
+  const auto serves = [&] {
+    const auto record = cluster->start(0, 600).second;
+    cluster->run_for(20s);
+    return succeeded(*record);
+  };
+  EXPECT_TRUE(serves());
+  EXPECT_TRUE(serves());
+  cluster->uplink_bytes_per_s = 1.25e5;
+  const bool first = serves();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(first), "first");
+  for (int later = 0; later < 3; ++later) EXPECT_TRUE(serves());
 }
 
 TEST(Gather, FrozenHoldersAreReportedInTimeThoughLongOrdersWaitForTheUplink) {

@@ -28,15 +28,12 @@ std::string moved_key(NodeId id) { return fmt::format("join/moved/{}", id); }
 
 Result<NodeId> id_in(const catalog::Entry& entry) { return decode<NodeId>(MT_TRY(parse_json(entry.value))); }
 
-// The first id that a catalog gives. If it is new, the silent nodes may have the old one's quorum, and go on
-// giving ids. So it skips some, but stays in the same stripe group. The gap is uneven, since they may have
-// made a new catalog too.
+}  // namespace
+
 NodeId first_id(NodeId unused, std::size_t silent, std::uint64_t random) {
   const NodeId gap = (control::kGroupNodes - (unused % control::kGroupNodes)) / 8;
   return silent < 2 ? unused : unused + gap + static_cast<NodeId>(random % (gap + 1));
 }
-
-}  // namespace
 
 Enrolment::Enrolment(const Path& dir, catalog::Kv& kv, wire::Rpc& rpc, Cluster cluster)
     : file_(dir / "used-ids.json"),

@@ -19,6 +19,11 @@
 
 namespace microtome::cluster {
 
+// The first id that a catalog gives. If it is new, the silent nodes may have the old one's quorum, and go on
+// giving ids. So it skips some, but stays in the same stripe group. The gap is uneven, since they may have
+// made a new catalog too.
+NodeId first_id(NodeId unused, std::size_t silent, std::uint64_t random);
+
 // What `join` asks with "node.enrol". The answer is {id, rack, nodes}.
 struct Application {
   std::string address;
