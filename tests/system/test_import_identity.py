@@ -113,8 +113,8 @@ def test_a_purge_outlasts_another_patient_id_and_the_same_patients_late_images(c
     [
         (253, [range(4), range(4, 8)]),
         (254, [[0, 1, 2], [6, 7], [3, 4, 5]]),
-        (280, [[0], range(1, 8)]),
-        (281, [range(7), [7]]),
+        (291, [[0], range(1, 8)]),
+        (292, [range(7), [7]]),
     ],
 )
 def test_a_series_that_is_split_over_zips_is_one_scan(cluster, tmp_path, series, parts):
