@@ -187,6 +187,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 These keep the full tables, and name the commits that were measured. [Performance](../docs/performance.md) has the current figures.
 
+- [What the fixes after 0.6.0 cost](runs/what-the-fixes-cost.md)
 - [Final timings on one machine](runs/final-timings.md)
 - [Performance on 24 machines](runs/24-machines.md)
 - [Performance on 240 machines](runs/240-machines.md)

@@ -1,0 +1,27 @@
+# What the fixes after 0.6.0 cost
+
+Each pair took turns, three runs each, on a fresh guest with 32 vCPUs of an AMD EPYC (family 25), with TLS. The slices are `tenth --seed 30529 --viewers 20 --seconds 11`.
+The two halves had different guests and different clusters for the ingests, so compare only within one.
+
+| | 57828849 (0.6.0) | e9f83638 (0.7.0) | 57828849 | d87b4e03 (0.7.1) |
+|---|---|---|---|---|
+| p99, ms | 25.0, 26.1, 25.5 | 24.0, 25.4, 24.9 | 28.0, 70.0, 25.8 | 24.8, 25.9, 26.3 |
+| CPU a slice, ms | 51.7, 51.5, 50.5 | 49.2, 51.0, 50.6 | 54.5, 67.9, 51.8 | 53.9, 53.4, 53.9 |
+| Ingest of 1500 × 1500 × 600, s | 1.19, 1.29, 1.21 | 1.25, 1.23, 1.22 | 1.31, 1.34, 1.26 | 1.60, 1.53, 1.26 |
+| 50 small ingests, s | 4.90, 5.64, 4.64 | 5.36, 5.02, 5.36 | 7.21, 7.93, 7.48 | 10.36, 9.75, 7.82 |
+
+Slices show no cost. The host took 77 CPU-seconds from the run with a p99 of 70 ms.
+
+**Ingests were slower in two runs of three:** by the medians, 17% for the large one and 30% for the small ones. The third pair was level. We have not traced it.
+Since 0.6.0 an ingest has gained a synced audit line, a call that checks its copies, and a thread.
+
+The runs have no token with a prefix, no long curve, no repeated share and no import, so they say nothing of those fixes.
+
+Against 0.4.1, 0.6.0 had these figures:
+
+| | 0.4.1 | 0.6.0 |
+|---|---|---|
+| `tenth`: p99, ms | 27, 32, 26 | 28, 26, 26 |
+| CPU a slice, ms | 56, 59, 54 | 55, 53, 52 |
+| `archive`: p99, ms | 263, 321, 272 | 37, 52, 40 |
+| CPU a slice, ms | 84, 86, 90 | 67, 65, 65 |
