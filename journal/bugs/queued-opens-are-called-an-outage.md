@@ -12,5 +12,4 @@
 
 The unreleased work also let one token put 10,240 jobs on a lane. That was not taken, since its cost to other users was never measured. Past 1,024, viewers who share one token are still told `overloaded`.
 
-**A lead.** With one node cut off and another deaf, a model as tester saw two panes' requests for one name fail after 2.9 s, where the first had failed after 1.45 s. It did not repeat.
-Any answered open moves the time on, even when none is queueing, so this fix may be the cause. Counting only answers that others queued behind is the thing to try.
+This fix also put off the errors of opens that had not queued: see [its entry](any-answered-open-put-off-an-outage.md).

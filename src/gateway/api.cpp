@@ -118,11 +118,13 @@ Async<Result<ops::Version>> open_unless(const std::shared_ptr<User>& user, const
   const MovingDeadline deadline = [&cluster, queued_at, usual = cluster.give_up_at(asked_at)] {
     return std::max(usual(), cluster.open_ends_at(queued_at));
   };
-  return on_pool(
-      cluster.catalog_reads, deadline, [=, instead = std::move(instead)]() -> Result<ops::Version> {
-        if (const auto known = instead()) return *known;
-        return user->open(name, asked_at + (user->cluster().open_counts_from(queued_at) - queued_at));
-      });
+  return on_pool(cluster.catalog_reads, deadline,
+                 [=, instead = std::move(instead)]() -> Result<ops::Version> {
+                   OpenQueueClock& clock = user->cluster().open_clock;
+                   clock.note_turn(queued_at);
+                   if (const auto known = instead()) return *known;
+                   return user->open(name, asked_at + (clock.counts_from(queued_at) - queued_at));
+                 });
 }
 
 Async<Result<ops::Version>> open_scan(const std::shared_ptr<User>& user, const std::string& name,

@@ -165,10 +165,11 @@ void User::run_queued_open(const std::string& name) {
   std::unique_lock lock(mutex_);
   const auto [joined_at, extra, waiters] = std::move(queued_opens_.extract(name).mapped());
   lock.unlock();
+  cluster_.open_clock.note_turn(joined_at);
   const bool late =
       Clock::now() >= std::max(joined_at + Cluster::kPatience, cluster_.open_ends_at(joined_at));
   const auto found = late ? std::unexpected(catalog::cluster_is_silent())
-                          : open(name, cluster_.open_counts_from(joined_at) + extra);
+                          : open(name, cluster_.open_clock.counts_from(joined_at) + extra);
   for (const Opened& done : waiters) done(found);
 }
 
@@ -188,7 +189,7 @@ Result<ops::Version> User::open(const std::string& name, Time asked_at) {
   const Time began = Clock::now();
   const auto record = cluster_.opener_.open(*directory_->within({.asked_at = asked_at}), name);
   if (!record && record.error().code != Code::not_found) return std::unexpected(record.error());
-  cluster_.opened_at_ = Clock::now();
+  cluster_.open_clock.note_answer(Clock::now());
   if (record) cluster_.confirmations.note({name, record->info.version, record->layout_epoch}, began);
   const auto seed = static_cast<std::uint16_t>(Runtime::real().random());
   Result<ops::Version> version = std::unexpected(record ? Error() : record.error());

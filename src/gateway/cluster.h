@@ -11,6 +11,7 @@
 #include "client/opener.h"
 #include "gateway/confirmations.h"
 #include "gateway/future.h"
+#include "gateway/open_queue_clock.h"
 #include "gateway/polls.h"
 #include "ops/engine.h"
 
@@ -41,13 +42,9 @@ class Cluster {
     };
   }
 
-  // When the time of an open that joined the queue for `catalog_reads` at `queued_at` starts to count. A wait
-  // behind opens that are being answered is no sign of an outage.
-  [[nodiscard]] Time open_counts_from(Time queued_at) const {
-    return std::clamp(opened_at_.load(), queued_at, queued_at + kLongestQueue);
-  }
+  // For an open that joined the queue for `catalog_reads` at `queued_at`.
   [[nodiscard]] Time open_ends_at(Time queued_at) const {
-    const Time counted_from = open_counts_from(queued_at);
+    const Time counted_from = open_clock.counts_from(queued_at);
     return std::max(heard_out_at(queued_at), counted_from > queued_at ? counted_from + kPatience : Time());
   }
 
@@ -56,6 +53,7 @@ class Cluster {
 
   std::deque<Lane>& lanes(Weight weight) { return lanes_.at(std::to_underlying(weight)); }
 
+  OpenQueueClock open_clock;
   // Calls block, so they run here. Those that need no quorum never wait behind those that do.
   Pool catalog_reads{32};
   Pool listings{8};
@@ -64,8 +62,6 @@ class Cluster {
   Polls polls{8};
 
  private:
-  static constexpr Duration kLongestQueue = 30s;
-
   friend class User;
   explicit Cluster(const std::string& ca_pem);
 
@@ -74,7 +70,6 @@ class Cluster {
 
   std::mutex mutex_;
   std::string judge_;
-  std::atomic<Time> opened_at_{};  // When the catalog last answered an open.
   std::atomic<bool> reading_roster_ = false;
   Pool roster_reads_{1};
   std::unique_ptr<wire::Rpc> rpc_;
