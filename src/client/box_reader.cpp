@@ -26,9 +26,8 @@ Newest followed_by(Client::Parts& parts) {
 }
 
 BoxReader::BoxReader(Client::Parts& parts, const catalog::ScanRecord& record, Time asked_at)
-    : engine_(*parts.engine),
-      watch_({engine_, *parts.rpc, followed_by(parts)}, std::make_shared<const ops::OpenVersion>(record),
-             asked_at) {}
+    : BoxReader({*parts.engine, *parts.rpc, followed_by(parts)},
+                std::make_shared<const ops::OpenVersion>(record), asked_at) {}
 
 // Blobs are decoded here, and not as they arrive, so that the engine's one thread only copies.
 void BoxReader::start(flow::Group& group, Pass& pass, std::size_t memory_bytes, const Deliver& deliver) {
@@ -78,16 +77,10 @@ Result<> BoxReader::rebuild(std::uint32_t level, const Box& box, Bytes& voxels, 
   Bytes blobs;
   Bytes part;
   if (parts.size() == 1) {
-    const Dims dims = geometry::grid_of(shape(), level - 1).dims;
-    const geometry::Halvings step = shape().step_to(level);
-    Box finer;
-    for (std::size_t axis = 0; axis < 3; ++axis) {
-      finer.start[axis] = box.start[axis] << step[axis];
-      finer.size[axis] = std::min(end_of(box, axis) << step[axis], dims[axis]) - finer.start[axis];
-    }
+    const Box finer = watch_.source_of(level, box);
     MT_TRY(read(level - 1, finer, true, blobs, part, stop));
     geometry::halve(shape().type, watch_.version()->record.info.volume.labels, part.view(), finer, finer,
-                    voxels.span(), step);
+                    voxels.span(), shape().step_to(level));
     return {};
   }
   for (std::size_t number = 0; number < parts.size(); ++number) {
@@ -108,8 +101,7 @@ Result<> BoxReader::fetch(const std::vector<ExtentId>& extents, Bytes& blobs, co
   for (;;) {
     const ops::Version used = watch_.version();
     blobs.clear();
-    Result<> fetched =
-        engine_.fetch(used->record, extents, keep, {.stop = stop, .deadline = watch_.deadline()});
+    Result<> fetched = watch_.await<ops::FetchJob>(stop, used, extents, keep);
     if (fetched || !ReadWatch::may_recover(fetched.error())) return fetched;
     MT_TRY(watch_.recover(used, extents, fetched.error()));
   }

@@ -36,6 +36,8 @@ class BoxReader {
 
   // The time since `asked_at` counts towards the 2 s in which it must fail as `unavailable`.
   BoxReader(Client::Parts& parts, const catalog::ScanRecord& record, Time asked_at);
+  BoxReader(ReadHost host, ops::Version version, Time asked_at)
+      : watch_(std::move(host), std::move(version), asked_at) {}
 
   [[nodiscard]] const geometry::Shape& shape() const { return watch_.shape(); }
   // Requested once the read has failed as `unavailable`.
@@ -49,14 +51,15 @@ class BoxReader {
   // holders of an extent, however long it would have been until that block's turn.
   Result<> wait(flow::Group& group, const std::function<void()>& tick = {});
 
+  // Reads a box of a reduced level that has lost an extent, into `voxels` of its size. It blocks.
+  Result<> rebuild(std::uint32_t level, const Box& box, Bytes& voxels, const std::stop_token& stop);
+
  private:
   Result<> read(std::uint32_t level, const Box& box, bool rebuilds, Bytes& blobs, Bytes& voxels,
                 const std::stop_token& stop);
-  Result<> rebuild(std::uint32_t level, const Box& box, Bytes& voxels, const std::stop_token& stop);
   Result<> fetch(const std::vector<ExtentId>& extents, Bytes& blobs, const std::stop_token& stop);
   Result<> note_outage(Result<> outcome);
 
-  ops::Engine& engine_;
   ReadWatch watch_;
   std::stop_source outage_;
 };

@@ -109,6 +109,17 @@ std::vector<ExtentId> ReadWatch::extents_of(std::uint32_t level, const Box& box)
   return extents;
 }
 
+Box ReadWatch::source_of(std::uint32_t level, const Box& box) const {
+  const Dims dims = geometry::grid_of(shape_, level - 1).dims;
+  const geometry::Halvings step = shape_.step_to(level);
+  Box finer;
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    finer.start[axis] = box.start[axis] << step[axis];
+    finer.size[axis] = std::min(end_of(box, axis) << step[axis], dims[axis]) - finer.start[axis];
+  }
+  return finer;
+}
+
 Result<> ReadWatch::recover(const ops::Version& used, std::span<const ExtentId> extents,
                             const Error& unavailable) {
   const std::vector<NodeId> gone = silent_nodes(used);
@@ -145,13 +156,28 @@ std::vector<NodeId> ReadWatch::silent_nodes(const ops::Version& used) {
 std::optional<Holders> ReadWatch::find_pair(const ops::Version& used,
                                             const std::vector<NodeId>& nodes) const {
   for (const Pass& pass : passes_) {
-    if (pass.rebuilds) continue;
     for (std::size_t number = 0; number < pass.blocks.size(); ++number) {
       if (pass.fetched[number]) continue;
-      for (const ExtentId extent : extents_of(pass.level, pass.blocks[number])) {
-        if (const Holders holders = used->placement->holders(extent); among(holders, nodes)) return holders;
-      }
+      if (auto pair = find_pair(used, nodes, pass.level, pass.blocks[number], pass.rebuilds)) return pair;
     }
+  }
+  return std::nullopt;
+}
+
+// An extent that can be made again counts only if one that it is made from does.
+std::optional<Holders> ReadWatch::find_pair(const ops::Version& used, const std::vector<NodeId>& nodes,
+                                            std::uint32_t level, const Box& box, bool rebuilds) const {
+  constexpr std::uint32_t kStep = geometry::kExtentStep;
+  if (!rebuilds || level == 0) {
+    for (const ExtentId extent : extents_of(level, box)) {
+      if (const Holders holders = used->placement->holders(extent); among(holders, nodes)) return holders;
+    }
+    return std::nullopt;
+  }
+  const Blocks parts(box, {}, {kStep, kStep, kStep}, 0);
+  for (std::size_t number = 0; number < parts.size(); ++number) {
+    if (!find_pair(used, nodes, level, parts[number], false)) continue;
+    if (auto pair = find_pair(used, nodes, level - 1, source_of(level, parts[number]), true)) return pair;
   }
   return std::nullopt;
 }

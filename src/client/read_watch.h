@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <deque>
+#include <future>
 #include <mutex>
 
 #include "client/blocks.h"
@@ -39,6 +40,19 @@ class ReadWatch {
   [[nodiscard]] const flow::Deadline& deadline() const { return deadline_; }
   [[nodiscard]] ops::Version version();
   [[nodiscard]] std::vector<ExtentId> extents_of(std::uint32_t level, const Box& box) const;
+  // Runs a job to its end, with the read's deadline.
+  template <class Job, class... Arguments>
+  Result<> await(const std::stop_token& stop, Arguments&&... arguments) const {
+    std::promise<Result<>> promise;
+    auto outcome = promise.get_future();
+    auto job = std::make_unique<Job>(
+        std::forward<Arguments>(arguments)...,
+        [promise = std::move(promise)](Result<> result) mutable { promise.set_value(std::move(result)); });
+    job->deadline = deadline_;
+    return host_.engine.await(std::move(job), std::move(outcome), stop, host_.prepare);
+  }
+  // The voxels of the level below that a box of a reduced level is made from.
+  [[nodiscard]] Box source_of(std::uint32_t level, const Box& box) const;
   // A node answers `not_found` to a token with a prefix, for a version that has been replaced or has left it.
   static bool may_recover(const Error& error) {
     return error.code == Code::unavailable || error.code == Code::not_found;
@@ -56,6 +70,8 @@ class ReadWatch {
   std::vector<NodeId> silent_nodes(const ops::Version& used);
   [[nodiscard]] std::optional<Holders> find_pair(const ops::Version& used,
                                                  const std::vector<NodeId>& nodes) const;
+  [[nodiscard]] std::optional<Holders> find_pair(const ops::Version& used, const std::vector<NodeId>& nodes,
+                                                 std::uint32_t level, const Box& box, bool rebuilds) const;
 
   const ReadHost host_;
   const geometry::Shape shape_;

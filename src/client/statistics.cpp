@@ -1,7 +1,6 @@
 #include "client/statistics.h"
 
 #include <cmath>
-#include <future>
 #include <unordered_set>
 
 #include "client/box_reader.h"
@@ -149,8 +148,7 @@ class Measurement {
   // `scans` has the scan, and then its labels if there are any.
   Measurement(const StatisticsHost& host, const StatisticsOptions& options, std::deque<Watched>& scans,
               Pass pass, const ops::Binning& binning)
-      : host_(host),
-        options_(options),
+      : options_(options),
         scans_(scans),
         pass_(pass),
         binning_(binning),
@@ -273,19 +271,11 @@ class Measurement {
     return blobs;
   }
 
-  // Runs a job to its end.
   template <class Job, class... Arguments>
   Result<> await(Arguments&&... arguments) {
-    std::promise<Result<>> promise;
-    auto outcome = promise.get_future();
-    auto job = std::make_unique<Job>(
-        std::forward<Arguments>(arguments)...,
-        [promise = std::move(promise)](Result<> result) mutable { promise.set_value(std::move(result)); });
-    job->deadline = scans_[0].watch.deadline();
-    return host_.reads.engine.await(std::move(job), std::move(outcome), group_.stop(), host_.reads.prepare);
+    return scans_[0].watch.await<Job>(group_.stop(), std::forward<Arguments>(arguments)...);
   }
 
-  const StatisticsHost& host_;
   const StatisticsOptions& options_;
   std::deque<Watched>& scans_;
   const Pass pass_;

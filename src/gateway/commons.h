@@ -34,6 +34,7 @@ struct Commons {
   Turns measurements{8, 1};  // Each has a thread of the next pool.
   Pool measurers{8};
   Pool lookouts{8};
+  Pool rebuilders{4};  // Of the lost extents of downloads.
   Reach reach{*cluster.lanes(Weight::light).front().engine};
   Pool light_encoders{std::min(usable_cores(), 16U)};
   Pool heavy_encoders{cluster.lanes(Weight::heavy).size()};

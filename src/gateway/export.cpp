@@ -7,6 +7,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "base/pages.h"
+#include "client/box_reader.h"
 #include "client/voxel_summary.h"
 #include "formats/flat_file.h"
 #include "gateway/lookout.h"
@@ -55,12 +56,31 @@ std::vector<Box> bands_of(const Box& slab) {
   return bands;
 }
 
-// As read_box, but it tries again after `overloaded` until the time is up.
+// Reads a band of a reduced level as a direct export does, which makes its lost extents again. It blocks.
+Result<Reply> rebuild_band(const std::shared_ptr<User>& user, const ops::Version& version,
+                           const SliceOrder& order, const Encode& encode) {
+  const geometry::Selection band = MT_TRY(order.box->select(version->record.info));
+  const Box box{band.start, band.size};
+  client::BoxReader reader(read_host_for(user), version, order.asked_at);
+  const auto voxels = std::make_shared<Bytes>(client::box_bytes(reader.shape().type, box));
+  MT_TRY(reader.rebuild(band.level, box, *voxels, order.stop));
+  Slice read;
+  read.pixels = voxels->span();
+  read.storage = std::shared_ptr<std::byte>(voxels, voxels->data());
+  return encode(read);
+}
+
+// As read_box, but it tries again after `overloaded` until the time is up. `reduced` is the version, if the
+// band is of a reduced level.
 Async<Result<Reply>> read_band(Commons& commons, std::shared_ptr<Readers> readers, std::uint64_t connection,
-                               SliceOrder order, Encode encode, Time give_up_at) {
+                               SliceOrder order, Encode encode, Time give_up_at, ops::Version reduced) {
   boost::asio::steady_timer timer(co_await own_executor());
   for (;; order.asked_at = Clock::now()) {
     Result<Reply> band = co_await read_box(commons, readers, connection, order, encode);
+    if (!band && band.error().code == Code::unavailable && reduced) {
+      const auto rebuild = [=] { return rebuild_band(readers->user(), reduced, order, encode); };
+      band = co_await on_pool(commons.rebuilders, Time::max(), rebuild);
+    }
     if (band || band.error().code != Code::overloaded || Clock::now() > give_up_at) co_return band;
     timer.expires_after(1s);
     co_await timer.async_wait(boost::asio::use_awaitable);
@@ -85,7 +105,9 @@ class Download {
         on_leaving_(call.request.stop, [this] { stop_.request_stop(); }) {
     if (level == 0 && box.size == scan_.volume.dims) crc_ = std::make_shared<client::VolumeCrc>(scan_.volume);
     const ops::Version opened = readers_->user()->opened(scan_.name);
-    if (opened && opened->record.info.version == scan_.version) look_ahead(call, opened);
+    if (!opened || opened->record.info.version != scan_.version) return;
+    if (level > 0) reduced_ = opened;
+    look_ahead(call, opened);
   }
   Download(const Download&) = delete;
   Download& operator=(const Download&) = delete;
@@ -148,7 +170,7 @@ class Download {
   }
 
   void look_ahead(const Call& call, const ops::Version& version) {
-    lookout_ = std::make_shared<Lookout>(call, version, level_, box_);
+    lookout_ = std::make_shared<Lookout>(call, version, level_, box_, /*rebuilds=*/level_ > 0);
     boost::asio::co_spawn(
         executor_, Lookout::keep(lookout_, Time::max(), stop_.get_token()),
         [outlook = outlook_, stop = stop_](const std::exception_ptr&, const Result<>& seen) {
@@ -196,12 +218,12 @@ class Download {
           .box_voxels = band.voxels(),
           .lease = slab.lease};
       const Time give_up_at = asked_at_.value_or(Clock::now() + kPatience);
-      boost::asio::co_spawn(executor_,
-                            read_band(commons_, readers_, connection_, order, encoder(band), give_up_at),
-                            [done = slab.coming.emplace_back(executor_).setter()](
-                                const std::exception_ptr& error, Result<Reply> result) {
-                              done(error ? fail(Code::internal, "the read failed") : std::move(result));
-                            });
+      boost::asio::co_spawn(
+          executor_, read_band(commons_, readers_, connection_, order, encoder(band), give_up_at, reduced_),
+          [done = slab.coming.emplace_back(executor_).setter()](const std::exception_ptr& error,
+                                                                Result<Reply> result) {
+            done(error ? fail(Code::internal, "the read failed") : std::move(result));
+          });
     }
     rows_started_ += std::uint64_t{slab.box.size[1]} * slab.box.size[2];
     slabs_.push_back(std::move(slab));
@@ -230,6 +252,7 @@ class Download {
   std::stop_callback<std::function<void()>> on_leaving_;
   std::shared_ptr<Lookout> lookout_;  // Null if the version has just been replaced.
   const std::shared_ptr<Result<>> outlook_ = std::make_shared<Result<>>();  // What that has found.
+  ops::Version reduced_;                                                    // As for read_band.
   std::deque<Slab> slabs_;
   std::uint64_t rows_started_ = 0;
   std::size_t pieces_sent_ = 0;  // Of the first slab.

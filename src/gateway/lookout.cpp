@@ -40,11 +40,14 @@ client::ReadHost read_host_for(const std::shared_ptr<User>& user) {
           }};
 }
 
-Lookout::Lookout(const Call& call, const ops::Version& version, std::uint32_t level, const Box& box)
+Lookout::Lookout(const Call& call, const ops::Version& version, std::uint32_t level, const Box& box,
+                 bool rebuilds)
     : pool_(call.commons.lookouts),
       box_(box),
       watch_(read_host_for(call.readers->user()), version, call.request.asked_at()),
-      pass_(watch_.plan(level, {box, {}, kExtentUnit, kBlockVoxels})) {}
+      pass_(watch_.plan(level, {box, {}, kExtentUnit, kBlockVoxels})) {
+  pass_.rebuilds = rebuilds;
+}
 
 void Lookout::pass_planes(std::uint32_t count) {
   while (passed_ < pass_.blocks.size() && client::end_of(pass_.blocks[passed_], 2) <= box_.start[2] + count)
@@ -77,7 +80,7 @@ Async<Result<Reply>> watch_box(Call call) {
   MT_CO_TRY(ops::require_version(version->record.info, *wanted));
   const Box box{start.value_or(Dims{}), *size};
   MT_CO_TRY(formats::part_of(version->record.info, level, box));
-  const auto lookout = std::make_shared<Lookout>(call, version, level, box);
+  const auto lookout = std::make_shared<Lookout>(call, version, level, box, /*rebuilds=*/false);
   MT_CO_TRY(co_await Lookout::keep(lookout, Clock::now() + kLongestWatch, call.request.stop));
   co_return json_reply({{"ok", true}});
 }

@@ -11,7 +11,8 @@ client::ReadHost read_host_for(const std::shared_ptr<User>& user);
 
 class Lookout {
  public:
-  Lookout(const Call& call, const ops::Version& version, std::uint32_t level, const Box& box);
+  // `rebuilds` is as in ReadWatch::Pass.
+  Lookout(const Call& call, const ops::Version& version, std::uint32_t level, const Box& box, bool rebuilds);
 
   // So many of the box's first planes are no longer needed. One thread calls it.
   void pass_planes(std::uint32_t count);

@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import numpy_model
 import pytest
 from conftest import freeze
 from protocol import call
@@ -126,16 +127,17 @@ def test_a_long_watch_of_healthy_nodes_finds_no_outage(start_cluster):
             assert answer.status == 200, answer.body
 
 
-NOT_REBUILT = pytest.mark.xfail(
-    strict=True, raises=mt.UnavailableError, reason="a gateway only reads what is stored"
-)
-
-
-@pytest.mark.parametrize("way", ["direct", pytest.param("gateway", marks=NOT_REBUILT)])
+@pytest.mark.parametrize("way", ["direct", "gateway"])
 def test_an_export_makes_a_lost_extent_of_a_reduced_level_again(start_cluster, tmp_path, way):
     cluster = start_cluster(nodes=2, disks=1, gateway=True)
     clients = clients_of(cluster)
-    clients["direct"].ingest("scan", np.full((125, 125, 125), 7, "u1"))
+    voxels = numpy_model.noise("uint8", 1, (125, 125, 125))
+    clients["direct"].ingest("scan", voxels, slope=2)
     spoil(cluster, 4**3)  # The first after those of level 0.
+    halved = numpy_model.halved(voxels)
     clients[way].export("scan", tmp_path / "out.raw", level=1)
-    assert set((tmp_path / "out.raw").read_bytes()) == {7}
+    assert (tmp_path / "out.raw").read_bytes() == halved.tobytes()
+    clients[way].export("scan", tmp_path / "out.nrrd", level=1, start=(3, 2, 1), size=(9, 8, 7))
+    assert (
+        (tmp_path / "out.nrrd").read_bytes().endswith((halved[1:8, 2:10, 3:12].astype("<i2") * 2).tobytes())
+    )
