@@ -7,15 +7,18 @@ import secrets
 import stat
 import struct
 import sys
+import threading
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from pathlib import Path
 
-from microtome._threads import in_order
+from microtome._threads import Task, in_order
 from microtome.errors import InternalError, InvalidError
 
 _ACL = "system.posix_acl_access"
 _BLOCKS_IN_FLIGHT = 16
+_GRACE_S = 5
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"  # With no name or time.
 _CALLERS_MISTAKES = {errno.ENOENT, errno.ENOTDIR, errno.EACCES, errno.EROFS, errno.ENAMETOOLONG, errno.ELOOP}
 
@@ -100,40 +103,70 @@ def _attributes(file: Path | int) -> list[str]:
 
 
 class Draft:
-    """A file that takes its name only once it is whole and synced, with the access that the old one gave."""
+    """A file that takes its name only once it is whole and synced, with the access that the old one gave.
+
+    A file system that hangs lets no signal through, so each step runs on another thread.
+    """
 
     def __init__(self, path: str) -> None:
         self._path = path
-        with _writing(path):
-            self._target = Path(os.path.realpath(path))
-            if self._target.exists() and not self._target.is_file():
-                raise InvalidError(f"{path}: exists and is not an ordinary file")
-            self._hidden = self._target.with_name(f".microtome-{secrets.token_hex(4)}.part")
-            self._file = self._hidden.open("xb")
+        self._turn = threading.Lock()  # A step that was interrupted may still be running.
+        self._created = self._closed = False
+        try:
+            self._step(self._create)
+        except BaseException:
+            self.close()
+            raise
+
+    def _step(self, step: Callable[[], object], timeout_s: float | None = None) -> None:
+        def run(_cancelled: object) -> None:
+            with self._turn, _writing(self._path):
+                if not self._closed:
+                    step()
+
+        Task(run).result(timeout_s)
+
+    def _create(self) -> None:
+        self._target = Path(os.path.realpath(self._path))
+        if self._target.exists() and not self._target.is_file():
+            raise InvalidError(f"{self._path}: exists and is not an ordinary file")
+        self._hidden = self._target.with_name(f".microtome-{secrets.token_hex(4)}.part")
+        self._file = self._hidden.open("xb")
+        self._created = True
+
+    def _restrict(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            _keep_access(self._target, self._file.fileno())
+
+    def _sync(self) -> None:
+        self._file.flush()
+        os.fsync(self._file.fileno())
+
+    def _take_name(self) -> None:
+        self._file.close()
+        self._hidden.replace(self._target)
+        # Windows opens no folder, and nor may a drop box's user.
+        with contextlib.suppress(PermissionError):
+            _sync_folder(self._target.parent)
+
+    def _discard(self) -> None:
+        self._closed = True
+        if self._created:
+            with contextlib.suppress(OSError):
+                self._file.close()
+            self._hidden.unlink(missing_ok=True)
 
     def write(self, blocks: Iterable[bytes | memoryview]) -> None:
         """What the iterator raises is passed on as it is."""
-        with _writing(self._path), contextlib.suppress(FileNotFoundError):
-            _keep_access(self._target, self._file.fileno())
+        self._step(self._restrict)
         for block in blocks:
-            with _writing(self._path):
-                self._file.write(block)
-        with _writing(self._path):
-            self._file.flush()
-            os.fsync(self._file.fileno())
+            self._step(partial(self._file.write, block))
+        self._step(self._sync)
 
     def publish(self) -> None:
-        with _writing(self._path):
-            self._file.close()
-            self._hidden.replace(self._target)
-            with contextlib.suppress(
-                PermissionError
-            ):  # Windows opens no folder, and nor may a drop box's user.
-                _sync_folder(self._target.parent)
+        self._step(self._take_name)
 
     def close(self) -> None:
-        """Deletes it, unless it has been published."""
-        with contextlib.suppress(OSError):
-            self._file.close()
-        with _writing(self._path):
-            self._hidden.unlink(missing_ok=True)
+        """Deletes it, unless it has been published. If that hangs, it is left to happen later."""
+        with contextlib.suppress(TimeoutError):
+            self._step(self._discard, _GRACE_S)

@@ -44,11 +44,11 @@ class Task(Generic[Value]):
                 threading.Thread(target=self._unstarted, name="microtome", daemon=True).start()
                 self._unstarted = None
 
-    def result(self) -> Value:
+    def result(self, timeout_s: float | None = None) -> Value:
         try:
             if self._unstarted and not self.outcome.done():
                 self._unstarted()
-            return self.outcome.result()
+            return self.outcome.result(timeout_s)
         finally:
             self._cancelled.set()
 

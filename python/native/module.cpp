@@ -154,37 +154,47 @@ class CallbackSource final : public Source {
   std::vector<std::pair<Box, std::uint32_t>> pieces_;  // With their checksums.
 };
 
-// Runs work(TransferOptions), and reports its progress on the calling thread. The work waits for the last
-// report, so that an exception from that one cancels it too.
-template <class Work>
-auto transfer(std::size_t memory_bytes, const py::object& progress, Work work) {
-  using Bytes = std::pair<std::uint64_t, std::uint64_t>;  // Done, and in all.
-  std::mutex mutex;
-  std::condition_variable_any changed;
-  Bytes noted;
-  Bytes reported;
-  const auto note = [&](const std::stop_token& stop, std::uint64_t done_bytes, std::uint64_t total_bytes) {
-    std::unique_lock lock(mutex);
-    noted = {done_bytes, total_bytes};
-    if (done_bytes == total_bytes) changed.wait(lock, stop, [&] { return reported == noted; });
-  };
-  const auto report = [&] {
-    std::unique_lock lock(mutex);
-    const Bytes now = noted;
-    if (now.first == now.second && now == reported) return;
+// Passes a transfer's progress from its thread to Python's. The transfer waits for the last report, so that
+// an exception from that one cancels it too.
+class Progress {
+ public:
+  void note(const std::stop_token& stop, std::uint64_t done_bytes, std::uint64_t total_bytes) {
+    std::unique_lock lock(mutex_);
+    noted_ = {done_bytes, total_bytes};
+    if (done_bytes == total_bytes) changed_.wait(lock, stop, [this] { return reported_ == noted_; });
+  }
+
+  void report(const py::object& progress) {
+    std::unique_lock lock(mutex_);
+    const Counts now = noted_;
+    if (now.first == now.second && now == reported_) return;
     lock.unlock();
     call(progress, now.first, now.second);
     lock.lock();
-    reported = now;
-    changed.notify_all();
-  };
-  const bool wanted = !progress.is_none();
-  const auto run = [&](const std::stop_token& stop) {
+    reported_ = now;
+    changed_.notify_all();
+  }
+
+ private:
+  using Counts = std::pair<std::uint64_t, std::uint64_t>;  // Bytes done, and in all.
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  Counts noted_;
+  Counts reported_;
+};
+
+// Runs work(TransferOptions), and reports its progress on the calling thread. `grace` is as for run_to_end.
+template <class Work>
+auto transfer(std::size_t memory_bytes, const py::object& progress, const Work& work,
+              std::optional<Duration> grace = {}) {
+  const auto shared = std::make_shared<Progress>();
+  const auto run = [=, wanted = !progress.is_none()](const std::stop_token& stop) {
     TransferOptions options{.memory_bytes = memory_bytes, .stop = stop};
-    if (wanted) options.progress = std::bind_front(note, stop);
+    if (wanted) options.progress = std::bind_front(&Progress::note, shared, stop);
     return work(options);
   };
-  return run_to_end(run, report);
+  return run_to_end(run, [&] { shared->report(progress); }, grace);
 }
 
 // The new version, and an object for the caller to hold until it returns. An ingest that raises has stored
@@ -231,14 +241,20 @@ Stored ingest_path(Client& client, const std::string& name, const std::string& p
   }));
 }
 
-ScanInfo export_path(Client& client, const std::string& name, const std::string& path, std::uint32_t level,
-                     const std::optional<std::pair<Dims, Dims>>& corners, std::uint64_t version,
-                     std::size_t memory_bytes, const py::object& progress) {
+// Any call to a file system can hang, so an export that is interrupted may be left to end by itself.
+ScanInfo export_path(const std::shared_ptr<Client>& owner, const std::string& name, const std::string& path,
+                     std::uint32_t level, const std::optional<std::pair<Dims, Dims>>& corners,
+                     std::uint64_t version, std::size_t memory_bytes, const py::object& progress) {
+  constexpr Duration kGrace = 5s;  // To remove its draft.
   const auto box = corners ? std::optional(Box{corners->first, corners->second}) : std::nullopt;
-  const auto work = [&](const TransferOptions& options) {
-    return export_file(client, name, path, {options, box, {}, level, version});
+  const std::shared_ptr<Client> client(owner.get(), [kept = owner](Client*) mutable {
+    const WithGil locked;  // A client's end needs it.
+    kept.reset();
+  });
+  const auto work = [=](const TransferOptions& options) {
+    return export_file(*client, name, path, {options, box, {}, level, version});
   };
-  return transfer(memory_bytes, progress, work).get();
+  return transfer(memory_bytes, progress, work, kGrace).get();
 }
 
 std::string measure(Client& client, const std::string& name, StatisticsOptions how, std::size_t memory_bytes,

@@ -127,25 +127,29 @@ struct Outcome {
 };
 
 // Runs work(stop_token) on another thread. If the wait is interrupted, stops the work and waits for its end.
+// With `grace` it waits only so long, so the work must own all that it uses.
 template <class Work>
-auto run_to_end(Work work, const std::function<void()>& tick = {}) {
+auto run_to_end(Work work, const std::function<void()>& tick = {}, std::optional<Duration> grace = {}) {
   std::stop_source stop;
-  const auto run = [&] {
+  std::packaged_task task([work = std::move(work), token = stop.get_token()] {
     const DefaultFloatingPoint exact;
-    return work(stop.get_token());
-  };
-  auto future = without_gil([&] {
-    const SharedStateUse starting_a_thread;
-    return std::async(std::launch::async, run);
+    return work(token);
   });
+  auto future = task.get_future();
+  std::jthread worker = without_gil([&] { return start_thread(std::move(task)); });
   std::optional<py::error_already_set> interruption;
   try {
     await(future, tick);
   } catch (const py::error_already_set& thrown) {
     interruption = thrown;
   }
-  auto result = without_gil([&] {
+  auto result = without_gil([&]() -> decltype(future.get()) {
     if (interruption) stop.request_stop();
+    if (grace && future.wait_for(*grace) != std::future_status::ready) {
+      worker.detach();
+      return fail(Code::superseded, "cancelled");
+    }
+    worker.join();
     return future.get();
   });
   return Outcome{std::move(result), std::move(interruption)};
