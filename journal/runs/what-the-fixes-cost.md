@@ -12,8 +12,17 @@ The two halves had different guests and different clusters for the ingests, so c
 
 Slices show no cost. The host took 77 CPU-seconds from the run with a p99 of 70 ms.
 
-**Ingests were slower in two runs of three:** by the medians, 17% for the large one and 30% for the small ones. The third pair was level. We have not traced it.
-Since 0.6.0 an ingest has gained a synced audit line, a call that checks its copies, and a thread.
+**Ingests were slower in two runs of three:** by the medians, 17% for the large one and 30% for the small ones. The third pair was level.
+We suspected the synced audit line, the call that checks the copies, and the thread that an ingest has gained since 0.6.0.
+
+**Seven more turns did not bear that out.** They timed only ingests, on another guest, with 57828849 against c9da7ea2. The guest slowed as it ran, for both.
+
+| | 0.6.0 | 0.7.1 |
+|---|---|---|
+| The first of three large ingests, s | 2.73, 2.83, 3.08, 2.78, 2.94, 3.30, 3.35 | 2.61, 2.95, 2.74, 3.12, 2.98, 3.17, 3.24 |
+| 50 ingests of 64³, s | 8.2, 9.2, 10.0, 10.0, 9.0, 10.7, 10.1 | 9.1, 10.4, 10.2, 9.7, 10.7, 11.2, 9.6 |
+
+The medians rose by 1% and 3%, well inside 0.6.0's own range. Pair by pair, the small ingests took from 5% less to 19% more, and 6% more on average. So there may be a cost of a few percent. Three runs were too few to say more.
 
 The runs have no token with a prefix, no long curve, no repeated share and no import, so they say nothing of those fixes.
 
