@@ -1,51 +1,37 @@
-# Signs of life on a link with a long queue
-
-This entry comes from a branch whose client was not kept. [Busy or far is not dead](busy-is-not-dead.md) has the rules in use.
+# Signs of life in an answer's body
 
 ## The problem
 
-On links that several clients fill, `unavailable` came late, and commands were refused on a healthy cluster. We had blamed the late failures on bytes that a frozen node's
-kernel goes on sending. Printing each bad request showed three causes, and that one was at most the rarest.
+Behind the manual's nginx, a gateway that froze held its downloads, statistics and POSTs for 60 s, and then they failed. A model found that as a tester. nginx and Python both saw only silence, which slow work gives too.
 
-| Cause | Late failures, of 27 | How we knew |
-|---|---|---|
-| A command made eight round trips in a row: TCP, TLS, the roster, the record, the roster again, and then TCP, TLS and the ask | 22, and all 23 refusals | Each was a command on a 400 ms queue, and most named nodes that were not frozen |
-| An export's threads run at niceness 15, and starved on the loaded machine | 4, of up to 5.2 s | They did not recur at real-time priority, which niceness does not affect. The code changed too, so this is likely and not proven |
-| Old bytes counted as a sign of life | 1 | The request was 11 s old at the freeze. It may instead have been the check's own fault, below. The simulation shows the cause either way |
+## The rule
 
-## What each rule gains
+Slow work is never silent, so 2.1 s of silence means a frozen gateway on every route but the WebSocket and `watch`.
 
-Totals over the first four settings of `tests/promises/shared_link.py`. Each row is one run, and the last is two.
-
-| Rules | Late | Refused: open clients | Commands |
-|---|---|---|---|
-| Before | 27 of 197 | 0 of 366 | 23 of 255 |
-| A command's round trips overlap, and a sign of life is dated. By a slip, no backlogged node was dialled again | 0 of 175 | 2 of 372 | 1 of 262 |
-| With that dialling | 0 of 618 | 0 of 1,421 | 2 of 510 |
-
-**A command's round trips overlap.** The roster and the record are asked for together, so the record takes three round trips. If no connection is accepted in 100 ms, the command
-meanwhile connects to the nodes that it remembers from earlier commands. A machine accepts connections even for a busy or frozen node, so only the network sets this off, and a rush of commands does not.
-The first command on a machine remembers nothing, and still needs five round trips to hear from a holder.
-
-**A sign of life is dated.** An answer shows that its node ran when the ask was sent plus the time that the node held it, and a pong carries its ping's time. No clocks are compared.
-A node that has shown nothing for 1.8 s is given up, though its bytes still arrive.
-
-**A backlogged node is dialled again.** A ping would wait behind the same bytes. Without this rule three simulations fail, where a link slows under a full window.
-The new connection only proves that the node runs, and is then closed, so nothing that is in flight is lost.
-
-| Not chosen | Why |
+| Request | What happens |
 |---|---|
-| Pings by UDP | They need no handshake, but a firewall can pass one protocol and not the other, so they prove nothing either way |
-| Ask another node whether the holders run | It cannot see a cut between them and the client |
-| Send the request with the TLS hello | It saves a round trip, but lets a token's request be replayed |
+| Any with no answer yet | nginx repeats it after 2.1 s. The repeat goes to a named location, which keeps a POST's method and body. No request changes anything. A repeated `link` signs a second link, which nobody gets |
+| Python's statistics, watches and downloads | It asks for pulses: line feeds in a body that then encloses the real answer. nginx does not repeat those. Python does if they stop |
+| A download that has begun | The gateway holds back 256 bytes, and sends one each half second while it waits. So nginx ends only a frozen one. Python goes on with `skip` |
 
-## What remains
+## Options that were weighed
 
-- Behind a full queue of 400 to 450 ms, 6 of 256 commands were refused, all while opening. Three round trips leave no time for a lost packet. Waiting longer would break the 2 s.
-- On 240 nodes a command is short of CPU, since this host's key exchange costs 3 ms a handshake. Dialling every remembered node again each 300 ms made 7 of 37 commands late on a 200 ms queue, with a second such cluster on the machine.
-  Dialling them once made 3 of 44 late, all across the moment when 60 nodes resumed, and refused 6 of 71. Fewer handshakes for each command would be the next step.
+| Option | Verdict |
+|---|---|
+| Interim statuses, or a header that trickles | As we recall nginx, it takes the first for the answer and does not restart its timer for the second. Not tried |
+| Python repeats any statistics that are silent for 1.5 s | Every long measurement would be done twice |
+| Spaces before the JSON, for all callers | An error would come with status 200, which breaks programs that follow the manual |
+| Python races a second download against a silent one | A slow cluster would get twice the work just when it is slow |
+| `Range` in place of `skip` | `curl -C` would then join the bytes of two versions without a word |
+| Start the second download's reads at the break | The checksum of a whole scan needs every voxel |
 
-## A change to the check
+## Tests
 
-A viewer's request was two slices from `slices()`, which yields in order. Twice a failure was counted as 2.6 and 4.0 s late on an old request. By our reading the second slice had failed in time,
-and the iterator was still waiting for the first. Each viewer now keeps two slices in flight from two threads, and each is timed by itself. The last row above used that check.
+In `test_gateway_failover.py`: the `post` and `statistics` cases of `test_a_request_whose_gateway_freezes_goes_on_through_another`, `test_long_statistics_outlast_their_gateway` and `test_a_download_outlasts_its_gateway`. The first two fail with the earlier block, and the others with 0.7.1. So does `test_a_download_outlasts_a_pause_of_its_reader_and_of_the_disks`, which guards the held bytes.
+
+## Cost, and what is left
+
+- Plain HTTP's statistics, POSTs and first bytes of a download come 2.1 s later if they take over 2.1 s. nginx's repeat is patient, so a gateway that freezes during that one holds it for 60 s.
+- A plain HTTP download now ends short if its gateway pauses for over 2.1 s. Its reader must go on by itself, since nginx cannot repeat what it has begun to pass on.
+- Going on costs the time in which a gateway reads the skipped part, so for a large file it is more than 3 s.
+- A gateway of an earlier release sends no bytes while it waits, so the new block cuts its downloads off at a stall. Take the block after the gateways are upgraded.

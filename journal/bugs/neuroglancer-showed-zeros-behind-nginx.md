@@ -13,3 +13,11 @@
 **Cost.** Operators must take the new block.
 
 **Still open.** With no proxy, or when the reader's own network fails, the browser gets no answer at all, and Neuroglancer shows zeros until the page is reloaded. No server can mend that. `test_a_gateway_that_stops_with_no_proxy_before_it_leaves_no_zeros` is expected to fail.
+
+A model read the source of the Neuroglancer that the tests use, to see whether a link could avoid it. For OME-Zarr it cannot:
+
+1. `fetchOk` turns a request that got no answer into an `HttpError` of status 0, with no retry.
+2. `isNotFoundError` is true of status 0, and the HTTP store then returns nothing, unless its caller gave `throwIfMissing`.
+3. The Zarr source's `download` reads a chunk with only a signal, and takes nothing for success. No metadata and no part of the link's state reaches those lines.
+
+The gateway does not serve Neuroglancer's code, so it cannot patch it or add a service worker to its site. What is left is a change to Neuroglancer, or a second protocol in the gateway, such as a ZIP or OCDBT view whose index says that each chunk exists. That is a new feature, and we did not try it. Another `fill_value` would show another wrong number, in every type but `float32`.

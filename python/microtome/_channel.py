@@ -1,6 +1,7 @@
 """One connection to a gateway: over TCP, through the machine's proxy if it has one, and with TLS."""
 
 import base64
+import contextlib
 import http.client
 import io
 import ipaddress
@@ -111,6 +112,21 @@ class _Reader(io.RawIOBase):
 
     def makefile(self, _mode: str) -> io.BufferedReader:
         return io.BufferedReader(self)
+
+
+def enclosed(outer: http.client.HTTPResponse) -> http.client.HTTPResponse:
+    """The answer that follows the line feeds in the body of another. A broken connection reads as its end."""
+
+    def receive(buffer: Any) -> int:
+        with contextlib.suppress(http.client.IncompleteRead, ConnectionError):
+            return outer.readinto1(buffer)
+        return 0
+
+    inner = http.client.HTTPResponse(_Reader(receive))  # type: ignore[arg-type]
+    while inner.fp.peek(1).startswith(b"\n"):
+        inner.fp.read(1)
+    inner.begin()
+    return inner
 
 
 class Channel:

@@ -99,9 +99,9 @@ def _waited_ms(asked_at: float) -> int:
     return min(int(1000 * (time.monotonic() - asked_at)), 60_000)
 
 
-def _reporting(blocks: Iterator[memoryview], total: int, progress: Progress | None) -> Iterator[memoryview]:
+def _reporting(blocks: Iterator[tuple[memoryview, int]], progress: Progress | None) -> Iterator[memoryview]:
     done = 0
-    for block in blocks:
+    for block, total in blocks:
         yield block
         done += len(block)
         if progress:
@@ -193,8 +193,11 @@ class Gateway:
             "waited_ms": _waited_ms(asked_at),
         }
         request = self._request(f"{scan_path(part.name)}/export", params)
-        with contextlib.closing(Draft(path)) as draft, self._http.download(request) as (total, arriving):
-            blocks = _reporting(arriving, total, transfer[1])
+        with (
+            contextlib.closing(Draft(path)) as draft,
+            contextlib.closing(self._http.download(request)) as arriving,
+        ):
+            blocks = _reporting(arriving, transfer[1])
             draft.write(gzipped(blocks) if extension.endswith(".gz") else blocks)
             confirm(version)
             draft.publish()

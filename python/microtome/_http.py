@@ -9,15 +9,15 @@ import threading
 import time
 import zlib
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass, field
+from collections.abc import Callable, Generator, Iterator, Mapping
+from dataclasses import dataclass, field, replace
 from email.message import Message
 from functools import partial
 from typing import Any, Self
 from urllib.parse import urlencode
 
 from microtome import errors
-from microtome._channel import TICK_S, Channel, Route
+from microtome._channel import TICK_S, Channel, Route, enclosed
 from microtome._threads import Task
 from microtome._types import refusing
 
@@ -54,7 +54,7 @@ class Request:
     query: str = field(default="", repr=False)
     token: str = field(default="", repr=False)
     in_body: bool = False  # The query goes by POST.
-    lengthy: bool = False  # Its answer may take any time, as long as the gateway answers others.
+    lengthy: bool = False  # Its answer may take any time, so the gateway is asked for signs of life.
 
     @classmethod
     def of(cls, token: str, path: str, params: Mapping[str, Any]) -> Self:
@@ -82,9 +82,15 @@ def not_a_gateway(status: int = http.HTTPStatus.OK) -> errors.Error:
     return kind(f"the server answered with status {status:d}, and not as a Microtome gateway does")
 
 
+class _GatewayLostError(errors.UnavailableError):
+    """The gateway had begun to answer, so a proxy could not pass the request on to another."""
+
+
 def _refusal(status: int, body: bytes) -> errors.Error:
     try:
         answer = json.loads(body)
+        if status == http.HTTPStatus.BAD_GATEWAY:
+            return _GatewayLostError(answer["message"])
         return errors.from_code(answer["error"], answer["message"].encode())
     except (ValueError, KeyError, TypeError, AttributeError):
         return not_a_gateway(status)
@@ -103,18 +109,22 @@ def _fill(response: http.client.HTTPResponse, room: memoryview) -> memoryview:
 
 
 def _blocks(response: http.client.HTTPResponse, mark: bytes) -> Iterator[memoryview]:
-    """A gateway that breaks a download off ends it with the mark, an error's code and its message."""
+    """A gateway that breaks a download off ends it with the mark, an error's code and its message. Those may
+    begin in the block before, so each is given only once the next has come."""
     block = memoryview(b"")
     while response.length:
         try:
-            block = _fill(response, memoryview(bytearray(min(response.length, _BLOCK_BYTES))))
+            following = _fill(response, memoryview(bytearray(min(response.length, _BLOCK_BYTES))))
         except _BrokenOffError as error:
             tail = bytes(block[-_MOST_REASON_BYTES:]) + bytes(error.arrived)
             code, whole, message = tail.partition(mark)[2].partition(b" ")
             if whole:
                 raise errors.from_code(code.decode(errors="replace"), message) from None
             raise
-        yield block
+        if block:
+            yield block
+        block = following
+    yield block
 
 
 def _body(response: http.client.HTTPResponse, room: memoryview | None = None) -> memoryview:
@@ -153,7 +163,10 @@ class _Hedge:
         elif self._task.outcome.done() and not isinstance(
             self._task.outcome.exception(), errors.OverloadedError
         ):
-            raise _OvertakenError(self._task)
+            raise _OvertakenError
+
+    def result(self, cancelled: threading.Event | None) -> tuple[Message, memoryview]:
+        return self._task.result() if self._task else self._work(cancelled or threading.Event())
 
 
 class _Watch:
@@ -229,6 +242,7 @@ class Http:
         self._probe: Task[Any] | None = None
         self._throughput = _Throughput()
         self._proxied = False
+        self._pulses = False  # The gateway is of a release that gives signs of life.
         self.signs_of_life = 0
         self.handshakes = 0
         self.handshake_ticks = 0  # How long the last one took.
@@ -237,13 +251,12 @@ class Http:
         self, request: Request, cancelled: threading.Event | None = None, room: memoryview | None = None
     ) -> tuple[Message, memoryview]:
         """The headers, and the body, which may be in `room`."""
-        if not self._proxied or request.lengthy:
+        if not self._proxied or (request.lengthy and not self._pulses):
             return self._get(request, cancelled, room)
-        try:
-            return self._get(request, cancelled, room, _Hedge(partial(self._get, request), self._link_ticks))
-        except _OvertakenError as overtaken:
-            second: Task[tuple[Message, memoryview]] = overtaken.args[0]
-        return second.result()
+        hedge = _Hedge(partial(self._get, request), self._link_ticks)
+        with contextlib.suppress(_OvertakenError, _GatewayLostError):
+            return self._get(request, cancelled, room, hedge)
+        return hedge.result(cancelled)
 
     def _link_ticks(self) -> int:
         return self.handshake_ticks + int(self._throughput.body_s() / TICK_S)
@@ -256,28 +269,43 @@ class Http:
         hedge: _Hedge | None = None,
     ) -> tuple[Message, memoryview]:
         with self._response(request, cancelled, {}, hedge) as response, self._reaching():
-            self._proxied = (
-                "Server" in response.headers or "Via" in response.headers
-            )  # A gateway sends neither.
             began_at = time.monotonic()
             body = _body(response, room)
             self._throughput.add(len(body), time.monotonic() - began_at)
             return response.headers, _unpacked(response, body)
 
-    @contextlib.contextmanager
-    def download(self, request: Request) -> Iterator[tuple[int, Iterator[memoryview]]]:
-        """The length of a body of any size, and its blocks."""
+    def download(self, request: Request) -> Generator[tuple[memoryview, int], None, None]:
+        """The blocks of an export of one version, each with the file's length. Behind a proxy, it goes on through
+        another gateway if its own is lost."""
         mark = secrets.token_hex(16)
-
-        def blocks(response: http.client.HTTPResponse) -> Iterator[memoryview]:
-            with self._reaching():
-                yield from _blocks(response, mark.encode())
-
         headers = {"Accept-Encoding": "identity", "Microtome-Break-Mark": mark}
-        with self._response(request, None, headers) as response:
-            if not response.length:  # A download that broke off could not be told from a whole one.
-                raise not_a_gateway()
-            yield response.length, blocks(response)
+        done = total = 0
+        lost_at = None
+        while True:
+            rest = replace(request, query=request.query + (f"&skip={done}" if done else ""), lengthy=True)
+            try:
+                with self._response(rest, None, headers) as response, self._reaching():
+                    if not response.length:  # A download that broke off could not be told from a whole one.
+                        raise not_a_gateway()
+                    if done and done + response.length != total:
+                        raise errors.UnavailableError(
+                            "the download broke off, and the next gateway's file differs"
+                        )
+                    total = done + response.length
+                    for block in _blocks(response, mark.encode()):
+                        yield block, total
+                        done += len(block)
+                    return
+            except _GatewayLostError:
+                if not (self._proxied and self._pulses) or done == lost_at:
+                    raise
+                lost_at = done
+            except errors.InvalidError:
+                if done:
+                    raise errors.UnavailableError(
+                        "the download broke off, and the next gateway is older"
+                    ) from None
+                raise
 
     def probe(self) -> None:
         with self._probing:
@@ -299,7 +327,9 @@ class Http:
                 f"cannot trust {self._route}: {error.verify_message}; give its authority as ca_file"
             ) from None
         except (OSError, http.client.HTTPException, zlib.error) as error:
-            raise errors.UnavailableError(f"cannot reach the gateway {self._route}: {error}") from None
+            broke_off = isinstance(error, _BrokenOffError | http.client.RemoteDisconnected)
+            kind = _GatewayLostError if broke_off and self._proxied else errors.UnavailableError
+            raise kind(f"cannot reach the gateway {self._route}: {error}") from None
 
     @contextlib.contextmanager
     def _response(
@@ -311,6 +341,8 @@ class Http:
     ) -> Iterator[http.client.HTTPResponse]:
         """One with status 200. It waits its turn while the gateway is overloaded."""
         headers = {"Accept-Encoding": "gzip" if self._throughput.is_slow() else "identity"} | extra
+        if request.lengthy and self._proxied:
+            headers["Microtome-Pulse"] = "1"
         if request.token:
             headers["Authorization"] = f"Bearer {request.token}"
         give_up_at = time.monotonic() + _OVERLOAD_PATIENCE_S
@@ -320,7 +352,13 @@ class Http:
                     request, headers, _Watch(self, cancelled, request.lengthy, hedge)
                 )
             try:
+                # A gateway sends neither of these.
+                self._proxied = "Server" in response.headers or "Via" in response.headers
+                if response.headers["Content-Type"] == "message/http":
+                    with self._reaching():
+                        response = enclosed(response)
                 if response.status == http.HTTPStatus.OK:
+                    self._pulses = "Microtome-Pulse" in response.headers
                     yield response
                     return
                 with self._reaching():

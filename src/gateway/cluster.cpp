@@ -35,6 +35,7 @@ unsigned lane_count(Weight weight) {
 Result<std::unique_ptr<Cluster>> Cluster::start(const ClientConfig& config) {
   const wire::Credentials credentials{.ca_pem = config.ca_pem, .shared = true};
   std::unique_ptr<Cluster> cluster(new Cluster(config.ca_pem));
+  cluster->seeds_ = config.seeds;
   cluster->rpc_ = MT_TRY(wire::Rpc::start(credentials));
   cluster->directory_ = catalog::Directory::make(*cluster->rpc_, config.seeds, Runtime::real(), kCallPatience,
                                                  client::spare_seeds(config));

@@ -51,6 +51,7 @@ class Cluster {
   // The configuration's token is not used.
   static Result<std::unique_ptr<Cluster>> start(const ClientConfig& config);
 
+  [[nodiscard]] const std::vector<std::string>& seeds() const { return seeds_; }
   std::deque<Lane>& lanes(Weight weight) { return lanes_.at(std::to_underlying(weight)); }
 
   OpenQueueClock open_clock;
@@ -68,6 +69,7 @@ class Cluster {
   // The node that tokens are put to: the last to have answered a call for the roster. Empty at first.
   std::string judge();
 
+  std::vector<std::string> seeds_;
   std::mutex mutex_;
   std::string judge_;
   std::atomic<bool> reading_roster_ = false;

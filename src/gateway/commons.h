@@ -35,7 +35,7 @@ struct Commons {
   Pool measurers{8};
   Pool lookouts{8};
   Pool rebuilders{4};  // Of the lost extents of downloads.
-  Reach reach{*cluster.lanes(Weight::light).front().engine};
+  Reach reach{*cluster.lanes(Weight::light).front().engine, cluster.seeds()};
   Pool light_encoders{std::min(usable_cores(), 16U)};
   Pool heavy_encoders{cluster.lanes(Weight::heavy).size()};
   std::atomic<std::uint64_t> next_connection = 0;

@@ -123,6 +123,17 @@ class Download {
     co_return ready;
   }
 
+  // Reads so many bytes and drops them, since the checksum needs every voxel. Returns the rest of the piece
+  // in which they end, which is valid as for `next`.
+  Async<Result<Reply>> skip(std::uint64_t bytes) {
+    Reply piece{.body = header()};
+    while (bytes > piece.body.size()) {
+      bytes -= piece.body.size();
+      piece = MT_CO_TRY(co_await next());
+    }
+    co_return Reply{.body = piece.body.subspan(bytes)};
+  }
+
   // One plane of one band. It is valid until the next call.
   Async<Result<Reply>> next() {
     MT_CO_TRY(co_await prepare());
@@ -267,6 +278,8 @@ Async<Result<Reply>> export_scan(Call call) {
   const auto level = params.number<std::uint32_t>("level").value_or(0);
   const auto start = params.numbers<std::uint32_t, 3>("start");
   const auto size = params.numbers<std::uint32_t, 3>("size");
+  const auto skip = params.number<std::uint64_t>("skip").value_or(0);
+  if (skip > 0 && !params.has("version")) params.reject("skip needs a version, or the file could mix two");
   if (!format) params.reject("an export needs a format: nii, nrrd or raw");
   if (start && !size) params.reject("start needs a size");
   const ScanInfo scan = MT_CO_TRY(co_await call.open_expected());
@@ -278,14 +291,18 @@ Async<Result<Reply>> export_scan(Call call) {
   const auto download = std::make_shared<Download>(call, co_await own_executor(), scan, level, box,
                                                    FlatFile(chosen, scan, volume));
   MT_CO_TRY(co_await download->prepare());  // So an outage gets a status, and not a short body.
+  const std::uint64_t file_bytes = download->header().size() + download->voxel_bytes_in_all();
+  if (skip >= file_bytes)
+    co_return fail(Code::invalid, "skip must be less than the file's {} bytes", file_bytes);
+  const ByteView first = MT_CO_TRY(co_await download->skip(skip)).body;
   co_return Reply{
       .content_type = "application/octet-stream",
       .headers = {{"Content-Disposition",
                    fmt::format("attachment; filename=scan.{}", kExtensions.at(std::to_underlying(chosen)))},
                   {"Microtome-Version", std::to_string(scan.version)},
                   {"Microtome-Size", fmt::format("{}", fmt::join(box.size, ","))}},
-      .body = download->header(),
-      .more_bytes = download->voxel_bytes_in_all(),
+      .body = first,
+      .more_bytes = file_bytes - skip - first.size(),
       .more = [download] { return download->next(); }};
 }
 

@@ -43,6 +43,15 @@ constexpr Duration kLingerTimeout = 1s;
 constexpr Duration kLookInterval = 200ms;  // Between looks at whether a waiting caller is still there.
 constexpr std::string_view kEveryAnswersStart = "HTTP/1.1 ";
 
+// A proxy takes a long silence for a frozen gateway, so slow work gives signs of life. An answer that is late
+// comes inside the body of another, after line feeds, if the caller has asked for that with this header.
+constexpr const char* kPulseHeader = "Microtome-Pulse";
+constexpr Duration kPulseInterval = 500ms;
+constexpr std::string_view kEnclosingHead =
+    "HTTP/1.1 200 OK\r\nContent-Type: message/http\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n";
+// A download's signs of life are its own bytes, of which it holds back so many.
+constexpr std::size_t kPulseBytes = 256;
+
 // No cache may keep an answer, since the next may be of a newer version. No other site may read an answer,
 // unless it is allowed OME-Zarr.
 constexpr std::array<std::pair<const char*, const char*>, 6> kGuards{{
@@ -92,8 +101,10 @@ std::string origin_of(const std::string& address, const HttpRequest& request) {
 }
 
 // A 503 cannot say this, since a proxy would then pass over every gateway for one scan's outage.
-bool should_be_passed_over(const HttpRequest& request, Commons& commons) {
-  return allows_failover(request) && commons.reach.cut_off();
+Reply ask_to_be_passed_over() {
+  Reply reply = error_reply({Code::unavailable, "this gateway reaches no node"});
+  reply.status = 502;
+  return reply;
 }
 
 // The nodes may have moved. A gateway learns their addresses as it checks a token, since it has none itself.
@@ -104,14 +115,12 @@ awaitable<void> look_for_nodes(wire::Caller caller, Commons* commons) {
 
 awaitable<Reply> answer_parsed(const HttpRequest* message, Result<Request> request, const Guest* guest,
                                Commons* commons) {
-  if (should_be_passed_over(*message, *commons)) {
+  if (allows_failover(*message) && co_await commons->reach.refuses_request()) {
     if (request && !request->token.empty()) {
       const Executor executor = co_await own_executor();
       asio::co_spawn(executor, look_for_nodes(guest->caller(request->token), commons), asio::detached);
     }
-    Reply reply = error_reply({Code::unavailable, "this gateway reaches no node"});
-    reply.status = 502;
-    co_return reply;
+    co_return ask_to_be_passed_over();
   }
   if (message->method() == http::verb::options && request && names_zarr(request->path))
     co_return Reply{.content_type = "text/plain"};  // A browser asks whether its page may send a token.
@@ -144,6 +153,9 @@ awaitable<Reply> answer(const HttpRequest* message, const Guest* guest, Commons*
   if (request && names_zarr(request->path) && message->count(http::field::origin) > 0)
     shared = commons->origins.headers_for((*message)[http::field::origin], request->by_link);
   Reply reply = co_await answer_parsed(message, std::move(request), guest, commons);
+  if (reply.status == 503 && allows_failover(*message) && co_await commons->reach.explains_failure())
+    reply = ask_to_be_passed_over();
+  reply.headers.emplace_back(kPulseHeader, "1");
   reply.headers.insert(reply.headers.end(), shared.begin(), shared.end());
   co_return reply;
 }
@@ -272,8 +284,9 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     HttpRequest& request = parser.get();
     normalise(request);
     guest_.origin = origin_of(address_, request);
+    failover_ = allows_failover(request);
     if (request.target() == "/v1/stream" && beast::websocket::is_upgrade(request) &&
-        !is_from_another_site(request) && !should_be_passed_over(request, commons_)) {
+        !is_from_another_site(request) && !(failover_ && commons_.reach.cut_off())) {
       limit_stalls(0s);
       start_websocket(std::move(stream_), request, commons_, std::exchange(guest_, {}));
       co_return false;
@@ -281,9 +294,10 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     Reply reply = co_await answer_while_wanted(&request);
     break_mark_ = request["Microtome-Break-Mark"];
     const std::string account = reply.user ? reply.user->account() : "";
-    co_await send(std::move(reply), request.method() != http::verb::head, request.keep_alive());
+    const bool keep_alive = request.keep_alive() && !enclosed_;
+    co_await send(std::move(reply), request.method() != http::verb::head, keep_alive);
     idle_ = commons_.idlers.add(account, guest_.place, evictor());
-    co_return request.keep_alive();
+    co_return keep_alive;
   }
 
   // A caller who has stopped sending may have left, or may still be reading. The answer's first bytes tell
@@ -295,13 +309,18 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
                    [done = answered.setter()](const std::exception_ptr& error, Reply reply) {
                      done(error ? error_reply({Code::internal, "the request failed"}) : std::move(reply));
                    });
-    for (;;) {
+    const bool pulses = request->count(kPulseHeader) > 0 && request->method() != http::verb::head;
+    for (const Time began = Clock::now();;) {
       if (auto reply = co_await answered.until(Clock::now() + kLookInterval)) co_return *std::move(reply);
+      if (pulses && Clock::now() - began >= kPulseInterval) {
+        const std::string_view pulse = std::exchange(enclosed_, true) ? "\n" : kEnclosingHead;
+        co_await asio::async_write(stream_, asio::buffer(pulse), asio::as_tuple(use_awaitable));
+      }
       pollfd socket{.fd = tcp().socket().native_handle(), .events = POLLRDHUP};
       if (::poll(&socket, 1, 0) != 1) continue;
       if ((socket.revents & (POLLERR | POLLHUP)) != 0) {
         left.request_stop();
-      } else if (!std::exchange(answer_begun_, true)) {
+      } else if (!pulses && !std::exchange(answer_begun_, true)) {
         co_await asio::async_write(stream_, asio::buffer(kEveryAnswersStart), asio::as_tuple(use_awaitable));
       }
     }
@@ -325,25 +344,60 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     }
     co_await http::async_write(stream_, serializer, use_awaitable);
     Access access(stream_.get_executor(), reply.user);
-    std::uint64_t left = with_body ? reply.body.size() + reply.more_bytes : 0;
-    if (with_body) co_await send_part(reply.body, access, left);
-    reply.storage = nullptr;
-    reply.lease = nullptr;
-    while (left > 0) {
-      const Result<Reply> part = co_await reply.more();
-      if (!part) co_await break_off(part.error(), left);
-      if (part->lease) part->lease->await_reader(SIZE_MAX, Clock::now(), evictor());
-      co_await send_part(part->body, access, left);
-    }
+    if (with_body) co_await send_body(&reply, access);
     if (!keep_alive) co_await linger();
   }
 
+  awaitable<void> send_body(Reply* reply, Access& access) {
+    std::uint64_t left = reply->body.size() + reply->more_bytes;
+    std::vector<std::byte> held;
+    for (Reply part{
+             .lease = std::move(reply->lease), .body = reply->body, .storage = std::move(reply->storage)};
+         ;) {
+      const bool last = left == held.size() + part.body.size();
+      const std::size_t kept = failover_ && !last ? std::min(kPulseBytes, held.size() + part.body.size()) : 0;
+      const std::size_t of_part = std::min(kept, part.body.size());
+      const std::size_t due = held.size() - (kept - of_part);
+      co_await send_part(ByteView(held).first(due), access, left);
+      co_await send_part(part.body.first(part.body.size() - of_part), access, left);
+      if (last) co_return;
+      held.erase(held.begin(), held.begin() + static_cast<std::ptrdiff_t>(due));
+      std::ranges::copy(part.body.last(of_part), std::back_inserter(held));
+      part.storage = nullptr;
+      part.lease = nullptr;
+      Result<Reply> next = co_await next_part(reply, held, left);
+      if (!next) co_await break_off(next.error(), left);
+      part = *std::move(next);
+      if (part.lease) part.lease->await_reader(SIZE_MAX, Clock::now(), evictor());
+    }
+  }
+
+  // Sends a byte of those that are `held` now and then, while it waits.
+  awaitable<Result<Reply>> next_part(const Reply* reply, std::vector<std::byte>& held, std::uint64_t& left) {
+    if (held.empty()) co_return co_await reply->more();
+    Future<Result<Reply>> next(stream_.get_executor());
+    asio::co_spawn(
+        stream_.get_executor(), reply->more(),
+        [done = next.setter(), alive = reply->more](const std::exception_ptr& error, Result<Reply> part) {
+          done(error ? fail(Code::internal, "the read failed") : std::move(part));
+        });
+    for (;;) {
+      if (auto part = co_await next.until(Clock::now() + kPulseInterval)) co_return *std::move(part);
+      if (held.empty()) continue;
+      left -= co_await asio::async_write(stream_, asio::buffer(held.data(), 1), use_awaitable);
+      held.erase(held.begin());
+    }
+  }
+
   // It is too late for a status, so the reader learns of a failure by the body's being short. The reason is
-  // therefore cut to less than the bytes that are `left`. Always throws.
+  // therefore cut to less than the bytes that are `left`. None is given if another gateway may do better.
+  // Always throws.
   awaitable<void> break_off(Error error, std::uint64_t left) {
     meters().count_error(error.code);
     spdlog::warn("a download was cut short: {}", dump(error.message));
-    if (!break_mark_.empty()) {
+    const bool own_fault =
+        failover_ && error.code == Code::unavailable && co_await commons_.reach.explains_failure();
+    if (!break_mark_.empty() && !own_fault) {
       const std::string text = fmt::format("{}{} {}", break_mark_, code_name(error.code), error.message);
       co_await asio::async_write(stream_, asio::buffer(text, left - 1), use_awaitable);
     }
@@ -387,6 +441,8 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   beast::flat_buffer incoming_{2 * kMaxHeaderBytes};  // The parser does not limit a chunk's header.
   std::shared_ptr<void> idle_;                        // Until a whole request has come.
   bool answer_begun_ = false;                         // kEveryAnswersStart has been sent.
+  bool enclosed_ = false;                             // kEnclosingHead has been sent.
+  bool failover_ = false;                             // The request allows it.
   std::string break_mark_;  // The caller's own text, to precede the reason if its download breaks off.
 };
 

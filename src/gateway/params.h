@@ -24,6 +24,7 @@ class Params {
   void add(const std::string& name, std::string value);
   void reject(std::string reason);
 
+  [[nodiscard]] bool has(const std::string& name) const { return values_.contains(name); }
   std::optional<std::string> text(const std::string& name);
   // For a parameter that may be repeated.
   std::vector<std::string> texts(const std::string& name);

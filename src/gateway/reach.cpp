@@ -3,7 +3,7 @@
 namespace microtome::gateway {
 namespace {
 
-constexpr Duration kRound = 500ms;
+constexpr Duration kRound = 250ms;
 constexpr std::uint64_t kRoundsOfProof = flow::Deadline::kWait / kRound;
 
 }  // namespace
@@ -15,22 +15,36 @@ bool Reach::cut_off() {
   return unanswered_rounds_ > kRoundsOfProof;
 }
 
+Async<bool> Reach::refuses_request() { return verdict(kRoundsOfProof - 1); }
+Async<bool> Reach::explains_failure() { return verdict(2); }
+
+Async<bool> Reach::verdict(std::uint64_t doubtful_rounds) {
+  constexpr Duration kLookInterval = 10ms;
+  while (!cut_off() && unanswered_rounds_ >= doubtful_rounds) {
+    boost::asio::steady_timer timer(co_await own_executor(), kLookInterval);
+    co_await timer.async_wait(boost::asio::use_awaitable);
+  }
+  co_return cut_off();
+}
+
 void Reach::knock() {
   if (round_) round_->after(kRound);
-  if (engine_.roster().empty()) return;
+  std::vector<std::string> addresses;
+  for (const catalog::NodeAddress& node : engine_.roster()) addresses.push_back(node.address);
+  if (addresses.empty()) addresses = seeds_;
   const std::uint64_t missed = unanswered_rounds_++;
   // A connection that owes an answer may be backing off, but one to a far node needs time to open.
   if (missed % kRoundsOfProof == 1) knockers_.clear();
-  for (const catalog::NodeAddress& node : engine_.roster()) {
-    if (missed == 0 && node.address != answered_) {
-      knockers_.erase(node.address);
+  for (const std::string& address : addresses) {
+    if (missed == 0 && !answered_.empty() && address != answered_) {
+      knockers_.erase(address);
       continue;
     }
-    const auto on_answer = [this, address = node.address](Time) {
+    const auto on_answer = [this, address](Time) {
       unanswered_rounds_ = 0;
       answered_ = address;
     };
-    knockers_.try_emplace(node.address, engine_.loop(), node.address, engine_.has_tls(), on_answer)
+    knockers_.try_emplace(address, engine_.loop(), address, engine_.has_tls(), on_answer)
         .first->second.knock();
   }
 }

@@ -1,6 +1,7 @@
 """Python and HTTP behind the manual's nginx, when a gateway freezes or loses the nodes."""
 
 import contextlib
+import filecmp
 import http.server
 import json
 import os
@@ -8,6 +9,7 @@ import signal
 import time
 import types
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -50,26 +52,43 @@ def test_the_proxys_handshakes_are_no_sign_of_a_frozen_gateway(site, monkeypatch
 
 
 @contextlib.contextmanager
-def frozen_during(site, request):
-    """Yields the outcome of request(proxy, client, scan), whose gateway has frozen since it took that."""
+def two_gateways(site):
+    """Yields them, the proxy, a client and its scan. Those took two requests, so the first has the next turn."""
     folder = nginx_folder(site)
-    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
+    with contextlib.ExitStack() as stack:
         gateways = [stack.enter_context(balanced_gateway(site, folder)) for _ in range(2)]
         proxy = stack.enter_context(behind_nginx(site, gateways))
         client = connect(site, proxy)
-        scan = client.open("ct")  # Two requests, so the first gateway has the next turn.
-        for node in range(2):
-            call(site, node, "cache.drop", {})
-            call(site, node, "disk.throttle", {"disk": 0, "latency_ms": 600})
+        yield gateways, proxy, client, client.open("ct")
+
+
+def slow_down(site, latency_ms):
+    for node in range(2):
+        call(site, node, "cache.drop", {})
+        call(site, node, "disk.throttle", {"disk": 0, "latency_ms": latency_ms})
+
+
+@contextlib.contextmanager
+def frozen_during(site, request):
+    """Yields the outcome of request(proxy, client, scan), whose gateway has frozen since it took that."""
+    with ThreadPoolExecutor() as pool, two_gateways(site) as (gateways, proxy, client, scan):
+        slow_down(site, 600)
         outcome = pool.submit(request, proxy, client, scan)
         time.sleep(0.3)
         freeze(gateways[0].pid)
         yield outcome
 
 
+def body_of(answer):
+    assert answer.status == 200, answer.body
+    return answer.body
+
+
 REQUESTS = {
     "python": lambda _proxy, _client, scan: scan.slice(),
-    "http": lambda proxy, *_: proxy.slice("ct").body,
+    "http": lambda proxy, *_: body_of(proxy.slice("ct")),
+    "post": lambda proxy, *_: body_of(proxy.post("/v1/scans/ct/export", "format=raw")),
+    "statistics": lambda proxy, *_: body_of(proxy.get("/v1/scans/ct/stats")),
 }
 
 
@@ -132,11 +151,6 @@ def test_a_gateway_that_loses_the_nodes_ends_the_websockets_that_a_proxy_can_mov
             site.resume(0, 1)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=mt.UnavailableError,
-    reason="a gateway fails a request before it knows that it is cut off",
-)
 def test_a_request_whose_gateway_has_just_lost_the_nodes_goes_on_through_another(site, start_cluster):
     lost = start_cluster(nodes=2, disks=1, gateway=True)  # Its gateway stands for one that is cut off.
     folder = nginx_folder(site)
@@ -193,12 +207,114 @@ def test_a_busy_gateway_is_awaited_for_a_minute(monkeypatch):
 
 
 @pytest.mark.timed
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="nginx cannot tell a frozen gateway from long work"
-)
 def test_statistics_whose_gateway_freezes_go_on_through_another(site):
     with frozen_during(site, lambda _proxy, client, _scan: client.stats("ct")) as outcome:
-        assert outcome.result(3).voxels > 0
+        assert outcome.result(3)["voxels"] == 20**3
+
+
+def is_serving(gateway):
+    """Whether nginx has a connection to it."""
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+    return any(row[2].endswith(f":{gateway.address[1]:04X}") and row[3] == "01" for row in rows)
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
+def test_long_statistics_outlast_their_gateway(site, fault):
+    with ThreadPoolExecutor() as pool, two_gateways(site) as (gateways, _, client, _):
+        slow_down(site, 3500)
+        outcome = pool.submit(client.stats, "ct")
+        time.sleep(2.5)  # Past the time at which nginx or Python would have repeated a silent request.
+        assert list(map(is_serving, gateways)) == [True, False]
+        os.kill(gateways[0].pid, fault)
+        slow_down(site, 0)
+        assert outcome.result(3)["voxels"] == 20**3
+
+
+def test_an_error_that_follows_signs_of_life_keeps_its_kind(site):
+    mt.connect(site.dir).ingest("halves", np.ones((20, 20, 20), "u1"), slope=0.5)
+    with two_gateways(site) as (_, proxy, client, _):
+        slow_down(site, 1000)
+        with pytest.raises(mt.InvalidError, match="the scaling of"):  # That shows only at the end.
+            client.stats("ct", labels="halves")
+        slow_down(site, 1000)
+        answer = proxy.get("/v1/scans/ct/stats", **{"Microtome-Pulse": "1"})
+        assert answer.headers["Content-Type"] == "message/http"
+        assert answer.body.lstrip(b"\n").startswith(b"HTTP/1.1 200 OK\r\n")
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
+def test_a_download_outlasts_its_gateway(site, tmp_path, fault):
+    site("ingest", "phantom:2", "--name", "large", "--dims", "512,512,96")
+    times = []
+    with two_gateways(site) as (gateways, _, client, _):
+
+        def note(*_):
+            if not times:
+                (serving,) = filter(is_serving, gateways)
+                os.kill(serving.pid, fault)
+            times.append(time.monotonic())
+
+        client.export("large", tmp_path / "out.nii", progress=note)
+    site("export", "large", "-o", tmp_path / "direct.nii")
+    assert filecmp.cmp(tmp_path / "out.nii", tmp_path / "direct.nii", shallow=False)
+    assert max(np.diff(times)) < 3
+
+
+def test_a_download_outlasts_a_pause_of_its_reader_and_of_the_disks(site):
+    site(
+        "ingest", "phantom:2", "--name", "large", "--dims", "512,512,250"
+    )  # More than a gateway reads ahead.
+    with (
+        ThreadPoolExecutor() as pool,
+        two_gateways(site) as (_, proxy, _, _),
+        contextlib.closing(proxy.connect()) as paused,
+    ):
+        paused.request(
+            "GET", "/v1/scans/large/export?format=raw", headers={"Authorization": f"Bearer {proxy.token}"}
+        )
+        waiting = paused.getresponse()
+        time.sleep(2.5)
+        slow_down(site, 3500)
+        body = pool.submit(waiting.read)
+        time.sleep(3)
+        slow_down(site, 0)
+        assert body.result(30) == Gateway.of(site).get("/v1/scans/large/export?format=raw").body
+
+
+def test_a_download_can_begin_at_any_byte_of_one_version(site):
+    gateway, path = Gateway.of(site), "/v1/scans/ct/export?format=nii"
+    whole = gateway.get(path).body
+    for skip in (1, 352, 353, 352 + 800, len(whole) - 1):
+        assert (
+            gateway.get(f"{path}&version=1&skip={skip}", **{"Microtome-Failover": "1"}).body == whole[skip:]
+        )
+    assert gateway.get(f"{path}&version=1&skip={len(whole)}").status == 400
+    assert gateway.get(f"{path}&skip=1").status == 400
+
+
+def test_a_gateway_that_has_never_reached_a_node_is_passed_over(site):
+    token = Gateway.of(site).token
+    site.pause(0, 1)
+    try:
+        with another_gateway(site, token) as gateway:
+            assert gateway.get("/v1/token", **{"Microtome-Failover": "1"}).status == 502
+    finally:
+        site.resume(0, 1)
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("path", ["slice", "stats"])
+def test_an_outage_is_told_in_time_though_each_gateway_is_asked(site, path):
+    with two_gateways(site) as (_, proxy, _, _):
+        site.pause(0, 1)
+        try:
+            began = time.monotonic()
+            assert proxy.get(f"/v1/scans/ct/{path}").status == 503
+            assert time.monotonic() - began < 2
+        finally:
+            site.resume(0, 1)
 
 
 @pytest.mark.parametrize(("body_s", "handshake_s", "repeats"), [(0, 0, True), (8, 0, False), (0, 1.5, False)])
