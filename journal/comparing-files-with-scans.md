@@ -25,6 +25,21 @@ Paths name patients, so only their hashes are stored, and nothing can look wheth
 - **The inode and its time of birth** were chosen, of the file and of the imported folder. The same file has moved. So has an equal file that
   the same folder no longer has at its old path. For anything else the name decides, and the scan remembers which place is its own file's.
 
+A scan belongs to its file wherever the survey finds that. Only if the file has gone does its path stand for it, and only if both have gone
+may equal bytes. A copy on another disk and another subject's copy of a template have the same bytes, so the scan records what only the first is likely to
+keep: the name that it would get, and its path within the imported folder with its time. Skipping all equal bytes would leave subjects without their masks, and
+the time alone is shared by every `cp -a` of a template.
+
+## A folder that has grown
+
+Its id is a hash of all its files, so neither its scan nor its removal can be found by that. A scan now also records a sign, which is the least
+digest among its slices, and a name that loses it keeps the sign's hash with the depth and CRC. Only the minima of the runs from each end, and the 16
+least digests, can well have been the sign of an earlier state, so about 25 are looked up (`signs.h`). A run of planes with the CRC then gives the proof.
+
+- **The id of every shorter run** takes two searches for each slice, and misses growth at both ends.
+- **The end slices** are shared by all masks with blank ends.
+- **A hash of the path** misses a folder that has moved.
+
 ## Whose removal it is
 
 A name remembered only the id of a lost scan, so one subject's removal shut out every file with those bytes. Now it also keeps a word with

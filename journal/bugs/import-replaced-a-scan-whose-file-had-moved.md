@@ -4,10 +4,10 @@
 
 **Cause.** A scan that follows what may be a copy remembered its first path, and took any file there for its own. And a scan whose old path still held some file was never compared with the file that had left it.
 
-**Fix.** Once a scan has been seen elsewhere, only the very file replaces it at its first path. A file that is one scan's own, and lies at another's path, is reported.
+**Fix.** Once a scan has been seen elsewhere, only the very file replaces it at its first path. A file that is one scan's own, and lies at another's path, takes its own scan with it.
 
 **Test.** `test_the_next_file_at_a_path_does_not_replace_one_that_went_to_another_disk` and `test_files_that_swap_their_names_do_not_replace_each_others_scans`. Both stories replaced a scan without the fix.
 
 **Cost.** A correction that is written as a new file becomes another scan, if a copy of the old file was the last to be imported.
 
-**What is left.** A new file at a path still replaces that path's scan if the old file has only been renamed, since that is also how people keep the file that they correct.
+**What was left.** [A new file at a renamed file's path](a-new-file-replaced-a-renamed-files-scan.md) still replaced its scan.

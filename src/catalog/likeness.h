@@ -13,6 +13,10 @@ namespace microtome::catalog {
 // An attribute that holds the CRCs of a DICOM scan's first and last images, as 16 hex digits.
 inline constexpr const char* kImportEnds = "import_ends";
 
+// An attribute whose first part stands for one slice of a folder of pictures, or is "-". A name remembers
+// that too, so that a folder which has grown can be traced to the scan that it once gave.
+inline constexpr const char* kImportSigns = "import_signs";
+
 struct WordField {
   unsigned shift;
   unsigned bits;
@@ -53,6 +57,7 @@ class Likeness {
   }
   // The scan's planes, or 0 if they were too many to record.
   [[nodiscard]] std::size_t depth() const { return kDepth.of(word_); }
+  static std::size_t most_depth() { return kDepth.most(); }
   [[nodiscard]] bool has_voxels(std::uint32_t crc) const { return kCrc.of(word_) == kCrc.cut(crc); }
   // Whether both have a pseudonym that the catalog made, and those differ.
   [[nodiscard]] bool is_of_other_patient(const Attributes& attributes, std::uint64_t import_hash) const {
@@ -127,9 +132,15 @@ class Trace {
   std::uint64_t word_;
 };
 
+// Whether the hash is of a slice, as in kImportSigns, and the word is the likeness of that slice's scan.
+inline bool describes_slice(std::uint64_t word, std::uint64_t slice_hash) {
+  return Likeness(word).belongs_to(~slice_hash);
+}
+
 // Whether the word is the likeness or the trace that goes with the hash.
 inline bool describes_import(std::uint64_t word, std::uint64_t import_hash) {
-  return Likeness(word).belongs_to(import_hash) || Trace(word).belongs_to(import_hash);
+  return Likeness(word).belongs_to(import_hash) || Trace(word).belongs_to(import_hash) ||
+         describes_slice(word, import_hash);
 }
 
 // Takes a hash out of a list of former imports, with the words that belong to it.

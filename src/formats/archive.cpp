@@ -178,10 +178,11 @@ void remove_abandoned(const Path& parent) {
 }
 
 // /tmp is often in memory, and an archive may be larger than that.
-Result<std::shared_ptr<const Unpacked>> make_room(const Path& zip, const std::vector<Member>& members) {
+Result<std::shared_ptr<const Unpacked>> make_room(const Path& zip, const std::vector<Member>& members,
+                                                  bool sweeps) {
   const char* chosen = ::secure_getenv("TMPDIR");
   const Path parent = chosen != nullptr && *chosen != '\0' ? chosen : "/var/tmp";
-  remove_abandoned(parent);
+  if (sweeps) remove_abandoned(parent);
   double bytes = 0;
   for (const Member& member : members) bytes += std::max(static_cast<double>(member.bytes), kLeastFileBytes);
   std::error_code error;
@@ -200,9 +201,9 @@ Result<std::shared_ptr<const Unpacked>> make_room(const Path& zip, const std::ve
   return unpacked;
 }
 
-Result<std::shared_ptr<const Unpacked>> unpack_afresh(const Path& zip) {
+Result<std::shared_ptr<const Unpacked>> unpack_afresh(const Path& zip, bool sweeps) {
   const std::vector<Member> members = MT_TRY(list_members(zip));
-  auto unpacked = MT_TRY(make_room(zip, members));
+  auto unpacked = MT_TRY(make_room(zip, members, sweeps));
   const std::size_t threads = std::min<std::size_t>({members.size(), usable_cores(), kMostThreads});
   std::atomic<std::size_t> next = 0;
   MT_TRY(parallel_for(threads, threads, [&](std::size_t /*thread*/) -> Result<> {
@@ -263,11 +264,11 @@ Error Unpacked::restate(Error error) const {
   return error;
 }
 
-Result<std::shared_ptr<const Unpacked>> unpack(const Path& zip) {
+Result<std::shared_ptr<const Unpacked>> unpack(const Path& zip, bool sweeps) {
   MT_TRY(InputFile::open(zip));
   const Stamp stamp = MT_TRY(stamp_of(zip));
   if (auto shared = share(zip, stamp, nullptr)) return shared;
-  auto unpacked = unpack_afresh(zip);
+  auto unpacked = unpack_afresh(zip, sweeps);
   if (MT_TRY(stamp_of(zip)) != stamp) return refuse_changed(zip);
   return share(zip, stamp, MT_TRY(std::move(unpacked)));
 }

@@ -36,7 +36,8 @@ class Unpacked {
 };
 
 // Unpacks under TMPDIR, or else /var/tmp, and checks every member's checksum. Callers share the folder for as
-// long as any holds it and the file is unchanged. Thread-safe.
-Result<std::shared_ptr<const Unpacked>> unpack(const Path& zip);
+// long as any holds it and the file is unchanged. Thread-safe. The search for folders of killed processes
+// visits every unpacked file, so a caller that holds many needs `sweeps` only for the first.
+Result<std::shared_ptr<const Unpacked>> unpack(const Path& zip, bool sweeps = true);
 
 }  // namespace microtome::formats

@@ -310,7 +310,8 @@ Result<Contents> Archive::survey(const std::stop_token& stop) {
     if (!file->readable) contents.items.erase(file->path);
   }
   const auto unjudged = std::make_shared<Unjudged>(known_);
-  for (auto& [key, item] : contents.items) std::tie(item.unjudged, item.places) = std::tie(unjudged, places);
+  for (auto& [key, item] : contents.items)
+    std::tie(item.unjudged, item.places, item.outer_places) = std::tie(unjudged, places, places);
   add_indexes(*known_, contents);
   return contents;
 }

@@ -48,9 +48,10 @@ struct Item {
   std::uint64_t bytes = 0;
   std::shared_ptr<Unjudged> unjudged;  // These two are shared by the items of one survey.
   std::shared_ptr<Places> places;
-  std::set<std::string> indexes;  // The DICOMDIRs above a series' files.
-  formats::Stamp zip_stamp = 0;   // Of the zip file that it was unpacked from, if any.
-  std::uint64_t series = 0;       // As in File, if it is one DICOM series.
+  std::shared_ptr<Places> outer_places;  // Those of the imported folder, also for an item of a zip file.
+  std::set<std::string> indexes;         // The DICOMDIRs above a series' files.
+  formats::Stamp zip_stamp = 0;          // Of the zip file that it was unpacked from, if any.
+  std::uint64_t series = 0;              // As in File, if it is one DICOM series.
 
   [[nodiscard]] const File* find(const Path& file) const { return find_file(files, file); }
 };

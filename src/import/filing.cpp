@@ -2,7 +2,6 @@
 
 #include "base/json.h"
 #include "catalog/edits.h"
-#include "import/naming.h"
 
 namespace microtome::import {
 namespace {
@@ -12,18 +11,12 @@ using Kind = Outcome::Kind;
 constexpr int kMostSuffixes = 100;
 constexpr std::size_t kRememberedImports = 32;  // By one name. See catalog::kImportId.
 
-Outcome held_by(const ScanInfo& scan, Kind kind, bool verified) {
-  return {.kind = kind,
-          .name = scan.name,
-          .version = scan.version,
-          .verified = verified,
-          .doubts = scan.volume.doubts};
-}
-
 std::size_t count_imports(const std::vector<std::uint64_t>& words) {
   std::size_t count = words.size();
-  for (std::size_t i = 1; i < words.size(); ++i)
-    count -= catalog::describes_import(words[i - 1], words[i]) ? 1 : 0;
+  for (std::size_t i = 1; i < words.size(); ++i) {
+    if (catalog::describes_import(words[i - 1], words[i]))
+      count -= catalog::describes_slice(words[i - 1], words[i]) ? 2 : 1;
+  }
   return count;
 }
 
@@ -64,6 +57,14 @@ Filing::Filing(const Cluster& cluster, const Settings& settings, const std::stri
       strict_(strict),
       candidate_(candidate_of(settings.root, path, item, opened, options)) {}
 
+Outcome Filing::held_by(const ScanInfo& scan, Kind kind, bool verified) {
+  return {.kind = kind,
+          .name = scan.name,
+          .version = scan.version,
+          .verified = verified,
+          .doubts = scan.volume.doubts};
+}
+
 Result<std::optional<Outcome>> Filing::find_unchanged() {
   candidate_.attributes = MT_TRY(with_tags(candidate_.attributes, settings_.tags));
   candidate_.tags = settings_.tags;
@@ -72,18 +73,14 @@ Result<std::optional<Outcome>> Filing::find_unchanged() {
   std::ranges::sort(kin_, {}, [&](const Kin& kin) { return is_derived(candidate_, kin.scan); });
   const auto same = std::ranges::find(kin_, Relation::same, &Kin::relation);
   if (same == kin_.end()) return std::nullopt;
-  // An earlier release recorded no home. Only a later move needs this to succeed.
-  if (Provenance was = Provenance::of(same->scan); was.place == candidate_.provenance.place &&
-                                                   was.home == Provenance::Home() &&
-                                                   was.home != candidate_.provenance.home) {
-    was.home = candidate_.provenance.home;
-    std::ignore = cluster_.client.correct(same->scan.name, {.tags = was.tags()}, same->scan.version);
-  }
+  std::ignore = complete_record(same->scan);  // Only a later move or removal needs this to succeed.
   return held_by(same->scan, Kind::skipped, false);
 }
 
 Result<std::optional<Outcome>> Filing::find_copy() {
-  ids_ = MT_TRY(lasting_ids(opened_, options_, settings_.stop));
+  ids_ = MT_TRY(lasting_ids(item_, opened_, options_, settings_.stop));
+  candidate_.signs = ids_.signs;
+  if (!ids_.signs.empty()) candidate_.provenance.sign = ids_.signs.front();
   candidate_.id = ids_.own;
   candidate_.provenance.chunks = ids_.chunks;
   candidate_.id_is_of_bytes = !(*opened_.source)->attributes().contains("series_uid");
@@ -91,6 +88,7 @@ Result<std::optional<Outcome>> Filing::find_copy() {
     if (!id.empty() && !live_ids_.contains(id)) MT_TRY(add_kin(fmt::format("{}={}", catalog::kImportId, id)));
   }
   if (!candidate_.is_dicom()) {
+    candidate_.provenance.named = mark_of(plain_name());
     MT_TRY(drop_twins());
     const Provenance& now = candidate_.provenance;
     if (!now.home.first_name.empty()) MT_TRY(add_kin(fmt::format("import_home={}.*", now.home.file)));
@@ -106,6 +104,7 @@ Result<std::optional<Outcome>> Filing::find_copy() {
 
 Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_removed) {
   beside_removed_ = beside_removed;
+  if (kin_.empty() || kin_[0].relation != Relation::grown) MT_TRY(add_shorter_copy());
   const bool replacing = !kin_.empty() && replaces(kin_[0]);
   if (replacing) MT_TRY(check_sole_heir());
   if (replacing && kin_[0].relation != Relation::grown && drops_options(candidate_, kin_[0].scan))
@@ -113,12 +112,6 @@ Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_remov
   if (replacing && !candidate_.id_is_of_bytes) {
     MT_TRY(check_revives_nothing(kin_[0].scan));
     return ingest(kin_[0].scan.name, &kin_[0].scan, transfer);
-  }
-  if (replacing && !earlier_scan_.empty()) {
-    return formats::refuse(item_.path,
-                           "is the file of {}, and has moved to the path of {}; if it belongs in that scan, "
-                           "use ingest --replace",
-                           dump(earlier_scan_), dump(kin_[0].scan.name));
   }
   MT_TRY(choose_id());
   const std::optional<Former> twin = MT_TRY(find_former(candidate_.id_is_of_bytes ? ids_.own : ""));
@@ -174,61 +167,6 @@ Result<> Filing::add_kin(const std::string& filter) {
   return {};
 }
 
-// Equal bytes from another path may be a second copy, since subjects share blank masks and templates. Unless
-// this very file, or an equal one from this folder, has left that path, only its name tells which scan is
-// its.
-Result<> Filing::drop_twins() {
-  const Provenance& now = candidate_.provenance;
-  const auto is_from_elsewhere = [&](const Kin& kin) {
-    const Provenance was = Provenance::of(kin.scan);
-    return was.place != now.place && was.home.place != now.place;
-  };
-  const auto is_this_files = [&](const Kin& kin) { return Provenance::of(kin.scan).is_same_file(now); };
-  const bool shared = std::ranges::count_if(kin_, is_from_elsewhere) > 1;
-  const auto has_left = [&](const Kin& kin) { return is_from_elsewhere(kin) && is_this_files(kin); };
-  if (const auto left = std::ranges::find_if(kin_, has_left); left != kin_.end())
-    earlier_scan_ = left->scan.name;
-  std::erase_if(kin_, [&](const Kin& kin) {
-    return is_from_elsewhere(kin) &&
-           item_.places->contains(Provenance::of(kin.scan).own_place(), item_, opened_, options_);
-  });
-  if (std::ranges::any_of(kin_, is_this_files)) {
-    std::erase_if(kin_, [&](const Kin& kin) { return is_from_elsewhere(kin) && !is_this_files(kin); });
-    return {};
-  }
-  const std::string name = plain_name();
-  const auto is_doubtful = [&](const Kin& kin) { return is_from_elsewhere(kin) && kin.scan.name != name; };
-  if (std::ranges::none_of(kin_, is_doubtful)) return {};
-  const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(name)));
-  const bool renamed = std::ranges::count(state.former_imports, digest_of(ids_.own)) > 0;
-  std::erase_if(kin_, [&](const Kin& kin) {
-    return is_doubtful(kin) && (shared || (!renamed && !has_moved(Provenance::of(kin.scan))));
-  });
-  if (std::ranges::none_of(kin_, is_doubtful)) return {};
-  MT_TRY(read());
-  if (candidate_.is_blank()) std::erase_if(kin_, is_doubtful);
-  return {};
-}
-
-// For a scan with the volume's bytes, whose place the survey does not have. One that `ingest` stored has
-// none.
-bool Filing::has_moved(const Provenance& was) const {
-  const Provenance& now = candidate_.provenance;
-  return was.place.empty() || was.is_same_file(now) ||
-         (!now.home.root.empty() && was.home.root == now.home.root);
-}
-
-std::string Filing::plain_name() const {
-  const Path within = Path(path_).lexically_relative(settings_.root);
-  std::string text = settings_.name_template;
-  if (text.empty())
-    text.append(settings_.start_of_names)
-        .append((*opened_.source)->attributes().empty() ? kOtherNames : kDicomNames);
-  return fill_template(text,
-                       name_fields(candidate_.attributes, within == "." ? settings_.root.filename() : within,
-                                   ids_.own.substr(0, kIdInName), candidate_.volume.dims));
-}
-
 Result<Patient> Filing::patient_of(const ScanInfo& scan) {
   const auto verdict = [](bool same) { return same ? Patient::same : Patient::other; };
   const Attributes& own = candidate_.attributes;
@@ -270,41 +208,6 @@ Result<Relation> Filing::relation_to(const ScanInfo& scan) {
 Result<> Filing::read() {
   return candidate_.plane_crcs.empty() ? read_voxels(candidate_, opened_, options_, settings_.stop)
                                        : Result<>();
-}
-
-// A scan is given the id that its files have now, so that its removal lasts, also if `ingest` stored it. One
-// that is known by its path follows its files when they move. It follows what may be a copy too, but
-// remembers its own file.
-Result<Outcome> Filing::adopt(const ScanInfo& scan) {
-  Attributes tags;
-  const Provenance& now = candidate_.provenance;
-  Provenance was = Provenance::of(scan);
-  const Attributes recorded = was.tags();
-  was.chunks = now.chunks;
-  if (!candidate_.plane_crcs.empty() && candidate_.crc() == scan.voxels_crc32)
-    was.voxels_crc32 = scan.voxels_crc32;
-  const auto id = scan.attributes.find(catalog::kImportId);
-  if (id == scan.attributes.end()) {
-    MT_TRY(choose_id());
-    tags = end_images();
-    tags[catalog::kImportId] = ids_.own;
-  } else if (candidate_.id_is_of_bytes && was.place == now.place) {
-    if (was.tags() != recorded) tags = was.tags();
-    if (id->second != ids_.own && id->second != ids_.sampled) tags[catalog::kImportId] = ids_.own;
-  } else if (candidate_.id_is_of_bytes && !was.place.empty() &&
-             (was.home.place == now.place ||
-              !item_.places->contains(was.own_place(), item_, opened_, options_))) {
-    if (was.home == Provenance::Home() || was.home.place == now.place || has_moved(was)) {
-      was.home = now.home;
-    } else {
-      was.home.place = was.own_place();
-    }
-    std::tie(was.place, was.first, was.last, was.stamp) = std::tie(now.place, now.first, now.last, now.stamp);
-    tags = was.tags();
-    tags[catalog::kImportId] = id->second == ids_.sampled ? ids_.sampled : ids_.own;
-  }
-  if (!tags.empty()) MT_TRY(cluster_.client.correct(scan.name, {.tags = tags}, scan.version));
-  return held_by(scan, Kind::skipped, strict_);
 }
 
 // A second scan with the UIDs of another is known by one of its planes too, so that each can be removed by
@@ -470,6 +373,7 @@ Result<Outcome> Filing::store_anew(const TransferOptions& transfer, const std::o
 
 Result<Outcome> Filing::ingest(const std::string& name, const ScanInfo* earlier,
                                const TransferOptions& transfer) {
+  if (earlier == nullptr || kin_[0].relation != Relation::grown) MT_TRY(check_extends_no_former(name));
   if (const std::uint64_t stamp = opened_.stamp; !candidate_.plane_crcs.empty()) {
     opened_.source = nullptr;
     opened_ = formats::open_volume(item_.path, options_);

@@ -22,6 +22,11 @@ class Filing {
   // With `beside_removed`, another volume of the series is known to be the one that was once alone in it.
   Result<Outcome> store(const TransferOptions& transfer, bool beside_removed);
 
+  // After find_copy: whether there are scans of its DICOM series, and it has nothing of theirs.
+  [[nodiscard]] bool is_apart_from_its_series() const {
+    return candidate_.is_dicom() && !kin_.empty() && kin_[0].relation == Relation::other;
+  }
+
  private:
   static constexpr std::size_t kIdInName = 8;
 
@@ -40,10 +45,17 @@ class Filing {
     bool maybe_twin = false;  // It had these bytes, but from another file and path, under another name.
   };
 
+  static Outcome held_by(const ScanInfo& scan, Outcome::Kind kind, bool verified);
   Result<> add_kin(const std::string& filter);
   Result<> drop_twins();
   [[nodiscard]] bool has_moved(const Provenance& was) const;
-  [[nodiscard]] std::string plain_name() const;
+  [[nodiscard]] bool is_in_place(const Provenance& was) const;
+  [[nodiscard]] bool is_in_survey(const Provenance& was) const;
+  Result<> add_shorter_copy();
+  Result<> complete_record(const ScanInfo& scan);
+  [[nodiscard]] std::string name_below(const Path& root) const;
+  [[nodiscard]] std::string plain_name() const { return name_below(settings_.root); }
+  [[nodiscard]] std::set<std::string> names_below_any_root() const;
   Result<Patient> patient_of(const ScanInfo& scan);
   Result<Relation> relation_to(const ScanInfo& scan);
   Result<> read();
@@ -61,6 +73,7 @@ class Filing {
   Result<bool> may_share_images(const Former& former);
   Result<bool> has_an_end_of(const Former& former);
   Result<> check_revives_nothing(const ScanInfo& heir);
+  Result<> check_extends_no_former(const std::string& new_name);
   [[nodiscard]] Attributes end_images() const;
   Result<std::optional<std::string>> former_name(const std::string& id);
   Result<std::optional<std::string>> former_name();
@@ -80,7 +93,6 @@ class Filing {
   Candidate candidate_;
   LastingIds ids_;
   bool beside_removed_ = false;
-  std::string earlier_scan_;        // What was stored of this very file, under a path that another has now.
   std::vector<Kin> kin_;            // The nearest comes first, once all have been compared.
   std::set<std::string> live_ids_;  // Of all the scans that were listed.
 };

@@ -4,6 +4,17 @@
 #include "import/filing.h"
 
 namespace microtome::import {
+namespace {
+
+bool has_varied_run(const Candidate& candidate, const catalog::Likeness& likeness) {
+  const std::vector<std::uint32_t> runs = candidate.crcs_of_runs(likeness.depth());
+  for (std::size_t z = 0; z < runs.size(); ++z) {
+    if (likeness.has_voxels(runs[z]) && candidate.varies(z, likeness.depth())) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 // Of a series' volumes that share an id only the first was stored under it, so its removal may be a
 // sibling's.
@@ -66,8 +77,9 @@ Result<std::optional<Filing::Former>> Filing::nearest_former(const std::string& 
   const std::uint64_t hash = digest_of(id);
   const catalog::Trace now(hash, candidate_.provenance.tags());
   const std::string plain = plain_name();
+  const std::set<std::string> names = names_below_any_root();
   const auto is_own_name = [&](const std::string& name) {
-    return name == plain || name.starts_with(fmt::format("{}-{}", plain, id.substr(0, kIdInName)));
+    return names.contains(name) || name.starts_with(fmt::format("{}-{}", plain, id.substr(0, kIdInName)));
   };
   std::optional<Former> twin;
   for (const auto& [name, word] : MT_TRY(decode<std::map<std::string, std::uint64_t>>(traces))) {
@@ -133,6 +145,37 @@ Result<> Filing::check_revives_nothing(const ScanInfo& heir) {
   }
   for (const std::string& id : MT_TRY(plane_ids(&heir))) {
     if (const std::optional<Former> part = MT_TRY(find_other(id))) return refusal(part->name);
+  }
+  return {};
+}
+
+// A folder of pictures has another id once it has grown, but the slices of a removed scan must not return.
+// Blank slices say nothing of whose they are.
+Result<> Filing::check_extends_no_former(const std::string& new_name) {
+  for (const std::string& sign : ids_.signs) {
+    Json request = catalog::FindFormerName(sign).to_fields();
+    request["traces"] = true;
+    const Json reply = MT_TRY(cluster_.directory.call(catalog::FindFormerName::kMethod, request));
+    using Words = std::map<std::string, std::uint64_t>;
+    for (const auto& [name, word] : MT_TRY(decode<Words>(reply.value("traces", Json::object())))) {
+      const catalog::Likeness likeness(word);
+      const auto lives_on = [&name = name](const Kin& kin) { return kin.scan.name == name; };
+      if (!catalog::describes_slice(word, digest_of(sign)) || likeness.depth() >= candidate_.volume.dims[2] ||
+          std::ranges::any_of(kin_, lives_on))
+        continue;
+      MT_TRY(read());
+      // A likeness has no room for a great depth, and then the one slice must do.
+      if (likeness.depth() > 0 ? !has_varied_run(candidate_, likeness)
+                               : candidate_.volume.dims[2] <= catalog::Likeness::most_depth())
+        continue;
+      const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(name)));
+      if (state.renamed) continue;
+      return formats::refuse(item_.path,
+                             "has the slices that {} had before it was removed or replaced, and more; take "
+                             "it out, or store it with ingest{}",
+                             dump(name),
+                             kin_.empty() || !replaces(kin_[0]) ? " --name " + dump(new_name) : " --replace");
+    }
   }
   return {};
 }

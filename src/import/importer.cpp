@@ -32,6 +32,11 @@ bool has_rival_images(const Outcome& outcome) {
   return outcome.reason.message.contains("nothing says which comes first");
 }
 
+// See Manner::may_be_part.
+bool waits_for_parts(const Outcome& outcome) {
+  return outcome.kind == Kind::waiting && outcome.reason.message.empty();
+}
+
 Result<Contents> survey_zip(const Settings& settings, const formats::Unpacked& unpacked) {
   return with_lone_images_as_series(MT_TRY(settings.archive_at(unpacked.folder()).survey(settings.stop)));
 }
@@ -172,6 +177,7 @@ class Importer::Job {
     if (std::optional<Outcome> found = MT_TRY(filing.find_unchanged())) return *std::move(found);
     const Credit credit(importer_, memory_for(volume));
     if (std::optional<Outcome> found = MT_TRY(filing.find_copy())) return *std::move(found);
+    if (manner_.may_be_part && filing.is_apart_from_its_series()) return Outcome{.kind = Kind::waiting};
     if (const auto chosen = std::ranges::find_if(opened_.series, &formats::Series::chosen);
         chosen != opened_.series.end() && chosen->has_odd_slice) {
       return formats::refuse(
@@ -242,28 +248,46 @@ std::vector<Outcome> Importer::store(const Item& item, Manner manner,
                                      const std::function<void(double)>& progress) {
   if (!item.files.empty() || !formats::enclosing_zip(item.path))
     return Job(*this, item.path, item, manner, progress).run();
-  auto unpacked = unpack(item.path);
-  if (!unpacked) return {failure(item.path, unpacked.error())};
-  Result<std::vector<Outcome>> outcomes = store_zip(item, **unpacked, manner, progress);
-  unpacked->reset();
+  return with_unpacked(
+      {item.path}, [&](const Folders& folders) { return store_zip(item, *folders[0], manner, progress); });
+}
+
+std::vector<Outcome> Importer::store(const ZipSet& set, Manner manner) {
+  return with_unpacked(set.paths, [&](const Folders& folders) { return store_set(set, folders, manner); });
+}
+
+std::vector<Outcome> Importer::with_unpacked(
+    const std::vector<std::string>& zips,
+    const std::function<Result<std::vector<Outcome>>(const Folders&)>& use) {
+  Result<Folders> folders = unpack(zips);
+  if (!folders) return {failure(zips[0], folders.error())};
+  Result<std::vector<Outcome>> outcomes = use(*folders);
+  folders->clear();
   const std::scoped_lock lock(mutex_);
   --unpacked_;
   returned_.notify_all();
-  return outcomes ? *std::move(outcomes) : std::vector{failure(item.path, outcomes.error())};
+  return outcomes ? *std::move(outcomes) : std::vector{failure(zips[0], outcomes.error())};
 }
 
-// One is unpacked at a time, so that each sees the room that the others have left.
-Result<std::shared_ptr<const formats::Unpacked>> Importer::unpack(const Path& zip) {
+// One job unpacks at a time, so that each sees the room that the others have left.
+Result<Importer::Folders> Importer::unpack(const std::vector<std::string>& zips) {
+  const auto unpack_all = [&]() -> Result<Folders> {
+    Folders folders;
+    for (const std::string& zip : zips) {
+      if (settings_.stop.stop_requested()) return fail(Code::superseded, "interrupted");
+      folders.push_back(MT_TRY(formats::unpack(zip, folders.empty())));
+    }
+    return folders;
+  };
   const std::scoped_lock turn(unpacking_);
   std::unique_lock lock(mutex_);
   for (;;) {
-    if (settings_.stop.stop_requested()) return fail(Code::superseded, "interrupted");
     const std::size_t others = unpacked_;
     lock.unlock();
-    auto unpacked = formats::unpack(zip);
+    Result<Folders> folders = unpack_all();
     lock.lock();
-    unpacked_ += unpacked ? 1 : 0;
-    if (unpacked || others == 0 || !unpacked.error().message.contains("TMPDIR")) return unpacked;
+    unpacked_ += folders ? 1 : 0;
+    if (folders || others == 0 || !folders.error().message.contains("TMPDIR")) return folders;
     returned_.wait(lock, [&] { return unpacked_ < others; });
   }
 }
@@ -272,52 +296,62 @@ Result<std::shared_ptr<const formats::Unpacked>> Importer::unpack(const Path& zi
 Result<std::vector<Outcome>> Importer::store_zip(const Item& zip, const formats::Unpacked& unpacked,
                                                  Manner manner, const std::function<void(double)>& progress) {
   Contents contents = MT_TRY(survey_zip(settings_, unpacked));
+  if (contents.items.empty())
+    return {{{.kind = Kind::ignored, .path = zip.path, .reason = {Code::invalid, "it holds no scan"}}}};
   std::vector<Outcome> outcomes;
   double done = 0;
   for (auto& [key, item] : contents.items) {
     item.zip_stamp = zip.stamp;
+    item.outer_places = zip.places;
+    if (item.kind != formats::FileKind::dicom) mark_by_place(item, zip.path, unpacked);
     const std::function<void(double)> advance = [&](double fraction) {
       progress((done + fraction) / static_cast<double>(contents.items.size()));
     };
-    std::ranges::move(store_parts(key, {glance_at(zip.path), &unpacked, item}, manner, advance),
-                      std::back_inserter(outcomes));
+    const ZipPart part{glance_at(zip.path), &unpacked, item};
+    manner.may_be_part = item.series != 0;
+    std::vector<Outcome> own;
+    if (item.series == 0 || !zip_parts_.puts_off(key, part)) own = store_parts(key, {part}, manner, advance);
+    if (manner.may_be_part && std::ranges::any_of(own, waits_for_parts)) {
+      zip_parts_.put_off(key, zip.path);
+      std::erase_if(own, [](const Outcome& outcome) { return outcome.kind != Kind::imported; });
+    }
+    std::ranges::move(own, std::back_inserter(outcomes));
     ++done;
   }
-  if (outcomes.empty())
-    outcomes.push_back(
-        {.kind = Kind::ignored, .path = zip.path, .reason = {Code::invalid, "it holds no scan"}});
   return outcomes;
 }
 
-// The other parts of a series are unpacked at once, since waiting for room with one part held might never
-// end.
-std::vector<Outcome> Importer::store_parts(const std::string& key, ZipPart own, Manner manner,
-                                           const std::function<void(double)>& progress) {
-  const bool is_series = own.item.series != 0;
-  const ZipParts::Turn turn = is_series ? zip_parts_.take_turn(key, own) : ZipParts::Turn();
-  std::vector<ZipPart> parts{own};
-  std::vector<std::shared_ptr<const formats::Unpacked>> held;
-  const auto add_part = [&](const File& zip) -> Result<> {
-    held.push_back(MT_TRY(formats::unpack(zip.path)));
-    Contents contents = MT_TRY(survey_zip(settings_, *held.back()));
-    if (!contents.items.contains(key)) return formats::refuse_changed(zip.path);
-    parts.push_back({zip, held.back().get(), contents.items.at(key)});
-    parts.back().item.zip_stamp = zip.stamp;
-    return {};
-  };
-  for (const File& zip : turn.others) {
-    if (const Result<> added = add_part(zip); !added) return {failure(parts[0].path(), added.error())};
+Result<std::vector<Outcome>> Importer::store_set(const ZipSet& set, const Folders& folders, Manner manner) {
+  std::map<std::string, std::vector<ZipPart>> series;
+  for (std::size_t i = 0; i < folders.size(); ++i) {
+    const File zip = glance_at(set.paths[i]);
+    Contents contents = MT_TRY(survey_zip(settings_, *folders[i]));
+    for (const auto& [key, put_off] : set.series) {
+      if (!contents.items.contains(key)) return formats::refuse_changed(zip.path);
+      contents.items.at(key).zip_stamp = zip.stamp;
+      series[key].push_back({zip, folders[i].get(), std::move(contents.items.at(key))});
+    }
   }
-  std::ranges::sort(parts, {}, &ZipPart::path);
-  const auto store_together = [&] {
-    const Item item = joined(parts);
-    return Job(*this, parts[0].path(), item, manner, progress).run();
-  };
-  std::vector<Outcome> outcomes = store_together();
-  if (parts.size() > 1 && std::ranges::all_of(outcomes, has_rival_images)) {
-    parts = {std::move(own)};
-    outcomes = store_together();
+  std::vector<Outcome> outcomes;
+  const std::function<void(double)> unshown = [](double) {};
+  for (const auto& [key, parts] : series) {
+    std::vector<Outcome> together = store_parts(key, parts, manner, unshown);
+    const bool apart = parts.size() > 1 && std::ranges::all_of(together, has_rival_images);
+    if (!apart) std::ranges::move(together, std::back_inserter(outcomes));
+    for (const ZipPart& part : parts) {
+      if (apart && set.series.at(key).contains(part.zip.path))
+        std::ranges::move(store_parts(key, {part}, manner, unshown), std::back_inserter(outcomes));
+    }
   }
+  return outcomes;
+}
+
+// `parts` are in the order of their zip files.
+std::vector<Outcome> Importer::store_parts(const std::string& key, const std::vector<ZipPart>& parts,
+                                           Manner manner, const std::function<void(double)>& progress) {
+  const Item item = joined(parts);
+  const auto turn = item.series != 0 ? zip_parts_.take_turn(key) : std::unique_lock<std::mutex>();
+  std::vector<Outcome> outcomes = Job(*this, parts[0].path(), item, manner, progress).run();
   for (Outcome& outcome : outcomes) {
     outcome.files.clear();
     for (const ZipPart& part : parts) {
@@ -325,7 +359,7 @@ std::vector<Outcome> Importer::store_parts(const std::string& key, ZipPart own, 
       outcome.files.emplace_back(part.zip.path);
     }
     std::ranges::sort(outcome.files);
-    if (is_series) outcome.zipped_series = key;
+    if (item.series != 0) outcome.zipped_series = key;
   }
   return outcomes;
 }

@@ -69,20 +69,31 @@ class Importer {
   struct Manner {
     bool waits = false;     // A volume that seems incomplete is left `waiting`.
     bool verifies = false;  // A volume is skipped only once its voxels have been compared.
+    // A volume that would be a further scan of its series is left `waiting`, since other files may join them.
+    bool may_be_part = false;
   };
 
-  // `progress` is given the fraction of the item that is done.
+  // `progress` is given the fraction of the item that is done. A zip file's part of a series that other zip
+  // files have more of gives no outcome here, but is left to one of `zip_sets`.
   std::vector<Outcome> store(const Item& item, Manner manner, const std::function<void(double)>& progress);
+
+  std::vector<ZipSet> zip_sets() { return zip_parts_.sets(); }
+  std::vector<Outcome> store(const ZipSet& set, Manner manner);
 
  private:
   class Job;
   class Credit;
 
+  using Folders = std::vector<std::shared_ptr<const formats::Unpacked>>;
+
   // Waits for room, if other zip files hold it.
-  Result<std::shared_ptr<const formats::Unpacked>> unpack(const Path& zip);
+  Result<Folders> unpack(const std::vector<std::string>& zips);
+  std::vector<Outcome> with_unpacked(const std::vector<std::string>& zips,
+                                     const std::function<Result<std::vector<Outcome>>(const Folders&)>& use);
   Result<std::vector<Outcome>> store_zip(const Item& zip, const formats::Unpacked& unpacked, Manner manner,
                                          const std::function<void(double)>& progress);
-  std::vector<Outcome> store_parts(const std::string& key, ZipPart own, Manner manner,
+  Result<std::vector<Outcome>> store_set(const ZipSet& set, const Folders& folders, Manner manner);
+  std::vector<Outcome> store_parts(const std::string& key, const std::vector<ZipPart>& parts, Manner manner,
                                    const std::function<void(double)>& progress);
 
   const Cluster cluster_;
@@ -93,7 +104,7 @@ class Importer {
   std::mutex mutex_;
   std::condition_variable returned_;
   std::size_t free_bytes_;
-  std::size_t unpacked_ = 0;  // The zip files that take up room now.
+  std::size_t unpacked_ = 0;  // The jobs whose zip files take up room now.
 };
 
 }  // namespace microtome::import

@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "formats/archive.h"
+#include "import/signs.h"
 #include "import/slice_sum.h"
 
 namespace microtome::import {
@@ -46,6 +47,16 @@ std::optional<std::uint64_t> identity_of(const Path& path) {
   return digest_of(fmt::format("{}.{}", time.tv_sec, time.tv_nsec), status.stx_ino);
 }
 
+// Copying programs keep a file's time to the second, if they keep it at all.
+void find_date(Candidate& candidate, const Path& within, const Path& file) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, file.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &status) != 0) return;
+  const statx_timestamp made = (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_ctime;
+  const statx_timestamp changed = status.stx_mtime;
+  candidate.kept_its_time = std::tie(changed.tv_sec, changed.tv_nsec) < std::tie(made.tv_sec, made.tv_nsec);
+  candidate.provenance.dated = mark_of(within.native(), changed.tv_sec);
+}
+
 // A survey does not look into other zip files, so it cannot tell that a file has left one, and they get no
 // root.
 void find_home(Candidate& candidate, const Path& root, const std::string& path, const Item& item,
@@ -55,10 +66,13 @@ void find_home(Candidate& candidate, const Path& root, const std::string& path, 
       item.zip_stamp == 0 ? path : formats::enclosing_zip(path).value_or(path).native();
   if (const auto identity = identity_of(root); identity && item.zip_stamp == 0)
     home.root = mark_of("", *identity);
+  find_date(candidate, Path(path).lexically_relative(root),
+            item.zip_stamp != 0 || item.files.empty() ? holder : item.files.front()->path);
+  candidate.within_file =
+      path.substr(std::min(holder.size(), path.size())) + end_of_place(item, opened, options);
   const std::optional<std::uint64_t> identity = identity_of(holder);
   if (!identity) return;
-  home.file = mark_of(path.substr(std::min(holder.size(), path.size())) + end_of_place(item, opened, options),
-                      *identity);
+  home.file = mark_of(candidate.within_file, *identity);
   for (const Path& slice : opened.files) {
     if (item.find(slice) != nullptr) candidate.names.push_back(mark_of(slice.filename().native(), *identity));
   }
@@ -71,6 +85,7 @@ struct Fingerprint {
   std::uint64_t whole = 0;
   std::uint64_t sampled = 0;
   std::uint64_t names = 0;  // Of the files within folders, or 0 if there are none.
+  std::map<Path, std::uint64_t> each{};
 };
 
 Result<Fingerprint> fingerprint_of(const std::vector<Path>& paths, const std::stop_token& stop) {
@@ -91,6 +106,7 @@ Result<Fingerprint> fingerprint_of(const std::vector<Path>& paths, const std::st
   }
   std::uint64_t total_bytes = 0;
   for (const Path& path : files) total_bytes += MT_TRY(formats::InputFile::open(path)).size();
+  std::map<Path, std::uint64_t> each;
   const auto digest_with = [&](std::uint64_t stride) -> Result<std::uint64_t> {
     std::uint64_t digest = total_bytes;
     std::uint64_t next = 0;
@@ -99,15 +115,19 @@ Result<Fingerprint> fingerprint_of(const std::vector<Path>& paths, const std::st
       for (; next < file.size(); next += stride) {
         if (stop.stop_requested()) return fail(Code::superseded, "interrupted");
         const Bytes block = MT_TRY(file.read(next, std::min(kBlockBytes, file.size() - next)));
-        digest = digest_of(std::to_string(crc32(block.view())), digest);
+        const std::string crc = std::to_string(crc32(block.view()));
+        digest = digest_of(crc, digest);
+        if (stride == kBlockBytes) each[path] = digest_of(crc, each[path]);
       }
       next = stride == kBlockBytes ? 0 : next - file.size();
     }
     return digest;
   };
   const std::uint64_t whole = MT_TRY(digest_with(kBlockBytes));
-  if (total_bytes < kSampleBytes) return Fingerprint{whole, whole, names};
-  return Fingerprint{whole, MT_TRY(digest_with(((total_bytes / kSampleBytes) + 1) * kBlockBytes)), names};
+  const std::uint64_t sampled = total_bytes < kSampleBytes
+                                    ? whole
+                                    : MT_TRY(digest_with(((total_bytes / kSampleBytes) + 1) * kBlockBytes));
+  return Fingerprint{whole, sampled, names, std::move(each)};
 }
 
 // Opened::stamp is a sum, so its earlier values are the sums over the files that had arrived by then.
@@ -127,8 +147,8 @@ Result<std::set<std::string>> earlier_stamps(const std::vector<Path>& files, con
 
 }  // namespace
 
-Result<LastingIds> lasting_ids(const formats::Opened& opened, const formats::OpenOptions& options,
-                               const std::stop_token& stop) {
+Result<LastingIds> lasting_ids(const Item& item, const formats::Opened& opened,
+                               const formats::OpenOptions& options, const std::stop_token& stop) {
   Attributes attributes = (*opened.source)->attributes();
   const std::string& series_uid = attributes["series_uid"];
   const formats::Series chosen = chosen_series(opened);
@@ -143,6 +163,12 @@ Result<LastingIds> lasting_ids(const formats::Opened& opened, const formats::Ope
     if (!alone) ids.alone = id("", bytes.whole);
     if (bytes.names != 0) ids.chunks = mark_of("", bytes.names);
     if (bytes.sampled != bytes.whole) ids.sampled = id(chosen.id, bytes.sampled);
+    std::vector<std::uint64_t> slices;
+    for (const Path& slice : opened.files) {
+      if (item.find(slice) != nullptr && bytes.each.contains(slice)) slices.push_back(bytes.each.at(slice));
+    }
+    for (const std::uint64_t sign : signs_of(slices))
+      ids.signs.push_back(mark_of("slice" + choice_of(options), sign));
   } else {
     const std::uint64_t uids = digest_of(attributes["study_uid"] + '/' + series_uid);
     ids.own = id(chosen.variant, uids);
@@ -269,6 +295,15 @@ bool Places::contains(const std::string& place, const Item& item, const formats:
     for (const std::string& path : paths_) entry->second.insert(mark_of(path + entry->first));
   }
   return entry->second.contains(place);
+}
+
+bool Places::has_file(const std::string& file, const Candidate& candidate) {
+  if (file.empty()) return false;
+  const std::scoped_lock lock(mutex_);
+  for (std::size_t i = identities_.size(); i < paths_.size(); ++i)
+    identities_.push_back(identity_of(paths_[i]).value_or(0));
+  return std::ranges::any_of(
+      identities_, [&](std::uint64_t identity) { return mark_of(candidate.within_file, identity) == file; });
 }
 
 }  // namespace microtome::import

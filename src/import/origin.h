@@ -14,14 +14,15 @@ struct LastingIds {
   std::string own;                   // A digest of its DICOM UIDs, or else of all its files' bytes.
   std::vector<std::string> earlier;  // Others that a scan of it may have had, as in release 0.6.
   std::string alone;                 // That of whichever volume was once alone in its series.
-  std::string sampled;  // What release 0.6 made of a part of its bytes. Other files may share it.
-  std::string chunks;   // As in Provenance.
-  bool shared = false;  // Another volume of its series has the same `own`.
+  std::string sampled;             // What release 0.6 made of a part of its bytes. Other files may share it.
+  std::string chunks;              // As in Provenance.
+  std::vector<std::string> signs;  // As in Candidate. The first is its own.
+  bool shared = false;             // Another volume of its series has the same `own`.
 };
 
 // In all of these, `opened` holds a source, which was opened with `options`.
-Result<LastingIds> lasting_ids(const formats::Opened& opened, const formats::OpenOptions& options,
-                               const std::stop_token& stop);
+Result<LastingIds> lasting_ids(const Item& item, const formats::Opened& opened,
+                               const formats::OpenOptions& options, const std::stop_token& stop);
 
 // `path` is the item's, as the user knows it, and `root` is the folder that is imported.
 Candidate candidate_of(const Path& root, const std::string& path, const Item& item,
@@ -53,9 +54,12 @@ class Places {
   // Whether some item would have that Provenance::place, if it were opened as this one was.
   bool contains(const std::string& place, const Item& item, const formats::Opened& opened,
                 const formats::OpenOptions& options);
+  // Whether some item would have that Home::file, for the same volume within it as the candidate's.
+  bool has_file(const std::string& file, const Candidate& candidate);
 
  private:
   std::vector<std::string> paths_;
+  std::vector<std::uint64_t> identities_;  // Of those, once they are needed.
   std::mutex mutex_;
   std::map<std::string, std::set<std::string>> by_choice_;
 };

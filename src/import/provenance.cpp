@@ -17,7 +17,8 @@ constexpr const char* kFacts = "import_facts";  // FRAME.ATTRIBUTES.SLICES.HAD_P
 constexpr const char* kHome = catalog::Trace::kHome;  // FILE.ROOT.FIRST_NAME.LAST_NAME.PLACE
 constexpr const char* kSlices = "import_slices";
 constexpr const char* kChunks = catalog::Trace::kChunks;
-constexpr std::string_view kNone = "-";  // Stands for an empty part.
+constexpr const char* kSigns = catalog::kImportSigns;  // SIGN.DATED.NAMED.COPY
+constexpr std::string_view kNone = "-";                // Stands for an empty part.
 
 std::string description_of(const Volume& volume) {
   return mark_of(dump(Json::array({volume.dims, volume.type, volume.slope, volume.intercept, volume.affine,
@@ -71,7 +72,7 @@ class Comparison {
         strict_(strict) {}
 
   [[nodiscard]] Relation relation() const {
-    const bool related = same_files() || has(was_.first) || has(was_.last) || lies_inside();
+    const bool related = same_files() || has(was_.first) || has(was_.last) || lies_inside() || extends_it();
     const bool same_shape =
         candidate_.volume.dims == scan_.volume.dims && candidate_.volume.type == scan_.volume.type;
     if (!related && !(same_shape && agree_on("study_uid") && agree_on("series_uid"))) return Relation::other;
@@ -130,6 +131,13 @@ class Comparison {
     return was_.stamp == now_.stamp || (candidate_.id_is_of_bytes && same_id() && same_chunks);
   }
 
+  // A folder on another disk shares no mark with the scan, but may have its slices and more.
+  [[nodiscard]] bool extends_it() const {
+    return std::ranges::count(candidate_.signs, was_.sign) > 0 &&
+           candidate_.volume.dims[2] > scan_.volume.dims[2] &&
+           (candidate_.plane_crcs.empty() || has_its_planes());
+  }
+
   // A series that has lost both of its ends has neither mark, but lies between them.
   [[nodiscard]] bool lies_inside() const {
     const std::optional<Affine>& own = candidate_.volume.affine;
@@ -183,14 +191,13 @@ class Comparison {
 
   // Whether a run of the planes has the scan's checksum. Blank planes say nothing of whose they are.
   [[nodiscard]] bool has_its_planes() const {
-    const auto& [volume, planes] = std::tie(candidate_.volume, candidate_.plane_crcs);
+    const Volume& volume = candidate_.volume;
     const auto [width, height, depth] = scan_.volume.dims;
     if (volume.type != scan_.volume.type || volume.dims[0] != width || volume.dims[1] != height) return false;
     const std::vector<std::uint32_t> crcs = candidate_.crcs_of_runs(depth);
     for (std::size_t z = 0; z < crcs.size(); ++z) {
       if (crcs[z] != scan_.voxels_crc32) continue;
-      const bool varied = std::ranges::count(std::span(planes).subspan(z, depth), planes[z]) < depth;
-      return varied || (candidate_.is_dicom() && has(was_.first) && has(was_.last));
+      return candidate_.varies(z, depth) || (candidate_.is_dicom() && has(was_.first) && has(was_.last));
     }
     return false;
   }
@@ -264,7 +271,11 @@ Provenance Provenance::of(const ScanInfo& scan) {
           .slice_sum = part(kSlices, 0),
           .chunks = part(kChunks, 0),
           .voxels_crc32 = formats::parse_number<std::uint32_t>(part(kStamp, 2)),
-          .home = {part(kHome, 0), part(kHome, 1), part(kHome, 2), part(kHome, 3), part(kHome, 4)}};
+          .home = {part(kHome, 0), part(kHome, 1), part(kHome, 2), part(kHome, 3), part(kHome, 4)},
+          .sign = part(kSigns, 0),
+          .dated = part(kSigns, 1),
+          .named = part(kSigns, 2),
+          .copy = part(kSigns, 3)};
 }
 
 // No digest covers the patient, since anyone who guessed an id could check it against that.
@@ -284,14 +295,18 @@ Attributes Provenance::tags() const {
                               arrangement);
   if (!slice_sum.empty()) all[kSlices] = slice_sum;
   if (!chunks.empty()) all[kChunks] = chunks;
-  if (home == Home()) return all;
-  for (const std::string* part : {&home.file, &home.root, &home.first_name, &home.last_name, &home.place})
-    all[kHome] += fmt::format("{}{}", part == &home.file ? "" : ".", part->empty() ? kNone : *part);
+  const auto add_any = [&](const char* key, std::initializer_list<std::string_view> parts) {
+    if (std::ranges::all_of(parts, &std::string_view::empty)) return;
+    for (const std::string_view part : parts)
+      all[key] += fmt::format("{}{}", all[key].empty() ? "" : ".", part.empty() ? kNone : part);
+  };
+  add_any(kHome, {home.file, home.root, home.first_name, home.last_name, home.place});
+  add_any(kSigns, {sign, dated, named, copy});
   return all;
 }
 
 Attributes without_provenance(Attributes attributes) {
-  for (const char* key : {kSource, kStamp, kFacts, kHome, kSlices, kChunks, catalog::kImportEnds})
+  for (const char* key : {kSource, kStamp, kFacts, kHome, kSlices, kChunks, kSigns, catalog::kImportEnds})
     attributes.erase(key);
   return attributes;
 }
@@ -308,8 +323,11 @@ std::vector<std::uint32_t> Candidate::crcs_of_runs(std::size_t depth) const {
   return crcs;
 }
 
-bool Candidate::is_blank() const {
-  return std::ranges::adjacent_find(plane_crcs, std::not_equal_to()) == plane_crcs.end();
+bool Candidate::is_blank() const { return !varies(0, plane_crcs.size()); }
+
+bool Candidate::varies(std::size_t z, std::size_t depth) const {
+  const auto run = std::span(plane_crcs).subspan(z, depth);
+  return std::ranges::adjacent_find(run, std::not_equal_to()) != run.end();
 }
 
 bool Candidate::is_zero() const {

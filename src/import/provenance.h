@@ -42,8 +42,19 @@ struct Provenance {
     bool operator==(const Home&) const = default;
   } home{};
 
+  // Releases up to 0.7.1 did not record the rest. A copy on another disk shares these three with its
+  // original.
+  std::string sign{};   // Stands for the bytes of one of a folder's slices. See signs.h.
+  std::string dated{};  // Stands for the path within the imported folder, and the time of the last change.
+  std::string named{};  // Stands for the name that its files would have been given where they were last seen.
+  std::string copy{};   // As Home::file, of what is at `place`, if that may be a copy.
+
   [[nodiscard]] bool is_same_file(const Provenance& other) const {
     return !home.file.empty() && home.file == other.home.file;
+  }
+  // Whether `now` is of the scan's own file, or of the copy that it has followed.
+  [[nodiscard]] bool has_seen(const Provenance& now) const {
+    return is_same_file(now) || (!copy.empty() && copy == now.home.file);
   }
   // The place whose changes are the scan's own.
   [[nodiscard]] const std::string& own_place() const { return home.place.empty() ? place : home.place; }
@@ -67,6 +78,9 @@ struct Candidate {
   bool plain = true;                 // No option overrules what its files state.
   std::string id{};                  // As LastingIds::own, once that is known.
   bool id_is_of_bytes = false;
+  std::vector<std::string> signs{};  // Those that Provenance::sign may have been before it grew.
+  std::string within_file{};         // What Home::file stands for beside the file itself.
+  bool kept_its_time = false;        // It last changed before it was made, so it is a copy.
 
   // These two are empty until its voxels have been read.
   std::vector<std::uint32_t> plane_crcs{};
@@ -80,6 +94,8 @@ struct Candidate {
   [[nodiscard]] std::vector<std::uint32_t> crcs_of_runs(std::size_t depth) const;
   // Whether all its planes are alike. Such voxels say nothing of whose they are.
   [[nodiscard]] bool is_blank() const;
+  // Whether so many planes from `z` on are not all alike.
+  [[nodiscard]] bool varies(std::size_t z, std::size_t depth) const;
   [[nodiscard]] bool is_zero() const;
 };
 

@@ -41,6 +41,7 @@ class Watcher {
     Time since;  // When that stamp was first seen.
     Time due;    // When to look at the item next.
     bool busy = false;
+    bool tried = false;
     std::set<std::string> told{};  // What has been reported of it, so that nothing is twice.
     std::vector<Path> named{};     // The other files that its header named when it was last opened.
     formats::Stamp named_stamp = 0;
@@ -59,13 +60,17 @@ class Watcher {
       if (!unreadable_.contains(path)) listener_.outcome(failure(path, error));
     }
     unreadable_ = std::move(contents.unreadable);
-    std::erase_if(states_,
-                  [&](const auto& one) { return !one.second.busy && !contents.items.contains(one.first); });
+    std::map<std::string, ZipSet> sets;
+    for (ZipSet& set : importer_.zip_sets())
+      sets.emplace(fmt::format("{}+{}", set.series.begin()->first, *set.series.begin()->second.begin()), set);
+    std::erase_if(states_, [&](const auto& one) {
+      return !one.second.busy && !contents.items.contains(one.first) && !sets.contains(one.first);
+    });
+    bool more_may_come = false;
     for (auto& [key, item] : contents.items) {
-      State& state = states_[key];
+      State& state = state_of(key, item.stamp);
+      more_may_come |= item.files.empty() && (state.busy || !state.tried);
       if (state.busy) continue;
-      if (state.since == Time() || state.stamp != item.stamp)
-        state = {item.stamp, Clock::now(), Clock::now() + waits_.quiet};
       // Their first stamp is taken after they were read, so that too counts as a change.
       if (const formats::Stamp stamp = stamp_of(state.named);
           std::exchange(state.named_stamp, stamp) != stamp)
@@ -75,6 +80,23 @@ class Watcher {
       pool_.submit(
           [this, &state, age = start - state.since, item = std::move(item)] { work(item, age, state); });
     }
+    // Their zip files have been quiet, so they wait only for files that may be further parts.
+    for (auto& [key, set] : sets) {
+      State& state = state_of(key, set.stamp);
+      if (state.busy || (start < state.due && (state.tried || more_may_come))) continue;
+      state.busy = true;
+      pool_.submit([this, &state, age = Clock::now() - state.since, set = std::move(set)] {
+        finish(importer_.store(set, {.waits = age + waits_.quiet < waits_.incomplete}), age, Time::max(),
+               state);
+      });
+    }
+  }
+
+  State& state_of(const std::string& key, formats::Stamp stamp) {
+    State& state = states_[key];
+    if (!state.busy && (state.since == Time() || state.stamp != stamp))
+      state = {stamp, Clock::now(), Clock::now() + waits_.quiet};
+    return state;
   }
 
   void work(const Item& item, Duration age, State& state) {
@@ -82,22 +104,30 @@ class Watcher {
     const bool removing = removable && age >= waits_.remove_after;
     std::vector<Outcome> outcomes =
         importer_.store(item, {.waits = age < waits_.incomplete, .verifies = removing}, [](double) {});
-    if (settings_.stop.stop_requested()) {
-      std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.kind != Kind::imported; });
-    } else if (removing) {
+    if (removing && !settings_.stop.stop_requested()) {
       const Result<> removed = remove_stored(cluster_, item, outcomes, settings_);
       if (!removed) outcomes.push_back(failure(item.path, removed.error()));
     }
+    // Nothing else touches the state's other fields while it is busy.
+    for (const Outcome& outcome : outcomes) {
+      if (!item.files.empty() || outcome.files.empty()) continue;
+      state.named = outcome.files;
+      std::erase_if(state.named,
+                    [&](const Path& file) { return (file / "").native().starts_with(item.path + '/'); });
+    }
+    finish(std::move(outcomes), age,
+           removable && !removing ? state.since + waits_.remove_after.value_or(0s) : Time::max(), state);
+  }
+
+  // The item is next looked at when it is `due`, or sooner if it was not stored.
+  void finish(std::vector<Outcome> outcomes, Duration age, Time due, State& state) {
+    if (settings_.stop.stop_requested())
+      std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.kind != Kind::imported; });
     const std::scoped_lock lock(mutex_);
     state.busy = false;
-    state.due =
-        removable && age < waits_.remove_after ? state.since + waits_.remove_after.value_or(0s) : Time::max();
+    state.tried = true;
+    state.due = due;
     for (const Outcome& outcome : outcomes) {
-      if (item.files.empty() && !outcome.files.empty()) {
-        state.named = outcome.files;
-        std::erase_if(state.named,
-                      [&](const Path& file) { return (file / "").native().starts_with(item.path + '/'); });
-      }
       if (state.told
               .insert(fmt::format("{} {} {} {}", outcome.series, outcome.name, outcome.version,
                                   outcome.reason.message))
@@ -121,7 +151,8 @@ class Watcher {
   Pool pool_{settings_.jobs};  // Last, so that its tasks end first.
 };
 
-// Holds back the failures of series in zip files, since a later zip file may have the images that they lack.
+// Holds back what was not stored of series in zip files, since a later zip file may have the images that they
+// lack.
 class Reporter {
  public:
   explicit Reporter(const Listener& listener) : listener_(listener) {}
@@ -129,7 +160,7 @@ class Reporter {
   void add(const Outcome& outcome) {
     const std::string& series = outcome.zipped_series;
     if (!series.empty() && outcome.files.size() > 1) attempts_.emplace(series, outcome.files);
-    if (series.empty() || outcome.kind != Kind::failed) return listener_.outcome(outcome);
+    if (series.empty() || !outcome.name.empty()) return listener_.outcome(outcome);
     held_[series].push_back(outcome);
   }
 
@@ -171,7 +202,18 @@ Result<> import_once(const Cluster& cluster, const Settings& settings, const Lis
   std::mutex mutex;
   std::uint64_t done_bytes = 1;
   Reporter reporter(listener);
-  const Result<> ended = parallel_for(items.size(), settings.jobs, [&](std::size_t i) -> Result<> {
+  const auto report = [&](const std::vector<Outcome>& outcomes) -> Result<> {
+    Result<> ending;
+    for (const Outcome& outcome : outcomes) {
+      const Code code = outcome.reason.code;
+      if (code == Code::unavailable || code == Code::superseded) ending = std::unexpected(outcome.reason);
+      const std::scoped_lock lock(mutex);
+      if (code != Code::superseded) reporter.add(outcome);
+    }
+    if (settings.stop.stop_requested()) return fail(Code::superseded, "interrupted");
+    return ending;
+  };
+  Result<> ended = parallel_for(items.size(), settings.jobs, [&](std::size_t i) -> Result<> {
     std::uint64_t counted = 0;
     const auto advance = [&](double fraction) {
       const auto bytes = static_cast<std::uint64_t>(fraction * static_cast<double>(items[i]->bytes));
@@ -179,17 +221,15 @@ Result<> import_once(const Cluster& cluster, const Settings& settings, const Lis
       done_bytes += bytes - std::exchange(counted, bytes);
       listener.progress(done_bytes, total_bytes);
     };
-    Result<> ending;
-    for (const Outcome& outcome : importer.store(*items[i], {}, advance)) {
-      const Code code = outcome.reason.code;
-      if (code == Code::unavailable || code == Code::superseded) ending = std::unexpected(outcome.reason);
-      const std::scoped_lock lock(mutex);
-      if (code != Code::superseded) reporter.add(outcome);
-    }
-    if (settings.stop.stop_requested()) return fail(Code::superseded, "interrupted");
+    MT_TRY(report(importer.store(*items[i], {}, advance)));
     advance(1);
-    return ending;
+    return {};
   });
+  if (ended) {
+    const std::vector<ZipSet> sets = importer.zip_sets();
+    ended = parallel_for(sets.size(), settings.jobs,
+                         [&](std::size_t i) { return report(importer.store(sets[i], {})); });
+  }
   reporter.finish();
   return ended;
 }

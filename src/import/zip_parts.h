@@ -23,33 +23,49 @@ struct ZipPart {
 // An image that is alone in its series becomes that series' item, since other zip files may have the rest.
 Contents with_lone_images_as_series(Contents contents);
 
+// A picture is known by its path, and must not be known by the one to which it was unpacked.
+void mark_by_place(Item& item, const std::string& zip, const formats::Unpacked& unpacked);
+
 // One item with the files of all, which must be of one series.
 Item joined(const std::vector<ZipPart>& parts);
+
+// Zip files that are to be opened together.
+struct ZipSet {
+  std::vector<std::string> paths;  // In order.
+  formats::Stamp stamp = 0;        // It changes if one of them does.
+  // By key in Contents::items, each series that they make up, with the zip files whose parts of it were put
+  // off.
+  std::map<std::string, std::set<std::string>> series{};
+};
 
 // Remembers which images of each series the zip files had. Thread-safe.
 class ZipParts {
  public:
-  struct Turn {
-    std::unique_lock<std::mutex> lock;  // So that of two parts, the later sees what the earlier has stored.
-    std::vector<File> others;
-  };
+  // Hold it while storing the series, so that of two parts, the later sees what the earlier has stored.
+  std::unique_lock<std::mutex> take_turn(const std::string& key);
 
-  // Notes the part, and names the other zip files that have further images of its series. One that has all of
-  // the part's images is a rival and no part.
-  Turn take_turn(const std::string& key, const ZipPart& part);
+  // Notes the part. If another zip file has further images of its series, the part is put off until `sets`,
+  // and this returns true. One that has all of the part's images is a rival and no part.
+  bool puts_off(const std::string& key, const ZipPart& part);
+  // For a part that has been noted.
+  void put_off(const std::string& key, const std::string& zip);
+
+  // Those that hold all parts which were put off, in the zip files that have not changed since.
+  std::vector<ZipSet> sets();
 
  private:
   struct Known {
-    File zip;
+    formats::Stamp stamp = 0;
     std::vector<std::uint64_t> images;  // In rising order.
+    bool put_off = false;
   };
-  struct Series {
-    std::mutex turn;  // Guards `zips`.
-    std::map<std::string, Known> zips;
-  };
+  using Zips = std::map<std::string, Known>;  // By path.
+
+  static std::set<std::string> complete(const Zips& zips, const std::set<std::string>& waiting);
 
   std::mutex mutex_;
-  std::map<std::string, Series> series_;
+  std::map<std::string, Zips> series_;  // Both are by key.
+  std::map<std::string, std::mutex> turns_;
 };
 
 }  // namespace microtome::import

@@ -23,10 +23,11 @@ TEST(Names, ListFormerImportsInPagesThatShowNoName) {
   });
 }
 
-TEST(Names, ForgetNoImportToMakeRoomForALikeness) {
+TEST(Names, ForgetNoImportToMakeRoomForALikenessOrASlice) {
   play_keeping([&](Stage& stage) {
     for (int id = 0; id < 32; ++id) {
-      const Attributes attributes{{catalog::kImportId, std::to_string(id)}, {"series_uid", "1.2"}};
+      Attributes attributes{{catalog::kImportId, std::to_string(id)}, {"series_uid", "1.2"}};
+      if (id % 2 == 1) attributes["import_signs"] = fmt::format("slice{}.0", id);
       EXPECT_TRUE(ingest_with(stage, "a", scan_with(attributes)));
       EXPECT_TRUE(edit(stage, "a", {Edit::Kind::purge}));
     }

@@ -129,9 +129,6 @@ def test_a_series_that_is_split_over_zips_is_one_scan(cluster, tmp_path, series,
     assert imported(cluster, tmp_path / "archive") == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the same folder is compared with the scan"
-)
 def test_a_folder_that_goes_to_another_disk_and_grows_at_once_stays_one_scan(cluster, tmp_path):
     volume = volume_of(255).astype(np.uint8)
     write_pictures(tmp_path / "a", volume, range(6))
@@ -139,15 +136,17 @@ def test_a_folder_that_goes_to_another_disk_and_grows_at_once_stays_one_scan(clu
     write_pictures(tmp_path / "b", volume, range(8))
     shutil.rmtree(tmp_path / "a")
     assert imported(cluster, tmp_path) == first
+    assert exported(cluster, *first) == volume.tobytes()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its id is a hash of all of its files")
 def test_a_purged_folder_of_pictures_stays_out_though_it_grows(cluster, tmp_path):
     volume = volume_of(282).astype(np.uint8)
     write_pictures(tmp_path / "a", volume, range(6))
     cluster("rm", *imported(cluster, tmp_path), "--purge")
     write_pictures(tmp_path / "a", volume, [6, 7])
-    assert cluster.json("import", tmp_path, status=None)["imported"] == []
+    name = refusal(cluster, tmp_path).split('"')[-2]
+    cluster("ingest", tmp_path / "a", "--name", name)
+    assert names(cluster.json("import", tmp_path), "skipped") == [name]
 
 
 def test_what_may_be_part_of_a_purged_series_is_reported_under_another_patient_id(cluster, tmp_path):
@@ -241,6 +240,5 @@ def test_files_that_swap_their_names_do_not_replace_each_others_scans(cluster, t
     scans = imported(cluster, tmp_path)
     for old, new in [(289, 0), (290, 289), (0, 290)]:
         (tmp_path / f"{old}.nrrd").rename(tmp_path / f"{new}.nrrd")
-    report = cluster.json("import", tmp_path, "--replace-changed", status=2)
-    assert (report["imported"], len(report["failed"])) == ([], 2)
+    assert names(cluster.json("import", tmp_path, "--replace-changed"), "skipped") == scans
     assert [cluster.json("info", name)["version"] for name in scans] == [1, 1]

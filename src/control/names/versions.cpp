@@ -191,6 +191,12 @@ void note_former_import(CommitRecord& commit, const catalog::ScanRecord& record)
   if (hash == 0) return;
   std::vector<std::uint64_t>& list = commit.former_imports;
   catalog::forget_import(list, hash);
+  if (const auto signs = record.info.attributes.find(catalog::kImportSigns);
+      signs != record.info.attributes.end() && !signs->second.starts_with('-')) {
+    const std::uint64_t slice = name_hash(signs->second.substr(0, signs->second.find('.')));
+    catalog::forget_import(list, slice);
+    list.insert(list.end(), {catalog::Likeness(~slice, record.info).word(), slice});
+  }
   if (record.info.attributes.contains("series_uid")) {
     const catalog::Likeness likeness(hash, record.info);
     if (const auto ends = likeness.ends_of(record.info)) list.push_back(ends->word());
@@ -199,9 +205,10 @@ void note_former_import(CommitRecord& commit, const catalog::ScanRecord& record)
     list.push_back(catalog::Trace(hash, record.info.attributes).word());
   }
   list.push_back(hash);
-  while (list.size() > kMostEnded) {  // No hash gives way to a likeness.
+  while (list.size() > kMostEnded) {  // No hash of an id gives way to a likeness or a slice.
     const auto likeness = std::ranges::adjacent_find(list, catalog::describes_import);
-    list.erase(likeness == list.end() ? list.begin() : likeness);
+    const auto first = likeness == list.end() ? list.begin() : likeness;
+    list.erase(first, first + (catalog::describes_slice(first[0], first[1]) ? 2 : 1));
   }
 }
 

@@ -1,0 +1,13 @@
+# A new file at a renamed file's path replaced its scan
+
+**Found by** a model as tester. A file was renamed within the archive, the next patient's took its path, and `import --replace-changed` put that patient's voxels in the first one's scan. Zip files and folders of pictures did the same.
+
+**Cause.** The path stood for the scan even while the scan's own file was in the survey. That was left on purpose, since people also rename a file before they correct it. But a wrong guess there costs a second scan, and a wrong guess here loses one.
+
+**Fix.** [A scan belongs to its file](../comparing-files-with-scans.md#a-move-or-a-copy) wherever the survey finds that. This replaced the report for a file that lies at another scan's path. A file that is written again with the same bytes now renews the record of its inode.
+
+**Test.** `test_a_new_file_at_a_renamed_files_path_is_another_scan` and `test_a_file_that_was_written_again_is_still_known_once_it_is_renamed`, which fail on 0.7.1.
+
+**Cost.** A correction becomes another scan if the file that it corrects is kept in the archive under another name. A new file at a known path makes the importer look at the inode of every item once.
+
+**What is left.** A file that is moved out of the imported folder, or copied and deleted, looks like one that was overwritten. `--replace-changed` then does as it is told.

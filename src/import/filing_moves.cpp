@@ -1,0 +1,160 @@
+// Which scans are a volume's own, when its files may have been renamed, moved or copied.
+#include "catalog/edits.h"
+#include "import/filing.h"
+#include "import/naming.h"
+
+namespace microtome::import {
+
+// A scan belongs to its file, wherever that is now. Only if the file has gone does its path stand for it, and
+// only if both have gone may equal bytes do so. Subjects share masks and templates, so that needs evidence.
+Result<> Filing::drop_twins() {
+  const Provenance& now = candidate_.provenance;
+  const auto is_this_files = [&](const Kin& kin) { return Provenance::of(kin.scan).has_seen(now); };
+  const auto is_from_elsewhere = [&](const Kin& kin) {
+    const Provenance was = Provenance::of(kin.scan);
+    return was.place != now.place && was.home.place != now.place && !was.has_seen(now);
+  };
+  const bool shared = std::ranges::count_if(kin_, is_from_elsewhere) > 1;
+  const bool has_own = std::ranges::any_of(kin_, is_this_files);
+  std::erase_if(kin_, [&](const Kin& kin) {
+    const Provenance was = Provenance::of(kin.scan);
+    if (is_from_elsewhere(kin)) return has_own || is_in_place(was);
+    const auto id = kin.scan.attributes.find(catalog::kImportId);
+    if (is_this_files(kin) || (id != kin.scan.attributes.end() && id->second == ids_.own)) return false;
+    return has_own || is_in_survey(was);
+  });
+
+  // A --name without fields asks for a scan of that very name.
+  const std::string name = plain_name();
+  const auto is_its_copy = [&](const Kin& kin) {
+    const Provenance was = Provenance::of(kin.scan);
+    return kin.scan.name == name || was.named == now.named ||
+           (candidate_.kept_its_time && settings_.name_template != name && was.dated == now.dated);
+  };
+  const auto is_doubtful = [&](const Kin& kin) { return is_from_elsewhere(kin) && !is_its_copy(kin); };
+  if (std::ranges::none_of(kin_, is_doubtful)) return {};
+  // The usual names tell no subjects apart.
+  const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(name)));
+  const bool any_name =
+      settings_.name_template.empty() || std::ranges::count(state.former_imports, digest_of(ids_.own)) > 0;
+  const std::set<std::string> names = names_below_any_root();
+  std::erase_if(kin_, [&](const Kin& kin) {
+    return is_doubtful(kin) && !names.contains(kin.scan.name) &&
+           (shared || (!any_name && !has_moved(Provenance::of(kin.scan))));
+  });
+  if (std::ranges::none_of(kin_, is_doubtful)) return {};
+  MT_TRY(read());
+  if (candidate_.is_blank()) std::erase_if(kin_, is_doubtful);
+  return {};
+}
+
+// These two are for a scan that has not seen the volume's file. This one goes by paths.
+bool Filing::is_in_place(const Provenance& was) const {
+  return item_.places->contains(was.own_place(), item_, opened_, options_) ||
+         item_.places->contains(was.place, item_, opened_, options_);
+}
+
+// This one goes by files, and visits all of them.
+bool Filing::is_in_survey(const Provenance& was) const {
+  return item_.outer_places->has_file(was.home.file, candidate_) ||
+         item_.outer_places->has_file(was.copy, candidate_);
+}
+
+// For a scan with the volume's bytes, whose place the survey does not have. One that `ingest` stored has
+// none.
+bool Filing::has_moved(const Provenance& was) const {
+  const Provenance& now = candidate_.provenance;
+  return was.place.empty() || was.is_same_file(now) ||
+         (!now.home.root.empty() && was.home.root == now.home.root);
+}
+
+// Puts a scan first among the kin if it is the only one whose slices the volume has, and its own folder is
+// not in the survey.
+Result<> Filing::add_shorter_copy() {
+  std::vector<Kin> earlier = std::exchange(kin_, {});
+  for (const std::string& sign : ids_.signs)
+    MT_TRY(add_kin(fmt::format("{}={}.*", catalog::kImportSigns, sign)));
+  std::vector<Kin> shorter;
+  for (const Kin& kin : std::exchange(kin_, std::move(earlier))) {
+    const Provenance was = Provenance::of(kin.scan);
+    if (kin.scan.volume.dims[2] >= candidate_.volume.dims[2] || is_derived(candidate_, kin.scan) ||
+        (!was.has_seen(candidate_.provenance) && (is_in_place(was) || is_in_survey(was))))
+      continue;
+    if (const Relation relation = MT_TRY(relation_to(kin.scan)); relation != Relation::other)
+      shorter.push_back({kin.scan, relation});
+  }
+  if (shorter.size() != 1) return {};
+  std::erase_if(kin_, [&](const Kin& kin) { return kin.scan.name == shorter[0].scan.name; });
+  kin_.insert(kin_.begin(), shorter[0]);
+  return {};
+}
+
+std::string Filing::name_below(const Path& root) const {
+  const Path within = Path(path_).lexically_relative(root);
+  std::string text = settings_.name_template;
+  if (text.empty())
+    text.append(settings_.start_of_names)
+        .append((*opened_.source)->attributes().empty() ? kOtherNames : kDicomNames);
+  return fill_template(text, name_fields(candidate_.attributes, within == "." ? root.filename() : within,
+                                         ids_.own.substr(0, kIdInName), candidate_.volume.dims));
+}
+
+// An archive that is copied may end up deeper in the imported folder, or less deep.
+std::set<std::string> Filing::names_below_any_root() const {
+  std::set<std::string> names;
+  for (Path root = path_; root.has_relative_path(); root = root.parent_path()) names.insert(name_below(root));
+  return names;
+}
+
+// For a scan whose files are unchanged. It adds what an earlier release did not record.
+Result<> Filing::complete_record(const ScanInfo& scan) {
+  const Provenance& now = candidate_.provenance;
+  Provenance was = Provenance::of(scan);
+  if (candidate_.is_dicom() || was.place != now.place) return {};
+  const Attributes recorded = was.tags();
+  if (was.home == Provenance::Home()) was.home = now.home;
+  was.copy = was.is_same_file(now) ? "" : now.home.file;
+  if (was.dated.empty()) std::tie(was.dated, was.named) = std::pair(now.dated, mark_of(plain_name()));
+  if (was.sign.empty() && now.slices > 0) {
+    const LastingIds ids = MT_TRY(lasting_ids(item_, opened_, options_, settings_.stop));
+    if (!ids.signs.empty()) was.sign = ids.signs.front();
+  }
+  if (was.tags() != recorded) MT_TRY(cluster_.client.correct(scan.name, {.tags = was.tags()}, scan.version));
+  return {};
+}
+
+// A scan is given the id that its files have now, so that its removal lasts, also if `ingest` stored it. One
+// that is known by its path follows its files when they move. It follows what may be a copy too, but
+// remembers its own file.
+Result<Outcome> Filing::adopt(const ScanInfo& scan) {
+  Attributes tags;
+  const Provenance& now = candidate_.provenance;
+  Provenance was = Provenance::of(scan);
+  const Attributes recorded = was.tags();
+  was.chunks = now.chunks;
+  if (!candidate_.plane_crcs.empty() && candidate_.crc() == scan.voxels_crc32)
+    was.voxels_crc32 = scan.voxels_crc32;
+  const auto id = scan.attributes.find(catalog::kImportId);
+  if (id == scan.attributes.end()) {
+    MT_TRY(choose_id());
+    tags = end_images();
+    tags[catalog::kImportId] = ids_.own;
+  } else if (candidate_.id_is_of_bytes && !was.place.empty() &&
+             (was.place == now.place || was.home.place == now.place || was.has_seen(now) ||
+              !is_in_place(was))) {
+    if (was.home == Provenance::Home() || was.own_place() == now.place || has_moved(was)) {
+      was.home = now.home;
+    } else {
+      was.home.place = was.own_place();
+    }
+    std::tie(was.place, was.first, was.last, was.stamp) = std::tie(now.place, now.first, now.last, now.stamp);
+    std::tie(was.sign, was.dated, was.named) = std::tie(now.sign, now.dated, now.named);
+    was.copy = was.is_same_file(now) ? "" : now.home.file;
+    if (was.tags() != recorded) tags = was.tags();
+    if (id->second != ids_.own && id->second != ids_.sampled) tags[catalog::kImportId] = ids_.own;
+  }
+  if (!tags.empty()) MT_TRY(cluster_.client.correct(scan.name, {.tags = tags}, scan.version));
+  return held_by(scan, Outcome::Kind::skipped, strict_);
+}
+
+}  // namespace microtome::import

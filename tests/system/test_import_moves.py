@@ -1,0 +1,170 @@
+"""What `microtome import` does when files are renamed, or an archive goes to another disk."""
+
+import shutil
+
+import numpy as np
+import pytest
+from conftest import wait_until
+from dicoms import volume_of
+from scans import exported
+from test_import import depths, names, stored, watching, write_nrrd
+from test_import_again import refusal, write_pictures
+from test_import_identity import imported, write_zip
+
+
+def write(path, seed):
+    """Writes a file, a zip file or a folder of pictures, as the suffix says, and returns the voxels."""
+    volume = volume_of(seed) if path.suffix else volume_of(seed).astype(np.uint8)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    if path.suffix == ".zip":
+        write_nrrd(path.parent / ".work/x.nrrd", volume)
+        shutil.make_archive(path.with_suffix(""), "zip", path.parent / ".work")
+    elif path.suffix:
+        write_nrrd(path, volume)
+    else:
+        write_pictures(path, volume, range(8))
+    return volume.tobytes()
+
+
+@pytest.mark.parametrize(("seed", "suffix"), [(7200, ".nrrd"), (7203, ".zip"), (7206, "")])
+def test_a_new_file_at_a_renamed_files_path_is_another_scan(cluster, tmp_path, seed, suffix):
+    options = (tmp_path, "--replace-changed", "--jobs", 1)
+    path = tmp_path / f"m{suffix}"
+    voxels = {}
+    for number, renamed in enumerate("azb"):  # One comes before the path, and one after it.
+        content = write(path, seed + number)
+        (name,) = imported(cluster, *options)
+        voxels[name] = content
+        path.rename(path.with_stem(renamed))
+    assert names(cluster.json("import", *options), "skipped") == sorted(voxels)
+    assert {name: exported(cluster, name) for name in voxels} == voxels
+    assert len(voxels) == 3
+
+
+def test_a_file_that_was_written_again_is_still_known_once_it_is_renamed(cluster, tmp_path):
+    path = tmp_path / "a.nrrd"
+    first = write(path, 7210)
+    (name,) = imported(cluster, tmp_path)
+    shutil.copy(path, tmp_path / "new").replace(path)
+    assert imported(cluster, tmp_path) == []
+    path.rename(tmp_path / "b.nrrd")
+    write(path, 7211)
+    assert len(imported(cluster, tmp_path, "--replace-changed", "--jobs", 1)) == 1
+    assert exported(cluster, name) == first
+
+
+def test_a_correction_that_is_renamed_over_its_file_replaces_the_scan(cluster, tmp_path):
+    write(tmp_path / "a.nrrd", 7212)
+    first = imported(cluster, tmp_path)
+    corrected = write(tmp_path / "b.nrrd", 7213)
+    (tmp_path / "b.nrrd").replace(tmp_path / "a.nrrd")
+    assert imported(cluster, tmp_path, "--replace-changed") == first
+    assert exported(cluster, *first) == corrected
+
+
+@pytest.mark.parametrize(
+    ("seed", "copy", "root", "options"),
+    [
+        (7220, shutil.copy, "disk/old", ("--project", "another")),
+        (7223, shutil.copy, "disk", ("--name", "copied-7223-{path}")),
+        (7226, shutil.copy2, "disk/old", ("--name", "another-{file}")),
+    ],
+    ids=["project", "deeper", "template"],
+)
+def test_an_archive_on_another_disk_is_skipped_under_other_names(
+    cluster, tmp_path, seed, copy, root, options
+):
+    for number, name in enumerate(["s/a.nrrd", "b.zip", "c"]):
+        write(tmp_path / "archive" / name, seed + number)
+    scans = imported(cluster, tmp_path / "archive", "--name", f"copied-{seed}-{{path}}")
+    shutil.copytree(tmp_path / "archive", tmp_path / "disk/old", copy_function=copy)
+    report = cluster.json("import", tmp_path / root, *options)
+    assert (names(report, "skipped"), report["imported"], len(scans)) == (scans, [], 3)
+
+
+def test_the_copies_of_a_template_are_each_stored_though_they_keep_its_time(cluster, tmp_path):
+    write(tmp_path / "template/mask.nrrd", 7230)
+    for root, subject, name in [
+        ("1", "1/a", "kept-{path}"),
+        ("2", "2/b", "kept-{path}"),
+        ("3", "3/a", "kept"),
+    ]:
+        shutil.copytree(tmp_path / "template", tmp_path / subject)
+        assert len(imported(cluster, tmp_path / root, "--name", name)) == 1
+
+
+def test_a_longer_copy_beside_a_folder_is_another_scan(cluster, tmp_path):
+    volume = volume_of(7231).astype(np.uint8)
+    write_pictures(tmp_path / "a", volume, range(6))
+    (first,) = imported(cluster, tmp_path)
+    write_pictures(tmp_path / "b", volume, range(8))
+    assert len(imported(cluster, tmp_path)) == 1
+    assert exported(cluster, first) == volume[:6].tobytes()
+
+
+def test_a_purged_folder_of_an_earlier_release_stays_out_on_another_disk(cluster, tmp_path):
+    volume = volume_of(7232).astype(np.uint8)
+    write_pictures(tmp_path / "a", volume, range(2, 6))
+    (name,) = imported(cluster, tmp_path / "a")
+    cluster("set", name, "--tag", "import_signs=")
+    assert imported(cluster, tmp_path / "a") == []
+    cluster("rm", name, "--purge")
+    write_pictures(tmp_path / "b", volume, range(8))
+    assert name in refusal(cluster, tmp_path / "b")
+
+
+def test_folders_that_only_share_slices_with_a_purged_one_are_stored(cluster, tmp_path):
+    volume = volume_of(7233).astype(np.uint8)
+    write_pictures(tmp_path / "a", volume, range(6))
+    cluster("rm", *imported(cluster, tmp_path), "--purge")
+    volume[3] = 0
+    write_pictures(tmp_path / "a", volume, range(8))
+    assert len(imported(cluster, tmp_path)) == 1
+
+
+def test_a_series_with_a_zip_file_for_each_image_is_stored_in_one_go(cluster, tmp_path):
+    volume = volume_of(7234, (20, 24, 32))
+    for z in range(20):
+        for copy in "ab":
+            write_zip(tmp_path, f"{copy}{z}", 7234, volume=volume, planes=[z])
+    report = cluster.json("import", tmp_path / "archive")
+    assert (len(report["imported"]), report["ignored"], depths(cluster, 7234)) == (1, [], [(1, 20)])
+    assert exported(cluster, stored(cluster, 7234)[0]["name"]) == volume.tobytes()
+
+
+def test_a_watch_joins_zip_files_as_they_come(cluster, tmp_path):
+    (tmp_path / "archive").mkdir()
+    with watching(cluster, tmp_path / "archive", "--quiet-s", 0.2):
+        for start, end in ((0, 6), (6, 8)):
+            for z in range(start, end):
+                write_zip(tmp_path, str(z), 7235, planes=[z])
+            wait_until(lambda end=end: [depth for _, depth in depths(cluster, 7235)] == [end])
+
+
+def test_a_new_zip_part_that_is_opened_first_is_no_second_scan(cluster, tmp_path):
+    for start in (4, 0):
+        write_zip(tmp_path, str(start), 7236, planes=range(start, start + 4))
+        cluster("import", tmp_path / "archive", "--jobs", 1)
+    assert depths(cluster, 7236) == [(2, 8)]
+
+
+def test_a_file_is_followed_when_it_is_renamed_on_another_disk(cluster, tmp_path):
+    options = ("--name", "renamed-7237-{path}")
+    write(tmp_path / "old/a.nrrd", 7237)
+    imported(cluster, tmp_path / "old", *options)
+    new = shutil.copytree(tmp_path / "old", tmp_path / "new")
+    assert imported(cluster, new, *options) == []
+    (new / "a.nrrd").rename(new / "b.nrrd")
+    assert imported(cluster, new, *options) == []
+
+
+def test_pictures_in_a_zip_file_grow_and_do_not_shrink(cluster, tmp_path):
+    volume = volume_of(7238).astype(np.uint8)
+
+    def pack(depth):
+        write_pictures(tmp_path / str(depth), volume, range(depth))
+        return shutil.make_archive(tmp_path / "archive/a", "zip", tmp_path / str(depth))
+
+    first = imported(cluster, pack(6))
+    assert imported(cluster, pack(8)) == first
+    assert "lacks slices" in refusal(cluster, pack(5))
