@@ -10,7 +10,10 @@
 On five real nodes with one scan, at the same size of scan and disks, 0.7.0 had not ended after 60 s, and the fix had within 8 s. Clients of 0.6.0 and 0.7.0 exported the rationed scan whole. That was one run each.
 `RepairEnds.RandomBadDisksShortagesAndDeathsDuringMoves` is new too. It gives the simulator unreadable disks and shortages, beside racks, read-only disks and deaths during moves. Once faults stop, all jobs must end, layouts must stop changing, every holder must have a sound copy, and a deleted version must still be there. It found nothing in 620 seeds.
 
-**Still open.** If all the room that is left is on one node, the extents whose last copy is there have nowhere to go. Other scans would first have to move. `RepairEnds.ThoughAllTheRoomThatIsLeftIsOnOneNode` is expected to fail.
+**One roomy node.** If nearly all the room is on one node, the extents whose last copy is there had nowhere to go. The cramped nodes now [shed other copies](../shedding-for-a-repair.md) onto it. `RepairEnds.ThoughOnlyOneNodeHasMoreRoomThanIsLeftForIngests` fails without that.
+
+**Still open.** Shedding needs a little room on the cramped nodes. If they are quite full, no step of today's layouts helps, and `RepairEnds.ThoughAllTheRoomThatIsLeftIsOnOneNode` is expected to fail. A cluster's only scan also stalled, on twelve nodes at 98%: it must shed in one move, and had no other scan to ask.
+`status --check` now [fails beforehand](check-counted-room-beside-the-other-copy.md) in both cases.
 A repair that has already stalled is not helped either, because its spares have taken the room. Two real clusters that stalled under 0.7.0 at about 97% stayed so after the upgrade. That case has no test.
 
 **Cost.** A rationed layout has up to 32 more steps, or one for each node that left. Finding it takes up to 32 more looks at the version, and only where repair used to stall.

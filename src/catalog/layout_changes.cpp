@@ -16,8 +16,10 @@ constexpr std::size_t kMostSteps = 256;       // Every record carries them, and 
 constexpr std::size_t kMostLotSteps = 32;     // For one move.
 constexpr std::size_t kMostSizes = 8;         // Of rations. No more hand-overs apply to one extent.
 constexpr std::uint32_t kLotSalt = 1U << 31;  // Far from the salts by which nodes deal to their disks.
+constexpr std::uint32_t kShedSalt = 3U << 30;
 
-bool hands_over_lots(const Step& step) { return step.disks.salt >= kLotSalt; }
+bool sheds(const Step& step) { return step.disks.salt >= kShedSalt; }
+bool hands_over_lots(const Step& step) { return step.disks.salt >= kLotSalt && !sheds(step); }
 
 void insert(std::vector<Member>& members, const Member& member) {
   members.insert(std::ranges::lower_bound(members, member), member);
@@ -122,7 +124,7 @@ void take_back(Layout& layout, NodeId node) {
   for (Step& step : layout.steps | std::views::reverse) {
     const bool names_it = std::ranges::count(step.nodes, node, &Member::node) > 0;
     has_left = has_left || (names_it && step.kind == Kind::leave);
-    if (!names_it || step.kind != Kind::hand_over || (has_left && hands_over_lots(step)))
+    if (!names_it || step.kind != Kind::hand_over || sheds(step) || (has_left && hands_over_lots(step)))
       kept.push_back(std::move(step));
   }
   layout.steps.assign(kept.rbegin(), kept.rend());
@@ -163,6 +165,26 @@ Rations rations_between(const Layout& layout, const Layout& next) {
     }
   }
   return rations;
+}
+
+// Each step has its own salt, or the next node would hand over the twins of the same copies.
+void shed(Layout& layout, const Rations& lots, std::span<const NodeId> avoided) {
+  const auto sheds_some = [](const auto& node) { return node.second > 0; };
+  if (std::cmp_greater(std::ranges::count_if(lots, sheds_some), kMostLotSteps)) return;
+  for (const auto& [node, size] : lots | std::views::filter(sheds_some)) {
+    MT_CHECK(size <= kLots);
+    const std::uint32_t salt = kShedSalt + layout.steps.size();
+    hand_over(layout, node, {kLots, ~std::uint64_t{0} >> (kLots - size), salt}, avoided);
+  }
+}
+
+Rations shed_between(const Layout& layout, const Layout& next) {
+  Rations lots;
+  for (const Step& step : next.steps | std::views::drop(layout.steps.size()) | std::views::filter(sheds)) {
+    for (const NodeId node : step.avoided) lots.try_emplace(node);
+    lots[step.nodes[0].node] = std::popcount(step.disks.mask);
+  }
+  return lots;
 }
 
 void settle_steps(Layout& layout) {

@@ -34,6 +34,13 @@ void hand_over_in_lots(Layout& layout, std::span<const NodeId> nodes, const Rati
 // The rations in the steps that `next` has beyond those of `layout`.
 Rations rations_between(const Layout& layout, const Layout& next);
 
+// Each of the nodes stays a member, and hands over so many lots of its copies, to make room for a repair.
+// They are never taken back. It does nothing if that would take very many steps.
+void shed(Layout& layout, const Rations& lots, std::span<const NodeId> avoided);
+// The lots that are shed in the steps that `next` has beyond those of `layout`. The other members that those
+// steps avoid have an entry of 0.
+Rations shed_between(const Layout& layout, const Layout& next);
+
 // Call it after the other changes. A step keeps copies in as many racks as they were in. So once there are
 // racks to spread them further, or very many steps, the members are placed as if there had been none.
 void settle_steps(Layout& layout);

@@ -39,7 +39,7 @@ TEST(Problems, NodesOfAnEarlierReleaseAreJudgedByWhatTheyReport) {
 TEST(Problems, AClusterThatCanStoreNoScanHasOne) {
   Json status = status_of_0_3_0();
   for (Json& disk : status["nodes"][2]["disk_status"]) disk.update({{"state", "full"}, {"free_bytes", 0}});
-  EXPECT_EQ(problems_of(status), Problems());
+  EXPECT_EQ(problems_of(status), Problems{"the other nodes have no room to repair the loss of node 0"});
   status["settings"]["copies"] = 3;
   EXPECT_EQ(problems_of(status),
             Problems{"fewer than three nodes have room, so no scan can be stored or repaired"});

@@ -68,13 +68,13 @@ TEST(Fitness, RoomInAnotherStripeGroupRepairsNothing) {
   cluster.add(kGroupNodes, 0);
   cluster.set_disk(1, "ok", 10);
   cluster.set_disk(2, "ok", 10);
-  EXPECT_EQ(cluster.without({}).irreparable, NodeSet{0});
+  EXPECT_EQ(cluster.without({}).irreparable, (NodeSet{0, 1, 2}));
 }
 
 TEST(Fitness, NorDoesTheRoomThatIsLeftForIngests) {
   Cluster cluster({0, 0, 0}, 2);
   for (const NodeId id : {1, 2}) cluster.set_disk(id, "ok", 25);
-  EXPECT_EQ(cluster.without({}).irreparable, NodeSet{0});
+  EXPECT_EQ(cluster.without({}).irreparable, (NodeSet{0, 1, 2}));
   for (const NodeId id : {1, 2}) cluster.set_disk(id, "ok", 26);
   EXPECT_EQ(cluster.without({}).irreparable, NodeSet{});
 }
@@ -86,6 +86,47 @@ TEST(Fitness, NorDoesRoomInTheRackThatHasTheOtherCopies) {
   EXPECT_EQ(cluster.without({1}).irreparable, NodeSet{}) << "a rack's last node is repaired in the other";
   cluster.add(4, 3);
   EXPECT_EQ(cluster.without({}).irreparable, NodeSet{});
+}
+
+TEST(Fitness, NorDoesRoomOnTheNodeThatHasThem) {
+  Cluster cluster({0, 0, 0}, 2);
+  cluster.set_disk(0, "ok", 1000);
+  cluster.set_disk(1, "ok", 10);
+  EXPECT_EQ(cluster.without({}).irreparable, (NodeSet{0, 2}));
+  cluster.set_disk(1, "read-only");
+  EXPECT_EQ(cluster.without({}).irreparable, NodeSet{}) << "no room would help the other two";
+}
+
+TEST(Fitness, NorDoesOneLargeNodeAmongFullOnes) {
+  Cluster cluster({0, 0, 0, 0, 0}, 2);
+  cluster.set_disk(0, "ok", 1000);
+  for (const NodeId id : {1, 2, 3, 4}) cluster.set_disk(id, "full");
+  EXPECT_EQ(cluster.without({}).irreparable, (NodeSet{0, 1, 2, 3, 4}));
+  for (const NodeId id : {1, 2, 3, 4}) cluster.set_disk(id, "ok", 15);
+  EXPECT_EQ(cluster.without({}).irreparable, NodeSet{});
+}
+
+TEST(Fitness, AmpleRoomRepairsAnyLossHoweverUnevenlyTheNodesAreUsed) {
+  for (const std::uint32_t copies : {2, 3}) {
+    for (const std::uint32_t racks : {0, 1, 2, 3, 4}) {
+      for (NodeId nodes = 2; nodes <= 9; ++nodes) {
+        Cluster cluster({}, copies);
+        for (NodeId id = 0; id < nodes; ++id) {
+          cluster.add(id, racks == 0 ? 0 : 1 + (id % racks));
+          cluster.running[id].used_bytes = id % 3 == 1 ? 0 : 7 + (id * id * 101);
+          cluster.running[id].room_bytes = 100'000;
+        }
+        EXPECT_EQ(cluster.without({}).irreparable, NodeSet{}) << copies << racks << nodes;
+      }
+    }
+  }
+}
+
+TEST(Fitness, ADiskThatIsFailedOrReadOnlyHidesANodesRoom) {
+  for (const std::string state : {"ok", "full", "read-only", "failed"}) {
+    const std::array<store::DiskStatus, 2> disks{{{.state = "full", .used_bytes = 50}, {.state = state}}};
+    EXPECT_EQ(Json(vitals_of(disks)).value("hidden_room", false), state == "read-only" || state == "failed");
+  }
 }
 
 }  // namespace

@@ -161,7 +161,47 @@ TEST(RepairEnds, WithoutFillingSmallNodesWithWhatALargeOneCouldTake) {
   });
 }
 
-// Expected to fail: only a move of other scans would make room on the nodes that the last one needs.
+// The small nodes have only what is left for ingests. They give the large one as much as they must take.
+TEST(RepairEnds, ThoughOnlyOneNodeHasMoreRoomThanIsLeftForIngests) {
+  for (const auto& [nodes, racks, scans, side, write_time] :
+       {std::tuple{5, 0, 30, 90, 0ms}, {5, 0, 12, 150, 2000ms}, {10, 5, 6, 300, 0ms}}) {
+    play_seed(1, nodes, [&](Stage& stage) {
+      Site site(stage, racks, scans, side);
+      for (auto& [node, machine] : stage.world.machines) {
+        if (node != 0) machine.ailments.capacity = stored_on(machine) * 50 / 49;
+        machine.ailments.write_time = write_time;
+      }
+      stage.clock.sleep(3s);
+      const std::size_t share = stored_on(stage.world.machines[4]);
+      stage.world.kill(4);
+      EXPECT_EQ(site.unsettled(40min), std::nullopt);
+      EXPECT_LE(stage.world.counts["copied"], 2 * share);
+      EXPECT_EQ(stage.world.counts["refused write"], 0);
+      for (const auto& [node, machine] : stage.world.machines)
+        EXPECT_LE(stored_on(machine), (machine.ailments.capacity * 49 / 50) + 1) << node;
+      stage.world.start(4);
+      EXPECT_EQ(site.unsettled(40min), std::nullopt);
+    });
+  }
+}
+
+// The large node's rack has the other copy of each extent, so nothing that could be shed would help.
+TEST(RepairEnds, OrMovesNothingMoreIfTheRoomIsInTheWrongRack) {
+  play_seed(1, 6, [](Stage& stage) {
+    Site site(stage, 2, 12, 90);
+    for (auto& [node, machine] : stage.world.machines) {
+      if (node != 1) machine.ailments.capacity = stored_on(machine) * (node == 0 ? 108 : 140) / 100;
+    }
+    stage.clock.sleep(3s);
+    stage.world.kill(4);
+    stage.clock.sleep(3min);
+    EXPECT_GT(stage.status().at("repair").at("without_room"), 0);
+    EXPECT_EQ(stage.calls_during(7min)["copied"], 0);
+  });
+}
+
+// Expected to fail: a node cannot hand copies over unless another full one takes those whose twins are on the
+// large node.
 TEST(RepairEnds, ThoughAllTheRoomThatIsLeftIsOnOneNode) {
   play_seed(1, 5, [](Stage& stage) {
     Site site(stage, 0, 4, 90);

@@ -1,6 +1,7 @@
 #include "control/members/fitness.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace microtome::control {
 namespace {
@@ -21,22 +22,42 @@ bool can_commit(const ClusterView& view, const Running& running) {
   return may_acknowledge(view, read_only, keepers);
 }
 
-// As in a repair, each node keeps its room for ingests, and copies do not leave a rack that they need.
+// As in a repair, each node keeps its room for ingests, and no copy joins another of its extent in one place.
+// A place is a rack while there is one for each copy, and otherwise a node. The lost node is taken to share
+// its extents with the other places in proportion to what they hold.
 bool has_room_for_loss(const ClusterView& view, const Running& group, NodeId lost) {
   const std::size_t copies = view.settings.copies;
-  const std::uint32_t rack = view.members.at(lost).rack;
   std::vector<catalog::Layout::Member> others;
-  std::uint64_t anywhere = 0;
-  std::optional<std::uint64_t> in_its_rack;
   for (const auto& [id, vitals] : group) {
-    if (id == lost) continue;
-    others.push_back({id, view.members.at(id).rack});
-    const std::uint64_t room = vitals.room_bytes - std::min(vitals.room_bytes, vitals.room_for_ingests());
-    anywhere += room;
-    if (rack != 0 && others.back().rack == rack) in_its_rack = in_its_rack.value_or(0) + room;
+    if (id != lost) others.push_back({id, view.members.at(id).rack});
   }
-  const bool stays_in_rack = in_its_rack && catalog::count_racks(others, copies + 1) == copies;
-  return group.at(lost).used_bytes <= (stays_in_rack ? *in_its_rack : anywhere);
+  const bool by_rack = catalog::count_racks(others, copies) == copies;
+  const auto place_of = [&](NodeId id) {
+    const std::uint32_t rack = by_rack ? view.members.at(id).rack : 0;
+    return std::pair(rack, rack == 0 ? id : 0);
+  };
+  struct Place {
+    double room = 0;
+    double shared = 0;
+  };
+  std::map<std::pair<std::uint32_t, NodeId>, Place> places;
+  double all_shared = 0;
+  for (const auto& other : others) {
+    const Vitals& vitals = group.at(other.node);
+    Place& place = places[place_of(other.node)];
+    place.room +=
+        static_cast<double>(vitals.room_bytes - std::min(vitals.room_bytes, vitals.room_for_ingests()));
+    const double shared = place_of(other.node) == place_of(lost) ? 0 : static_cast<double>(vitals.used_bytes);
+    place.shared += shared;
+    all_shared += shared;
+  }
+  const auto needed = static_cast<double>(group.at(lost).used_bytes);
+  double usable = 0;
+  for (const auto& [name, place] : places) {
+    const double twins = static_cast<double>(copies - 1) * place.shared / std::max(all_shared, 1.0);
+    usable += std::min(place.room, std::ceil(needed * std::max(1 - twins, 0.0)));
+  }
+  return needed <= usable;
 }
 
 // `group` has the active nodes of one stripe group.
@@ -50,8 +71,10 @@ void judge_group(const ClusterView& view, const Running& group, Fitness& fitness
     fitness.stores = true;
     fitness.racks = std::max(fitness.racks, catalog::count_racks(takers, copies));
   }
+  const auto changeable = [](const auto& node) { return !node.second.read_only; };
+  if (std::cmp_less_equal(std::ranges::count_if(group, changeable), copies)) return;
   for (const auto& [id, vitals] : group) {
-    if (group.size() > copies && !has_room_for_loss(view, group, id)) fitness.irreparable.insert(id);
+    if (!has_room_for_loss(view, group, id)) fitness.irreparable.insert(id);
   }
 }
 
@@ -63,6 +86,7 @@ Vitals vitals_of(std::span<const store::DiskStatus> disks) {
     vitals.writable |= disk.writable();
     vitals.readable |= disk.readable();
     vitals.failed_disk |= !disk.readable();
+    vitals.hidden_room |= !disk.changeable();
     vitals.used_bytes += disk.changeable() ? disk.used_bytes : 0;
     vitals.room_bytes += disk.room_bytes;
   }

@@ -1,6 +1,7 @@
 #include "control/repair/booking.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace microtome::control {
 namespace {
@@ -22,10 +23,16 @@ Booking::Booking(const Context& context, ReplicaAudit& audit, const catalog::Sca
       holders_(std::move(holders)),
       extent_bytes_(geometry::extent_bytes(record.info.volume.type)) {}
 
-Booking::~Booking() {
+Booking::~Booking() { start_again(); }
+
+void Booking::start_again(Needs extra) {
   audit_.with([&](Mirror& mirror) {
     for (const auto& [node, bytes] : booked_) mirror.nodes[node].booked_bytes -= bytes;
   });
+  booked_.clear();
+  asked_.clear();
+  rooms_.clear();
+  extra_ = std::move(extra);
 }
 
 void Booking::learn(NodeSet nodes) {
@@ -44,15 +51,23 @@ void Booking::learn(NodeSet nodes) {
 Needs Booking::needs_of(const ExtentCounts& pulls) {
   learn({});
   Needs needs;
-  for (const auto& [node, extents] : pulls) needs[node] = extents * extent_bytes_;
+  audit_.with([&](const Mirror& mirror) {
+    for (const auto& [id, extents] : pulls) {
+      const NodeState& node = mirror.node(id);
+      const std::uint64_t others = node.booked_bytes - (booked_.contains(id) ? booked_.at(id) : 0);
+      needs[id] = (extents * extent_bytes_) + others + node.vitals.room_for_ingests();
+    }
+  });
   return needs;
 }
 
 // A node that did not answer is judged by its last heartbeat.
-std::uint64_t Booking::room_in_extents(NodeId id, const NodeState& node) const {
-  const std::uint64_t bytes = rooms_.contains(id) ? rooms_.at(id).room_bytes : node.vitals.room_bytes;
+std::uint64_t Booking::room_in_extents(NodeId id, const NodeState& node, std::uint64_t lent) const {
+  const std::uint64_t bytes = (rooms_.contains(id) ? rooms_.at(id).room_bytes : node.vitals.room_bytes) +
+                              (extra_.contains(id) ? extra_.at(id) : 0);
   const std::uint64_t extents = (bytes - std::min(bytes, node.booked_bytes)) / extent_bytes_;
-  return extents - std::min(extents, node.vitals.room_for_ingests() / extent_bytes_);
+  const std::uint64_t for_ingests = node.vitals.room_for_ingests() / extent_bytes_;
+  return extents - std::min(extents, for_ingests - std::min(for_ingests, lent));
 }
 
 std::map<NodeId, std::uint64_t> Booking::room_in_extents(const NodeSet& nodes) {
@@ -80,10 +95,21 @@ NodeSet Booking::book(const ExtentCounts& pulls, bool hurry) {
     return all;
   });
   if (!ample) learn(takers);
+  return book_known(pulls, {});
+}
+
+NodeSet Booking::book_against(const ExtentCounts& pulls, const ExtentCounts& freed) {
+  const auto takers = pulls | std::views::keys;
+  learn({takers.begin(), takers.end()});
+  return book_known(pulls, freed);
+}
+
+NodeSet Booking::book_known(const ExtentCounts& pulls, const ExtentCounts& freed) {
   return audit_.with([&](Mirror& mirror) {
     NodeSet cramped;
     for (const auto& [node, extents] : pulls) {
-      if (extents > room_in_extents(node, mirror.node(node))) cramped.insert(node);
+      const std::uint64_t lent = freed.contains(node) ? freed.at(node) : 0;
+      if (extents > room_in_extents(node, mirror.node(node), lent)) cramped.insert(node);
     }
     if (!cramped.empty()) return cramped;
     for (const auto& [node, extents] : pulls) {

@@ -55,6 +55,7 @@ Result<Copies::Demand> Census::demand(const catalog::Layout& target) {
     Copies::Demand some = MT_TRY(demand(target, part));
     for (const auto& [node, extents] : some.extents) sum.extents[node] += extents;
     for (const auto& [node, extents] : some.urgent) sum.urgent[node] += extents;
+    for (const auto& [node, extents] : some.freed) sum.freed[node] += extents;
     sum.gainers.merge(some.gainers);
   }
   return sum;

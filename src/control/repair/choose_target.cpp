@@ -36,14 +36,25 @@ catalog::Layout Jobs::Place::wanted() {
   });
 }
 
-// The copying goes ahead whatever comes of this.
-Result<> Jobs::Place::make_room(Census& census) {
-  const geometry::Shape shape = record_.shape();
-  if (!jobs_.may_make_room(geometry::extent_count(shape) * geometry::extent_bytes(shape.type))) return {};
-  const Copies::Demand demand = MT_TRY(census.demand(wanted()));
-  Booking sizes(context_, audit_, record_, jobs_.live(holders_));
-  (void)jobs_.make_room(sizes.needs_of(demand.extents));
-  return {};
+// A move gives nothing up unless it then fits. A repair does, since any room lets it make more copies.
+Result<> Jobs::Place::choose_target_making_room(Census& census) {
+  MT_TRY(choose_target(census));
+  if (!stall_ || !(repairs_ || stall_->no_room)) return {};
+  const auto choose_again = [&](Needs extra) {
+    limits_ = {};
+    stall_.reset();
+    booking_.start_again(std::move(extra));
+    return choose_target(census);
+  };
+  const Planner::Limits limits = std::exchange(limits_, {});
+  Needs needs = booking_.needs_of(MT_TRY(census.demand(wanted())).extents);
+  limits_ = limits;
+  const Needs freeable = jobs_.freeable(needs);
+  if (freeable.empty()) return {};
+  MT_TRY(choose_again(freeable));
+  if (!stall_) needs = booking_.needs_of(MT_TRY(census.demand(target_)).extents);
+  if (!stall_ || repairs_) std::ignore = jobs_.make_room(needs);
+  return choose_again({});
 }
 
 // One node would need as long to refill a disk as its link takes to carry it, so its cell shares the work.
@@ -162,10 +173,13 @@ Result<bool> Jobs::Place::ration(Census& census, const Copies::Overview& overvie
 Result<> Jobs::Place::choose_target(Census& census) {
   const Copies::Overview overview = MT_TRY(census.overview());
   MT_TRY(find_emptied_disks(census, overview.lacking));
+  if (MT_TRY(shed_as_announced(census, overview.answered)) ||
+      MT_TRY(shed_as_asked(census, overview.answered)))
+    return {};
   target_ = wanted();
   const std::size_t racks = target_.racks_spanned();
   if (MT_TRY(spare_the_fullest(census, overview.answered, racks))) return {};
-  Planner::Limits first_limits = limits_;
+  const Planner::Limits first_limits = limits_;
   NodeSet cramped;
   for (; keeps_racks(racks); target_ = wanted()) {
     const Copies::Demand demand = MT_TRY(census.demand(target_));
@@ -185,9 +199,14 @@ Result<> Jobs::Place::choose_target(Census& census) {
     if (!exclude(blocked, overview.lacking)) break;
   }
   if (!cramped.empty()) {
-    std::swap(limits_, first_limits);
+    const Planner::Limits last_limits = std::exchange(limits_, first_limits);
     if (MT_TRY(ration(census, overview))) return {};
-    std::swap(limits_, first_limits);
+    limits_ = first_limits;
+    if (jobs_.present(holders_) != holders_) {
+      if (MT_TRY(shed(census, overview.answered, cramped, {}))) return {};
+      ask_another_to_shed(cramped);
+    }
+    limits_ = last_limits;
   }
   stall_ = explain_stall(cramped);
   target_ = record_.layout;

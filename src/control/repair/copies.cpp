@@ -200,21 +200,21 @@ NodeSet Copies::sources_of(const Pulls::mapped_type& wanted) const {
   return sources;
 }
 
-NodeSet Copies::gainers(const catalog::Layout& target) const {
-  const Move& move = move_to(target);
-  NodeSet nodes;
-  for (const ExtentId extent : move.extents) {
-    const Holders before = placement_->holders(extent);
-    for (const NodeId node : move.placement->holders(extent)) {
-      if (!before.contains(node)) nodes.insert(node);
-    }
-  }
-  return nodes;
-}
-
 Copies::Demand Copies::demand(const catalog::Layout& target) const {
   const Pulls all = pulls(target, nodes_of(target));
-  return {count_by_taker(all), gainers(target), count_by_taker(most_urgent(all))};
+  Demand demand{count_by_taker(all), {}, count_by_taker(most_urgent(all)), {}};
+  const Move& move = move_to(target);
+  for (const ExtentId extent : move.extents) {
+    const Holders before = placement_->holders(extent);
+    const Holders after = move.placement->holders(extent);
+    for (const NodeId node : after) {
+      if (!before.contains(node)) demand.gainers.insert(node);
+    }
+    for (const NodeId node : before) {
+      if (!after.contains(node)) ++demand.freed[node];
+    }
+  }
+  return demand;
 }
 
 // The store salts its hash in a small layout, and the layout's size may have changed since. So both are

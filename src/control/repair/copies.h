@@ -50,6 +50,7 @@ class Copies {
     ExtentCounts extents;  // That they lack and can get.
     NodeSet gainers;       // The nodes that it gives an extent outside their present share.
     ExtentCounts urgent;   // Of `extents`. See `most_urgent`.
+    ExtentCounts freed;    // The extents of their present shares that it takes from them.
   };
   struct DiskCount {
     std::size_t lacked = 0;
@@ -133,7 +134,6 @@ class Copies {
     std::vector<ExtentId> extents;  // Those whose holders change.
   };
 
-  [[nodiscard]] NodeSet gainers(const catalog::Layout& target) const;
   [[nodiscard]] std::size_t weakened_by(const catalog::Layout& target, const NodeSet& gone) const;
   [[nodiscard]] State state_of(ExtentId extent) const;
   // Valid until it is called with another layout.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/members/fitness.h"
 #include "control/names/version_records.h"
 #include "control/names/versions.h"
 #include "control/repair/holdings.h"
@@ -27,6 +28,13 @@ NodeSet nodes_in(const Needs& needs) {
   NodeSet nodes;
   for (const auto& [node, bytes] : needs) nodes.insert(node);
   return nodes;
+}
+
+std::map<NodeId, Room> ask_room(const Context& context, ReplicaAudit& audit, const ControllerJob& job,
+                                const Needs& needs) {
+  const ExtentId extents =
+      audit.with([&](Mirror& mirror) { return mirror.scan(mirror.subject_of(job.id).value_or("")).extents; });
+  return ask_each(context, nodes_in(needs), AskRoom(job.id, extents), kSilence);
 }
 
 bool lies_on(const ScanState& scan, const NodeSet& nodes) {
@@ -76,11 +84,18 @@ void Planner::plan_expiry(std::vector<ControllerJob>& jobs) const {
     jobs.push_back({ControllerJob::Kind::make_room, "/room", 1});
 }
 
-NodeSet Planner::cramped(std::uint64_t coming_bytes) const {
+NodeSet Planner::cramped() const {
   NodeSet nodes;
+  std::map<NodeId, Vitals> running;
   for (const auto& [id, node] : mirror_.nodes) {
-    if (node.up && node.vitals.cramped(coming_bytes)) nodes.insert(id);
+    if (!node.up) continue;
+    running[id] = node.vitals;
+    if (node.vitals.cramped()) nodes.insert(id);
   }
+  // Earlier releases tell only of failed disks.
+  const auto in_doubt = [&](NodeId id) { return running.at(id).hidden_room || running.at(id).failed_disk; };
+  if (std::ranges::any_of(nodes, in_doubt) && fitness_of(view_, running).stores)
+    std::erase_if(nodes, in_doubt);
   return nodes;
 }
 
@@ -123,9 +138,7 @@ std::optional<Grounds> Grounds::if_overdue(const Planner& planner, const Control
 
 std::optional<Grounds> Grounds::if_room_lacks(const Context& context, ReplicaAudit& audit,
                                               const ControllerJob& job, Needs& needs) {
-  const ExtentId extents =
-      audit.with([&](Mirror& mirror) { return mirror.scan(mirror.subject_of(job.id).value_or("")).extents; });
-  const auto rooms = ask_each(context, nodes_in(needs), AskRoom(job.id, extents), kSilence);
+  const auto rooms = ask_room(context, audit, job, needs);
   audit.with([&](const Mirror& mirror) {
     std::erase_if(needs, [&](const auto& need) {
       const auto& [node, bytes] = need;
@@ -176,29 +189,44 @@ Result<> Jobs::end_deleted(const Grounds& grounds) {
   return {};
 }
 
-bool Jobs::may_make_room(std::uint64_t most_bytes) {
+std::vector<ControllerJob> Jobs::expendable(const Needs& needs) {
   const auto view = context_.view.get();
   return audit_.with([&](Mirror& mirror) {
-    if (mirror.deletions.empty() && mirror.pending.empty()) return false;
-    const Planner planner(mirror, *view, context_.runtime.now());
-    const NodeSet cramped = planner.cramped(most_bytes);
-    return !planner.expendable_on(cramped).empty() || !planner.idle_drafts_on(cramped).empty();
-  });
-}
-
-// The nodes are asked again after each version, so no more is given up than is needed.
-Result<> Jobs::make_room(Needs needs) {
-  const Time deadline = context_.runtime.now() + kMakeRoomTime;
-  const auto view = context_.view.get();
-  const std::vector<ControllerJob> jobs = audit_.with([&](Mirror& mirror) {
-    std::erase_if(needs, [&](const auto& need) {
-      return need.second == 0 && !mirror.node(need.first).vitals.cramped();
-    });
     const Planner planner(mirror, *view, context_.runtime.now());
     std::vector<ControllerJob> all = planner.expendable_on(nodes_in(needs));
     std::ranges::move(planner.idle_drafts_on(nodes_in(needs)), std::back_inserter(all));
     return all;
   });
+}
+
+Needs Jobs::freeable(Needs needs) {
+  const Time deadline = context_.runtime.now() + kMakeRoomTime;
+  Needs found;
+  for (const ControllerJob& job : expendable(needs)) {
+    if (needs.empty() || stopping_ || context_.runtime.now() >= deadline) break;
+    for (const auto& [node, room] : ask_room(context_, audit_, job, needs)) {
+      if (room.held_bytes > 0) found[node] += room.held_bytes;
+    }
+    std::erase_if(needs, [&](const auto& need) {
+      return found.contains(need.first) && found.at(need.first) >= need.second;
+    });
+  }
+  return found;
+}
+
+Result<> Jobs::make_room_on_cramped() {
+  const auto view = context_.view.get();
+  Needs none;
+  audit_.with([&](Mirror& mirror) {
+    for (const NodeId node : Planner(mirror, *view, context_.runtime.now()).cramped()) none[node] = 0;
+  });
+  return make_room(none);
+}
+
+// The nodes are asked again after each version, so no more is given up than is needed.
+Result<> Jobs::make_room(Needs needs) {
+  const Time deadline = context_.runtime.now() + kMakeRoomTime;
+  const std::vector<ControllerJob> jobs = expendable(needs);
   const auto may_go_on = [&] { return !stopping_ && context_.runtime.now() < deadline; };
   for (const ControllerJob& job : jobs) {
     // Callers take turns, or each would give up a version for the same want of room.

@@ -21,11 +21,8 @@ Result<> Jobs::run(const ControllerJob& job) {
     case ControllerJob::Kind::expire:
     case ControllerJob::Kind::abandon:
       return end_overdue(job);
-    case ControllerJob::Kind::make_room: {
-      Needs none;
-      for (const NodeId node : context_.view.get()->nodes()) none[node] = 0;
-      return make_room(none);
-    }
+    case ControllerJob::Kind::make_room:
+      return make_room_on_cramped();
     case ControllerJob::Kind::enrol:
       return enrol(job);
   }

@@ -46,8 +46,11 @@ class Jobs {
   Result<> end_deleted(const Grounds& grounds);
   // Drops the nodes that have room by now, and frees the version if it lies on any of the rest.
   Result<> give_up(const ControllerJob& expiry, Needs& needs);
-  // Whether anything could be given up on a node that lacks room for so much.
-  bool may_make_room(std::uint64_t most_bytes);
+  // The jobs that would give up what may lie on those nodes, in the order in which it gives way.
+  std::vector<ControllerJob> expendable(const Needs& needs);
+  // How many bytes that would free, by the nodes' word. It stops counting at their needs.
+  Needs freeable(Needs needs);
+  Result<> make_room_on_cramped();
   Result<> reclaim(const std::string& key);
   Result<> undo_abandonment(const Row<Garbage>& order);
   Result<> abandon_silent(const Grounds& grounds);

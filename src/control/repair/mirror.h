@@ -60,6 +60,7 @@ struct ScanState {
   std::shared_ptr<const catalog::Layout> target;  // Null unless a move is announced.
   bool rebalance = false;
   bool rebalance_refused = false;  // Since it was asked for, it has once found no room.
+  NodeSet sheds_from;              // Another version's repair has asked it to make room on these nodes.
   std::vector<NodeId> strays;
   Time placed;                              // When the layout or the move last changed.
   std::uint64_t serial = 0;                 // Its place in the order of audits.

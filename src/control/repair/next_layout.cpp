@@ -130,6 +130,7 @@ Layout Planner::stepped(Layout layout, const std::vector<Layout::Member>& member
   catalog::hand_over_in_lots(layout, leaving, limits.rations, avoided);
   catalog::remove_nodes(layout, leaving, avoided);
   for (const auto& [node, disks] : limits.emptied) catalog::hand_over(layout, node, disks, avoided);
+  catalog::shed(layout, limits.shed, avoided);
   catalog::set_copies(layout, copies, avoided);
   return layout;
 }

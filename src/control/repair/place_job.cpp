@@ -47,8 +47,7 @@ Result<> Jobs::Place::take_turn() {
   repairs_ = jobs_.live(holders_) != holders_ ||
              audit_.with([&](Mirror& mirror) { return mirror.scan(job_.subject).may_be_mended(); });
   const Result<> told = repairs_ ? stop_outdated_trims(census) : Result<>();
-  MT_TRY(make_room(census));
-  MT_TRY(choose_target(census));
+  MT_TRY(choose_target_making_room(census));
   if (stall_ && !stall_->reason.empty() && row_.value.wants_rebalance() &&
       row_.value.commit.is_current(job_.id))
     MT_TRY(drop_hopeless_rebalance());

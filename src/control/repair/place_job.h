@@ -21,7 +21,8 @@ class Jobs::Place {
 
   // These are in choose_target.cpp.
   catalog::Layout wanted();
-  Result<> make_room(Census& census);
+  // As the next. If no layout fits, deleted versions and idle drafts may give way.
+  Result<> choose_target_making_room(Census& census);
   // Sets `target_` to a layout whose nodes can take all that it gives them, and books the room. If there is
   // none, the version keeps its layout and `stall_` says why.
   Result<> choose_target(Census& census);
@@ -38,6 +39,16 @@ class Jobs::Place {
   // Makes `wanted` spare those nodes. False if nothing more can be tried.
   bool exclude(const NodeSet& nodes, const NodeSet& lacking);
   Stall explain_stall(const NodeSet& cramped);
+
+  // These are in shedding.cpp. Those that return whether they have found and booked a target leave `limits_`
+  // as it was if they have not.
+  // The `cramped` nodes hand over at least the `lots`, and as many of their copies as they must take.
+  Result<bool> shed(Census& census, const NodeSet& answered, const NodeSet& cramped, catalog::Rations lots);
+  Result<bool> shed_as_announced(Census& census, const NodeSet& answered);
+  Result<bool> shed_as_asked(Census& census, const NodeSet& answered);
+  void ask_another_to_shed(const NodeSet& cramped);
+  // Whether nodes that are not avoided gain extents, and would all still have a tenth of their space free.
+  bool uses_ample_room(const Copies::Demand& demand);
 
   Result<> take_turn();
   Result<> stop_outdated_trims(Census& census);

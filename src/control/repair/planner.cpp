@@ -80,7 +80,8 @@ bool Planner::needs_placing(const ScanState& scan) {
   if (first) moves->second = wanted(*scan.layout, moves->first.second, {}) != *scan.layout;
   const auto refillable = [&](const auto& missing) { return mirror_.node(missing.first).up; };
   const bool cancels = scan.target && !awaits_holder(scan);
-  return moves->second || cancels || std::ranges::any_of(scan.missing, refillable);
+  return moves->second || cancels || !scan.sheds_from.empty() ||
+         std::ranges::any_of(scan.missing, refillable);
 }
 
 bool Planner::plan_scan(const std::string& name, ScanState& scan, std::vector<ControllerJob>& jobs) {

@@ -64,6 +64,7 @@ class Planner {
     std::map<NodeId, catalog::Layout::DiskSet> emptied;  // These hand the extents of those disks over.
     bool refills = false;                                // The above make up for copies that are missing.
     catalog::Rations rations;  // These can take only a part of their share from the nodes that leave.
+    catalog::Rations shed;     // These hand over so many lots of their own copies, to make room for others.
   };
 
   // The planner holds the mirror's lock, so it looks at no more subjects than this in one tick.
@@ -94,8 +95,9 @@ class Planner {
   [[nodiscard]] std::vector<ControllerJob> expendable_on(const NodeSet& nodes) const;
   // The jobs that would abandon the idle drafts which may have extents on the nodes, the longest idle first.
   [[nodiscard]] std::vector<ControllerJob> idle_drafts_on(const NodeSet& nodes) const;
-  // The nodes that are up and short of room, if each is to be sent that much.
-  [[nodiscard]] NodeSet cramped(std::uint64_t coming_bytes = 0) const;
+  // The nodes that are up and short of room. One with a disk out of use may only seem so, and counts only if
+  // no scan can be stored meanwhile.
+  [[nodiscard]] NodeSet cramped() const;
 
   [[nodiscard]] const NodeSet& down() const { return down_; }
 

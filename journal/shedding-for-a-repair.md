@@ -1,0 +1,29 @@
+# Shedding for a repair
+
+## The problem
+
+When one node has nearly all the room, the extents whose last copy is there can only go to cramped nodes. Those have other extents that the roomy node could take.
+
+## The options
+
+| Option | Why not, or why |
+|---|---|
+| Let repair use up the room for ingests | It is 2%, and on five nodes each needs 8% |
+| Switch layouts first, and count the old copies as spares | Clients look for spares only as a last resort, so a move would leave extents fewer copies in reach |
+| A step that moves only the copies whose twins are not on the roomy node | It would work on nodes that have no room at all. But it is a new layout format, which would end the way back |
+| Only the scan under repair hands copies over | Built first. It left 1 of 60 small scans stalled, and up to 4 of 12 larger ones. A cube's first copies are all on one node, so a scan whose cube is on the roomy node has nothing to hand over |
+| That, and a stalled repair asks another scan | Chosen |
+
+## The rule
+
+To *shed* is to hand some of 64 lots of a node's copies over while it stays a member. It is the `hand_over` step that earlier releases read, with its own range of salts, so that it is never taken back.
+A repair sheds only after whole shares and [rations](rationing-a-repair.md) have failed. Each cramped node sheds until it frees as many extents as it must take. If that fails too, one other scan is drawn by lot and sheds up to half of its copies on those nodes.
+
+What is shed is freed only after the grace period, so until then the node uses its room for ingests. It needs some room in any case: a shed copy whose twin is on the roomy node goes to another cramped one.
+
+Shedding ends, because each such move must give extents to nodes that still have a tenth free afterwards, and those are never asked to shed (`RepairEnds.OrMovesNothingMoreIfTheRoomIsInTheWrongRack`).
+
+## What it gains
+
+We simulated 38 clusters of 4 to 9 nodes and 4 to 23 scans, in which all nodes but one had 2% to 14% more room than they used. After a loss, 25 had not ended within 15 minutes without shedding, and 1 with it, which had one scan left. The most that was copied was 2.2 times the lost node's share.
+Ten more clusters had two racks, with the room in the wrong one. They stall as before, and copy nothing further.

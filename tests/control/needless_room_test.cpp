@@ -1,0 +1,98 @@
+// Deleted versions and idle drafts give way only for room that is known to lack, and that would be used.
+#include "catalog/layout_changes.h"
+#include "control/repair/mirror.h"
+#include "edits.h"
+
+namespace microtome::sim {
+namespace {
+
+std::size_t stored_on(const Machine& machine) {
+  std::size_t extents = 0;
+  for (const auto& [id, held] : machine.disks.extents) extents += held.size();
+  return extents;
+}
+
+// Stores a large scan, and removes a small one whose grace period then passes.
+void keep_one_and_remove_one(Stage& stage) {
+  EXPECT_TRUE(ingest_with(stage, "kept", {.volume = {.dims = {300, 300, 300}}}));
+  EXPECT_TRUE(ingest_with(stage, "removed", {.volume = {.dims = {90, 90, 90}}}));
+  EXPECT_TRUE(stage.directory().remove("removed"));
+  stage.clock.sleep(100s);
+}
+
+// Gives it so many percent more room than it uses.
+void leave_room(Machine& machine, std::size_t percent) {
+  machine.ailments.capacity = stored_on(machine) * (100 + percent) / 100;
+}
+
+TEST(NeedlessRoom, IsNotMadeForARepairOrADrainThatOtherNodesCanTake) {
+  for (const bool drains : {false, true}) {
+    play_keeping([&](Stage& stage) {
+      keep_one_and_remove_one(stage);
+      leave_room(stage.world.machines[0], 18);
+      stage.clock.sleep(3s);
+      if (drains) {
+        EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", 4}, {"duty", "draining"}}));
+      } else {
+        stage.world.kill(4);
+      }
+      stage.clock.sleep(200s);
+      EXPECT_EQ(stage.status().at("under_replicated"), 0);
+      EXPECT_FALSE(control::names_node(stage.directory().open("kept").value().layout, 4));
+      EXPECT_EQ(deleted(stage, "removed"), Versions{1});
+    });
+  }
+}
+
+TEST(NeedlessRoom, NorForADrainThatWouldNotFitEvenThen) {
+  play_keeping([](Stage& stage) {
+    keep_one_and_remove_one(stage);
+    for (auto& [node, machine] : stage.world.machines) leave_room(machine, 17);
+    stage.clock.sleep(3s);
+    EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", 4}, {"duty", "draining"}}));
+    stage.clock.sleep(200s);
+    EXPECT_EQ(stage.status().at("repair").at("without_room"), 1);
+    EXPECT_EQ(deleted(stage, "removed"), Versions{1});
+  });
+}
+
+// Each node has room for its share, but not beside what it must leave for ingests.
+TEST(NeedlessRoom, IsNotTheRoomThatAMoveLeavesForIngests) {
+  play_keeping([](Stage& stage) {
+    keep_one_and_remove_one(stage);
+    const catalog::ScanRecord record = stage.directory().open("kept").value();
+    catalog::Layout next = record.layout;
+    catalog::remove_nodes(next, std::array{NodeId{4}}, {});
+    for (auto& [node, machine] : stage.world.machines) {
+      if (node == 4) continue;
+      const std::size_t gain =
+          record.placement(next)->share({&node, 1}).size() - machine.disks.extents.at(record.id()).size();
+      machine.ailments.capacity = stored_on(machine) + gain + 1;
+    }
+    stage.clock.sleep(3s);
+    EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", 4}, {"duty", "draining"}}));
+    stage.clock.sleep(200s);
+    EXPECT_EQ(stored_on(stage.world.machines[4]), 0);
+  });
+}
+
+// A full disk is ordinary on a node that was given a larger one.
+TEST(NeedlessRoom, IsNotMadeOnAFullDiskWhileAnotherOfItsNodeIsOutOfUse) {
+  play_keeping([&](Stage& stage) {
+    keep_one_and_remove_one(stage);
+    const auto lose_roomy_disk = [&](NodeId node) {
+      Machine& machine = stage.world.machines[node];
+      leave_room(machine, 0);
+      machine.ailments.absent_disks = 1;
+    };
+    lose_roomy_disk(0);
+    stage.clock.sleep(200s);
+    EXPECT_EQ(deleted(stage, "removed"), Versions{1});
+    for (const NodeId node : {1, 2, 3}) lose_roomy_disk(node);
+    stage.clock.sleep(10s);
+    EXPECT_EQ(deleted(stage, "removed"), Versions{}) << "or no scan could be stored";
+  });
+}
+
+}  // namespace
+}  // namespace microtome::sim
