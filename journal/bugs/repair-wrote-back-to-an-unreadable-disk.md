@@ -13,5 +13,5 @@ A limit on all flaws was rejected: one scratch, or one overwritten file, would r
 
 **Test.** `Damage.ADiskThatLosesItsRepairsIsNoLongerWritten` failed before the fix.
 
-**Cost.** The weight is kept in memory, so after a restart the disk is written again until it has lost another repair. A repair that nobody reads is found bad only by
+**Cost.** The weight was at first kept only in memory, which [a restart undid](a-restart-put-a-bad-disk-back-in-use.md). A repair that nobody reads is found bad only by
 the next retry of the old copy, or by the scrub.

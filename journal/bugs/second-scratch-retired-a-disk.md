@@ -9,4 +9,4 @@ The disk became `read-only`. With three copies on three disks, repair was then s
 
 **Test.** `Damage.ARepairThatTheScrubHasReadBackIsAsAnyOtherData` failed before the fix.
 
-**Cost.** None. Damage to eight of its extents before the scrub comes by still retires the disk until the node restarts, since nothing tells that from a failed repair.
+**Cost.** None. Damage to eight of its extents before the scrub comes by still retires the disk, since nothing tells that from a failed repair.

@@ -11,6 +11,9 @@ constexpr std::size_t kMostSavedFlaws = 100'000;  // So many fit in a note. The 
 
 using FlawsByFile = std::map<std::string, std::vector<Part>>;
 
+// Earlier releases pass over a key that names no segment, and need every value to be a list of pairs.
+std::string repairs_key(const std::string& file) { return file + " repairs"; }
+
 }  // namespace
 
 Draft::~Draft() {
@@ -219,18 +222,22 @@ std::vector<Result<Note>> Disk::read_notes(std::span<const Path> paths) {
   return notes;
 }
 
+// They are saved on a disk that loses its repairs too, or the next process would write to it again.
 bool Disk::flaws_unsaved() const {
-  return changeable() && saved_flaws_ != context_.inventory.flaws_revision(number_);
+  return state_by_calls() <= State::full && saved_flaws_ != context_.inventory.flaws_revision(number_);
 }
 
 void Disk::save_flaws() {
   const std::uint64_t revision = context_.inventory.flaws_revision(number_);
   FlawsByFile saved;
   std::size_t left = kMostSavedFlaws;
-  for (auto& [name, parts] : context_.inventory.flaws(number_)) {
+  for (auto& [name, flaws] : context_.inventory.flaws(number_)) {
+    auto& [parts, repairs] = flaws;
     parts.resize(std::min(parts.size(), left));
     left -= parts.size();
-    if (!parts.empty()) saved[name.text()] = std::move(parts);
+    if (parts.empty()) continue;
+    saved[name.text()] = std::move(parts);
+    if (repairs > 0) saved[repairs_key(name.text())] = {{0, repairs}};
   }
   const Path path = root_ / kFlawsFile;
   const auto outcome =
@@ -245,8 +252,12 @@ Flaws Disk::load_flaws() {
     return decode<FlawsByFile>(MT_TRY(parse_json(MT_TRY(read_note(root_ / kFlawsFile)).value)));
   };
   Flaws flaws;
-  for (auto& [file, parts] : load().value_or(FlawsByFile())) {
-    if (const auto name = SegmentName::parse(file)) flaws[*name] = std::move(parts);
+  const FlawsByFile saved = load().value_or(FlawsByFile());
+  for (const auto& [file, parts] : saved) {
+    const auto name = SegmentName::parse(file);
+    if (!name) continue;
+    const auto repairs = saved.find(repairs_key(file));
+    flaws[*name] = {parts, repairs == saved.end() || repairs->second.empty() ? 0 : repairs->second[0].second};
   }
   return flaws;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <random>
+#include <ranges>
 
 #include "store/file_system.h"
 
@@ -180,7 +181,9 @@ Flaws Inventory::flaws(std::uint32_t disk) const {
   Flaws all;
   for (const SegmentPtr& segment : flawed(disk)) {
     const std::lock_guard flaws_lock(segment->mutex_);
-    for (const auto& [part, flaw] : segment->flaws_) all[segment->name].push_back(part);
+    if (segment->flaws_.empty()) continue;
+    const auto parts = segment->flaws_ | std::views::keys;
+    all[segment->name] = {{parts.begin(), parts.end()}, segment->repairs_};
   }
   return all;
 }
@@ -210,11 +213,13 @@ void Inventory::note_file_stamp(Segment& segment, std::uint64_t stamp) {
 void Inventory::recall(std::uint32_t disk, const Flaws& flaws) {
   const Time then = Clock::now() - kLeastBetweenReads;
   const std::lock_guard lock(mutex_);
-  for (const auto& [name, parts] : flaws) {
+  for (const auto& [name, seen] : flaws) {
     const SegmentPtr segment = find_locked(disk, name);
     if (!segment) continue;
     const std::lock_guard flaws_lock(segment->mutex_);
-    for (const Part& part : parts) segment->flaws_.try_emplace(part, then, then, then);
+    for (const Part& part : seen.parts) segment->flaws_.try_emplace(part, then, then, then);
+    segment->repairs_ = std::max(segment->repairs_, seen.repairs);
+    count_relapses_locked(*segment, segment->flaws_.size());
     segment->flawed_ = true;
     segment->retry_at_ = then;
     in_doubt_.insert(segment);

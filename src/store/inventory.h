@@ -29,8 +29,11 @@ enum class Condition : std::uint8_t {
 using Part = std::pair<std::uint64_t, ExtentId>;
 inline constexpr Part kIndexPart{~std::uint64_t{0}, ~ExtentId{0}};
 
-// The parts whose last read failed, or gave bytes that fail their checksum.
-using Flaws = std::map<SegmentName, std::vector<Part>>;
+struct SegmentFlaws {
+  std::vector<Part> parts;    // Those whose last read failed, or gave bytes that fail their checksum.
+  std::uint32_t repairs = 0;  // See Segment::repairs_.
+};
+using Flaws = std::map<SegmentName, SegmentFlaws>;
 
 struct RecoveredIndex;
 

@@ -142,6 +142,22 @@ TEST_F(Damage, ADiskThatLosesItsRepairsIsNoLongerWritten) {
   EXPECT_EQ(store->extents(1), all);
 }
 
+TEST_F(Damage, NorIsItAfterAnOutageOrARestart) {
+  ASSERT_TRUE(put(*store, 1, all));
+  spoil_and_repair();
+  spoil_and_repair();
+  EXPECT_EQ(state(1), "read-only");
+  files->fail_looks("b", EIO);
+  EXPECT_EQ(state(1), "failed");
+  files->fail_looks("b", 0);
+  EXPECT_TRUE(eventually([&] { return state(1) != "failed"; }));
+  EXPECT_EQ(state(1), "read-only");
+  restart();
+  EXPECT_EQ(state(1), "read-only");
+  ASSERT_TRUE(put(*store, 2, all));
+  EXPECT_EQ(paths("b/segments").size(), 2);
+}
+
 TEST_F(Damage, ARepairThatTheScrubHasReadBackIsAsAnyOtherData) {
   restart_and_scrub();
   const auto& passes = metrics::number("scrub_passes_total", "");
