@@ -16,8 +16,8 @@
 
 namespace microtome::catalog {
 
-// How long each step of an ingest waits for the catalog. It outlasts 30 s without a leader, and the election.
-inline constexpr Duration kIngestPatience = 40s;
+// How long each step of an ingest waits for the catalog, or for nodes that it needs.
+inline constexpr Duration kIngestPatience = 60s;
 
 inline Error cluster_is_silent() { return {Code::unavailable, "the cluster did not answer in time"}; }
 

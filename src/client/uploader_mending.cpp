@@ -11,8 +11,7 @@ namespace {
 
 constexpr int kMostFruitlessFills = 3;
 constexpr int kMostReturns = 3;  // A node that answers but keeps failing, as with full disks, stays dropped.
-constexpr Duration kRestartPatience = 60s;  // For a node without which the ingest cannot go on.
-constexpr Duration kRedialPatience = 5s;    // For the other nodes to reach it, once it is back.
+constexpr Duration kRedialPatience = 5s;  // For the other nodes to reach it, once it is back.
 
 // Whether the error would be the same at any node.
 bool ends_ingest(const Error& error) {
@@ -176,7 +175,7 @@ Result<> Uploader::top_up(std::vector<Placed> placed, const std::stop_token& sto
       return link.failed && !link.answers && (link.has_sealed || !target);
     };
     if (std::ranges::any_of(links_, awaited))
-      hope_ends = std::min(Clock::now() + kRedialPatience, progressed + kRestartPatience);
+      hope_ends = std::min(Clock::now() + kRedialPatience, progressed + catalog::kIngestPatience);
     const Round round = target ? MT_TRY(fill(placed, *target, stop)) : Round{};
     if (!round.all_answered) continue;  // Another node has failed.
     if (target && round.short_nodes.empty()) {

@@ -56,6 +56,19 @@ TEST(Drafts, OutlastSilenceAndARestartUntilTheirTimeIsUp) {
   });
 }
 
+TEST(Drafts, AnIngestWaitsAMinuteForNodesThatItNeeds) {
+  play(3, [](Stage& stage) {
+    stage.start_all();
+    EXPECT_TRUE(stage.directory().call("cluster.settings", {{"copies", 3}}));
+    stage.world.kill(2);
+    stage.clock.sleep(10s);
+    const Time start = stage.clock.now();
+    EXPECT_EQ(code_of(begin(stage)), Code::unavailable);
+    EXPECT_GE(stage.clock.now() - start, 58s);
+    EXPECT_LE(stage.clock.now() - start, 65s);
+  });
+}
+
 TEST(Drafts, TheShareThatWouldHaveBeenLastLearnsOfAnExpiry) {
   play(4, [](Stage& stage) {
     stage.start_all();
