@@ -4,6 +4,8 @@
 
 **Cause.** An array names no space, and that is stored as the scanner's.
 
-**Open.** Leaving the warning out for equal grids, as the viewer does, would also silence it for a file that does name the scanner. Telling the two apart needs a new stored value. `correct(name, affine=..., space=...)` ends the warning.
+**Fix.** There is no warning if the two scans share a grid, and one came from an input that names no space. Only DICOM and NIfTI name the scanner's. The stored `source` tells, so scans of earlier releases are mended too. A first look had taken a new stored value to be necessary.
 
-**Test.** `test_a_mask_that_takes_its_scans_affine_is_no_stranger` is expected to fail.
+**Test.** `test_a_mask_that_takes_its_scans_affine_is_no_stranger` was an expected failure.
+
+**Cost.** An array that really is in the scanner's space, on exactly the grid of a scan in another, gets no warning. A crop or a resampled array still gets one under `like`.

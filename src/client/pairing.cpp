@@ -15,6 +15,11 @@ Lattice comparable(const Volume& volume, const Volume& other) {
   return lattice;
 }
 
+// Of the inputs that have an affine, only these say that it is in the scanner's space.
+bool names_its_space(const Volume& volume) {
+  return volume.space || volume.source.starts_with("DICOM") || volume.source.starts_with("NIfTI");
+}
+
 }  // namespace
 
 bool share_grid(const Volume& a, const Volume& b) {
@@ -42,6 +47,9 @@ std::optional<std::string> pairing_doubt(const ScanInfo& a, const ScanInfo& b) {
   const std::string second = b.volume.space.value_or("scanner");
   // NIfTI's "aligned" does not say to what.
   if (!a.volume.affine || !b.volume.affine || first == second || first == "aligned" || second == "aligned")
+    return std::nullopt;
+  // A mask that was given its scan's affine is in that scan's space.
+  if (!(names_its_space(a.volume) && names_its_space(b.volume)) && share_grid(a.volume, b.volume))
     return std::nullopt;
   return "the two scans' coordinates are in different spaces";
 }

@@ -19,10 +19,13 @@ def cluster(start_module_cluster):
 
 
 @pytest.fixture(scope="module")
-def clients(cluster):
+def clients(cluster, tmp_path_factory):
     gateway = Gateway.of(cluster)
     with mt.connect(cluster.dir) as client, mt.connect(gateway.url, token=gateway.token) as remote:
-        client.ingest("ct", MASK, affine=np.eye(4), tags=TAGS)
+        client.ingest("array", MASK, affine=np.eye(4))
+        file = tmp_path_factory.mktemp("ct") / "ct.nii"  # Unlike an array, it names the scanner's space.
+        client.export("array", file)
+        client.ingest("ct", file, tags=TAGS)
         yield client, remote
 
 
@@ -58,9 +61,6 @@ def test_a_stranger_is_served_with_a_warning(cluster, clients, tmp_path, tags, s
     assert all(doubt in text if doubt else not text for text in said), said
 
 
-@pytest.mark.xfail(
-    strict=True, raises=mt.DoubtWarning, reason="an array names no space, which is stored as the scanner's"
-)
 def test_a_mask_that_takes_its_scans_affine_is_no_stranger(clients):
     client = clients[0]
     client.ingest("atlas", MASK, affine=np.eye(4))
@@ -69,6 +69,9 @@ def test_a_mask_that_takes_its_scans_affine_is_no_stranger(clients):
     with warnings.catch_warnings():
         warnings.simplefilter("error")
         client.stats("atlas", labels="drawn")
+    client.ingest("elsewhere", MASK, affine=np.diag([2, 2, 2, 1]))
+    with pytest.warns(mt.DoubtWarning, match="different spaces"):
+        client.open("elsewhere").slice(like="atlas")
 
 
 def test_labels_with_another_spacing_or_origin_are_refused(clients, tmp_path):
