@@ -17,6 +17,8 @@ namespace {
 
 using Losses = std::vector<std::string>;
 
+bool is_dicom(const Volume& volume) { return volume.source.starts_with("DICOM"); }
+
 // Each of these copies from `old` what `volume` does not state, and returns what would otherwise be lost.
 
 Losses keep_scaling(const Volume& old, const StatedDefaults& stated, Volume& volume) {
@@ -75,6 +77,13 @@ Losses keep_labels(const Volume& old, const StatedDefaults& stated, Volume& volu
   return {fmt::format("labels flag of {}", old.labels)};
 }
 
+// Most formats cannot say that their values are shown inverted.
+Losses lost_polarity(const Volume& old, const Volume& volume) {
+  const bool lost = old.inverted && !volume.inverted && !is_dicom(volume) && !volume.labels &&
+                    volume.type != VoxelType::rgb8;
+  return lost ? Losses{"inverted display"} : Losses();
+}
+
 // Those attributes that neither a DICOM file nor an import gave the scan, and that are not stated again.
 Losses lost_tags(const Attributes& old, const Attributes& given, const Attributes& tags) {
   constexpr std::array<std::string_view, 13> kOfFiles{
@@ -107,7 +116,7 @@ Result<bool> names_same_patient(catalog::Directory& directory, const ScanInfo& g
 StatedDefaults stated_by(const Volume& volume, const IngestOptions& options) {
   StatedDefaults stated = options.stated;
   if (!stated.attributes) return stated;
-  const bool dicom = volume.source.starts_with("DICOM");
+  const bool dicom = is_dicom(volume);
   const bool scaled = dicom || volume.slope != 1 || volume.intercept != 0;
   stated.labels |= dicom && options.metadata != Metadata::keep;
   stated.slope |= scaled;
@@ -131,6 +140,7 @@ Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const Inge
   const bool inherits = keep || !options.stated.attributes;
   for (const Losses& more :
        {grid, keep_space(old, volume), keep_labels(old, stated, volume),
+        inherits ? Losses() : lost_polarity(old, volume),
         inherits ? Losses() : lost_tags(current.attributes, given.attributes, options.tags)})
     all.insert(all.end(), more.begin(), more.end());
 
@@ -161,7 +171,7 @@ Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const Inge
   if (volume.labels == old.labels &&
       (keep ? volume.type != VoxelType::rgb8 : same_scaling && volume.type == old.type)) {
     if (!volume.unit) volume.unit = old.unit;
-    volume.inverted |= old.inverted;
+    if (!is_dicom(volume)) volume.inverted |= old.inverted;
     if (keep && same_scaling && !volume.window) volume.window = old.window;
   }
   Attributes inherited = current.attributes;

@@ -28,6 +28,23 @@ IngestOptions with(Metadata metadata, StatedDefaults stated = {}) {
   return options;
 }
 
+TEST(Replacement, AFileNeitherLosesAPolarityUnaskedNorGainsOneAgainstItsOwn) {
+  ScanInfo negative = scan_with(0);
+  negative.volume.inverted = true;
+  const auto replace = [&](const char* source, Metadata metadata) {
+    ScanInfo given = scan_with(0);
+    given.volume.source = source;
+    IngestOptions options = with(metadata);
+    note_what_file_states(given.volume, options);
+    return in_place_of(negative, given, options);
+  };
+  EXPECT_FALSE(replace("NRRD", Metadata::refuse_loss));
+  EXPECT_TRUE(replace("NRRD", Metadata::keep).value().volume.inverted);
+  EXPECT_TRUE(replace("raw file", Metadata::refuse_loss).value().volume.inverted);
+  for (const Metadata metadata : {Metadata::refuse_loss, Metadata::keep})
+    EXPECT_FALSE(replace("DICOM CR", metadata).value().volume.inverted);
+}
+
 TEST(Replacement, NamesOrKeepsExactlyWhatWouldBeLost) {
   for (unsigned had = 0; had <= kAllFacts; ++had) {
     for (unsigned given = 0; given <= kAllFacts; ++given) {
