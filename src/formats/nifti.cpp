@@ -4,6 +4,7 @@
 #include "base/checksum.h"
 #include "base/json.h"
 #include "formats/dense.h"
+#include "formats/exported_values.h"
 #include "formats/nifti_forms.h"
 #include "formats/spacing.h"
 #include "formats/text.h"
@@ -15,8 +16,6 @@ namespace {
 constexpr std::int32_t kNifti1Bytes = sizeof(nifti_1_header);
 constexpr std::int32_t kNifti2Bytes = sizeof(nifti_2_header);
 static_assert(kNifti1Bytes == 348 && kNifti2Bytes == 540);
-constexpr std::string_view kValuesWereChanged =
-    "the values were changed after the export, whose unit and polarity were dropped";
 
 Encoding encoding_of(const Path& path) {
   // A bare .img may start with any bytes at all.
@@ -204,7 +203,7 @@ void restore(const Volume& own, const Header& header, Reader& reader) {
     const auto window = volume.window;
     restore_values(own, reader);
     if (was.cal_min != header.cal_min || was.cal_max != header.cal_max) volume.window = window;
-  } else if (own.inverted || own.unit) {
+  } else if (has_meaning(own)) {
     volume.doubts.emplace_back(kValuesWereChanged);
   }
   const bool by_sform = !volume.affine || places_alike(Lattice::of(volume),
@@ -219,34 +218,8 @@ void restore(const Volume& own, const Header& header, Reader& reader) {
   }
 }
 
-// Tools also save derived values under the header of their input, so a unit or a polarity that was restored
-// holds only for the voxels that were exported. This takes a pass over them.
-Result<> check_meaning(const Opening& opening, const Exported& exported, Reader& reader) {
-  constexpr std::size_t kBatchBytes = 4 * kMiB;
-  Volume& volume = reader.volume;
-  if (!volume.unit && !volume.inverted) return {};
-  if (!exported.voxels_crc32) {
-    volume.doubts.emplace_back(
-        "the export has no checksum, so its unit and polarity may be those of other values");
-    return {};
-  }
-  const Dims& dims = volume.dims;
-  const std::size_t width = sample_bytes(reader.sample);
-  const Dims least = reader.access == Access::any_box ? Dims{1, 1, 1} : Dims{dims[0], dims[1], 1};
-  const Dims batch = grown(least, dims, std::min(kBatchBytes, opening.options.memory_bytes) / width);
-  std::uint32_t crc = 0;
-  Bytes voxels;
-  MT_TRY(for_each_box({{}, dims}, batch, [&](const Box& box) -> Result<> {
-    voxels.resize(box.voxels() * width);
-    MT_TRY(reader.read(box, voxels.span()));
-    crc = crc32(voxels.view(), crc);
-    return {};
-  }));
-  if (crc == exported.voxels_crc32) return {};
-  volume.unit.reset();
-  volume.inverted = false;
-  volume.doubts.emplace_back(kValuesWereChanged);
-  return {};
+std::uint64_t add_crc32(std::uint64_t before, ByteView voxels, std::size_t /*width*/) {
+  return crc32(voxels, static_cast<std::uint32_t>(before));
 }
 
 template <class Header>
@@ -299,7 +272,7 @@ Result<Reader> open_with(const Opening& opening, const Header& header, bool big_
         read_from_stream(reader, [data, end] { return open_stream(data, 0, Encoding::gzip, end); }, layout));
   }
   if (alpha && reader.sample == Sample::uint32) drop_alpha(path, reader);
-  if (own) MT_TRY(check_meaning(opening, *own, reader));
+  if (own) MT_TRY(check_meaning(opening, own->voxels_crc32, add_crc32, reader));
   return reader;
 }
 

@@ -77,3 +77,23 @@ def test_a_nrrd_export_keeps_stored_values_apart(cluster, tmp_path):
     header, body = (tmp_path / "kelvin.nrrd").read_bytes().split(b"\n\n", 1)
     real = np.frombuffer(body, "<f8" if b"type: double" in header else "<f4").astype(float)
     assert np.array_equal(np.rint((real - 310) / 1e-5), stored.ravel())
+
+
+def test_values_written_into_a_zarr_export_do_not_silently_get_its_unit(cluster, tmp_path):
+    ramp, folder = np.arange(70 * 9 * 9, dtype="f4").reshape(70, 9, 9), tmp_path / "activity.zarr"
+    turned = np.diag([-1.0, 1, 1, 1])[:, [2, 0, 1, 3]]
+    with mt.connect(cluster.dir) as client:
+        for name, values in ("activity", ramp), ("uptake", ramp / 5000):
+            client.ingest(name, values, unit="Bq/ml", affine=turned)
+            client.export(name, tmp_path / f"{name}.zarr")
+        client.export("activity", tmp_path / "box.zarr", size=(9, 9, 4))
+
+    def unit_and_doubts(path):
+        info = cluster.json("ingest", path, "--dry-run")
+        return info["unit"], len(info["doubts"])
+
+    assert unit_and_doubts(folder) == unit_and_doubts(tmp_path / "box.zarr") == ("Bq/ml", 0)
+    (tmp_path / "uptake.zarr/0/0/1/0").replace(folder / "0/0/1/0")
+    assert unit_and_doubts(folder) == (None, 1)
+    (folder / "0/.zattrs").write_text('{"units": "g/ml"}')
+    assert unit_and_doubts(folder) == ("g/ml", 0)

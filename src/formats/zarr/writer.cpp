@@ -4,7 +4,7 @@
 #include <atomic>
 
 #include "formats/draft.h"
-#include "formats/reader.h"
+#include "formats/exported_values.h"
 #include "formats/zarr/earlier.h"
 #include "formats/zarr/image.h"
 
@@ -20,7 +20,9 @@ class ZarrSink final : public Sink {
       : draft_(std::move(draft)),
         image_(scan, kChunkSide, as_stored),
         levels_(scan.levels),
-        as_stored_(as_stored) {}
+        as_stored_(as_stored),
+        width_(voxel_bytes(scan.volume.type)),
+        sums_values_(!as_stored && has_meaning(scan.volume)) {}
 
   [[nodiscard]] Access access() const override { return Access::any_box; }
   [[nodiscard]] Dims alignment() const override { return {kChunkSide, kChunkSide, kChunkSide}; }
@@ -29,6 +31,7 @@ class ZarrSink final : public Sink {
 
   // Blank chunks are written too, so that an absent one always means an incomplete copy.
   Result<> write(std::uint32_t level, const Box& box, ByteView voxels) override {
+    if (sums_values_ && level == 0) values_sum_ += add_unordered(0, voxels, width_);
     return image_.encode(level, box, voxels, [&](const std::string& index, const Bytes& chunk) {
       return put(fmt::format("{}/{}", level, index), chunk.view());
     });
@@ -45,6 +48,8 @@ class ZarrSink final : public Sink {
     }
     MT_TRY(put(".zgroup", bytes_of(R"({"zarr_format": 2})")));
     Json attributes = image_.attributes_v2();
+    // As text, since many tools would round so large a number.
+    if (sums_values_) attributes["microtome"]["values_sum"] = std::to_string(values_sum_.load());
     zarr::add_digest(attributes, digest_);
     MT_TRY(draft_.put(".zattrs", bytes_of(dump(attributes))));
     // Folders may have been added meanwhile.
@@ -62,6 +67,9 @@ class ZarrSink final : public Sink {
   zarr::Image image_;
   std::uint32_t levels_;
   bool as_stored_;
+  std::size_t width_;
+  bool sums_values_;  // A backup's copy may be written in several runs, and has a checksum beside it.
+  std::atomic<std::uint64_t> values_sum_ = 0;
   std::atomic<std::uint64_t> digest_ = 0;
 };
 

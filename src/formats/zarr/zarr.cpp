@@ -3,6 +3,7 @@
 
 #include "formats/chunks/absent.h"
 #include "formats/chunks/axes.h"
+#include "formats/exported_values.h"
 #include "formats/text.h"
 #include "formats/zarr/metadata.h"
 
@@ -166,6 +167,18 @@ Result<> check_no_scaling_lost(const Path& folder, const Json& attributes, const
       exported->slope, exported->intercept);
 }
 
+// A unit that the array states itself is not the export's, and holds whatever the values are.
+Result<> check_own_values(const Opening& opening, const Json& attributes, const Json& of_array,
+                          Reader& reader) {
+  const std::string sum =
+      decode<std::string>(attributes["microtome"].value("values_sum", Json())).value_or("");
+  std::optional<std::string> stated;
+  if (of_array.contains("units")) stated.swap(reader.volume.unit);
+  MT_TRY(check_meaning(opening, parse_number<std::uint64_t>(sum), add_unordered, reader));
+  if (stated) reader.volume.unit = stated;
+  return {};
+}
+
 Result<Reader> open_image(const Opening& opening, const Path& folder) {
   for (const char* name : {".zattrs", "zarr.json"}) opening.watch.add(folder / name);
   const Json attributes = MT_TRY(attributes_of(folder));
@@ -211,6 +224,8 @@ Result<Reader> open_image(const Opening& opening, const Path& folder) {
   MT_TRY(chunks::check_chunks(opening, view, std::span(levels).subspan(levels.empty() ? 0 : 1),
                               own.has_value(), volume));
   MT_TRY(chunks::read_view(opening, std::move(view), reader));
+  if (own && sample_of(own->type) == reader.sample)
+    MT_TRY(check_own_values(opening, attributes, of_array, reader));
   return reader;
 }
 
