@@ -56,9 +56,9 @@ std::optional<double> millimetres_in(std::string_view unit_name) {
       {"m meter metre", 1000},
       {"cm centimeter centimetre", 10},
       {"mm millimeter millimetre", 1},
-      {"um \u00B5m \u03BCm \xB5m \\u00b5m micron micrometer micrometre", 1e-3},
+      {"um \u00B5m \u03BCm \xB5m \\u00b5m \\u03bcm micron micrometer micrometre", 1e-3},
       {"nm nanometer nanometre", 1e-6},
-      {"angstrom \u00C5 \\u00c5", 1e-7},
+      {"angstrom \u00C5 \u212B \\u00c5 \\u212b", 1e-7},
       {"pm picometer picometre", 1e-9},
       {"in inch inche", 25.4},
   }};

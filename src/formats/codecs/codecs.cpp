@@ -24,18 +24,24 @@ bool unpack_segment(ByteView segment, std::size_t count, std::size_t stride, std
   return true;
 }
 
-// What follows the length of the frame header, or nothing.
-ByteReader jpeg_frame(ByteView jpeg) {
+struct JpegFrame {
+  ByteReader header{{}};  // What follows its length. Empty if there is none.
+  bool lossless = false;
+};
+
+Result<JpegFrame> jpeg_frame(ByteView jpeg) {
   ByteReader in(jpeg);
   while (in.get<std::uint8_t>() == 0xFF) {
     auto marker = in.get<std::uint8_t>();
     while (marker == 0xFF) marker = in.get<std::uint8_t>();
     if (marker == 0xD8) continue;
     const std::size_t length = std::byteswap(in.get<std::uint16_t>());
-    if (marker >= 0xC0 && marker <= 0xC3) return in;
+    if (marker >= 0xC0 && marker <= 0xC3) return JpegFrame{in, marker == 0xC3};
+    if (marker >= 0xC5 && marker <= 0xCF && marker != 0xC8)
+      return fail(Code::invalid, "is an arithmetic or hierarchical JPEG, which is not read");
     in.take(length - 2);
   }
-  return ByteReader({});
+  return JpegFrame{};
 }
 
 // The decoders take zeros for data, so only the end marker shows that a stream is all there. Fragments are
@@ -86,7 +92,7 @@ Result<> Raster::expect(std::uint32_t width, std::uint32_t height, std::int64_t 
 }
 
 Result<std::pair<Raster, bool>> describe_jpeg(ByteView in) {
-  ByteReader frame = jpeg_frame(in);
+  ByteReader frame = MT_TRY(jpeg_frame(in)).header;
   const auto bits = frame.get<std::uint8_t>();
   const std::uint32_t rows = std::byteswap(frame.get<std::uint16_t>());
   const std::uint32_t columns = std::byteswap(frame.get<std::uint16_t>());
@@ -95,7 +101,8 @@ Result<std::pair<Raster, bool>> describe_jpeg(ByteView in) {
   return std::pair(raster, false);
 }
 
-// The SIZ segment follows the marker that starts the code stream.
+bool is_lossless_jpeg(ByteView in) { return jpeg_frame(in).value_or(JpegFrame{}).lossless; }
+
 // PS3.3, C.7.6.3.1.2.
 void ybr_to_rgb(std::span<std::byte> pixels) {
   const auto byte = [](float value) {
@@ -131,7 +138,7 @@ Result<Precision> decode_rle(ByteView in, const Raster& raster, std::span<std::b
 
 Result<Precision> decode_jpeg(ByteView in, const Raster& raster, std::span<std::byte> out) {
   MT_TRY(check_end(in, false));
-  const int bits = jpeg_frame(in).get<std::uint8_t>();
+  const int bits = MT_TRY(jpeg_frame(in)).header.get<std::uint8_t>();
   if (bits < 2 || bits > 16) return fail(Code::invalid, "its JPEG header is damaged");
   return (bits <= 8 ? decode_jpeg_8 : bits <= 12 ? decode_jpeg_12 : decode_jpeg_16)(in, raster, out);
 }

@@ -51,6 +51,8 @@ Decoder decode_rle, decode_jpeg, decode_jpeg_ls, decode_jpeg_2000;
 Result<std::pair<Raster, bool>> describe_jpeg(ByteView in);
 Result<std::pair<Raster, bool>> describe_jpeg_2000(ByteView in);
 
+bool is_lossless_jpeg(ByteView in);
+
 // The columns and rows of a tile. Zero if the header is damaged.
 std::array<std::uint32_t, 2> jpeg_2000_tile(ByteView in);
 

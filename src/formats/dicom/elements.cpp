@@ -14,6 +14,8 @@ constexpr std::uint32_t kItemEnd = 0xFFFE'E00D;
 constexpr std::uint32_t kSequenceEnd = 0xFFFE'E0DD;
 constexpr std::uint32_t kSharedGroups = 0x5200'9229;
 constexpr std::uint32_t kPerFrameGroups = 0x5200'9230;
+// Referenced Image, Conversion Source Attributes and Ophthalmic Frame Location.
+constexpr std::array<std::uint32_t, 3> kReferenceGroups{0x0008'1140, 0x0020'9172, 0x0022'0031};
 constexpr std::uint32_t kPixels = 0x7FE0'0010;
 constexpr std::uint32_t kFloatPixels = 0x7FE0'0008;
 constexpr std::uint32_t kDoublePixels = 0x7FE0'0009;
@@ -246,9 +248,11 @@ class Parser {
   }
 
   // A functional group is a sequence of one item, which holds the attributes. Private groups are
-  // skipped: Philips keeps a position in one that is half a voxel from the true one.
+  // skipped: Philips keeps a position in one that is half a voxel from the true one. So are references,
+  // whose segment numbers are those of other files.
   Result<> read_group(const Element& group, Syntax syntax, Attributes& into) {
-    if (group.is_private() || (group.tag & 0xFFFF) == 0 || !group.may_be_sequence()) {
+    if (group.is_private() || (group.tag & 0xFFFF) == 0 || !group.may_be_sequence() ||
+        std::ranges::count(kReferenceGroups, group.tag) > 0) {
       return read_value(group, syntax, nullptr, 0);
     }
     if (kind_of(static_cast<Tag>(group.tag)) == Kind::nested) return read_value(group, syntax, &into, 0);

@@ -13,19 +13,26 @@ constexpr std::size_t kUsualHeaderBytes = 16 * kKiB;
 // JPEG 2000 tiles that are larger are decoded in bands, each of which reads the whole tile's code.
 constexpr std::uint32_t kMostBandPixels = 1 << 22;
 
-void to_rgb(const Raster& raster, std::span<std::byte> ybr) {
-  if (raster.samples == 3 && raster.sample_bytes == 1) ybr_to_rgb(ybr);
+Result<> to_rgb(const Raster& raster, std::span<std::byte> pixels) {
+  if (raster.samples < 3) return {};
+  if (raster.samples > 3 || raster.sample_bytes > 1)
+    return fail(Code::invalid, "holds luminance and chroma of over 8 bits or with alpha: save it as RGB");
+  ybr_to_rgb(pixels);
+  return {};
 }
 
-template <auto Describe, Decoder Decode, bool Lossy>
+template <auto Describe, Decoder Decode, bool Jpeg>
 Result<Picture> read_coded(ByteView file, Bytes* pixels) {
   const auto [raster, is_signed] = MT_TRY(Describe(file));
+  if (Jpeg && raster.samples == 4) return fail(Code::invalid, "is a CMYK JPEG, which is not read");
+  // Only the lossy kinds hold luminance and chroma without saying so.
+  const bool lossy = Jpeg && !is_lossless_jpeg(file);
   if (pixels != nullptr) {
     pixels->resize(raster.bytes());
-    if (MT_TRY(Decode(file, raster, pixels->span())).ybr.value_or(Lossy)) to_rgb(raster, pixels->span());
+    if (MT_TRY(Decode(file, raster, pixels->span())).ybr.value_or(lossy))
+      MT_TRY(to_rgb(raster, pixels->span()));
   }
-  if (Lossy && raster.samples == 4) return fail(Code::invalid, "is a CMYK JPEG, which is not read");
-  return Picture{raster, is_signed, Lossy};
+  return Picture{raster, is_signed, lossy};
 }
 
 struct Kind {
@@ -89,9 +96,9 @@ Result<File> describe_file(const Path& path) {
   const std::string start = first_bytes(path, kUsualHeaderBytes);
   const auto* kind = std::ranges::find_if(kKinds, [&](const Kind& k) { return start.starts_with(k.magic); });
   if (kind == kKinds.end()) return refuse(path, "is empty or damaged, or is not PNG, BMP, JPEG or JPEG 2000");
-  if (kind->name == "PNG") MT_TRY(check_png_chunks(path, start));
   const std::string head =
       kind->read(bytes_of(start), nullptr) ? start : first_bytes(path, 1024 * kUsualHeaderBytes);
+  if (kind->name == "PNG") MT_TRY(check_png_chunks(path, head));
   const Picture picture = MT_TRY(naming(path, kind->read(bytes_of(head), nullptr)));
   File file{path, kind, picture, input.size(), orientation_in(start)};
   if (kind->name == "JPEG 2000") {
@@ -125,7 +132,7 @@ Result<Bytes> decode_pixels(const File& file, const Box& box) {
   // OpenJPEG describes a whole tile in small allocations, which each thread's heap would keep.
   if (file.tile && std::size_t{(*file.tile)[0]} * (*file.tile)[1] > kMostBandPixels)
     std::ignore = tidy_heap();
-  if (found.ybr == true) to_rgb(raster, pixels.span());
+  if (found.ybr == true) MT_TRY(naming(file.path, to_rgb(raster, pixels.span())));
   return pixels;
 }
 

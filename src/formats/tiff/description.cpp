@@ -18,6 +18,42 @@ std::string_view value_of(const Contents& contents, std::string_view key) {
   return trim(between(contents.description, fmt::format("\n{}=", key), "\n"));
 }
 
+double number_of(const Contents& contents, std::string_view key) {
+  return parse_number(value_of(contents, key)).value_or(NAN);
+}
+
+// ImageJ writes a calibration only for unsigned pixels. Tools that convert them keep its description.
+Result<> read_imagej_calibration(const Contents& contents, Volume& volume) {
+  const std::string_view function = value_of(contents, "cf");
+  if (function.empty()) return {};
+  const Sample sample = contents.format.sample;
+  if (sample == Sample::float32) {
+    volume.doubts.emplace_back("the calibration was not applied, as ImageJ applies none to 32-bit pixels");
+    return {};
+  }
+  const double intercept = number_of(contents, "c0");
+  const double slope = number_of(contents, "c1");
+  const double lowest = intercept + std::min(0.0, slope * (std::exp2(contents.format.bits) - 1));
+  const bool clipped = value_of(contents, "zeroclip") == "true" && lowest < 0;
+  if (function != "0" || !std::isfinite(intercept) || !std::isnormal(slope) || clipped) {
+    volume.slope = NAN;  // So it is calibrated like no other slice of a stack.
+    return refuse(
+        contents.path,
+        "its calibration curve is not a straight line: in ImageJ, convert it to 32-bit, which applies "
+        "the curve");
+  }
+  volume.unit = value_unit(value_of(contents, "vunit"));
+  if (sample == Sample::int16) {
+    // With this line ImageJ gives a sign to pixels that have none.
+    if (intercept == INT16_MIN && slope == 1) return {};
+    volume.doubts.emplace_back(
+        "the calibration was applied to signed pixels; ImageJ first adds 32768 to them");
+  }
+  volume.intercept = intercept;
+  volume.slope = slope;
+  return {};
+}
+
 // SCIFIO lists its axes, fastest first. It adds ImageJ's keys, but keeps neither ImageJ's order nor its unit.
 Result<Arrangement> read_scifio(const Contents& contents, Volume& volume) {
   const std::vector<std::string_view> axes = split(value_of(contents, "axes"), ",");
@@ -54,24 +90,11 @@ Result<Arrangement> read_scifio(const Contents& contents, Volume& volume) {
 Result<Arrangement> read_imagej(const Contents& contents, Volume& volume) {
   const Path& path = contents.path;
   const auto text = [&](std::string_view key) { return value_of(contents, key); };
-  const auto number = [&](std::string_view key) { return parse_number(text(key)).value_or(NAN); };
   const auto mm = [&](std::string_view key) {
     return millimetres_in(text(key).empty() ? text("unit") : text(key)).value_or(NAN);
   };
   volume.source = "ImageJ TIFF";
-  // Calibration function 0 is a straight line. ImageJ keeps signed 16-bit images this way.
-  const bool linear = text("cf") == "0" && std::isfinite(number("c0")) && std::isnormal(number("c1"));
-  if (linear) {
-    volume.intercept = number("c0");
-    volume.slope = number("c1");
-    volume.unit = value_unit(text("vunit"));
-  } else if (!text("cf").empty()) {
-    volume.slope = NAN;  // So it is calibrated like no other slice of a stack.
-    return refuse(
-        path,
-        "its calibration curve is not a straight line: in ImageJ, convert it to 32-bit, which applies "
-        "the curve");
-  }
+  MT_TRY(read_imagej_calibration(contents, volume));
 
   const std::int64_t images = count_in(text("images"), std::ssize(contents.pages));
   const std::string order = text("order").empty() ? "czt" : lower(text("order"));
@@ -87,7 +110,8 @@ Result<Arrangement> read_imagej(const Contents& contents, Volume& volume) {
   if (pages.pages != images)
     return refuse(path, "its channels, slices and frames do not make {} images", images);
   // ImageJ leaves out a stack's spacing when it is one unit.
-  const double spacing = text("spacing").empty() && pages.z.size > 1 ? 1 : std::abs(number("spacing"));
+  const double spacing =
+      text("spacing").empty() && pages.z.size > 1 ? 1 : std::abs(number_of(contents, "spacing"));
   if (contents.unit_mm && std::isfinite(mm("unit")) && mm("unit") != *contents.unit_mm) {
     volume.doubts.emplace_back(
         "the description and the resolution name different units, so the spacing was left unknown");

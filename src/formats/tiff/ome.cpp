@@ -37,6 +37,11 @@ std::vector<std::string_view> elements(std::string_view xml, std::string_view na
 
 std::string_view text_in(std::string_view element) { return trim(between(element, ">", "<")); }
 
+// A unit of length, by default the micrometre.
+std::optional<double> unit_mm(std::string_view name) {
+  return millimetres_in(name.empty() || name == "&#181;m" || lower(name) == "&#xb5;m" ? "um" : name);
+}
+
 std::string file_name(std::string_view link) {
   std::string name(attribute(link, "FileName"));
   for (const auto& [escape, letter] : {std::pair<std::string_view, char>("&lt;", '<'),
@@ -156,6 +161,27 @@ const PageFormat& first_format(const Contents& contents, const Document& documen
   return contents.format;
 }
 
+// Whether the stage's readings for the first volume contradict an even step. They are coarse, may lag by a
+// plane, and stand still if another drive moves the focus. So only a gross departure counts.
+bool has_uneven_planes(std::string_view pixels, std::int64_t slices, double step_mm) {
+  std::map<std::int64_t, double> positions;
+  for (const std::string_view plane : elements(pixels, "Plane")) {
+    const std::optional<double> position = parse_number(attribute(plane, "PositionZ"));
+    if (!position || count_in(attribute(plane, "TheC"), 0) != 0 || count_in(attribute(plane, "TheT"), 0) != 0)
+      continue;
+    // Their default unit is no length, but writers mean the micrometre.
+    positions[count_in(attribute(plane, "TheZ"), 0)] =
+        *position * unit_mm(attribute(plane, "PositionZUnit")).value_or(1e-3);
+  }
+  if (std::ssize(positions) != slices || slices < 3) return false;
+  std::vector<double> gaps;
+  for (auto next = std::next(positions.begin()); next != positions.end(); ++next)
+    gaps.push_back(next->second - std::prev(next)->second);
+  std::ranges::sort(gaps);
+  const double usual = gaps[gaps.size() / 2];
+  return std::max(usual - gaps.front(), gaps.back() - usual) > 1.25 * std::max(std::abs(usual), step_mm);
+}
+
 // A set of files may keep its description in a file of XML, or in one of its TIFFs.
 Result<std::string> read_companion(const Opening* opening, const Path& path, std::string_view pointer) {
   const std::string_view name = attribute(pointer, "MetadataFile");
@@ -211,11 +237,8 @@ Result<Arrangement> read_ome(const Opening* opening, const Contents& contents, V
 
   const auto text = [&](std::string_view key) { return attribute(pixels, key); };
   const auto mm = [&](char axis) {
-    std::string_view unit_name = text(fmt::format("PhysicalSize{}Unit", axis));
-    if (unit_name.empty() || unit_name == "&#181;m" || unit_name == "&#xB5;m")
-      unit_name = "um";  // The default.
     return parse_number(text(fmt::format("PhysicalSize{}", axis))).value_or(NAN) *
-           millimetres_in(unit_name).value_or(NAN);
+           unit_mm(text(fmt::format("PhysicalSize{}Unit", axis))).value_or(NAN);
   };
   volume.source = "OME-TIFF";
   const PageFormat& format = first_format(contents, document, pixels);
@@ -226,6 +249,11 @@ Result<Arrangement> read_ome(const Opening* opening, const Contents& contents, V
   } else {
     volume.doubts.emplace_back(
         "the pages have another size than the description says, so the spacing was left unknown");
+  }
+  if (volume.spacing_mm && has_uneven_planes(pixels, count_in(text("SizeZ"), 1), mm('Z'))) {
+    volume.spacing_mm.reset();
+    volume.doubts.emplace_back(
+        "the planes' positions are uneven or out of order, so the spacing was left unknown");
   }
   const std::uint16_t samples = format.samples;
   Sizes sizes;

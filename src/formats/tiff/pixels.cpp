@@ -33,7 +33,12 @@ Result<PageDecoder> decoder_of(const Opening& opening, const Contents& contents,
   std::vector<const Palette*> palettes;
   for (const Page& page : pages) palettes.push_back(page.place.palette ? page.place.palette.get() : &none);
   const bool indexed = !std::ranges::all_of(palettes, &Palette::empty);
-  const bool mapped = indexed && !keeps_indices(palettes, opening.options.labels);
+  // ImageJ saves the table through which it shows the values as a palette.
+  const Palette& first = *palettes[0];
+  const bool for_display = indexed && contents.description.starts_with("ImageJ=") &&
+                           std::ranges::all_of(palettes, [&](const Palette* one) { return *one == first; });
+  const bool mapped = indexed && !for_display && !keeps_indices(palettes, opening.options.labels);
+  if (for_display && is_grey(first) && first.front() > first.back()) reader.volume.inverted = true;
   const bool coloured =
       mapped && !std::ranges::all_of(palettes, [](const Palette* one) { return is_grey(*one); });
   if (indexed)

@@ -36,6 +36,11 @@ Result<> set_fill(const Json& value, StoredArray& array) {
     fill = array.sample == Sample::float32 ? std::bit_cast<float>(static_cast<std::uint32_t>(bits))
                                            : std::bit_cast<double>(bits);
   }
+  // As a double, the largest 64-bit integer rounds up to one that its type lacks.
+  const bool is_64 = array.sample == Sample::int64 || array.sample == Sample::uint64;
+  const std::uint64_t largest = array.sample == Sample::int64 ? INT64_MAX : UINT64_MAX;
+  if (is_64 && value.is_number_unsigned() && value.get<std::uint64_t>() <= largest)
+    fill = std::min(value.get<double>(), std::nextafter(static_cast<double>(largest), 0.0));
   const bool fits = fill && visit(array.sample, [&]<class T>(T) {
                       using Limits = std::numeric_limits<T>;
                       return !Limits::is_integer || (*fill >= static_cast<double>(Limits::min()) &&
@@ -93,8 +98,9 @@ Result<> read_version_2(const Json& metadata, StoredArray& array) {
   for (const Json& filter : metadata.value("filters", Json())) MT_TRY(add_codec(filter.at("id"), array));
   if (const Json& codec = metadata.at("compressor"); !codec.is_null())
     MT_TRY(add_codec(codec.at("id"), array));
-  MT_TRY(set_separator(metadata.value("dimension_separator", has_nested_chunks(array.folder) ? "/" : "."),
-                       array));
+  Json separator = metadata.value("dimension_separator", Json());
+  if (separator.is_null()) separator = has_nested_chunks(array.folder) ? "/" : ".";
+  MT_TRY(set_separator(separator, array));
   Shape order = c_order(array.shape.size());
   const std::string layout = metadata.at("order");
   if (layout != "C" && layout != "F") return fail(Code::invalid, "its order is not C or F");
