@@ -5,13 +5,16 @@
 **Cause.** The controller erased the draft, and nothing remembered that a user had been told of a finished share.
 
 **Fix.** When a draft expires or gives way for room, its row stays with the numbers of the shares that had ended. The next draft of that
-key inherits them. The share that would have been the last saves its part, fails, and names those to run again.
+key inherits them. The share that would have been the last stores their parts too, and commits.
 
-**Test.** `test_a_share_fails_if_the_others_draft_has_expired` was an expected failure.
+**Test.** `test_the_last_share_stores_the_parts_whose_draft_has_expired`, which fails on 0.7.1.
 `Drafts.TheShareThatWouldHaveBeenLastLearnsOfAnExpiry` adds two expiries in a row.
 
-**Cost.** A row of about 200 bytes stays until its key is used again, or until `rm --drafts` or a purge. If all shares are run again at
-once, one can fail though the others go on to commit. It needs the new client, controller and nodes.
+**Cost.** A row of about 200 bytes stays until its key is used again, or until `rm --drafts` or a purge. The last share can take as long as
+the whole ingest. It needs the new client, controller and nodes.
 
-**Rejected.** Failing at the next start would also fail a plain rerun of all shares in order. Letting the last share store the lost parts
-needs no error, but in a rerun of hundreds of shares each would then take on all that is left.
+**The first fix** had that share fail, and name the others. A model as tester found that if share 0 was the one, a loop over all shares
+stopped at it every time. Storing the lost parts had been rejected for fear that in a rerun each share would take on all that is left.
+But only a share that had not ended before the expiry does so, and only once all others have.
+
+**Rejected.** Failing at the next start would also fail a plain rerun. Failing only once would let a scheduler's retry exit with 0.

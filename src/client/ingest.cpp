@@ -177,16 +177,6 @@ Result<std::optional<ScanInfo>> committed_by_shares(const Client::Parts& parts,
   return MT_TRY(is_sound(parts, record.info, !fresh, stop)) ? std::optional(record.info) : std::nullopt;
 }
 
-Result<> check_no_share_expired(const std::string& name, const catalog::Draft& draft,
-                                const IngestShare& share) {
-  const Ranges lost = draft.shares_to_repeat(share.index);
-  if (lost.empty()) return {};
-  return fail(Code::conflict,
-              "share {}/{} is saved, but {} is not committed: the draft in which the other shares ended has "
-              "expired, or gave way for room. Run these again: {}",
-              share.index, share.count, dump(name), client::list_shares(lost));
-}
-
 // Whether the draft may hold what an ingest with `--metadata drop` could still commit.
 bool holds_work(catalog::Directory& directory, const catalog::PendingIngest& ingest,
                 const catalog::IngestPlan& plan) {
@@ -248,7 +238,6 @@ Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const I
     catalog::Draft draft(ingest, plan.key);
     client::Upload upload{*parts_, source, options, *blank, draft, !plan.key.empty()};
     const Result<ScanInfo> scan = store_and_commit(upload, ingest, replacement);
-    if (scan && scan->version == 0) MT_TRY(check_no_share_expired(name, draft, options.share));
     if (scan) return scan;
     if (!draft.in_catalog() || upload.spoiled) abandon(*parts_->directory, ingest);
     if (upload.spoiled && options.share.count > 1)

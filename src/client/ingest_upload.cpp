@@ -199,11 +199,14 @@ class Attempt {
     return {};
   }
 
-  // Returns whether every share has now ended.
+  // Returns whether this share is to complete the scan: every other has ended, if only in a draft that has
+  // since expired. Nobody knows to run those again.
   Result<bool> end_share() {
     const catalog::Sealed sealed = MT_TRY(uploader_.checkpoint(options_.stop));
     MT_TRY(patiently(options_.stop, [&] { return save(sealed, true, options_.stop); }));
-    return progress().ended_shares == Ranges(0, options_.share.count);
+    if (progress().ended_shares == Ranges(0, options_.share.count)) return true;
+    const std::scoped_lock lock(draft_mutex_);
+    return !upload_.draft.shares_to_repeat(options_.share.index).empty();
   }
 
   // Takes over those of the `wanted` extents that others have sealed.
