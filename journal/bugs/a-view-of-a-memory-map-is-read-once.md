@@ -6,6 +6,6 @@
 
 **Fix.** An array also counts if it is a view of one that does.
 
-**Test.** `test_a_plain_view_of_a_memory_map_that_changes_is_refused`. Seen to fail without the fix.
+**Test.** `test_a_numpy_array_that_changes_is_refused`. Seen to fail without the fix.
 
 **Cost.** Those views are read twice.

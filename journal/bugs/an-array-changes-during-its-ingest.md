@@ -12,5 +12,14 @@ piece must have the checksum that it had.
 
 **Cost.** Those arrays are read twice.
 
-**Not mended.** Other arrays, such as Dask's, are read once. A second read would repeat a computation that may take hours, and need not
-give the same bits. The test's case `computed` shows that.
+**Other arrays** were at first read once, since a second read repeats a computation and need not give the same bits. So a NumPy array
+that another thread wrote to, or a Dask array over a changing store, was still stored half old and half new. Now all are read twice, but a
+`Scan`, which keeps to one version. If a piece of a computed array differs, it is read a third time. A rewritten array repeats its new
+values, and is refused. One with noise in it, or a stream that cannot go back, does not: it is stored with a doubt. Nothing can show a
+change in such an array, since any two reads of it differ anyway.
+
+The test's case `computed` was an expected failure. `test_a_numpy_array_that_changes_is_refused` and
+`test_an_array_that_does_not_repeat_itself_is_stored_with_a_doubt` were seen to fail too.
+
+That costs a second computation. A `fingerprint` avoids it, being the caller's word for the voxels. Reading only a sample again would be
+cheaper, but misses an edit. A computation that gives other bits only now and then can be taken for a change, and needs a `fingerprint`.

@@ -102,8 +102,15 @@ def _is_in_storage(array: Any) -> bool:
     """Whether another program can write to it, as to a memory map, to Zarr's store or to h5py's file."""
     if isinstance(array, np.ndarray):
         return isinstance(array, np.memmap) or _is_in_storage(array.base)
-    # Dask's `store` is a method, and a second read of its array would repeat the computation.
+    # Dask's `store` is a method.
     return any(hasattr(array, place) and not callable(getattr(array, place)) for place in ("store", "file"))
+
+
+def _undefined_chunks(array: Any) -> int:
+    """Those for which zarr-python 2 would give uninitialised memory, as after `zarr.empty`."""
+    if not (hasattr(array, "nchunks_initialized") and hasattr(array, "view")) or array.fill_value is not None:
+        return 0
+    return int(array.nchunks - array.nchunks_initialized)
 
 
 class ArraySource:
@@ -122,10 +129,16 @@ class ArraySource:
         self._type = _voxel_type(array, shape, dtype, volume["labels"])
         if max(shape) > _LONGEST_SIDE:
             raise InvalidError(f"an array's sides can be at most {_LONGEST_SIDE} voxels, not {shape}")
+        if absent := _undefined_chunks(array):
+            self._array = array.view(fill_value=0)
+            volume["doubts"].append(f"{absent} chunks were never written, and were read as 0")
         volume |= {"dims": shape[2::-1], "type": self._type}
         self.any_box = isinstance(array, np.ndarray)  # Others may not be thread-safe.
-        self.in_storage = _is_in_storage(array)
         self.fingerprint = text(options.get("fingerprint") or "", "fingerprint")
+        in_storage = _is_in_storage(array)
+        # A scan keeps to one version, and a fingerprint is the caller's word that the voxels stay as they are.
+        self.reread = in_storage or not (isinstance(array, Scan) or self.fingerprint)
+        self.computed = not (in_storage or isinstance(array, np.ndarray))
         self._failure: BaseException | None = None
         try:
             self.volume = json.dumps(volume, allow_nan=False)
@@ -148,8 +161,9 @@ class ArraySource:
         except InvalidError:
             if self._failure is None:
                 raise
-        if self._failure is not None:
-            raise self._failure
+        else:
+            return  # A computed array may have failed its second read, which is only a doubt.
+        raise self._failure
 
     def _box(self, start: list[int], size: list[int]) -> NDArray[Any]:
         box = tuple(slice(first, first + count) for first, count in zip(start, size, strict=True))

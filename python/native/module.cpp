@@ -4,11 +4,10 @@
 #include <unistd.h>
 
 #include <condition_variable>
-#include <cstring>
 
-#include "base/checksum.h"
 #include "base/json.h"
 #include "base/shared_state.h"
+#include "callback_source.h"
 #include "catalog/drafts.h"
 #include "catalog/edits.h"
 #include "client/pairing.h"
@@ -90,70 +89,6 @@ class PendingSlice {
   std::future<Result<Slice>> future_;
 };
 
-// Calls read(start, size) from the ingest's threads. It returns the box's bytes, or None if it failed.
-// Python never sees the ingest's own memory, so no traceback can keep a view of it.
-class CallbackSource final : public Source {
- public:
-  CallbackSource(Volume volume, Access access, std::string fingerprint, py::function read)
-      : volume_(std::move(volume)),
-        access_(access),
-        fingerprint_(std::move(fingerprint)),
-        read_(std::move(read)) {}
-
-  [[nodiscard]] const Volume& volume() const override { return volume_; }
-  [[nodiscard]] Access access() const override { return access_; }
-  [[nodiscard]] std::string fingerprint() const override { return fingerprint_; }
-  Result<> read(const Box& box, std::span<std::byte> voxels) override {
-    MT_TRY(fetch(box, voxels));
-    if (!rereads_) return {};
-    const std::uint32_t crc = crc32(voxels);
-    const std::scoped_lock lock(mutex_);
-    pieces_.emplace_back(box, crc);
-    return {};
-  }
-
-  // Makes `finish` read everything a second time, since an array has no stamp that would show a change.
-  void reread_until(std::stop_token stop) {
-    rereads_ = true;
-    stop_ = std::move(stop);
-  }
-
-  Result<> finish() override {
-    Bytes voxels;
-    for (const auto& [box, crc] : pieces_) {
-      voxels.resize(box.voxels() * voxel_bytes(volume_.type));
-      Result<> read = stop_.stop_requested() ? flow::cancelled() : fetch(box, voxels.span());
-      if (!read) read.error().os_error = EIO;  // It may be unchanged, so its draft is kept.
-      MT_TRY(read);
-      if (crc32(voxels.view()) != crc)
-        return fail(Code::invalid,
-                    "the array changed while it was being read; try again when nothing is writing to it");
-    }
-    return {};
-  }
-
- private:
-  Result<> fetch(const Box& box, std::span<std::byte> voxels) {
-    const WithGil locked;
-    const py::object bytes = call(read_, box.start, box.size);
-    if (bytes.is_none()) return fail(Code::invalid, "the array could not be read");
-    const py::buffer_info buffer = py::buffer(bytes).request();
-    MT_CHECK(buffer.ndim == 1 && buffer.itemsize == 1 && buffer.size == std::ssize(voxels));
-    const WithoutGil unlocked;
-    std::memcpy(voxels.data(), buffer.ptr, voxels.size());
-    return {};
-  }
-
-  Volume volume_;
-  Access access_;
-  std::string fingerprint_;
-  py::function read_;
-  bool rereads_ = false;
-  std::stop_token stop_;
-  std::mutex mutex_;                                   // Guards the next while reads run.
-  std::vector<std::pair<Box, std::uint32_t>> pieces_;  // With their checksums.
-};
-
 // Passes a transfer's progress from its thread to Python's. The transfer waits for the last report, so that
 // an exception from that one cancels it too.
 class Progress {
@@ -219,13 +154,13 @@ Stored settle(Outcome<ScanInfo> outcome) {
 }
 
 Stored ingest_array(Client& client, const std::string& name, const std::string& volume, bool any_box,
-                    bool reread, const std::string& fingerprint, const py::function& read, IngestOptions how,
-                    std::size_t memory_bytes, const py::object& progress) {
+                    bool reread, bool computed, const std::string& fingerprint, const py::function& read,
+                    IngestOptions how, std::size_t memory_bytes, const py::object& progress) {
   CallbackSource source(unwrap(decode<Volume>(unwrap(parse_json(volume)))),
                         any_box ? Access::any_box : Access::planes_in_order, fingerprint, read);
   return settle(transfer(memory_bytes, progress, [&](const TransferOptions& options) {
     static_cast<TransferOptions&>(how) = options;
-    if (reread) source.reread_until(options.stop);
+    if (reread) source.reread_until(options.stop, computed);
     return client.ingest(name, source, how);
   }));
 }

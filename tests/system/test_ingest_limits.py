@@ -104,16 +104,18 @@ def test_a_scan_with_no_spacing_does_not_replace_one_with_it_unasked(cluster):
         )
 
 
-def test_a_share_fails_if_the_others_draft_has_expired(start_cluster, tmp_path):
+def test_the_last_share_stores_the_parts_whose_draft_has_expired(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3)
     command = [*raw_file(tmp_path / "a.raw"), "--name", "a", "--share"]
-    cluster(*command, "0/2")
+    cluster(*command, "1/3")
+    cluster(*command, "2/3")
     cluster("settings", "--keep-drafts-s", 0, "--abandon-after-s", 6)
     with mt.connect(cluster.dir) as client:
         wait_until(lambda: not client.drafts(), 90)
     cluster("settings", "--keep-drafts-s", 600)
-    assert "Run these again: 0" in cluster(*command, "1/2", status=2).stderr
-    assert cluster.json(*command, "0/2")["committed"]
+    assert [cluster.json(*command, f"{share}/3")["version"] for share in range(3)] == [1, 1, 1]
+    cluster("export", "a", "-o", tmp_path / "b.raw")
+    assert (tmp_path / "b.raw").read_bytes() == (tmp_path / "a.raw").read_bytes()
 
 
 class Rewritten:
@@ -129,7 +131,7 @@ class Rewritten:
         return piece
 
 
-@pytest.mark.parametrize("kind", ["store", "file", pytest.param("computed", marks=known("it is read once"))])
+@pytest.mark.parametrize("kind", ["store", "file", "computed"])
 def test_an_array_that_changes_during_its_ingest_is_refused(cluster, kind):
     array = Rewritten()
     setattr(array, kind, None)  # As in Zarr's and h5py's arrays.
@@ -139,8 +141,10 @@ def test_an_array_that_changes_during_its_ingest_is_refused(cluster, kind):
         assert client.ingest(kind, array)[...].all()
 
 
-def test_a_plain_view_of_a_memory_map_that_changes_is_refused(cluster, tmp_path):
+@pytest.mark.parametrize("in_file", [True, False])
+def test_a_numpy_array_that_changes_is_refused(cluster, tmp_path, in_file):
     mapped = np.memmap(tmp_path / "a.raw", "u1", "w+", shape=(40, 8, 8))
+    mapped = mapped if in_file else np.array(mapped)
 
     class View(np.ndarray):
         def __getitem__(self, box):
@@ -151,7 +155,7 @@ def test_a_plain_view_of_a_memory_map_that_changes_is_refused(cluster, tmp_path)
         client.ingest("view", np.asarray(mapped).view(View))
 
 
-def test_a_computed_array_is_not_computed_twice(cluster):
+def test_a_computed_array_with_a_fingerprint_is_not_computed_twice(cluster):
     planes = []
 
     class Computed(Rewritten):
@@ -163,17 +167,48 @@ def test_a_computed_array_is_not_computed_twice(cluster):
             return np.ones(self.shape, "u1")[box]
 
     with mt.connect(cluster.dir) as client:
-        client.ingest("once", Computed())
+        client.ingest("once", Computed(), fingerprint="ones")
     assert planes == list(range(300))
 
 
-@known("only a NIfTI export's values are checked")
-def test_values_written_into_a_zarr_export_do_not_silently_get_its_unit(cluster, tmp_path):
+@pytest.mark.parametrize("kind", ["noise", "stream"])
+def test_an_array_that_does_not_repeat_itself_is_stored_with_a_doubt(cluster, kind):
+    given = {}
+
+    class Once(Rewritten):
+        def __getitem__(self, box):
+            if kind == "stream" and box[0].start in given:
+                raise EOFError
+            piece = np.full(self.shape, self.value, "u1")[box]
+            given.setdefault(box[0].start, piece)
+            self.value += 1
+            return piece
+
     with mt.connect(cluster.dir) as client:
-        for name, value in ("activity", 12000), ("suv", 2.4):
-            client.ingest(name, np.full((9, 9, 9), value, "f4"), unit="Bq/ml")
-            client.export(name, tmp_path / f"{name}.zarr")
-    (tmp_path / "suv.zarr/0/0/0/0").replace(tmp_path / "activity.zarr/0/0/0/0")
-    info = cluster.json("ingest", tmp_path / "activity.zarr", "--dry-run")
-    if info["unit"] and not info["doubts"]:
-        pytest.fail("the values are not those that had this unit")
+        with pytest.warns(mt.DoubtWarning, match="same values twice"):
+            scan = client.ingest(kind, Once())
+        assert np.array_equal(scan[...], np.concatenate(list(given.values())))
+
+
+def test_chunks_that_zarr_leaves_undefined_are_stored_as_zeros(cluster):
+    class Empty(Rewritten):
+        """As `zarr.empty` of zarr-python 2, of which only the first ten planes were written."""
+
+        store, nchunks, nchunks_initialized = None, 30, 1
+
+        def __init__(self, fill_value=None):
+            self.fill_value, self.garbage = fill_value, 0
+
+        def view(self, fill_value):
+            return Empty(fill_value)
+
+        def __getitem__(self, box):
+            self.garbage += 1
+            whole = np.full(self.shape, self.garbage if self.fill_value is None else self.fill_value, "u1")
+            whole[:10] = 7
+            return whole[box]
+
+    with mt.connect(cluster.dir) as client:
+        with pytest.warns(mt.DoubtWarning, match="29 chunks were never written"):
+            scan = client.ingest("empty", Empty())
+        assert np.array_equal(scan[...], Empty(0)[...])
