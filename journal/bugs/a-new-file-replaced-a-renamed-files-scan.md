@@ -10,4 +10,6 @@
 
 **Cost.** A correction becomes another scan if the file that it corrects is kept in the archive under another name. A new file at a known path makes the importer look at the inode of every item once.
 
-**What is left.** A file that is moved out of the imported folder, or copied and deleted, looks like one that was overwritten. `--replace-changed` then does as it is told.
+**What failed.** The inode alone missed a file that was copied and deleted, one with hard links, slices that were moved out of their folder, and a member that was renamed in its zip file. So replacements by anything but the very file now come last, and spare a scan whose bytes have turned up at another path. `test_a_scan_is_not_replaced_while_its_bytes_lie_at_another_path` fails without that. Such a correction is read twice.
+
+**What is left.** A file that is moved out of the imported folder looks like one that was overwritten. `--replace-changed` then does as it is told.

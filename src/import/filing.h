@@ -26,6 +26,11 @@ class Filing {
   [[nodiscard]] bool is_apart_from_its_series() const {
     return candidate_.is_dicom() && !kin_.empty() && kin_[0].relation == Relation::other;
   }
+  // Its id, if it has the bytes of a scan that came from elsewhere, and of none from here.
+  [[nodiscard]] const std::string& stray_id() const { return stray_id_; }
+  // The id of the scan that it would replace with other voxels, unless it is that scan's very file.
+  [[nodiscard]] std::string displaced_id() const;
+  void spare_displaced();
 
  private:
   static constexpr std::size_t kIdInName = 8;
@@ -93,6 +98,7 @@ class Filing {
   Candidate candidate_;
   LastingIds ids_;
   bool beside_removed_ = false;
+  std::string stray_id_;
   std::vector<Kin> kin_;            // The nearest comes first, once all have been compared.
   std::set<std::string> live_ids_;  // Of all the scans that were listed.
 };

@@ -1,9 +1,19 @@
 // Which scans are a volume's own, when its files may have been renamed, moved or copied.
+#include <ranges>
+
 #include "catalog/edits.h"
 #include "import/filing.h"
 #include "import/naming.h"
 
 namespace microtome::import {
+namespace {
+
+std::string import_id(const ScanInfo& scan) {
+  const auto id = scan.attributes.find(catalog::kImportId);
+  return id == scan.attributes.end() ? "" : id->second;
+}
+
+}  // namespace
 
 // A scan belongs to its file, wherever that is now. Only if the file has gone does its path stand for it, and
 // only if both have gone may equal bytes do so. Subjects share masks and templates, so that needs evidence.
@@ -15,12 +25,15 @@ Result<> Filing::drop_twins() {
     return was.place != now.place && was.home.place != now.place && !was.has_seen(now);
   };
   const bool shared = std::ranges::count_if(kin_, is_from_elsewhere) > 1;
+  const auto has_its_id = [&](const Kin& kin) { return import_id(kin.scan) == ids_.own; };
+  if (auto equal = kin_ | std::views::filter(has_its_id);
+      !equal.empty() && std::ranges::all_of(equal, is_from_elsewhere))
+    stray_id_ = ids_.own;
   const bool has_own = std::ranges::any_of(kin_, is_this_files);
   std::erase_if(kin_, [&](const Kin& kin) {
     const Provenance was = Provenance::of(kin.scan);
     if (is_from_elsewhere(kin)) return has_own || is_in_place(was);
-    const auto id = kin.scan.attributes.find(catalog::kImportId);
-    if (is_this_files(kin) || (id != kin.scan.attributes.end() && id->second == ids_.own)) return false;
+    if (is_this_files(kin) || import_id(kin.scan) == ids_.own) return false;
     return has_own || is_in_survey(was);
   });
 
@@ -46,6 +59,20 @@ Result<> Filing::drop_twins() {
   MT_TRY(read());
   if (candidate_.is_blank()) std::erase_if(kin_, is_doubtful);
   return {};
+}
+
+// The slices of a folder and the members of a zip file can be moved while that stays.
+std::string Filing::displaced_id() const {
+  if (candidate_.is_dicom() || kin_.empty() || kin_[0].relation != Relation::changed || !replaces(kin_[0]))
+    return "";
+  const bool one_file = item_.files.empty() && item_.zip_stamp == 0;
+  return one_file && Provenance::of(kin_[0].scan).is_same_file(candidate_.provenance)
+             ? ""
+             : import_id(kin_[0].scan);
+}
+
+void Filing::spare_displaced() {
+  std::erase_if(kin_, [](const Kin& kin) { return kin.relation == Relation::changed; });
 }
 
 // These two are for a scan that has not seen the volume's file. This one goes by paths.

@@ -32,11 +32,6 @@ bool has_rival_images(const Outcome& outcome) {
   return outcome.reason.message.contains("nothing says which comes first");
 }
 
-// See Manner::may_be_part.
-bool waits_for_parts(const Outcome& outcome) {
-  return outcome.kind == Kind::waiting && outcome.reason.message.empty();
-}
-
 Result<Contents> survey_zip(const Settings& settings, const formats::Unpacked& unpacked) {
   return with_lone_images_as_series(MT_TRY(settings.archive_at(unpacked.folder()).survey(settings.stop)));
 }
@@ -176,8 +171,17 @@ class Importer::Job {
     Filing filing(importer_.cluster_, settings_, path_, item_, options_, opened_, taken_, manner_.verifies);
     if (std::optional<Outcome> found = MT_TRY(filing.find_unchanged())) return *std::move(found);
     const Credit credit(importer_, memory_for(volume));
-    if (std::optional<Outcome> found = MT_TRY(filing.find_copy())) return *std::move(found);
-    if (manner_.may_be_part && filing.is_apart_from_its_series()) return Outcome{.kind = Kind::waiting};
+    std::optional<Outcome> copy = MT_TRY(filing.find_copy());
+    const std::string displaced = filing.displaced_id();
+    {
+      const std::scoped_lock lock(importer_.mutex_);
+      if (!filing.stray_id().empty()) importer_.stray_ids_.insert(filing.stray_id());
+      if (importer_.stray_ids_.contains(displaced)) filing.spare_displaced();
+    }
+    if (copy) return *std::move(copy);
+    if ((manner_.may_be_part && filing.is_apart_from_its_series()) ||
+        (manner_.others_pending && !displaced.empty()))
+      return Outcome{.kind = Kind::waiting, .put_off = true};
     if (const auto chosen = std::ranges::find_if(opened_.series, &formats::Series::chosen);
         chosen != opened_.series.end() && chosen->has_odd_slice) {
       return formats::refuse(
@@ -311,10 +315,7 @@ Result<std::vector<Outcome>> Importer::store_zip(const Item& zip, const formats:
     manner.may_be_part = item.series != 0;
     std::vector<Outcome> own;
     if (item.series == 0 || !zip_parts_.puts_off(key, part)) own = store_parts(key, {part}, manner, advance);
-    if (manner.may_be_part && std::ranges::any_of(own, waits_for_parts)) {
-      zip_parts_.put_off(key, zip.path);
-      std::erase_if(own, [](const Outcome& outcome) { return outcome.kind != Kind::imported; });
-    }
+    if (manner.may_be_part && drop_if_put_off(own)) zip_parts_.put_off(key, zip.path);
     std::ranges::move(own, std::back_inserter(outcomes));
     ++done;
   }
@@ -336,7 +337,13 @@ Result<std::vector<Outcome>> Importer::store_set(const ZipSet& set, const Folder
   const std::function<void(double)> unshown = [](double) {};
   for (const auto& [key, parts] : series) {
     std::vector<Outcome> together = store_parts(key, parts, manner, unshown);
-    const bool apart = parts.size() > 1 && std::ranges::all_of(together, has_rival_images);
+    const auto is_one_image = [](const ZipPart& part) {
+      return std::ranges::count_if(part.item.files, [](const auto& file) { return file->series != 0; }) ==
+                 1 &&
+             !std::ranges::any_of(part.item.files, &File::several_frames);
+    };
+    const bool apart = parts.size() > 1 && std::ranges::all_of(together, has_rival_images) &&
+                       std::ranges::none_of(parts, is_one_image);
     if (!apart) std::ranges::move(together, std::back_inserter(outcomes));
     for (const ZipPart& part : parts) {
       if (apart && set.series.at(key).contains(part.zip.path))
@@ -362,6 +369,12 @@ std::vector<Outcome> Importer::store_parts(const std::string& key, const std::ve
     if (item.series != 0) outcome.zipped_series = key;
   }
   return outcomes;
+}
+
+bool drop_if_put_off(std::vector<Outcome>& outcomes) {
+  if (std::ranges::none_of(outcomes, &Outcome::put_off)) return false;
+  std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.kind != Kind::imported; });
+  return true;
 }
 
 Outcome failure(const std::string& path, const Error& error) {

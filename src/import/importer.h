@@ -56,9 +56,13 @@ struct Outcome {
   // If it is of a DICOM series in zip files, which further zip files may complete: its key in
   // Contents::items.
   std::string zipped_series{};
+  bool put_off = false;  // With `waiting`: for one of the reasons in Importer::Manner.
 };
 
 Outcome failure(const std::string& path, const Error& error);
+
+// If a volume was put off, its item will be tried again, so this keeps only the outcomes that will not recur.
+bool drop_if_put_off(std::vector<Outcome>& outcomes);
 
 // Thread-safe.
 class Importer {
@@ -69,8 +73,10 @@ class Importer {
   struct Manner {
     bool waits = false;     // A volume that seems incomplete is left `waiting`.
     bool verifies = false;  // A volume is skipped only once its voxels have been compared.
-    // A volume that would be a further scan of its series is left `waiting`, since other files may join them.
+    // These two put a volume off. One would be a further scan of its series, which other zip files may join
+    // to the first. The other would replace a scan whose file may yet be found at another path.
     bool may_be_part = false;
+    bool others_pending = false;
   };
 
   // `progress` is given the fraction of the item that is done. A zip file's part of a series that other zip
@@ -104,7 +110,8 @@ class Importer {
   std::mutex mutex_;
   std::condition_variable returned_;
   std::size_t free_bytes_;
-  std::size_t unpacked_ = 0;  // The jobs whose zip files take up room now.
+  std::set<std::string> stray_ids_;  // Every Filing::stray_id so far.
+  std::size_t unpacked_ = 0;         // The jobs whose zip files take up room now.
 };
 
 }  // namespace microtome::import

@@ -42,6 +42,7 @@ class Watcher {
     Time due;    // When to look at the item next.
     bool busy = false;
     bool tried = false;
+    bool put_off = false;  // It is due once no other item is pending, or else after a further quiet time.
     std::set<std::string> told{};  // What has been reported of it, so that nothing is twice.
     std::vector<Path> named{};     // The other files that its header named when it was last opened.
     formats::Stamp named_stamp = 0;
@@ -66,16 +67,17 @@ class Watcher {
     std::erase_if(states_, [&](const auto& one) {
       return !one.second.busy && !contents.items.contains(one.first) && !sets.contains(one.first);
     });
-    bool more_may_come = false;
+    bool pending = false;
+    for (const auto& [key, item] : contents.items)
+      pending |= item.kind != formats::FileKind::dicom && !state_of(key, item.stamp).tried;
     for (auto& [key, item] : contents.items) {
       State& state = state_of(key, item.stamp);
-      more_may_come |= item.files.empty() && (state.busy || !state.tried);
       if (state.busy) continue;
       // Their first stamp is taken after they were read, so that too counts as a change.
       if (const formats::Stamp stamp = stamp_of(state.named);
           std::exchange(state.named_stamp, stamp) != stamp)
         state.due = Clock::now() + waits_.quiet;
-      if (start < state.due) continue;
+      if (start < state.due && (!state.put_off || pending)) continue;
       state.busy = true;
       pool_.submit(
           [this, &state, age = start - state.since, item = std::move(item)] { work(item, age, state); });
@@ -83,7 +85,7 @@ class Watcher {
     // Their zip files have been quiet, so they wait only for files that may be further parts.
     for (auto& [key, set] : sets) {
       State& state = state_of(key, set.stamp);
-      if (state.busy || (start < state.due && (state.tried || more_may_come))) continue;
+      if (state.busy || (start < state.due && (state.tried || pending))) continue;
       state.busy = true;
       pool_.submit([this, &state, age = Clock::now() - state.since, set = std::move(set)] {
         finish(importer_.store(set, {.waits = age + waits_.quiet < waits_.incomplete}), age, Time::max(),
@@ -102,8 +104,9 @@ class Watcher {
   void work(const Item& item, Duration age, State& state) {
     const bool removable = waits_.remove_after && item.kind == formats::FileKind::dicom;
     const bool removing = removable && age >= waits_.remove_after;
-    std::vector<Outcome> outcomes =
-        importer_.store(item, {.waits = age < waits_.incomplete, .verifies = removing}, [](double) {});
+    std::vector<Outcome> outcomes = importer_.store(
+        item, {.waits = age < waits_.incomplete, .verifies = removing, .others_pending = !state.put_off},
+        [](double) {});
     if (removing && !settings_.stop.stop_requested()) {
       const Result<> removed = remove_stored(cluster_, item, outcomes, settings_);
       if (!removed) outcomes.push_back(failure(item.path, removed.error()));
@@ -126,7 +129,8 @@ class Watcher {
     const std::scoped_lock lock(mutex_);
     state.busy = false;
     state.tried = true;
-    state.due = due;
+    state.put_off = drop_if_put_off(outcomes);
+    state.due = state.put_off ? Clock::now() + std::max(waits_.quiet, kFirstRetry) : due;
     for (const Outcome& outcome : outcomes) {
       if (state.told
               .insert(fmt::format("{} {} {} {}", outcome.series, outcome.name, outcome.version,
@@ -213,6 +217,7 @@ Result<> import_once(const Cluster& cluster, const Settings& settings, const Lis
     if (settings.stop.stop_requested()) return fail(Code::superseded, "interrupted");
     return ending;
   };
+  std::vector<const Item*> put_off;
   Result<> ended = parallel_for(items.size(), settings.jobs, [&](std::size_t i) -> Result<> {
     std::uint64_t counted = 0;
     const auto advance = [&](double fraction) {
@@ -221,10 +226,20 @@ Result<> import_once(const Cluster& cluster, const Settings& settings, const Lis
       done_bytes += bytes - std::exchange(counted, bytes);
       listener.progress(done_bytes, total_bytes);
     };
-    MT_TRY(report(importer.store(*items[i], {}, advance)));
+    std::vector<Outcome> outcomes = importer.store(*items[i], {.others_pending = true}, advance);
+    if (drop_if_put_off(outcomes)) {
+      const std::scoped_lock lock(mutex);
+      put_off.push_back(items[i]);
+    }
+    MT_TRY(report(outcomes));
     advance(1);
     return {};
   });
+  if (ended) {
+    ended = parallel_for(put_off.size(), settings.jobs, [&](std::size_t i) {
+      return report(importer.store(*put_off[i], {}, [](double) {}));
+    });
+  }
   if (ended) {
     const std::vector<ZipSet> sets = importer.zip_sets();
     ended = parallel_for(sets.size(), settings.jobs,

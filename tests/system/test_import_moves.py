@@ -41,6 +41,47 @@ def test_a_new_file_at_a_renamed_files_path_is_another_scan(cluster, tmp_path, s
     assert len(voxels) == 3
 
 
+@pytest.mark.parametrize(
+    ("seed", "how"), [(7240, "copied"), (7242, "linked"), (7244, "slices"), (7246, "member")]
+)
+def test_a_scan_is_not_replaced_while_its_bytes_lie_at_another_path(cluster, tmp_path, seed, how):
+    work = tmp_path / "work"
+    old, new = (work / (stem + ("" if how == "slices" else ".nrrd")) for stem in "mz")
+
+    def import_all():
+        root = shutil.make_archive(tmp_path / "all", "zip", work) if how == "member" else work
+        return imported(cluster, root, "--replace-changed", "--jobs", 1)
+
+    first = write(old, seed)
+    if how == "linked":
+        (tmp_path / "snapshot").hardlink_to(old)
+    (name,) = import_all()
+    if how == "slices":
+        new.mkdir()
+        for path in list(old.iterdir()):
+            path.rename(new / path.name)
+    else:
+        (shutil.copy if how == "copied" else shutil.move)(old, new)
+        old.unlink(missing_ok=True)
+    second = write(old, seed + 1)
+    assert [exported(cluster, scan) for scan in (name, *import_all())] == [first, second]
+    assert import_all() == []
+
+
+def test_a_watch_replaces_a_scan_only_if_its_bytes_have_gone(cluster, tmp_path):
+    inbox = tmp_path / "inbox"
+    first = write(inbox / "m.nrrd", 7248)
+    write(inbox / "n.nrrd", 7249)
+    assert imported(cluster, inbox, "--name", "watched-{path}") == ["watched-m", "watched-n"]
+    shutil.copy(inbox / "m.nrrd", inbox / "z.nrrd")
+    for seed, stem in ((7250, "m"), (7251, "n")):
+        corrected = write(tmp_path / "new.nrrd", seed)
+        (tmp_path / "new.nrrd").replace(inbox / f"{stem}.nrrd")
+    with watching(cluster, inbox, "--quiet-s", 0, "--replace-changed", "--jobs", 1) as printed:
+        wait_until(lambda: printed().count("imported") >= 3)  # The copy gets a scan too.
+    assert [exported(cluster, f"watched-{stem}") for stem in "mn"] == [first, corrected]
+
+
 def test_a_file_that_was_written_again_is_still_known_once_it_is_renamed(cluster, tmp_path):
     path = tmp_path / "a.nrrd"
     first = write(path, 7210)
@@ -168,3 +209,21 @@ def test_pictures_in_a_zip_file_grow_and_do_not_shrink(cluster, tmp_path):
     first = imported(cluster, pack(6))
     assert imported(cluster, pack(8)) == first
     assert "lacks slices" in refusal(cluster, pack(5))
+
+
+def test_single_images_in_zip_files_are_reported_if_they_have_rivals(cluster, tmp_path):
+    for seed in (1, 2):
+        for z in range(3):
+            image = {0x00080018: ("UI", f"2.25.9.{seed}.{z}")}
+            write_zip(tmp_path, f"{seed}{z}", 7239, volume=volume_of(seed), planes=[z], more=image)
+    assert "which comes first" in refusal(cluster, tmp_path / "archive")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a removal keeps no checksum of a part of the scan"
+)
+def test_a_purged_folder_of_pictures_stays_out_though_it_loses_a_slice(cluster, tmp_path):
+    write(tmp_path / "a", 7252)
+    cluster("rm", *imported(cluster, tmp_path), "--purge")
+    (tmp_path / "a/s7.png").unlink()
+    assert cluster.json("import", tmp_path, status=None)["imported"] == []
