@@ -1,5 +1,11 @@
 #include "client/pairing.h"
 
+#include <algorithm>
+#include <cctype>
+#include <set>
+#include <utility>
+
+#include "base/fold_case.h"
 #include "geometry/lattice.h"
 
 namespace microtome::client {
@@ -20,6 +26,36 @@ bool names_its_space(const Volume& volume) {
   return volume.space || volume.source.starts_with("DICOM") || volume.source.starts_with("NIfTI");
 }
 
+// Absent unless both have the key.
+std::optional<bool> differ(const Attributes& a, const Attributes& b, const char* key) {
+  return a.contains(key) && b.contains(key) ? std::optional(a.at(key) != b.at(key)) : std::nullopt;
+}
+
+std::set<std::string> name_words(const Attributes& attributes) {
+  if (!attributes.contains("patient_name")) return {};
+  std::set<std::string> words;
+  std::string word;
+  for (const unsigned char c : fold_case_and_accents(attributes.at("patient_name")) + ' ') {
+    if (c > 0x7F || std::isalnum(c) != 0) {
+      word += static_cast<char>(c);
+    } else if (!word.empty()) {
+      words.insert(std::exchange(word, {}));
+    }
+  }
+  return words;
+}
+
+// Ids decide. Without them, a name agrees with one that has all its words, as "Ann Lee" does with
+// "LEE^ANN^M".
+bool other_patients(const Attributes& a, const Attributes& b) {
+  const auto pseudonyms = differ(a, b, "pseudonym");
+  const auto ids = differ(a, b, "patient_id");
+  if (pseudonyms.has_value() || ids.has_value()) return pseudonyms == true || ids == true;
+  const auto first = name_words(a);
+  const auto second = name_words(b);
+  return !std::ranges::includes(first, second) && !std::ranges::includes(second, first);
+}
+
 }  // namespace
 
 bool share_grid(const Volume& a, const Volume& b) {
@@ -37,12 +73,9 @@ bool share_grid(const Volume& a, const Volume& b) {
 }
 
 std::optional<std::string> pairing_doubt(const ScanInfo& a, const ScanInfo& b) {
-  const auto differ = [&](const char* key) {
-    return a.attributes.contains(key) && b.attributes.contains(key) &&
-           a.attributes.at(key) != b.attributes.at(key);
-  };
-  if (differ("pseudonym") || differ("patient_id")) return "the two scans are of different patients";
-  if (differ("frame_of_reference_uid")) return "the two scans have different frames of reference";
+  if (other_patients(a.attributes, b.attributes)) return "the two scans are of different patients";
+  if (differ(a.attributes, b.attributes, "frame_of_reference_uid") == true)
+    return "the two scans have different frames of reference";
   const std::string first = a.volume.space.value_or("scanner");
   const std::string second = b.volume.space.value_or("scanner");
   // NIfTI's "aligned" does not say to what.

@@ -10,7 +10,7 @@ from test_python import mt
 from web import Gateway
 
 MASK = np.arange(8**3, dtype="u1").reshape(8, 8, 8) % 3
-TAGS = {"patient_id": "A1", "frame_of_reference_uid": "1.2.3"}
+TAGS = {"patient_id": "A1", "patient_name": "LEE^ZOE^M", "frame_of_reference_uid": "1.2.3"}
 
 
 @pytest.fixture(scope="module")
@@ -33,6 +33,9 @@ def clients(cluster, tmp_path_factory):
     ("tags", "space", "doubt"),
     [
         ({"patient_id": "B2"}, None, "different patients"),
+        ({"patient_name": "Bea Lee"}, None, "different patients"),
+        ({"patient_name": "Zoë Lee"}, None, None),
+        ({"patient_name": "Zoe Roe", "patient_id": "A1"}, None, None),
         ({"frame_of_reference_uid": "4.5"}, None, "frames of reference"),
         ({}, 4, "different spaces"),
         (TAGS, 2, None),

@@ -243,10 +243,11 @@ def test_a_pane_says_what_its_slab_leaves_out(gateway, browser):
     assert "no slab" in browser.label("curved")
 
 
-def test_another_patients_labels_are_called_so(client, gateway, browser):
+@pytest.mark.parametrize("key", ["patient_id", "patient_name"])
+def test_another_patients_labels_are_called_so(client, gateway, browser, key):
     for name in "ann", "bob":
-        client.ingest(name, np.ones((9, 9, 9), "u1"), affine=np.eye(4), tags={"patient_id": name})
-    browser.show(gateway, "ann", labels="bob")
+        client.ingest(f"{key}-{name}", np.ones((9, 9, 9), "u1"), affine=np.eye(4), tags={key: name})
+    browser.show(gateway, f"{key}-ann", labels=f"{key}-bob")
     wait_until(lambda: "another patient" in browser.text("labels-problem"))
 
 
@@ -257,7 +258,9 @@ def test_labels_that_cannot_be_matched_say_why(client, gateway, browser):
     client.ingest("bare", ids, labels=True)
     client.ingest("spaced", ids, spacing=(1, 1, 1), labels=True)
     client.ingest("floats", ids.astype("f4"), affine=np.eye(4))
+    client.ingest("painted", np.stack([ids] * 3, -1), affine=np.eye(4), labels=True)
     for name, reason in [
+        ("painted", "holds colours"),
         ("far", "do not overlap"),
         ("bare", "spacing of the label scan is unknown"),
         ("spaced", "orientation of the label scan is unknown"),

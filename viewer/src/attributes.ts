@@ -14,6 +14,28 @@ export function shownAttributes({ attributes }: Scan): [string, string][] {
   return Object.entries(attributes).filter(([key]) => !key.startsWith("import_"));
 }
 
+/** Undefined unless both have the key. */
+export function differ({ attributes: a }: Scan, { attributes: b }: Scan, key: string): boolean | undefined {
+  return key in a && key in b ? a[key] !== b[key] : undefined;
+}
+
+function nameWords({ attributes }: Scan): string[] {
+  const plain = (attributes.patient_name ?? "")
+    .toUpperCase()
+    .normalize("NFKD")
+    .replace(/[\u0300-\u036f]/g, "");
+  return plain.match(/[\p{L}\p{M}\p{N}]+/gu) ?? [];
+}
+
+/** As in src/client/pairing.cpp: ids decide, and without them a name that has all the words of the other agrees. */
+export function otherPatients(a: Scan, b: Scan): boolean {
+  const verdicts = ["pseudonym", "patient_id"].flatMap((key) => differ(a, b, key) ?? []);
+  if (verdicts.length > 0) return verdicts.includes(true);
+  const within = (one: Scan, other: Scan): boolean =>
+    nameWords(one).every((word) => nameWords(other).includes(word));
+  return !within(a, b) && !within(b, a);
+}
+
 export const plainQuotes = (text: string): string => text.replace(/[“”„‟«»＂]/g, '"');
 
 /**

@@ -1,6 +1,7 @@
 // The label scan that is drawn over the open one: finding it, and whether the two lie in one world.
 
 import { describeScan, type Failure, type Scan } from "./api";
+import { differ, otherPatients } from "./attributes";
 import { notify } from "./dom";
 import type { Scans } from "./scans";
 import { Space } from "./space";
@@ -12,7 +13,8 @@ const RETRY_MS = 2000;
 const RETRY_SLICES_MS = 15_000; // Each try holds up the image until the labels fail again.
 const SPACE_NAMES: Record<string, string> = { mni: "MNI", talairach: "Talairach", template: "a template's" };
 
-export const mayHoldLabels = ({ labels, type }: Scan): boolean => labels || type.includes("int");
+export const mayHoldLabels = ({ labels, type }: Scan): boolean =>
+  type !== "rgb8" && (labels || type.includes("int"));
 
 function sameGrid(a: Space, b: Space): boolean {
   const { dims } = a.scan;
@@ -25,6 +27,7 @@ function sameGrid(a: Space, b: Space): boolean {
 
 /** Why the labels cannot be laid over the image, if that is so. */
 function mismatch(image: Space, labels: Space): string | null {
+  if (labels.scan.type === "rgb8") return "it holds colours, and a label is one number";
   if (!mayHoldLabels(labels.scan))
     return `its voxels are ${labels.scan.type}, and it was not ingested as labels`;
   const one = (has: boolean): string => (has ? "the image" : "the label scan");
@@ -44,10 +47,8 @@ function mismatch(image: Space, labels: Space): string | null {
 
 /** What the match takes on trust, if anything. Files often misname their coordinates, so that is no reason to refuse. */
 function doubt(image: Space, labels: Space): string {
-  const differ = (key: string): boolean =>
-    new Set([image, labels].flatMap(({ scan }) => scan.attributes[key] ?? [])).size > 1;
-  if (differ("pseudonym") || differ("patient_id")) return "It is of another patient.";
-  if (differ("frame_of_reference_uid")) return "It has another frame of reference.";
+  if (otherPatients(image.scan, labels.scan)) return "It is of another patient.";
+  if (differ(image.scan, labels.scan, "frame_of_reference_uid")) return "It has another frame of reference.";
   if (sameGrid(image, labels)) return "";
   if (!image.oriented && !(image.scan.origin_mm && labels.scan.origin_mm))
     return "It is placed by its spacing alone, since a file does not say where its first voxel is.";

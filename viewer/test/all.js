@@ -1,3 +1,4 @@
+import "./attributes.test.js";
 import "./connection.test.js";
 import "./patch.test.js";
 import "./rulers.test.js";
