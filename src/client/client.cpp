@@ -132,6 +132,8 @@ Result<> Client::check_token() {
 
 void Client::slice_async(const std::string& name, const SliceRequest& request, const SliceOptions& options,
                          std::function<void(Result<Slice>)> done) {
+  if (!done)
+    done = [](const Result<Slice>&) {};  // The viewer takes an empty one for a request that has ended.
   parts_->engine->loop().post(
       [&viewer = *parts_->viewer, name, request, options = options, done = std::move(done)]() mutable {
         options.min_version = std::max(options.min_version, options.expected_version);

@@ -135,6 +135,9 @@ Result<ScanInfo> Client::export_scan(const std::string& name, const SinkMaker& m
   std::vector<Box> levels{options.box.value_or(Box{{}, dims})};
   MT_TRY(check_box(levels[0], dims));
   const std::shared_ptr<Sink> sink = MT_TRY(make_sink(record.info));
+  if (!sink) return fail(Code::invalid, "make_sink gave no sink");
+  if (sink->access() == Access::any_box && std::ranges::min(sink->alignment()) == 0)
+    return fail(Code::invalid, "a sink's alignment must be at least 1 on each axis");
 
   BoxReader reader(*parts_, record, asked_at);
   // The stored levels are not aligned with a smaller box.

@@ -13,6 +13,7 @@
 #include "client/patience.h"
 #include "client/replacement.h"
 #include "flow/group.h"
+#include "geometry/affine_check.h"
 #include "geometry/grid.h"
 #include "geometry/pyramid.h"
 
@@ -61,10 +62,12 @@ std::string draft_key(const std::string& fingerprint, const Volume& volume, cons
 
 Result<catalog::IngestPlan> plan_for(const ScanInfo& given, const Source& source,
                                      const IngestOptions& options) {
-  // A stored scan may have a name that only an earlier release accepted.
+  // A stored scan may have a name or an affine that only an earlier release accepted.
   MT_TRY(options.copy_of ? check_scan_name(given.name) : check_new_name(given.name));
   MT_TRY(geometry::check_shape({given.volume.dims, given.volume.type}));
   MT_TRY(client::check_numbers(given.volume));
+  if (given.volume.affine && !options.copy_of)
+    MT_TRY(geometry::check_affine(*given.volume.affine, given.volume.space));
   MT_TRY(with_tags(given.attributes, options.tags));
   if (options.memory_bytes < kLeastMemoryBytes) {
     return fail(Code::invalid, "the memory budget must be at least {} MiB", kLeastMemoryBytes / kMiB);

@@ -1,9 +1,8 @@
 #include "control/names/corrections.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 
+#include "geometry/affine_check.h"
 #include "geometry/lattice.h"
 
 namespace microtome::control {
@@ -12,14 +11,9 @@ namespace {
 using geometry::Lattice;
 
 Result<> set_affine(Volume& volume, const Affine& affine, const std::optional<std::string>& space) {
-  const Lattice lattice = Lattice::of(affine);
-  if (!lattice.usable() || affine[3] != std::array<double, 4>{0, 0, 0, 1})
-    return fail(Code::invalid,
-                "an affine must be finite, span three dimensions, and end in the row 0, 0, 0, 1");
-  if (space && std::ranges::count(kSpaces, *space) == 0)
-    return fail(Code::invalid, "the space must be one of {}", fmt::join(kSpaces, ", "));
+  MT_TRY(geometry::check_affine(affine, space));
   volume.affine = affine;
-  volume.spacing_mm = lattice.spacing();
+  volume.spacing_mm = Lattice::of(affine).spacing();
   volume.origin_mm.reset();
   volume.space = space;
   return {};
