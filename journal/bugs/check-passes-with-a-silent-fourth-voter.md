@@ -21,5 +21,5 @@ so a cut of 16 s closed a cluster that would have recovered. It was undone.
 Our first form passed its test, though by reading it gave a removed node its seat back, as the only candidate. A forgotten node now gets none.
 The tests are `Reconciling.ForgottenVotersGoWithoutSuccessorsOnceAQuorumNeedsThem` and the system test above, which fails on 0.7.0 and now waits for the removal before it stops the nodes.
 
-That takes a few seconds. Nodes that are stopped sooner still need `catalog found`, and no fix is possible for them: the third voter cannot tell two stopped voters from two that are cut off, and may have undone the forgetting together.
+That takes a few seconds, and [`drain --forget` now waits for it](forgotten-voters-were-stopped-too-soon.md). Nodes that are stopped sooner, as when the third voter hangs, still need `catalog found`, and no fix is possible for them: the third voter cannot tell two stopped voters from two that are cut off, and may have undone the forgetting together.
 `test_two_forgotten_voters_may_stop_before_they_have_given_up_their_votes` is expected to fail.

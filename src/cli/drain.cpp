@@ -4,10 +4,13 @@
 #include <thread>
 
 #include "cli/admin.h"
+#include "cluster/etcd/voters.h"
 #include "store/store.h"
 
 namespace microtome::cli {
 namespace {
+
+constexpr Duration kHandOverTime = 30s;
 
 struct Options {
   NodeId node = 0;
@@ -67,6 +70,18 @@ Result<> wait_until_drained(Admin& admin, NodeId id) {
   }
 }
 
+// Forgotten nodes may be stopped at once, so it waits until the catalog has a quorum without them. Returns
+// false if it has none. No voter moves while one is silent, so that is not waited out.
+Result<bool> wait_for_votes(Admin& admin) {
+  for (const Time end = Clock::now() + kHandOverTime;; std::this_thread::sleep_for(250ms)) {
+    const auto health = MT_TRY(decode<cluster::CatalogHealth>(MT_TRY(admin.call("catalog.health"))));
+    std::size_t staying = 0;
+    for (const auto& node : MT_TRY(admin.directory().roster())) staying += health.running.count(node.address);
+    if (staying >= health.quorum || staying == health.running.size()) return true;
+    if (health.voters < health.wanted_voters || Clock::now() >= end) return false;
+  }
+}
+
 Result<> drain(const Options& options, const Globals& globals) {
   Admin admin = MT_TRY(Admin::connect(globals));
   const char* leaving = options.forget ? "forgotten" : "draining";
@@ -85,6 +100,11 @@ Result<> drain(const Options& options, const Globals& globals) {
         "Keep its disks. To get the extents back, put the disks in any node, or start it and run `microtome "
         "drain {} --undo`.",
         needed_by, options.node);
+  }
+  if (options.forget && !wait_for_votes(admin).value_or(false)) {
+    text +=
+        "\nWarning: the catalog may still need the votes of forgotten nodes. Keep those that run until "
+        "`microtome status --check` passes.";
   }
   globals.print({{"node", options.node}, {"state", state}, {"needed_by", needed_by}}, text);
   return {};
