@@ -15,6 +15,10 @@ the whole ingest. It needs the new client, controller and nodes.
 
 **The first fix** had that share fail, and name the others. A model as tester found that if share 0 was the one, a loop over all shares
 stopped at it every time. Storing the lost parts had been rejected for fear that in a rerun each share would take on all that is left.
-But only a share that had not ended before the expiry does so, and only once all others have.
+But only one share does so, and only once all others have ended, before the expiry or after it.
+
+**A sibling**, which a model found by reading: if the last share was killed between its end and its commit, and was run again after the
+expiry, it exited with 0 and nothing was stored. Now the first share to end again completes the scan.
+`Drafts.TheFirstShareToEndAgainLearnsOfAnExpiryAfterAllHadEnded` was seen to fail.
 
 **Rejected.** Failing at the next start would also fail a plain rerun. Failing only once would let a scheduler's retry exit with 0.

@@ -42,7 +42,8 @@ Result<bool> Draft::exchange(Directory& directory, std::optional<DraftProgress> 
 
 Ranges Draft::shares_to_repeat(std::uint32_t share) const {
   const Ranges missing = Ranges(0, info_.shares).without(progress_.ended_shares);
-  return !expired_shares_.contains(share) && missing.without(expired_shares_).empty() ? missing : Ranges();
+  const bool run_again = expired_shares_.contains(share) && progress_.ended_shares.count() > 1;
+  return !run_again && missing.without(expired_shares_).empty() ? missing : Ranges();
 }
 
 Result<> Draft::load(Directory& directory) {

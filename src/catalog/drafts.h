@@ -96,7 +96,7 @@ class Draft {
   [[nodiscard]] const DraftProgress& progress() const { return progress_; }
   [[nodiscard]] const DraftInfo& info() const { return info_; }
   // For a share that has ended. If it would have been the last but for an expiry, gives those that nobody may
-  // know to run again. A share that is itself being run again has no such news.
+  // know to run again. If all had ended before the expiry, only the first to end again gets them.
   [[nodiscard]] Ranges shares_to_repeat(std::uint32_t share) const;
 
  private:

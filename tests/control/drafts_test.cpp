@@ -22,6 +22,14 @@ PendingIngest leave_draft(Stage& stage) {
   return ingest;
 }
 
+// Of three.
+Ranges end_share(Stage& stage, std::uint32_t share) {
+  catalog::Draft draft(begin(stage, 3).value(), "1");
+  EXPECT_TRUE(
+      draft.save(stage.directory(), [&](auto& progress) { progress.ended_shares.add(share, share + 1); }));
+  return draft.shares_to_repeat(share);
+}
+
 std::vector<DraftInfo> drafts(catalog::Directory& directory) {
   return directory.call(catalog::ListDrafts("")).value().drafts;
 }
@@ -73,22 +81,28 @@ TEST(Drafts, TheShareThatWouldHaveBeenLastLearnsOfAnExpiry) {
   play(4, [](Stage& stage) {
     stage.start_all();
     EXPECT_TRUE(stage.directory().call("cluster.settings", {{"keep_drafts_s", 100}}));
-    const auto end_share = [&](std::uint32_t share) {
-      catalog::Draft draft(begin(stage, 3).value(), "1");
-      EXPECT_TRUE(draft.save(stage.directory(),
-                             [&](auto& progress) { progress.ended_shares.add(share, share + 1); }));
-      return draft.shares_to_repeat(share);
-    };
     for (const std::uint32_t share : {0, 1}) {
-      EXPECT_TRUE(end_share(share).empty());
+      EXPECT_TRUE(end_share(stage, share).empty());
       stage.clock.sleep(150s);
       EXPECT_TRUE(drafts(stage.directory()).empty());
     }
-    EXPECT_EQ(end_share(2), Ranges(0, 2));
-    EXPECT_TRUE(end_share(0).empty());
+    EXPECT_EQ(end_share(stage, 2), Ranges(0, 2));
+    EXPECT_TRUE(end_share(stage, 0).empty());
     stage.clock.sleep(150s);
     std::ignore = stage.directory().call(catalog::RemoveDrafts("a", std::nullopt));
     expect_nothing_left(stage);
+  });
+}
+
+// The last share was killed before its commit, and is the only one that anybody knows to run again.
+TEST(Drafts, TheFirstShareToEndAgainLearnsOfAnExpiryAfterAllHadEnded) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    EXPECT_TRUE(stage.directory().call("cluster.settings", {{"keep_drafts_s", 100}}));
+    for (const std::uint32_t share : {0, 1, 2}) std::ignore = end_share(stage, share);
+    stage.clock.sleep(150s);
+    EXPECT_EQ(end_share(stage, 2), Ranges(0, 2));
+    EXPECT_TRUE(end_share(stage, 0).empty());
   });
 }
 
