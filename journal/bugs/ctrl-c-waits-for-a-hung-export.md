@@ -14,10 +14,10 @@
 
 **Found by** a model, from a lead. Ctrl-C still did nothing while the file was created, synced, renamed or removed. A gateway's export and `save_slice` wrote on Python's main thread, so there it did nothing at any step.
 
-**Fix.** A native export now owns all that it uses, and the binding leaves the whole of it behind 5 s after an interruption. Python's own drafts run each step on another thread.
+**Fix.** A native export now owns all that it uses, and the binding leaves the whole of it behind 5 s after an interruption. So it does with an ingest of a path, after 8 s. Python's own drafts run each step on another thread.
 
 Leaving each step behind inside the library was rejected. The command would then exit before a large Zarr's draft was removed, and a second Ctrl-C already ends it. To interrupt a sink that is finishing was rejected too, since removing a folder would race with its rename.
 
 **Test.** `test_ctrl_c_ends_a_call_that_hangs_on_its_file`, which fails with 0.7.1.
 
-**Cost.** A file that was whole can take its name after the call has raised. A gateway's export starts a thread for each MiB.
+**Cost.** An ingest of an array still waits for a read of that array which hangs. A file that was whole can take its name after the call has raised. A gateway's export starts a thread for each MiB.

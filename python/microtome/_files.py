@@ -131,7 +131,8 @@ class Draft:
         if self._target.exists() and not self._target.is_file():
             raise InvalidError(f"{self._path}: exists and is not an ordinary file")
         self._hidden = self._target.with_name(f".microtome-{secrets.token_hex(4)}.part")
-        self._file = self._hidden.open("xb")
+        mode = 0o600 if self._target.exists() else 0o666  # Whoever opens it now can read all that follows.
+        self._file = open(self._hidden, "xb", opener=partial(os.open, mode=mode))  # noqa: SIM115
         self._created = True
 
     def _restrict(self) -> None:

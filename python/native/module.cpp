@@ -165,28 +165,36 @@ Stored ingest_array(Client& client, const std::string& name, const std::string& 
   }));
 }
 
-Stored ingest_path(Client& client, const std::string& name, const std::string& path, OpenOptions open,
-                   IngestOptions how, std::size_t memory_bytes, const py::object& progress) {
+// Any call to a file system can hang, so an ingest or export of a path may be left to end by itself once it
+// is interrupted. It keeps its client by this, since a client's end needs the GIL.
+std::shared_ptr<Client> for_any_thread(const std::shared_ptr<Client>& client) {
+  return {client.get(), [kept = client](Client*) mutable {
+            const WithGil locked;
+            kept.reset();
+          }};
+}
+
+Stored ingest_path(const std::shared_ptr<Client>& owner, const std::string& name, const std::string& path,
+                   OpenOptions open, const IngestOptions& wanted, std::size_t memory_bytes,
+                   const py::object& progress) {
+  constexpr Duration kGrace = 8s;  // To learn the outcome of a commit.
   open.memory_bytes = memory_bytes / 4;
-  return settle(transfer(memory_bytes, progress, [&](const TransferOptions& options) -> Result<ScanInfo> {
+  const auto work = [=, client = for_any_thread(owner)](const TransferOptions& options) -> Result<ScanInfo> {
+    IngestOptions how = wanted;
     static_cast<TransferOptions&>(how) = options;
     const auto source = MT_TRY(formats::open_input(path, open));
     client::note_what_file_states(source->volume(), how);
-    return client.ingest(name, *source, how);
-  }));
+    return client->ingest(name, *source, how);
+  };
+  return settle(transfer(memory_bytes, progress, work, kGrace));
 }
 
-// Any call to a file system can hang, so an export that is interrupted may be left to end by itself.
 ScanInfo export_path(const std::shared_ptr<Client>& owner, const std::string& name, const std::string& path,
                      std::uint32_t level, const std::optional<std::pair<Dims, Dims>>& corners,
                      std::uint64_t version, std::size_t memory_bytes, const py::object& progress) {
   constexpr Duration kGrace = 5s;  // To remove its draft.
   const auto box = corners ? std::optional(Box{corners->first, corners->second}) : std::nullopt;
-  const std::shared_ptr<Client> client(owner.get(), [kept = owner](Client*) mutable {
-    const WithGil locked;  // A client's end needs it.
-    kept.reset();
-  });
-  const auto work = [=](const TransferOptions& options) {
+  const auto work = [=, client = for_any_thread(owner)](const TransferOptions& options) {
     return export_file(*client, name, path, {options, box, {}, level, version});
   };
   return transfer(memory_bytes, progress, work, kGrace).get();

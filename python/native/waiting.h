@@ -147,7 +147,7 @@ auto run_to_end(Work work, const std::function<void()>& tick = {}, std::optional
     if (interruption) stop.request_stop();
     if (grace && future.wait_for(*grace) != std::future_status::ready) {
       worker.detach();
-      return fail(Code::superseded, "cancelled");
+      return fail(Code::unavailable, "the work has not ended yet, so its outcome is unknown");
     }
     worker.join();
     return future.get();

@@ -23,6 +23,8 @@ constexpr std::uint64_t kBlockVoxels = std::uint64_t{256} * kExtentStep * kExten
 constexpr std::size_t kFetchedTogether = 32;  // Extents, so that a thread holds under 9 MB of blobs.
 constexpr std::size_t kLabelBytes = 4096;     // These two include the result and its JSON.
 constexpr std::size_t kBinBytes = 64;
+constexpr std::size_t kTermBytes = 96;  // Floats have a term for each exponent, in each table.
+constexpr std::size_t kFreeTerms = 20;  // Those that kLabelBytes covers.
 
 struct Inputs {
   ops::Version scan;
@@ -61,11 +63,20 @@ Result<> check_labels(const ScanInfo& scan, const ScanInfo& labels, std::uint32_
   return {};
 }
 
+// An origin of zero is stored as none, and none may also mean that the input stated none, as an array cannot.
+std::optional<std::string> origin_doubt(Volume a, Volume b) {
+  for (Volume* volume : {&a, &b}) {
+    if (!volume->affine && !volume->origin_mm && volume->source != "Python array") volume->origin_mm = Vec3{};
+  }
+  if (share_grid(a, b)) return std::nullopt;
+  return "one of the two scans has an origin, and the other starts at zero or states none";
+}
+
 // The memory for one pass's labels, which is taken before a label is used. Thread-safe.
 class LabelRoom {
  public:
   LabelRoom(const StatisticsHost& host, std::size_t memory_bytes, std::uint32_t bins)
-      : host_(host), bins_(bins), most_(std::max<std::size_t>(1, memory_bytes / label_bytes())) {}
+      : host_(host), bins_(bins), memory_bytes_(memory_bytes) {}
 
   // How many threads may each have a table of all labels, beside the total.
   [[nodiscard]] std::size_t threads() const {
@@ -76,24 +87,46 @@ class LabelRoom {
   Result<Region*> region_of(std::int64_t label, Regions& regions) {
     if (const auto found = regions.find(label); found != regions.end()) return &found->second;
     const std::scoped_lock lock(mutex_);
-    if (!labels_.contains(label)) {
-      if (labels_.size() == most_)
-        return fail(Code::invalid, "there is memory for only {} labels; use a smaller box or fewer bins",
-                    most_);
-      if (host_.grow) MT_TRY(host_.grow((labels_.size() + 1) * label_bytes()));
-      labels_.insert(label);
-    }
+    if (labels_.insert(label).second) MT_TRY(cover_all());
     return &regions[label];
   }
 
+  // Runs `add`, which adds values to the region, and takes the memory for the terms that this has made.
+  template <class Add>
+  Result<> grow(const Region& region, const Add& add) {
+    const std::size_t before = region.values.terms.size();
+    add();
+    if (region.values.terms.size() == before) return {};
+    const std::scoped_lock lock(mutex_);
+    terms_ += region.values.terms.size() - before;
+    return cover_all();
+  }
+
+  void clear(Regions& regions) {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [label, region] : regions) terms_ -= region.values.terms.size();
+    regions.clear();
+  }
+
  private:
+  Result<> cover_all() {
+    const std::size_t labels = labels_.size();
+    const std::size_t bytes =
+        (labels * label_bytes()) + (kTermBytes * (terms_ - std::min(terms_, labels * kFreeTerms)));
+    if (labels > 1 && bytes > memory_bytes_)
+      return fail(Code::invalid, "there is memory for only {} labels; use a smaller box or fewer bins",
+                  labels - 1);
+    return host_.grow ? host_.grow(bytes) : Result<>();
+  }
+
   [[nodiscard]] std::size_t label_bytes() const { return kLabelBytes + (kBinBytes * bins_); }
 
   const StatisticsHost& host_;
   const std::uint32_t bins_;
-  const std::size_t most_;
+  const std::size_t memory_bytes_;
   std::mutex mutex_;
   std::unordered_set<std::int64_t> labels_;
+  std::size_t terms_ = 0;  // In all tables.
 };
 
 // Adds each voxel of an extent's piece to its label's region.
@@ -125,7 +158,8 @@ class LabelSorter {
       }
     }
     for (const auto& [label, each] : piles)
-      each.region->values.add_voxels(type_, each.voxels.view(), binning_);
+      MT_TRY(room_.grow(*each.region,
+                        [&] { each.region->values.add_voxels(type_, each.voxels.view(), binning_); }));
     return {};
   }
 
@@ -182,14 +216,17 @@ class Measurement {
     const bool by_label = pass_ == Pass::last && scans_.size() > 1;
     for (;;) {
       const Inputs used{scans_[0].watch.version(), by_label ? scans_[1].watch.version() : nullptr};
-      regions.clear();
+      room_.clear(regions);
       Result<> read = read_block(used, block, regions);
       if (read) break;
       if (!client::ReadWatch::may_recover(read.error())) return read;
       MT_TRY(recover(used, block, read.error()));
     }
     const std::scoped_lock lock(mutex_);
-    for (const auto& [label, region] : regions) total_[label].add(region);
+    for (const auto& [label, region] : regions) {
+      Region& total = total_[label];
+      MT_TRY(room_.grow(total, [&] { total.add(region); }));
+    }
     return {};
   }
 
@@ -231,7 +268,9 @@ class Measurement {
     const auto add = [&](ExtentId extent, ByteView code) -> Result<> {
       Region& region = *MT_TRY(room_.region_of(label_of[extent], regions));
       region.cover(crop.piece_box(extent), level_);
-      return region.values.add_encoded(code, binning_.bins);
+      Result<> added;
+      MT_TRY(room_.grow(region, [&] { added = region.values.add_encoded(code, binning_.bins); }));
+      return added;
     };
     return await<ops::SummaryJob>(crop, binning_, inputs.scan, std::move(uniform), add);
   }
@@ -339,6 +378,7 @@ Result<Statistics> measure(const StatisticsHost& host, const std::string& name,
     MT_TRY(check_labels(scan, inputs.labels->record.info, options.level));
     result.labels_version = inputs.labels->record.info.version;
     result.doubt = pairing_doubt(scan, inputs.labels->record.info);
+    if (!result.doubt) result.doubt = origin_doubt(volume, inputs.labels->record.info.volume);
   }
   const Blocks blocks(box, {}, {kExtentStep, kExtentStep, kExtentStep}, kBlockVoxels);
   std::deque<Watched> scans;

@@ -74,7 +74,8 @@ void Budget::resize(Entry& entry, std::size_t bytes) {
 Result<> Budget::grow(Entry& entry, std::size_t bytes) {
   if (bytes <= entry.bytes) return {};
   if (const std::size_t most = capacity_ - (capacity_ / kHeadroomPart); bytes > most) {
-    return fail(Code::invalid, "the slice is too large: it needs {} MiB, and this gateway has {} MiB for one",
+    return fail(Code::invalid,
+                "the request is too large: it needs {} MiB, and this gateway has {} MiB for one",
                 bytes / kMiB + 1, most / kMiB);
   }
   const std::size_t needed = used_ + room_needed(entry, bytes);

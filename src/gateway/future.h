@@ -88,6 +88,8 @@ Async<R> on_pool(Pool& pool, MovingDeadline deadline, Work work) {
     if (Clock::now() >= deadline()) return;
     try {
       done(work());
+    } catch (const std::bad_alloc&) {
+      done(fail(Code::overloaded, "the gateway is out of memory"));
     } catch (const std::exception& error) {
       done(fail(Code::internal, "{}", error.what()));
     }

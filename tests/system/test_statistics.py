@@ -195,6 +195,32 @@ def test_too_many_labels_are_refused_before_they_take_memory(cluster, client):
     assert int(done.stdout) < 300_000  # kB. A histogram for every label takes a million.
 
 
+def test_a_tile_at_the_origin_and_the_labels_of_another_get_a_warning(client, tmp_path):
+    mask = np.ones((8, 8, 8), "u1")
+    client.ingest("mosaic", mask, spacing=(1, 1, 1))
+    for name, x in ("first", 0), ("second", 4):
+        client.export("mosaic", tmp_path / f"{name}.zarr", start=(x, 0, 0), size=(4, 8, 8))
+        client.ingest(name, tmp_path / f"{name}.zarr")
+    for image, labels in ("first", "second"), ("second", "first"):
+        with pytest.warns(mt.DoubtWarning, match="origin"):
+            client.stats(image, labels=labels)
+    client.ingest("traced", mask[:, :, 4:], spacing=(1, 1, 1))
+    for image, labels in ("first", "first"), ("second", "second"), ("second", "traced"):
+        assert "doubt" not in client.stats(image, labels=labels)
+
+
+def test_the_sums_of_floats_count_towards_the_memory_of_their_labels(client):
+    """Each label has every exponent, so its exact sums take six times a label's 4 KiB."""
+    shape = (32, 128, 256)
+    client.ingest("spread", np.broadcast_to(np.exp2(np.arange(-128.0, 128)).astype("f4"), shape))
+    client.ingest("level", np.ones(shape, "f4"))
+    client.ingest("rows", np.broadcast_to(np.arange(4096, dtype="u2").reshape(32, 128, 1), shape))
+    assert len(client.stats("level", labels="rows", memory_mb=32)["labels"]) == 4096
+    with pytest.raises(mt.InvalidError, match="memory for only"):
+        client.stats("spread", labels="rows", memory_mb=32)
+    assert len(client.stats("spread", labels="rows")["labels"]) == 4096
+
+
 @pytest.mark.timed
 @pytest.mark.parametrize("remote", [False, True])
 def test_an_outage_is_reported_in_time(start_cluster, remote):

@@ -1,5 +1,6 @@
-"""Ctrl-C ends a Python call whose output's file system hangs, at any step."""
+"""The files of Python's calls: a draft stays private, and Ctrl-C ends a call whose file system hangs."""
 
+import contextlib
 import os
 import select
 import signal
@@ -8,10 +9,10 @@ import sys
 
 import pytest
 from conftest import wait_until
-from test_python import PACKAGE
+from test_python import PACKAGE, mt
 from web import Gateway
 
-# While a file named for the step exists, that step hangs on a draft, and lets no signal through.
+# While a file named for the step exists, that step hangs on a draft or a source, and lets no signal through.
 FAULT = """
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -19,7 +20,7 @@ FAULT = """
 #include <sys/stat.h>
 #include <unistd.h>
 static void hang(const char* call, const char* path) {
-  if (!strstr(path, ".part") || access(call, F_OK) != 0) return;
+  if (!(strstr(path, ".part") || strstr(path, "source.nii")) || access(call, F_OK) != 0) return;
   mkdir("entered", 0700);
   while (access(call, F_OK) == 0) usleep(10000);
 }
@@ -35,7 +36,12 @@ import sys, microtome
 where, token, call = sys.argv[1:]
 client = microtome.connect(where, **({"token": token} if token else {}))
 try:
-    client.export("ct", "out/ct.nii") if call == "export" else client.open("ct").save_slice("out/ct.nii")
+    if call == "ingest":
+        client.ingest("copy", "../source.nii")
+    elif call == "export":
+        client.export("ct", "out/ct.nii")
+    else:
+        client.open("ct").save_slice("out/ct.nii")
 except KeyboardInterrupt:
     del client
     print("interrupted", flush=True)
@@ -50,6 +56,12 @@ def cluster(start_module_cluster):
     return cluster
 
 
+def test_a_draft_is_never_open_to_more_than_the_file_that_it_replaces(tmp_path):
+    (tmp_path / "old.nii").touch(0o600)
+    with contextlib.closing(mt._files.Draft(str(tmp_path / "old.nii"))):
+        assert [path.stat().st_mode & 0o777 for path in tmp_path.iterdir()] == [0o600] * 2
+
+
 def test_ctrl_c_ends_a_call_that_hangs_on_its_file(cluster, tmp_path):
     (tmp_path / "fault.c").write_text(FAULT)
     subprocess.run(
@@ -58,10 +70,12 @@ def test_ctrl_c_ends_a_call_that_hangs_on_its_file(cluster, tmp_path):
     env = os.environ | {"LD_PRELOAD": str(tmp_path / "fault.so"), "PYTHONPATH": str(PACKAGE)}
     gateway = Gateway.of(cluster)
     calls = [(cluster.dir, "", "export"), (gateway.url, gateway.token, "export"), (cluster.dir, "", "slice")]
+    calls.append((cluster.dir, "", "ingest"))
+    cluster("export", "ct", "-o", tmp_path / "source.nii")
     children = {}
     try:
         for number, call in enumerate(calls):
-            for step in ("create", "finish"):
+            for step in ["create"] if "ingest" in call else ["create", "finish"]:
                 folder = tmp_path / f"{step}-{number}"
                 (folder / "out").mkdir(parents=True)
                 (folder / step).touch()
@@ -84,6 +98,7 @@ def test_ctrl_c_ends_a_call_that_hangs_on_its_file(cluster, tmp_path):
             wait_until(lambda out=folder / "out", names=expected: os.listdir(out) == names)
             child.communicate(timeout=30)
             assert child.returncode == 0
+        assert cluster("info", "copy", status=None).returncode != 0
     finally:
         for child in children.values():
             child.kill()
