@@ -10,7 +10,7 @@ Slow work is never silent, so 2.1 s of silence means a frozen gateway on every r
 
 | Request | What happens |
 |---|---|
-| Any with no answer yet | nginx repeats it after 2.1 s. The repeat goes to a named location, which keeps a POST's method and body. No request changes anything. A repeated `link` signs a second link, which nobody gets |
+| Any with no answer yet | nginx repeats it after 2.1 s. The repeat keeps a POST's body, and `proxy_method` gives it its method back. No request changes anything. A repeated `link` signs a second link, which nobody gets |
 | Python's statistics, watches and downloads | It asks for pulses: line feeds in a body that then encloses the real answer. nginx does not repeat those. Python does if they stop |
 | A download that has begun | The gateway holds back 256 bytes, and sends one each half second while it waits. So nginx ends only a frozen one. Python goes on with `skip` |
 
@@ -19,6 +19,7 @@ Slow work is never silent, so 2.1 s of silence means a frozen gateway on every r
 | Option | Verdict |
 |---|---|
 | Interim statuses, or a header that trickles | As we recall nginx, it takes the first for the answer and does not restart its timer for the second. Not tried |
+| A named location for the repeat | It worked, but cannot stand inside `location /`, so operators would have had to rearrange their whole block |
 | Python repeats any statistics that are silent for 1.5 s | Every long measurement would be done twice |
 | Spaces before the JSON, for all callers | An error would come with status 200, which breaks programs that follow the manual |
 | Python races a second download against a silent one | A slow cluster would get twice the work just when it is slow |

@@ -44,7 +44,7 @@ def behind_nginx(cluster, balanced=(), host="127.0.0.1", port=0):
         for number, each in enumerate(balanced, 11):
             several = several.replace(f"10.0.0.{number}:8080", "{}:{}".format(*each.address))
         upstream, passing = several.split("\n", 1)
-        settings = upstream + "\n" + re.sub(r"location / .*", passing, settings)
+        settings = upstream + "\n" + re.sub(r"proxy_pass .*", passing, settings)
     settings = settings.replace("listen 443", f"listen {host}:{port}").replace(
         "/etc/microtome/tls", str(folder)
     )
