@@ -1,4 +1,6 @@
 // A program's own mistakes get errors, and neither hang it, end it nor store a wrong scan.
+#include <gtest/gtest-spi.h>
+
 #include "client/two_nodes.h"
 #include "formats/phantom_source.h"
 
@@ -36,6 +38,22 @@ TEST_F(Mistakes, ASliceThatNobodyWaitsForEnds) {
     client_->slice_async("a", kPlane, {}, {});
     ASSERT_EQ(outcome(client_->slice("a", kPlane)), "ok");
   }
+}
+
+// Expected to fail: see docs/known-issues.md.
+TEST_F(Mistakes, ASliceThatIsAskedForAsTheClientClosesEnds) {
+  constexpr int kPlanes = 10'000'000;
+  int asked = 0;
+  int ended = 0;
+  std::function<void()> next = [&, &client = *client_] {
+    ++asked;
+    client.slice_async("a", kPlane, {}, [&](const Result<Slice>&) {
+      if (++ended < kPlanes) next();
+    });
+  };
+  next();
+  client_.reset();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ended, asked), "asked");
 }
 
 TEST_F(Mistakes, ASinkThatCannotBeWrittenIsRefused) {
