@@ -242,3 +242,28 @@ def test_files_that_swap_their_names_do_not_replace_each_others_scans(cluster, t
         (tmp_path / f"{old}.nrrd").rename(tmp_path / f"{new}.nrrd")
     assert names(cluster.json("import", tmp_path, "--replace-changed"), "skipped") == scans
     assert [cluster.json("info", name)["version"] for name in scans] == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scan keeps no checksum of a part of it")
+def test_a_folder_that_loses_a_slice_on_its_way_to_another_disk_is_reported(cluster, tmp_path):
+    volume = volume_of(7260).astype(np.uint8)
+    write_pictures(tmp_path / "a", volume, range(8))
+    imported(cluster, tmp_path / "a")
+    write_pictures(tmp_path / "b", volume, range(7))
+    assert cluster.json("import", tmp_path / "b", status=None)["imported"] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lone images in one folder are one item")
+def test_zip_files_with_one_image_of_each_of_two_series_are_joined(cluster, tmp_path):
+    for z in range(3):
+        for series in (7261, 7262):
+            write_zip(tmp_path, str(z), series, planes=[z])
+    assert len(imported(cluster, tmp_path / "archive")) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only zip files are joined with zip files")
+def test_a_series_that_is_partly_in_a_zip_file_is_one_scan(cluster, tmp_path):
+    write_zip(tmp_path, "a", 7263, planes=range(4))
+    write_series(tmp_path / "archive/b", 7263, planes=range(4, 8))
+    cluster("import", tmp_path / "archive")
+    assert len(stored(cluster, 7263)) == 1
