@@ -1,4 +1,4 @@
-# A command can miss a tied election in etcd (open)
+# A command can miss a tied election in etcd
 
 **Found by** a model that looked for tests which fail by chance.
 
@@ -10,9 +10,9 @@
 And a leader that stalled for 420 ms, as on a slow sync, was deposed in 4 of 40 tries, against none at 500 ms. Stalls are far more common than tied votes, so it was undone.
 etcd draws each timeout between the setting and its double, so members cannot be given ranges that never meet, short of waits of several seconds.
 
-**Test.** `KnownIssues.ACommandOutlastsATiedElection` is expected to fail. `test_an_open_outlasts_an_election_unless_the_vote_is_tied` allows that error after a tie, so a tie does not fail it.
+`test_an_open_outlasts_an_election_unless_the_vote_is_tied` allows that error after a tie, so a tie does not fail it.
 
-**Further options, none of them built.** Raft sets no bound on an election, so no timeout ends this. Waiting while a quorum of voters answers would end it for `info`.
+**Further options that were not built.** Raft sets no bound on an election, so no timeout ends this. Waiting while a quorum of voters answers would end it for `info`.
 But if the dead leader and one more silent node hold both copies of an extent, a slice would then be told `unavailable` after 2 s, since the client learns the holders only from the open.
 The sound way is to open without a leader: read the entry from one member, and require the markers of all witnesses but one, as for a catalog that may have forgotten.
 That changes the proof of the third promise, and needs the control plane's simulation.
@@ -25,3 +25,23 @@ That changes the proof of the third promise, and needs the control plane's simul
 - *Fewer ties.* Two members tie if their timers end within one round of votes. The chance is that round's length over the timeout's range, whatever the tick, and a wider range makes every election slower.
 
 Listings and changes wait 10 s, and are not affected. `info` and `link` read no extent, and could wait 250 ms longer. By calculation that saves nine in ten of their failures, but leaves them no time to end within 2 s on a crowded machine.
+
+**Fix.** A client already waits while its node has [lately seen a quorum](../a-slow-catalog.md). A tie is such a sight: with pre-votes, a member enters a new term only if a majority has just consented.
+So the roll call now counts the moment at which a majority is found in a new term. One member is not enough, since it gets that far even if every disk hangs. A quorum that is lost holds no vote, and is reported as soon as before.
+etcd's status shows only the term of the last entry, so a member without a leader is asked for `/debug/vars`.
+
+We made ties common with a proxy that delayed the members' traffic by 20 ms each way, killed the leader of three, and ran `info` at once.
+
+| Build | Kills | Tied | Of those, failed |
+|---|---|---|---|
+| 0.7.1 | 300 | 25 | 16 |
+| The roll call counts votes, and a client greets its nodes once more just before it gives up | 361 | 36 | 4 |
+| Also, the roll is called while members refuse, and not only while they are silent | 356 | 38 | 0 |
+
+Without that last greeting, the news came too late for about one tie in five. Four more commands failed in the first two rows though the term had not risen, which we did not explain.
+
+**Test.** `RollCall.AVoteShowsAQuorumOnceAMajorityHasTakenPart`, which needs the new interface and so was not run before the fix, and `OtherEtcd.AMemberTellsTheTermThatItIsIn`. `Directory.ASlowCatalogIsAwaitedForAsLongAsItsQuorumRuns` covers the client.
+They replace an expected failure in the simulation, which has no Raft and so could not tell a tie from a lost quorum.
+
+**Cost.** It is the waiting that the second look rejected, but only after a tie. If both holders of an extent fall silent in that same moment, a new client is told after the open, and so later than 2 s, as it is beside a slow catalog.
+The slowest open above took 3.6 s, with four votes. A node that waits for a catalog without a leader sends each voter up to ten small reads a second.

@@ -14,6 +14,10 @@ The side with the old quorum reaches those only after as many joins. A new clust
 
 **Cost.** After a reset beside two silent nodes that are not forgotten, new nodes get such ids, and the cluster begins its second stripe group that much sooner.
 
-**What is left.** If both sides reset, they draw the same id about once in 32 times, and more often if several machines join on each. No rule can exclude that: sides that cannot talk would need ranges of their own, and 256 ids do not give one to every part of a cluster.
+**If both sides reset,** they at first drew their gaps at random, and met about once in 32 times. But two sides never share a node. So the gap now comes from the lowest id that answers, among the first 16 nodes.
+Its bits are reversed, so that in a cluster of up to eight nodes the sides begin at least four ids apart (`Enrolment.TwoNewCatalogsBeginWithDifferentIds`).
+
+**What is left.** A side on which more machines join runs into the other's ids. No rule can exclude that: sides that cannot talk would need ranges of their own, each as long as any number of joins, within one group of 256.
+A side with none of the first 16 nodes still draws. `KnownIssues.TwoNewCatalogsNeverGiveOneId` is expected to fail.
 
 **Test.** `test_the_sides_of_a_forced_split_give_different_ids`, which on 0.7.0 was expected to fail.

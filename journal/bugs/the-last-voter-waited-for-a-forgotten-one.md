@@ -16,3 +16,6 @@ and an idle catalog has none. The leader now adds one after the removal (`Reconc
 **What is left.** A kill between those two entries, normally a few milliseconds apart, needs `catalog reset`. Raft has that gap in any step from two voters to one. We kept the step, since without it the catalog closes whenever the forgotten nodes stop.
 
 **Cost.** None was measured. If the forgotten node stops in that moment too, the member does not start, and `status` asks for `catalog found`, as it does whenever forgotten voters stop too soon.
+
+`Etcd.TheLastVoterOutlastsAKillJustAfterTheLastRemoval` makes that state with real members, by leaving out the second entry, and is expected to fail.
+etcd's `--force-new-cluster` would open such a member. But it drops the entries past the stored commit index, which may have been acknowledged, so only an operator's reset may do the like.

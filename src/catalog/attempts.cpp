@@ -49,7 +49,7 @@ std::optional<wire::Calls::Answer> Attempts::await(Time deadline) {
   const auto within = [&](Duration delay) { return calls_.next(std::min(deadline, start + delay), stop_); };
   auto answer = within(kHedgeDelay / 2);
   if (!answer) {
-    probe();
+    probe(deadline);
     answer = within(kHedgeDelay);
   }
   heard_ |= answer && answer->fields;
@@ -89,10 +89,15 @@ void Attempts::bring_forward_voters(const wire::Calls::Answer& hello) {
   }
 }
 
-void Attempts::probe() {
+void Attempts::probe(Time deadline) {
+  const Time last_call = deadline - (2 * kHedgeDelay);
   for (auto& [address, sign] : asked_) {
     const auto due = probe_at_.find(address);
-    if (sign != Sign::none && (due == probe_at_.end() || runtime_.now() < due->second)) continue;
+    if (sign != Sign::none) {
+      if (due == probe_at_.end()) continue;
+      const bool heard_before = due->second - kBusyDelay < last_call;
+      if (runtime_.now() < (heard_before ? std::min(due->second, last_call) : due->second)) continue;
+    }
     greet(probes_, {kAnyNode, address}, kBriefCall);
     probe_at_.erase(address);
     if (sign == Sign::none) sign = Sign::probed;

@@ -69,8 +69,9 @@ class Attempts {
   }
   // Those that are seeds have their turn soon enough.
   void bring_forward_voters(const wire::Calls::Answer& hello);
-  // Sends a hello to each node that has the request and has given no sign, or none lately.
-  void probe();
+  // Sends a hello to each node that has the request and has given no sign, or none lately. Each is asked once
+  // more shortly before the deadline, since it may just have seen a quorum.
+  void probe(Time deadline);
   // Whether one more node has turned out to be alive.
   bool hear_probes();
 

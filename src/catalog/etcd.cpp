@@ -329,11 +329,18 @@ class EtcdKv final : public Kv {
     return passed;
   }
 
-  std::optional<std::uint64_t> applied_under_leader(const std::string& voter) {
+  std::optional<RollCall::Answer> answer_roll(const std::string& voter) {
     const auto status =
         http_.post(voter, {.path = "/v3/maintenance/status", .harmless = true}, kRequestTimeout);
-    if (!status || etcd_number(*status, "leader") == 0) return std::nullopt;
-    return etcd_number(*status, "raftAppliedIndex");
+    if (!status) return std::nullopt;
+    if (etcd_number(*status, "leader") != 0)
+      return RollCall::Answer{etcd_number(*status, "raftAppliedIndex"), etcd_number(*status, "raftTerm")};
+    // The status has the term of the last entry, and so shows no vote that has elected nobody.
+    const auto vars =
+        http_.post(voter, {.path = "/debug/vars", .harmless = true, .method = "GET"}, kRequestTimeout);
+    const Json::json_pointer term("/raft.status/term");
+    if (!vars || !vars->contains(term)) return std::nullopt;
+    return RollCall::Answer{std::nullopt, decode<std::uint64_t>(vars->at(term)).value_or(0)};
   }
 
   // Starts with the member that last answered, and puts last any that may not answer.
@@ -372,7 +379,7 @@ class EtcdKv final : public Kv {
   bool in_flight_ = false;
   std::shared_ptr<Round> open_round_;  // Not yet sent.
   std::atomic<std::uint64_t> epoch_ = 0;
-  RollCall roll_call_{std::bind_front(&EtcdKv::applied_under_leader, this)};
+  RollCall roll_call_{std::bind_front(&EtcdKv::answer_roll, this)};
 };
 
 // A checksum of the member's keys and their histories up to the revision, with the revision from which it

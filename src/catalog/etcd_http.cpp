@@ -218,20 +218,22 @@ Result<EtcdHttp::Answer> EtcdHttp::race(const std::vector<std::string>& endpoint
   auto lane = borrow();
   Result<Answer> answer = fail(Code::unavailable, "no member answered");
   const auto undecided = [&] { return !cancelled_ && !answer && answer.error().code == Code::unavailable; };
+  Time delayed_at = Clock::now() + kAfterSilence;
   for (std::size_t turn = 0; undecided() && Clock::now() < patience.deadline(); ++turn) {
     const std::string& endpoint = endpoints[turn % endpoints.size()];
     if (!lane->connecting(endpoint)) lane->begin(endpoint, request);
     Time next_turn = std::min(patience.deadline(), Clock::now() + kAfterSilence);
-    bool silent = true;
     while (undecided()) {
       auto outcome = lane->next(next_turn, cancelled_);
       if (!outcome) break;
       answer = *std::move(outcome);
-      silent = false;
       next_turn =
           std::min(next_turn, Clock::now() + kAfterRefusal * static_cast<int>(turn / endpoints.size()));
     }
-    if (silent) patience.on_silence();
+    if (undecided() && Clock::now() >= delayed_at) {
+      delayed_at = Clock::now() + kAfterSilence;
+      patience.on_delay();
+    }
   }
   lane->leave(true);
   give_back(std::move(lane));

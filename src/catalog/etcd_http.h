@@ -39,8 +39,8 @@ class EtcdHttp {
 
   struct Patience {
     std::function<Time()> deadline;  // It may move.
-    // Called five times a second while no member answers or refuses.
-    std::function<void()> on_silence = [] {};
+    // Called five times a second while members are silent or have no leader.
+    std::function<void()> on_delay = [] {};
   };
 
   explicit EtcdHttp(EtcdCredentials credentials);

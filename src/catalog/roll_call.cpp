@@ -22,18 +22,29 @@ void RollCall::call(const std::vector<std::string>& voters) {
 
 void RollCall::ask(const std::string& voter) {
   const Time asked_at = now_();
-  const std::optional<std::uint64_t> applied = applied_by_(voter);
-  if (!applied) return;
+  const std::optional<Answer> answer = answer_of_(voter);
+  if (!answer) return;
   const std::scoped_lock lock(mutex_);
   const Time now = now_();
-  const bool recent = now - std::exchange(answered_at_[voter], now) < kRecent;
-  const bool moved = std::exchange(applied_[voter], *applied) != *applied;
-  if ((recent && moved) || now - asked_at >= kSlowAnswer) excused_at_ = now;
+  Voter& known = known_[voter];
+  const bool heard = now - std::exchange(known.heard_at, now) < kRecent;
+  const bool new_term = std::exchange(known.term, answer->term) < answer->term;
+  if (const auto applied = answer->applied) {
+    const bool recent = now - std::exchange(known.led_at, now) < kRecent;
+    const bool moved = std::exchange(known.applied, *applied) != *applied;
+    if ((recent && moved) || now - asked_at >= kSlowAnswer) excused_at_ = now;
+  } else if (heard && new_term) {
+    known.voted_at = now;
+  }
+  quorum_seen_at_ = std::max(
+      {quorum_seen_at_, std::min(of_majority(&Voter::led_at), excused_at_), of_majority(&Voter::voted_at)});
+}
+
+Time RollCall::of_majority(Time Voter::* time) {
   std::vector<Time> times(voters_.size());
-  std::ranges::transform(voters_, times.begin(), [&](const std::string& each) { return answered_at_[each]; });
+  std::ranges::transform(voters_, times.begin(), [&](const std::string& each) { return known_[each].*time; });
   std::ranges::sort(times, std::greater());
-  if (!times.empty())
-    quorum_seen_at_ = std::max(quorum_seen_at_, std::min(times[times.size() / 2], excused_at_));
+  return times.empty() ? Time() : times[times.size() / 2];
 }
 
 Time RollCall::quorum_seen_at() const {

@@ -274,7 +274,7 @@ TEST(RollCall, OnlyAMajorityShowsAQuorum) {
   std::atomic<char> last_running = 'b';
   catalog::RollCall roll([&](const std::string& voter) {
     const std::uint64_t applied = ++calls;
-    return voter[0] <= last_running ? std::optional(applied) : std::nullopt;
+    return voter[0] <= last_running ? std::optional(catalog::RollCall::Answer{applied}) : std::nullopt;
   });
   const auto seen = [&] {
     roll.call({"a", "b", "c", "d"});
@@ -295,7 +295,7 @@ TEST(RollCall, ALogThatStandsStillIsAwaitedOnlyWhileMembersAreSlowToAnswer) {
   catalog::RollCall roll(
       [&](const std::string&) {
         now = now.load() + 1ms + pause.load();
-        const std::optional answer(applied.load());
+        const catalog::RollCall::Answer answer{applied.load()};
         ++calls;
         return answer;
       },
@@ -314,6 +314,70 @@ TEST(RollCall, ALogThatStandsStillIsAwaitedOnlyWhileMembersAreSlowToAnswer) {
   EXPECT_FALSE(sees_a_quorum());
   pause = catalog::RollCall::kSlowAnswer;
   EXPECT_TRUE(sees_a_quorum());
+}
+
+// One member alone enters a new term if its disk then hangs.
+TEST(RollCall, AVoteShowsAQuorumOnceAMajorityHasTakenPart) {
+  std::atomic<Time> now = Time(1h);
+  std::array<std::atomic<std::uint64_t>, 2> terms{4, 4};
+  std::array<std::atomic<int>, 2> calls{};
+  catalog::RollCall roll(
+      [&](const std::string& voter) -> std::optional<catalog::RollCall::Answer> {
+        if (voter == "dead") return std::nullopt;
+        ++calls.at(std::stoul(voter));
+        return catalog::RollCall::Answer{std::nullopt, terms.at(std::stoul(voter))};
+      },
+      [&] { return now.load(); });
+  const auto sees_a_quorum = [&] {
+    now = now.load() + 200ms;
+    for (auto& count : calls) count = 0;
+    while (std::min(calls[0].load(), calls[1].load()) < 3) roll.call({"0", "1", "dead"});
+    return roll.quorum_seen_at() == now.load();
+  };
+  EXPECT_FALSE(sees_a_quorum());
+  EXPECT_FALSE(sees_a_quorum());
+  ++terms[0];
+  EXPECT_FALSE(sees_a_quorum());
+  for (auto& term : terms) term = 6;
+  EXPECT_TRUE(sees_a_quorum());
+  EXPECT_FALSE(sees_a_quorum());
+}
+
+// The roll call depends on it, and it is no part of etcd's API.
+TEST_F(OtherEtcd, AMemberTellsTheTermThatItIsIn) {
+  const auto vars = http_.post(endpoints_[0], {.path = "/debug/vars", .method = "GET"}, 30s);
+  ASSERT_TRUE(vars) << vars.error().message;
+  EXPECT_GE(vars->at("raft.status").at("term").get<int>(), 2);
+}
+
+// etcd stores that an entry is committed only with the next. This member is killed before that.
+TEST_F(Etcd, TheLastVoterOutlastsAKillJustAfterTheLastRemoval) {
+  catalog::EtcdAdmin admin(http_, endpoints_[0]);
+  const std::uint64_t self = admin.status().value().self;
+  // The members agree on their release in an entry, which must not come in between.
+  const auto agreed = [&] {
+    const auto version = http_.post(endpoints_[0], {.path = "/version", .method = "GET"}, 5s);
+    return version && version->at("etcdcluster") != "not_decided" && version->at("etcdcluster") != "3.0.0";
+  };
+  ASSERT_TRUE(wait_until(agreed, 60s));
+  const auto shrink = [&] {
+    const auto status = admin.status();
+    const auto members = admin.members();
+    if (!status || !members) return false;
+    for (const std::string& endpoint : endpoints_) {
+      if (status->leader != self) std::ignore = admin.at(endpoint).hand_over(self);
+    }
+    const auto other = std::ranges::find_if(*members, [&](const auto& member) { return member.id != self; });
+    if (other != members->end() && status->leader == self) std::ignore = admin.remove(other->id);
+    return other == members->end();
+  };
+  ASSERT_TRUE(wait_until(shrink, 60s));
+  signal(0, SIGKILL);
+  members_.front().stop();
+  ASSERT_TRUE(members_.front().start());
+  const auto kv = through(endpoints_[0]);
+  const bool opens = wait_until([&] { return kv->read({"x"}).has_value(); }, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(opens), "opens");
 }
 
 TEST_F(Etcd, OnlyPeekWorksWithoutAQuorum) {
@@ -392,13 +456,19 @@ TEST_F(Etcd, AGatewaysCertificateDoesNotPassForAMember) {
 }
 
 // Each side of a split has reset its catalog beside two silent nodes.
+TEST(Enrolment, TwoNewCatalogsBeginWithDifferentIds) {
+  std::set<NodeId> firsts;
+  for (NodeId lowest = 0; lowest < 16; ++lowest) firsts.insert(first_id(16, 2, lowest));
+  EXPECT_EQ(firsts.size(), 16);
+  EXPECT_LE(*firsts.rbegin(), 16 + 64);
+  for (NodeId lowest = 1; lowest < 8; ++lowest) EXPECT_GE(first_id(8, 2, lowest), first_id(8, 2, 0) + 4);
+}
+
+// Each side counts on from its first id.
 TEST(KnownIssues, TwoNewCatalogsNeverGiveOneId) {
-  constexpr std::uint64_t kSplits = 3200;
-  std::uint64_t clashes = 0;
-  for (std::uint64_t split = 0; split < kSplits; ++split)
-    clashes += first_id(4, 2, mix64(split)) == first_id(4, 2, mix64(kSplits + split)) ? 1 : 0;
-  EXPECT_LT(clashes, kSplits / 16);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(clashes, 0), "clashes");
+  constexpr NodeId kJoiners = 32;
+  const bool apart = first_id(4, 2, 0) + kJoiners <= first_id(4, 2, 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(apart), "apart");
 }
 
 TEST_F(Etcd, RivalSeedsGiveEachJoinerItsOwnId) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
+
 #include "base/json_file.h"
 #include "cluster/call_all.h"
 #include "cluster/joining/clone_guard.h"
@@ -30,9 +32,11 @@ Result<NodeId> id_in(const catalog::Entry& entry) { return decode<NodeId>(MT_TRY
 
 }  // namespace
 
-NodeId first_id(NodeId unused, std::size_t silent, std::uint64_t random) {
+NodeId first_id(NodeId unused, std::size_t silent, NodeId lowest) {
   const NodeId gap = (control::kGroupNodes - (unused % control::kGroupNodes)) / 8;
-  return silent < 2 ? unused : unused + gap + static_cast<NodeId>(random % (gap + 1));
+  NodeId place = 0;  // Its bits are reversed, so that the first few ids lie far apart.
+  for (NodeId bit = std::bit_floor(gap); bit > 0; bit /= 2, lowest /= 2) place += bit * (lowest % 2);
+  return silent < 2 ? unused : unused + gap + place;
 }
 
 Enrolment::Enrolment(const Path& dir, catalog::Kv& kv, wire::Rpc& rpc, Cluster cluster)
@@ -123,7 +127,7 @@ Result<NodeId> Enrolment::allocate(const Application& application, const Used& u
   }
   // The guard catches a stale counter.
   const auto next = MT_TRY(kv_.peek({kNextKey}));
-  const NodeId id = next.empty() ? first_id(used.below, used.silent, Runtime::real().random())
+  const NodeId id = next.empty() ? first_id(used.below, used.silent, used.lowest)
                                  : std::max(used.below, MT_TRY(id_in(next.front())));
   const auto revision = [](const auto& entries) { return entries.empty() ? 0 : entries.front().modified; };
   std::ignore = MT_TRY(kv_.commit({.guards = {{key, revision(given)}, {kNextKey, revision(next)}},
@@ -148,7 +152,12 @@ Result<Enrolment::Used> Enrolment::share_used(NodeId below) {
   const auto answers = call_all(rpc_, addresses, "node.ids", UsedIds{below}, kCallTimeout);
   for (const auto& [address, answer] : answers)
     highest = std::max(highest, MT_TRY(decode<UsedIds>(answer)).below);
-  return Used{highest, addresses.size() - answers.size()};
+  const catalog::Roster nodes = contacts();
+  const auto first =
+      std::ranges::find_if(nodes, [&](const auto& node) { return answers.contains(node.address); });
+  // A side with none of the contacts draws one.
+  const NodeId lowest = first == nodes.end() ? static_cast<NodeId>(Runtime::real().random()) : first->id;
+  return Used{highest, addresses.size() - answers.size(), lowest};
 }
 
 catalog::Roster Enrolment::contacts() const {

@@ -20,9 +20,9 @@
 namespace microtome::cluster {
 
 // The first id that a catalog gives. If it is new, the silent nodes may have the old one's quorum, and go on
-// giving ids. So it skips some, but stays in the same stripe group. The gap is uneven, since they may have
-// made a new catalog too.
-NodeId first_id(NodeId unused, std::size_t silent, std::uint64_t random);
+// giving ids. So it skips some, but stays in the same stripe group. They may have made a new catalog too,
+// so the gap depends on the lowest id among the nodes that answer, which no two sides share.
+NodeId first_id(NodeId unused, std::size_t silent, NodeId lowest);
 
 // What `join` asks with "node.enrol". The answer is {id, rack, nodes}.
 struct Application {
@@ -60,6 +60,7 @@ class Enrolment {
   struct Used {
     NodeId below = 0;
     std::size_t silent = 0;  // The nodes that were asked, and may know of more.
+    NodeId lowest = 0;       // Of those that answered.
   };
 
   Result<> check_vacant(const control::Member& member, const std::string& address);
