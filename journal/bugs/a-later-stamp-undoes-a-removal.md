@@ -30,3 +30,6 @@ or a restored catalog abandoned X, and Z was stored and removed. The bytes are t
 **An attempt that was undone.** We repeated the removal if X stood where its number allowed, and kept X as a deleted version for a day. The argument was that such a tombstone already freed X whenever it had the later stamp.
 A model, as tester, showed in the simulation that this loses X in the second history: after the day, sooner if a node is short of room, and at once if deleted versions are not kept. Nobody would know to run `undelete`.
 A scan that is listed again costs one `rm`, so the attempt was never released (`LateWitness.EndsNoVersionThatRelease03MayHaveAbandoned`, which failed with it). The freeing that it cited was [a bug of its own](an-id-without-a-number-was-freed.md).
+
+**One more witness was sought:** the id under which a holder files the tombstone. If only a removal filed it under X, that would tell the two histories apart. But the source of 0.3.0 sends the same
+tombstone under the id of every version that it frees, abandoned or removed. So both histories can leave it under X, and the proof stands.

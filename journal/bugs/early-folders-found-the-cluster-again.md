@@ -37,3 +37,4 @@ expected to fail). Those releases kept no roster on the disks, so the upgrade of
 **Folders of 0.2.0, later.** They came to be doubted if every disk had no label at the start. That was known only in memory, so a node that was killed between labelling its disks and saving its roster forgot it.
 `mounts.json` is written before the label, and now says that the disk `came_blank`. `RealDisks.ADiskThatCameBlankIsKnownAsSuchAfterARestart` shows that, and `LateDecisions.EarlyFoldersOfAnOldReleaseBesideBlankDisksDenyNoScan` what follows from it.
 They replace an expected failure in the simulation, whose store has no such file. A node that cannot write its own folder just then still forgets.
+`test_early_folders_of_release_02_beside_blank_disks_deny_no_scan` shows both on real nodes, with a roster that is cut down to the form of 0.2.0.

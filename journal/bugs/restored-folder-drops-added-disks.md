@@ -54,3 +54,7 @@ The cost is one call to each keeper at each start, and up to half a second if a 
 **Still open** in two cases, in which nothing that the node can reach knows of the disks. All of its keepers may have lost sight of their own disks too. Or no label has a list, because the folder was restored before 0.4.0 or a later release first ran.
 In the second, an added disk is byte for byte what a dropped disk or a backup of one would be, and adopting a backup would write to it. No node can have been told of it, since those releases told none.
 To the cluster it is a node that has lost those disks. One such node costs nothing, and several are [forgetful nodes](21-forgetful-nodes.md). `RealDisks.AFolderWhoseDisksWereNeverToldOfAnotherFindsThatDisk` is expected to fail.
+
+**Why no rule closes them.** Take a node whose folder lists disk A, beside a disk B with its label and no list. Either B was added after the folder's backup, or an operator dropped B or copied it from a backup.
+Every byte that the node can reach is the same. Using B is wrong in the second case, and ignoring it in the first. The third choice is to stop being a witness while B is there. That closes the catalog of a sound cluster
+whose nodes have such old disks beside them, and does nothing if B lies under another folder, where the node cannot tell it from no disk at all.

@@ -81,6 +81,43 @@ def test_a_member_whose_database_is_ahead_of_its_log_is_replaced(deployment):
     deployment.await_health(3)
 
 
+def test_early_folders_of_release_02_beside_blank_disks_deny_no_scan(deployment):
+    """Their nodes are killed once they have labelled the disks, and before they have saved a roster."""
+    grow(deployment, 3)
+    deployment.stop(*ALL)
+    for machine in ALL:
+        backup = deployment.home(machine) / "backup"
+        copy_while_running(deployment.home(machine) / "node", backup, "mounts.json")
+        roster = json.loads((backup / "roster.json").read_text())
+        del roster["crc32"], roster["serial"]  # Release 0.2.0 had neither.
+        (deployment.home(machine) / "roster.json").write_text(json.dumps(roster))
+    start(deployment, *ALL)
+    for machine in (3, 4, 5):
+        deployment.join(machine)
+    deployment.await_health(6)
+    ingest(deployment, "a")
+    deployment.kill(3, 4, 5)
+    deployment.reinstall(*ALL)
+    for machine in ALL:
+        home = deployment.home(machine)
+        for disk in "ab":
+            shutil.rmtree(home / disk)
+            (home / disk).mkdir()
+        (home / "backup").rename(home / "node")
+        shutil.copy(home / "roster.json", home / "node")
+        deployment.start(machine)
+        wait_until(lambda home=home: all((home / disk / "label").exists() for disk in "ab"))
+        deployment.kill(machine)
+        shutil.copy(home / "roster.json", home / "node")
+        for notes in home.glob("[ab]/notes"):
+            shutil.rmtree(notes)
+    start(deployment, *ALL)
+    wait_until(lambda: deployment.voters() == set(ALL), timeout=60)
+    for _ in range(3):
+        deployment("info", "a", status=3)
+        await_beat(deployment, 0)
+
+
 def await_beat(deployment, machine):
     def mark():
         return json.loads((deployment.home(machine) / "node/catalog/seat.json").read_text())["mark"]
