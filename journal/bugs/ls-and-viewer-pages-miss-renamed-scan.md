@@ -9,3 +9,6 @@
 **Test.** `test_a_listing_shows_a_scan_that_is_renamed_meanwhile`, which fails on 0.7.0, and viewer/test/search.test.js.
 
 **Cost.** None that was measured.
+
+**Open.** `test_a_bare_after_shows_a_scan_that_is_renamed_meanwhile` is expected to fail. The same command, on the same catalog, may follow a page that
+was read before the rename or one that was read after it. In the first case it must show the scan, and in the second it must not. So no rule is right for both.

@@ -10,4 +10,4 @@
 
 **Cost.** A name is copied for each ask of such a token. A client of 0.7.0 still gets `not_found` for up to half a second after a name passes to another scan.
 
-**Open.** A node that missed the rename has only a record that vouches for the read. To refuse it without the catalog would stop every open scan of such tokens in an outage. The last test's other case shows it, and is expected to fail.
+A node that [missed the rename](a-node-that-missed-a-rename-serves-on.md) was mended later.

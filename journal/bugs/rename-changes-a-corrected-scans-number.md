@@ -1,4 +1,4 @@
-# A rename changes a corrected scan's number (open)
+# A rename changes a corrected scan's number
 
 **Found by** a model as tester. Version 2 became version 3 of a name that had had only version 1.
 
@@ -10,7 +10,17 @@ But release 0.7.0 gives out the number after the scan's own, whatever `skips` sa
 mixed cluster. That is worse than the bug, so the fix was undone before any release had it.
 
 Waiting until every node is upgraded would not do, since a node may go back. Dropping the descriptions would end their undo, and keeping
-their own numbers would repeat some. So a fix needs a new format level.
+their own numbers would repeat some. So we believed that a fix needed a new format level.
 
-**Test.** `test_a_corrected_scan_keeps_its_number_under_a_used_name` is expected to fail.
+**Fix.** That overlooked that such a description is never current under its number, which only serves to pick it for `undelete`. So it need
+not come from the name's count. If the scan keeps its number, a description whose own number the name has had is stored with 0. It is listed
+under nine digits that are made from its id and epoch. No name counts that far, and every version floor lies above. When it is brought back
+it gets the name's next number, under every release.
+
+Storing the nine digits was rejected, since an earlier release's `undelete` would count on from them.
+
+**Test.** `test_a_corrected_scan_keeps_its_number_under_a_used_name`, which was expected to fail, and `Renames.KeepEveryUndoUnderAUsedName`.
 `Renames.GiveNoDescriptionANumberAboveTheScansOwn` guards against the undone fix.
+
+**Cost.** An earlier release lists such a description as version 0, and can bring it back only while it is the latest. Its controller may
+expire several of them at the time of the oldest. Two of a name's 30 can get the same digits, by a chance of one in two million.

@@ -14,9 +14,14 @@ NameGate::NameGate(control::Agent& agent) : agent_(agent) {
 }
 
 Result<> NameGate::check(const wire::Principal& who, Time connected_at, std::string_view name, VersionId id) {
-  if (const auto own = agent_.name_of(id, connected_at); own && who.may_touch(*own)) return {};
-  const Claim claim(name, id);
+  const auto own = agent_.name_of(id, connected_at);
+  const bool vouched = own && who.may_touch(*own);
+  const Claim claim(vouched ? *own : name, id);
   const std::scoped_lock lock(mutex_);
+  if (vouched) {
+    if (!reviewed_.contains(claim) && unreviewed_.insert(claim).second) ticker_.hurry();
+    return {};
+  }
   if (verdicts_.size() < kMostClaims || verdicts_.contains(claim)) {
     Verdict& verdict = verdicts_[claim];
     const bool holds = verdict.holds.value_or(false);
@@ -34,11 +39,21 @@ Duration NameGate::judge() {
   std::erase_if(verdicts_, [](const auto& entry) {
     return !entry.second.wanted && Clock::now() - entry.second.given_at > kVerdictMemory;
   });
+  std::erase_if(reviewed_, [](const auto& entry) { return Clock::now() > entry.second; });
+  std::set<Claim> claims = std::exchange(unreviewed_, {});
+  for (const Claim& claim : claims) reviewed_[claim] = Clock::now() + kVerdictMemory;
+  for (const auto& [claim, verdict] : verdicts_) {
+    if (verdict.wanted) claims.insert(claim);
+  }
+  if (claims.empty()) return 1s;
+  lock.unlock();
+  const std::set<std::string> vacant = agent_.review(claims);
+  lock.lock();
   for (auto& [claim, verdict] : verdicts_) {  // Only this thread erases any.
-    if (!verdict.wanted) continue;
+    if (!verdict.wanted || !claims.contains(claim)) continue;
     const std::optional<bool> before = verdict.holds;
     lock.unlock();
-    const std::optional<bool> holds = decide(claim, before);
+    const std::optional<bool> holds = decide(claim, before, vacant.contains(claim.first));
     lock.lock();
     verdict = {holds, Clock::now()};
   }
@@ -46,15 +61,15 @@ Duration NameGate::judge() {
 }
 
 // It gives no verdict where the node's record vouches, since that would outlast the record.
-std::optional<bool> NameGate::decide(const Claim& claim, std::optional<bool> before) {
+std::optional<bool> NameGate::decide(const Claim& claim, std::optional<bool> before, bool vacant) {
   const auto& [name, id] = claim;
-  const bool recorded = agent_.read_record(id);
   if (agent_.name_of(id, Clock::now()) == name) return std::nullopt;
   if (Clock::now() >= blind_until_) {
     if (const Result<bool> answer = agent_.has_name(name, id)) return *answer;
     blind_until_ = Clock::now() + kVerdictMemory;
   }
-  return recorded ? before : before.value_or(true);
+  if (agent_.has_record(id)) return before;
+  return vacant ? std::nullopt : std::optional(before.value_or(true));
 }
 
 }  // namespace microtome::cluster

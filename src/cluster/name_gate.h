@@ -1,13 +1,15 @@
 // Stops a token that is limited to a prefix from reading a version that is no longer a scan within that
 // prefix. A connection may finish with a version that was replaced while it was open.
 //
-// The node's own record of the version vouches for nearly every read. That record may be absent or out of
-// date, so the catalog decides the rest. While the catalog cannot tell, a node with no record serves, so that
-// open scans keep slicing. One whose record is against the read leaves it to the other holders.
+// The node's own record of the version vouches for nearly every read. The node may have missed a change, so
+// it compares the records in use with other nodes' every few seconds, which needs no catalog. The catalog
+// decides the rest. While it cannot tell, a node with no record serves unless the name is known to be vacant,
+// so that open scans keep slicing. One whose record is against the read leaves it to the other holders.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/result.h"
 #include "cluster/ticker.h"
@@ -37,12 +39,14 @@ class NameGate {
   };
 
   Duration judge();
-  std::optional<bool> decide(const Claim& claim, std::optional<bool> before);
+  std::optional<bool> decide(const Claim& claim, std::optional<bool> before, bool vacant);
 
   control::Agent& agent_;
   std::mutex mutex_;
   std::map<Claim, Verdict> verdicts_;
-  Time blind_until_;  // The catalog is not asked before then, since it has just failed.
+  std::set<Claim> unreviewed_;      // Those that a record has vouched for since their last review.
+  std::map<Claim, Time> reviewed_;  // Until the next review is due.
+  Time blind_until_;                // The catalog is not asked before then, since it has just failed.
   Ticker ticker_;
 };
 

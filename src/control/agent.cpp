@@ -152,7 +152,10 @@ class NodeAgent final : public Agent {
   std::optional<std::string> name_of(VersionId id, Time since) override {
     return records_.name_of(id, since);
   }
-  bool read_record(VersionId id) override { return records_.read(id).has_value(); }
+  std::set<std::string> review(const std::set<std::pair<std::string, VersionId>>& claims) override {
+    return records_.review(relayed_, claims);
+  }
+  bool has_record(VersionId id) override { return records_.read(id).has_value(); }
 
   Result<bool> has_name(const std::string& name, VersionId id) override {
     if (!check_scan_name(name)) return false;

@@ -77,8 +77,9 @@ class Agent {
   virtual Result<> replace_outdated() = 0;
   // See VersionRecords::name_of.
   virtual std::optional<std::string> name_of(VersionId id, Time since) = 0;
-  // Reads this node's record of the version, for `name_of`. False if it has none.
-  virtual bool read_record(VersionId id) = 0;
+  virtual std::set<std::string> review(const std::set<std::pair<std::string, VersionId>>& claims) = 0;
+  // Whether this node has a record of the version that it can read.
+  virtual bool has_record(VersionId id) = 0;
   // Whether the catalog has the version as the scan that is read by that name.
   virtual Result<bool> has_name(const std::string& name, VersionId id) = 0;
 };

@@ -98,6 +98,36 @@ TEST(Tags, DoNotPassToAnotherPatientsVoxels) {
   EXPECT_EQ(brought_back(withdrawn(), {}, {.changes = {.tags = consenting()}}), withdrawn());
 }
 
+TEST(Tags, ReachTheVersionsThatStayedUnderFormerNames) {
+  play_keeping([](Stage& stage) {
+    for (const auto& [name, next] : {std::pair{"a", "b"}, {"b", "c"}}) {
+      if (*name == 'a') ASSERT_TRUE(ingest_with(stage, name, scan_with(consenting())));
+      ASSERT_TRUE(ingest_with(stage, name, scan_with(consenting())));
+      edited(stage, name, renaming(next));
+    }
+    ASSERT_TRUE(ingest_with(stage, "a", scan_with(consenting())));  // Another scan, with the same values.
+    ASSERT_TRUE(stage.directory().remove("a"));
+    lose_catalog(stage, false);
+    edited(stage, "c", withdrawal());
+    lose_catalog(stage, false);
+    EXPECT_EQ(edited(stage, "a", {Edit::Kind::undelete, 1}).info.attributes, withdrawn());
+    EXPECT_EQ(edited(stage, "b", {Edit::Kind::undelete, 2}).info.attributes, withdrawn());
+    EXPECT_EQ(edited(stage, "a", {Edit::Kind::undelete, 3}).info.attributes, consenting());
+  });
+}
+
+TEST(Tags, ThatAreRefusedReachNoFormerName) {
+  play_keeping([](Stage& stage) {
+    for (int count = 0; count < 2; ++count) ASSERT_TRUE(ingest_with(stage, "a", scan_with(consenting())));
+    edited(stage, "a", renaming("b"));
+    edited(stage, "b", {Edit::Kind::protect});
+    Edit both = withdrawal();
+    both.changes.spacing_mm = Vec3{1, 2, 3};
+    EXPECT_EQ(code_of(edit(stage, "b", both)), Code::conflict);
+    EXPECT_EQ(edited(stage, "a", {Edit::Kind::undelete}).info.attributes, consenting());
+  });
+}
+
 TEST(Tags, RaiseTheEpochInAListing) {
   play_keeping([](Stage& stage) {
     const auto first = stage.ingest("a");

@@ -163,6 +163,35 @@ TEST(Undo, LastsItsTimeWhateverTheClocksSay) {
   }
 }
 
+TEST(Undo, OutlastsLongSources) {
+  play_keeping([](Stage& stage) {
+    ScanInfo info = small_scan();
+    info.volume.source = std::string(24 * kKiB, 'x');
+    for (int count = 0; count < 31; ++count) ASSERT_TRUE(ingest_with(stage, "a", info));
+    EXPECT_EQ(deleted(stage, "a").size(), 30);
+  });
+}
+
+TEST(Undo, IsNeverEndedForTheSizeOfADescription) {
+  play_keeping([](Stage& stage) {
+    ScanInfo info = small_scan();
+    info.volume.unit = std::string(48 * kKiB, 'x');
+    std::size_t stored = 0;
+    while (stored < 30 && ingest_with(stage, "a", info)) ++stored;
+    EXPECT_EQ(stored, 12);
+    EXPECT_TRUE(ingest_with(stage, "a", info).error().message.contains("undo would end early"));
+    EXPECT_EQ(code_of(edit(stage, "a", respacing())), Code::invalid);
+    EXPECT_TRUE(edit(stage, "a", {.changes = {.tags = {{"consent", "withdrawn"}}}}));
+    ASSERT_TRUE(stage.directory().remove("a"));
+    stage.ingest("b");
+    EXPECT_EQ(code_of(edit(stage, "b", renaming("a"))), Code::invalid);
+    lose_catalog(stage, false);
+    EXPECT_EQ(deleted(stage, "a").size(), stored);
+    EXPECT_TRUE(edit(stage, "a", {Edit::Kind::undelete, 1}));
+    EXPECT_EQ(deleted(stage, "a").size(), stored - 1);
+  });
+}
+
 TEST(Undo, OfTheLargestDescriptionsStaysWithinTheCatalogsLimits) {
   play_keeping([](Stage& stage) {
     ScanInfo info = small_scan();
@@ -332,8 +361,9 @@ TEST(Rename, TakesAlongWhatACorrectionReplaced) {
       }
       const auto first = stage.ingest("a");
       edited(stage, "a", respacing());
-      edited(stage, "a", renaming("b"));
-      EXPECT_EQ(deleted(stage, "b"), name_was_used ? (Versions{1, 2}) : Versions{1});
+      EXPECT_EQ(edited(stage, "a", renaming("b")).info.version, 2);
+      EXPECT_EQ(deleted(stage, "b").size(), name_was_used ? 2 : 1);
+      EXPECT_EQ(deleted(stage, "b").front(), 1);
       const auto back = edited(stage, "b", {Edit::Kind::undelete});
       EXPECT_EQ(std::pair(back.id(), scan_digest(back.info)), std::pair(first.id(), scan_digest(first.info)));
     });

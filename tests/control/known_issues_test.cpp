@@ -91,33 +91,5 @@ TEST(KnownIssues, ManyScansBehindASlowLinkDelayNoOtherRepair) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repaired), "repaired");
 }
 
-// Each of the two votes takes up to 950 ms.
-TEST(KnownIssues, ACommandOutlastsATiedElection) {
-  play(4, [](Stage& stage) {
-    stage.start_all();
-    stage.ingest("a");
-    stage.world.weather.without_quorum = {0, 1, 2, 3};
-    const auto election = stage.admin.process.spawn([&] {
-      stage.admin.process.sleep(1500ms);
-      stage.world.weather.without_quorum.clear();
-    });
-    const auto command =
-        catalog::Directory::make(*stage.admin.rpc, {"0", "1", "2"}, stage.admin.process, 1450ms);
-    const auto refusal = code_of(command->open("a"));
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, std::nullopt), "refusal");
-  });
-}
-
-// A commit record must fit one of the catalog's transactions.
-TEST(KnownIssues, TheLargestDescriptionsShortenNoUndo) {
-  play_keeping([](Stage& stage) {
-    ScanInfo info = small_scan();
-    info.volume.source = std::string(24 * kKiB, 'x');
-    for (int count = 0; count < 31; ++count) ASSERT_TRUE(ingest_with(stage, "a", info));
-    const std::size_t kept = deleted(stage, "a").size();
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, 30), "kept");
-  });
-}
-
 }  // namespace
 }  // namespace microtome::sim

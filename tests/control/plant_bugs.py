@@ -290,8 +290,8 @@ BUGS = [
     (
         "end undo for long doubts",
         "names/versions.cpp",
-        "doubt_bytes(longest) >",
-        "false && doubt_bytes(longest) >",
+        "  drop_long_notes(entry.commit);",
+        "",
     ),
     (
         "remove without a ticket",

@@ -133,12 +133,31 @@ TEST(Renames, GiveNoDescriptionANumberAboveTheScansOwn) {
       for (const char* name : {"used", "a"}) stage.ingest(name);
       ASSERT_TRUE(stage.directory().remove("used"));
       edited(stage, "a", respacing());
-      const std::uint64_t own = edited(stage, "a", renaming("used")).info.version;
-      for (const std::uint64_t number : deleted(stage, "used")) EXPECT_LT(number, own);
+      EXPECT_EQ(edited(stage, "a", renaming("used")).info.version, 2);
+      // An earlier release counts on from any number that is stored.
+      const control::ScanEntry entry = Json::parse(stage.world.catalog.entries.at("scan/used").value);
+      EXPECT_EQ(entry.commit.version, 2);
+      for (const control::Deleted& old : entry.commit.deleted) EXPECT_LT(old.record.info.version, 2);
       ASSERT_TRUE(edit(stage, "used", ending));
-      EXPECT_EQ(stage.ingest("used").info.version, 4);
+      EXPECT_EQ(stage.ingest("used").info.version, 3);
     });
   }
+}
+
+TEST(Renames, LetDescriptionsWithoutNumbersExpire) {
+  play_keeping([](Stage& stage) {
+    EXPECT_TRUE(stage.directory().call("cluster.settings", {{"keep_deleted_s", 600}}));
+    for (const char* name : {"used", "used", "a"}) ASSERT_TRUE(ingest_with(stage, name, small_scan()));
+    ASSERT_TRUE(edit(stage, "used", {Edit::Kind::purge}));
+    edited(stage, "a", respacing());
+    edited(stage, "a", {.changes = {.spacing_mm = Vec3{4, 5, 6}}});
+    EXPECT_EQ(edited(stage, "a", renaming("used")).info.version, 3);
+    const Versions numbers = deleted(stage, "used");
+    ASSERT_EQ(numbers.size(), 2);
+    EXPECT_NE(numbers[0], numbers[1]);
+    stage.clock.sleep(660s);
+    EXPECT_EQ(deleted(stage, "used"), Versions{});
+  });
 }
 
 TEST(Renames, KeepEveryUndoUnderAUsedName) {
@@ -148,13 +167,18 @@ TEST(Renames, KeepEveryUndoUnderAUsedName) {
     const auto first = stage.ingest("a");
     edited(stage, "a", respacing());
     edited(stage, "a", {.changes = {.spacing_mm = Vec3{4, 5, 6}}});
-    edited(stage, "a", renaming("used"));
-    EXPECT_EQ(deleted(stage, "used"), (Versions{1, 2, 3}));
+    EXPECT_EQ(edited(stage, "a", renaming("used")).info.version, 3);
+    const Versions numbers = deleted(stage, "used");
+    EXPECT_EQ(numbers, (Versions{1, numbers.at(1), 2}));
+    EXPECT_GE(numbers.at(1), 100'000'000);
     lose_catalog(stage, false);
+    EXPECT_EQ(deleted(stage, "used"), numbers);
     const auto back = edited(stage, "used", {Edit::Kind::undelete});
-    EXPECT_EQ(back.info.version, 5);
+    EXPECT_EQ(back.info.version, 4);
     EXPECT_EQ(back.info.volume.spacing_mm, respacing().changes.spacing_mm);
-    EXPECT_EQ(Json(edited(stage, "used", {Edit::Kind::undelete, 2}).info.volume), Json(first.info.volume));
+    const auto original = edited(stage, "used", {Edit::Kind::undelete, numbers.at(1)});
+    EXPECT_EQ(original.info.version, 5);
+    EXPECT_EQ(Json(original.info.volume), Json(first.info.volume));
     EXPECT_EQ(edited(stage, "used", {Edit::Kind::undelete, 1}).id(), removed);
   });
 }

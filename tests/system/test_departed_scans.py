@@ -12,7 +12,6 @@ import protocol
 import pytest
 from conftest import freeze, wait_until
 from test_disk_faults import mount  # noqa: F401 - a fixture
-from test_edit_limits import known_issue
 from test_python import mt
 
 
@@ -46,6 +45,24 @@ def test_a_listing_shows_a_scan_that_is_renamed_meanwhile(cluster):
         "page-d",
         "page-e",
     ]
+
+
+@pytest.mark.xfail(reason="nothing says when the page before was read", raises=AssertionError, strict=True)
+def test_a_bare_after_shows_a_scan_that_is_renamed_meanwhile(cluster):
+    for name in ("bare-b", "bare-c"):
+        ingest(cluster, name)
+    first = cluster.json("ls", "bare-", "--limit", 1)["scans"]
+    cluster("rename", "bare-c", "bare-a")
+    assert len(first + cluster.json("ls", "bare-", "--after", "bare-b")["scans"]) == 2
+
+
+def test_a_tag_reaches_what_stayed_under_a_former_name(cluster):
+    tags = ("--tag", "consent=given", "--tag", "patient_name=Roe")
+    for options in ((), ("--replace",)):
+        ingest(cluster, "former", *tags, *options)
+    cluster("rename", "former", "present")
+    cluster("set", "present", "--tag", "consent=withdrawn", "--tag", "patient_name=")
+    assert cluster.json("undelete", "former")["attributes"] == {"consent": "withdrawn"}
 
 
 def test_a_token_with_a_prefix_reads_only_what_has_the_name_now(start_cluster, tmp_path):
@@ -113,33 +130,35 @@ def test_a_token_with_a_prefix_follows_its_name_to_another_scan(cluster, tmp_pat
             assert scan.slice(**plane)[0, 0] <= value  # It may lag by a second, but not fail.
 
 
-@pytest.mark.parametrize(
-    "away",
-    [False, pytest.param(True, marks=known_issue("nothing can tell the node, and open scans must slice"))],
-)
+@pytest.mark.parametrize("away", [False, True])
 def test_a_node_with_no_catalog_keeps_a_renamed_scan_from_a_prefix(start_cluster, tmp_path, away):
     cluster = start_cluster(nodes=3, disks=1)
     cluster("settings", "--copies", 3)
-    ingest(cluster, "inbox-1")
-    nonce = protocol.record_of(cluster, "inbox-1")["nonce"]
+    names = ["inbox-renamed", "inbox-removed", "inbox-kept", "inbox-moved", "inbox-corrected"]
+    for name in names:
+        ingest(cluster, name)
+    nonces = {name: protocol.record_of(cluster, name)["nonce"] for name in names}
     token = inbox_token(cluster, tmp_path)
     if away:
         cluster.kill(2)
-    cluster("rename", "inbox-1", "study-1")
+    cluster("rename", "inbox-renamed", "study-1")
+    cluster("rm", "inbox-removed")
+    cluster("rename", "inbox-moved", "inbox-2")
+    cluster("set", "inbox-corrected", "--spacing", "1,1,2")
     freeze(cluster.etcd_pid(0), cluster.etcd_pid(1))
     starting = cluster.popen("up", "--dir", cluster.dir)
 
-    def fetch():
+    def fetch(name):
         with contextlib.suppress(OSError, struct.error), protocol.connect(cluster, 2, token) as link:
-            return ask(link, "inbox-1", nonce)
+            return ask(link, name, nonces[name])
 
     try:
-        wait_until(lambda: fetch() in {"served", "overloaded"})
+        wait_until(lambda: fetch(names[0]) in {"served", "overloaded"})
         until = time.monotonic() + 4  # The catalog is given up after 2 s.
         while time.monotonic() < until:
-            if fetch() == "served":
-                pytest.fail("the node served it")
+            assert "served" not in map(fetch, names[:2])
             time.sleep(0.1)
+        wait_until(lambda: all(fetch(name) == "served" for name in names[2:]))
     finally:
         cluster.resume(0, 1)
         starting.wait(120)
@@ -171,7 +190,8 @@ def test_a_purge_erases_a_scans_attributes_from_the_nodes_files(start_cluster):
     assert [scan["name"] for scan in cluster.json("ls")["scans"]] == ["other", "reused"]
 
 
-def test_no_voter_fills_the_log_of_one_that_is_short_of_space(start_cluster, mount, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("silent", [False, True])
+def test_no_voter_fills_the_log_of_one_that_is_short_of_space(start_cluster, mount, tmp_path, silent):  # noqa: F811
     cluster = start_cluster(nodes=3, disks=1)
     cluster.down()
     folder = cluster.node_dir(2) / "catalog"
@@ -179,9 +199,14 @@ def test_no_voter_fills_the_log_of_one_that_is_short_of_space(start_cluster, mou
     mount(folder, "300m")
     shutil.copytree(tmp_path / "catalog", folder, dirs_exist_ok=True)
     cluster.up()
-    cluster("settings", "--grace-s", 1)
     ingest(cluster, "a")
     cluster("rm", "a", "--purge")
-    log = cluster.node_dir(0) / "node.log"
-    wait_until(lambda: "erase" in log.read_text(), timeout=60)
-    assert len(list(folder.glob("member/wal/*.wal"))) == 1
+    if silent:
+        freeze(cluster.pid(2))
+    try:
+        cluster("settings", "--grace-s", 1)
+        log = cluster.node_dir(0) / "node.log"
+        wait_until(lambda: "erase" in log.read_text(), timeout=60)
+        assert len(list(folder.glob("member/wal/*.wal"))) == 1
+    finally:
+        cluster.resume(2)

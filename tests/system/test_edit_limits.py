@@ -1,13 +1,8 @@
-"""A removal on a node that has no space, and what a rename does not yet achieve."""
+"""A removal on a node that has no space, and the numbers that a rename gives."""
 
 import contextlib
 
-import pytest
 from test_disk_faults import mount  # noqa: F401 - a fixture
-
-
-def known_issue(reason):
-    return pytest.mark.xfail(reason=reason, raises=pytest.fail.Exception, strict=True)
 
 
 def ingest(cluster, name, *options):
@@ -27,11 +22,12 @@ def test_a_replica_with_no_free_byte_stores_the_record_of_a_removal(start_cluste
     assert any(disk.glob("records/*"))
 
 
-@known_issue("the description that a correction replaced needs a number of the new name too")
 def test_a_corrected_scan_keeps_its_number_under_a_used_name(cluster):
     for name in ("used", "corrected"):
         ingest(cluster, name)
     cluster("rm", "used")
     cluster("set", "corrected", "--spacing", "1,1,2")
-    if cluster.json("rename", "corrected", "used")["version"] != 2:
-        pytest.fail("it got a higher number")
+    assert cluster.json("rename", "corrected", "used")["version"] == 2
+    _, earlier = cluster.json("ls", "--deleted", "used")["scans"]
+    back = cluster.json("undelete", "used", "--version", earlier["version"])
+    assert (back["version"], back["spacing_mm"]) == (3, earlier["spacing_mm"])

@@ -138,17 +138,24 @@ Result<> Eraser::erase_member() {
   return save_json(folder / kErasedFile, seen_.purge.value);
 }
 
-// etcd ends when a write fails, and the filling goes to every member's log. A silent node holds up no round.
+// etcd ends when a write fails, and the filling goes to every member's log. So a member that runs holds up
+// the round until its node has said that it has room.
 Result<> Eraser::check_room() {
   const Path folder = dir_ / "catalog";
   const std::uintmax_t needed = kLogRoomBytes + (2 * MT_TRY(etcd_.status()).used_bytes);
   if (!has_room(folder, needed))
     return fail(Code::unavailable, "{} needs {} MB of free space", folder.string(), needed / kMiB);
-  for (const auto& [address, answer] :
-       call_all(rpc_, supervisor_.hubs(), "catalog.room", Json::object(), kAskTime)) {
-    if (answer.value("cramped", false))
+  const std::set<std::string> members = supervisor_.hubs();
+  const auto answers = call_all(rpc_, members, "catalog.room", Json::object(), kAskTime);
+  for (const std::string& address : members) {
+    if (!answers.contains(address)) {
+      if (etcd_.at(MT_TRY(Address::parse(address)).text(Service::catalog)).status())
+        return fail(Code::unavailable,
+                    "the member on {} runs, but its node does not say how much room it has", address);
+    } else if (answers.at(address).value("cramped", false)) {
       return fail(Code::unavailable, "the member on {} needs {} MB of free space", address,
                   kLogRoomBytes / kMiB);
+    }
   }
   return {};
 }

@@ -34,6 +34,12 @@ bool Rank::may_follow(const Rank& other) const {
   return serial + other.serial == 0 ? std::is_gt(progress) : serial > other.serial && std::is_gteq(progress);
 }
 
+std::uint64_t Deleted::number() const {
+  constexpr std::uint64_t kLeast = 100'000'000;
+  if (record.info.version != 0) return record.info.version;
+  return kLeast + (mix64(record.id() + record.layout_epoch) % (9 * kLeast));
+}
+
 void CommitRecord::end(VersionId id, std::uint64_t number) {
   append_recent(ended, id, kMostEnded);
   append_recent(ended_as, number, kMostEnded);
@@ -105,6 +111,7 @@ void for_optional_fields(auto& commit, const auto& visit) {
   visit("renumbered", commit.renumbered);
   visit("edits", commit.edits);
   visit("former_imports", commit.former_imports);
+  visit("former_names", commit.former_names);
   visit("renaming_to", commit.renaming_to);
   visit("renaming_from", commit.renaming_from);
 }

@@ -45,6 +45,11 @@ struct Deleted {
   std::int64_t unix_ms = 0;   // When it was deleted.
   bool own_clock = false;     // That is by a clock which had not been compared with the others.
   std::int64_t stamp_ms = 0;  // Of the commit record that deleted it, or last moved it.
+
+  // The number by which it is listed and brought back. A description for which its name had no number free is
+  // stored with 0, so that no release counts on from it. It goes by one of nine digits, which lie above all
+  // that are counted and below every version floor.
+  [[nodiscard]] std::uint64_t number() const;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Deleted, record, unix_ms, own_clock, stamp_ms)
 
@@ -53,6 +58,13 @@ struct Numbered {
   std::uint64_t version = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Numbered, id, version)
+
+// A name under which deleted versions stayed when a scan left it.
+struct FormerName {
+  std::string name;
+  std::uint64_t version = 0;  // The scan's last number there.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormerName, name, version)
 
 // Appends to a list that keeps only its last `most` items.
 template <class T>
@@ -89,6 +101,7 @@ struct CommitRecord {
       renumbered{};  // Those that have had several numbers, with the ones that their ingests got.
   std::vector<std::uint64_t> edits{};           // The last few catalog::EditScan that took effect.
   std::vector<std::uint64_t> former_imports{};  // Hashes. See catalog::kImportId.
+  std::vector<FormerName> former_names{};       // Of the scans that were renamed to this name.
   std::string renaming_to{};                    // See rename.h.
   std::string renaming_from{};
 

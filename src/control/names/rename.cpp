@@ -8,16 +8,36 @@
 namespace microtome::control {
 namespace {
 
+// Tags must still reach the versions that stay behind.
+void note_former_names(const CommitRecord& from, CommitRecord& to) {
+  std::vector<FormerName> names = from.former_names;
+  if (from.stored().size() > 1) names.push_back({from.name, from.version});
+  for (FormerName& former : names) {
+    if (former.name == to.name) continue;
+    const auto known = std::ranges::find(to.former_names, former.name, &FormerName::name);
+    if (known == to.former_names.end()) {
+      append_recent(to.former_names, std::move(former), kMostEnded);
+    } else {
+      known->version = std::max(known->version, former.version);
+    }
+  }
+}
+
 // Any move is called off, and planned again under the new name.
 void take(const Context& context, const Settings& settings, const ScanEntry& from, ScanEntry& to,
           Change& change) {
   catalog::ScanRecord record = from.commit.record.value();
-  // Only one name may store the extents, so the descriptions that corrections replaced go with them. They are
-  // numbered first, since earlier releases give out any number above the scan's own.
+  const std::uint64_t last = std::max(settings.version_floor, to.commit.version);
+  // Only one name may store the extents, so the descriptions that corrections replaced go with them. None may
+  // get a number above the scan's own, since earlier releases would give that out again.
   for (Deleted old : from.commit.deleted) {
     if (old.record.id() != record.id()) continue;
     old.record.rename(to.commit.name);
-    give_number(settings, to.commit, old.record.info);
+    if (record.info.version > last && old.record.info.version <= last) {
+      old.record.info.version = 0;  // See Deleted::number.
+    } else {
+      give_number(settings, to.commit, old.record.info);
+    }
     to.commit.deleted.push_back(std::move(old));
   }
   record.rename(to.commit.name);
@@ -26,9 +46,17 @@ void take(const Context& context, const Settings& settings, const ScanEntry& fro
   to.strays = from.strays;
   if (from.target) to.strays.merge(nodes_of(*from.target));
   to.commit.renaming_from = from.commit.name;
+  note_former_names(from.commit, to.commit);
 }
 
 }  // namespace
+
+Result<> check_rename(const Context& context, const Settings& settings, const ScanEntry& from, ScanEntry to) {
+  if (to.commit.record) return fail(Code::conflict, "a scan named {} exists", dump(to.commit.name));
+  Change unused;
+  take(context, settings, from, to, unused);
+  return check_undo_room(to.commit);
+}
 
 const std::string& rename_partner(const CommitRecord& commit) {
   return commit.renaming_to.empty() ? commit.renaming_from : commit.renaming_to;
@@ -59,6 +87,7 @@ Result<> advance_rename(const Context& context, ScanRow row, ScanRow partner) {
     to.value.commit.stamp_ms = std::max(to.value.commit.stamp_ms, old.stamp_ms);
     stamp_change(context, to.value);
     take(context, meta.value.settings, from.value, to.value, change);
+    expire_to_fit(to.value, change);  // The name may have changed since `check_rename`.
     MT_TRY(log_rename(context, {old.record.value().id(), old.name, to.value.commit.name}, change));
     change.require(from).put(to);
   } else {

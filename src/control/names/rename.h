@@ -15,6 +15,9 @@
 
 namespace microtome::control {
 
+// Fails unless `to` could take the current version of `from` just now.
+Result<> check_rename(const Context& context, const Settings& settings, const ScanEntry& from, ScanEntry to);
+
 // The name at the other end of the commit record's rename.
 const std::string& rename_partner(const CommitRecord& commit);
 

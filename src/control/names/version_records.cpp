@@ -3,9 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <sstream>
 
 #include "geometry/grid.h"
+
+#include "control/names/witnesses.h"
 
 namespace microtome::control {
 
@@ -141,11 +144,7 @@ Result<> VersionRecords::put(VersionId id, const CommitRecord& commit, bool as_r
   if (!written) return written.error().code == Code::not_found ? Result<>() : written;
   const auto before = voucher_of(id);
   index(id, tag);
-  if (commit.is_current(id)) {
-    vouch(id, commit, Time::max());
-  } else if (commit.record && before && before->name == commit.name) {
-    vouch(id, commit, std::min(before->until, Clock::now() + kFollowTime));
-  }
+  vouch(id, next_voucher(id, commit, before));
   if (old) std::ignore = store_.records().remove(file_of(id, *old));  // Or the next reload does it.
   return {};
 }
@@ -164,7 +163,6 @@ std::optional<CommitRecord> VersionRecords::read(VersionId id) {
   auto commit = [&]() -> Result<CommitRecord> {
     return decode<CommitRecord>(MT_TRY(parse_json(MT_TRY(store_.records().read(file_of(id, *tag))))));
   }();
-  if (commit && commit->is_current(id)) vouch(id, *commit, Time::max());
   if (commit) return *std::move(commit);
   spdlog::warn("{}", commit.error().message);
   index(id, std::nullopt);
@@ -201,8 +199,10 @@ std::optional<RecordTag> VersionRecords::tag_of(VersionId id) {
 void VersionRecords::index(VersionId id, const std::optional<RecordTag>& tag) {
   const std::scoped_lock lock(mutex_);
   if (const auto old = tags_.extract(id)) by_name_.erase({old.mapped().name_hash, id});
-  vouchers_.erase(id);
-  if (!tag) return;
+  if (!tag) {
+    vouchers_.erase(id);
+    return;
+  }
   tags_[id] = *tag;
   by_name_.emplace(tag->name_hash, id);
 }
@@ -216,16 +216,30 @@ std::optional<std::pair<Rank, VersionId>> VersionRecords::find_newest(const std:
   return newest;
 }
 
-void VersionRecords::vouch(VersionId id, const CommitRecord& commit, Time until) {
+VersionRecords::Voucher VersionRecords::next_voucher(VersionId id, const CommitRecord& commit,
+                                                     const std::optional<Voucher>& before) {
+  Voucher next{commit.rank(), commit.name, Time::min()};
+  if (commit.is_current(id)) {
+    next.until = Time::max();
+  } else if (commit.record && before && before->name == commit.name) {
+    next.until = std::min(before->until, Clock::now() + kFollowTime);
+  }
+  return next;
+}
+
+void VersionRecords::vouch(VersionId id, Voucher voucher) {
   const std::scoped_lock lock(mutex_);
-  vouchers_[id] = {commit.rank(), commit.name, until};
+  if (!tags_.contains(id)) return;
+  Voucher& kept = vouchers_.try_emplace(id, voucher).first->second;
+  if (kept.rank == voucher.rank) kept.until = std::min(kept.until, voucher.until);
+  if (kept.rank < voucher.rank) kept = std::move(voucher);
 }
 
 std::optional<VersionRecords::Voucher> VersionRecords::voucher_of(VersionId id) {
   const std::scoped_lock lock(mutex_);
   const auto tag = tags_.find(id);
   const auto voucher = vouchers_.find(id);
-  if (tag == tags_.end() || voucher == vouchers_.end() || tag->second.rank != voucher->second.rank)
+  if (tag == tags_.end() || voucher == vouchers_.end() || tag->second.rank > voucher->second.rank)
     return std::nullopt;
   return voucher->second;
 }
@@ -234,6 +248,53 @@ std::optional<std::string> VersionRecords::name_of(VersionId id, Time since) {
   auto voucher = voucher_of(id);
   if (!voucher || since >= voucher->until) return std::nullopt;
   return std::move(voucher->name);
+}
+
+// The name's metadata replicas tell cheaply whether it has changed. Only a holder's record shows that the
+// change took effect, and where the version went.
+std::set<std::string> VersionRecords::review(const Context& context,
+                                             const std::set<std::pair<std::string, VersionId>>& claims) {
+  std::map<VersionId, Voucher> known;
+  std::map<std::string, catalog::ScanHint> hints;
+  for (const auto& [name, id] : claims) {
+    if (!check_scan_name(name)) continue;
+    auto voucher = voucher_of(id);
+    if (const auto own = voucher ? std::nullopt : read(id)) voucher = next_voucher(id, *own, std::nullopt);
+    hints.try_emplace(voucher ? voucher->name : name);
+    if (voucher) known[id] = *std::move(voucher);
+  }
+  const auto keys = std::views::keys(hints);
+  std::ranges::copy(ask_hints(context, {keys.begin(), keys.end()}), std::views::values(hints).begin());
+  std::map<VersionId, wire::Calls> calls;
+  for (const auto& [id, voucher] : known) {
+    const catalog::ScanHint& hint = hints.at(voucher.name);
+    const bool changed =
+        std::pair(hint.version, hint.removed) > std::pair(voucher.rank.version, voucher.rank.removed);
+    if (!changed) {
+      vouch(id, voucher);
+      continue;
+    }
+    wire::Calls& asked = calls.try_emplace(id, context.rpc, context.runtime).first->second;
+    const auto own = read(id);
+    if (!own || own->stored(id) == nullptr) continue;
+    for (const NodeId node : holders_to_tell(context, *own->stored(id)))
+      asked.start(context.view.get()->peer(node), "records.get", {{"id", id}}, kTellTime);
+  }
+  for (auto& [id, asked] : calls) {
+    const auto before = voucher_of(id);
+    // If no holder can tell, only the connections that are open by now go on.
+    Voucher best = known.at(id);
+    best.until = before ? std::min(before->until, Clock::now() + kFollowTime) : Time::min();
+    for (const auto& [node, commit] : Context::gather<CommitRecord>(asked)) {
+      if (commit.rank() > best.rank) best = next_voucher(id, commit, before);
+    }
+    vouch(id, std::move(best));
+  }
+  std::set<std::string> vacant;
+  for (const auto& [name, hint] : hints) {
+    if (hint.removed) vacant.insert(name);
+  }
+  return vacant;
 }
 
 std::vector<VersionId> VersionRecords::ids_below(const std::string& name, const Rank& rank) {

@@ -48,8 +48,13 @@ class VersionRecords {
   // The versions whose records are of that name, with a lower rank. Never blocks.
   std::vector<VersionId> ids_below(const std::string& name, const Rank& rank);
   // The name whose scan the version's record shows it to be, or to have been until a replacement about
-  // `since` or later. Only a record that has been written or read in this run can tell. Never blocks.
+  // `since` or later. Only a record that has been written or reviewed in this run can tell. Never blocks.
   std::optional<std::string> name_of(VersionId id, Time since);
+  // Brings `name_of` up to date with what other nodes know of these versions, in case this node has missed a
+  // change. It does not use the catalog, and writes nothing. Each version comes with the name by which it is
+  // read, and it returns those names that no scan has.
+  std::set<std::string> review(const Context& context,
+                               const std::set<std::pair<std::string, VersionId>>& claims);
   std::optional<CommitRecord> read(VersionId id);
   std::optional<CommitRecord> newest(const std::string& name);
   // The newest record of any name.
@@ -57,12 +62,13 @@ class VersionRecords {
 
  private:
   struct Voucher {
-    Rank rank;  // Of the record.
+    Rank rank;  // Of the record, or of a later one on another node.
     std::string name;
     Time until;
   };
 
-  void vouch(VersionId id, const CommitRecord& commit, Time until);
+  static Voucher next_voucher(VersionId id, const CommitRecord& commit, const std::optional<Voucher>& before);
+  void vouch(VersionId id, Voucher voucher);
   std::optional<Voucher> voucher_of(VersionId id);
   Json list(VersionId first);
   std::optional<RecordTag> tag_of(VersionId id);

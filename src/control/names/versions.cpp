@@ -1,5 +1,7 @@
 #include "control/names/versions.h"
 
+#include <spdlog/spdlog.h>
+
 #include <cstring>
 
 #include "base/attributes.h"
@@ -16,6 +18,25 @@ constexpr std::size_t kMostDeletedBytes =
     560 * kKiB;  // Room for that many, though every attribute is escaped.
 constexpr const char* kDoubtsDropped =
     "its doubts were dropped while it was deleted, since they were very long";
+constexpr const char* kSourceDropped = "dropped while the scan was deleted, since it was very long";
+
+bool has_undo_room(const CommitRecord& commit) { return dump(commit.deleted).size() <= kMostDeletedBytes; }
+
+// Doubts and sources have no limit of their own, and are worth less than voxels.
+void drop_long_notes(CommitRecord& commit) {
+  const auto doubt_bytes = [](const Deleted& old) { return dump(old.record.info.volume.doubts).size(); };
+  const auto source_bytes = [](const Deleted& old) { return dump(old.record.info.volume.source).size(); };
+  while (!has_undo_room(commit)) {
+    Deleted& doubted = *std::ranges::max_element(commit.deleted, {}, doubt_bytes);
+    Deleted& sourced = *std::ranges::max_element(commit.deleted, {}, source_bytes);
+    if (std::max(doubt_bytes(doubted), source_bytes(sourced)) <= 2 * std::strlen(kDoubtsDropped)) return;
+    if (doubt_bytes(doubted) > source_bytes(sourced)) {
+      doubted.record.info.volume.doubts = {kDoubtsDropped};
+    } else {
+      sourced.record.info.volume.source = kSourceDropped;
+    }
+  }
+}
 
 // Call it before the version gets another number.
 void note_first_number(CommitRecord& commit, const catalog::ScanRecord& record) {
@@ -111,14 +132,15 @@ void drop_outdated_tags(CommitRecord& commit) {
   }
 }
 
-bool tag_replaced(ScanEntry& entry, const Attributes& tags, Change& change) {
-  CommitRecord& commit = entry.commit;
-  const Attributes& now = commit.record.value().info.attributes;
+Result<bool> tag_replaced(CommitRecord& commit, std::uint64_t last, const Attributes& now,
+                          const Attributes& tags) {
   if (other_patients(tags, now)) return false;  // They say that these voxels are someone else's.
+  const std::size_t bytes_before = dump(commit.deleted).size();
   bool changed = false;
   for (Deleted& old : commit.deleted) {
     const Attributes theirs = attributes_of(commit, old.record);
     if (commit.is_current(old.record.id()) || other_patients(theirs, now)) continue;
+    if (commit.stored(old.record.id())->info.version > last) continue;
     const bool same_patient = theirs.contains("pseudonym") && now.contains("pseudonym");
     const bool newest = commit.stored(old.record.id()) == &old.record;
     Attributes& kept = old.record.info.attributes;
@@ -133,7 +155,9 @@ bool tag_replaced(ScanEntry& entry, const Attributes& tags, Change& change) {
     }
     changed |= kept != before;
   }
-  expire(entry, 0, change);
+  if (dump(commit.deleted).size() <= bytes_before) return changed;
+  drop_long_notes(commit);
+  MT_TRY(check_undo_room(commit));
   return changed;
 }
 
@@ -154,15 +178,24 @@ void expire(ScanEntry& entry, std::size_t count, Change& change) {
   auto& deleted = entry.commit.deleted;
   const std::size_t kept = std::min(deleted.size() - count, kMostDeleted);
   while (deleted.size() > kept) expire_oldest(entry, change);
-  // Doubts have no limit of their own, and are worth less than voxels.
-  const auto doubt_bytes = [](const Deleted& old) { return dump(old.record.info.volume.doubts).size(); };
-  while (dump(deleted).size() > kMostDeletedBytes) {
-    Deleted& longest = *std::ranges::max_element(deleted, {}, doubt_bytes);
-    if (doubt_bytes(longest) > 2 * std::strlen(kDoubtsDropped)) {
-      longest.record.info.volume.doubts = {kDoubtsDropped};
-    } else {
-      expire_oldest(entry, change);
-    }
+  drop_long_notes(entry.commit);
+}
+
+Result<> check_undo_room(const CommitRecord& commit) {
+  if (has_undo_room(commit)) return {};
+  return fail(
+      Code::invalid,
+      "the descriptions of the deleted versions of {} would take over {} KiB, and their undo would end "
+      "early; use another name, wait until the oldest expires, or end them with `microtome rm --purge`",
+      dump(commit.name), kMostDeletedBytes / kKiB);
+}
+
+void expire_to_fit(ScanEntry& entry, Change& change) {
+  expire(entry, 0, change);
+  while (!has_undo_room(entry.commit)) {
+    spdlog::warn("the deleted version {} of {} expires early, for lack of room in its commit record",
+                 entry.commit.deleted.front().number(), dump(entry.commit.name));
+    expire_oldest(entry, change);
   }
 }
 

@@ -24,17 +24,25 @@ Attributes attributes_of(const CommitRecord& commit, const catalog::ScanRecord& 
 // Erases, from earlier descriptions of the current voxels, the values that those no longer have.
 void drop_outdated_tags(CommitRecord& commit);
 
-// Passes tags that the current version is about to get on to the same patient's deleted versions, so that an
-// `undelete` does not undo them. Without a pseudonym, only the values that the two share change. Returns
-// whether any did.
-bool tag_replaced(ScanEntry& entry, const Attributes& tags, Change& change);
+// Passes tags that a version with the attributes `now` is about to get on to the same patient's deleted
+// versions up to the number `last`, so that an `undelete` does not undo them. Without a pseudonym, only the
+// values that the two share change. Returns whether any did. See `check_undo_room` for its failure.
+Result<bool> tag_replaced(CommitRecord& commit, std::uint64_t last, const Attributes& now,
+                          const Attributes& tags);
 
 // `proposed`, with the attributes of `current` in place of all that are not `stated`. Those of an import are
 // never inherited. Nor are the patient's, if a stated `patient_key` is another patient's.
 Attributes inherit(const Attributes& current, Attributes proposed, std::set<std::string> stated);
 
-// Ends the `count` oldest deleted versions, and as many more as the commit record has no room for.
+// Ends the `count` oldest deleted versions, and any that are too many.
 void expire(ScanEntry& entry, std::size_t count, Change& change);
+
+// Fails as `invalid` if the deleted versions have outgrown their room. Call it after adding a description. A
+// removal or an `undelete` adds none, and is never refused.
+Result<> check_undo_room(const CommitRecord& commit);
+
+// Ends the oldest deleted versions until the rest have room, for a change that cannot be refused.
+void expire_to_fit(ScanEntry& entry, Change& change);
 
 // Drops every record of extents that another name stores, and frees nothing.
 void let_go(ScanEntry& entry, VersionId id);

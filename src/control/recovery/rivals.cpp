@@ -64,7 +64,9 @@ void merge_pasts(CommitRecord& found, const CommitRecord& last) {
     return std::ranges::count(listed, old.record.id()) == 0 &&
            (replaced || !last.is_current(old.record.id()));
   });
-  std::ranges::sort(found.deleted, {}, [](const Deleted& old) { return old.record.info.version; });
+  std::ranges::sort(found.deleted, {}, [](const Deleted& old) {
+    return std::pair(old.record.info.version, old.record.layout_epoch);
+  });
   // Each addition drops the oldest of a full list, which must not then be taken for missing.
   for (const VersionId id : last.ended) {
     if (std::ranges::count(listed, id) == 0) found.end(id, last.number_of(id).value_or(0));
@@ -101,7 +103,7 @@ Result<bool> install(const Context& context, ScanRow row, CommitRecord found, Ch
   for (const catalog::ScanRecord* stored : row.value.commit.stored())
     *row.value.stored(stored->id()).strays = possible_strays(*context.view.get(), *stored);
   stamp_change(context, row.value);
-  expire(row.value, 0, change);
+  expire_to_fit(row.value, change);
   if (!MT_TRY(change.put(row).attempt(context.kv))) return false;
   const CommitRecord& commit = row.value.commit;
   spdlog::warn("a version from another history of {} is now {} version {}",

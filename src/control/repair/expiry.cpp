@@ -175,9 +175,8 @@ Result<> Jobs::end_deleted(const Grounds& grounds) {
   Change change = fenced().require(MT_TRY(read_sound_meta(context_)));
   ScanRow row = MT_TRY(read_name(context_, job.subject));
   auto& deleted = row.value.commit.deleted;
-  const auto last = std::ranges::find_if(deleted, [&](const Deleted& old) {
-    return old.record.info.version == job.version && old.record.id() == job.id;
-  });
+  const auto last = std::ranges::find_if(
+      deleted, [&](const Deleted& old) { return old.number() == job.version && old.record.id() == job.id; });
   if (last == deleted.end()) return {};
   MT_TRY(check_replicable(context_, job.subject));
   const catalog::ScanRecord record = last->record;

@@ -82,8 +82,7 @@ void place_deleted(Mirror& mirror, const ScanEntry& entry, Time now) {
   const std::vector<Deletion> before = extracted ? std::move(extracted.mapped()) : std::vector<Deletion>();
   for (const Deleted& old : commit.deleted) {
     const VersionId id = old.record.id();
-    const Deletion news{id, old.record.info.version, now,
-                        old.own_clock ? std::nullopt : std::optional(old.unix_ms)};
+    const Deletion news{id, old.number(), now, old.own_clock ? std::nullopt : std::optional(old.unix_ms)};
     const auto known = std::ranges::find_if(
         before, [&](const Deletion& one) { return one.id == id && one.version == news.version; });
     mirror.deletions[commit.name].push_back(known == before.end() ? news : *known);

@@ -6,6 +6,7 @@
 #include "control/names/names.h"
 #include "control/names/pseudonyms.h"
 #include "control/names/purge_log.h"
+#include "control/names/rename.h"
 #include "control/names/version_records.h"
 #include "control/names/versions.h"
 #include "control/services/draft_service.h"
@@ -49,6 +50,7 @@ class Editor {
     MT_TRY(check_unprotected(commit_));
     succeed(context_, settings_, entry_, std::nullopt, change_);
     expire(entry_, commit_.deleted.size(), change_);
+    commit_.former_names.clear();
     log_departure(commit_, change_);
     log_purge(context_, change_);
     return "purged";
@@ -57,7 +59,7 @@ class Editor {
   Result<std::string> undelete(std::uint64_t version) {
     auto& deleted = commit_.deleted;
     const auto found = std::find_if(deleted.rbegin(), deleted.rend(), [&](const Deleted& old) {
-      return version == 0 || old.record.info.version == version;
+      return version == 0 || old.number() == version;
     });
     if (found == deleted.rend()) {
       return fail(Code::not_found, "{} has no deleted version{} that is still kept", dump(commit_.name),
@@ -65,7 +67,7 @@ class Editor {
     }
     MT_TRY(check_unprotected(commit_));
     catalog::ScanRecord record = revived(found->record, *commit_.stored(found->record.id()));
-    version = record.info.version;
+    version = found->number();
     // Otherwise the next import would take it for an outdated copy of its file, and replace it again.
     if (commit_.record && import_hash(*commit_.record) != 0 && !commit_.is_current(record.id()))
       std::erase_if(record.info.attributes, [](const auto& one) { return one.first.starts_with("import_"); });
@@ -86,8 +88,8 @@ class Editor {
   Result<std::string> rename(const std::string& new_name) {
     MT_TRY(check_unprotected(commit_));
     if (who_.role < wire::Role::admin) MT_TRY(check_new_name(new_name));  // As for a restore.
-    if (MT_TRY(read_name(context_, MT_TRY(permitted_name(who_, new_name)))).value.commit.record)
-      return fail(Code::conflict, "a scan named {} exists", dump(new_name));
+    const ScanRow to = MT_TRY(read_name(context_, MT_TRY(permitted_name(who_, new_name))));
+    MT_TRY(check_rename(context_, settings_, entry_, to.value));
     commit_.renaming_to = new_name;
     return fmt::format("gave the name {} to", dump(new_name));
   }
@@ -96,10 +98,11 @@ class Editor {
     catalog::ScanRecord next = MT_TRY(corrected(record, changes));
     MT_TRY(check_description(next.info));
     ++next.layout_epoch;
-    const bool earlier_too = tag_replaced(entry_, changes.tags, change_);
+    const bool earlier_too = MT_TRY(tag_earlier(record.info.attributes, changes.tags));
     if (Json(next.info.volume) != Json(record.info.volume)) {
       MT_TRY(check_unprotected(commit_));
       succeed(context_, settings_, entry_, std::move(next), change_);
+      MT_TRY(check_undo_room(commit_));
       return "corrected";
     }
     if (next.info.attributes == record.info.attributes && !earlier_too) return "";
@@ -107,6 +110,21 @@ class Editor {
     record = std::move(next);
     drop_outdated_tags(commit_);
     return "tagged";
+  }
+
+  // The former names change in the same transaction, so that a refusal leaves them alone too.
+  Result<bool> tag_earlier(const Attributes& now, const Attributes& tags) {
+    if (tags.empty()) return false;
+    bool changed = MT_TRY(tag_replaced(commit_, commit_.version, now, tags));
+    for (const FormerName& former : commit_.former_names) {
+      if (!who_.may_touch(former.name)) continue;
+      ScanRow row = MT_TRY(read_name(context_, former.name));
+      if (!MT_TRY(tag_replaced(row.value.commit, former.version, now, tags))) continue;
+      stamp_change(context_, row.value);
+      change_.put(row);
+      changed = true;
+    }
+    return changed;
   }
 
   const Context& context_;
@@ -182,6 +200,9 @@ Result<Json> report(const Context& context, const catalog::EditScan& in,
   if (!purged && !made) {
     return fail(Code::conflict, "the change was made, but {} has been removed or renamed since",
                 dump(in.name));
+  }
+  for (const FormerName& former : entry.commit.former_names) {
+    if (!in.edit.changes.tags.empty()) MT_TRY(read_name(context, former.name));  // That replicates its tags.
   }
   tell_holders(context, before, entry);
   return reply_with(context, std::move(made));

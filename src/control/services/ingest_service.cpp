@@ -300,6 +300,7 @@ Result<bool> try_commit(const Context& context, const wire::Principal& who, cons
   record.info.created_unix_ms = context.runtime.unix_ms();
   stamp_change(context, entry);
   succeed(context, meta.value.settings, entry, std::move(record), change);
+  MT_TRY(check_undo_room(entry.commit));
   std::ranges::set_difference(pending.value.nodes, used, std::inserter(entry.strays, entry.strays.end()));
   if (surplus) entry.strays = pending.value.nodes;
   // First, since a write that times out, or that this node does not outlive, may still take effect.

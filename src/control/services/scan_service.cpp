@@ -105,6 +105,7 @@ Result<Json> list(const Context& context, const wire::Principal& who, const Json
       if (!search.deleted) break;
       old.record.info.attributes = attributes_of(commit, old.record);
       if (!selection.takes(old.record)) continue;
+      old.record.info.version = old.number();
       old.record.info.deleted_unix_ms = old.unix_ms;
       old.record.info.kept_until_unix_ms = old.unix_ms + keep_ms;
       scans.push_back(description_of(old.record));
