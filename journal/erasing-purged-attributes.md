@@ -23,3 +23,7 @@ ten graces apart. Each node reads one key every quarter of a grace. Each purged 
 million scans was not tried.
 
 Expiry starts no round, since a cluster that replaces scans all day would never rest. The next purge covers it.
+
+**Reads that failed near a round.** In one load 4 of about 8,900 reads were `unavailable`, mostly when a voter was frozen 0.6 s after another, which had
+missed a round, was thawed. We replayed that five times with a round and five times without, on three nodes. No open failed, and the slowest took
+1.0 s with a round and 1.1 s without. So erasure is still not shown to be the cause.
