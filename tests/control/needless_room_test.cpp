@@ -2,15 +2,10 @@
 #include "catalog/layout_changes.h"
 #include "control/repair/mirror.h"
 #include "edits.h"
+#include "stored_on.h"
 
 namespace microtome::sim {
 namespace {
-
-std::size_t stored_on(const Machine& machine) {
-  std::size_t extents = 0;
-  for (const auto& [id, held] : machine.disks.extents) extents += held.size();
-  return extents;
-}
 
 // Stores a large scan, and removes a small one whose grace period then passes.
 void keep_one_and_remove_one(Stage& stage) {

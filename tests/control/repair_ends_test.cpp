@@ -4,15 +4,10 @@
 
 #include "seeds.h"
 #include "sim/stage.h"
+#include "stored_on.h"
 
 namespace microtome::sim {
 namespace {
-
-std::size_t stored_on(const Machine& machine) {
-  std::size_t extents = 0;
-  for (const auto& [id, held] : machine.disks.extents) extents += held.size();
-  return extents;
-}
 
 class Site {
  public:

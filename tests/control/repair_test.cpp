@@ -5,6 +5,7 @@
 #include "control/repair/copies.h"
 #include "seeds.h"
 #include "sim/stage.h"
+#include "stored_on.h"
 
 namespace microtome::sim {
 namespace {
@@ -55,12 +56,6 @@ bool readable(Stage& stage, const std::string& name, ExtentId extent) {
   const auto offers = [&](NodeId node) { return runs(node) && stage.world.holds(node, record.id(), extent); };
   return std::ranges::any_of(holders_of(record, extent), runs) &&
          std::ranges::any_of(stage.directory().roster().value(), offers, &catalog::NodeAddress::id);
-}
-
-std::size_t stored_on(const Machine& machine) {
-  std::size_t extents = 0;
-  for (const auto& [id, held] : machine.disks.extents) extents += held.size();
-  return extents;
 }
 
 Result<Json> set_duty(Stage& stage, NodeId node, const char* duty) {
