@@ -30,3 +30,8 @@ Ten more clusters had two racks, with the room in the wrong one. They stall as b
 
 On five real nodes with 14 scans, three nodes had 3% of room and one had plenty. After the loss of the fifth, 0.7.1 still had 13 scans stuck after 170 s. So had this code 11, but in a longer run it ended after 420 s, and clients of 0.6.0 and 0.7.1 then read every scan whole.
 By reading, most of that time is one wait: no other scan is asked while copies that moved in the last five minutes may yet be freed, and the scans had just been stored. The sweep above is not kept as a test.
+
+## What it costs
+
+Another sweep, also not kept, restarted nodes during such repairs, with two or three copies and ten scans. In all 60 seeds the invariants held and data came to rest, but we did not count how many had stalled, and some had.
+A repair that stays stalled beside a roomy node repeats its search at every try. The slowest seed that we timed took 131 s of processor time for about 15 simulated minutes, and the quickest took 1 s. A stack sample showed the placements of a scan that was asked to shed. Nothing remembers that a scan could not.
