@@ -10,4 +10,7 @@
 
 **Cost.** None that was measured.
 
-**Not mended.** One missing plane goes unnoticed, and planes are never sorted by position. A position is the stage's reading, which can be coarse or late, so a tighter rule would take the spacing from sound stacks.
+**A regression**, which a model as tester found: an even stack lost its spacing if the readings were coarser than its step, as with whole
+microns and a step of 0.2. Now their least move, up to a micron, counts as a step too. The test's new case was seen to fail.
+
+**Not mended.** A first reading that is several steps off, as from a stage that had yet to move, also costs the spacing. One missing plane goes unnoticed, and planes are never sorted by position. A position is the stage's reading, which can be coarse or late, so a tighter rule would take the spacing from sound stacks.

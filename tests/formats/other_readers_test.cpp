@@ -88,9 +88,10 @@ TEST_F(OtherReaders, ImageJEscapesItsUnits) {
 }
 
 TEST_F(OtherReaders, OmePlanesAtUnevenPositionsHaveNoSpacing) {
-  const auto has_spacing = [&](const Values& positions) {
-    std::string xml = R"(<OME xmlns="openmicroscopy.org/Schemas/OME"><Pixels DimensionOrder="XYZCT" SizeZ="4"
-        PhysicalSizeX="1" PhysicalSizeY="1" PhysicalSizeZ="4">)";
+  const auto has_spacing = [&](const Values& positions, double step = 4) {
+    std::string xml = fmt::format(R"(<OME xmlns="openmicroscopy.org/Schemas/OME"><Pixels SizeZ="4"
+        DimensionOrder="XYZCT" PhysicalSizeX="1" PhysicalSizeY="1" PhysicalSizeZ="{}">)",
+                                  step);
     for (std::size_t z = positions.size(); z-- > 0;)
       xml += fmt::format(R"(<Plane TheC="0" TheT="0" TheZ="{}" PositionZ="{}"/>)", z, positions[z]);
     const Volume volume =
@@ -107,6 +108,10 @@ TEST_F(OtherReaders, OmePlanesAtUnevenPositionsHaveNoSpacing) {
   EXPECT_TRUE(has_spacing({0, 40}));
   EXPECT_FALSE(has_spacing({0, 4, 40, 44}));
   EXPECT_FALSE(has_spacing({0, 8, 4, 12}));
+  // Readings that are coarser than the step.
+  EXPECT_TRUE(has_spacing({5000, 5000, 5001, 5001}, 0.2));
+  EXPECT_FALSE(has_spacing({0, 0, 40, 40}, 0.2));
+  EXPECT_FALSE(has_spacing({0, 0.2, 1.2, 1.4}, 0.2));
 }
 
 TEST_F(OtherReaders, ALosslessJpegHasNoColourTransform) {

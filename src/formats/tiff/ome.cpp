@@ -179,7 +179,12 @@ bool has_uneven_planes(std::string_view pixels, std::int64_t slices, double step
     gaps.push_back(next->second - std::prev(next)->second);
   std::ranges::sort(gaps);
   const double usual = gaps[gaps.size() / 2];
-  return std::max(usual - gaps.front(), gaps.back() - usual) > 1.25 * std::max(std::abs(usual), step_mm);
+  double resolution_mm = 1e-3;  // Of the readings: their least move, unless that is over a micrometre.
+  for (const double gap : gaps) {
+    if (gap != 0) resolution_mm = std::min(resolution_mm, std::abs(gap));
+  }
+  return std::max(usual - gaps.front(), gaps.back() - usual) >
+         1.25 * std::max({std::abs(usual), step_mm, resolution_mm});
 }
 
 // A set of files may keep its description in a file of XML, or in one of its TIFFs.
