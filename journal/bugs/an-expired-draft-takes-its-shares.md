@@ -7,7 +7,7 @@
 **Fix.** When a draft expires or gives way for room, its row stays with the numbers of the shares that had ended. The next draft of that
 key inherits them. The share that would have been the last stores their parts too, and commits.
 
-**Test.** `test_the_last_share_stores_the_parts_whose_draft_has_expired`, which fails on 0.7.1.
+**Test.** `test_the_last_share_stores_the_parts_whose_draft_has_expired`, which was seen to fail on 0.7.1, where the first share exits with 2.
 `Drafts.TheShareThatWouldHaveBeenLastLearnsOfAnExpiry` adds two expiries in a row.
 
 **Cost.** A row of about 200 bytes stays until its key is used again, or until `rm --drafts` or a purge. The last share can take as long as
