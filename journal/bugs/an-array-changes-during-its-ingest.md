@@ -22,4 +22,13 @@ The test's case `computed` was an expected failure. `test_a_numpy_array_that_cha
 `test_an_array_that_does_not_repeat_itself_is_stored_with_a_doubt` were seen to fail too.
 
 That costs a second computation. A `fingerprint` avoids it, being the caller's word for the voxels. Reading only a sample again would be
-cheaper, but misses an edit. A computation that gives other bits only now and then can be taken for a change, and needs a `fingerprint`.
+cheaper, but misses an edit.
+
+**Rare noise.** A model as tester had a Dask array flip one voxel in 15% of its blocks, as a segmentation on a GPU may. Three ingests of six
+were refused as changed, since the second and third reads agreed. Now such a piece is read eight times more. A rewritten array never returns
+to earlier values, so one that does has noise. `test_a_computation_that_differs_now_and_then_is_not_said_to_have_changed` was seen to fail.
+A computation that is odd in the first read alone gives exactly the reads of a rewritten array. It is refused, and the message names `fingerprint`.
+
+**Sources that ignore the index.** The same tester wrapped a stream of several volumes in an object that always reads on. The second read
+used up the next volume, so the next ingest stored a later one. One that gave zeros for earlier planes was refused. Neither can be known
+without a second read, so the manual now says that such a source must raise an exception instead.

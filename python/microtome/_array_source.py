@@ -106,11 +106,20 @@ def _is_in_storage(array: Any) -> bool:
     return any(hasattr(array, place) and not callable(getattr(array, place)) for place in ("store", "file"))
 
 
-def _undefined_chunks(array: Any) -> int:
-    """Those for which zarr-python 2 would give uninitialised memory, as after `zarr.empty`."""
-    if not (hasattr(array, "nchunks_initialized") and hasattr(array, "view")) or array.fill_value is not None:
-        return 0
-    return int(array.nchunks - array.nchunks_initialized)
+def _defined_piece(array: Any, box: tuple[slice, ...]) -> Any:
+    """With no fill value, zarr-python 2 gives uninitialised memory for an absent chunk.
+
+    Two fill values show one. Its count of chunks would not: that fails or is wrong for some stores.
+    """
+    if getattr(array, "fill_value", 0) is not None or not hasattr(array, "view"):
+        return array[box]
+    piece = array.view(fill_value=0)[box]
+    if not piece.all() and array.view(fill_value=1)[box][piece == 0].any():
+        raise InvalidError(
+            "some of the array's chunks are absent, and it has no fill value: the copy may be incomplete. "
+            "Copy the rest, or if they are blank, ingest array.view(fill_value=0)"
+        )
+    return piece
 
 
 class ArraySource:
@@ -129,9 +138,6 @@ class ArraySource:
         self._type = _voxel_type(array, shape, dtype, volume["labels"])
         if max(shape) > _LONGEST_SIDE:
             raise InvalidError(f"an array's sides can be at most {_LONGEST_SIDE} voxels, not {shape}")
-        if absent := _undefined_chunks(array):
-            self._array = array.view(fill_value=0)
-            volume["doubts"].append(f"{absent} chunks were never written, and were read as 0")
         volume |= {"dims": shape[2::-1], "type": self._type}
         self.any_box = isinstance(array, np.ndarray)  # Others may not be thread-safe.
         self.fingerprint = text(options.get("fingerprint") or "", "fingerprint")
@@ -167,7 +173,7 @@ class ArraySource:
 
     def _box(self, start: list[int], size: list[int]) -> NDArray[Any]:
         box = tuple(slice(first, first + count) for first, count in zip(start, size, strict=True))
-        piece = self._array[box[::-1]]
+        piece = _defined_piece(self._array, box[::-1])
         # Dask's conversion for NumPy drops a mask.
         voxels = np.asanyarray(piece.compute() if hasattr(piece, "__dask_graph__") else piece)
         if np.ma.is_masked(voxels):

@@ -5,6 +5,7 @@
 
 #include <cstring>
 #include <mutex>
+#include <set>
 
 #include "base/checksum.h"
 #include "flow/group.h"
@@ -47,12 +48,14 @@ class CallbackSource final : public Source {
     for (const auto& [box, crc] : pieces_) {
       const Result<std::uint32_t> second = checksum(box);
       if (second == crc) continue;
-      // An array that has been rewritten gives its new values again, and one with noise in it does not.
-      const Result<std::uint32_t> third = computed_ && second ? checksum(box) : second;
-      if (!third && (!computed_ || stop_.stop_requested())) return std::unexpected(third.error());
-      if (third && *third == *second) {
+      Result<bool> changed = true;
+      if (!second) changed = std::unexpected(second.error());
+      if (second && computed_) changed = has_changed(box, crc, *second);
+      if (!changed && (!computed_ || stop_.stop_requested())) return std::unexpected(changed.error());
+      if (changed.value_or(false)) {
         return fail(Code::invalid,
-                    "the array changed while it was being read; try again when nothing is writing to it");
+                    "the array changed while it was being read; try again when nothing is writing to it{}",
+                    computed_ ? ", or give a fingerprint if its computation does not repeat exactly" : "");
       }
       volume_.doubts.emplace_back(
           "the array does not give the same values twice, so a change would not show");
@@ -73,6 +76,20 @@ class CallbackSource final : public Source {
     const WithoutGil unlocked;
     std::memcpy(voxels.data(), buffer.ptr, voxels.size());
     return {};
+  }
+
+  // An array that has been rewritten gives its new values again, and never returns to earlier ones. One with
+  // noise in it does otherwise, though perhaps only now and then.
+  Result<bool> has_changed(const Box& box, std::uint32_t first, std::uint32_t second) {
+    constexpr int kFurtherReads = 8;
+    std::uint32_t last = MT_TRY(checksum(box));
+    if (last != second) return false;
+    std::set seen{first, second};
+    for (int i = 0; i < kFurtherReads; ++i) {
+      const std::uint32_t next = MT_TRY(checksum(box));
+      if (std::exchange(last, next) != next && !seen.insert(next).second) return false;
+    }
+    return true;
   }
 
   Result<std::uint32_t> checksum(const Box& box) {

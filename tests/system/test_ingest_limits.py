@@ -190,25 +190,45 @@ def test_an_array_that_does_not_repeat_itself_is_stored_with_a_doubt(cluster, ki
         assert np.array_equal(scan[...], np.concatenate(list(given.values())))
 
 
-def test_chunks_that_zarr_leaves_undefined_are_stored_as_zeros(cluster):
-    class Empty(Rewritten):
-        """As `zarr.empty` of zarr-python 2, of which only the first ten planes were written."""
+def test_a_computation_that_differs_now_and_then_is_not_said_to_have_changed(cluster):
+    values = iter([1, 0, 0, 0, 1, 0])
 
-        store, nchunks, nchunks_initialized = None, 30, 1
-
-        def __init__(self, fill_value=None):
-            self.fill_value, self.garbage = fill_value, 0
-
-        def view(self, fill_value):
-            return Empty(fill_value)
+    class Unsteady(Rewritten):
+        shape = (4, 4, 4)
 
         def __getitem__(self, box):
-            self.garbage += 1
-            whole = np.full(self.shape, self.garbage if self.fill_value is None else self.fill_value, "u1")
-            whole[:10] = 7
-            return whole[box]
+            return np.full(self.shape, next(values), "u1")[box]
 
+    with mt.connect(cluster.dir) as client, pytest.warns(mt.DoubtWarning, match="same values twice"):
+        assert client.ingest("unsteady", Unsteady())[...].all()
+
+
+class Zarr(Rewritten):
+    """As in zarr-python 2, with sevens and zeros in its first planes, in a store that cannot be listed."""
+
+    store, nchunks = None, 30
+
+    def __init__(self, written, fill_value=None):
+        self.written, self.fill_value = written, fill_value
+
+    @property
+    def nchunks_initialized(self):
+        raise PermissionError
+
+    def view(self, fill_value):
+        return Zarr(self.written, fill_value)
+
+    def __getitem__(self, box):
+        whole = np.full(self.shape, 99 if self.fill_value is None else self.fill_value, "u1")
+        whole[: self.written] = [7, 0] * 32
+        return whole[box]
+
+
+def test_a_zarr_with_no_fill_value_is_refused_if_it_lacks_chunks(cluster):
     with mt.connect(cluster.dir) as client:
-        with pytest.warns(mt.DoubtWarning, match="29 chunks were never written"):
-            scan = client.ingest("empty", Empty())
-        assert np.array_equal(scan[...], Empty(0)[...])
+        with pytest.raises(mt.InvalidError, match="chunks are absent"):
+            client.ingest("lacking", Zarr(290))
+        for name, array in ("whole", Zarr(300)), ("filled", Zarr(290).view(fill_value=0)):
+            scan = client.ingest(name, array)
+            assert np.array_equal(scan[...], array[...])
+            assert not scan.info.doubts
