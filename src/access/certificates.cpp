@@ -83,6 +83,10 @@ Result<Identity> issue(const std::string& name, int days, const Extensions& exte
     issuer = certificate.get();
     issuer_key = key.get();
   }
+  // Peers refuse a certificate once its authority has ended, and the alert knows only the certificate's date.
+  if (ASN1_TIME_compare(X509_get0_notAfter(certificate.get()), X509_get0_notAfter(issuer)) > 0 &&
+      X509_set1_notAfter(certificate.get(), X509_get0_notAfter(issuer)) != 1)
+    return openssl_failed("make a certificate");
   X509V3_CTX context{};
   X509V3_set_ctx(&context, issuer, certificate.get(), nullptr, nullptr, 0);
   for (const auto& [kind, value] : extensions) {
@@ -187,6 +191,15 @@ Result<Identity> issue_gateway_certificate(const Identity& authority, const std:
                                       hosts, std::move(key)));
   MT_TRY(verify_server(server, authority));
   return server;
+}
+
+int days_left(const Identity& identity) {
+  const Certificate certificate = read_certificate(identity.cert_pem);
+  int days = 0;
+  int seconds = 0;
+  MT_CHECK(certificate &&
+           ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(certificate.get())) == 1);
+  return days + (std::chrono::seconds(seconds) > 23h ? 1 : 0);
 }
 
 std::string random_hex(std::size_t bytes) {

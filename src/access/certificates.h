@@ -35,6 +35,10 @@ inline constexpr int kGatewayCertificateDays = 396;
 Result<Identity> issue_gateway_certificate(const Identity& authority, const std::vector<Address>& hosts,
                                            const std::string& key_pem = "");
 
+// Of a certificate that was issued here, counting a day of which under an hour has passed. None outlasts its
+// authority.
+int days_left(const Identity& identity);
+
 // From the system's secure generator.
 std::string random_hex(std::size_t bytes);
 

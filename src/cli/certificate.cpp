@@ -7,6 +7,7 @@ namespace {
 
 constexpr const char* kAuthority = "ca.pem";
 constexpr const char* kAuthorityKey = "ca-key.pem";
+constexpr const char* kServer = "server.pem";
 
 struct Options {
   std::string join_file;
@@ -20,6 +21,12 @@ Result<access::Identity> authority_in(const Path& dir, const std::string& name,
   const auto key_pem = read_file(dir / kAuthorityKey);
   if (key_pem) return access::Identity{MT_TRY(read_file(dir / kAuthority)), *key_pem};
   if (key_pem.error().code != Code::not_found) return std::unexpected(key_pem.error());
+  if (std::error_code error; exists(dir / kAuthority, error) || exists(dir / kServer, error)) {
+    return fail(Code::conflict,
+                "{} has a certificate, but not the {} that signed it; put that back to renew it, or name "
+                "another --dir to make a new authority, which browsers must then trust",
+                dir.string(), kAuthorityKey);
+  }
   auto authority = MT_TRY(access::make_gateway_authority(name, hosts));
   MT_TRY(make_private_folder(dir));
   MT_TRY(write_file_durably(dir / kAuthority, authority.cert_pem));
@@ -39,7 +46,7 @@ Result<> issue(const Options& options, const Globals& globals) {
   }
   const Path dir = options.dir;
   const std::string ca = dir / kAuthority;
-  const std::string cert = dir / "server.pem";
+  const std::string cert = dir / kServer;
   const std::string key = dir / "server-key.pem";
   // A renewal keeps the key, so that replacing the certificate is its only step.
   const Result<std::string> old_key = read_file(key);
@@ -53,10 +60,14 @@ Result<> issue(const Options& options, const Globals& globals) {
   }
   if (old_key != identity->key_pem) MT_TRY(write_file_durably(key, identity->key_pem));
   MT_TRY(write_file_durably(cert, identity->cert_pem));
-  globals.print({{"ca", ca}, {"cert", cert}, {"key", key}, {"days", access::kGatewayCertificateDays}},
+  const int days = access::days_left(*identity);
+  globals.print({{"ca", ca}, {"cert", cert}, {"key", key}, {"days", days}},
                 fmt::format("Give the gateway --tls-cert {} --tls-key {}\nBrowsers must trust {}\n"
-                            "Keep {} off the gateway, and repeat this command within {} days",
-                            cert, key, ca, (dir / kAuthorityKey).string(), access::kGatewayCertificateDays));
+                            "Keep {} off the gateway, and repeat this command within {} days{}",
+                            cert, key, ca, (dir / kAuthorityKey).string(), days,
+                            days < access::kGatewayCertificateDays
+                                ? ", with another --dir, since the authority ends then"
+                                : ""));
   return {};
 }
 

@@ -94,6 +94,30 @@ def test_a_renewal_changes_one_file_so_that_no_crash_parts_the_certificate_from_
     assert renew()["server-key.pem"] != before["server-key.pem"]
 
 
+@pytest.mark.parametrize("put_away", [["ca-key.pem"], ["ca-key.pem", "ca.pem"]])
+def test_a_renewal_without_the_authoritys_key_changes_nothing(microtome, tmp_path, put_away):
+    issue = ("certificate", "--dir", tmp_path, "--host", "localhost")
+    microtome(*issue)
+    for name in put_away:
+        (tmp_path / name).unlink()
+    before = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    assert "put that back" in microtome(*issue, status=2).stderr
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == before
+
+
+def test_a_certificate_states_the_end_of_its_authority(microtome, tmp_path):
+    issue = ("certificate", "--dir", tmp_path, "--host", "localhost")
+    assert microtome.json(*issue)["days"] == 396
+    ca, key = tmp_path / "ca.pem", tmp_path / "ca-key.pem"
+    ca.write_text(openssl("x509", "-in", ca, "-signkey", key, "-days", 30).stdout)
+    assert microtome.json(*issue)["days"] == 30
+    ends = {
+        openssl("x509", "-in", path, "-noout", "-enddate").stdout for path in (ca, tmp_path / "server.pem")
+    }
+    assert len(ends) == 1
+    assert "the authority ends then" in microtome(*issue).stdout
+
+
 def test_a_gateway_needs_no_token_and_takes_a_renewed_certificate(cluster, tmp_path):
     cluster("client-file", "-o", tmp_path / "gateway.json")
     tokenless = Program(tmp_path / "gateway.json")
