@@ -50,10 +50,19 @@ Result<> TokenBook::keep_on(store::Store& store) {
   return merge({});
 }
 
+void TokenBook::set_time(std::int64_t unix_ms) {
+  ahead_of_steady_ms_ = unix_ms - (Clock::now().time_since_epoch() / 1ms);
+}
+
+std::int64_t TokenBook::unix_s() const {
+  const std::int64_t ahead_ms = ahead_of_steady_ms_;
+  return ahead_ms == 0 ? unix_seconds() : (ahead_ms + (Clock::now().time_since_epoch() / 1ms)) / 1000;
+}
+
 Result<wire::Principal> TokenBook::authenticate(const std::string& token) {
   const Grant grant = MT_TRY(read_token(token, key_));
   if (!parse_role(grant.role)) return refused(grant, "has an unknown role");
-  if (grant.expired(unix_seconds())) return refused(grant, "has expired");
+  if (grant.expired(unix_s())) return refused(grant, "has expired");
   const bool of_node = grant.role == name_of(wire::Role::node);
   if (!of_node && grant.linked_version == 0 && !lists(grant.id)) absorb({grant});
   const bool doubted = doubtful_ && !of_node;  // Read first: a merge comes before the doubt's end.
@@ -99,7 +108,7 @@ Result<> TokenBook::merge(const std::vector<Grant>& grants) {
 
 Result<> TokenBook::spares_an_admin(const std::vector<Grant>& revoked) const {
   for (const Grant& grant : grants()) {
-    const bool valid = !grant.revoked && !grant.expired(unix_seconds());
+    const bool valid = !grant.revoked && !grant.expired(unix_s());
     if (grant.manages() && valid && std::ranges::count(revoked, grant.id, &Grant::id) == 0) return {};
   }
   return fail(Code::conflict, "that would leave no admin token; create another first");
@@ -115,7 +124,7 @@ Result<> TokenBook::revoke(const std::vector<Grant>& revoked) {
 // This clock may be wrong, and a revocation that it dropped would be gone when it is put right. So those go
 // only to make room for a new token, the oldest first.
 void TokenBook::forget_expired() {
-  const std::int64_t long_ago = unix_seconds() - kKeepExpiredS;
+  const std::int64_t long_ago = unix_s() - kKeepExpiredS;
   std::erase_if(grants_,
                 [&](const auto& entry) { return entry.second.expired(long_ago) && !entry.second.revoked; });
   if (grants_.size() < kMaxGrants) return;

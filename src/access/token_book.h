@@ -31,6 +31,11 @@ class TokenBook {
   void set_doubtful(bool doubtful) { doubtful_ = doubtful; }
   [[nodiscard]] bool doubtful() const { return doubtful_; }
 
+  // Expiry goes by this time, which is the machine's until it is set. It then runs on whatever that clock
+  // does.
+  void set_time(std::int64_t unix_ms);
+  [[nodiscard]] std::int64_t unix_s() const;
+
   // Never waits for the disk. Fails as `denied`, or as `unavailable` while the book is doubtful.
   // A token that the book has not heard of is entered, so that one which is in use can always be revoked.
   Result<wire::Principal> authenticate(const std::string& token);
@@ -60,6 +65,7 @@ class TokenBook {
   const std::string key_;
   const Duration patience_;
   std::atomic<bool> doubtful_ = false;
+  std::atomic<std::int64_t> ahead_of_steady_ms_ = 0;  // 0 until the time is set.
   std::mutex revoking_;
   std::timed_mutex saving_;  // Guards the next two.
   store::Store* store_ = nullptr;

@@ -78,7 +78,9 @@ class Node {
         http_({config.ca_pem, config.identity.cert_pem, config.identity.key_pem}),
         book_(dir / "tokens.json", config.token_key, config.grants),
         supervisor_(dir, config, etcd, *rpc_, http_),
-        tokens_(book_, config, supervisor_, *rpc_, [this] { return agent_->roster(); }),
+        tokens_(
+            book_, config, supervisor_, *rpc_, [this] { return agent_->roster(); },
+            [this] { return agent_->unix_ms(); }),
         kv_([this] { return supervisor_.check_catalog(); },
             catalog::make_etcd_kv(
                 http_, [this] { return supervisor_.endpoints(); },

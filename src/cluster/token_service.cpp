@@ -25,7 +25,8 @@ Result<> check_text(const char* what, const std::string& text) {
 }
 
 // A link is only signed, and not recorded, so it needs no second node. It never outlasts the token that asks.
-Result<Json> make_link(const wire::Principal& who, const Json& fields, const std::string& key) {
+Result<Json> make_link(const wire::Principal& who, const Json& fields, const std::string& key,
+                       std::int64_t now_s) {
   const std::string name = fields.at("name");
   const std::uint64_t version = fields.at("version");
   const std::int64_t life_s = fields.at("life_s");
@@ -36,7 +37,7 @@ Result<Json> make_link(const wire::Principal& who, const Json& fields, const std
   if (life_s <= 0 || life_s > kMaxLinkLifeS)
     return fail(Code::invalid, "a link lasts from a second to 30 days");
   const std::int64_t expires =
-      std::min(access::unix_seconds() + life_s, who.expires_unix_s == 0 ? INT64_MAX : who.expires_unix_s);
+      std::min(now_s + life_s, who.expires_unix_s == 0 ? INT64_MAX : who.expires_unix_s);
   const access::Grant link{.id = who.token_id,
                            .name = who.name,
                            .role = std::string(name_of(wire::Role::read)),
@@ -72,7 +73,7 @@ void TokenService::install(wire::Router& router) {
   });
   router.on("token.link", Role::read, Lane::control,
             [this](const Principal& who, const Message& request) -> Result<Message> {
-              return Message{MT_TRY(make_link(who, request.fields, config_.token_key))};
+              return Message{MT_TRY(make_link(who, request.fields, config_.token_key, book_.unix_s()))};
             });
   router.on("token.scope", Role::read, Lane::quick,
             [](const Principal& who, const Message&) { return Message{{{"prefix", who.prefix}}}; });
@@ -112,7 +113,7 @@ Result<Json> TokenService::create(const wire::Principal& who, const Json& fields
   const auto life_s = fields.value("life_s", std::int64_t{0});
   if (life_s < 0 || life_s > kMaxLifeS)
     return fail(Code::invalid, "a token lasts at most 100 years, or for ever");
-  if (life_s != 0) grant.expires_unix_s = access::unix_seconds() + life_s;
+  if (life_s != 0) grant.expires_unix_s = book_.unix_s() + life_s;
   if (MT_TRY(access::parse_role(grant.role)) > wire::Role::admin)
     return fail(Code::invalid, "only nodes have that role");
   if (grant.name.empty()) return fail(Code::invalid, "a token needs a name");
@@ -244,6 +245,7 @@ void TokenService::start() {
       },
       [this] { std::ignore = book_.merge({}); });
   ticker_.start([this] {
+    book_.set_time(agreed_ms_());
     step();
     // A revocation takes two nodes, so the survivor of two has missed none.
     if (!book_.doubtful() && Clock::now() - last_company_.load() > kLongestAlone && roster_().size() > 2) {

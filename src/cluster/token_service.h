@@ -12,15 +12,17 @@ namespace microtome::cluster {
 // argument must outlive it.
 class TokenService {
  public:
-  // `roster` includes this node, and lost ones, which may have returned. It must not block.
+  // `roster` includes this node, and lost ones, which may have returned. `agreed_ms` gives the time that most
+  // nodes have. Neither may block.
   TokenService(access::TokenBook& book, const NodeConfig& config, EtcdSupervisor& supervisor, wire::Rpc& rpc,
-               std::function<catalog::Roster()> roster)
+               std::function<catalog::Roster()> roster, std::function<std::int64_t()> agreed_ms)
       : book_(book),
         config_(config),
         supervisor_(supervisor),
         rpc_(rpc),
         turn_(config.id),
-        roster_(std::move(roster)) {
+        roster_(std::move(roster)),
+        agreed_ms_(std::move(agreed_ms)) {
     book.set_doubtful(true);
   }
 
@@ -51,6 +53,7 @@ class TokenService {
   wire::Rpc& rpc_;
   std::size_t turn_;
   const std::function<catalog::Roster()> roster_;
+  const std::function<std::int64_t()> agreed_ms_;
   std::atomic<Time> last_company_{};
   Ticker saver_;  // Apart, so that a disk that hangs keeps no revocation from this node.
   Ticker ticker_;

@@ -147,6 +147,9 @@ class NodeAgent final : public Agent {
   }
   [[nodiscard]] Runs recorded_runs() const override { return view_.last_heartbeat().runs; }
   [[nodiscard]] Duration grace() const override { return 1s * view_.get()->settings.grace_s; }
+  [[nodiscard]] std::int64_t unix_ms() const override {
+    return context_.view.clock().unix_ms(context_.runtime);
+  }
   Result<Row<Purge>> last_purge() override { return control::last_purge(relayed_); }
   Result<> replace_outdated() override { return control::replace_outdated(relayed_, commits_, records_); }
   std::optional<std::string> name_of(VersionId id, Time since) override {

@@ -72,6 +72,8 @@ class Agent {
   [[nodiscard]] virtual Runs recorded_runs() const = 0;
   // Settings::grace_s, as last heard. Never blocks.
   [[nodiscard]] virtual Duration grace() const = 0;
+  // See AgreedClock. Never blocks.
+  [[nodiscard]] virtual std::int64_t unix_ms() const = 0;
   // See purge_log.h.
   virtual Result<Row<Purge>> last_purge() = 0;
   virtual Result<> replace_outdated() = 0;

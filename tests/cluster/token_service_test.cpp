@@ -63,7 +63,9 @@ TEST_F(HungSave, KeepsNoRevocationFromTheNode) {
   const auto rpc = wire::Rpc::start(config.credentials()).value();
   catalog::EtcdHttp http({});
   EtcdSupervisor supervisor(scratch.path, config, {}, *rpc, http);
-  TokenService service(book, config, supervisor, *rpc, [] { return catalog::Roster(3); });
+  TokenService service(
+      book, config, supervisor, *rpc, [] { return catalog::Roster(3); },
+      [] { return access::unix_seconds() * 1000; });
   service.start();
 
   EXPECT_TRUE(eventually([&] { return filed_as_revoked(ann); }));  // The note comes next, and hangs.
@@ -73,6 +75,32 @@ TEST_F(HungSave, KeepsNoRevocationFromTheNode) {
   EXPECT_TRUE(eventually([&] { return filed_as_revoked(bo); }));
   service.stop();
   other->stop();
+}
+
+// This machine's clock is a year ahead of the others'.
+TEST(TokenService, JudgesExpiryByTheTimeThatMostNodesHave) {
+  constexpr std::int64_t kDayS = 24LL * 3600;
+  const Scratch scratch;
+  const std::int64_t agreed_s = access::unix_seconds() - (365 * kDayS);
+  access::TokenBook book(scratch.path / "book", "key", {});
+  NodeConfig config = NodeConfig::under(Charter::make({"127.0.0.1:1"}).value());
+  const auto rpc = wire::Rpc::start(config.credentials()).value();
+  catalog::EtcdHttp http({});
+  EtcdSupervisor supervisor(scratch.path, config, {}, *rpc, http);
+  TokenService service(
+      book, config, supervisor, *rpc, [] { return catalog::Roster(3); }, [&] { return agreed_s * 1000; });
+  service.start();
+  EXPECT_TRUE(eventually([&] { return book.unix_s() < agreed_s + kDayS; }));
+  service.stop();
+
+  book.set_doubtful(false);
+  access::Grant ann = access::new_grant("ann", "read");
+  ann.expires_unix_s = agreed_s + (90 * kDayS);
+  ASSERT_TRUE(book.merge({ann}));
+  EXPECT_EQ(book.grants(), std::vector{ann});  // So `revoke` finds it.
+  EXPECT_TRUE(book.authenticate(access::sign_token(ann, "key")));
+  book.set_time(ann.expires_unix_s * 1000);
+  EXPECT_FALSE(book.authenticate(access::sign_token(ann, "key")));
 }
 
 TEST_F(HungSave, KeepsNoOtherThreadForGood) {
