@@ -1,6 +1,8 @@
 // The commands `maintenance` and `can-stop`, which both name a node or a rack.
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "cli/admin.h"
 #include "cluster/call_all.h"
 #include "cluster/monitoring/stop_check.h"
@@ -67,6 +69,23 @@ Result<cluster::VoterViews> ask_voters(Admin& admin) {
   return views;
 }
 
+// A node's copies count if it answers the other nodes, but one that cannot call them refuses every token.
+NodeSet closed_to_clients(Admin& admin, const Json& status, const NodeSet& stopping) {
+  std::map<std::string, NodeId> staying;
+  for (const Json& node : status.at("nodes")) {
+    const std::string state = node.at("state");
+    if (!stopping.contains(node.at("id")) && state != "down" && state != "lost" && state != "drained")
+      staying[node.at("address")] = node.at("id");
+  }
+  const auto addresses = staying | std::views::keys;
+  NodeSet closed;
+  for (const auto& [address, outcome] : cluster::try_all(admin.rpc(), {addresses.begin(), addresses.end()},
+                                                         "cluster.identity", Json::object(), kHealthTime)) {
+    if (!outcome) closed.insert(staying.at(address));
+  }
+  return closed;
+}
+
 Result<> can_stop(const Options& options, const Globals& globals) {
   Admin admin = MT_TRY(Admin::connect(globals));
   NodeSet nodes;
@@ -76,6 +95,8 @@ Result<> can_stop(const Options& options, const Globals& globals) {
     const client::Status seen = MT_TRY(admin.status());
     nodes = MT_TRY(chosen_nodes(options, seen.report));
     reasons = cluster::reasons_not_to_stop(nodes, seen.report, MT_TRY(ask_voters(admin)));
+    if (const NodeSet closed = closed_to_clients(admin, seen.report, nodes); !closed.empty())
+      reasons.push_back(fmt::format("this client cannot read from {}", name_of(closed)));
     if (seen.reporter) reasons.push_back(describe_bad_link(seen));
     if (reasons.empty()) return {};
     return fail(Code::unavailable, "{}", fmt::join(reasons, "; "));

@@ -107,6 +107,8 @@ Result<Status> ask_status(catalog::Directory& directory, wire::Rpc& rpc, Runtime
   std::vector<wire::Peer> missed;
   if (!has_catalog(report) || report.at("under_replicated") != 0)
     missed = probe(report, is_silent, rpc, runtime);
+  // A node that can call nobody misses itself too, and would only repeat its report.
+  std::ranges::partition(missed, [&](const wire::Peer& peer) { return status.first != peer.id; });
   if (!missed.empty()) ask_others(status, missed.front(), request, rpc, runtime);
   MT_TRY(add_other_names(status, request, directory, rpc));
 

@@ -82,6 +82,18 @@ TEST(Status, ShowsTheQuorumsSideOfASplitThatHasJustBegun) {
   });
 }
 
+// As when its machine cannot resolve names.
+TEST(Status, ShowsTheQuorumThoughTheFirstNodeCannotEvenCallItself) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    stage.world.weather.cuts_refuse = true;
+    stage.world.weather.without_quorum.insert(0);
+    for (NodeId other = 0; other < 4; ++other) stage.world.weather.cuts.insert({0, other});
+    stage.clock.sleep(20s);
+    for (int run = 0; run < 20; ++run) EXPECT_EQ(status_through(stage, 0).report.at("catalog"), "ok");
+  });
+}
+
 TEST(Status, DoesNotWaitForTheReportOfANodeThatIsCutOffFromAllOthers) {
   play(5, [](Stage& stage) {
     stage.start_all();

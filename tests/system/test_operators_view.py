@@ -1,5 +1,6 @@
 """An operator's commands never take what they cannot see for safe, and leave files to those who had them."""
 
+import json
 import os
 import pwd
 import select
@@ -19,6 +20,31 @@ def test_a_stop_that_is_allowed_leaves_ingests_working(start_cluster):
     cluster("can-stop", 1, "--wait-s", 60)
     cluster.kill(1)
     cluster("ingest", "phantom:1", "--name", "ct", "--dims", "8,8,8")
+
+
+def test_no_stop_is_safe_beside_a_node_that_refuses_clients(start_cluster, tmp_path):
+    """It distrusts the others' certificates, so it answers them and cannot call them, as with a wrong clock."""
+    cluster = start_cluster("--tls", nodes=6, disks=1)
+    cluster("can-stop", 0, "--wait-s", 90)
+    wait_until(lambda: [one["role"] for one in cluster.json("catalog")["members"]] == ["voter"] * 5, 90)
+    voters = {member["address"] for member in cluster.json("catalog")["members"]}
+    mute = next(node["id"] for node in cluster.status()["nodes"] if node["address"] not in voters)
+    other = (mute + 1) % 6
+    cluster.kill(mute)
+    settings = cluster.node_dir(mute) / "node.json"
+    stranger = cluster.json("certificate", "--host", "localhost", "--dir", tmp_path)["ca"]
+    with open(stranger) as authority:
+        settings.write_text(json.dumps(json.loads(settings.read_text()) | {"ca_pem": authority.read()}))
+    node = cluster.popen("node", "--dir", cluster.node_dir(mute))
+    try:
+        wait_until(lambda: cluster.status()["nodes"][mute]["state"] == "starting")
+        assert (
+            f"this client cannot read from node {mute}"
+            in cluster.json("can-stop", other, status=1)["reasons"]
+        )
+    finally:
+        node.kill()
+        node.wait()
 
 
 def test_a_scan_that_is_out_of_reach_is_not_called_sound(start_cluster):
