@@ -182,30 +182,39 @@ class Run {
     return Outcome{scan.name, Kind::copied, scan.version, held.error().message};
   }
 
-  // The record once `scan` is copied. It keeps the description that `scan` displaces, if that may be needed.
+  // The record once `scan` is copied.
   [[nodiscard]] Result<Record> succeeded(Record record, const ScanInfo& scan) const {
     const Path copy = job_.folder.copy_of(scan);
     const bool displaces =
         record.scan && !record.removed &&
         (job_.folder.copy_of(*record.scan) != copy || scan_digest(*record.scan) != scan_digest(scan));
-    if (displaces) {
-      const ScanInfo& old = *record.scan;
-      const std::string file = job_.folder.copy_of(old).filename();
+    const bool known = record.origin_ms != 0;
+    if (displaces || !known || !record.scan || record.removed || !same_ingest(*record.scan, scan)) {
       const catalog::NameState state = MT_TRY(job_.directory.call(catalog::GetNameState(scan.name)));
-      MT_TRY(check_not_behind(record, &scan, state));
-      if (!had(state, old.version)) record.foreign.insert(file);
-      if (may_be_renamed(state, old.version) || !state.history) {
-        const auto heir = std::ranges::find_if(known_.listed,
-                                               [&](const auto& one) { return same_ingest(one.second, old); });
-        if (heir == known_.listed.end() ? state.history.has_value() : heir->first != scan.name)
-          record.renamed[file] = heir == known_.listed.end() ? "" : heir->first;
-      }
-      if (record.foreign.contains(file) || record.renamed.contains(file)) record.displaced.push_back(old);
+      // A new name has no home to list.
+      follow_history(record, state, known ? MT_TRY(copies_in(copy.parent_path())) : std::vector<Path>());
+      if (displaces) MT_TRY(displace(record, scan, state));
     }
     record.foreign.erase(copy.filename());
     record.scan = scan;
     record.removed = record.reused = record.suspect = false;
     return record;
+  }
+
+  // Keeps the description that `scan` displaces, if that may be needed.
+  Result<> displace(Record& record, const ScanInfo& scan, const catalog::NameState& state) const {
+    const ScanInfo& old = *record.scan;
+    const std::string file = job_.folder.copy_of(old).filename();
+    MT_TRY(check_not_behind(record, &scan, state));
+    if (!had(state, old.version)) record.foreign.insert(file);
+    if (may_be_renamed(state, old.version) || !state.history) {
+      const auto heir =
+          std::ranges::find_if(known_.listed, [&](const auto& one) { return same_ingest(one.second, old); });
+      if (heir == known_.listed.end() ? state.history.has_value() : heir->first != scan.name)
+        record.renamed[file] = heir == known_.listed.end() ? "" : heir->first;
+    }
+    if (record.foreign.contains(file) || record.renamed.contains(file)) record.displaced.push_back(old);
+    return {};
   }
 
   [[nodiscard]] std::string voxels_of(const ScanInfo& scan) const {

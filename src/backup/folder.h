@@ -31,9 +31,10 @@ struct Record {
   std::set<std::string> foreign{};  // This cluster's versions with their numbers may be other ones.
   std::map<std::string, std::string> renamed{};  // Their scans may live on, unsaved, under these names.
   std::vector<ScanInfo> displaced{};             // Describes those of the last two that were once `scan`.
+  std::int64_t origin_ms = 0;  // Of the history that the other copies are from, if that is known.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, name, last_version, removed, scan, suspect, reused,
-                                                ended, foreign, renamed, displaced)
+                                                ended, foreign, renamed, displaced, origin_ms)
 
 // By name, the hashes by which `import` knows the scans that were removed or replaced.
 using FormerImports = std::map<std::string, std::vector<std::uint64_t>>;

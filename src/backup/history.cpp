@@ -9,6 +9,23 @@ bool had(const catalog::NameState& state, std::uint64_t version) {
   return version <= state.version && !(state.history && std::ranges::any_of(state.history->skips, covers));
 }
 
+bool is_another_history(const Record& record, const catalog::NameState& state) {
+  return record.origin_ms != 0 && state.history && state.history->origin_ms != 0 &&
+         state.history->origin_ms != record.origin_ms;
+}
+
+void mark_foreign(Record& record, const std::vector<Path>& copies) {
+  for (const Path& copy : copies) {
+    if (is_finished(copy) && !record.ended.contains(copy.filename())) record.foreign.insert(copy.filename());
+  }
+  record.origin_ms = 0;
+}
+
+void follow_history(Record& record, const catalog::NameState& state, const std::vector<Path>& copies) {
+  if (is_another_history(record, state)) mark_foreign(record, copies);
+  if (record.origin_ms == 0 && state.history) record.origin_ms = state.history->origin_ms;
+}
+
 bool may_be_renamed(const catalog::NameState& state, std::uint64_t version) {
   if (!state.history) return state.renamed;
   return state.history->last_renamed >= version && std::ranges::count(state.history->ended, version) == 0;

@@ -9,6 +9,15 @@ namespace microtome::backup {
 // Whether this cluster gave out the number. After a forced rebuild or a restore it has passed over some.
 bool had(const catalog::NameState& state, std::uint64_t version);
 
+// Whether the name has begun anew since the record was made, as it does in a cluster that is founded again.
+bool is_another_history(const Record& record, const catalog::NameState& state);
+
+// For a record whose numbers may now mean other versions. `copies` are those of its home.
+void mark_foreign(Record& record, const std::vector<Path>& copies);
+
+// Call it before judging the record's copies by `state`.
+void follow_history(Record& record, const catalog::NameState& state, const std::vector<Path>& copies);
+
 // Whether the version may live on under another name. A correction may have renumbered it before it left.
 bool may_be_renamed(const catalog::NameState& state, std::uint64_t version);
 

@@ -1,5 +1,6 @@
 #include "backup/origin.h"
 
+#include "backup/history.h"
 #include "base/checksum.h"
 #include "catalog/edits.h"
 
@@ -68,15 +69,13 @@ Result<> update_former_imports(const Job& job, FormerImports& imports) {
 }
 
 // The new cluster's numbers say nothing about the old one's copies, until it is seen to have the same scans.
-Result<> mark_foreign(const Folder& folder) {
+Result<> mark_all_foreign(const Folder& folder) {
   for (const Path& home : MT_TRY(folder.homes())) {
     Result<Record> record = Folder::read(home);
     if (!record && (record.error().code == Code::not_found || record.error().code == Code::damaged)) continue;
-    for (const Path& copy : MT_TRY(copies_in(home))) {
-      if (is_finished(copy) && !MT_TRY(record).ended.contains(copy.filename()))
-        record->foreign.insert(copy.filename());
-    }
-    MT_TRY(folder.write(MT_TRY(record)));
+    MT_TRY(record);
+    mark_foreign(*record, MT_TRY(copies_in(home)));
+    MT_TRY(folder.write(*record));
   }
   return {};
 }
@@ -124,8 +123,13 @@ Result<> claim_folder(const Job& job, bool adopt) {
         "this is the backup of another cluster; name a new folder, or add --adopt if this cluster was "
         "restored from it and takes its place");
   }
-  MT_TRY(mark_foreign(job.folder));
+  MT_TRY(mark_all_foreign(job.folder));
   return job.folder.write(origin);
+}
+
+Result<bool> is_of_this_cluster(const Job& job) {
+  const Result<Origin> origin = job.folder.origin();
+  return origin && origin->cluster_id == MT_TRY(ask(job, "cluster.identity", Json::object(), "cluster_id"));
 }
 
 Result<> save_key(const Job& job) {

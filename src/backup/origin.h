@@ -9,6 +9,9 @@ namespace microtome::backup {
 // Refuses the backup of another cluster, whose scans would be replaced by their namesakes, unless `adopt`.
 Result<> claim_folder(const Job& job, bool adopt);
 
+// False also if the folder cannot tell.
+Result<bool> is_of_this_cluster(const Job& job);
+
 // Adds to what the folder has, and takes nothing from it. `scans` are the cluster's.
 Result<> save_origin(const Job& job, const Scans& scans);
 

@@ -111,25 +111,36 @@ bool is_vacant(const Saved& saved) {
                       : saved.record.error().code == Code::not_found;
 }
 
+// Whether this cluster had the scan and saw it leave its name, and so either has it still or has ended it.
+// Its history stops showing a rename once the scan has come back, and a node of release 0.6.0 shows only the
+// last.
+Result<bool> saw_it_leave(const Job& job, const Record& record, const ScanInfo& scan,
+                          const catalog::NameState& state) {
+  if (!had(state, scan.version) || is_another_history(record, state)) return false;
+  if (may_be_renamed(state, scan.version)) return true;
+  return had(state, record.last_version) && !record.foreign.contains(job.folder.copy_of(scan).filename()) &&
+         MT_TRY(is_of_this_cluster(job));
+}
+
 // A scan whose old name has gone to another scan, and that no backup has saved under its new name, is
 // restored under that. If it is unknown or taken, the scan's old name and number make one.
 Result<> add_renamed(const Job& job, std::map<Path, Saved>& homes, bool named) {
-  std::vector<std::pair<ScanInfo, std::string>> strays;
+  std::vector<std::tuple<ScanInfo, std::string, Record>> strays;
   for (const auto& [home, saved] : homes) {
     if (!saved.record) continue;
     for (const ScanInfo& scan : saved.record->displaced) {
       const auto found = saved.record->renamed.find(job.folder.copy_of(scan).filename());
-      if (found != saved.record->renamed.end()) strays.emplace_back(scan, found->second);
+      if (found != saved.record->renamed.end()) strays.emplace_back(scan, found->second, *saved.record);
     }
   }
-  for (auto& [scan, name] : strays) {
+  for (auto& [scan, name, record] : strays) {
     const auto has_it = [&](const auto& one) {
       return one.second.record && one.second.record->scan && same_ingest(*one.second.record->scan, scan);
     };
     if (std::ranges::any_of(homes, has_it)) continue;
     const auto state = job.directory.call(catalog::GetNameState(scan.name));
     if (!state && state.error().code == Code::denied) continue;
-    if (may_be_renamed(MT_TRY(state), scan.version) && had(*state, scan.version) && !named) continue;
+    if (!named && MT_TRY(saw_it_leave(job, record, scan, MT_TRY(state)))) continue;
     const Path copy = job.folder.copy_of(scan);
     const auto taken = homes.find(job.folder.home_of(name));
     if (name.empty() || (taken != homes.end() && !is_vacant(taken->second))) {

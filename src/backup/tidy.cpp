@@ -115,8 +115,10 @@ class Tidier {
   Result<> tidy_home(const Path& home, Record record) {
     const ScanInfo* current = by_home_.contains(home) ? by_home_.at(home) : nullptr;
     if (const auto state = evidence_.states.find(record.name); state != evidence_.states.end()) {
+      const std::vector<Path> copies = MT_TRY(copies_in(home));
+      follow_history(record, state->second, copies);
       if (current == nullptr) MT_TRY(note_removal(record, state->second));
-      note_endings(record, state->second, current, MT_TRY(copies_in(home)));
+      note_endings(record, state->second, current, copies);
     }
     const Record judged = record;
     const auto doomed = [&](const Path& copy) { return may_delete(judged, current, copy); };

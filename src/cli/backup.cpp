@@ -3,6 +3,8 @@
 #include "cli/admin.h"
 #include "cli/long_job.h"
 #include "formats/input.h"
+#include "store/file_system.h"
+#include "store/mounts.h"
 
 namespace microtome::cli {
 namespace {
@@ -55,6 +57,10 @@ Result<> run(const Arguments& arguments, const Globals& globals, const backup::F
 
 Result<> back_up(const Arguments& arguments, const Globals& globals) {
   MT_TRY(globals.config());  // No folder is made for a cluster that is not there.
+  // An empty mount point looks like a new backup's folder.
+  const auto mount = store::FileSystem::real()->mount_of(std::filesystem::absolute(arguments.dir));
+  if (const auto mounted = mount ? store::check_mounted(*mount) : Result<>(); !mounted)
+    return fail(Code::invalid, "{}: {}", arguments.dir, mounted.error().message);
   return run(arguments, globals, MT_TRY(backup::Folder::for_writing(arguments.dir)), "backup", "copied",
              [&](const backup::Job& job, Admin&) { return backup::back_up(job, arguments.backup); });
 }

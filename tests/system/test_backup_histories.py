@@ -11,7 +11,7 @@ from contextlib import ExitStack
 
 import numpy_model
 import pytest
-from conftest import wait_until
+from conftest import BINARY, wait_until
 from scans import exported, ingest_array
 from test_import import write_nrrd
 from test_viewer import write_nifti
@@ -397,3 +397,77 @@ def test_verify_reads_the_copies_of_scans_that_the_cluster_lacks(old, new, folde
     next(folder.glob("*/*.zarr/0/*/*/*")).write_bytes(b"rot")
     new("backup", folder)
     assert "another backup" in new("backup", folder, "--verify", status=1).stderr
+
+
+def test_a_restore_does_not_revive_a_scan_that_came_back_to_its_name_and_was_purged(old, folder, tmp_path):
+    reader = token(old, tmp_path / "back.json", "--prefix", "back-")
+    store(old, "back-1", 1)
+    old("backup", folder)
+    old("rename", "back-1", "away")
+    store(old, "back-1", 2)
+    old("backup", folder, *reader)
+    old("rm", "back-1")
+    old("rename", "away", "back-1")
+    old("rm", "back-1", "--purge")
+    old("restore", folder)
+    assert seeds(old) == {}
+
+
+def test_a_cluster_that_is_founded_again_prunes_only_its_own_versions(deployment, folder):
+    def found():
+        deployment.enrol(0)
+        deployment.enrol(1)
+        deployment.awaited = {0, 1}
+        deployment.start(0)
+        deployment.start(1)
+        wait_until(lambda: deployment("status", "--check", status=None).returncode == 0, 60)
+
+    def ingest(name, seed):
+        deployment("ingest", f"phantom:{seed}", "--name", name, "--dims", "9,8,7", "--replace")
+
+    deployment.init(founders=2)
+    found()
+    for seed, name in enumerate(("replaced", "removed", "restored")):
+        ingest(name, seed)
+    deployment("backup", folder)
+    lost = sorted(folder.glob("re[mp]*/*.zarr"))
+    deployment.kill(0, 1)
+    for machine in (0, 1):
+        shutil.rmtree(deployment.home(machine))
+
+    found()
+    for seed, name in enumerate(("replaced", "replaced", "removed"), 10):
+        ingest(name, seed)
+    deployment("rm", "removed")
+    deployment("restore", folder)
+    deployment("backup", folder, "--prune")
+    for seed, name in enumerate(("replaced", "restored"), 20):
+        ingest(name, seed)
+    assert "is kept" in deployment("backup", folder, "--prune").stderr
+    assert [copy.exists() for copy in lost] == [True, True]
+    assert copies(folder) == ["v1", "v1", "v2", "v3"]
+
+
+def test_a_backup_is_not_begun_beneath_a_missing_mount(old, folder, tmp_path):
+    folder.mkdir()
+    (tmp_path / "fstab").write_text(f"nas:/backup {folder} nfs nofail 0 0\n")
+    script = """mount --bind "$1" /etc/fstab || exit 77
+        "$0" backup "$2"; [ $? = 2 ] && rmdir "$2" && mkdir "$2" || exit 1
+        mount -t tmpfs none "$2" && "$0" backup "$2"
+    """
+    command = [
+        "unshare",
+        "--map-root-user",
+        "--mount",
+        "sh",
+        "-c",
+        script,
+        BINARY,
+        tmp_path / "fstab",
+        folder,
+    ]
+    done = subprocess.run(command, env=old.env, capture_output=True, text=True, timeout=100, check=False)
+    if done.returncode == 77 or done.stderr.startswith("unshare"):
+        pytest.skip("this user cannot mount a file system")
+    assert done.returncode == 0, done.stderr
+    assert "is not mounted" in done.stderr

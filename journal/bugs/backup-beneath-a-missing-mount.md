@@ -1,0 +1,11 @@
+# A backup went beneath a missing mount
+
+**Found by** a model as tester. With the backup's disk in `/etc/fstab` and not mounted, the nightly `backup` copied every scan to the root file system and exited with 0. The real backup lacked the new scans, and the mount then hid the copy.
+
+**Cause.** An empty mount point looks like the folder for a new backup. `join` and the nodes check for that, and `backup` did not.
+
+**Fix.** `backup` makes the same check, also if an earlier release has begun a backup there.
+
+**Test.** `test_a_backup_is_not_begun_beneath_a_missing_mount`, which fails with 0.7.1.
+
+**Cost.** A backup beneath a stale line of `/etc/fstab` is refused until that is removed. A disk that the file does not list is still not noticed.
