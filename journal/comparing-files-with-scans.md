@@ -27,8 +27,8 @@ Paths name patients, so only their hashes are stored, and nothing can look wheth
 
 A scan belongs to its file wherever the survey finds that. Only if the file has gone does its path stand for it, and only if both have gone
 may equal bytes. A copy on another disk and another subject's copy of a template have the same bytes, so the scan records what only the first is likely to
-keep: the name that it would get, and its path within the imported folder with its time. Skipping all equal bytes would leave subjects without their masks, and
-the time alone is shared by every `cp -a` of a template.
+keep: the name that it would get. Skipping all equal bytes would leave subjects without their masks. The path within the imported folder and the
+file's time were tried as evidence, and so were default names. Both [skipped templates](bugs/import-skipped-another-projects-atlas.md).
 
 ## A folder that has grown
 

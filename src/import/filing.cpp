@@ -152,6 +152,12 @@ Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_remov
   return outcome;
 }
 
+Result<std::optional<ScanInfo>> Filing::find_scan(const std::string& name) {
+  const ScanPage page = MT_TRY(cluster_.client.list({.prefix = name, .limit = 1}));
+  if (page.scans.empty() || page.scans[0].name != name) return std::nullopt;
+  return page.scans[0];
+}
+
 Result<> Filing::add_kin(const std::string& filter) {
   std::vector<ScanInfo> scans;
   for (ListOptions options{.where = {filter}};
@@ -350,8 +356,8 @@ Result<Outcome> Filing::store_anew(const TransferOptions& transfer, const std::o
     std::string name = plain;
     if (suffix > 0) name += fmt::format("-{}", id);
     if (suffix > 1) name += fmt::format("-{}", suffix);
-    const ScanPage page = MT_TRY(cluster_.client.list({.prefix = name, .limit = 1}));
-    if (page.scans.empty() || page.scans[0].name != name) {
+    const std::optional<ScanInfo> holder = MT_TRY(find_scan(name));
+    if (!holder) {
       const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(name)));
       if (count_imports(state.former_imports) >= kRememberedImports ||
           (!ids_.chunks.empty() && std::ranges::count(state.former_imports, digest_of(ids_.own)) > 0))
@@ -364,8 +370,8 @@ Result<Outcome> Filing::store_anew(const TransferOptions& transfer, const std::o
           "has the bytes of {}, which came from another file and was removed or replaced; if "
           "it is another scan, store it with ingest --name {}",
           dump(twin->name), dump(name));
-    } else if (!taken_.contains(name) && MT_TRY(relation_to(page.scans[0])) == Relation::same) {
-      return adopt(page.scans[0]);
+    } else if (!taken_.contains(name) && MT_TRY(relation_to(*holder)) == Relation::same) {
+      return adopt(*holder);
     }
   }
   return formats::refuse(item_.path, "the name {} is taken, with every suffix", dump(plain));
@@ -403,6 +409,7 @@ Result<Outcome> Filing::ingest(const std::string& name, const ScanInfo* earlier,
     options.tags.merge(without_provenance(earlier->attributes));
     options.tags_from = earlier->attributes;
   }
+  options.tags = fitted(std::move(options.tags));
   // An upload may take long enough for another import to store the volume, and for a user to remove that.
   CheckedSource source(**opened_.source, [&]() -> Result<> {
     if (earlier != nullptr || !MT_TRY(former_name(ids_.own))) return {};
@@ -412,7 +419,8 @@ Result<Outcome> Filing::ingest(const std::string& name, const ScanInfo* earlier,
   if (!candidate_.is_dicom()) {  // A scan without this is judged as those of earlier releases are.
     Provenance stored = candidate_.provenance;
     stored.voxels_crc32 = scan.voxels_crc32;
-    std::ignore = cluster_.client.correct(name, {.tags = stored.tags()}, scan.version);
+    std::ignore =
+        cluster_.client.correct(name, {.tags = fitted(stored.tags(), scan.attributes)}, scan.version);
   }
   return held_by(scan, Kind::imported, true);
 }

@@ -26,7 +26,7 @@ class Filing {
   [[nodiscard]] bool is_apart_from_its_series() const {
     return candidate_.is_dicom() && !kin_.empty() && kin_[0].relation == Relation::other;
   }
-  // Its id, if it has the bytes of a scan that came from elsewhere, and of none from here.
+  // Its id, if it may be where the files of the only scan with its bytes have gone.
   [[nodiscard]] const std::string& stray_id() const { return stray_id_; }
   // The id of the scan that it would replace with other voxels, unless it is that scan's very file.
   [[nodiscard]] std::string displaced_id() const;
@@ -51,16 +51,22 @@ class Filing {
   };
 
   static Outcome held_by(const ScanInfo& scan, Outcome::Kind kind, bool verified);
+  Result<std::optional<ScanInfo>> find_scan(const std::string& name);
   Result<> add_kin(const std::string& filter);
+  Result<> note_if_stray(const ScanInfo& twin);
   Result<> drop_twins();
   [[nodiscard]] bool has_moved(const Provenance& was) const;
   [[nodiscard]] bool is_in_place(const Provenance& was) const;
   [[nodiscard]] bool is_in_survey(const Provenance& was) const;
+  [[nodiscard]] bool may_continue(const ScanInfo& scan) const;
   Result<> add_shorter_copy();
   Result<> complete_record(const ScanInfo& scan);
-  [[nodiscard]] std::string name_below(const Path& root) const;
-  [[nodiscard]] std::string plain_name() const { return name_below(settings_.root); }
-  [[nodiscard]] std::set<std::string> names_below_any_root() const;
+  // These are for the volume as it is, or else as it was when it gave the `earlier` scan.
+  [[nodiscard]] std::string name_below(const Path& root, const ScanInfo* earlier) const;
+  [[nodiscard]] std::string plain_name(const ScanInfo* earlier = nullptr) const {
+    return name_below(settings_.root, earlier);
+  }
+  [[nodiscard]] std::set<std::string> names_below_any_root(const ScanInfo* earlier = nullptr) const;
   Result<Patient> patient_of(const ScanInfo& scan);
   Result<Relation> relation_to(const ScanInfo& scan);
   Result<> read();

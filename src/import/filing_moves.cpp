@@ -13,6 +13,8 @@ std::string import_id(const ScanInfo& scan) {
   return id == scan.attributes.end() ? "" : id->second;
 }
 
+bool is_one_file(const Item& item) { return item.files.empty() && item.zip_stamp == 0; }
+
 }  // namespace
 
 // A scan belongs to its file, wherever that is now. Only if the file has gone does its path stand for it, and
@@ -27,8 +29,8 @@ Result<> Filing::drop_twins() {
   const bool shared = std::ranges::count_if(kin_, is_from_elsewhere) > 1;
   const auto has_its_id = [&](const Kin& kin) { return import_id(kin.scan) == ids_.own; };
   if (auto equal = kin_ | std::views::filter(has_its_id);
-      !equal.empty() && std::ranges::all_of(equal, is_from_elsewhere))
-    stray_id_ = ids_.own;
+      std::ranges::distance(equal) == 1 && is_from_elsewhere(equal.front()))
+    MT_TRY(note_if_stray(equal.front().scan));
   const bool has_own = std::ranges::any_of(kin_, is_this_files);
   std::erase_if(kin_, [&](const Kin& kin) {
     const Provenance was = Provenance::of(kin.scan);
@@ -37,23 +39,17 @@ Result<> Filing::drop_twins() {
     return has_own || is_in_survey(was);
   });
 
-  // A --name without fields asks for a scan of that very name.
   const std::string name = plain_name();
-  const auto is_its_copy = [&](const Kin& kin) {
-    const Provenance was = Provenance::of(kin.scan);
-    return kin.scan.name == name || was.named == now.named ||
-           (candidate_.kept_its_time && settings_.name_template != name && was.dated == now.dated);
+  const auto is_doubtful = [&](const Kin& kin) {
+    return is_from_elsewhere(kin) && kin.scan.name != name && Provenance::of(kin.scan).named != now.named;
   };
-  const auto is_doubtful = [&](const Kin& kin) { return is_from_elsewhere(kin) && !is_its_copy(kin); };
   if (std::ranges::none_of(kin_, is_doubtful)) return {};
-  // The usual names tell no subjects apart.
   const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(name)));
-  const bool any_name =
-      settings_.name_template.empty() || std::ranges::count(state.former_imports, digest_of(ids_.own)) > 0;
+  const bool renamed = std::ranges::count(state.former_imports, digest_of(ids_.own)) > 0;
   const std::set<std::string> names = names_below_any_root();
   std::erase_if(kin_, [&](const Kin& kin) {
     return is_doubtful(kin) && !names.contains(kin.scan.name) &&
-           (shared || (!any_name && !has_moved(Provenance::of(kin.scan))));
+           (shared || (!renamed && !has_moved(Provenance::of(kin.scan))));
   });
   if (std::ranges::none_of(kin_, is_doubtful)) return {};
   MT_TRY(read());
@@ -61,12 +57,19 @@ Result<> Filing::drop_twins() {
   return {};
 }
 
+// A blank volume is anybody's, and a file whose original is still there has not taken its place.
+Result<> Filing::note_if_stray(const ScanInfo& twin) {
+  if (!settings_.replace_changed || (is_one_file(item_) && is_in_survey(Provenance::of(twin)))) return {};
+  MT_TRY(read());
+  if (!candidate_.is_blank()) stray_id_ = ids_.own;
+  return {};
+}
+
 // The slices of a folder and the members of a zip file can be moved while that stays.
 std::string Filing::displaced_id() const {
   if (candidate_.is_dicom() || kin_.empty() || kin_[0].relation != Relation::changed || !replaces(kin_[0]))
     return "";
-  const bool one_file = item_.files.empty() && item_.zip_stamp == 0;
-  return one_file && Provenance::of(kin_[0].scan).is_same_file(candidate_.provenance)
+  return is_one_file(item_) && Provenance::of(kin_[0].scan).is_same_file(candidate_.provenance)
              ? ""
              : import_id(kin_[0].scan);
 }
@@ -95,17 +98,28 @@ bool Filing::has_moved(const Provenance& was) const {
          (!now.home.root.empty() && was.home.root == now.home.root);
 }
 
-// Puts a scan first among the kin if it is the only one whose slices the volume has, and its own folder is
-// not in the survey.
+// Whether a folder with the scan's slices and more is that scan's. Otherwise the scan may be of an excerpt.
+bool Filing::may_continue(const ScanInfo& scan) const {
+  const Provenance was = Provenance::of(scan);
+  const Provenance& now = candidate_.provenance;
+  if (was.has_seen(now)) return true;
+  const auto was_its_name = [&](const std::string& name) {
+    return name == scan.name || mark_of(name) == was.named;
+  };
+  const bool is_copy =
+      was.file_name == now.file_name && std::ranges::any_of(names_below_any_root(&scan), was_its_name);
+  return (is_copy || has_moved(was)) && !is_in_place(was) && !is_in_survey(was);
+}
+
+// Puts a scan first among the kin if it is the only one that the volume may continue.
 Result<> Filing::add_shorter_copy() {
   std::vector<Kin> earlier = std::exchange(kin_, {});
   for (const std::string& sign : ids_.signs)
     MT_TRY(add_kin(fmt::format("{}={}.*", catalog::kImportSigns, sign)));
   std::vector<Kin> shorter;
   for (const Kin& kin : std::exchange(kin_, std::move(earlier))) {
-    const Provenance was = Provenance::of(kin.scan);
     if (kin.scan.volume.dims[2] >= candidate_.volume.dims[2] || is_derived(candidate_, kin.scan) ||
-        (!was.has_seen(candidate_.provenance) && (is_in_place(was) || is_in_survey(was))))
+        !may_continue(kin.scan))
       continue;
     if (const Relation relation = MT_TRY(relation_to(kin.scan)); relation != Relation::other)
       shorter.push_back({kin.scan, relation});
@@ -116,20 +130,23 @@ Result<> Filing::add_shorter_copy() {
   return {};
 }
 
-std::string Filing::name_below(const Path& root) const {
+std::string Filing::name_below(const Path& root, const ScanInfo* earlier) const {
   const Path within = Path(path_).lexically_relative(root);
   std::string text = settings_.name_template;
   if (text.empty())
     text.append(settings_.start_of_names)
         .append((*opened_.source)->attributes().empty() ? kOtherNames : kDicomNames);
+  const std::string id = earlier != nullptr ? import_id(*earlier) : ids_.own;
+  const Dims& dims = (earlier != nullptr ? earlier->volume : candidate_.volume).dims;
   return fill_template(text, name_fields(candidate_.attributes, within == "." ? root.filename() : within,
-                                         ids_.own.substr(0, kIdInName), candidate_.volume.dims));
+                                         id.substr(0, kIdInName), dims));
 }
 
 // An archive that is copied may end up deeper in the imported folder, or less deep.
-std::set<std::string> Filing::names_below_any_root() const {
+std::set<std::string> Filing::names_below_any_root(const ScanInfo* earlier) const {
   std::set<std::string> names;
-  for (Path root = path_; root.has_relative_path(); root = root.parent_path()) names.insert(name_below(root));
+  for (Path root = path_; root.has_relative_path(); root = root.parent_path())
+    names.insert(name_below(root, earlier));
   return names;
 }
 
@@ -141,12 +158,14 @@ Result<> Filing::complete_record(const ScanInfo& scan) {
   const Attributes recorded = was.tags();
   if (was.home == Provenance::Home()) was.home = now.home;
   was.copy = was.is_same_file(now) ? "" : now.home.file;
-  if (was.dated.empty()) std::tie(was.dated, was.named) = std::pair(now.dated, mark_of(plain_name()));
+  if (was.named.empty())
+    std::tie(was.file_name, was.named) = std::pair(now.file_name, mark_of(plain_name(&scan)));
   if (was.sign.empty() && now.slices > 0) {
     const LastingIds ids = MT_TRY(lasting_ids(item_, opened_, options_, settings_.stop));
     if (!ids.signs.empty()) was.sign = ids.signs.front();
   }
-  if (was.tags() != recorded) MT_TRY(cluster_.client.correct(scan.name, {.tags = was.tags()}, scan.version));
+  if (const Attributes tags = fitted(was.tags(), scan.attributes); tags != recorded)
+    MT_TRY(cluster_.client.correct(scan.name, {.tags = tags}, scan.version));
   return {};
 }
 
@@ -175,9 +194,9 @@ Result<Outcome> Filing::adopt(const ScanInfo& scan) {
       was.home.place = was.own_place();
     }
     std::tie(was.place, was.first, was.last, was.stamp) = std::tie(now.place, now.first, now.last, now.stamp);
-    std::tie(was.sign, was.dated, was.named) = std::tie(now.sign, now.dated, now.named);
+    std::tie(was.sign, was.file_name, was.named) = std::tie(now.sign, now.file_name, now.named);
     was.copy = was.is_same_file(now) ? "" : now.home.file;
-    if (was.tags() != recorded) tags = was.tags();
+    if (was.tags() != recorded) tags = fitted(was.tags(), scan.attributes);
     if (id->second != ids_.own && id->second != ids_.sampled) tags[catalog::kImportId] = ids_.own;
   }
   if (!tags.empty()) MT_TRY(cluster_.client.correct(scan.name, {.tags = tags}, scan.version));

@@ -77,9 +77,8 @@ Result<std::optional<Filing::Former>> Filing::nearest_former(const std::string& 
   const std::uint64_t hash = digest_of(id);
   const catalog::Trace now(hash, candidate_.provenance.tags());
   const std::string plain = plain_name();
-  const std::set<std::string> names = names_below_any_root();
   const auto is_own_name = [&](const std::string& name) {
-    return names.contains(name) || name.starts_with(fmt::format("{}-{}", plain, id.substr(0, kIdInName)));
+    return name == plain || name.starts_with(fmt::format("{}-{}", plain, id.substr(0, kIdInName)));
   };
   std::optional<Former> twin;
   for (const auto& [name, word] : MT_TRY(decode<std::map<std::string, std::uint64_t>>(traces))) {
@@ -163,6 +162,10 @@ Result<> Filing::check_extends_no_former(const std::string& new_name) {
       if (!catalog::describes_slice(word, digest_of(sign)) || likeness.depth() >= candidate_.volume.dims[2] ||
           std::ranges::any_of(kin_, lives_on))
         continue;
+      const std::optional<ScanInfo> heir = MT_TRY(find_scan(name));
+      if (heir && heir->volume.dims[2] > likeness.depth() &&
+          std::ranges::count(ids_.signs, Provenance::of(*heir).sign) > 0)
+        continue;  // That scan has only grown.
       MT_TRY(read());
       // A likeness has no room for a great depth, and then the one slice must do.
       if (likeness.depth() > 0 ? !has_varied_run(candidate_, likeness)

@@ -47,16 +47,6 @@ std::optional<std::uint64_t> identity_of(const Path& path) {
   return digest_of(fmt::format("{}.{}", time.tv_sec, time.tv_nsec), status.stx_ino);
 }
 
-// Copying programs keep a file's time to the second, if they keep it at all.
-void find_date(Candidate& candidate, const Path& within, const Path& file) {
-  struct statx status{};
-  if (::statx(AT_FDCWD, file.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &status) != 0) return;
-  const statx_timestamp made = (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_ctime;
-  const statx_timestamp changed = status.stx_mtime;
-  candidate.kept_its_time = std::tie(changed.tv_sec, changed.tv_nsec) < std::tie(made.tv_sec, made.tv_nsec);
-  candidate.provenance.dated = mark_of(within.native(), changed.tv_sec);
-}
-
 // A survey does not look into other zip files, so it cannot tell that a file has left one, and they get no
 // root.
 void find_home(Candidate& candidate, const Path& root, const std::string& path, const Item& item,
@@ -66,8 +56,8 @@ void find_home(Candidate& candidate, const Path& root, const std::string& path, 
       item.zip_stamp == 0 ? path : formats::enclosing_zip(path).value_or(path).native();
   if (const auto identity = identity_of(root); identity && item.zip_stamp == 0)
     home.root = mark_of("", *identity);
-  find_date(candidate, Path(path).lexically_relative(root),
-            item.zip_stamp != 0 || item.files.empty() ? holder : item.files.front()->path);
+  // It is short, so that it confirms no guess at a patient's name.
+  candidate.provenance.file_name = mark_of(Path(holder).filename().native()).substr(0, 3);
   candidate.within_file =
       path.substr(std::min(holder.size(), path.size())) + end_of_place(item, opened, options);
   const std::optional<std::uint64_t> identity = identity_of(holder);

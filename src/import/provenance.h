@@ -44,8 +44,8 @@ struct Provenance {
 
   // Releases up to 0.7.1 did not record the rest. A copy on another disk shares these three with its
   // original.
-  std::string sign{};   // Stands for the bytes of one of a folder's slices. See signs.h.
-  std::string dated{};  // Stands for the path within the imported folder, and the time of the last change.
+  std::string sign{};       // Stands for the bytes of one of a folder's slices. See signs.h.
+  std::string file_name{};  // Stands for the last part of its path.
   std::string named{};  // Stands for the name that its files would have been given where they were last seen.
   std::string copy{};   // As Home::file, of what is at `place`, if that may be a copy.
 
@@ -67,6 +67,9 @@ struct Provenance {
 
 Attributes without_provenance(Attributes attributes);
 
+// Leaves out catalog::kImportSigns if a scan with these attributes has no room for it.
+Attributes fitted(Attributes tags, const Attributes& attributes = {});
+
 // A volume in the archive.
 struct Candidate {
   Provenance provenance{};
@@ -80,7 +83,6 @@ struct Candidate {
   bool id_is_of_bytes = false;
   std::vector<std::string> signs{};  // Those that Provenance::sign may have been before it grew.
   std::string within_file{};         // What Home::file stands for beside the file itself.
-  bool kept_its_time = false;        // It last changed before it was made, so it is a copy.
 
   // These two are empty until its voxels have been read.
   std::vector<std::uint32_t> plane_crcs{};

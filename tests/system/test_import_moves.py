@@ -1,5 +1,6 @@
 """What `microtome import` does when files are renamed, or an archive goes to another disk."""
 
+import os
 import shutil
 
 import numpy as np
@@ -103,24 +104,86 @@ def test_a_correction_that_is_renamed_over_its_file_replaces_the_scan(cluster, t
     assert exported(cluster, *first) == corrected
 
 
-@pytest.mark.parametrize(
-    ("seed", "copy", "root", "options"),
-    [
-        (7220, shutil.copy, "disk/old", ("--project", "another")),
-        (7223, shutil.copy, "disk", ("--name", "copied-7223-{path}")),
-        (7226, shutil.copy2, "disk/old", ("--name", "another-{file}")),
-    ],
-    ids=["project", "deeper", "template"],
-)
-def test_an_archive_on_another_disk_is_skipped_under_other_names(
-    cluster, tmp_path, seed, copy, root, options
-):
+def test_an_archive_that_lies_deeper_on_another_disk_is_skipped(cluster, tmp_path):
+    options = ("--name", "copied-{path}")
     for number, name in enumerate(["s/a.nrrd", "b.zip", "c"]):
-        write(tmp_path / "archive" / name, seed + number)
-    scans = imported(cluster, tmp_path / "archive", "--name", f"copied-{seed}-{{path}}")
-    shutil.copytree(tmp_path / "archive", tmp_path / "disk/old", copy_function=copy)
-    report = cluster.json("import", tmp_path / root, *options)
+        write(tmp_path / "archive" / name, 7223 + number)
+    scans = imported(cluster, tmp_path / "archive", *options)
+    shutil.copytree(tmp_path / "archive", tmp_path / "disk/old", copy_function=shutil.copy)
+    report = cluster.json("import", tmp_path / "disk", *options)
     assert (names(report, "skipped"), report["imported"], len(scans)) == (scans, [], 3)
+
+
+@pytest.mark.parametrize(("seed", "option", "end"), [(7220, "--project", ""), (7221, "--name", "-{file}")])
+def test_each_project_or_subject_gets_its_copy_of_an_atlas(cluster, tmp_path, seed, option, end):
+    write(tmp_path / "template/atlas.nrrd", seed)
+    os.utime(tmp_path / "template/atlas.nrrd", (1e9, 1e9))
+    for owner in (f"first{seed}", f"second{seed}"):
+        (name,) = imported(
+            cluster, shutil.copytree(tmp_path / "template", tmp_path / owner), option, owner + end
+        )
+        assert name.startswith(owner)
+
+
+@pytest.mark.parametrize(
+    ("seed", "folder", "first", "second"),
+    [
+        (7226, "a", ("--name", "excerpt"), ("--name", "whole")),
+        (7227, "a", ("--project", "excerpts"), ("--project", "wholes")),
+        (7228, "b", (), ()),
+    ],
+)
+def test_a_whole_folder_does_not_replace_an_excerpt_from_elsewhere(
+    cluster, tmp_path, seed, folder, first, second
+):
+    volume = volume_of(seed).astype(np.uint8)
+    write_pictures(tmp_path / "a", volume, range(2, 6))
+    scans = imported(cluster, tmp_path / "a", *first)
+    (tmp_path / "whole").mkdir()
+    write_pictures(tmp_path / "whole" / folder, volume, range(8))
+    scans += imported(cluster, tmp_path / "whole" / folder, *second)
+    assert [exported(cluster, name) for name in scans] == [volume[2:6].tobytes(), volume.tobytes()]
+
+
+@pytest.mark.parametrize("blank", [True, False])
+def test_a_new_subjects_template_diverts_no_correction(cluster, tmp_path, blank):
+    options = (tmp_path / "masks", "--name", f"masks{blank}-{{path}}", "--replace-changed")
+    template = volume_of(7253) * (not blank)
+    for subject in "a" if blank else "ab":
+        write_nrrd(tmp_path / f"masks/{subject}.nrrd", template)
+    imported(cluster, *options)
+    corrected = write(tmp_path / "drawn.nrrd", 7254 + blank)
+    (tmp_path / "drawn.nrrd").replace(tmp_path / "masks/a.nrrd")
+    write_nrrd(tmp_path / "masks/c.nrrd", template)
+    assert imported(cluster, *options, "--jobs", 1) == [f"masks{blank}-{subject}" for subject in "ac"]
+    assert exported(cluster, f"masks{blank}-a") == corrected
+
+
+def test_a_second_copy_of_a_folder_that_once_grew_is_stored(cluster, tmp_path):
+    volume = volume_of(7256).astype(np.uint8)
+    for folder, planes in (("a", range(6)), ("a", [6, 7]), ("b", range(8)), ("c", range(5))):
+        write_pictures(tmp_path / folder, volume, planes)
+        assert imported(cluster, tmp_path, "--name", "grew-{path}") == [f"grew-{folder}"]
+
+
+def test_a_purge_does_not_count_for_an_equal_file_in_a_subfolder(cluster, tmp_path):
+    options = (tmp_path, "--name", "below-{path}")
+    write(tmp_path / "mask.nrrd", 7257)
+    cluster("rm", *imported(cluster, *options), "--purge")
+    write(tmp_path / "subject/mask.nrrd", 7257)
+    assert "below-subject_mask" in refusal(cluster, *options)
+
+
+def test_a_scan_with_no_room_for_another_attribute_moves_and_grows(cluster, tmp_path):
+    volume = volume_of(7258).astype(np.uint8)
+    write_pictures(tmp_path / "a", volume, range(6))
+    (name,) = imported(cluster, tmp_path)
+    room = 65 - len(cluster.json("info", name)["attributes"])
+    cluster("set", name, "--tag", "import_signs=", *(f"--tag=key{i}=1" for i in range(room)))
+    (tmp_path / "a").rename(tmp_path / "b")
+    assert imported(cluster, tmp_path) == []
+    write_pictures(tmp_path / "b", volume, [6, 7])
+    assert imported(cluster, tmp_path) == [name]
 
 
 def test_the_copies_of_a_template_are_each_stored_though_they_keep_its_time(cluster, tmp_path):
