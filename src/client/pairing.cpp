@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cctype>
 #include <set>
+#include <span>
 #include <utility>
 
 #include "base/fold_case.h"
@@ -31,29 +32,69 @@ std::optional<bool> differ(const Attributes& a, const Attributes& b, const char*
   return a.contains(key) && b.contains(key) ? std::optional(a.at(key) != b.at(key)) : std::nullopt;
 }
 
-std::set<std::string> name_words(const Attributes& attributes) {
+using Words = std::vector<std::string>;
+
+Words name_words(const Attributes& attributes) {
   if (!attributes.contains("patient_name")) return {};
-  std::set<std::string> words;
+  Words words;
   std::string word;
   for (const unsigned char c : fold_case_and_accents(attributes.at("patient_name")) + ' ') {
     if (c > 0x7F || std::isalnum(c) != 0) {
       word += static_cast<char>(c);
     } else if (!word.empty()) {
-      words.insert(std::exchange(word, {}));
+      words.push_back(std::exchange(word, {}));
     }
   }
   return words;
 }
 
-// Ids decide. Without them, a name agrees with one that has all its words, as "Ann Lee" does with
-// "LEE^ANN^M".
+// A few words in a row, written as one, as in "VANDERBERG". Numbers stay apart.
+struct Run {
+  std::string text;
+  std::size_t first = 0;
+  std::size_t count = 0;
+};
+
+std::vector<Run> runs_of(const Words& words) {
+  constexpr std::size_t kLongestRun = 4;
+  std::vector<Run> runs;
+  for (std::size_t first = 0; first < words.size(); ++first) {
+    std::string text;
+    for (std::size_t at = first; at < std::min(words.size(), first + kLongestRun); ++at) {
+      if (at > first && std::isdigit(static_cast<unsigned char>(words[at][0])) != 0) break;
+      runs.push_back({text += words[at], first, at - first + 1});
+    }
+  }
+  return runs;
+}
+
+// The words that `other` lacks, however it divides its own.
+Words unshared(Words words, const Words& other) {
+  std::set<std::string> known;
+  for (const Run& run : runs_of(other)) known.insert(run.text);
+  for (const Run& run : runs_of(words)) {
+    if (known.contains(run.text)) std::ranges::fill(std::span(words).subspan(run.first, run.count), "");
+  }
+  std::erase(words, "");
+  return words;
+}
+
+bool are_initials(const Words& words, const Words& of) {
+  return std::ranges::all_of(words, [&](const std::string& word) {
+    return word.size() == 1 && std::isalpha(static_cast<unsigned char>(word[0])) != 0 &&
+           std::ranges::any_of(of, [&](const std::string& whole) { return whole.starts_with(word); });
+  });
+}
+
+// Ids decide. Without them, a name agrees with one that has all its words, as "Ann M. O'Lee" does with
+// "OLEE^ANN^MARIE^DR".
 bool other_patients(const Attributes& a, const Attributes& b) {
   const auto pseudonyms = differ(a, b, "pseudonym");
   const auto ids = differ(a, b, "patient_id");
   if (pseudonyms.has_value() || ids.has_value()) return pseudonyms == true || ids == true;
-  const auto first = name_words(a);
-  const auto second = name_words(b);
-  return !std::ranges::includes(first, second) && !std::ranges::includes(second, first);
+  const Words first = unshared(name_words(a), name_words(b));
+  const Words second = unshared(name_words(b), name_words(a));
+  return !are_initials(first, second) && !are_initials(second, first);
 }
 
 }  // namespace

@@ -23,17 +23,43 @@ function nameWords({ attributes }: Scan): string[] {
   const plain = (attributes.patient_name ?? "")
     .toUpperCase()
     .normalize("NFKD")
-    .replace(/[\u0300-\u036f]/g, "");
+    .replace(/[\u0300-\u036f]/g, "")
+    .replace(/[ØŁĐĦ]/g, (letter) => "OLDH".charAt("ØŁĐĦ".indexOf(letter))); // Unicode does not decompose these.
   return plain.match(/[\p{L}\p{M}\p{N}]+/gu) ?? [];
 }
+
+/** Each few words in a row, written as one, as in "VANDERBERG". Numbers stay apart. */
+function runsOf(words: string[]): { text: string; first: number; end: number }[] {
+  const LONGEST_RUN = 4;
+  const runs = [];
+  for (let first = 0; first < words.length; first++) {
+    let text = "";
+    for (const [at, word] of words.slice(first, first + LONGEST_RUN).entries()) {
+      if (at > 0 && /^\d/.test(word)) break;
+      text += word;
+      runs.push({ text, first, end: first + at + 1 });
+    }
+  }
+  return runs;
+}
+
+/** The words of one name that the other lacks, however that divides its own. */
+function unshared(one: Scan, other: Scan): string[] {
+  const known = new Set(runsOf(nameWords(other)).map(({ text }) => text));
+  const words = nameWords(one);
+  for (const { text, first, end } of runsOf(words)) if (known.has(text)) words.fill("", first, end);
+  return words.filter(Boolean);
+}
+
+const areInitials = (words: string[], of: string[]): boolean =>
+  words.every((word) => /^[A-Z]$/.test(word) && of.some((whole) => whole.startsWith(word)));
 
 /** As in src/client/pairing.cpp: ids decide, and without them a name that has all the words of the other agrees. */
 export function otherPatients(a: Scan, b: Scan): boolean {
   const verdicts = ["pseudonym", "patient_id"].flatMap((key) => differ(a, b, key) ?? []);
   if (verdicts.length > 0) return verdicts.includes(true);
-  const within = (one: Scan, other: Scan): boolean =>
-    nameWords(one).every((word) => nameWords(other).includes(word));
-  return !within(a, b) && !within(b, a);
+  const [first, second] = [unshared(a, b), unshared(b, a)];
+  return !areInitials(first, second) && !areInitials(second, first);
 }
 
 export const plainQuotes = (text: string): string => text.replace(/[“”„‟«»＂]/g, '"');
