@@ -17,6 +17,17 @@ _LONGEST_SIDE = 2**20
 _UNKNOWN_PLACE = {"affine": None, "spacing_mm": None, "origin_mm": None, "space": None}
 
 
+def _dtype(array: Any) -> np.dtype[Any]:
+    """TensorStore has types of its own, which NumPy 1 does not know."""
+    dtype: np.dtype[Any] = np.dtype(getattr(array.dtype, "numpy_dtype", array.dtype))
+    return dtype
+
+
+def _first_indices(array: Any) -> tuple[int, ...]:
+    """A part of a TensorStore keeps the indices that it had in the whole."""
+    return tuple(getattr(getattr(array, "domain", None), "inclusive_min", (0, 0, 0)))
+
+
 def _voxel_type(array: Any, shape: tuple[int, ...], dtype: np.dtype[Any], labels: bool) -> str:
     if shape[3:] == (3,) and dtype == np.uint8:
         return "rgb8"
@@ -78,7 +89,7 @@ def _described(array: Any) -> dict[str, Any]:
         "slope": 1,
         "intercept": 0,
         "window": None,
-        "labels": np.dtype(array.dtype).name in ("bool", "uint32"),
+        "labels": _dtype(array).name in ("bool", "uint32"),
         "inverted": False,
         "source": "Python array",
         "doubts": [],
@@ -103,7 +114,8 @@ def _is_in_storage(array: Any) -> bool:
     if isinstance(array, np.ndarray):
         return isinstance(array, np.memmap) or _is_in_storage(array.base)
     # Dask's `store` is a method.
-    return any(hasattr(array, place) and not callable(getattr(array, place)) for place in ("store", "file"))
+    in_place = (hasattr(array, place) and not callable(getattr(array, place)) for place in ("store", "file"))
+    return any(in_place) or getattr(array, "kvstore", None) is not None  # The last is TensorStore's.
 
 
 def _defined_piece(array: Any, box: tuple[slice, ...]) -> Any:
@@ -132,7 +144,7 @@ class ArraySource:
             raise InvalidError(f"unknown option {min(unknown)!r} for an array")
         self._array = array
         with refusing("the array's shape or dtype is invalid"):
-            shape, dtype = tuple(map(int, array.shape)), np.dtype(array.dtype)
+            shape, dtype = tuple(map(int, array.shape)), _dtype(array)
         with refusing("an option is invalid"):
             volume = _described(array) | _stated(options)
         self._type = _voxel_type(array, shape, dtype, volume["labels"])
@@ -172,8 +184,9 @@ class ArraySource:
         raise self._failure
 
     def _box(self, start: list[int], size: list[int]) -> NDArray[Any]:
-        box = tuple(slice(first, first + count) for first, count in zip(start, size, strict=True))
-        piece = _defined_piece(self._array, box[::-1])
+        axes = zip(_first_indices(self._array), start[::-1], size[::-1], strict=False)
+        box = tuple(slice(first + skip, first + skip + count) for first, skip, count in axes)
+        piece = _defined_piece(self._array, box)
         # Dask's conversion for NumPy drops a mask.
         voxels = np.asanyarray(piece.compute() if hasattr(piece, "__dask_graph__") else piece)
         if np.ma.is_masked(voxels):
@@ -181,4 +194,4 @@ class ArraySource:
         shape = (*size[::-1], *channel_axis(self._type))
         if voxels.shape != shape:
             raise InvalidError(f"the array gave {voxels.shape} for a box of {shape}")
-        return _exactly(np.asarray(voxels), DTYPES[self._type], np.dtype(self._array.dtype))
+        return _exactly(np.asarray(voxels), DTYPES[self._type], _dtype(self._array))

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import threading
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -203,3 +204,25 @@ def test_threads_that_are_busy_do_not_spoil_the_exit(cluster):
         command = [sys.executable, "-c", BUSY_AT_EXIT, cluster.dir]
         done = subprocess.run(command, env=environment, capture_output=True, timeout=60, check=False)
         assert (done.returncode, done.stderr) == (0, b"")
+
+
+def test_an_array_like_tensorstores_is_stored(client):
+    """Its dtype is not NumPy's, its indices may start anywhere, and other programs can write to its store."""
+    voxels = np.arange(120, dtype="u2").reshape(4, 5, 6)
+
+    class Store:
+        shape, dtype = voxels.shape, SimpleNamespace(numpy_dtype=voxels.dtype)
+        domain, kvstore = SimpleNamespace(inclusive_min=(10, -2, 0)), "file://"
+        changes = 0
+
+        def __getitem__(self, key):
+            np.add(voxels, self.changes, out=voxels)
+            firsts = zip(key, self.domain.inclusive_min, strict=True)
+            return voxels[
+                tuple(slice(part.start - first, part.stop - first) for part, first in firsts)
+            ].copy()
+
+    assert np.array_equal(client.ingest("store", Store()), voxels)
+    Store.changes = 1
+    with pytest.raises(mt.InvalidError, match="changed"):
+        client.ingest("changing-store", Store(), fingerprint="store")
