@@ -14,4 +14,4 @@
 
 **Cost.** One test of a pointer for each slice.
 
-**Left as it is.** An exception from `done` still ends the process, as one from a thread's function does, since nobody is left to tell. A slice that `done` asks for while the client is being destroyed may never get its own `done`: 8 of 4,035 did not. If each were answered, a viewer that asks again after `superseded` would keep the destructor from ever returning. That is open, and `Mistakes.ASliceThatIsAskedForAsTheClientClosesEnds` shows it.
+**Later.** We first left [an exception from `done`](exceptions-that-still-ended-a-program.md) and [slices that are asked for during the client's destruction](a-slice-asked-for-at-closing-got-no-answer.md) alone. Each has its own entry.

@@ -9,3 +9,5 @@
 **Test.** `Mistakes.AnIngestRefusesTheAffinesThatACorrectionDoes`. Without the fix, the first affine is stored.
 
 **Cost.** A Python array whose affine is within a thousandth of flat is now refused too. A scan that has such an affine must be corrected before Python can copy it.
+
+The check at first [refused too much](the-affine-check-refused-sound-sources.md).

@@ -340,7 +340,9 @@ class AnyNodeDirectory final : public Directory {
   // It sets `unanswered` if an attempt ends without a verdict, and so may take effect at any time.
   Result<Json> write(const std::string& method, const Json& fields, Duration patience,
                      bool* unanswered = nullptr) {
-    const Time deadline = request_.asked_at.value_or(runtime_.now()) + patience;
+    // A request that used up its time before it came here is still tried, as in `hedge`.
+    const Time deadline = std::max(request_.asked_at.value_or(runtime_.now()) + patience,
+                                   made_at_ + std::min(patience, flow::Deadline::kProof));
     if (runtime_.now() >= deadline) return std::unexpected(cluster_is_silent());
     for (bool first = true;; first = false) {
       const auto live = hedge("cluster.hello", Json::object());
@@ -381,6 +383,7 @@ class AnyNodeDirectory final : public Directory {
   const Duration patience_;
   const std::shared_ptr<Nodes> nodes_;
   const CallOptions request_;
+  const Time made_at_ = runtime_.now();
   const EitherStop stop_{nodes_->closing.get_token(), request_.stop};
 };
 

@@ -1,8 +1,10 @@
 #include "microtome/client.h"
 
+#include <cstdio>
 #include <future>
 #include <ranges>
 
+#include "base/catching.h"
 #include "client/known_nodes.h"
 #include "client/parts.h"
 
@@ -12,6 +14,18 @@ namespace {
 std::unexpected<Error> replaced(const ScanInfo& scan, std::uint64_t version) {
   return fail(Code::conflict, "{} is now at version {}, not {}; open it again", scan.name, version,
               scan.version);
+}
+
+// Nobody is left to hear of an exception from `done`, and the client's other slices need its thread.
+client::Viewer::Done guarded(client::Viewer::Done done) {
+  return [done = std::move(done)](Result<Slice> slice) {
+    const Result<> called = catching([&]() -> Result<> {
+      if (done) done(std::move(slice));
+      return {};
+    });
+    if (!called)
+      (void)std::fprintf(stderr, "microtome: a slice's `done` failed: %s\n", called.error().message.c_str());
+  };
 }
 
 // Another thread may have been shown newer versions since the rows were read. Those are listed again, since
@@ -94,7 +108,22 @@ Result<std::unique_ptr<Client>> Client::connect(const ClientConfig& config, cons
 
 Client::Client(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 
-Client::~Client() { parts_->host->stop(); }
+// A `done` may ask for another slice, which is owed its own `done`. If it always does, that has no end.
+Client::~Client() {
+  constexpr std::uint64_t kMostLateSlices = 16'384;
+  const auto stop_and_count = [&] {
+    parts_->viewer->stop();
+    return parts_->slices_taken;
+  };
+  wire::Loop& loop = parts_->engine->loop();
+  const std::uint64_t first = loop.run(stop_and_count);
+  // What was posted before one count runs before the next, so two equal counts leave nothing behind.
+  for (std::uint64_t seen = first; seen - first < kMostLateSlices;) {
+    const std::uint64_t taken = loop.run(stop_and_count);
+    if (std::exchange(seen, taken) == taken) break;
+  }
+  parts_->host->stop();
+}
 
 Result<ScanInfo> Client::open(const std::string& name, const CallOptions& call) {
   return open(name, 0, call);
@@ -132,12 +161,11 @@ Result<> Client::check_token() {
 
 void Client::slice_async(const std::string& name, const SliceRequest& request, const SliceOptions& options,
                          std::function<void(Result<Slice>)> done) {
-  if (!done)
-    done = [](const Result<Slice>&) {};  // The viewer takes an empty one for a request that has ended.
   parts_->engine->loop().post(
-      [&viewer = *parts_->viewer, name, request, options = options, done = std::move(done)]() mutable {
+      [&parts = *parts_, name, request, options = options, done = guarded(std::move(done))]() mutable {
+        ++parts.slices_taken;
         options.min_version = std::max(options.min_version, options.expected_version);
-        viewer.slice(name, request, options, std::move(done));
+        parts.viewer->slice(name, request, options, std::move(done));
       });
 }
 

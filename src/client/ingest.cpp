@@ -60,14 +60,27 @@ std::string draft_key(const std::string& fingerprint, const Volume& volume, cons
   return catalog::keyed_hash("draft 1", bytes).substr(0, kKeyDigits);
 }
 
+// A program may leave an affine's last row empty or compute it, and may give a window of no width for none.
+Volume tidied(Volume volume) {
+  constexpr double kRounding = 1e-6;
+  const auto is_zero = [](double number) { return std::abs(number) < kRounding; };
+  if (volume.affine) {
+    const auto [x, y, z, w] = (*volume.affine)[3];
+    if (is_zero(x) && is_zero(y) && is_zero(z) && (w == 0 || is_zero(w - 1)))
+      (*volume.affine)[3] = {0, 0, 0, 1};
+  }
+  if (volume.window && volume.window->width <= 0) volume.window.reset();
+  return volume;
+}
+
 Result<catalog::IngestPlan> plan_for(const ScanInfo& given, const Source& source,
                                      const IngestOptions& options) {
   // A stored scan may have a name or an affine that only an earlier release accepted.
   MT_TRY(options.copy_of ? check_scan_name(given.name) : check_new_name(given.name));
   MT_TRY(geometry::check_shape({given.volume.dims, given.volume.type}));
   MT_TRY(client::check_numbers(given.volume));
-  if (given.volume.affine && !options.copy_of)
-    MT_TRY(geometry::check_affine(*given.volume.affine, given.volume.space));
+  if (const auto& space = given.volume.space; given.volume.affine && !options.copy_of)
+    MT_TRY(geometry::check_affine(*given.volume.affine, space == "scanner" ? std::nullopt : space));
   MT_TRY(with_tags(given.attributes, options.tags));
   if (options.memory_bytes < kLeastMemoryBytes) {
     return fail(Code::invalid, "the memory budget must be at least {} MiB", kLeastMemoryBytes / kMiB);
@@ -213,7 +226,9 @@ Result<> client::check_numbers(const Volume& volume) {
 
 Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const IngestOptions& options) {
   const DefaultFloatingPoint exact;
-  const ScanInfo given{.name = name, .volume = source.volume(), .attributes = source.attributes()};
+  const ScanInfo given{.name = name,
+                       .volume = options.copy_of ? source.volume() : tidied(source.volume()),
+                       .attributes = source.attributes()};
   catalog::IngestPlan plan = MT_TRY(plan_for(given, source, options));
   std::optional<Error> conflict;
   for (int attempt = 1;; ++attempt) {

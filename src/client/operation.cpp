@@ -1,5 +1,6 @@
 #include "client/operation.h"
 
+#include "base/catching.h"
 #include "geometry/resolve.h"
 #include "ops/reformat.h"
 #include "ops/slice.h"
@@ -22,16 +23,15 @@ class SliceOperation : public Operation {
   SliceOperation(SliceRequest request, std::shared_ptr<ops::Tiles> tiles)
       : request_(std::move(request)), tiles_(std::move(tiles)) {}
 
-  Result<std::unique_ptr<flow::Job>> make_job(const Attempt& attempt) override try {
-    const ScanInfo& info = attempt.version->record.info;
-    const SliceOptions& options = attempt.options;
-    resolved_ = MT_TRY(geometry::resolve(info, MT_TRY(options.place ? options.place(info) : request_)));
-    const ops::ImageOrder order{attempt.version, resolved_.order(), attempt.images, attempt.listener};
-    return order.request.curve ? image_job<ops::ReformatJob>(order, options, tiles_)
-                               : image_job<ops::SliceJob>(order, options, tiles_);
-  } catch (
-      const std::exception& error) {  // `place` and `admit` are the caller's, and this is not its thread.
-    return fail(Code::internal, "{}", error.what());
+  Result<std::unique_ptr<flow::Job>> make_job(const Attempt& attempt) override {
+    return catching([&]() -> Result<std::unique_ptr<flow::Job>> {  // `place` and `admit` are the caller's.
+      const ScanInfo& info = attempt.version->record.info;
+      const SliceOptions& options = attempt.options;
+      resolved_ = MT_TRY(geometry::resolve(info, MT_TRY(options.place ? options.place(info) : request_)));
+      const ops::ImageOrder order{attempt.version, resolved_.order(), attempt.images, attempt.listener};
+      return order.request.curve ? image_job<ops::ReformatJob>(order, options, tiles_)
+                                 : image_job<ops::SliceJob>(order, options, tiles_);
+    });
   }
   void describe(Slice& result) const override { resolved_.describe(result); }
   [[nodiscard]] bool replaceable() const override { return true; }

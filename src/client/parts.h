@@ -18,6 +18,7 @@ struct Client::Parts {
   std::unique_ptr<client::ViewerHost> host;
   client::Viewer* viewer = nullptr;         // The host's.
   std::atomic<std::uint64_t> ingested = 0;  // Scans that it has committed.
+  std::uint64_t slices_taken = 0;           // From `slice_async`. For the engine's thread.
 
   // These block.
 

@@ -26,6 +26,14 @@ Error went_back(const std::string& name, std::uint64_t floor) {
   return {Code::unavailable, fmt::format("the catalog has no version of {} as new as {}", dump(name), floor)};
 }
 
+// Why the catalog's version does not suit a request. Only one that has been shown is known to have existed.
+Error too_old(const OpenVersion& version, std::uint64_t floor, const SliceOptions& options) {
+  const ScanInfo& info = version.record.info;
+  const Result<> expected = check_version(info, options.expected_version);
+  if (!expected && info.version >= floor) return expected.error();
+  return went_back(info.name, std::max(floor, options.min_version));
+}
+
 }  // namespace
 
 class Viewer::Request : public ops::ImageListener, public std::enable_shared_from_this<Request> {
@@ -426,13 +434,12 @@ void Viewer::on_refreshed(const std::string& name, Time asked_at, const Result<V
     scan.checked_by = {};
   }
   for (const auto& request : requests_for(name)) {
-    const std::uint64_t needed = std::max(floor(name), request->options.min_version);
     const bool proven = request->opens_before < opens;
     if (!request->job) {
       if (suits(*request) || (!proven && !scan.opening)) {
         dispatch(request);
       } else if (proven) {  // Otherwise the read that has just started will settle it.
-        abort(request, found ? went_back(name, needed) : found.error());
+        abort(request, found ? too_old(**found, floor(name), request->options) : found.error());
       }
     } else if (request->unchecked && gone && proven) {
       abort(request, found.error());

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "base/catching.h"
 #include "base/threads.h"
 #include "base/types.h"
 
@@ -10,14 +11,6 @@ namespace microtome::flow {
 namespace {
 
 constexpr int kBulkNiceness = 15;
-
-Result<> run(const std::function<Result<>()>& task) {
-  try {
-    return task();
-  } catch (const std::exception& error) {
-    return fail(Code::internal, "{}", error.what());
-  }
-}
 
 }  // namespace
 
@@ -31,7 +24,7 @@ void Group::spawn(std::function<Result<>()> task) {
   Result<std::jthread> thread = try_start_thread([this, task = std::move(task)] {
     // On Linux each thread has its own niceness. This fails only if the thread is already nicer.
     if (background_) ::setpriority(PRIO_PROCESS, ::gettid(), kBulkNiceness);
-    if (Result<> result = run(task); !result) abort(std::move(result).error());
+    if (Result<> result = catching(task); !result) abort(std::move(result).error());
     const std::scoped_lock ending(mutex_);
     if (--running_ == 0) idle_.notify_all();
   });

@@ -169,6 +169,13 @@ Bytes encode_flat(const Slice& slice, FlatFormat format) {
   return out;
 }
 
+Result<> check_whole(const Slice& slice) {
+  if (slice.scan && !slice.pixels.empty() &&
+      slice.pixels.size() == std::size_t{slice.width} * slice.height * voxel_bytes(slice.scan->volume.type))
+    return {};
+  return fail(Code::invalid, "the slice lacks its scan, or the pixels of its width and height");
+}
+
 }  // namespace
 
 Result<ImageFormat> image_format(const Path& path) {
@@ -188,9 +195,8 @@ Result<ImageFormat> image_format(const Path& path) {
 
 Result<Bytes> encode_image(const Slice& slice, ImageFormat format, std::optional<DisplayWindow> window,
                            bool black_outside) {
+  MT_TRY(check_whole(slice));
   const Volume& volume = slice.scan->volume;
-  MT_CHECK(!slice.pixels.empty() &&
-           slice.pixels.size() == std::size_t{slice.width} * slice.height * voxel_bytes(volume.type));
   if (window && !(std::isfinite(window->centre) && std::isfinite(window->width) && window->width > 0)) {
     return fail(Code::invalid, "a window needs a finite centre and a positive width");
   }
@@ -227,6 +233,7 @@ Result<> save_slice(const Path& path, const Slice& slice, std::optional<DisplayW
                     bool black_outside) {
   using namespace formats;
   const ImageFormat format = MT_TRY(image_format(path));
+  MT_TRY(check_whole(slice));
   if (format == ImageFormat::raw) return write_output(path, slice.pixels);  // With no copy.
   return write_output(path, MT_TRY(encode_image(slice, format, window, black_outside)).view());
 }

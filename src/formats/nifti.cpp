@@ -212,7 +212,8 @@ void restore(const Volume& own, const Header& header, Reader& reader) {
       was.sform_code == header.sform_code && was.xyzt_units == header.xyzt_units &&
       std::ranges::equal(was.pixdim, header.pixdim) && volume.spacing_mm &&
       own.affine.has_value() == volume.affine.has_value() && own.spacing_mm && Lattice::of(own).usable()) {
-    volume.affine = own.affine;
+    // Like the sform, it takes three rows. Releases before 0.7.2 stored any fourth that a program gave.
+    if (own.affine) std::copy_n(own.affine->begin(), 3, volume.affine->begin());
     volume.spacing_mm = own.spacing_mm;
     volume.origin_mm = own.origin_mm;
   }

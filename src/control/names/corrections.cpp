@@ -44,7 +44,8 @@ Result<catalog::ScanRecord> corrected(catalog::ScanRecord record, const ScanChan
   if (changes.affine) MT_TRY(set_affine(info.volume, *changes.affine, changes.space));
   if (changes.spacing_mm) MT_TRY(set_spacing(info.volume, *changes.spacing_mm));
   if (changes.labels && *changes.labels != info.volume.labels) {
-    if (info.volume.type == VoxelType::rgb8) return fail(Code::invalid, "a colour scan cannot hold labels");
+    if (*changes.labels && info.volume.type == VoxelType::rgb8)
+      return fail(Code::invalid, "a colour scan cannot hold labels");
     // Reduced levels average values but pick labels, so they are right only for the flag of their ingest.
     info.volume.labels = *changes.labels;
     const std::uint32_t withheld = std::exchange(record.withheld_levels, info.levels - 1);
