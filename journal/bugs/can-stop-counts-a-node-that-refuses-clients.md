@@ -4,7 +4,7 @@
 
 **Cause.** The node answered the others, so its copies counted. It could not call them, so it had no news of revocations, and refused every token.
 
-**Fix.** `can-stop` makes an ordinary read of every other node that runs, and names those that do not serve it. That needs nothing new of the nodes, and also covers one that is closed to clients by a firewall.
+**Fix.** `can-stop` makes an ordinary read of every other node that runs, and names those that do not serve it. That needs nothing new of the nodes, and also covers one that is closed to clients by a firewall. That alone let the test fail in one run of 40: the node served that read, probably because another had just called it about tokens, which ends its doubt for 30 s. So a node that is still `starting` counts as closed too.
 
 **Test.** `test_no_stop_is_safe_beside_a_node_that_refuses_clients`, which fails with 0.7.1.
 

@@ -70,15 +70,18 @@ Result<cluster::VoterViews> ask_voters(Admin& admin) {
 }
 
 // A node's copies count if it answers the other nodes, but one that cannot call them refuses every token.
+// One that is still starting may be about to.
 NodeSet closed_to_clients(Admin& admin, const Json& status, const NodeSet& stopping) {
   std::map<std::string, NodeId> staying;
+  NodeSet closed;
   for (const Json& node : status.at("nodes")) {
     const std::string state = node.at("state");
-    if (!stopping.contains(node.at("id")) && state != "down" && state != "lost" && state != "drained")
-      staying[node.at("address")] = node.at("id");
+    const NodeId id = node.at("id");
+    if (stopping.contains(id) || state == "down" || state == "lost" || state == "drained") continue;
+    staying[node.at("address")] = id;
+    if (state == "starting") closed.insert(id);
   }
   const auto addresses = staying | std::views::keys;
-  NodeSet closed;
   for (const auto& [address, outcome] : cluster::try_all(admin.rpc(), {addresses.begin(), addresses.end()},
                                                          "cluster.identity", Json::object(), kHealthTime)) {
     if (!outcome) closed.insert(staying.at(address));
@@ -96,7 +99,7 @@ Result<> can_stop(const Options& options, const Globals& globals) {
     nodes = MT_TRY(chosen_nodes(options, seen.report));
     reasons = cluster::reasons_not_to_stop(nodes, seen.report, MT_TRY(ask_voters(admin)));
     if (const NodeSet closed = closed_to_clients(admin, seen.report, nodes); !closed.empty())
-      reasons.push_back(fmt::format("this client cannot read from {}", name_of(closed)));
+      reasons.push_back(fmt::format("clients cannot rely on {}", name_of(closed)));
     if (seen.reporter) reasons.push_back(describe_bad_link(seen));
     if (reasons.empty()) return {};
     return fail(Code::unavailable, "{}", fmt::join(reasons, "; "));

@@ -5,6 +5,8 @@ import os
 import pwd
 import select
 import subprocess
+import time
+from contextlib import contextmanager
 
 import pytest
 from conftest import BINARY, wait_until
@@ -22,29 +24,41 @@ def test_a_stop_that_is_allowed_leaves_ingests_working(start_cluster):
     cluster("ingest", "phantom:1", "--name", "ct", "--dims", "8,8,8")
 
 
+@contextmanager
+def unable_to_call(cluster, node, folder):
+    """The node distrusts the others' certificates, as with a wrong clock, so it only answers them."""
+    cluster.kill(node)
+    settings = cluster.node_dir(node) / "node.json"
+    cluster("certificate", "--host", "localhost", "--dir", folder)
+    stranger = {"ca_pem": (folder / "ca.pem").read_text()}
+    settings.write_text(json.dumps(json.loads(settings.read_text()) | stranger))
+    process = cluster.popen("node", "--dir", cluster.node_dir(node))
+    try:
+        wait_until(lambda: cluster.status()["nodes"][node]["state"] == "starting")
+        yield
+    finally:
+        process.kill()
+        process.wait()
+
+
 def test_no_stop_is_safe_beside_a_node_that_refuses_clients(start_cluster, tmp_path):
-    """It distrusts the others' certificates, so it answers them and cannot call them, as with a wrong clock."""
     cluster = start_cluster("--tls", nodes=6, disks=1)
     cluster("can-stop", 0, "--wait-s", 90)
     wait_until(lambda: [one["role"] for one in cluster.json("catalog")["members"]] == ["voter"] * 5, 90)
     voters = {member["address"] for member in cluster.json("catalog")["members"]}
     mute = next(node["id"] for node in cluster.status()["nodes"] if node["address"] not in voters)
-    other = (mute + 1) % 6
-    cluster.kill(mute)
-    settings = cluster.node_dir(mute) / "node.json"
-    stranger = cluster.json("certificate", "--host", "localhost", "--dir", tmp_path)["ca"]
-    with open(stranger) as authority:
-        settings.write_text(json.dumps(json.loads(settings.read_text()) | {"ca_pem": authority.read()}))
-    node = cluster.popen("node", "--dir", cluster.node_dir(mute))
-    try:
-        wait_until(lambda: cluster.status()["nodes"][mute]["state"] == "starting")
-        assert (
-            f"this client cannot read from node {mute}"
-            in cluster.json("can-stop", other, status=1)["reasons"]
-        )
-    finally:
-        node.kill()
-        node.wait()
+    with unable_to_call(cluster, mute, tmp_path):
+        reasons = cluster.json("can-stop", (mute + 1) % 6, status=1)["reasons"]
+        assert f"clients cannot rely on node {mute}" in reasons
+
+
+@pytest.mark.xfail(reason="it is awaited for a minute", raises=subprocess.TimeoutExpired, strict=True)
+def test_an_ingest_goes_on_without_a_voter_that_can_call_nobody(start_cluster, tmp_path):
+    cluster = start_cluster("--tls", "--replace-after-s", 600, nodes=3, disks=1)
+    with unable_to_call(cluster, 2, tmp_path):
+        for attempt in range(30):  # The first ones may still take the node for dead.
+            cluster("ingest", "phantom:1", "--name", f"ct{attempt}", "--dims", "128,128,128", timeout=15)
+            time.sleep(0.5)
 
 
 def test_a_scan_that_is_out_of_reach_is_not_called_sound(start_cluster):
