@@ -48,6 +48,9 @@ Result<std::jthread> keep_pending(const Upload& upload, const catalog::PendingIn
           if (uploader != nullptr) uploader->keep_alive();
           const Result<> renewed = directory->renew_ingest(id);
           if (!renewed && renewed.error().code == Code::conflict) work.abort(renewed.error());
+          if (!renewed || uploader == nullptr || !uploader->misses_a_node()) continue;
+          if (const auto roster = upload.parts.host->opener().recent_roster(*directory, {}))
+            uploader->set_roster(*roster);
         }
       });
 }

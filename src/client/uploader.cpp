@@ -49,12 +49,9 @@ Uploader::Uploader(std::span<wire::Rpc* const> senders, const catalog::PendingIn
   for (const auto& member : granted_.members) {
     auto& link = links_[member.node] = std::make_shared<Link>(credits_);
     link->sender = senders[links_.size() % senders.size()];
-    link->peer.id = member.node;
+    link->node = member.node;
   }
-  for (const catalog::NodeAddress& node : roster) {
-    if (const auto link = links_.find(node.id); link != links_.end())
-      link->second->peer.address = node.address;
-  }
+  set_roster(roster);
 }
 
 Uploader::~Uploader() {
@@ -103,14 +100,28 @@ Result<> Uploader::send(ExtentId extent, ByteView blob, const std::stop_token& s
   return {};
 }
 
+bool Uploader::misses_a_node() const {
+  return std::ranges::any_of(links_,
+                             [](const auto& one) { return one.second->failed && !one.second->answers; });
+}
+
+void Uploader::set_roster(const catalog::Roster& roster) {
+  for (const catalog::NodeAddress& node : roster) {
+    const auto link = links_.find(node.id);
+    if (link == links_.end()) continue;
+    const std::scoped_lock lock(link->second->address_mutex);
+    link->second->address = node.address;
+  }
+}
+
 // An empty batch, outside the locks and the credit, which one slow node may be holding.
 void Uploader::keep_alive() {
   const std::uint32_t phase = shared_->phase;
   for (const auto& [node, link] : links_) {
     if (!link->used || link->pinged.exchange(true)) continue;
     link->sender->call_async(
-        link->peer, ops::PutBatch::kMethod, wire::message_of(ops::PutBatch(writer_, crc32({}))), kCallTimeout,
-        [link, shared = shared_, phase](const Result<wire::Message>& reply) {
+        link->peer(), ops::PutBatch::kMethod, wire::message_of(ops::PutBatch(writer_, crc32({}))),
+        kCallTimeout, [link, shared = shared_, phase](const Result<wire::Message>& reply) {
           const bool away = !reply && reply.error().code == Code::unavailable;
           const bool restarted = !reply && reply.error().code == Code::not_found;
           if ((away || restarted) && phase % 2 == 1 && shared->phase == phase && link->writing)

@@ -39,6 +39,9 @@ class Uploader {
   // Tells the nodes that the ingest is alive, and finds those that have failed or returned, though its source
   // may be slow. Call it about once a second, from one thread. Never blocks.
   void keep_alive();
+  // Whether a node has failed, and not answered since. It may have another address by now.
+  [[nodiscard]] bool misses_a_node() const;
+  void set_roster(const catalog::Roster& roster);
   // Has the nodes sync what has been sent so far, while sending goes on. Fails if a node does meanwhile.
   Result<catalog::Sealed> checkpoint(const std::stop_token& stop);
   // Syncs all that has been sent. Nothing more can be until the next `open`.

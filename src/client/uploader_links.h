@@ -37,8 +37,15 @@ struct Turn {
 struct Uploader::Link {
   explicit Link(std::size_t credits) : window(credits) {}
 
+  [[nodiscard]] wire::Peer peer() const {
+    const std::scoped_lock lock(address_mutex);
+    return {node, address};
+  }
+
   wire::Rpc* sender = nullptr;
-  wire::Peer peer;
+  NodeId node = kAnyNode;
+  mutable std::mutex address_mutex;
+  std::string address;
   flow::Window window;
   std::mutex batch_mutex;
   Bytes batch;
@@ -77,7 +84,7 @@ template <wire::Request R>
 void Uploader::post(const std::shared_ptr<Link>& link, const R& request, Bytes data,
                     std::shared_ptr<void> credit) const {
   link->sender->call_async(
-      link->peer, R::kMethod, wire::message_of(request, std::move(data)), kCallTimeout,
+      link->peer(), R::kMethod, wire::message_of(request, std::move(data)), kCallTimeout,
       [link, shared = shared_, credit = std::move(credit)](Result<wire::Message> reply) mutable {
         if (reply) {
           link->reply = std::move(reply->fields);
@@ -96,7 +103,7 @@ void Uploader::tell(std::span<const NodeId> nodes, const R& request, Duration ti
   const auto calls = std::make_shared<flow::Window>(nodes.size());
   for (const NodeId node : nodes) {
     const Link& link = *links_.at(node);
-    link.sender->call_async(link.peer, R::kMethod, wire::message_of(request), timeout,
+    link.sender->call_async(link.peer(), R::kMethod, wire::message_of(request), timeout,
                             [turn = Turn{calls, nullptr, calls->take(1)}](
                                 const Result<wire::Message>&) mutable { turn.of_turns.reset(); });
   }

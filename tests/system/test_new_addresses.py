@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import subprocess
 
 import numpy as np
 from conftest import wait_until
@@ -59,3 +60,27 @@ def test_a_gateway_that_asks_to_be_passed_over_finds_the_nodes_at_new_addresses(
             deployment.await_health(3)
         wait_until(lambda: status("/healthz") == 502)
         wait_until(lambda: status("/v1/token") == 200, 20, "the gateway's return")
+
+
+def test_an_ingest_follows_a_node_that_it_needs_to_a_new_address(deployment):
+    """Otherwise it waits a minute for the old address, and then starts again."""
+    voxels, source = np.random.default_rng(1).bytes(300 * 300 * 200), deployment.folder / "a.raw"
+    source.write_bytes(voxels)
+    deployment.init(3)
+    for machine in range(3):
+        deployment.join(machine, "--disk-mb-per-s", 4)
+    deployment.await_health(3)
+    deployment("settings", "--copies", 3)
+
+    command = ["ingest", source, "--dims", "300,300,200", "--type", "uint8", "--name", "a"]
+    with deployment.popen(*command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as ingest:
+        try:
+            wait_until(lambda: any(deployment.home(2).rglob("drafts/*")), what="the start of the ingest")
+            deployment.kill(2)
+            assert ingest.poll() is None, ingest.communicate()
+            deployment.join(2, at=12)
+            assert ingest.wait(50) == 0, ingest.communicate()
+        finally:
+            ingest.kill()
+    deployment("export", "a", "-o", deployment.folder / "b.raw")
+    assert (deployment.folder / "b.raw").read_bytes() == voxels
