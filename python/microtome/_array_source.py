@@ -1,6 +1,7 @@
 """An array, or anything sliced like one, as a volume to ingest."""
 
 import json
+import mmap
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -113,6 +114,10 @@ def _is_in_storage(array: Any) -> bool:
     """Whether another program can write to it, as to a memory map, to Zarr's store or to h5py's file."""
     if isinstance(array, np.ndarray):
         return isinstance(array, np.memmap) or _is_in_storage(array.base)
+    if isinstance(array, memoryview):
+        return _is_in_storage(array.obj)
+    if isinstance(array, mmap.mmap):
+        return True
     # Dask's `store` is a method.
     in_place = (hasattr(array, place) and not callable(getattr(array, place)) for place in ("store", "file"))
     return any(in_place) or getattr(array, "kvstore", None) is not None  # The last is TensorStore's.

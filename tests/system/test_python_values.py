@@ -1,5 +1,6 @@
 """The Python package keeps every value, and the scaling and geometry that go with it."""
 
+import mmap
 import os
 import subprocess
 import sys
@@ -226,3 +227,16 @@ def test_an_array_like_tensorstores_is_stored(client):
     Store.changes = 1
     with pytest.raises(mt.InvalidError, match="changed"):
         client.ingest("changing-store", Store(), fingerprint="store")
+
+
+def test_a_plain_memory_map_that_changes_is_refused_despite_a_fingerprint(client):
+    mapped = np.frombuffer(mmap.mmap(-1, 120), "u1").reshape(4, 5, 6)
+
+    class Written(np.ndarray):
+        def __getitem__(self, box):
+            piece, mapped[...] = mapped[box].copy(), 1
+            return piece
+
+    with pytest.raises(mt.InvalidError, match="changed while"):
+        client.ingest("mapped", mapped.view(Written), fingerprint="mapped")
+    assert np.array_equal(client.ingest("mapped", mapped, fingerprint="mapped"), mapped)
