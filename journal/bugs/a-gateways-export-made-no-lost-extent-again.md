@@ -12,6 +12,4 @@ The download's lookout could then no longer fail for every lost extent of the le
 
 **Cost.** Such a band is read one extent at a time. If running holders lack both a reduced extent and one that it is made from, a download now learns so only when it gets there, as a direct export does.
 
-**A mistake on the way.** The first version gave every fetch the read's own `OpenVersion`, where each had made a new one from the record. With 24 nodes, slow disks and a damaged scan, a direct export then failed after 3.8 to 4.2 s, and not after 1.6 s. Two builds that differed only in this showed it three times each on one cluster. The copy is back. We did not find why it matters, and no test here shows it: the test with three nodes passed both ways.
-
-**Still open.** Statistics share their `OpenVersion`, and on such a cluster they failed after 5.1 s. A trace showed that the survey began its fetch of the doubted extents after 0.36 s, for them as for an export. That fetch failed at 1.56 s beside the export, and at 5.08 s beside the statistics. So the delay lies in the job's own wait, and the copy may help only by its timing.
+**A mistake on the way.** The first version gave every fetch the read's own `OpenVersion`, where each had made a new one from the record. With 24 nodes, slow disks and a damaged scan, a direct export then failed after 3.8 to 4.2 s, and not after 1.6 s. Two builds that differed only in this showed it three times each on one cluster. We put the copy back without knowing why it mattered. The cause was [an older bug](an-urgent-job-queued-behind-background-work.md), and with that fixed the copy is gone.

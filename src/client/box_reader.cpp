@@ -101,10 +101,7 @@ Result<> BoxReader::fetch(const std::vector<ExtentId>& extents, Bytes& blobs, co
   for (;;) {
     const ops::Version used = watch_.version();
     blobs.clear();
-    // Jobs that share `used` make the look ahead late, for a reason that is not known. See
-    // journal/bugs/a-gateways-export-made-no-lost-extent-again.md.
-    const auto own = std::make_shared<const ops::OpenVersion>(used->record);
-    Result<> fetched = watch_.await<ops::FetchJob>(stop, own, extents, keep);
+    Result<> fetched = watch_.await<ops::FetchJob>(stop, used, extents, keep);
     if (fetched || !ReadWatch::may_recover(fetched.error())) return fetched;
     MT_TRY(watch_.recover(used, extents, fetched.error()));
   }

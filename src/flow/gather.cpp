@@ -91,7 +91,9 @@ void Gather::take_step() {
 void Gather::file(Run& run) {
   const Job& job = *run.job;
   if (run.waits_to_begin() && !run.queue) {
-    run.queue = queues_.try_emplace({&run.user->second, job.pacer.get(), job.view, job.nodes().data()}).first;
+    const Queues::key_type key{&run.user->second, job.pacer.get(), job.view, job.nodes().data(),
+                               job.order.background};
+    run.queue = queues_.try_emplace(key).first;
     Queue& queue = (*run.queue)->second;
     if (queue.runs.empty() || job.deadline.asked_at < queue.deadline.asked_at) queue.deadline = job.deadline;
     queue.urgent |= lingers(job.deadline, now_);

@@ -98,8 +98,9 @@ class Gather {
     Run* next = nullptr;
   };
   using Users = std::map<std::string, User>;
-  // The jobs that wait to begin, and have one user, pacer, view and list of nodes. They begin in order and
-  // their nodes are watched together, so a pump takes no longer for a long queue than for a short one.
+  // The jobs that wait to begin, and have one user, pacer, view, list of nodes and value of `background`.
+  // They begin in order and their nodes are watched together, so a pump takes no longer for a long queue than
+  // for a short one.
   struct Queue {
     std::map<JobId, Run*> runs;
     Deadline deadline;              // The earliest of any job that has joined.
@@ -107,7 +108,7 @@ class Gather {
     std::uint64_t screened_at = 0;  // In Peers::changes.
     JobId screened_to = 0;          // The last job that has been screened since that change.
   };
-  using Queues = std::map<std::tuple<const User*, const Pacer*, std::uint8_t, const NodeId*>, Queue>;
+  using Queues = std::map<std::tuple<const User*, const Pacer*, std::uint8_t, const NodeId*, bool>, Queue>;
   struct Ask;
   // Ids only rise. The wire carries their low 32 bits, which a busy client uses up in days.
   using AskId = std::uint64_t;

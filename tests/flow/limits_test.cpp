@@ -237,5 +237,18 @@ TEST(Gather, BackgroundWorkThatWaitsForDisksHoldsUpNoViewer) {
   expect_whole(*viewed);
 }
 
+TEST(Gather, BackgroundWorkThatHasYetToBeginHoldsUpNoOtherJobOfItsScan) {
+  const auto cluster = warm_cluster(3);
+  for (auto& node : cluster->nodes) node.hung_disk = true;
+  cluster->prepare = [](Job& job) { job.order.background = true; };
+  for (int job = 0; job < 100; ++job) cluster->start(0, 5000);
+  cluster->run_for(200ms);
+  for (auto& node : cluster->nodes) node.hung_disk = false;  // Those reads still hang.
+  cluster->prepare = nullptr;
+  const auto urgent = cluster->start(6000, 60).second;
+  cluster->run_for(50ms);
+  expect_whole(*urgent);
+}
+
 }  // namespace
 }  // namespace microtome::flow
