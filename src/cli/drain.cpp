@@ -101,12 +101,15 @@ Result<> drain(const Options& options, const Globals& globals) {
         "drain {} --undo`.",
         needed_by, options.node);
   }
-  if (options.forget && !wait_for_votes(admin).value_or(false)) {
+  const bool votes_needed = options.forget && !wait_for_votes(admin).value_or(false);
+  if (votes_needed) {
     text +=
         "\nWarning: the catalog may still need the votes of forgotten nodes. Keep those that run until "
         "`microtome status --check` passes.";
   }
-  globals.print({{"node", options.node}, {"state", state}, {"needed_by", needed_by}}, text);
+  Json answer{{"node", options.node}, {"state", state}, {"needed_by", needed_by}};
+  if (options.forget) answer["votes_needed"] = votes_needed;
+  globals.print(answer, text);
   return {};
 }
 
