@@ -4,7 +4,7 @@
 
 **Cause.** A node's room is that of the disks which work just now. The controller took it for a node with under a tenth free.
 
-**Fix.** A node with a failed or read-only disk says so, and nothing gives way for its tenth. It still does if a writer fills the node, if a repair finds no other room, or if `fitness_of` says that no scan can be stored.
+**Fix.** A node with a failed or read-only disk says so, and nothing gives way for its tenth. It still does if a writer fills the node, if a repair finds no other room, or if `fitness_of` says that no scan can be stored, or [only in fewer racks](a-deleted-version-kept-a-rack-full.md).
 
 **Test.** `NeedlessRoom.IsNotMadeOnAFullDiskWhileAnotherOfItsNodeIsOutOfUse` and `Fitness.ADiskThatIsFailedOrReadOnlyHidesANodesRoom`, which we saw fail without the fix. On four real nodes we took the large disk away for 12 s: `undelete` then failed with 0.7.1, and worked with the fix.
 

@@ -89,5 +89,37 @@ TEST(NeedlessRoom, IsNotMadeOnAFullDiskWhileAnotherOfItsNodeIsOutOfUse) {
   });
 }
 
+// Node 0 is the only one in its rack.
+TEST(NeedlessRoom, IsNotRoomWithoutWhichNewScansWouldLieInOneRack) {
+  play(kNodes, [](Stage& stage) {
+    stage.world.first_settings = {};
+    for (NodeId node = 0; node < kNodes; ++node) stage.world.machines[node].rack = node == 0 ? 1 : 2;
+    stage.start_all();
+    keep_one_and_remove_one(stage);
+    leave_room(stage.world.machines[0], 0);
+    stage.world.machines[0].ailments.absent_disks = 1;
+    stage.clock.sleep(10s);
+    EXPECT_EQ(deleted(stage, "removed"), Versions{});
+  });
+}
+
+TEST(NeedlessRoom, NorRoomWithoutWhichADrainWouldLoseARack) {
+  play(kNodes, [](Stage& stage) {
+    stage.world.first_settings = {};
+    for (NodeId node = 0; node < kNodes; ++node) stage.world.machines[node].rack = node % 4 == 0 ? 1 : 2;
+    stage.start_all();
+    EXPECT_TRUE(ingest_with(stage, "removed", {.volume = {.dims = {300, 300, 300}}}));
+    EXPECT_TRUE(stage.directory().remove("removed"));
+    EXPECT_TRUE(ingest_with(stage, "kept", {.volume = {.dims = {150, 150, 150}}}));
+    leave_room(stage.world.machines[0], 0);
+    stage.world.machines[0].ailments.absent_disks = 1;
+    stage.clock.sleep(100s);
+    EXPECT_EQ(deleted(stage, "removed"), Versions{1}) << "node 4 has room in that rack";
+    EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", 4}, {"duty", "draining"}}));
+    stage.clock.sleep(200s);
+    EXPECT_EQ(stored_on(stage.world.machines[4]), 0);
+  });
+}
+
 }  // namespace
 }  // namespace microtome::sim

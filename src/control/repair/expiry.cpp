@@ -94,8 +94,11 @@ NodeSet Planner::cramped() const {
   }
   // Earlier releases tell only of failed disks.
   const auto in_doubt = [&](NodeId id) { return running.at(id).hidden_room || running.at(id).failed_disk; };
-  if (std::ranges::any_of(nodes, in_doubt) && fitness_of(view_, running).stores)
-    std::erase_if(nodes, in_doubt);
+  if (std::ranges::none_of(nodes, in_doubt)) return nodes;
+  // Their room is not needed while scans can be stored without it, and in as many racks.
+  const Fitness without = fitness_of(view_, running);
+  for (const NodeId node : nodes) running.at(node).writable |= in_doubt(node);
+  if (without.stores && without.racks == fitness_of(view_, running).racks) std::erase_if(nodes, in_doubt);
   return nodes;
 }
 
