@@ -106,6 +106,22 @@ TEST(Drafts, TheFirstShareToEndAgainLearnsOfAnExpiryAfterAllHadEnded) {
   });
 }
 
+TEST(Drafts, AShareFromBeforeTheCatalogFellBackOverwritesNoLaterOne) {
+  play(3, [](Stage& stage) {
+    stage.start_all();
+    const auto ending = [](std::uint32_t share) {
+      return [share](catalog::DraftProgress& progress) { progress.ended_shares.add(share, share + 1); };
+    };
+    catalog::Draft early(begin(stage, 3).value(), "1");
+    const Catalog backup = stage.world.catalog;
+    EXPECT_TRUE(early.save(stage.directory(), [](auto& progress) { progress.saved_bytes = 5; }));
+    stage.world.replace_catalog(backup);
+    end_share(stage, 1);
+    EXPECT_TRUE(early.save(stage.directory(), ending(0)));
+    EXPECT_EQ(early.progress().ended_shares, Ranges(0, 2));
+  });
+}
+
 TEST(Drafts, ConflictIfTheNameHasChangedSinceTheyBegan) {
   for (const std::string_view when : {"before resuming", "after resuming", "while asleep"}) {
     for (const bool removed : {false, true}) {

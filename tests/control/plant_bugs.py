@@ -345,17 +345,19 @@ def main(scratch, schedules="3000", *chosen):
     subprocess.run(
         ["cmake", "-S", copy, "-B", copy / "build", "-G", "Ninja"], check=True, capture_output=True
     )
+    program = copy / "build/tests/control_test"
+    build = ["ninja", "-C", copy / "build", "-j8", "control_test"]
+    subprocess.run(build, check=True, capture_output=True)
+    if found := first_violation(program, int(schedules)) or failing_story(program):
+        return f"with nothing planted, {found}"
     missed = 0
     for what, name, right, wrong in [BUGS[int(number)] for number in chosen] or BUGS:
         file = copy / "src/control" / name
         source = file.read_text()
         assert right in source, f"{name} no longer has the text for: {what}"
         file.write_text(source.replace(right, wrong))
-        subprocess.run(
-            ["ninja", "-C", copy / "build", "-j8", "control_test"], check=True, capture_output=True
-        )
+        subprocess.run(build, check=True, capture_output=True)
         file.write_text(source)
-        program = copy / "build/tests/control_test"
         found = first_violation(program, int(schedules)) or failing_story(program)
         print(f"{what}: {found or 'NOT CAUGHT'}", flush=True)
         missed += not found

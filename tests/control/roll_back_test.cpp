@@ -43,6 +43,28 @@ TEST(RollBack, NodesThatTheOldCatalogCallsLostAreStillWaitedFor) {
   });
 }
 
+TEST(RollBack, AnIngestThatARebuildHasFreedCannotCommitInAnotherOldCatalog) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    catalog::Directory& directory = stage.directory();
+    EXPECT_TRUE(directory.call("cluster.settings", {{"grace_s", 2}}));
+    const auto kept = stage.ingest("a");
+    const auto pending = directory.begin_ingest("a", true).value();
+    EXPECT_TRUE(stage.world.upload(pending, small_scan()));
+    const Catalog behind = stage.world.catalog;
+    EXPECT_TRUE(directory.abandon_ingest(directory.begin_ingest("a", true).value()));
+    stage.clock.sleep(5s);
+    const Catalog level = stage.world.catalog;
+    stage.world.replace_catalog(behind);
+    EXPECT_TRUE(directory.list({}));
+    stage.clock.sleep(15s);
+    EXPECT_EQ(stage.oracle.orphans(), 0);
+    stage.world.replace_catalog(level);
+    EXPECT_EQ(code_of(directory.commit_ingest(pending, small_scan())), Code::conflict);
+    EXPECT_EQ(directory.open("a").value().nonce, kept.nonce);
+  });
+}
+
 TEST(RollBack, OneReplicaDownAndOneWithOldDisksAreOutvoted) {
   play_both_ways(8, [](Stage& stage) {
     stage.start_all();

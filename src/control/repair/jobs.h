@@ -52,6 +52,7 @@ class Jobs {
   Needs freeable(Needs needs);
   Result<> make_room_on_cramped();
   Result<> reclaim(const std::string& key);
+  Result<> outdate_catalogs(const std::string& name);
   Result<> undo_abandonment(const Row<Garbage>& order);
   Result<> abandon_silent(const Grounds& grounds);
   Result<> enrol(const ControllerJob& job);

@@ -21,15 +21,16 @@ Result<> Jobs::reclaim(const std::string& key) {
       audit_.with([&](const Mirror& mirror) { return std::ranges::any_of(mirror.scans, has_it); });
   // A rebuild may have found it committed, and it may have got another name since. See rivals.h.
   if (named || commit.stored(garbage.id) != nullptr || commit.has_departed(garbage.id)) garbage.nodes.clear();
+  const bool listed = std::ranges::count(commit.ended, garbage.id) > 0;
+  const bool uncommitted = !garbage.name.empty() && garbage.version == 0;
+  if (uncommitted && !listed && !live(garbage.nodes).empty()) MT_TRY(outdate_catalogs(garbage.name));
   // The order must still stand after that, or the catalog has fallen back in between.
   MT_TRY(fenced().require(MT_TRY(read_sound_meta(context_))).save(context_.kv, row));
   NodeSet nodes = live(garbage.nodes);
   std::size_t asked = nodes.size();
   // Unless the order or the commit record shows that it was replaced or removed, it may have committed
   // unseen. An entry without a number, as release 0.3 wrote them, does not show that.
-  const bool ended =
-      std::ranges::count(commit.ended, garbage.id) > 0 && commit.number_of(garbage.id).value_or(0) != 0;
-  const bool abandoned = !garbage.name.empty() && garbage.version == 0 && !ended;
+  const bool abandoned = uncommitted && (!listed || commit.number_of(garbage.id).value_or(0) == 0);
   if (abandoned) {
     // A record is written only after a commit, which the catalog has then forgotten.
     const auto replies = context_.ask(nodes, "records.committed", {{"id", garbage.id}}, kConfirmTime);
@@ -53,6 +54,18 @@ Result<> Jobs::reclaim(const std::string& key) {
   std::erase_if(garbage.nodes, [&](NodeId node) { return freed.contains(node) || view->forgotten(node); });
   MT_TRY((garbage.nodes.empty() ? fenced().erase(row) : fenced().put(row)).commit(context_.kv));
   if (freed.size() < asked) return fail(Code::unavailable, "a node could not free its share");
+  return {};
+}
+
+// A rebuild ends ingests without a change to their names. A copy of the catalog that still has one as pending
+// would look current, and let it commit after its data has gone. A new stamp shows that copy to be behind.
+Result<> Jobs::outdate_catalogs(const std::string& name) {
+  const auto meta = MT_TRY(read_sound_meta(context_));
+  ScanRow row = MT_TRY(read_name(context_, name));
+  stamp_change(context_, row.value);
+  MT_TRY(fenced().require(meta).put(row).commit(context_.kv));
+  if (MT_TRY(read_name(context_, name)).value.commit.rank() < row.value.commit.rank())
+    return fail(Code::unavailable, "the catalog has fallen back");
   return {};
 }
 

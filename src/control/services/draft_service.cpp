@@ -58,7 +58,7 @@ Result<Json> save(const Context& context, const wire::Principal& who, const cata
     const bool saves = request.progress && (first || request.serial == draft.serial);
     if (saves) {
       draft.progress = *request.progress;
-      ++draft.serial;
+      draft.serial = catalog::version_id(dump(draft.progress), draft.serial);
       // Later saves need no guard on the pending row, which every renewal rewrites: its end changes this one.
       Change change;
       pending.value.draft = row.key;

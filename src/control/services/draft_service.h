@@ -14,7 +14,8 @@ struct DraftRow {
   std::uint64_t nonce = 0;
   std::uint32_t shares = 1;
   std::optional<catalog::Layout> layout{};
-  std::uint64_t serial = 0;  // Counts the saves.
+  // A hash of all its saves. A count would repeat after the catalog fell back.
+  std::uint64_t serial = 0;
   catalog::DraftProgress progress{};
   Ranges expired_shares{};  // As in catalog::DraftState.
 };

@@ -143,6 +143,7 @@ class Mistakes {
       return machine.second.disks.extents.empty() && machine.second.disks.records.empty();
     };
     if (!std::ranges::all_of(world_.machines, blank)) return;
+    scheduler_.sleep(2s);  // Until those nodes run.
     world_.found();
   }
 

@@ -50,7 +50,9 @@ void Oracle::wrote(const std::string& key, const std::string& value) {
     for (const char* field : {"name", "stamp_ms", "serial", "ended", "ended_as"}) fields.erase(field);
     return fields;
   };
-  if (but_for_abandonments(entry.commit) != but_for_abandonments(name.changed)) name.changed = entry.commit;
+  const bool only_reserved = name.changed.version == 0 && entry.commit.skipped(entry.commit.version);
+  if (!only_reserved && but_for_abandonments(entry.commit) != but_for_abandonments(name.changed))
+    name.changed = entry.commit;
   name.replicated = entry.commit;
 }
 

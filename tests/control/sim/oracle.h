@@ -33,8 +33,8 @@ class Oracle final : public Witness {
   void committed(const catalog::ScanRecord& record, Floor before, bool replace);
   void removed(const std::string& name, Floor before);
 
-  // Only commit records tell of abandoned ingests, so a test that destroys them all may not expect those
-  // back.
+  // Only commit records tell of abandoned ingests, and of numbers reserved under a name that never had a
+  // scan. A test that destroys them all may not expect those back.
   void forget_abandonments() {
     for (auto& [text, name] : names_) name.replicated = name.changed;
   }
@@ -59,7 +59,7 @@ class Oracle final : public Witness {
         contents;                        // Id and digest by version, as shown.
     std::set<std::uint64_t> tombstones;  // Versions that the catalog ever held as removed.
     control::CommitRecord replicated;    // The newest that the catalog ever held as replicated.
-    control::CommitRecord changed;       // The same, leaving out those that only abandoned an ingest.
+    control::CommitRecord changed;       // The same, leaving out what `forget_abandonments` forgets.
   };
 
   [[nodiscard]] bool lacks_record(const catalog::ScanRecord& record, NodeId node) const;
