@@ -40,8 +40,11 @@ We made ties common with a proxy that delayed the members' traffic by 20 ms each
 
 Without that last greeting, the news came too late for about one tie in five. Four more commands failed in the first two rows though the term had not risen, which we did not explain.
 
-**Test.** `RollCall.AVoteShowsAQuorumOnceAMajorityHasTakenPart`, which needs the new interface and so was not run before the fix, and `OtherEtcd.AMemberTellsTheTermThatItIsIn`. `Directory.ASlowCatalogIsAwaitedForAsLongAsItsQuorumRuns` covers the client.
-They replace an expected failure in the simulation, which has no Raft and so could not tell a tie from a lost quorum.
+**Test.** `LinkedEtcd.ATiedVoteShowsAQuorum` ties a vote among real members: it holds up their links until both followers have asked for pre-votes, so that each then votes for itself.
+It and `RollCall.AVoteShowsAQuorumOnceAMajorityHasTakenPart` fail if the roll call counts no votes. `OtherEtcd.AMemberTellsTheTermThatItIsIn` guards the use of `/debug/vars`.
+`Directory.ACommandOutlastsATiedElection` is the former expected failure, in which the simulation now shows the tie to the nodes. It passes without the last greeting too, so only the table above speaks for that.
+
+A model as tester then lost the quorum, or the leader and a holder, in five ways. All 20 slices were refused within 1.81 s, against 1.80 s on 0.7.1.
 
 **Cost.** It is the waiting that the second look rejected, but only after a tie. If both holders of an extent fall silent in that same moment, a new client is told after the open, and so later than 2 s, as it is beside a slow catalog.
 The slowest open above took 3.6 s, with four votes. A node that waits for a catalog without a leader sends each voter up to ten small reads a second.

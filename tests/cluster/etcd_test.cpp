@@ -31,6 +31,8 @@ auto descriptors() { return std::ranges::distance(std::filesystem::directory_ite
 class Etcd : public testing::Test {
  protected:
   virtual Result<Path> program() { return find_etcd(); }
+  // Returns the IP address on which the member with this address listens.
+  virtual std::string connect(const std::string& /*address*/) { return "127.0.0.1"; }
   void SetUp() override {
     const auto etcd = program();
     ASSERT_TRUE(etcd) << etcd.error().message;
@@ -56,7 +58,7 @@ class Etcd : public testing::Test {
     ASSERT_TRUE(write_file_durably(dir / kCaFile, authority_.cert_pem));
     ASSERT_TRUE(write_file_durably(dir / kCertFile, identity_.cert_pem));
     ASSERT_TRUE(write_file_durably(dir / kKeyFile, identity_.key_pem));
-    configs_.push_back({.address = address, .listen_ip = "127.0.0.1"});
+    configs_.push_back({.address = address, .listen_ip = connect(address)});
     LocalMember& member = members_.emplace_back(dir, configs_.back(), etcd);
     ASSERT_TRUE(member.take_seat({.address = address, .mark = {1}, .first_peers = all}));
     ASSERT_TRUE(member.start());
@@ -341,6 +343,70 @@ TEST(RollCall, AVoteShowsAQuorumOnceAMajorityHasTakenPart) {
   for (auto& term : terms) term = 6;
   EXPECT_TRUE(sees_a_quorum());
   EXPECT_FALSE(sees_a_quorum());
+}
+
+// Its members are reached through links, and those between them can be held up.
+class LinkedEtcd : public Etcd {
+ protected:
+  std::string connect(const std::string& address) override {
+    const Address own = Address::parse(address).value();
+    const Address hidden{"127.0.0.2", own.port};
+    client_links_.emplace_back(hidden.text(Service::catalog), 0s, own.text(Service::catalog));
+    peer_links_.emplace_back(hidden.text(Service::catalog_peer), 0s, own.text(Service::catalog_peer));
+    return hidden.host;
+  }
+  void hold(bool held) {
+    for (FaultyLink& link : peer_links_) link.hold(held);
+  }
+  Json raft_of(std::size_t member) {
+    const auto vars = http_.post(endpoints_[member % 3], {.path = "/debug/vars", .method = "GET"}, 5s);
+    return vars ? vars->at("raft.status") : Json::object();
+  }
+
+  // Both followers ask for pre-votes before either hears the other, so each grants them and then votes for
+  // itself. Returns when that began, or nothing if a busy machine has let the moment pass.
+  std::optional<Time> tie_a_vote(std::size_t leader) {
+    const auto both = [&](const auto& test) {
+      return test(raft_of(leader + 1)) && test(raft_of(leader + 2));
+    };
+    const int term = raft_of(leader).value("term", 0);
+    signal(leader, SIGSTOP);
+    hold(true);
+    const auto asks = [](const Json& raft) { return raft.value("raftState", "") == "StatePreCandidate"; };
+    if (!wait_until([&] { return both(asks); }, 5s)) return std::nullopt;
+    EXPECT_FALSE(kv_->read({"x"}));
+    const Time began = Clock::now();
+    EXPECT_LT(kv_->quorum_seen_at() + 1s, began) << "voters that cannot reach one another are no quorum";
+    hold(false);
+    wait_until([&] { return both([&](const Json& raft) { return raft.value("term", 0) > term; }); }, 5s);
+    hold(true);
+    const auto tied = [&](const Json& raft) {
+      return raft.value("term", 0) == term + 1 && raft.value("vote", "") == raft.value("id", "?");
+    };
+    return both(tied) ? std::optional(began) : std::nullopt;
+  }
+
+  std::list<FaultyLink> client_links_;
+  std::list<FaultyLink> peer_links_;
+};
+
+TEST_F(LinkedEtcd, ATiedVoteShowsAQuorum) {
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      if (kv_->read({"x"})) std::this_thread::sleep_for(20ms);
+    }
+  });
+  const auto sees_a_tie = [&] {
+    std::size_t leader = 0;
+    while (leader < 3 && raft_of(leader).value("raftState", "") != "StateLeader") ++leader;
+    if (leader == 3) return false;
+    const auto began = tie_a_vote(leader);
+    const bool seen = began && wait_until([&] { return kv_->quorum_seen_at() > *began; }, 2s);
+    hold(false);
+    signal(leader, SIGCONT);
+    return put("x", "1") && seen;
+  };
+  EXPECT_TRUE(wait_until(sees_a_tie, 90s));
 }
 
 // The roll call depends on it, and it is no part of etcd's API.

@@ -1,5 +1,5 @@
-// A TCP link to a server on loopback. It can be slow to start, and breaks once between a large request and
-// its reply.
+// A TCP link to a server on loopback. It can be slow to start or be held up, and breaks once between a large
+// request and its reply.
 #pragma once
 
 #include <netinet/in.h>
@@ -19,13 +19,17 @@ class FaultyLink {
  public:
   static constexpr std::size_t kLargeRequest = 100'000;
 
-  explicit FaultyLink(const std::string& server, Duration first_byte_after = 0s)
-      : server_(wire::parse_endpoint(server).value()), first_byte_after_(first_byte_after) {}
+  explicit FaultyLink(const std::string& server, Duration first_byte_after = 0s,
+                      const std::string& own_address = "127.0.0.1:0")
+      : server_(wire::parse_endpoint(server).value()),
+        first_byte_after_(first_byte_after),
+        listener_(wire::listen_on(own_address, false).value()) {}
 
   [[nodiscard]] std::string address() const {
     return "127.0.0.1:" + std::to_string(wire::local_port(listener_));
   }
   [[nodiscard]] bool broke() const { return broke_; }
+  void hold(bool held) { held_ = held; }
 
  private:
   static constexpr int kPollMs = 20;
@@ -54,6 +58,7 @@ class FaultyLink {
     for (std::size_t asked = 0; !stop.stop_requested();) {
       std::array<pollfd, 2> ends{{{client.get(), POLLIN, 0}, {server.get(), POLLIN, 0}}};
       ::poll(ends.data(), ends.size(), kPollMs);
+      while (held_ && !stop.stop_requested()) std::this_thread::sleep_for(1ms);
       if (ends[0].revents != 0) {
         const std::size_t size = pass_on(client, server);
         if (size == 0) return;
@@ -67,7 +72,8 @@ class FaultyLink {
 
   const wire::Endpoint server_;
   const Duration first_byte_after_;
-  const Fd listener_ = wire::listen_on("127.0.0.1:0", false).value();
+  const Fd listener_;
+  std::atomic<bool> held_ = false;
   std::atomic<bool> broke_ = false;
   std::jthread acceptor_{[this](const std::stop_token& stop) { accept(stop); }};
 };

@@ -67,6 +67,23 @@ TEST(Directory, ASlowCatalogIsAwaitedForAsLongAsItsQuorumRuns) {
   });
 }
 
+// Each of the two votes takes 500 to 950 ms, and the roll is called every 200 ms.
+TEST(Directory, ACommandOutlastsATiedElection) {
+  for (Duration seen = 500ms; seen <= 1150ms; seen += 50ms) {
+    play(4, [&](Stage& stage) {
+      stage.start_all();
+      stage.ingest("a");
+      Weather& weather = stage.world.weather;
+      weather.without_quorum = {0, 1, 2, 3};
+      stage.world.scheduler.after(seen, [&] { weather.tie_seen_at = stage.admin.process.now(); });
+      stage.world.scheduler.after(1500ms, [&] { weather.without_quorum.clear(); });
+      const auto command =
+          catalog::Directory::make(*stage.admin.rpc, {"0", "1", "2"}, stage.admin.process, 1450ms);
+      EXPECT_EQ(code_of(command->open("a")), std::nullopt) << seen / 1ms;
+    });
+  }
+}
+
 TEST(Directory, TimeThatARequestHasLostToAnOutageCountsAgainstIt) {
   play(5, [](Stage& stage) {
     stage.start_all();

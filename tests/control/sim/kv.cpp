@@ -105,7 +105,9 @@ class Kv final : public catalog::Kv {
   }
 
   [[nodiscard]] std::uint64_t epoch() const override { return epoch_; }
-  [[nodiscard]] Time quorum_seen_at() const override { return quorum_seen_at_; }
+  [[nodiscard]] Time quorum_seen_at() const override {
+    return std::max(quorum_seen_at_, world_.weather.tie_seen_at);
+  }
 
  private:
   static constexpr Duration kRollCall = 400ms;

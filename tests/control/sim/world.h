@@ -48,6 +48,7 @@ struct Weather {
   std::set<std::pair<NodeId, NodeId>> cuts;  // From, to. Clients are kAnyNode.
   bool cuts_refuse = false;                  // As a firewall may.
   NodeSet without_quorum;
+  Time tie_seen_at{};  // When a roll call last found that a majority had voted, and elected nobody.
   Duration read_delay{};
 };
 
