@@ -8,7 +8,9 @@
 
 **Test.** `test_a_node_with_no_catalog_keeps_a_renamed_scan_from_a_prefix`, whose second case was expected to fail. It now has a removal too, and three scans that must stay readable.
 
-**Cost.** For tokens with a prefix, each ask takes one more lock and copies a name, and a node makes about three small calls every 5 s. The first ask after a start can wait up to 2 s more while nodes are frozen. None of this was measured.
+**Cost.** For tokens with a prefix, each ask takes one more lock and copies a name, and a node makes about three small calls every 5 s. Neither was measured.
+The first ask of a scan after a node's start waits for the replicas. With two of four nodes frozen it took 30 ms or 1 s, depending on the name, against 10 ms on 0.7.1.
+A model as tester saw 2 s, because each scan was compared twice in a row and the next waited behind that. It is now compared once.
 
 **A bounded time of trust** was weighed: refuse such tokens once the catalog has been away for some time. It would end their open scans in every long outage, which breaks the promise that open scans keep slicing, to guard against a change that was made before the outage. The other nodes know of that change, so asking them costs no availability.
 

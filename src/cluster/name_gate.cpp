@@ -41,11 +41,11 @@ Duration NameGate::judge() {
   });
   std::erase_if(reviewed_, [](const auto& entry) { return Clock::now() > entry.second; });
   std::set<Claim> claims = std::exchange(unreviewed_, {});
-  for (const Claim& claim : claims) reviewed_[claim] = Clock::now() + kVerdictMemory;
   for (const auto& [claim, verdict] : verdicts_) {
     if (verdict.wanted) claims.insert(claim);
   }
   if (claims.empty()) return 1s;
+  for (const Claim& claim : claims) reviewed_[claim] = Clock::now() + kVerdictMemory;
   lock.unlock();
   const std::set<std::string> vacant = agent_.review(claims);
   lock.lock();
