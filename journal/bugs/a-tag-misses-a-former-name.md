@@ -6,7 +6,8 @@
 
 **Fix.** A rename notes the old name if deleted versions stay there, with the number at which the scan left. A tag changes those up to that number, by the same rule as for its own name, in the same transaction. So a refused tag changes nothing, and a later scan that reuses the old name is left alone. A token with a prefix reaches only names within it.
 
-**Test.** `Tags.ReachTheVersionsThatStayedUnderFormerNames`, `Tags.ThatAreRefusedReachNoFormerName` and `test_a_tag_reaches_what_stayed_under_a_former_name`. The last fails on 0.7.1.
+**Test.** `Tags.ReachTheVersionsThatStayedUnderFormerNames`, `Tags.ThatAreRefusedReachNoFormerName` and `test_a_tag_reaches_what_stayed_under_a_former_name`. The first fails if former names are passed over, and the last on 0.7.1.
+This fix at first [reached too far](a-tag-reached-another-scans-former-name.md).
 
 **Cost.** A tag reads each former name twice. Earlier releases keep no such note, so a rename that they made is not followed.
 

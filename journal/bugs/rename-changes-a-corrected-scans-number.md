@@ -20,7 +20,8 @@ it gets the name's next number, under every release.
 Storing the nine digits was rejected, since an earlier release's `undelete` would count on from them.
 
 **Test.** `test_a_corrected_scan_keeps_its_number_under_a_used_name`, which was expected to fail, and `Renames.KeepEveryUndoUnderAUsedName`.
-`Renames.GiveNoDescriptionANumberAboveTheScansOwn` guards against the undone fix.
+`Renames.GiveNoDescriptionANumberAboveTheScansOwn` guards against the undone fix. Both unit tests fail if every description takes a number.
+A model as tester took a running cluster back to 0.7.1, and another to 0.6.0, node by node. No number repeated or fell in an `undelete`, rename, purge, rebuild, backup or restore.
 
 **Cost.** An earlier release lists such a description as version 0, and can bring it back only while it is the latest. Its controller may
 expire several of them at the time of the oldest. Two of a name's 30 can get the same digits, by a chance of one in two million.

@@ -21,5 +21,5 @@ add a description is refused, and the message says what to do. A removal or an `
 that makes the deleted versions no longer. Only a merge of two histories, or a rename that races with other changes, still ends a version for
 its size, and the node logs that. Compression would have needed a new format.
 
-`Undo.OutlastsLongSources` is the former expected failure, and `Undo.IsNeverEndedForTheSizeOfADescription` shows the refusal. The cost is that
+`Undo.OutlastsLongSources` is the former expected failure, and `Undo.IsNeverEndedForTheSizeOfADescription` shows the refusal. Both fail under the former rule. The cost is that
 an ingest is refused only at its commit. It takes over 18 KiB of escaped attributes, unit and layout in each of 30 versions.

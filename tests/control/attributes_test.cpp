@@ -116,6 +116,51 @@ TEST(Tags, ReachTheVersionsThatStayedUnderFormerNames) {
   });
 }
 
+// Each other scan shares a name and a value with the first, and nothing else.
+TEST(Tags, ReachNothingThatAnotherScanLeftBehind) {
+  play_keeping([](Stage& stage) {
+    const auto store = [&](const char* name) {
+      EXPECT_TRUE(ingest_with(stage, name, scan_with(withdrawn())));
+    };
+    const auto consent = [&](const char* name) {
+      edited(stage, name, {.changes = {.tags = {{"consent", "given"}}}});
+    };
+    for (const char* name : {"inbox", "inbox", "other"}) store(name);
+    edited(stage, "inbox", renaming("review"));
+    edited(stage, "review", renaming("first"));
+    edited(stage, "other", renaming("review"));
+    edited(stage, "review", renaming("second"));
+    consent("second");
+    store("review");
+    consent("review");
+    for (const char* name : {"inbox", "inbox"}) store(name);
+    edited(stage, "inbox", renaming("third"));
+    consent("third");
+    EXPECT_EQ(edited(stage, "inbox", {Edit::Kind::undelete, 1}).info.attributes, withdrawn());
+    EXPECT_EQ(edited(stage, "inbox", {Edit::Kind::undelete, 3}).info.attributes.at("consent"), "given");
+  });
+}
+
+TEST(Tags, ReachEveryStayUnderAFormerNameAndAllOfOnePatient) {
+  play_keeping([](Stage& stage) {
+    const auto store = [&](const char* name, const Attributes& attributes) {
+      EXPECT_TRUE(ingest_with(stage, name, scan_with(attributes)));
+    };
+    store("a", of_patient("1", consenting()));
+    ASSERT_TRUE(stage.directory().remove("a"));
+    for (int count = 0; count < 2; ++count) store("a", consenting());
+    edited(stage, "a", renaming("b"));
+    store("b", consenting());
+    edited(stage, "b", renaming("a"));
+    store("a", of_patient("1", consenting()));
+    edited(stage, "a", renaming("c"));
+    edited(stage, "c", withdrawal());
+    for (const std::uint64_t number : {1, 2, 4})
+      EXPECT_EQ(edited(stage, "a", {Edit::Kind::undelete, number}).info.attributes.at("consent"),
+                "withdrawn");
+  });
+}
+
 TEST(Tags, ThatAreRefusedReachNoFormerName) {
   play_keeping([](Stage& stage) {
     for (int count = 0; count < 2; ++count) ASSERT_TRUE(ingest_with(stage, "a", scan_with(consenting())));

@@ -67,6 +67,12 @@ std::vector<const catalog::ScanRecord*> CommitRecord::stored() const {
   return records;
 }
 
+void CommitRecord::admit() {
+  if (record) return;
+  vacant_after = version;
+  former_names.clear();
+}
+
 void CommitRecord::skip_to(std::uint64_t floor) {
   if (version == 0) origin_ms = stamp_ms;
   if (floor <= version) return;
@@ -112,6 +118,7 @@ void for_optional_fields(auto& commit, const auto& visit) {
   visit("edits", commit.edits);
   visit("former_imports", commit.former_imports);
   visit("former_names", commit.former_names);
+  visit("vacant_after", commit.vacant_after);
   visit("renaming_to", commit.renaming_to);
   visit("renaming_from", commit.renaming_from);
 }

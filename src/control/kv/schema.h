@@ -59,12 +59,13 @@ struct Numbered {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Numbered, id, version)
 
-// A name under which deleted versions stayed when a scan left it.
-struct FormerName {
+// The numbers that a scan, and the versions that it replaced, had under one name.
+struct Tenure {
   std::string name;
-  std::uint64_t version = 0;  // The scan's last number there.
+  std::uint64_t after = 0;
+  std::uint64_t last = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormerName, name, version)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tenure, name, after, last)
 
 // Appends to a list that keeps only its last `most` items.
 template <class T>
@@ -101,7 +102,8 @@ struct CommitRecord {
       renumbered{};  // Those that have had several numbers, with the ones that their ingests got.
   std::vector<std::uint64_t> edits{};           // The last few catalog::EditScan that took effect.
   std::vector<std::uint64_t> former_imports{};  // Hashes. See catalog::kImportId.
-  std::vector<FormerName> former_names{};       // Of the scans that were renamed to this name.
+  std::vector<Tenure> former_names{};           // Of the latest scan, where deleted versions stayed behind.
+  std::uint64_t vacant_after = 0;               // The name's last number before that scan came.
   std::string renaming_to{};                    // See rename.h.
   std::string renaming_from{};
 
@@ -116,6 +118,8 @@ struct CommitRecord {
   // All such records.
   [[nodiscard]] std::vector<const catalog::ScanRecord*> stored() const;
 
+  // Call it before an ingest or a rename brings a scan. One that replaces none owes nothing to earlier ones.
+  void admit();
   // Passes over the numbers up to `floor`. Call it after the commit record has got its new stamp.
   void skip_to(std::uint64_t floor);
   // The same, and gives out the next number.

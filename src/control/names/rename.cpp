@@ -8,25 +8,11 @@
 namespace microtome::control {
 namespace {
 
-// Tags must still reach the versions that stay behind.
-void note_former_names(const CommitRecord& from, CommitRecord& to) {
-  std::vector<FormerName> names = from.former_names;
-  if (from.stored().size() > 1) names.push_back({from.name, from.version});
-  for (FormerName& former : names) {
-    if (former.name == to.name) continue;
-    const auto known = std::ranges::find(to.former_names, former.name, &FormerName::name);
-    if (known == to.former_names.end()) {
-      append_recent(to.former_names, std::move(former), kMostEnded);
-    } else {
-      known->version = std::max(known->version, former.version);
-    }
-  }
-}
-
 // Any move is called off, and planned again under the new name.
 void take(const Context& context, const Settings& settings, const ScanEntry& from, ScanEntry& to,
           Change& change) {
   catalog::ScanRecord record = from.commit.record.value();
+  to.commit.admit();
   const std::uint64_t last = std::max(settings.version_floor, to.commit.version);
   // Only one name may store the extents, so the descriptions that corrections replaced go with them. None may
   // get a number above the scan's own, since earlier releases would give that out again.
@@ -46,7 +32,10 @@ void take(const Context& context, const Settings& settings, const ScanEntry& fro
   to.strays = from.strays;
   if (from.target) to.strays.merge(nodes_of(*from.target));
   to.commit.renaming_from = from.commit.name;
-  note_former_names(from.commit, to.commit);
+  // Tags must still reach the versions that stay behind.
+  to.commit.former_names = from.commit.former_names;
+  if (const CommitRecord& left = from.commit; left.stored().size() > 1)
+    append_recent(to.commit.former_names, {left.name, left.vacant_after, left.version}, kMostEnded);
 }
 
 }  // namespace

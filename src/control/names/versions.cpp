@@ -132,7 +132,7 @@ void drop_outdated_tags(CommitRecord& commit) {
   }
 }
 
-Result<bool> tag_replaced(CommitRecord& commit, std::uint64_t last, const Attributes& now,
+Result<bool> tag_replaced(CommitRecord& commit, const Tenure& tenure, const Attributes& now,
                           const Attributes& tags) {
   if (other_patients(tags, now)) return false;  // They say that these voxels are someone else's.
   const std::size_t bytes_before = dump(commit.deleted).size();
@@ -140,8 +140,9 @@ Result<bool> tag_replaced(CommitRecord& commit, std::uint64_t last, const Attrib
   for (Deleted& old : commit.deleted) {
     const Attributes theirs = attributes_of(commit, old.record);
     if (commit.is_current(old.record.id()) || other_patients(theirs, now)) continue;
-    if (commit.stored(old.record.id())->info.version > last) continue;
     const bool same_patient = theirs.contains("pseudonym") && now.contains("pseudonym");
+    const std::uint64_t number = commit.stored(old.record.id())->info.version;
+    if (number > tenure.last || (number <= tenure.after && !same_patient)) continue;
     const bool newest = commit.stored(old.record.id()) == &old.record;
     Attributes& kept = old.record.info.attributes;
     const Attributes before = kept;

@@ -25,9 +25,10 @@ Attributes attributes_of(const CommitRecord& commit, const catalog::ScanRecord& 
 void drop_outdated_tags(CommitRecord& commit);
 
 // Passes tags that a version with the attributes `now` is about to get on to the same patient's deleted
-// versions up to the number `last`, so that an `undelete` does not undo them. Without a pseudonym, only the
-// values that the two share change. Returns whether any did. See `check_undo_room` for its failure.
-Result<bool> tag_replaced(CommitRecord& commit, std::uint64_t last, const Attributes& now,
+// versions up to the end of `tenure`, so that an `undelete` does not undo them. Without a pseudonym, only the
+// values that the two share change, and only within the tenure. Returns whether any did. See
+// `check_undo_room` for its failure.
+Result<bool> tag_replaced(CommitRecord& commit, const Tenure& tenure, const Attributes& now,
                           const Attributes& tags);
 
 // `proposed`, with the attributes of `current` in place of all that are not `stated`. Those of an import are

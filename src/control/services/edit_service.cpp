@@ -18,6 +18,14 @@ namespace {
 
 using catalog::Edit;
 
+// A scan may have had a name more than once.
+std::set<std::string> former_names(const CommitRecord& commit) {
+  std::set<std::string> names;
+  for (const Tenure& tenure : commit.former_names) names.insert(tenure.name);
+  names.erase(commit.name);
+  return names;
+}
+
 // Applies one edit to an entry that has been unreplicated.
 class Editor {
  public:
@@ -115,11 +123,15 @@ class Editor {
   // The former names change in the same transaction, so that a refusal leaves them alone too.
   Result<bool> tag_earlier(const Attributes& now, const Attributes& tags) {
     if (tags.empty()) return false;
-    bool changed = MT_TRY(tag_replaced(commit_, commit_.version, now, tags));
-    for (const FormerName& former : commit_.former_names) {
-      if (!who_.may_touch(former.name)) continue;
-      ScanRow row = MT_TRY(read_name(context_, former.name));
-      if (!MT_TRY(tag_replaced(row.value.commit, former.version, now, tags))) continue;
+    bool changed = MT_TRY(tag_replaced(commit_, {commit_.name, 0, commit_.version}, now, tags));
+    for (const std::string& name : former_names(commit_)) {
+      if (!who_.may_touch(name)) continue;
+      ScanRow row = MT_TRY(read_name(context_, name));
+      bool reached = false;
+      for (const Tenure& tenure : commit_.former_names) {
+        if (tenure.name == name) reached |= MT_TRY(tag_replaced(row.value.commit, tenure, now, tags));
+      }
+      if (!reached) continue;
       stamp_change(context_, row.value);
       change_.put(row);
       changed = true;
@@ -201,8 +213,8 @@ Result<Json> report(const Context& context, const catalog::EditScan& in,
     return fail(Code::conflict, "the change was made, but {} has been removed or renamed since",
                 dump(in.name));
   }
-  for (const FormerName& former : entry.commit.former_names) {
-    if (!in.edit.changes.tags.empty()) MT_TRY(read_name(context, former.name));  // That replicates its tags.
+  for (const std::string& name : former_names(entry.commit)) {
+    if (!in.edit.changes.tags.empty()) MT_TRY(read_name(context, name));  // That replicates its tags.
   }
   tell_holders(context, before, entry);
   return reply_with(context, std::move(made));

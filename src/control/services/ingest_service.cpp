@@ -299,6 +299,7 @@ Result<bool> try_commit(const Context& context, const wire::Principal& who, cons
   MT_TRY(close_draft(context, pending.value, IngestEnd::committed, change));
   record.info.created_unix_ms = context.runtime.unix_ms();
   stamp_change(context, entry);
+  entry.commit.admit();
   succeed(context, meta.value.settings, entry, std::move(record), change);
   MT_TRY(check_undo_room(entry.commit));
   std::ranges::set_difference(pending.value.nodes, used, std::inserter(entry.strays, entry.strays.end()));
