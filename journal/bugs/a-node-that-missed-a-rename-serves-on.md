@@ -15,3 +15,4 @@ A model as tester saw 2 s, because each scan was compared twice in a row and the
 **A bounded time of trust** was weighed: refuse such tokens once the catalog has been away for some time. It would end their open scans in every long outage, which breaks the promise that open scans keep slicing, to guard against a change that was made before the outage. The other nodes know of that change, so asking them costs no availability.
 
 **What is left.** A node that reaches no node which knows of the change cannot tell. If it reaches none at all, it refuses all tokens after 30 s.
+`test_nodes_that_all_missed_a_rename_keep_the_scan_from_a_prefix` shows it with two such nodes, and is expected to fail. To them it looks like any outage in which nothing was renamed, and there open scans must keep slicing.

@@ -164,6 +164,37 @@ def test_a_node_with_no_catalog_keeps_a_renamed_scan_from_a_prefix(start_cluster
         starting.wait(120)
 
 
+@pytest.mark.xfail(reason="nobody in reach knows of the rename", raises=pytest.fail.Exception, strict=True)
+def test_nodes_that_all_missed_a_rename_keep_the_scan_from_a_prefix(start_cluster, tmp_path):
+    """They are two, since a node that starts alone refuses every token."""
+    cluster = start_cluster(nodes=6, disks=1)
+    ingest(cluster, "inbox-1")
+    nonce = protocol.record_of(cluster, "inbox-1")["nonce"]
+    token = inbox_token(cluster, tmp_path)
+
+    def served(node):
+        with contextlib.suppress(OSError, struct.error), protocol.connect(cluster, node, token) as link:
+            return ask(link, "inbox-1", nonce) == "served"
+
+    holders = [node for node in range(6) if any(cluster.disk_dir(node, 0).glob("segments/*"))]
+    away = [holders[0], next(node for node in range(6) if node not in holders)]
+    wait_until(lambda: served(away[0]))
+    wait_until(lambda: cluster("status", "--check", status=None).returncode == 0, timeout=60)
+    cluster.kill(*away)
+    wait_until(lambda: cluster("ls", status=None).returncode == 0, timeout=60)
+    cluster("rename", "inbox-1", "study-1")
+    cluster.kill_all()
+    nodes = [cluster.popen("node", "--dir", cluster.node_dir(node)) for node in away]
+    try:
+        with contextlib.suppress(AssertionError):  # The wait ends so once this is fixed.
+            wait_until(lambda: served(away[0]), timeout=60)
+            pytest.fail("the node served it")
+    finally:
+        for node in nodes:
+            node.kill()
+            node.wait()
+
+
 def test_a_purge_erases_a_scans_attributes_from_the_nodes_files(start_cluster):
     cluster = start_cluster(nodes=3, disks=1)
     ingest(cluster, "other", "--tag", "donor=Stays")
