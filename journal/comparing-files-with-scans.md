@@ -35,6 +35,7 @@ file's time were tried as evidence, and so were default names. Both [skipped tem
 Its id is a hash of all its files, so neither its scan nor its removal can be found by that. A scan now also records a sign, which is the least
 digest among its slices, and a name that loses it keeps the sign's hash with the depth and CRC. Only the minima of the runs from each end, and the 16
 least digests, can well have been the sign of an earlier state, so about 25 are looked up (`signs.h`). A run of planes with the CRC then gives the proof.
+For [a folder that has shrunk](bugs/a-purged-folder-returned-once-it-shrank.md) there is a second sign, and no proof.
 
 - **The id of every shorter run** takes two searches for each slice, and misses growth at both ends.
 - **The end slices** are shared by all masks with blank ends.

@@ -13,8 +13,9 @@ namespace microtome::catalog {
 // An attribute that holds the CRCs of a DICOM scan's first and last images, as 16 hex digits.
 inline constexpr const char* kImportEnds = "import_ends";
 
-// An attribute whose first part stands for one slice of a folder of pictures, or is "-". A name remembers
-// that too, so that a folder which has grown can be traced to the scan that it once gave.
+// An attribute whose first two parts each stand for a slice of a folder of pictures, or are "-". A name
+// remembers those too, so that a folder which has grown or shrunk can be traced to the scan that it once
+// gave.
 inline constexpr const char* kImportSigns = "import_signs";
 
 struct WordField {

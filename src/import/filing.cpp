@@ -80,7 +80,7 @@ Result<std::optional<Outcome>> Filing::find_unchanged() {
 Result<std::optional<Outcome>> Filing::find_copy() {
   ids_ = MT_TRY(lasting_ids(item_, opened_, options_, settings_.stop));
   candidate_.signs = ids_.signs;
-  if (!ids_.signs.empty()) candidate_.provenance.sign = ids_.signs.front();
+  ids_.put_signs_in(candidate_.provenance);
   candidate_.id = ids_.own;
   candidate_.provenance.chunks = ids_.chunks;
   candidate_.id_is_of_bytes = !(*opened_.source)->attributes().contains("series_uid");
@@ -379,7 +379,7 @@ Result<Outcome> Filing::store_anew(const TransferOptions& transfer, const std::o
 
 Result<Outcome> Filing::ingest(const std::string& name, const ScanInfo* earlier,
                                const TransferOptions& transfer) {
-  if (earlier == nullptr || kin_[0].relation != Relation::grown) MT_TRY(check_extends_no_former(name));
+  if (earlier == nullptr || kin_[0].relation != Relation::grown) MT_TRY(check_has_no_former_slices(name));
   if (const std::uint64_t stamp = opened_.stamp; !candidate_.plane_crcs.empty()) {
     opened_.source = nullptr;
     opened_ = formats::open_volume(item_.path, options_);

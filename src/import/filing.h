@@ -84,7 +84,8 @@ class Filing {
   Result<bool> may_share_images(const Former& former);
   Result<bool> has_an_end_of(const Former& former);
   Result<> check_revives_nothing(const ScanInfo& heir);
-  Result<> check_extends_no_former(const std::string& new_name);
+  Result<> check_has_no_former_slices(const std::string& new_name);
+  Result<bool> has_slices_of(const std::string& former, catalog::Likeness likeness, const std::string& sign);
   [[nodiscard]] Attributes end_images() const;
   Result<std::optional<std::string>> former_name(const std::string& id);
   Result<std::optional<std::string>> former_name();

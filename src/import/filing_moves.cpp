@@ -162,7 +162,7 @@ Result<> Filing::complete_record(const ScanInfo& scan) {
     std::tie(was.file_name, was.named) = std::pair(now.file_name, mark_of(plain_name(&scan)));
   if (was.sign.empty() && now.slices > 0) {
     const LastingIds ids = MT_TRY(lasting_ids(item_, opened_, options_, settings_.stop));
-    if (!ids.signs.empty()) was.sign = ids.signs.front();
+    ids.put_signs_in(was);
   }
   if (const Attributes tags = fitted(was.tags(), scan.attributes); tags != recorded)
     MT_TRY(cluster_.client.correct(scan.name, {.tags = tags}, scan.version));
@@ -194,7 +194,8 @@ Result<Outcome> Filing::adopt(const ScanInfo& scan) {
       was.home.place = was.own_place();
     }
     std::tie(was.place, was.first, was.last, was.stamp) = std::tie(now.place, now.first, now.last, now.stamp);
-    std::tie(was.sign, was.file_name, was.named) = std::tie(now.sign, now.file_name, now.named);
+    ids_.put_signs_in(was);
+    std::tie(was.file_name, was.named) = std::tie(now.file_name, now.named);
     was.copy = was.is_same_file(now) ? "" : now.home.file;
     if (was.tags() != recorded) tags = fitted(was.tags(), scan.attributes);
     if (id->second != ids_.own && id->second != ids_.sampled) tags[catalog::kImportId] = ids_.own;

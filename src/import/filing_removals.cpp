@@ -148,39 +148,46 @@ Result<> Filing::check_revives_nothing(const ScanInfo& heir) {
   return {};
 }
 
-// A folder of pictures has another id once it has grown, but the slices of a removed scan must not return.
-// Blank slices say nothing of whose they are.
-Result<> Filing::check_extends_no_former(const std::string& new_name) {
+// A folder of pictures has another id once it has gained or lost slices, but those of a removed scan must not
+// return.
+Result<> Filing::check_has_no_former_slices(const std::string& new_name) {
   for (const std::string& sign : ids_.signs) {
     Json request = catalog::FindFormerName(sign).to_fields();
     request["traces"] = true;
     const Json reply = MT_TRY(cluster_.directory.call(catalog::FindFormerName::kMethod, request));
     using Words = std::map<std::string, std::uint64_t>;
     for (const auto& [name, word] : MT_TRY(decode<Words>(reply.value("traces", Json::object())))) {
-      const catalog::Likeness likeness(word);
       const auto lives_on = [&name = name](const Kin& kin) { return kin.scan.name == name; };
-      if (!catalog::describes_slice(word, digest_of(sign)) || likeness.depth() >= candidate_.volume.dims[2] ||
-          std::ranges::any_of(kin_, lives_on))
-        continue;
-      const std::optional<ScanInfo> heir = MT_TRY(find_scan(name));
-      if (heir && heir->volume.dims[2] > likeness.depth() &&
-          std::ranges::count(ids_.signs, Provenance::of(*heir).sign) > 0)
-        continue;  // That scan has only grown.
-      MT_TRY(read());
-      // A likeness has no room for a great depth, and then the one slice must do.
-      if (likeness.depth() > 0 ? !has_varied_run(candidate_, likeness)
-                               : candidate_.volume.dims[2] <= catalog::Likeness::most_depth())
+      if (!catalog::describes_slice(word, digest_of(sign)) || std::ranges::any_of(kin_, lives_on) ||
+          !MT_TRY(has_slices_of(name, catalog::Likeness(word), sign)))
         continue;
       const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(name)));
       if (state.renamed) continue;
       return formats::refuse(item_.path,
-                             "has the slices that {} had before it was removed or replaced, and more; take "
-                             "it out, or store it with ingest{}",
+                             "has slices that {} had before it was removed or replaced; take it out, or "
+                             "store it with ingest{}",
                              dump(name),
                              kin_.empty() || !replaces(kin_[0]) ? " --name " + dump(new_name) : " --replace");
     }
   }
   return {};
+}
+
+// Both have the slice with that sign. Blank slices say nothing of whose they are.
+Result<bool> Filing::has_slices_of(const std::string& former, catalog::Likeness likeness,
+                                   const std::string& sign) {
+  // A likeness has no room for a great depth. Then, and for a part of the scan, the one slice must do.
+  const std::size_t depth = likeness.depth() > 0 ? likeness.depth() : catalog::Likeness::most_depth() + 1;
+  const std::optional<ScanInfo> heir = MT_TRY(find_scan(former));
+  const bool telling = std::ranges::count(ids_.telling, sign) > 0;
+  if (candidate_.volume.dims[2] < depth) return !heir && telling;
+  if (heir && heir->volume.dims[2] > likeness.depth() &&
+      std::ranges::count(ids_.signs, Provenance::of(*heir).sign) > 0)
+    return false;  // That scan has only grown.
+  if (likeness.depth() == 0) return true;
+  if (candidate_.volume.dims[2] == depth) return false;
+  MT_TRY(read());
+  return has_varied_run(candidate_, likeness);
 }
 
 // The tag by which the catalog remembers them once the scan has gone.

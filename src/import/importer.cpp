@@ -250,6 +250,10 @@ class Importer::Job {
 
 std::vector<Outcome> Importer::store(const Item& item, Manner manner,
                                      const std::function<void(double)>& progress) {
+  if (const std::string key = key_of_series(item.series); zip_parts_.has_unzipped(key)) {
+    if (zip_parts_.joins_unzipped(key)) return {{.kind = Kind::waiting, .put_off = true}};
+    manner.may_be_part = manner.others_pending;
+  }
   if (!item.files.empty() || !formats::enclosing_zip(item.path))
     return Job(*this, item.path, item, manner, progress).run();
   return with_unpacked(
@@ -311,14 +315,29 @@ Result<std::vector<Outcome>> Importer::store_zip(const Item& zip, const formats:
     const std::function<void(double)> advance = [&](double fraction) {
       progress((done + fraction) / static_cast<double>(contents.items.size()));
     };
-    const ZipPart part{glance_at(zip.path), &unpacked, item};
-    manner.may_be_part = item.series != 0;
-    std::vector<Outcome> own;
-    if (item.series == 0 || !zip_parts_.puts_off(key, part)) own = store_parts(key, {part}, manner, advance);
-    if (manner.may_be_part && drop_if_put_off(own)) zip_parts_.put_off(key, zip.path);
+    const File file = glance_at(zip.path);
+    std::vector<Outcome> own = store_member(key, {file, &unpacked, item}, manner, advance);
+    // Images that make no volume together may each be a slice of a series that other zip files continue.
+    const std::map<std::string, Item> lone = lone_images(item);
+    if (!lone.empty() &&
+        std::ranges::all_of(own, [](const Outcome& one) { return one.kind == Kind::ignored; })) {
+      own.clear();
+      for (const auto& [series, image] : lone)
+        std::ranges::move(store_member(series, {file, &unpacked, image}, manner, advance),
+                          std::back_inserter(own));
+    }
     std::ranges::move(own, std::back_inserter(outcomes));
     ++done;
   }
+  return outcomes;
+}
+
+std::vector<Outcome> Importer::store_member(const std::string& key, const ZipPart& part, Manner manner,
+                                            const std::function<void(double)>& progress) {
+  manner.may_be_part = part.item.series != 0;
+  if (manner.may_be_part && zip_parts_.puts_off(key, part)) return {};
+  std::vector<Outcome> outcomes = store_parts(key, {part}, manner, progress);
+  if (manner.may_be_part && drop_if_put_off(outcomes)) zip_parts_.put_off(key, part.zip.path);
   return outcomes;
 }
 
@@ -326,12 +345,16 @@ Result<std::vector<Outcome>> Importer::store_set(const ZipSet& set, const Folder
   std::map<std::string, std::vector<ZipPart>> series;
   for (std::size_t i = 0; i < folders.size(); ++i) {
     const File zip = glance_at(set.paths[i]);
-    Contents contents = MT_TRY(survey_zip(settings_, *folders[i]));
+    std::map<std::string, Item> items = series_in(MT_TRY(survey_zip(settings_, *folders[i])));
     for (const auto& [key, put_off] : set.series) {
-      if (!contents.items.contains(key)) return formats::refuse_changed(zip.path);
-      contents.items.at(key).zip_stamp = zip.stamp;
-      series[key].push_back({zip, folders[i].get(), std::move(contents.items.at(key))});
+      if (!items.contains(key)) return formats::refuse_changed(zip.path);
+      items.at(key).zip_stamp = zip.stamp;
+      series[key].push_back({zip, folders[i].get(), std::move(items.at(key))});
     }
+  }
+  for (const auto& [key, item] : set.unzipped) {
+    series[key].push_back({{.path = item.path}, nullptr, item});
+    series[key].back().item.zip_stamp = item.stamp;
   }
   std::vector<Outcome> outcomes;
   const std::function<void(double)> unshown = [](double) {};
@@ -346,7 +369,7 @@ Result<std::vector<Outcome>> Importer::store_set(const ZipSet& set, const Folder
                        std::ranges::none_of(parts, is_one_image);
     if (!apart) std::ranges::move(together, std::back_inserter(outcomes));
     for (const ZipPart& part : parts) {
-      if (apart && set.series.at(key).contains(part.zip.path))
+      if (apart && (part.unpacked == nullptr || set.series.at(key).contains(part.zip.path)))
         std::ranges::move(store_parts(key, {part}, manner, unshown), std::back_inserter(outcomes));
     }
   }
@@ -362,7 +385,7 @@ std::vector<Outcome> Importer::store_parts(const std::string& key, const std::ve
   for (Outcome& outcome : outcomes) {
     outcome.files.clear();
     for (const ZipPart& part : parts) {
-      outcome.reason = part.unpacked->restate(outcome.reason);
+      if (part.unpacked != nullptr) outcome.reason = part.unpacked->restate(outcome.reason);
       outcome.files.emplace_back(part.zip.path);
     }
     std::ranges::sort(outcome.files);

@@ -83,6 +83,9 @@ class Importer {
   // files have more of gives no outcome here, but is left to one of `zip_sets`.
   std::vector<Outcome> store(const Item& item, Manner manner, const std::function<void(double)>& progress);
 
+  // Call it for each survey. A series' part that is in no zip file is then put off if one of `zip_sets` has
+  // it.
+  void note_survey(const Contents& contents) { zip_parts_.note_unzipped(contents); }
   std::vector<ZipSet> zip_sets() { return zip_parts_.sets(); }
   std::vector<Outcome> store(const ZipSet& set, Manner manner);
 
@@ -98,6 +101,8 @@ class Importer {
                                      const std::function<Result<std::vector<Outcome>>(const Folders&)>& use);
   Result<std::vector<Outcome>> store_zip(const Item& zip, const formats::Unpacked& unpacked, Manner manner,
                                          const std::function<void(double)>& progress);
+  std::vector<Outcome> store_member(const std::string& key, const ZipPart& part, Manner manner,
+                                    const std::function<void(double)>& progress);
   Result<std::vector<Outcome>> store_set(const ZipSet& set, const Folders& folders, Manner manner);
   std::vector<Outcome> store_parts(const std::string& key, const std::vector<ZipPart>& parts, Manner manner,
                                    const std::function<void(double)>& progress);

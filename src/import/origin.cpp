@@ -157,8 +157,9 @@ Result<LastingIds> lasting_ids(const Item& item, const formats::Opened& opened,
     for (const Path& slice : opened.files) {
       if (item.find(slice) != nullptr && bytes.each.contains(slice)) slices.push_back(bytes.each.at(slice));
     }
-    for (const std::uint64_t sign : signs_of(slices))
-      ids.signs.push_back(mark_of("slice" + choice_of(options), sign));
+    const auto mark = [&](std::uint64_t sign) { return mark_of("slice" + choice_of(options), sign); };
+    std::ranges::transform(signs_of(slices), std::back_inserter(ids.signs), mark);
+    std::ranges::transform(telling_signs_of(slices), std::back_inserter(ids.telling), mark);
   } else {
     const std::uint64_t uids = digest_of(attributes["study_uid"] + '/' + series_uid);
     ids.own = id(chosen.variant, uids);

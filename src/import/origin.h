@@ -17,7 +17,13 @@ struct LastingIds {
   std::string sampled;             // What release 0.6 made of a part of its bytes. Other files may share it.
   std::string chunks;              // As in Provenance.
   std::vector<std::string> signs;  // As in Candidate. The first is its own.
-  bool shared = false;             // Another volume of its series has the same `own`.
+  std::vector<std::string> telling;  // Those of them that telling_signs_of gives.
+  bool shared = false;               // Another volume of its series has the same `own`.
+
+  void put_signs_in(Provenance& provenance) const {
+    provenance.sign = signs.empty() ? "" : signs.front();
+    provenance.second_sign = telling.size() < 2 ? "" : telling[1];
+  }
 };
 
 // In all of these, `opened` holds a source, which was opened with `options`.

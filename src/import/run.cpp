@@ -61,6 +61,7 @@ class Watcher {
       if (!unreadable_.contains(path)) listener_.outcome(failure(path, error));
     }
     unreadable_ = std::move(contents.unreadable);
+    importer_.note_survey(contents);
     std::map<std::string, ZipSet> sets;
     for (ZipSet& set : importer_.zip_sets())
       sets.emplace(fmt::format("{}+{}", set.series.begin()->first, *set.series.begin()->second.begin()), set);
@@ -85,7 +86,7 @@ class Watcher {
     // Their zip files have been quiet, so they wait only for files that may be further parts.
     for (auto& [key, set] : sets) {
       State& state = state_of(key, set.stamp);
-      if (state.busy || (start < state.due && (state.tried || pending))) continue;
+      if (state.busy || (start < state.due && (state.tried || pending || !set.unzipped.empty()))) continue;
       state.busy = true;
       pool_.submit([this, &state, age = Clock::now() - state.since, set = std::move(set)] {
         finish(importer_.store(set, {.waits = age + waits_.quiet < waits_.incomplete}), age, Time::max(),
@@ -200,9 +201,13 @@ Result<> import_once(const Cluster& cluster, const Settings& settings, const Lis
     items.push_back(&item);
     total_bytes += item.bytes;
   }
-  std::ranges::sort(items, {}, &Item::path);
+  // DICOM comes last, when it is known which series zip files have more of.
+  std::ranges::sort(
+      items, {}, [](const Item* item) { return std::pair(item->series != 0, std::string_view(item->path)); });
+  const std::size_t others = std::ranges::count(items, 0U, &Item::series);
 
   Importer importer(cluster, settings);
+  importer.note_survey(contents);
   std::mutex mutex;
   std::uint64_t done_bytes = 1;
   Reporter reporter(listener);
@@ -218,7 +223,7 @@ Result<> import_once(const Cluster& cluster, const Settings& settings, const Lis
     return ending;
   };
   std::vector<const Item*> put_off;
-  Result<> ended = parallel_for(items.size(), settings.jobs, [&](std::size_t i) -> Result<> {
+  const auto take = [&](std::size_t i) -> Result<> {
     std::uint64_t counted = 0;
     const auto advance = [&](double fraction) {
       const auto bytes = static_cast<std::uint64_t>(fraction * static_cast<double>(items[i]->bytes));
@@ -234,10 +239,16 @@ Result<> import_once(const Cluster& cluster, const Settings& settings, const Lis
     MT_TRY(report(outcomes));
     advance(1);
     return {};
-  });
+  };
+  Result<> ended = parallel_for(others, settings.jobs, take);
+  if (ended)
+    ended =
+        parallel_for(items.size() - others, settings.jobs, [&](std::size_t i) { return take(others + i); });
   if (ended) {
     ended = parallel_for(put_off.size(), settings.jobs, [&](std::size_t i) {
-      return report(importer.store(*put_off[i], {}, [](double) {}));
+      std::vector<Outcome> outcomes = importer.store(*put_off[i], {}, [](double) {});
+      drop_if_put_off(outcomes);  // Then one of the sets has it.
+      return report(outcomes);
     });
   }
   if (ended) {

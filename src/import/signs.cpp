@@ -40,4 +40,13 @@ std::vector<std::uint64_t> signs_of(std::span<const std::uint64_t> slices) {
   return signs;
 }
 
+std::vector<std::uint64_t> telling_signs_of(std::span<const std::uint64_t> slices) {
+  const std::multiset<std::uint64_t> all(slices.begin(), slices.end());
+  std::vector<std::uint64_t> signs;
+  for (auto slice = all.begin(); slice != all.end() && signs.size() < 2; slice = all.upper_bound(*slice)) {
+    if (all.count(*slice) == 1) signs.push_back(*slice);
+  }
+  return signs;
+}
+
 }  // namespace microtome::import

@@ -14,4 +14,8 @@ namespace microtome::import {
 // that of every run which starts or ends as the folder does, and very likely that of any large part.
 std::vector<std::uint64_t> signs_of(std::span<const std::uint64_t> slices);
 
+// The two least among the slices that do not repeat, if there are any. A removal is remembered by both, so
+// that the loss of one slice does not hide it.
+std::vector<std::uint64_t> telling_signs_of(std::span<const std::uint64_t> slices);
+
 }  // namespace microtome::import

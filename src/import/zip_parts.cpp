@@ -4,16 +4,57 @@
 #include <utility>
 
 namespace microtome::import {
+namespace {
+
+bool is_image(const File& file) { return file.series != 0 && !file.no_image; }
+
+std::vector<std::uint64_t> images_of(const Item& item) {
+  std::vector<std::uint64_t> images;
+  for (const auto& file : item.files) {
+    if (is_image(*file)) images.push_back(file->image);
+  }
+  std::ranges::sort(images);
+  images.erase(std::ranges::unique(images).begin(), images.end());
+  return images;
+}
+
+bool are_parts(const std::vector<std::uint64_t>& one, const std::vector<std::uint64_t>& other) {
+  return !std::ranges::includes(one, other) && !std::ranges::includes(other, one);
+}
+
+}  // namespace
+
+std::map<std::string, Item> lone_images(const Item& item) {
+  std::map<std::string, Item> lone;
+  if (item.series != 0 || item.kind != formats::FileKind::dicom) return lone;
+  Item empty = item;
+  empty.files.clear();
+  for (const auto& file : item.files) {
+    if (!is_image(*file)) continue;
+    Item& own = lone.emplace(key_of_series(file->series), empty).first->second;
+    own.files.push_back(file);
+    own.series = file->series;
+  }
+  return lone;
+}
 
 Contents with_lone_images_as_series(Contents contents) {
   for (auto& [key, item] : std::exchange(contents.items, {})) {
-    const auto is_image = [](const auto& file) { return file->series != 0 && !file->no_image; };
-    const bool lone = item.series == 0 && std::ranges::count_if(item.files, is_image) == 1;
-    if (lone) item.series = (*std::ranges::find_if(item.files, is_image))->series;
-    const std::string place = lone ? key_of_series(item.series) : key;
-    contents.items.emplace(place, std::move(item));
+    const std::map<std::string, Item> lone = lone_images(item);
+    if (lone.size() == 1) item.series = lone.begin()->second.series;
+    contents.items.emplace(lone.size() == 1 ? lone.begin()->first : key, std::move(item));
   }
   return contents;
+}
+
+std::map<std::string, Item> series_in(Contents contents) {
+  std::map<std::string, Item> series;
+  contents = with_lone_images_as_series(std::move(contents));
+  for (auto& [key, item] : contents.items) {
+    series.merge(lone_images(item));
+    if (item.series != 0) series.emplace(key, std::move(item));
+  }
+  return series;
 }
 
 void mark_by_place(Item& item, const std::string& zip, const formats::Unpacked& unpacked) {
@@ -43,22 +84,44 @@ std::unique_lock<std::mutex> ZipParts::take_turn(const std::string& key) {
 }
 
 bool ZipParts::puts_off(const std::string& key, const ZipPart& part) {
-  std::vector<std::uint64_t> images;
-  for (const auto& file : part.item.files) {
-    if (file->series != 0 && !file->no_image) images.push_back(file->image);
-  }
-  std::ranges::sort(images);
-  images.erase(std::ranges::unique(images).begin(), images.end());
-
+  Known known{part.zip.stamp, images_of(part.item)};
   const std::scoped_lock lock(mutex_);
   Zips& zips = series_[key];
   zips.erase(part.zip.path);
-  const bool is_part = std::ranges::any_of(zips, [&](const auto& other) {
-    return !std::ranges::includes(other.second.images, images) &&
-           !std::ranges::includes(images, other.second.images);
-  });
-  zips[part.zip.path] = {part.zip.stamp, std::move(images), is_part};
-  return is_part;
+  known.put_off = std::ranges::any_of(
+      zips, [&](const auto& other) { return are_parts(other.second.images, known.images); });
+  zips[part.zip.path] = known;
+  return known.put_off || adds_to_unzipped(key, known);
+}
+
+void ZipParts::note_unzipped(const Contents& contents) {
+  const auto is_zip = [](const auto& one) {
+    return one.second.files.empty() && formats::enclosing_zip(one.second.path).has_value();
+  };
+  std::map<std::string, Unzipped> unzipped;
+  if (std::ranges::any_of(contents.items, is_zip)) {
+    for (const auto& [key, item] : series_in(contents)) unzipped[key] = {item, images_of(item)};
+  }
+  const std::scoped_lock lock(mutex_);
+  unzipped_ = std::move(unzipped);
+}
+
+bool ZipParts::has_unzipped(const std::string& key) {
+  const std::scoped_lock lock(mutex_);
+  return unzipped_.contains(key);
+}
+
+bool ZipParts::joins_unzipped(const std::string& key) {
+  const std::scoped_lock lock(mutex_);
+  const auto zips = series_.find(key);
+  return zips != series_.end() && std::ranges::any_of(zips->second, [&](const auto& one) {
+           return adds_to_unzipped(key, one.second);
+         });
+}
+
+bool ZipParts::adds_to_unzipped(const std::string& key, const Known& zip) const {
+  const auto found = unzipped_.find(key);
+  return found != unzipped_.end() && are_parts(found->second.images, zip.images);
 }
 
 void ZipParts::put_off(const std::string& key, const std::string& zip) {
@@ -88,11 +151,14 @@ std::vector<ZipSet> ZipParts::sets() {
   const std::scoped_lock lock(mutex_);
   std::map<std::set<std::string>, ZipSet> found;
   for (auto& [key, zips] : series_) {
-    if (std::ranges::none_of(zips, [](const auto& one) { return one.second.put_off; })) continue;
+    const auto waits = [this, &key = key](const auto& one) {
+      return one.second.put_off || adds_to_unzipped(key, one.second);
+    };
+    if (std::ranges::none_of(zips, waits)) continue;
     std::erase_if(zips, [](const auto& one) { return glance_at(one.first).stamp != one.second.stamp; });
     std::set<std::string> waiting;
-    for (const auto& [path, known] : zips) {
-      if (known.put_off) waiting.insert(path);
+    for (const auto& one : zips) {
+      if (waits(one)) waiting.insert(one.first);
     }
     while (!waiting.empty()) {
       const std::set<std::string> paths = complete(zips, waiting);
@@ -101,6 +167,8 @@ std::vector<ZipSet> ZipParts::sets() {
       for (const std::string& path : paths) {
         set.stamp += zips.at(path).stamp;
         if (waiting.erase(path) > 0) set.series[key].insert(path);
+        if (adds_to_unzipped(key, zips.at(path)) && set.unzipped.emplace(key, unzipped_.at(key).item).second)
+          set.stamp += unzipped_.at(key).item.stamp;
       }
     }
   }

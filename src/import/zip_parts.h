@@ -1,4 +1,5 @@
-// DICOM series whose images are spread over several zip files, as downloads of limited size are.
+// DICOM series whose images are spread over several zip files, as downloads of limited size are. Some of
+// those may have been unpacked.
 #pragma once
 
 #include <mutex>
@@ -8,7 +9,8 @@
 
 namespace microtome::import {
 
-// What one zip file holds of an item.
+// What one zip file holds of an item. For the part that is in no zip file, `zip` is its folder, and
+// `unpacked` is null.
 struct ZipPart {
   File zip;
   const formats::Unpacked* unpacked = nullptr;
@@ -16,12 +18,18 @@ struct ZipPart {
 
   // The item's, as the user knows it.
   [[nodiscard]] std::string path() const {
-    return zip.path + item.path.substr(unpacked->folder().native().size());
+    return unpacked == nullptr ? item.path : zip.path + item.path.substr(unpacked->folder().native().size());
   }
 };
 
 // An image that is alone in its series becomes that series' item, since other zip files may have the rest.
 Contents with_lone_images_as_series(Contents contents);
+
+// By key, an item for each of the item's images that is alone in its series.
+std::map<std::string, Item> lone_images(const Item& item);
+
+// By key, whatever may be a part of a DICOM series.
+std::map<std::string, Item> series_in(Contents contents);
 
 // A picture is known by its path, and must not be known by the one to which it was unpacked.
 void mark_by_place(Item& item, const std::string& zip, const formats::Unpacked& unpacked);
@@ -36,6 +44,7 @@ struct ZipSet {
   // By key in Contents::items, each series that they make up, with the zip files whose parts of it were put
   // off.
   std::map<std::string, std::set<std::string>> series{};
+  std::map<std::string, Item> unzipped{};  // By key, the parts of those that are in no zip file.
 };
 
 // Remembers which images of each series the zip files had. Thread-safe.
@@ -50,6 +59,13 @@ class ZipParts {
   // For a part that has been noted.
   void put_off(const std::string& key, const std::string& zip);
 
+  // Call it for each survey, before any of its items is stored.
+  void note_unzipped(const Contents& contents);
+  // Whether the survey had zip files, and that series outside them.
+  bool has_unzipped(const std::string& key);
+  // Whether that part is left to `sets`, since a zip file has been noted with further images.
+  bool joins_unzipped(const std::string& key);
+
   // Those that hold all parts which were put off, in the zip files that have not changed since.
   std::vector<ZipSet> sets();
 
@@ -61,10 +77,17 @@ class ZipParts {
   };
   using Zips = std::map<std::string, Known>;  // By path.
 
+  struct Unzipped {
+    Item item;
+    std::vector<std::uint64_t> images;  // In rising order.
+  };
+
+  [[nodiscard]] bool adds_to_unzipped(const std::string& key, const Known& zip) const;
   static std::set<std::string> complete(const Zips& zips, const std::set<std::string>& waiting);
 
   std::mutex mutex_;
-  std::map<std::string, Zips> series_;  // Both are by key.
+  std::map<std::string, Zips> series_;  // These three are by key.
+  std::map<std::string, Unzipped> unzipped_;
   std::map<std::string, std::mutex> turns_;
 };
 

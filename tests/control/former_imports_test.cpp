@@ -27,7 +27,7 @@ TEST(Names, ForgetNoImportToMakeRoomForALikenessOrASlice) {
   play_keeping([&](Stage& stage) {
     for (int id = 0; id < 32; ++id) {
       Attributes attributes{{catalog::kImportId, std::to_string(id)}, {"series_uid", "1.2"}};
-      if (id % 2 == 1) attributes["import_signs"] = fmt::format("slice{}.0", id);
+      if (id % 2 == 1) attributes["import_signs"] = fmt::format("slice{0}.second{0}.0", id);
       EXPECT_TRUE(ingest_with(stage, "a", scan_with(attributes)));
       EXPECT_TRUE(edit(stage, "a", {Edit::Kind::purge}));
     }

@@ -22,6 +22,17 @@ TEST(Signs, AreFewAndIncludeThatOfEveryRunAtAnEnd) {
   }
 }
 
+TEST(Signs, ThatTellOutlastTheLossOfAnyOneSlice) {
+  const std::vector<std::uint64_t> slices{1, 8, 1, 9, 7, 1, 5};
+  const std::vector<std::uint64_t> signs = telling_signs_of(slices);
+  EXPECT_EQ(signs, (std::vector<std::uint64_t>{5, 7}));
+  for (std::ptrdiff_t lost = 0; lost < std::ssize(slices); ++lost) {
+    std::vector<std::uint64_t> rest = slices;
+    rest.erase(rest.begin() + lost);
+    EXPECT_NE(std::ranges::find_first_of(signs, telling_signs_of(rest)), signs.end());
+  }
+}
+
 TEST(Signs, PreferASliceThatDoesNotRepeat) {
   EXPECT_EQ(signs_of(std::vector<std::uint64_t>{1, 1, 9, 7, 1}).front(), 7);
 }

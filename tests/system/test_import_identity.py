@@ -4,9 +4,10 @@ import shutil
 
 import numpy as np
 import pytest
+from conftest import wait_until
 from dicoms import volume_of, write_series
 from scans import exported
-from test_import import depths, names, stored, write_nrrd
+from test_import import depths, names, stored, watching, write_nrrd
 from test_import_again import patient, refusal, write_pictures
 
 
@@ -253,17 +254,49 @@ def test_a_folder_that_loses_a_slice_on_its_way_to_another_disk_is_reported(clus
     assert cluster.json("import", tmp_path / "b", status=None)["imported"] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lone images in one folder are one item")
-def test_zip_files_with_one_image_of_each_of_two_series_are_joined(cluster, tmp_path):
+def test_zip_files_with_one_image_of_each_of_several_series_are_joined(cluster, tmp_path):
     for z in range(3):
-        for series in (7261, 7262):
+        for series in (7270, 7271, 7272):
             write_zip(tmp_path, str(z), series, planes=[z])
-    assert len(imported(cluster, tmp_path / "archive")) == 2
+    report = cluster.json("import", tmp_path / "archive")
+    assert (len(report["imported"]), report["ignored"]) == (3, [])
+    for series in (7270, 7271, 7272):
+        assert exported(cluster, stored(cluster, series)[0]["name"]) == volume_of(series)[:3].tobytes()
+    assert imported(cluster, tmp_path / "archive") == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only zip files are joined with zip files")
-def test_a_series_that_is_partly_in_a_zip_file_is_one_scan(cluster, tmp_path):
-    write_zip(tmp_path, "a", 7263, planes=range(4))
-    write_series(tmp_path / "archive/b", 7263, planes=range(4, 8))
+@pytest.mark.parametrize(
+    ("series", "unzipped", "first"),
+    [
+        (7263, range(4, 8), ""),
+        (7264, range(3, 5), ""),
+        (7265, [7], ""),
+        (7266, range(4, 8), "a.zip"),
+        (7267, range(4, 8), "b"),
+    ],
+)
+def test_a_series_that_is_partly_in_a_zip_file_is_one_scan(cluster, tmp_path, series, unzipped, first):
+    write_zip(tmp_path, "a", series, planes=[z for z in range(8) if z not in unzipped])
+    volume = write_series(tmp_path / "archive/b", series, planes=unzipped)
+    cluster("import", tmp_path / "archive" / first)
     cluster("import", tmp_path / "archive")
-    assert len(stored(cluster, 7263)) == 1
+    (scan,) = stored(cluster, series)
+    assert (scan["version"], exported(cluster, scan["name"])) == (2 if first else 1, volume.tobytes())
+
+
+def test_a_zip_file_and_a_folder_with_rival_images_stay_apart(cluster, tmp_path):
+    write_zip(tmp_path, "a", 7268, more=patient("P-1"))
+    for z in range(8):
+        more = {0x00080018: ("UI", f"2.25.9.7268.{z}"), **patient("P-2")}
+        write_series(tmp_path / "archive/b", 7268, volume_of(1), [z], more)
+    assert len(imported(cluster, tmp_path / "archive")) == 2
+    assert imported(cluster, tmp_path / "archive") == []
+
+
+def test_a_watch_joins_a_folder_to_a_zip_file(cluster, tmp_path):
+    write_zip(tmp_path, "a", 7269, planes=range(4))
+    write_series(tmp_path / "b", 7269, planes=range(4, 8))
+    with watching(cluster, tmp_path / "archive", "--quiet-s", 0.2):
+        wait_until(lambda: depths(cluster, 7269))
+        (tmp_path / "b").rename(tmp_path / "archive/b")
+        wait_until(lambda: depths(cluster, 7269) == [(2, 8)])

@@ -282,11 +282,23 @@ def test_single_images_in_zip_files_are_reported_if_they_have_rivals(cluster, tm
     assert "which comes first" in refusal(cluster, tmp_path / "archive")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a removal keeps no checksum of a part of the scan"
-)
 def test_a_purged_folder_of_pictures_stays_out_though_it_loses_a_slice(cluster, tmp_path):
     write(tmp_path / "a", 7252)
-    cluster("rm", *imported(cluster, tmp_path), "--purge")
-    (tmp_path / "a/s7.png").unlink()
-    assert cluster.json("import", tmp_path, status=None)["imported"] == []
+    (name,) = imported(cluster, tmp_path)
+    cluster("rm", name, "--purge")
+    for z in (0, 7):
+        write(tmp_path / "a", 7252)
+        (tmp_path / f"a/s{z}.png").unlink()
+        assert name in (message := refusal(cluster, tmp_path))
+    cluster("ingest", tmp_path / "a", "--name", message.split('"')[-2])
+    assert imported(cluster, tmp_path) == []
+
+
+@pytest.mark.parametrize("drawn", [0, 1])
+def test_a_shorter_mask_that_shares_blank_slices_with_a_purged_one_is_stored(cluster, tmp_path, drawn):
+    for depth in (8, 6):
+        mask = np.zeros((depth, 9, 9 + drawn), np.uint8)
+        mask[2, 2, 2] = depth * drawn
+        write_pictures(tmp_path / str(depth), mask, range(depth))
+        (name,) = imported(cluster, tmp_path / str(depth))
+        cluster("rm", name, "--purge")

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cstring>
+#include <ranges>
 
 #include "base/attributes.h"
 #include "catalog/edits.h"
@@ -225,9 +226,11 @@ void note_former_import(CommitRecord& commit, const catalog::ScanRecord& record)
   if (hash == 0) return;
   std::vector<std::uint64_t>& list = commit.former_imports;
   catalog::forget_import(list, hash);
-  if (const auto signs = record.info.attributes.find(catalog::kImportSigns);
-      signs != record.info.attributes.end() && !signs->second.starts_with('-')) {
-    const std::uint64_t slice = name_hash(signs->second.substr(0, signs->second.find('.')));
+  const auto signs = record.info.attributes.find(catalog::kImportSigns);
+  const std::string_view parts = signs == record.info.attributes.end() ? std::string_view() : signs->second;
+  for (const auto sign : parts | std::views::split('.') | std::views::take(2)) {
+    if (std::string_view(sign) == "-") continue;
+    const std::uint64_t slice = name_hash(std::string(std::string_view(sign)));
     catalog::forget_import(list, slice);
     list.insert(list.end(), {catalog::Likeness(~slice, record.info).word(), slice});
   }
