@@ -111,6 +111,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Undoing, protecting, renaming and correcting](undoing-and-renaming.md)
 - [Grounds for deleting](grounds-for-deleting.md)
 - [Rationing a repair](rationing-a-repair.md)
+- [Shedding copies for a repair](shedding-for-a-repair.md)
 - [Erasing purged attributes from etcd's files](erasing-purged-attributes.md)
 
 ## Ingest and files
@@ -188,6 +189,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 These keep the full tables, and name the commits that were measured. [Performance](../docs/performance.md) has the current figures.
 
 - [What the fixes after 0.6.0 cost](runs/what-the-fixes-cost.md)
+- [Seeds past those that the tests run](runs/seeds-past-the-tests.md)
 - [Final timings on one machine](runs/final-timings.md)
 - [Performance on 24 machines](runs/24-machines.md)
 - [Performance on 240 machines](runs/240-machines.md)
