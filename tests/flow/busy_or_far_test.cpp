@@ -80,6 +80,36 @@ TEST(Gather, HoldersThatFreezeInARushAreToldInTime) {
   }
 }
 
+// Every node waits so long for a core, runs for a moment, and waits again.
+std::shared_ptr<Record> slice_from_starved_nodes(SimCluster& cluster, Duration wait) {
+  const auto record = cluster.start(0, 600).second;
+  for (int turn = 0; turn < 20 && !record->outcome; ++turn) {
+    for (auto& node : cluster.nodes) node.frozen = true;
+    cluster.run_for(wait);
+    for (NodeId id = 0; id < cluster.nodes.size(); ++id) cluster.thaw(id);
+    cluster.run_for(20ms);
+  }
+  return record;
+}
+
+TEST(Gather, NodesThatWaitOverASecondForEachTurnOnACoreAreWaitedFor) {
+  for (const Duration wait : {200ms, 700ms, 1400ms})
+    expect_whole(*slice_from_starved_nodes(*warm_cluster(10), wait));
+}
+
+// Until such nodes get their turn, a client hears as little from them as from frozen ones.
+TEST(KnownIssues, NodesThatWaitSecondsForACoreAreNotCalledUnavailable) {
+  const auto cluster = warm_cluster(10);
+  const auto starved = slice_from_starved_nodes(*cluster, 2500ms);
+  ASSERT_TRUE(starved->outcome);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(succeeded(*starved)), "starved");
+  EXPECT_EQ(error_of(*starved).code, Code::unavailable);
+
+  const auto next = cluster->start(0, 600).second;
+  cluster->run_for(100ms);
+  expect_whole(*next);
+}
+
 TEST(Gather, HardlyAnythingMovesBetweenNodesThatAllHaveQueues) {
   const auto cluster = warm_cluster(24);
   const std::size_t dials = cluster->dials;
