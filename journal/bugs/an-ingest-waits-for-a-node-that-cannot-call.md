@@ -4,6 +4,8 @@
 
 **Cause.** This was read in the code, and not traced. The node answers heartbeats, so it is in the layout. Before it takes data, `IngestWriters::check_pending` asks the catalog about the ingest, and keeps trying for a minute.
 
-**Fix.** None yet. That wait also carries ingests through an election, so it cannot just be shortened. The client could drop a node that is still waiting once the others have confirmed the ingest.
+**Fix.** A node that has not reached the catalog since its start tells those who choose a layout that it takes no writes. The wait itself also carries ingests through an election, so it stays.
 
-**Test.** `test_an_ingest_goes_on_without_a_voter_that_can_call_nobody`, which is expected to fail.
+**Test.** `test_an_ingest_goes_on_without_a_voter_that_can_call_nobody`, which failed before.
+
+**Cost.** A restarted node is left out of new ingests for a moment longer, while `status` shows it as `starting`. A node that loses the means to call only after it has started is not covered, and that was not tried.

@@ -190,7 +190,11 @@ class NodeAgent final : public Agent {
     const Heartbeat heartbeat = view_.last_heartbeat();
     if (in.contains("heartbeat")) view_.clock().correct(context_.runtime, context_.self, heartbeat.skews);
     if (heartbeat.catalog == CatalogState::proven && commits_.give_up_unread()) mend_due_ = true;
-    return vitals();
+    Vitals own = vitals();
+    // A node asks the catalog before it takes an ingest's data, so one that has never reached it would only
+    // keep the ingest waiting.
+    if (!in.contains("heartbeat") && !election_.registered()) own.writable = false;
+    return own;
   }
 
   // Answers with what the controller lacks: members, and later settings.

@@ -52,7 +52,6 @@ def test_no_stop_is_safe_beside_a_node_that_refuses_clients(start_cluster, tmp_p
         assert f"clients cannot rely on node {mute}" in reasons
 
 
-@pytest.mark.xfail(reason="it is awaited for a minute", raises=subprocess.TimeoutExpired, strict=True)
 def test_an_ingest_goes_on_without_a_voter_that_can_call_nobody(start_cluster, tmp_path):
     cluster = start_cluster("--tls", "--replace-after-s", 600, nodes=3, disks=1)
     with unable_to_call(cluster, 2, tmp_path):
