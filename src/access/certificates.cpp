@@ -17,6 +17,7 @@ namespace {
 
 constexpr int kClusterDays = 20 * 365;
 constexpr int kGatewayAuthorityDays = 10 * 365;
+constexpr int kAsTheAuthority = 0;  // In place of a number of days: both dates are the authority's.
 constexpr int kSerialBits = 127;
 
 template <class T, auto release>
@@ -83,6 +84,9 @@ Result<Identity> issue(const std::string& name, int days, const Extensions& exte
     issuer = certificate.get();
     issuer_key = key.get();
   }
+  if (days == kAsTheAuthority && (X509_set1_notBefore(certificate.get(), X509_get0_notBefore(issuer)) != 1 ||
+                                  X509_set1_notAfter(certificate.get(), X509_get0_notAfter(issuer)) != 1))
+    return openssl_failed("make a certificate");
   // Peers refuse a certificate once its authority has ended, and the alert knows only the certificate's date.
   if (ASN1_TIME_compare(X509_get0_notAfter(certificate.get()), X509_get0_notAfter(issuer)) > 0 &&
       X509_set1_notAfter(certificate.get(), X509_get0_notAfter(issuer)) != 1)
@@ -170,7 +174,7 @@ Result<Identity> make_authority(const std::string& cluster_id) {
 
 Result<Identity> issue_certificate(const Identity& authority, const Address& address) {
   // A node that listens on every interface reaches its own catalog member through loopback.
-  return issue_leaf(authority, kNodeName, kClusterDays, "serverAuth,clientAuth", {address, {"127.0.0.1"}});
+  return issue_leaf(authority, kNodeName, kAsTheAuthority, "serverAuth,clientAuth", {address, {"127.0.0.1"}});
 }
 
 Result<Identity> make_gateway_authority(const std::string& name, const std::vector<Address>& hosts) {

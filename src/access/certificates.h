@@ -20,7 +20,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Identity, cert_pem, key_pem)
 
 Result<Identity> make_authority(const std::string& cluster_id);
 
-// For the address's host, as a server and as a client of the catalog.
+// For the address's host, as a server and as a client of the catalog. It has the authority's dates, since a
+// new machine's clock may be wrong.
 Result<Identity> issue_certificate(const Identity& authority, const Address& address);
 
 // An authority for browsers to trust. It can sign only for servers at exactly these hosts, and has nothing

@@ -146,6 +146,61 @@ def test_a_gateway_needs_no_token_and_takes_a_renewed_certificate(cluster, tmp_p
         assert gateway.get("/v1/scans").status == 200
 
 
+def sign_again(folder, start_s, end_s):
+    """Puts a certificate with these dates, in seconds from now, in place of server.pem, and returns it."""
+    (folder / "index").write_text("")
+    (folder / "ca.conf").write_text(
+        f"[ca]\ndefault_ca=own\n[own]\ndatabase={folder}/index\nnew_certs_dir={folder}\n"
+        "rand_serial=yes\ndefault_md=sha256\npolicy=any\n[any]\ncommonName=supplied\n"
+    )
+    openssl("req", "-new", "-key", folder / "server-key.pem", "-subj", "/CN=a b", "-out", folder / "request")
+    start, end = (time.strftime("%Y%m%d%H%M%SZ", time.gmtime(time.time() + s)) for s in (start_s, end_s))
+    made = openssl(
+        *("ca", "-batch", "-notext", "-config", folder / "ca.conf", "-in", folder / "request"),
+        *(
+            "-cert",
+            folder / "ca.pem",
+            "-keyfile",
+            folder / "ca-key.pem",
+            "-startdate",
+            start,
+            "-enddate",
+            end,
+        ),
+    )
+    assert made.returncode == 0, made.stderr
+    (folder / "server.pem").write_text(made.stdout)
+    return made.stdout
+
+
+def test_a_gateway_keeps_a_valid_certificate_until_the_next_is_valid(cluster, tmp_path):
+    made = cluster.json("certificate", "--host", "127.0.0.1", "--dir", tmp_path)
+    first = (tmp_path / "server.pem").read_text()
+    trust = ssl.create_default_context(cafile=made["ca"])
+    token = cluster.json("token", "create", "dates")["token"]
+    with another_gateway(
+        cluster, token, "--tls-cert", made["cert"], "--tls-key", made["key"], tls=trust
+    ) as gateway:
+        for dates in (3600, 7200), (-7200, -3600):
+            sign_again(tmp_path, *dates)
+            assert ssl.get_server_certificate(gateway.address) == first
+        soon = sign_again(tmp_path, 2, 3600)
+        wait_until(lambda: ssl.get_server_certificate(gateway.address) == soon)
+
+
+def test_a_nodes_certificate_does_not_go_by_the_clock_at_its_join(deployment):
+    deployment.init(founders=2)
+    time.sleep(1.1)
+    deployment.enrol(0)
+    node = json.loads((deployment.home(0) / "node/node.json").read_text())
+    dates = set()
+    for pem in node["ca_pem"], node["identity"]["cert_pem"]:
+        (deployment.folder / "one.pem").write_text(pem)
+        dates.add(openssl("x509", "-in", deployment.folder / "one.pem", "-noout", "-dates").stdout)
+    assert len(dates) == 1
+    assert "notBefore" in dates.pop()
+
+
 def test_a_metrics_token_reads_metrics_and_no_scans(cluster, tmp_path):
     cluster("ingest", "phantom:1", "--name", "a", "--dims", "8,8,8")
     token = cluster.json("token", "create", "scraper", "--role", "metrics", "-o", tmp_path / "scraper.json")[
