@@ -9,3 +9,7 @@
 **Test.** `test_a_backup_is_not_begun_beneath_a_missing_mount`, which fails with 0.7.1.
 
 **Cost.** A backup beneath a stale line of `/etc/fstab` is refused until that is removed. A disk that the file does not list is still not noticed.
+
+**What went wrong.** The first fix made `backup ""` exit with 1 and the C++ library's words. It exits with 2 again, as `test_a_backup_to_no_folder_is_bad_input` shows.
+
+**Open.** A mount point that `/etc/fstab` names by a symbolic link is not noticed, and that case of the test is expected to fail. Following every link of that file could hang on a dead mount that has nothing to do with the backup.

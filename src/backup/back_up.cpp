@@ -188,9 +188,13 @@ class Run {
     const bool displaces =
         record.scan && !record.removed &&
         (job_.folder.copy_of(*record.scan) != copy || scan_digest(*record.scan) != scan_digest(scan));
+    const bool retagged = is_retagged(record, scan);
     const bool known = record.origin_ms != 0;
-    if (displaces || !known || !record.scan || record.removed || !same_ingest(*record.scan, scan)) {
+    if (displaces || retagged || !record.edits.empty() || !known || !record.scan || record.removed ||
+        !same_ingest(*record.scan, scan)) {
       const catalog::NameState state = MT_TRY(job_.directory.call(catalog::GetNameState(scan.name)));
+      if (retagged) MT_TRY(check_not_behind(record, &scan, state));
+      record.edits = state.history.value_or(catalog::NameHistory()).edits.value_or(record.edits);
       // A new name has no home to list.
       follow_history(record, state, known ? MT_TRY(copies_in(copy.parent_path())) : std::vector<Path>());
       if (displaces) MT_TRY(displace(record, scan, state));

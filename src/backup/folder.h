@@ -31,10 +31,11 @@ struct Record {
   std::set<std::string> foreign{};  // This cluster's versions with their numbers may be other ones.
   std::map<std::string, std::string> renamed{};  // Their scans may live on, unsaved, under these names.
   std::vector<ScanInfo> displaced{};             // Describes those of the last two that were once `scan`.
-  std::int64_t origin_ms = 0;  // Of the history that the other copies are from, if that is known.
+  std::int64_t origin_ms = 0;          // Of the history that the other copies are from, if that is known.
+  std::vector<std::uint64_t> edits{};  // The name's last ones when `scan` was saved.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, name, last_version, removed, scan, suspect, reused,
-                                                ended, foreign, renamed, displaced, origin_ms)
+                                                ended, foreign, renamed, displaced, origin_ms, edits)
 
 // By name, the hashes by which `import` knows the scans that were removed or replaced.
 using FormerImports = std::map<std::string, std::vector<std::uint64_t>>;
@@ -45,9 +46,10 @@ struct Origin {
   std::string pseudonym_key{};  // Empty until a backup has run with an admin's token.
   FormerImports former_imports{};
   std::set<std::string> former_pseudonym_keys{};
+  std::map<std::string, std::string> revocations{};  // By a token's id, the notice that revokes it.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Origin, cluster_id, pseudonym_key, former_imports,
-                                                former_pseudonym_keys)
+                                                former_pseudonym_keys, revocations)
 
 // It holds a lock, which keeps other commands from writing the backup, or from reading one that is written.
 class Folder {

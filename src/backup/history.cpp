@@ -3,6 +3,18 @@
 #include "client/voxel_summary.h"
 
 namespace microtome::backup {
+namespace {
+
+// A full list that shares no edit with the record's may only have moved on.
+bool has_lost_an_edit(const Record& record, const catalog::NameState& state) {
+  if (record.edits.empty() || !state.history || !state.history->edits) return false;
+  const std::vector<std::uint64_t>& edits = *state.history->edits;
+  const auto has = [&](std::uint64_t edit) { return std::ranges::count(edits, edit) > 0; };
+  return !has(record.edits.back()) &&
+         (edits.size() < catalog::kMostEdits || std::ranges::any_of(record.edits, has));
+}
+
+}  // namespace
 
 bool had(const catalog::NameState& state, std::uint64_t version) {
   const auto covers = [&](const auto& skip) { return skip.first < version && version < skip.second; };
@@ -35,6 +47,12 @@ bool same_ingest(const ScanInfo& a, const ScanInfo& b) {
   return a.created_unix_ms == b.created_unix_ms && client::same_voxels(a, b);
 }
 
+bool is_retagged(const Record& record, const ScanInfo& current) {
+  return !record.removed && record.scan && record.scan->version == current.version &&
+         same_ingest(*record.scan, current) &&
+         (record.scan->attributes != current.attributes || record.scan->is_protected != current.is_protected);
+}
+
 Result<> check_not_behind(const Record& record, const ScanInfo* current, const catalog::NameState& state) {
   if (record.removed || !record.scan) return {};
   const ScanInfo& saved = *record.scan;
@@ -44,6 +62,12 @@ Result<> check_not_behind(const Record& record, const ScanInfo* current, const c
                 "the cluster is behind the backup: it removed version {}, and never had the backup's version "
                 "{}; to bring that back, run `microtome restore DIR NAME`",
                 state.removed_version, saved.version);
+  }
+  if (is_retagged(record, *current) && has_lost_an_edit(record, state)) {
+    return fail(Code::conflict,
+                "the cluster is behind the backup: it has lost a change to the tags or the protection of "
+                "version {}; to bring that back, run `microtome restore DIR NAME --replace`",
+                saved.version);
   }
   if (scan_digest(*current) == scan_digest(saved)) return {};
   // A correction or an undelete gives older voxels a higher number.

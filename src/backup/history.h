@@ -24,7 +24,11 @@ bool may_be_renamed(const catalog::NameState& state, std::uint64_t version);
 // Whether both come from one ingest, whatever renames and corrections lie between them.
 bool same_ingest(const ScanInfo& a, const ScanInfo& b);
 
-// Fails as `conflict` if the backup has a later version than the cluster. `current` is null if it has none.
+// Whether it is the record's very version, with other tags or protection.
+bool is_retagged(const Record& record, const ScanInfo& current);
+
+// Fails as `conflict` if the backup has a later version than the cluster, or later tags. `current` is null if
+// it has none.
 Result<> check_not_behind(const Record& record, const ScanInfo* current, const catalog::NameState& state);
 
 }  // namespace microtome::backup

@@ -68,6 +68,15 @@ Result<> update_former_imports(const Job& job, FormerImports& imports) {
   }
 }
 
+// A cluster that is founded again knows of none, so the saved ones stay.
+Result<> update_revocations(const Job& job, Origin& origin) {
+  const auto reply = job.directory.call("token.revocations", Json::object());
+  if (!reply && reply.error().code == Code::invalid) return {};  // A node before revision 6.
+  origin.revocations.merge(
+      MT_TRY(decode<decltype(origin.revocations)>(MT_TRY(reply).value("notices", Json()))));
+  return {};
+}
+
 // The new cluster's numbers say nothing about the old one's copies, until it is seen to have the same scans.
 Result<> mark_all_foreign(const Folder& folder) {
   for (const Path& home : MT_TRY(folder.homes())) {
@@ -124,6 +133,7 @@ Result<> claim_folder(const Job& job, bool adopt) {
         "restored from it and takes its place");
   }
   MT_TRY(mark_all_foreign(job.folder));
+  origin.revocations.clear();  // Other keys signed those tokens.
   return job.folder.write(origin);
 }
 
@@ -150,6 +160,7 @@ Result<> save_key(const Job& job) {
 Result<> save_origin(const Job& job, const Scans& scans) {
   Origin origin = MT_TRY(job.folder.origin());
   MT_TRY(update_former_imports(job, origin.former_imports));
+  MT_TRY(update_revocations(job, origin));
   for (auto& [name, hashes] : origin.former_imports) {  // A scan may have been undeleted.
     const auto scan = scans.find(name);
     if (scan != scans.end() && scan->second.attributes.contains(catalog::kImportId))
@@ -163,6 +174,15 @@ Result<> restore_origin(const Job& job) {
   const std::string key = MT_TRY(job.folder.origin()).pseudonym_key;
   if (key.empty() || MT_TRY(ask(job, "cluster.pseudonym_key", {{"key", key}}, "key")) == key) return {};
   return fail(Code::conflict, "this cluster has already made pseudonyms with a key of its own");
+}
+
+Result<> restore_revocations(const Job& job) {
+  const auto saved = MT_TRY(job.folder.origin()).revocations;
+  if (saved.empty() || !MT_TRY(is_of_this_cluster(job))) return {};
+  Json notices = Json::array();
+  for (const auto& [id, notice] : saved) notices.push_back(notice);
+  MT_TRY(job.directory.call("token.notify", {{"notices", notices}}));
+  return {};
 }
 
 Result<> restore_former_imports(const Job& job) {

@@ -1,5 +1,5 @@
-// What a backup keeps of the cluster itself: which one it is, the key of its patients' pseudonyms, and
-// what `import` must not store again.
+// What a backup keeps of the cluster itself: which one it is, the key of its patients' pseudonyms, its
+// revoked tokens, and what `import` must not store again.
 #pragma once
 
 #include "backup/job.h"
@@ -20,6 +20,9 @@ Result<> save_key(const Job& job);
 
 // Gives the cluster the backup's key, so that a patient's new scans get the pseudonym of the restored ones.
 Result<> restore_origin(const Job& job);
+
+// A cluster that was founded again with the same keys would take the tokens that the lost one had revoked.
+Result<> restore_revocations(const Job& job);
 
 // Makes the removals of imported scans last in a new cluster.
 Result<> restore_former_imports(const Job& job);

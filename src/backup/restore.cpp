@@ -118,6 +118,8 @@ Result<bool> saw_it_leave(const Job& job, const Record& record, const ScanInfo& 
                           const catalog::NameState& state) {
   if (!had(state, scan.version) || is_another_history(record, state)) return false;
   if (may_be_renamed(state, scan.version)) return true;
+  // An earlier release wrote the record, so the cluster may have been founded again since.
+  if (record.origin_ms == 0 && state.history && state.history->origin_ms != 0) return false;
   return had(state, record.last_version) && !record.foreign.contains(job.folder.copy_of(scan).filename()) &&
          MT_TRY(is_of_this_cluster(job));
 }
@@ -178,7 +180,8 @@ Result<Outcome> restore_name(const RestoreOptions& options, const Copies& copies
                              const ScanInfo* current, const Job& job) {
   const Result<Record>& record = saved.record;
   if (current != nullptr && !options.replace) {
-    if (record && record->scan && scan_digest(*record->scan) != scan_digest(*current))
+    if (record && record->scan &&
+        (scan_digest(*record->scan) != scan_digest(*current) || is_retagged(*record, *current)))
       MT_TRY(
           check_not_behind(*record, current, MT_TRY(job.directory.call(catalog::GetNameState(saved.name)))));
     if (options.unreachable.contains(saved.name)) {
@@ -201,6 +204,8 @@ Result<Outcome> restore_name(const RestoreOptions& options, const Copies& copies
 }  // namespace
 
 Result<> restore(const Job& job, const RestoreOptions& options) {
+  if (const Result<> told = restore_revocations(job); !told)
+    job.warn("if the cluster was founded again, revoked tokens may work: " + told.error().message);
   // The scans matter more than the key, so a key that cannot be restored stops nothing.
   if (const Result<> keyed = restore_origin(job); !keyed)
     job.warn("patients' new scans may not get the pseudonyms of their restored ones: " +

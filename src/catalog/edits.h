@@ -19,6 +19,8 @@ struct Edit {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Edit, kind, version, new_name, changes)
 
+inline constexpr std::size_t kMostEdits = 8;  // In CommitRecord::edits.
+
 // What an edit starts from. With it, a request that is repeated or delayed takes effect at most once.
 struct EditTicket {
   std::uint64_t version = 0;    // The name's last.
@@ -52,10 +54,12 @@ struct NameHistory {
   std::uint64_t last_renamed = 0;                // The highest version that went to another name, or 0.
   bool sees_all = false;               // The caller's token has no prefix, so it can list that other name.
   std::vector<std::uint64_t> ended{};  // Recent versions that were replaced or removed under this name.
-  std::int64_t origin_ms =
-      0;  // Tells the name's histories apart, or is 0. Nodes before revision 6 give none.
+  // Nodes before revision 6 give neither of these.
+  std::int64_t origin_ms = 0;                         // Tells the name's histories apart, or is 0.
+  std::optional<std::vector<std::uint64_t>> edits{};  // See CommitRecord::edits.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NameHistory, skips, last_renamed, sees_all, ended, origin_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NameHistory, skips, last_renamed, sees_all, ended, origin_ms,
+                                                edits)
 
 // What has become of a name. Unlike a hint, it is as sure as an open.
 struct NameState {

@@ -58,7 +58,8 @@ Result<> run(const Arguments& arguments, const Globals& globals, const backup::F
 Result<> back_up(const Arguments& arguments, const Globals& globals) {
   MT_TRY(globals.config());  // No folder is made for a cluster that is not there.
   // An empty mount point looks like a new backup's folder.
-  const auto mount = store::FileSystem::real()->mount_of(std::filesystem::absolute(arguments.dir));
+  std::error_code ignored;  // Opening the folder reports it.
+  const auto mount = store::FileSystem::real()->mount_of(std::filesystem::absolute(arguments.dir, ignored));
   if (const auto mounted = mount ? store::check_mounted(*mount) : Result<>(); !mounted)
     return fail(Code::invalid, "{}: {}", arguments.dir, mounted.error().message);
   return run(arguments, globals, MT_TRY(backup::Folder::for_writing(arguments.dir)), "backup", "copied",

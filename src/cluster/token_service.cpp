@@ -51,6 +51,20 @@ Result<Json> make_link(const wire::Principal& who, const Json& fields, const std
               {"token", access::sign_token(link, key)}};
 }
 
+// For a backup, which any reader may make. So the notices do not say whose the tokens were.
+Json notices_of(const std::vector<access::Grant>& grants, const std::string& key) {
+  Json notices = Json::object();
+  for (const access::Grant& grant : grants) {
+    if (!grant.revoked) continue;
+    notices[grant.id] = access::sign_notice({.id = grant.id,
+                                             .name = "(from a backup)",
+                                             .role = grant.role,
+                                             .expires_unix_s = grant.expires_unix_s},
+                                            key);
+  }
+  return notices;
+}
+
 }  // namespace
 
 void TokenService::install(wire::Router& router) {
@@ -77,6 +91,9 @@ void TokenService::install(wire::Router& router) {
             });
   router.on("token.scope", Role::read, Lane::quick,
             [](const Principal& who, const Message&) { return Message{{{"prefix", who.prefix}}}; });
+  router.on("token.revocations", Role::read, Lane::bulk, [this](const Principal&, const Message&) {
+    return Message{{{"notices", notices_of(book_.grants(), config_.token_key)}}};
+  });
   // A gateway asks this before it shows its own metrics.
   router.on("token.scrape", Role::metrics, Lane::quick,
             [](const Principal&, const Message&) -> Result<Message> { return Message{}; });

@@ -6,10 +6,10 @@
 
 namespace microtome::cluster {
 
-// Serves "token.create", "token.revoke", "token.notify" and "token.list" to admins, "token.link" and
-// "token.scope" to readers, "token.scrape" to every role, and "token.sync" and "token.decide" to nodes. The
-// catalog members' nodes compare books with one another, and every other node with one of them. Every
-// argument must outlive it.
+// Serves "token.create", "token.revoke", "token.notify" and "token.list" to admins, "token.link",
+// "token.scope" and "token.revocations" to readers, "token.scrape" to every role, and "token.sync" and
+// "token.decide" to nodes. The catalog members' nodes compare books with one another, and every other node
+// with one of them. Every argument must outlive it.
 class TokenService {
  public:
   // `roster` includes this node, and lost ones, which may have returned. `agreed_ms` gives the time that most

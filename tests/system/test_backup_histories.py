@@ -7,6 +7,7 @@ import resource
 import shutil
 import signal
 import subprocess
+import zlib
 from contextlib import ExitStack
 
 import numpy_model
@@ -413,29 +414,34 @@ def test_a_restore_does_not_revive_a_scan_that_came_back_to_its_name_and_was_pur
     assert seeds(old) == {}
 
 
-def test_a_cluster_that_is_founded_again_prunes_only_its_own_versions(deployment, folder):
-    def found():
-        deployment.enrol(0)
-        deployment.enrol(1)
-        deployment.awaited = {0, 1}
-        deployment.start(0)
-        deployment.start(1)
-        wait_until(lambda: deployment("status", "--check", status=None).returncode == 0, 60)
+def found_two(deployment):
+    deployment.enrol(0)
+    deployment.enrol(1)
+    deployment.awaited = {0, 1}
+    deployment.start(0)
+    deployment.start(1)
+    wait_until(lambda: deployment("status", "--check", status=None).returncode == 0, 60)
 
-    def ingest(name, seed):
-        deployment("ingest", f"phantom:{seed}", "--name", name, "--dims", "9,8,7", "--replace")
 
-    deployment.init(founders=2)
-    found()
-    for seed, name in enumerate(("replaced", "removed", "restored")):
-        ingest(name, seed)
-    deployment("backup", folder)
-    lost = sorted(folder.glob("re[mp]*/*.zarr"))
+def lose_two(deployment):
     deployment.kill(0, 1)
     for machine in (0, 1):
         shutil.rmtree(deployment.home(machine))
 
-    found()
+
+def test_a_cluster_that_is_founded_again_prunes_only_its_own_versions(deployment, folder):
+    def ingest(name, seed):
+        deployment("ingest", f"phantom:{seed}", "--name", name, "--dims", "9,8,7", "--replace")
+
+    deployment.init(founders=2)
+    found_two(deployment)
+    for seed, name in enumerate(("replaced", "removed", "restored")):
+        ingest(name, seed)
+    deployment("backup", folder)
+    lost = sorted(folder.glob("re[mp]*/*.zarr"))
+    lose_two(deployment)
+
+    found_two(deployment)
     for seed, name in enumerate(("replaced", "replaced", "removed"), 10):
         ingest(name, seed)
     deployment("rm", "removed")
@@ -448,9 +454,14 @@ def test_a_cluster_that_is_founded_again_prunes_only_its_own_versions(deployment
     assert copies(folder) == ["v1", "v1", "v2", "v3"]
 
 
-def test_a_backup_is_not_begun_beneath_a_missing_mount(old, folder, tmp_path):
+UNRESOLVED = pytest.mark.xfail(reason="links in fstab are not followed", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("point", ["backup", pytest.param("link", marks=UNRESOLVED)])
+def test_a_backup_is_not_begun_beneath_a_missing_mount(old, folder, tmp_path, point):
     folder.mkdir()
-    (tmp_path / "fstab").write_text(f"nas:/backup {folder} nfs nofail 0 0\n")
+    (tmp_path / "link").symlink_to(folder)
+    (tmp_path / "fstab").write_text(f"nas:/backup {tmp_path / point} nfs nofail 0 0\n")
     script = """mount --bind "$1" /etc/fstab || exit 77
         "$0" backup "$2"; [ $? = 2 ] && rmdir "$2" && mkdir "$2" || exit 1
         mount -t tmpfs none "$2" && "$0" backup "$2"
@@ -471,3 +482,82 @@ def test_a_backup_is_not_begun_beneath_a_missing_mount(old, folder, tmp_path):
         pytest.skip("this user cannot mount a file system")
     assert done.returncode == 0, done.stderr
     assert "is not mounted" in done.stderr
+
+
+def test_a_backup_to_no_folder_is_bad_input(old):
+    old("backup", "", status=2)
+
+
+def test_a_restore_leaves_out_no_scan_of_a_folder_that_cannot_tell_its_history(old, new, folder, tmp_path):
+    """As when an earlier release wrote the folder, and the cluster was then founded again."""
+    reader = token(old, tmp_path / "lost.json", "--prefix", "lost-")
+    store(old, "lost-1", 1)
+    old("backup", folder)
+    old("rename", "lost-1", "elsewhere")
+    store(old, "lost-1", 2)
+    old("backup", folder, *reader)
+    new("backup", tmp_path / "other")
+    shutil.copy(tmp_path / "other/cluster.json", folder)
+    record = next(folder.glob("*/scan.json"))
+    fields = {
+        key: value
+        for key, value in json.loads(record.read_text()).items()
+        if key not in ("origin_ms", "crc32")
+    }
+    checksum = zlib.crc32(json.dumps(fields, separators=(",", ":"), sort_keys=True).encode())
+    record.write_text(json.dumps(fields | {"crc32": checksum}))
+    for seed in 3, 4, 5:
+        store(new, "lost-1", seed)
+    new("restore", folder)
+    assert seeds(new) == {"lost-1": 5, "lost-1.v1": 1}
+
+
+def lose_a_tag(cluster, folder):
+    """The backup has a tag that was set after the disks from which the cluster comes back."""
+    store(cluster, "ct", 1)
+    snapshots = [cluster.snapshot(node) for node in range(2)]
+    cluster("set", "ct", "--tag", "consent=withdrawn")
+    cluster("backup", folder)
+    cluster.kill_all()
+    for node, snapshot in enumerate(snapshots):
+        cluster.roll_back(node, snapshot)
+    cluster.up()
+
+
+def test_a_backup_keeps_the_tags_that_the_cluster_has_lost(start_cluster, folder):
+    cluster = start_cluster(nodes=2, disks=1)
+    lose_a_tag(cluster, folder)
+    for reader in "ann", "bob":
+        cluster("set", "ct", "--tag", f"reader={reader}")
+    for command in "backup", "restore":
+        assert "restore DIR NAME --replace" in cluster(command, folder, status=2).stderr
+    cluster("restore", folder, "ct", "--replace")
+    assert cluster.json("info", "ct")["attributes"]["consent"] == "withdrawn"
+    for changes in 1, 1, 7, 8, 9:
+        for change in range(changes):
+            cluster("set", "ct", "--tag", f"count={changes}-{change}", "--tag", "consent=")
+        cluster("backup", folder)
+
+
+@pytest.mark.xfail(reason="a name remembers only eight edits", raises=AssertionError, strict=True)
+def test_a_backup_keeps_lost_tags_though_the_scan_was_edited_eight_times_since(start_cluster, folder):
+    cluster = start_cluster(nodes=2, disks=1)
+    lose_a_tag(cluster, folder)
+    for reader in range(8):
+        cluster("set", "ct", "--tag", f"reader={reader}")
+    cluster("backup", folder, status=None)
+    assert "withdrawn" in next(folder.glob("*/scan.json")).read_text()
+
+
+def test_a_restore_brings_back_revocations_after_a_second_founding(deployment, folder, tmp_path):
+    deployment.init(founders=2)
+    found_two(deployment)
+    ann, bob = (token(deployment, tmp_path / f"{name}.json") for name in ("ann", "bob"))
+    deployment("token", "revoke", "ann")
+    deployment("backup", folder, *bob)
+    lose_two(deployment)
+    found_two(deployment)
+    deployment("backup", folder, *bob)
+    deployment("restore", folder)
+    wait_until(lambda: all("revoked" in deployment("ls", *ann, status=None).stderr for _ in range(5)))
+    deployment("ls", *bob)

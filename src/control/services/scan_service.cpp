@@ -121,7 +121,8 @@ Result<Json> list(const Context& context, const wire::Principal& who, const Json
 // A caller with a prefix cannot list every name, so it is told which renamed versions have ended since.
 Result<catalog::NameHistory> history_of(const Context& context, const CommitRecord& commit,
                                         const wire::Principal& who) {
-  catalog::NameHistory history{commit.skips, 0, who.prefix.empty(), commit.ended_as, commit.origin_ms};
+  catalog::NameHistory history{commit.skips,     0,           who.prefix.empty(), commit.ended_as,
+                               commit.origin_ms, commit.edits};
   std::set<VersionId> departed;
   for (const Numbered& gone : commit.departed) departed.insert(gone.id);
   const auto ended = history.sees_all ? std::set<VersionId>() : MT_TRY(ended_elsewhere(context, departed));

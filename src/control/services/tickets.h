@@ -6,7 +6,7 @@
 
 namespace microtome::control {
 
-inline constexpr std::size_t kMostEdits = 8;  // In CommitRecord::edits.
+using catalog::kMostEdits;
 
 catalog::EditTicket ticket_for(const Context& context, const CommitRecord& commit);
 
