@@ -20,4 +20,16 @@ Leaving each step behind inside the library was rejected. The command would then
 
 **Test.** `test_ctrl_c_ends_a_call_that_hangs_on_its_file`, which fails with 0.7.1.
 
-**Cost.** An ingest of an array still waits for a read of that array which hangs. A file that was whole can take its name after the call has raised. A gateway's export starts a thread for each MiB.
+**Cost.** A file that was whole can take its name after the call has raised. A gateway's export starts a thread for each MiB.
+
+## An array whose read hangs
+
+**Found by** a model, while it fixed the steps above. A lazy array on a hung file system held an interrupted ingest for as long as it hung.
+
+**Cause.** The array's source lived on the caller's stack, so the binding had to wait for the ingest's end.
+
+**Fix.** The ingest now shares that source, takes the GIL to drop it, and is left behind after 8 s like that of a path.
+
+**Test.** The `array` call of the same test, which was seen to fail without the fix.
+
+**Cost.** The array's read may still be running when the call has raised. Its result is dropped.

@@ -153,31 +153,37 @@ Stored settle(Outcome<ScanInfo> outcome) {
   return {*std::move(result), hold_back(exception)};
 }
 
-Stored ingest_array(Client& client, const std::string& name, const std::string& volume, bool any_box,
-                    bool reread, bool computed, const std::string& fingerprint, const py::function& read,
-                    IngestOptions how, std::size_t memory_bytes, const py::object& progress) {
-  CallbackSource source(unwrap(decode<Volume>(unwrap(parse_json(volume)))),
-                        any_box ? Access::any_box : Access::planes_in_order, fingerprint, read);
-  return settle(transfer(memory_bytes, progress, [&](const TransferOptions& options) {
-    static_cast<TransferOptions&>(how) = options;
-    if (reread) source.reread_until(options.stop, computed);
-    return client.ingest(name, source, how);
-  }));
-}
-
-// Any call to a file system can hang, so an ingest or export of a path may be left to end by itself once it
-// is interrupted. It keeps its client by this, since a client's end needs the GIL.
-std::shared_ptr<Client> for_any_thread(const std::shared_ptr<Client>& client) {
-  return {client.get(), [kept = client](Client*) mutable {
+// Any call to a file system or an array can hang, so an ingest or export may be left to end by itself once it
+// is interrupted. It keeps by this what needs the GIL for its end.
+template <class T>
+std::shared_ptr<T> for_any_thread(const std::shared_ptr<T>& object) {
+  return {object.get(), [kept = object](T*) mutable {
             const WithGil locked;
             kept.reset();
           }};
 }
 
+constexpr Duration kIngestGrace = 8s;  // To learn the outcome of a commit.
+
+Stored ingest_array(const std::shared_ptr<Client>& owner, const std::string& name, const std::string& volume,
+                    bool any_box, bool reread, bool computed, const std::string& fingerprint,
+                    const py::function& read, const IngestOptions& wanted, std::size_t memory_bytes,
+                    const py::object& progress) {
+  const auto source = for_any_thread(std::make_shared<CallbackSource>(
+      unwrap(decode<Volume>(unwrap(parse_json(volume)))), any_box ? Access::any_box : Access::planes_in_order,
+      fingerprint, read));
+  const auto work = [=, client = for_any_thread(owner)](const TransferOptions& options) {
+    IngestOptions how = wanted;
+    static_cast<TransferOptions&>(how) = options;
+    if (reread) source->reread_until(options.stop, computed);
+    return client->ingest(name, *source, how);
+  };
+  return settle(transfer(memory_bytes, progress, work, kIngestGrace));
+}
+
 Stored ingest_path(const std::shared_ptr<Client>& owner, const std::string& name, const std::string& path,
                    OpenOptions open, const IngestOptions& wanted, std::size_t memory_bytes,
                    const py::object& progress) {
-  constexpr Duration kGrace = 8s;  // To learn the outcome of a commit.
   open.memory_bytes = memory_bytes / 4;
   const auto work = [=, client = for_any_thread(owner)](const TransferOptions& options) -> Result<ScanInfo> {
     IngestOptions how = wanted;
@@ -186,7 +192,7 @@ Stored ingest_path(const std::shared_ptr<Client>& owner, const std::string& name
     client::note_what_file_states(source->volume(), how);
     return client->ingest(name, *source, how);
   };
-  return settle(transfer(memory_bytes, progress, work, kGrace));
+  return settle(transfer(memory_bytes, progress, work, kIngestGrace));
 }
 
 ScanInfo export_path(const std::shared_ptr<Client>& owner, const std::string& name, const std::string& path,

@@ -32,11 +32,18 @@ static void hang(const char* call, const char* path) {
 HANGING(open, "create") HANGING(open64, "create") HANGING(rename, "finish")
 """
 CHILD = """
-import sys, microtome
+import os, sys, microtome, numpy
 where, token, call = sys.argv[1:]
 client = microtome.connect(where, **({"token": token} if token else {}))
+class Lazy:
+    shape, dtype = (2, 2, 2), "u1"
+    def __getitem__(self, box):
+        os.close(os.open("../source.nii", os.O_RDONLY))
+        return numpy.ones(self.shape, self.dtype)[box]
 try:
-    if call == "ingest":
+    if call == "array":
+        client.ingest("copy", Lazy())
+    elif call == "ingest":
         client.ingest("copy", "../source.nii")
     elif call == "export":
         client.export("ct", "out/ct.nii")
@@ -70,12 +77,12 @@ def test_ctrl_c_ends_a_call_that_hangs_on_its_file(cluster, tmp_path):
     env = os.environ | {"LD_PRELOAD": str(tmp_path / "fault.so"), "PYTHONPATH": str(PACKAGE)}
     gateway = Gateway.of(cluster)
     calls = [(cluster.dir, "", "export"), (gateway.url, gateway.token, "export"), (cluster.dir, "", "slice")]
-    calls.append((cluster.dir, "", "ingest"))
+    calls += [(cluster.dir, "", "ingest"), (cluster.dir, "", "array")]
     cluster("export", "ct", "-o", tmp_path / "source.nii")
     children = {}
     try:
         for number, call in enumerate(calls):
-            for step in ["create"] if "ingest" in call else ["create", "finish"]:
+            for step in ["create"] if call[2] in ("ingest", "array") else ["create", "finish"]:
                 folder = tmp_path / f"{step}-{number}"
                 (folder / "out").mkdir(parents=True)
                 (folder / step).touch()
