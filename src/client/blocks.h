@@ -36,6 +36,7 @@ class Blocks {
 
   [[nodiscard]] std::size_t size() const { return std::size_t{counts_[0]} * counts_[1] * counts_[2]; }
   [[nodiscard]] Box operator[](std::size_t number) const;
+  [[nodiscard]] const Box& whole() const { return whole_; }
   [[nodiscard]] const Dims& step() const { return step_; }
 
  private:

@@ -57,7 +57,7 @@ Result<> ReadWatch::look_for_lacks(const ops::Version& used) {
   }
   if (will_end_soon()) return {};
   if (const auto extents = next_to_survey(used); !extents.empty())
-    survey_.emplace(host_, used, deadline_, extents);
+    survey_.emplace(host_, used, deadline_, extents, std::bind_front(&ReadWatch::sources_of, this));
   return {};
 }
 
@@ -80,13 +80,37 @@ std::vector<ExtentId> ReadWatch::next_to_survey(const ops::Version& used) {
   const std::size_t enough = std::clamp(used->nodes.size(), 16UZ, 64UZ) * ops::AskLacks::kMostExtents / 2;
   std::vector<ExtentId> extents;
   for (Pass& pass : passes_) {
-    for (; !pass.rebuilds && pass.surveyed < pass.blocks.size() && extents.size() < enough; ++pass.surveyed) {
+    for (; pass.surveyed < pass.blocks.size() && extents.size() < enough; ++pass.surveyed) {
       if (!pass.fetched[pass.surveyed])
         std::ranges::copy(extents_of(pass.level, pass.blocks[pass.surveyed]), std::back_inserter(extents));
     }
   }
   std::ranges::sort(extents);
   return extents;
+}
+
+// Only the part of the extent that the read wants is made again, so only that part's sources count.
+std::vector<ExtentId> ReadWatch::sources_of(ExtentId extent) const {
+  for (const Pass& pass : passes_) {
+    if (!pass.rebuilds) continue;
+    Box wanted = pass.blocks.whole();
+    for (std::uint32_t level = pass.level; level > 0; wanted = source_of(level--, wanted)) {
+      const geometry::Grid grid = geometry::grid_of(shape_, level);
+      if (!grid.holds(extent)) continue;
+      const Dims cell = grid.cell(extent);
+      Box part;
+      for (std::size_t axis = 0; axis < 3; ++axis) {
+        const std::uint32_t start = cell[axis] * geometry::kExtentStep;
+        const bool last = cell[axis] + 1 == grid.counts[axis];
+        const std::uint32_t end =
+            std::min(end_of(wanted, axis), last ? UINT32_MAX : start + geometry::kExtentStep);
+        part.start[axis] = std::max(start, wanted.start[axis]);
+        part.size[axis] = end - std::min(end, part.start[axis]);
+      }
+      if (part.voxels() > 0) return extents_of(level - 1, source_of(level, part));
+    }
+  }
+  return {};
 }
 
 ops::Version ReadWatch::version() {

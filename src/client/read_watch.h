@@ -64,6 +64,7 @@ class ReadWatch {
  private:
   Result<> look_for_lacks(const ops::Version& used);
   std::vector<ExtentId> next_to_survey(const ops::Version& used);
+  [[nodiscard]] std::vector<ExtentId> sources_of(ExtentId extent) const;
   [[nodiscard]] bool will_end_soon() const;
   Result<> follow(const ops::Version& used, const Error& unavailable, bool outage);
   bool move_on(const ops::Version& used, const ops::Version& now);

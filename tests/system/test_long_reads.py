@@ -5,6 +5,7 @@ import os
 import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import numpy_model
@@ -67,6 +68,39 @@ def test_an_extent_that_its_holders_lack_is_reported_in_time(start_cluster, tmp_
         for name, read in READS.items()
     }
     assert max(waits.values()) < 2, waits
+
+
+@pytest.mark.timed
+def test_a_reduced_extent_that_cannot_be_made_again_is_reported_in_time(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=NODES, disks=1, cache_mb=1, gateway=True)
+    clients = clients_of(cluster)
+    clients["direct"].ingest("scan", np.broadcast_to(np.uint8(1), SHAPE))
+    for extent in LAST_EXTENT, LAST_EXTENT + 32 * 8 * 4:  # The last of levels 0 and 1.
+        spoil(cluster, extent)
+    x, y, z = SHAPE[2] // 2, SHAPE[1], SHAPE[0] // 2  # Level 1 keeps y, as a short stack.
+    out = tmp_path / "out.raw"
+
+    def throttle(latency_ms):
+        for node in range(NODES):
+            call(cluster, node, "cache.drop", {})
+            call(cluster, node, "disk.throttle", {"disk": 0, "latency_ms": latency_ms, "serial": True})
+
+    throttle(0)
+    with pytest.raises(mt.UnavailableError):  # So the holders know.
+        clients["direct"].export("scan", out, level=1, start=(x - 1, y - 1, z - 1), size=(1, 1, 1))
+    throttle(40)
+    for way, client in clients.items():
+        assert seconds_to_fail(partial(client.export, "scan", out, level=1, memory_mb=32)) < 2, way
+
+    def spare_the_source(way):
+        """It needs the lost extent of level 1, but not that of level 0."""
+        clients[way].export(
+            "scan", tmp_path / f"{way}.raw", level=1, start=(x - 31, y - 31, z - 62), size=(15, 31, 62)
+        )
+        return (tmp_path / f"{way}.raw").read_bytes()
+
+    with ThreadPoolExecutor() as pool:
+        assert list(pool.map(spare_the_source, clients)) == [b"\1" * 15 * 31 * 62] * 2
 
 
 @pytest.mark.timed
