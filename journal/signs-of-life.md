@@ -32,7 +32,7 @@ In `test_gateway_failover.py`: the `post` and `statistics` cases of `test_a_requ
 
 ## Cost, and what is left
 
-- Plain HTTP's statistics, POSTs and first bytes of a download come 2.1 s later if they take over 2.1 s. nginx's repeat is patient, so a gateway that freezes during that one holds it for 60 s.
+- Plain HTTP's statistics, POSTs and first bytes of a download come 2.1 s later if they take over 2.1 s. nginx's repeat is patient, so a gateway that freezes during that one holds it for 60 s. `test_a_plain_request_whose_gateway_freezes_during_the_repeat_goes_on_through_another` shows that, and is expected to fail. A limit on the repeat would fail all slow work that asks for no pulses.
 - A plain HTTP download now ends short if its gateway pauses for over 2.1 s. Its reader must go on by itself, since nginx cannot repeat what it has begun to pass on.
 - Going on costs the time in which a gateway reads the skipped part, so for a large file it is more than 3 s.
 - A gateway of an earlier release sends no bytes while it waits, so the new block cuts its downloads off at a stall. Take the block after the gateways are upgraded.

@@ -21,6 +21,7 @@ struct Request {
   std::string site;      // The gateway's URL, as the caller reached it.
   std::string accept;
   std::string accept_encoding;
+  bool resumes = false;  // Its `Range` says that the caller has the start of an earlier answer.
   Time arrived_at = Clock::now();
   std::stop_token stop;  // Its caller has left.
   Duration waited{};     // By the caller, before it sent the request.

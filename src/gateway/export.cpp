@@ -22,6 +22,8 @@ using geometry::kExtentStep;
 
 constexpr std::size_t kBandVoxels = 1 << 22;
 constexpr std::size_t kLeastSlabBytes = kMiB;
+// A connection holds back so many bytes to show a proxy that it lives, so an answer begins with them at hand.
+constexpr std::uint64_t kLeastFirstBytes = 256;
 // Beyond two slabs, a download reads ahead until it holds this many bands.
 constexpr std::size_t kBandsAhead = 8;
 constexpr Duration kPatience = 30s;  // For a busy gateway or cluster, once the file has begun.
@@ -123,19 +125,27 @@ class Download {
     co_return ready;
   }
 
-  // Reads so many bytes and drops them, since the checksum needs every voxel. Returns the rest of the piece
-  // in which they end, which is valid as for `next`.
-  Async<Result<Reply>> skip(std::uint64_t bytes) {
-    Reply piece{.body = header()};
-    while (bytes > piece.body.size()) {
-      bytes -= piece.body.size();
-      piece = MT_CO_TRY(co_await next());
+  // Reads `skip` bytes and drops them, since the checksum needs every voxel. Then it waits until `least` more
+  // are at hand. It returns the first of those, and `next` gives the rest with no wait.
+  Async<Result<Reply>> begin(std::uint64_t skip, std::size_t least) {
+    const auto first = std::make_shared<std::vector<std::byte>>();
+    for (ByteView piece = header();;) {
+      const std::size_t dropped = std::min<std::uint64_t>(skip, piece.size());
+      skip -= dropped;
+      piece = piece.subspan(dropped);
+      if (first->size() + piece.size() >= least) {
+        at_hand_ = piece;
+        co_return Reply{.body = *first, .storage = first};
+      }
+      first->insert(first->end(), piece.begin(), piece.end());
+      piece = MT_CO_TRY(co_await next()).body;
     }
-    co_return Reply{.body = piece.body.subspan(bytes)};
   }
 
   // One plane of one band. It is valid until the next call.
   Async<Result<Reply>> next() {
+    if (!at_hand_.empty())
+      co_return Reply{.lease = slabs_.front().lease, .body = std::exchange(at_hand_, {})};
     MT_CO_TRY(co_await prepare());
     const Slab& slab = slabs_.front();
     const std::size_t piece = pieces_sent_++;
@@ -267,6 +277,7 @@ class Download {
   std::deque<Slab> slabs_;
   std::uint64_t rows_started_ = 0;
   std::size_t pieces_sent_ = 0;  // Of the first slab.
+  ByteView at_hand_;             // What `begin` has left of a piece.
 };
 
 }  // namespace
@@ -279,10 +290,20 @@ Async<Result<Reply>> export_scan(Call call) {
   const auto start = params.numbers<std::uint32_t, 3>("start");
   const auto size = params.numbers<std::uint32_t, 3>("size");
   const auto skip = params.number<std::uint64_t>("skip").value_or(0);
-  if (skip > 0 && !params.has("version")) params.reject("skip needs a version, or the file could mix two");
+  const bool versioned = params.has("version");
+  if (skip > 0 && !versioned) params.reject("skip needs a version, or the file could mix two");
   if (!format) params.reject("an export needs a format: nii, nrrd or raw");
   if (start && !size) params.reject("start needs a size");
   const ScanInfo scan = MT_CO_TRY(co_await call.open_expected());
+  // `Range` is not heeded, but wget then drops the answer's start itself, and appends the rest to what it
+  // has.
+  if (call.request.resumes && !versioned && scan.version > 1) {
+    co_return fail(
+        Code::invalid,
+        "a download without a version cannot go on, or the file could mix two; start it again with "
+        "version={}",
+        scan.version);
+  }
 
   Box box{start.value_or(Dims{}), size.value_or(Dims{})};
   const Volume volume = MT_CO_TRY(formats::part_of(scan, level, size ? std::optional(box) : std::nullopt));
@@ -294,15 +315,17 @@ Async<Result<Reply>> export_scan(Call call) {
   const std::uint64_t file_bytes = download->header().size() + download->voxel_bytes_in_all();
   if (skip >= file_bytes)
     co_return fail(Code::invalid, "skip must be less than the file's {} bytes", file_bytes);
-  const ByteView first = MT_CO_TRY(co_await download->skip(skip)).body;
+  const Reply first =
+      MT_CO_TRY(co_await download->begin(skip, std::min(kLeastFirstBytes, file_bytes - skip)));
   co_return Reply{
       .content_type = "application/octet-stream",
       .headers = {{"Content-Disposition",
                    fmt::format("attachment; filename=scan.{}", kExtensions.at(std::to_underlying(chosen)))},
                   {"Microtome-Version", std::to_string(scan.version)},
                   {"Microtome-Size", fmt::format("{}", fmt::join(box.size, ","))}},
-      .body = first,
-      .more_bytes = file_bytes - skip - first.size(),
+      .body = first.body,
+      .storage = first.storage,
+      .more_bytes = file_bytes - skip - first.body.size(),
       .more = [download] { return download->next(); }};
 }
 

@@ -139,6 +139,8 @@ awaitable<Reply> answer_parsed(const HttpRequest* message, Result<Request> reque
   request->site = (secure ? "https://" : "http://") + std::string((*message)[http::field::host]);
   request->accept = (*message)[http::field::accept];
   request->accept_encoding = (*message)[http::field::accept_encoding];
+  const std::string_view range = (*message)[http::field::range];
+  request->resumes = !range.empty() && !boost::istarts_with(range, "bytes=0-");
   if (request->path == std::vector<std::string>{"metrics"})
     co_return co_await answer_metrics(*std::move(request), *guest, *commons);
   if (auto reply = answer_locally(*request)) co_return *std::move(reply);

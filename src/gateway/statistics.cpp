@@ -10,6 +10,17 @@ namespace {
 constexpr std::size_t kThreads = 4;
 constexpr std::size_t kTableBytes = 256 * kMiB;
 
+// A proxy's repeat comes before the try that it gave up has ended, so a request waits a moment for its turn.
+Async<Turns::Turn> await_turn(Turns& turns, std::string account) {
+  constexpr Duration kPatience = 1s;
+  constexpr Duration kLookInterval = 50ms;
+  for (const Time until = Clock::now() + kPatience;;) {
+    if (Turns::Turn turn = turns.take(account); turn || Clock::now() >= until) co_return turn;
+    boost::asio::steady_timer timer(co_await own_executor(), kLookInterval);
+    co_await timer.async_wait(boost::asio::use_awaitable);
+  }
+}
+
 Result<Reply> measure_for(User& user, const std::string& name, const StatisticsOptions& options,
                           const std::shared_ptr<Budget::Lease>& lease) {
   const client::StatisticsHost host{
@@ -43,7 +54,7 @@ Async<Result<Reply>> measure_scan(Call call) {
   MT_CO_TRY(params.finish());
 
   const std::shared_ptr<User> user = call.readers->user();
-  const Turns::Turn turn = call.commons.measurements.take(user->account());
+  const Turns::Turn turn = co_await await_turn(call.commons.measurements, user->account());
   if (!turn) co_return fail(Code::overloaded, "the gateway is taking too many statistics at once");
   const auto lease =
       std::make_shared<Budget::Lease>(call.commons.budget, Party{user->account(), call.connection});

@@ -212,10 +212,16 @@ def test_statistics_whose_gateway_freezes_go_on_through_another(site):
         assert outcome.result(3)["voxels"] == 20**3
 
 
-def is_serving(gateway):
-    """Whether nginx has a connection to it."""
-    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
-    return any(row[2].endswith(f":{gateway.address[1]:04X}") and row[3] == "01" for row in rows)
+def serving(gateways):
+    """The only one to which nginx has a connection. A client's probe may hold another for a moment."""
+
+    def only():
+        rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+        peers = {row[2] for row in rows if row[3] == "01"}
+        busy = [each for each in gateways if f"0100007F:{each.address[1]:04X}" in peers]
+        return len(busy) == 1 and busy[0]
+
+    return wait_until(only, timeout=0.7, what="one busy gateway")
 
 
 @pytest.mark.timed
@@ -225,10 +231,31 @@ def test_long_statistics_outlast_their_gateway(site, fault):
         slow_down(site, 3500)
         outcome = pool.submit(client.stats, "ct")
         time.sleep(2.5)  # Past the time at which nginx or Python would have repeated a silent request.
-        assert list(map(is_serving, gateways)) == [True, False]
-        os.kill(gateways[0].pid, fault)
+        os.kill(serving(gateways).pid, fault)
         slow_down(site, 0)
         assert outcome.result(3)["voxels"] == 20**3
+
+
+@pytest.mark.timed
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="nginx waits patiently for its repeat")
+def test_a_plain_request_whose_gateway_freezes_during_the_repeat_goes_on_through_another(site):
+    with ThreadPoolExecutor() as pool, two_gateways(site) as (gateways, proxy, _, _):
+        slow_down(site, 4000)
+        outcome = pool.submit(proxy.get, "/v1/scans/ct/stats")
+        time.sleep(2.8)
+        freeze(serving(gateways).pid)
+        assert outcome.result(3).status == 200
+
+
+@pytest.mark.timed
+def test_a_repeat_is_not_refused_for_the_try_that_it_replaces(site):
+    """A gateway takes four statistics of one token at once."""
+    with ThreadPoolExecutor(4) as pool, contextlib.ExitStack() as stack:
+        gateway = stack.enter_context(balanced_gateway(site, nginx_folder(site)))
+        proxy = stack.enter_context(behind_nginx(site, [gateway, gateway]))
+        slow_down(site, 3000)
+        for answer in pool.map(proxy.get, ["/v1/scans/ct/stats"] * 4):
+            assert answer.status == 200, answer.body
 
 
 def test_an_error_that_follows_signs_of_life_keeps_its_kind(site):
@@ -252,8 +279,7 @@ def test_a_download_outlasts_its_gateway(site, tmp_path, fault):
 
         def note(*_):
             if not times:
-                (serving,) = filter(is_serving, gateways)
-                os.kill(serving.pid, fault)
+                os.kill(serving(gateways).pid, fault)
             times.append(time.monotonic())
 
         client.export("large", tmp_path / "out.nii", progress=note)
@@ -283,6 +309,22 @@ def test_a_download_outlasts_a_pause_of_its_reader_and_of_the_disks(site):
         assert body.result(30) == Gateway.of(site).get("/v1/scans/large/export?format=raw").body
 
 
+def test_a_download_that_goes_on_at_the_edge_of_a_slab_outlasts_slow_disks(site):
+    """It skips the eight slabs that a gateway reads at once, so it has no byte at hand while the disks are slow."""
+    voxels = np.arange(290 * 16, dtype="u2").reshape(290, 4, 4)
+    mt.connect(site.dir).ingest("tall", voxels)
+    with ThreadPoolExecutor() as pool, two_gateways(site) as (_, proxy, _, _):
+        slow_down(site, 800)
+        answer = pool.submit(
+            proxy.get, f"/v1/scans/tall/export?format=raw&version=1&skip={voxels[:248].nbytes}"
+        )
+        time.sleep(0.4)
+        slow_down(site, 3000)
+        time.sleep(2.8)
+        slow_down(site, 0)
+        assert body_of(answer.result(30)) == voxels[248:].tobytes()
+
+
 def test_a_download_can_begin_at_any_byte_of_one_version(site):
     gateway, path = Gateway.of(site), "/v1/scans/ct/export?format=nii"
     whole = gateway.get(path).body
@@ -292,6 +334,18 @@ def test_a_download_can_begin_at_any_byte_of_one_version(site):
         )
     assert gateway.get(f"{path}&version=1&skip={len(whole)}").status == 400
     assert gateway.get(f"{path}&skip=1").status == 400
+
+
+def test_a_download_cannot_go_on_by_range_into_another_version(site):
+    """After a break wget asks for a range, and cuts it out of a whole answer itself."""
+    gateway, path = Gateway.of(site), "/v1/scans/ct/export?format=raw"
+    assert gateway.get(path, Range="bytes=100-").body == body_of(gateway.get(path))
+    site("ingest", "phantom:2", "--name", "ct", "--dims", "20,20,20", "--replace")
+    whole = body_of(gateway.get(f"{path}&version=2"))
+    assert gateway.get(path, Range="bytes=100-").status == 400
+    assert gateway.get(f"{path}&version=1", Range="bytes=100-").status == 409
+    assert gateway.get(f"{path}&version=2", Range="bytes=100-").body == whole
+    assert gateway.get(path, Range="bytes=0-").body == whole
 
 
 def test_a_gateway_that_has_never_reached_a_node_is_passed_over(site):
