@@ -12,3 +12,5 @@ This fix at first [reached too far](a-tag-reached-another-scans-former-name.md).
 **Cost.** A tag reads each former name twice. Earlier releases keep no such note, so a rename that they made is not followed.
 
 Taking the deleted versions along would stop `undelete` of the old name, which is how a mistaken replacement is split into two scans. The log of renames has the names too, but it is lost with the catalog and holds only the last few thousand.
+
+The model in `tests/promises/edits.py` still had the old rule, so the next whole run of the checks failed on a tag that had rightly reached a former name. It now has this rule, and the one for a corrected scan's number.

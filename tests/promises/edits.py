@@ -31,6 +31,8 @@ from conftest import Cluster, wait_until  # noqa: E402
 
 NODES = 5
 MOST_DELETED = 30
+MOST_FORMER = 32
+NINE_DIGITS, UNNUMBERED = 10**8, 0  # A description whose number a rename could not keep.
 OUTAGE = (mt.UnavailableError, mt.OverloadedError)
 
 
@@ -46,11 +48,31 @@ class Name(NamedTuple):
     last: int = 0
     scan: Scan | None = None
     deleted: tuple = ()  # Pairs of a scan and the time at which its deletion was asked for.
+    vacant_after: int = 0  # Its last number before a scan came that replaced none.
+    former: tuple = ()  # That scan's former names, each with the numbers that it had there.
 
     def then(self, scan, asked):
         deleted = self.deleted + (((self.scan, asked),) if self.scan else ())
         last = max(self.last + 1, scan.version) if scan else self.last
-        return Name(last, scan and scan._replace(version=last), deleted[-MOST_DELETED:])
+        return self._replace(
+            last=last, scan=scan and scan._replace(version=last), deleted=deleted[-MOST_DELETED:]
+        )
+
+    def admit(self, former=()):
+        return self if self.scan else self._replace(vacant_after=self.last, former=former)
+
+    def tagged(self, seeds, before, after):
+        """No scan has a pseudonym, so a tag reaches the deleted versions that had the same value."""
+        kept = (
+            (old._replace(arm=after) if old.seed in seeds and old.arm == before else old, when)
+            for old, when in self.deleted
+        )
+        return self._replace(deleted=tuple(kept))
+
+    def seeds_left_at(self, numbers):
+        newest = {old.seed: old.version for old, _ in self.deleted}
+        current = self.scan and self.scan.seed
+        return {seed for seed, version in newest.items() if version in numbers and seed != current}
 
 
 def voxels(seed):
@@ -59,7 +81,23 @@ def voxels(seed):
 
 def scan_of(info):
     tags = info.attributes
-    return Scan(info.version, int(tags["seed"]), (info.spacing or [1])[0], tags["arm"], info.protected)
+    version = info.version if info.version < NINE_DIGITS else UNNUMBERED
+    return Scan(version, int(tags["seed"]), (info.spacing or [1])[0], tags["arm"], info.protected)
+
+
+def renamed(name, k, to, asked):
+    """What becomes of the name at `k`, and of the vacant one to which its scan goes."""
+    scan, last = name.scan, to.last
+    stay = tuple(old for old in name.deleted if old[0].seed != scan.seed)
+    left = ((k, range(name.vacant_after + 1, name.last + 1)),) if stay else ()
+    to = to.admit((name.former + left)[-MOST_FORMER:])
+    for old, when in name.deleted:
+        if old.seed == scan.seed and old.version <= last < scan.version:
+            unnumbered = (old._replace(version=UNNUMBERED), when)
+            to = to._replace(deleted=(*to.deleted, unnumbered)[-MOST_DELETED:])
+        elif old.seed == scan.seed:
+            to = to.then(old, when).then(None, when)
+    return name._replace(scan=None, deleted=stay), to.then(scan, asked)
 
 
 def apply(state, request):
@@ -78,28 +116,25 @@ def apply(state, request):
     ):
         return state, mt.ConflictError
     if verb == "ingest":
-        names[k] = name.then(Scan(0, value), asked)
+        names[k] = name.admit().then(Scan(0, value), asked)
     elif verb == "remove":
         names[k] = name.then(None, asked)
     elif verb == "purge":
-        names[k] = Name(name.last)
+        names[k] = Name(name.last, vacant_after=name.vacant_after)
     elif verb == "undelete":
         rest = tuple(old for old in name.deleted if old != found[-1])
         names[k] = name._replace(deleted=rest).then(found[-1][0], asked)
     elif verb == "correct":
         names[k] = name.then(scan._replace(spacing=value), asked)
     elif verb == "rename":
-        names[k] = Name(name.last, None, tuple(old for old in name.deleted if old[0].seed != scan.seed))
+        names[k], names[value] = renamed(name, k, state[value], asked)
         k = value
-        for old, when in name.deleted:  # A known issue: their numbers can make the scan lose its own.
-            if old.seed == scan.seed:
-                names[k] = names[k].then(old, when).then(None, when)
-        names[k] = names[k].then(scan, asked)
-    elif (
-        verb == "tag"
-    ):  # No scan has a pseudonym, so it reaches the deleted versions that had the same value.
-        kept = ((old._replace(arm=value) if old.arm == scan.arm else old, when) for old, when in name.deleted)
-        names[k] = name._replace(scan=scan._replace(arm=value), deleted=tuple(kept))
+    elif verb == "tag":
+        names[k] = name.tagged({old.seed for old, _ in name.deleted}, scan.arm, value)
+        names[k] = names[k]._replace(scan=scan._replace(arm=value))
+        for former, numbers in name.former:
+            if former != k:
+                names[former] = names[former].tagged(names[former].seeds_left_at(numbers), scan.arm, value)
     else:
         names[k] = name._replace(scan=scan._replace(protected=value))
     return tuple(names), names[k].scan
@@ -163,7 +198,7 @@ class Writer:
         state = next(iter(self.worlds))[0]
         if not state[k].scan and rng.random() < 0.7:
             verb = rng.choice(["ingest", "undelete"])
-        kept = [old.version for old, _ in state[k].deleted]
+        kept = [old.version for old, _ in state[k].deleted if old.version != UNNUMBERED]
         value = {
             "undelete": rng.choice([None, *kept]),
             "rename": (k + rng.choice([1, 2])) % 3,
