@@ -4,8 +4,10 @@
 
 **Cause.** Any scan whose slices a folder had was taken for that folder's earlier state, if its own folder was not in this import.
 
-**Fix.** It needs the evidence that equal bytes need. The folder is the scan's own, or the scan's has left the imported folder, or the folder has the same name and would have given the scan its name. For that the scan keeps 12 bits of a hash of the folder's name.
+**Fix.** It needs the evidence that equal bytes need. The folder is the scan's own, or the scan's has left the imported folder.
+
+A first fix also accepted a folder of the same name in the same project, so that an archive could go to another disk and grow at once. A second model as tester then replaced the scan of `s1/png` by importing `s2/png`, which 0.7.1 stored beside it. The importer sees the same in both cases, so that rule was taken out. Accepting only growth at the end was weighed and dropped, since an excerpt is often the first slices.
 
 **Test.** `test_a_whole_folder_does_not_replace_an_excerpt_from_elsewhere`, seen to fail before.
 
-**Cost.** A folder that is copied to another disk, renamed and extended between two imports is a second scan. An excerpt in a folder of the same name, in the same project, still looks like an earlier state.
+**Cost.** A folder that grows before its archive is first imported from another disk is a second scan, as in 0.7.1. `test_an_archive_that_goes_to_another_disk_and_grows_at_once_keeps_its_scans` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Fix.** It is now the path through the zip file.
 
-**Test.** `test_pictures_in_a_zip_file_grow_and_do_not_shrink`, which fails on 0.7.1.
+That first refused the next `download.zip` if it had fewer pictures than the last, and advised `ingest --replace`, as a model found as tester. A zip file with neither of the scan's two remembered slices is now another scan, as in 0.7.1.
+
+**Test.** `test_pictures_in_a_zip_file_grow_and_do_not_shrink`, which fails on 0.7.1, and `test_the_next_zip_file_at_a_path_is_stored_though_it_has_fewer_pictures`, which failed after the first fix.
 
 **Cost.** None. A scan of an earlier release is compared once an import has seen its zip file unchanged.

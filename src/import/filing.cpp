@@ -289,6 +289,16 @@ Result<> Filing::check_sole_heir() {
                          dump(heir.name), dump(*removed));
 }
 
+// Each download may take the path of the last. One with neither of a scan's remembered slices is no part of
+// it.
+bool Filing::is_another_zip(const ScanInfo& scan) const {
+  const Provenance was = Provenance::of(scan);
+  return !candidate_.is_dicom() && item_.zip_stamp != 0 &&
+         std::ranges::none_of(ids_.signs, [&](const std::string& sign) {
+           return sign == was.sign || sign == was.second_sign;
+         });
+}
+
 Result<> Filing::check_no_conflict(const Kin& kin) const {
   const std::string name = dump(kin.scan.name);
   const std::string& path = item_.path;
@@ -327,6 +337,7 @@ Result<> Filing::check_no_conflict(const Kin& kin) const {
       if (settings_.deletes_files) return {};  // Nobody could add the slices that it has deleted.
       [[fallthrough]];
     case Relation::lacking:
+      if (is_another_zip(kin.scan)) return {};
       return formats::refuse(
           path,
           "lacks slices that {} version {} has, so it does not replace it; add them, or use "

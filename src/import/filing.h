@@ -61,12 +61,12 @@ class Filing {
   [[nodiscard]] bool may_continue(const ScanInfo& scan) const;
   Result<> add_shorter_copy();
   Result<> complete_record(const ScanInfo& scan);
-  // These are for the volume as it is, or else as it was when it gave the `earlier` scan.
+  // These two are for the volume as it is, or else as it was when it gave the `earlier` scan.
   [[nodiscard]] std::string name_below(const Path& root, const ScanInfo* earlier) const;
   [[nodiscard]] std::string plain_name(const ScanInfo* earlier = nullptr) const {
     return name_below(settings_.root, earlier);
   }
-  [[nodiscard]] std::set<std::string> names_below_any_root(const ScanInfo* earlier = nullptr) const;
+  [[nodiscard]] std::set<std::string> names_below_any_root() const;
   Result<Patient> patient_of(const ScanInfo& scan);
   Result<Relation> relation_to(const ScanInfo& scan);
   Result<> read();
@@ -89,6 +89,7 @@ class Filing {
   [[nodiscard]] Attributes end_images() const;
   Result<std::optional<std::string>> former_name(const std::string& id);
   Result<std::optional<std::string>> former_name();
+  [[nodiscard]] bool is_another_zip(const ScanInfo& scan) const;
   [[nodiscard]] bool replaces(const Kin& kin) const;
   [[nodiscard]] Result<> check_no_conflict(const Kin& kin) const;
   Result<Outcome> store_anew(const TransferOptions& transfer, const std::optional<Former>& twin);

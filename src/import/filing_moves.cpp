@@ -101,14 +101,7 @@ bool Filing::has_moved(const Provenance& was) const {
 // Whether a folder with the scan's slices and more is that scan's. Otherwise the scan may be of an excerpt.
 bool Filing::may_continue(const ScanInfo& scan) const {
   const Provenance was = Provenance::of(scan);
-  const Provenance& now = candidate_.provenance;
-  if (was.has_seen(now)) return true;
-  const auto was_its_name = [&](const std::string& name) {
-    return name == scan.name || mark_of(name) == was.named;
-  };
-  const bool is_copy =
-      was.file_name == now.file_name && std::ranges::any_of(names_below_any_root(&scan), was_its_name);
-  return (is_copy || has_moved(was)) && !is_in_place(was) && !is_in_survey(was);
+  return was.has_seen(candidate_.provenance) || (has_moved(was) && !is_in_place(was) && !is_in_survey(was));
 }
 
 // Puts a scan first among the kin if it is the only one that the volume may continue.
@@ -143,10 +136,10 @@ std::string Filing::name_below(const Path& root, const ScanInfo* earlier) const 
 }
 
 // An archive that is copied may end up deeper in the imported folder, or less deep.
-std::set<std::string> Filing::names_below_any_root(const ScanInfo* earlier) const {
+std::set<std::string> Filing::names_below_any_root() const {
   std::set<std::string> names;
   for (Path root = path_; root.has_relative_path(); root = root.parent_path())
-    names.insert(name_below(root, earlier));
+    names.insert(name_below(root, nullptr));
   return names;
 }
 
@@ -158,8 +151,7 @@ Result<> Filing::complete_record(const ScanInfo& scan) {
   const Attributes recorded = was.tags();
   if (was.home == Provenance::Home()) was.home = now.home;
   was.copy = was.is_same_file(now) ? "" : now.home.file;
-  if (was.named.empty())
-    std::tie(was.file_name, was.named) = std::pair(now.file_name, mark_of(plain_name(&scan)));
+  if (was.named.empty()) was.named = mark_of(plain_name(&scan));
   if (was.sign.empty() && now.slices > 0) {
     const LastingIds ids = MT_TRY(lasting_ids(item_, opened_, options_, settings_.stop));
     ids.put_signs_in(was);
@@ -195,7 +187,7 @@ Result<Outcome> Filing::adopt(const ScanInfo& scan) {
     }
     std::tie(was.place, was.first, was.last, was.stamp) = std::tie(now.place, now.first, now.last, now.stamp);
     ids_.put_signs_in(was);
-    std::tie(was.file_name, was.named) = std::tie(now.file_name, now.named);
+    was.named = now.named;
     was.copy = was.is_same_file(now) ? "" : now.home.file;
     if (was.tags() != recorded) tags = fitted(was.tags(), scan.attributes);
     if (id->second != ids_.own && id->second != ids_.sampled) tags[catalog::kImportId] = ids_.own;

@@ -28,8 +28,11 @@ bool worth_repeating(const Error& error) {
 }
 
 // Zip files with different images for the same places are no parts of one scan, whatever their UIDs say.
-bool has_rival_images(const Outcome& outcome) {
-  return outcome.reason.message.contains("nothing says which comes first");
+bool has_rival_images(const Error& error) { return error.message.contains("nothing says which comes first"); }
+
+bool is_one_image(const Item& item) {
+  return std::ranges::count_if(item.files, [](const auto& file) { return file->series != 0; }) == 1 &&
+         !std::ranges::any_of(item.files, &File::several_frames);
 }
 
 Result<Contents> survey_zip(const Settings& settings, const formats::Unpacked& unpacked) {
@@ -82,6 +85,9 @@ class Importer::Job {
     if (first != item.files.end()) std::swap(options_.files[0], options_.files[first - item.files.begin()]);
     options_.files.insert(options_.files.end(), item.indexes.begin(), item.indexes.end());
   }
+
+  // It stores nothing.
+  formats::Opened look() { return formats::open_volume(item_.path, options_); }
 
   std::vector<Outcome> run() {
     open();
@@ -139,7 +145,7 @@ class Importer::Job {
 
   void open() {
     opened_.source = nullptr;
-    opened_ = formats::open_volume(item_.path, options_);
+    opened_ = look();
   }
 
   Outcome store_volume() {
@@ -352,28 +358,45 @@ Result<std::vector<Outcome>> Importer::store_set(const ZipSet& set, const Folder
       series[key].push_back({zip, folders[i].get(), std::move(items.at(key))});
     }
   }
-  for (const auto& [key, item] : set.unzipped) {
-    series[key].push_back({{.path = item.path}, nullptr, item});
-    series[key].back().item.zip_stamp = item.stamp;
-  }
   std::vector<Outcome> outcomes;
+  const auto add = [&](std::vector<Outcome> more) { std::ranges::move(more, std::back_inserter(outcomes)); };
   const std::function<void(double)> unshown = [](double) {};
+  for (const auto& [key, item] : set.unzipped) {
+    ZipPart part{{.path = item.path}, nullptr, item};
+    if (belong_together(series.at(key), part)) {
+      part.item.zip_stamp = item.stamp;
+      series.at(key).push_back(std::move(part));
+    } else if (!is_one_image(item)) {  // That has been dealt with among the others in its folder.
+      add(store_parts(key, {part}, manner, unshown));
+    }
+  }
   for (const auto& [key, parts] : series) {
     std::vector<Outcome> together = store_parts(key, parts, manner, unshown);
-    const auto is_one_image = [](const ZipPart& part) {
-      return std::ranges::count_if(part.item.files, [](const auto& file) { return file->series != 0; }) ==
-                 1 &&
-             !std::ranges::any_of(part.item.files, &File::several_frames);
-    };
-    const bool apart = parts.size() > 1 && std::ranges::all_of(together, has_rival_images) &&
-                       std::ranges::none_of(parts, is_one_image);
-    if (!apart) std::ranges::move(together, std::back_inserter(outcomes));
+    const bool apart = parts.size() > 1 && std::ranges::all_of(together, has_rival_images, &Outcome::reason);
+    // Apart, single images are no scans, so they are reported if they might have made one.
+    const bool reported = std::ranges::count_if(parts, is_one_image, &ZipPart::item) > 1;
+    if (!apart || reported) add(std::move(together));
     for (const ZipPart& part : parts) {
-      if (apart && (part.unpacked == nullptr || set.series.at(key).contains(part.zip.path)))
-        std::ranges::move(store_parts(key, {part}, manner, unshown), std::back_inserter(outcomes));
+      if (apart && !(reported && is_one_image(part.item)) &&
+          (part.unpacked == nullptr || set.series.at(key).contains(part.zip.path)))
+        add(store_parts(key, {part}, manner, unshown));
     }
   }
   return outcomes;
+}
+
+// They do if they share a volume, as those of two patients do not. A stray image must not spoil the rest.
+bool Importer::belong_together(const std::vector<ZipPart>& zipped, const ZipPart& unzipped) {
+  const auto look_at = [&](const Item& item) { return Job(*this, item.path, item, {}, {}).look(); };
+  const auto volumes = [](const formats::Opened& opened) {
+    return std::max<std::size_t>(opened.series.size(), 1);
+  };
+  const ZipPart all_zipped{{}, nullptr, joined(zipped)};
+  const formats::Opened together = look_at(joined({all_zipped, unzipped}));
+  if (volumes(together) >= volumes(look_at(all_zipped.item)) + volumes(look_at(unzipped.item))) return false;
+  if (together.source || volumes(together) > 1) return true;
+  return !has_rival_images(together.source.error()) && !is_one_image(all_zipped.item) &&
+         !is_one_image(unzipped.item);
 }
 
 // `parts` are in the order of their zip files.

@@ -104,6 +104,7 @@ class Importer {
   std::vector<Outcome> store_member(const std::string& key, const ZipPart& part, Manner manner,
                                     const std::function<void(double)>& progress);
   Result<std::vector<Outcome>> store_set(const ZipSet& set, const Folders& folders, Manner manner);
+  bool belong_together(const std::vector<ZipPart>& zipped, const ZipPart& unzipped);
   std::vector<Outcome> store_parts(const std::string& key, const std::vector<ZipPart>& parts, Manner manner,
                                    const std::function<void(double)>& progress);
 

@@ -56,8 +56,6 @@ void find_home(Candidate& candidate, const Path& root, const std::string& path, 
       item.zip_stamp == 0 ? path : formats::enclosing_zip(path).value_or(path).native();
   if (const auto identity = identity_of(root); identity && item.zip_stamp == 0)
     home.root = mark_of("", *identity);
-  // It is short, so that it confirms no guess at a patient's name.
-  candidate.provenance.file_name = mark_of(Path(holder).filename().native()).substr(0, 3);
   candidate.within_file =
       path.substr(std::min(holder.size(), path.size())) + end_of_place(item, opened, options);
   const std::optional<std::uint64_t> identity = identity_of(holder);

@@ -18,7 +18,7 @@ constexpr const char* kFacts = "import_facts";  // FRAME.ATTRIBUTES.SLICES.HAD_P
 constexpr const char* kHome = catalog::Trace::kHome;  // FILE.ROOT.FIRST_NAME.LAST_NAME.PLACE
 constexpr const char* kSlices = "import_slices";
 constexpr const char* kChunks = catalog::Trace::kChunks;
-constexpr const char* kSigns = catalog::kImportSigns;  // SIGN.SECOND_SIGN.FILE_NAME.NAMED.COPY
+constexpr const char* kSigns = catalog::kImportSigns;  // SIGN.SECOND_SIGN.NAMED.COPY
 constexpr std::string_view kNone = "-";                // Stands for an empty part.
 
 std::string description_of(const Volume& volume) {
@@ -275,9 +275,8 @@ Provenance Provenance::of(const ScanInfo& scan) {
           .home = {part(kHome, 0), part(kHome, 1), part(kHome, 2), part(kHome, 3), part(kHome, 4)},
           .sign = part(kSigns, 0),
           .second_sign = part(kSigns, 1),
-          .file_name = part(kSigns, 2),
-          .named = part(kSigns, 3),
-          .copy = part(kSigns, 4)};
+          .named = part(kSigns, 2),
+          .copy = part(kSigns, 3)};
 }
 
 // No digest covers the patient, since anyone who guessed an id could check it against that.
@@ -303,7 +302,7 @@ Attributes Provenance::tags() const {
       all[key] += fmt::format("{}{}", all[key].empty() ? "" : ".", part.empty() ? kNone : part);
   };
   add_any(kHome, {home.file, home.root, home.first_name, home.last_name, home.place});
-  add_any(kSigns, {sign, second_sign, file_name, named, copy});
+  add_any(kSigns, {sign, second_sign, named, copy});
   return all;
 }
 

@@ -42,11 +42,10 @@ struct Provenance {
     bool operator==(const Home&) const = default;
   } home{};
 
-  // Releases up to 0.7.1 did not record the rest. A copy on another disk shares these four with its
+  // Releases up to 0.7.1 did not record the rest. A copy on another disk shares these three with its
   // original.
   std::string sign{};  // Stands for the bytes of one of a folder's slices. See signs.h.
   std::string second_sign{};
-  std::string file_name{};  // Stands for the last part of its path.
   std::string named{};  // Stands for the name that its files would have been given where they were last seen.
   std::string copy{};   // As Home::file, of what is at `place`, if that may be a copy.
 

@@ -223,6 +223,13 @@ Result<> import_once(const Cluster& cluster, const Settings& settings, const Lis
     return ending;
   };
   std::vector<const Item*> put_off;
+  const auto settle = [&](const Item& item, std::vector<Outcome> outcomes) {
+    if (drop_if_put_off(outcomes)) {
+      const std::scoped_lock lock(mutex);
+      put_off.push_back(&item);
+    }
+    return report(outcomes);
+  };
   const auto take = [&](std::size_t i) -> Result<> {
     std::uint64_t counted = 0;
     const auto advance = [&](double fraction) {
@@ -231,12 +238,7 @@ Result<> import_once(const Cluster& cluster, const Settings& settings, const Lis
       done_bytes += bytes - std::exchange(counted, bytes);
       listener.progress(done_bytes, total_bytes);
     };
-    std::vector<Outcome> outcomes = importer.store(*items[i], {.others_pending = true}, advance);
-    if (drop_if_put_off(outcomes)) {
-      const std::scoped_lock lock(mutex);
-      put_off.push_back(items[i]);
-    }
-    MT_TRY(report(outcomes));
+    MT_TRY(settle(*items[i], importer.store(*items[i], {.others_pending = true}, advance)));
     advance(1);
     return {};
   };
@@ -244,15 +246,16 @@ Result<> import_once(const Cluster& cluster, const Settings& settings, const Lis
   if (ended)
     ended =
         parallel_for(items.size() - others, settings.jobs, [&](std::size_t i) { return take(others + i); });
-  if (ended) {
-    ended = parallel_for(put_off.size(), settings.jobs, [&](std::size_t i) {
-      std::vector<Outcome> outcomes = importer.store(*put_off[i], {}, [](double) {});
-      drop_if_put_off(outcomes);  // Then one of the sets has it.
-      return report(outcomes);
+  const auto take_put_off = [&] {
+    const std::vector<const Item*> again = std::exchange(put_off, {});
+    return parallel_for(again.size(), settings.jobs, [&](std::size_t i) {
+      return settle(*again[i], importer.store(*again[i], {}, [](double) {}));
     });
-  }
+  };
+  if (ended) ended = take_put_off();
+  const std::vector<ZipSet> sets = importer.zip_sets();
+  if (ended) ended = take_put_off();  // The zip files that an item waited for may have gone.
   if (ended) {
-    const std::vector<ZipSet> sets = importer.zip_sets();
     ended = parallel_for(sets.size(), settings.jobs,
                          [&](std::size_t i) { return report(importer.store(sets[i], {})); });
   }

@@ -107,9 +107,14 @@ class History:
         old, self.root = self.root, self.folder / f"disk{next(self.numbers)}"
         shutil.copytree(old, self.root, copy_function=self.random.choice([shutil.copy, shutil.copy2]))
         shutil.rmtree(old)
-        for subject in self.subjects:
-            self.random.choice([self.grow, lambda _: None])(subject)
-        self.check()
+        for imported in (
+            False,
+            True,
+        ):  # Pictures that grow at once cannot be told from the whole of an excerpt.
+            for subject in self.subjects:
+                if imported == ("pictures" in subject.kind):
+                    self.random.choice([self.grow, lambda _: None])(subject)
+            self.check()
         for subject in self.subjects:
             subject.settled = False
 

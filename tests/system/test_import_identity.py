@@ -1,6 +1,7 @@
 """How `microtome import` knows a volume whose files were copied, moved, sent again or split."""
 
 import shutil
+import subprocess
 
 import numpy as np
 import pytest
@@ -300,3 +301,53 @@ def test_a_watch_joins_a_folder_to_a_zip_file(cluster, tmp_path):
         wait_until(lambda: depths(cluster, 7269))
         (tmp_path / "b").rename(tmp_path / "archive/b")
         wait_until(lambda: depths(cluster, 7269) == [(2, 8)])
+
+
+def test_two_patients_in_a_zip_file_and_a_folder_keep_their_own_paths(cluster, tmp_path):
+    write_zip(tmp_path, "a", 7273, planes=range(4), more=patient("P-1"))
+    write_series(tmp_path / "archive/b", 7273, volume_of(1), range(4, 8), patient("P-2"))
+    assert imported(cluster, tmp_path / "archive", "--name", "whose-{path}") == ["whose-a", "whose-b"]
+    assert exported(cluster, "whose-a") == volume_of(7273)[:4].tobytes()
+    assert exported(cluster, "whose-b") == volume_of(1)[4:].tobytes()
+
+
+@pytest.mark.parametrize(
+    ("series", "whole", "stray", "z", "rows"),
+    [
+        (7274, "archive", "work", 2, 24),
+        (7275, "work", "archive", 2, 24),
+        (7276, "work", "work", 2, 24),
+        (7277, "work", "archive", 7, 24),
+        (7278, "work", "archive", 5, 16),
+    ],
+)
+def test_a_stray_image_elsewhere_does_not_keep_a_series_out(cluster, tmp_path, series, whole, stray, z, rows):
+    volume = write_series(tmp_path / whole / "a", series, planes=range(5))
+    image = {0x00080018: ("UI", f"2.25.9.{series}")}
+    write_series(tmp_path / stray / "b", series, volume_of(1, (8, rows, 32)), [z], image)
+    for folder in (tmp_path / "work").iterdir():
+        shutil.make_archive(tmp_path / "archive" / folder.name, "zip", folder)
+    (name,) = imported(cluster, tmp_path / "archive", "--jobs", 1)
+    assert exported(cluster, name) == volume[:5].tobytes()
+    assert imported(cluster, tmp_path / "archive") == []
+
+
+def test_a_folder_is_not_passed_over_for_a_zip_file_that_goes_during_the_import(cluster, tmp_path):
+    write_zip(tmp_path, "a", 7279, planes=range(4))
+    write_series(tmp_path / "archive/b", 7279, planes=range(4, 8))
+    for number in range(12):
+        write_nrrd(tmp_path / f"archive/c{number}.nrrd", volume_of(7300 + number))
+    options = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    with cluster.popen("import", tmp_path / "archive", "--jobs", 1, **options) as process:
+        assert "imported" in process.stdout.readline()
+        (tmp_path / "archive/a.zip").unlink()
+        printed = process.stdout.read()
+    assert stored(cluster, 7279) or (process.returncode == 2 and "a.zip" in printed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="joined zip files go by the first one's path")
+def test_two_patients_in_two_zip_files_keep_their_own_paths(cluster, tmp_path):
+    write_zip(tmp_path, "a", 7290, planes=range(4), more=patient("P-1"))
+    write_zip(tmp_path, "b", 7290, planes=range(4, 8), more=patient("P-2"), volume=volume_of(1))
+    options = ("--name", "zipped-{path}", "--jobs", 1)
+    assert imported(cluster, tmp_path / "archive", *options) == ["zipped-a", "zipped-b"]

@@ -131,6 +131,7 @@ def test_each_project_or_subject_gets_its_copy_of_an_atlas(cluster, tmp_path, se
         (7226, "a", ("--name", "excerpt"), ("--name", "whole")),
         (7227, "a", ("--project", "excerpts"), ("--project", "wholes")),
         (7228, "b", (), ()),
+        (7229, "a", (), ()),
     ],
 )
 def test_a_whole_folder_does_not_replace_an_excerpt_from_elsewhere(
@@ -302,3 +303,56 @@ def test_a_shorter_mask_that_shares_blank_slices_with_a_purged_one_is_stored(clu
         write_pictures(tmp_path / str(depth), mask, range(depth))
         (name,) = imported(cluster, tmp_path / str(depth))
         cluster("rm", name, "--purge")
+
+
+def test_the_next_zip_file_at_a_path_is_stored_though_it_has_fewer_pictures(cluster, tmp_path):
+    voxels = {}
+    for depth in (8, 6):
+        volume = volume_of(7280 + depth)[:depth].astype(np.uint8)
+        write_pictures(tmp_path / str(depth), volume, range(depth))
+        (name,) = imported(cluster, shutil.make_archive(tmp_path / "download", "zip", tmp_path / str(depth)))
+        voxels[name] = volume.tobytes()
+    assert [exported(cluster, name) for name in voxels] == list(voxels.values())
+    assert len(voxels) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells the first from an excerpt")
+def test_an_archive_that_goes_to_another_disk_and_grows_at_once_keeps_its_scans(cluster, tmp_path):
+    volume = volume_of(7281).astype(np.uint8)
+    (tmp_path / "old").mkdir()
+    write_pictures(tmp_path / "old/a", volume, range(6))
+    first = imported(cluster, tmp_path / "old")
+    write_pictures(shutil.copytree(tmp_path / "old", tmp_path / "new") / "a", volume, [6, 7])
+    shutil.rmtree(tmp_path / "old")
+    assert imported(cluster, tmp_path / "new") == first
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removal remembers only two slices")
+def test_a_purged_folder_of_pictures_stays_out_whichever_slices_it_loses(cluster, tmp_path):
+    volume = volume_of(7282, (12, 24, 32)).astype(np.uint8)
+    write_pictures(tmp_path / "a", volume, range(12))
+    cluster("rm", *imported(cluster, tmp_path), "--purge")
+    for start in (0, 4, 8):  # One of these thirds has neither.
+        shutil.rmtree(tmp_path / "a")
+        write_pictures(tmp_path / "a", volume, range(start, start + 4))
+        assert cluster.json("import", tmp_path, status=None)["imported"] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a file that was overwritten")
+def test_the_scan_of_a_file_that_left_unseen_is_not_replaced_by_the_next_at_its_path(cluster, tmp_path):
+    first = write(tmp_path / "inbox/a.nrrd", 7283)
+    (name,) = imported(cluster, tmp_path / "inbox")
+    (tmp_path / "inbox/a.nrrd").rename(tmp_path / "done.nrrd")
+    write(tmp_path / "inbox/a.nrrd", 7284)
+    imported(cluster, tmp_path / "inbox", "--replace-changed")
+    assert exported(cluster, name) == first
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like another subject's template")
+@pytest.mark.parametrize(("seed", "option", "end"), [(7285, "--project", ""), (7287, "--name", "-{path}")])
+def test_an_archive_on_another_disk_is_skipped_under_other_names(cluster, tmp_path, seed, option, end):
+    write(tmp_path / "old/a.nrrd", seed)
+    imported(cluster, tmp_path / "old", option, f"old{seed}{end}")
+    shutil.copytree(tmp_path / "old", tmp_path / "new")
+    shutil.rmtree(tmp_path / "old")
+    assert imported(cluster, tmp_path / "new", option, f"new{seed}{end}") == []

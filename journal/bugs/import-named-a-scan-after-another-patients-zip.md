@@ -1,0 +1,11 @@
+# Import named a scan after another patient's zip file
+
+**Found by** a model as tester, in a fix that had not been released, by running archives through 0.7.1 and the new importer side by side. One patient was in `a.zip`, and another with the same UIDs in the folder `b`. With `--name '{path}'` both scans were named after `a`. Their voxels were not mixed.
+
+**Cause.** A folder was opened together with every zip file that had other images with its UIDs. The reader parted the patients again, but all that comes from joined parts has the first part's path.
+
+**Fix.** The importer first looks at the parts apart and together. The folder is joined only if that gives fewer volumes.
+
+**Test.** `test_two_patients_in_a_zip_file_and_a_folder_keep_their_own_paths`, seen to fail before.
+
+**Cost.** The headers of such a series are read twice more. Two patients in two zip files still get the first one's path, as in 0.7.1. Parting those would change the ids by which their removals are remembered. `test_two_patients_in_two_zip_files_keep_their_own_paths` is expected to fail.
