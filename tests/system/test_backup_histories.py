@@ -7,6 +7,7 @@ import resource
 import shutil
 import signal
 import subprocess
+import uuid
 import zlib
 from contextlib import ExitStack
 
@@ -490,11 +491,12 @@ def test_a_backup_to_no_folder_is_bad_input(old):
 
 def test_a_restore_leaves_out_no_scan_of_a_folder_that_cannot_tell_its_history(old, new, folder, tmp_path):
     """As when an earlier release wrote the folder, and the cluster was then founded again."""
+    name = f"lost-{uuid.uuid4()}"  # Its numbers must start at 1.
     reader = token(old, tmp_path / "lost.json", "--prefix", "lost-")
-    store(old, "lost-1", 1)
+    store(old, name, 1)
     old("backup", folder)
-    old("rename", "lost-1", "elsewhere")
-    store(old, "lost-1", 2)
+    old("rename", name, "elsewhere")
+    store(old, name, 2)
     old("backup", folder, *reader)
     new("backup", tmp_path / "other")
     shutil.copy(tmp_path / "other/cluster.json", folder)
@@ -507,9 +509,9 @@ def test_a_restore_leaves_out_no_scan_of_a_folder_that_cannot_tell_its_history(o
     checksum = zlib.crc32(json.dumps(fields, separators=(",", ":"), sort_keys=True).encode())
     record.write_text(json.dumps(fields | {"crc32": checksum}))
     for seed in 3, 4, 5:
-        store(new, "lost-1", seed)
+        store(new, name, seed)
     new("restore", folder)
-    assert seeds(new) == {"lost-1": 5, "lost-1.v1": 1}
+    assert seeds(new) == {name: 5, f"{name}.v1": 1}
 
 
 def lose_a_tag(cluster, folder):
