@@ -9,4 +9,5 @@
 | An open fails late when a restarting node began a handshake | Until its last word it sounds like a busy node. The open fails within 2 s of that word. The test shows this cause in simulation; that it caused the real 2.3 s is a guess |
 | An export cannot fail while a program's own sink blocks | Returning would let the caller free memory that the sink is using |
 | A reader that sips from a large buffer is cut off | For 30 s its machine sends the same packets as that of one who has stopped |
-| A request fails in the 2 s after its gateway is cut off | The gateway has spent 1.5 s when it knows. In an outage of the whole cluster, passing the request on would take 3 s |
+
+This list also had a request that fails just after its gateway is cut off. We had argued that passing it on would delay the news of a whole outage to 3 s. It was fixed in 0.7.2 all the same, so distrust the rest too.
