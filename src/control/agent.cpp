@@ -162,6 +162,8 @@ class NodeAgent final : public Agent {
 
   Result<bool> has_name(const std::string& name, VersionId id) override {
     if (!check_scan_name(name)) return false;
+    // An ingest reads back what it has stored. That is looked for first, since it may commit meanwhile.
+    if (MT_TRY(read_row<Pending>(relayed_.kv, key::pending(id))).value.name == name) return true;
     // A rival is read by the name under which it was ingested.
     return MT_TRY(read_name(relayed_, name)).value.commit.is_current(id) ||
            MT_TRY(read_name(relayed_, rival_name(name, id))).value.commit.is_current(id);

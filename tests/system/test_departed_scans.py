@@ -10,7 +10,7 @@ import time
 import numpy as np
 import protocol
 import pytest
-from conftest import freeze, wait_until
+from conftest import Program, freeze, wait_until
 from test_disk_faults import mount  # noqa: F401 - a fixture
 from test_python import mt
 
@@ -28,6 +28,17 @@ def ask(link, name, nonce):
     with link.makefile("rb") as stream:
         link.sendall(protocol.ask(1, "fetch", name, nonce, None, None, [0]))
         return protocol.read_answer(stream)[0]
+
+
+def test_a_token_with_a_prefix_commits_an_ingest_in_shares(cluster, tmp_path):
+    key, raw, out = tmp_path / "key.json", tmp_path / "in.raw", tmp_path / "out.raw"
+    cluster("token", "create", "sharing", "--role", "ingest", "--prefix", "shared-", "-o", key)
+    np.random.default_rng(1).integers(0, 2**16, (300, 100, 100), np.uint16).tofile(raw)
+    described = ["--dims", "100,100,300", "--type", "uint16", "--spacing", "1,1,1"]
+    for share in ("0/2", "1/2"):
+        Program(key)("ingest", raw, *described, "--name", "shared-a", "--share", share)
+    cluster("export", "shared-a", "-o", out)
+    assert out.read_bytes() == raw.read_bytes()
 
 
 def test_a_listing_shows_a_scan_that_is_renamed_meanwhile(cluster):
