@@ -12,3 +12,5 @@ Seeds 1 to 1,000 of all ten schedules then gave five failures:
 | 661 | `saved_share_is_kept` | [A bug in drafts](../bugs/a-drafts-serial-repeated-after-the-catalog-fell-back.md) |
 | 186, 819 | `deleted_versions_expire` | The test. Its operator founded a blank cluster before any node had started, which does nothing. It now waits for them. We first blamed its idea of a blank disk |
 | 655 | `cluster_heals` | The test. After it had destroyed the catalog and every commit record, it expected a number back that had only been reserved, under a name that never had a scan. No extent exists beside which that could be kept |
+
+With those mended, seeds 1,001 to 2,000 passed. Of about 200 more, **2,183 breaks `seen_version_is_marked_twice`**. It has not been traced, so it may be the system or the test.

@@ -34,3 +34,17 @@ Against 0.4.1, 0.6.0 had these figures:
 | CPU a slice, ms | 56, 59, 54 | 55, 53, 52 |
 | `archive`: p99, ms | 263, 321, 272 | 37, 52, 40 |
 | CPU a slice, ms | 84, 86, 90 | 67, 65, 65 |
+
+## 0.7.2
+
+Four turns of 57828849 and 01e05e2f, by the first method, on another such guest. The last row times 50 `slice` commands with a token that has a prefix.
+
+| | 0.6.0 | 0.7.2 |
+|---|---|---|
+| p99, ms | 26.0, 27.8, 27.4, 27.8 | 26.2, 26.5, 27.1, 27.0 |
+| CPU a slice, ms | 53.3, 55.9, 54.2, 55.0 | 52.5, 52.9, 53.8, 55.9 |
+| Ingest of 1500 × 1500 × 600, s | 1.34, 1.37, 1.33, 1.38 | 1.33, 1.31, 1.45, 1.39 |
+| 50 small ingests, s | 7.97, 7.94, 8.03, 8.22 | 7.82, 7.58, 8.44, 8.69 |
+| 50 first slices with a prefix, s | 3.93, 4.10, 3.93, 4.00 | 3.76, 3.52, 3.96, 3.96 |
+
+No median is more than 2% worse. Python arrays, imports and backups were not timed.

@@ -1,5 +1,6 @@
 """Work on other threads, which holds up neither the interpreter's exit nor a forked child."""
 
+import atexit
 import contextlib
 import os
 import threading
@@ -27,6 +28,35 @@ class _Outcome(Future[Value]):
         settle()
 
 
+class _Starter:
+    """Python 3.11 can crash if a thread is still starting when the interpreter ends.
+
+    The main thread waits for those that it starts. Other threads may start none once the exit has begun.
+    """
+
+    def __init__(self) -> None:
+        self._lock = threading.RLock()
+        self._exiting = False
+
+    def start(self, target: Callable[[], None]) -> None:
+        with self._lock:
+            if self._exiting and threading.current_thread() is not threading.main_thread():
+                raise RuntimeError("the interpreter is ending")
+            threading.Thread(target=target, name="microtome", daemon=True).start()
+
+    def close(self) -> None:
+        with self._lock:
+            self._exiting = True
+
+    def renew_lock(self) -> None:
+        self._lock = threading.RLock()
+
+
+_starter = _Starter()
+atexit.register(_starter.close)
+os.register_at_fork(after_in_child=_starter.renew_lock)
+
+
 class Task(Generic[Value]):
     """Runs work(cancelled). Dropping the task, or interrupting the wait for it, sets that event.
 
@@ -41,7 +71,7 @@ class Task(Generic[Value]):
         self._unstarted: Callable[[], None] | None = partial(self.outcome.fill, work, self._cancelled)
         if background:
             with contextlib.suppress(RuntimeError):
-                threading.Thread(target=self._unstarted, name="microtome", daemon=True).start()
+                _starter.start(self._unstarted)
                 self._unstarted = None
 
     def result(self, timeout_s: float | None = None) -> Value:
