@@ -13,4 +13,4 @@ Seeds 1 to 1,000 of all ten schedules then gave five failures:
 | 186, 819 | `deleted_versions_expire` | The test. Its operator founded a blank cluster before any node had started, which does nothing. It now waits for them. We first blamed its idea of a blank disk |
 | 655 | `cluster_heals` | The test. After it had destroyed the catalog and every commit record, it expected a number back that had only been reserved, under a name that never had a scan. No extent exists beside which that could be kept |
 
-With those mended, seeds 1,001 to 2,000 passed. Of about 200 more, **2,183 breaks `seen_version_is_marked_twice`**. It has not been traced, so it may be the system or the test.
+With those mended, seeds 1,001 to 2,000 passed. Of about 200 more, **2,183 breaks `seen_version_is_marked_twice`**. That was [a repeated commit after a rename](../bugs/repeated-commit-reported-another-names-number.md).

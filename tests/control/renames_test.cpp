@@ -114,6 +114,22 @@ TEST(Renames, ThatANameHasForgottenBringNoRemovedScanBack) {
   });
 }
 
+TEST(Renames, LeaveARepeatedCommitItsOwnNumber) {
+  play_keeping([](Stage& stage) {
+    for (int version = 0; version < 3; ++version) stage.ingest("a");
+    ASSERT_TRUE(stage.directory().remove("a"));
+    const auto pending = stage.directory().begin_ingest("b", false).value();
+    ASSERT_TRUE(stage.world.upload(pending, small_scan()));
+    const auto committed = [&] { return stage.directory().commit_ingest(pending, small_scan()).value(); };
+    const VersionId id = committed().id();
+    ASSERT_EQ(edited(stage, "b", renaming("a")).info.version, 4);
+    EXPECT_EQ(committed().info.version, 1);
+    ASSERT_TRUE(edit(stage, "a", {.kind = Edit::Kind::purge}));
+    ASSERT_TRUE(stage.world.catalog.entries.contains(control::key::garbage(id)));
+    EXPECT_EQ(committed().info.version, 1);
+  });
+}
+
 TEST(Renames, AreNotTakenForLoggedBesideAnOldNode) {
   play_keeping([](Stage& stage) {
     const auto logged = [&] {

@@ -332,10 +332,10 @@ bool was_discarded(const Context& context, const catalog::ScanRecord& record) {
   return false;
 }
 
-// See CommitRecord::number_of.
+// See CommitRecord::number_of. An order under another name has the number that a rename gave the version.
 Result<std::uint64_t> ended_as(const Context& context, const CommitRecord& commit, VersionId id) {
   const auto order = MT_TRY(read_row<Garbage>(context.kv, key::garbage(id)));
-  if (order.value.version != 0) return order.value.version;
+  if (order.value.name == commit.name && order.value.version != 0) return order.value.version;
   if (const auto number = commit.number_of(id)) return *number;
   return fail(Code::unavailable, "the ingest has ended, and too much has happened to the name since");
 }
