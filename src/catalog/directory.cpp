@@ -6,6 +6,7 @@
 #include <random>
 
 #include "catalog/attempts.h"
+#include "catalog/behind.h"
 #include "catalog/overtaken.h"
 
 namespace microtome::catalog {
@@ -243,6 +244,8 @@ class AnyNodeDirectory final : public Directory {
     // Connecting has no earlier step, so any time that it has lost went into starting this process.
     const bool first_contact = !nodes_->contacted.exchange(true) && method == "cluster.roster";
     Time heard_out = start;
+    Time catalog_awaited = start;
+    bool behind = false;
     Duration held_up{};
     Attempts attempts(rpc_, runtime_, in_order(), nodes_->seeds, stop_.token());
     std::optional<Error> excuse;
@@ -252,14 +255,16 @@ class AnyNodeDirectory final : public Directory {
       const Time busy_until = attempts.quorum_seen_at() + kQuorumTrust;
       if (busy_until > nodes_->catalog_busy_until.load()) nodes_->catalog_busy_until = busy_until;
       heard_out = std::max(heard_out, heard_out_at(start));
-      deadline = std::max(deadline, std::min(busy_until, start + kLongestRush));
+      catalog_awaited = std::max(catalog_awaited, std::min(busy_until, start + kLongestRush));
       // What the request has lost was not lost to the cluster, if this is its first word with it or a node
       // runs.
       if ((first_contact || attempts.heard()) && nodes_->troubled_at.load() < asked_at)
         deadline = std::max(deadline, start + std::min(patience_, flow::Deadline::kProof));
       const Time turn_began = runtime_.now();
       // Busy or far nodes explain a silence, but not an excuse from nodes that have all been heard.
-      const Time until = excuse && attempts.all_alive() ? deadline : std::max(deadline, heard_out);
+      // Nothing is worth more time once the catalog has answered that it is behind.
+      const Time awaited = std::max(catalog_awaited, excuse && attempts.all_alive() ? start : heard_out);
+      const Time until = behind ? deadline : std::max(deadline, awaited);
       if (turn_began >= until) break;
       MT_TRY(check_stop());
       // More handshakes would only lengthen the queues, and no answer is late before its round trip.
@@ -282,6 +287,7 @@ class AnyNodeDirectory final : public Directory {
         failure = answer->fields.error().message;
         if (answer->fields.error().code == Code::overloaded) shortage = answer->fields.error();
       } else if (auto error = answer->fields ? excuse_in(*answer->fields) : std::nullopt) {
+        behind |= error->message == behind_error().error().message;
         excuse = std::move(error);
         attempts.try_again(answer->peer.address);
         pause_until(std::min(until, runtime_.now() + (kHedgeDelay / 2)));

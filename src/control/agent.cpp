@@ -173,8 +173,11 @@ class NodeAgent final : public Agent {
   [[nodiscard]] Json hello() const {
     Json out{{"voters", voters_()}};
     if (controller_silent()) out["controller_silent"] = true;
-    if (const Duration age = context_.runtime.now() - context_.kv.quorum_seen_at(); age < kUnheardTime)
-      out["quorum_seen_ms_ago"] = std::max(age, Duration()) / 1ms;
+    // Clients wait past their 2 s for a quorum that is seen, so it must be one that is expected to serve
+    // them.
+    const bool has_served = view_.last_heard() && view_.last_heartbeat().catalog != CatalogState::behind;
+    const Duration age = context_.runtime.now() - context_.kv.quorum_seen_at();
+    if (has_served && age < kUnheardTime) out["quorum_seen_ms_ago"] = std::max(age, Duration()) / 1ms;
     return out;
   }
 

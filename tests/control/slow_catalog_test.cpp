@@ -1,4 +1,5 @@
-// Stories of ingests while the catalog is slow or has no leader.
+// Stories of opens and ingests while the catalog is slow or has no leader.
+#include "catalog/behind.h"
 #include "replicas.h"
 #include "wire/calls.h"
 
@@ -44,6 +45,69 @@ TEST(SlowCatalog, TheNodesOfManyIngestsShareTheirReads) {
     EXPECT_EQ(refused, kNodes);
     EXPECT_LT(stage.world.counts["kv.read"], 30);
     EXPECT_LT(stage.world.counts["catalog.pending"], 3 * kNodes);
+  });
+}
+
+// Its nodes have a quorum, and refuse every open. Those of "slow" take 200 ms, as do all from `slow_from` on.
+class RefusingRpc : public wire::Rpc {
+ public:
+  RefusingRpc(Stage& stage, Duration slow_from) : clock_(stage.clock), slow_at_(clock_.now() + slow_from) {}
+
+  void call_async(const wire::Peer&, const std::string& method, wire::Message request, Duration,
+                  Done done) override {
+    if (method == "cluster.hello") return done(wire::Message{.fields = {{"quorum_seen_ms_ago", 0}}});
+    const bool slow = clock_.now() >= slow_at_ || request.fields.at("name") == "slow";
+    clock_.after(slow ? 200ms : 1ms, [reply = std::make_shared<Done>(std::move(done))] {
+      (*reply)(wire::Message{.fields = {{"catalog_unavailable", catalog::behind_error().error().message}}});
+    });
+  }
+  Duration catch_up() override { return {}; }
+
+ private:
+  Scheduler& clock_;
+  const Time slow_at_;
+};
+
+Duration time_to_refuse(Stage& stage, catalog::Directory& directory, const std::string& name) {
+  const Time start = stage.clock.now();
+  EXPECT_EQ(code_of(directory.open(name)), Code::unavailable);
+  return stage.clock.now() - start;
+}
+
+TEST(SlowCatalog, IsNotAwaitedOnceItHasRefusedTheOpen) {
+  for (Duration slow_from = 0s; slow_from < 2s; slow_from += 50ms) {
+    play(3, [&](Stage& stage) {
+      RefusingRpc rpc(stage, slow_from);
+      const auto directory = catalog::Directory::make(rpc, {"a", "b", "c"}, stage.admin.process);
+      EXPECT_LT(to_ms(time_to_refuse(stage, *directory, "x")), 2000) << to_ms(slow_from);
+    });
+  }
+}
+
+TEST(SlowCatalog, ThatAnotherOpenMeetsPutsOffNoRefusal) {
+  play(3, [](Stage& stage) {
+    RefusingRpc rpc(stage, 1h);
+    const auto directory = catalog::Directory::make(rpc, {"a", "b", "c"}, stage.admin.process);
+    const auto other = stage.admin.process.spawn([&] {
+      stage.clock.sleep(1s);
+      time_to_refuse(stage, *directory, "slow");
+    });
+    EXPECT_LT(to_ms(time_to_refuse(stage, *directory, "quick")), 2000);
+  });
+}
+
+// After a full restart, the catalog may turn out to be of no use once it has a leader.
+TEST(SlowCatalog, IsNotAwaitedThroughItsFirstElection) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    const Catalog backup = stage.world.catalog;
+    stage.ingest("a");
+    for (NodeId node = 0; node < 4; ++node) stage.world.kill(node);
+    stage.world.replace_catalog(backup);
+    stop_catalog(stage, 2200ms);
+    for (NodeId node = 0; node < 4; ++node) stage.world.start(node);
+    stage.clock.after(1300ms, [&] { stage.world.weather.tie_seen_at = stage.clock.now(); });
+    EXPECT_LT(to_ms(time_to_refuse(stage, stage.directory(), "a")), 2000);
   });
 }
 

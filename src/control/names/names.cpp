@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "catalog/behind.h"
 #include "control/members/fitness.h"
 #include "control/names/commit_store.h"
 #include "control/names/rename.h"
@@ -17,12 +18,7 @@ constexpr Duration kSyncTime = 5s;  // For metadata replicas to sync a commit re
 constexpr Duration kSpareDelay =
     250ms;  // Before another node is asked to stand in for a slow metadata replica.
 
-std::unexpected<Error> behind_error() {
-  return fail(
-      Code::unavailable,
-      "the catalog is empty or older than the nodes' commit records; it is rebuilt once the nodes are up, "
-      "or run `microtome rebuild`");
-}
+using catalog::behind_error;
 
 Result<ScanRow> read_entry(const Context& context, const std::string& name) {
   ScanRow row = MT_TRY(read_row<ScanEntry>(context.kv, key::scan(name)));
