@@ -6,8 +6,10 @@
 
 **Fix.** At the exit the package waits for any start that is under way. After that only the main thread starts more, and others do their work themselves.
 
-**Test.** That test, under that load: none of 840 crashed. No test shows it every time.
+At first the exit waited only for starts whose caller was still waiting too. A program that a signal ended just then still crashed. Now each thread is listed until it runs, and the exit waits for that list to empty.
 
-**Cost.** One lock for each thread that starts.
+**Test.** With the first fix, none of 840 runs of that test crashed under that load. `test_the_exit_does_not_crash_beside_a_thread_that_is_starting` makes every thread begin late, so that it needs no load. Its case `daemon` ends with SIGSEGV on 0.7.1, `signal` also with the first fix, and `atexit` fails if a handler's start is not waited for.
 
-**Open.** At least three of those 840 hung, and none of 460 before the fix. In the one that we dumped, the third Ctrl-C had been lost, and the main thread waited for its slice. We guess that it arrived inside a `__del__`, and have not ruled out this fix.
+**Cost.** A Ctrl-C between the listing of a thread and its start delays the exit by 5 s.
+
+At least three of those 840 runs hung, and none of 460 before the fix. We suspected the fix, but [the causes were older](python-lost-a-ctrl-c.md).

@@ -114,6 +114,12 @@ class _Reader(io.RawIOBase):
         return io.BufferedReader(self)
 
 
+class _Response(http.client.HTTPResponse):
+    """It owns nothing to close, and the inherited finaliser runs Python code, in which a Ctrl-C would be lost."""
+
+    __del__ = tuple  # type: ignore[assignment]  # A call that does nothing.
+
+
 def enclosed(outer: http.client.HTTPResponse) -> http.client.HTTPResponse:
     """The answer that follows the line feeds in the body of another. A broken connection reads as its end."""
 
@@ -122,7 +128,7 @@ def enclosed(outer: http.client.HTTPResponse) -> http.client.HTTPResponse:
             return outer.readinto1(buffer)
         return 0
 
-    inner = http.client.HTTPResponse(_Reader(receive))  # type: ignore[arg-type]
+    inner = _Response(_Reader(receive))  # type: ignore[arg-type]
     while inner.fp.peek(1).startswith(b"\n"):
         inner.fp.read(1)
     inner.begin()
@@ -142,8 +148,6 @@ class Channel:
         """It sends nothing, so a forked child can close its copy."""
         if self._socket:
             self._socket.close()
-
-    __del__ = close
 
     def connect(self) -> None:
         route = self._route
@@ -173,7 +177,7 @@ class Channel:
         while unsent:
             unsent = unsent[self._complete(selectors.EVENT_WRITE, self._socket.send, unsent) :]
         reader = _Reader(lambda buffer: self._complete(selectors.EVENT_READ, self._socket.recv_into, buffer))
-        response = http.client.HTTPResponse(reader, method=method)  # type: ignore[arg-type]
+        response = _Response(reader, method=method)  # type: ignore[arg-type]
         response.begin()
         return response
 

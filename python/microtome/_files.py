@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import math
 import os
 import secrets
 import stat
@@ -118,7 +119,7 @@ class Draft:
             self.close()
             raise
 
-    def _step(self, step: Callable[[], object], timeout_s: float | None = None) -> None:
+    def _step(self, step: Callable[[], object], timeout_s: float = math.inf) -> None:
         def run(_cancelled: object) -> None:
             with self._turn, _writing(self._path):
                 if not self._closed:

@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import json
 import math
-import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
@@ -18,7 +17,7 @@ import numpy as np
 from microtome._files import MEDIA_TYPES, Draft, extension_of, gzipped
 from microtome._http import Http, Repeated, Request, not_a_gateway
 from microtome._lookout import Lookout
-from microtome._threads import Task, in_order
+from microtome._threads import Cancelled, Task, in_order
 from microtome._transport import Cut, Fields, Order, Part, Progress, Transfer, Version, Voxels
 from microtome.errors import DamagedError, InvalidError, NotFoundError
 
@@ -207,7 +206,7 @@ class Gateway:
         box = np.frombuffer(out, np.uint8).reshape(*voxels.size[::-1], -1)
         pieces = list(_pieces(voxels, box.shape[3]))
 
-        def fetch(piece: tuple[slice, ...], cancelled: threading.Event | None = None) -> None:
+        def fetch(piece: tuple[slice, ...], cancelled: Cancelled | None = None) -> None:
             starts = [
                 at + run.start * step for at, run, step in zip(voxels.start, piece, voxels.step, strict=True)
             ]
@@ -235,7 +234,7 @@ class Gateway:
                 )
             )
 
-    def _watch(self, version: Version, voxels: Voxels, asked_at: float, cancelled: threading.Event) -> None:
+    def _watch(self, version: Version, voxels: Voxels, asked_at: float, cancelled: Cancelled) -> None:
         size = [(count - 1) * step + 1 for count, step in zip(voxels.size, voxels.step, strict=True)]
         params = {"version": version.number, "level": voxels.level, "start": voxels.start, "size": size}
         request = self._request(

@@ -18,7 +18,7 @@ from urllib.parse import urlencode
 
 from microtome import errors
 from microtome._channel import TICK_S, Channel, Route, enclosed
-from microtome._threads import Task
+from microtome._threads import Cancelled, Task
 from microtome._types import refusing
 
 # Waits are counted in ticks, so that a pause of this process is not taken for the gateway's silence.
@@ -151,7 +151,7 @@ class _Hedge:
     gives the signs of life. A link that queues explains as much silence, and a second try would add to it."""
 
     def __init__(
-        self, work: Callable[[threading.Event], tuple[Message, memoryview]], link_ticks: Callable[[], int]
+        self, work: Callable[[Cancelled | None], tuple[Message, memoryview]], link_ticks: Callable[[], int]
     ) -> None:
         self._work = work
         self._link_ticks = link_ticks
@@ -160,13 +160,11 @@ class _Hedge:
     def tick(self, ticks: int) -> None:
         if not self._task:
             self._task = Task(self._work) if ticks >= _HEDGE_TICKS + self._link_ticks() else None
-        elif self._task.outcome.done() and not isinstance(
-            self._task.outcome.exception(), errors.OverloadedError
-        ):
+        elif self._task.outcome.done and not isinstance(self._task.outcome.error, errors.OverloadedError):
             raise _OvertakenError
 
-    def result(self, cancelled: threading.Event | None) -> tuple[Message, memoryview]:
-        return self._task.result() if self._task else self._work(cancelled or threading.Event())
+    def result(self, cancelled: Cancelled | None) -> tuple[Message, memoryview]:
+        return self._task.result() if self._task else self._work(cancelled)
 
 
 class _Watch:
@@ -174,7 +172,7 @@ class _Watch:
     connection, including one that asks for /healthz."""
 
     def __init__(
-        self, http: "Http", cancelled: threading.Event | None, lengthy: bool, hedge: _Hedge | None
+        self, http: "Http", cancelled: Cancelled | None, lengthy: bool, hedge: _Hedge | None
     ) -> None:
         self._hedge = hedge
         self._handshakes = http.handshakes
@@ -185,7 +183,7 @@ class _Watch:
         self._quiet_ticks = 0
 
     def _heed_cancel(self) -> None:
-        if self._cancelled and self._cancelled.is_set():
+        if self._cancelled and self._cancelled():
             raise errors.SupersededError("the request was cancelled")
 
     def heard(self) -> None:
@@ -236,8 +234,8 @@ class Http:
     """Thread-safe. It follows no redirect, so a token goes only to the host that was named."""
 
     def __init__(self, url: str, ca_file: str | None) -> None:
-        self._route = Route(url, ca_file)
         self._idle: deque[tuple[Channel, float]] = deque()  # Each with the time of its last use.
+        self._route = Route(url, ca_file)
         self._probing = threading.Lock()
         self._probe: Task[Any] | None = None
         self._throughput = _Throughput()
@@ -247,8 +245,12 @@ class Http:
         self.handshakes = 0
         self.handshake_ticks = 0  # How long the last one took.
 
+    def __del__(self) -> None:
+        for channel, _ in self._idle:
+            channel.close()
+
     def get(
-        self, request: Request, cancelled: threading.Event | None = None, room: memoryview | None = None
+        self, request: Request, cancelled: Cancelled | None = None, room: memoryview | None = None
     ) -> tuple[Message, memoryview]:
         """The headers, and the body, which may be in `room`."""
         if not self._proxied or (request.lengthy and not self._pulses):
@@ -264,7 +266,7 @@ class Http:
     def _get(
         self,
         request: Request,
-        cancelled: threading.Event | None,
+        cancelled: Cancelled | None,
         room: memoryview | None = None,
         hedge: _Hedge | None = None,
     ) -> tuple[Message, memoryview]:
@@ -309,10 +311,10 @@ class Http:
 
     def probe(self) -> None:
         with self._probing:
-            if not self._probe or self._probe.outcome.done():
+            if not self._probe or self._probe.outcome.done:
                 self._probe = Task(self._ask_health)
 
-    def _ask_health(self, cancelled: threading.Event) -> None:
+    def _ask_health(self, cancelled: Cancelled) -> None:
         with contextlib.suppress(errors.Error):
             self._get(Request("/healthz"), cancelled)
 
@@ -335,7 +337,7 @@ class Http:
     def _response(
         self,
         request: Request,
-        cancelled: threading.Event | None,
+        cancelled: Cancelled | None,
         extra: dict[str, str],
         hedge: _Hedge | None = None,
     ) -> Iterator[http.client.HTTPResponse]:
@@ -367,7 +369,8 @@ class Http:
                 self._release(channel, response)
             if response.status != http.HTTPStatus.TOO_MANY_REQUESTS or time.monotonic() > give_up_at:
                 raise refusal
-            if (cancelled or threading.Event()).wait(1):
+            time.sleep(1)
+            if cancelled and cancelled():
                 raise refusal
 
     def _release(self, channel: Channel, response: http.client.HTTPResponse) -> None:
@@ -383,6 +386,7 @@ class Http:
                 channel, used_at = self._idle.pop()
                 if time.monotonic() - used_at < _MOST_IDLE_S:
                     return channel
+                channel.close()
         return None
 
     def _begin(

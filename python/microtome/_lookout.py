@@ -1,50 +1,42 @@
 """Ends a read of many pieces as soon as one that is yet to come is out of reach."""
 
-import threading
-import weakref
+import time
 from collections.abc import Callable
 from typing import Self
 
-from microtome._threads import Task
+from microtome._threads import Cancelled, Task
 from microtome.errors import SupersededError, UnavailableError
 
 _FIRST_LOOK_S = 0.2  # A shorter read costs no further request.
+
+
+def _keep(watch: Callable[[Cancelled], None], ended: Cancelled) -> None:
+    while True:
+        time.sleep(_FIRST_LOOK_S)
+        if ended():
+            return
+        watch(ended)
 
 
 class Lookout:
     """Calls watch(cancelled) again and again while the read lasts. Any error but an outage only ends the watching,
     since an older gateway has no such route."""
 
-    def __init__(self, watch: Callable[[threading.Event], None] | None) -> None:
-        self._lock = threading.Lock()
-        self._guarded: weakref.WeakSet[threading.Event] = weakref.WeakSet()
-        self._outage: UnavailableError | None = None
-        self._ended = threading.Event()
-        if watch:
-            Task(lambda _: self._keep(watch))
+    def __init__(self, watch: Callable[[Cancelled], None] | None) -> None:
+        self._task = Task(lambda ended: _keep(watch, ended)) if watch else None
 
-    def _keep(self, watch: Callable[[threading.Event], None]) -> None:
-        try:
-            while not self._ended.wait(_FIRST_LOOK_S):
-                watch(self._ended)
-        except UnavailableError as outage:
-            with self._lock:
-                self._outage = outage
-                for cancelled in self._guarded:
-                    cancelled.set()
+    def _outage(self) -> UnavailableError | None:
+        error = task.outcome.error if (task := self._task) else None
+        return error if isinstance(error, UnavailableError) else None
 
-    def guard(self, cancelled: threading.Event) -> threading.Event:
-        """Has an outage set a piece's event."""
-        with self._lock:
-            self._guarded.add(cancelled)
-            if self._outage:
-                cancelled.set()
-        return cancelled
+    def guard(self, cancelled: Cancelled) -> Cancelled:
+        """Has an outage cancel a piece too."""
+        return lambda: cancelled() or self._outage() is not None
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
-        self._ended.set()
-        if self._outage and isinstance(error, SupersededError):
-            raise self._outage from None
+        outage, self._task = self._outage(), None
+        if outage and isinstance(error, SupersededError):
+            raise outage from None

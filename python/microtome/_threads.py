@@ -1,94 +1,125 @@
-"""Work on other threads, which holds up neither the interpreter's exit nor a forked child."""
+"""Work on other threads, which holds up neither the interpreter's exit nor a forked child.
 
+A Ctrl-C may be raised between any two steps of the caller. It can leave a `threading.Condition` broken, and so an
+`Event`, a `Future` or `Thread.start`, and it is discarded inside a `__del__`. A task therefore uses none of them.
+"""
+
+import _thread
 import atexit
 import contextlib
+import math
 import os
 import threading
 import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Generator, Iterable
-from concurrent.futures import Future
 from functools import partial
 from typing import Any, Generic, TypeVar
 
 Item = TypeVar("Item")
 Value = TypeVar("Value")
+Cancelled = Callable[[], bool]
+
+_WAKE_S = 0.1  # A signal that another thread receives ends no wait of the main one.
+_MOST_START_S = 5  # A start that a Ctrl-C cut short never comes about.
 
 
-class _Outcome(Future[Value]):
-    ended_at = 0.0
+class _Outcome(Generic[Value]):
+    _value: Value
 
-    def fill(self, work: Callable[[threading.Event], Value], cancelled: threading.Event) -> None:
+    def __init__(self) -> None:
+        self.done = False
+        self.error: BaseException | None = None
+        self.ended_at = 0.0
+        self._pending = threading.Lock()
+        self._pending.acquire()
+
+    def fill(self, work: Callable[[Cancelled], Value], cancelled: Cancelled) -> None:
         try:
-            settle = partial(self.set_result, work(cancelled))
+            self._value = work(cancelled)
         except BaseException as error:
-            settle = partial(self.set_exception, error)
+            self.error = error
         self.ended_at = time.monotonic()
-        settle()
+        self.done = True
+        self._pending.release()
+
+    def result(self, timeout_s: float) -> Value:
+        give_up_at = time.monotonic() + timeout_s
+        while not self.done:
+            if time.monotonic() > give_up_at:
+                raise TimeoutError
+            self._pending.acquire(timeout=_WAKE_S)
+        if self.error is not None:
+            raise self.error
+        return self._value
 
 
 class _Starter:
-    """Python 3.11 can crash if a thread is still starting when the interpreter ends.
+    """Python 3.11 can crash if a thread has yet to run when the interpreter ends, so the exit waits for those.
 
-    The main thread waits for those that it starts. Other threads may start none once the exit has begun.
+    After that only the main thread may start more, as for a later `atexit` handler, and it waits for each.
     """
 
     def __init__(self) -> None:
-        self._lock = threading.RLock()
+        self.starting: set[Callable[[], None]] = set()
         self._exiting = False
 
-    def start(self, target: Callable[[], None]) -> None:
-        with self._lock:
-            if self._exiting and threading.current_thread() is not threading.main_thread():
-                raise RuntimeError("the interpreter is ending")
-            threading.Thread(target=target, name="microtome", daemon=True).start()
+    def start(self, target: Callable[[], None]) -> bool:
+        self.starting.add(target)  # First, so that either `close` sees this or this sees `close`.
+        if not self._exiting or threading.get_ident() == threading.main_thread().ident:
+            with contextlib.suppress(RuntimeError):
+                _thread.start_new_thread(self._run, (target,))
+                if self._exiting:
+                    self.close()
+                return True
+        self.starting.discard(target)
+        return False
+
+    def _run(self, target: Callable[[], None]) -> None:
+        self.starting.discard(target)
+        target()
 
     def close(self) -> None:
-        with self._lock:
-            self._exiting = True
-
-    def renew_lock(self) -> None:
-        self._lock = threading.RLock()
+        self._exiting = True
+        give_up_at = time.monotonic() + _MOST_START_S
+        while self.starting and time.monotonic() < give_up_at:
+            time.sleep(0.001)
+        self.starting.clear()
 
 
 _starter = _Starter()
 atexit.register(_starter.close)
-os.register_at_fork(after_in_child=_starter.renew_lock)
+
+
+class _Interest:
+    """Lives as long as a task's result is wanted."""
 
 
 class Task(Generic[Value]):
-    """Runs work(cancelled). Dropping the task, or interrupting the wait for it, sets that event.
+    """Runs work(cancelled). Dropping the task, or interrupting the wait for it, makes cancelled() true.
 
-    It uses a daemon thread, since an executor's threads delay the exit, and cannot start after the main thread
-    has ended. Without `background`, or if no thread can start, the work runs in `result`.
+    The exit does not wait for its thread. Without `background`, or if no thread can start, the work runs in `result`.
     """
 
-    def __init__(self, work: Callable[[threading.Event], Value], *, background: bool = True) -> None:
-        self._pid = os.getpid()
-        self._cancelled = threading.Event()
+    def __init__(self, work: Callable[[Cancelled], Value], *, background: bool = True) -> None:
+        self._interest: _Interest | None = _Interest()
+        interest = weakref.ref(self._interest)
         self.outcome: _Outcome[Value] = _Outcome()
-        self._unstarted: Callable[[], None] | None = partial(self.outcome.fill, work, self._cancelled)
-        if background:
-            with contextlib.suppress(RuntimeError):
-                _starter.start(self._unstarted)
-                self._unstarted = None
+        run = partial(self.outcome.fill, work, lambda: interest() is None)
+        self._unstarted = None if background and _starter.start(run) else run
 
-    def result(self, timeout_s: float | None = None) -> Value:
+    def result(self, timeout_s: float = math.inf) -> Value:
         try:
-            if self._unstarted and not self.outcome.done():
+            if self._unstarted and not self.outcome.done:
                 self._unstarted()
             return self.outcome.result(timeout_s)
         finally:
-            self._cancelled.set()
-
-    def __del__(self, getpid: Callable[[], int] = os.getpid) -> None:
-        if getpid() == self._pid:  # In a forked child, the event's lock may be held for ever.
-            self._cancelled.set()
+            self._interest = None
 
 
 def in_order(
-    work: Callable[[Item, threading.Event], Value], items: Iterable[Item], ahead: int
+    work: Callable[[Item, Cancelled], Value], items: Iterable[Item], ahead: int
 ) -> Generator[Value, None, None]:
     """The result for each item, with up to `ahead` of them under way."""
     tasks: deque[Task[Value]] = deque()
@@ -136,3 +167,4 @@ def _after_fork() -> None:
 
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(before=_before_fork, after_in_parent=_after_fork, after_in_child=_after_fork)
+    os.register_at_fork(after_in_child=_starter.starting.clear)

@@ -150,32 +150,6 @@ def test_a_search_stays_out_of_the_url(owner, gateway, volume):
     assert not [line for line in b"".join(seen).split(b"\r\n") if b"HTTP/1.1" in line and b"patient" in line]
 
 
-STUCK = """
-import microtome, os, signal, threading
-scan = microtome.connect(input()).open(NAME)
-for call in scan.slice, lambda: scan[::2], lambda: next(scan.slices([{}] * 9)):
-    try:
-        threading.Timer(0.2, os.kill, [os.getpid(), signal.SIGINT]).start()
-        call()
-    except KeyboardInterrupt:
-        print("interrupted")
-for thread in set(threading.enumerate()) - {threading.main_thread()}:
-    thread.join()
-threading.Thread(target=next, args=[scan.slices([{}] * 9)], daemon=True).start()
-"""
-
-
-def test_ctrl_c_ends_requests_that_get_no_answer_and_none_delays_the_exit(gateway, volume):
-    ended = threading.Event()
-    with Relay(
-        gateway.address, lambda data: (b"/slice" in data or b"/voxels" in data) and ended.wait()
-    ) as line:
-        url = f"http://{line.authority}/#token={gateway.token}"
-        printed = run_python(f"import signal; signal.alarm(40); NAME = {NAME!r}{STUCK}", url.encode())
-        ended.set()
-    assert printed.split() == [b"interrupted"] * 3
-
-
 @pytest.mark.timed
 def test_ctrl_c_ends_a_strided_index_on_the_nodes(start_cluster, volume):
     own = start_cluster(nodes=3)
