@@ -13,22 +13,16 @@ piece must have the checksum that it had.
 **Cost.** Those arrays are read twice.
 
 **Other arrays** were at first read once, since a second read repeats a computation and need not give the same bits. So a NumPy array
-that another thread wrote to, or a Dask array over a changing store, was still stored half old and half new. Now all are read twice, but a
-`Scan`, which keeps to one version. If a piece of a computed array differs, it is read a third time. A rewritten array repeats its new
-values, and is refused. One with noise in it, or a stream that cannot go back, does not: it is stored with a doubt. Nothing can show a
-change in such an array, since any two reads of it differ anyway.
+that another thread wrote to, or a Dask array over a changing store, was still stored half old and half new. NumPy arrays are now read
+twice too. `test_a_numpy_array_that_changes_is_refused` was seen to fail without that.
 
-The test's case `computed` was an expected failure. `test_a_numpy_array_that_changes_is_refused` and
-`test_an_array_that_does_not_repeat_itself_is_stored_with_a_doubt` were seen to fail too.
+**Tried and undone: reading every source twice,** unless it was a `Scan` or had a `fingerprint`. If a piece of a computed array differed, it
+was read a third time. A rewritten array repeats its new values, and was refused. One with noise in it, or a stream that cannot go back,
+does not, and was stored with a doubt. Reading only a sample again would have been cheaper, but misses an edit.
 
-That costs a second computation. A `fingerprint` avoids it, being the caller's word for the voxels. Reading only a sample again would be
-cheaper, but misses an edit.
+A model as tester then had a Dask array flip one voxel in 15% of its blocks, as a segmentation on a GPU may. Three ingests of six were
+refused as changed, since the second and third reads agreed. Eight more reads of such a piece helped, but a computation that is odd in
+the first read alone gives exactly the reads of a rewritten array. The same tester found that
+[the second read used up a stream](a-second-read-used-up-a-stream.md), which ended the attempt before any release had it.
 
-**Rare noise.** A model as tester had a Dask array flip one voxel in 15% of its blocks, as a segmentation on a GPU may. Three ingests of six
-were refused as changed, since the second and third reads agreed. Now such a piece is read eight times more. A rewritten array never returns
-to earlier values, so one that does has noise. `test_a_computation_that_differs_now_and_then_is_not_said_to_have_changed` was seen to fail.
-A computation that is odd in the first read alone gives exactly the reads of a rewritten array. It is refused, and the message names `fingerprint`.
-
-**Sources that ignore the index.** The same tester wrapped a stream of several volumes in an object that always reads on. The second read
-used up the next volume, so the next ingest stored a later one. One that gave zeros for earlier planes was refused. Neither can be known
-without a second read, so the manual now says that such a source must raise an exception instead.
+**Open.** A change in any other source is not noticed. The test's case `computed` is an expected failure.

@@ -1,7 +1,6 @@
 """An array, or anything sliced like one, as a volume to ingest."""
 
 import json
-import mmap
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -110,14 +109,15 @@ def _stated(options: ArrayOptions) -> dict[str, Any]:
     return stated
 
 
-def _is_in_storage(array: Any) -> bool:
-    """Whether another program can write to it, as to a memory map, to Zarr's store or to h5py's file."""
-    if isinstance(array, np.ndarray):
-        return isinstance(array, np.memmap) or _is_in_storage(array.base)
-    if isinstance(array, memoryview):
-        return _is_in_storage(array.obj)
-    if isinstance(array, mmap.mmap):
+def _holds_its_voxels(array: Any) -> bool:
+    """Whether reading it only copies from memory or storage, as with NumPy, Zarr and h5py.
+
+    Only those are read again to look for a change. Any other may compute, or use up a stream.
+    """
+    if isinstance(array, np.ndarray) or hasattr(array, "chunking"):  # The second is netCDF4's.
         return True
+    if hasattr(array, "xindexes"):  # xarray has chunks only if it computes.
+        return array.chunks is None
     # Dask's `store` is a method.
     in_place = (hasattr(array, place) and not callable(getattr(array, place)) for place in ("store", "file"))
     return any(in_place) or getattr(array, "kvstore", None) is not None  # The last is TensorStore's.
@@ -158,10 +158,7 @@ class ArraySource:
         volume |= {"dims": shape[2::-1], "type": self._type}
         self.any_box = isinstance(array, np.ndarray)  # Others may not be thread-safe.
         self.fingerprint = text(options.get("fingerprint") or "", "fingerprint")
-        in_storage = _is_in_storage(array)
-        # A scan keeps to one version, and a fingerprint is the caller's word that the voxels stay as they are.
-        self.reread = in_storage or not (isinstance(array, Scan) or self.fingerprint)
-        self.computed = not (in_storage or isinstance(array, np.ndarray))
+        self.reread = _holds_its_voxels(array)
         self._failure: BaseException | None = None
         try:
             self.volume = json.dumps(volume, allow_nan=False)
@@ -184,9 +181,8 @@ class ArraySource:
         except InvalidError:
             if self._failure is None:
                 raise
-        else:
-            return  # A computed array may have failed its second read, which is only a doubt.
-        raise self._failure
+        if self._failure is not None:
+            raise self._failure
 
     def _box(self, start: list[int], size: list[int]) -> NDArray[Any]:
         axes = zip(_first_indices(self._array), start[::-1], size[::-1], strict=False)

@@ -309,7 +309,6 @@ class Client:
                     source.volume,
                     source.any_box,
                     source.reread,
-                    source.computed,
                     source.fingerprint,
                     source.read,
                     how,

@@ -133,5 +133,5 @@ def test_restarts_are_noticed_while_the_source_stalls(start_cluster):
         finally:
             resume.set()
         assert ingest.result(120).version == 1
-    assert set(reads.values()) == {2}, "the ingest started again"  # The second read looks for a change.
+    assert max(reads.values()) == 1, "the ingest started again"
     assert exported(cluster, "a") == volume.tobytes()

@@ -131,10 +131,18 @@ class Rewritten:
         return piece
 
 
-@pytest.mark.parametrize("kind", ["store", "file", "computed"])
+READ_ONCE = pytest.mark.xfail(
+    reason="an array that may compute is read only once", raises=pytest.fail.Exception, strict=True
+)
+
+
+@pytest.mark.parametrize(
+    "kind", ["store", "file", "chunking", "xindexes", pytest.param("computed", marks=READ_ONCE)]
+)
 def test_an_array_that_changes_during_its_ingest_is_refused(cluster, kind):
     array = Rewritten()
-    setattr(array, kind, None)  # As in Zarr's and h5py's arrays.
+    setattr(array, kind, None)  # As in Zarr's, h5py's, netCDF4's and xarray's arrays.
+    array.chunks = None
     with mt.connect(cluster.dir) as client:
         with pytest.raises(mt.InvalidError, match="changed while"):
             client.ingest(kind, array)
@@ -155,7 +163,8 @@ def test_a_numpy_array_that_changes_is_refused(cluster, tmp_path, in_file):
         client.ingest("view", np.asarray(mapped).view(View))
 
 
-def test_a_computed_array_with_a_fingerprint_is_not_computed_twice(cluster):
+@pytest.mark.parametrize("kind", ["dask", "xindexes"])
+def test_a_computed_array_is_not_computed_twice(cluster, kind):
     planes = []
 
     class Computed(Rewritten):
@@ -166,41 +175,38 @@ def test_a_computed_array_with_a_fingerprint_is_not_computed_twice(cluster):
             planes.extend(range(self.shape[0])[box[0]])
             return np.ones(self.shape, "u1")[box]
 
+    array = Computed()
+    vars(array).update({kind: {}, "chunks": ((300,), (64,), (64,))})  # The second is xarray's over Dask.
     with mt.connect(cluster.dir) as client:
-        client.ingest("once", Computed(), fingerprint="ones")
+        client.ingest(f"once-{kind}", array)
     assert planes == list(range(300))
 
 
-@pytest.mark.parametrize("kind", ["noise", "stream"])
-def test_an_array_that_does_not_repeat_itself_is_stored_with_a_doubt(cluster, kind):
-    given = {}
+def test_a_source_that_ignores_its_index_is_not_used_up(cluster):
+    volumes = np.random.default_rng(1).integers(0, 256, (3, *Rewritten.shape), "u1")
+    planes = iter(np.concatenate(volumes))
 
-    class Once(Rewritten):
+    class Stream(Rewritten):
         def __getitem__(self, box):
-            if kind == "stream" and box[0].start in given:
-                raise EOFError
-            piece = np.full(self.shape, self.value, "u1")[box]
-            given.setdefault(box[0].start, piece)
-            self.value += 1
-            return piece
+            return np.stack([next(planes) for _ in range(box[0].start, box[0].stop)])
 
     with mt.connect(cluster.dir) as client:
-        with pytest.warns(mt.DoubtWarning, match="same values twice"):
-            scan = client.ingest(kind, Once())
-        assert np.array_equal(scan[...], np.concatenate(list(given.values())))
+        for number, volume in enumerate(volumes):
+            scan = client.ingest(f"stream-{number}", Stream())
+            assert np.array_equal(scan[...], volume)
+            assert not scan.info.doubts
 
 
-def test_a_computation_that_differs_now_and_then_is_not_said_to_have_changed(cluster):
-    values = iter([1, 0, 0, 0, 1, 0])
+def test_a_computation_that_never_repeats_itself_is_stored_as_it_came(cluster):
+    given = []
 
-    class Unsteady(Rewritten):
-        shape = (4, 4, 4)
-
+    class Noisy(Rewritten):
         def __getitem__(self, box):
-            return np.full(self.shape, next(values), "u1")[box]
+            given.append(np.full(self.shape, len(given), "u1")[box])
+            return given[-1]
 
-    with mt.connect(cluster.dir) as client, pytest.warns(mt.DoubtWarning, match="same values twice"):
-        assert client.ingest("unsteady", Unsteady())[...].all()
+    with mt.connect(cluster.dir) as client:
+        assert np.array_equal(client.ingest("noisy", Noisy())[...], np.concatenate(given))
 
 
 class Zarr(Rewritten):
