@@ -6,6 +6,6 @@
 
 **Fix.** A pending ingest has its name too.
 
-**Test.** `test_a_token_with_a_prefix_commits_an_ingest_in_shares`, which fails on 0.7.1. The resumed draft takes the same path, and has no test of its own.
+**Test.** `test_a_token_with_a_prefix_commits_an_ingest_in_shares` and `test_a_token_with_a_prefix_resumes_a_draft`, which both fail on 0.7.1. `Drafts.AreReadOnlyByTheirOwnNameAndOnlyWhileTheyLast` guards the other side: a pending ingest has no name but its own, and none once it is abandoned.
 
 **Cost.** One more read of the catalog when a node has no record of a version that such a token asks for. Not timed.

@@ -186,6 +186,29 @@ TEST(Drafts, AHundredSharesThatStartTogetherJoinOneAndOnlyTheLastSeesItWhole) {
   });
 }
 
+// A node asks this before it lets a token with a prefix read a version of which it has no record.
+TEST(Drafts, AreReadOnlyByTheirOwnNameAndOnlyWhileTheyLast) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("b");
+    const auto has_name = [&](const std::string& name, const PendingIngest& ingest) {
+      const VersionId id = catalog::version_id(ingest.name, ingest.nonce);
+      return stage.world.machines.at(3).running->agent->has_name(name, id).value();
+    };
+    const PendingIngest abandoned = leave_draft(stage);
+    EXPECT_TRUE(has_name("a", abandoned));
+    for (const char* other : {"b", "ab", ""}) EXPECT_FALSE(has_name(other, abandoned)) << other;
+    EXPECT_TRUE(stage.directory().abandon_ingest(abandoned));
+    EXPECT_FALSE(has_name("a", abandoned));
+
+    const PendingIngest committed = leave_draft(stage);
+    EXPECT_TRUE(stage.directory().commit_ingest(committed, small_scan()));
+    EXPECT_TRUE(has_name("a", committed));
+    EXPECT_TRUE(stage.directory().remove("a"));
+    EXPECT_FALSE(has_name("a", committed));
+  });
+}
+
 TEST(Drafts, GoWithAPurgeAndStayWithinATokensPrefix) {
   for (const bool has_scan : {false, true}) {
     play(4, [&](Stage& stage) {

@@ -119,6 +119,19 @@ def test_a_killed_ingest_resumes_after_every_node_has_restarted(start_cluster):
     assert_like_a_single_ingest(cluster, "a", voxels())
 
 
+def test_a_token_with_a_prefix_resumes_a_draft(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1)
+    key = tmp_path / "key.json"
+    cluster("token", "create", "resuming", "--role", "ingest", "--prefix", "a", "-o", key)
+    with waiting_midway(cluster):
+        wait_until(lambda: any(draft["saved_bytes"] for draft in drafts(cluster, "a")), 120, period=0.5)
+    planes = Planes()
+    with mt.connect(key) as client:
+        client.ingest("a", planes, fingerprint="planes")
+    assert len(planes.read) < 500
+    assert_like_a_single_ingest(cluster, "a", voxels())
+
+
 @pytest.mark.parametrize("replaced", [False, True])
 def test_an_ingest_that_slept_goes_on_unless_the_name_has_changed(start_cluster, replaced):
     cluster = start_cluster(nodes=3)
