@@ -29,7 +29,7 @@ We simulated 38 clusters of 4 to 9 nodes and 4 to 23 scans, in which all nodes b
 Ten more clusters had two racks, with the room in the wrong one. They stall as before, and copy nothing further.
 
 On five real nodes with 14 scans, three nodes had 3% of room and one had plenty. After the loss of the fifth, 0.7.1 still had 13 scans stuck after 170 s. So had this code 11, but in a longer run it ended after 420 s, and clients of 0.6.0 and 0.7.1 then read every scan whole.
-By reading, most of that time is one wait: no other scan is asked while copies that moved in the last five minutes may yet be freed, and the scans had just been stored. The sweep above is not kept as a test.
+Most of that time was probably [one needless wait](bugs/repair-waited-for-its-own-spares.md), which has since been removed. The sweep above is not kept as a test.
 
 ## What it costs
 

@@ -33,3 +33,6 @@ A scan that is listed again costs one `rm`, so the attempt was never released (`
 
 **One more witness was sought:** the id under which a holder files the tombstone. If only a removal filed it under X, that would tell the two histories apart. But the source of 0.3.0 sends the same
 tombstone under the id of every version that it frees, abandoned or removed. So both histories can leave it under X, and the proof stands.
+
+A model then looked at two more, without building either. `origin_ms` tells two first versions of a name apart, but 0.3.0's markers have no such field. And the ids that X's own record lists as ended could be left out of the count, which would cover a failed ingest before X.
+But if Z and X were both pending in a backup, Z can be abandoned in one history, and be stored and removed in the other. That would again delete X on a guess.

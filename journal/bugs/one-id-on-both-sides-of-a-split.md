@@ -17,7 +17,14 @@ The side with the old quorum reaches those only after as many joins. A new clust
 **If both sides reset,** they at first drew their gaps at random, and met about once in 32 times. But two sides never share a node. So the gap now comes from the lowest id that answers, among the first 16 nodes.
 Its bits are reversed, so that in a cluster of up to eight nodes the sides begin at least four ids apart (`Enrolment.TwoNewCatalogsBeginWithDifferentIds`).
 
-**What is left.** A side on which more machines join runs into the other's ids. No rule can exclude that: sides that cannot talk would need ranges of their own, each as long as any number of joins, within one group of 256.
+**What is left.** A side on which more machines join runs into the other's ids. No rule can exclude that while an id's number is its group: sides that cannot talk would need ranges of their own, each as long as any number of joins, within one group of 256.
 A side with none of the first 16 nodes still draws. `KnownIssues.TwoNewCatalogsNeverGiveOneId` is expected to fail.
+
+Two more designs were worked through by a model, and not built:
+
+| Design | Why not |
+|---|---|
+| Each side counts in steps of 16, from a remainder of its own | Two sides that both reset then never meet. But after any reset beside two dead nodes, about 13 joins would use up the stripe group, and the cluster would be divided for good. That is likelier and worse than one machine that must join again |
+| The id's high bits name the reset and its lowest node, and the group ignores them | This does exclude every clash between sides that have one of the first 16 nodes. But earlier releases would put such nodes in a group of their own, and could not repair onto them. It needs a new format level, which ends the way back. It is the fix to make with the next level |
 
 **Test.** `test_the_sides_of_a_forced_split_give_different_ids`, which on 0.7.0 was expected to fail.

@@ -58,3 +58,6 @@ To the cluster it is a node that has lost those disks. One such node costs nothi
 **Why no rule closes them.** Take a node whose folder lists disk A, beside a disk B with its label and no list. Either B was added after the folder's backup, or an operator dropped B or copied it from a backup.
 Every byte that the node can reach is the same. Using B is wrong in the second case, and ignoring it in the first. The third choice is to stop being a witness while B is there. That closes the catalog of a sound cluster
 whose nodes have such old disks beside them, and does nothing if B lies under another folder, where the node cannot tell it from no disk at all.
+
+A model later weighed two more rules, and built neither. B could be taken only if it has extents of a version that A has, and none of A's. That leaves backups of A alone, and dropped disks whose copies A has regained. But it takes a disk that was dropped
+just before the upgrade, or a backup of that disk, and the node would then free files on it. The expected failure's own setup is also that history. Or B could be read and never written. A restore drill's copy would then bring its later commit records into the real cluster.

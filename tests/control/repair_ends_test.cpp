@@ -35,6 +35,14 @@ class Site {
     stage_.clock.sleep(3s);
   }
 
+  // Gives all nodes but the first a size of which so much is free.
+  void leave_room(std::size_t percent) {
+    for (auto& [node, machine] : world_.machines) {
+      if (node != 0) machine.ailments.capacity = stored_on(machine) * 100 / (100 - percent);
+    }
+    stage_.clock.sleep(3s);
+  }
+
   // Waits until every extent has a sound copy on each holder and no job is left. No layout may change and
   // nothing may be copied after that. Returns what is wrong.
   std::optional<std::string> unsettled(Duration patience = 10min) {
@@ -180,6 +188,16 @@ TEST(RepairEnds, ThoughOnlyOneNodeHasMoreRoomThanIsLeftForIngests) {
   }
 }
 
+// The spares of the scans that are stalled will not be freed, so another scan is asked to shed at once.
+TEST(RepairEnds, WithoutWaitingForItsOwnSparesToBeFreed) {
+  play_seed(10, 5, [](Stage& stage) {
+    Site site(stage, 0, 12, 150);
+    site.leave_room(5);
+    stage.world.kill(4);
+    EXPECT_EQ(site.unsettled(5min), std::nullopt);
+  });
+}
+
 // The large node's rack has the other copy of each extent, so nothing that could be shed would help.
 TEST(RepairEnds, OrMovesNothingMoreIfTheRoomIsInTheWrongRack) {
   play_seed(1, 6, [](Stage& stage) {
@@ -193,6 +211,21 @@ TEST(RepairEnds, OrMovesNothingMoreIfTheRoomIsInTheWrongRack) {
     EXPECT_GT(stage.status().at("repair").at("without_room"), 0);
     EXPECT_EQ(stage.calls_during(7min)["copied"], 0);
   });
+}
+
+// Expected to fail: each scan's repair takes more room than there is until its end, and only a scan that has
+// been repaired can be asked to shed.
+TEST(RepairEnds, ThoughEveryScanNeedsMoreRoomThanTheSmallNodesHave) {
+  bool settled = true;
+  for (std::uint64_t seed = 1; seed <= 3 && settled; ++seed) {
+    play_seed(seed, 5, [&](Stage& stage) {
+      Site site(stage, 0, 2, 200);
+      site.leave_room(4);
+      stage.world.kill(4);
+      settled = !site.unsettled(3min);
+    });
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(settled), "settled");
 }
 
 // Expected to fail: a node cannot hand copies over unless another full one takes those whose twins are on the

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "control/repair/planner.h"
+
 namespace microtome::control {
 namespace {
 
@@ -136,13 +138,16 @@ NodeSet Booking::fullest(const NodeSet& nodes) {
   return cramped;
 }
 
-bool Booking::worth_waiting_for(const NodeSet& nodes) {
+bool Booking::worth_waiting_for(const NodeSet& nodes, bool repairs) {
   if (nodes.empty()) return false;
   const Time since = context_.runtime.now() - (1s * context_.view.get()->settings.grace_s) - kTrimPatience;
   const auto named = [&](NodeId node) { return nodes.contains(node); };
+  const auto view = context_.view.get();
   return audit_.with([&](const Mirror& mirror) {
+    const auto gone = [&](NodeId node) { return is_gone(mirror, *view, node); };
     const auto frees = [&](const auto& scan) {
-      return scan.second.placed > since && std::ranges::any_of(scan.second.strays, named);
+      return scan.second.placed > since && std::ranges::any_of(scan.second.strays, named) &&
+             !(repairs && std::ranges::any_of(scan.second.holders, gone));
     };
     return std::ranges::any_of(nodes, [&](NodeId node) { return mirror.node(node).booked_bytes > 0; }) ||
            std::ranges::any_of(mirror.scans, frees);

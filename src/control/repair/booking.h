@@ -29,7 +29,9 @@ class Booking {
   // as much as the nodes have on average.
   NodeSet fullest(const NodeSet& nodes);
   // Whether one of the nodes may soon have more room: a move to it is running, or it has copies that moved.
-  bool worth_waiting_for(const NodeSet& nodes);
+  // A move that `repairs` does not wait for the spares of versions that lack a holder, which wait for room
+  // too.
+  bool worth_waiting_for(const NodeSet& nodes, bool repairs);
 
  private:
   // Asks each node once.

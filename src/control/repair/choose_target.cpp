@@ -193,7 +193,8 @@ Result<> Jobs::Place::choose_target(Census& census) {
       if (blocked.empty()) return {};
       cramped.insert(blocked.begin(), blocked.end());
       // Room that is about to be freed is cheaper than moving a node's whole share.
-      if (!repairs_ && std::ranges::includes(limits_.avoided, blocked) && booking_.worth_waiting_for(blocked))
+      if (!repairs_ && std::ranges::includes(limits_.avoided, blocked) &&
+          booking_.worth_waiting_for(blocked, repairs_))
         break;
     }
     if (!exclude(blocked, overview.lacking)) break;
@@ -215,7 +216,7 @@ Result<> Jobs::Place::choose_target(Census& census) {
 
 Stall Jobs::Place::explain_stall(const NodeSet& cramped) {
   const Time now = context_.runtime.now();
-  const bool soon = booking_.worth_waiting_for(cramped);
+  const bool soon = booking_.worth_waiting_for(cramped, repairs_);
   if (soon && !repairs_) return {.until = now + kRoomWait};
   const Time until = now + (soon ? kRoomWait : kNoRoomTime);
   const bool asked = audit_.with([&](Mirror& mirror) { return mirror.scan(job_.subject).rebalance; });

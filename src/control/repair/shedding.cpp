@@ -103,7 +103,7 @@ void Jobs::Place::ask_another_to_shed(const NodeSet& cramped) {
     std::erase_if(nodes, [&](NodeId node) { return !mirror.node(node).vitals.cramped(); });
     return has_ample_room(mirror, record_.layout, now);
   });
-  if (!helps || nodes.empty() || booking_.worth_waiting_for(nodes)) return;
+  if (!helps || nodes.empty() || booking_.worth_waiting_for(nodes, repairs_)) return;
   audit_.with([&](Mirror& mirror) {
     const auto up = [&](NodeId node) { return mirror.node(node).up; };
     std::vector<const std::string*> able;
