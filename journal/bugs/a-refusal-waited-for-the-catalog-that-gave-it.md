@@ -11,3 +11,5 @@
 **Cost.** An open that would have outlasted a rebuild by chance, between 1.6 and 3 s, now fails on time.
 
 **What failed.** We first took any excuse from a node that had seen a quorum for a final one. `Directory.ACommandOutlastsATiedElection` then failed, and rightly: a node can also give up on a read for reasons that pass, and the next try succeeds. Allowing such a request 1.8 s failed it less often, which would only have been luck. A few real runs of the test did not show the bug; reading the loop did.
+
+After the rollback, `up` took 20 s in 5 of 39 runs, as it must have in CI, which dealt only three faults. That was another matter: the five members had been copied at different moments, so that Raft could not join one of their logs. The other four served, `status` named the fifth, and in the one run that we followed it was replaced within 33 s.
