@@ -12,4 +12,4 @@
 
 **What went wrong.** The first fix made `backup ""` exit with 1 and the C++ library's words. It exits with 2 again, as `test_a_backup_to_no_folder_is_bad_input` shows.
 
-**Open.** A mount point that `/etc/fstab` names by a symbolic link is not noticed, and that case of the test is expected to fail. Following every link of that file could hang on a dead mount that has nothing to do with the backup.
+**Links.** At first a mount point that `/etc/fstab` names by a symbolic link was not noticed, by nodes either. `realpath` on every line could hang on a dead mount that has nothing to do with the folder. So links are followed one part at a time, and nothing is looked at within a mount that is neither above the folder nor on a local disk. A link that itself lies on such a mount is still not followed. The test's case `link` failed before, and `Mounts.LinksInFstabAreFollowedUnlessTheyLieOnAnotherRemoteMount` has the other shapes. It caught a first attempt that took a loop of links for their folder.

@@ -5,6 +5,7 @@
 #include <sys/mount.h>
 
 #include <charconv>
+#include <deque>
 #include <set>
 #include <sstream>
 
@@ -43,6 +44,8 @@ bool contains(const Path& outer, const Path& inner) {
   return std::ranges::mismatch(outer, inner).in1 == outer.end();
 }
 
+Path plain(const Path& path) { return (path / "").lexically_normal().parent_path(); }
+
 bool is_beneath(const Mount& now, const Mount& before) {
   if (now.point != before.point) return contains(now.point, before.point);
   if (now.inside == before.inside) return false;
@@ -51,12 +54,32 @@ bool is_beneath(const Mount& now, const Mount& before) {
   return before.inside == "/" || now.inside.ends_with(before.inside);
 }
 
+// Follows the links in a path, but looks at nothing within the `shunned` mounts, since a dead one could hang.
+Path follow_links(const Path& path, const std::set<Path>& shunned) {
+  constexpr int kMostLinks = 40;  // As in Linux.
+  std::deque<Path> rest(path.begin(), path.end());
+  Path real;
+  for (int links = 0; !rest.empty();) {
+    real = plain(real / rest.front());
+    rest.pop_front();
+    if (std::ranges::any_of(shunned, [&](const Path& point) { return contains(point, real); })) continue;
+    std::error_code no_link;
+    const Path target = std::filesystem::read_symlink(real, no_link);
+    if (no_link) continue;
+    if (++links > kMostLinks) return path;
+    real = real.parent_path();
+    rest.insert(rest.begin(), target.begin(), target.end());
+  }
+  return real;
+}
+
 }  // namespace
 
 Mount find_mount(const Path& folder, std::string_view table, std::string_view fstab) {
   Mount found{"/", folder};
   std::string found_device;
   std::set<Path> mounted{"/"};
+  std::set<Path> shunned;  // Mounts that the folder does not need, and that are on no local disk.
   std::istringstream lines{std::string(table)};
   std::multimap<Path, std::pair<std::string, std::string>> above;  // The outermost first.
   for (std::string line; std::getline(lines, line);) {
@@ -66,7 +89,13 @@ Mount find_mount(const Path& folder, std::string_view table, std::string_view fs
     std::string point;
     std::istringstream(line) >> skipped >> skipped >> device >> root >> point;
     point = unescape(point);
-    if (contains(point, folder)) above.insert({point, {device, unescape(root)}});
+    std::string source;
+    std::istringstream(line.substr(std::min(line.find(" - "), line.size()))) >> skipped >> skipped >> source;
+    if (contains(point, folder)) {
+      above.insert({point, {device, unescape(root)}});
+    } else if (!source.starts_with("/dev/")) {
+      shunned.insert(point);
+    }
   }
   for (const auto& [point, source] : above) {
     const auto& [device, root] = source;
@@ -81,9 +110,11 @@ Mount find_mount(const Path& folder, std::string_view table, std::string_view fs
     std::string source;
     std::string text;
     std::istringstream(line) >> source >> text;
-    const Path point = (Path(unescape(text)) / "").lexically_normal().parent_path();
-    if (!source.starts_with('#') && point.is_absolute() && contains(point, folder) &&
-        contains(found.point, point) && !mounted.contains(point))
+    const Path listed = plain(unescape(text));
+    if (source.starts_with('#') || !listed.is_absolute()) continue;
+    // The folder's own path has a link only if that leads nowhere yet.
+    const Path point = contains(listed, folder) ? listed : follow_links(listed, shunned);
+    if (contains(point, folder) && contains(found.point, point) && !mounted.contains(point))
       found.awaited = point;
   }
   return found;

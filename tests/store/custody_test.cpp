@@ -642,6 +642,31 @@ UUID=4  /srv/disk\0401/  xfs nofail 0 2
   EXPECT_TRUE(known.admit("a", find_mount("/srv/disk 1/mt", mounted, kListed)));
 }
 
+TEST(Mounts, LinksInFstabAreFollowedUnlessTheyLieOnAnotherRemoteMount) {
+  const Path top = fs::canonical(testing::TempDir()) / fmt::format("microtome-links-{}", getpid());
+  fs::remove_all(top);
+  fs::create_directories(top / "home");
+  fs::create_symlink("../disks/", top / "home/all");
+  fs::create_symlink(top / "home/all/1", top / "first");
+  fs::create_symlink("loop", top / "loop");
+  const auto awaited = [&](const char* listed, const std::string& mounts = "") {
+    return find_mount(top / "disks/1/mt", "22 1 8:1 / / rw - ext4 /dev/sda1 rw\n" + mounts,
+                      fmt::format("UUID=1 {} xfs nofail 0 2", (top / listed).string()))
+        .awaited;
+  };
+  const auto mount = [&](const char* point, const char* source) {
+    return fmt::format("30 22 8:17 / {} rw shared:1 - any {} rw", (top / point).string(), source);
+  };
+  EXPECT_EQ(awaited("first"), top / "disks/1");
+  EXPECT_EQ(awaited("home/all/1/"), top / "disks/1");
+  EXPECT_EQ(awaited("home/all/10"), "");
+  EXPECT_EQ(awaited("loop"), "");
+  EXPECT_EQ(awaited("first", mount("disks/1", "nas:/1")), "");
+  EXPECT_EQ(awaited("first", mount("home", "/dev/sdb1")), top / "disks/1");
+  EXPECT_EQ(awaited("first", mount("home", "nas:/home")), "");
+  fs::remove_all(top);
+}
+
 class FailingDisks : public testing::Test {
  protected:
   void SetUp() override {
