@@ -194,10 +194,13 @@ class Run {
         !same_ingest(*record.scan, scan)) {
       const catalog::NameState state = MT_TRY(job_.directory.call(catalog::GetNameState(scan.name)));
       if (retagged) MT_TRY(check_not_behind(record, &scan, state));
-      record.edits = state.history.value_or(catalog::NameHistory()).edits.value_or(record.edits);
       // A new name has no home to list.
       follow_history(record, state, known ? MT_TRY(copies_in(copy.parent_path())) : std::vector<Path>());
       if (displaces) MT_TRY(displace(record, scan, state));
+      if (state.history && state.history->edits) {
+        record.edits = *state.history->edits;
+        record.version_floor = std::max(record.version_floor, state.history->version_floor);
+      }
     }
     record.foreign.erase(copy.filename());
     record.scan = scan;

@@ -33,9 +33,11 @@ struct Record {
   std::vector<ScanInfo> displaced{};             // Describes those of the last two that were once `scan`.
   std::int64_t origin_ms = 0;          // Of the history that the other copies are from, if that is known.
   std::vector<std::uint64_t> edits{};  // The name's last ones when `scan` was saved.
+  std::uint64_t version_floor = 0;     // The cluster's at that time.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, name, last_version, removed, scan, suspect, reused,
-                                                ended, foreign, renamed, displaced, origin_ms, edits)
+                                                ended, foreign, renamed, displaced, origin_ms, edits,
+                                                version_floor)
 
 // By name, the hashes by which `import` knows the scans that were removed or replaced.
 using FormerImports = std::map<std::string, std::vector<std::uint64_t>>;

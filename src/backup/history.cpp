@@ -5,13 +5,23 @@
 namespace microtome::backup {
 namespace {
 
-// A full list that shares no edit with the record's may only have moved on.
-bool has_lost_an_edit(const Record& record, const catalog::NameState& state) {
+// Whether nodes that may have known more have been given up since the record was made.
+bool was_forced(const Record& record, const catalog::NameState& state) {
+  return state.history && state.history->version_floor > record.version_floor;
+}
+
+// A full list that shares no edit with the record's has only moved on, unless the cluster `was_forced`.
+bool may_have_lost_an_edit(const Record& record, const catalog::NameState& state) {
   if (record.edits.empty() || !state.history || !state.history->edits) return false;
   const std::vector<std::uint64_t>& edits = *state.history->edits;
   const auto has = [&](std::uint64_t edit) { return std::ranges::count(edits, edit) > 0; };
-  return !has(record.edits.back()) &&
-         (edits.size() < catalog::kMostEdits || std::ranges::any_of(record.edits, has));
+  return !has(record.edits.back()) && (edits.size() < catalog::kMostEdits ||
+                                       std::ranges::any_of(record.edits, has) || was_forced(record, state));
+}
+
+bool differ_in_tags(const ScanInfo& saved, const ScanInfo& current) {
+  return same_ingest(saved, current) &&
+         (saved.attributes != current.attributes || saved.is_protected != current.is_protected);
 }
 
 }  // namespace
@@ -49,8 +59,7 @@ bool same_ingest(const ScanInfo& a, const ScanInfo& b) {
 
 bool is_retagged(const Record& record, const ScanInfo& current) {
   return !record.removed && record.scan && record.scan->version == current.version &&
-         same_ingest(*record.scan, current) &&
-         (record.scan->attributes != current.attributes || record.scan->is_protected != current.is_protected);
+         differ_in_tags(*record.scan, current);
 }
 
 Result<> check_not_behind(const Record& record, const ScanInfo* current, const catalog::NameState& state) {
@@ -63,10 +72,13 @@ Result<> check_not_behind(const Record& record, const ScanInfo* current, const c
                 "{}; to bring that back, run `microtome restore DIR NAME`",
                 state.removed_version, saved.version);
   }
-  if (is_retagged(record, *current) && has_lost_an_edit(record, state)) {
+  // A correction or an undelete gives the lost tags' scan a higher number.
+  const bool renumbered = current->version > saved.version && was_forced(record, state);
+  if ((current->version == saved.version || renumbered) && differ_in_tags(saved, *current) &&
+      may_have_lost_an_edit(record, state)) {
     return fail(Code::conflict,
-                "the cluster is behind the backup: it has lost a change to the tags or the protection of "
-                "version {}; to bring that back, run `microtome restore DIR NAME --replace`",
+                "the cluster is behind the backup: it may have lost a change to the tags or the protection "
+                "of version {}; to bring that back, run `microtome restore DIR NAME --replace`",
                 saved.version);
   }
   if (scan_digest(*current) == scan_digest(saved)) return {};

@@ -54,12 +54,13 @@ struct NameHistory {
   std::uint64_t last_renamed = 0;                // The highest version that went to another name, or 0.
   bool sees_all = false;               // The caller's token has no prefix, so it can list that other name.
   std::vector<std::uint64_t> ended{};  // Recent versions that were replaced or removed under this name.
-  // Nodes before revision 6 give neither of these.
+  // Nodes before revision 6 give none of these.
   std::int64_t origin_ms = 0;                         // Tells the name's histories apart, or is 0.
   std::optional<std::vector<std::uint64_t>> edits{};  // See CommitRecord::edits.
+  std::uint64_t version_floor = 0;  // The cluster's. It rises when nodes that may know more are given up.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NameHistory, skips, last_renamed, sees_all, ended, origin_ms,
-                                                edits)
+                                                edits, version_floor)
 
 // What has become of a name. Unlike a hint, it is as sure as an open.
 struct NameState {

@@ -455,10 +455,7 @@ def test_a_cluster_that_is_founded_again_prunes_only_its_own_versions(deployment
     assert copies(folder) == ["v1", "v1", "v2", "v3"]
 
 
-UNRESOLVED = pytest.mark.xfail(reason="links in fstab are not followed", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("point", ["backup", pytest.param("link", marks=UNRESOLVED)])
+@pytest.mark.parametrize("point", ["backup", "link"])
 def test_a_backup_is_not_begun_beneath_a_missing_mount(old, folder, tmp_path, point):
     folder.mkdir()
     (tmp_path / "link").symlink_to(folder)
@@ -538,6 +535,37 @@ def test_a_backup_keeps_the_tags_that_the_cluster_has_lost(start_cluster, folder
     for changes in 1, 1, 7, 8, 9:
         for change in range(changes):
             cluster("set", "ct", "--tag", f"count={changes}-{change}", "--tag", "consent=")
+        cluster("backup", folder)
+
+
+def test_a_backup_keeps_the_tags_that_a_forced_rebuild_lost_however_many_edits_follow(start_cluster, folder):
+    cluster = start_cluster(nodes=4, disks=1)
+    cluster("settings", "--copies", 3)
+    for seed, name in enumerate(["ct", "corrected", "sound"]):
+        store(cluster, name, seed)
+    cluster("set", "sound", "--tag", "consent=given")
+    wait_until(lambda: cluster("status", "--check", status=None).returncode == 0, 60)
+    snapshots = [cluster.snapshot(node) for node in (0, 1)]
+    for name in "ct", "corrected":
+        cluster("set", name, "--tag", "consent=withdrawn")
+    cluster("backup", folder)
+    rebuild_from(cluster, snapshots)
+    for name in "corrected", "sound":
+        cluster("set", name, "--spacing", "2,2,2", "--tag", "reader=ann")
+
+    def edit_often(key):
+        for value in range(9):
+            cluster("set", "ct", "--tag", f"{key}={value}")
+
+    edit_often("reader")
+    for command in "backup", "restore":
+        failed = cluster.json(command, folder, status=2)["failed"]
+        assert sorted(entry["name"] for entry in failed) == ["corrected", "ct"]
+    cluster("restore", folder, "ct", "corrected", "--replace")
+    for name in "ct", "corrected":
+        assert cluster.json("info", name)["attributes"]["consent"] == "withdrawn"
+    for key in "first", "second":
+        edit_often(key)
         cluster("backup", folder)
 
 

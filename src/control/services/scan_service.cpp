@@ -123,6 +123,7 @@ Result<catalog::NameHistory> history_of(const Context& context, const CommitReco
                                         const wire::Principal& who) {
   catalog::NameHistory history{commit.skips,     0,           who.prefix.empty(), commit.ended_as,
                                commit.origin_ms, commit.edits};
+  history.version_floor = context.view.get()->settings.version_floor;
   std::set<VersionId> departed;
   for (const Numbered& gone : commit.departed) departed.insert(gone.id);
   const auto ended = history.sees_all ? std::set<VersionId>() : MT_TRY(ended_elsewhere(context, departed));
