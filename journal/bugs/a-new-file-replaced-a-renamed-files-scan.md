@@ -12,4 +12,6 @@
 
 **What failed.** The inode alone missed a file that was copied and deleted, one with hard links, slices that were moved out of their folder, and a member that was renamed in its zip file. So replacements by anything but the very file now come last, and spare a scan whose bytes have turned up at another path. `test_a_scan_is_not_replaced_while_its_bytes_lie_at_another_path` fails without that. Such a correction is read twice.
 
-**What is left.** A file that is moved out of the imported folder looks like one that was overwritten. `--replace-changed` then does as it is told.
+**Open.** A file that is moved out of the imported folder looks like one that was overwritten, and `--replace-changed` then does as it is told. `mv a elsewhere; mv b a` and `mv b a` leave the same folder with the same inodes, and the second is how `rsync` and most editors save a correction. Refusing every replacement by a new file was tried, and failed four tests of plain corrections. Opening the old inode by its handle takes privileges, and misses a move to another disk. Comparing geometry would refuse a correction that is cropped, and pass the next patient in a template's space.
+
+So the replacement stays, and is no longer silent: a note names the version that `undelete` brings back. `test_a_replacement_by_another_file_says_how_to_undo_it` failed before, and `test_the_scan_of_a_file_that_left_unseen_is_not_replaced_by_the_next_at_its_path` is expected to fail.

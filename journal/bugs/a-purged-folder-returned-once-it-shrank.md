@@ -11,3 +11,5 @@
 **Cost.** Two more words for each such removal. Someone who purges a scan and then takes slices out on purpose must store the rest with `ingest`.
 
 **What is left.** A folder that has lost a share p of its slices has lost both signs with a chance of about p², and is then stored. So is one whose scan's name is in use again.
+
+**Considered, and not built.** More signs only lower that chance, and each takes two of a name's 32 words from what it remembers of earlier imports. A digest of every slice would have to outlast the purge in the catalog. Remembering the folder's path or inode would refuse the next patient's pictures in an inbox.

@@ -11,3 +11,5 @@ A first fix also accepted a folder of the same name in the same project, so that
 **Test.** `test_a_whole_folder_does_not_replace_an_excerpt_from_elsewhere`, seen to fail before.
 
 **Cost.** A folder that grows before its archive is first imported from another disk is a second scan, as in 0.7.1. `test_an_archive_that_goes_to_another_disk_and_grows_at_once_keeps_its_scans` is expected to fail.
+
+**A note.** Such a folder, or one that has lost slices on the way, is still a second scan, since refusing it would refuse excerpts. The searches that were made anyway now give a note that names the first scan. A shorter folder gets none if it has lost the one slice that is looked up. `test_a_folder_that_changes_on_its_way_to_another_disk_is_told_of_its_scan` failed before.

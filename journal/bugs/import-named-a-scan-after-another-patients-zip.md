@@ -8,4 +8,6 @@
 
 **Test.** `test_two_patients_in_a_zip_file_and_a_folder_keep_their_own_paths`, seen to fail before.
 
-**Cost.** The headers of such a series are read twice more. Two patients in two zip files still get the first one's path, as in 0.7.1. Parting those would change the ids by which their removals are remembered. `test_two_patients_in_two_zip_files_keep_their_own_paths` is expected to fail.
+**Cost.** The headers of such a series are read twice more.
+
+**Two zip files.** Two patients in two zip files both got the first one's path, in 0.7.1 too. Parting the files would change the ids by which removals are remembered. So they stay joined, and all that is recorded is as it was, but a volume is named and reported by the first part that has one of its files. The reader does not say which files a refused volume has, so such a report names the second part as well. `test_two_patients_in_two_zip_files_keep_their_own_paths` and `test_a_report_on_the_second_patients_zip_file_names_that_file` failed before.

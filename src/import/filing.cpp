@@ -44,12 +44,12 @@ class CheckedSource final : public Source {
 
 }  // namespace
 
-Filing::Filing(const Cluster& cluster, const Settings& settings, const std::string& path, const Item& item,
-               const formats::OpenOptions& options, formats::Opened& opened,
-               const std::set<std::string>& taken, bool strict)
+Filing::Filing(const Cluster& cluster, const Settings& settings, const std::string& path,
+               std::string own_path, const Item& item, const formats::OpenOptions& options,
+               formats::Opened& opened, const std::set<std::string>& taken, bool strict)
     : cluster_(cluster),
       settings_(settings),
-      path_(path),
+      own_path_(std::move(own_path)),
       item_(item),
       options_(options),
       opened_(opened),
@@ -118,8 +118,11 @@ Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_remov
   std::optional<std::string> former;
   if (!candidate_.id_is_of_bytes) former = MT_TRY(former_name());
   if (twin && (replacing || !twin->maybe_twin)) former = twin->name;
-  if (replacing && former.value_or(kin_[0].scan.name) == kin_[0].scan.name)
-    return ingest(kin_[0].scan.name, &kin_[0].scan, transfer);
+  if (replacing && former.value_or(kin_[0].scan.name) == kin_[0].scan.name) {
+    Outcome outcome = MT_TRY(ingest(kin_[0].scan.name, &kin_[0].scan, transfer));
+    if (const std::optional<std::string> note = note_on_other_file()) outcome.doubts.push_back(*note);
+    return outcome;
+  }
   if (replacing && former) {
     return formats::refuse(item_.path,
                            "has changed, and now has the bytes that {} had before it was removed or "
@@ -148,6 +151,8 @@ Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_remov
                                          candidate_.is_dicom()
                                              ? "other images of this series"
                                              : "what was at this path before, and was kept"));
+  } else if (outcome.kind == Kind::imported) {
+    outcome.doubts.insert(outcome.doubts.end(), notes_on_copies_.begin(), notes_on_copies_.end());
   }
   return outcome;
 }

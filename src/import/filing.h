@@ -10,11 +10,12 @@ namespace microtome::import {
 // For one attempt. `opened` holds a source, which was opened with `options`.
 class Filing {
  public:
-  // `path` is the item's, as the user knows it. `taken` names the scans that hold its other volumes. For
-  // `strict`, see `compare`.
-  Filing(const Cluster& cluster, const Settings& settings, const std::string& path, const Item& item,
-         const formats::OpenOptions& options, formats::Opened& opened, const std::set<std::string>& taken,
-         bool strict);
+  // `path` is the item's, as the user knows it. A new scan is named by `own_path`, which differs if the
+  // item's first zip file has none of this volume. `taken` names the scans that hold the item's other
+  // volumes. For `strict`, see `compare`.
+  Filing(const Cluster& cluster, const Settings& settings, const std::string& path, std::string own_path,
+         const Item& item, const formats::OpenOptions& options, formats::Opened& opened,
+         const std::set<std::string>& taken, bool strict);
 
   // Call these in turn, until one gives an outcome. The first reads no voxels, and only the last stores any.
   Result<std::optional<Outcome>> find_unchanged();
@@ -60,6 +61,8 @@ class Filing {
   [[nodiscard]] bool is_in_survey(const Provenance& was) const;
   [[nodiscard]] bool may_continue(const ScanInfo& scan) const;
   Result<> add_shorter_copy();
+  void note_if_stranded(const ScanInfo& scan);
+  [[nodiscard]] std::optional<std::string> note_on_other_file() const;
   Result<> complete_record(const ScanInfo& scan);
   // These two are for the volume as it is, or else as it was when it gave the `earlier` scan.
   [[nodiscard]] std::string name_below(const Path& root, const ScanInfo* earlier) const;
@@ -97,7 +100,7 @@ class Filing {
 
   const Cluster& cluster_;
   const Settings& settings_;
-  const std::string& path_;
+  const std::string own_path_;
   const Item& item_;
   const formats::OpenOptions& options_;
   formats::Opened& opened_;
@@ -107,8 +110,9 @@ class Filing {
   LastingIds ids_;
   bool beside_removed_ = false;
   std::string stray_id_;
-  std::vector<Kin> kin_;            // The nearest comes first, once all have been compared.
-  std::set<std::string> live_ids_;  // Of all the scans that were listed.
+  std::vector<std::string> notes_on_copies_;  // For a new scan, which may be a changed copy of others.
+  std::vector<Kin> kin_;                      // The nearest comes first, once all have been compared.
+  std::set<std::string> live_ids_;            // Of all the scans that were listed.
 };
 
 }  // namespace microtome::import

@@ -1,6 +1,7 @@
 // Which scans are a volume's own, when its files may have been renamed, moved or copied.
 #include <ranges>
 
+#include "base/json.h"
 #include "catalog/edits.h"
 #include "import/filing.h"
 #include "import/naming.h"
@@ -74,6 +75,18 @@ std::string Filing::displaced_id() const {
              : import_id(kin_[0].scan);
 }
 
+// A correction that is saved as a new file looks just like the next file at the path of one that has left.
+std::optional<std::string> Filing::note_on_other_file() const {
+  const Provenance was = Provenance::of(kin_[0].scan);
+  if (kin_[0].relation != Relation::changed || was.home.file.empty() ||
+      was.is_same_file(candidate_.provenance))
+    return std::nullopt;
+  return fmt::format(
+      "version {} came from an earlier file at this path; if this one is no correction of it, "
+      "bring it back with undelete",
+      kin_[0].scan.version);
+}
+
 void Filing::spare_displaced() {
   std::erase_if(kin_, [](const Kin& kin) { return kin.relation == Relation::changed; });
 }
@@ -111,6 +124,7 @@ Result<> Filing::add_shorter_copy() {
     MT_TRY(add_kin(fmt::format("{}={}.*", catalog::kImportSigns, sign)));
   std::vector<Kin> shorter;
   for (const Kin& kin : std::exchange(kin_, std::move(earlier))) {
+    note_if_stranded(kin.scan);
     if (kin.scan.volume.dims[2] >= candidate_.volume.dims[2] || is_derived(candidate_, kin.scan) ||
         !may_continue(kin.scan))
       continue;
@@ -123,8 +137,23 @@ Result<> Filing::add_shorter_copy() {
   return {};
 }
 
+// For a scan that shares a slice with the volume. One of the two may be an excerpt, or else the scan's folder
+// has changed on its way from another disk. Only the user can tell.
+void Filing::note_if_stranded(const ScanInfo& scan) {
+  constexpr std::size_t kMostNotes = 3;
+  const Provenance was = Provenance::of(scan);
+  // A scan with one sign may have no slice but blank ones.
+  if (notes_on_copies_.size() == kMostNotes || scan.volume.dims[2] == candidate_.volume.dims[2] ||
+      was.second_sign.empty() || is_in_place(was) || is_in_survey(was))
+    return;
+  notes_on_copies_.push_back(fmt::format(
+      "it shares a picture with {}, which has {} slices and not {}; if it is a copy of that scan's folder, "
+      "remove whichever scan is incomplete",
+      dump(scan.name), scan.volume.dims[2], candidate_.volume.dims[2]));
+}
+
 std::string Filing::name_below(const Path& root, const ScanInfo* earlier) const {
-  const Path within = Path(path_).lexically_relative(root);
+  const Path within = Path(own_path_).lexically_relative(root);
   std::string text = settings_.name_template;
   if (text.empty())
     text.append(settings_.start_of_names)
@@ -138,7 +167,7 @@ std::string Filing::name_below(const Path& root, const ScanInfo* earlier) const 
 // An archive that is copied may end up deeper in the imported folder, or less deep.
 std::set<std::string> Filing::names_below_any_root() const {
   std::set<std::string> names;
-  for (Path root = path_; root.has_relative_path(); root = root.parent_path())
+  for (Path root = own_path_; root.has_relative_path(); root = root.parent_path())
     names.insert(name_below(root, nullptr));
   return names;
 }

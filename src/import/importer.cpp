@@ -66,13 +66,14 @@ class Importer::Credit {
 // The work on one item, a volume at a time.
 class Importer::Job {
  public:
-  // `path` is the item's, as the user knows it.
+  // `path` is the item's, as the user knows it. `parts` are those that it was joined from, if any.
   Job(Importer& importer, std::string path, const Item& item, Manner manner,
-      const std::function<void(double)>& progress)
+      const std::function<void(double)>& progress, std::span<const ZipPart> parts = {})
       : importer_(importer),
         settings_(importer.settings_),
         path_(std::move(path)),
         item_(item),
+        parts_(parts),
         manner_(manner),
         progress_(progress),
         options_(settings_.open) {
@@ -148,6 +149,32 @@ class Importer::Job {
     opened_ = look();
   }
 
+  // The first that has a file of the open volume, or null. Each patient's images may be in other parts.
+  [[nodiscard]] const ZipPart* own_part() const {
+    const auto own = std::ranges::find_if(parts_, [&](const ZipPart& part) {
+      return std::ranges::any_of(opened_.files,
+                                 [&](const Path& file) { return part.item.find(file) != nullptr; });
+    });
+    return own == parts_.end() ? nullptr : &*own;
+  }
+
+  [[nodiscard]] std::string own_path() const {
+    const ZipPart* own = own_part();
+    return own == nullptr ? path_ : own->path();
+  }
+
+  // A refusal names the first part. If the reader made it, the volume's own files are not known.
+  void name_own_part(std::string& message) const {
+    const std::string first = printable(item_.path);
+    if (parts_.size() < 2 || volumes_ < 2 || !message.starts_with(first + ": ")) return;
+    if (const ZipPart* own = own_part()) {
+      message.replace(0, first.size(), printable(own->item.path));
+    } else {
+      message += fmt::format("; this volume of the series may instead be in {}{}",
+                             printable(parts_[1].path()), parts_.size() > 2 ? " or a later file" : "");
+    }
+  }
+
   Outcome store_volume() {
     for (int attempt = 1;; ++attempt) {
       Result<Outcome> outcome = try_volume();
@@ -159,7 +186,8 @@ class Importer::Job {
       if (!outcome) outcome = failure(path_, outcome.error());
       if (outcome->kind == Kind::failed && manner_.waits && formats::says_incomplete(outcome->reason.message))
         outcome->kind = Kind::waiting;
-      outcome->path = path_;
+      outcome->path = own_path();
+      if (outcome->kind == Kind::failed) name_own_part(outcome->reason.message);
       outcome->files = std::move(opened_.files);
       return *std::move(outcome);
     }
@@ -174,7 +202,8 @@ class Importer::Job {
     if (manner_.waits && doubt != volume.doubts.end())
       return Outcome{.kind = Kind::waiting, .reason = {Code::invalid, *doubt}};
 
-    Filing filing(importer_.cluster_, settings_, path_, item_, options_, opened_, taken_, manner_.verifies);
+    Filing filing(importer_.cluster_, settings_, path_, own_path(), item_, options_, opened_, taken_,
+                  manner_.verifies);
     if (std::optional<Outcome> found = MT_TRY(filing.find_unchanged())) return *std::move(found);
     const Credit credit(importer_, memory_for(volume));
     std::optional<Outcome> copy = MT_TRY(filing.find_copy());
@@ -217,7 +246,7 @@ class Importer::Job {
     formats::Opened opened = formats::open_volume(item_.path, options);
     if (!opened.source) return std::unexpected(refusal);
     // It is never strict, since such a scan does not have the files' own voxels, and they must stay.
-    Filing filing(importer_.cluster_, settings_, path_, item_, options, opened, taken_, false);
+    Filing filing(importer_.cluster_, settings_, path_, own_path(), item_, options, opened, taken_, false);
     Result<std::optional<Outcome>> found = filing.find_unchanged();
     if (found && !*found) {
       const Credit credit(importer_, memory_for((*opened.source)->volume()));
@@ -244,6 +273,7 @@ class Importer::Job {
   const Settings& settings_;
   const std::string path_;
   const Item& item_;
+  const std::span<const ZipPart> parts_;
   const Manner manner_;
   const std::function<void(double)>& progress_;
   formats::OpenOptions options_;
@@ -404,7 +434,7 @@ std::vector<Outcome> Importer::store_parts(const std::string& key, const std::ve
                                            Manner manner, const std::function<void(double)>& progress) {
   const Item item = joined(parts);
   const auto turn = item.series != 0 ? zip_parts_.take_turn(key) : std::unique_lock<std::mutex>();
-  std::vector<Outcome> outcomes = Job(*this, parts[0].path(), item, manner, progress).run();
+  std::vector<Outcome> outcomes = Job(*this, parts[0].path(), item, manner, progress, parts).run();
   for (Outcome& outcome : outcomes) {
     outcome.files.clear();
     for (const ZipPart& part : parts) {

@@ -345,9 +345,42 @@ def test_a_folder_is_not_passed_over_for_a_zip_file_that_goes_during_the_import(
     assert stored(cluster, 7279) or (process.returncode == 2 and "a.zip" in printed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="joined zip files go by the first one's path")
 def test_two_patients_in_two_zip_files_keep_their_own_paths(cluster, tmp_path):
     write_zip(tmp_path, "a", 7290, planes=range(4), more=patient("P-1"))
     write_zip(tmp_path, "b", 7290, planes=range(4, 8), more=patient("P-2"), volume=volume_of(1))
     options = ("--name", "zipped-{path}", "--jobs", 1)
     assert imported(cluster, tmp_path / "archive", *options) == ["zipped-a", "zipped-b"]
+    assert exported(cluster, "zipped-b") == volume_of(1)[4:].tobytes()
+    report = cluster.json("import", tmp_path / "archive", *options)
+    assert {entry["name"]: "b.zip" in entry["path"] for entry in report["skipped"]} == {
+        "zipped-a": False,
+        "zipped-b": True,
+    }
+
+
+@pytest.mark.parametrize(("series", "planes"), [(7291, [4, 5, 7, 8]), (7292, [4, 5, 6])])
+def test_a_report_on_the_second_patients_zip_file_names_that_file(cluster, tmp_path, series, planes):
+    """It has a gap, or has lost a slice since it was stored."""
+    volume = volume_of(1, (9, 24, 32))
+    write_zip(tmp_path, "a", series, planes=range(4), more=patient("P-1"))
+    if len(planes) == 3:
+        write_zip(tmp_path, "b", series, planes=range(4, 8), more=patient("P-2"), volume=volume)
+        imported(cluster, tmp_path / "archive")
+        shutil.rmtree(tmp_path / "work/b")
+    write_zip(tmp_path, "b", series, planes=planes, more=patient("P-2"), volume=volume)
+    (failed,) = cluster.json("import", tmp_path / "archive", status=2)["failed"]
+    assert "b.zip" in failed["message"]
+    assert len(planes) == 4 or "a.zip" not in failed["path"] + failed["message"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the spare part is compared by itself")
+@pytest.mark.parametrize("series", [7298, 7299])
+def test_a_spare_copy_of_a_part_of_a_series_does_not_fail_a_repeat(cluster, tmp_path, series):
+    write_zip(tmp_path, "a", series, planes=range(4))
+    if series == 7298:
+        write_zip(tmp_path, "b", series, planes=range(4))
+        write_zip(tmp_path, "c", series, planes=range(4, 8))
+    else:
+        write_series(tmp_path / "archive/whole", series)
+    imported(cluster, tmp_path / "archive", "--jobs", 1)
+    assert cluster.json("import", tmp_path / "archive", "--jobs", 1, status=None)["failed"] == []

@@ -316,6 +316,32 @@ def test_the_next_zip_file_at_a_path_is_stored_though_it_has_fewer_pictures(clus
     assert len(voxels) == 2
 
 
+def test_a_folder_that_changes_on_its_way_to_another_disk_is_told_of_its_scan(cluster, tmp_path):
+    volume = volume_of(7293).astype(np.uint8)
+    write_pictures(tmp_path / "old", volume, range(6))
+    (first,) = imported(cluster, tmp_path / "old")
+
+    def is_told(folder, planes):
+        write_pictures(tmp_path / folder, volume, planes)
+        return f'shares a picture with "{first}"' in cluster("import", tmp_path / folder).stdout
+
+    assert is_told("longer", range(8))
+    assert is_told("start", range(3)) or is_told("end", range(3, 6))  # One has the slice that is looked up.
+
+
+def test_a_replacement_by_another_file_says_how_to_undo_it(cluster, tmp_path):
+    options = ("import", tmp_path / "inbox", "--replace-changed")
+    write(tmp_path / "inbox/a.nrrd", 7295)
+    (name,) = imported(cluster, tmp_path / "inbox")
+    corrected = write(tmp_path / "inbox/a.nrrd", 7296)
+    assert "undelete" not in cluster(*options).stdout
+    (tmp_path / "inbox/a.nrrd").rename(tmp_path / "done.nrrd")
+    write(tmp_path / "inbox/a.nrrd", 7297)
+    assert "version 2 came from an earlier file" in cluster(*options).stdout
+    cluster("undelete", name)
+    assert exported(cluster, name) == corrected
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells the first from an excerpt")
 def test_an_archive_that_goes_to_another_disk_and_grows_at_once_keeps_its_scans(cluster, tmp_path):
     volume = volume_of(7281).astype(np.uint8)
