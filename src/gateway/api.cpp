@@ -58,6 +58,11 @@ unsigned status_of(Code code) {
   }
 }
 
+std::unexpected<Error> cannot_resume() {
+  return fail(Code::invalid,
+              "this answer may have changed since its start was sent; ask for it without Range");
+}
+
 std::string asset_type(std::string_view name) {
   if (name.ends_with(".html")) return "text/html; charset=utf-8";
   if (name.ends_with(".js")) return "text/javascript; charset=utf-8";
@@ -338,6 +343,8 @@ Async<Result<Reply>> slice_scan(Call call) {
   RequestedScan scan(co_await own_executor(), request, encoding, commons, call.readers, call.connection);
   Parcel parcel = MT_CO_TRY(co_await cut_above_floor(scan, plane, floor > expected ? floor : 0));
   MT_CO_TRY(check_version(*parcel.slice.scan, expected));
+  if (request.resumes && other && other->record.info.version > 1) co_return cannot_resume();
+  MT_CO_TRY(request.check_resumption(*parcel.slice.scan, expected != 0));
   const auto encode = [&] { return slice_reply(parcel.slice, encoding); };
   Result<Reply> reply;
   if (encoding.format == ImageFormat::raw && !encoding.gzip) {
@@ -370,6 +377,13 @@ Route route_of(const std::vector<std::string>& path) {
   if (path.size() <= 3) return path.size() == 2 ? list_scans : describe_scan;
   if (names_zarr(path)) return read_zarr;
   return path.size() == 4 && kOfScan.contains(path[3]) ? kOfScan.at(path[3]) : nullptr;
+}
+
+// Only voxels can be resumed, since a version fixes their bytes. Tags and listings change without one.
+Result<> check_route(const Request& request, Route route) {
+  constexpr std::array<Route, 4> kResumable{slice_scan, export_scan, read_voxels, read_zarr};
+  if (request.resumes && std::ranges::count(kResumable, route) == 0) return cannot_resume();
+  return request.path.size() > 2 ? check_scan_name(request.path[2]) : Result<>();
 }
 
 }  // namespace
@@ -413,6 +427,14 @@ Result<Request> Request::parse(std::string_view target, std::string_view form,
     path.erase(path.begin() + 1, path.begin() + 3);
   }
   return request;
+}
+
+Result<> Request::check_resumption(const ScanInfo& scan, bool versioned) const {
+  if (!resumes || versioned || scan.version == 1) return {};
+  return fail(
+      Code::invalid,
+      "a download without a version cannot go on, or the file could mix two; start it again with version={}",
+      scan.version);
 }
 
 Reply json_reply(const Json& json) {
@@ -482,9 +504,10 @@ Async<Reply> answer_from_cluster(Request request, const Guest& guest, Commons& c
   place.reset();
   place = commons.requests.take(account);
   if (!place) co_return too_many_requests();
-  const Result<> named = request.path.size() > 2 ? check_scan_name(request.path[2]) : Result<>();
-  Result<Reply> reply = std::unexpected(named ? Error() : named.error());
-  if (named) reply = co_await route_of(request.path)({request, *readers, guest.id, commons});
+  const Route route = route_of(request.path);
+  const Result<> sound = check_route(request, route);
+  Result<Reply> reply = std::unexpected(sound ? Error() : sound.error());
+  if (sound) reply = co_await route({request, *readers, guest.id, commons});
   if (!reply && reply.error().code != Code::denied) reply = error_reply(reply.error());
   if (reply) {
     reply->user = (*readers)->user();

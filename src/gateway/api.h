@@ -28,6 +28,11 @@ struct Request {
 
   [[nodiscard]] Time asked_at() const { return arrived_at - waited; }
 
+  // `Range` is not heeded, but wget then drops the answer's start itself, and appends the rest to what it
+  // has. So this fails if the caller may have the start of another version's answer. A `versioned` URL names
+  // one.
+  [[nodiscard]] Result<> check_resumption(const ScanInfo& scan, bool versioned) const;
+
   // The path /v1/links/TOKEN/REST is taken as /v1/REST, with that token. `form` has more parameters, coded as
   // in a URL.
   static Result<Request> parse(std::string_view target, std::string_view form,

@@ -295,15 +295,7 @@ Async<Result<Reply>> export_scan(Call call) {
   if (!format) params.reject("an export needs a format: nii, nrrd or raw");
   if (start && !size) params.reject("start needs a size");
   const ScanInfo scan = MT_CO_TRY(co_await call.open_expected());
-  // `Range` is not heeded, but wget then drops the answer's start itself, and appends the rest to what it
-  // has.
-  if (call.request.resumes && !versioned && scan.version > 1) {
-    co_return fail(
-        Code::invalid,
-        "a download without a version cannot go on, or the file could mix two; start it again with "
-        "version={}",
-        scan.version);
-  }
+  MT_CO_TRY(call.request.check_resumption(scan, versioned));
 
   Box box{start.value_or(Dims{}), size.value_or(Dims{})};
   const Volume volume = MT_CO_TRY(formats::part_of(scan, level, size ? std::optional(box) : std::nullopt));

@@ -348,6 +348,30 @@ def test_a_download_cannot_go_on_by_range_into_another_version(site):
     assert gateway.get(path, Range="bytes=0-").body == whole
 
 
+def test_a_slice_or_listing_cannot_go_on_by_range_into_another_answer(site):
+    gateway = Gateway.of(site)
+
+    def resumed(path):
+        return gateway.get(f"/v1/scans{path}", Range="bytes=100-").status
+
+    for name in ("mr", "pet"):
+        site("ingest", "phantom:2", "--name", name, "--dims", "20,20,20", "--spacing", "1,1,1")
+    assert [resumed(path) for path in ("/mr/slice", "/pet/slice?like=mr")] == [200, 200]
+    site("set", "mr", "--spacing", "2,2,2")
+    for path in (
+        "/mr/slice",
+        "/mr/slice?min_version=2",
+        "/pet/slice?version=1&like=mr",
+        "",
+        "/mr",
+        "/mr/stats",
+    ):
+        assert resumed(path) == 400, path
+        assert gateway.get(f"/v1/scans{path}", Range="bytes=0-").status == 200
+    for path in ("/mr/slice?version=2", "/mr/voxels?version=2&size=9,9,9", "/mr/zarr/2/0/c/0/0/0"):
+        assert resumed(path) == 200, path
+
+
 def test_a_gateway_that_has_never_reached_a_node_is_passed_over(site):
     token = Gateway.of(site).token
     site.pause(0, 1)
