@@ -1,5 +1,6 @@
 // Reading voxels back out:  split into blocks ─ fetch blobs ─ decode ─ sink
 // A sink that takes only whole planes in order gets a ring of planes in front of it.
+#include "base/catching.h"
 #include "base/floating_point.h"
 #include "client/box_reader.h"
 #include "client/plane_ring.h"
@@ -53,7 +54,12 @@ class ExportGraph {
     const std::uint32_t level = pass.level - options_.level;
     std::vector<std::unique_ptr<client::PlaneRing>> rings;
     flow::Group group(options_.stop);
-    const std::stop_callback on_failure(group.stop(), [this] { sink_->interrupt(); });
+    const std::stop_callback on_failure(group.stop(), [this] {
+      std::ignore = catching([&]() -> Result<> {  // The export already has its error.
+        sink_->interrupt();
+        return {};
+      });
+    });
     if (sink_->access() == Access::planes_in_order) {
       const std::size_t plane_bytes = box_bytes(type_, whole) / whole.size[2];
       if (plane_bytes > options_.memory_bytes / 2) {

@@ -1,5 +1,6 @@
 #include "client/ingest_upload.h"
 
+#include "base/catching.h"
 #include "base/sleep.h"
 #include "base/threads.h"
 #include "catalog/widening.h"
@@ -117,9 +118,12 @@ class Attempt {
     const Ranges all(0, geometry::extent_count(shape_));
     MT_TRY(adopt(own));
     total_bytes_ = bytes_of(planner_.layers_with(0, missing(own)));
-    if (upload_.rewinds())
-      checkpointer_ =
-          MT_TRY(try_start_thread([this](const std::stop_token& done) { make_checkpoints(done); }));
+    if (upload_.rewinds()) {
+      checkpointer_ = MT_TRY(try_start_thread([this](const std::stop_token& done) {
+        if (const Result<> ran = catching([&] { return make_checkpoints(done); }); !ran)
+          work_.abort(ran.error());
+      }));
+    }
     MT_TRY(complete(own));
     if (options_.share.count > 1) {
       MT_TRY(check_source());
@@ -139,7 +143,7 @@ class Attempt {
   }
 
   // A checkpoint that fails costs nothing yet, so it is only tried again.
-  void make_checkpoints(const std::stop_token& done) {
+  Result<> make_checkpoints(const std::stop_token& done) {
     Ranges saved;
     for (Duration wait = kFirstCheckpoint; sleep_for(wait, done);) {
       wait = kRenewalPeriod;
@@ -149,6 +153,7 @@ class Attempt {
       saved = sealed->extents;
       wait = kCheckpointPeriod;
     }
+    return {};
   }
 
   // Adds what this attempt has learned of the source. Another run of the same share may have added it too.
@@ -321,6 +326,7 @@ Result<std::optional<ScanInfo>> Upload::run(catalog::PendingIngest& ingest) {
   if (draft.in_catalog() && options.on_draft) options.on_draft(draft.info());
 
   const bool small = box_bytes(blank.volume.type, {{}, blank.volume.dims}) <= kSmallScanBytes;
+  const Time patience_ends = Clock::now() + catalog::kIngestPatience;
   for (int setbacks = 1;; ++setbacks) {
     const catalog::Roster roster = MT_TRY(parts.host->opener().recent_roster(*directory, ingest.layout));
     std::vector<std::unique_ptr<wire::Rpc>> threads;
@@ -340,8 +346,11 @@ Result<std::optional<ScanInfo>> Upload::run(catalog::PendingIngest& ingest) {
     }
     if (sealed_extents(draft.progress()) > sealed_before) setbacks = 1;
     // A new uploader gives the nodes that this one has given up another chance.
-    if (stored.error().code != Code::unavailable || spoiled || !rewinds() || setbacks == kMostSetbacks)
-      return stored;
+    if (stored.error().code != Code::unavailable || spoiled || !rewinds()) return stored;
+    if (setbacks < kMostSetbacks) continue;
+    // A draft is tied to its nodes, and an attempt that cannot open its writers has not waited for them.
+    if (!draft.in_catalog() || !uploader.misses_a_node() || Clock::now() >= patience_ends) return stored;
+    if (!sleep_for(kRenewalPeriod, options.stop)) return flow::cancelled();
   }
 }
 
