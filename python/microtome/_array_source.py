@@ -139,6 +139,16 @@ def _defined_piece(array: Any, box: tuple[slice, ...]) -> Any:
     return piece
 
 
+def _lacks_chunks(array: Any, box: tuple[slice, ...], voxels: NDArray[Any]) -> bool:
+    """With no fill value, zarr-python 3 gives zeros for an absent chunk. It writes no chunk of zeros either."""
+    if not hasattr(type(array), "store_path") or array.fill_value is not None or voxels.all():
+        return False
+    filled = array.from_dict(
+        array.store_path, {**array.metadata.to_dict(), "fill_value": array.dtype.type(1).item()}
+    )
+    return bool(filled[box][voxels == 0].any())
+
+
 class ArraySource:
     """Reads the array piece by piece, so that a lazy one (dask, zarr, h5py) is never whole in memory."""
 
@@ -159,16 +169,17 @@ class ArraySource:
         self.any_box = isinstance(array, np.ndarray)  # Others may not be thread-safe.
         self.fingerprint = text(options.get("fingerprint") or "", "fingerprint")
         self.reread = _holds_its_voxels(array)
+        self._doubts: list[str] = []
         self._failure: BaseException | None = None
         try:
             self.volume = json.dumps(volume, allow_nan=False)
         except ValueError:
             raise InvalidError("scaling, geometry and window must be finite") from None
 
-    def read(self, start: list[int], size: list[int]) -> memoryview | None:
+    def read(self, start: list[int], size: list[int]) -> tuple[memoryview, list[str]] | None:
         """Runs on the ingest's threads, so an exception is kept for the caller's."""
         try:
-            return self._box(start, size).data.cast("B")
+            return self._box(start, size).data.cast("B"), self._doubts
         except BaseException as error:
             self._failure = error
             return None
@@ -195,4 +206,6 @@ class ArraySource:
         shape = (*size[::-1], *channel_axis(self._type))
         if voxels.shape != shape:
             raise InvalidError(f"the array gave {voxels.shape} for a box of {shape}")
+        if not self._doubts and _lacks_chunks(self._array, box, voxels):
+            self._doubts.append("the array has no fill value, and its absent chunks were read as 0")
         return _exactly(np.asarray(voxels), DTYPES[self._type], _dtype(self._array))

@@ -2,7 +2,7 @@ from collections.abc import Callable, Sequence
 from typing import TypeAlias
 
 _Progress: TypeAlias = Callable[[int, int], object] | None
-_Read: TypeAlias = Callable[[list[int], list[int]], memoryview | None]
+_Read: TypeAlias = Callable[[list[int], list[int]], tuple[memoryview, list[str]] | None]
 
 class PlaneSpec: ...
 class StatisticsOptions: ...

@@ -5,6 +5,7 @@
 
 #include <cstring>
 #include <mutex>
+#include <set>
 
 #include "base/checksum.h"
 #include "flow/group.h"
@@ -13,7 +14,8 @@
 
 namespace microtome::python {
 
-// Calls read(start, size) from the ingest's threads. It returns the box's bytes, or None if it failed.
+// Calls read(start, size) from the ingest's threads. It returns the box's bytes and the doubts so far, or
+// None if it failed.
 // Python never sees the ingest's own memory, so no traceback can keep a view of it.
 class CallbackSource final : public Source {
  public:
@@ -35,6 +37,11 @@ class CallbackSource final : public Source {
     return {};
   }
 
+  [[nodiscard]] std::vector<std::string> doubts_from_reads() const override {
+    const std::scoped_lock lock(mutex_);
+    return {doubts_.begin(), doubts_.end()};
+  }
+
   // Makes `finish` read everything a second time, since an array has no stamp that would show a change.
   void reread_until(std::stop_token stop) {
     rereads_ = true;
@@ -53,12 +60,15 @@ class CallbackSource final : public Source {
  private:
   Result<> fetch(const Box& box, std::span<std::byte> voxels) {
     const WithGil locked;
-    const py::object bytes = call(read_, box.start, box.size);
-    if (bytes.is_none()) return fail(Code::invalid, "the array could not be read");
-    const py::buffer_info buffer = py::buffer(bytes).request();
+    const py::object answer = call(read_, box.start, box.size);
+    if (answer.is_none()) return fail(Code::invalid, "the array could not be read");
+    const auto [bytes, doubts] = answer.cast<std::pair<py::buffer, std::vector<std::string>>>();
+    const py::buffer_info buffer = bytes.request();
     MT_CHECK(buffer.ndim == 1 && buffer.itemsize == 1 && buffer.size == std::ssize(voxels));
     const WithoutGil unlocked;
     std::memcpy(voxels.data(), buffer.ptr, voxels.size());
+    const std::scoped_lock lock(mutex_);
+    doubts_.insert(doubts.begin(), doubts.end());
     return {};
   }
 
@@ -77,7 +87,8 @@ class CallbackSource final : public Source {
   bool rereads_ = false;
   std::stop_token stop_;
   Bytes room_;
-  std::mutex mutex_;                                   // Guards the next while reads run.
+  mutable std::mutex mutex_;  // Guards the next two while reads run.
+  std::set<std::string> doubts_;
   std::vector<std::pair<Box, std::uint32_t>> pieces_;  // With their checksums.
 };
 

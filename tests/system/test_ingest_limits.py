@@ -5,6 +5,7 @@ A test of an open fault calls pytest.fail on that fault, so that no other failur
 
 import os
 import subprocess
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -228,6 +229,33 @@ class Zarr(Rewritten):
         whole = np.full(self.shape, 99 if self.fill_value is None else self.fill_value, "u1")
         whole[: self.written] = [7, 0] * 32
         return whole[box]
+
+
+class Zarr3(Rewritten):
+    """As in zarr-python 3, with sevens and zeros in its first planes."""
+
+    store = store_path = None
+
+    def __init__(self, written, fill_value=None):
+        self.fill_value = fill_value
+        self.metadata = SimpleNamespace(to_dict=lambda: {"written": written, "fill_value": fill_value})
+        self.voxels = Zarr(written, fill_value or 0)
+
+    @classmethod
+    def from_dict(cls, _store_path, metadata):
+        return cls(**metadata)
+
+    def __getitem__(self, box):
+        return self.voxels[box]
+
+
+def test_a_zarr_with_no_fill_value_gets_a_doubt_if_its_library_leaves_chunks_out(cluster):
+    with mt.connect(cluster.dir) as client:
+        assert not client.ingest("whole-3", Zarr3(300)).info.doubts
+        assert client.ingest("lacking-3", Zarr3(290), share=(1, 2), fingerprint="lacking") is None
+        with pytest.warns(mt.DoubtWarning, match="absent chunks"):  # The other share met them.
+            scan = client.ingest("lacking-3", Zarr3(290), share=(0, 2), fingerprint="lacking")
+        assert np.array_equal(scan[...], Zarr3(290)[...])
 
 
 def test_a_zarr_with_no_fill_value_is_refused_if_it_lacks_chunks(cluster):
