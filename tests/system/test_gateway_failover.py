@@ -196,7 +196,8 @@ def test_a_busy_gateway_is_awaited_for_a_minute(monkeypatch):
             self.end_headers()
             self.wfile.write(b'{"ok": true, "error": "overloaded", "message": ""}')
 
-    monkeypatch.setattr("microtome._http.time", types.SimpleNamespace(monotonic=lambda: clock[0]))
+    fake_time = types.SimpleNamespace(monotonic=lambda: clock[0], sleep=lambda _: None)
+    monkeypatch.setattr("microtome._http.time", fake_time)
     with http.server.HTTPServer(("127.0.0.1", 0), Busy) as server, ThreadPoolExecutor() as pool:
         pool.submit(server.serve_forever)
         try:
