@@ -1,4 +1,6 @@
 // Stories in which an edit is known to too few nodes, or meets another history of its name.
+#include <gtest/gtest-spi.h>
+
 #include "edits.h"
 
 namespace microtome::sim {
@@ -194,6 +196,120 @@ TEST(LostEdits, AVersionThatWasCorrectedInTheOtherHistoryGetsANameOfItsOwn) {
         EXPECT_TRUE(is_whole(stage, fmt::format("a~{:016x}", id)));
       },
       [&](Stage& stage) { id = edited(stage, "a", respacing()).id(); });
+}
+
+Edit consenting(const std::string& value) { return {.changes = {.tags = {{"consent", value}}}}; }
+ScanInfo shown(Stage& stage, const std::string& name) { return stage.directory().open(name).value().info; }
+
+// Two of six nodes are down during `change`. The other four are given up by force and forgotten, and return
+// after `meanwhile`.
+void after_forced_rebuild(const std::function<void(Stage&)>& change,
+                          const std::function<void(Stage&)>& meanwhile,
+                          const std::function<void(Stage&)>& check,
+                          const std::function<void(Stage&)>& before = {}) {
+  play(6, [&](Stage& stage) {
+    stage.world.witness = &stage.world.nobody;
+    stage.world.first_settings = {};
+    stage.start_all();
+    EXPECT_TRUE(ingest_with(stage, "a", scan_with({{"consent", "given"}})));
+    if (before) before(stage);
+    stage.clock.sleep(5s);
+    for (const NodeId node : {4, 5}) stage.world.kill(node);
+    stage.clock.sleep(10s);
+    change(stage);
+    for (NodeId node = 0; node < 4; ++node) stage.world.kill(node);
+    stage.world.replace_catalog({});
+    for (const NodeId node : {4, 5}) stage.world.start(node);
+    stage.clock.sleep(10s);
+    EXPECT_TRUE(stage.directory().call("cluster.rebuild", {{"force", true}}));
+    const auto make_four = [&](const char* duty) {
+      for (NodeId node = 0; node < 4; ++node)
+        EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", node}, {"duty", duty}}));
+    };
+    make_four("forgotten");
+    stage.clock.sleep(20s);
+    EXPECT_EQ(shown(stage, "a").attributes.at("consent"), "given");
+    EXPECT_TRUE(stage.directory().abandon_ingest(stage.directory().begin_ingest("a", true).value()));
+    if (meanwhile) meanwhile(stage);
+    for (NodeId node = 0; node < 4; ++node) stage.world.start(node);
+    stage.clock.sleep(10s);
+    make_four("active");
+    stage.clock.sleep(100s);
+    check(stage);
+  });
+}
+
+TEST(LostEdits, AProtectedScanThatOutlastsALostRemovalGetsNoNumberThatWasGiven) {
+  const auto remove_and_ingest = [](Stage& stage) {
+    remove_a(stage);
+    EXPECT_EQ(stage.ingest("a").info.version, 2);
+  };
+  after_forced_rebuild(
+      remove_and_ingest, [](Stage& stage) { edited(stage, "a", {Edit::Kind::protect}); },
+      [](Stage& stage) {
+        EXPECT_TRUE(shown(stage, "a").is_protected);
+        EXPECT_NE(shown(stage, "a").version, 2);
+      });
+}
+
+TEST(LostEdits, ARepeatedCorrectionUndoesNoLaterTag) {
+  after_forced_rebuild([](Stage& stage) { edited(stage, "a", respacing()); },
+                       [](Stage& stage) { edited(stage, "a", consenting("withdrawn")); },
+                       [](Stage& stage) {
+                         EXPECT_EQ(shown(stage, "a").volume.spacing_mm, respacing().changes.spacing_mm);
+                         EXPECT_EQ(shown(stage, "a").attributes.at("consent"), "withdrawn");
+                       });
+}
+
+TEST(LostEdits, TagsAndProtectionComeBackWithTheirDisks) {
+  const auto tag_and_protect = [](Stage& stage) {
+    edited(stage, "a", consenting("withdrawn"));
+    edited(stage, "a", {Edit::Kind::protect});
+  };
+  after_forced_rebuild(tag_and_protect, {}, [](Stage& stage) {
+    EXPECT_EQ(shown(stage, "a").attributes.at("consent"), "withdrawn");
+    EXPECT_TRUE(shown(stage, "a").is_protected);
+    EXPECT_EQ(shown(stage, "a").version, 1);
+    EXPECT_EQ(stage.calls_during(25min)["records.get"], 0);
+  });
+}
+
+TEST(LostEdits, ALostTagGivesWayToALaterOne) {
+  after_forced_rebuild(
+      [](Stage& stage) { edited(stage, "a", consenting("renewed")); },
+      [](Stage& stage) { edited(stage, "a", consenting("withdrawn")); },
+      [](Stage& stage) { EXPECT_EQ(shown(stage, "a").attributes.at("consent"), "withdrawn"); });
+}
+
+// As the nodes return, scans move to them and their records are sent anew. A slow catalog draws that out.
+TEST(LostEdits, AReturningNodesRecordsAreReadBeforeTheyAreReplaced) {
+  const auto for_each_name = [](const std::function<void(Stage&, const std::string&)>& step) {
+    return [step](Stage& stage) {
+      for (int number = 0; number < 30; ++number) step(stage, std::to_string(number));
+    };
+  };
+  const auto count_corrected = [](Stage& stage) {
+    stage.world.weather.read_delay = {};
+    stage.clock.sleep(100s);
+    const auto corrected = [](const ScanInfo& info) {
+      return info.volume.spacing_mm == respacing().changes.spacing_mm;
+    };
+    EXPECT_EQ(std::ranges::count_if(stage.directory().list({}).value().scans, corrected), 30);
+  };
+  after_forced_rebuild(
+      for_each_name([](Stage& stage, const std::string& name) { edited(stage, name, respacing()); }),
+      [](Stage& stage) { stage.world.weather.read_delay = 100ms; }, count_corrected,
+      for_each_name([](Stage& stage, const std::string& name) { stage.ingest(name); }));
+}
+
+// Neither history knows what the tags were when the two parted, so one's are kept.
+TEST(KnownIssues, ATagOutlastsTheReturnOfALostRename) {
+  after_forced_rebuild([](Stage& stage) { edited(stage, "a", renaming("b")); },
+                       [](Stage& stage) { edited(stage, "a", consenting("withdrawn")); },
+                       [](Stage& stage) {
+                         const std::string consent = shown(stage, "b").attributes.at("consent");
+                         EXPECT_NONFATAL_FAILURE(EXPECT_EQ(consent, "withdrawn"), "consent");
+                       });
 }
 
 }  // namespace

@@ -25,24 +25,63 @@ bool repeat_removal(const Context& context, const Settings& settings, const Comm
     if (tombstone.stored(id) == nullptr) expire(entry, commit.deleted.size(), change);
   }
   commit.version = std::max(commit.version, tombstone.version);
-  if (commit.record) commit.record->info.version = ++commit.version;
+  if (commit.record) give_number(settings, commit, commit.record->info);
+  return true;
+}
+
+// Tags and protection make no version, so only the lists of edits show that they were lost. Returns whether
+// the entry has changed.
+bool repeat_tags(const CommitRecord& record, CommitRecord& commit) {
+  const catalog::ScanRecord& lost = record.record.value();
+  if (!commit.is_current(lost.id()) || !has_edit_beyond(record, commit) || has_edit_beyond(commit, record))
+    return false;
+  catalog::ScanRecord& current = commit.record.value();
+  current.info.attributes = lost.info.attributes;
+  current.info.is_protected = lost.info.is_protected;
+  current.layout_epoch = std::max(current.layout_epoch, lost.layout_epoch) + 1;
+  for (Deleted& old : commit.deleted) {
+    if (record.stored(old.record.id()) != nullptr && commit.stored(old.record.id()) == &old.record)
+      old.record.info.attributes = attributes_of(record, old.record);
+  }
+  drop_outdated_tags(commit);
+  commit.edits = record.edits;
+  return true;
+}
+
+// An undelete or a correction. The lost changes may have set tags or lifted a protection too, but the
+// catalog's own later edits outweigh those. Returns whether the entry has changed.
+bool repeat_version(const Context& context, const Settings& settings, const CommitRecord& record,
+                    ScanEntry& entry, Change& change) {
+  CommitRecord& commit = entry.commit;
+  const catalog::ScanRecord& lost = record.record.value();
+  const catalog::ScanRecord* stored = commit.stored(lost.id());
+  const bool edited_since = has_edit_beyond(commit, record);
+  if (stored == nullptr || (edited_since && !check_unprotected(commit))) return false;
+  catalog::ScanRecord next = revived(lost, *stored);
+  if (!edited_since) {
+    next.info.attributes = lost.info.attributes;
+    commit.edits = record.edits;
+  }
+  succeed(context, settings, entry, std::move(next), change);
   return true;
 }
 
 }  // namespace
 
+bool has_edit_beyond(const CommitRecord& one, const CommitRecord& other) {
+  return !one.edits.empty() && std::ranges::count(other.edits, one.edits.back()) == 0;
+}
+
 Result<> replay_lost_change(const Context& context, Change guards, const CommitRecord& record,
                             const std::function<bool(VersionId)>& has_arrived) {
   const auto meta = MT_TRY(read_sound_meta(context));
   ScanRow row = MT_TRY(read_name(context, record.name));
-  const CommitRecord& commit = row.value.commit;
+  CommitRecord& commit = row.value.commit;
   stamp_change(context, row.value);
-  if (record.record) {
-    const catalog::ScanRecord* stored = commit.stored(record.record->id());
-    if (stored == nullptr || record.version <= commit.version || !check_unprotected(commit)) return {};
-    catalog::ScanRecord next = revived(*record.record, *stored);
-    next.info.attributes = record.record->info.attributes;  // The lost change may have set tags too.
-    succeed(context, meta.value.settings, row.value, std::move(next), guards);
+  if (record.record && record.version > commit.version) {
+    if (!repeat_version(context, meta.value.settings, record, row.value, guards)) return {};
+  } else if (record.record) {
+    if (record.version < commit.version || !repeat_tags(record, commit)) return {};
   } else {
     if (commit.record && record.has_departed(commit.record->id()) && !has_arrived(commit.record->id()))
       return {};
@@ -50,7 +89,7 @@ Result<> replay_lost_change(const Context& context, Change guards, const CommitR
   }
   MT_TRY(guards.require(meta).put(row).commit(context.kv));
   spdlog::warn("{} version {} was {}, as a node remembers", dump(record.name), record.version,
-               record.record ? "committed" : "removed");
+               record.record ? "changed" : "removed");
   return {};
 }
 

@@ -10,8 +10,11 @@
 
 namespace microtome::control {
 
-// Repeats the removal, rename, undelete or correction that `record` shows, if the catalog lacks it.
-// `has_arrived` tells whether another name stores a version, or has ended it.
+// Whether the last edit of `one` is not among those that `other` remembers.
+bool has_edit_beyond(const CommitRecord& one, const CommitRecord& other);
+
+// Repeats the removal, rename, undelete, correction, tags or protection that `record` shows, if the catalog
+// lacks them. `has_arrived` tells whether another name stores a version, or has ended it.
 Result<> replay_lost_change(const Context& context, Change guards, const CommitRecord& record,
                             const std::function<bool(VersionId)>& has_arrived);
 

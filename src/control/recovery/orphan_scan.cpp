@@ -95,6 +95,13 @@ bool is_outdated(const RecordTag& record, const std::string& subject, const Scan
                                      std::pair(scan.rank.version, scan.rank.layout_epoch);
 }
 
+// A rank does not show tags. So a record of the current version from before a forced rebuild is read once,
+// and then replaced.
+bool may_have_lost_tags(const Rank& held, const Rank& known, const Settings& settings) {
+  return std::cmp_less(held.stamp_ms, settings.version_floor) && held < known && !held.removed &&
+         !known.removed && held.version == known.version;
+}
+
 struct Stock {
   Unaccounted unaccounted;
   NodeSet listed;  // The nodes that answered.
@@ -143,6 +150,7 @@ Result<Unaccounted> find_unaccounted(const Context& context, bool discard) {
 
 Duration OrphanScan::step() {
   const bool ready = audit_.with([&](const Mirror& mirror) {
+    std::erase_if(visits_, [&](const auto& last) { return !mirror.node(last.first).up; });
     if (!mirror.proven || !mirror.sound()) return false;
     const std::uint64_t last = last_serial_.value_or(mirror.last_serial);
     for (auto next = mirror.by_serial.upper_bound(last); next != mirror.by_serial.end(); ++next)
@@ -153,10 +161,10 @@ Duration OrphanScan::step() {
     return true;
   });
   if (!ready) return kTick;
+  if (const LiveNodes nodes = due(); !nodes.empty()) (void)visit(nodes);  // A node that fails stays due.
   const Time start = context_.runtime.now();
   while (!unsent_.empty() && context_.runtime.now() < start + kTick) send_records();
   if (!unsent_.empty()) return 0s;
-  if (const LiveNodes nodes = due(); !nodes.empty()) (void)visit(nodes);  // A node that fails stays due.
   if (!suspects_.empty() && context_.runtime.now() >= next_judgement_) judge_suspects();
   return kTick;
 }
@@ -197,9 +205,7 @@ void OrphanScan::send_records() {
   if (record == nullptr) return;
   NodeSet nodes = holders_of(*record);
   NodeSet failed;
-  audit_.with([&](const Mirror& mirror) {
-    std::erase_if(nodes, [&](NodeId node) { return !mirror.node(node).up && failed.insert(node).second; });
-  });
+  std::erase_if(nodes, [&](NodeId node) { return !visits_[node].listed && failed.insert(node).second; });
   failed.merge(send_record(context_, record->id(), commit, nodes, kSilence));
   for (const NodeId node : failed)
     visits_[node].next = std::min(visits_[node].next, context_.runtime.now() + kRetryTime);
@@ -235,13 +241,13 @@ Result<> OrphanScan::visit(const LiveNodes& nodes) {
   if (found.ahead) return raise_behind(context_, fmt::format("version {:016x}", *found.ahead), fenced_);
   for (const auto& [id, ended] : found.ended) MT_TRY(order_freed(ended));
   for (const auto& [id, names] : found.twins) MT_TRY(part_twins(context_, fenced_, id, names));
-  for (const auto& [id, node] : found.further_on) MT_TRY(replay(id, node));
+  for (const auto& [record, node] : found.further_on) MT_TRY(replay(record.first, node));
   std::ranges::set_difference(found.recorded, judged_, std::inserter(suspects_, suspects_.end()));
   const std::scoped_lock lock(mutex_);
   for (const auto& [node, vitals] : nodes) {
     visits_[node] = {vitals.loss_stamp,
                      context_.runtime.now() + (listed.contains(node) ? revisit_time(node) : kRetryTime),
-                     !vitals.writable};
+                     !vitals.writable, listed.contains(node)};
     if (!listed.contains(node)) continue;
     unaccounted_[node] = std::move(found.unaccounted[node]);
     unfreeable_[node] = std::move(found.unfreeable[node]);
@@ -257,11 +263,14 @@ OrphanScan::Findings OrphanScan::compare(const Mirror& mirror, const Held& held)
   }
   for (const auto& [node, versions] : held) {
     for (const auto& [id, has_extents, record, unfreeable] : versions) {
+      bool doubtful = false;
       if (record) {
         const Rank known = mirror.rank_of(record->name_hash);
         if (record->rank > known) found.ahead = id;
-        if (std::pair(record->rank.version, record->rank.removed) > std::pair(known.version, known.removed))
-          found.further_on[id] = node;
+        doubtful = may_have_lost_tags(record->rank, known, mirror.meta.value.settings);
+        if (doubtful ||
+            std::pair(record->rank.version, record->rank.removed) > std::pair(known.version, known.removed))
+          found.further_on[{id, record->rank}] = node;
       }
       const auto name = mirror.subject_of(id);
       if (unfreeable && !name && !mirror.pending.contains(key::pending(id)) &&
@@ -270,7 +279,7 @@ OrphanScan::Findings OrphanScan::compare(const Mirror& mirror, const Held& held)
       if (!has_extents) continue;
       const ScanState* scan = name ? &mirror.scans.at(*name) : nullptr;
       if (scan != nullptr && scan->id == id) {
-        const bool lacks = !record || is_outdated(*record, *name, *scan);
+        const bool lacks = !record || doubtful || is_outdated(*record, *name, *scan);
         if (lacks && !mirror.node(node).vitals.read_only && names_node(*scan->layout, node))
           unsent_.insert(*name);
         continue;

@@ -33,11 +33,14 @@ class OrphanScan {
     std::uint64_t loss_stamp = 0;
     Time next;
     bool full = false;  // It had no disk with room.
+    bool listed =
+        false;  // Until then its records may tell of a lost change, so none is sent to replace them.
   };
   struct Findings {
     std::optional<VersionId> ahead;  // A version whose record is newer than the catalog.
     std::map<VersionId, Garbage> ended;
-    std::map<VersionId, NodeId> further_on;  // Records that may tell of a change which the catalog has lost.
+    // Records that may tell of a change which the catalog has lost, each with a node that has it.
+    std::map<std::pair<VersionId, Rank>, NodeId> further_on;
     std::map<VersionId, std::array<std::string, 2>> twins;  // Versions that two names store.
     ByNode unaccounted;
     ByNode unfreeable;

@@ -8,6 +8,7 @@
 #include "control/names/commit_store.h"
 #include "control/names/names.h"
 #include "control/names/versions.h"
+#include "control/recovery/lost_changes.h"
 #include "control/recovery/rebuild.h"
 
 namespace microtome::control {
@@ -80,7 +81,8 @@ void merge_pasts(CommitRecord& found, const CommitRecord& last) {
       append_recent(found.former_imports, hash, kMostEnded);
   }
   found.serial = std::max(found.serial, last.serial);
-  found.edits = last.edits;
+  // With fewer edits than its own, the version would take back the tags of any older record.
+  if (has_edit_beyond(last, found)) found.edits = last.edits;
 }
 
 // Makes `found` the next state of the row's name. The version that the row held is not ended.
