@@ -13,16 +13,21 @@ piece must have the checksum that it had.
 **Cost.** Those arrays are read twice.
 
 **Other arrays** were at first read once, since a second read repeats a computation and need not give the same bits. So a NumPy array
-that another thread wrote to, or a Dask array over a changing store, was still stored half old and half new. NumPy arrays are now read
-twice too. `test_a_numpy_array_that_changes_is_refused` was seen to fail without that.
+that another thread wrote to, or a Dask array over a changing store, was still stored half old and half new. Now those are read
+twice too. If a piece of a computed array differs, it is read a third time. A rewritten array repeats its new
+values, and is refused. One with noise in it, or a stream that cannot go back, does not: it is stored with a doubt. Nothing can show a
+change in such an array, since any two reads of it differ anyway.
 
-**Tried and undone: reading every source twice,** unless it was a `Scan` or had a `fingerprint`. If a piece of a computed array differed, it
-was read a third time. A rewritten array repeats its new values, and was refused. One with noise in it, or a stream that cannot go back,
-does not, and was stored with a doubt. Reading only a sample again would have been cheaper, but misses an edit.
+The test's case for Dask was an expected failure. `test_a_numpy_array_that_changes_is_refused` and
+`test_an_array_that_does_not_repeat_itself_is_stored_with_a_doubt` were seen to fail too.
 
-A model as tester then had a Dask array flip one voxel in 15% of its blocks, as a segmentation on a GPU may. Three ingests of six were
-refused as changed, since the second and third reads agreed. Eight more reads of such a piece helped, but a computation that is odd in
-the first read alone gives exactly the reads of a rewritten array. The same tester found that
-[the second read used up a stream](a-second-read-used-up-a-stream.md), which ended the attempt before any release had it.
+That costs a second computation. A `fingerprint` avoids it, being the caller's word for the voxels. Reading only a sample again would be
+cheaper, but misses an edit.
 
-**Open.** A change in any other source is not noticed. The test's case `computed` is an expected failure.
+**Rare noise.** A model as tester had a Dask array flip one voxel in 15% of its blocks, as a segmentation on a GPU may. Three ingests of six
+were refused as changed, since the second and third reads agreed. Now such a piece is read eight times more. A rewritten array never returns
+to earlier values, so one that does has noise. `test_a_computation_that_differs_now_and_then_is_not_said_to_have_changed` was seen to fail.
+A computation that is odd in the first read alone gives exactly the reads of a rewritten array. It is refused, and the message names `fingerprint`.
+
+**Open.** At first every source but a `Scan` was read twice, but [that used up streams](a-second-read-used-up-a-stream.md). So a class of
+the caller's is read once, and a change in it is not noticed. The test's case `own_class` is an expected failure.

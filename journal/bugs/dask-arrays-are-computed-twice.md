@@ -8,8 +8,8 @@ name. The test's stand-in for a computed array had none.
 
 **Fix.** A `store` or a `file` counts only if it is no method.
 
-**Test.** `test_a_computed_array_is_not_computed_twice`. Seen to fail without the fix. By hand, arrays of Zarr 2.13 and h5py 3.7 and memory
+**Test.** `test_a_computed_array_with_a_fingerprint_is_not_computed_twice`. Seen to fail without the fix. By hand, arrays of Zarr 2.13 and h5py 3.7 and memory
 maps were stored rightly, also in shares, and were refused when rewritten during the ingest.
 
-**Cost.** A Dask array that reads a changing store goes unnoticed. [Computing it twice on purpose](an-array-changes-during-its-ingest.md)
-was tried later, and [undone](a-second-read-used-up-a-stream.md).
+**Cost.** A Dask array that reads a changing store went unnoticed again. [So it is now computed twice on purpose](an-array-changes-during-its-ingest.md),
+unless it has a `fingerprint`, and noise is told from a change.

@@ -110,10 +110,7 @@ def _stated(options: ArrayOptions) -> dict[str, Any]:
 
 
 def _holds_its_voxels(array: Any) -> bool:
-    """Whether reading it only copies from memory or storage, as with NumPy, Zarr and h5py.
-
-    Only those are read again to look for a change. Any other may compute, or use up a stream.
-    """
+    """Whether reading it only copies from memory or storage, as with NumPy, Zarr and h5py."""
     if isinstance(array, np.ndarray) or hasattr(array, "chunking"):  # The second is netCDF4's.
         return True
     if hasattr(array, "xindexes"):  # xarray has chunks only if it computes.
@@ -168,7 +165,11 @@ class ArraySource:
         volume |= {"dims": shape[2::-1], "type": self._type}
         self.any_box = isinstance(array, np.ndarray)  # Others may not be thread-safe.
         self.fingerprint = text(options.get("fingerprint") or "", "fingerprint")
-        self.reread = _holds_its_voxels(array)
+        held = _holds_its_voxels(array)
+        self.computed = not held and hasattr(array, "__dask_graph__")
+        # A fingerprint is the caller's word that a computation stays as it is. Any other source may be a stream,
+        # which a second read would use up.
+        self.reread = held or (self.computed and not self.fingerprint)
         self._doubts: list[str] = []
         self._failure: BaseException | None = None
         try:
@@ -192,8 +193,9 @@ class ArraySource:
         except InvalidError:
             if self._failure is None:
                 raise
-        if self._failure is not None:
-            raise self._failure
+        else:
+            return  # A computed array may have failed its second read, which is only a doubt.
+        raise self._failure
 
     def _box(self, start: list[int], size: list[int]) -> NDArray[Any]:
         axes = zip(_first_indices(self._array), start[::-1], size[::-1], strict=False)

@@ -309,6 +309,7 @@ class Client:
                     source.volume,
                     source.any_box,
                     source.reread,
+                    source.computed,
                     source.fingerprint,
                     source.read,
                     how,

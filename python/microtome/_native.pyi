@@ -78,6 +78,7 @@ class Client:
         volume: str,
         any_box: bool,
         reread: bool,
+        computed: bool,
         fingerprint: str,
         read: _Read,
         how: IngestOptions,

@@ -42,17 +42,32 @@ class CallbackSource final : public Source {
     return {doubts_.begin(), doubts_.end()};
   }
 
-  // Makes `finish` read everything a second time, since an array has no stamp that would show a change.
-  void reread_until(std::stop_token stop) {
+  // Makes `finish` read everything a second time, since an array has no stamp that would show a change. One
+  // that is `computed` need not give the same values twice, or any.
+  void reread_until(std::stop_token stop, bool computed) {
     rereads_ = true;
+    computed_ = computed;
     stop_ = std::move(stop);
   }
 
   Result<> finish() override {
     for (const auto& [box, crc] : pieces_) {
-      if (MT_TRY(checksum(box)) == crc) continue;
-      return fail(Code::invalid,
-                  "the array changed while it was being read; try again when nothing is writing to it");
+      const Result<std::uint32_t> second = checksum(box);
+      if (second == crc) continue;
+      Result<bool> changed = true;
+      if (!second) changed = std::unexpected(second.error());
+      if (second && computed_) changed = has_changed(box, crc, *second);
+      if (!changed && (!computed_ || stop_.stop_requested())) return std::unexpected(changed.error());
+      if (changed.value_or(false)) {
+        return fail(Code::invalid,
+                    "the array changed while it was being read; try again when nothing is writing to it{}",
+                    computed_ ? ", or give a fingerprint if its computation does not repeat exactly" : "");
+      }
+      volume_.doubts.emplace_back(
+          "the array does not give the same values twice, so a change would not show");
+      rereads_ = false;
+      pieces_.clear();
+      break;
     }
     return {};
   }
@@ -72,6 +87,20 @@ class CallbackSource final : public Source {
     return {};
   }
 
+  // An array that has been rewritten gives its new values again, and never returns to earlier ones. One with
+  // noise in it does otherwise, though perhaps only now and then.
+  Result<bool> has_changed(const Box& box, std::uint32_t first, std::uint32_t second) {
+    constexpr int kFurtherReads = 8;
+    std::uint32_t last = MT_TRY(checksum(box));
+    if (last != second) return false;
+    std::set seen{first, second};
+    for (int i = 0; i < kFurtherReads; ++i) {
+      const std::uint32_t next = MT_TRY(checksum(box));
+      if (std::exchange(last, next) != next && !seen.insert(next).second) return false;
+    }
+    return true;
+  }
+
   Result<std::uint32_t> checksum(const Box& box) {
     room_.resize(box.voxels() * voxel_bytes(volume_.type));
     Result<> read = stop_.stop_requested() ? flow::cancelled() : fetch(box, room_.span());
@@ -85,6 +114,7 @@ class CallbackSource final : public Source {
   std::string fingerprint_;
   py::function read_;
   bool rereads_ = false;
+  bool computed_ = false;
   std::stop_token stop_;
   Bytes room_;
   mutable std::mutex mutex_;  // Guards the next two while reads run.

@@ -132,22 +132,27 @@ class Rewritten:
         return piece
 
 
+class LikeDask(Rewritten):
+    __dask_graph__ = None
+
+
 READ_ONCE = pytest.mark.xfail(
-    reason="an array that may compute is read only once", raises=pytest.fail.Exception, strict=True
+    reason="it may be a stream, so it is read only once", raises=pytest.fail.Exception, strict=True
 )
 
 
 @pytest.mark.parametrize(
-    "kind", ["store", "file", "chunking", "xindexes", pytest.param("computed", marks=READ_ONCE)]
+    "kind",
+    ["store", "file", "chunking", "xindexes", "__dask_graph__", pytest.param("own_class", marks=READ_ONCE)],
 )
 def test_an_array_that_changes_during_its_ingest_is_refused(cluster, kind):
     array = Rewritten()
-    setattr(array, kind, None)  # As in Zarr's, h5py's, netCDF4's and xarray's arrays.
+    setattr(array, kind, None)  # As in Zarr's, h5py's, netCDF4's, xarray's and Dask's arrays.
     array.chunks = None
     with mt.connect(cluster.dir) as client:
         with pytest.raises(mt.InvalidError, match="changed while"):
-            client.ingest(kind, array)
-        assert client.ingest(kind, array)[...].all()
+            client.ingest(f"is-{kind}", array)
+        assert client.ingest(f"is-{kind}", array)[...].all()
 
 
 @pytest.mark.parametrize("in_file", [True, False])
@@ -165,10 +170,10 @@ def test_a_numpy_array_that_changes_is_refused(cluster, tmp_path, in_file):
 
 
 @pytest.mark.parametrize("kind", ["dask", "xindexes"])
-def test_a_computed_array_is_not_computed_twice(cluster, kind):
+def test_a_computed_array_with_a_fingerprint_is_not_computed_twice(cluster, kind):
     planes = []
 
-    class Computed(Rewritten):
+    class Computed(LikeDask):
         def store(self):
             """Dask's arrays have this method."""
 
@@ -179,7 +184,7 @@ def test_a_computed_array_is_not_computed_twice(cluster, kind):
     array = Computed()
     vars(array).update({kind: {}, "chunks": ((300,), (64,), (64,))})  # The second is xarray's over Dask.
     with mt.connect(cluster.dir) as client:
-        client.ingest(f"once-{kind}", array)
+        client.ingest(f"once-{kind}", array, fingerprint="ones")
     assert planes == list(range(300))
 
 
@@ -198,16 +203,36 @@ def test_a_source_that_ignores_its_index_is_not_used_up(cluster):
             assert not scan.info.doubts
 
 
-def test_a_computation_that_never_repeats_itself_is_stored_as_it_came(cluster):
-    given = []
+@pytest.mark.parametrize("kind", ["noise", "stream"])
+def test_an_array_that_does_not_repeat_itself_is_stored_with_a_doubt(cluster, kind):
+    given = {}
 
-    class Noisy(Rewritten):
+    class Once(LikeDask):
         def __getitem__(self, box):
-            given.append(np.full(self.shape, len(given), "u1")[box])
-            return given[-1]
+            if kind == "stream" and box[0].start in given:
+                raise EOFError
+            piece = np.full(self.shape, self.value, "u1")[box]
+            given.setdefault(box[0].start, piece)
+            self.value += 1
+            return piece
 
     with mt.connect(cluster.dir) as client:
-        assert np.array_equal(client.ingest("noisy", Noisy())[...], np.concatenate(given))
+        with pytest.warns(mt.DoubtWarning, match="same values twice"):
+            scan = client.ingest(kind, Once())
+        assert np.array_equal(scan[...], np.concatenate(list(given.values())))
+
+
+def test_a_computation_that_differs_now_and_then_is_not_said_to_have_changed(cluster):
+    values = iter([1, 0, 0, 0, 1, 0])
+
+    class Unsteady(LikeDask):
+        shape = (4, 4, 4)
+
+        def __getitem__(self, box):
+            return np.full(self.shape, next(values), "u1")[box]
+
+    with mt.connect(cluster.dir) as client, pytest.warns(mt.DoubtWarning, match="same values twice"):
+        assert client.ingest("unsteady", Unsteady())[...].all()
 
 
 class Zarr(Rewritten):
