@@ -91,9 +91,13 @@ TEST_F(Mistakes, AnExceptionFromDoneIsReportedAndEndsNothing) {
 
 TEST_F(Mistakes, ASliceThatIsAskedForAsTheClientClosesEnds) { EXPECT_EQ(unanswered_of_chain(16'000), 0); }
 
-// Expected to fail: see docs/known-issues.md. The destructor must return, though.
+// Expected to fail: see docs/known-issues.md. A fix must also pass the next test.
 TEST_F(Mistakes, SlicesThatAreAskedForWithoutEndAsTheClientClosesAllEnd) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unanswered_of_chain(INT64_MAX), 0), "unanswered");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unanswered_of_chain(100'000), 0), "unanswered");
+}
+
+TEST_F(Mistakes, AClientClosesThoughEveryDoneAsksForAnotherSlice) {
+  EXPECT_LE(unanswered_of_chain(INT64_MAX), 1);
 }
 
 TEST_F(Mistakes, ACallThatWasAskedForLongAgoIsStillTried) {
