@@ -21,6 +21,12 @@ std::optional<Duration> quorum_age_in(const wire::Calls::Answer& hello) {
   return decode<std::uint32_t>(hello.fields->at("quorum_seen_ms_ago")).value_or(UINT32_MAX) * 1ms;
 }
 
+// Empty once the node has registered with the catalog. Until then, whether it has looked for it in vain.
+std::optional<bool> shut_out_in(const wire::Calls::Answer& hello) {
+  if (!hello.fields->contains("shut_out")) return {};
+  return hello.fields->at("shut_out") == true;
+}
+
 }  // namespace
 
 bool lacks_controller(const wire::Calls::Answer& hello) {
@@ -70,6 +76,11 @@ std::optional<wire::Calls::Answer> Attempts::await(Time deadline) {
   return std::nullopt;
 }
 
+bool Attempts::excuse_foretold() const {
+  return count(Sign::alive) == 0 &&
+         std::ranges::any_of(shut_out_, [&](const std::string& address) { return asked_.contains(address); });
+}
+
 Time Attempts::quorum_seen_at() const {
   if (answered_with_quorum_ || quorum_seen_at_.empty()) return {};
   return std::ranges::max(quorum_seen_at_ | std::views::values);
@@ -113,7 +124,11 @@ bool Attempts::hear_probes() {
     bring_forward_voters(*probe);
     const auto age = quorum_age_in(*probe);
     if (age) quorum_seen_at_[found->first] = runtime_.now() - *age;
-    if (age || found->second == Sign::alive) probe_at_[found->first] = runtime_.now() + kBusyDelay;
+    const auto shut_out = shut_out_in(*probe);
+    shut_out_.erase(found->first);
+    if (shut_out.value_or(false)) shut_out_.insert(found->first);
+    if (age || shut_out.has_value() || found->second == Sign::alive)
+      probe_at_[found->first] = runtime_.now() + kBusyDelay;
     heard |= found->second == Sign::alive && before != Sign::alive;
     heard_ = true;
   }

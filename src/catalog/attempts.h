@@ -45,6 +45,9 @@ class Attempts {
   [[nodiscard]] bool any_silent() const { return count(Sign::greeted) + count(Sign::probed) > 0; }
   // Whether some nodes have the request, and each that has been turned to has shown that it runs.
   [[nodiscard]] bool all_alive() const { return any() && !any_silent() && count(Sign::none) == 0; }
+  // Whether a node that has the request has found no catalog since it started, and none hears a controller.
+  // That is as good as its excuse, which comes only when its own wait for the catalog ends.
+  [[nodiscard]] bool excuse_foretold() const;
 
   // When the catalog's quorum was last seen by a node that is working on the request. That is no reason to
   // wait once such a node has answered, since its trouble was then of another kind.
@@ -85,6 +88,7 @@ class Attempts {
   std::map<std::string, Sign> asked_;           // Those that have yet to answer, by address.
   std::map<std::string, Time> probe_at_;        // When each of those that are alive is due another hello.
   std::map<std::string, Time> quorum_seen_at_;  // As their hellos say.
+  std::set<std::string> shut_out_;              // Those whose hellos say that they have found no catalog.
   bool answered_with_quorum_ = false;
   const std::stop_token stop_;
   Time patient_until_;

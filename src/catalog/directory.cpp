@@ -263,7 +263,8 @@ class AnyNodeDirectory final : public Directory {
       const Time turn_began = runtime_.now();
       // Busy or far nodes explain a silence, but not an excuse from nodes that have all been heard.
       // Nothing is worth more time once the catalog has answered that it is behind.
-      const Time awaited = std::max(catalog_awaited, excuse && attempts.all_alive() ? start : heard_out);
+      const bool refused = (excuse || attempts.excuse_foretold()) && attempts.all_alive();
+      const Time awaited = std::max(catalog_awaited, refused ? start : heard_out);
       const Time until = behind ? deadline : std::max(deadline, awaited);
       if (turn_began >= until) break;
       MT_TRY(check_stop());

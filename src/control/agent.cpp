@@ -59,6 +59,7 @@ class NodeAgent final : public Agent {
         catalog_members_(std::move(options.catalog_members)),
         stalled_(std::move(options.stalled)),
         voters_(options.voters),
+        hosts_(hosts_for(options)),
         mended_stamp_(store.loss_stamp()),
         view_(options.dir, options.known, sure_addresses(options), &store, options.has_catalog),
         context_{options.id,
@@ -68,7 +69,7 @@ class NodeAgent final : public Agent {
                  view_,
                  {},
                  options.part_extents},
-        relayed_kv_(router, context_, hosts_for(options)),
+        relayed_kv_(router, context_, hosts_),
         relayed_{options.id, context_.runtime, relayed_kv_, rpc, view_, options.pass_key},
         records_(router, store),
         commits_(router, store, records_, view_),
@@ -178,6 +179,9 @@ class NodeAgent final : public Agent {
     const bool has_served = view_.last_heard() && view_.last_heartbeat().catalog != CatalogState::behind;
     const Duration age = context_.runtime.now() - context_.kv.quorum_seen_at();
     if (has_served && age < kUnheardTime) out["quorum_seen_ms_ago"] = std::max(age, Duration()) / 1ms;
+    // A node that runs a voter reads the catalog directly, so no rush explains why it has seen no quorum.
+    if (!election_.registered())
+      out["shut_out"] = election_.failed_to_register() || (hosts_().empty() && age >= kUnheardTime);
     return out;
   }
 
@@ -306,6 +310,7 @@ class NodeAgent final : public Agent {
   const std::function<std::size_t()> catalog_members_;
   const std::function<bool()> stalled_;
   const std::function<std::vector<std::string>()> voters_;
+  const CatalogHosts hosts_;
   std::uint64_t mended_stamp_;  // From before the shelves read the disks.
   std::atomic<bool> mend_due_ = false;
   SharedView view_;

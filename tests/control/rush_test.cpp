@@ -47,5 +47,59 @@ TEST(Rush, IsWaitedOutWhileANodeThatMayHaveAQuorumIsSilent) {
   });
 }
 
+// Nodes that start together cause a rush. A node's own excuse comes only when its read of the catalog ends.
+TEST(Rush, OfAFullRestartDoesNotPutOffTheNewsThatThereIsNoQuorum) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    for (NodeId node = 0; node < 4; ++node) stage.world.kill(node);
+    stage.world.weather.without_quorum = {0, 1, 2, 3};
+    stage.world.weather.read_delay = 2500ms;
+    for (NodeId node = 0; node < 4; ++node) stage.world.start(node);
+    for (int open = 0; open < 4; ++open) EXPECT_LT(to_ms(time_to_fail(stage)), 2000) << open;
+  });
+}
+
+// Each node says the same in every hello, and gives its hints after 3 s. One with a null hello is silent.
+class GreetingRpc : public wire::Rpc {
+ public:
+  GreetingRpc(Scheduler& clock, Json hellos) : clock_(clock), hellos_(std::move(hellos)) {}
+
+  void call_async(const wire::Peer& peer, const std::string& method, wire::Message, Duration,
+                  Done done) override {
+    if (method != "cluster.hello") {
+      clock_.after(3s, [reply = std::make_shared<Done>(std::move(done))] {
+        (*reply)(wire::Message{.fields = {{"hints", Json::array()}}});
+      });
+    } else if (const Json& hello = hellos_.at(peer.address); !hello.is_null()) {
+      done(wire::Message{.fields = hello});
+    }
+  }
+
+ private:
+  Scheduler& clock_;
+  const Json hellos_;
+};
+
+TEST(Rush, IsWaitedOutUnlessANodeIsShutOutAndNoOtherMayServe) {
+  const Json shut_out{{"controller_silent", true}, {"shut_out", true}};
+  const Json trying{{"controller_silent", true}, {"shut_out", false}};
+  const Json adrift{{"controller_silent", true}};
+  const auto is_served = [](const Json& one, const Json& other) {
+    bool served = false;
+    play(3, [&](Stage& stage) {
+      GreetingRpc nodes(stage.clock, {{"a", one}, {"b", other}});
+      RushedRpc rpc(nodes, stage.clock.now());
+      served = catalog::Directory::make(rpc, {"a", "b"}, stage.admin.process)->hints({"x"}).has_value();
+    });
+    return served;
+  };
+  EXPECT_FALSE(is_served(shut_out, trying));
+  EXPECT_TRUE(is_served(shut_out, Json::object()));
+  EXPECT_TRUE(is_served(shut_out, nullptr));
+  EXPECT_TRUE(is_served(trying, trying));
+  EXPECT_TRUE(is_served(adrift, adrift));
+}
+
 }  // namespace
 }  // namespace microtome::sim
