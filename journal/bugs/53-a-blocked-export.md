@@ -20,3 +20,13 @@ In an outage the export waits 100 ms for that thread, and then leaves it. `inter
 
 **What cannot be fixed.** A program's own sink that borrows its caller's memory, blocks, and ignores `interrupt`. C++ cannot end that call, and returning would free what it uses.
 `BlockedExport.FailsInTimeThoughItsSinkBorrowsMemoryAndIgnoresInterrupt` is expected to fail.
+
+**Tried for that sink.** We ran its writes on a thread of their own, froze two real nodes, and ended the write in three ways. None was kept.
+
+| The write is | Waiting on an atomic | In `read` | In a C++ stream | What it broke |
+|---|---|---|---|---|
+| Left behind | In time | In time | In time | In all three, the write went on after the export had returned, when its caller may have freed what it uses |
+| Sent a signal | Late | In time | Late | The library takes one of its host's signals |
+| Ended with `pthread_cancel` | Late | In time | In time | The whole program aborts if the write is in a `noexcept` function, or has a `catch (...)` |
+
+"Late" means that the export had not returned after 2.5 s, when the test let the write go.

@@ -16,3 +16,10 @@ four answers to the window probes, each with the same acknowledgement and a wind
 So a gateway that closes stopped readers after 30 s must close these too.
 
 **Test.** `test_only_readers_who_take_nothing_are_cut_off`, which takes 68 s and fails on 0.3.0.
+
+**Tried for the sipping reader.** Neither change was kept.
+
+- The gateway allowed one second for each 1,000 bytes that the reader's machine had taken, and at least 30. The test's reader at 200 B/s was then served. But readers who had stopped, with `SO_RCVBUF` at 65,536 and 200,000, were still connected after 66 s, against the manual's 30.
+  The existing test would not have noticed, since its stopped reader has a small buffer.
+- A sender in a small script wrote pieces of 1 kB, stopped 8 kB short of closing the window, and then sent a byte a second while it watched the window's edge. That does show more. Readers at 4,000, 2,000 and 1,000 B/s moved the edge within 4, 8 and 17 s.
+  The reader at 200 B/s looked like a stopped one for all of 40 s. So it would lower the line, at the price of pacing every answer in small packets, and we did not build it into the gateway.

@@ -19,3 +19,5 @@ These are single runs, and not by turns. The first also had one HTTP slice that 
 
 **What remains.** The fix shortens the late failures and does not end them. A node takes 1.6 to 1.9 s to give its excuse, counted from when it gets the request,
 and a node that is starting gets it late. Until that excuse, a rush is still waited for.
+
+[A later fix](a-restart-with-tls-put-off-an-open.md) ends that wait when the nodes have just started.

@@ -10,4 +10,7 @@
 
 **Cost.** A destructor passes two more messages to the client's thread. A program that always asks again gets some 16,384 `superseded` answers while it closes.
 
-**Open.** If `done` always asks again, either one `done` is never called or the destructor never returns. We chose the first, since such programs have always been able to close. `Mistakes.SlicesThatAreAskedForWithoutEndAsTheClientClosesAllEnd` is expected to fail.
+**Open.** If `done` always asks again, either one `done` is never called or the destructor never returns. We chose the first, since such programs have always been able to close. `Mistakes.SlicesThatAreAskedForWithoutEndAsTheClientClosesAllEnd` is expected to fail. Its chain had no end, so no fix could have passed it. It now has 100,000 slices.
+
+**Tried.** Without the limit, all 100,000 got their `done`. But with an endless chain the destructor had not returned when we ended the test after 30 s, where it takes under 3 s with the limit.
+Such a program closes today, so we kept the limit, and `Mistakes.AClientClosesThoughEveryDoneAsksForAnotherSlice` now guards it. A higher limit would pass both tests and only move the line.

@@ -11,3 +11,13 @@
 **Cost.** A node that freezes during an upload narrows the window by one order, until the next round widens it.
 
 **Still open.** The first requests after such a fall can still fail, since the link then passes nothing for some nodes for 1.5 s. At 2 and 5 Mbit/s none did.
+
+**Tried for that.** Two changes passed `KnownIssues.NoNodeIsGivenUpJustAfterAFastUplinkHasSlowed`, and neither was kept. These are simulated reformats on 16 nodes, 50 ms away, after a pause of 3 s.
+
+| The window | Fast link | With one frozen node | After the fall |
+|---|---|---|---|
+| As it is | 54 ms | 143 ms | Fails |
+| Starts again after an idle second, as TCP's does | 260 ms | 1,564 ms | Served, but fails if there was no pause |
+| Is never over 128 KiB | 312 ms | 417 ms | Served, but fails at 200 ms away |
+
+At 200 ms away, the first took 2.9 s beside a frozen node and the second 1.2 s on a fast link, against 0.5 and 0.2 s. Each leaves a case of the fault, and makes ordinary long curves five or six times as slow.
