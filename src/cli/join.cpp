@@ -47,6 +47,8 @@ Result<> join(const cluster::JoinOptions& options, const std::string& user, std:
     if (const auto mounted = mount ? store::check_mounted(*mount) : Result<>(); !mounted)
       return fail(Code::invalid, "{}: {}", disk, mounted.error().message);
   }
+  // The node's user must be able to pass through the folders that root makes above its own.
+  if (::geteuid() == 0) ::umask(::umask(0) & ~(S_IXGRP | S_IXOTH));
   const cluster::NodeConfig node = MT_TRY(cluster::join_cluster(options, waiting_for(wait_s)));
   struct stat folder{};
   if (owner != nullptr) {

@@ -78,6 +78,18 @@ def test_a_repeated_join_leaves_the_node_to_its_user(deployment):
 
 
 @as_root
+def test_a_strict_umask_does_not_shut_a_nodes_user_out(deployment):
+    deployment.init(1)
+    disk = deployment.home(0) / "made/too/disk"
+    before = os.umask(0o077)
+    try:
+        deployment.enrol(0, "--user", "nobody", "--disk", disk)
+    finally:
+        os.umask(before)
+    assert [path.stat().st_mode & 0o777 for path in (disk, *disk.parents[:2])] == [0o700, 0o711, 0o711]
+
+
+@as_root
 def test_a_file_that_python_replaces_keeps_its_group(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(BINARY.parents[1] / "python")
     files = pytest.importorskip("microtome._files", reason="this build has no Python package")
