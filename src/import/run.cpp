@@ -29,6 +29,8 @@ class Watcher {
     Archive archive = settings_.archive_at(settings_.root);
     Duration pause{};
     while (sleep_for(pause, settings_.stop)) {
+      // It may outlast every node that it first knew. The client learns of new ones at each ingest.
+      std::ignore = cluster_.directory.within({settings_.stop})->roster();
       const Time start = Clock::now();
       if (Result<Contents> contents = archive.survey(settings_.stop)) take_in(*std::move(contents), start);
       pause = std::clamp<Duration>(kPollsShare * (Clock::now() - start), kShortestPoll, 1min);
@@ -133,9 +135,10 @@ class Watcher {
     state.put_off = drop_if_put_off(outcomes);
     state.due = state.put_off ? Clock::now() + std::max(waits_.quiet, kFirstRetry) : due;
     for (const Outcome& outcome : outcomes) {
+      // A wait that ends in vain becomes a failure with the same reason.
       if (state.told
-              .insert(fmt::format("{} {} {} {}", outcome.series, outcome.name, outcome.version,
-                                  outcome.reason.message))
+              .insert(fmt::format("{} {} {} {} {}", outcome.kind == Kind::waiting, outcome.series,
+                                  outcome.name, outcome.version, outcome.reason.message))
               .second)
         listener_.outcome(outcome);
       if (outcome.kind == Kind::waiting) state.due = std::min(state.due, state.since + waits_.incomplete);

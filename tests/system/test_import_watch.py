@@ -5,7 +5,7 @@ import ctypes
 import os
 import select
 
-from conftest import wait_until
+from conftest import Program, wait_until
 from dicoms import volume_of, write_series
 from scans import exported
 from test_import import depths, stored, watching
@@ -54,6 +54,40 @@ def test_a_transfer_that_resumes_after_the_deletion_is_stored(cluster, tmp_path)
             wait_until(lambda: "lacks" in printed() or not list(folder.iterdir()))
     parts = {exported(cluster, scan["name"]) for scan in stored(cluster, 221)}
     assert parts == {volume[:4].tobytes(), volume[3:].tobytes()}
+
+
+def test_what_stays_incomplete_is_reported_when_the_wait_ends(cluster, tmp_path):
+    folder = tmp_path / "inbox"
+    write_series(folder / "gap", 228, planes=[0, 1, 2, 4, 5])
+    write_series(folder / "cut", 229)
+    os.truncate(folder / "cut/229-7.dcm", 900)
+    with watching(cluster, folder, "--quiet-s", 0, "--incomplete-s", 2) as printed:
+        wait_until(lambda: printed().count("failed  ") == 2)
+    assert "229-7.dcm: is truncated" in printed()
+
+
+def test_it_outlasts_the_nodes_that_it_first_knew(deployment, tmp_path):
+    deployment.init(founders=2)
+    for machine in (0, 1):
+        deployment.join(machine)
+    wait_until(lambda: deployment("ls", status=None).returncode == 0)
+    importer = Program(tmp_path / "files/admin.json")
+    importer.env["XDG_CACHE_HOME"] = str(cache := tmp_path / "importer")
+    (folder := tmp_path / "inbox").mkdir()
+
+    def arrives(series):
+        write_series(tmp_path / "sent", series)
+        (tmp_path / "sent").rename(folder / str(series))
+        wait_until(lambda: f"ct-{series} version 1" in printed(), timeout=90)
+
+    with watching(importer, folder, "--quiet-s", 0, "--name", "ct-{series_number}") as printed:
+        wait_until(lambda: list(cache.rglob("nodes-*.json")))
+        for machine in range(2, 6):
+            deployment.join(machine)
+        deployment.await_health(6)
+        arrives(1)
+        deployment.stop(0, 1)
+        arrives(2)
 
 
 def test_a_change_to_the_file_that_a_header_names_is_seen(cluster, tmp_path):
