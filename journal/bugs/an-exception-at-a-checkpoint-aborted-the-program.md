@@ -4,8 +4,8 @@
 
 **Cause.** The thread of checkpoints calls `on_draft` and the source's `doubts_from_reads`, and caught nothing. `interrupt` runs in a stop callback, which may not throw.
 
-**Fix.** An exception on that thread fails the ingest as `internal`, and its draft stays. One from `interrupt` is dropped, since the export has its error already. A callback that throws on the caller's own thread, such as `progress`, still throws out of the call, where the caller can catch it.
+**Fix.** An exception on that thread fails the ingest as `internal`, and its draft stays. One from `interrupt` is dropped, since the export has its error already. Callbacks on the caller's own thread had [a fault of their own](callbacks-threw-out-of-the-call.md).
 
-**Test.** The two `Callbacks` tests. A program that does the same aborted without the fix; the tests themselves were run only with it.
+**Test.** `Callbacks.AnExceptionAtACheckpointFailsItsIngest` and `Callbacks.AnExceptionFromInterruptLeavesTheExportItsError`. A program that does the same aborted without the fix; the tests themselves were run only with it.
 
 **Cost.** None. One test waits 10 s for the first checkpoint.

@@ -6,7 +6,7 @@
 
 namespace microtome {
 
-// Runs a caller's code on a thread that is not the caller's. Any exception counts as an `internal` error.
+// Runs code that calls a library user's code. Any exception counts as an `internal` error.
 template <class Task>
 auto catching(const Task& task) -> decltype(task()) {
   try {

@@ -126,14 +126,12 @@ class ExportGraph {
   std::atomic<std::uint64_t> done_bytes_ = 0;
 };
 
-}  // namespace
-
-Result<ScanInfo> Client::export_scan(const std::string& name, const SinkMaker& make_sink,
-                                     const ExportOptions& options) {
+Result<ScanInfo> export_into(Client::Parts& parts, const std::string& name,
+                             const Client::SinkMaker& make_sink, const ExportOptions& options) {
   const DefaultFloatingPoint modes;  // A lost extent is made again with float arithmetic.
   const Time asked_at = options.asked_at.value_or(Clock::now());
-  const client::Hold hold(*parts_, name);
-  const catalog::ScanRecord record = MT_TRY(parts_->open(name, {options.stop, asked_at}));
+  const client::Hold hold(parts, name);
+  const catalog::ScanRecord record = MT_TRY(parts.open(name, {options.stop, asked_at}));
   MT_TRY(check_version(record.info, options.expected_version));
   if (options.level >= record.info.levels)
     return fail(Code::invalid, "{} has levels 0 to {}", name, record.info.levels - 1);
@@ -145,7 +143,7 @@ Result<ScanInfo> Client::export_scan(const std::string& name, const SinkMaker& m
   if (sink->access() == Access::any_box && std::ranges::min(sink->alignment()) == 0)
     return fail(Code::invalid, "a sink's alignment must be at least 1 on each axis");
 
-  BoxReader reader(*parts_, record, asked_at);
+  BoxReader reader(parts, record, asked_at);
   // The stored levels are not aligned with a smaller box.
   const bool whole = options.level == 0 && levels[0].size == dims;
   while (whole && levels.size() < std::min(sink->levels(), record.info.levels)) {
@@ -155,10 +153,17 @@ Result<ScanInfo> Client::export_scan(const std::string& name, const SinkMaker& m
   if (whole && crc != record.info.voxels_crc32) {
     return fail(Code::damaged, "the voxels of {} do not match the checksum taken at ingest", name);
   }
-  MT_TRY(parts_->check_floor(record.info));
+  MT_TRY(parts.check_floor(record.info));
   if (options.stop.stop_requested()) return flow::cancelled();
   MT_TRY(sink->finish());
   return record.info;
+}
+
+}  // namespace
+
+Result<ScanInfo> Client::export_scan(const std::string& name, const SinkMaker& make_sink,
+                                     const ExportOptions& options) {
+  return catching([&] { return export_into(*parts_, name, make_sink, options); });
 }
 
 }  // namespace microtome

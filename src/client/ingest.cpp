@@ -2,6 +2,7 @@
 #include <cmath>
 #include <thread>
 
+#include "base/catching.h"
 #include "base/floating_point.h"
 #include "base/sleep.h"
 #include "base/threads.h"
@@ -137,7 +138,7 @@ Result<catalog::ScanRecord> commit_over_rivals(catalog::Directory& directory, ca
 
 Result<ScanInfo> store_and_commit(client::Upload& upload, catalog::PendingIngest ingest,
                                   client::Replacement& replacement) {
-  const std::optional<ScanInfo> stored = MT_TRY(upload.run(ingest));
+  const std::optional<ScanInfo> stored = MT_TRY(catching([&] { return upload.run(ingest); }));
   if (!stored)
     return ScanInfo{.name = ingest.name, .volume = upload.blank.volume, .levels = upload.blank.levels};
   Client::Parts& parts = upload.parts;
@@ -206,6 +207,55 @@ void abandon(catalog::Directory& directory, const catalog::PendingIngest& ingest
   std::ignore = directory.within({TimeLimit(kTidyingTime).stop()})->abandon_ingest(ingest);
 }
 
+Result<ScanInfo> ingest_from(Client::Parts& parts, const std::string& name, Source& source,
+                             const IngestOptions& options) {
+  const DefaultFloatingPoint exact;
+  const ScanInfo given{.name = name,
+                       .volume = options.copy_of ? source.volume() : tidied(source.volume()),
+                       .attributes = source.attributes()};
+  catalog::IngestPlan plan = MT_TRY(plan_for(given, source, options));
+  std::optional<Error> conflict;
+  for (int attempt = 1;; ++attempt) {
+    auto begun = parts.directory->within({options.stop})->begin_ingest(name, options.replace, plan);
+    if (!begun && conflict && begun.error().code == Code::conflict) return std::unexpected(*conflict);
+    catalog::PendingIngest ingest = MT_TRY(std::move(begun));
+    if (ingest.committed) {
+      if (const auto scan = MT_TRY(committed_by_shares(parts, ingest, options, conflict.has_value())))
+        return *scan;
+      if (std::exchange(plan.spent_receipt, ingest.nonce) != ingest.nonce) continue;
+      // A node of 0.6.0 ignores that field.
+      return fail(Code::conflict,
+                  "{} is no longer as its shares stored it; to store it again, first rm --drafts",
+                  dump(name));
+    }
+
+    client::Replacement replacement(*parts.directory, given, options);
+    const Result<ScanInfo> blank = replacement.describe();
+    if (!blank) {
+      if (!ingest.is_draft ||
+          (blank.error().code == Code::invalid && !holds_work(*parts.directory, ingest, plan)))
+        abandon(*parts.directory, ingest);
+      return blank;
+    }
+    catalog::Draft draft(ingest, plan.key);
+    client::Upload upload{parts, source, options, *blank, draft, !plan.key.empty()};
+    const Result<ScanInfo> scan = store_and_commit(upload, ingest, replacement);
+    if (scan) return scan;
+    if (!draft.in_catalog() || upload.spoiled) abandon(*parts.directory, ingest);
+    if (upload.spoiled && options.share.count > 1)
+      return fail(scan.error().code, "{}. The draft was discarded, with all its shares",
+                  scan.error().message);
+    if (scan.error().code != Code::conflict || upload.spoiled || !upload.rewinds() ||
+        attempt >= kMostAttempts)
+      return scan;
+    // The client may have slept, or another share may have committed. A second begin tells those from a
+    // rival.
+    conflict = scan.error();
+    plan.base = ingest.base;
+    plan.must_join = draft.in_catalog();
+  }
+}
+
 }  // namespace
 
 Result<> client::check_numbers(const Volume& volume) {
@@ -225,51 +275,7 @@ Result<> client::check_numbers(const Volume& volume) {
 }
 
 Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const IngestOptions& options) {
-  const DefaultFloatingPoint exact;
-  const ScanInfo given{.name = name,
-                       .volume = options.copy_of ? source.volume() : tidied(source.volume()),
-                       .attributes = source.attributes()};
-  catalog::IngestPlan plan = MT_TRY(plan_for(given, source, options));
-  std::optional<Error> conflict;
-  for (int attempt = 1;; ++attempt) {
-    auto begun = parts_->directory->within({options.stop})->begin_ingest(name, options.replace, plan);
-    if (!begun && conflict && begun.error().code == Code::conflict) return std::unexpected(*conflict);
-    catalog::PendingIngest ingest = MT_TRY(std::move(begun));
-    if (ingest.committed) {
-      if (const auto scan = MT_TRY(committed_by_shares(*parts_, ingest, options, conflict.has_value())))
-        return *scan;
-      if (std::exchange(plan.spent_receipt, ingest.nonce) != ingest.nonce) continue;
-      // A node of 0.6.0 ignores that field.
-      return fail(Code::conflict,
-                  "{} is no longer as its shares stored it; to store it again, first rm --drafts",
-                  dump(name));
-    }
-
-    client::Replacement replacement(*parts_->directory, given, options);
-    const Result<ScanInfo> blank = replacement.describe();
-    if (!blank) {
-      if (!ingest.is_draft ||
-          (blank.error().code == Code::invalid && !holds_work(*parts_->directory, ingest, plan)))
-        abandon(*parts_->directory, ingest);
-      return blank;
-    }
-    catalog::Draft draft(ingest, plan.key);
-    client::Upload upload{*parts_, source, options, *blank, draft, !plan.key.empty()};
-    const Result<ScanInfo> scan = store_and_commit(upload, ingest, replacement);
-    if (scan) return scan;
-    if (!draft.in_catalog() || upload.spoiled) abandon(*parts_->directory, ingest);
-    if (upload.spoiled && options.share.count > 1)
-      return fail(scan.error().code, "{}. The draft was discarded, with all its shares",
-                  scan.error().message);
-    if (scan.error().code != Code::conflict || upload.spoiled || !upload.rewinds() ||
-        attempt >= kMostAttempts)
-      return scan;
-    // The client may have slept, or another share may have committed. A second begin tells those from a
-    // rival.
-    conflict = scan.error();
-    plan.base = ingest.base;
-    plan.must_join = draft.in_catalog();
-  }
+  return catching([&] { return ingest_from(*parts_, name, source, options); });
 }
 
 Result<std::vector<DraftInfo>> Client::drafts(const std::string& prefix, const CallOptions& call) {

@@ -44,14 +44,22 @@ void Group::abort(Error error) {
   stop_.request_stop();
 }
 
-Result<> Group::wait(const std::function<void()>& tick) {
+Result<> Group::wait(std::function<void()> tick) {
   for (bool ended = false; !ended;) {
     {
       std::unique_lock lock(mutex_);
       ended = idle_.wait_for(lock, 100ms, [this] { return running_ == 0; });
       if (ended && error_) return std::unexpected(*error_);
     }
-    if (tick) tick();
+    if (!tick) continue;
+    const Result<> ticked = catching([&]() -> Result<> {
+      tick();
+      return {};
+    });
+    if (ticked) continue;
+    abort(ticked.error());
+    tick = nullptr;
+    ended = false;  // One more round reports the error.
   }
   return {};
 }

@@ -32,7 +32,8 @@ class Group {
   [[nodiscard]] std::stop_token stop() const { return stop_.get_token(); }
 
   // Returns when every task has. Calls `tick` on this thread ten times a second, and once after success.
-  Result<> wait(const std::function<void()>& tick = {});
+  // An exception from it counts as one from a task.
+  Result<> wait(std::function<void()> tick = {});
 
  private:
   const bool background_;
