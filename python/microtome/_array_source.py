@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from microtome._hdf5 import check_virtual_sources
 from microtome._scan import Scan
 from microtome._types import DTYPES, ArrayOptions, channel_axis, display_window, refusing, text
 from microtome.errors import InvalidError
@@ -162,6 +163,7 @@ class ArraySource:
         self._type = _voxel_type(array, shape, dtype, volume["labels"])
         if max(shape) > _LONGEST_SIDE:
             raise InvalidError(f"an array's sides can be at most {_LONGEST_SIDE} voxels, not {shape}")
+        check_virtual_sources(array)
         volume |= {"dims": shape[2::-1], "type": self._type}
         self.any_box = isinstance(array, np.ndarray)  # Others may not be thread-safe.
         self.fingerprint = text(options.get("fingerprint") or "", "fingerprint")

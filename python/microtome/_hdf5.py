@@ -1,0 +1,89 @@
+"""HDF5 reads a missing source of a virtual dataset as the fill value, and reports nothing."""
+
+import os
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import numpy as np
+
+from microtome.errors import InvalidError
+
+
+def _places(dataset: Any, name: str) -> list[str]:
+    """Where HDF5 looks for a source's file, in its order."""
+    own = dataset.file.filename
+    prefix = os.fsdecode(dataset.id.get_access_plist().get_virtual_prefix())
+    folders = [*os.environ.get("HDF5_VDS_PREFIX", "").split(":"), prefix, os.path.dirname(own)]
+    folders = [*filter(None, folders), "", os.path.dirname(os.path.realpath(own))]
+    if os.path.isabs(name):
+        return [name, *(os.path.join(folder, os.path.basename(name)) for folder in folders)]
+    return [os.path.join(folder, name) for folder in folders]
+
+
+@contextmanager
+def _source(h5py: Any, dataset: Any, file_name: str, name: str) -> Iterator[Any]:
+    """The source's dataset, or None."""
+    if file_name == ".":
+        yield dataset.file.get(name)
+        return
+    own = dataset.file.id
+    for path in _places(dataset, file_name):
+        try:  # HDF5 opens it just as the dataset's own file was opened.
+            file = h5py.File(h5py.h5f.open(os.fsencode(path), own.get_intent(), own.get_access_plist()))
+        except OSError:
+            continue
+        with file:
+            yield file.get(name)
+        return
+    yield None
+
+
+def _gives_only_fill(h5py: Any, dataset: Any, region: Any) -> bool:
+    """Reads one plane at a time. A region that lies beyond the dataset's present shape gives nothing."""
+    rest = dataset.shape[1:]
+    region.select_hyperslab((0,) * dataset.ndim, dataset.shape, op=h5py.h5s.SELECT_AND)
+    if not region.get_select_npoints():
+        return False
+    first, last = region.get_select_bounds()
+    for z in range(first[0], last[0] + 1):
+        plane = region.copy()
+        plane.select_hyperslab((z, *(0 for _ in rest)), (1, *rest), op=h5py.h5s.SELECT_AND)
+        if count := plane.get_select_npoints():
+            fill = np.full(count, dataset.fillvalue, dataset.dtype)
+            values = fill.copy()
+            dataset.id.read(h5py.h5s.create_simple((count,)), plane, values)
+            if values.tobytes() != fill.tobytes():
+                return False
+    return True
+
+
+def _check(h5py: Any, dataset: Any, seen: set[tuple[str, str]]) -> None:
+    key = os.path.realpath(dataset.file.filename), dataset.name
+    if not dataset.is_virtual or key in seen:
+        return
+    seen.add(key)
+    layout = dataset.id.get_create_plist()
+    for number in range(layout.get_virtual_count()):
+        file_name, name = layout.get_virtual_filename(number), layout.get_virtual_dsetname(number)
+        if "%b" in file_name + name:
+            continue  # A pattern stands for as many sources as there are.
+        file_name, name = file_name.replace("%%", "%"), name.replace("%%", "%")
+        with _source(h5py, dataset, file_name, name) as source:
+            if isinstance(source, h5py.Dataset):
+                _check(h5py, source, seen)
+                continue
+        # HDF5 may find what this search did not, as after a change of the working directory.
+        if _gives_only_fill(h5py, dataset, layout.get_virtual_vspace(number)):
+            raise InvalidError(
+                f"the virtual dataset {dataset.name!r} lacks its source {name!r} in {file_name!r}. "
+                "Copy that, or if its part is blank, ingest array[...] or dask.array.from_array(array)"
+            )
+
+
+def check_virtual_sources(array: Any) -> None:
+    """Refuses an h5py dataset that lacks a source."""
+    h5py = sys.modules.get("h5py")
+    if h5py is not None and isinstance(array, h5py.Dataset):
+        _check(h5py, array, set())
