@@ -3,6 +3,7 @@
 import contextlib
 import os
 import struct
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -101,6 +102,22 @@ def test_a_reduced_extent_that_cannot_be_made_again_is_reported_in_time(start_cl
 
     with ThreadPoolExecutor() as pool:
         assert list(pool.map(spare_the_source, clients)) == [b"\1" * 15 * 31 * 62] * 2
+
+
+@pytest.mark.xfail(reason="only a read shows rot", raises=subprocess.TimeoutExpired, strict=True)
+def test_rot_that_no_holder_has_read_is_reported_in_time(start_cluster, tmp_path):
+    first_scrub = time.monotonic() + 30
+    cluster = start_cluster(nodes=NODES, disks=1, cache_mb=1)
+    with mt.connect(cluster.dir) as client:
+        client.ingest("scan", np.broadcast_to(np.uint8(1), SHAPE))
+    for extent in LAST_EXTENT, LAST_EXTENT + 32 * 8 * 4:  # The last of levels 0 and 1.
+        spoil(cluster, extent)
+    for node in range(NODES):
+        call(cluster, node, "cache.drop", {})
+        call(cluster, node, "disk.throttle", {"disk": 0, "latency_ms": 40, "serial": True})
+    cluster("export", "scan", "--level", 1, "--memory-mb", 32, "-o", tmp_path / "a.raw", status=3, timeout=2)
+    if time.monotonic() > first_scrub:
+        pytest.skip("the scrub may have found the rot")
 
 
 @pytest.mark.timed
