@@ -6,6 +6,6 @@
 
 **Fix.** The list goes by the time that most nodes have, as drains and deletions do. It is set every 2 s, and runs on the monotonic clock in between. A dropped token comes back from the other nodes' lists.
 
-**Test.** `TokenService.JudgesExpiryByTheTimeThatMostNodesHave`. It uses the new interface, so the failure was seen only with the programs, on a shifted clock.
+**Test.** `TokenService.JudgesExpiryByTheTimeThatMostNodesHave`. It uses the new interface, so it cannot be built with 0.7.1. It fails when the service no longer gives the list that time. The tester's case, on a shifted clock, fails with the programs of 0.7.1 and passes with the fix.
 
 **Cost.** None was measured. The own clock still decides for a few seconds after a start or a jump, and while no time has a majority.

@@ -6,6 +6,6 @@
 
 **Fix.** A pending ingest has its name too.
 
-**Test.** `test_a_token_with_a_prefix_commits_an_ingest_in_shares` and `test_a_token_with_a_prefix_resumes_a_draft`, which both fail on 0.7.1. `Drafts.AreReadOnlyByTheirOwnNameAndOnlyWhileTheyLast` guards the other side: a pending ingest has no name but its own, and none once it is abandoned.
+**Test.** `test_a_token_with_a_prefix_commits_an_ingest_in_shares` and `test_a_token_with_a_prefix_resumes_a_draft`, which both fail on 0.7.1. `Drafts.AreReadOnlyByTheirOwnNameAndOnlyWhileTheyLast` guards the other side: a pending ingest has no name but its own, and none once it is abandoned. It too was seen to fail without the fix.
 
 **Cost.** One more read of the catalog when a node has no record of a version that such a token asks for. Not timed.
