@@ -146,7 +146,8 @@ Result<Outcome> Filing::store(const TransferOptions& transfer, bool beside_remov
       return Outcome{.kind = Kind::skipped, .name = *name, .removed = true};
   }
   Outcome outcome = MT_TRY(store_anew(transfer, twin));
-  if (!kin_.empty() && (candidate_.is_dicom() || kin_[0].relation != Relation::other)) {
+  if (!kin_.empty() && (candidate_.is_dicom() || kin_[0].relation != Relation::other ||
+                        Provenance::of(kin_[0].scan).place == candidate_.provenance.place)) {
     outcome.doubts.push_back(fmt::format("{} holds {}", dump(kin_[0].scan.name),
                                          candidate_.is_dicom()
                                              ? "other images of this series"

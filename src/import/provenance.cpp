@@ -139,8 +139,20 @@ class Comparison {
            (candidate_.plane_crcs.empty() || has_its_planes());
   }
 
-  // A series that has lost both of its ends has neither mark, but lies between them.
+  // Whether it has one of the scan's two remembered pictures. A scan with only one may have none but blank
+  // ones.
+  [[nodiscard]] bool has_a_sign() const {
+    return !was_.second_sign.empty() && std::ranges::any_of(candidate_.signs, [&](const std::string& sign) {
+      return sign == was_.sign || sign == was_.second_sign;
+    });
+  }
+
+  // A series that has lost both of its ends has neither mark, but lies between them. Pictures have no
+  // positions, so their path and their bytes must show that.
   [[nodiscard]] bool lies_inside() const {
+    if (now_.place == was_.place && now_.slices < was_.slices && !has(was_.first) && !has(was_.last) &&
+        has_a_sign())
+      return true;
     const std::optional<Affine>& own = candidate_.volume.affine;
     const std::optional<Affine>& whole = scan_.volume.affine;
     if (!same_id() || !own || !whole) return false;

@@ -329,6 +329,38 @@ def test_a_folder_that_changes_on_its_way_to_another_disk_is_told_of_its_scan(cl
     assert is_told("start", range(3)) or is_told("end", range(3, 6))  # One has the slice that is looked up.
 
 
+def import_in_turn(cluster, tmp_path, seed, zipped, *runs):
+    """Imports each run of 14 pictures at one path, and returns the reports. The ends are blank."""
+    volume = volume_of(seed, (14, 24, 32)).astype(np.uint8)
+    volume[[0, -1]] = 0
+    folder, reports = tmp_path / "a", []
+    for planes in runs:
+        shutil.rmtree(folder, ignore_errors=True)
+        write_pictures(folder, volume, planes)
+        path = shutil.make_archive(folder, "zip", folder) if zipped else folder
+        reports.append(cluster.json("import", path, status=None))
+    return reports
+
+
+THIRDS = [range(start, start + 4) for start in (1, 5, 9)]  # One has neither of the remembered pictures.
+
+
+@pytest.mark.parametrize("zipped", [0, 1])
+def test_pictures_that_lose_both_ends_are_reported(cluster, tmp_path, zipped):
+    whole, inner, *thirds = import_in_turn(
+        cluster, tmp_path, 7320 + zipped, zipped, range(14), range(1, 13), *THIRDS
+    )
+    assert inner["imported"] == [] and "lacks slices" in inner["failed"][0]["message"]
+    stored = next(entry for report in thirds for entry in report["imported"])
+    assert whole["imported"][0]["name"] in stored["doubts"][-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scan remembers only two pictures")
+def test_pictures_that_lose_both_ends_are_no_second_scan_whichever_they_keep(cluster, tmp_path):
+    _, *thirds = import_in_turn(cluster, tmp_path, 7322, False, range(14), *THIRDS)
+    assert not any(report["imported"] for report in thirds)
+
+
 def test_a_replacement_by_another_file_says_how_to_undo_it(cluster, tmp_path):
     options = ("import", tmp_path / "inbox", "--replace-changed")
     write(tmp_path / "inbox/a.nrrd", 7295)
