@@ -9,3 +9,5 @@
 **Test.** `LostEdits.TagsAndProtectionComeBackWithTheirDisks`, which failed without the fix, and `ALostTagGivesWayToALaterOne`.
 
 **Cost.** After a forced rebuild, one call and one write for each such record. A cluster that was never forced does no more work.
+
+**Still open.** Only holders' records are read. If every holder was down at the change, as both of a tiny scan's can be, only commit records tell of it, and repair replaces those. On real nodes, two tiny scans among 240 names lost a change of protection after the fix. That this was their cause is inferred. `KnownIssues.ATagThatNoHolderHeardOfComesBackWithItsDisks` shows it. No fix was tried.

@@ -229,7 +229,9 @@ void after_forced_rebuild(const std::function<void(Stage&)>& change,
     make_four("forgotten");
     stage.clock.sleep(20s);
     EXPECT_EQ(shown(stage, "a").attributes.at("consent"), "given");
-    EXPECT_TRUE(stage.directory().abandon_ingest(stage.directory().begin_ingest("a", true).value()));
+    if (!shown(stage, "a").is_protected) {
+      EXPECT_TRUE(stage.directory().abandon_ingest(stage.directory().begin_ingest("a", true).value()));
+    }
     if (meanwhile) meanwhile(stage);
     for (NodeId node = 0; node < 4; ++node) stage.world.start(node);
     stage.clock.sleep(10s);
@@ -300,6 +302,33 @@ TEST(LostEdits, AReturningNodesRecordsAreReadBeforeTheyAreReplaced) {
       for_each_name([](Stage& stage, const std::string& name) { edited(stage, name, respacing()); }),
       [](Stage& stage) { stage.world.weather.read_delay = 100ms; }, count_corrected,
       for_each_name([](Stage& stage, const std::string& name) { stage.ingest(name); }));
+}
+
+TEST(LostEdits, APurgeIsRepeatedThoughTheLiftBeforeItWasLostToo) {
+  const auto lift_and_purge = [](Stage& stage) {
+    edited(stage, "a", {Edit::Kind::unprotect});
+    EXPECT_TRUE(edit(stage, "a", {Edit::Kind::purge}));
+  };
+  after_forced_rebuild(
+      lift_and_purge, {},
+      [](Stage& stage) { EXPECT_EQ(code_of(stage.directory().open("a")), Code::not_found); },
+      [](Stage& stage) { edited(stage, "a", {Edit::Kind::protect}); });
+}
+
+// No holder has a record of the tag, as when both holders of a tiny scan are down. Only commit records tell
+// of it.
+TEST(KnownIssues, ATagThatNoHolderHeardOfComesBackWithItsDisks) {
+  const auto tag_unrecorded = [](Stage& stage) {
+    edited(stage, "a", consenting("withdrawn"));
+    for (NodeId node = 0; node < 4; ++node) {
+      stage.world.kill(node);
+      stage.world.machines[node].disks.records.clear();
+    }
+  };
+  after_forced_rebuild(tag_unrecorded, {}, [](Stage& stage) {
+    const std::string consent = shown(stage, "a").attributes.at("consent");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(consent, "withdrawn"), "consent");
+  });
 }
 
 // Neither history knows what the tags were when the two parted, so one's are kept.

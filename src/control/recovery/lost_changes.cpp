@@ -8,6 +8,11 @@
 namespace microtome::control {
 namespace {
 
+// A protection that the lost history knew of was lifted there, or its change would have been refused.
+bool protects_against(const CommitRecord& commit, const CommitRecord& lost) {
+  return !check_unprotected(commit) && has_edit_beyond(commit, lost);
+}
+
 // The name's numbers go on from the tombstone's. A version that stays, as one that a second founding has
 // numbered below it, gets the next. Returns whether the entry has changed.
 bool repeat_removal(const Context& context, const Settings& settings, const CommitRecord& tombstone,
@@ -20,7 +25,7 @@ bool repeat_removal(const Context& context, const Settings& settings, const Comm
       return false;
   } else if (tombstone.has_departed(id)) {
     let_go(entry, id);
-  } else if (check_unprotected(commit)) {
+  } else if (!protects_against(commit, tombstone)) {
     succeed(context, settings, entry, std::nullopt, change);
     if (tombstone.stored(id) == nullptr) expire(entry, commit.deleted.size(), change);
   }
@@ -55,10 +60,9 @@ bool repeat_version(const Context& context, const Settings& settings, const Comm
   CommitRecord& commit = entry.commit;
   const catalog::ScanRecord& lost = record.record.value();
   const catalog::ScanRecord* stored = commit.stored(lost.id());
-  const bool edited_since = has_edit_beyond(commit, record);
-  if (stored == nullptr || (edited_since && !check_unprotected(commit))) return false;
+  if (stored == nullptr || protects_against(commit, record)) return false;
   catalog::ScanRecord next = revived(lost, *stored);
-  if (!edited_since) {
+  if (!has_edit_beyond(commit, record)) {
     next.info.attributes = lost.info.attributes;
     commit.edits = record.edits;
   }
