@@ -10,6 +10,6 @@ At first the exit waited only for starts whose caller was still waiting too. A p
 
 **Test.** With the first fix, none of 840 runs of that test crashed under that load. `test_the_exit_does_not_crash_beside_a_thread_that_is_starting` makes every thread begin late, so that it needs no load. Its case `daemon` ends with SIGSEGV on 0.7.1, `signal` also with the first fix, and `atexit` fails if a handler's start is not waited for.
 
-**Cost.** A Ctrl-C between the listing of a thread and its start delays the exit by 5 s.
+**Cost.** The exit waits for threads that are starting. At first [a Ctrl-C could make that 5 s](a-ctrl-c-delayed-pythons-exit.md).
 
 At least three of those 840 runs hung, and none of 460 before the fix. We suspected the fix, but [the causes were older](python-lost-a-ctrl-c.md).

@@ -22,7 +22,7 @@ Value = TypeVar("Value")
 Cancelled = Callable[[], bool]
 
 _WAKE_S = 0.1  # A signal that another thread receives ends no wait of the main one.
-_MOST_START_S = 5  # A start that a Ctrl-C cut short never comes about.
+_MOST_START_S = 5  # A thread that runs out of memory as it starts never says so.
 
 
 class _Outcome(Generic[Value]):
@@ -66,15 +66,20 @@ class _Starter:
         self._exiting = False
 
     def start(self, target: Callable[[], None]) -> bool:
-        self.starting.add(target)  # First, so that either `close` sees this or this sees `close`.
-        if not self._exiting or threading.get_ident() == threading.main_thread().ident:
-            with contextlib.suppress(RuntimeError):
+        started = False
+        try:
+            self.starting.add(target)  # First, so that either `close` sees this or this sees `close`.
+            if not self._exiting or threading.get_ident() == threading.main_thread().ident:
+                started = True  # Python next looks for a Ctrl-C when the call has returned.
                 _thread.start_new_thread(self._run, (target,))
-                if self._exiting:
-                    self.close()
-                return True
-        self.starting.discard(target)
-        return False
+        except RuntimeError:
+            started = False
+        finally:
+            if not started:
+                self.starting.discard(target)
+        if self._exiting and started:
+            self.close()
+        return started
 
     def _run(self, target: Callable[[], None]) -> None:
         self.starting.discard(target)

@@ -14,7 +14,7 @@ from test_python_transports import NAME, cluster, gateway, owner, run_python, vo
 
 # Python looks for signals when a function is entered and when a call into C returns, as its profiler does.
 AT_EACH_STEP = """
-import gc, inspect, microtome, os, sys
+import gc, inspect, microtome, os, sys, time
 microtome._gateway._MOST_PIECE_EXTENTS = 4
 scan = microtome.connect(input()).open(NAME)
 gc.disable()  # Or the garbage of one trial would be finalised in the next.
@@ -45,6 +45,8 @@ CALL, raised = compile(CALL, "call", "eval"), [None]
 while raised:
     raised = []
     trial()
+while microtome._threads._starter.starting:  # The exit would wait for any that never starts.
+    time.sleep(0.01)
 print(len(tried), flush=True)
 os._exit(0)
 """
