@@ -10,6 +10,8 @@ import numpy as np
 
 from microtome.errors import InvalidError
 
+_Gap = tuple[Any, str]  # A region of a dataset, and the source that it lacks.
+
 
 def _places(dataset: Any, name: str) -> list[str]:
     """Where HDF5 looks for a source's file, in its order."""
@@ -40,10 +42,15 @@ def _source(h5py: Any, dataset: Any, file_name: str, name: str) -> Iterator[Any]
     yield None
 
 
-def _gives_only_fill(h5py: Any, dataset: Any, region: Any) -> bool:
-    """Reads one plane at a time. A region that lies beyond the dataset's present shape gives nothing."""
-    rest = dataset.shape[1:]
+def _present_part(h5py: Any, dataset: Any, region: Any) -> Any:
+    """A region may be endless, or lie beyond the dataset's present shape."""
     region.select_hyperslab((0,) * dataset.ndim, dataset.shape, op=h5py.h5s.SELECT_AND)
+    return region
+
+
+def _gives_only_fill(h5py: Any, dataset: Any, region: Any) -> bool:
+    """Reads one plane at a time."""
+    rest = dataset.shape[1:]
     if not region.get_select_npoints():
         return False
     first, last = region.get_select_bounds()
@@ -59,11 +66,29 @@ def _gives_only_fill(h5py: Any, dataset: Any, region: Any) -> bool:
     return True
 
 
-def _check(h5py: Any, dataset: Any, seen: set[tuple[str, str]]) -> None:
-    key = os.path.realpath(dataset.file.filename), dataset.name
-    if not dataset.is_virtual or key in seen:
+def _may_meet(h5py: Any, taken: Any, region: Any) -> bool:
+    """Whether what is taken from a source reaches into the box round a region of it."""
+    if not region.get_select_npoints():
+        return False
+    if taken.get_select_type() == h5py.h5s.SEL_HYPERSLABS:
+        first, last = region.get_select_bounds()
+        size = tuple(end + 1 - start for start, end in zip(first, last, strict=True))
+        taken.select_hyperslab(first, size, op=h5py.h5s.SELECT_AND)
+        return bool(taken.get_select_npoints())
+    return True
+
+
+def _inner_gaps(h5py: Any, source: Any, known: dict[tuple[str, str], list[_Gap]]) -> list[_Gap]:
+    key = os.path.realpath(source.file.filename), source.name
+    if key not in known:
+        known[key] = []  # It may be its own source.
+        known[key] = list(_gaps(h5py, source, known))
+    return known[key]
+
+
+def _gaps(h5py: Any, dataset: Any, known: dict[tuple[str, str], list[_Gap]]) -> Iterator[_Gap]:
+    if not dataset.is_virtual:
         return
-    seen.add(key)
     layout = dataset.id.get_create_plist()
     for number in range(layout.get_virtual_count()):
         file_name, name = layout.get_virtual_filename(number), layout.get_virtual_dsetname(number)
@@ -72,18 +97,21 @@ def _check(h5py: Any, dataset: Any, seen: set[tuple[str, str]]) -> None:
         file_name, name = file_name.replace("%%", "%"), name.replace("%%", "%")
         with _source(h5py, dataset, file_name, name) as source:
             if isinstance(source, h5py.Dataset):
-                _check(h5py, source, seen)
+                for region, cause in _inner_gaps(h5py, source, known):
+                    if _may_meet(h5py, layout.get_virtual_srcspace(number), region):
+                        yield _present_part(h5py, dataset, layout.get_virtual_vspace(number)), cause
+                        break
                 continue
         # HDF5 may find what this search did not, as after a change of the working directory.
-        if _gives_only_fill(h5py, dataset, layout.get_virtual_vspace(number)):
-            raise InvalidError(
-                f"the virtual dataset {dataset.name!r} lacks its source {name!r} in {file_name!r}. "
-                "Copy that, or if its part is blank, ingest array[...] or dask.array.from_array(array)"
-            )
+        region = _present_part(h5py, dataset, layout.get_virtual_vspace(number))
+        if _gives_only_fill(h5py, dataset, region):
+            yield region, f"the virtual dataset {dataset.name!r} lacks its source {name!r} in {file_name!r}"
 
 
 def check_virtual_sources(array: Any) -> None:
     """Refuses an h5py dataset that lacks a source."""
     h5py = sys.modules.get("h5py")
-    if h5py is not None and isinstance(array, h5py.Dataset):
-        _check(h5py, array, set())
+    if h5py is not None and isinstance(array, h5py.Dataset) and (gap := next(_gaps(h5py, array, {}), None)):
+        raise InvalidError(
+            f"{gap[1]}. Copy that, or if its part is blank, ingest array[...] or dask.array.from_array(array)"
+        )

@@ -63,3 +63,20 @@ def test_a_source_that_only_hdf5_finds_is_stored(client, tmp_path, monkeypatch):
     with h5py.File("all.h5", "r") as file:
         monkeypatch.chdir("/")
         assert list(client.ingest("found", file["data"])[:, 0, 0]) == [0, 7, 0]
+
+
+@pytest.mark.parametrize(("planes", "sound"), [(slice(0, 2), True), (slice(1, 3), False)])
+def test_a_part_of_a_virtual_dataset_needs_only_its_own_sources(client, tmp_path, planes, sound):
+    write_source(tmp_path / "a.h5", 1)
+    whole, part = h5py.VirtualLayout((4, *PART[1:]), "u1"), h5py.VirtualLayout(PART, "u1")
+    whole[:2], whole[2:] = (h5py.VirtualSource(name, "data", PART) for name in ("a.h5", "gone.h5"))
+    part[...] = h5py.VirtualSource("whole.h5", "data", whole.shape)[planes]
+    for name, layout in ("whole.h5", whole), ("part.h5", part):
+        with h5py.File(tmp_path / name, "w") as file:
+            file.create_virtual_dataset("data", layout)
+    with h5py.File(tmp_path / "part.h5", "r") as file:
+        if sound:
+            assert client.ingest("part", file["data"])[...].all()
+        else:
+            with pytest.raises(mt.InvalidError, match="lacks its source .*gone"):
+                client.ingest("too-much", file["data"])
