@@ -54,15 +54,20 @@ bool is_beneath(const Mount& now, const Mount& before) {
   return before.inside == "/" || now.inside.ends_with(before.inside);
 }
 
-// Follows the links in a path, but looks at nothing within the `shunned` mounts, since a dead one could hang.
-Path follow_links(const Path& path, const std::set<Path>& shunned) {
+// The mounts that a folder does not need, and whether the kernel serves each from a local disk.
+using OtherMounts = std::multimap<Path, bool>;
+
+// Follows the links in a path. A dead mount could hang, so it looks at none of the `others` itself, and only
+// within those that are local.
+Path follow_links(const Path& path, const OtherMounts& others) {
   constexpr int kMostLinks = 40;  // As in Linux.
   std::deque<Path> rest(path.begin(), path.end());
   Path real;
   for (int links = 0; !rest.empty();) {
     real = plain(real / rest.front());
     rest.pop_front();
-    if (std::ranges::any_of(shunned, [&](const Path& point) { return contains(point, real); })) continue;
+    const auto shuns = [&](const auto& mount) { return !mount.second && contains(mount.first, real); };
+    if (others.contains(real) || std::ranges::any_of(others, shuns)) continue;
     std::error_code no_link;
     const Path target = std::filesystem::read_symlink(real, no_link);
     if (no_link) continue;
@@ -79,7 +84,7 @@ Mount find_mount(const Path& folder, std::string_view table, std::string_view fs
   Mount found{"/", folder};
   std::string found_device;
   std::set<Path> mounted{"/"};
-  std::set<Path> shunned;  // Mounts that the folder does not need, and that are on no local disk.
+  OtherMounts others;
   std::istringstream lines{std::string(table)};
   std::multimap<Path, std::pair<std::string, std::string>> above;  // The outermost first.
   for (std::string line; std::getline(lines, line);) {
@@ -89,12 +94,13 @@ Mount find_mount(const Path& folder, std::string_view table, std::string_view fs
     std::string point;
     std::istringstream(line) >> skipped >> skipped >> device >> root >> point;
     point = unescape(point);
+    std::string type;
     std::string source;
-    std::istringstream(line.substr(std::min(line.find(" - "), line.size()))) >> skipped >> skipped >> source;
+    std::istringstream(line.substr(std::min(line.find(" - "), line.size()))) >> skipped >> type >> source;
     if (contains(point, folder)) {
       above.insert({point, {device, unescape(root)}});
-    } else if (!source.starts_with("/dev/")) {
-      shunned.insert(point);
+    } else {
+      others.emplace(point, source.starts_with("/dev/") && !type.starts_with("fuse"));
     }
   }
   for (const auto& [point, source] : above) {
@@ -113,7 +119,7 @@ Mount find_mount(const Path& folder, std::string_view table, std::string_view fs
     const Path listed = plain(unescape(text));
     if (source.starts_with('#') || !listed.is_absolute()) continue;
     // The folder's own path has a link only if that leads nowhere yet.
-    const Path point = contains(listed, folder) ? listed : follow_links(listed, shunned);
+    const Path point = contains(listed, folder) ? listed : follow_links(listed, others);
     if (contains(point, folder) && contains(found.point, point) && !mounted.contains(point))
       found.awaited = point;
   }

@@ -654,8 +654,8 @@ TEST(Mounts, LinksInFstabAreFollowedUnlessTheyLieOnAnotherRemoteMount) {
                       fmt::format("UUID=1 {} xfs nofail 0 2", (top / listed).string()))
         .awaited;
   };
-  const auto mount = [&](const char* point, const char* source) {
-    return fmt::format("30 22 8:17 / {} rw shared:1 - any {} rw", (top / point).string(), source);
+  const auto mount = [&](const char* point, const char* source, const char* type = "any") {
+    return fmt::format("30 22 8:17 / {} rw shared:1 - {} {} rw", (top / point).string(), type, source);
   };
   EXPECT_EQ(awaited("first"), top / "disks/1");
   EXPECT_EQ(awaited("home/all/1/"), top / "disks/1");
@@ -664,6 +664,8 @@ TEST(Mounts, LinksInFstabAreFollowedUnlessTheyLieOnAnotherRemoteMount) {
   EXPECT_EQ(awaited("first", mount("disks/1", "nas:/1")), "");
   EXPECT_EQ(awaited("first", mount("home", "/dev/sdb1")), top / "disks/1");
   EXPECT_EQ(awaited("first", mount("home", "nas:/home")), "");
+  EXPECT_EQ(awaited("first", mount("home", "/dev/sdb1", "fuseblk")), "");
+  EXPECT_EQ(awaited("first", mount("first", "/dev/sdb1")), "");  // A look at it would have found the link.
   fs::remove_all(top);
 }
 
