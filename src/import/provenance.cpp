@@ -39,6 +39,12 @@ z_off_t plane_bytes(const Volume& volume) {
   return static_cast<z_off_t>(voxel_bytes(volume.type) * volume.dims[0] * volume.dims[1]);
 }
 
+// The CRC of a plane whose bytes are all `byte`.
+std::uint32_t crc_of_flat_plane(const Volume& volume, Bytef byte) {
+  const std::vector<Bytef> bytes(plane_bytes(volume), byte);
+  return crc32_z(0, bytes.data(), bytes.size());
+}
+
 // Entry n is the CRC of the first n planes.
 std::vector<std::uint32_t> running_crcs(const Candidate& candidate) {
   std::vector<std::uint32_t> crcs{0};
@@ -140,11 +146,16 @@ class Comparison {
   }
 
   // Whether it has one of the scan's two remembered pictures. A scan with only one may have none but blank
-  // ones.
+  // ones. Even one of two may be black or white, as anybody's may, so a volume with such a plane needs both.
   [[nodiscard]] bool has_a_sign() const {
-    return !was_.second_sign.empty() && std::ranges::any_of(candidate_.signs, [&](const std::string& sign) {
+    const auto shared = std::ranges::count_if(candidate_.signs, [&](const std::string& sign) {
       return sign == was_.sign || sign == was_.second_sign;
     });
+    const auto has_plane_of = [&](Bytef byte) {
+      return std::ranges::count(candidate_.plane_crcs, crc_of_flat_plane(candidate_.volume, byte)) > 0;
+    };
+    return !was_.second_sign.empty() &&
+           (shared > 1 || (shared == 1 && !has_plane_of(0) && !has_plane_of(0xff)));
   }
 
   // A series that has lost both of its ends has neither mark, but lies between them. Pictures have no
@@ -348,10 +359,7 @@ bool Candidate::varies(std::size_t z, std::size_t depth) const {
   return std::ranges::adjacent_find(run, std::not_equal_to()) != run.end();
 }
 
-bool Candidate::is_zero() const {
-  const std::vector<Bytef> zeros(plane_bytes(volume));
-  return is_blank() && plane_crcs.front() == crc32_z(0, zeros.data(), zeros.size());
-}
+bool Candidate::is_zero() const { return is_blank() && plane_crcs.front() == crc_of_flat_plane(volume, 0); }
 
 bool was_corrected(const ScanInfo& scan) {
   const Provenance was = Provenance::of(scan);

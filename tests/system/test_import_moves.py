@@ -355,6 +355,19 @@ def test_pictures_that_lose_both_ends_are_reported(cluster, tmp_path, zipped):
     assert whole["imported"][0]["name"] in stored["doubts"][-1]
 
 
+@pytest.mark.parametrize("blank", [0, 255])
+def test_the_next_subject_at_a_path_is_stored_though_both_have_a_blank_picture(cluster, tmp_path, blank):
+    """Their hashes decide whether a scan remembers the blank one, so several pairs are tried."""
+    for pair in range(5):
+        folder = tmp_path / str(pair)
+        for first, count in (10, 4), (20, 3):
+            volume = volume_of(73300 + 20 * blank + first + pair, (24, 9 + pair, 32)).astype(np.uint8)
+            volume[first] = blank
+            shutil.rmtree(folder, ignore_errors=True)
+            write_pictures(folder, volume, range(first, first + count))
+            assert len(imported(cluster, folder)) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scan remembers only two pictures")
 def test_pictures_that_lose_both_ends_are_no_second_scan_whichever_they_keep(cluster, tmp_path):
     _, *thirds = import_in_turn(cluster, tmp_path, 7322, False, range(14), *THIRDS)
