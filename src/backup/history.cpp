@@ -94,4 +94,15 @@ Result<> check_not_behind(const Record& record, const ScanInfo* current, const c
       current->version, saved.version);
 }
 
+Result<> check_tags_went_along(const Record& record, const ScanInfo& other, const catalog::NameState& state) {
+  if (record.removed || !record.scan || !was_forced(record, state) || !differ_in_tags(*record.scan, other) ||
+      !may_have_lost_an_edit(record, state))
+    return {};
+  return fail(Code::conflict,
+              "the cluster is behind the backup: it may have lost a change to the tags or the protection of "
+              "version {}, which is now called {}; to bring that back, give it this name again, and run "
+              "`microtome restore DIR NAME --replace`",
+              record.scan->version, dump(other.name));
+}
+
 }  // namespace microtome::backup

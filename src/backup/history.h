@@ -31,4 +31,7 @@ bool is_retagged(const Record& record, const ScanInfo& current);
 // it has none.
 Result<> check_not_behind(const Record& record, const ScanInfo* current, const catalog::NameState& state);
 
+// The same for tags, if the record's scan has left its name and `other` may be that scan.
+Result<> check_tags_went_along(const Record& record, const ScanInfo& other, const catalog::NameState& state);
+
 }  // namespace microtome::backup

@@ -82,6 +82,10 @@ class Tidier {
       if (in_force && !had(state, record.scan->version))
         remark(record, "the cluster lacks it; `microtome restore DIR` brings it back");
     } else if (!in_force || is_settled(record, state, folder_.copy_of(*record.scan))) {
+      if (in_force) {
+        for (const ScanInfo* heir : heirs_of(folder_.copy_of(*record.scan)))
+          MT_TRY(check_tags_went_along(record, *heir, state));
+      }
       record.removed = true;
       record.reused = false;
       record.last_version = std::max(record.last_version, state.removed_version);

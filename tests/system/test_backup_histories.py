@@ -541,12 +541,13 @@ def test_a_backup_keeps_the_tags_that_the_cluster_has_lost(start_cluster, folder
 def test_a_backup_keeps_the_tags_that_a_forced_rebuild_lost_however_many_edits_follow(start_cluster, folder):
     cluster = start_cluster(nodes=4, disks=1)
     cluster("settings", "--copies", 3)
-    for seed, name in enumerate(["ct", "corrected", "sound"]):
+    for seed, name in enumerate(["ct", "corrected", "sound", "renamed", "sound-renamed"]):
         store(cluster, name, seed)
-    cluster("set", "sound", "--tag", "consent=given")
+    for name in "sound", "sound-renamed":
+        cluster("set", name, "--tag", "consent=given")
     wait_until(lambda: cluster("status", "--check", status=None).returncode == 0, 60)
     snapshots = [cluster.snapshot(node) for node in (0, 1)]
-    for name in "ct", "corrected":
+    for name in "ct", "corrected", "renamed":
         cluster("set", name, "--tag", "consent=withdrawn")
     cluster("backup", folder)
     rebuild_from(cluster, snapshots)
@@ -558,11 +559,18 @@ def test_a_backup_keeps_the_tags_that_a_forced_rebuild_lost_however_many_edits_f
             cluster("set", "ct", "--tag", f"{key}={value}")
 
     edit_often("reader")
-    for command in "backup", "restore":
-        failed = cluster.json(command, folder, status=2)["failed"]
-        assert sorted(entry["name"] for entry in failed) == ["corrected", "ct"]
-    cluster("restore", folder, "ct", "corrected", "--replace")
-    for name in "ct", "corrected":
+    for name in "renamed", "sound-renamed":
+        cluster("rename", name, f"{name}-2")
+        cluster("set", f"{name}-2", "--tag", "reader=ann")
+
+    def failed(command, *options):
+        return sorted(entry["name"] for entry in cluster.json(command, folder, *options, status=2)["failed"])
+
+    assert failed("backup") == failed("backup", "--prune") == ["corrected", "ct", "renamed"]
+    assert failed("restore") == ["corrected", "ct"]
+    cluster("rename", "renamed-2", "renamed")
+    cluster("restore", folder, "ct", "corrected", "renamed", "--replace")
+    for name in "ct", "corrected", "renamed":
         assert cluster.json("info", name)["attributes"]["consent"] == "withdrawn"
     for key in "first", "second":
         edit_often(key)
