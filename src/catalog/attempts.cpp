@@ -65,7 +65,10 @@ std::optional<wire::Calls::Answer> Attempts::await(Time deadline) {
       answered_with_quorum_ |= runtime_.now() - seen.mapped() < 3 * kBusyDelay;
     return answer;
   }
-  if (answer) bring_forward_voters(*answer);
+  if (answer) {
+    bring_forward_voters(*answer);
+    note_start(*answer);
+  }
   if (answer && lacks_controller(*answer) && full()) {
     ++passed_over_;
   } else if (answer) {
@@ -79,6 +82,19 @@ std::optional<wire::Calls::Answer> Attempts::await(Time deadline) {
 bool Attempts::excuse_foretold() const {
   return count(Sign::alive) == 0 &&
          std::ranges::any_of(shut_out_, [&](const std::string& address) { return asked_.contains(address); });
+}
+
+bool Attempts::cluster_is_starting() const {
+  const auto starts = [&](const std::string& address) { return starting_.contains(address); };
+  return std::ranges::all_of(asked_ | std::views::keys, starts) &&
+         std::ranges::count(starting_ | std::views::values, true) >= 2;
+}
+
+bool Attempts::note_start(const wire::Calls::Answer& hello) {
+  starting_.erase(hello.peer.address);
+  if (!hello.fields->contains("starting")) return false;
+  starting_[hello.peer.address] = std::ranges::count(voters_in(hello), hello.peer.address) > 0;
+  return true;
 }
 
 Time Attempts::quorum_seen_at() const {
@@ -127,7 +143,7 @@ bool Attempts::hear_probes() {
     const auto shut_out = shut_out_in(*probe);
     shut_out_.erase(found->first);
     if (shut_out.value_or(false)) shut_out_.insert(found->first);
-    if (age || shut_out.has_value() || found->second == Sign::alive)
+    if (note_start(*probe) || age || shut_out.has_value() || found->second == Sign::alive)
       probe_at_[found->first] = runtime_.now() + kBusyDelay;
     heard |= found->second == Sign::alive && before != Sign::alive;
     heard_ = true;

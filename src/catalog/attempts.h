@@ -48,6 +48,10 @@ class Attempts {
   // Whether a node that has the request has found no catalog since it started, and none hears a controller.
   // That is as good as its excuse, which comes only when its own wait for the catalog ends.
   [[nodiscard]] bool excuse_foretold() const;
+  // Whether each node that has been turned to has just started, and has yet to hear that the catalog is
+  // sound. Two must be voters, so that nodes which join, or restart in turn, are not taken for the whole
+  // cluster.
+  [[nodiscard]] bool cluster_is_starting() const;
 
   // When the catalog's quorum was last seen by a node that is working on the request. That is no reason to
   // wait once such a node has answered, since its trouble was then of another kind.
@@ -70,6 +74,8 @@ class Attempts {
   [[nodiscard]] bool full() const {
     return count(Sign::alive) + count(Sign::no_controller) >= 2 + (voters_ / 2);
   }
+  // Returns whether the node is starting.
+  bool note_start(const wire::Calls::Answer& hello);
   // Those that are seeds have their turn soon enough.
   void bring_forward_voters(const wire::Calls::Answer& hello);
   // Sends a hello to each node that has the request and has given no sign, or none lately. Each is asked once
@@ -89,6 +95,7 @@ class Attempts {
   std::map<std::string, Time> probe_at_;        // When each of those that are alive is due another hello.
   std::map<std::string, Time> quorum_seen_at_;  // As their hellos say.
   std::set<std::string> shut_out_;              // Those whose hellos say that they have found no catalog.
+  std::map<std::string, bool> starting_;        // Those that say so, and whether each is a voter.
   bool answered_with_quorum_ = false;
   const std::stop_token stop_;
   Time patient_until_;

@@ -91,8 +91,8 @@ class AnyNodeDirectory final : public Directory {
   [[nodiscard]] Duration round_trip() const override { return nodes_->connections.delays().round_trip; }
 
   [[nodiscard]] Time heard_out_at(Time began) const override {
-    const Time busy_until =
-        std::max(nodes_->connections.delays().awaited_until, nodes_->catalog_busy_until.load());
+    Time busy_until = std::max(nodes_->connections.delays().awaited_until, nodes_->catalog_busy_until.load());
+    if (runtime_.now() < nodes_->starting_until.load()) busy_until = {};
     return std::max(began + flow::Deadline::least_proof(2 * round_trip()),
                     std::min(busy_until, began + kLongestRush));
   }
@@ -239,13 +239,14 @@ class AnyNodeDirectory final : public Directory {
   Result<wire::Calls::Answer> hedge(const std::string& method, const Json& fields) {
     const Time start = runtime_.now();
     const Time asked_at = request_.asked_at.value_or(start);
-    Time deadline = give_up_at(asked_at, start, patience_);
+    const Time due = give_up_at(asked_at, start, patience_);
+    Time deadline = due;
     const Time proven_at = std::min(deadline, start + flow::Deadline::kProof);
     // Connecting has no earlier step, so any time that it has lost went into starting this process.
     const bool first_contact = !nodes_->contacted.exchange(true) && method == "cluster.roster";
     Time heard_out = start;
     Time catalog_awaited = start;
-    bool behind = false;
+    bool judged = false;
     Duration held_up{};
     Attempts attempts(rpc_, runtime_, in_order(), nodes_->seeds, stop_.token());
     std::optional<Error> excuse;
@@ -253,7 +254,9 @@ class AnyNodeDirectory final : public Directory {
     std::string failure = attempts.exhausted() ? "it has no addresses" : "the nodes are silent";
     while (!attempts.exhausted()) {
       const Time busy_until = attempts.quorum_seen_at() + kQuorumTrust;
-      if (busy_until > nodes_->catalog_busy_until.load()) nodes_->catalog_busy_until = busy_until;
+      if (!judged && busy_until > nodes_->catalog_busy_until.load()) nodes_->catalog_busy_until = busy_until;
+      const bool starting = attempts.cluster_is_starting();
+      if (starting) nodes_->starting_until = runtime_.now() + kBusyDelay;
       heard_out = std::max(heard_out, heard_out_at(start));
       catalog_awaited = std::max(catalog_awaited, std::min(busy_until, start + kLongestRush));
       // What the request has lost was not lost to the cluster, if this is its first word with it or a node
@@ -262,10 +265,10 @@ class AnyNodeDirectory final : public Directory {
         deadline = std::max(deadline, start + std::min(patience_, flow::Deadline::kProof));
       const Time turn_began = runtime_.now();
       // Busy or far nodes explain a silence, but not an excuse from nodes that have all been heard.
-      // Nothing is worth more time once the catalog has answered that it is behind.
       const bool refused = (excuse || attempts.excuse_foretold()) && attempts.all_alive();
       const Time awaited = std::max(catalog_awaited, refused ? start : heard_out);
-      const Time until = behind ? deadline : std::max(deadline, awaited);
+      // Nothing is worth more time after a verdict, or while a full restart may yet end in one.
+      const Time until = judged ? due : std::max(deadline, starting ? start : awaited);
       if (turn_began >= until) break;
       MT_TRY(check_stop());
       // More handshakes would only lengthen the queues, and no answer is late before its round trip.
@@ -288,7 +291,7 @@ class AnyNodeDirectory final : public Directory {
         failure = answer->fields.error().message;
         if (answer->fields.error().code == Code::overloaded) shortage = answer->fields.error();
       } else if (auto error = answer->fields ? excuse_in(*answer->fields) : std::nullopt) {
-        behind |= error->message == behind_error().error().message;
+        judged |= is_verdict(*error);
         excuse = std::move(error);
         attempts.try_again(answer->peer.address);
         pause_until(std::min(until, runtime_.now() + (kHedgeDelay / 2)));
@@ -379,6 +382,7 @@ class AnyNodeDirectory final : public Directory {
     std::atomic<bool> contacted = false;
     std::atomic<Time> starved_at{};
     std::atomic<Time> catalog_busy_until{};
+    std::atomic<Time> starting_until{};    // A read has just found the whole cluster starting.
     std::atomic<Time> troubled_at{};       // A read last failed, or had to pass silent nodes.
     std::atomic<bool> all_silent = false;  // Throughout a request, and since.
     std::mutex mutex;

@@ -25,6 +25,7 @@ constexpr Duration kRegistrationPoll = 20ms;
 
 constexpr NodeId kSeeds = 3;
 constexpr Duration kUnheardTime = 2 * kSilence;
+constexpr Duration kLongestStart = 30s;  // A large catalog takes longer to be proven, and serves meanwhile.
 
 // `up` rewrites every node's configuration when a port changes. Elsewhere a node knows only its own address.
 catalog::Roster sure_addresses(const AgentOptions& options) {
@@ -174,9 +175,12 @@ class NodeAgent final : public Agent {
   [[nodiscard]] Json hello() const {
     Json out{{"voters", voters_()}};
     if (controller_silent()) out["controller_silent"] = true;
+    const bool starting = !view_.ever_verified() && context_.uptime() < kLongestStart;
+    if (starting) out["starting"] = true;
     // Clients wait past their 2 s for a quorum that is seen, so it must be one that is expected to serve
     // them.
-    const bool has_served = view_.last_heard() && view_.last_heartbeat().catalog != CatalogState::behind;
+    const bool has_served =
+        !starting && view_.last_heard() && view_.last_heartbeat().catalog != CatalogState::behind;
     const Duration age = context_.runtime.now() - context_.kv.quorum_seen_at();
     if (has_served && age < kUnheardTime) out["quorum_seen_ms_ago"] = std::max(age, Duration()) / 1ms;
     // A node that runs a voter reads the catalog directly, so no rush explains why it has seen no quorum.

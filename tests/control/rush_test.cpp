@@ -81,24 +81,50 @@ class GreetingRpc : public wire::Rpc {
   const Json hellos_;
 };
 
+bool is_served(const Json& one, const Json& other) {
+  bool served = false;
+  play(3, [&](Stage& stage) {
+    GreetingRpc nodes(stage.clock, {{"a", one}, {"b", other}});
+    RushedRpc rpc(nodes, stage.clock.now());
+    served = catalog::Directory::make(rpc, {"a", "b"}, stage.admin.process)->hints({"x"}).has_value();
+  });
+  return served;
+}
+
 TEST(Rush, IsWaitedOutUnlessANodeIsShutOutAndNoOtherMayServe) {
   const Json shut_out{{"controller_silent", true}, {"shut_out", true}};
   const Json trying{{"controller_silent", true}, {"shut_out", false}};
   const Json adrift{{"controller_silent", true}};
-  const auto is_served = [](const Json& one, const Json& other) {
-    bool served = false;
-    play(3, [&](Stage& stage) {
-      GreetingRpc nodes(stage.clock, {{"a", one}, {"b", other}});
-      RushedRpc rpc(nodes, stage.clock.now());
-      served = catalog::Directory::make(rpc, {"a", "b"}, stage.admin.process)->hints({"x"}).has_value();
-    });
-    return served;
-  };
   EXPECT_FALSE(is_served(shut_out, trying));
   EXPECT_TRUE(is_served(shut_out, Json::object()));
   EXPECT_TRUE(is_served(shut_out, nullptr));
   EXPECT_TRUE(is_served(trying, trying));
   EXPECT_TRUE(is_served(adrift, adrift));
+}
+
+TEST(Rush, IsWaitedOutUnlessTwoVotersAreStartingAndNoOtherNodeMayServe) {
+  const auto starting = [](const std::vector<std::string>& voters) {
+    return Json{{"starting", true}, {"voters", voters}};
+  };
+  EXPECT_FALSE(is_served(starting({"a", "b"}), starting({"a", "b"})));
+  EXPECT_TRUE(is_served(starting({"a"}), starting({"a"})));
+  EXPECT_TRUE(is_served(starting({"a", "b"}), Json::object()));
+  EXPECT_TRUE(is_served(starting({"a", "b"}), nullptr));
+}
+
+// A slice may wait for a read that has more time than it has itself.
+TEST(Rush, OfAFullRestartPutsOffNothingThatWaitsForARead) {
+  play(3, [](Stage& stage) {
+    const Json hello{{"starting", true}, {"voters", {"a", "b"}}};
+    GreetingRpc nodes(stage.clock, {{"a", hello}, {"b", hello}});
+    const Time start = stage.clock.now();
+    RushedRpc rpc(nodes, start);
+    const auto directory = catalog::Directory::make(rpc, {"a", "b"}, stage.admin.process);
+    EXPECT_FALSE(directory->hints({"x"}));
+    EXPECT_LT(to_ms(directory->heard_out_at(start) - start), 2000);
+    stage.clock.sleep(1s);
+    EXPECT_GT(to_ms(directory->heard_out_at(start) - start), 2000);
+  });
 }
 
 }  // namespace

@@ -51,14 +51,15 @@ TEST(SlowCatalog, TheNodesOfManyIngestsShareTheirReads) {
 // Its nodes have a quorum, and refuse every open. Those of "slow" take 200 ms, as do all from `slow_from` on.
 class RefusingRpc : public wire::Rpc {
  public:
-  RefusingRpc(Stage& stage, Duration slow_from) : clock_(stage.clock), slow_at_(clock_.now() + slow_from) {}
+  RefusingRpc(Stage& stage, Duration slow_from, std::string excuse = catalog::behind_error().error().message)
+      : clock_(stage.clock), slow_at_(clock_.now() + slow_from), excuse_(std::move(excuse)) {}
 
   void call_async(const wire::Peer&, const std::string& method, wire::Message request, Duration,
                   Done done) override {
     if (method == "cluster.hello") return done(wire::Message{.fields = {{"quorum_seen_ms_ago", 0}}});
     const bool slow = clock_.now() >= slow_at_ || request.fields.at("name") == "slow";
-    clock_.after(slow ? 200ms : 1ms, [reply = std::make_shared<Done>(std::move(done))] {
-      (*reply)(wire::Message{.fields = {{"catalog_unavailable", catalog::behind_error().error().message}}});
+    clock_.after(slow ? 200ms : 1ms, [reply = std::make_shared<Done>(std::move(done)), excuse = excuse_] {
+      (*reply)(wire::Message{.fields = {{"catalog_unavailable", excuse}}});
     });
   }
   Duration catch_up() override { return {}; }
@@ -66,6 +67,7 @@ class RefusingRpc : public wire::Rpc {
  private:
   Scheduler& clock_;
   const Time slow_at_;
+  const std::string excuse_;
 };
 
 Duration time_to_refuse(Stage& stage, catalog::Directory& directory, const std::string& name) {
@@ -82,6 +84,14 @@ TEST(SlowCatalog, IsNotAwaitedOnceItHasRefusedTheOpen) {
       EXPECT_LT(to_ms(time_to_refuse(stage, *directory, "x")), 2000) << to_ms(slow_from);
     });
   }
+}
+
+TEST(SlowCatalog, IsNotAwaitedOnceTooFewNodesCanKeepTheCommitRecord) {
+  play(3, [](Stage& stage) {
+    RefusingRpc rpc(stage, 900ms, "cannot sync the commit record of \"x\" on 4 nodes");
+    const auto directory = catalog::Directory::make(rpc, {"a", "b", "c"}, stage.admin.process);
+    EXPECT_LT(to_ms(time_to_refuse(stage, *directory, "x")), 2000);
+  });
 }
 
 TEST(SlowCatalog, ThatAnotherOpenMeetsPutsOffNoRefusal) {
@@ -108,6 +118,43 @@ TEST(SlowCatalog, IsNotAwaitedThroughItsFirstElection) {
     for (NodeId node = 0; node < 4; ++node) stage.world.start(node);
     stage.clock.after(1300ms, [&] { stage.world.weather.tie_seen_at = stage.clock.now(); });
     EXPECT_LT(to_ms(time_to_refuse(stage, stage.directory(), "a")), 2000);
+  });
+}
+
+// Its first controller is heard long before it has compared the catalog with the commit records.
+TEST(SlowCatalog, IsNotAwaitedUntilItHasBeenFoundSound) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    const Catalog backup = stage.world.catalog;
+    stage.ingest("a");
+    for (NodeId node = 0; node < 4; ++node) stage.world.kill(node);
+    stage.world.replace_catalog(backup);
+    stage.world.weather.read_delay = 1100ms;
+    for (NodeId node = 0; node < 4; ++node) stage.world.start(node);
+    for (int open = 0; open < 8; ++open)
+      EXPECT_LT(to_ms(time_to_refuse(stage, stage.directory(), "a")), 2000) << open;
+  });
+}
+
+TEST(SlowCatalog, IsAwaitedSoonAfterAFullRestartWithoutOneNode) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    for (NodeId node = 0; node < 4; ++node) stage.world.kill(node);
+    for (NodeId node = 1; node < 4; ++node) stage.world.start(node);
+    stage.clock.sleep(10s);
+    stage.world.weather.read_delay = 3s;
+    EXPECT_TRUE(stage.directory().open("a"));
+  });
+}
+
+TEST(SlowCatalog, ThatIsBehindGivesBackNoTimeThatAnOpenHadLost) {
+  play(3, [](Stage& stage) {
+    RefusingRpc rpc(stage, 1h);
+    const auto directory = catalog::Directory::make(rpc, {"a", "b", "c"}, stage.admin.process);
+    const auto late = directory->within({.asked_at = stage.clock.now()});
+    stage.clock.sleep(1300ms);
+    EXPECT_LT(to_ms(time_to_refuse(stage, *late, "x")), 700);
   });
 }
 

@@ -57,9 +57,10 @@ Result<> check_copies(const Context& context, const std::string& name, const Nod
   if (may_acknowledge(*context.view.get(), context.view.last_heartbeat().read_only, nodes)) return {};
   const std::size_t least = least_copies(context);
   return fail(Code::unavailable,
-              "cannot sync the commit record of {} on {} nodes{}; start more, or give up dead ones with "
+              "{}{} on {} nodes{}; start more, or give up dead ones with "
               "`microtome drain NODE --forget`",
-              dump(name), least, nodes.size() < least ? "" : " of which two are outside any one rack");
+              catalog::kCannotSync, dump(name), least,
+              nodes.size() < least ? "" : " of which two are outside any one rack");
 }
 
 // The draining nodes that every reader of the name asks.
