@@ -10,4 +10,4 @@
 
 **Cost.** If both histories have edits, the lost one's tags stay lost. No record says what the tags were when the two parted, so a merge could bring back a patient's name that either had removed.
 
-**Still open.** If the lost change is a rename, the new name keeps its own tags and protection, and those given under the old name since the rebuild go. The two names' lists of edits cannot be compared, and taking the old name's tags would undo those given under the new one. `KnownIssues.ATagOutlastsTheReturnOfALostRename` shows it.
+A lost rename had [the same fault](a-returning-rename-undid-later-tags.md).

@@ -331,14 +331,67 @@ TEST(KnownIssues, ATagThatNoHolderHeardOfComesBackWithItsDisks) {
   });
 }
 
+void rename_a(Stage& stage) { edited(stage, "a", renaming("b")); }
+void withdraw_consent(Stage& stage) { edited(stage, "a", consenting("withdrawn")); }
+void tag_site(Stage& stage, const std::string& name) {
+  edited(stage, name, {.changes = {.tags = {{"site", "north"}}}});
+}
+
+void expect_withdrawn(Stage& stage, const std::string& name) {
+  EXPECT_EQ(code_of(stage.directory().open("a")), Code::not_found);
+  EXPECT_EQ(shown(stage, name).attributes.at("consent"), "withdrawn");
+}
+
+TEST(LostEdits, TagsAndProtectionOutlastTheReturnOfALostRename) {
+  for (const bool tagged_before : {false, true}) {
+    after_forced_rebuild(
+        rename_a,
+        [](Stage& stage) {
+          withdraw_consent(stage);
+          edited(stage, "a", {Edit::Kind::protect});
+        },
+        [](Stage& stage) {
+          expect_withdrawn(stage, "b");
+          EXPECT_TRUE(shown(stage, "b").is_protected);
+          EXPECT_TRUE(is_whole(stage, "b"));
+        },
+        [&](Stage& stage) {
+          if (tagged_before) tag_site(stage, "a");
+        });
+  }
+}
+
+TEST(LostEdits, TheOldNamesTagsUndoNoneThatWereLostWithARename) {
+  const std::array<std::function<void(Stage&)>, 3> histories{[](Stage& stage) {
+                                                               withdraw_consent(stage);
+                                                               edited(stage, "a", renaming("c"));
+                                                             },
+                                                             [](Stage& stage) {
+                                                               edited(stage, "a", renaming("c"));
+                                                               edited(stage, "c", consenting("withdrawn"));
+                                                             },
+                                                             [](Stage& stage) {
+                                                               rename_a(stage);
+                                                               edited(stage, "b", consenting("withdrawn"));
+                                                               edited(stage, "b", renaming("c"));
+                                                             }};
+  for (const auto& history : histories) {
+    after_forced_rebuild(
+        history, [](Stage& stage) { tag_site(stage, "a"); },
+        [](Stage& stage) { expect_withdrawn(stage, "c"); });
+  }
+}
+
 // Neither history knows what the tags were when the two parted, so one's are kept.
-TEST(KnownIssues, ATagOutlastsTheReturnOfALostRename) {
-  after_forced_rebuild([](Stage& stage) { edited(stage, "a", renaming("b")); },
-                       [](Stage& stage) { edited(stage, "a", consenting("withdrawn")); },
-                       [](Stage& stage) {
-                         const std::string consent = shown(stage, "b").attributes.at("consent");
-                         EXPECT_NONFATAL_FAILURE(EXPECT_EQ(consent, "withdrawn"), "consent");
-                       });
+TEST(KnownIssues, ATagOutlastsTheReturnOfALostRenameAndAnotherEdit) {
+  const auto rename_and_tag = [](Stage& stage) {
+    rename_a(stage);
+    tag_site(stage, "b");
+  };
+  after_forced_rebuild(rename_and_tag, withdraw_consent, [](Stage& stage) {
+    const std::string consent = shown(stage, "b").attributes.at("consent");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(consent, "withdrawn"), "consent");
+  });
 }
 
 }  // namespace

@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ranges>
+
+#include "catalog/edits.h"
 #include "control/names/names.h"
 #include "control/names/versions.h"
 
@@ -70,6 +74,39 @@ bool repeat_version(const Context& context, const Settings& settings, const Comm
   return true;
 }
 
+// Whether `commit` lacks the last edit of `lost`, and no other.
+bool lacks_one_edit(const CommitRecord& commit, const CommitRecord& lost) {
+  if (!has_edit_beyond(lost, commit)) return false;
+  if (lost.edits.size() == 1) return commit.edits.size() < catalog::kMostEdits;
+  return std::ranges::count(commit.edits, lost.edits.at(lost.edits.size() - 2)) > 0;
+}
+
+// Gives the new name the tags and the protection that the version has had under the old one since its rename
+// was lost. That could undo any other edit of the lost history, so the old name's tombstone must show that
+// there was none. Returns whether the entry has changed.
+bool carry_tags(const Context& context, VersionId id, const CommitRecord& from, ScanEntry& to) {
+  if (!to.commit.is_current(id) || !has_edit_beyond(from, to.commit) || has_edit_beyond(to.commit, from))
+    return false;
+  const catalog::ScanRecord& left = *from.stored(id);
+  catalog::ScanRecord& record = to.commit.record.value();
+  if (record.renames != left.renames + 1) return false;
+  if (record.info.attributes == left.info.attributes && record.info.is_protected == left.info.is_protected)
+    return false;
+  const auto tombstones = context.ask<CommitRecord>(context.view.get()->nodes(), "records.get",
+                                                    {{"id", name_hash(from.name)}}, kSilence);
+  const auto only_renamed = [&](const CommitRecord& tombstone) {
+    return tombstone.has_departed(id) && lacks_one_edit(from, tombstone);
+  };
+  if (std::ranges::none_of(tombstones | std::views::values, only_renamed)) return false;
+  stamp_change(context, to);
+  record.info.attributes = left.info.attributes;
+  record.info.is_protected = left.info.is_protected;
+  ++record.layout_epoch;
+  drop_outdated_tags(to.commit);
+  append_recent(to.commit.edits, from.edits.back(), catalog::kMostEdits);
+  return true;
+}
+
 }  // namespace
 
 bool has_edit_beyond(const CommitRecord& one, const CommitRecord& other) {
@@ -108,6 +145,11 @@ Result<> part_twins(const Context& context, Change guards, VersionId id,
     return std::pair(row.value.commit.stored(id)->renames, row.value.commit.is_current(id));
   };
   if (claim(loser) > claim(winner)) std::swap(loser, winner);
+  if (carry_tags(context, id, loser.value.commit, winner.value)) {
+    MT_TRY(Change(guards).require(loser).put(winner).commit(context.kv));
+    winner = MT_TRY(read_name(context, winner.value.commit.name));  // That replicates them.
+    if (!winner.value.stored(id)) return {};
+  }
   stamp_change(context, loser.value);
   let_go(loser.value, id);
   MT_TRY(guards.require(winner).put(loser).commit(context.kv));

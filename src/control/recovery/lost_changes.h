@@ -18,7 +18,8 @@ bool has_edit_beyond(const CommitRecord& one, const CommitRecord& other);
 Result<> replay_lost_change(const Context& context, Change guards, const CommitRecord& record,
                             const std::function<bool(VersionId)>& has_arrived);
 
-// If both names store the version, takes it from the one that it was renamed from.
+// If both names store the version, takes it from the one that it was renamed from. The tags and the
+// protection that it was given there go with it, if the rename is the only edit that was lost.
 Result<> part_twins(const Context& context, Change guards, VersionId id,
                     const std::array<std::string, 2>& names);
 
