@@ -91,37 +91,5 @@ TEST(KnownIssues, ManyScansBehindASlowLinkDelayNoOtherRepair) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repaired), "repaired");
 }
 
-// A backup catches a correction that reaches no node, from a clock that is so far ahead. The catalog is
-// lost and rebuilt, the scan is replaced, and then the backup is restored.
-bool replacement_outlasts_the_backup(std::int64_t ahead_ms) {
-  bool outlasts = false;
-  play(4, [&](Stage& stage) {
-    stage.world.witness = &stage.world.nobody;
-    stage.start_all();
-    stage.ingest("a");
-    Catalog backup = stage.world.catalog;
-    control::ScanEntry entry = stage.world.entry("a").value();
-    entry.commit.record.value().info.version = ++entry.commit.version;
-    entry.commit.stamp_ms += 1 + ahead_ms;
-    ++entry.commit.serial;
-    entry.replicated = false;
-    backup.entries.at(control::key::scan("a")).value = dump(entry);
-    stage.world.replace_catalog({});
-    stage.clock.sleep(15s);
-    const VersionId id = stage.ingest("a").id();
-    stage.world.replace_catalog(backup);
-    stage.clock.sleep(15s);
-    outlasts = stage.directory().open("a").value().id() == id;
-    if (!outlasts) EXPECT_EQ(stage.directory().open(fmt::format("a~{:016x}", id)).value().id(), id);
-  });
-  return outlasts;
-}
-
-TEST(KnownIssues, AnUnfinishedChangeInABackupOutranksNoLaterOneThoughItsClockWasFast) {
-  EXPECT_TRUE(replacement_outlasts_the_backup(0));
-  const bool outlasts = replacement_outlasts_the_backup(3'600'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outlasts), "outlasts");
-}
-
 }  // namespace
 }  // namespace microtome::sim

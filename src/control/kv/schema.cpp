@@ -158,6 +158,7 @@ void to_json(Json& out, const ScanEntry& entry) {
          {"target", entry.target},
          {"strays", entry.strays}};
   if (entry.wants_rebalance()) out["rebalance"] = entry.rebalance;
+  if (entry.follows && !entry.replicated) out["follows"] = *entry.follows;
   for (const auto& [id, where] : entry.whereabouts) {
     if (where.target || !where.strays.empty()) out["whereabouts"].push_back(std::pair(id, where));
   }
@@ -171,6 +172,7 @@ void from_json(const Json& in, ScanEntry& entry) {
   in.at("strays").get_to(entry.strays);
   entry.rebalance = in.value("rebalance", std::uint64_t{0});
   entry.whereabouts = in.value("whereabouts", decltype(entry.whereabouts)());
+  entry.follows = in.contains("follows") ? std::optional(in.at("follows").get<Rank>()) : std::nullopt;
 }
 
 Provenance Provenance::next(std::int64_t stamp_ms, bool by_own_clock) const {

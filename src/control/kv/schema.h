@@ -173,6 +173,8 @@ struct ScanEntry {
   NodeSet strays;                         // Nodes that may hold copies which the layout does not need.
   std::uint64_t rebalance = 0;            // The version that an operator wants moved to a fresh layout.
   std::map<VersionId, Whereabouts> whereabouts{};  // Of the deleted versions. Empty ones may be absent.
+  // Until it is replicated, the state that it was made to follow. Earlier releases kept none.
+  std::optional<Rank> follows{};
 
   [[nodiscard]] bool wants_rebalance() const {
     return commit.record && commit.record->info.version == rebalance;

@@ -26,12 +26,34 @@ Result<ScanRow> read_entry(const Context& context, const std::string& name) {
   return row;
 }
 
+// Takes back an entry that may not be replicated. The rebuild that follows restores the name from its commit
+// records.
+Result<> withdraw(const Context& context, const ScanRow& row) {
+  auto meta = MT_TRY(read_sound_meta(context));
+  meta.value.behind = true;
+  const ScanRow blank{row.key, {.commit = {.name = row.value.commit.name}}, row.modified};
+  std::ignore = MT_TRY(Change().put(meta).put(blank).attempt(context.kv));
+  return {};
+}
+
+// Whether `held` is another change to the state that this unfinished one follows, and so one that the catalog
+// has forgotten. A fast clock may have given the unfinished one the higher rank.
+bool was_overtaken(const ScanEntry& entry, const Rank& held) {
+  return !entry.replicated && entry.follows && *entry.follows < held && held < entry.commit.rank() &&
+         held.may_follow(*entry.follows);
+}
+
 // Brings a row that was read before the inquiry up to at least what the metadata replicas hold, and marks it.
 Result<> settle(const Context& context, ScanRow& row, const Inquiry& inquiry) {
   const std::string& name = inquiry.name;
   if (row.value.commit.rank() < inquiry.newest) row = MT_TRY(read_entry(context, name));
   if (row.value.commit.rank() < inquiry.newest) return raise_behind(context, name);
   if (!inquiry.conclusive()) return unwitnessed(*context.view.get(), dump(name), inquiry.silent());
+  if (was_overtaken(row.value, inquiry.newest)) {
+    spdlog::error("the catalog's unfinished change to {} was overtaken by one that it lacks", dump(name));
+    MT_TRY(withdraw(context, row));
+    return behind_error();
+  }
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     if (!row.exists() || row.value.replicated || MT_TRY(replicate(context, row))) return {};
     const Rank before = row.value.commit.rank();
@@ -144,16 +166,6 @@ Synced sync_commit(const Context& context, const ScanEntry& entry) {
   return {synced, newest, discarded, differing};
 }
 
-// Takes back an entry that the metadata replicas refuse. The rebuild that follows restores the name from its
-// commit records.
-Result<> withdraw(const Context& context, const ScanRow& row) {
-  auto meta = MT_TRY(read_sound_meta(context));
-  meta.value.behind = true;
-  const ScanRow blank{row.key, {.commit = {.name = row.value.commit.name}}, row.modified};
-  std::ignore = MT_TRY(Change().put(meta).put(blank).attempt(context.kv));
-  return {};
-}
-
 Result<> confirm_replicated(const Context& context, std::span<ScanRow> rows, bool vouched) {
   MT_TRY(context.discover_members());
   std::vector<Inquiry> inquiries;
@@ -242,6 +254,7 @@ Result<> check_replicable(const Context& context, const std::string& name) {
 }
 
 void stamp_change(const Context& context, ScanEntry& entry) {
+  if (entry.replicated || entry.commit.version == 0) entry.follows = entry.commit.rank();
   entry.replicated = false;
   ++entry.commit.serial;
   entry.commit.stamp_ms = std::max(entry.commit.stamp_ms + 1, context.runtime.unix_ms());

@@ -108,6 +108,7 @@ Result<> outrank(const Context& context, const Row<Meta>& meta, const Voided& vo
     row.value.commit.name = name;
     row.value.commit.stamp_ms = rank.stamp_ms;
     stamp_change(context, row.value);
+    row.value.follows.reset();  // It is meant to pass over what the nodes hold.
     MT_TRY(Change().require(meta).put(row).commit(context.kv));
   }
   return {};
