@@ -1,5 +1,6 @@
 """An array, or anything sliced like one, as a volume to ingest."""
 
+import io
 import json
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -116,6 +117,8 @@ def _holds_its_voxels(array: Any) -> bool:
         return True
     if hasattr(array, "xindexes"):  # xarray has chunks only if it computes.
         return array.chunks is None
+    if isinstance(file := getattr(array, "file", None), io.IOBase) and not (file.closed or file.seekable()):
+        return False  # The caller's own pipe or socket.
     # Dask's `store` is a method.
     in_place = (hasattr(array, place) and not callable(getattr(array, place)) for place in ("store", "file"))
     return any(in_place) or getattr(array, "kvstore", None) is not None  # The last is TensorStore's.

@@ -203,6 +203,24 @@ def test_a_source_that_ignores_its_index_is_not_used_up(cluster):
             assert not scan.info.doubts
 
 
+def test_a_source_whose_file_is_a_pipe_is_read_once(cluster, tmp_path):
+    volume = np.random.default_rng(1).integers(0, 256, Rewritten.shape, "u1")
+    volume.tofile(tmp_path / "a.raw")
+
+    class Piped(Rewritten):
+        def __getitem__(self, box):
+            planes = volume[box]
+            return np.frombuffer(self.file.read(planes.size), "u1").reshape(planes.shape)
+
+    source = Piped()
+    with (
+        subprocess.Popen(["cat", tmp_path / "a.raw"], stdout=subprocess.PIPE) as cat,
+        mt.connect(cluster.dir) as client,
+    ):
+        source.file = cat.stdout
+        assert np.array_equal(client.ingest("piped", source)[...], volume)
+
+
 @pytest.mark.parametrize("kind", ["noise", "stream"])
 def test_an_array_that_does_not_repeat_itself_is_stored_with_a_doubt(cluster, kind):
     given = {}
