@@ -14,9 +14,9 @@ A client waits for no queue if every node that it has asked is starting and two 
 
 **Test.** These failed without the fix: `SlowCatalog.IsNotAwaitedUntilItHasBeenFoundSound` (5.6 s), `IsNotAwaitedOnceTooFewNodesCanKeepTheCommitRecord`, `ThatIsBehindGivesBackNoTimeThatAnOpenHadLost`,
 `Rush.IsWaitedOutUnlessTwoVotersAreStartingAndNoOtherNodeMayServe` and `Rush.OfAFullRestartPutsOffNothingThatWaitsForARead`. `SlowCatalog.IsAwaitedSoonAfterAFullRestartWithoutOneNode` guards the rule's limit.
-The same run without TLS then had no late request, and its latest error came after 1.83 s.
+The same run without TLS then had no late request, and its latest error came after 1.83 s. Two longer runs, which also froze nodes or left some silent, had none either.
 
 **Cost.** In the first seconds after a full restart, an open that a slow catalog would have served after 2 s fails at 1.6 s. `up` waits for that time to pass, if it can within 20 s.
 
-**Still open.** With TLS on those cores, some opens still failed after 2 to 3 s. A client in a rush asks only one node, and one starting node cannot be told from a restart in turn.
+**Still open.** With TLS on those cores, some opens still failed after 2 to 3 s. A client in a rush asks only one node, and one starting node cannot be told from a restart in turn. `Rush.OfAFullRestartIsNotWaitedOutThoughOnlyOneNodeIsAsked` is expected to fail.
 We tried asking a second node all the same. Its handshake took a second, during which the open had to wait for it, even where the first node's `shut_out` would have ended the wait. So we took that out again.

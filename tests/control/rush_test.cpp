@@ -1,4 +1,6 @@
 // A rush of handshakes explains a node's silence, but not its refusal.
+#include <gtest/gtest-spi.h>
+
 #include "replicas.h"
 
 namespace microtome::sim {
@@ -7,17 +9,18 @@ namespace {
 // For 5 s, it reports that handshakes are queueing.
 class RushedRpc : public wire::Rpc {
  public:
-  RushedRpc(wire::Rpc& rpc, Time now) : rpc_(rpc), until_(now + 5s) {}
+  RushedRpc(wire::Rpc& rpc, Time now, bool queued = false) : rpc_(rpc), until_(now + 5s), queued_(queued) {}
 
   void call_async(const wire::Peer& peer, const std::string& method, wire::Message request, Duration timeout,
                   Done done) override {
     rpc_.call_async(peer, method, std::move(request), timeout, std::move(done));
   }
-  [[nodiscard]] wire::Delays delays() const override { return {{}, {}, until_}; }
+  [[nodiscard]] wire::Delays delays() const override { return {{}, queued_ ? until_ : Time(), until_}; }
 
  private:
   wire::Rpc& rpc_;
   const Time until_;
+  const bool queued_;  // Otherwise the client still turns to further nodes.
 };
 
 Duration time_to_fail(Stage& stage) {
@@ -81,11 +84,11 @@ class GreetingRpc : public wire::Rpc {
   const Json hellos_;
 };
 
-bool is_served(const Json& one, const Json& other) {
+bool is_served(const Json& one, const Json& other, bool queued = false) {
   bool served = false;
   play(3, [&](Stage& stage) {
     GreetingRpc nodes(stage.clock, {{"a", one}, {"b", other}});
-    RushedRpc rpc(nodes, stage.clock.now());
+    RushedRpc rpc(nodes, stage.clock.now(), queued);
     served = catalog::Directory::make(rpc, {"a", "b"}, stage.admin.process)->hints({"x"}).has_value();
   });
   return served;
@@ -110,6 +113,13 @@ TEST(Rush, IsWaitedOutUnlessTwoVotersAreStartingAndNoOtherNodeMayServe) {
   EXPECT_TRUE(is_served(starting({"a"}), starting({"a"})));
   EXPECT_TRUE(is_served(starting({"a", "b"}), Json::object()));
   EXPECT_TRUE(is_served(starting({"a", "b"}), nullptr));
+}
+
+// Expected to fail: while handshakes queue the client asks one node, which may be the only one that starts.
+TEST(Rush, OfAFullRestartIsNotWaitedOutThoughOnlyOneNodeIsAsked) {
+  const Json hello{{"starting", true}, {"voters", {"a", "b"}}};
+  const bool waited = is_served(hello, hello, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(waited), "waited");
 }
 
 // A slice may wait for a read that has more time than it has itself.

@@ -106,14 +106,19 @@ TEST(SlowCatalog, ThatAnotherOpenMeetsPutsOffNoRefusal) {
   });
 }
 
+// Its four nodes know of the scan "a", and its catalog does not.
+void stop_with_an_old_catalog(Stage& stage) {
+  stage.start_all();
+  const Catalog backup = stage.world.catalog;
+  stage.ingest("a");
+  for (NodeId node = 0; node < 4; ++node) stage.world.kill(node);
+  stage.world.replace_catalog(backup);
+}
+
 // After a full restart, the catalog may turn out to be of no use once it has a leader.
 TEST(SlowCatalog, IsNotAwaitedThroughItsFirstElection) {
   play(4, [](Stage& stage) {
-    stage.start_all();
-    const Catalog backup = stage.world.catalog;
-    stage.ingest("a");
-    for (NodeId node = 0; node < 4; ++node) stage.world.kill(node);
-    stage.world.replace_catalog(backup);
+    stop_with_an_old_catalog(stage);
     stop_catalog(stage, 2200ms);
     for (NodeId node = 0; node < 4; ++node) stage.world.start(node);
     stage.clock.after(1300ms, [&] { stage.world.weather.tie_seen_at = stage.clock.now(); });
@@ -124,11 +129,7 @@ TEST(SlowCatalog, IsNotAwaitedThroughItsFirstElection) {
 // Its first controller is heard long before it has compared the catalog with the commit records.
 TEST(SlowCatalog, IsNotAwaitedUntilItHasBeenFoundSound) {
   play(4, [](Stage& stage) {
-    stage.start_all();
-    const Catalog backup = stage.world.catalog;
-    stage.ingest("a");
-    for (NodeId node = 0; node < 4; ++node) stage.world.kill(node);
-    stage.world.replace_catalog(backup);
+    stop_with_an_old_catalog(stage);
     stage.world.weather.read_delay = 1100ms;
     for (NodeId node = 0; node < 4; ++node) stage.world.start(node);
     for (int open = 0; open < 8; ++open)
