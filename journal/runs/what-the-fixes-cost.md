@@ -48,3 +48,14 @@ Four turns of 57828849 and 01e05e2f, by the first method, on another such guest.
 | 50 first slices with a prefix, s | 3.93, 4.10, 3.93, 4.00 | 3.76, 3.52, 3.96, 3.96 |
 
 No median is more than 2% worse. Python arrays, imports and backups were not timed.
+
+Four more turns timed 2297f7c7, which has most of the release's later fixes, on another such guest.
+
+| | 0.6.0 | 0.7.2 |
+|---|---|---|
+| p99, ms | 25.1, 25.8, 25.5, 25.8 | 25.0, 25.7, 27.4, 26.4 |
+| CPU a slice, ms | 51.5, 52.0, 52.6, 51.8 | 53.4, 52.0, 54.3, 53.9 |
+| Ingest of 1500 × 1500 × 600, s | 1.26, 1.21, 1.21, 1.25 | 1.21, 1.25, 1.27, 1.28 |
+| 50 small ingests, s | 5.35, 5.08, 5.54, 5.59 | 5.52, 5.07, 5.73, 5.95 |
+
+The medians are 2 to 3% worse, and the worst pair 7%. The turns were also to time Python, but the guest had no NumPy.

@@ -80,3 +80,18 @@ def test_a_part_of_a_virtual_dataset_needs_only_its_own_sources(client, tmp_path
         else:
             with pytest.raises(mt.InvalidError, match="lacks its source .*gone"):
                 client.ingest("too-much", file["data"])
+
+
+@pytest.mark.xfail(reason="a wrapper shows only values", raises=pytest.fail.Exception, strict=True)
+def test_a_wrapper_hides_no_missing_source(client, tmp_path):
+    write_source(tmp_path / "a.h5", 1)
+    with h5py.File(write_virtual(tmp_path / "all.h5", ("a.h5", "data"), ("gone.h5", "data")), "r") as file:
+
+        class Wrapper:
+            shape, dtype = file["data"].shape, file["data"].dtype
+
+            def __getitem__(self, box):
+                return file["data"][box]
+
+        with pytest.raises(mt.InvalidError, match="lacks its source"):
+            client.ingest("wrapped", Wrapper())
