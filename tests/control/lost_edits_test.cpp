@@ -283,6 +283,27 @@ TEST(LostEdits, ALostTagGivesWayToALaterOne) {
       [](Stage& stage) { EXPECT_EQ(shown(stage, "a").attributes.at("consent"), "withdrawn"); });
 }
 
+// The older catalog already shows what each of these edits asks for.
+TEST(LostEdits, ALostTagGivesWayToOneThatIsGivenAgain) {
+  after_forced_rebuild([](Stage& stage) { edited(stage, "a", consenting("withdrawn")); },
+                       [](Stage& stage) { edited(stage, "a", consenting("given")); },
+                       [](Stage& stage) { EXPECT_EQ(shown(stage, "a").attributes.at("consent"), "given"); });
+}
+
+TEST(LostEdits, AProtectionThatIsGivenAgainOutlastsALostLiftAndRemoval) {
+  const auto protect = [](Stage& stage) { edited(stage, "a", {Edit::Kind::protect}); };
+  for (const bool removes : {false, true}) {
+    const auto lift = [&](Stage& stage) {
+      edited(stage, "a", {Edit::Kind::unprotect});
+      if (removes) remove_a(stage);
+    };
+    const auto check = [&](Stage& stage) {
+      EXPECT_TRUE(stage.directory().open("a").value_or(catalog::ScanRecord()).info.is_protected) << removes;
+    };
+    after_forced_rebuild(lift, protect, check, protect);
+  }
+}
+
 // As the nodes return, scans move to them and their records are sent anew. A slow catalog draws that out.
 TEST(LostEdits, AReturningNodesRecordsAreReadBeforeTheyAreReplaced) {
   const auto for_each_name = [](const std::function<void(Stage&, const std::string&)>& step) {
@@ -392,6 +413,21 @@ TEST(KnownIssues, ATagOutlastsTheReturnOfALostRenameAndAnotherEdit) {
     const std::string consent = shown(stage, "b").attributes.at("consent");
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(consent, "withdrawn"), "consent");
   });
+}
+
+// The extents are freed on the word of one history, and the other still lists them.
+TEST(KnownIssues, APurgeInOneHistoryLeavesNoDamagedScanInTheOther) {
+  const auto purge = [](Stage& stage) {
+    EXPECT_TRUE(edit(stage, "a", {Edit::Kind::purge}));
+    stage.clock.sleep(100s);
+  };
+  const auto check = [](Stage& stage) {
+    const auto whole = [&](const ScanInfo& scan) { return is_whole(stage, scan.name); };
+    const bool sound = std::ranges::all_of(stage.directory().list({}).value().scans, whole);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound), "sound");
+  };
+  after_forced_rebuild(rename_a, purge, check);
+  after_forced_rebuild(purge, [](Stage& stage) { edited(stage, "a", respacing()); }, check);
 }
 
 }  // namespace

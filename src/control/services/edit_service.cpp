@@ -53,6 +53,10 @@ class Editor {
   }
 
  private:
+  // Nodes that were given up may know other tags or another protection of a version from before then. So an
+  // edit that changes nothing here is recorded too, or theirs would undo it. See lost_changes.h.
+  [[nodiscard]] bool may_differ_elsewhere() const { return commit_.version <= settings_.version_floor; }
+
   Result<std::string> purge() {
     if (!commit_.record && commit_.deleted.empty()) return no_such_scan(commit_);
     MT_TRY(check_unprotected(commit_));
@@ -87,7 +91,7 @@ class Editor {
   Result<std::string> protect(catalog::ScanRecord& record, bool on) const {
     if (!on && who_.role < wire::Role::admin)
       return fail(Code::denied, "only an admin may lift a protection");
-    if (std::exchange(record.info.is_protected, on) == on) return "";
+    if (std::exchange(record.info.is_protected, on) == on && !may_differ_elsewhere()) return "";
     ++record.layout_epoch;
     return on ? "protected" : "lifted the protection of";
   }
@@ -113,7 +117,8 @@ class Editor {
       MT_TRY(check_undo_room(commit_));
       return "corrected";
     }
-    if (next.info.attributes == record.info.attributes && !earlier_too) return "";
+    const bool restated = !changes.tags.empty() && may_differ_elsewhere();
+    if (next.info.attributes == record.info.attributes && !earlier_too && !restated) return "";
     if (import_hash(next) != import_hash(record)) note_former_import(commit_, record);
     record = std::move(next);
     drop_outdated_tags(commit_);
