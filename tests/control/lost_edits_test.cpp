@@ -430,5 +430,39 @@ TEST(KnownIssues, APurgeInOneHistoryLeavesNoDamagedScanInTheOther) {
   after_forced_rebuild(purge, [](Stage& stage) { edited(stage, "a", respacing()); }, check);
 }
 
+// The two sides of a cut take turns here, each with its catalog. Nodes 4 and 5 have just started, so their
+// clocks have not been compared, and their catalog's decision outweighs a later one of the other.
+TEST(KnownIssues, AnUndoThatTheOldCatalogConfirmedOutlastsTheCut) {
+  play(6, [](Stage& stage) {
+    stage.world.witness = &stage.world.nobody;
+    stage.start_all();
+    stage.ingest("a");
+    const auto run = [&](const NodeSet& nodes, const Catalog& catalog) {
+      for (NodeId node = 0; node < 6; ++node) stage.world.kill(node);
+      stage.world.replace_catalog(catalog);
+      for (const NodeId node : nodes) stage.world.start(node);
+      stage.clock.sleep(20s);
+    };
+    const auto make_first = [&](const char* duty) {
+      EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", 0}, {"duty", duty}})) << duty;
+    };
+    const Catalog old = stage.world.catalog;
+    run({4, 5}, {});
+    EXPECT_TRUE(stage.directory().call("cluster.rebuild", {{"force", true}}));
+    make_first("forgotten");
+    const Catalog reset = stage.world.catalog;
+    run({0, 1, 2, 3}, old);
+    make_first("active");
+    run({0, 1, 2, 3, 4, 5}, reset);
+    stage.clock.sleep(60s);
+    const std::size_t listed =
+        stage.directory().call("cluster.status", Json::object()).value().at("nodes").size();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, 6), "listed");
+    make_first("active");
+    stage.clock.sleep(20s);
+    EXPECT_EQ(stage.directory().call("cluster.status", Json::object()).value().at("nodes").size(), 6);
+  });
+}
+
 }  // namespace
 }  // namespace microtome::sim
