@@ -8,4 +8,6 @@
 
 **Test.** `test_a_backup_keeps_the_tags_that_a_forced_rebuild_lost_however_many_edits_follow` now renames two scans. It failed without the fix.
 
-**Cost.** None for a cluster that was never forced. If another scan takes the old name before the next backup, the tags are still not compared.
+**Cost.** None for a cluster that was never forced.
+
+**The first fix missed a case.** Another tester, also a model, let a new scan take the old name before the next backup, or swapped two names. The record was then displaced, and never noted as having left. The same comparison is now made there. `test_a_backup_keeps_lost_tags_though_another_scan_has_taken_the_name` failed without it, and shows that sound scans raise no alarm. The scan that took the name is not saved until the operator has acted.

@@ -217,6 +217,8 @@ class Run {
     if (may_be_renamed(state, old.version) || !state.history) {
       const auto heir =
           std::ranges::find_if(known_.listed, [&](const auto& one) { return same_ingest(one.second, old); });
+      if (heir != known_.listed.end() && heir->first != scan.name)
+        MT_TRY(check_tags_went_along(record, heir->second, state));
       if (heir == known_.listed.end() ? state.history.has_value() : heir->first != scan.name)
         record.renamed[file] = heir == known_.listed.end() ? "" : heir->first;
     }

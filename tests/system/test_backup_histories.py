@@ -577,6 +577,35 @@ def test_a_backup_keeps_the_tags_that_a_forced_rebuild_lost_however_many_edits_f
         cluster("backup", folder)
 
 
+def test_a_backup_keeps_lost_tags_though_another_scan_has_taken_the_name(start_cluster, folder):
+    cluster = start_cluster(nodes=4, disks=1)
+    cluster("settings", "--copies", 3)
+    for seed, name in enumerate(["lost", "sound", "sound-a", "sound-b"]):
+        store(cluster, name, seed)
+        cluster("set", name, "--tag", "consent=given")
+    wait_until(lambda: cluster("status", "--check", status=None).returncode == 0, 60)
+    snapshots = [cluster.snapshot(node) for node in (0, 1)]
+    cluster("set", "lost", "--tag", "consent=withdrawn")
+    cluster("backup", folder)
+    rebuild_from(cluster, snapshots)
+    for seed, name in enumerate(["lost", "sound"], 4):
+        cluster("rename", name, f"{name}-2")
+        store(cluster, name, seed)
+    for old, new in ("sound-a", "spare"), ("sound-b", "sound-a"), ("spare", "sound-b"):
+        cluster("rename", old, new)
+    for name in "sound-2", "sound-a", "sound-b":
+        cluster("set", name, "--tag", "reader=ann")
+
+    assert [entry["name"] for entry in cluster.json("backup", folder, "--prune", status=2)["failed"]] == [
+        "lost"
+    ]
+    cluster("rename", "lost", "newcomer")
+    cluster("rename", "lost-2", "lost")
+    cluster("restore", folder, "lost", "--replace")
+    assert cluster.json("info", "lost")["attributes"]["consent"] == "withdrawn"
+    cluster("backup", folder)
+
+
 @pytest.mark.xfail(reason="a name remembers only eight edits", raises=AssertionError, strict=True)
 def test_a_backup_keeps_lost_tags_though_the_scan_was_edited_eight_times_since(start_cluster, folder):
     cluster = start_cluster(nodes=2, disks=1)
