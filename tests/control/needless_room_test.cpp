@@ -89,6 +89,22 @@ TEST(NeedlessRoom, IsNotMadeOnAFullDiskWhileAnotherOfItsNodeIsOutOfUse) {
   });
 }
 
+// The repair finds no layout that fits, and asks for room before a heartbeat has told of the fault.
+TEST(NeedlessRoom, IsNotMadeOnANodeThatHasOnlyJustTurnedReadOnly) {
+  play_keeping([](Stage& stage) {
+    keep_one_and_remove_one(stage);
+    for (const NodeId node : {2, 3}) stage.world.machines[node].ailments.shortage = true;
+    leave_room(stage.world.machines[1], 300);
+    stage.world.kill(4);
+    stage.world.machines[1].ailments.listing_time = 20ms;  // It tells its room after that.
+    const Time end = stage.clock.now() + 60s;
+    while (stage.calls_during(5ms)["holdings.room"] == 0) ASSERT_LT(stage.clock.now(), end);
+    stage.world.machines[1].ailments.read_only = true;
+    stage.clock.sleep(30s);
+    EXPECT_EQ(deleted(stage, "removed"), Versions{1});
+  });
+}
+
 // Node 0 is the only one in its rack.
 TEST(NeedlessRoom, IsNotRoomWithoutWhichNewScansWouldLieInOneRack) {
   play(kNodes, [](Stage& stage) {

@@ -145,7 +145,7 @@ std::optional<Grounds> Grounds::if_room_lacks(const Context& context, ReplicaAud
   audit.with([&](const Mirror& mirror) {
     std::erase_if(needs, [&](const auto& need) {
       const auto& [node, bytes] = need;
-      return !rooms.contains(node) ||
+      return !rooms.contains(node) || rooms.at(node).read_only ||
              rooms.at(node).room_bytes >= mirror.node(node).vitals.wanted_room(bytes);
     });
   });

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <future>
 
+#include "control/members/fitness.h"
+
 namespace microtome::control {
 namespace {
 
@@ -101,7 +103,9 @@ Holdings::Holdings(wire::Router& router, const Context& context, store::Store& s
       room.held_bytes += held.bytes;
       room.held_extents += held.extents.size() + held.at_risk.size();
     }
-    for (const store::DiskStatus& disk : store_.status()) room.room_bytes += disk.room_bytes;
+    const Vitals vitals = vitals_of(store_.status());
+    room.room_bytes = vitals.room_bytes;
+    room.read_only = vitals.read_only;
     return room;
   });
   wire::serve<ClaimVersion>(
