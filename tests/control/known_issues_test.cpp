@@ -3,6 +3,7 @@
 
 #include "edits.h"
 #include "replicas.h"
+#include "stored_on.h"
 
 namespace microtome::sim {
 namespace {
@@ -89,6 +90,73 @@ TEST(KnownIssues, ManyScansBehindASlowLinkDelayNoOtherRepair) {
   EXPECT_TRUE(repaired_beside(1));
   const bool repaired = repaired_beside(48);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repaired), "repaired");
+}
+
+// Node 0 is full and loses copies. The other two cannot take its share, and an empty node is added.
+TEST(KnownIssues, AnAddedNodeTakesTheCopiesThatAFullNodeLacks) {
+  const auto repaired_with = [](std::size_t room) {
+    bool whole = false;
+    play(3, [&](Stage& stage) {
+      stage.start_all();
+      const catalog::ScanRecord record = stage.ingest("a");
+      for (auto& [node, machine] : stage.world.machines)
+        machine.ailments.capacity = stored_on(machine) + room;
+      Machine& full = stage.world.machines[0];
+      full.ailments.full = true;
+      std::erase_if(full.disks.extents.at(record.id()), [](ExtentId extent) { return extent % 9 < 2; });
+      ++full.loss_stamp;
+      full.harmed = stage.clock.now();
+      stage.clock.sleep(10s);
+      stage.world.start(3);
+      stage.clock.sleep(5min);
+      whole = stage.status().at("under_replicated") == 0;
+    });
+    return whole;
+  };
+  EXPECT_TRUE(repaired_with(20));
+  const bool repaired = repaired_with(7);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repaired), "repaired");
+}
+
+// Node 3 is still writing a copy that it had lost when it is drained, and its heir cannot read the other
+// copy. The first run finds how long the write must take to end just before the layout is switched.
+TEST(KnownIssues, ASwitchCountsACopyThatLandsAfterItsLastSurvey) {
+  Duration write_time = 60s;
+  for (const bool just_before : {false, true}) {
+    play(4, [&](Stage& stage) {
+      stage.start_all();
+      const catalog::ScanRecord record = stage.ingest("a");
+      const ExtentId extent = share_of(record, record.layout, 3).front();
+      Machine& slow = stage.world.machines[3];
+      slow.ailments.write_time = write_time;
+      slow.disks.extents.at(record.id()).erase(extent);
+      ++slow.loss_stamp;
+      slow.harmed = stage.clock.now();
+      stage.clock.sleep(5s);
+      for (const NodeId node : record.placement()->holders(extent)) {
+        Ailments& ailments = stage.world.machines[node].ailments;
+        ailments.listing_time = 200ms;
+        if (node != 3) ailments.read_errors = 1;
+      }
+      EXPECT_TRUE(stage.directory().call("cluster.drain", {{"node", 3}, {"duty", "draining"}}));
+      while (!stage.world.holds(3, record.id(), extent)) {
+        stage.clock.sleep(50ms);
+        if (stage.world.entry("a").value().commit.record.value().layout_epoch > 0) write_time -= 50ms;
+      }
+      write_time -= 50ms;
+      stage.clock.sleep(90s);
+      const auto violation = std::exchange(stage.oracle.violation, std::nullopt);
+      if (just_before) {
+        EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "good_copy_stays_in_reach");
+      } else {
+        EXPECT_EQ(violation, std::nullopt);
+      }
+      // The late copy is kept as a spare, and the heir takes it from there.
+      const auto placement = stage.directory().open("a").value().placement();
+      for (const NodeId node : placement->holders(extent))
+        EXPECT_TRUE(stage.world.holds(node, record.id(), extent));
+    });
+  }
 }
 
 }  // namespace
