@@ -3,6 +3,7 @@
 
 #include "edits.h"
 #include "replicas.h"
+#include "sim/workload.h"
 #include "stored_on.h"
 
 namespace microtome::sim {
@@ -157,6 +158,39 @@ TEST(KnownIssues, ASwitchCountsACopyThatLandsAfterItsLastSurvey) {
         EXPECT_TRUE(stage.world.holds(node, record.id(), extent));
     });
   }
+}
+
+// A commit has reached only the catalog when its row rots. The rebuild drops it, and no record frees its
+// data.
+TEST(KnownIssues, TheDataOfACommitWhoseRowRotsIsFreedUnaided) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    const auto pending = stage.directory().begin_ingest("a", true).value();
+    EXPECT_TRUE(stage.world.upload(pending, small_scan()));
+    std::map<NodeId, Disks> disks;
+    for (const auto& [node, machine] : stage.world.machines) disks[node] = machine.disks;
+    stage.world.witness = &stage.world.nobody;  // The disks are set back, so this commit never ends.
+    EXPECT_TRUE(stage.directory().commit_ingest(pending, small_scan()));
+    for (auto& [node, machine] : stage.world.machines) {
+      stage.world.kill(node);
+      machine.disks = disks.at(node);
+    }
+    stage.world.witness = &stage.oracle;
+    std::string& row = stage.world.catalog.entries.at(control::key::scan("a")).value;
+    row[row.find_first_of(",}", row.find(R"("nonce":)")) - 1] ^= 1;
+    stage.start_all();
+    stage.clock.sleep(30s);
+    EXPECT_EQ(shown_version(stage), 1);
+    check_space(stage.world, stage.oracle, stage.directory());
+    const auto violation = std::exchange(stage.oracle.violation, std::nullopt);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "space_is_reclaimed");
+    EXPECT_EQ(stage.status().at("unaccounted_versions").size(), 1);
+    stage.oracle.operator_discards = true;
+    EXPECT_TRUE(stage.directory().call("cluster.rebuild", {{"discard_unmarked", true}}));
+    stage.clock.sleep(100s);  // The grace period passes.
+    EXPECT_EQ(stage.oracle.orphans(), 0);
+  });
 }
 
 }  // namespace
