@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
   find_program(CMAKE_CXX_COMPILER NAMES clang++-19 clang++ c++)
 endif()
-project(microtome VERSION 0.7.2 LANGUAGES CXX)
+project(microtome VERSION 0.8.0 LANGUAGES CXX)
 
 option(MICROTOME_TESTS "Build the tests and micro-benchmarks" ON)
 set(MICROTOME_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined or thread")

@@ -22,7 +22,7 @@ inline constexpr std::size_t kMaxMessageBytes = 8 * kMiB;
 // Counts the additions to the protocol: fields, flags, kinds, operations and methods. Each side tells its own
 // when a connection opens, and any two work together. docs/protocol.md says how to add something.
 using Revision = std::uint16_t;
-inline constexpr Revision kRevision = 6;
+inline constexpr Revision kRevision = 7;
 // A call's field for the least revision that may answer it. Set it with any new field that changes the
 // answer.
 inline constexpr const char* kNeedsRevision = "needs_revision";
