@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "microtome/phases.h"
 #include "microtome/scan.h"
 
 namespace microtome {
@@ -73,6 +74,7 @@ struct SliceStats {
   std::uint64_t inside_pixels = 0;
   std::uint64_t wire_bytes = 0;
   std::uint32_t nodes = 0;  // Those that were asked.
+  Phases phases;
 };
 
 // A whole slice of one version: `height` rows of `width` pixels, little-endian, unpadded.

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "bench/overload.h"
+#include "bench/phases.h"
 #include "bench/summary.h"
 
 namespace microtome::bench {
@@ -50,6 +51,7 @@ std::string describe(const Json& summary) {
   std::string text = latency_table("wait in ms", summary);
   const Json& starved = summary["starved"];
   if (!starved.empty()) text += '\n' + latency_table("without starved machines", summary["without_starved"]);
+  text += '\n' + describe_phases(summary["without_starved"]["phases"]);
   text += fmt::format(
       "\nload     {} viewers, {:.0f} slices/s of {:.0f} asked, ingest {:.0f} MB/s, sent late by {:.1f} ms at "
       "p99\n",

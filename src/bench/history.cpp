@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "bench/lines.h"
+#include "bench/phases.h"
 
 namespace microtome::bench {
 
@@ -49,6 +50,7 @@ std::string line_of(const SliceRecord& slice) {
                 {"nodes", slice.stats.nodes},
                 {"inside_pixels", slice.stats.inside_pixels},
                 {"wire_bytes", slice.stats.wire_bytes}});
+    if (slice.stats.phases.last_ms > 0) out["phases"] = write_phases(slice.stats.phases);
   }
   return dump(out) + '\n';
 }
@@ -85,7 +87,8 @@ void read_line(const Json& in, History& history) {
                            .moved_extents = in.value("moved_extents", 0U),
                            .inside_pixels = in.value("inside_pixels", std::uint64_t{0}),
                            .wire_bytes = in.value("wire_bytes", std::uint64_t{0}),
-                           .nodes = in.value("nodes", 0U)};
+                           .nodes = in.value("nodes", 0U),
+                           .phases = in.contains("phases") ? read_phases(in["phases"]) : Phases()};
     history.slices.push_back({read_outcome(in), in.at("line"), in.value("level", 0U), stats});
   } else {
     Json event = in;

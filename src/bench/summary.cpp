@@ -5,6 +5,7 @@
 
 #include "bench/latency.h"
 #include "bench/overload.h"
+#include "bench/phases.h"
 
 namespace microtome::bench {
 namespace {
@@ -124,6 +125,7 @@ void add_starved(const Scenario& scenario, const History& history, std::vector<S
   });
   add_latencies(scenario, fed, out["without_starved"]);
   add_groups(scenario, fed, out["without_starved"]);
+  out["without_starved"]["phases"] = summarise_phases(scenario, fed);
 }
 
 // Returns how many slices were delivered after the warm-up.
@@ -222,6 +224,7 @@ Json summarise(const Scenario& scenario, const History& history, std::vector<Sha
   add_costs(scenario, history, add_slices(scenario, history, out), out);
   add_events(scenario, history, out);
   add_overload(scenario, history, out);
+  out["phases"] = summarise_phases(scenario, history);
   return out;
 }
 

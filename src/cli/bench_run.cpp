@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "bench/latency.h"
+#include "bench/phases.h"
 #include "bench/run.h"
 #include "bench/timeline.h"
 #include "bench/verify.h"
@@ -113,7 +114,9 @@ Result<> replay(const Globals& globals, const bench::Scenario& scenario, const A
   const auto wrong =
       std::ranges::count_if(history.slices, [](const auto& slice) { return slice.ok() && !slice.exact(); });
   if (wrong > 0) return fail(Code::damaged, "{} slices differ from the reference", wrong);
-  globals.print(latency, waits + ", none wrong");
+  Json summary = latency;
+  summary["phases"] = bench::summarise_phases(scenario, history);
+  globals.print(summary, bench::describe_phases(summary["phases"]) + waits + ", none wrong");
   return {};
 }
 

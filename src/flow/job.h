@@ -8,6 +8,7 @@
 
 #include "flow/deadline.h"
 #include "flow/pacer.h"
+#include "microtome/phases.h"
 #include "wire/frames.h"
 
 namespace microtome::flow {
@@ -27,6 +28,7 @@ struct Stats {
   std::uint64_t wire_bytes = 0;
   std::optional<Duration>
       longest_transit{};  // Of an answer: its wait, less the time that its node kept the ask.
+  Phases phases;
 };
 
 // One stage of a traced job, for some of its extents. A node's times are estimates, on the client's clock.

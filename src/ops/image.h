@@ -85,7 +85,8 @@ class ImageJob : public VersionJob {
                  .stats = {.extents = stats.extents,
                            .moved_extents = stats.moved_extents,
                            .wire_bytes = stats.wire_bytes,
-                           .nodes = stats.nodes},
+                           .nodes = stats.nodes,
+                           .phases = stats.phases},
                  .trace = describe(trace)};
   }
 

@@ -87,6 +87,10 @@ def test_small_delivers_every_slice_exactly(microtome, tmp_path):
     for key in ("cpu_ms", "extents", "inside_pixels", "disk_reads", "wire_bytes", "nodes"):
         assert summary[f"{key}_per_slice"] > 0
     assert summary["node_peak_memory_mb"] > 0
+    for phases in (summary["phases"]["typical"], summary["phases"]["slowest"]):
+        assert 0 < phases["half_ms"] <= phases["ninety_ms"] <= phases["last_ms"] <= phases["wait_ms"]
+        assert sum(phases["last"].values()) == pytest.approx(phases["last_ms"], abs=0.1)
+        assert phases["most"]["cutting_ms"] > 0
 
 
 def test_each_event_takes_effect(microtome, tmp_path):
@@ -182,6 +186,7 @@ def test_shares_merge_into_one_history(start_cluster, tmp_path):
     assert (summary["requests"], summary["errors"], summary["wrong_slices"]) == (150, {}, 0)
     assert summary["dropped"] == 0
     assert summary["events"] == {"ingest": {"ok": 2}}
+    assert summary["phases"]["slowest"]["last_ms"] > 0
     assert summary["cpu_ms_per_slice_of"]["nodes"] > 0
     assert sorted(machine["share"] for machine in summary["client_machines"]) == ["0/2", "1/2"]
     fed = cluster.json("bench", "merge", scenario, parts, "--starved", "1/2", "--out", tmp_path / "out")
