@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "bench/copies.h"
 #include "bench/scans.h"
+#include "bench/slow_machines.h"
 
 namespace microtome::bench {
 namespace {
@@ -31,9 +32,10 @@ class Player {
     for (const Event& event : stage_.scenario.events) {
       if (!is_mine(event)) continue;
       if (!clock_.sleep_until(event.t_ms + delay_ms)) break;
-      // A disk's event may wait for a frozen node, and must not hold up its resume.
-      auto& last = last_of_node[{event.node, changes_disk_model(event.action)}];
-      const auto before = event.node == kAnyNode ? std::shared_future<EventRecord>() : last;
+      // A disk's event may wait for a frozen node, and must not hold up its resume. A steal holds up nothing.
+      const NodeId node = event.action == Action::steal ? kAnyNode : event.node;
+      auto& last = last_of_node[{node, changes_disk_model(event.action)}];
+      const auto before = node == kAnyNode ? std::shared_future<EventRecord>() : last;
       last = started.emplace_back(std::async(std::launch::async, [this, &event, before] {
         if (before.valid()) before.wait();
         return perform(event);
@@ -85,6 +87,11 @@ class Player {
         return read_in_bulk(stage_.testbed, record, clock_.stop);
       case Action::await_repair:
         return await_repair(record);
+      case Action::steal:
+        if (stage_.faults == nullptr)
+          return fail(Code::invalid, "only a local cluster's nodes can be slowed");
+        record.stolen_share = steal_time(*stage_.faults, event, clock_);
+        return {};
       case Action::stall_viewer:
         stage_.viewers.stall(event.viewer, from_ms(event.for_ms));
         return {};

@@ -90,6 +90,7 @@ Result<> limit_private_network(double mbit_per_s) {
 }
 
 Result<> Faults::start(NodeId node) const {
+  (void)set_paused(node, false);  // It may have been killed in a pause.
   if (!cuttable_) return cluster_.start_node(node);
   // The system call, unlike the C library's wrapper, changes only the calling thread and its children.
   return std::async(std::launch::async,
@@ -132,6 +133,21 @@ Result<> Faults::signal(NodeId node, int number) const {
   return {};
 }
 
+Result<> Faults::set_paused(NodeId node, bool paused) const {
+  const std::scoped_lock lock(mutex_);
+  paused_.erase(node);
+  MT_TRY(signal(node, paused ? SIGSTOP : SIGCONT));
+  if (paused) paused_.insert(node);
+  return {};
+}
+
+void Faults::hold(NodeId node, const std::function<void()>& wait) const {
+  (void)signal(node, SIGSTOP);
+  wait();
+  const std::scoped_lock lock(mutex_);
+  if (!paused_.contains(node)) (void)signal(node, SIGCONT);
+}
+
 Result<> Faults::change_folders(const Event& event) const {
   if (cluster_.node_pid(event.node)) return fail(Code::invalid, "node {} is running", event.node);
   const Path dir = cluster_.node_dir(event.node);
@@ -158,9 +174,9 @@ Result<> Faults::inject(const Event& event) const {
     case Action::restart:
       return start(event.node);
     case Action::pause:
-      return signal(event.node, SIGSTOP);
+      return set_paused(event.node, true);
     case Action::resume:
-      return signal(event.node, SIGCONT);
+      return set_paused(event.node, false);
     case Action::cut:
       MT_CHECK(cuttable_);
       return cut(event.node, event.one_way);

@@ -1,6 +1,9 @@
 // Faults in the processes, folders and network of a local cluster.
 #pragma once
 
+#include <mutex>
+#include <set>
+
 #include "bench/scenario.h"
 #include "cluster/local/local.h"
 
@@ -21,15 +24,20 @@ class Faults {
   [[nodiscard]] Result<> start_all() const;
   // Blocks until the fault is in force. Thread-safe, for events of different nodes.
   [[nodiscard]] Result<> inject(const Event& event) const;
+  // Pauses the node, if it runs, for as long as `wait` takes. It does not undo a `pause` event. Thread-safe.
+  void hold(NodeId node, const std::function<void()>& wait) const;
 
  private:
   [[nodiscard]] Result<> start(NodeId node) const;
   [[nodiscard]] Result<> signal(NodeId node, int number) const;
+  [[nodiscard]] Result<> set_paused(NodeId node, bool paused) const;
   [[nodiscard]] Result<> on_all_but(NodeId spared, const std::function<Result<>(NodeId)>& act) const;
   [[nodiscard]] Result<> change_folders(const Event& event) const;
 
   cluster::LocalCluster cluster_;
   bool cuttable_;
+  mutable std::mutex mutex_;
+  mutable std::set<NodeId> paused_;  // By events.
 };
 
 }  // namespace microtome::bench

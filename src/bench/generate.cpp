@@ -6,6 +6,7 @@
 
 #include "bench/chaos.h"
 #include "bench/motion.h"
+#include "bench/slow_machines.h"
 #include "bench/variants.h"
 
 namespace microtome::bench {
@@ -113,6 +114,8 @@ Result<Scenario> generate(const Recipe& recipe) {
   audience.end_ms = recipe.seconds ? *recipe.seconds * 1000 : std::max(preset->seconds * 1000, events_end_ms);
   scenario.warmup_ms = std::min(scenario.warmup_ms, audience.end_ms / 2);
   add_arrivals(scenario, recipe.ingest_mb_per_s.value_or(preset->ingest_mb_per_s), audience.end_ms, random);
+  if (std::ranges::count(recipe.variants, kSlowMachines) > 0)
+    add_slow_machines(scenario, audience.end_ms, recipe.seed);
   std::erase_if(scenario.events, [&](const Event& event) { return event.t_ms > audience.end_ms; });
   std::ranges::stable_sort(scenario.events, {}, &Event::t_ms);
   scenario.trace = make_trace(audience, scenario.scans, recipe.seed);

@@ -63,6 +63,7 @@ std::string line_of(const EventRecord& record) {
   if (record.event.action == Action::audit && record.ok()) out["crc32"] = record.crc32;
   if (record.cpu_s > 0) out["cpu_s"] = record.cpu_s;
   if (record.event.action == Action::bulk_read) out["read_mb"] = record.read_mb;
+  if (record.event.action == Action::steal) out["stolen_share"] = record.stolen_share;
   return dump(out) + '\n';
 }
 
@@ -93,8 +94,8 @@ void read_line(const Json& in, History& history) {
   } else {
     Json event = in;
     event.update({{"do", in["op"]}, {"t_ms", in.value("t_ms", 0.0)}});
-    history.events.push_back(
-        {read_outcome(in), event.get<Event>(), in.value("cpu_s", 0.0), in.value("read_mb", 0.0)});
+    history.events.push_back({read_outcome(in), event.get<Event>(), in.value("cpu_s", 0.0),
+                              in.value("read_mb", 0.0), in.value("stolen_share", 0.0)});
   }
 }
 

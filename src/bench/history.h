@@ -40,8 +40,9 @@ inline constexpr std::string_view kLeftToOperator = "operator";
 
 struct EventRecord : Outcome {
   Event event;
-  double cpu_s = 0;    // Of an ingest's process.
-  double read_mb = 0;  // The voxels that a bulk read got.
+  double cpu_s = 0;         // Of an ingest's process.
+  double read_mb = 0;       // The voxels that a bulk read got.
+  double stolen_share = 0;  // Of a steal's time, that for which its node was paused.
 
   [[nodiscard]] bool happened() const { return ok() || status == kLeftToOperator; }
 };

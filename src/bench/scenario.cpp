@@ -11,7 +11,7 @@
 namespace microtome::bench {
 namespace {
 
-constexpr std::array<std::string_view, 29> kActions{"ingest",
+constexpr std::array<std::string_view, 30> kActions{"ingest",
                                                     "rm",
                                                     "audit",
                                                     "slow_disk",
@@ -24,6 +24,7 @@ constexpr std::array<std::string_view, 29> kActions{"ingest",
                                                     "restart",
                                                     "pause",
                                                     "resume",
+                                                    "steal",
                                                     "cut",
                                                     "heal",
                                                     "flip_bits",
@@ -94,6 +95,8 @@ Result<> check_events(const Scenario& scenario) {
     if (names_node(event.action) && event.node >= scenario.nodes) return refuse("names no node");
     if (event.disk >= scenario.disks_per_node) return refuse("names no disk");
     if (event.speed <= 0) return refuse("needs a speed above 0");
+    if (event.action == Action::steal && (event.speed >= 1 || event.for_ms == 0))
+      return refuse("needs a speed below 1, and for_ms");
     if (event.mb_per_s < 0 || event.for_ms < 0) return refuse("has a negative number");
   }
   return {};
@@ -111,6 +114,7 @@ void to_json(Json& out, const Event& event) {
   if (event.action == Action::ingest) out.update({{"dims", event.scan.dims}, {"seed", event.scan.seed}});
   if (event.node != kAnyNode) out["node"] = event.node;
   if (event.action == Action::slow_disk) out.update({{"disk", event.disk}, {"speed", event.speed}});
+  if (event.action == Action::steal) out["speed"] = event.speed;
   if (names_viewer(event.action)) out["viewer"] = event.viewer;
   if (event.for_ms > 0) out["for_ms"] = event.for_ms;
   if (std::isfinite(event.mb_per_s)) out["mb_per_s"] = event.mb_per_s;

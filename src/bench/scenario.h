@@ -40,7 +40,8 @@ enum class Action : std::uint8_t {
   restart,
   pause,
   resume,
-  cut,  // Drops the packets that the node sends; unless `one_way`, also those that it is sent.
+  steal,  // The node is paused again and again, as by a busy host, and runs for `speed` of the time.
+  cut,    // Drops the packets that the node sends; unless `one_way`, also those that it is sent.
   heal,
   flip_bits,
   rot_blobs,  // Flips a bit in some blobs, which nothing notices until they are read.
@@ -73,7 +74,7 @@ struct Event {
   std::uint32_t disk = 0;
   double speed = 1;
   std::uint32_t viewer = 0;
-  double for_ms = 0;  // Of a stall or a bulk read. After so long an ingest is killed, and a check fails.
+  double for_ms = 0;  // Of a stall, a steal or a bulk read. Then an ingest is killed, and a check fails.
   double mb_per_s = kNoLimit;
   bool one_way = false;
   bool hold = false;  // Later events wait until this one is done, and keep their spacing.

@@ -32,7 +32,7 @@ std::set<std::pair<double, std::string>> moments_of(const Scenario& scenario, co
     const double t_ms = held_up ? std::floor(record.start_ms) : event.t_ms;
     if (!event.label.empty()) {
       moments.emplace(t_ms, event.label);
-    } else if (!labelled && event.action > Action::audit) {
+    } else if (!labelled && event.action > Action::audit && event.action != Action::steal) {
       moments.emplace(t_ms, action_name(event.action));
     }
   }

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "bench/overload.h"
+#include "bench/slow_machines.h"
 
 namespace microtome::bench {
 namespace {
@@ -173,7 +174,7 @@ struct Variant {
   void (*add)(Turn&);
 };
 
-constexpr std::array<Variant, 19> kVariants{{
+constexpr std::array<Variant, 20> kVariants{{
     {"slow-disk", [](Turn& turn) { slow_disk(turn, 0.2); }},
     {"very-slow-disk", [](Turn& turn) { slow_disk(turn, 0.02); }},
     {"hot-scan", [](Turn& turn) { crowd(turn, false); }},
@@ -193,6 +194,8 @@ constexpr std::array<Variant, 19> kVariants{{
     {"rush", rush},
     {"cold-start", cold_start},
     {"training", training},
+    // It lasts throughout, so `generate` adds it once the end is known.
+    {kSlowMachines, [](Turn& turn) { turn.start_ms -= turn.gap_ms; }},
 }};
 
 }  // namespace

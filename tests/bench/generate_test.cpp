@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
+#include <set>
 
 #include "bench/motion.h"
 
@@ -92,6 +94,37 @@ TEST(Generate, EachVariantIsUndoneBeforeTheNext) {
                                                         {31000, Action::pause},    {39000, Action::resume}};
   EXPECT_EQ(faults, expected);
   EXPECT_GT(scenario.end_ms(), 44000);
+}
+
+// The figures are those of 220 machines on busy hosts, in journal/slow-machines-on-one.md.
+TEST(Generate, ATenthOfTheMachinesAreSlowAndStaySoAsLongAsRealOnes) {
+  constexpr std::size_t kSeconds = 600;
+  const Scenario scenario = generate({.scenario = "small",
+                                      .variants = {"slow-machines"},
+                                      .viewers = 1,
+                                      .seconds = kSeconds,
+                                      .nodes = 240})
+                                .value();
+  std::vector<std::set<NodeId>> slow(kSeconds);
+  double lost = 0;
+  for (const Event& event : scenario.events) {
+    if (event.action != Action::steal) continue;
+    EXPECT_NEAR(event.speed, 0.5, 0.201);
+    lost += (1 - event.speed) * event.for_ms / (24 * kSeconds * 1000);
+    for (auto second = static_cast<std::size_t>(std::ceil(event.t_ms / 1000));
+         1000.0 * static_cast<double>(second) < event.t_ms + event.for_ms; ++second)
+      slow.at(second).insert(event.node);
+  }
+  for (const auto& nodes : slow) ASSERT_EQ(nodes.size(), 24);
+  EXPECT_NEAR(lost, 0.456, 0.03);
+  for (const auto& [later, real] :
+       std::map<std::size_t, double>{{1, 0.82}, {3, 0.72}, {10, 0.51}, {30, 0.32}}) {
+    double still = 0;
+    for (std::size_t second = later; second < kSeconds; ++second) {
+      for (const NodeId node : slow[second - later]) still += slow[second].contains(node) ? 1 : 0;
+    }
+    EXPECT_NEAR(still / 24 / static_cast<double>(kSeconds - later), real, 0.06) << later;
+  }
 }
 
 TEST(Generate, ASurgesViewersComeWithinASecondAndLeaveTogether) {

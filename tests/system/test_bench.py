@@ -114,6 +114,23 @@ def test_each_event_takes_effect(microtome, tmp_path):
     assert summary["limited_viewers"][1]["max_ms"] > 2000
 
 
+def test_stolen_time_holds_up_no_event_and_undoes_no_freeze(microtome, tmp_path):
+    events = [
+        {"t_ms": 0, "do": "steal", "node": 1, "speed": 0.3, "for_ms": 3000},
+        {"t_ms": 1000, "do": "pause", "node": 1},
+        {"t_ms": 2000, "do": "resume", "node": 1},
+    ]
+    scenario = write_scenario(tmp_path / "scenario", events, every_slice=True, nodes=1, disks_per_node=1)
+    summary, history = run(microtome, tmp_path, scenario)
+
+    steal, pause, resume, _ = sorted(lines(tmp_path / "out/events.jsonl"), key=lambda row: row.get("t_ms", 9e9))
+    assert steal["stolen_share"] > 0.5
+    assert resume["start_ms"] < steal["end_ms"]
+    assert [row["event"] for row in summary["after"]] == ["pause", "resume"]
+    slices = [record for record in history if record["op"] == "slice" and record["status"] == "ok"]
+    assert not [row for row in slices if pause["end_ms"] + 100 < row["start_ms"] < row["end_ms"] < resume["start_ms"]]
+
+
 def test_a_stalled_viewer_skips_only_slices_that_it_has_replaced(microtome, tmp_path):
     events = [{"t_ms": 0, "do": "stall_viewer", "viewer": 0, "for_ms": 2500}]
     scenario = write_scenario(tmp_path / "scenario", events, nodes=2)
@@ -239,6 +256,7 @@ def test_an_operators_fault_counts_only_if_it_is_seen_and_the_throttle_outlives_
         ({"t_ms": 1, "do": "explode"}, "explode"),
         ({"t_ms": 1, "do": "kill", "node": 4}, "names no node"),
         ({"t_ms": 1, "do": "slow_disk", "node": 0, "disk": 0, "speed": 0}, "speed"),
+        ({"t_ms": 1, "do": "steal", "node": 0, "for_ms": 5}, "below 1"),
         ({"t_ms": 1, "do": "ingest", "scan": "b"}, "dims"),
     ],
 )
