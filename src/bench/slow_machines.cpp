@@ -9,8 +9,8 @@ namespace microtome::bench {
 namespace {
 
 // Spells of slowness are of three kinds, each with exponential lengths.
-constexpr std::array kMeanSpellMs{1300.0, 10'000.0, 60'000.0};
-constexpr std::array kShareOfSlowTime{0.25, 0.35, 0.40};
+constexpr std::array kMeanSpellMs{600.0, 9000.0, 55'000.0};
+constexpr std::array kShareOfSlowTime{0.18, 0.42, 0.40};
 constexpr std::array kFrequency{kShareOfSlowTime[0] / kMeanSpellMs[0], kShareOfSlowTime[1] / kMeanSpellMs[1],
                                 kShareOfSlowTime[2] / kMeanSpellMs[2]};
 constexpr double kShortestPauseMs = 3;

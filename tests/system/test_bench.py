@@ -116,19 +116,22 @@ def test_each_event_takes_effect(microtome, tmp_path):
 
 def test_stolen_time_holds_up_no_event_and_undoes_no_freeze(microtome, tmp_path):
     events = [
-        {"t_ms": 0, "do": "steal", "node": 1, "speed": 0.3, "for_ms": 3000},
-        {"t_ms": 1000, "do": "pause", "node": 1},
-        {"t_ms": 2000, "do": "resume", "node": 1},
+        {"t_ms": 0, "do": "steal", "node": 0, "speed": 0.3, "for_ms": 3000},
+        *({"t_ms": 1000, "do": "pause", "node": node} for node in range(2)),
+        *({"t_ms": 2000, "do": "resume", "node": node} for node in range(2)),
     ]
-    scenario = write_scenario(tmp_path / "scenario", events, every_slice=True, nodes=1, disks_per_node=1)
+    scenario = write_scenario(tmp_path / "scenario", events, every_slice=True, nodes=2)
     summary, history = run(microtome, tmp_path, scenario)
 
-    steal, pause, resume, _ = sorted(lines(tmp_path / "out/events.jsonl"), key=lambda row: row.get("t_ms", 9e9))
+    records = lines(tmp_path / "out/events.jsonl")
+    (steal,) = [row for row in records if row["op"] == "steal"]
+    frozen_ms = max(row["end_ms"] for row in records if row["op"] == "pause") + 100
+    thawed_ms = min(row["start_ms"] for row in records if row["op"] == "resume")
     assert steal["stolen_share"] > 0.5
-    assert resume["start_ms"] < steal["end_ms"]
-    assert [row["event"] for row in summary["after"]] == ["pause", "resume"]
-    slices = [record for record in history if record["op"] == "slice" and record["status"] == "ok"]
-    assert not [row for row in slices if pause["end_ms"] + 100 < row["start_ms"] < row["end_ms"] < resume["start_ms"]]
+    assert thawed_ms < steal["end_ms"]
+    assert {row["event"] for row in summary["after"]} == {"pause", "resume"}
+    delivered = [row for row in history if row["op"] == "slice" and row["status"] == "ok"]
+    assert not [row for row in delivered if frozen_ms < row["start_ms"] < row["end_ms"] < thawed_ms]
 
 
 def test_a_stalled_viewer_skips_only_slices_that_it_has_replaced(microtome, tmp_path):
