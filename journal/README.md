@@ -183,6 +183,8 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Giving TensorStore its best settings](peer-tensorstore.md)
 - [What separate machines showed](separate-machines.md)
 - [Running at full size](the-full-size.md)
+- [Timing the phases of every slice](timing-the-phases.md)
+- [Slow machines, on one machine](slow-machines-on-one.md)
 
 ## Past runs
 

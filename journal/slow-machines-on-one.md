@@ -18,8 +18,9 @@ which it loses over 30%.
 No single exponential gives that persistence: one that fits 1 s leaves a fifth slow after 10 s, and not half. So spells have means of
 0.6, 9 or 55 s, which take 18, 42 and 40% of the slow time. A first fit by eye, with 1.3, 10 and 60 s, was 6 points short at 3 s.
 
-A slow node gets SIGSTOP for 3 to 40 ms at a time, evenly on a log scale. **Those lengths are a guess**, since the data have only
-whole seconds. A lower priority or a CPU quota was not tried: the first does nothing on an idle core, and the second needs
+A slow node gets SIGSTOP again and again. The first version guessed 3 to 40 ms at a time, which was far too long. A probe on 60 machines
+then found about 140 pauses a second on each core of a slow one, with a median of 2.1 ms, a p99 of 11 and a longest of 83. So the lengths
+follow Pareto's law from 1.4 ms, with the exponent 2.2, up to 100 ms. A lower priority or a CPU quota was not tried: the first does nothing on an idle core, and the second needs
 privileges and spares a node that is mostly idle, as ours are.
 
 One difference remains. A stopped process's kernel still takes asks and sends what was written. So the wait shows as the node's

@@ -13,8 +13,10 @@ constexpr std::array kMeanSpellMs{600.0, 9000.0, 55'000.0};
 constexpr std::array kShareOfSlowTime{0.18, 0.42, 0.40};
 constexpr std::array kFrequency{kShareOfSlowTime[0] / kMeanSpellMs[0], kShareOfSlowTime[1] / kMeanSpellMs[1],
                                 kShareOfSlowTime[2] / kMeanSpellMs[2]};
-constexpr double kShortestPauseMs = 3;
-constexpr double kLongestPauseMs = 40;
+// Pauses follow Pareto's law.
+constexpr double kShortestPauseMs = 1.4;
+constexpr double kPauseExponent = 2.2;
+constexpr double kLongestPauseMs = 100;
 
 }  // namespace
 
@@ -50,7 +52,7 @@ double steal_time(const Faults& faults, const Event& event, const Timeline& time
   // The next pause is due by what has really been taken, so that this thread's own delays do not add up.
   for (double due_ms = start_ms; timeline.sleep_until(std::min(due_ms, end_ms)) && due_ms < end_ms;) {
     const double pause_ms =
-        kShortestPauseMs * std::pow(kLongestPauseMs / kShortestPauseMs, random.between(0, 1));
+        std::min(kLongestPauseMs, kShortestPauseMs * std::pow(1 - random.between(0, 1), -1 / kPauseExponent));
     const double from_ms = timeline.now_ms();
     faults.hold(event.node, [&] { (void)timeline.sleep_until(std::min(from_ms + pause_ms, end_ms)); });
     paused_ms += timeline.now_ms() - from_ms;
