@@ -141,6 +141,7 @@ class NodeAgent final : public Agent {
   Result<> found() override {
     Settings settings = first_settings_;
     settings.stamp_ms = kFounded;
+    settings.formats = {readable_format_level(), readable_format_level()};
     view_.merge({}, settings);
     return view_.save();
   }

@@ -13,6 +13,7 @@ def test_an_upgrade_rolls_and_can_be_undone_until_its_last_node(start_cluster, t
     new = Cluster(old.dir)
     new.binary = NEXT
     new.env["MICROTOME_BIN"] = str(NEXT)  # The program that `up` starts.
+    assert old.status()["format_level"] == 2  # A new cluster does not have to rise to it.
     old("settings", "--lost-after-s", 3600)
     exports = set()
 
@@ -36,7 +37,7 @@ def test_an_upgrade_rolls_and_can_be_undone_until_its_last_node(start_cluster, t
     for node in (0, 1):
         restart(node, new)
     store_and_read("b", new, old)
-    assert old.status()["format_level"] == 1
+    assert old.status()["format_level"] == 2
     assert not has_new_format()
     restart(1, old)
     restart(2, new)
@@ -44,10 +45,10 @@ def test_an_upgrade_rolls_and_can_be_undone_until_its_last_node(start_cluster, t
     assert not has_new_format()
 
     restart(1, new)
-    wait_until(lambda: old.json("status", status=None).get("format_level") == 2, 60, "the new format")
+    wait_until(lambda: old.json("status", status=None).get("format_level") == 3, 60, "the new format")
     store_and_read("d", old, old)
     assert has_new_format()
     assert len(exports) == 1
     wait_until(lambda: names(old) == list("abcd"))
     stop(old, 2)
-    assert "format level 2" in old("node", "--dir", old.node_dir(2), status=2).stderr
+    assert "format level 3" in old("node", "--dir", old.node_dir(2), status=2).stderr

@@ -2,7 +2,7 @@
 
 namespace microtome::control {
 
-std::uint32_t readable_format_level() { return 1; }
+std::uint32_t readable_format_level() { return 2; }
 
 Result<> check_readable(const FormatLevels& levels) {
   if (levels.required <= readable_format_level()) return {};

@@ -11,10 +11,11 @@
 
 namespace microtome::control {
 
-// This program reads every format up to this level. Level 1 is all that release 0.5.0 reads.
+// This program reads every format up to this level. Level 1 is all that releases 0.5.0 to 0.7.2
+// read, and level 2 came with 0.8.0.
 std::uint32_t readable_format_level();
 
-// Neither ever falls.
+// Neither ever falls. A new cluster begins at the level of the program that founds it.
 struct FormatLevels {
   std::uint32_t required = 1;  // Every node has run a program that reads it, so none may go back.
   std::uint32_t written = 1;   // Every node has stored that it is required.
