@@ -1,0 +1,44 @@
+"""The scoring of a run on many machines, from made-up records."""
+
+import json
+import lzma
+import subprocess
+from pathlib import Path
+
+REPORT = Path(__file__).parents[2] / "benchmarks/machines/report.py"
+
+
+def write_record(folder, zero, build, index, waits, stolen=0):
+    record = {
+        "run": {"name": "calm", "clients": build, "nodes": build, "zero": zero},
+        "index": index,
+        "role": "viewers",
+        "busy": [50, 50],
+        "stolen": [90, stolen],  # The first second is the warm-up.
+        "log": [],
+        "warmup_s": 1,
+        "waits": {0: ["superseded"] * 50, 1: waits},
+        "unchecked": 0,
+        "wrong": 0,
+        "errors": {},
+        "messages": [],
+        "sums": dict.fromkeys(("wire_bytes", "extents", "moved_extents", "nodes", "slices"), 1),
+        "usage": dict.fromkeys(("crc_cpu_s", "node_cpu_s", "client_cpu_s", "disk_reads"), 0),
+        "phases": {},
+    }
+    (folder / f"run-{zero}-{index}.json.xz").write_bytes(lzma.compress(json.dumps(record).encode()))
+
+
+def test_a_turn_leaves_out_the_same_machines_and_none_of_their_failures(tmp_path):
+    for zero, build in enumerate(["old", "new", "old"]):
+        write_record(tmp_path, zero, build, 0, [100] * 97 + [2001, "superseded"], stolen=15)
+        write_record(
+            tmp_path, zero, build, 1, [5000] * 99 + ["superseded", "unavailable"], stolen=16 * (zero == 0)
+        )
+    report = subprocess.run([REPORT, tmp_path], capture_output=True, text=True, check=True).stdout
+    rows = [line.split()[:10] for line in report.splitlines() if line.startswith("calm:")]
+    assert rows == [
+        ["calm:old", "10.0", "10.0", "inf", "inf", "3.00", "100", "1", "inf", "51.50"],
+        ["calm:new", "10.0", "10.0", "inf", "inf", "3.00", "100", "1", "inf", "51.50"],
+        ["calm:old", "500.0", "500.0", "inf", "inf", "51.50", "200", "0", "inf", "51.50"],
+    ]
