@@ -117,7 +117,7 @@ def test_the_warning_on_labels_follows_tags_and_is_in_the_picture(
         client.ingest(name, ONES, affine=np.eye(4), tags={"patient_id": "1"})
     browser.show(gateway, names["image"], labels=names["mask"])
     search(browser, "other", ["other"])
-    wait_until(lambda: "Labels: mask" in browser.label("axial"))
+    wait_until(lambda: "Overlay: mask" in browser.label("axial"))
     browser.settle()
     assert not has_amber(browser)
     cluster("set", names[retagged], "--tag", "patient_id=2")
@@ -196,3 +196,29 @@ def test_an_undeleted_scan_is_not_called_another(cluster, client, gateway, brows
     browser.settle("failed")
     cluster("undelete", "back")
     assert "The same voxels are back" in wait_until(lambda: browser.text("notice"))
+
+
+def test_a_change_of_tags_leaves_the_notice_of_a_replacement(cluster, client, gateway, browser):
+    client.ingest("noticed", ONES)
+    browser.show(gateway, "noticed")
+    client.ingest("noticed", 2 * ONES, replace=True)
+    wait_until(lambda: "has replaced" in browser.text("notice"))
+    cluster("set", "noticed", "--tag", "arm=1")
+    wait_until(lambda: "arm" in browser.text("notice"))
+    assert "has replaced" in browser.text("notice")
+
+
+@pytest.mark.parametrize("same", [False, True])
+def test_a_new_version_keeps_the_place_only_in_the_same_body(client, line, browser, same):
+    name = f"reused-{same}"
+    client.ingest(name, ONES, tags={"series_uid": "1.1"})
+    browser.show(line, name, at=[1, 2, 3], slab="max", axial=[4, 4, 4, 3])
+    line.fail = lambda _request: True  # So the page never sees the name without a scan.
+    wait_until(lambda: browser.text("value") == "unavailable")
+    client.remove(name)
+    client.ingest(name, 2 * ONES, tags={"series_uid": "1.1" if same else "1.2"})
+    line.fail = lambda _request: False
+    wait_until(lambda: "version 2" in browser.label("axial"))
+    link = browser.link()
+    kept = ("1,2,3", "max", "4,4,4,3") if same else ("4,4,4", None, "4,4,4,1")
+    assert (link["at"], link.get("slab"), link["axial"]) == kept

@@ -257,14 +257,12 @@ def test_labels_that_cannot_be_matched_say_why(client, gateway, browser):
     client.ingest("far", ids, affine=far, labels=True)
     client.ingest("bare", ids, labels=True)
     client.ingest("spaced", ids, spacing=(1, 1, 1), labels=True)
-    client.ingest("floats", ids.astype("f4"), affine=np.eye(4))
     client.ingest("painted", np.stack([ids] * 3, -1), affine=np.eye(4), labels=True)
     for name, reason in [
         ("painted", "holds colours"),
         ("far", "do not overlap"),
         ("bare", "spacing of the label scan is unknown"),
         ("spaced", "orientation of the label scan is unknown"),
-        ("floats", "not ingested as labels"),
         ("<b>none", "<b>none is not drawn"),
     ]:
         browser.show(gateway, "cube", labels=name)

@@ -65,7 +65,7 @@ def test_a_long_name_is_shown_whole(gateway, browser, tmp_path):
     )
     assert not browser.execute_script(clipped)
     browser.show(gateway, ODD[1], labels=TWINS[0])
-    wait_until(lambda: "Labels:" in browser.label("axial"))
+    wait_until(lambda: "Overlay:" in browser.label("axial"))
     assert TWINS[0] in written(browser, "axial")
 
 
@@ -78,6 +78,15 @@ def test_names_differ_in_a_pane_with_no_room_for_them(gateway):
             phone.settle()
             pictures.append(phone.picture("axial"))
     assert (pictures[0] != pictures[1]).any()
+
+
+def test_enter_opens_the_scan_whose_name_was_pasted(cluster, gateway, browser):
+    for name, tag in ("rat07 arm=5", "note=T2"), ("rat07 ctrl", "arm=5"), ("rat08", "note=T2*"):
+        ingest_array(cluster, name, np.zeros((4, 4, 4), "u1"), "--tag", tag)
+    for search, name in ("rat07 arm=5", "rat07 arm=5"), ('"T2*"', "rat08"):
+        browser.show(gateway, ODD[0])
+        browser.by_id("search").send_keys(search + "\ue007")
+        wait_until(lambda name=name: browser.text("details-name") == name, what=search)
 
 
 def test_the_search_finds_any_name_and_puts_none_in_a_url(gateway, browser):

@@ -123,3 +123,60 @@ def test_a_label_that_its_scaling_leaves_a_little_off_has_its_number(client, gat
     client.ingest("scaled", np.full((101, 101, 101), 73, "u1"), affine=affine, slope=7 / 255, labels=True)
     browser.show(gateway, "cube", labels="scaled")
     assert wait_until(lambda: (text := browser.text("label"))[:1].isdigit() and text) == "2"
+
+
+@pytest.mark.parametrize("slip", [4, 15])
+def test_a_click_that_slips_leaves_the_points_of_other_slices(gateway, browser, slip):
+    browser.show(gateway, "cube", path=[-30, 0, -9, 10, 0, -9])
+    browser.press("v")
+    x, y = place(browser, "axial", 10, 0)
+    browser.drag("axial", (x, y), (x + slip, y))
+    assert np.allclose(path_of(browser), [(-30, 0, -9), (10, 0, -9), (10, 0, 0)], atol=0.5)
+
+
+@pytest.mark.parametrize(
+    ("slab", "pane", "kind", "slope"),
+    [("max", "axial", "i2", 1), ("min", "coronal", "f4", 1), ("max", "coronal", "u1", -1)],
+)
+def test_a_path_on_a_slab_follows_its_vessel_in_depth(client, gateway, browser, slab, pane, kind, slope):
+    affine, (x, y, z) = grid(np.eye(3), (101, 101, 101))
+    down, depth = (y, z) if pane == "axial" else (-z, y)
+    vessel = np.hypot(down - 10, depth - 25 * np.sin(x / 20)) < 2.5
+    contrast = 60 * slope * (1 if slab == "max" else -1)
+    volume = 100 + contrast * vessel + np.random.default_rng(1).integers(-9, 9, vessel.shape)
+    name = f"vessel-{kind}"
+    client.ingest(name, volume.astype(kind), affine=affine, slope=slope)
+    browser.show(gateway, name, slab=slab, thickness=70, active=pane)
+    click(browser, pane, *place(browser, pane, -40, 10))
+    keys(browser, "vd")
+    for along in -20, 0, 20, 30:
+        click(browser, pane, *place(browser, pane, along, 10))
+    browser.settle()
+    browser.drag(pane, place(browser, pane, 30, 10), place(browser, pane, 45, 10))
+    path = path_of(browser)
+    assert np.allclose(path[:, 0], [-40, -20, 0, 20, 45], atol=0.6)
+    assert np.allclose(path[:, 2 if pane == "axial" else 1], 25 * np.sin(path[:, 0] / 20), atol=1)
+
+
+def test_no_point_is_placed_at_a_depth_that_is_not_known(gateway, browser):
+    for slab, reason in ("mean", "shows no depth"), ("max", "could not be read"):
+        browser.show(gateway, "cube", slab=slab, thickness=30, path=[-30, 0, 0, 0, 0, 0])
+        browser.press("v")
+        browser.execute_script("window.fetch = () => Promise.reject()")
+        click(browser, "axial", *place(browser, "axial", 20, 20))
+        wait_until(lambda reason=reason: reason in browser.text("toast"))
+        assert len(path_of(browser)) == 2
+
+
+@pytest.mark.parametrize("kind", ["u1", "i2", "f4"])
+def test_a_scan_that_is_not_of_labels_lies_over_another_by_its_values(client, gateway, browser, kind):
+    affine, (x, _, _) = grid(4 * np.eye(3), (25, 25, 25))
+    client.ingest(f"pet-{kind}", np.maximum(x, 0).astype(kind), affine=affine, window=(12, 24))
+    browser.show(gateway, "cube", labels=f"pet-{kind}", flags="", opacity=1)
+    labelled(browser, f"Overlay: pet-{kind}")
+    assert "0 to 48" in browser.label("axial")
+    assert colour_at(browser, "axial", -20, 10) == GREY
+    brightness = [sum(colour_at(browser, "axial", x, 10)) for x in range(4, 49, 4)]
+    assert (np.diff(brightness) > 0).all()
+    browser.mouse("mouseMoved", "axial", *place(browser, "axial", 20, 10))
+    wait_until(lambda: browser.text("label-reading") == "Overlay 20")

@@ -98,25 +98,56 @@ export interface Link {
 
 const UNREACHABLE = "the gateway cannot be reached";
 
-async function ask<T>(token: string, path: string, form: URLSearchParams | null = null): Promise<T> {
+/** The gateway has refused a request. `code` is one of its error names. */
+export class Refusal extends Error {
+  constructor(
+    readonly code: string,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+const unreachable = (): Promise<never> => Promise.reject(new Error(UNREACHABLE));
+
+/** The answer, which must be of the media type `kind`. */
+async function call(
+  token: string,
+  path: string,
+  form: URLSearchParams | null,
+  kind: string,
+): Promise<Response> {
   const response = await fetch(path, {
     method: form ? "POST" : "GET",
     headers: { Authorization: `Bearer ${token}` },
     body: form,
     signal: AbortSignal.timeout(15_000),
-  }).catch(() => Promise.reject(new Error(UNREACHABLE)));
-  if (!response.headers.get("Content-Type")?.startsWith("application/json"))
+  }).catch(unreachable);
+  if (!response.headers.get("Content-Type")?.startsWith(response.ok ? kind : "application/json"))
     throw new Error(`${UNREACHABLE} (status ${response.status})`);
-  const body: unknown = await response.json().catch(() => Promise.reject(new Error(UNREACHABLE)));
-  if (!response.ok)
-    throw new Error(forReaders({ error: "", message: UNREACHABLE, ...(body as object) }).message);
-  return body as T;
+  if (response.ok) return response;
+  const body = (await response.json().catch(unreachable)) as object;
+  const { error, message } = forReaders({ error: "", message: UNREACHABLE, ...body });
+  throw new Refusal(error, message);
+}
+
+async function ask<T>(token: string, path: string, form: URLSearchParams | null = null): Promise<T> {
+  return (await (await call(token, path, form, "application/json")).json().catch(unreachable)) as T;
 }
 
 const pathOf = (name: string): string => `v1/scans/${encodeURIComponent(name)}`;
 
 export function describeScan(token: string, name: string): Promise<Scan> {
   return ask(token, pathOf(name));
+}
+
+/** The bare pixels of one slice of exactly this version, outside the stream. */
+export async function readSlice(token: string, scan: Scan, request: object): Promise<ArrayBuffer> {
+  const accept = "application/octet-stream";
+  const fields = Object.entries({ ...request, version: scan.version, accept });
+  const form = new URLSearchParams(fields.map(([key, value]) => [key, String(value)]));
+  const response = await call(token, `${pathOf(scan.name)}/slice`, form, accept);
+  return response.arrayBuffer().catch(unreachable);
 }
 
 export function linkToScan(token: string, { name, version }: Scan, seconds: string): Promise<Link> {
@@ -128,23 +159,25 @@ export function linkToScan(token: string, { name, version }: Scan, seconds: stri
   return ask(token, `${pathOf(name)}/link`, new URLSearchParams(parameters));
 }
 
-/** Conditions on attributes, or text that the name must contain. */
+/** Conditions on attributes, or text that the name must contain or start with. */
 export interface Filter {
   where?: string[];
   contains?: string;
+  prefix?: string;
 }
 
 export function listScans(
   token: string,
-  { where = [], contains = "" }: Filter,
+  { where = [], contains = "", prefix = "" }: Filter,
   after: string,
   limit: number,
   since?: number,
 ): Promise<ScanPage> {
   const parameters = new URLSearchParams({ contains, after, limit: String(limit) });
+  if (prefix) parameters.set("prefix", prefix);
   if (since !== undefined) parameters.set("since", String(since));
   for (const condition of where) parameters.append("where", condition);
   // Proxies log URLs, and a search may name a patient.
-  const searches = where.length > 0 || contains !== "";
+  const searches = where.length > 0 || contains + prefix !== "";
   return searches ? ask(token, "v1/scans", parameters) : ask(token, `v1/scans?${parameters.toString()}`);
 }

@@ -1,6 +1,7 @@
-// A scan's attributes as the viewer shows them, and searches them.
+// A scan's attributes as the viewer shows them.
 
 import type { Scan } from "./api";
+import { fold } from "./query";
 
 /** Lines that say what this is a scan of. They go into saved pictures, so they never name the patient. */
 export function description({ attributes }: Scan): string[] {
@@ -20,12 +21,7 @@ export function differ({ attributes: a }: Scan, { attributes: b }: Scan, key: st
 }
 
 function nameWords({ attributes }: Scan): string[] {
-  const plain = (attributes.patient_name ?? "")
-    .toUpperCase()
-    .normalize("NFKD")
-    .replace(/[\u0300-\u036f]/g, "")
-    .replace(/[ØŁĐĦ]/g, (letter) => "OLDH".charAt("ØŁĐĦ".indexOf(letter))); // Unicode does not decompose these.
-  return plain.match(/[\p{L}\p{M}\p{N}]+/gu) ?? [];
+  return fold(attributes.patient_name ?? "").match(/[\p{L}\p{M}\p{N}]+/gu) ?? [];
 }
 
 /** Each few words in a row, written as one, as in "VANDERBERG". Numbers stay apart. */
@@ -62,16 +58,10 @@ export function otherPatients(a: Scan, b: Scan): boolean {
   return !areInitials(first, second) && !areInitials(second, first);
 }
 
-export const plainQuotes = (text: string): string => text.replace(/[“”„‟«»＂]/g, '"');
-
-/**
- * Each word must be in the name or in an attribute, and quotes join words. A word KEY=VALUE that
- * does not start with a quote is a condition on that attribute.
- */
-export function conditions(search: string): string[] {
-  const words = search.match(/(?:"[^"]*"?|[^\s"])+/g) ?? [];
-  return words.map((word) => {
-    const bare = word.replaceAll('"', "");
-    return /^[\w.-]+=/.test(word) ? bare : `*=*${bare}*`;
-  });
+/** Whether two versions of a name are known to show one body in one place. A name can pass to anyone's scan. */
+export function sameSubject(a: Scan, b: Scan): boolean {
+  const place = (scan: Scan): string =>
+    JSON.stringify([scan.dims, scan.affine, scan.spacing_mm, scan.origin_mm]);
+  const shared = ["series_uid", "frame_of_reference_uid"].some((key) => differ(a, b, key) === false);
+  return place(a) === place(b) && !otherPatients(a, b) && (shared || a.digest === b.digest);
 }

@@ -4,7 +4,8 @@ import type { DisplayWindow, SlabMode } from "./api";
 import { find, setText, toast } from "./dom";
 import type { Pane } from "./pane";
 import { removePoint, stepAlongPath } from "./path";
-import { TOOLS, addPoint, type Tool } from "./pointer";
+import { addAtCrosshair, moveToCrosshair } from "./path_editing";
+import { TOOLS, type Tool } from "./pointer";
 import { goToRuler } from "./rulers";
 import type { Space } from "./space";
 import { shows } from "./shot";
@@ -62,13 +63,12 @@ const PAN_KEYS: Record<string, [number, number]> = {
   ArrowDown: [0, 1],
 };
 const PATH_KEYS: Record<string, Action> = {
-  d: (view) => addPoint(view, view.cursor, Math.min(view.chosen + 1, view.path.length)),
-  g: (view) => view.path.length > 0 && (view.path[view.chosen] = view.cursor),
   "[": (view) => stepAlongPath(view, -1),
   "]": (view) => stepAlongPath(view, 1),
   ",": (view, space) => scrub(view, space, "curved", -1),
   ".": (view, space) => scrub(view, space, "curved", 1),
 };
+const PLACING_KEYS: Record<string, typeof addAtCrosshair> = { d: addAtCrosshair, g: moveToCrosshair };
 const PAN_PIXELS = 40;
 const OPACITIES = [0.4, 0.8]; // A key goes round these, and none.
 const ZOOM_KEYS: Record<string, number> = { "+": 1.25, "=": 1.25, "-": 0.8 };
@@ -108,6 +108,13 @@ function keyAction(key: string, shifted: boolean, viewer: Viewer): Action | null
       view.only &&= viewer.active?.name ?? null;
     };
   }
+  const place = PLACING_KEYS[key.toLowerCase()];
+  if (place) {
+    return (view, _, pane) => {
+      const shot = pane.wanted ?? viewer.panes.find(({ wanted }) => wanted)?.wanted;
+      if (shot) place({ view, shot, token: viewer.token });
+    };
+  }
   const [layers, factor] = [SCRUB_KEYS[key], ZOOM_KEYS[key]];
   return (
     (layers !== undefined && ((view, space, pane) => scrub(view, space, pane.name, layers))) ||
@@ -145,7 +152,7 @@ export class Controls {
     this.onNumber("centre", -Infinity, (view, centre) => (view.window.centre = centre));
     this.onNumber("thickness", 0, (view, thickness) => (view.thickness = thickness));
     this.onNumber("angle", -Infinity, (view, angle) => turnRoundPath(view, angle - view.angle));
-    this.on("remove-point", "click", removePoint);
+    this.on("remove-point", "click", (view) => removePoint(view));
     this.on("clear-path", "click", (view) => Object.assign(view, { path: [], chosen: 0 }));
     // The ruler that is shown becomes the last, which is the one that Delete removes.
     this.on("next-ruler", "click", (view, space) => {
@@ -157,6 +164,14 @@ export class Controls {
     });
     this.on("clear-rulers", "click", (view) => (view.rulers = []));
     this.on("opacity", "input", (view) => (view.opacity = this.opacity.valueAsNumber));
+    this.onNumber("heat-from", -Infinity, (view, from) => {
+      const [, to] = viewer.heat ?? [];
+      if (to !== undefined && from < to) view.heat = [from, to];
+    });
+    this.onNumber("heat-to", -Infinity, (view, to) => {
+      const [from] = viewer.heat ?? [];
+      if (from !== undefined && from < to) view.heat = [from, to];
+    });
     this.on("clear-labels", "click", (view) => (view.labels = null));
     this.on("enlarge", "click", (view, _, pane) => (view.only = view.only ? null : pane.name));
     this.on("reset", "click", (view, space) => {
@@ -211,6 +226,8 @@ export class Controls {
       return;
     }
     const { view, space } = this.viewer.open;
+    const { heat } = this.viewer;
+    find("heat-tools", HTMLElement).hidden = !heat;
     for (const flag of TOGGLES) press(flag, view[flag]);
     press("enlarge", view.only !== null);
     const { width, centre } = windowText(view.window);
@@ -222,6 +239,8 @@ export class Controls {
       centre,
       thickness: short(view.thickness),
       angle: short(view.angle),
+      "heat-from": short(heat?.[0] ?? 0),
+      "heat-to": short(heat?.[1] ?? 0),
     })) {
       const input = find(id, HTMLInputElement);
       // What the reader is typing stays, but only until the view's own number changes.

@@ -31,16 +31,24 @@ export function context2d(canvas: HTMLCanvasElement, alpha = false): CanvasRende
 const TOAST_MS = 4000;
 let toastTimer = 0;
 
+const notices = new Map<string, string>(); // By topic.
+
 function showLine(id: "notice" | "toast", text: string): void {
   const line = find(id, HTMLButtonElement);
   line.textContent = text;
   line.hidden = text === "";
-  line.onclick = () => (line.hidden = true);
+  line.onclick = id === "notice" ? clearNotices : () => (line.hidden = true);
 }
 
-/** Shows a line above the panes until it is clicked. Empty text removes it. */
-export function notify(text: string): void {
-  showLine("notice", text);
+/** Shows text above the panes until it is clicked. It takes the place only of an earlier notice on its topic. */
+export function notify(topic: string, text: string): void {
+  notices.set(topic, text);
+  showLine("notice", [...notices.values()].filter(Boolean).join(" "));
+}
+
+export function clearNotices(): void {
+  notices.clear();
+  showLine("notice", "");
 }
 
 /** Shows a passing remark, beside any notice. */

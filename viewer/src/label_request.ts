@@ -12,7 +12,7 @@ export interface Spaces {
 
 const moved = ({ image, labels }: Spaces, voxel: Vec): Vec => labels.toVoxel(image.toWorld(voxel));
 
-/** Labels are never blended. The levels of a scan that was not ingested as labels are averages. */
+/** An overlay is never blended. The levels of one that is not of labels are averages, which dim a small hot spot. */
 function sampling(
   { viewport, level }: AnyRequest,
   labels: Space,

@@ -1,4 +1,4 @@
-// The label scan that is drawn over the open one: finding it, and whether the two lie in one world.
+// The scan of labels or values that is drawn over the open one: finding it, and whether the two lie in one world.
 
 import { describeScan, type Failure, type Scan } from "./api";
 import { differ, otherPatients } from "./attributes";
@@ -13,9 +13,6 @@ const RETRY_MS = 2000;
 const RETRY_SLICES_MS = 15_000; // Each try holds up the image until the labels fail again.
 const SPACE_NAMES: Record<string, string> = { mni: "MNI", talairach: "Talairach", template: "a template's" };
 
-export const mayHoldLabels = ({ labels, type }: Scan): boolean =>
-  type !== "rgb8" && (labels || type.includes("int"));
-
 function sameGrid(a: Space, b: Space): boolean {
   const { dims } = a.scan;
   const near = (corner: number): boolean => {
@@ -28,8 +25,6 @@ function sameGrid(a: Space, b: Space): boolean {
 /** Why the labels cannot be laid over the image, if that is so. */
 function mismatch(image: Space, labels: Space): string | null {
   if (labels.scan.type === "rgb8") return "it holds colours, and a label is one number";
-  if (!mayHoldLabels(labels.scan))
-    return `its voxels are ${labels.scan.type}, and it was not ingested as labels`;
   const one = (has: boolean): string => (has ? "the image" : "the label scan");
   if (image.unit !== labels.unit) return `the spacing of ${one(image.unit === "voxels")} is unknown`;
   if (image.oriented !== labels.oriented) return `the orientation of ${one(!image.oriented)} is unknown`;
@@ -126,7 +121,7 @@ export class Labels {
     const space = new Space(scan);
     const problem = mismatch(image, space);
     if (view.labelsVersion > 0 && view.labelsVersion !== scan.version)
-      notify(`Version ${scan.version} of the labels has replaced version ${view.labelsVersion}.`);
+      notify("labels", `Version ${scan.version} of the labels has replaced version ${view.labelsVersion}.`);
     view.labelsVersion = scan.version;
     if (problem) this.refuse(problem, RETRY_MS);
     else this.settle(space, "", Infinity);

@@ -53,6 +53,7 @@ export function encodeLink(scan: Scan, view: View, active: PaneName = "axial"): 
     link.set("labels", view.labels);
     if (view.labelsVersion > 0) link.set("labels_version", join(view.labelsVersion));
     link.set("opacity", join(view.opacity));
+    if (view.heat) link.set("heat", join(...view.heat));
   }
   return link.toString().replaceAll("%2C", ",");
 }
@@ -107,6 +108,8 @@ function applyLink(link: URLSearchParams, view: View, scan: Scan): void {
   view.labels = link.get("labels");
   view.labelsVersion = versionOf(link, "labels_version") ?? 0;
   view.opacity = clamp(numbers(link.get("opacity"), 1)?.[0] ?? view.opacity, 0, 1);
+  const [from = 0, to = 0] = numbers(link.get("heat"), 2) ?? [];
+  if (from < to) view.heat = [from, to];
 }
 
 /** The view that a link asks for, and what the reader must be told if it was made for another version. */

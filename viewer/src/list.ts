@@ -3,10 +3,10 @@
 import type { Scan, ScanPage } from "./api";
 import { description, shownAttributes } from "./attributes";
 import { find, make, setText } from "./dom";
-import { mayHoldLabels } from "./labels";
 import type { Login } from "./login";
 import type { Scans } from "./scans";
-import { findScans } from "./search";
+import { hintFor } from "./query";
+import { findScans, namedBy } from "./search";
 import { dimensions, nameText, sentence, short } from "./text";
 
 const TYPING_PAUSE_MS = 150;
@@ -48,7 +48,7 @@ export class ScanList {
     this.search.onkeydown = ({ key, isComposing }) => {
       if (key !== "Enter" || isComposing) return;
       clearTimeout(pause);
-      void this.openSoleMatch();
+      void this.openMatch();
     };
     this.more.onclick = () => void this.load(PAGE);
     find("refresh", HTMLButtonElement).onclick = this.refresh.bind(this);
@@ -112,12 +112,13 @@ export class ScanList {
     find("details", HTMLElement).hidden = false;
   }
 
-  /** The rows on screen may be those of an earlier search, so it searches first. */
-  private async openSoleMatch(): Promise<void> {
+  /** Opens the scan that the search names, or its sole match. The rows on screen may be those of an earlier search, so it searches first. */
+  private async openMatch(): Promise<void> {
     const search = this.search.value;
     const page = await this.load();
-    const [scan, other] = page?.scans ?? [];
-    if (!scan || other || page?.more || search !== this.search.value || !this.login.token) return;
+    const sole = page?.scans.length === 1 && !page.more ? page.scans[0] : undefined;
+    const scan = namedBy(search, page?.scans ?? []) ?? sole;
+    if (!scan || search !== this.search.value || !this.login.token) return;
     this.search.blur();
     if (scan.name === this.selected) return;
     this.events.leaving();
@@ -144,7 +145,9 @@ export class ScanList {
       this.found = { search, ...page };
       for (const scan of page.scans) this.scans.learn(scan);
       if (page.scans.length === 0)
-        note = search ? "No scan matches." : "No scans yet. Add one with microtome ingest.";
+        note = search.trim()
+          ? `No scan matches. ${hintFor(search)}`
+          : "No scans yet. Add one with microtome ingest.";
     } catch (error) {
       if (asked !== this.asked) return null;
       [this.loadedMs, this.due] = [performance.now(), true];
@@ -173,9 +176,10 @@ export class ScanList {
         if (scan.name === this.selected && !event.ctrlKey && !event.metaKey) event.preventDefault();
         this.events.leaving();
       };
-      if (this.selected === null || !mayHoldLabels(scan)) return make("li", "", link);
+      if (this.selected === null || scan.type === "rgb8") return make("li", "", link);
       const button = make("button", scan.labels ? "overlay labels" : "overlay", "Overlay");
-      button.title = button.ariaLabel = `Draw ${nameText(scan.name)} in colour over the open scan`;
+      button.title =
+        button.ariaLabel = `Draw ${nameText(scan.name)} over the open scan, as ${scan.labels ? "labels" : "a map of its values"}`;
       button.onclick = () => this.events.overlay(scan);
       return make("li", "", link, button);
     };

@@ -39,7 +39,8 @@ export interface Order extends Plan {
 export interface Greys {
   window: DisplayWindow;
   invert: boolean;
-  opacity: number; // Of the labels.
+  opacity: number; // Of the overlay.
+  heat: [number, number] | null; // As in View.
 }
 
 /** A rectangle of a slice that is still coming. It is transparent where its pixels have not come. */
@@ -65,7 +66,7 @@ export interface Picture {
   version: number;
   level: number;
   coarse: boolean; // A slab does not take in every stored layer.
-  labels: { name: string; version: number; level: number } | null;
+  labels: { scan: Scan; level: number } | null;
   greys: Greys;
   rgba: ArrayBuffer;
   patch: Patch | null;

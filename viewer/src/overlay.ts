@@ -1,9 +1,10 @@
 // Everything drawn over a pane's pixels. It goes on the same canvas, so a saved PNG carries it too.
 
-import type { AnyRequest } from "./api";
+import type { AnyRequest, Scan } from "./api";
 import { description } from "./attributes";
 import { wrap } from "./caption";
 import { COARSENINGS, EXACT, PREVIEW, type Picture } from "./messages";
+import { cssColour, heatColour, heatRange } from "./palette";
 import { PATH_COLOUR, drawPath } from "./path_drawing";
 import { stroke, type Pen } from "./pen";
 import { lastInPane, rightOf, shows, toPane, type Point, type Shot } from "./shot";
@@ -110,7 +111,9 @@ function drawRuler(pen: Pen, shot: Shot, ends: [Vec, Vec]): void {
   pen.fillStyle = "#7dfbe0";
   for (const [x, y] of [from, to]) pen.fillRect(x - 2.5, y - 2.5, 5, 5);
   const end = from[0] > to[0] ? lastInPane(to, from, shot.size) : lastInPane(from, to, shot.size);
-  const label = distance(length(subtract(...ends)), shot.space.unit);
+  // What a slab shows at the two ends may lie at different depths.
+  const label =
+    distance(length(subtract(...ends)), shot.space.unit) + (shot.slab === "none" ? "" : ", projected");
   if (end) write(pen, label, [end[0] + 9, end[1] - 10], { colour: "#7dfbe0", size: 13, bold: true });
 }
 
@@ -131,6 +134,20 @@ function drawScaleBar(pen: Pen, shot: Shot): void {
   write(pen, distance(amount, shot.space.unit), [(left + right) / 2, y - 12], { align: "center" });
 }
 
+/** The colours of an overlay of values, above the scale bar. Returns what it has written. */
+function drawLegend(pen: Pen, { size }: Shot, { labels, greys }: Picture): string[] {
+  if (!labels || labels.scan.labels) return [];
+  const [from, to] = heatRange(labels.scan, greys.heat);
+  const [width, right, y] = [80, size[0] - EDGE, size[1] - EDGE - 2 * LINE];
+  for (let x = 0; x < width; x++) {
+    pen.fillStyle = cssColour(heatColour(x / (width - 1)));
+    pen.fillRect(right - width + x, y, 1, 6);
+  }
+  const text = `${short(from)} to ${short(to)} ${labels.scan.unit ?? ""}`.trimEnd();
+  write(pen, text, [right, y - 9], { align: "right" });
+  return [text];
+}
+
 /** A reformat's directions change from row to row, so its letters are those of the row that they stand in. */
 function drawLetters(pen: Pen, shot: Shot): void {
   const { space, down } = shot;
@@ -146,6 +163,8 @@ function drawLetters(pen: Pen, shot: Shot): void {
 
 /** A line of a corner. Amber ones warn that the picture is not what it may be taken for. */
 type Caption = [text: string, style?: TextStyle];
+
+const overlayKind = ({ labels }: Scan): string => (labels ? "Labels" : "Overlay");
 
 const planeName = (shot: Shot, pane: PaneName): string => (shot.space.oriented ? pane : VOXEL_PLANES[pane]);
 
@@ -181,7 +200,8 @@ function planeCaptions(
       lines.push(["Merged with its neighbours", { colour: AMBER }]);
   }
   if (slab !== "none") lines.push([`${SLAB_NAMES[slab]} ${distance(shot.thickness, space.unit)}`]);
-  if (slab !== "none" && labels) lines.push(["Labels of the middle plane", { colour: AMBER }]);
+  if (slab !== "none" && labels)
+    lines.push([`${overlayKind(labels.scan)} of the middle plane`, { colour: AMBER }]);
   if (invert && slab === "max") lines.push(["Highest values, shown darkest", { colour: AMBER }]);
   if (invert && slab === "min") lines.push(["Lowest values, shown brightest", { colour: AMBER }]);
   return lines;
@@ -202,7 +222,9 @@ function scanCaptions(
   const free = Math.floor((size[1] / 2 - EDGE - LINE / 2) / LINE) - 1 - doubts.length;
   const name = lines(scan.name, labels ? free - 2 : free, { name: true, bold: true });
   const overlaid = labels
-    ? lines(`Labels: ${labels.name} v${labels.version}`, free - name.length, { name: true })
+    ? lines(`${overlayKind(labels.scan)}: ${labels.scan.name} v${labels.scan.version}`, free - name.length, {
+        name: true,
+      })
     : [];
   const facts: Caption[] = [];
   for (const text of description(scan)) {
@@ -229,7 +251,8 @@ function displayCaptions(shot: Shot, { level, coarse, quality, greys, labels }: 
   const coarsening = COARSENINGS[quality - PREVIEW - 1];
   if (coarsening) lines.push([`Coarse preview: 1/${coarsening} of the detail`, { colour: AMBER }]);
   if (level > 0) lines.push([`Level ${level}: 1/${2 ** level} resolution`, { colour: AMBER }]);
-  if (labels?.level) lines.push([`Labels at 1/${2 ** labels.level} resolution`, { colour: AMBER }]);
+  if (labels?.level)
+    lines.push([`${overlayKind(labels.scan)} at 1/${2 ** labels.level} resolution`, { colour: AMBER }]);
   if (shot.stretched) lines.push(["Enlarged from fewer pixels", { colour: AMBER }]);
   if (coarse || skipsVoxels(shot.qualities[EXACT]))
     lines.push(["Coarse slab: may miss thin features", { colour: AMBER }]);
@@ -252,6 +275,7 @@ export function drawAnnotations(
   drawLetters(pen, shot);
   drawPath(pen, shot, view);
   drawScaleBar(pen, shot);
+  const legend = drawLegend(pen, shot, picture);
   const [width, height] = shot.size;
   const top = EDGE + 6;
   const corner = (lines: Caption[], [x, y]: Point, common: TextStyle = {}): string[] =>
@@ -261,6 +285,7 @@ export function drawAnnotations(
     });
   const display = displayCaptions(shot, picture);
   const written = [
+    ...legend,
     ...corner(planeCaptions(pane, shot, picture, view), [EDGE, top]),
     ...corner(scanCaptions(pen, shot, picture, caution), [width - EDGE, top], { align: "right" }),
     ...corner(display, [EDGE, height - top - LINE * (display.length - 1)]),

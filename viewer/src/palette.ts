@@ -1,6 +1,9 @@
-// Each label's id, and its colour, which depends on that alone.
+// The colours of an overlay. Only a scan that says it holds labels gets a colour for each id. Any other may be a PET
+// or a dose, so its colours rise with its values.
 
 import type { Scan } from "./api";
+import { clamp } from "./vector";
+import { defaultWindow, type View } from "./view";
 
 const GOLDEN = 0.6180339887498949; // Hues this far apart stay distinct for neighbouring ids.
 
@@ -23,3 +26,33 @@ export function labelColour(id: number): number {
   };
   return channel(5) | (channel(3) << 8) | (channel(1) << 16);
 }
+
+/** From dark red to yellow, for a share from 0 to 1. White would look like the image's own greys. */
+export function heatColour(share: number): number {
+  const channel = (level: number): number => Math.round(255 * clamp(level, 0, 1));
+  return channel(0.45 + 1.6 * share) | (channel(1.4 * share - 0.4) << 8);
+}
+
+/**
+ * The real values at the two ends of the colours. A scan's own window leaves out its faintest and its brightest
+ * voxels, so the range starts at zero and goes twice as far, and a hot spot differs from ordinary tissue.
+ */
+export function heatRange(scan: Scan, chosen: View["heat"]): [number, number] {
+  const { centre, width } = defaultWindow(scan);
+  const from = Math.min(0, centre - width / 2);
+  return chosen ?? [from, from + 2 * (centre + width / 2 - from)];
+}
+
+/** From a stored value to its colour, or to null where the image is left as it is. */
+export function overlayColours(scan: Scan, heat: View["heat"]): (stored: number) => number | null {
+  const [from, to] = heatRange(scan, heat);
+  return (stored) => {
+    const value = scan.labels ? labelId(scan, stored) : stored * scan.slope + scan.intercept;
+    if (!value) return null;
+    if (scan.labels) return labelColour(value);
+    return value > from ? heatColour((value - from) / (to - from)) : null;
+  };
+}
+
+export const cssColour = (colour: number): string =>
+  `rgb(${colour & 255} ${(colour >> 8) & 255} ${colour >> 16})`;

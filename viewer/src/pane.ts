@@ -331,6 +331,7 @@ export function sameGreys(a: Greys, b: Greys): boolean {
   return (
     a.invert === b.invert &&
     a.opacity === b.opacity &&
+    String(a.heat) === String(b.heat) &&
     a.window.centre === b.window.centre &&
     a.window.width === b.window.width
   );

@@ -94,6 +94,9 @@ export class Centreline {
   }
 }
 
+/** Points that were placed in a slab, and whose depth is still being read. */
+export const unplaced = new WeakSet<Vec>();
+
 let tracer: Merger | "loading" | null = null;
 let last: { key: string; space: Space; line: Centreline | string } | null = null;
 
@@ -104,6 +107,7 @@ export const canTrace = (): boolean => tracer instanceof Merger;
 export function centreline({ path, angle }: View, space: Space): Centreline | string {
   if (path.length < 2)
     return "Click points along a vessel or a spine, in any pane. D adds one at the crosshair.";
+  if (path.some((point) => unplaced.has(point))) return "Finding the depth of a point";
   if (!tracer) {
     tracer = "loading";
     fetchModule()
@@ -143,8 +147,9 @@ export function insertPoint(view: View, point: Vec, index = view.path.length): b
   return true;
 }
 
-export function removePoint(view: View): void {
-  view.path.splice(view.chosen, 1);
+export function removePoint(view: View, index = view.chosen): void {
+  view.path.splice(index, 1);
+  if (index < view.chosen) view.chosen--;
   view.chosen = Math.max(0, Math.min(view.chosen, view.path.length - 1));
 }
 

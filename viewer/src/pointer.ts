@@ -2,24 +2,24 @@
 
 import { find, toast } from "./dom";
 import type { Pane } from "./pane";
-import { MAX_POINTS, insertPoint } from "./path";
-import { placeInPath, pressedPoint, type Press } from "./path_picking";
+import { PathPress, type Placing } from "./path_editing";
+import type { Press } from "./path_picking";
 import { holds, toPlane, toWorld, type Point, type Shot } from "./shot";
 import type { Space } from "./space";
-import { add, subtract, type Vec } from "./vector";
+import type { Vec } from "./vector";
 import { MAX_RULERS, normalOf, pan, pointAt, scrub, turn, turnRoundPath, zoomAbout, type View } from "./view";
 import type { Viewer } from "./viewer";
 
 export const TOOLS = ["navigate", "scroll", "window", "pan", "zoom", "ruler", "path"] as const;
 export type Tool = (typeof TOOLS)[number];
 
-interface Grip extends Press {
+interface Grip extends Press, Placing {
   space: Space;
   pane: Pane;
 }
 
 /** Called for each movement of a drag, with the place, the step that led there and what is now on screen. */
-type Drag = (at: Point, step: Point, shot: Shot) => void;
+type Drag = ((at: Point, step: Point, shot: Shot) => void) & { end?: () => void };
 
 const CLICK_SLOP = 3;
 const RADIANS_PER_PIXEL = Math.PI / 600;
@@ -30,27 +30,9 @@ const DEGREES_PER_PIXEL = 0.6;
 const MOUSE_REACH = 8;
 const FINGER_REACH = 22;
 
-export function addPoint(view: View, point: Vec, index?: number): boolean {
-  const added = insertPoint(view, point, index);
-  if (!added) toast(`A path holds ${MAX_POINTS} points. Delete removes one.`);
-  return added;
-}
-
-/** Chooses a point of the path, or adds one. It keeps its depth in a drag, so that two panes can place it. */
-function holdPoint(grip: Grip, atAnyDepth: boolean): Drag {
-  const { view, shot, start } = grip;
-  const held = pressedPoint(grip, atAnyDepth);
-  if (held >= 0) {
-    view.chosen = held;
-  } else {
-    const { point, index } = placeInPath(grip);
-    if (!addPoint(view, point, index)) return () => null;
-  }
-  const [index, from] = [view.chosen, view.path[view.chosen]];
-  return (at) => {
-    if (from && index < view.path.length)
-      view.path[index] = add(from, subtract(toWorld(shot, at), toWorld(shot, start)));
-  };
+function pressPath(grip: Grip): Drag {
+  const press = new PathPress(grip);
+  return Object.assign(press.drag.bind(press), { end: press.release.bind(press) });
 }
 
 const DRAGS: Record<Tool | "tilt" | "spin" | "orbit", (grip: Grip) => Drag> = {
@@ -99,7 +81,7 @@ const DRAGS: Record<Tool | "tilt" | "spin" | "orbit", (grip: Grip) => Drag> = {
     (_, [dx]) => {
       turnRoundPath(view, dx * DEGREES_PER_PIXEL);
     },
-  path: (grip) => holdPoint(grip, true),
+  path: pressPath,
   ruler: ({ view, shot, start }) => {
     if (shot.line) {
       toast("A reformat bends distances. Measure in a flat pane.");
@@ -119,12 +101,16 @@ const DRAGS: Record<Tool | "tilt" | "spin" | "orbit", (grip: Grip) => Drag> = {
   },
 };
 
+function pointAtPress({ view, space, pane, shot, start }: Grip): void {
+  pointAt(view, space, pane.name, toWorld(shot, start));
+}
+
 // What a press does if it ends without a drag.
-const CLICKS: Partial<typeof DRAGS> = {
-  navigate: DRAGS.navigate,
-  tilt: DRAGS.navigate,
-  orbit: DRAGS.navigate,
-  path: (grip) => holdPoint(grip, false),
+const CLICKS: Partial<Record<keyof typeof DRAGS, (grip: Grip) => void>> = {
+  navigate: pointAtPress,
+  tilt: pointAtPress,
+  orbit: pointAtPress,
+  path: (grip) => new PathPress(grip).release(),
 };
 
 function chooseDrag(event: PointerEvent, pane: Pane, tool: Tool): keyof typeof DRAGS {
@@ -166,15 +152,16 @@ class Gesture {
   }
 
   down(touched: Pane, event: PointerEvent): void {
-    const { open, tool } = this.viewer;
+    const { open, tool, token } = this.viewer;
     this.fingers.delete(event.pointerId);
     const pane = (this.pane = this.fingers.size > 0 && this.pane ? this.pane : touched);
     this.presses = open ? [...this.presses.slice(-1), { view: open.view, cursor: open.view.cursor }] : [];
     if (!open || !pane.shown) return;
     const start = pane.locate(event);
     const reach = event.pointerType === "touch" ? FINGER_REACH : MOUSE_REACH;
-    const grip = { ...open, pane, start, shot: pane.shown.shot, reach };
+    const grip = { ...open, pane, start, shot: pane.shown.shot, reach, token };
     this.fingers.set(event.pointerId, start);
+    this.held?.drag?.end?.();
     this.held = this.fingers.size > 1 ? null : { grip, kind: chooseDrag(event, pane, tool), last: start };
     this.viewer.active = pane;
     touched.element.setPointerCapture(event.pointerId);
@@ -197,8 +184,8 @@ class Gesture {
 
   up(event: PointerEvent): void {
     const { held } = this;
-    const click = event.type === "pointerup" && held && !held.drag && CLICKS[held.kind];
-    if (held && click) click(held.grip)(held.grip.start, [0, 0], held.grip.shot);
+    if (held?.drag) held.drag.end?.();
+    else if (held && event.type === "pointerup") CLICKS[held.kind]?.(held.grip);
     this.held = null;
     this.fingers.delete(event.pointerId);
   }

@@ -4,7 +4,6 @@
 
 import type { Failure } from "./api";
 import { SILENT_AFTER_MS, type Reading } from "./messages";
-import { labelId } from "./palette";
 import type { Source } from "./source";
 import type { Space } from "./space";
 import type { Spot } from "./spot";
@@ -122,11 +121,9 @@ export class Probe {
     return { position, voxel: voxel.join(", "), value };
   }
 
-  /** The id of the label at the spot, which is 0 where there is none. Null until it is known. */
-  label(labels: Space, { labelVoxel }: Spot): number | null {
-    const stored = this.answer?.labels?.[0];
-    if (!labelVoxel) return 0;
-    return stored === undefined ? null : labelId(labels.scan, stored);
+  /** The overlay's stored value at the spot. It is undefined until it is known. */
+  get overlaid(): number | undefined {
+    return this.answer?.labels?.[0];
   }
 
   private settle(id: number | undefined, answer: Reading | null, failure: Failure | null): boolean {

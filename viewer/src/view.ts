@@ -51,6 +51,7 @@ export interface View {
   labels: string | null; // The scan that is drawn in colour over this one.
   labelsVersion: number; // The one that the reader, or the maker of the link, last saw. 0 if none.
   opacity: number;
+  heat: [number, number] | null; // The range of an overlay of values, if the reader has chosen one.
 }
 
 export const DEFAULT_OPACITY = 0.4;
@@ -117,6 +118,7 @@ export function initialView(space: Space): View {
     labels: null,
     labelsVersion: 0,
     opacity: DEFAULT_OPACITY,
+    heat: null,
   };
 }
 

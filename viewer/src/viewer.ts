@@ -2,11 +2,12 @@
 // and drawing waits for the browser's next frame.
 
 import type { Failure, Scan } from "./api";
-import { find, notify, setText } from "./dom";
+import { sameSubject } from "./attributes";
+import { clearNotices, find, notify, setText } from "./dom";
 import { Labels } from "./labels";
 import { encodeLink, followLink, versionOf } from "./link";
 import { PROBE_PANE, type Greys, type Removal } from "./messages";
-import { labelColour } from "./palette";
+import { cssColour, heatRange, labelId, overlayColours } from "./palette";
 import { Pane, sameGreys } from "./pane";
 import type { Tool } from "./pointer";
 import { Probe } from "./probe";
@@ -16,7 +17,7 @@ import { Source } from "./source";
 import { Space } from "./space";
 import { spotInPane, spotInWorld, type Spot } from "./spot";
 import { drawStatus } from "./status";
-import { nameText } from "./text";
+import { nameText, realValue } from "./text";
 import type { Vec } from "./vector";
 import { ALL_PANES, DEFAULT_OPACITY, carriedOver, initialView, marksOf, viewsAhead, type View } from "./view";
 
@@ -37,8 +38,6 @@ function succeed(
   removed: boolean,
 ): { view: View; notice: string } {
   const [before, after] = [old.space.scan, space.scan];
-  const place = (scan: Scan): string =>
-    JSON.stringify([scan.dims, scan.affine, scan.spacing_mm, scan.origin_mm]);
   const returned =
     before.digest === after.digest
       ? `The same voxels are back as version ${after.version}.`
@@ -46,9 +45,10 @@ function succeed(
   const news = removed
     ? `Version ${before.version} was removed. ${returned}`
     : `Version ${after.version} has replaced version ${before.version}.`;
+  const only = old.view.only === "curved" ? null : old.view.only;
   const marks = marksOf(old.view);
   return {
-    view: !removed && place(before) === place(after) ? carriedOver(old.view, space) : initialView(space),
+    view: sameSubject(before, after) ? carriedOver(old.view, space) : { ...initialView(space), only },
     notice: marks ? `${news} The ${marks} ${marks === "path" ? "was" : "were"} removed.` : news,
   };
 }
@@ -66,7 +66,6 @@ export class Viewer {
   private readonly source: Source;
   private readonly labels: Labels;
   private spot: Spot | null = null; // What the probe was last asked about.
-  private retagNotice = "";
   private greys: Greys | null = null; // As the worker has them.
   private activated: number | null | undefined; // Likewise.
   private cursor: Vec | null = null; // Where it was at the last change.
@@ -113,6 +112,16 @@ export class Viewer {
     document.addEventListener("visibilitychange", () => this.changed());
   }
 
+  get token(): string {
+    return this.labels.token;
+  }
+
+  /** The range of the overlay's colours, if it is one of values. */
+  get heat(): [number, number] | null {
+    const scan = this.labels.space?.scan;
+    return scan && !scan.labels && this.open ? heatRange(scan, this.open.view.heat) : null;
+  }
+
   signIn(token: string): void {
     this.labels.token = token;
     this.source.connect(token);
@@ -134,7 +143,7 @@ export class Viewer {
     this.reopen();
     this.probe.reset();
     [this.removed, this.linkedVersion] = [null, versionOf(link) ?? 0];
-    notify((this.retagNotice = ""));
+    clearNotices();
     this.grid.classList.toggle("idle", this.name === null);
     document.title = this.name === null ? "Microtome" : `${nameText(this.name)} – Microtome`;
     this.changed();
@@ -145,11 +154,8 @@ export class Viewer {
     this.labels.described(scan);
     if (scan.name !== this.name) return;
     if (retagged.length > 0) {
-      this.retagNotice = `This scan's attributes have been changed: ${retagged.join(", ")}.`;
-      if (scan === this.open?.space.scan) {
-        notify(this.retagNotice);
-        this.events.described(scan);
-      }
+      notify("attributes", `This scan's attributes have been changed: ${retagged.join(", ")}.`);
+      if (scan === this.open?.space.scan) this.events.described(scan);
     }
     if (this.superseded()) this.changed();
   }
@@ -159,6 +165,7 @@ export class Viewer {
     const view = this.open?.view;
     if (!view) return;
     [view.labels, view.labelsVersion] = view.labels === name ? [null, 0] : [name, version];
+    view.heat = null;
     view.opacity ||= DEFAULT_OPACITY;
     this.changed();
   }
@@ -175,7 +182,12 @@ export class Viewer {
     if (this.open) {
       const { view, space } = this.open;
       if (!this.greys || !sameGreys(this.greys, view)) {
-        this.greys = { window: { ...view.window }, invert: view.invert, opacity: view.opacity };
+        this.greys = {
+          window: { ...view.window },
+          invert: view.invert,
+          opacity: view.opacity,
+          heat: view.heat,
+        };
         this.source.send({ type: "greys", greys: this.greys });
       }
       const from = this.cursor;
@@ -250,12 +262,19 @@ export class Viewer {
 
   private drawLabels(spot: Spot | null): void {
     const { space, problem } = this.labels;
-    const id = space && spot && this.probe.label(space, spot);
-    setText("label", !space || !spot ? "–" : id === 0 ? "none" : String(id ?? "…"));
-    const colour = id ? labelColour(id) : null;
-    const swatch =
-      colour === null ? "transparent" : `rgb(${colour & 255} ${(colour >> 8) & 255} ${colour >> 16})`;
-    find("label", HTMLElement).style.borderColor = swatch;
+    const scan = space?.scan;
+    const stored = spot?.labelVoxel ? this.probe.overlaid : undefined;
+    let [text, colour]: [string, number | null] = [
+      !scan || !spot ? "–" : spot.labelVoxel ? "…" : "none",
+      null,
+    ];
+    if (scan && stored !== undefined) {
+      text = scan.labels ? String(labelId(scan, stored) || "none") : realValue(scan, [stored]);
+      colour = overlayColours(scan, this.heat)(stored);
+    }
+    setText("label-kind", this.heat ? "Overlay" : "Label");
+    setText("label", text);
+    find("label", HTMLElement).style.borderColor = colour === null ? "transparent" : cssColour(colour);
     setText("labels-problem", problem);
   }
 
@@ -324,7 +343,8 @@ export class Viewer {
     if (!this.open)
       this.active = this.panes.find(({ name }) => name === this.link.get("active")) ?? this.panes[0];
     for (const pane of this.panes) pane.clear();
-    notify(notice || this.retagNotice);
+    if (this.open) clearNotices();
+    notify("version", notice);
     [this.open, this.removed] = [{ space, view }, null];
     this.reopen();
     this.events.described(scan);

@@ -1,5 +1,6 @@
 import "./attributes.test.js";
 import "./connection.test.js";
+import "./depth.test.js";
 import "./patch.test.js";
 import "./rulers.test.js";
 import "./scheduler.test.js";

@@ -127,7 +127,7 @@ export class Painter {
     this.shader.configure(scan, greys);
     this.shader.shade(scan, slice, new Uint32Array(rgba));
     const labels = slice.labels && this.labels;
-    if (labels && slice.labels) tint(labels, slice.labels, greys.opacity, new Uint32Array(rgba));
+    if (labels && slice.labels) tint(labels, slice.labels, greys, new Uint32Array(rgba));
     [easel.due, easel.undrawn, easel.spare, easel.paintedId] = [passed !== undefined, true, null, order.id];
     const crc = this.checksums ? crc32(new Uint8Array(slice.pixels.buffer)) : null;
     this.deliver({
@@ -137,10 +137,7 @@ export class Painter {
       version,
       level,
       coarse,
-      labels:
-        labels && slice.labels
-          ? { name: labels.name, version: labels.version, level: slice.labels.level }
-          : null,
+      labels: labels && slice.labels ? { scan: labels, level: slice.labels.level } : null,
       greys,
       rgba,
       patch,

@@ -2,7 +2,7 @@
 
 import type { Scan } from "../api";
 import type { Greys } from "../messages";
-import { labelColour, labelId } from "../palette";
+import { overlayColours } from "../palette";
 import { clamp } from "../vector";
 import type { Slice } from "./stream";
 
@@ -12,13 +12,14 @@ function opaqueGrey(level: number): number {
   return BLACK | (level * 0x010101);
 }
 
-/** Mixes each label's colour into a picture. An id of 0 is no label. */
+/** Mixes an overlay's colours into a picture. */
 export function tint(
   scan: Scan,
   { pixels, inside, width, height }: Slice,
-  opacity: number,
+  { opacity, heat }: Greys,
   out: Uint32Array,
 ): void {
+  const colourOf = overlayColours(scan, heat);
   const share = Math.round(opacity * 256);
   // Red and blue are mixed in one multiplication, and green in another.
   let [last, redBlue, green, kept] = [NaN, 0, 0, 256];
@@ -30,13 +31,10 @@ export function tint(
     ) {
       if (pixels[i] !== last) {
         last = pixels[i] ?? 0;
-        const id = labelId(scan, last);
-        const colour = id ? labelColour(id) : 0;
-        [redBlue, green, kept] = [
-          (colour & 0xff00ff) * share,
-          (colour & 0xff00) * share,
-          id ? 256 - share : 256,
-        ];
+        const colour = colourOf(last);
+        kept = colour === null ? 256 : 256 - share;
+        redBlue = ((colour ?? 0) & 0xff00ff) * share;
+        green = ((colour ?? 0) & 0xff00) * share;
       }
       if (kept === 256) continue;
       const under = out[i] ?? 0;
