@@ -5,11 +5,11 @@ import { find, setText, toast } from "./dom";
 import type { Pane } from "./pane";
 import { removePoint, stepAlongPath } from "./path";
 import { addAtCrosshair, moveToCrosshair } from "./path_editing";
-import { TOOLS, type Tool } from "./pointer";
 import { goToRuler } from "./rulers";
 import type { Space } from "./space";
 import { shows } from "./shot";
 import { short, windowText } from "./text";
+import { TOOLS, type Tool } from "./tool";
 import {
   alignWithStack,
   defaultWindow,

@@ -3,7 +3,8 @@
 import type { AnyRequest, Scan } from "./api";
 import { description } from "./attributes";
 import { wrap } from "./caption";
-import { COARSENINGS, EXACT, PREVIEW, type Picture } from "./messages";
+import type { Picture } from "./messages";
+import { COARSENINGS, EXACT, PREVIEW } from "./quality";
 import { cssColour, heatColour, heatRange } from "./palette";
 import { PATH_COLOUR, drawPath } from "./path_drawing";
 import { stroke, type Pen } from "./pen";

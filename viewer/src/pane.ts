@@ -2,7 +2,8 @@
 
 import type { AnyRequest, Failure } from "./api";
 import { context2d, make } from "./dom";
-import { CURVED_PANE, EXACT, type Greys, type Picture } from "./messages";
+import { CURVED_PANE, type Greys, type Picture } from "./messages";
+import { EXACT } from "./quality";
 import { drawAnnotations, drawWarning, type Warning } from "./overlay";
 import { canTrace, centreline } from "./path";
 import {

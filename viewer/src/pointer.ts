@@ -6,12 +6,10 @@ import { PathPress, type Placing } from "./path_editing";
 import type { Press } from "./path_picking";
 import { holds, toPlane, toWorld, type Point, type Shot } from "./shot";
 import type { Space } from "./space";
+import type { Tool } from "./tool";
 import type { Vec } from "./vector";
 import { MAX_RULERS, normalOf, pan, pointAt, scrub, turn, turnRoundPath, zoomAbout, type View } from "./view";
 import type { Viewer } from "./viewer";
-
-export const TOOLS = ["navigate", "scroll", "window", "pan", "zoom", "ruler", "path"] as const;
-export type Tool = (typeof TOOLS)[number];
 
 interface Grip extends Press, Placing {
   space: Space;

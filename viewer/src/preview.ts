@@ -1,7 +1,7 @@
 // The slices that stand in for a pane's exact one while the reader moves. None has more than one pixel a voxel.
 
 import { MAX_SIDE, type SliceRequest } from "./api";
-import { coarsened, type Plan } from "./messages";
+import { coarsened, type Plan } from "./quality";
 import { AXES, along, clamp, cross, length, scale, vec, type Vec } from "./vector";
 
 type Axis = (typeof AXES)[number];

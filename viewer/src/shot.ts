@@ -10,7 +10,7 @@ import {
   type SlabMode,
   type SliceRequest,
 } from "./api";
-import { coarsened, type Plan } from "./messages";
+import { coarsened, type Plan } from "./quality";
 import type { Centreline } from "./path";
 import { planQualities } from "./preview";
 import type { Space } from "./space";

@@ -3,7 +3,7 @@
 
 import type { SliceRequest } from "./api";
 import { planeOfLabels } from "./label_request";
-import { EXACT } from "./messages";
+import { EXACT } from "./quality";
 import { toFixedPoint } from "./preview";
 import { toWorld, type Point, type Shot } from "./shot";
 import type { Space } from "./space";

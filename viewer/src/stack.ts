@@ -1,7 +1,7 @@
 // The previews that scrolling a pane leads to, described so that the worker can ask for any of them.
 
 import type { SliceRequest } from "./api";
-import type { Plan } from "./messages";
+import type { Plan } from "./quality";
 import { toFixedPoint } from "./preview";
 import { AXES, add, along, cross, dot, largest, length, subtract, vec, type Vec } from "./vector";
 

@@ -9,7 +9,6 @@ import { encodeLink, followLink, versionOf } from "./link";
 import { PROBE_PANE, type Greys, type Removal } from "./messages";
 import { cssColour, heatRange, labelId, overlayColours } from "./palette";
 import { Pane, sameGreys } from "./pane";
-import type { Tool } from "./pointer";
 import { Probe } from "./probe";
 import type { Scans } from "./scans";
 import type { Point } from "./shot";
@@ -18,6 +17,7 @@ import { Space } from "./space";
 import { spotInPane, spotInWorld, type Spot } from "./spot";
 import { drawStatus } from "./status";
 import { nameText, realValue } from "./text";
+import type { Tool } from "./tool";
 import type { Vec } from "./vector";
 import { ALL_PANES, DEFAULT_OPACITY, carriedOver, initialView, marksOf, viewsAhead, type View } from "./view";
 

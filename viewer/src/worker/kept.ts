@@ -2,7 +2,8 @@
 // while the gateway stands by those versions.
 
 import type { AnyRequest, Scan } from "../api";
-import { PREVIEW, type Order, type Quality, type Removal } from "../messages";
+import type { Order, Removal } from "../messages";
+import { PREVIEW, type Quality } from "../quality";
 import { Cache } from "./cache";
 import { Stacks } from "./stacks";
 import type { Slice } from "./stream";

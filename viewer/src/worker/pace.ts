@@ -1,6 +1,6 @@
 // How fast a reader scrolls one pane, and which preview its link can carry at that pace.
 
-import { PREVIEW, QUALITIES, type Quality } from "../messages";
+import { PREVIEW, QUALITIES, type Quality } from "../quality";
 
 export const FRAME_MS = 1000 / 15;
 const FINER_MARGIN = 0.75; // A finer preview must fit with room to spare, so that a pane does not flicker.

@@ -2,7 +2,8 @@
 
 import type { Scan } from "../api";
 import { crc32 } from "../crc32";
-import { PREVIEW, type Greys, type Order, type Patch, type Picture, type Quality } from "../messages";
+import type { Greys, Order, Patch, Picture } from "../messages";
+import { PREVIEW, type Quality } from "../quality";
 import { patchOf } from "./patch";
 import { Shader, tint } from "./shade";
 import type { Slice, Unfinished } from "./stream";

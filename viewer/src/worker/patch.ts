@@ -1,6 +1,7 @@
 // Shades the part of a slice that has come, to be drawn over its coarse preview.
 
-import type { Patch, Quality } from "../messages";
+import type { Patch } from "../messages";
+import type { Quality } from "../quality";
 import { crop } from "./crop";
 import { ARRAYS, BLANK_BYTE } from "./merger";
 import type { Slice, Unfinished } from "./stream";

@@ -2,17 +2,8 @@
 // the exact slice. With what is left of the link: the active pane's stack, or the previews that will probably be next.
 
 import type { AnyRequest, Failure, Scan } from "../api";
-import {
-  CURVED_PANE,
-  EXACT,
-  PREVIEW,
-  QUALITIES,
-  type Order,
-  type Qualities,
-  type Quality,
-  type Removal,
-  type Status,
-} from "../messages";
+import { CURVED_PANE, type Order, type Removal, type Status } from "../messages";
+import { EXACT, PREVIEW, QUALITIES, type Qualities, type Quality } from "../quality";
 import { sliceOf, type Stack } from "../stack";
 import { clamp, subtract } from "../vector";
 import { Kept, keyOf } from "./kept";
