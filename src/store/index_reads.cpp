@@ -68,6 +68,7 @@ std::vector<Result<Index::Source>> open_sources(Context& context, Disks& disks,
       sources.emplace_back(Index::Source{segment, *std::move(file), !freed, stamps[i]});
       continue;
     }
+    if (file.error().code == Code::not_found && segment->usable()) disks[segment->disk].doubt_segments();
     if (file.error().code == Code::unavailable) disks[segment->disk].observe(file.error());
     if (file.error().code != Code::overloaded) note_bad_index(context, disks, segment, file.error().message);
     sources.emplace_back(std::unexpected(file.error()));

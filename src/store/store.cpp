@@ -162,6 +162,7 @@ class DiskStore final : public Store {
   }
   ~DiskStore() override {
     scrubber_.reset();
+    listers_.stop();
     reader_.stop();
     context_.io.stop();
     context_.file_calls.stop();
@@ -372,7 +373,9 @@ class DiskStore final : public Store {
     });
     for (Disk& disk : disks_) {
       if (!unchanged || !(*unchanged)[disk.number()]) disk.refresh(look);
-      if (look == Disk::Look::thorough) covered_.uncover(disk);
+      if (look == Disk::Look::glance) continue;
+      covered_.uncover(disk);
+      if (disk.take_listing_turn()) listers_.submit([&disk] { disk.relist(); });
     }
     const std::uint64_t stamp = context_.inventory.loss_stamp();
     if (seen_loss_stamp_.exchange(stamp) != stamp) reader_.drop_retired();
@@ -406,6 +409,7 @@ class DiskStore final : public Store {
   std::optional<Neighbours> neighbours_;  // Kept if one of them could not be read at the start.
   std::optional<Scrubber> scrubber_;
   CoveredFolders covered_{context_};
+  Pool listers_{1};
   VersionLocks changes_;
   std::mutex listener_mutex_;
   std::function<void(VersionId)> on_removed_;

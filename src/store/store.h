@@ -47,6 +47,7 @@ struct StoreOptions {
   Duration retry_failed_after = 1s;  // Grows each time that a disk fails again.
   Duration hung_after = 10s;         // A disk that keeps a call this long has failed, until it answers.
   Duration label_interval = 30s;     // Between reads of a disk's label, which show that an idle one has died.
+  Duration listing_interval = 30s;   // Between listings of a folder that looks unchanged. Segments add to it.
   std::size_t index_cache_bytes = 128 * kMiB;
   IoMethod io_method = IoMethod::io_uring;  // If the kernel refuses it, the next is tried.
   std::shared_ptr<FileSystem> files;        // The real one if null.

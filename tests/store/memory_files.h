@@ -146,6 +146,7 @@ class MemoryFiles final : public FileSystem {
   std::atomic<bool> has_holes = true;
   std::atomic<std::uint64_t> written_bytes = 0;  // To new files.
   std::atomic<int> listings = 0;
+  std::atomic<bool> clock_stands = false;  // So no change moves a folder's coarse stamp.
   std::atomic<int> bad_reads = 0;
   std::atomic<int> space_calls = 0;  // That have not returned.
   void run_out_of_descriptors(bool out) { out_of_descriptors_ = out; }
@@ -257,6 +258,16 @@ class MemoryFiles final : public FileSystem {
     if (const auto file = live_.find(path); file != live_.end()) return file->second->stamp;
     if (path.has_extension() || path.filename() == "label") return file_error(ENOENT, path);
     return stamp_;
+  }
+  // Unlike `change_stamp`, it moves only with the folder's own files.
+  Result<std::uint64_t> coarse_stamp(const Path& folder) override {
+    if (auto looked = change_stamp(folder); !looked) return looked;
+    const std::lock_guard lock(mutex_);
+    std::uint64_t stamp = 1;
+    for (const auto& [path, content] : live_) {
+      if (!clock_stands && path.parent_path() == folder) stamp += mix64(hash_value(path) + content->stamp);
+    }
+    return stamp;
   }
   Result<Space> space(const Path& folder) override {
     ++space_calls;
