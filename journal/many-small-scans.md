@@ -24,4 +24,23 @@ A folder's change time tells the store to list it again, and the store's own wri
 |---|---|
 | Take the new time as ours after each write | File times are coarse, so a deletion in the same tick would be missed for good |
 | inotify | It does not see a disk that is swapped under its path, and its queue can overflow |
-| Skip the listing on the write path, and keep it for status and audits | Chosen. A loss still shows in the next `status`, and within a second otherwise |
+| Skip the listing on the write path, and keep it for status and audits | Chosen at first. A loss still showed in the next `status`, and within a second otherwise |
+
+## Listing once a second
+
+That choice kept a listing for every thorough look that followed a write: each second's upkeep, each `status`, and each scan of a repair.
+It compared every name with the inventory under the inventory's lock. At 40,000 versions that took a whole core, and during a repair `status`
+gave up on the nodes and called them down.
+
+| Option | Why not, or why |
+|---|---|
+| Never list after the node's own change | A repair ran 5 to 9 times as fast, which proved the cause. But a busy node would never see a deleted file |
+| List after its own changes, but at a pace | `rm -r` on a busy disk would go unseen for minutes, and a test requires the next look to see it |
+| Compare the folder's time before each change, and adopt it after | Chosen. Another program's change shows at the next look, unless it falls between those two calls or in the same tick of the file system's clock |
+
+Two things find what that can hide. A read whose file is gone has its disk listed at the next look. And each disk is listed in the background
+after 30 s and 5 ms for each of its segments, which is nine minutes at 100,000. A listing is compared with the inventory by a digest, so
+one that finds no change holds the inventory's lock only for a moment. A listing that does find a change in a folder whose time is fresh is repeated, since the other program may still be at work.
+
+Our first benchmark padded a node with 800,000 segments that the catalog did not know. That took 148 and 156% of a core in 0.7.2, and still 35% afterwards, with a
+`status` of 1.6 s. The profile showed the benchmark's own fault: `status` lists all unaccounted versions, and there were 100,000.

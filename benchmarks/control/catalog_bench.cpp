@@ -6,6 +6,7 @@
 //   catalog_bench CLUSTER plant SCANS NODE  writes scans and commit records straight to a stopped node's
 //   disks,
 //                                           so that its next start rebuilds the catalog from them
+//   catalog_bench CLUSTER crowd SCANS NODE  the same with blank scans of 125³, which reach every disk
 //   catalog_bench CLUSTER entries SCANS     writes entries straight to etcd. No node has anything of them
 //   catalog_bench CLUSTER cube NAME SIDE    plants a blank scan of SIDE³ voxels in a stopped cluster
 //   catalog_bench CLUSTER archive           plants 6,000 blank scans there: on each node, a 240th of 45 TB
@@ -179,6 +180,21 @@ void plant(const Path& cluster, std::uint32_t scans, NodeId node) {
     }
     committer.commit(record, view);
   }
+}
+
+void crowd(const Path& cluster, std::uint32_t scans, NodeId node) {
+  const control::ClusterView view = view_of(cluster);
+  std::vector<std::unique_ptr<store::Store>> stores(node + 1);
+  stores[node] = open_store(cluster, node);
+  Committer committer(*stores[node], node);
+  std::atomic<std::uint32_t> next = 0;
+  in_parallel(kIngesters, [&](int /*thread*/) {
+    for (std::uint32_t number = next++; number < scans; number = next++) {
+      const catalog::ScanRecord record = blank_cube(scan_name(number), 125, view.members.size());
+      plant_extents(record, stores);
+      committer.commit(record, view);
+    }
+  });
 }
 
 void plant_cubes(const Path& cluster, const std::map<std::string, std::uint32_t>& sides) {
@@ -409,6 +425,10 @@ void rush(ClientConfig config, std::uint32_t scans) {
 
 int main(int argc, char** argv) try {
   const std::vector<std::string> words(argv + 1, argv + argc);
+  if (words.at(1) == "crowd") {
+    microtome::crowd(words.at(0), std::stoul(words.at(2)), std::stoul(words.at(3)));
+    return 0;
+  }
   if (words.at(1) == "plant") {  // ClientConfig::load refuses a stopped cluster.
     microtome::plant(words.at(0), std::stoul(words.at(2)), std::stoul(words.at(3)));
     return 0;

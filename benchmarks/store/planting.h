@@ -18,7 +18,7 @@ inline catalog::ScanRecord blank_cube(const std::string& name, std::uint32_t sid
   return {info, 1, catalog::founded_on(members)};
 }
 
-// `stores` are those of the layout's first nodes. As in an ingest, all levels advance together, and the
+// `stores` are those of the layout's first nodes, or null. As in an ingest, all levels advance together, and the
 // segments are sealed after each 64 GB of voxels.
 inline void plant_extents(const catalog::ScanRecord& record,
                           std::span<const std::unique_ptr<store::Store>> stores) {
@@ -39,12 +39,13 @@ inline void plant_extents(const catalog::ScanRecord& record,
       };
       for (ExtentId extent = reached(done), end = reached(done + row); extent < end; ++extent) {
         for (const NodeId node : placement->holders(extent)) {
-          if (node < stores.size()) blobs[node].push_back({extent, blob.view()});
+          if (node < stores.size() && stores[node]) blobs[node].push_back({extent, blob.view()});
         }
       }
     }
     if ((done + row) % kExtentsBetweenSeals >= row && done + row < full_level) continue;
     for (std::size_t node = 0; node < stores.size(); ++node) {
+      if (blobs[node].empty()) continue;
       const auto writer = stores[node]->write(record.id(), record.layout.members.size()).value();
       MT_CHECK(writer->append(blobs[node]) && writer->seal());
       blobs[node].clear();
