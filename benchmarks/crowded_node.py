@@ -55,7 +55,9 @@ def measure(program: Path, cluster: Path, scans: int) -> str:
         start, used = time.monotonic(), cpu_s(pid)
         for second in range(1, INGESTS + 1):
             name = f"scan-{time.time_ns()}"
-            ingests.append(time_ms(program, cluster, "ingest", "phantom:1", "--name", name, "--dims", "200,200,63"))
+            ingests.append(
+                time_ms(program, cluster, "ingest", "phantom:1", "--name", name, "--dims", "200,200,63")
+            )
             statuses.append(time_ms(program, cluster, "status"))
             time.sleep(max(0, start + second - time.monotonic()))
         share = (cpu_s(pid) - used) / (time.monotonic() - start)
@@ -82,7 +84,9 @@ def main() -> None:
             shape = "--nodes", 2, "--disks", options.disks, "--threads", 2, "--cache-mb", 32, "--no-gateway"
             run(options.programs[0], cluster, "up", "--dir", cluster, *shape)
             run(options.programs[0], cluster, "down", "--dir", cluster)
-        planters = [subprocess.Popen([PLANTER, crowded, "crowd", str(options.versions), node]) for node in "01"]
+        planters = [
+            subprocess.Popen([PLANTER, crowded, "crowd", str(options.versions), node]) for node in "01"
+        ]
         assert [planter.wait() for planter in planters] == [0, 0]
         for _ in range(options.turns):
             for program in options.programs:

@@ -18,8 +18,8 @@ inline catalog::ScanRecord blank_cube(const std::string& name, std::uint32_t sid
   return {info, 1, catalog::founded_on(members)};
 }
 
-// `stores` are those of the layout's first nodes, or null. As in an ingest, all levels advance together, and the
-// segments are sealed after each 64 GB of voxels.
+// `stores` are those of the layout's first nodes, or null. As in an ingest, all levels advance together, and
+// the segments are sealed after each 64 GB of voxels.
 inline void plant_extents(const catalog::ScanRecord& record,
                           std::span<const std::unique_ptr<store::Store>> stores) {
   constexpr std::uint64_t kExtentsBetweenSeals = 1'000'000;

@@ -12,7 +12,8 @@ namespace {
 constexpr int kMaxStrikes = 64;
 constexpr int kReadStrikes = 4;
 constexpr Duration kRefreshPatience = 250ms;
-// Listing a segment takes under a microsecond, so the paced listings of eight disks take a thousandth of a core.
+// Listing a segment takes under a microsecond, so the paced listings of eight disks take a thousandth of a
+// core.
 constexpr Duration kRestForEachListed = 5ms;
 constexpr std::array kFolders{"drafts", "segments", "notes"};
 

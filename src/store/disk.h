@@ -209,11 +209,11 @@ class Disk {
   std::set<Path> unconfirmed_;
 
   std::timed_mutex mutex_;  // Keeps the folder and the inventory in step, and guards the rest.
-  std::atomic<std::uint64_t> label_stamp_ = 0;  // `unchanged` reads these three without the mutex.
+  std::atomic<std::uint64_t> label_stamp_ = 0;     // `unchanged` reads these three without the mutex.
   std::atomic<std::uint64_t> segments_stamp_ = 0;  // The coarse one that the inventory is true for, or 0.
-  std::atomic<bool> changing_ = false;  // During `change_segments`.
-  bool needs_label_;                      // Until its mount is known.
-  bool claimed_ = false;                  // This node has labelled the disk, and has not seen it leave since.
+  std::atomic<bool> changing_ = false;             // During `change_segments`.
+  bool needs_label_;                               // Until its mount is known.
+  bool claimed_ = false;  // This node has labelled the disk, and has not seen it leave since.
   std::optional<std::uint64_t> known_label_;  // The stamp of the label that `id_` was last read from.
   FolderLockPtr lock_;                        // Held while the disk is mounted.
   Flaws flaws_aside_;                         // While it is out of use.

@@ -61,7 +61,8 @@ Result<> Disk::change_segments(const std::function<Result<>()>& change) {
   if (before != segments_stamp_) doubt_segments();
   changing_ = true;
   auto changed = change();
-  const std::uint64_t after = changed && before != 0 ? files_.coarse_stamp(root_ / "segments").value_or(0) : 0;
+  const std::uint64_t after =
+      changed && before != 0 ? files_.coarse_stamp(root_ / "segments").value_or(0) : 0;
   segments_stamp_.compare_exchange_strong(before, after);
   changing_ = false;
   return changed;
