@@ -202,7 +202,8 @@ class NodeAgent final : public Agent {
   Json ping(const Json& in) {
     if (in.contains("heartbeat")) view_.hear(in.at("heartbeat"), context_.runtime.now());
     const Heartbeat heartbeat = view_.last_heartbeat();
-    if (in.contains("heartbeat")) view_.clock().correct(context_.runtime, context_.self, heartbeat.skews);
+    if (in.contains("heartbeat"))
+      view_.clock().hear(context_.runtime, context_.self, heartbeat.round, heartbeat.clocks);
     if (heartbeat.catalog == CatalogState::proven && commits_.give_up_unread()) mend_due_ = true;
     Vitals own = vitals();
     // A node asks the catalog before it takes an ingest's data, so one that has never reached it would only
@@ -234,8 +235,13 @@ class NodeAgent final : public Agent {
     settings.pseudonym_key = {};
     settings.quorums = {};  // These grow with the cluster, and every node is asked.
     settings.maintenance = {};
-    return {{"disks", disks},  {"vitals", vitals()},        {"registered", election_.registered()},
-            {"local", local_}, {"log_error", log_error_()}, {"settings", settings}};
+    return {{"disks", disks},
+            {"vitals", vitals()},
+            {"registered", election_.registered()},
+            {"local", local_},
+            {"log_error", log_error_()},
+            {"settings", settings},
+            {"clock_ahead_s", view_.clock().ahead_ms() / 1000}};
   }
 
   // Heartbeats are answered from this copy, since the store may block.

@@ -36,9 +36,7 @@ Runs runs_of(const LiveNodes& nodes) {
 
 std::map<NodeId, std::int64_t> times_of(const LiveNodes& nodes) {
   std::map<NodeId, std::int64_t> times;
-  for (const auto& [node, vitals] : nodes) {
-    if (vitals.unix_ms > 0) times[node] = vitals.unix_ms;
-  }
+  for (const auto& [node, vitals] : nodes) times[node] = vitals.unix_ms;
   return times;
 }
 
@@ -164,13 +162,15 @@ Duration Controller::heartbeat() {
       if (node.vitals.read_only) word.read_only.insert(id);
     }
     word.runs = mirror.recorded_runs;
-    word.skews = skews_;
+    word.round = mix64(start.time_since_epoch().count()) + context_.self;
+    word.clocks = clocks_;
     return word;
   });
   const auto answered =
       context_.ask<Vitals>(view->nodes(), "node.ping", {{"heartbeat", heartbeat}}, kSilence);
   note_liveness(view->nodes(), answered);
-  skews_ = find_skews(times_of(answered), view->nodes().size());
+  clocks_ =
+      compare_clocks(heartbeat.round, view->nodes(), times_of(answered), context_.runtime.now() - start);
   spread_view(answered);
   heard_nodes_ = true;
   if (answered.size() > answered.count(context_.self)) last_company_ = start;
@@ -193,7 +193,6 @@ void Controller::note_liveness(const NodeSet& asked, const LiveNodes& answered) 
       node.vitals = vitals;
       node.in_maintenance = view->settings.maintenance.covers(id, unix_ms);
       if (node.in_maintenance) node.excuse_absences();
-      node.in_maintenance = view->settings.maintenance.covers(id, unix_ms);
       // A node that knows that it cannot write also says when it can again.
       if (vitals.readable && !vitals.writable) {
         node.passed_over_until = {};
@@ -268,8 +267,8 @@ Duration Controller::plan() {
     for (const auto& [id, row] : mirror.members) members.push_back(row.value);
     context_.view.merge(members);
     if (mirror.meta.exists()) context_.view.heed_catalog(mirror.meta.value.settings, mirror.proven);
-    if (const auto agreed_ms = context_.view.clock().agreed_ms(context_.runtime))
-      mirror.date_deletions(*agreed_ms, context_.runtime.now());
+    if (const auto earliest_ms = context_.view.clock().earliest_ms(context_.runtime))
+      mirror.date_deletions(*earliest_ms, context_.runtime.now());
   });
   if (!heard_nodes_) return kStartTick;
   const auto view = context_.view.get();

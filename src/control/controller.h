@@ -71,9 +71,9 @@ class Controller {
   OrphanScan orphan_scan_;
   Rollout rollout_;
   JobQueue queue_;
-  Time last_company_;           // The heartbeat's own.
-  std::optional<Skews> skews_;  // The same.
-  std::string last_refusal_;    // The inspector's own.
+  Time last_company_;                      // The heartbeat's own.
+  std::optional<ClockComparison> clocks_;  // The same.
+  std::string last_refusal_;               // The inspector's own.
   std::list<Loop> workers_;
   std::list<Loop> loops_;  // Last, so that they end first.
 };

@@ -55,6 +55,14 @@ TEST(Problems, DataOfNoScanThatCannotBeFreedIsAWarning) {
           "1 versions belong to no scan, and cannot be freed from the read-only disks of these nodes: 2"});
 }
 
+TEST(Problems, AWrongClockIsAWarning) {
+  Json status = status_of_0_3_0();
+  status["nodes"][1]["clock_ahead_s"] = -172'800;
+  EXPECT_EQ(problems_of(status), Problems());
+  EXPECT_EQ(find_warnings(status),
+            Problems{"the clock of node 1 is 172800 s behind the other nodes'; set it"});
+}
+
 TEST(Problems, AWarningOfRoomComesBeforeAnyProblem) {
   const auto warnings_at = [](int percent, int racks) {
     Json status = status_of_0_3_0();

@@ -266,8 +266,14 @@ BUGS = [
     (
         "expire by the controller's own clock",
         "controller.cpp",
-        "context_.view.clock().agreed_ms(context_.runtime)",
+        "context_.view.clock().earliest_ms(context_.runtime)",
         "std::optional(context_.runtime.unix_ms())",
+    ),
+    (
+        "believe a comparison that lacks the node",
+        "members/clocks.cpp",
+        "last->unheard.contains(self)",
+        "false",
     ),
     ("make no room for a move", "repair/choose_target.cpp", "freeable.empty()", "true"),
     ("search damaged entries", "names/search.cpp", "MT_TRY(check_entries(context.kv, entries));", ""),

@@ -32,6 +32,7 @@ void check_schedules(const char* seeds) {
                "fault: lose for good",
                "fault: empty catalog",
                "fault: clocks differ",
+               "fault: a clock jumps",
                "fault: rot an entry",
                "fault: rot one member",
                "fault: restore one member",

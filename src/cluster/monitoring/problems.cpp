@@ -92,6 +92,11 @@ std::vector<std::string> find_warnings(const Json& status) {
   };
   std::vector<std::string> warnings;
   for (const Json& node : status.at("nodes")) {
+    if (const std::int64_t ahead_s = node.value("clock_ahead_s", std::int64_t{0}); ahead_s != 0) {
+      warnings.push_back(fmt::format("the clock of node {} is {} s {} the other nodes'; set it",
+                                     dump(node.at("id")), std::abs(ahead_s),
+                                     ahead_s > 0 ? "ahead of" : "behind"));
+    }
     if (!node.contains("log_error")) continue;
     warnings.push_back(
         fmt::format("node {} cannot write its audit log, so it leaves changes to the others: {}",

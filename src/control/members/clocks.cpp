@@ -8,49 +8,63 @@
 namespace microtome::control {
 namespace {
 
-constexpr std::int64_t kToleranceMs = 3000;  // Twice the time that the answers to a heartbeat may take.
+constexpr Duration kTolerance = 3s;  // Twice the time that the answers to a heartbeat may take.
+
+bool near(std::int64_t a_ms, std::int64_t b_ms) { return std::abs(a_ms - b_ms) <= kTolerance / 1ms; }
+
+std::int64_t monotonic_ms(Runtime& runtime) { return runtime.now().time_since_epoch() / 1ms; }
 
 }  // namespace
 
-std::optional<Skews> find_skews(const std::map<NodeId, std::int64_t>& unix_ms, std::size_t nodes) {
-  if (unix_ms.empty()) return std::nullopt;
+std::optional<ClockComparison> compare_clocks(std::uint64_t round, const NodeSet& asked,
+                                              const std::map<NodeId, std::int64_t>& unix_ms, Duration took) {
+  if (unix_ms.empty() || took > kTolerance) return std::nullopt;
   const auto values = unix_ms | std::views::values;
   std::vector<std::int64_t> times(values.begin(), values.end());
   std::ranges::sort(times);
   const std::int64_t median = times[times.size() / 2];
-  Skews skews;
-  for (const auto& [node, time] : unix_ms) {
-    if (std::abs(time - median) > kToleranceMs) skews[node] = time - median;
-  }
-  return (unix_ms.size() - skews.size()) * 2 > nodes ? std::optional(skews) : std::nullopt;
+  const auto agreeing = std::ranges::count_if(times, [&](std::int64_t time) { return near(time, median); });
+  NodeSet unheard = asked;
+  std::erase_if(unheard, [&](NodeId node) { return unix_ms.contains(node); });
+  return ClockComparison{round, median, 2 * agreeing > std::ssize(asked), std::move(unheard)};
 }
 
-void AgreedClock::correct(Runtime& runtime, NodeId self, const std::optional<Skews>& skews) {
+void AgreedClock::hear(Runtime& runtime, NodeId self, std::uint64_t round,
+                       const std::optional<ClockComparison>& last) {
   const std::scoped_lock lock(mutex_);
-  const Time now = runtime.now();
-  const std::int64_t own_ms = runtime.unix_ms();
-  const std::int64_t offset_ms = own_ms - (now.time_since_epoch() / 1ms);
-  const bool first = !offset_ms_;  // The skews may then be of this node's last run.
-  const bool was_set =
-      std::abs(offset_ms - std::exchange(offset_ms_, offset_ms).value_or(offset_ms)) > kToleranceMs;
-  if (!skews || was_set) return;
-  if (!first) compared_offset_ms_ = offset_ms;
-  reading_.reset();
-  if (skews->contains(self)) reading_.emplace(now, own_ms - skews->at(self));
+  const auto then = std::exchange(answered_, Answered{round, monotonic_ms(runtime), runtime.unix_ms()});
+  if (!last) return;
+  if (!then || then->round != last->round || last->unheard.contains(self)) {
+    missed_ |= last->agreed;
+    return;
+  }
+  ahead_ms_ = near(then->unix_ms, last->median_ms) ? 0 : then->unix_ms - last->median_ms;
+  if (!last->agreed) return;
+  const std::int64_t own_offset_ms = then->unix_ms - then->monotonic_ms;
+  const std::int64_t offset_ms = own_offset_ms - ahead_ms_;
+  agreement_ = {offset_ms, std::min(offset_ms, agreement_ ? agreement_->least_offset_ms : offset_ms),
+                own_offset_ms};
+  missed_ = false;
 }
 
 std::int64_t AgreedClock::unix_ms(Runtime& runtime) const {
   const std::scoped_lock lock(mutex_);
-  return reading_ ? reading_->second + ((runtime.now() - reading_->first) / 1ms) : runtime.unix_ms();
+  return agreement_ ? monotonic_ms(runtime) + agreement_->offset_ms : runtime.unix_ms();
 }
 
-std::optional<std::int64_t> AgreedClock::agreed_ms(Runtime& runtime) const {
-  const std::int64_t time_ms = unix_ms(runtime);
-  const std::int64_t offset_ms = time_ms - (runtime.now().time_since_epoch() / 1ms);
+bool AgreedClock::confirmed(Runtime& runtime) const { return earliest_ms(runtime).has_value(); }
+
+std::optional<std::int64_t> AgreedClock::earliest_ms(Runtime& runtime) const {
   const std::scoped_lock lock(mutex_);
-  if (!compared_offset_ms_ || (!reading_ && std::abs(offset_ms - *compared_offset_ms_) > kToleranceMs))
+  const std::int64_t now_ms = monotonic_ms(runtime);
+  if (!agreement_ || missed_ || !near(runtime.unix_ms() - now_ms, agreement_->own_offset_ms))
     return std::nullopt;
-  return time_ms;
+  return now_ms + agreement_->least_offset_ms;
+}
+
+std::int64_t AgreedClock::ahead_ms() const {
+  const std::scoped_lock lock(mutex_);
+  return ahead_ms_;
 }
 
 }  // namespace microtome::control

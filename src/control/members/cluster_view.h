@@ -38,11 +38,12 @@ struct Heartbeat {
   CatalogState catalog = CatalogState::unknown;
   NodeSet settled{};  // Newcomers that have been given the commit records which they should keep.
   Runs runs{};
-  NodeSet read_only{};           // Nodes that are up, and can store no commit record.
-  std::optional<Skews> skews{};  // As of the heartbeat before.
+  NodeSet read_only{};                      // Nodes that are up, and can store no commit record.
+  std::uint64_t round = 0;                  // Tells it from other heartbeats.
+  std::optional<ClockComparison> clocks{};  // Of the heartbeat before.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Heartbeat, controller, down, catalog, settled, runs,
-                                                read_only, skews)
+                                                read_only, round, clocks)
 
 struct ClusterView {
   std::map<NodeId, Member> members;

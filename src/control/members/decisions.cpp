@@ -20,7 +20,7 @@ Decision decide(const Context& context, std::uint32_t value, std::int64_t last_m
   const AgreedClock& clock = context.view.clock();
   const std::int64_t now_ms = clock.unix_ms(context.runtime);
   // A stamp that follows one from a fast clock is no better than that.
-  return {value, std::max(last_ms + 1, now_ms), last_ms >= now_ms || !clock.agreed_ms(context.runtime)};
+  return {value, std::max(last_ms + 1, now_ms), last_ms >= now_ms || !clock.confirmed(context.runtime)};
 }
 
 std::optional<Change> restate_decision(const Mirror& mirror, const ClusterView& view) {

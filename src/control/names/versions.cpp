@@ -94,7 +94,7 @@ void succeed(const Context& context, const Settings& settings, ScanEntry& entry,
     last->info.is_protected = false;
     const AgreedClock& clock = context.view.clock();
     commit.deleted.push_back({*std::move(last), clock.unix_ms(context.runtime),
-                              !clock.agreed_ms(context.runtime), commit.stamp_ms});
+                              !clock.confirmed(context.runtime), commit.stamp_ms});
   }
   if (next) {
     const VersionId id = next->id();

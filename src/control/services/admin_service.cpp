@@ -111,6 +111,7 @@ Json describe_node(const Member& member, const Json* reply, bool in_use) {
   node["format_level"] = reply->at("vitals").get<Vitals>().format_level;
   node["disk_status"] = reply->at("disks");
   if (!reply->value("log_error", "").empty()) node["log_error"] = reply->at("log_error");
+  if (reply->value("clock_ahead_s", Json(0)) != 0) node["clock_ahead_s"] = reply->at("clock_ahead_s");
   node["disks"] = Json::array();
   for (const Json& disk : reply->at("disks")) node["disks"].push_back(disk.at("path"));
   return node;
@@ -173,8 +174,8 @@ Result<> skip_version_numbers(const Context& context) {
     Settings& settings = meta.value.settings;
     settings.catch_up(context.view.get()->settings);
     settings.stamp_ms = std::max(settings.stamp_ms, kFounded);  // Or the catalog would still wait for them.
-    settings.version_floor =
-        std::max<std::uint64_t>(settings.version_floor + kLeastSkip, context.runtime.unix_ms());
+    settings.version_floor = std::max<std::uint64_t>(settings.version_floor + kLeastSkip,
+                                                     context.view.clock().unix_ms(context.runtime));
     (void)teach_nodes(context, {}, settings);  // There may be only one.
     if (!meta.exists() || MT_TRY(Change().put(meta).attempt(context.kv))) return {};
   }

@@ -297,7 +297,7 @@ Result<bool> try_commit(const Context& context, const wire::Principal& who, cons
   ScanEntry& entry = row.value;
   Change change = Change().require(meta);
   MT_TRY(close_draft(context, pending.value, IngestEnd::committed, change));
-  record.info.created_unix_ms = context.runtime.unix_ms();
+  record.info.created_unix_ms = context.view.clock().unix_ms(context.runtime);
   stamp_change(context, entry);
   entry.commit.admit();
   succeed(context, meta.value.settings, entry, std::move(record), change);

@@ -29,7 +29,8 @@ class Schedule {
 
   Outcome run() {
     for (NodeId node = 0; node < world_.initial_nodes; ++node) nodes_.push_back(node);
-    if (scheduler_.chance(0.3)) {
+    wrong_clocks_ = scheduler_.chance(0.3);
+    if (wrong_clocks_) {
       note("clocks differ", 0);
       for (const NodeId node : nodes_) world_.machines[node].clock_ahead = scheduler_.between(0s, 1h);
     }
@@ -101,6 +102,7 @@ class Schedule {
       old_disks_.emplace(node, world_.machines[node].disks);
       if (world_.voters == 5) replace_outdated(any_node());
       const auto die = scheduler_.below(10);
+      if (wrong_clocks_ && scheduler_.chance(0.3)) jump_clock(any_node());
       if (die < 4) disturb(node);
       if (die == 4) destroy(node);
       if (die == 5 && restarts) restart_all(loses_catalog && scheduler_.chance(0.7));
@@ -112,6 +114,12 @@ class Schedule {
     world_.weather = {};
     world_.replace_dissenter();
     ++round_;
+  }
+
+  // Most clocks come to be right in some schedules, so that there is an agreed time.
+  void jump_clock(NodeId node) {
+    note("a clock jumps", node);
+    world_.machines[node].set_clock(scheduler_.chance(0.7) ? 0s : scheduler_.between(0s, 2h) - 1h);
   }
 
   void disturb(NodeId node) {
@@ -266,6 +274,7 @@ class Schedule {
   }
 
   const bool drafts_;
+  bool wrong_clocks_ = false;
   Scheduler& scheduler_;
   World world_;
   Oracle oracle_;

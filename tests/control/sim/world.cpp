@@ -49,6 +49,11 @@ bool World::found() {
   return false;
 }
 
+void Machine::set_clock(Duration ahead) {
+  if (running) running->process.advance_clock(ahead - clock_ahead);
+  clock_ahead = ahead;
+}
+
 void World::start(NodeId node, NodeId id) {
   Machine& machine = machines[node];
   if (machine.running) return;

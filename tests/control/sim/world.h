@@ -111,6 +111,8 @@ struct Ailments {
 };
 
 struct Machine {
+  void set_clock(Duration ahead);  // Now, and at its later starts.
+
   Ailments ailments;
   std::optional<Time> harmed;     // When its copies last changed behind the controller's back.
   std::optional<Time> seen_full;  // When it last had no room, and said so.
