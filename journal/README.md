@@ -133,6 +133,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Ordering slices by their names](slice-names.md)
 - [What the digest costs an ingest](digest.md)
 - [Storing one sound state of a source](one-state-of-a-source.md)
+- [One kind of curve for DICOM's window functions and tables](window-curves.md)
 - [Zip files, pictures and odd names](ordinary-files.md)
 - [Reading DICOM without GDCM's reader](dicom-parsing.md)
 - [Importing an archive](importing.md)

@@ -38,7 +38,12 @@ struct Box {
 struct DisplayWindow {
   double centre = 0;
   double width = 1;
+  // If not empty, straight lines through these points take the place of the range, and go on level at both
+  // ends. Each is a real value and a brightness from 0 to 1. The real values never fall.
+  std::vector<std::array<double, 2>> curve{};
 };
+
+inline constexpr std::size_t kMostCurvePoints = 256;
 
 // The values of Volume::space. NIfTI's codes for them count from 2.
 inline constexpr std::array<std::string_view, 4> kSpaces{"aligned", "talairach", "mni", "template"};

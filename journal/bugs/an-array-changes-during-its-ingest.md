@@ -31,3 +31,12 @@ A computation that is odd in the first read alone gives exactly the reads of a r
 
 **Open.** At first every source but a `Scan` was read twice, but [that used up streams](a-second-read-used-up-a-stream.md). So a class of
 the caller's is read once, and a change in it is not noticed. The test's case `own_class` is an expected failure.
+
+**Closed in 0.8.0.** Guessing from an object's attributes whether it can be read twice was the fault. Every array is now read twice unless the caller gives
+`read_once`, and any difference is refused. That deleted the telling of noise from change, under which a source that changed all the time was stored with
+only a doubt. The first piece is read again at once, so a stream is refused after two pieces and not after it has been used up. The cost is that
+streams and noisy computations need the option, and that a `fingerprint` no longer saves Dask's second computation.
+
+**Missing parts behind a wrapper.** Dask shows only values, so a virtual dataset's missing source was stored blank. Reading Dask's graph would cover one library,
+whose graph has changed its form between releases. Patching h5py during the ingest would reach the caller's other threads. So the objects that the array holds are
+walked with `gc.get_referents`, and each HDF5 or Zarr object among them is checked. A crop that avoids the gap is refused too, and a file that is opened only during a read is not seen.

@@ -9,9 +9,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from microtome._hdf5 import check_virtual_sources
+from microtome._axes import axis_order
 from microtome._scan import Scan
-from microtome._types import DTYPES, ArrayOptions, channel_axis, display_window, refusing, text
+from microtome._types import DTYPES, ArrayOptions, display_window, refusing, text
+from microtome._wholeness import ABSENT_CHUNKS, absent_chunks_doubt, check_whole, defined_piece, lacks_chunks
 from microtome.errors import InvalidError
 
 _WIDENED = {"bool": "uint8", "int8": "int16", "float16": "float32"}
@@ -25,9 +26,9 @@ def _dtype(array: Any) -> np.dtype[Any]:
     return dtype
 
 
-def _first_indices(array: Any) -> tuple[int, ...]:
+def _first_indices(array: Any, axes: int) -> tuple[int, ...]:
     """A part of a TensorStore keeps the indices that it had in the whole."""
-    return tuple(getattr(getattr(array, "domain", None), "inclusive_min", (0, 0, 0)))
+    return tuple(getattr(getattr(array, "domain", None), "inclusive_min", (0,) * axes))
 
 
 def _voxel_type(array: Any, shape: tuple[int, ...], dtype: np.dtype[Any], labels: bool) -> str:
@@ -111,43 +112,10 @@ def _stated(options: ArrayOptions) -> dict[str, Any]:
     return stated
 
 
-def _holds_its_voxels(array: Any) -> bool:
-    """Whether reading it only copies from memory or storage, as with NumPy, Zarr and h5py."""
-    if isinstance(array, np.ndarray) or hasattr(array, "chunking"):  # The second is netCDF4's.
-        return True
-    if hasattr(array, "xindexes"):  # xarray has chunks only if it computes.
-        return array.chunks is None
-    if isinstance(file := getattr(array, "file", None), io.IOBase) and not (file.closed or file.seekable()):
-        return False  # The caller's own pipe or socket.
-    # Dask's `store` is a method.
-    in_place = (hasattr(array, place) and not callable(getattr(array, place)) for place in ("store", "file"))
-    return any(in_place) or getattr(array, "kvstore", None) is not None  # The last is TensorStore's.
-
-
-def _defined_piece(array: Any, box: tuple[slice, ...]) -> Any:
-    """With no fill value, zarr-python 2 gives uninitialised memory for an absent chunk.
-
-    Two fill values show one. Its count of chunks would not: that fails or is wrong for some stores.
-    """
-    if getattr(array, "fill_value", 0) is not None or not hasattr(array, "view"):
-        return array[box]
-    piece = array.view(fill_value=0)[box]
-    if not piece.all() and array.view(fill_value=1)[box][piece == 0].any():
-        raise InvalidError(
-            "some of the array's chunks are absent, and it has no fill value: the copy may be incomplete. "
-            "Copy the rest, or if they are blank, ingest array.view(fill_value=0)"
-        )
-    return piece
-
-
-def _lacks_chunks(array: Any, box: tuple[slice, ...], voxels: NDArray[Any]) -> bool:
-    """With no fill value, zarr-python 3 gives zeros for an absent chunk. It writes no chunk of zeros either."""
-    if not hasattr(type(array), "store_path") or array.fill_value is not None or voxels.all():
-        return False
-    filled = array.from_dict(
-        array.store_path, {**array.metadata.to_dict(), "fill_value": array.dtype.type(1).item()}
-    )
-    return bool(filled[box][voxels == 0].any())
+def _is_pipe(array: Any) -> bool:
+    """Whether it reads the caller's own pipe or socket, whose bytes cannot change and come only once."""
+    file = getattr(array, "file", None)
+    return isinstance(file, io.IOBase) and not (file.closed or file.seekable())
 
 
 class ArraySource:
@@ -160,22 +128,22 @@ class ArraySource:
             raise InvalidError(f"unknown option {min(unknown)!r} for an array")
         self._array = array
         with refusing("the array's shape or dtype is invalid"):
-            shape, dtype = tuple(map(int, array.shape)), _dtype(array)
+            self._shape, dtype = tuple(map(int, array.shape)), _dtype(array)
+        with refusing("the names of the array's axes are invalid"):
+            self._order = axis_order(array, self._shape)
+        shape = tuple(self._shape[axis] for axis in self._order)
         with refusing("an option is invalid"):
             volume = _described(array) | _stated(options)
         self._type = _voxel_type(array, shape, dtype, volume["labels"])
         if max(shape) > _LONGEST_SIDE:
             raise InvalidError(f"an array's sides can be at most {_LONGEST_SIDE} voxels, not {shape}")
-        check_virtual_sources(array)
+        self._absent_is_blank = bool(options.get("absent_is_blank"))
+        self._doubts = check_whole(array, self._absent_is_blank)
         volume |= {"dims": shape[2::-1], "type": self._type}
         self.any_box = isinstance(array, np.ndarray)  # Others may not be thread-safe.
         self.fingerprint = text(options.get("fingerprint") or "", "fingerprint")
-        held = _holds_its_voxels(array)
-        self.computed = not held and hasattr(array, "__dask_graph__")
-        # A fingerprint is the caller's word that a computation stays as it is. Any other source may be a stream,
-        # which a second read would use up.
-        self.reread = held or (self.computed and not self.fingerprint)
-        self._doubts: list[str] = []
+        self.reread = not (options.get("read_once") or _is_pipe(array))
+        self._given: set[tuple[int, ...]] = set()
         self._failure: BaseException | None = None
         try:
             self.volume = json.dumps(volume, allow_nan=False)
@@ -185,8 +153,14 @@ class ArraySource:
     def read(self, start: list[int], size: list[int]) -> tuple[memoryview, list[str]] | None:
         """Runs on the ingest's threads, so an exception is kept for the caller's."""
         try:
-            return self._box(start, size).data.cast("B"), self._doubts
+            voxels = self._box(start, size).data.cast("B")
+            self._given.add((*start, *size))
+            return voxels, self._doubts
         except BaseException as error:
+            if isinstance(error, Exception) and (*start, *size) in self._given:
+                error.add_note(
+                    "This was a second read, to check for changes. For a stream, give read_once=True."
+                )
             self._failure = error
             return None
 
@@ -199,20 +173,22 @@ class ArraySource:
             if self._failure is None:
                 raise
         else:
-            return  # A computed array may have failed its second read, which is only a doubt.
+            return
         raise self._failure
 
     def _box(self, start: list[int], size: list[int]) -> NDArray[Any]:
-        axes = zip(_first_indices(self._array), start[::-1], size[::-1], strict=False)
-        box = tuple(slice(first + skip, first + skip + count) for first, skip, count in axes)
-        piece = _defined_piece(self._array, box)
+        spans = dict(zip(self._order, zip(start[::-1], size[::-1], strict=True), strict=False))
+        parts = [spans.get(axis, (0, side)) for axis, side in enumerate(self._shape)]
+        firsts = _first_indices(self._array, len(parts))
+        box = tuple(slice(at + skip, at + skip + n) for at, (skip, n) in zip(firsts, parts, strict=True))
+        piece = defined_piece(self._array, box, self._absent_is_blank)
         # Dask's conversion for NumPy drops a mask.
         voxels = np.asanyarray(piece.compute() if hasattr(piece, "__dask_graph__") else piece)
         if np.ma.is_masked(voxels):
             raise InvalidError("a mask cannot be stored; choose the masked voxels' value with filled()")
-        shape = (*size[::-1], *channel_axis(self._type))
-        if voxels.shape != shape:
+        if voxels.shape != (shape := tuple(n for _, n in parts)):
             raise InvalidError(f"the array gave {voxels.shape} for a box of {shape}")
-        if not self._doubts and _lacks_chunks(self._array, box, voxels):
-            self._doubts.append("the array has no fill value, and its absent chunks were read as 0")
-        return _exactly(np.asarray(voxels), DTYPES[self._type], _dtype(self._array))
+        if ABSENT_CHUNKS not in self._doubts and lacks_chunks(self._array, box, voxels):
+            self._doubts.append(absent_chunks_doubt(self._absent_is_blank))
+        voxels = np.moveaxis(np.asarray(voxels), self._order, range(len(self._order)))
+        return _exactly(voxels, DTYPES[self._type], _dtype(self._array))

@@ -269,7 +269,7 @@ class Client:
         progress: Progress | None = None,
         **options: Any,
     ) -> Scan | None:
-        """Stores a file, a folder, a Scan, or an array indexed [z, y, x].
+        """Stores a file, a folder, a Scan, or an array, which is indexed [z, y, x] unless it names its axes.
 
         Returns once it is durable on two nodes. Each doubt about the input is a DoubtWarning.
         `tags` are kept as attributes. Those of a Scan are not copied.
@@ -309,7 +309,6 @@ class Client:
                     source.volume,
                     source.any_box,
                     source.reread,
-                    source.computed,
                     source.fingerprint,
                     source.read,
                     how,

@@ -1,14 +1,11 @@
 """HDF5 reads a missing source of a virtual dataset as the fill value, and reports nothing."""
 
 import os
-import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
-
-from microtome.errors import InvalidError
 
 _Gap = tuple[Any, str]  # A region of a dataset, and the source that it lacks.
 
@@ -108,10 +105,14 @@ def _gaps(h5py: Any, dataset: Any, known: dict[tuple[str, str], list[_Gap]]) -> 
             yield region, f"the virtual dataset {dataset.name!r} lacks its source {name!r} in {file_name!r}"
 
 
-def check_virtual_sources(array: Any) -> None:
-    """Refuses an h5py dataset that lacks a source."""
-    h5py = sys.modules.get("h5py")
-    if h5py is not None and isinstance(array, h5py.Dataset) and (gap := next(_gaps(h5py, array, {}), None)):
-        raise InvalidError(
-            f"{gap[1]}. Copy that, or if its part is blank, ingest array[...] or dask.array.from_array(array)"
-        )
+def missing_source(h5py: Any, item: Any) -> str | None:
+    """What a dataset lacks, or any dataset in a group."""
+    if not item:  # It is closed.
+        return None
+    known: dict[tuple[str, str], list[_Gap]] = {}
+
+    def cause(_name: str, each: Any) -> str | None:
+        gaps = _gaps(h5py, each, known) if isinstance(each, h5py.Dataset) else iter(())
+        return next((gap[1] for gap in gaps), None)
+
+    return item.visititems(cause) if isinstance(item, h5py.Group) else cause("", item)

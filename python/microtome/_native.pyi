@@ -78,7 +78,6 @@ class Client:
         volume: str,
         any_box: bool,
         reread: bool,
-        computed: bool,
         fingerprint: str,
         read: _Read,
         how: IngestOptions,

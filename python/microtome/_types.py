@@ -101,6 +101,9 @@ class ArrayOptions(TypedDict, total=False):
     labels: bool
     # Text that differs whenever the voxels do. Without it, an ingest can be neither resumed nor shared.
     fingerprint: str
+    # For a stream, or a computation that does not repeat its values. It is your word that nothing else writes to it.
+    read_once: bool
+    absent_is_blank: bool  # Missing sources and chunks are blank, and not lost.
 
 
 @dataclass(frozen=True)

@@ -32,9 +32,14 @@ class CallbackSource final : public Source {
     MT_TRY(fetch(box, voxels));
     if (!rereads_) return {};
     const std::uint32_t crc = crc32(voxels);
-    const std::scoped_lock lock(mutex_);
-    pieces_.emplace_back(box, crc);
-    return {};
+    bool first = false;
+    {
+      const std::scoped_lock lock(mutex_);
+      first = pieces_.empty();
+      pieces_.emplace_back(box, crc);
+    }
+    // A stream shows itself at once, and so is refused before it is used up.
+    return first && access_ != Access::any_box ? check(box, crc) : Result<>();
   }
 
   [[nodiscard]] std::vector<std::string> doubts_from_reads() const override {
@@ -42,33 +47,14 @@ class CallbackSource final : public Source {
     return {doubts_.begin(), doubts_.end()};
   }
 
-  // Makes `finish` read everything a second time, since an array has no stamp that would show a change. One
-  // that is `computed` need not give the same values twice, or any.
-  void reread_until(std::stop_token stop, bool computed) {
+  // Makes `finish` read everything a second time, since an array has no stamp that would show a change.
+  void reread_until(std::stop_token stop) {
     rereads_ = true;
-    computed_ = computed;
     stop_ = std::move(stop);
   }
 
   Result<> finish() override {
-    for (const auto& [box, crc] : pieces_) {
-      const Result<std::uint32_t> second = checksum(box);
-      if (second == crc) continue;
-      Result<bool> changed = true;
-      if (!second) changed = std::unexpected(second.error());
-      if (second && computed_) changed = has_changed(box, crc, *second);
-      if (!changed && (!computed_ || stop_.stop_requested())) return std::unexpected(changed.error());
-      if (changed.value_or(false)) {
-        return fail(Code::invalid,
-                    "the array changed while it was being read; try again when nothing is writing to it{}",
-                    computed_ ? ", or give a fingerprint if its computation does not repeat exactly" : "");
-      }
-      volume_.doubts.emplace_back(
-          "the array does not give the same values twice, so a change would not show");
-      rereads_ = false;
-      pieces_.clear();
-      break;
-    }
+    for (const auto& [box, crc] : pieces_) MT_TRY(check(box, crc));
     return {};
   }
 
@@ -87,26 +73,16 @@ class CallbackSource final : public Source {
     return {};
   }
 
-  // An array that has been rewritten gives its new values again, and never returns to earlier ones. One with
-  // noise in it does otherwise, though perhaps only now and then.
-  Result<bool> has_changed(const Box& box, std::uint32_t first, std::uint32_t second) {
-    constexpr int kFurtherReads = 8;
-    std::uint32_t last = MT_TRY(checksum(box));
-    if (last != second) return false;
-    std::set seen{first, second};
-    for (int i = 0; i < kFurtherReads; ++i) {
-      const std::uint32_t next = MT_TRY(checksum(box));
-      if (std::exchange(last, next) != next && !seen.insert(next).second) return false;
-    }
-    return true;
-  }
-
-  Result<std::uint32_t> checksum(const Box& box) {
+  Result<> check(const Box& box, std::uint32_t crc) {
     room_.resize(box.voxels() * voxel_bytes(volume_.type));
     Result<> read = stop_.stop_requested() ? flow::cancelled() : fetch(box, room_.span());
     if (!read) read.error().os_error = EIO;  // It may be unchanged, so its draft is kept.
     MT_TRY(read);
-    return crc32(room_.view());
+    if (crc32(room_.view()) == crc) return {};
+    return fail(
+        Code::invalid,
+        "the array changed while it was being read; try again when nothing is writing to it. If it is "
+        "a stream, or a computation that does not repeat its values, give read_once=True");
   }
 
   Volume volume_;
@@ -114,7 +90,6 @@ class CallbackSource final : public Source {
   std::string fingerprint_;
   py::function read_;
   bool rereads_ = false;
-  bool computed_ = false;
   std::stop_token stop_;
   Bytes room_;
   mutable std::mutex mutex_;  // Guards the next two while reads run.

@@ -166,16 +166,15 @@ std::shared_ptr<T> for_any_thread(const std::shared_ptr<T>& object) {
 constexpr Duration kIngestGrace = 8s;  // To learn the outcome of a commit.
 
 Stored ingest_array(const std::shared_ptr<Client>& owner, const std::string& name, const std::string& volume,
-                    bool any_box, bool reread, bool computed, const std::string& fingerprint,
-                    const py::function& read, const IngestOptions& wanted, std::size_t memory_bytes,
-                    const py::object& progress) {
+                    bool any_box, bool reread, const std::string& fingerprint, const py::function& read,
+                    const IngestOptions& wanted, std::size_t memory_bytes, const py::object& progress) {
   const auto source = for_any_thread(std::make_shared<CallbackSource>(
       unwrap(decode<Volume>(unwrap(parse_json(volume)))), any_box ? Access::any_box : Access::planes_in_order,
       fingerprint, read));
   const auto work = [=, client = for_any_thread(owner)](const TransferOptions& options) {
     IngestOptions how = wanted;
     static_cast<TransferOptions&>(how) = options;
-    if (reread) source->reread_until(options.stop, computed);
+    if (reread) source->reread_until(options.stop);
     return client->ingest(name, *source, how);
   };
   return settle(transfer(memory_bytes, progress, work, kIngestGrace));

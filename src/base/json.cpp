@@ -12,6 +12,15 @@ void from_json(const Json& in, VoxelType& type) {
   type = *parsed;
 }
 
+void to_json(Json& out, const DisplayWindow& window) {
+  out = {{"centre", window.centre}, {"width", window.width}};
+  if (!window.curve.empty()) out["curve"] = window.curve;
+}
+
+void from_json(const Json& in, DisplayWindow& window) {
+  window = {in.at("centre"), in.at("width"), in.value("curve", decltype(window.curve)())};
+}
+
 #define MT_VOLUME_FIELDS \
   dims, type, slope, intercept, affine, spacing_mm, window, inverted, labels, source, doubts
 // Older records lack these.

@@ -21,7 +21,8 @@ using Json = nlohmann::json;
 
 void to_json(Json& out, const VoxelType& type);
 void from_json(const Json& in, VoxelType& type);
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DisplayWindow, centre, width)
+void to_json(Json& out, const DisplayWindow& window);
+void from_json(const Json& in, DisplayWindow& window);
 void to_json(Json& out, const Volume& volume);
 void from_json(const Json& in, Volume& volume);
 // The volume's fields stand beside the scan's own, as `microtome info --json` prints them.

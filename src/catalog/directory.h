@@ -43,9 +43,10 @@ struct PendingIngest {
   // At the commit: the keys of the attributes that the ingest sets or removes. It inherits the others from
   // the version that is current then. If this is absent, it inherits none.
   std::optional<std::set<std::string>> stated{};
+  std::uint32_t format_level = 1;  // The highest that the cluster wrote when the ingest began.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PendingIngest, name, nonce, layout, surplus, replaces, base,
-                                                is_draft, committed, unfit, stated)
+                                                is_draft, committed, unfit, stated, format_level)
 
 // What is known of an ingest before it begins.
 struct IngestPlan {

@@ -74,6 +74,23 @@ Volume tidied(Volume volume) {
   return volume;
 }
 
+// Nodes of format level 1 would drop a window's curve without a word.
+Result<ScanInfo> within_level(Result<ScanInfo> scan, std::uint32_t format_level) {
+  if (!scan || format_level >= 2) return scan;
+  Volume& volume = scan->volume;
+  if (volume.window && !std::exchange(volume.window->curve, {}).empty())
+    volume.doubts.emplace_back("the window's curve was left out, since some nodes had not run release 0.8");
+  return scan;
+}
+
+bool is_sound(const DisplayWindow& window) {
+  const auto usable = [](const auto& point) {
+    return std::isfinite(point[0]) && point[1] >= 0 && point[1] <= 1;
+  };
+  return window.curve.size() <= kMostCurvePoints && std::ranges::all_of(window.curve, usable) &&
+         std::ranges::is_sorted(window.curve, {}, [](const auto& point) { return point[0]; });
+}
+
 Result<catalog::IngestPlan> plan_for(const ScanInfo& given, const Source& source,
                                      const IngestOptions& options) {
   // A stored scan may have a name or an affine that only an earlier release accepted.
@@ -230,7 +247,7 @@ Result<ScanInfo> ingest_from(Client::Parts& parts, const std::string& name, Sour
     }
 
     client::Replacement replacement(*parts.directory, given, options);
-    const Result<ScanInfo> blank = replacement.describe();
+    const Result<ScanInfo> blank = within_level(replacement.describe(), ingest.format_level);
     if (!blank) {
       if (!ingest.is_draft ||
           (blank.error().code == Code::invalid && !holds_work(*parts.directory, ingest, plan)))
@@ -268,6 +285,11 @@ Result<> client::check_numbers(const Volume& volume) {
   if (volume.slope == 0 ||
       !std::ranges::all_of(numbers, [](double number) { return std::isfinite(number); })) {
     return fail(Code::invalid, "the scan's scaling, geometry and window must be finite, and its slope not 0");
+  }
+  if (volume.window && !is_sound(*volume.window)) {
+    return fail(Code::invalid,
+                "a window's curve has up to {} points, in order, with brightnesses from 0 to 1",
+                kMostCurvePoints);
   }
   if (volume.spacing_mm && std::ranges::min(*volume.spacing_mm) <= 0)
     return fail(Code::invalid, "the spacing must be above 0");

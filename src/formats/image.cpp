@@ -47,12 +47,24 @@ DisplayWindow range_of(const Slice& slice) {
   return {(low + width / 2) * volume.slope + volume.intercept, width * std::abs(volume.slope)};
 }
 
+// The real value that the window's straight line shows as its curve shows `real`.
+double straightened(const DisplayWindow& window, double real) {
+  const auto& curve = window.curve;
+  if (curve.empty() || std::isnan(real)) return real;
+  const auto next = std::ranges::lower_bound(curve, real, {}, [](const auto& point) { return point[0]; });
+  const auto [from, dark] = next == curve.begin() ? *next : next[-1];
+  const auto [to, bright] = next == curve.end() ? next[-1] : *next;
+  const double brightness = from == to ? dark : std::lerp(dark, bright, (real - from) / (to - from));
+  return window.centre + ((brightness - 0.5) * window.width);
+}
+
 template <class T>
 Bytes grey_levels(const Slice& slice, const DisplayWindow& window) {
   const Volume& volume = slice.scan->volume;
   const double per_real = (volume.inverted ? -255 : 255) / window.width;
   const auto level = [&](double stored) {
-    const double grey = (stored * volume.slope + volume.intercept - window.centre) * per_real + 128;
+    const double grey =
+        (straightened(window, stored * volume.slope + volume.intercept) - window.centre) * per_real + 128;
     return static_cast<std::byte>(static_cast<int>(grey > 0 ? std::min(grey, 255.0) : 0));  // NaN gives 0.
   };
   Bytes greys(slice.pixels.size() / sizeof(T));

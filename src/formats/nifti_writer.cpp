@@ -100,7 +100,7 @@ bool fits_header(const Volume& volume) {
                               window.centre + window.width / 2};
   for (const auto& row : Lattice::of(volume).affine()) numbers.insert(numbers.end(), row.begin(), row.end());
   // Readers narrow uint32, and scale no colours.
-  return !volume.inverted && !volume.unit && volume.type != VoxelType::uint32 &&
+  return window.curve.empty() && !volume.inverted && !volume.unit && volume.type != VoxelType::uint32 &&
          (volume.type != VoxelType::rgb8 || (volume.slope == 1 && volume.intercept == 0)) &&
          std::ranges::all_of(numbers, [](double number) { return static_cast<Real>(number) == number; });
 }

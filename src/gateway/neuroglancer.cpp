@@ -64,6 +64,23 @@ Json range_of(const Volume& volume, const DisplayWindow& window) {
   return Json::array({black, white});
 }
 
+// The window's curve as a sum of ramps. It moves with the layer's control, which starts at `range`.
+std::string curve_shader(const Volume& volume, const DisplayWindow& window, const Json& range) {
+  const double low = range[volume.inverted ? 1 : 0];
+  const double width = range[volume.inverted ? 0 : 1].get<double>() - low;
+  std::string sum = fmt::format("{:e}", window.curve[0][1]);
+  for (std::size_t i = 1; i < window.curve.size(); ++i) {
+    const auto [from, dark] = window.curve[i - 1];
+    const auto [to, bright] = window.curve[i];
+    sum += fmt::format(" + {:e} * clamp((x - ({:e})) / {:e}, 0., 1.)", bright - dark, (from - low) / width,
+                       std::max((to - from) / width, 1e-6));
+  }
+  return fmt::format(
+      "#uicontrol invlerp normalized(clamp=false)\n"
+      "void main() {{ float x = {0}normalized(); emitGrayscale({0}({1})); }}",
+      volume.inverted ? "1. - " : "", sum);
+}
+
 Json layer_of(const ScanInfo& scan, const std::string& url) {
   const Volume real = with_real_values(scan.volume);
   const std::string source =
@@ -78,7 +95,9 @@ Json layer_of(const ScanInfo& scan, const std::string& url) {
   } else if (real.labels) {
     layer["type"] = "segmentation";
   } else if (real.window) {
-    layer["shaderControls"]["normalized"]["range"] = range_of(real, *real.window);
+    const Json range = range_of(real, *real.window);
+    layer["shaderControls"]["normalized"]["range"] = range;
+    if (!real.window->curve.empty()) layer["shader"] = curve_shader(real, *real.window, range);
   }
   return layer;
 }

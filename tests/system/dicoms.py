@@ -11,7 +11,7 @@ PATIENT = ("Quillfeather^Ottoline", "MRN-774411")
 def element(tag, vr, value):
     data = value.encode() if isinstance(value, str) else value
     data += (b"\0" if vr in ("UI", "OB") else b" ") * (len(data) % 2)
-    length = struct.pack("<HI", 0, len(data)) if vr in ("OB", "OW") else struct.pack("<H", len(data))
+    length = struct.pack("<HI", 0, len(data)) if vr in ("OB", "OW", "SQ") else struct.pack("<H", len(data))
     return struct.pack("<HH", tag >> 16, tag & 0xFFFF) + vr.encode() + length + data
 
 

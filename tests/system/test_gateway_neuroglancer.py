@@ -15,6 +15,7 @@ import numpy_model
 import pytest
 from browsers import Chromium
 from conftest import wait_until
+from dicoms import write_series
 from PIL import Image
 from test_python import mt
 from test_samples import EXPECTED, SAMPLES
@@ -132,6 +133,18 @@ def test_a_sample_has_its_values_at_its_places(cluster, site, browser, sample):
     visit(browser, cluster.json("link", name, "--site", site)["neuroglancer_url"])
     for point in EXPECTED[sample]["points"][:3]:
         await_value(browser, point["lps_mm"], point["value"])
+
+
+@pytest.mark.parametrize(("photometric", "grey"), [("MONOCHROME2", 243), ("MONOCHROME1", 12)])
+def test_a_windows_curve_is_drawn(cluster, client, site, browser, tmp_path, photometric, grey):
+    more = {0x00281050: ("DS", "0"), 0x00281051: ("DS", "400"), 0x00281056: ("CS", "SIGMOID")}
+    write_series(tmp_path, 1, np.full((8, 32, 32), 300, "i2"), more=more | {0x00280004: ("CS", photometric)})
+    client.ingest(photometric, tmp_path)
+    with another_gateway(cluster, Gateway.of(cluster).token, "--neuroglancer", site) as gateway:
+        visit(browser, json.loads(gateway.get(f"/v1/scans/{photometric}/link").body)["neuroglancer_url"])
+        wait_until(
+            lambda: np.isclose(screenshot(browser), grey, atol=1).all(2).sum() > 50_000, what="the grey"
+        )
 
 
 def test_a_block_is_drawn_to_scale_through_the_scans_window(cluster, client, site, browser):

@@ -136,23 +136,26 @@ class LikeDask(Rewritten):
     __dask_graph__ = None
 
 
-READ_ONCE = pytest.mark.xfail(
-    reason="it may be a stream, so it is read only once", raises=pytest.fail.Exception, strict=True
-)
-
-
-@pytest.mark.parametrize(
-    "kind",
-    ["store", "file", "chunking", "xindexes", "__dask_graph__", pytest.param("own_class", marks=READ_ONCE)],
-)
-def test_an_array_that_changes_during_its_ingest_is_refused(cluster, kind):
+@pytest.mark.parametrize("fingerprint", ["", "ones"])
+@pytest.mark.parametrize("kind", ["store", "file", "chunking", "xindexes", "__dask_graph__", "own_class"])
+def test_an_array_that_changes_during_its_ingest_is_refused(cluster, kind, fingerprint):
     array = Rewritten()
     setattr(array, kind, None)  # As in Zarr's, h5py's, netCDF4's, xarray's and Dask's arrays.
     array.chunks = None
     with mt.connect(cluster.dir) as client:
         with pytest.raises(mt.InvalidError, match="changed while"):
-            client.ingest(f"is-{kind}", array)
-        assert client.ingest(f"is-{kind}", array)[...].all()
+            client.ingest(f"is-{kind}{fingerprint}", array, fingerprint=fingerprint)
+        assert client.ingest(f"is-{kind}{fingerprint}", array)[...].all()
+
+
+def test_a_change_after_the_first_planes_is_refused_too(cluster):
+    class Late(Rewritten):
+        def __getitem__(self, box):
+            self.value |= box[0].start > 150
+            return np.full(self.shape, self.value, "u1")[box]
+
+    with mt.connect(cluster.dir) as client, pytest.raises(mt.InvalidError, match="changed while"):
+        client.ingest("late", Late(), memory_mb=20)
 
 
 @pytest.mark.parametrize("in_file", [True, False])
@@ -170,7 +173,7 @@ def test_a_numpy_array_that_changes_is_refused(cluster, tmp_path, in_file):
 
 
 @pytest.mark.parametrize("kind", ["dask", "xindexes"])
-def test_a_computed_array_with_a_fingerprint_is_not_computed_twice(cluster, kind):
+def test_a_computed_array_is_read_once_on_request(cluster, kind):
     planes = []
 
     class Computed(LikeDask):
@@ -184,7 +187,7 @@ def test_a_computed_array_with_a_fingerprint_is_not_computed_twice(cluster, kind
     array = Computed()
     vars(array).update({kind: {}, "chunks": ((300,), (64,), (64,))})  # The second is xarray's over Dask.
     with mt.connect(cluster.dir) as client:
-        client.ingest(f"once-{kind}", array, fingerprint="ones")
+        client.ingest(f"once-{kind}", array, read_once=True)
     assert planes == list(range(300))
 
 
@@ -198,7 +201,7 @@ def test_a_source_that_ignores_its_index_is_not_used_up(cluster):
 
     with mt.connect(cluster.dir) as client:
         for number, volume in enumerate(volumes):
-            scan = client.ingest(f"stream-{number}", Stream())
+            scan = client.ingest(f"stream-{number}", Stream(), read_once=True)
             assert np.array_equal(scan[...], volume)
             assert not scan.info.doubts
 
@@ -222,35 +225,23 @@ def test_a_source_whose_file_is_a_pipe_is_read_once(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("kind", ["noise", "stream"])
-def test_an_array_that_does_not_repeat_itself_is_stored_with_a_doubt(cluster, kind):
-    given = {}
+def test_an_array_that_does_not_repeat_itself_is_refused_at_once(cluster, kind):
+    starts = []
 
     class Once(LikeDask):
         def __getitem__(self, box):
-            if kind == "stream" and box[0].start in given:
+            starts.append(box[0].start)
+            if kind == "stream" and starts.count(starts[-1]) > 1:
                 raise EOFError
-            piece = np.full(self.shape, self.value, "u1")[box]
-            given.setdefault(box[0].start, piece)
-            self.value += 1
-            return piece
+            return np.full(self.shape, len(starts), "u1")[box]
 
     with mt.connect(cluster.dir) as client:
-        with pytest.warns(mt.DoubtWarning, match="same values twice"):
-            scan = client.ingest(kind, Once())
-        assert np.array_equal(scan[...], np.concatenate(list(given.values())))
-
-
-def test_a_computation_that_differs_now_and_then_is_not_said_to_have_changed(cluster):
-    values = iter([1, 0, 0, 0, 1, 0])
-
-    class Unsteady(LikeDask):
-        shape = (4, 4, 4)
-
-        def __getitem__(self, box):
-            return np.full(self.shape, next(values), "u1")[box]
-
-    with mt.connect(cluster.dir) as client, pytest.warns(mt.DoubtWarning, match="same values twice"):
-        assert client.ingest("unsteady", Unsteady())[...].all()
+        with pytest.raises(EOFError if kind == "stream" else mt.InvalidError) as refusal:
+            client.ingest(kind, Once())
+        assert "read_once=True" in str([refusal.value, getattr(refusal.value, "__notes__", "")])
+        assert starts == [0, 0]
+        starts.clear()
+        assert client.ingest(kind, Once(), read_once=True)[...].all()
 
 
 class Zarr(Rewritten):
@@ -292,12 +283,19 @@ class Zarr3(Rewritten):
         return self.voxels[box]
 
 
-def test_a_zarr_with_no_fill_value_gets_a_doubt_if_its_library_leaves_chunks_out(cluster):
+def test_a_zarr_with_no_fill_value_needs_consent_if_its_library_leaves_chunks_out(cluster):
     with mt.connect(cluster.dir) as client:
         assert not client.ingest("whole-3", Zarr3(300)).info.doubts
-        assert client.ingest("lacking-3", Zarr3(290), share=(1, 2), fingerprint="lacking") is None
+        with pytest.raises(mt.InvalidError, match="absent_is_blank=True"):
+            client.ingest("lacking-3", Zarr3(290))
+        assert (
+            client.ingest("lacking-3", Zarr3(290), share=(1, 2), fingerprint="lacking", absent_is_blank=True)
+            is None
+        )
         with pytest.warns(mt.DoubtWarning, match="absent chunks"):  # The other share met them.
-            scan = client.ingest("lacking-3", Zarr3(290), share=(0, 2), fingerprint="lacking")
+            scan = client.ingest(
+                "lacking-3", Zarr3(290), share=(0, 2), fingerprint="lacking", absent_is_blank=True
+            )
         assert np.array_equal(scan[...], Zarr3(290)[...])
 
 

@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 from browsers import CTRL, PANES, SHIFT, watched_browser
 from conftest import freeze, wait_until
+from dicoms import write_series
 from PIL import Image
 from proxies import line_to_gateway, viewers_gateway
 from web import another_gateway
@@ -220,6 +221,15 @@ def test_floats_and_colours(cluster, gateway, browser, tmp_path, kind, value, co
     browser.show(gateway, kind, **({"window": [0.5, 1]} if kind == "float32" else {}), **PLAIN)
     assert list(browser.picture("axial")[200, 280]) == colour
     assert "right is +x" in browser.label("axial")  # No orientation is claimed.
+
+
+def test_the_scans_own_window_has_its_curve(cluster, gateway, browser, tmp_path):
+    sigmoid = {0x00281050: ("DS", "0"), 0x00281051: ("DS", "400"), 0x00281056: ("CS", "SIGMOID")}
+    write_series(tmp_path, 1, np.full((8, 32, 32), 200, "i2"), more=sigmoid)
+    cluster("ingest", tmp_path, "--name", "sigmoid")
+    for link, grey in ({}, 255 / (1 + np.exp(-2))), ({"window": [0, 800]}, 191):
+        browser.show(gateway, "sigmoid", **link, **PLAIN)
+        assert browser.picture("axial")[200, 280, 0] == pytest.approx(grey, abs=1.1)
 
 
 def test_search_and_names_stay_text(cluster, gateway, browser):

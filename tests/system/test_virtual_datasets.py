@@ -82,7 +82,6 @@ def test_a_part_of_a_virtual_dataset_needs_only_its_own_sources(client, tmp_path
                 client.ingest("too-much", file["data"])
 
 
-@pytest.mark.xfail(reason="a wrapper shows only values", raises=pytest.fail.Exception, strict=True)
 def test_a_wrapper_hides_no_missing_source(client, tmp_path):
     write_source(tmp_path / "a.h5", 1)
     with h5py.File(write_virtual(tmp_path / "all.h5", ("a.h5", "data"), ("gone.h5", "data")), "r") as file:
@@ -95,3 +94,6 @@ def test_a_wrapper_hides_no_missing_source(client, tmp_path):
 
         with pytest.raises(mt.InvalidError, match="lacks its source"):
             client.ingest("wrapped", Wrapper())
+        with pytest.warns(mt.DoubtWarning, match="stored blank"):
+            scan = client.ingest("wrapped", Wrapper(), absent_is_blank=True)
+        assert list(scan[:, 0, 0]) == [1, 0, 1, 0, 0]

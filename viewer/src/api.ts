@@ -11,6 +11,9 @@ export interface DisplayWindow {
   width: number;
 }
 
+/** Real values with their brightnesses from 0 to 1. Straight lines join them. */
+export type Curve = readonly (readonly [number, number])[];
+
 export interface Scan {
   name: string;
   version: number;
@@ -24,7 +27,7 @@ export interface Scan {
   affine: readonly [AffineRow, AffineRow, AffineRow, AffineRow] | null;
   spacing_mm: Vec | null;
   origin_mm: Vec | null;
-  window: DisplayWindow | null;
+  window: (DisplayWindow & { curve?: Curve }) | null;
   inverted: boolean;
   labels: boolean;
   source: string;

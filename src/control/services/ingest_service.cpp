@@ -160,9 +160,9 @@ using catalog::name_taken;
 // Gives nothing if a row has changed meanwhile. `pending` has all that the request decides.
 // The nonce is drawn here, so that a repeated request cannot revive an ingest that has ended.
 Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, Surveys& surveys,
-                                                        Pending pending, const catalog::IngestPlan& plan) {
+                                                        const Settings& settings, Pending pending,
+                                                        const catalog::IngestPlan& plan) {
   const std::string name = pending.name;
-  const Settings settings = MT_TRY(read_sound_meta(context)).value.settings;
   // This node may not have heard of the change yet.
   if (settings.copies != context.view.get()->settings.copies) context.view.heed_catalog(settings, false);
   pending.version_floor = settings.version_floor;
@@ -218,8 +218,11 @@ Result<Json> begin(const std::shared_ptr<Surveys>& surveys, const Context& conte
                         .mends = plan.mends && who.role >= wire::Role::admin,
                         .bytes = plan.bytes};
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
-    if (const auto ingest = MT_TRY(try_begin(context, *surveys, pending, plan)))
+    const Settings settings = MT_TRY(read_sound_meta(context)).value.settings;
+    if (auto ingest = MT_TRY(try_begin(context, *surveys, settings, pending, plan))) {
+      ingest->format_level = settings.formats.written;
       return Json{{"ingest", *ingest}};
+    }
   }
   return contended(name);
 }

@@ -280,13 +280,13 @@ Result<> describe_values(const std::vector<Frame>& slices, Reader& reader) {
       return refuse(slice.path(), "only one of it and {} is MONOCHROME1 or INVERSE", first.name());
     }
   }
+  volume.window = window_of(slices[slices.size() / 2], doubts);
   volume.doubts.insert(volume.doubts.end(), doubts.begin(), doubts.end());
   reader.computed &= sample != Sample::rgb8;
   reader.sample = reader.computed ? Sample::float64 : sample;
   if (sample == Sample::rgb8) return {};
   volume.inverted = first.image->inverted;
   volume.labels = first.image->labels;
-  volume.window = slices[slices.size() / 2].window;
   if (reader.computed) {
     volume.doubts.emplace_back(scaling.table
                                    ? "a lookup table was applied, so real values are stored"

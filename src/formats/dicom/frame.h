@@ -39,6 +39,17 @@ struct Scaling {
   bool operator==(const Scaling&) const = default;
 };
 
+// How a frame asks to be shown (PS3.3, C.11.2). Its values are those before any Real World Value Mapping.
+struct Voi {
+  enum class Function : std::uint8_t { linear, linear_exact, sigmoid };
+
+  double centre = 0;
+  double width = 0;  // Not above 0 if it has no window.
+  Function function = Function::linear;
+  std::uint16_t table_bits = 0;
+  std::optional<ValueTable> table{};  // It comes before the window.
+};
+
 // Stored values from `low` to `high` are replaced by `fill`.
 struct Padding {
   std::int32_t low = 0;
@@ -129,11 +140,13 @@ struct Frame {
   std::optional<double> stated_gap;
   std::optional<double> thickness;
   Scaling scaling;
-  std::optional<DisplayWindow> window;
+  Voi voi;
 
   // What tells frames at one position apart: first the kind of picture, then the time.
   std::string contrast;
   std::string contrast_name;  // The part of it that is safe to show.
+  std::string energy;         // Of a multi-energy image, as a name. It never varies within a volume.
+  float kilovolts = 0;
   std::string stack_id;
   double segment = 0;
   std::size_t settings = 0;  // A hash of the diffusion gradient and the like.
@@ -163,6 +176,9 @@ StatedCounts stated_counts(const Lookup& file);
 // Cuts a Siemens mosaic into its slices.
 Result<std::vector<Frame>> unpack_mosaic(const Frame& whole, const Lookup& file, const OpenOptions& options,
                                          Image& image);
+
+// In real values. It has a curve if a straight line would be over a grey level out.
+std::optional<DisplayWindow> window_of(const Frame& frame, Doubts& doubts);
 
 // The type that `decode_frame` gives. Fails if the encoding cannot be read.
 Result<Sample> stored_sample(const Image& image);

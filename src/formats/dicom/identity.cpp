@@ -1,4 +1,7 @@
 // What tells a DICOM frame from the others at its position.
+#include <fmt/ranges.h>
+
+#include "base/checksum.h"
 #include "formats/dicom/frame.h"
 
 namespace microtome::formats::dicom {
@@ -64,6 +67,20 @@ float phase_in_options(const Lookup& own) {
   return 0;
 }
 
+// Which picture of a multi-energy CT it is. The name is shown, so it takes no free text from the file.
+std::string energy_of(const Lookup& own) {
+  using enum Tag;
+  std::string name;
+  const double kev =
+      own.number(energy).value_or(parse_number(own.private_text(ge_energy, "gehc_ct")).value_or(0));
+  if (kev > 0) name += fmt::format(", {:g} keV", kev);
+  if (const auto paths = own.all_numbers(energy_paths); !paths.empty())
+    name += fmt::format(", X-ray path {:g}", fmt::join(paths, " and "));
+  if (!own.text(material).empty())
+    name += fmt::format(", material {:08x}", crc32(bytes_of(own.text(material))));
+  return name;
+}
+
 }  // namespace
 
 void read_identity(const Lookup& own, Frame& frame) {
@@ -87,6 +104,8 @@ void read_identity(const Lookup& own, Frame& frame) {
   name_number(detector_vector, "detector");
   frame.contrast = fmt::format("{}|{}|{}|{}|{}", frame.contrast_name, own.text(image_type),
                                own.text(frame_type), own.text(stack_id), own.text(data_type));
+  frame.energy = energy_of(own);
+  frame.kilovolts = static_cast<float>(std::round(std::clamp(number(kvp), 0.0, 1e6)));
   frame.stack_id = own.text(stack_id);
   frame.segment = number(segment_number);
   frame.settings = std::hash<std::string>()(settings_of(own));

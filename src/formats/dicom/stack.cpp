@@ -172,6 +172,22 @@ void add_stacks(const Frames& frames, std::vector<Stack>& stacks) {
   }
 }
 
+// Two energies are never one volume, wherever their slices lie.
+void add_energies(Frames frames, std::vector<Stack>& stacks) {
+  const bool one_voltage =
+      std::ranges::count(frames, frames[0].kilovolts, &Frame::kilovolts) == std::ssize(frames);
+  const auto name_of = [&](const Frame& frame) {
+    return one_voltage ? frame.energy : fmt::format(", {:g} kV{}", frame.kilovolts, frame.energy);
+  };
+  const std::vector<Frames> energies = group_by(std::move(frames), name_of);
+  for (const Frames& alike : energies) {
+    const std::size_t first = stacks.size();
+    add_stacks(alike, stacks);
+    if (energies.size() == 1) return;
+    for (Stack& stack : std::span(stacks).subspan(first)) stack.contrast_name.insert(0, name_of(alike[0]));
+  }
+}
+
 // Some anonymisers give every slice a Series UID of its own. Lone slices that share a patient, a Series
 // Number and a plane, and lie at different depths, are given the lowest of their UIDs.
 void join_lone_slices(Frames& frames) {
@@ -230,9 +246,9 @@ std::vector<Stack> make_stacks(std::vector<Frame> frames) {
     std::vector<Frames> shapes = group_by_shape(std::move(of_series));
     for (Frames& alike : shapes) {
       place_by_location(alike);
-      add_stacks(alike, stacks);
-      if (alike[0].segment > 0 && stacks.back().contrast_name.empty())
-        stacks.back().contrast_name = alike[0].contrast_name;
+      const std::string segment = alike[0].segment > 0 ? alike[0].contrast_name : "";
+      add_energies(std::move(alike), stacks);
+      if (stacks.back().contrast_name.empty()) stacks.back().contrast_name = segment;
     }
   }
   return stacks;

@@ -47,6 +47,7 @@ enum class Kind : std::uint8_t {
   X(body_part, 0x0018'0015, text) \
   X(scan_options, 0x0018'0022, text) \
   X(slice_thickness, 0x0018'0050, text) \
+  X(kvp, 0x0018'0060, text) \
   X(echo_time, 0x0018'0081, text) \
   X(inversion_time, 0x0018'0082, text) \
   X(echo_number, 0x0018'0086, text) \
@@ -64,6 +65,12 @@ enum class Kind : std::uint8_t {
   X(b_value, 0x0018'9087, float64) \
   X(gradient, 0x0018'9089, float64) \
   X(spin_labelling, 0x0018'9257, text) \
+  X(energy_processing, 0x0018'9363, nested) \
+  X(energy_characteristics, 0x0018'9364, nested) \
+  X(energy_paths, 0x0018'9378, uint16) \
+  X(energy, 0x0018'937C, float64) \
+  X(material, 0x0018'937D, code) \
+  X(materials, 0x0018'9381, nested) \
   X(data_type, 0x0018'9808, text) \
   X(creator_0019, 0x0019'0010, text) \
   X(mosaic_slices, 0x0019'100A, uint16) \
@@ -121,6 +128,7 @@ enum class Kind : std::uint8_t {
   X(intercept, 0x0028'1052, text) \
   X(slope, 0x0028'1053, text) \
   X(rescale_type, 0x0028'1054, text) \
+  X(voi_function, 0x0028'1056, text) \
   X(red_descriptor, 0x0028'1101, words) \
   X(green_descriptor, 0x0028'1102, words) \
   X(blue_descriptor, 0x0028'1103, words) \
@@ -131,6 +139,7 @@ enum class Kind : std::uint8_t {
   X(lut_descriptor, 0x0028'3002, words) \
   X(lut_type, 0x0028'3004, text) \
   X(lut_data, 0x0028'3006, words) \
+  X(voi_lut, 0x0028'3010, nested) \
   X(siemens_csa, 0x0029'1010, binary) \
   X(mapping_unit, 0x0040'08EA, code) \
   X(mappings, 0x0040'9096, nested) \
@@ -144,6 +153,8 @@ enum class Kind : std::uint8_t {
   X(total_columns, 0x0048'0006, uint32) \
   X(total_rows, 0x0048'0007, uint32) \
   X(optical_paths, 0x0048'0302, uint32) \
+  X(creator_0053, 0x0053'0010, text) \
+  X(ge_energy, 0x0053'1075, text) \
   X(energy_window_vector, 0x0054'0010, uint16) \
   X(detector_vector, 0x0054'0020, uint16) \
   X(detectors, 0x0054'0022, list) \

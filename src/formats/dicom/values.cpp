@@ -137,6 +137,31 @@ void read_padding(const Lookup& file, bool low_is_dark, Image& image) {
   }
 }
 
+Voi read_voi(const Lookup& own, const Scaling& scaling, Image& image) {
+  using enum Tag;
+  const std::optional<double> centre = own.number(window_centre);
+  Voi voi{centre.value_or(0), centre ? own.number(window_width).value_or(0) : 0};
+  const std::string_view function = own.text(voi_function);
+  if (function == "SIGMOID") voi.function = Voi::Function::sigmoid;
+  if (function == "LINEAR_EXACT") voi.function = Voi::Function::linear_exact;
+  if (voi.function == Voi::Function::linear && !function.empty() && function != "LINEAR")
+    image.doubts.emplace("the VOI LUT Function is of no known kind, and was taken for LINEAR");
+  if (own.text(lut_descriptor).empty() || own.text(voi_lut).empty()) return voi;
+  voi.table = read_table(own, lut_descriptor, lut_data, image);
+  if (!voi.table) {
+    image.doubts.emplace("the VOI LUT does not match its descriptor or the pixels, and was not applied");
+    return voi;
+  }
+  const auto descriptor = load<std::array<std::uint16_t, 3>>(bytes_of(own.text(lut_descriptor)).data(), 0);
+  // Its first value has a sign if the values that are looked up can be negative.
+  const bool rescaled = !scaling.table && !scaling.mapped;
+  const bool has_sign = (image.is_signed && (rescaled || scaling.mapped)) ||
+                        (rescaled && std::min(scaling(0), scaling(std::exp2(image.bits_stored) - 1)) < 0);
+  voi.table->first = has_sign ? static_cast<std::int16_t>(descriptor[1]) : descriptor[1];
+  voi.table_bits = descriptor[2];
+  return voi;
+}
+
 }  // namespace
 
 Result<> read_values(const Elements& elements, const Lookup& own, Image& image, Frame& frame) {
@@ -165,13 +190,7 @@ Result<> read_values(const Elements& elements, const Lookup& own, Image& image, 
   }
   MT_TRY(read_mapping(own, image, scaling));
   if (frame.index == 0) read_padding(own, image.inverted == (scaling.slope < 0), image);
-
-  const auto centre = own.number(Tag::window_centre);
-  const auto width = own.number(Tag::window_width);
-  if (!centre || !width || *width <= 0 || (scaling.mapped && scaling.table)) return {};
-  // A window is of the values before any Real World Value Mapping.
-  frame.window = scaling.mapped ? DisplayWindow{scaling(*centre), *width * std::abs(scaling.slope)}
-                                : DisplayWindow{*centre, *width};
+  frame.voi = read_voi(own, scaling, image);
   return {};
 }
 

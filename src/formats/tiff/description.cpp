@@ -295,6 +295,11 @@ Result<Arrangement> read_description(const Opening* opening, const Contents& con
       return refuse(contents.path, "is damaged or was copied in part: its description ends in zeros");
     volume.doubts.emplace_back("the description ends in zeros, so the file may have been copied in part");
   }
+  // Micro-Manager's notes on each page count only where no description places the pages.
+  if (!text.starts_with("ImageJ=") && !text.starts_with("SCIFIO=") && !text.contains(kOmeSchema)) {
+    if (std::optional<Arrangement> pages = MT_TRY(read_micro_manager(opening, contents, volume)))
+      return *std::move(pages);
+  }
   if (text.starts_with("SCIFIO=") && !value_of(contents, "axes").empty())
     return read_scifio(contents, volume);
   if (text.starts_with("ImageJ=") || text.starts_with("SCIFIO=")) return read_imagej(contents, volume);

@@ -15,6 +15,8 @@ struct PageAxis {
 using Sizes = std::vector<std::pair<char, std::int64_t>>;  // Axes' letters with their sizes, fastest first.
 
 struct Arrangement {
+  static constexpr std::int64_t kAbsent = -1;  // The number of a page that was never taken.
+
   struct Page {
     std::string file;  // Another file in the same folder, or empty.
     std::int64_t number = 0;
@@ -47,12 +49,17 @@ Result<Arrangement> read_description(const Opening* opening, const Contents& con
 // Whether a file may be the one that an OME description knows by this UUID.
 bool answers_to(const Contents& contents, std::string_view uuid);
 
+// The files of such a run are one input, whichever is opened.
+bool is_ndtiff(const Path& path);
+
 // The files beside an OME companion file that it names.
 std::vector<Path> files_of_companion(const Path& companion);
 
 // The rest is for the readers of each kind of description.
 Result<Arrangement> read_ome(const Opening* opening, const Contents& contents, Volume& volume);
 Result<std::optional<Arrangement>> read_microscope(const Contents& contents, Volume& volume);
+Result<std::optional<Arrangement>> read_micro_manager(const Opening* opening, const Contents& contents,
+                                                      Volume& volume);
 
 // For the axes Z, T and C.
 Result<Arrangement> arrange(const Path& path, const Sizes& sizes);

@@ -50,7 +50,8 @@ Result<std::vector<Page>> undescribed_pages(const Path& path, const Contents& co
 bool counts_thumbnails(const Contents& contents, const Arrangement& pages) {
   std::set<bool> found;
   for (const auto& [file, number] : pages.listed) {
-    if (file.empty()) found.insert(tiff::find_page(contents.pages, number, true) != nullptr);
+    if (file.empty() && number != Arrangement::kAbsent)
+      found.insert(tiff::find_page(contents.pages, number, true) != nullptr);
   }
   return !pages.listed.empty() && found.size() < 2;
 }
@@ -63,6 +64,8 @@ Result<std::vector<Page>> find_pages(const Opening& opening, const Contents& con
   std::vector<Page> planes;
   for (std::int64_t z = 0; z < pages.z.size; ++z) {
     const auto [name, number] = pages.page_at(first_page + z * pages.z.stride);
+    if (number == Arrangement::kAbsent)
+      return refuse(contents.path, "is incomplete: slice {} of the chosen volume was never saved", z);
     const Path path = name.empty() ? contents.path : contents.path.parent_path() / name;
     if (!files.contains(name)) {
       opening.watch.add(path);
@@ -146,6 +149,17 @@ Result<Reader> open_file(const Opening& opening, Contents contents, Reader reade
   return reader;
 }
 
+Result<Reader> open_ndtiff_run(const Opening& opening, const std::vector<Path>& files) {
+  opening.watch.add(files[0]);
+  Reader reader = MT_TRY(open_tiff_file(opening, files[0], {}));
+  const std::vector<Path> indexed = opening.watch.paths();
+  for (const Path& file : files) {
+    if (std::ranges::count(indexed, file) == 0)
+      return refuse(file, "is not in the NDTiff.index beside it, which may be incomplete");
+  }
+  return reader;
+}
+
 }  // namespace
 
 bool named_as_tiff(const Path& path) { return has_extension(path, ".tif") || has_extension(path, ".tiff"); }
@@ -204,7 +218,12 @@ bool is_tiff_stack(const Path& file) {
 Result<Reader> open_tiff(const Opening& opening) {
   std::error_code ignored;
   const auto& [path, options, series, watch] = opening;
-  if (is_directory(path, ignored)) return open_numbered(opening);
+  if (is_directory(path, ignored)) {
+    const std::vector<Path> files = options.files.empty() ? files_named(path, named_as_tiff) : options.files;
+    if (files.empty() || options.depth == DepthAxis::files || !std::ranges::all_of(files, tiff::is_ndtiff))
+      return open_numbered(opening);
+    return open_ndtiff_run(opening, files);
+  }
   if (!has_extension(path, kCompanion)) return open_tiff_file(opening, path, {});
   OpenOptions listed = options;
   listed.files = tiff::files_of_companion(path);

@@ -1,6 +1,6 @@
 // Window and level: turns full-depth pixels into screen colours.
 
-import type { Scan } from "../api";
+import type { Curve, Scan } from "../api";
 import type { Greys } from "../messages";
 import { overlayColours } from "../palette";
 import { clamp } from "../vector";
@@ -46,20 +46,41 @@ export function tint(
   }
 }
 
+/** The curve goes on level at both ends. */
+function along(curve: Curve, x: number): number {
+  let [next, end] = [0, curve.length];
+  while (next < end) {
+    const middle = (next + end) >> 1;
+    if ((curve[middle]?.[0] ?? 0) < x) next = middle + 1;
+    else end = middle;
+  }
+  const [from, to] = [curve[next - 1], curve[next]];
+  if (!from || !to) return (from ?? to)?.[1] ?? 0;
+  return from[1] + ((to[1] - from[1]) * (x - from[0])) / (to[0] - from[0]);
+}
+
 export class Shader {
   private readonly table = new Uint32Array(1 << 16); // By the bits of a stored value.
   private gain = NaN; // grey = stored * gain + bias
   private bias = NaN;
+  private curve: Curve | undefined; // If set, that sum is a real value, and this gives its brightness.
+  private invert = false;
   private signed = false;
   private lowest = BLACK; // The shade of the lowest values, which NaN has too.
 
+  /** The scan's own window is shown with its curve. Any other is a straight line. */
   configure(scan: Scan, { window, invert }: Greys): void {
     const perUnit = (invert ? -255 : 255) / window.width;
-    const [gain, bias] = [scan.slope * perUnit, 127.5 + (scan.intercept - window.centre) * perUnit];
+    const own = scan.window?.centre === window.centre && scan.window.width === window.width;
+    const curve = own && scan.type !== "rgb8" ? scan.window?.curve : undefined;
+    const [gain, bias] = curve
+      ? [scan.slope, scan.intercept]
+      : [scan.slope * perUnit, 127.5 + (scan.intercept - window.centre) * perUnit];
     const signed = scan.type === "int16";
     this.lowest = opaqueGrey(invert ? 255 : 0);
-    if (gain === this.gain && bias === this.bias && signed === this.signed) return;
-    [this.gain, this.bias, this.signed] = [gain, bias, signed];
+    const sameCurve = curve === this.curve && invert === this.invert;
+    if (sameCurve && gain === this.gain && bias === this.bias && signed === this.signed) return;
+    [this.gain, this.bias, this.signed, this.curve, this.invert] = [gain, bias, signed, curve, invert];
     for (let bits = 0; bits < this.table.length; bits++)
       this.table[bits] = this.colour(signed ? (bits << 16) >> 16 : bits);
   }
@@ -79,7 +100,9 @@ export class Shader {
 
   private colour(stored: number): number {
     if (Number.isNaN(stored)) return this.lowest;
-    return opaqueGrey((clamp(stored * this.gain + this.bias, 0, 255) + 0.5) | 0);
+    let level = stored * this.gain + this.bias;
+    if (this.curve) level = 255 * Math.abs(Number(this.invert) - along(this.curve, level));
+    return opaqueGrey((clamp(level, 0, 255) + 0.5) | 0);
   }
 
   private shadeIntegers(bits: Uint8Array | Uint16Array, out: Uint32Array, from: number, to: number): void {
