@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kCallTimeout = 5s;
 constexpr std::size_t kUsersShown = 20;
+constexpr std::size_t kLastNodesShown = 10;
 
 // For each second.
 struct UserRates {
@@ -47,6 +48,33 @@ struct Use {
 
 void to_json(Json& out, const Use& use) {
   out = {{"mean", use.mean}, {"most", use.most}, {"busiest_node", use.busiest_node}};
+}
+
+// For each second, the slices that waited last for one node.
+struct LastRates {
+  NodeId node = 0;
+  double slices = 0;
+  std::map<std::string, double> causes;
+
+  LastRates(NodeId id, const node::Load& before, const node::Load& after) : node(id) {
+    for (const auto& [cause, count] : after.ended_last) {
+      const auto then = before.ended_last.find(cause);
+      if (then == before.ended_last.end() || count <= then->second) continue;
+      slices += causes[cause] = static_cast<double>(count - then->second) / (after.clock_s - before.clock_s);
+    }
+  }
+  [[nodiscard]] std::string text() const {
+    std::vector<std::pair<std::string, double>> ranked(causes.begin(), causes.end());
+    std::ranges::sort(ranked, std::greater(), [](const auto& entry) { return entry.second; });
+    std::string text = fmt::format("{:>8}{:>20.1f}", node, slices);
+    for (const auto& [cause, rate] : ranked)
+      text += fmt::format("  {} {:.0f}%", printable(cause), 100 * rate / slices);
+    return text;
+  }
+};
+
+void to_json(Json& out, const LastRates& rates) {
+  out = {{"node", rates.node}, {"slices", rates.slices}, {"causes", rates.causes}};
 }
 
 using Loads = std::map<NodeId, node::Load>;
@@ -98,6 +126,7 @@ Result<> show_load(double seconds, const Globals& globals) {
   Use threads;
   Use disks;
   std::map<std::string, UserRates> by_name;
+  std::vector<LastRates> last;
   for (const auto& [id, after] : second) {
     const node::Load& before = first.at(id);
     const auto share = [&](double busy_s) {
@@ -106,7 +135,9 @@ Result<> show_load(double seconds, const Globals& globals) {
     threads.add(id, share(after.thread_busy_s - before.thread_busy_s), second.size());
     disks.add(id, share(after.disk_busy_s - before.disk_busy_s), second.size());
     add_users(before, after, by_name);
+    if (LastRates rates(id, before, after); rates.slices > 0) last.push_back(std::move(rates));
   }
+  std::ranges::sort(last, std::greater(), &LastRates::slices);
   std::vector<UserRates> users;
   users.reserve(by_name.size());
   for (const auto& [name, rates] : by_name) users.push_back(rates);
@@ -122,18 +153,27 @@ Result<> show_load(double seconds, const Globals& globals) {
     text += fmt::format("\n{:>8.1f}{:>20.0f}{:>24.0f}{:>20.1f}  {}", each.sent_mb, each.viewed_extents,
                         each.background_extents, each.dropped_slices, printable(each.user));
   }
-  globals.print({{"nodes", second.size()}, {"threads", threads}, {"disks", disks}, {"users_per_s", users}},
+  if (!last.empty()) text += fmt::format("\n\n{:>8}{:>20}  why", "node", "last in slices/s");
+  for (const LastRates& each : std::span(last).first(std::min(last.size(), kLastNodesShown)))
+    text += '\n' + each.text();
+  globals.print({{"nodes", second.size()},
+                 {"threads", threads},
+                 {"disks", disks},
+                 {"users_per_s", users},
+                 {"last_nodes_per_s", last}},
                 text);
   return {};
 }
 
-const Command kLoad("load", "Show how busy the nodes are, and whose work it is", [](CLI::App& app) -> Action {
-  auto seconds = std::make_shared<double>(2);
-  app.add_option("--seconds", *seconds, "How long to measure")
-      ->capture_default_str()
-      ->check(CLI::Range(0.1, 3600.0));
-  return [seconds](const Globals& globals) { return show_load(*seconds, globals); };
-});
+const Command kLoad("load",
+                    "Show how busy the nodes are, whose work it is, and which of them viewers wait for",
+                    [](CLI::App& app) -> Action {
+                      auto seconds = std::make_shared<double>(2);
+                      app.add_option("--seconds", *seconds, "How long to measure")
+                          ->capture_default_str()
+                          ->check(CLI::Range(0.1, 3600.0));
+                      return [seconds](const Globals& globals) { return show_load(*seconds, globals); };
+                    });
 
 }  // namespace
 }  // namespace microtome::cli

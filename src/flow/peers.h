@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "flow/deadline.h"
 #include "microtome/error.h"
+#include "microtome/phases.h"
 #include "wire/frames.h"
 
 namespace microtome::flow {
@@ -31,6 +32,8 @@ class Port {
   virtual void redial(NodeId node, Dial purpose) = 0;
   // Closes the connection at once, so that the node's machine drops what it has yet to send.
   virtual void hang_up(NodeId /*node*/) {}
+  // A job that a person waits for is whole.
+  virtual void on_timed(const Phases& /*phases*/) {}
 };
 
 struct Peer {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -38,7 +39,8 @@ struct Load {
   double thread_busy_s;  // These two are means, over the node's threads and disks.
   double disk_busy_s;
   std::vector<UserLoad> users;
-  MT_FIELDS(Load, clock_s, thread_busy_s, disk_busy_s, users)
+  std::map<std::string, std::int64_t> ended_last;  // Slices, by cause.
+  MT_FIELDS(Load, clock_s, thread_busy_s, disk_busy_s, users, ended_last)
 };
 
 struct ReadLoad {

@@ -9,6 +9,7 @@
 #include "node/tile_session.h"
 #include "ops/lacks.h"
 #include "wire/connection.h"
+#include "wire/last_node.h"
 
 namespace microtome::node {
 namespace {
@@ -41,7 +42,8 @@ Load read_load(store::Store& store) {
   for (const store::DiskStatus& disk : disks) disk_busy_s += disk.busy_s / static_cast<double>(disks.size());
   const auto threads = static_cast<double>(std::max<std::int64_t>(thread_meters().count, 1));
   return Load(to_ms(Clock::now().time_since_epoch()) / 1000,
-              static_cast<double>(thread_meters().busy_us) / 1e6 / threads, disk_busy_s, user_loads());
+              static_cast<double>(thread_meters().busy_us) / 1e6 / threads, disk_busy_s, user_loads(),
+              wire::last_counts());
 }
 
 // A session on a real connection.
@@ -186,7 +188,7 @@ Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, 
       server, wire::Role::admin, wire::Lane::control,
       [&store](const wire::Principal&, const ReadLoad&) -> Result<Load> { return read_load(store); });
   // The metrics are on the page before any client has come.
-  std::ignore = std::pair(thread_meters().count.load(), tiles_cut());
+  std::ignore = std::tuple(thread_meters().count.load(), tiles_cut(), wire::last_counts());
   return service;
 }
 

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/runtime.h"
+#include "wire/last_node.h"
 
 namespace microtome::ops {
 namespace {
@@ -111,6 +112,12 @@ Bytes& Engine::outbox(NodeId node) {
   Link& to = link(node);
   if (to.outbox().empty()) unflushed_.push_back(&to);
   return to.outbox();
+}
+
+// A notice is not worth a new connection.
+void Engine::on_timed(const Phases& phases) {
+  const auto last = wire::LastNode::of(phases);
+  if (last && link(last->node).connected()) outbox(last->node).append(last->frame().view());
 }
 
 void Engine::on_activity(std::size_t bytes) {

@@ -75,6 +75,7 @@ class Engine : private flow::Port {
   void redial(NodeId node, flow::Dial purpose) override { to_dial_.emplace_back(node, purpose); }
 
   void hang_up(NodeId node) override { link(node).hang_up(); }
+  void on_timed(const Phases& phases) override;
 
   Link& link(NodeId node);
   void on_activity(std::size_t bytes);

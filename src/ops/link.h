@@ -27,6 +27,7 @@ class Link {
 
   void set_address(const std::string& address) { peer_.address = address; }
   [[nodiscard]] const wire::Peer& peer() const { return peer_; }
+  [[nodiscard]] bool connected() const { return !attempts_.empty() && attempts_.front().greeted; }
 
   // Frames gather here until `flush`, so that one pump costs one system call for each node.
   Bytes& outbox() { return outbox_; }

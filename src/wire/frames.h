@@ -29,11 +29,12 @@ enum class Kind : std::uint8_t {
   answers,        // An Answers, then an Answer and its bytes for each of some extents.
   caller,         // On a shared connection, precedes each call and ask.
   leaving = 128,  // The node will soon stop. It still answers, but the other holders are to be asked first.
+  last,           // The node kept one of the client's slices waiting. The body is a Lag.
 };
 
 // Kinds from 128 up are for notices, which a peer that does not know them skips. Any other new kind would
 // close the connection, so it is sent only to a peer whose revision has it.
-inline bool is_unknown_notice(Kind kind) { return kind > Kind::leaving; }
+inline bool is_unknown_notice(Kind kind) { return kind > Kind::last; }
 
 // A frame is 24 bits of length, 8 bits of kind, and the body.
 inline constexpr std::size_t kHeaderBytes = 4;

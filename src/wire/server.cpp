@@ -8,6 +8,7 @@
 #include "wire/audit.h"
 #include "wire/callers.h"
 #include "wire/knock.h"
+#include "wire/last_node.h"
 #include "wire/lobby.h"
 #include "wire/socket.h"
 
@@ -140,6 +141,10 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   }
 
   Result<> on_frame(Kind kind, ByteView body) override {
+    if (kind == Kind::last) {
+      if (principal_) count_last(body);
+      return {};
+    }
     if (callers_) return on_shared_frame(kind, body);
     if (!principal_) {
       if (const Result<> greeted = greet(kind, body); !greeted) refuse(greeted.error());
