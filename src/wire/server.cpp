@@ -42,6 +42,7 @@ struct Route {
   Role least_role;
   Lane lane;
   Router::Handler handler;
+  metrics::Number* calls;
   std::unique_ptr<Pool> pool =
       std::make_unique<Pool>(lane == Lane::control ? kControlThreads : kBulkThreads, kMaxQueuedCalls);
 };
@@ -288,6 +289,7 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
     if (found == shared_.routes.end())
       return send(answer(id, fail(Code::invalid, "unknown method {}", dump(call.method))));
     const Route& route = found->second;
+    ++*route.calls;
     if (const Result<> allowed = principal.may_call(call.method, route.least_role); !allowed) {
       audit_refusal(principal, attempt_of(call), allowed.error());
       return send(answer(id, std::unexpected(allowed.error())));
@@ -437,7 +439,8 @@ class SocketServer : public Server {
   ~SocketServer() override { SocketServer::stop(); }
 
   void on(const std::string& method, Role least_role, Lane lane, Handler handler) override {
-    MT_CHECK(shared_.routes.emplace(method, Route{least_role, lane, std::move(handler)}).second);
+    metrics::Number& calls = metrics::number("calls_total", "Calls that have come.", {{"method", method}});
+    MT_CHECK(shared_.routes.emplace(method, Route{least_role, lane, std::move(handler), &calls}).second);
   }
   void on_stream(SessionMaker maker) override { shared_.make_session = std::move(maker); }
   void start() override { lobby_.start(); }
