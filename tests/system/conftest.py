@@ -19,6 +19,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
+from failures import pytest_runtest_makereport  # noqa: F401
 
 BINARY = Path(os.environ.get("MICROTOME_BIN", Path(__file__).parents[2] / "build/bin/microtome"))
 
@@ -210,6 +211,7 @@ def _managed_clusters(tmp_path_factory):
         cluster.up(*sizes, *([] if gateway else ["--no-gateway"]), *args)
         return cluster
 
+    start.made_clusters = clusters  # For failures.py.
     yield start
     for cluster in clusters:
         cluster.run("down", "--dir", cluster.dir, status=None)
