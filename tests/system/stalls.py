@@ -19,7 +19,9 @@ MOST_SHOWN = 30
 
 def stolen_ms():
     """For each core, what its host has given to others."""
-    cores = [line.split() for line in Path("/proc/stat").read_text().splitlines()[1:] if line.startswith("cpu")]
+    cores = [
+        line.split() for line in Path("/proc/stat").read_text().splitlines()[1:] if line.startswith("cpu")
+    ]
     return [int(core[8]) * 1000 / os.sysconf("SC_CLK_TCK") for core in cores]
 
 
@@ -55,7 +57,9 @@ def describe(log, start, end):
     if not rows:
         return f"The machine had no stall of {NOTABLE_MS} ms."
     worst = sorted(sorted(rows)[-MOST_SHOWN:], key=lambda row: row[1])
-    lines = [f"{time.strftime('%T', time.gmtime(at))} UTC, {at - start:.0f} s in: {what}" for _, at, what in worst]
+    lines = [
+        f"{time.strftime('%T', time.gmtime(at))} UTC, {at - start:.0f} s in: {what}" for _, at, what in worst
+    ]
     return "\n".join([f"The machine stalled in {len(rows)} of {end - start:.0f} seconds. The worst:", *lines])
 
 

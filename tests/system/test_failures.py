@@ -27,7 +27,16 @@ def test_passes(tmp_path):
 
 def test_a_failure_keeps_its_history_and_tells_of_a_stall_and_still_fails(tmp_path):
     (tmp_path / "test_inner.py").write_text(FAILING)
-    watched = [sys.executable, "-m", "pytest", "-p", "conftest", "--basetemp", tmp_path / "temp", "test_inner.py"]
+    watched = [
+        sys.executable,
+        "-m",
+        "pytest",
+        "-p",
+        "conftest",
+        "--basetemp",
+        tmp_path / "temp",
+        "test_inner.py",
+    ]
     done = subprocess.run(
         [HERE / "stalls.py", tmp_path / "stalls.log", *watched],
         env=os.environ | {"PYTHONPATH": str(HERE), "MICROTOME_FAILURES": str(tmp_path / "kept")},
