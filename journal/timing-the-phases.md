@@ -19,3 +19,10 @@ Three definitions differ from the patch's.
 
 **What it cannot tell.** "Network or socket" is all that the node did not account for. A client that is slow to read its sockets
 shows there, and so does a whole virtual machine that is paused before its kernel has taken the ask.
+
+## Telling the operator
+
+Only a client knows which node was last, and an operator can ask only nodes. A field in the next ask, as for dropped slices, would cost
+no frame. But a client steers away from exactly the nodes that it would tell. So it sends a notice of 8 bytes, which 0.7.2 skips. That is
+at most one frame for a slice beside some 150, and none unless the node came 10 ms after the median. The lag counts from the median
+and not from the 90%, since with fewer than ten nodes the 90% is the last. A node that has no connection is not told: `status` shows that one.
