@@ -52,6 +52,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Credits at the client, turns at the node](credits-and-turns.md)
 - [Pauses are not queues](pauses-are-not-queues.md)
 - [Repair beside viewers](repair-beside-viewers.md)
+- [A quiet start for a repair, and control work beside serving](control-beside-serving.md)
 - [Finding a tile's token](finding-a-tile.md)
 - [Asking the preferred holder, or the less busy one](choosing-a-replica.md)
 - [Moving reads between replicas](moving-reads.md)

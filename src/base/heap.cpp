@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <climits>
 #include <ctime>
 
 #include "base/metrics.h"
@@ -25,6 +26,8 @@ Duration thread_cpu() {
 void limit_arenas(unsigned busy_threads) {
   ::mallopt(M_ARENA_MAX, static_cast<int>(std::max(2U, busy_threads)));
 }
+
+void separate_arenas() { ::mallopt(M_ARENA_MAX, INT_MAX); }
 
 void limit_arena_slack() {
   ::mallopt(M_MMAP_THRESHOLD, kMappedBytes);

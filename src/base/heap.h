@@ -9,6 +9,10 @@ namespace microtome {
 // eight for each core.
 void limit_arenas(unsigned busy_threads);
 
+// The opposite, for a process in which some threads must never wait for others: no two running threads share
+// an arena, and so its lock. A thread that ends leaves its arena to the next.
+void separate_arenas();
+
 // By default, freeing one large block raises for good the slack that every arena may keep, up to 64 MiB.
 // After this, a block of over 1 MiB is mapped afresh each time.
 void limit_arena_slack();

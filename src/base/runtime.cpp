@@ -60,6 +60,7 @@ class RealRuntime final : public Runtime {
   std::unique_ptr<Thread> spawn(std::function<void()> body) override {
     return std::make_unique<RealThread>(std::move(body));
   }
+  void lower_priority(Priority priority) override { microtome::lower_priority(priority); }
 };
 
 }  // namespace

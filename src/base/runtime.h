@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/priority.h"
 #include "base/types.h"
 
 namespace microtome {
@@ -35,6 +36,8 @@ class Runtime {
   virtual std::uint64_t random() = 0;
   virtual std::unique_ptr<Signal> signal() = 0;
   virtual std::unique_ptr<Thread> spawn(std::function<void()> body) = 0;
+  // As in base/priority.h. A simulation has no cores to share.
+  virtual void lower_priority(Priority /*priority*/) {}
 
   void sleep(Duration duration) { signal()->wait_until(now() + duration); }
 };

@@ -4,9 +4,11 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <future>
 
 #include "base/heap.h"
 #include "base/parallel.h"
+#include "base/priority.h"
 #include "catalog/directory.h"
 #include "catalog/etcd.h"
 #include "cluster/admin.h"
@@ -51,6 +53,17 @@ std::size_t cache_bytes(const NodeConfig& config) {
   spdlog::warn("a cache of {} MB is too large for the {} MB that this node may use, so it takes a quarter",
                wanted / kMiB, usable / kMiB);
   return usable / 4;
+}
+
+// Runs `start` on a thread of its own, from which all that it starts inherits the lower priority.
+auto start_as_control(auto start) {
+  return std::async(std::launch::async,
+                    [&] {
+                      ::pthread_setname_np(::pthread_self(), "mt-control");
+                      lower_priority(Priority::control);
+                      return start();
+                    })
+      .get();
 }
 
 // Brings a folder that was put back from a backup up to date with what its disks list.
@@ -137,21 +150,23 @@ class Node {
     health_.emplace(config_, *store_, *rpc_,
                     Health::Roles{[this] { return agent_->is_controller(); },
                                   [this] { return supervisor_.hubs().contains(config_.address); }});
-    auto metrics = MetricsServer::start({config_.metrics_ip, address.port}, dir_, book_, *health_);
+    auto metrics = start_as_control(
+        [&] { return MetricsServer::start({config_.metrics_ip, address.port}, dir_, book_, *health_); });
     if (!metrics) spdlog::error("{}", metrics.error().message);  // Scans are served all the same.
     metrics_ = std::move(metrics).value_or(nullptr);
 
     supervisor_.set_agent(*agent_);
     gate_.emplace(*agent_);
     server_->start();
-    supervisor_.start();
-    tokens_.start();
-    agent_->start();
-    eraser_.emplace(dir_, *agent_, supervisor_, http_, *rpc_).start();
-    if (stamp_ms) {
+    start_as_control([&] {
+      supervisor_.start();
+      tokens_.start();
+      agent_->start();
+      eraser_.emplace(dir_, *agent_, supervisor_, http_, *rpc_).start();
+      if (!stamp_ms) return;
       disk_lists_.start([this] { return keepers_of(config_.id, agent_->roster(), supervisor_.hubs()); },
                         [this, &rumour](const store::DiskList& told) { heed(told, rumour); });
-    }
+    });
     return {};
   }
 
@@ -291,13 +306,14 @@ Result<bool> serve_once(const Path& dir, const NodeConfig& config, const Fd& loc
   ::sigaddset(&stops, kStartAgain);
   ::pthread_sigmask(SIG_BLOCK, &stops, nullptr);
 
-  limit_arenas(network_threads(config));
+  separate_arenas();
   limit_arena_slack();
 
   const Path etcd = MT_TRY(find_etcd());
   if (!config.local) MT_TRY(check_etcd_version(etcd));  // `up` has checked once for all its nodes.
   MT_TRY(write_certificates(dir, config));
-  Node node(dir, config, lock, etcd, MT_TRY(wire::Rpc::start(config.credentials())));
+  Node node(dir, config, lock, etcd,
+            MT_TRY(start_as_control([&] { return wire::Rpc::start(config.credentials()); })));
   MT_TRY(node.start(rumour));
   spdlog::info("node {} serves on {} as process {}", config.id, config.address, ::getpid());
   const timespec period{.tv_sec = 1};

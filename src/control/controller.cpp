@@ -423,6 +423,7 @@ Result<> Controller::compare_commits(const LiveNodes& live) {
 Duration Controller::work(JobQueue::Pool pool) {
   auto job = queue_.take(pool, context_.runtime.now());
   if (!job) return 1h;
+  if (pool != JobQueue::Pool::bookkeeping) context_.runtime.lower_priority(Priority::repair);
   job->others_wait = [this] { return queue_.waiting_moves(context_.runtime.now()); };
   const Result<> outcome = jobs_.run(*job);
   if (queue_.finish(*job, outcome, context_.runtime.now())) {

@@ -1,6 +1,7 @@
 #include "node/puller.h"
 
 #include <list>
+#include <set>
 #include <thread>
 
 #include "ops/blob_batch.h"
@@ -8,6 +9,26 @@
 namespace microtome::node {
 
 using Wanted = PullSchedule::Wanted;
+
+namespace {
+
+// The engine connects to every node that a late job names, and a repair's batch is late from its start.
+class BatchJob final : public ops::FetchJob {
+ public:
+  using FetchJob::FetchJob;
+
+  [[nodiscard]] std::span<const NodeId> nodes() const override { return holders; }
+
+  std::vector<NodeId> holders;  // In rising order.
+};
+
+std::vector<NodeId> holders_of(std::span<const Wanted> batch) {
+  std::set<NodeId> all;
+  for (const Wanted& wanted : batch) all.insert(wanted.holders.begin(), wanted.holders.end());
+  return {all.begin(), all.end()};
+}
+
+}  // namespace
 
 // One call of `pull`. It outlasts its batches.
 class Puller::Pull {
@@ -112,7 +133,8 @@ class Puller::Pull {
       strand.ended = true;
       owner.changed_.notify_all();
     };
-    auto job = std::make_unique<ops::FetchJob>(strand.version, std::move(extents), on_blob, on_end);
+    auto job = std::make_unique<BatchJob>(strand.version, std::move(extents), on_blob, on_end);
+    job->holders = holders_of(strand.batch);
     job->deadline = {Clock::now() - (purpose_ == Purpose::repair ? kLongAgo : 0s)};
     strand.job = job.get();
     job->salvages = true;
@@ -154,7 +176,7 @@ class Puller::Pull {
 };
 
 Result<ops::Engine*> Puller::engine(const catalog::Layout& sources) {
-  const catalog::Roster roster = MT_TRY(directory_.roster_for(sources));
+  const catalog::Roster roster = MT_TRY(roster_for_(sources));
   const std::scoped_lock lock(mutex_);
   if (!engine_) engine_ = MT_TRY(ops::Engine::start(credentials_, {}));
   engine_->set_roster(roster);

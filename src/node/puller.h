@@ -6,7 +6,7 @@
 #include <memory>
 #include <mutex>
 
-#include "catalog/directory.h"
+#include "catalog/record.h"
 #include "node/courtesy.h"
 #include "node/pull_schedule.h"
 #include "ops/engine.h"
@@ -30,9 +30,13 @@ class Puller {
   };
   // Takes the blobs of one batch, as in ops/blob_batch.h, on the caller's thread. False ends the pull.
   using Keep = std::function<bool(ByteView blobs)>;
+  using RosterFor = std::function<Result<catalog::Roster>(const catalog::Layout&)>;
 
-  Puller(NodeId self, wire::Credentials credentials, catalog::Directory& directory, Courtesy& courtesy)
-      : self_(self), credentials_(std::move(credentials)), directory_(directory), courtesy_(courtesy) {}
+  Puller(NodeId self, wire::Credentials credentials, RosterFor roster_for, Courtesy& courtesy)
+      : self_(self),
+        credentials_(std::move(credentials)),
+        roster_for_(std::move(roster_for)),
+        courtesy_(courtesy) {}
 
   // Reads from all sources at once, and starts no batch after `time`. Each source's extents go in order.
   Result<Pulled> pull(std::span<const Part> parts, Purpose purpose, Duration time, const Keep& keep);
@@ -44,7 +48,7 @@ class Puller {
 
   const NodeId self_;
   const wire::Credentials credentials_;
-  catalog::Directory& directory_;
+  const RosterFor roster_for_;
   Courtesy& courtesy_;
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -34,7 +34,10 @@ class ShareFiller {
 
   ShareFiller(store::Store& store, NodeId self, wire::Credentials credentials, catalog::Directory& directory,
               Courtesy& courtesy)
-      : store_(store), self_(self), puller_(self, std::move(credentials), directory, courtesy) {}
+      : store_(store),
+        self_(self),
+        puller_(self, std::move(credentials), std::bind_front(&catalog::Directory::roster_for, &directory),
+                courtesy) {}
 
   // Those of the share that this node has no good copy of, in rising order.
   std::vector<ExtentId> missing(const Share& share);

@@ -121,6 +121,20 @@ void Connection::close(Error reason) {
   closing_.after(0s);
 }
 
+Connection::Parcel Connection::pack() {
+  MT_CHECK(closed_ && !dialler_);
+  readable_.reset();
+  writable_.reset();
+  return {std::move(socket_), std::move(tls_), std::move(partial_), Bytes(unsent_.view().subspan(sent_))};
+}
+
+void Connection::resume(Bytes undelivered, ByteView unsent) {
+  write(unsent);
+  if (undelivered.empty()) return;
+  owner_.on_heard(undelivered.size());
+  if (const Result<> result = deliver(undelivered); !result) close(result.error());
+}
+
 void Connection::limit_reads(std::size_t bytes) {
   if (socket_ && !closed_ && (bytes == 0) != (read_limit_ == 0)) readable_->enable(bytes != 0);
   read_limit_ = bytes;

@@ -39,6 +39,14 @@ class Connection {
     virtual void on_closed(const Error& reason) = 0;
   };
 
+  // An accepted connection on its way to a loop.
+  struct Parcel {
+    Fd socket;
+    std::unique_ptr<Tls> tls;
+    Bytes undelivered{};  // Frames that have been read.
+    Bytes unsent{};
+  };
+
   // With an empty `socket`, it waits for `open` to supply one. Without `tls` it is plain.
   Connection(Loop& loop, Fd socket, std::unique_ptr<Tls> tls, Owner& owner);
   ~Connection();
@@ -56,6 +64,10 @@ class Connection {
   void limit_reads(std::size_t bytes = std::numeric_limits<std::size_t>::max());
   void limit_frames(std::size_t bytes) { max_frame_bytes_ = bytes; }
   void close(Error reason);
+  // Moves an accepted connection to another loop. Close it, and call `pack` in on_closed. On the other loop,
+  // make a connection of the parcel's socket and TLS, and `resume` that with the rest.
+  Parcel pack();
+  void resume(Bytes undelivered, ByteView unsent);
   // On a server: how long the bytes that were last read had lain in the socket.
   [[nodiscard]] Duration unread_for() const { return unread_for_; }
   [[nodiscard]] Loop& loop() const { return loop_; }

@@ -6,6 +6,7 @@ namespace {
 // The flags of a hello.
 constexpr int kShared = 1;
 constexpr int kTestsPath = 2;
+constexpr int kCallsOnly = 4;
 // Those of a pong.
 constexpr int kRushed = 1;
 // Those of an ask.
@@ -36,7 +37,8 @@ void Hello::append_to(Bytes& out) const {
   out.put(kProtocolVersion);
   out.put(node);
   put_text(out, token);
-  out.put(static_cast<std::uint8_t>((shared ? kShared : 0) | (tests_path ? kTestsPath : 0)));
+  out.put(static_cast<std::uint8_t>((shared ? kShared : 0) | (tests_path ? kTestsPath : 0) |
+                                    (calls_only ? kCallsOnly : 0)));
   out.put(revision);
 }
 
@@ -54,6 +56,7 @@ Result<Hello> Hello::parse(ByteView body) {
   const auto flags = in.get<std::uint8_t>();
   hello.shared = (flags & kShared) != 0;
   hello.tests_path = (flags & kTestsPath) != 0;
+  hello.calls_only = (flags & kCallsOnly) != 0;
   hello.revision = in.get<Revision>();
   return hello;
 }

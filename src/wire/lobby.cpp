@@ -5,6 +5,7 @@
 #include <array>
 #include <cerrno>
 
+#include "base/priority.h"
 #include "wire/knock.h"
 #include "wire/socket.h"
 
@@ -13,7 +14,6 @@ namespace {
 
 constexpr Duration kTick = 25ms;  // A handshake that waits less than this is told nothing.
 constexpr std::size_t kMaxQueued = 4096;
-constexpr int kNiceness = 5;  // Beside a thread that cuts tiles, key exchanges get a quarter of a core.
 constexpr std::size_t kMaxHelloBytes = 8 * kKiB;
 
 }  // namespace
@@ -96,7 +96,7 @@ void Lobby::start_exchanges() {
     ++exchanging_;
     exchanges_.submit(
         [this, id = found->first, tls = std::move(visitor.tls), hello = std::move(visitor.unread)]() mutable {
-          [[maybe_unused]] thread_local const int niceness = ::nice(kNiceness);
+          lower_priority(Priority::control);
           if (!tls) tls = std::make_unique<Tls>(options_.tls, Side::server);
           Bytes none;
           Bytes reply;

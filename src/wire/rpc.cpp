@@ -285,7 +285,9 @@ std::unexpected<Error> token_in_doubt() {
 Result<std::unique_ptr<Rpc>> Rpc::start(const Credentials& credentials) {
   TlsContext tls = MT_TRY(make_tls_context(credentials, Side::client));
   auto loop = MT_TRY(Loop::start("mt-rpc"));
-  return std::make_unique<SocketRpc>(std::move(loop), std::move(tls), credentials.hello());
+  Hello hello = credentials.hello();
+  hello.calls_only = true;
+  return std::make_unique<SocketRpc>(std::move(loop), std::move(tls), std::move(hello));
 }
 
 Result<Message> Rpc::call(const Peer& peer, const std::string& method, Message request, Duration timeout) {

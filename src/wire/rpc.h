@@ -40,6 +40,7 @@ struct Hello {
   bool shared = false;
   bool tests_path = false;  // The node pads its answer, which then arrives only if full packets do.
   Revision revision = kRevision;
+  bool calls_only = false;  // No ask will follow, so the node keeps the connection off its serving threads.
 
   void append_to(Bytes& out) const;
   static Result<Hello> parse(ByteView body);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/metrics.h"
+#include "base/priority.h"
 #include "wire/audit.h"
 #include "wire/callers.h"
 #include "wire/knock.h"
@@ -47,11 +48,16 @@ struct Route {
       std::make_unique<Pool>(lane == Lane::control ? kControlThreads : kBulkThreads, kMaxQueuedCalls);
 };
 
+// A connection starts on a serving thread. If its hello says that it makes only calls, it moves to a calling
+// thread, which has a lower priority, and so have the handlers' threads that it starts.
+enum class Crew : std::uint8_t { serving, calling };
+
 // What all of a server's connections share.
 struct Shared {
   ServerOptions options;
   std::map<std::string, Route, std::less<>> routes;
   Server::SessionMaker make_session;
+  std::function<void(Crew, Connection::Parcel, Time came_at)> hand_to;
   std::atomic<std::size_t> call_bytes = 0;
   std::atomic<bool> stopped = false;  // No pool may start a call while another is waited for.
   std::atomic<Time> rush_until{};
@@ -104,9 +110,11 @@ Bytes run(const Route& route, const Principal& principal, Call call) {
 // One accepted connection: its authentication, its calls and its tile stream.
 class Guest : public Connection::Owner, public std::enable_shared_from_this<Guest> {
  public:
-  Guest(Shared& shared, Loop& loop, Fd socket, std::unique_ptr<Tls> tls, Time came_at,
+  Guest(Shared& shared, Crew crew, Loop& loop, Fd socket, std::unique_ptr<Tls> tls, Time came_at,
         std::function<void()> forget)
       : shared_(shared),
+        crew_(crew),
+        came_at_(came_at),
         address_(remote_host(socket.get())),
         connection_(loop, std::move(socket), std::move(tls), *this),
         forget_(std::move(forget)),
@@ -119,6 +127,8 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   ~Guest() override { --shared_.connections; }
 
   [[nodiscard]] bool stranger() const { return !principal_; }
+
+  void resume(Bytes undelivered, ByteView unsent) { connection_.resume(std::move(undelivered), unsent); }
 
   void tick() {
     ++ticks_;
@@ -168,12 +178,25 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
     if (principal_) pace();
   }
 
-  void on_closed(const Error& /*reason*/) override { std::exchange(forget_, {})(); }
+  void on_closed(const Error& /*reason*/) override {
+    if (!hello_to_pass_on_.empty()) {
+      Connection::Parcel parcel = connection_.pack();
+      hello_to_pass_on_.append(parcel.undelivered.view());
+      parcel.undelivered = std::move(hello_to_pass_on_);
+      shared_.hand_to(Crew::calling, std::move(parcel), came_at_);
+    }
+    std::exchange(forget_, {})();
+  }
 
  private:
   Result<> greet(Kind kind, ByteView body) {
     if (kind != Kind::hello) return fail(Code::invalid, "expected a hello");
     const Hello hello = MT_TRY(Hello::parse(body));
+    if (hello.calls_only && crew_ == Crew::serving) {
+      hello.append_to(hello_to_pass_on_);
+      connection_.close({});
+      return {};
+    }
     if (hello.node != kAnyNode && hello.node != shared_.options.id)
       return fail(Code::unavailable, "another node has this address");
     if (hello.shared) {
@@ -236,7 +259,8 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   }
 
   Result<> stream(const Principal& principal, std::unique_ptr<Session>& session, Kind kind, ByteView body) {
-    if (!shared_.make_session) return fail(Code::invalid, "no tiles are served here");
+    if (!shared_.make_session || crew_ != Crew::serving)
+      return fail(Code::invalid, "no tiles are served here");
     const Result<> allowed = principal.may_read();
     if (const Result<> trusted = allowed ? check_doubt(principal, "") : allowed; !trusted) {
       refuse(trusted.error());
@@ -354,9 +378,12 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   };
 
   Shared& shared_;
+  const Crew crew_;
+  const Time came_at_;
   const std::string address_;
   Connection connection_;
   std::function<void()> forget_;  // Destroys this guest.
+  Bytes hello_to_pass_on_;
   std::optional<Principal> principal_;
   std::string token_;
   std::unique_ptr<Session> session_;
@@ -377,18 +404,21 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
 // One network thread and its guests.
 class Worker {
  public:
-  Worker(Shared& shared, std::unique_ptr<Loop> loop)
-      : shared_(shared), loop_(std::move(loop)), ticker_(*loop_, [this] { tick(); }) {}
+  Worker(Shared& shared, Crew crew, std::unique_ptr<Loop> loop)
+      : shared_(shared), crew_(crew), loop_(std::move(loop)), ticker_(*loop_, [this] { tick(); }) {
+    if (crew == Crew::calling) loop_->post([] { lower_priority(Priority::control); });
+  }
 
   [[nodiscard]] Loop& loop() const { return *loop_; }
   [[nodiscard]] std::size_t load() const { return load_; }
 
-  void adopt(Fd socket, std::unique_ptr<Tls> tls, Time came_at) {
+  void adopt(Connection::Parcel parcel, Time came_at) {
     ++load_;
-    loop_->post([this, socket = std::move(socket), tls = std::move(tls), came_at]() mutable {
+    loop_->post([this, parcel = std::move(parcel), came_at]() mutable {
       const std::uint64_t id = next_id_++;
-      guests_[id] = std::make_shared<Guest>(shared_, *loop_, std::move(socket), std::move(tls), came_at,
-                                            [this, id] { forget(id); });
+      guests_[id] = std::make_shared<Guest>(shared_, crew_, *loop_, std::move(parcel.socket),
+                                            std::move(parcel.tls), came_at, [this, id] { forget(id); });
+      guests_[id]->resume(std::move(parcel.undelivered), parcel.unsent.view());
       const std::uint64_t old =
           id - std::max<std::size_t>(Lobby::kMaxStrangers / shared_.options.threads, 256);
       if (const auto found = guests_.find(old); found != guests_.end() && found->second->stranger())
@@ -414,6 +444,7 @@ class Worker {
   }
 
   Shared& shared_;
+  const Crew crew_;
   std::unique_ptr<Loop> loop_;
   Event ticker_;
   std::map<std::uint64_t, std::shared_ptr<Guest>> guests_;
@@ -423,16 +454,23 @@ class Worker {
 
 class SocketServer : public Server {
  public:
-  // The last of the loops is the lobby's.
+  // The serving threads' loops come first, then the calling threads', and last the lobby's.
   SocketServer(ServerOptions options, TlsContext tls, Fd listener, std::vector<std::unique_ptr<Loop>> loops)
       : shared_{std::move(options)},
         lobby_(std::move(loops.back()), std::move(listener),
                {.tls = std::move(tls),
                 .exchanges = (shared_.options.threads + 1) / 2,
                 .patience = [this] { return shared_.hello_ticks() * kTick; },
-                .admit = std::bind_front(&SocketServer::admit, this)}) {
+                .admit =
+                    [this](Fd socket, std::unique_ptr<Tls> secured, Time came_at) {
+                      hand_to(Crew::serving, {std::move(socket), std::move(secured)}, came_at);
+                    }}) {
+    shared_.hand_to = std::bind_front(&SocketServer::hand_to, this);
     loops.pop_back();
-    for (auto& loop : loops) workers_.emplace_back(shared_, std::move(loop));
+    for (std::size_t k = 0; k < loops.size(); ++k) {
+      const Crew crew = k < shared_.options.threads ? Crew::serving : Crew::calling;
+      workers_[crew].emplace_back(shared_, crew, std::move(loops[k]));
+    }
   }
   SocketServer(const SocketServer&) = delete;
   SocketServer& operator=(const SocketServer&) = delete;
@@ -454,19 +492,19 @@ class SocketServer : public Server {
   }
   void stop() override {
     lobby_.stop();
-    for (Worker& worker : workers_) worker.stop();
+    for (auto& [crew, workers] : workers_) std::ranges::for_each(workers, &Worker::stop);
     shared_.stopped = true;
     for (const auto& [method, route] : shared_.routes) route.pool->stop();
   }
   [[nodiscard]] std::uint16_t port() const override { return lobby_.port(); }
 
  private:
-  void admit(Fd socket, std::unique_ptr<Tls> tls, Time came_at) {
-    std::ranges::min_element(workers_, {}, &Worker::load)->adopt(std::move(socket), std::move(tls), came_at);
+  void hand_to(Crew crew, Connection::Parcel parcel, Time came_at) {
+    std::ranges::min_element(workers_.at(crew), {}, &Worker::load)->adopt(std::move(parcel), came_at);
   }
 
   Shared shared_;
-  std::deque<Worker> workers_;
+  std::map<Crew, std::deque<Worker>> workers_;
   Lobby lobby_;
 };
 
@@ -478,6 +516,7 @@ Result<std::unique_ptr<Server>> Server::bind(ServerOptions options) {
   Fd listener = MT_TRY(listen_on(options.listen, tls != nullptr));
   std::vector<std::unique_ptr<Loop>> loops;
   while (loops.size() < options.threads) loops.push_back(MT_TRY(Loop::start("mt-serve")));
+  for (unsigned k = 0; k < (options.threads + 1) / 2; ++k) loops.push_back(MT_TRY(Loop::start("mt-calls")));
   loops.push_back(MT_TRY(Loop::start("mt-lobby")));
   return std::make_unique<SocketServer>(std::move(options), std::move(tls), std::move(listener),
                                         std::move(loops));

@@ -67,6 +67,31 @@ TEST(Status, MissesNoCopyBehindABadLink) {
   });
 }
 
+TEST(Status, InALargeClusterANodeCallsOnlyThoseThatTheControllerMisses) {
+  static constexpr NodeId kNodes = 20;
+  play(kNodes, [](Stage& stage) {
+    stage.start_all();
+    stage.clock.sleep(5s);
+    const NodeId controller = stage.status().at("controller");
+    const NodeId asked = (controller + 7) % kNodes;
+    const NodeId missed = (controller + 8) % kNodes;
+    const auto nodes_up = [&] {
+      const Json nodes = status_through(stage, asked).report.at("nodes");
+      return std::count_if(nodes.begin(), nodes.end(),
+                           [](const Json& one) { return one.at("state") == "up"; });
+    };
+    auto& cuts = stage.world.weather.cuts;
+    cuts = {{controller, missed}};
+    for (NodeId node = 0; node < kNodes; ++node) {
+      if (node != controller && node != missed && node != asked) cuts.emplace(asked, node);
+    }
+    EXPECT_EQ(nodes_up(), kNodes);
+    cuts.clear();
+    stage.world.kill(controller);
+    EXPECT_EQ(nodes_up(), kNodes - 1);
+  });
+}
+
 TEST(Status, ShowsTheQuorumsSideOfASplitThatHasJustBegun) {
   play(9, [](Stage& stage) {
     stage.start_all();

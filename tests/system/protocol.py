@@ -10,6 +10,7 @@ import numpy as np
 VERSION = 3
 HELLO, REFUSED, PONG, CALL, REPLY, ASK, ANSWERS = 0, 1, 3, 4, 5, 7, 9
 MUST_ANSWER = 1
+CALLS_ONLY = b"\4"
 ANY_NODE = 0xFFFFFFFF
 TYPES = ("uint8", "int16", "uint16", "float32")
 
@@ -28,7 +29,7 @@ def read_frame(stream):
     return header >> 24, stream.read(header & 0xFFFFFF)
 
 
-def connect(cluster, node, token=None):
+def connect(cluster, node, token=None, flags=b""):
     config = json.loads((cluster.dir / "client.json").read_text())
     host, port = config["seeds"][node].split(":")
     link = socket.create_connection((host, int(port)), timeout=10)
@@ -36,18 +37,24 @@ def connect(cluster, node, token=None):
         context = ssl.create_default_context(cadata=config["ca_pem"])
         context.check_hostname = False
         link = context.wrap_socket(link)
-    link.sendall(frame(HELLO, struct.pack("<II", VERSION, ANY_NODE) + counted(token or config["token"])))
+    link.sendall(
+        frame(HELLO, struct.pack("<II", VERSION, ANY_NODE) + counted(token or config["token"]) + flags)
+    )
     return link
 
 
 def call(cluster, node, method, fields, token=None):
     with connect(cluster, node, token) as link, link.makefile("rb") as stream:
-        link.sendall(frame(CALL, bytes(4) + counted(method) + counted(json.dumps(fields))))
-        while True:
-            kind, body = read_frame(stream)
-            if kind == REPLY:
-                return json.loads(body[12:])
-            assert kind == PONG, (method, node, body)
+        return call_on(link, stream, method, fields)
+
+
+def call_on(link, stream, method, fields):
+    link.sendall(frame(CALL, bytes(4) + counted(method) + counted(json.dumps(fields))))
+    while True:
+        kind, body = read_frame(stream)
+        if kind == REPLY:
+            return json.loads(body[12:])
+        assert kind == PONG, (method, link.getpeername(), body)
 
 
 def give_earlier_name(cluster, name, new_name):

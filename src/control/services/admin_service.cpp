@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kReportTime = 15s;
 constexpr Duration kLoadPoll = 250ms;
+constexpr std::size_t kMostDialled = 15;
 constexpr std::uint64_t kRetrySpreadMs = 100;
 
 // The names of a report's damaged and unreachable scans may not fit in a message. A caller that gives `names`
@@ -117,11 +118,33 @@ Json describe_node(const Member& member, const Json* reply, bool in_use) {
   return node;
 }
 
-// Every node is asked now, so a death or a wipe shows at once. With `brief`, extents are not counted.
+std::map<NodeId, Json> ask_statuses(const Context& context, const NodeSet& nodes) {
+  return context.probe(nodes, "node.status");
+}
+
+// The controller has a connection to every node, so in a large cluster it is asked to call them. This node
+// calls only those that it missed.
+std::map<NodeId, Json> gather_statuses(const Context& context, NodeSet nodes) {
+  std::map<NodeId, Json> statuses;
+  const auto heard = context.view.last_heard();
+  const NodeId controller = context.view.last_heartbeat().controller;
+  if (nodes.size() > kMostDialled && controller != context.self && heard &&
+      context.runtime.now() - *heard < kSilence) {
+    statuses = context.ask<std::map<NodeId, Json>>({controller}, "controller.statuses", {{"nodes", nodes}},
+                                                   Context::kLongestProbe)[controller];
+  }
+  std::erase_if(nodes, [&](NodeId node) { return statuses.contains(node); });
+  statuses.merge(ask_statuses(context, nodes));
+  return statuses;
+}
+
+// Every node is asked now, so a death or a wipe shows at once. With `brief`, extents are not counted,
+// and the answer shows whom this node itself can call.
 Result<Json> status(const Context& context, const wire::Principal& who, const Json& in) {
   (void)context.read_members(Freshness::any);
   const auto view = context.view.get();
-  const auto replies = context.probe(view->nodes(), "node.status");
+  const bool brief = in.value("brief", false);
+  const auto replies = brief ? ask_statuses(context, view->nodes()) : gather_statuses(context, view->nodes());
   Settings settings = view->settings;  // A blank node must not take them in before it knows the members.
   for (const auto& [node, reply] : replies) settings.catch_up(reply.at("settings"));
   Json out{{"reporter", context.self},        {"controller", nullptr},
@@ -132,7 +155,7 @@ Result<Json> status(const Context& context, const wire::Principal& who, const Js
   const std::int64_t unix_ms = context.view.clock().unix_ms(context.runtime);
   NodeSet in_use = view->nodes();
   std::map<NodeId, std::uint64_t> needed_by;
-  if (!in.value("brief", false)) {
+  if (!brief) {
     LiveNodes live;
     for (const auto& [node, reply] : replies) live[node] = reply.at("vitals");
     out.update(MT_TRY(report(context, live, in.value("names", Json()))));
@@ -354,6 +377,9 @@ void serve_admin(wire::Router& router, const Context& context, const Election& e
   };
   add_for_nodes("controller.report", [](Controller& self, const Json& in) -> Result<Json> {
     return page_of(MT_TRY(self.report(in.at("live"))), in.value("names", Json()));
+  });
+  add_for_nodes("controller.statuses", [&context](Controller&, const Json& in) -> Result<Json> {
+    return ask_statuses(context, in.at("nodes"));
   });
   add_for_nodes("controller.search", [](Controller& self, const Json& in) { return self.search(in); });
   add_for_nodes("controller.page_end", [](Controller& self, const Json& in) { return self.page_end(in); });
