@@ -3,6 +3,8 @@
 import type { Scan } from "./api";
 import { fold } from "./query";
 
+export const PATIENT_KEYS = ["pseudonym", "patient_id"];
+
 /** Lines that say what this is a scan of. They go into saved pictures, so they never name the patient. */
 export function description({ attributes }: Scan): string[] {
   const { modality, body_part, study_date, series_date, study_description, series_description } = attributes;
@@ -50,12 +52,16 @@ function unshared(one: Scan, other: Scan): string[] {
 const areInitials = (words: string[], of: string[]): boolean =>
   words.every((word) => /^[A-Z]$/.test(word) && of.some((whole) => whole.startsWith(word)));
 
-/** As in src/client/pairing.cpp: ids decide, and without them a name that has all the words of the other agrees. */
-export function otherPatients(a: Scan, b: Scan): boolean {
-  const verdicts = ["pseudonym", "patient_id"].flatMap((key) => differ(a, b, key) ?? []);
-  if (verdicts.length > 0) return verdicts.includes(true);
+/** A name agrees with one that has all its words. */
+export function otherNames(a: Scan, b: Scan): boolean {
   const [first, second] = [unshared(a, b), unshared(b, a)];
   return !areInitials(first, second) && !areInitials(second, first);
+}
+
+/** As in src/client/pairing.cpp: ids decide, and without them names do. */
+export function otherPatients(a: Scan, b: Scan): boolean {
+  const verdicts = PATIENT_KEYS.flatMap((key) => differ(a, b, key) ?? []);
+  return verdicts.length > 0 ? verdicts.includes(true) : otherNames(a, b);
 }
 
 /** Whether two versions of a name are known to show one body in one place. A name can pass to anyone's scan. */

@@ -48,6 +48,8 @@ const BUTTON_KEYS: Record<string, string> = {
   a: "as-stored",
   i: "invert",
   j: "next-ruler",
+  l: "together",
+  u: "other-scan",
   x: "crosshair",
   f: "enlarge",
   r: "reset",
@@ -79,10 +81,10 @@ function applyPreset(view: View, space: Space, index: number): void {
   view.window = { centre, width };
 }
 
-function savePng(space: Space, pane: Pane): void {
+function savePng(space: Space, pane: Pane, href: string): void {
   const version = String(pane.shown?.picture.version ?? space.scan.version);
   const download = `${space.scan.name}-v${version}-${pane.name}.png`;
-  Object.assign(document.createElement("a"), { download, href: pane.canvas.toDataURL("image/png") }).click();
+  Object.assign(document.createElement("a"), { download, href }).click();
 }
 
 /** Only a ruler that the reader can see is removed: the active pane's last, or else another pane's. */
@@ -138,7 +140,7 @@ export class Controls {
 
   /** `saveLink` puts the view in the address bar. */
   constructor(
-    private readonly viewer: Viewer,
+    private readonly comparison: { focused: Viewer },
     private readonly saveLink: () => void,
   ) {
     for (const tool of TOOLS) find(`tool-${tool}`, HTMLButtonElement).onclick = () => this.choose(tool);
@@ -160,16 +162,16 @@ export class Controls {
       if (!ruler) return;
       view.rulers.push(ruler);
       const holder = goToRuler(view, space, ruler);
-      viewer.active = viewer.panes.find(({ name }) => name === holder);
+      this.viewer.active = this.viewer.panes.find(({ name }) => name === holder);
     });
     this.on("clear-rulers", "click", (view) => (view.rulers = []));
     this.on("opacity", "input", (view) => (view.opacity = this.opacity.valueAsNumber));
     this.onNumber("heat-from", -Infinity, (view, from) => {
-      const [, to] = viewer.heat ?? [];
+      const [, to] = this.viewer.heat ?? [];
       if (to !== undefined && from < to) view.heat = [from, to];
     });
     this.onNumber("heat-to", -Infinity, (view, to) => {
-      const [from] = viewer.heat ?? [];
+      const [from] = this.viewer.heat ?? [];
       if (from !== undefined && from < to) view.heat = [from, to];
     });
     this.on("clear-labels", "click", (view) => (view.labels = null));
@@ -181,15 +183,15 @@ export class Controls {
     this.on("as-stored", "click", (view, space) => {
       alignWithStack(view, space);
       view.only &&= "oblique";
-      viewer.active = viewer.panes.find(({ name }) => name === "oblique");
+      this.viewer.active = this.viewer.panes.find(({ name }) => name === "oblique");
     });
-    this.on("save", "click", (_, space, pane) => savePng(space, pane));
+    this.on("save", "click", (_, space, pane) => savePng(space, pane, this.viewer.snapshot(pane)));
     this.on("copy-link", "click", this.copyLink.bind(this));
     find("show-help", HTMLButtonElement).onclick = () => find("help", HTMLDialogElement).showModal();
     document.addEventListener("keydown", this.onKey.bind(this));
     // Otherwise the arrow keys would stay with the last menu or field used.
     const release = (): void => (document.activeElement as HTMLElement | null)?.blur();
-    for (const type of ["wheel", "pointerdown"]) find("panes", HTMLElement).addEventListener(type, release);
+    for (const type of ["wheel", "pointerdown"]) find("sides", HTMLElement).addEventListener(type, release);
     for (const menu of [this.preset, this.slab]) {
       // A choice by keyboard may take several keys, so the menu keeps them until Escape or a sideways arrow.
       let keyed = false;
@@ -208,6 +210,10 @@ export class Controls {
     });
   }
 
+  private get viewer(): Viewer {
+    return this.comparison.focused;
+  }
+
   /** Makes the toolbar show the view. */
   refresh(): void {
     const press = (id: string, down: boolean): void => {
@@ -215,7 +221,7 @@ export class Controls {
       if (button.ariaPressed !== String(down)) button.ariaPressed = String(down);
     };
     for (const tool of TOOLS) press(`tool-${tool}`, tool === this.viewer.tool);
-    find("panes", HTMLElement).dataset.tool = this.viewer.tool;
+    find("sides", HTMLElement).dataset.tool = this.viewer.tool;
     find("tools", HTMLFieldSetElement).disabled = !this.viewer.open;
     const { path = [], rulers = [], labels = null } = this.viewer.open?.view ?? {};
     find("path-tools", HTMLElement).hidden = this.viewer.tool !== "path" && path.length === 0;

@@ -37,7 +37,10 @@ function showLine(id: "notice" | "toast", text: string): void {
   const line = find(id, HTMLButtonElement);
   line.textContent = text;
   line.hidden = text === "";
-  line.onclick = id === "notice" ? clearNotices : () => (line.hidden = true);
+  line.onclick = () => {
+    line.hidden = true;
+    if (id === "notice") clearNotices();
+  };
 }
 
 /** Shows text above the panes until it is clicked. It takes the place only of an earlier notice on its topic. */
@@ -46,9 +49,10 @@ export function notify(topic: string, text: string): void {
   showLine("notice", [...notices.values()].filter(Boolean).join(" "));
 }
 
-export function clearNotices(): void {
-  notices.clear();
-  showLine("notice", "");
+/** Removes those whose topics start so. */
+export function clearNotices(start = ""): void {
+  for (const topic of notices.keys()) if (topic.startsWith(start)) notices.delete(topic);
+  notify("", "");
 }
 
 /** Shows a passing remark, beside any notice. */

@@ -2,12 +2,11 @@
 
 import { describeScan, type Failure, type Scan } from "./api";
 import { differ, otherPatients } from "./attributes";
-import { notify } from "./dom";
 import type { Scans } from "./scans";
 import { Space } from "./space";
 import { dimensions, nameText, sentence } from "./text";
 import { AXES, length, subtract } from "./vector";
-import type { View } from "./view";
+import type { Open } from "./view";
 
 const RETRY_MS = 2000;
 const RETRY_SLICES_MS = 15_000; // Each try holds up the image until the labels fail again.
@@ -59,7 +58,7 @@ export class Labels {
   token = "";
   private refusal = ""; // Why they are not drawn.
   private name: string | null = null;
-  private open: { space: Space; view: View } | null = null;
+  private open: Open | null = null;
   private retryMs = Infinity;
   private latestLoad = 0;
 
@@ -67,6 +66,7 @@ export class Labels {
   constructor(
     private readonly scans: Scans,
     private readonly changed: () => void,
+    private readonly notify: (text: string) => void,
   ) {}
 
   /** Why they are not drawn, or why they may be misplaced, or else empty. */
@@ -82,7 +82,7 @@ export class Labels {
   }
 
   /** Follows the view's choice of labels. It is called often, and tries again when that is due. */
-  want(open: { space: Space; view: View } | null): void {
+  want(open: Open | null): void {
     const name = open?.view.labels ?? null;
     if (name !== this.name || open !== this.open) {
       [this.name, this.open] = [name, open];
@@ -121,7 +121,7 @@ export class Labels {
     const space = new Space(scan);
     const problem = mismatch(image, space);
     if (view.labelsVersion > 0 && view.labelsVersion !== scan.version)
-      notify("labels", `Version ${scan.version} of the labels has replaced version ${view.labelsVersion}.`);
+      this.notify(`Version ${scan.version} of the labels has replaced version ${view.labelsVersion}.`);
     view.labelsVersion = scan.version;
     if (problem) this.refuse(problem, RETRY_MS);
     else this.settle(space, "", Infinity);

@@ -58,12 +58,12 @@ export function encodeLink(scan: Scan, view: View, active: PaneName = "axial"): 
   return link.toString().replaceAll("%2C", ",");
 }
 
-function numbers(text: string | null, count: number): number[] | null {
+export function numbers(text: string | null, count: number): number[] | null {
   const parsed = text?.split(",").map(parseFloat);
   return parsed?.length === count && parsed.every(Number.isFinite) ? parsed : null;
 }
 
-function vectorAt(list: number[], start: number): Vec {
+export function vectorAt(list: number[], start: number): Vec {
   return [list[start] ?? 0, list[start + 1] ?? 0, list[start + 2] ?? 0];
 }
 

@@ -4,6 +4,7 @@ import type { Scan, ScanPage } from "./api";
 import { description, shownAttributes } from "./attributes";
 import { find, make, setText } from "./dom";
 import type { Login } from "./login";
+import type { Rows } from "./rows";
 import type { Scans } from "./scans";
 import { hintFor } from "./query";
 import { findScans, namedBy } from "./search";
@@ -17,27 +18,21 @@ const RETRY_MS = 2000;
 const PAGE = 100;
 const NOTHING: ScanPage & { search: string } = { search: "", scans: [], more: false };
 
-export interface ListEvents {
-  leaving(): void; // A row is about to open another scan.
-  overlay(scan: Scan): void; // The reader wants this scan drawn over the open one, or taken off it.
-}
-
 export class ScanList {
   private readonly search = find("search", HTMLInputElement);
-  private readonly rows = find("scans", HTMLUListElement);
+  private readonly list = find("scans", HTMLUListElement);
   private readonly more = find("more", HTMLButtonElement);
   private asked = { search: "", count: PAGE }; // By the latest load.
   private found = NOTHING;
-  private selected: string | null = null;
   private renderedKey = "";
   private renderDue = false;
   private loadedMs = 0; // When the latest load began or failed.
   private due = false; // It has failed, or a row may no longer match its search.
 
   constructor(
-    private readonly login: Pick<Login, "token" | "visit">,
+    private readonly login: Pick<Login, "token">,
     private readonly scans: Scans,
-    private readonly events: ListEvents,
+    private readonly rows: Rows,
   ) {
     let pause = 0;
     this.search.oninput = () => {
@@ -83,13 +78,15 @@ export class ScanList {
   }
 
   select(name: string | null): void {
-    this.selected = name;
-    find("details", HTMLElement).hidden = true;
-    for (const id of ["details-name", "facts", "doubts"]) find(id, HTMLElement).replaceChildren();
+    this.rows.selected = name;
+    this.describe(undefined);
     this.render();
   }
 
-  describe(scan: Scan): void {
+  describe(scan: Scan | undefined): void {
+    find("details", HTMLElement).hidden = !scan;
+    for (const id of ["details-name", "facts", "doubts"]) find(id, HTMLElement).replaceChildren();
+    if (!scan) return;
     const spacing = scan.spacing_mm?.map((side) => short(side, 3)).join(" × ");
     const facts = {
       Version: String(scan.version),
@@ -109,7 +106,6 @@ export class ScanList {
     setText("details-name", nameText(scan.name));
     find("facts", HTMLElement).replaceChildren(...rows);
     find("doubts", HTMLElement).replaceChildren(...scan.doubts.map((doubt) => make("li", "", doubt)));
-    find("details", HTMLElement).hidden = false;
   }
 
   /** Opens the scan that the search names, or its sole match. The rows on screen may be those of an earlier search, so it searches first. */
@@ -120,14 +116,7 @@ export class ScanList {
     const scan = namedBy(search, page?.scans ?? []) ?? sole;
     if (!scan || search !== this.search.value || !this.login.token) return;
     this.search.blur();
-    if (scan.name === this.selected) return;
-    this.events.leaving();
-    location.hash = this.linkTo(scan);
-  }
-
-  private linkTo({ name, version }: Scan): string {
-    const link = { scan: name, listed: String(version), opener: this.login.visit };
-    return `#${new URLSearchParams(link).toString()}`;
+    this.rows.open(scan);
   }
 
   /** Lists what the search box asks for, from its first row. A search that has not changed gets `more` rows. */
@@ -163,25 +152,11 @@ export class ScanList {
 
   private render(): void {
     this.renderDue = false;
-    this.rows.ariaBusy = String(this.search.value !== this.found.search);
+    this.list.ariaBusy = String(this.search.value !== this.found.search);
     this.more.hidden = !this.found.more;
     const row = (scan: Scan): HTMLElement => {
       const what = description(scan).join(" · ") || `${dimensions(scan)} · ${scan.type}`;
-      const summary = `${what} · v${scan.version}`;
-      const link = make("a", "", make("span", "name", nameText(scan.name)), make("span", "summary", summary));
-      link.href = this.linkTo(scan);
-      link.title = scan.name;
-      link.ariaCurrent = String(scan.name === this.selected);
-      link.onclick = (event) => {
-        if (scan.name === this.selected && !event.ctrlKey && !event.metaKey) event.preventDefault();
-        this.events.leaving();
-      };
-      if (this.selected === null || scan.type === "rgb8") return make("li", "", link);
-      const button = make("button", scan.labels ? "overlay labels" : "overlay", "Overlay");
-      button.title =
-        button.ariaLabel = `Draw ${nameText(scan.name)} over the open scan, as ${scan.labels ? "labels" : "a map of its values"}`;
-      button.onclick = () => this.events.overlay(scan);
-      return make("li", "", link, button);
+      return this.rows.make(scan, nameText(scan.name), `${what} · v${scan.version}`);
     };
     // Only the cluster can tell whether a scan that has changed still matches.
     const { search, scans: listed } = this.found;
@@ -189,12 +164,11 @@ export class ScanList {
       .filter((scan) => !search || !this.scans.hasChanged(scan))
       .map((scan) => this.scans.newest(scan));
     this.due ||= scans.length < listed.length;
-    // Rows that stay keep the keyboard's focus.
     const key = JSON.stringify([
-      this.selected,
+      this.rows.selected,
       scans.map(({ name, version, attributes }) => [name, version, attributes]),
     ]);
-    if (key !== this.renderedKey) this.rows.replaceChildren(...scans.map(row));
+    if (key !== this.renderedKey) this.rows.fill(this.list, scans.map(row));
     this.renderedKey = key;
   }
 }

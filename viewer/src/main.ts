@@ -1,61 +1,92 @@
 // Joins the parts of the page, and keeps the address bar in step with the view.
 
+import { Comparison } from "./comparison";
 import { Controls } from "./controls";
+import { setText } from "./dom";
 import { Elsewhere } from "./elsewhere";
 import { ScanList } from "./list";
 import { Login } from "./login";
-import { listenToPointer } from "./pointer";
+import { Rows } from "./rows";
 import { Scans } from "./scans";
+import { drawStatus } from "./status";
+import { Studies } from "./studies";
 import { sentence } from "./text";
-import { Viewer } from "./viewer";
 
 const SAVE_LINK_MS = 500; // Browsers limit how often a page may change its address.
 const MIN_LIFE_MS = 2000; // While gateways of two releases take turns, a page may have to reload again.
 
 const scans: Scans = new Scans((scan, retagged) => {
-  viewer.revised(scan, retagged);
+  for (const viewer of comparison.viewers) viewer.revised(scan, retagged);
   list.renderSoon();
+  studies.render();
 });
-const viewer: Viewer = new Viewer(scans, {
-  connected: () => {
-    login.admitted();
-    list.refresh();
+const comparison: Comparison = new Comparison(
+  scans,
+  {
+    connected: () => {
+      login.admitted();
+      list.refresh();
+    },
+    denied: (reason) => login.refused(sentence(reason)),
+    described: () => {
+      describeFocused();
+      studies.show(comparison.first.open?.space.scan ?? null);
+    },
+    outdated: () => {
+      saveLink();
+      setTimeout(() => location.reload(), MIN_LIFE_MS - performance.now());
+    },
+    drawn: () => {
+      controls.refresh();
+      comparison.refresh();
+      drawStatus(comparison.pointed.report());
+      setText(
+        "labels-problem",
+        comparison.viewers
+          .map(({ labels }) => labels.problem)
+          .join(" ")
+          .trim(),
+      );
+    },
   },
-  denied: (reason) => login.refused(sentence(reason)),
-  described: (scan) => list.describe(scan),
-  outdated: () => {
-    saveLink();
-    setTimeout(() => location.reload(), MIN_LIFE_MS - performance.now());
-  },
-  drawn: () => controls.refresh(),
-});
+  describeFocused,
+);
 const login: Login = new Login({
   began: (token) => {
     forget(true);
-    viewer.signIn(token);
+    comparison.signIn(token);
   },
   ended: forget, // A reader who mistypes a token still gets to where the link led.
 });
-const list = new ScanList(login, scans, {
+const openBeside = comparison.openBeside.bind(comparison);
+const rows = new Rows(login, {
   leaving: saveLink,
-  overlay: (scan) => viewer.toggleLabels(scan),
+  overlay: (scan) => comparison.focused.toggleLabels(scan),
+  beside: openBeside,
 });
-const controls = new Controls(viewer, saveLink);
-const elsewhere = new Elsewhere(login, () => viewer.open?.space.scan);
+const list = new ScanList(login, scans, rows);
+const studies = new Studies(login, scans, rows, openBeside);
+const controls = new Controls(comparison, saveLink);
+const elsewhere = new Elsewhere(login, () => comparison.focused.open?.space.scan);
+
+function describeFocused(): void {
+  list.describe(comparison.focused.open?.space.scan);
+}
 
 /** Takes all that a token has brought off the page. */
 function forget(keepLink: boolean): void {
-  const link = new URLSearchParams(keepLink ? viewer.fragment() : "");
+  const link = new URLSearchParams(keepLink ? comparison.fragment() : "");
   elsewhere.clear();
   list.clear();
+  studies.show(null);
   list.select(link.get("scan"));
-  viewer.signOut(link);
+  comparison.signOut(link);
   saveLink();
 }
 
 /** A page cannot delete entries of its history, so each records the visit to which it belongs. */
 function saveLink(): void {
-  const fragment = viewer.fragment();
+  const fragment = comparison.fragment();
   if (fragment !== location.hash.slice(1) || history.state !== login.visit)
     history.replaceState(login.visit, "", `#${fragment}`);
 }
@@ -68,13 +99,13 @@ function openAddress(starting: boolean): void {
   link.delete("token");
   link.delete("opener");
   list.select(link.get("scan"));
-  viewer.show(link);
+  studies.show(scans.named(link.get("scan") ?? "") ?? null);
+  comparison.show(link);
   saveLink();
   if (token) login.accept(token);
   else if (starting) login.resume(opener);
 }
 
-listenToPointer(viewer);
 addEventListener("popstate", () => openAddress(false));
 // A browser may keep a page that the reader has left, and show it again before any script can run.
 addEventListener("pagehide", () => forget(true));

@@ -7,6 +7,7 @@ import type { Picture } from "./messages";
 import { COARSENINGS, EXACT, PREVIEW } from "./quality";
 import { cssColour, heatColour, heatRange } from "./palette";
 import { PATH_COLOUR, drawPath } from "./path_drawing";
+import { whose, type Kinship } from "./patients";
 import { stroke, type Pen } from "./pen";
 import { lastInPane, rightOf, shows, toPane, type Point, type Shot } from "./shot";
 import { distance, nameText, short, windowText } from "./text";
@@ -18,6 +19,12 @@ export interface Warning {
   title: string;
   detail: string;
   cause?: string;
+}
+
+/** What a pane says that its picture does not tell. */
+export interface Remarks {
+  caution: string; // As Labels.caution.
+  company: Kinship | null; // With the scan beside this one.
 }
 
 const COLOURS = {
@@ -32,6 +39,7 @@ const SLAB_NAMES = { max: "MIP", min: "MinIP", mean: "Mean" };
 const ACROSS = ["sagittal", "coronal", "axial"] as const; // The plane across each world axis.
 const TEXT = "#c9d4df";
 const AMBER = "#ffc14d";
+const RED = "#ff6b6b";
 const EDGE = 12;
 const LINE = 17;
 const LEAST_CAPTION_WIDTH = 80; // A checksum fits.
@@ -213,14 +221,19 @@ function scanCaptions(
   pen: Pen,
   { space: { scan, oriented }, size }: Shot,
   { labels }: Picture,
-  caution: string,
+  { caution, company }: Remarks,
 ): Caption[] {
   const width = Math.max(size[0] / 2 - 40, LEAST_CAPTION_WIDTH);
   const lines = (text: string, most: number, style: TextStyle = {}): Caption[] =>
     fit(pen, text, width, most, style).map((line) => [line, style]);
   const doubts: Caption[] = oriented ? [] : [["Orientation unknown", { colour: AMBER }]];
   if (caution) doubts.push(...lines(caution, Infinity, { colour: AMBER }));
-  const free = Math.floor((size[1] / 2 - EDGE - LINE / 2) / LINE) - 1 - doubts.length;
+  const colour = company?.strangers ? RED : AMBER;
+  const patient = company
+    ? lines(whose(scan), 3, { bold: true, colour: company.strangers ? RED : "#fff" })
+    : [];
+  if (company?.doubt) patient.push(...lines(company.doubt, 2, { colour, bold: true }));
+  const free = Math.floor((size[1] / 2 - EDGE - LINE / 2) / LINE) - 1 - doubts.length - patient.length;
   const name = lines(scan.name, labels ? free - 2 : free, { name: true, bold: true });
   const overlaid = labels
     ? lines(`${overlayKind(labels.scan)}: ${labels.scan.name} v${labels.scan.version}`, free - name.length, {
@@ -233,7 +246,7 @@ function scanCaptions(
     const more = lines(text, left + 1);
     if (more.length <= left) facts.push(...more);
   }
-  return [...name, [`Version ${scan.version}`], ...facts, ...overlaid, ...doubts];
+  return [...patient, ...name, [`Version ${scan.version}`], ...facts, ...overlaid, ...doubts];
 }
 
 /** A maximum or minimum is searched for small things, and those can lie between pixels that are far apart. */
@@ -269,7 +282,7 @@ export function drawAnnotations(
   shot: Shot,
   picture: Picture,
   view: View,
-  caution: string,
+  remarks: Remarks,
 ): string[] {
   if (view.crosshair && shot.line) drawLevel(pen, shot, shot.line.toPlane(view.cursor));
   else if (view.crosshair) drawCrosshair(pen, pane, shot, view);
@@ -288,7 +301,7 @@ export function drawAnnotations(
   const written = [
     ...legend,
     ...corner(planeCaptions(pane, shot, picture, view), [EDGE, top]),
-    ...corner(scanCaptions(pen, shot, picture, caution), [width - EDGE, top], { align: "right" }),
+    ...corner(scanCaptions(pen, shot, picture, remarks), [width - EDGE, top], { align: "right" }),
     ...corner(display, [EDGE, height - top - LINE * (display.length - 1)]),
   ];
   for (const ruler of view.rulers) if (shows(shot, ruler)) drawRuler(pen, shot, ruler);
@@ -297,7 +310,7 @@ export function drawAnnotations(
 
 /** Dims and frames the whole pane, so that it cannot be taken for a current image. */
 export function drawWarning(pen: Pen, [width, height]: Point, warning: Warning): void {
-  const colour = warning.state === "failed" ? "#ff6b6b" : AMBER;
+  const colour = warning.state === "failed" ? RED : AMBER;
   pen.fillStyle = warning.state === "failed" ? "#000b" : "#0008";
   pen.fillRect(0, 0, width, height);
   pen.fillStyle = "#14181de6";

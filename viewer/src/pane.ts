@@ -4,7 +4,7 @@ import type { AnyRequest, Failure } from "./api";
 import { context2d, make } from "./dom";
 import { CURVED_PANE, type Greys, type Picture } from "./messages";
 import { EXACT } from "./quality";
-import { drawAnnotations, drawWarning, type Warning } from "./overlay";
+import { drawAnnotations, drawWarning, type Remarks, type Warning } from "./overlay";
 import { canTrace, centreline } from "./path";
 import {
   isScroll,
@@ -29,10 +29,9 @@ interface Asked {
 }
 
 /** What concerns every pane. */
-interface Standing {
+export interface Standing extends Remarks {
   trouble: Failure | null;
   confirmed: boolean; // As Probe.confirmed.
-  caution: string; // As Labels.caution.
 }
 
 const UNCONFIRMED: Warning = {
@@ -75,7 +74,7 @@ export class Pane {
     private readonly source: Source,
     onResize: () => void,
   ) {
-    this.element.id = name;
+    this.element.classList.add(name);
     this.element.hidden = name === "curved";
     this.canvas.role = "img";
     new ResizeObserver(() => {
@@ -181,7 +180,7 @@ export class Pane {
     this.describe([], null);
   }
 
-  draw(view: View | null, { trouble, confirmed, caution }: Standing): void {
+  draw(view: View | null, { trouble, confirmed, ...remarks }: Standing): void {
     if (!this.visible) {
       this.emptiedMs = performance.now();
       return;
@@ -192,7 +191,7 @@ export class Pane {
     if (this.element.dataset.state !== state) this.element.dataset.state = state;
     const [key, viewKey] = [
       JSON.stringify([this.size, devicePixelRatio, warning]),
-      JSON.stringify([view, canTrace(), this.shown?.shot.space.scan.attributes, caution]),
+      JSON.stringify([view, canTrace(), this.shown?.shot.space.scan.attributes, remarks]),
     ];
     // Drawing a large pane takes as long as merging its slice, so the crosshair waits for a picture that is due.
     const viewDrawn = viewKey === this.drawnViewKey || (this.asked.length > 0 && !warning);
@@ -206,7 +205,7 @@ export class Pane {
     this.drawPicture();
     const { shown } = this;
     const captions =
-      view && shown ? drawAnnotations(this.pen, this.name, shown.shot, shown.picture, view, caution) : [];
+      view && shown ? drawAnnotations(this.pen, this.name, shown.shot, shown.picture, view, remarks) : [];
     if (warning) drawWarning(this.pen, this.size, warning);
     this.describe(captions, warning);
     if (this.fresh) this.announce();

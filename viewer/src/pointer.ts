@@ -1,6 +1,6 @@
 // What the mouse, a pen or a finger does in a pane.
 
-import { find, toast } from "./dom";
+import { toast } from "./dom";
 import type { Pane } from "./pane";
 import { PathPress, type Placing } from "./path_editing";
 import type { Press } from "./path_picking";
@@ -222,7 +222,7 @@ function listenForWheel(viewer: Viewer, pane: Pane): void {
 
 export function listenToPointer(viewer: Viewer): void {
   const gesture = new Gesture(viewer);
-  find("panes", HTMLElement).onpointerleave = () => (viewer.pointer = null);
+  viewer.grid.onpointerleave = () => (viewer.pointer = null);
   // A pane that is hidden under a finger never hears it lift, so the page listens.
   for (const type of ["pointerup", "pointercancel"] as const) {
     addEventListener(type, (event) => {

@@ -36,6 +36,10 @@ export class Scans {
     return known;
   }
 
+  named(name: string): Scan | undefined {
+    return this.byName.get(name);
+  }
+
   newest(scan: Scan): Scan {
     return this.byName.get(scan.name) ?? scan;
   }

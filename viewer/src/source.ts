@@ -87,12 +87,6 @@ export class Source {
     if ("checksums" in sessionStorage) this.send({ type: "checksums" });
   }
 
-  /** Ends the sign-in, and forgets what it has seen. */
-  close(): void {
-    this.stop();
-    this.scans.clear();
-  }
-
   newId(): number {
     return ++this.lastId;
   }
@@ -102,7 +96,7 @@ export class Source {
     this.worker?.postMessage(message, transfer);
   }
 
-  private stop(): void {
+  stop(): void {
     clearTimeout(this.silenceTimer);
     clearTimeout(this.restartTimer);
     if (this.worker) this.worker.onmessage = this.worker.onerror = null;

@@ -1,9 +1,44 @@
-// The status bar's word on the connection, and on how much of the active pane's stack is loaded.
+// The status bar: the connection, what is under the pointer, and how much of the active pane's stack is loaded.
 
+import type { Scan } from "./api";
 import { find, setText } from "./dom";
 import type { Status } from "./messages";
+import { cssColour, labelId, overlayColours } from "./palette";
+import { realValue } from "./text";
 
-export function drawStatus(connected: boolean, confirmed: boolean, { busy, stack }: Status): void {
+export interface Report {
+  connected: boolean;
+  confirmed: boolean;
+  status: Status;
+  reading: Record<"position" | "voxel" | "value", string> | null;
+  /** `stored` is null outside the overlay, and undefined until it is known. */
+  overlay: { scan: Scan; heat: [number, number] | null; stored: number | null | undefined } | null;
+}
+
+function drawOverlay(overlay: Report["overlay"]): void {
+  let [text, colour]: [string, number | null] = [
+    !overlay ? "–" : overlay.stored === null ? "none" : "…",
+    null,
+  ];
+  if (typeof overlay?.stored === "number") {
+    const { scan, heat, stored } = overlay;
+    text = scan.labels ? String(labelId(scan, stored) || "none") : realValue(scan, [stored]);
+    colour = overlayColours(scan, heat)(stored);
+  }
+  setText("label-kind", overlay?.heat ? "Overlay" : "Label");
+  setText("label", text);
+  find("label", HTMLElement).style.borderColor = colour === null ? "transparent" : cssColour(colour);
+}
+
+export function drawStatus({
+  connected,
+  confirmed,
+  status: { busy, stack },
+  reading,
+  overlay,
+}: Report): void {
+  for (const field of ["position", "voxel", "value"] as const) setText(field, reading?.[field] ?? "–");
+  drawOverlay(overlay);
   const service = busy ? "Service busy: fewer frames as you move" : "Connected";
   setText("connection", !connected ? "Not connected" : confirmed ? service : "No word from the cluster");
   find("connection", HTMLElement).classList.toggle("up", connected && confirmed);

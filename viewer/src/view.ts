@@ -54,6 +54,12 @@ export interface View {
   heat: [number, number] | null; // The range of an overlay of values, if the reader has chosen one.
 }
 
+/** A scan on screen. */
+export interface Open {
+  space: Space;
+  view: View;
+}
+
 export const DEFAULT_OPACITY = 0.4;
 export const MAX_RULERS = 20;
 export const MIN_ZOOM = 0.1;

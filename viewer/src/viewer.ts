@@ -3,28 +3,40 @@
 
 import type { Failure, Scan } from "./api";
 import { sameSubject } from "./attributes";
-import { clearNotices, find, notify, setText } from "./dom";
+import { Banner } from "./banner";
+import { clearNotices, make, notify } from "./dom";
 import { Labels } from "./labels";
 import { encodeLink, followLink, versionOf } from "./link";
 import { PROBE_PANE, type Greys, type Removal } from "./messages";
-import { cssColour, heatRange, labelId, overlayColours } from "./palette";
-import { Pane, sameGreys } from "./pane";
+import { heatRange } from "./palette";
+import { Pane, sameGreys, type Standing } from "./pane";
+import type { Kinship } from "./patients";
 import { Probe } from "./probe";
 import type { Scans } from "./scans";
 import type { Point } from "./shot";
 import { Source } from "./source";
 import { Space } from "./space";
 import { spotInPane, spotInWorld, type Spot } from "./spot";
-import { drawStatus } from "./status";
-import { nameText, realValue } from "./text";
+import type { Report } from "./status";
+import { nameText } from "./text";
 import type { Tool } from "./tool";
 import type { Vec } from "./vector";
-import { ALL_PANES, DEFAULT_OPACITY, carriedOver, initialView, marksOf, viewsAhead, type View } from "./view";
+import {
+  ALL_PANES,
+  DEFAULT_OPACITY,
+  carriedOver,
+  initialView,
+  marksOf,
+  viewsAhead,
+  type Open,
+  type View,
+} from "./view";
 
 export interface ViewerEvents {
   connected(): void;
   denied(reason: Failure): void;
-  described(scan: Scan): void;
+  described(): void; // A scan has opened, or its description has changed.
+  changing(viewer: Viewer, inputMs: number): void; // Its view may still be changed.
   drawn(): void;
   outdated(): void; // The gateway has been upgraded, and needs its own release of the page.
 }
@@ -32,11 +44,7 @@ export interface ViewerEvents {
 const TICK_MS = 100; // How often lateness is checked while nothing happens.
 
 /** The view with which a new version opens in place of the one on screen. It may be of another patient. */
-function succeed(
-  old: { space: Space; view: View },
-  space: Space,
-  removed: boolean,
-): { view: View; notice: string } {
+function succeed(old: Open, space: Space, removed: boolean): { view: View; notice: string } {
   const [before, after] = [old.space.scan, space.scan];
   const returned =
     before.digest === after.digest
@@ -56,15 +64,17 @@ function succeed(
 export class Viewer {
   readonly panes: Pane[];
   /** Null until the gateway has described the scan. */
-  open: { space: Space; view: View } | null = null;
+  open: Open | null = null;
   active: Pane | undefined;
   tool: Tool = "navigate";
   pointer: MouseEvent | null = null; // Its last move over the panes.
+  company: Kinship | null = null; // With the scan beside this one.
+  readonly grid = make("div", "panes idle");
 
-  private readonly grid = find("panes", HTMLElement);
+  private readonly banner = new Banner();
   private readonly probe = new Probe();
   private readonly source: Source;
-  private readonly labels: Labels;
+  readonly labels: Labels;
   private spot: Spot | null = null; // What the probe was last asked about.
   private greys: Greys | null = null; // As the worker has them.
   private activated: number | null | undefined; // Likewise.
@@ -77,11 +87,14 @@ export class Viewer {
   private layout = "";
   private drawing = false;
 
+  /** The ids of its elements start with `prefix`, which is empty for the page's first scan. */
   constructor(
     private readonly scans: Scans,
+    readonly element: HTMLElement,
+    private readonly prefix: string,
     private readonly events: ViewerEvents,
   ) {
-    this.labels = new Labels(scans, this.askAgain.bind(this));
+    this.labels = new Labels(scans, this.askAgain.bind(this), (text) => this.notify("labels", text));
     this.source = new Source(scans, {
       ready: this.onReady.bind(this),
       outdated: () => events.outdated(),
@@ -105,6 +118,9 @@ export class Viewer {
     });
     this.panes = ALL_PANES.map((name) => new Pane(name, this.source, this.changed.bind(this)));
     this.active = this.panes[0];
+    for (const { element, name } of this.panes) element.id = prefix + name;
+    this.grid.id = `${prefix}panes`;
+    element.append(this.banner.element, this.grid);
     this.grid.append(...this.panes.map((pane) => pane.element));
     setInterval(() => {
       if (!document.hidden) this.changed();
@@ -128,12 +144,10 @@ export class Viewer {
     this.changed();
   }
 
-  /** Ends the connection, and takes all that it brought off the screen. `link` is shown after signing in. */
-  signOut(link: URLSearchParams): void {
-    this.source.close();
+  signOut(): void {
+    this.source.stop();
     this.labels.token = "";
     this.lost = null;
-    this.show(link);
   }
 
   /** Shows the scan that a link names, as the link describes it. */
@@ -143,9 +157,11 @@ export class Viewer {
     this.reopen();
     this.probe.reset();
     [this.removed, this.linkedVersion] = [null, versionOf(link) ?? 0];
-    clearNotices();
+    clearNotices(`${this.prefix}/`);
+    this.banner.show(undefined);
     this.grid.classList.toggle("idle", this.name === null);
-    document.title = this.name === null ? "Microtome" : `${nameText(this.name)} – Microtome`;
+    if (!this.prefix)
+      document.title = this.name === null ? "Microtome" : `${nameText(this.name)} – Microtome`;
     this.changed();
   }
 
@@ -154,8 +170,8 @@ export class Viewer {
     this.labels.described(scan);
     if (scan.name !== this.name) return;
     if (retagged.length > 0) {
-      notify("attributes", `This scan's attributes have been changed: ${retagged.join(", ")}.`);
-      if (scan === this.open?.space.scan) this.events.described(scan);
+      this.notify("attributes", `This scan's attributes have been changed: ${retagged.join(", ")}.`);
+      if (scan === this.open?.space.scan) this.events.described();
     }
     if (this.superseded()) this.changed();
   }
@@ -170,6 +186,25 @@ export class Viewer {
     this.changed();
   }
 
+  /** A pane as a PNG's data URL. It has every warning, and does not name the patient. */
+  snapshot(pane: Pane): string {
+    pane.draw(this.open?.view ?? null, { ...this.standing(), company: null });
+    return pane.canvas.toDataURL("image/png");
+  }
+
+  report(): Report {
+    const { trouble, confirmed } = this.standing();
+    const [spot, scan] = [trouble ? null : this.spot, this.labels.space?.scan];
+    return {
+      connected: this.source.ready && !this.lost && !this.source.silence,
+      confirmed: confirmed || trouble !== null,
+      status: this.source.status,
+      reading: this.open && spot && this.probe.describe(this.open.space, spot.point),
+      overlay:
+        scan && spot ? { scan, heat: this.heat, stored: spot.labelVoxel && this.probe.overlaid } : null,
+    };
+  }
+
   /** The fragment that restores what is on screen. */
   fragment(): string {
     return this.open
@@ -178,6 +213,7 @@ export class Viewer {
   }
 
   changed(inputMs = performance.now()): void {
+    this.events.changing(this, inputMs);
     this.labels.want(this.open);
     if (this.open) {
       const { view, space } = this.open;
@@ -230,7 +266,7 @@ export class Viewer {
   /** The panes are measured at once, so that none orders a slice of its former size. */
   private arrange(only: View["only"], curved: boolean): void {
     if (this.layout === (this.layout = JSON.stringify([only, curved]))) return;
-    this.grid.classList.toggle("curved", curved);
+    this.grid.classList.toggle("tracing", curved);
     this.grid.classList.toggle("single", only !== null);
     for (const pane of this.panes)
       pane.hide(only === null ? pane.name === "curved" && !curved : only !== pane.name);
@@ -260,22 +296,8 @@ export class Viewer {
     for (const pane of this.panes) pane.askAgain();
   }
 
-  private drawLabels(spot: Spot | null): void {
-    const { space, problem } = this.labels;
-    const scan = space?.scan;
-    const stored = spot?.labelVoxel ? this.probe.overlaid : undefined;
-    let [text, colour]: [string, number | null] = [
-      !scan || !spot ? "–" : spot.labelVoxel ? "…" : "none",
-      null,
-    ];
-    if (scan && stored !== undefined) {
-      text = scan.labels ? String(labelId(scan, stored) || "none") : realValue(scan, [stored]);
-      colour = overlayColours(scan, this.heat)(stored);
-    }
-    setText("label-kind", this.heat ? "Overlay" : "Label");
-    setText("label", text);
-    find("label", HTMLElement).style.borderColor = colour === null ? "transparent" : cssColour(colour);
-    setText("labels-problem", problem);
+  private notify(topic: string, text: string): void {
+    notify(`${this.prefix}/${topic}`, text && this.prefix ? `${nameText(this.name ?? "")}: ${text}` : text);
   }
 
   private numbered(number: number | undefined): Pane | undefined {
@@ -302,19 +324,18 @@ export class Viewer {
       : spotInWorld(this.open.view.cursor, this.labels.space);
   }
 
+  private standing(): Standing {
+    const opened = this.open !== null && !this.superseded();
+    const trouble = this.removed ?? this.lost ?? this.source.silence ?? this.probe.trouble(opened);
+    const { company, labels } = this;
+    return { trouble, confirmed: !this.open || this.probe.confirmed, caution: labels.caution, company };
+  }
+
   private draw(): void {
     this.drawing = false;
-    const { view = null, space } = this.open ?? {};
-    const lost = this.lost ?? this.source.silence;
-    const trouble = this.removed ?? lost ?? this.probe.trouble(view !== null && !this.superseded());
-    const confirmed = !view || this.probe.confirmed;
-    for (const pane of this.panes) pane.draw(view, { trouble, confirmed, caution: this.labels.caution });
-
-    const point = this.spot?.point;
-    const reading = space && point && !trouble ? this.probe.describe(space, point) : null;
-    for (const field of ["position", "voxel", "value"] as const) setText(field, reading?.[field] ?? "–");
-    this.drawLabels(trouble ? null : this.spot);
-    drawStatus(this.source.ready && !lost, confirmed || trouble !== null, this.source.status);
+    const standing = this.standing();
+    for (const pane of this.panes) pane.draw(this.open?.view ?? null, standing);
+    this.banner.show(this.open?.space.scan);
     this.events.drawn();
   }
 
@@ -343,11 +364,11 @@ export class Viewer {
     if (!this.open)
       this.active = this.panes.find(({ name }) => name === this.link.get("active")) ?? this.panes[0];
     for (const pane of this.panes) pane.clear();
-    if (this.open) clearNotices();
-    notify("version", notice);
+    if (this.open) clearNotices(`${this.prefix}/`);
+    this.notify("version", notice);
     [this.open, this.removed] = [{ space, view }, null];
     this.reopen();
-    this.events.described(scan);
+    this.events.described();
     this.changed();
   }
 

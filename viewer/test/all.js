@@ -2,6 +2,7 @@ import "./attributes.test.js";
 import "./connection.test.js";
 import "./depth.test.js";
 import "./patch.test.js";
+import "./patients.test.js";
 import "./rulers.test.js";
 import "./scheduler.test.js";
 import "./search.test.js";

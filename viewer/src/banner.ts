@@ -1,0 +1,19 @@
+// The line above a scan's panes that says whose scan it is. It is no part of a saved picture.
+
+import type { Scan } from "./api";
+import { make } from "./dom";
+import { dateOf, whose } from "./patients";
+
+export class Banner {
+  readonly element = make("header", "banner");
+  private shown = "";
+
+  show(scan: Scan | undefined): void {
+    const { modality, series_description } = scan?.attributes ?? {};
+    const study = scan ? [dateOf(scan), modality, series_description].filter(Boolean).join(" · ") : "";
+    const patient = scan ? whose(scan) : "";
+    if (this.shown === (this.shown = `${patient}\n${study}`)) return;
+    this.element.title = this.shown.trim();
+    this.element.replaceChildren(make("b", "", patient), make("span", "", study));
+  }
+}
