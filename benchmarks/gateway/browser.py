@@ -164,7 +164,7 @@ let turns = 0;
 def open_view(page: Any, gateway: Gateway, row: Row) -> float:
     """Returns the milliseconds from following the link until the first picture."""
     if row.window == PANE:  # The window grows by the room that the controls take.
-        page.screen |= {"width": PANE[0] + 248, "height": PANE[1] + 74}
+        page.screen |= {"width": PANE[0] + 248, "height": PANE[1] + 98}
         page.resize()
     page.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": RECORD})
     page.get(f"{gateway.url}#{query(token=gateway.token, scan=row.scan, **row.view)}")

@@ -8,7 +8,7 @@ export interface Room {
 }
 
 const CHARACTER = /\P{M}\p{M}*|\p{M}+/gu; // With its accents.
-const BREAKS_AFTER = /[\s_.,-]/;
+const BREAKS_AFTER = [/\s/, /[_.,-]/]; // The best first, so that a date stays whole.
 
 /** How many of the characters go on the first line. It ends after a separator if one is in its second half. */
 function lineLength(characters: string[], room: Room): number {
@@ -19,7 +19,8 @@ function lineLength(characters: string[], room: Room): number {
     else most = middle - 1;
   }
   if (count === characters.length) return count;
-  for (let end = count; end > count / 2; end--) if (BREAKS_AFTER.test(characters[end - 1] ?? "")) return end;
+  for (const separator of BREAKS_AFTER)
+    for (let end = count; end > count / 2; end--) if (separator.test(characters[end - 1] ?? "")) return end;
   return count;
 }
 

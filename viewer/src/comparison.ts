@@ -8,7 +8,7 @@ import { kinship, type Kinship } from "./patients";
 import { listenToPointer } from "./pointer";
 import type { Scans } from "./scans";
 import { scale, subtract, type Vec } from "./vector";
-import type { Open, View } from "./view";
+import { marksOf, type Open, type View } from "./view";
 import { Viewer, type ViewerEvents } from "./viewer";
 
 /** The reader's word on how the two line up. It holds only for the versions at which they looked. */
@@ -27,6 +27,7 @@ export class Comparison {
   private besideLink: URLSearchParams | null = null; // Null while one scan is shown.
   private match: Match | null = null;
   private followed = { offset: "", places: new WeakMap<View, string>() }; // As at the last move.
+  private readonly left = new Map<string, URLSearchParams>(); // The view in which each scan was left, by name.
   private readonly events: ViewerEvents;
 
   constructor(
@@ -61,6 +62,8 @@ export class Comparison {
   signOut(link: URLSearchParams): void {
     this.first.signOut();
     this.scans.clear();
+    this.show(new URLSearchParams());
+    this.left.clear();
     this.show(link);
   }
 
@@ -73,7 +76,8 @@ export class Comparison {
     const beside = whole.has("beside") ? new URLSearchParams(whole.get("beside") ?? "") : null;
     if (!stays) this.showBeside(null);
     this.focus(this.first);
-    this.first.show(link);
+    this.leave(this.first);
+    this.first.show(this.resumed(link));
     if (beside && link.has("scan")) this.showBeside(beside);
     const offset = numbers(whole.get("match"), 3);
     const versions = String([versionOf(link), beside && versionOf(beside)]);
@@ -127,6 +131,7 @@ export class Comparison {
   }
 
   private showBeside(link: URLSearchParams | null): void {
+    if (this.second) this.leave(this.second);
     [this.besideLink, this.match] = [null, null];
     this.second?.signOut();
     this.second?.show(new URLSearchParams());
@@ -136,10 +141,26 @@ export class Comparison {
       this.second ??= this.makeViewer("beside-");
       this.besideLink = link;
       find("sides", HTMLElement).append(this.second.element);
-      this.second.show(link);
+      this.second.show(this.resumed(link));
       if (this.first.token) this.second.signIn(this.first.token);
     }
     this.first.changed();
+  }
+
+  private leave(viewer: Viewer): void {
+    if (!viewer.open) return;
+    const { view, space } = viewer.open;
+    // A scan may be on both sides, and then the one with marks counts.
+    const twin = this.viewers.find((each) => each !== viewer && each.open?.space.scan === space.scan);
+    const kept = twin && !marksOf(view) ? twin : viewer;
+    this.left.set(space.scan.name, new URLSearchParams(kept.fragment()));
+  }
+
+  /** A row of the list returns to the view in which its scan was left, with its rulers and path. */
+  private resumed(link: URLSearchParams): URLSearchParams {
+    const [view, listed] = [this.left.get(link.get("scan") ?? ""), link.get("listed")];
+    if (!view || listed !== view.get("version")) return link;
+    return new URLSearchParams([...view, ...link]);
   }
 
   private focus(viewer: Viewer): void {

@@ -71,6 +71,11 @@ const PATH_KEYS: Record<string, Action> = {
   ".": (view, space) => scrub(view, space, "curved", 1),
 };
 const PLACING_KEYS: Record<string, typeof addAtCrosshair> = { d: addAtCrosshair, g: moveToCrosshair };
+const WINDOW_KEYS: Record<string, (window: DisplayWindow, sign: number) => DisplayWindow> = {
+  q: ({ centre, width }, sign) => ({ centre, width: width / 1.1 ** sign }),
+  e: ({ centre, width }, sign) => ({ centre: centre + (sign * width) / 20, width }),
+};
+const FIELD_KEYS: Record<string, string> = { "/": "search", b: "width" };
 const PAN_PIXELS = 40;
 const OPACITIES = [0.4, 0.8]; // A key goes round these, and none.
 const ZOOM_KEYS: Record<string, number> = { "+": 1.25, "=": 1.25, "-": 0.8 };
@@ -79,6 +84,11 @@ const ZOOM_KEYS: Record<string, number> = { "+": 1.25, "=": 1.25, "-": 0.8 };
 function applyPreset(view: View, space: Space, index: number): void {
   const { centre, width } = PRESETS[index - 1] ?? defaultWindow(space.scan);
   view.window = { centre, width };
+}
+
+function typeIn(input: HTMLInputElement): void {
+  input.focus();
+  input.select();
 }
 
 function savePng(space: Space, pane: Pane, href: string): void {
@@ -110,6 +120,8 @@ function keyAction(key: string, shifted: boolean, viewer: Viewer): Action | null
       view.only &&= viewer.active?.name ?? null;
     };
   }
+  const adjust = WINDOW_KEYS[key.toLowerCase()];
+  if (adjust) return (view) => (view.window = adjust(view.window, shifted ? -1 : 1));
   const place = PLACING_KEYS[key.toLowerCase()];
   if (place) {
     return (view, _, pane) => {
@@ -164,6 +176,7 @@ export class Controls {
       const holder = goToRuler(view, space, ruler);
       this.viewer.active = this.viewer.panes.find(({ name }) => name === holder);
     });
+    this.on("undo", "click", () => this.viewer.history?.step(-1));
     this.on("clear-rulers", "click", (view) => (view.rulers = []));
     this.on("opacity", "input", (view) => (view.opacity = this.opacity.valueAsNumber));
     this.onNumber("heat-from", -Infinity, (view, from) => {
@@ -226,6 +239,7 @@ export class Controls {
     const { path = [], rulers = [], labels = null } = this.viewer.open?.view ?? {};
     find("path-tools", HTMLElement).hidden = this.viewer.tool !== "path" && path.length === 0;
     find("ruler-tools", HTMLElement).hidden = this.viewer.tool !== "ruler" && rulers.length === 0;
+    find("undo", HTMLButtonElement).disabled = !this.viewer.history?.canUndo;
     for (const id of ["labels-tools", "label-reading"]) find(id, HTMLElement).hidden = labels === null;
     if (!this.viewer.open) {
       for (const id of ["width", "centre", "thickness"]) find(id, HTMLInputElement).value = "";
@@ -291,14 +305,18 @@ export class Controls {
     const typing = document.activeElement?.closest("input, select, dialog");
     // Many keyboards need AltGr for brackets, and Windows reports that as Ctrl and Alt.
     const modified = (event.ctrlKey || event.altKey) && !event.getModifierState("AltGraph");
-    if (typing || modified || event.metaKey) return;
     const letter = event.key.toLowerCase();
-    const [tool, button] = [TOOL_KEYS[letter], BUTTON_KEYS[letter]];
+    if (!typing && (event.ctrlKey || event.metaKey) && !event.altKey && ["z", "y"].includes(letter)) {
+      this.act(() => this.viewer.history?.step(letter === "y" || event.shiftKey ? 1 : -1), event);
+      event.preventDefault();
+    }
+    if (typing || modified || event.metaKey) return;
+    const [tool, button, field] = [TOOL_KEYS[letter], BUTTON_KEYS[letter], FIELD_KEYS[letter]];
     const action = keyAction(event.key, event.shiftKey, this.viewer);
     if (tool) this.choose(tool);
     else if (button) find(button, HTMLButtonElement).click();
     else if (action) this.act(action, event);
-    else if (event.key === "/") find("search", HTMLInputElement).focus();
+    else if (field) typeIn(find(field, HTMLInputElement));
     else return;
     event.preventDefault();
   }

@@ -57,6 +57,7 @@ export class Labels {
   space: Space | null = null;
   token = "";
   private refusal = ""; // Why they are not drawn.
+  private dismissed = "";
   private name: string | null = null;
   private open: Open | null = null;
   private retryMs = Infinity;
@@ -69,23 +70,34 @@ export class Labels {
     private readonly notify: (text: string) => void,
   ) {}
 
-  /** Why they are not drawn, or why they may be misplaced, or else empty. */
+  /** Why they are not drawn, or why they may be misplaced. It is empty if neither is so, or the reader has dismissed it. */
   get problem(): string {
     const reason = this.doubt();
-    return reason ? `${nameText(this.name ?? "")} may not line up. ${reason}` : this.refusal;
+    const problem = reason ? `${nameText(this.name ?? "")} may not line up. ${reason}` : this.refusal;
+    if (this.space && !reason) this.dismissed = "";
+    return problem === this.dismissed ? "" : problem;
   }
 
   /** The same in brief, for the panes. */
   get caution(): string {
+    return this.problem && (this.refusal ? "Overlay not drawn" : "Overlay may not line up");
+  }
+
+  /** For a saved picture, whose reader has not seen the page. */
+  get fullCaution(): string {
     const reason = this.doubt();
     return reason ? `The overlay may not line up. ${reason}` : this.refusal && "The overlay is not drawn.";
+  }
+
+  dismiss(): void {
+    this.dismissed = this.problem || this.dismissed;
   }
 
   /** Follows the view's choice of labels. It is called often, and tries again when that is due. */
   want(open: Open | null): void {
     const name = open?.view.labels ?? null;
     if (name !== this.name || open !== this.open) {
-      [this.name, this.open] = [name, open];
+      [this.name, this.open, this.dismissed] = [name, open, ""];
       this.settle(null, "", name === null ? Infinity : 0);
     }
     if (performance.now() >= this.retryMs) void this.load();
@@ -133,6 +145,7 @@ export class Labels {
 
   private settle(space: Space | null, refusal: string, retryAfterMs: number): void {
     const before = this.space;
+    if (space && space !== before) this.dismissed = ""; // It may be another version.
     this.latestLoad++;
     this.space = space;
     this.refusal = refusal;

@@ -124,7 +124,7 @@ export function followLink(link: URLSearchParams, space: Space): { view: View; n
   const listed = Number(link.get("listed"));
   if (listed > 0 && listed !== version)
     return {
-      view,
+      view: initialView(space),
       notice: `The list showed version ${listed}. This is version ${version}, which may be of another patient.`,
     };
   const madeFor = versionOf(link);

@@ -2,7 +2,7 @@
 
 import { Comparison } from "./comparison";
 import { Controls } from "./controls";
-import { setText } from "./dom";
+import { find, setText } from "./dom";
 import { Elsewhere } from "./elsewhere";
 import { ScanList } from "./list";
 import { Login } from "./login";
@@ -40,13 +40,8 @@ const comparison: Comparison = new Comparison(
       controls.refresh();
       comparison.refresh();
       drawStatus(comparison.pointed.report());
-      setText(
-        "labels-problem",
-        comparison.viewers
-          .map(({ labels }) => labels.problem)
-          .join(" ")
-          .trim(),
-      );
+      const problems = comparison.viewers.map(({ labels }) => labels.problem);
+      setText("labels-problem", problems.join(" ").trim());
     },
   },
   describeFocused,
@@ -106,6 +101,12 @@ function openAddress(starting: boolean): void {
   else if (starting) login.resume(opener);
 }
 
+find("labels-problem", HTMLElement).onclick = () => {
+  for (const viewer of comparison.viewers) {
+    viewer.labels.dismiss();
+    viewer.changed();
+  }
+};
 addEventListener("popstate", () => openAddress(false));
 // A browser may keep a page that the reader has left, and show it again before any script can run.
 addEventListener("pagehide", () => forget(true));

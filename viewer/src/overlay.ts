@@ -42,7 +42,8 @@ const AMBER = "#ffc14d";
 const RED = "#ff6b6b";
 const EDGE = 12;
 const LINE = 17;
-const LEAST_CAPTION_WIDTH = 80; // A checksum fits.
+const FULL_SIZE_ROOM = [340, 280] as const; // A smaller pane has smaller captions.
+const LEAST_SCALE = 0.65;
 const WARNING_LINES = 4;
 const LETTER_ROOM = 44; // The crosshair stops short of the orientation letters.
 
@@ -173,6 +174,9 @@ function drawLetters(pen: Pen, shot: Shot): void {
 /** A line of a corner. Amber ones warn that the picture is not what it may be taken for. */
 type Caption = [text: string, style?: TextStyle];
 
+/** A corner ends before the orientation letters, but always has room for a checksum. */
+const cornerWidth = ([width]: Point): number => Math.max(width / 2 - 32, 80);
+
 const overlayKind = ({ labels }: Scan): string => (labels ? "Labels" : "Overlay");
 
 const planeName = (shot: Shot, pane: PaneName): string => (shot.space.oriented ? pane : VOXEL_PLANES[pane]);
@@ -223,7 +227,7 @@ function scanCaptions(
   { labels }: Picture,
   { caution, company }: Remarks,
 ): Caption[] {
-  const width = Math.max(size[0] / 2 - 40, LEAST_CAPTION_WIDTH);
+  const width = cornerWidth(size);
   const lines = (text: string, most: number, style: TextStyle = {}): Caption[] =>
     fit(pen, text, width, most, style).map((line) => [line, style]);
   const doubts: Caption[] = oriented ? [] : [["Orientation unknown", { colour: AMBER }]];
@@ -286,26 +290,51 @@ export function drawAnnotations(
 ): string[] {
   if (view.crosshair && shot.line) drawLevel(pen, shot, shot.line.toPlane(view.cursor));
   else if (view.crosshair) drawCrosshair(pen, pane, shot, view);
-  drawLetters(pen, shot);
   drawPath(pen, shot, view);
-  drawScaleBar(pen, shot);
-  const legend = drawLegend(pen, shot, picture);
-  const [width, height] = shot.size;
-  const top = EDGE + 6;
-  const corner = (lines: Caption[], [x, y]: Point, common: TextStyle = {}): string[] =>
-    lines.map(([text, style], i) => {
-      write(pen, text, [x, y + LINE * i], { ...common, ...style });
-      return text;
-    });
-  const display = displayCaptions(shot, picture);
-  const written = [
-    ...legend,
-    ...corner(planeCaptions(pane, shot, picture, view), [EDGE, top]),
-    ...corner(scanCaptions(pen, shot, picture, remarks), [width - EDGE, top], { align: "right" }),
-    ...corner(display, [EDGE, height - top - LINE * (display.length - 1)]),
-  ];
+  const share = clamp(
+    Math.min(shot.size[0] / FULL_SIZE_ROOM[0], shot.size[1] / FULL_SIZE_ROOM[1]),
+    LEAST_SCALE,
+    1,
+  );
+  pen.save();
+  pen.scale(share, share);
+  const roomy: Shot = {
+    ...shot,
+    size: [shot.size[0] / share, shot.size[1] / share],
+    pitch: shot.pitch * share,
+  };
+  const written = drawCaptions(pen, pane, roomy, picture, view, remarks);
+  pen.restore();
   for (const ruler of view.rulers) if (shows(shot, ruler)) drawRuler(pen, shot, ruler);
   return written;
+}
+
+function drawCaptions(
+  pen: Pen,
+  pane: PaneName,
+  shot: Shot,
+  picture: Picture,
+  view: View,
+  remarks: Remarks,
+): string[] {
+  drawLetters(pen, shot);
+  drawScaleBar(pen, shot);
+  const [width, height] = shot.size;
+  const top = EDGE + 6;
+  const wrapped = (captions: Caption[]): Caption[] =>
+    captions.flatMap(([text, style = {}]) =>
+      fit(pen, text, cornerWidth(shot.size), Infinity, style).map((line): Caption => [line, style]),
+    );
+  const corner = (lines: Caption[], [x, y]: Point, common: TextStyle = {}): void => {
+    for (const [i, [text, style]] of lines.entries())
+      write(pen, text, [x, y + LINE * i], { ...common, ...style });
+  };
+  const [plane, display] = [planeCaptions(pane, shot, picture, view), displayCaptions(shot, picture)];
+  const [scan, below] = [scanCaptions(pen, shot, picture, remarks), wrapped(display)];
+  corner(wrapped(plane), [EDGE, top]);
+  corner(scan, [width - EDGE, top], { align: "right" });
+  corner(below, [EDGE, height - top - LINE * (below.length - 1)]);
+  return [...drawLegend(pen, shot, picture), ...[...plane, ...scan, ...display].map(([text]) => text)];
 }
 
 /** Dims and frames the whole pane, so that it cannot be taken for a current image. */

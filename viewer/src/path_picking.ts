@@ -15,7 +15,7 @@ export interface Press {
 }
 
 /** The index of the nearest place, if it is within reach. */
-function nearest(places: (Point | null)[], [x, y]: Point, reach: number): number {
+export function nearest(places: (Point | null)[], [x, y]: Point, reach: number): number {
   const gaps = places.map((place) => (place ? Math.hypot(place[0] - x, place[1] - y) : Infinity));
   return gaps.indexOf(Math.min(reach, ...gaps));
 }

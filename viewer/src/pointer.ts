@@ -3,11 +3,11 @@
 import { toast } from "./dom";
 import type { Pane } from "./pane";
 import { PathPress, type Placing } from "./path_editing";
-import type { Press } from "./path_picking";
-import { holds, toPlane, toWorld, type Point, type Shot } from "./shot";
+import { nearest, type Press } from "./path_picking";
+import { holds, toPane, toPlane, toWorld, type Point, type Shot } from "./shot";
 import type { Space } from "./space";
 import type { Tool } from "./tool";
-import type { Vec } from "./vector";
+import { add, subtract, type Vec } from "./vector";
 import { MAX_RULERS, normalOf, pan, pointAt, scrub, turn, turnRoundPath, zoomAbout, type View } from "./view";
 import type { Viewer } from "./viewer";
 
@@ -31,6 +31,23 @@ const FINGER_REACH = 22;
 function pressPath(grip: Grip): Drag {
   const press = new PathPress(grip);
   return Object.assign(press.drag.bind(press), { end: press.release.bind(press) });
+}
+
+/** Moves the end of a ruler, if one is pressed. It stays in the ruler's own plane. */
+function holdRulerEnd({ view, shot: first, start, reach }: Grip): Drag | null {
+  const rulers = view.rulers.filter((ruler) => holds(first, ruler));
+  const found = nearest(
+    rulers.flat().map((end) => toPane(first, end)),
+    start,
+    reach,
+  );
+  const [ruler, end] = [rulers[found >> 1], found % 2 ? 1 : 0] as const;
+  if (!ruler) return null;
+  const aside = subtract(ruler[end], toWorld(first, start));
+  return (at, _, shot) => {
+    const point = add(toWorld(shot, at), aside);
+    if (holds(shot, [ruler[end ? 0 : 1], point])) ruler[end] = point;
+  };
 }
 
 const DRAGS: Record<Tool | "tilt" | "spin" | "orbit", (grip: Grip) => Drag> = {
@@ -80,11 +97,14 @@ const DRAGS: Record<Tool | "tilt" | "spin" | "orbit", (grip: Grip) => Drag> = {
       turnRoundPath(view, dx * DEGREES_PER_PIXEL);
     },
   path: pressPath,
-  ruler: ({ view, shot, start }) => {
+  ruler: (grip) => {
+    const { view, shot, start } = grip;
     if (shot.line) {
       toast("A reformat bends distances. Measure in a flat pane.");
       return () => null;
     }
+    const moving = holdRulerEnd(grip);
+    if (moving) return moving;
     if (view.rulers.length === MAX_RULERS) {
       toast(`A view holds ${MAX_RULERS} rulers. J goes to each in turn, and Delete removes the one in view.`);
       return () => null;
@@ -161,7 +181,7 @@ class Gesture {
     this.fingers.set(event.pointerId, start);
     this.held?.drag?.end?.();
     this.held = this.fingers.size > 1 ? null : { grip, kind: chooseDrag(event, pane, tool), last: start };
-    this.viewer.active = pane;
+    this.viewer.active = this.viewer.dragged = pane;
     touched.element.setPointerCapture(event.pointerId);
   }
 
@@ -184,7 +204,7 @@ class Gesture {
     const { held } = this;
     if (held?.drag) held.drag.end?.();
     else if (held && event.type === "pointerup") CLICKS[held.kind]?.(held.grip);
-    this.held = null;
+    this.held = this.viewer.dragged = null;
     this.fingers.delete(event.pointerId);
   }
 }

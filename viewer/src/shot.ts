@@ -16,7 +16,7 @@ import { planQualities } from "./preview";
 import type { Space } from "./space";
 import { planStack, type Stack } from "./stack";
 import { add, along, cross, dot, length, scale, subtract, type Vec } from "./vector";
-import { normalOf, planePoint, type Basis, type PaneName, type View } from "./view";
+import { normalOf, pitchOf, planePoint, type Basis, type PaneName, type View } from "./view";
 
 /** CSS pixels from a pane's top left corner. */
 export type Point = readonly [number, number];
@@ -36,7 +36,6 @@ export interface Shot extends Basis, Plan {
   stack: Stack | null;
 }
 
-const MARGIN = 1.14; // Room for the orientation letters.
 const CURVED_MARGIN = 1.25; // Room for the captions.
 const SMALL_PLANE_VOXELS = 1 << 21;
 const SMALL_STACK_VOXELS = 1 << 23;
@@ -105,7 +104,7 @@ export function planShot(view: View, space: Space, pane: PaneName, size: Point, 
   const { slab, thickness, cameras } = view;
   const { right, down, centre, zoom } = cameras[pane];
   const normal = normalOf({ right, down });
-  const pitch = (space.span() * MARGIN) / Math.min(...size) / zoom;
+  const pitch = pitchOf(cameras[pane], space, size);
   const middle = along(centre, normal, dot(subtract(planePoint(view, space, pane), centre), normal));
 
   const planes =

@@ -65,6 +65,7 @@ export const MAX_RULERS = 20;
 export const MIN_ZOOM = 0.1;
 export const MAX_ZOOM = 100_000;
 const DEGREES_PER_LAYER = 2;
+const MARGIN = 1.14; // Room for the orientation letters.
 
 // The radiological convention: the patient's left is on the screen's right, and a sagittal plane faces left.
 
@@ -225,6 +226,32 @@ export function zoomAbout(camera: Camera, fixed: Vec, factor: number): void {
   const zoom = clamp(camera.zoom * factor, MIN_ZOOM, MAX_ZOOM);
   camera.centre = along(fixed, subtract(camera.centre, fixed), camera.zoom / zoom);
   camera.zoom = zoom;
+}
+
+/** World units in a CSS pixel of a flat pane. */
+export function pitchOf({ zoom }: Camera, space: Space, size: readonly [number, number]): number {
+  return (space.span() * MARGIN) / Math.min(...size) / zoom;
+}
+
+/** Centres a zoomed pane on a crosshair that has moved out of it, along the side on which it did. */
+export function keepInView(
+  view: View,
+  space: Space,
+  pane: PaneName,
+  from: Vec,
+  size: readonly [number, number],
+): void {
+  const camera = view.cameras[pane];
+  if (camera.zoom <= 1) return;
+  const pitch = pitchOf(camera, space, size);
+  for (const [side, pixels] of [
+    [camera.right, size[0]],
+    [camera.down, size[1]],
+  ] as const) {
+    const off = dot(subtract(view.cursor, camera.centre), side);
+    const moved = Math.abs(dot(subtract(view.cursor, from), side)) > pitch / 100;
+    if (moved && Math.abs(off) >= (pitch * pixels) / 2) camera.centre = along(camera.centre, side, off);
+  }
 }
 
 /** Moves a pane's picture by world units towards the screen's right and bottom. */

@@ -11,6 +11,7 @@ import { PROBE_PANE, type Greys, type Removal } from "./messages";
 import { heatRange } from "./palette";
 import { Pane, sameGreys, type Standing } from "./pane";
 import type { Kinship } from "./patients";
+import { unplaced } from "./path";
 import { Probe } from "./probe";
 import type { Scans } from "./scans";
 import type { Point } from "./shot";
@@ -20,12 +21,14 @@ import { spotInPane, spotInWorld, type Spot } from "./spot";
 import type { Report } from "./status";
 import { nameText } from "./text";
 import type { Tool } from "./tool";
+import { History } from "./undo";
 import type { Vec } from "./vector";
 import {
   ALL_PANES,
   DEFAULT_OPACITY,
   carriedOver,
   initialView,
+  keepInView,
   marksOf,
   viewsAhead,
   type Open,
@@ -68,6 +71,8 @@ export class Viewer {
   active: Pane | undefined;
   tool: Tool = "navigate";
   pointer: MouseEvent | null = null; // Its last move over the panes.
+  dragged: Pane | null = null; // While a button or a finger is down.
+  history: History | null = null;
   company: Kinship | null = null; // With the scan beside this one.
   readonly grid = make("div", "panes idle");
 
@@ -152,7 +157,7 @@ export class Viewer {
 
   /** Shows the scan that a link names, as the link describes it. */
   show(link: URLSearchParams): void {
-    [this.name, this.link, this.open] = [link.get("scan"), link, null];
+    [this.name, this.link, this.open, this.history] = [link.get("scan"), link, null, null];
     for (const pane of this.panes) pane.clear();
     this.reopen();
     this.probe.reset();
@@ -188,7 +193,11 @@ export class Viewer {
 
   /** A pane as a PNG's data URL. It has every warning, and does not name the patient. */
   snapshot(pane: Pane): string {
-    pane.draw(this.open?.view ?? null, { ...this.standing(), company: null });
+    pane.draw(this.open?.view ?? null, {
+      ...this.standing(),
+      caution: this.labels.fullCaution,
+      company: null,
+    });
     return pane.canvas.toDataURL("image/png");
   }
 
@@ -213,6 +222,7 @@ export class Viewer {
   }
 
   changed(inputMs = performance.now()): void {
+    if (this.open) this.afterInput(this.open);
     this.events.changing(this, inputMs);
     this.labels.want(this.open);
     if (this.open) {
@@ -261,6 +271,18 @@ export class Viewer {
     if (this.drawing) return;
     this.drawing = true;
     requestAnimationFrame(this.draw.bind(this));
+  }
+
+  private afterInput({ view, space }: Open): void {
+    if (this.history?.view !== view) this.history = new History(view);
+    if (!this.dragged && !view.path.some((point) => unplaced.has(point))) this.history.record();
+    // Beside a linked scan, the pane that the reader moved has decided for both.
+    if (!this.cursor || this.cursor === view.cursor || !this.element.classList.contains("focused")) return;
+    for (const pane of this.panes) {
+      const size: Point = pane.visible ? pane.size : [this.grid.clientWidth / 2, this.grid.clientHeight / 2];
+      if (pane !== this.dragged && pane.name !== "curved")
+        keepInView(view, space, pane.name, this.cursor, size);
+    }
   }
 
   /** The panes are measured at once, so that none orders a slice of its former size. */
