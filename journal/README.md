@@ -155,6 +155,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Reading a CT at home](reading-at-home.md)
 - [What a viewer costs a gateway](resting-viewers.md)
 - [How the viewer draws](viewer-drawing.md)
+- [Two scans side by side](side-by-side.md)
 - [Binding Python without NumPy's C interface](python-binding.md)
 - [Python through a gateway, and in other processes](python-transports.md)
 - [Replacing a scan with bare voxels](replacing-metadata.md)
