@@ -168,6 +168,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 ## Security
 
 - [Tokens and joining](tokens-and-joining.md)
+- [Several grants, groups, and a role that only adds](grants.md)
 - [Sealing TLS records ourselves](tls-records.md)
 - [Ending a reader's access](ending-access.md)
 - [What browsers trust](what-browsers-trust.md)

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
+#include <ranges>
 
 #include "base/checksum.h"
 #include "base/json_file.h"
@@ -37,9 +37,9 @@ TokenBook::TokenBook(Path file, std::string key, const std::vector<Grant>& first
 
 void TokenBook::recall(const std::string& text) {
   const Json saved = parse_json(text).value_or(Json());
-  const auto grants = decode<std::vector<Grant>>(saved.contains("grants") ? saved.at("grants") : Json());
-  if (!grants) return spdlog::warn("ignoring an unreadable copy of the tokens");
-  absorb(*grants);
+  const auto book = decode<Entries>(saved.contains("grants") ? saved : Json());
+  if (!book) return spdlog::warn("ignoring an unreadable copy of the tokens");
+  absorb(book->grants, book->groups);
 }
 
 Result<> TokenBook::keep_on(store::Store& store) {
@@ -61,18 +61,43 @@ std::int64_t TokenBook::unix_s() const {
 
 Result<wire::Principal> TokenBook::authenticate(const std::string& token) {
   const Grant grant = MT_TRY(read_token(token, key_));
-  if (!parse_role(grant.role)) return refused(grant, "has an unknown role");
+  if (grant.plain() && !parse_role(grant.role)) return refused(grant, "has an unknown role");
   if (grant.expired(unix_s())) return refused(grant, "has expired");
   const bool of_node = grant.role == name_of(wire::Role::node);
   if (!of_node && grant.linked_version == 0 && !lists(grant.id)) absorb({grant});
   const bool doubted = doubtful_ && !of_node;  // Read first: a merge comes before the doubt's end.
   if (revoked(grant.id)) return refused(grant, "has been revoked");
   if (doubted && grant.role != name_of(wire::Role::admin)) return wire::token_in_doubt();
-  wire::Principal who{grant.name, MT_TRY(parse_role(grant.role)), grant.prefix, grant.id};
+  wire::Principal who{grant.name, rights_of(grant), grant.id};
+  if (who.rights.scopes.empty()) return refused(grant, "is only in groups that no longer exist");
+  if (grant.linked_version != 0 && !maker_reads(grant))
+    return refused(grant, "was made by a token that no longer reads its scan");
   who.expires_unix_s = grant.expires_unix_s;
   who.linked_version = grant.linked_version;
   if (doubted) who.only_methods = kRecoveryMethods;
   return who;
+}
+
+wire::Rights TokenBook::rights_of(const Grant& grant) const {
+  std::vector<std::string> texts = scopes_of(grant);
+  for (const std::string& name : grant.groups) {
+    const std::scoped_lock lock(mutex_);
+    if (const auto group = groups_.find(name); group != groups_.end())
+      texts.insert(texts.end(), group->second.grants.begin(), group->second.grants.end());
+  }
+  wire::Rights rights(parse_scopes(texts));
+  rights.by_group = !grant.groups.empty();
+  return rights;
+}
+
+// Only a group can take a right away from a token.
+bool TokenBook::maker_reads(const Grant& link) const {
+  std::unique_lock lock(mutex_);
+  const auto listed = grants_.find(link.id);
+  if (listed == grants_.end() || listed->second.groups.empty()) return true;
+  const Grant maker = listed->second;
+  lock.unlock();
+  return wire::Principal{maker.name, rights_of(maker)}.has_role(wire::Role::read, link.prefix);
 }
 
 bool TokenBook::lists(const std::string& id) const {
@@ -86,8 +111,8 @@ bool TokenBook::revoked(const std::string& id) const {
   return known != grants_.end() && known->second.revoked;
 }
 
-Result<> TokenBook::merge(const std::vector<Grant>& grants) {
-  absorb(grants);
+Result<> TokenBook::merge(const std::vector<Grant>& grants, const std::vector<Group>& groups) {
+  absorb(grants, groups);
   // By the system clock, because ThreadSanitizer does not know the call that waits by the steady one.
   const std::unique_lock lock(saving_, std::chrono::system_clock::now() + patience_);
   if (!lock) return fail(Code::unavailable, "an earlier save of the tokens has not ended");
@@ -99,7 +124,7 @@ Result<> TokenBook::merge(const std::vector<Grant>& grants) {
     unsaved_ = true;
   }
   if (!unsaved_.exchange(false)) return {};
-  const Json book{{"grants", this->grants()}};
+  const Json book = entries();
   const Result<> filed = save_json(file_, book);
   const bool noted = store_ != nullptr && store_->put_note(kNote, dump(book));
   if (!filed || (store_ != nullptr && !noted)) unsaved_ = true;
@@ -137,12 +162,17 @@ void TokenBook::forget_expired() {
   }
 }
 
-void TokenBook::absorb(const std::vector<Grant>& grants) {
+void TokenBook::absorb(const std::vector<Grant>& grants, const std::vector<Group>& groups) {
   const std::scoped_lock lock(mutex_);
   for (const Grant& grant : grants)
     grants_.try_emplace(grant.id, grant).first->second.revoked |= grant.revoked;
+  for (const Group& group : groups) {
+    Group& known = groups_.try_emplace(group.name, group).first->second;
+    if (std::tie(group.stamp_ms, group.grants) > std::tie(known.stamp_ms, known.grants)) known = group;
+  }
   forget_expired();
   std::uint64_t digest = 0;
+  for (const auto& [name, group] : groups_) digest = mix64(digest + crc32(bytes_of(dump(group))));
   for (const auto& [id, grant] : grants_)
     digest = mix64(digest + crc32(bytes_of(id))) + (grant.revoked ? 1 : 0);
   if (std::exchange(digest_, digest) != digest) unsaved_ = true;
@@ -153,6 +183,22 @@ std::vector<Grant> TokenBook::grants() const {
   std::vector<Grant> all;
   all.reserve(grants_.size());
   for (const auto& [id, grant] : grants_) all.push_back(grant);
+  return all;
+}
+
+std::vector<Group> TokenBook::groups() const {
+  const std::scoped_lock lock(mutex_);
+  const auto all = groups_ | std::views::values;
+  return {all.begin(), all.end()};
+}
+
+std::set<std::string> TokenBook::prefixes() const {
+  std::set<std::string> all;
+  const auto add = [&](const std::vector<std::string>& texts) {
+    for (const wire::Scope& scope : parse_scopes(texts)) all.insert(scope.prefix);
+  };
+  for (const Grant& grant : grants()) add(scopes_of(grant));
+  for (const Group& group : groups()) add(group.grants);
   return all;
 }
 

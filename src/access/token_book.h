@@ -1,23 +1,35 @@
-// The record of which tokens were issued and which are revoked.
+// The record of which tokens were issued, which are revoked, and what each group grants.
 #pragma once
 
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
-#include "access/tokens.h"
+#include "access/scopes.h"
 #include "base/files.h"
 #include "store/store.h"
 
 namespace microtome::access {
 
+// A book or a part of one, as it is saved and sent.
+struct Entries {
+  std::vector<Grant> grants{};
+  std::vector<Group> groups{};
+
+  bool operator==(const Entries&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Entries, grants, groups)
+
 // Each node keeps the whole book in a file and on its data disks. A grant is only ever added, revoked, or
-// dropped some time after it expires, so books merge in any order and need no quorum. Thread-safe.
+// dropped some time after it expires, and a group keeps its latest value. So books merge in any order and
+// need no quorum. Thread-safe.
 class TokenBook {
  public:
   static constexpr std::size_t kMaxGrants = 10000;
+  static constexpr std::size_t kMaxBytes = 7 * kMiB;  // As JSON. A book must fit one message.
 
   // An unreadable file counts as empty: the disks and the other nodes have the same book. A merge waits for
   // another's save for `patience` at most, which outlasts a data disk that hangs.
@@ -43,9 +55,9 @@ class TokenBook {
   [[nodiscard]] bool revoked(const std::string& id) const;
 
   // Never waits for the disk. The next merge saves them.
-  void absorb(const std::vector<Grant>& grants);
+  void absorb(const std::vector<Grant>& grants, const std::vector<Group>& groups = {});
   // Takes effect at once, even if it then fails to save the book. Disks that have changed are read first.
-  Result<> merge(const std::vector<Grant>& grants);
+  Result<> merge(const std::vector<Grant>& grants, const std::vector<Group>& groups = {});
 
   // Fails as `conflict` if no admin token would be left without these.
   [[nodiscard]] Result<> spares_an_admin(const std::vector<Grant>& revoked) const;
@@ -53,11 +65,17 @@ class TokenBook {
   Result<> revoke(const std::vector<Grant>& revoked);
 
   [[nodiscard]] std::vector<Grant> grants() const;
+  [[nodiscard]] std::vector<Group> groups() const;  // Removed ones too.
+  [[nodiscard]] Entries entries() const { return {grants(), groups()}; }
+  // Of all tokens and groups.
+  [[nodiscard]] std::set<std::string> prefixes() const;
   // Equal for equal books.
   [[nodiscard]] std::uint64_t digest() const;
 
  private:
   [[nodiscard]] bool lists(const std::string& id) const;
+  [[nodiscard]] wire::Rights rights_of(const Grant& grant) const;
+  [[nodiscard]] bool maker_reads(const Grant& link) const;
   void forget_expired();  // With `mutex_` held.
   void recall(const std::string& text);
 
@@ -73,6 +91,7 @@ class TokenBook {
   std::atomic<bool> unsaved_ = false;
   mutable std::mutex mutex_;
   std::map<std::string, Grant> grants_;
+  std::map<std::string, Group> groups_;
   std::uint64_t digest_ = 0;
 };
 

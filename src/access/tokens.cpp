@@ -10,6 +10,8 @@
 namespace microtome::access {
 namespace {
 
+using Texts = std::vector<std::string>;
+
 constexpr std::size_t kMaxTokenBytes = 4096;
 
 // Checked before the library parses anything, so that a stranger's bytes reach only the hash.
@@ -28,6 +30,27 @@ std::string notice_key(const std::string& key) { return "revoked " + key; }
 
 }  // namespace
 
+void to_json(Json& out, const Grant& grant) {
+  out = {{"id", grant.id},
+         {"name", grant.name},
+         {"role", grant.role},
+         {"prefix", grant.prefix},
+         {"expires_unix_s", grant.expires_unix_s},
+         {"revoked", grant.revoked}};
+  if (!grant.plain()) out.update({{"grants", grant.scopes}, {"groups", grant.groups}});
+}
+
+void from_json(const Json& in, Grant& grant) {
+  grant = {.id = in.at("id"),
+           .name = in.at("name"),
+           .role = in.at("role"),
+           .prefix = in.at("prefix"),
+           .expires_unix_s = in.at("expires_unix_s"),
+           .revoked = in.at("revoked"),
+           .scopes = in.value("grants", Texts()),
+           .groups = in.value("groups", Texts())};
+}
+
 Grant new_grant(const std::string& name, const std::string& role) {
   return {.id = random_hex(8), .name = name, .role = role};
 }
@@ -40,8 +63,17 @@ Result<wire::Role> parse_role(std::string_view name) {
 
 std::string sign_token(const Grant& grant, const std::string& key) {
   jwt::jwt_object token(jwt::params::algorithm("HS256"), jwt::params::secret(key));
-  token.add_claim("jti", grant.id).add_claim("sub", grant.name).add_claim("role", grant.role);
-  if (!grant.prefix.empty()) token.add_claim("prefix", grant.prefix);
+  token.add_claim("jti", grant.id).add_claim("sub", grant.name);
+  if (grant.plain()) {
+    token.add_claim("role", grant.role);
+    if (!grant.prefix.empty()) token.add_claim("prefix", grant.prefix);
+  } else {
+    // A node of release 0.7.2 refuses a token without a role. Gateways take tokens with equal prefixes to
+    // read the same scans, and one without a prefix to read all. So this one differs with the rights.
+    const std::string rights = dump(Json::array({grant.scopes, grant.groups}));
+    token.add_claim("grants", grant.scopes).add_claim("groups", grant.groups);
+    token.add_claim("prefix", fmt::format("/{:x}", std::hash<std::string>()(rights)));
+  }
   if (grant.expires_unix_s != 0) token.add_claim("exp", grant.expires_unix_s);
   if (grant.linked_version != 0) token.add_claim("link", grant.linked_version);
   return token.signature();
@@ -58,9 +90,11 @@ Result<Grant> read_token(const std::string& token, const std::string& key) {
   return Grant{.id = claims.value("jti", ""),
                .name = claims.value("sub", ""),
                .role = claims.value("role", ""),
-               .prefix = claims.value("prefix", ""),
+               .prefix = claims.contains("role") ? claims.value("prefix", "") : "",
                .expires_unix_s = claims.value("exp", std::int64_t{0}),
-               .linked_version = claims.value("link", std::uint64_t{0})};
+               .linked_version = claims.value("link", std::uint64_t{0}),
+               .scopes = claims.value("grants", Texts()),
+               .groups = claims.value("groups", Texts())};
 }
 
 std::string sign_notice(const Grant& grant, const std::string& key) {

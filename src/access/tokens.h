@@ -13,21 +13,27 @@ namespace microtome::access {
 struct Grant {
   std::string id;
   std::string name;  // Whom the logs name.
-  std::string role;  // metrics, read, ingest, admin or node
+  // The plain form, which is all that release 0.7.2 knows: metrics, read, ingest, admin or node, on a prefix.
+  std::string role;
   std::string prefix;
   std::int64_t expires_unix_s = 0;  // 0 is never.
   bool revoked = false;
   // As in wire::Principal. A link has the id of the token that made it, so it is revoked with that token, and
   // no book lists it.
   std::uint64_t linked_version = 0;
+  // The other form, in which `role` and `prefix` are empty. See scopes.h.
+  std::vector<std::string> scopes{};
+  std::vector<std::string> groups{};
 
   bool operator==(const Grant&) const = default;
+  [[nodiscard]] bool plain() const { return scopes.empty() && groups.empty(); }
   [[nodiscard]] bool manages() const { return role == "admin" && prefix.empty(); }
   [[nodiscard]] bool expired(std::int64_t now_unix_s) const {
     return expires_unix_s != 0 && now_unix_s >= expires_unix_s;
   }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Grant, id, name, role, prefix, expires_unix_s, revoked)
+void to_json(Json& out, const Grant& grant);
+void from_json(const Json& in, Grant& grant);
 
 // With a fresh id, and no prefix or expiry.
 Grant new_grant(const std::string& name, const std::string& role);

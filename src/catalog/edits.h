@@ -52,15 +52,16 @@ struct EditScan {
 struct NameHistory {
   std::map<std::uint64_t, std::uint64_t> skips;  // No version is known between the numbers of each pair.
   std::uint64_t last_renamed = 0;                // The highest version that went to another name, or 0.
-  bool sees_all = false;               // The caller's token has no prefix, so it can list that other name.
+  bool sees_all = false;               // The caller's token can list every name, and so that other one.
   std::vector<std::uint64_t> ended{};  // Recent versions that were replaced or removed under this name.
   // Nodes before revision 6 give none of these.
   std::int64_t origin_ms = 0;                         // Tells the name's histories apart, or is 0.
   std::optional<std::vector<std::uint64_t>> edits{};  // See CommitRecord::edits.
   std::uint64_t version_floor = 0;  // The cluster's. It rises when nodes that may know more are given up.
+  bool foreign = false;             // The name holds a version that the caller's token may not replace.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NameHistory, skips, last_renamed, sees_all, ended, origin_ms,
-                                                edits, version_floor)
+                                                edits, version_floor, foreign)
 
 // What has become of a name. Unlike a hint, it is as sure as an open.
 struct NameState {

@@ -112,8 +112,14 @@ Result<> run(const Arguments& arguments, const Globals& globals) {
   const auto client = MT_TRY(globals.connect());
   Admin admin = MT_TRY(Admin::connect(MT_TRY(globals.config())));
   const import::Cluster cluster{*client, admin.directory()};
-  settings.start_of_names =
-      import::start_of_names(settings.tags, MT_TRY(admin.call("token.scope")).value("prefix", ""));
+  const Json scope = MT_TRY(admin.call("token.scope"));
+  std::string prefix = scope.value("prefix", "");
+  for (const std::string& other :
+       scope.value("prefixes", std::vector<std::string>())) {  // The project chooses.
+    if (settings.tags.contains("project") && import::start_of_names(settings.tags, "").starts_with(other))
+      prefix = other;
+  }
+  settings.start_of_names = import::start_of_names(settings.tags, prefix);
   std::optional<LongJob> job("import");
   const TransferOptions bar = job->options(settings.memory_bytes);
   settings.stop = bar.stop;

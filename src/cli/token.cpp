@@ -3,6 +3,7 @@
 #include "base/address.h"
 #include "base/json_file.h"
 #include "cli/admin.h"
+#include "cli/grant_options.h"
 #include "cli/life.h"
 #include "cluster/call_all.h"
 #include "cluster/local/local_plan.h"
@@ -14,8 +15,8 @@ constexpr Duration kNotifyTimeout = 10s;
 
 struct Options {
   std::string name;
-  std::string role = "read";
-  std::string prefix;
+  GrantOptions grants;
+  std::vector<std::string> groups;
   std::string expires = "90d";
   std::string output;
 };
@@ -33,26 +34,39 @@ Result<Admin> connect(const Globals& globals) {
 }
 
 std::string table(const std::vector<access::Grant>& grants) {
-  constexpr const char* kRow = "{:16}  {:7}  {:7}  {:20}  {:16}  {}";
-  std::string text = fmt::format(kRow, "ID", "STATE", "ROLE", "EXPIRES", "NAME", "PREFIX");
+  constexpr const char* kRow = "{:16}  {:7}  {:20}  {:16}  {}";
+  std::string text = fmt::format(kRow, "ID", "STATE", "EXPIRES", "NAME", "GRANTS");
   for (const access::Grant& grant : grants) {
     const char* state = grant.expired(access::unix_seconds()) ? "expired" : "valid";
     const std::string expires =
         grant.expires_unix_s == 0 ? "never" : fmt::format("{:%FT%TZ}", fmt::gmtime(grant.expires_unix_s));
-    text += "\n" + fmt::format(kRow, grant.id, grant.revoked ? "revoked" : state, grant.role, expires,
-                               grant.name, grant.prefix);
+    std::vector<std::string> rights = access::scopes_of(grant);
+    for (const std::string& group : grant.groups) rights.push_back("group:" + group);
+    text += "\n" + fmt::format(kRow, grant.id, grant.revoked ? "revoked" : state, expires, grant.name,
+                               fmt::join(rights, " "));
   }
   return text;
 }
 
+// A node of release 0.7.2 reads only `role` and `prefix`, so it is asked only for tokens that those describe.
+Result<Json> request_for(const Options& options) {
+  Json request{{"name", options.name}, {"life_s", MT_TRY(parse_life_s(options.expires))}};
+  const GrantOptions& given = options.grants;
+  if (options.groups.empty() && given.grants.empty() && given.prefixes.size() <= 1 && given.role != "add") {
+    request["role"] = given.role.empty() ? "read" : given.role;
+    request["prefix"] = given.prefixes.empty() ? "" : given.prefixes[0];
+  } else {
+    request.update({{"grants", given.scopes()}, {"groups", options.groups}, {wire::kNeedsRevision, 7}});
+  }
+  return request;
+}
+
 Result<> create(const Options& options, const Globals& globals) {
-  const std::int64_t life_s = MT_TRY(parse_life_s(options.expires));
+  const Json request = MT_TRY(request_for(options));
   MT_TRY(cluster::check_replaceable(options.output));
   Admin admin = MT_TRY(connect(globals));
   ClientConfig config = MT_TRY(admin.current_config());
-  const Json made = MT_TRY(admin.call(
-      "token.create",
-      {{"name", options.name}, {"role", options.role}, {"prefix", options.prefix}, {"life_s", life_s}}));
+  const Json made = MT_TRY(admin.call("token.create", request));
   config.token = made.at("token");
   const Result<> saved =
       options.output.empty() ? Result<>() : cluster::save_client_file(options.output, config);
@@ -113,10 +127,10 @@ Action declare(CLI::App& app) {
   app.require_subcommand(1);
   CLI::App* creating = app.add_subcommand("create", "Print a new token, or write a client file with it");
   creating->add_option("NAME", options->name, "Who will use it, as the logs will say")->required();
-  creating->add_option("--role", options->role, "Each role may do all that those before it may")
-      ->check(CLI::IsMember({"metrics", "read", "ingest", "admin"}))
-      ->capture_default_str();
-  creating->add_option("--prefix", options->prefix, "Only scans whose names start with this");
+  options->grants.declare(*creating);
+  creating
+      ->add_option("--group", options->groups, "Also whatever this group grants at the time; may be repeated")
+      ->allow_extra_args(false);
   creating->add_option("--expires", options->expires, "Such as 12h or 365d, or never")->capture_default_str();
   creating->add_option("-o,--output", options->output, "The client file to write");
   CLI::App* revoking = app.add_subcommand("revoke", "Refuse a token from now on");

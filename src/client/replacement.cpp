@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/attributes.h"
+#include "catalog/added_by.h"
 #include "catalog/name_taken.h"
 #include "client/parts.h"
 #include "client/patience.h"
@@ -92,8 +93,8 @@ Losses lost_tags(const Attributes& old, const Attributes& given, const Attribute
       "patient_name",       "patient_id",    "pseudonym"};
   Losses losses;
   for (const auto& [key, value] : old) {
-    if (!key.starts_with("import_") && std::ranges::count(kOfFiles, key) == 0 && !given.contains(key) &&
-        !tags.contains(key))
+    if (!key.starts_with("import_") && key != catalog::kAddedBy && std::ranges::count(kOfFiles, key) == 0 &&
+        !given.contains(key) && !tags.contains(key))
       losses.push_back("tag " + key);
   }
   return losses;

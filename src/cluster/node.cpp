@@ -93,7 +93,7 @@ class Node {
         supervisor_(dir, config, etcd, *rpc_, http_),
         tokens_(
             book_, config, supervisor_, *rpc_, [this] { return agent_->roster(); },
-            [this] { return agent_->unix_ms(); }),
+            [this] { return agent_->unix_ms(); }, [this] { return agent_->format_level(); }),
         kv_([this] { return supervisor_.check_catalog(); },
             catalog::make_etcd_kv(
                 http_, [this] { return supervisor_.endpoints(); },
@@ -241,11 +241,7 @@ class Node {
     options.catalog_members = [this] { return supervisor_.hubs().size(); };
     options.stalled = [this] { return watch_.hung(); };
     options.log_error = log_error;
-    options.token_prefixes = [this] {
-      std::set<std::string> prefixes;
-      for (const access::Grant& grant : book_.grants()) prefixes.insert(grant.prefix);
-      return prefixes;
-    };
+    options.token_prefixes = [this] { return book_.prefixes(); };
     options.voters = [this] { return supervisor_.voters(); };
     if (config_.local) options.local = {{"pid", ::getpid()}, {"dir", dir_.string()}};
     options.local["release"] = MICROTOME_VERSION;

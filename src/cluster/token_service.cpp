@@ -13,15 +13,26 @@ constexpr Duration kDoubtfulPeriod = 100ms;
 constexpr Duration kLongestAlone = 30s;
 constexpr Duration kCompareTimeout = 500ms;
 constexpr Duration kRecordTimeout = 2s;
-constexpr std::size_t kMaxTextBytes = 255;
+constexpr std::uint32_t kScopesLevel = 2;
 constexpr std::int64_t kMaxLinkLifeS = 30LL * 24 * 3600;
 constexpr std::int64_t kMaxLifeS = 100LL * 365 * 24 * 3600;
 
-Result<> check_text(const char* what, const std::string& text) {
-  const auto is_control = [](unsigned char letter) { return letter < ' ' || letter == 0x7F; };
-  if (text.size() <= kMaxTextBytes && std::ranges::none_of(text, is_control)) return {};
-  return fail(Code::invalid, "a token's {} has at most {} bytes and no control characters", what,
-              kMaxTextBytes);
+// For `import`, which names its scans within one of them.
+Json storing_prefixes(wire::Principal who) {
+  if (who.stores()) who.need = {wire::Role::ingest, /*open_to_add=*/true};
+  const std::vector<std::string> prefixes = who.prefixes();
+  return {{"prefix", prefixes.at(0)}, {"prefixes", prefixes}};
+}
+
+std::vector<access::Group> standing_groups(const access::TokenBook& book) {
+  std::vector<access::Group> groups = book.groups();
+  std::erase_if(groups, [](const access::Group& group) { return group.grants.empty(); });
+  return groups;
+}
+
+Result<> check_exists(const access::TokenBook& book, const std::string& group) {
+  if (std::ranges::count(standing_groups(book), group, &access::Group::name) > 0) return {};
+  return fail(Code::invalid, "no group has the name {:?}", group);
 }
 
 // A link is only signed, and not recorded, so it needs no second node. It never outlasts the token that asks.
@@ -85,12 +96,17 @@ void TokenService::install(wire::Router& router) {
   for_admins("token.list", [this](const Principal&, const Json&) -> Result<Json> {
     return Json{{"tokens", book_.grants()}};
   });
+  for_admins("group.set",
+             [this](const Principal& who, const Json& fields) { return set_group(who, fields); });
+  for_admins("group.list", [this](const Principal&, const Json&) -> Result<Json> {
+    return Json{{"groups", standing_groups(book_)}};
+  });
   router.on("token.link", Role::read, Lane::control,
             [this](const Principal& who, const Message& request) -> Result<Message> {
               return Message{MT_TRY(make_link(who, request.fields, config_.token_key, book_.unix_s()))};
             });
   router.on("token.scope", Role::read, Lane::quick,
-            [](const Principal& who, const Message&) { return Message{{{"prefix", who.prefix}}}; });
+            [](const Principal& who, const Message&) { return Message{storing_prefixes(who)}; });
   router.on("token.revocations", Role::read, Lane::bulk, [this](const Principal&, const Message&) {
     return Message{{{"notices", notices_of(book_.grants(), config_.token_key)}}};
   });
@@ -117,25 +133,33 @@ void TokenService::install(wire::Router& router) {
               // A node can have its own address among its seeds, in another spelling.
               if (request.fields.value("from", kAnyNode) == config_.id)
                 return fail(Code::invalid, "a node is no second node to itself");
-              if (request.fields.contains("grants")) MT_TRY(book_.merge(request.fields.at("grants")));
+              if (request.fields.contains("grants")) {
+                const access::Entries theirs = request.fields;
+                MT_TRY(book_.merge(theirs.grants, theirs.groups));
+              }
               const bool differs = request.fields.value("digest", book_.digest()) != book_.digest();
               if (!differs) note_company();
-              return differs ? Message{{{"grants", book_.grants()}}} : Message{};
+              return differs ? Message{book_.entries()} : Message{};
             });
 }
 
 Result<Json> TokenService::create(const wire::Principal& who, const Json& fields) {
-  access::Grant grant = access::new_grant(fields.at("name"), fields.at("role"));
-  grant.prefix = fields.value("prefix", "");
+  access::Grant grant = access::new_grant(fields.at("name"), "");
   const auto life_s = fields.value("life_s", std::int64_t{0});
   if (life_s < 0 || life_s > kMaxLifeS)
     return fail(Code::invalid, "a token lasts at most 100 years, or for ever");
   if (life_s != 0) grant.expires_unix_s = book_.unix_s() + life_s;
-  if (MT_TRY(access::parse_role(grant.role)) > wire::Role::admin)
-    return fail(Code::invalid, "only nodes have that role");
-  if (grant.name.empty()) return fail(Code::invalid, "a token needs a name");
-  MT_TRY(check_text("name", grant.name));
-  MT_TRY(check_text("prefix", grant.prefix));
+  auto scopes = fields.value("grants", std::vector<std::string>());
+  if (!fields.contains("grants")) {
+    const wire::Role role = MT_TRY(access::parse_role(fields.at("role").get<std::string>()));
+    scopes = {access::scope_text(name_of(role), fields.value("prefix", ""))};
+  }
+  const auto groups = fields.value("groups", std::vector<std::string>());
+  MT_TRY(access::set_rights(grant, scopes, groups));
+  MT_TRY(access::check_name("token", grant.name));
+  if (!grant.plain()) MT_TRY(check_level());
+  for (const std::string& group : groups) MT_TRY(check_exists(book_, group));
+  MT_TRY(check_room());
   if (book_.grants().size() >= access::TokenBook::kMaxGrants) {
     return fail(Code::invalid, "the cluster has its limit of {} tokens", access::TokenBook::kMaxGrants);
   }
@@ -144,6 +168,55 @@ Result<Json> TokenService::create(const wire::Principal& who, const Json& fields
   Json answer = grant;
   answer["token"] = access::sign_token(grant, config_.token_key);
   return answer;
+}
+
+// No grants remove the group. Every node is told at once, since its members may be using any.
+Result<Json> TokenService::set_group(const wire::Principal& who, const Json& fields) {
+  access::Group group{fields.at("name"), fields.at("grants"), agreed_ms_()};
+  MT_TRY(access::check_name("group", group.name));
+  MT_TRY(access::check_scopes(group.grants));
+  MT_TRY(check_level());
+  const std::vector<access::Group> groups = book_.groups();
+  if (const auto known = std::ranges::find(groups, group.name, &access::Group::name); known != groups.end()) {
+    group.stamp_ms = std::max(group.stamp_ms, known->stamp_ms + 1);
+  } else if (group.grants.empty()) {
+    MT_TRY(check_exists(book_, group.name));
+  }
+  if (group.grants.empty()) {  // Like a revocation, it is stopped by no full log or book.
+    wire::audit_change(who, fmt::format("removed the group {}", dump(group.name)));
+  } else {
+    MT_TRY(check_room());
+    MT_TRY(wire::audit_or_refuse(
+        who, fmt::format("gave the group {} the grants {}", dump(group.name), dump(group.grants))));
+  }
+  MT_TRY(book_.merge({}, {group}));
+  const auto told = sync(other_nodes(), access::Entries{.groups = {group}}, kRecordTimeout);
+  if (told.empty()) return fail(Code::unavailable, "no second node could record the change");
+  Json answer{{"groups", std::vector{group}}, {"untold_nodes", Json::array()}};
+  for (const auto& node : roster_()) {
+    if (node.id != config_.id && !told.contains(node.address)) answer["untold_nodes"].push_back(node.id);
+  }
+  return answer;
+}
+
+// A node of an earlier release would drop groups and further grants from its book.
+Result<> TokenService::check_level() const {
+  if (format_level_() >= kScopesLevel) return {};
+  return fail(Code::unavailable,
+              "several grants, groups and the role add need every node to have run release 0.8.0");
+}
+
+Result<> TokenService::check_room() const {
+  if (dump(book_.entries()).size() < access::TokenBook::kMaxBytes) return {};
+  return fail(Code::invalid, "the cluster's tokens and groups take their limit of {} MiB",
+              access::TokenBook::kMaxBytes / kMiB);
+}
+
+std::set<std::string> TokenService::other_nodes() const {
+  std::set<std::string> others;
+  for (const auto& node : roster_()) others.insert(node.address);
+  others.erase(config_.address);
+  return others;
 }
 
 // A new token may be known to just two nodes, so it takes all nodes but one to deny that it exists.
@@ -156,9 +229,7 @@ Result<std::vector<access::Grant>> TokenService::find(const std::string& id_or_n
     return grants;
   };
   if (auto grants = known(); !grants.empty()) return grants;
-  std::set<std::string> others;
-  for (const auto& node : roster_()) others.insert(node.address);
-  others.erase(config_.address);
+  const std::set<std::string> others = other_nodes();
   const std::size_t silent = others.size() - compare(others, kRecordTimeout);
   if (auto grants = known(); !grants.empty()) return grants;
   if (silent <= 1) return fail(Code::invalid, "no token has the id or name {:?}", id_or_name);
@@ -220,13 +291,11 @@ std::map<std::string, Json> TokenService::sync(std::set<std::string> addresses, 
 std::size_t TokenService::compare(const std::set<std::string>& addresses, Duration timeout) {
   const auto answers = sync(addresses, {{"digest", book_.digest()}}, timeout);
   for (const auto& [address, answer] : answers) {
-    const auto theirs = decode<std::vector<access::Grant>>(answer.value("grants", Json()));
+    const auto theirs = decode<access::Entries>(answer.contains("grants") ? answer : Json());
     if (!theirs) continue;
-    book_.absorb(*theirs);
+    book_.absorb(theirs->grants, theirs->groups);
     saver_.hurry();
-    if (const auto ours = book_.grants(); ours != *theirs) {
-      sync({address}, {{"grants", ours}}, kCompareTimeout);
-    }
+    if (const auto ours = book_.entries(); ours != *theirs) sync({address}, ours, kCompareTimeout);
   }
   if (!answers.empty()) note_company();
   return answers.size();

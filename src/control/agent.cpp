@@ -130,6 +130,7 @@ class NodeAgent final : public Agent {
   [[nodiscard]] Result<> check_formats() const override {
     return check_readable(view_.get()->settings.formats);
   }
+  [[nodiscard]] std::uint32_t format_level() const override { return view_.get()->settings.formats.written; }
   [[nodiscard]] catalog::Roster roster() const override { return view_.get()->roster(); }
   [[nodiscard]] std::vector<Member> members() const override {
     const auto view = view_.get();

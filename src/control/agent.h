@@ -59,6 +59,8 @@ class Agent {
   virtual void leave() = 0;
   // See check_readable. Never blocks.
   [[nodiscard]] virtual Result<> check_formats() const = 0;
+  // FormatLevels::written, as last heard. Never blocks.
+  [[nodiscard]] virtual std::uint32_t format_level() const = 0;
   // The nodes as last heard. Never blocks.
   [[nodiscard]] virtual catalog::Roster roster() const = 0;
   // Forgotten ones too. From the start it has those that the node's folder or disks remember. Never blocks.

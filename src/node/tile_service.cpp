@@ -62,7 +62,10 @@ class SocketSession : public wire::Session, TileSession::Host {
         session_(std::make_shared<TileSession>(static_cast<Host&>(*this), principal, extents,
                                                ops::all_operations(), pass_key)) {}
 
-  Result<> on_frame(wire::Kind kind, ByteView body) override { return session_->on_frame(kind, body); }
+  Result<> on_frame(wire::Kind kind, ByteView body) override {
+    session_->follow(principal_.rights);
+    return session_->on_frame(kind, body);
+  }
   void on_drained() override { schedule_turn(0s); }
   [[nodiscard]] bool idle() const override { return session_->idle(); }
 
@@ -80,7 +83,7 @@ class SocketSession : public wire::Session, TileSession::Host {
   [[nodiscard]] Duration unread_for() const override { return connection_.unread_for(); }
 
   const TileService::NameCheck check_name_;
-  const wire::Principal principal_;
+  const wire::Principal& principal_;  // The server keeps it up to date, and for longer than the session.
   const Time connected_at_ = Clock::now();
   wire::Connection& connection_;
   wire::Event turn_;

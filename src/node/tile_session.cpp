@@ -143,12 +143,11 @@ Result<> TileSession::admit(wire::Ask ask) {
   if (ask.extents.empty()) return fail(Code::invalid, "an ask needs an extent");
   ops::Leaf leaf = MT_TRY(operation->second(bytes_of(order.parameters)));
   if (order.nonce != last_version_.nonce || order.scan != last_version_.scan) {
-    const auto key =
-        principal_.role == wire::Role::node ? std::nullopt : std::optional<std::string_view>(pass_key_);
+    const auto key = principal_.is_node() ? std::nullopt : std::optional<std::string_view>(pass_key_);
     const VersionId id = MT_TRY(catalog::identify(order.scan, order.nonce, key));
     last_version_ = {order.scan, order.nonce, id};
   }
-  if (!principal_.prefix.empty()) MT_TRY(host_.check_name(name, last_version_.id));
+  if (principal_.limited()) MT_TRY(host_.check_name(name, last_version_.id));
   const bool background = order.background;
   Demand demand{last_version_.id,
                 leaf.type,
@@ -211,7 +210,7 @@ void TileSession::decline_all(Task& task) {
 // The log drops repeated lines itself, and this spares most asks the cost of making one. Repair is not
 // logged.
 void TileSession::audit(const wire::Order& order, bool copies) {
-  if (principal_.role == wire::Role::node || principal_.token_id.empty()) return;
+  if (principal_.is_node() || principal_.token_id.empty()) return;
   const Time now = host_.now();
   if (audited_.version == last_version_.id && audited_.copies == copies && now - audited_.at < 10s) return;
   audited_ = {last_version_.id, copies, now};

@@ -49,6 +49,10 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
 
   // An error closes the connection.
   Result<> on_frame(wire::Kind kind, ByteView body);
+  // A group can change them while the connection is open. Later asks are judged by these.
+  void follow(const wire::Rights& rights) {
+    if (rights.by_group && rights != principal_.rights) principal_.rights = rights;
+  }
   void arrive(const Arrival& arrival) override;
   void take_turn();
   [[nodiscard]] bool idle() const { return tasks_.empty() && out_.empty() && unsent_ == 0; }
@@ -92,7 +96,7 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   void flush();
 
   Host& host_;
-  const wire::Principal principal_;
+  wire::Principal principal_;
   Extents& extents_;
   const ops::Operations& operations_;
   const std::string pass_key_;

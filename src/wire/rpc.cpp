@@ -250,34 +250,6 @@ class SocketRpc : public Rpc {
 
 }  // namespace
 
-Result<> Principal::may_read() const {
-  if (role >= Role::read) return {};
-  return fail(Code::denied, "the token has the role metrics, and reads only /metrics (name {}, id {})",
-              dump(name), token_id);
-}
-
-Result<> Principal::may_touch(std::string_view scan) const {
-  if (linked_version != 0 && scan != prefix)
-    return fail(Code::denied, "this link reads only {}", dump(prefix));
-  if (scan.starts_with(prefix)) return {};
-  return fail(Code::denied, "this token is limited to scans whose names start with {}", dump(prefix));
-}
-
-Result<> Principal::may_call(std::string_view method, Role least_role) const {
-  constexpr std::array<std::string_view, 6> kOfLinks{"cluster.hello", "cluster.roster", "scan.open",
-                                                     "scan.hints",    "token.link",     "version.lacks"};
-  if (linked_version != 0 && std::ranges::count(kOfLinks, method) == 0)
-    return fail(Code::denied, "this link reads only {}", dump(prefix));
-  if (role < least_role) {
-    MT_TRY(may_read());
-    return fail(Code::denied, "this needs a token with the role {}, and this token has the role {}",
-                name_of(least_role), name_of(role));
-  }
-  if (least_role >= Role::admin && !prefix.empty() && !method.starts_with("scan."))
-    return fail(Code::denied, "a token limited to a prefix cannot manage the cluster");
-  return {};
-}
-
 std::unexpected<Error> token_in_doubt() {
   return fail(Code::unavailable, "this node reaches no other, to learn which tokens are revoked");
 }

@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/json.h"
 #include "base/types.h"
+#include "wire/rights.h"
 
 namespace microtome::wire {
 
@@ -67,37 +68,6 @@ struct Message {
 struct Peer {
   NodeId id = kAnyNode;
   std::string address;  // host:port
-};
-
-// Each role may do all that the ones before it may.
-enum class Role : std::uint8_t { metrics, read, ingest, admin, node };
-inline constexpr std::array<std::string_view, 5> kRoleNames{"metrics", "read", "ingest", "admin", "node"};
-inline std::string_view name_of(Role role) { return kRoleNames.at(static_cast<std::size_t>(role)); }
-
-// Who is calling, as their token says.
-struct Principal {
-  std::string name;
-  Role role = Role::read;
-  std::string prefix;  // Of the scan names that it may touch.
-  std::string token_id{};
-  // Set while the node cannot tell whether the token is revoked. It then takes no other call, and serves no
-  // tiles.
-  std::span<const std::string_view> only_methods{};
-  std::string address{};            // The other end of the connection.
-  std::string origin{};             // As in Caller.
-  std::int64_t expires_unix_s = 0;  // 0 is never.
-  // If not 0, the token is a link: it reads only this version of the scan whose whole name is `prefix`.
-  std::uint64_t linked_version = 0;
-
-  [[nodiscard]] bool doubted() const { return !only_methods.empty(); }
-
-  // Fails as `denied` for the role `metrics`.
-  [[nodiscard]] Result<> may_read() const;
-  // Fails as `denied` if the name is outside the prefix.
-  [[nodiscard]] Result<> may_touch(std::string_view scan) const;
-  // Fails as `denied` without the role. A link may call only what opening its scan needs. A prefix bars an
-  // admin's methods, other than "scan.*", because they concern the whole cluster.
-  [[nodiscard]] Result<> may_call(std::string_view method, Role least_role) const;
 };
 
 // What a node says to a caller whose token it cannot vouch for.

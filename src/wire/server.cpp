@@ -223,9 +223,13 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   void admit(Principal principal, const std::string& token) {
     // Closing slow handshakes would only have them made again. No stranger can cause this patience.
     if (ticks_ > kLateHelloTicks && !callers_) shared_.rush_until = Clock::now() + (kHelloTicks * kTick);
-    connection_.limit_frames(principal.role <= Role::read ? kReaderFrameBytes : Connection::kMaxFrameBytes);
     principal_ = std::move(principal);
+    limit_frames();
     token_ = token;
+  }
+
+  void limit_frames() {
+    connection_.limit_frames(principal_->stores() ? Connection::kMaxFrameBytes : kReaderFrameBytes);
   }
 
   // A shared connection has no rights of its own. A good token only gives it a reader's bounds.
@@ -289,7 +293,10 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   }
 
   Result<> recheck() {
-    principal_->only_methods = MT_TRY(authenticate({token_})).only_methods;
+    Principal now = MT_TRY(authenticate({token_}));
+    principal_->only_methods = now.only_methods;
+    principal_->rights = std::move(now.rights);
+    limit_frames();
     return {};
   }
 
@@ -314,22 +321,23 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
       return send(answer(id, fail(Code::invalid, "unknown method {}", dump(call.method))));
     const Route& route = found->second;
     ++*route.calls;
-    if (const Result<> allowed = principal.may_call(call.method, route.least_role); !allowed) {
+    Result<Principal> allowed = principal.may_call(call.method, route.least_role);
+    if (!allowed) {
       audit_refusal(principal, attempt_of(call), allowed.error());
       return send(answer(id, std::unexpected(allowed.error())));
     }
     if (const Result<> trusted = check_doubt(principal, call.method); !trusted)
       return send(answer(id, std::unexpected(trusted.error())));
-    if (route.lane == Lane::quick) return send(run(route, principal, std::move(call)));
+    if (route.lane == Lane::quick) return send(run(route, *allowed, std::move(call)));
 
     ++calls_;
     const std::uint64_t serial = ++last_serial_;
     unanswered_[serial] = {id, ticks_};
     call_bytes_ += bytes;
     shared_.call_bytes += bytes;
-    const bool queued =
-        route.pool->try_submit([&shared = shared_, &loop = connection_.loop(), &route, bytes, serial,
-                                self = weak_from_this(), principal, call = std::move(call)]() mutable {
+    const bool queued = route.pool->try_submit(
+        [&shared = shared_, &loop = connection_.loop(), &route, bytes, serial, self = weak_from_this(),
+         principal = *std::move(allowed), call = std::move(call)]() mutable {
           if (shared.stopped) return;
           Bytes frame = run(route, principal, std::move(call));
           shared.call_bytes -= bytes;
@@ -471,6 +479,12 @@ class SocketServer : public Server {
       const Crew crew = k < shared_.options.threads ? Crew::serving : Crew::calling;
       workers_[crew].emplace_back(shared_, crew, std::move(loops[k]));
     }
+    // For whoever checks that each method has the rights that it should.
+    SocketServer::on("node.methods", Role::admin, Lane::quick, [this](const Principal&, const Message&) {
+      Message reply;
+      for (const auto& [method, route] : shared_.routes) reply.fields[method] = name_of(route.least_role);
+      return reply;
+    });
   }
   SocketServer(const SocketServer&) = delete;
   SocketServer& operator=(const SocketServer&) = delete;

@@ -65,7 +65,7 @@ TEST_F(HungSave, KeepsNoRevocationFromTheNode) {
   EtcdSupervisor supervisor(scratch.path, config, {}, *rpc, http);
   TokenService service(
       book, config, supervisor, *rpc, [] { return catalog::Roster(3); },
-      [] { return access::unix_seconds() * 1000; });
+      [] { return access::unix_seconds() * 1000; }, [] { return 2U; });
   service.start();
 
   EXPECT_TRUE(eventually([&] { return filed_as_revoked(ann); }));  // The note comes next, and hangs.
@@ -88,7 +88,8 @@ TEST(TokenService, JudgesExpiryByTheTimeThatMostNodesHave) {
   catalog::EtcdHttp http({});
   EtcdSupervisor supervisor(scratch.path, config, {}, *rpc, http);
   TokenService service(
-      book, config, supervisor, *rpc, [] { return catalog::Roster(3); }, [&] { return agreed_s * 1000; });
+      book, config, supervisor, *rpc, [] { return catalog::Roster(3); }, [&] { return agreed_s * 1000; },
+      [] { return 2U; });
   service.start();
   EXPECT_TRUE(eventually([&] { return book.unix_s() < agreed_s + kDayS; }));
   service.stop();

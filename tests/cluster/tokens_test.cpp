@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <jwt/base64.hpp>
+
 #include "access/token_book.h"
 #include "cluster/scratch.h"
 
@@ -39,7 +41,7 @@ TEST(TokenBook, RefusesExpiredAndRevokedTokensAfterARestart) {
   access::Grant grant = access::new_grant("ann", "ingest");
   const std::string token = access::sign_token(grant, kKey);
   access::TokenBook book(scratch.path / "book", kKey, {grant});
-  EXPECT_EQ(book.authenticate(token)->role, wire::Role::ingest);
+  EXPECT_EQ(book.authenticate(token)->rights, wire::Role::ingest);
   EXPECT_FALSE(
       book.authenticate(access::sign_token({"old", "bo", "read", "", access::unix_seconds() - 1}, kKey)));
 
@@ -77,6 +79,58 @@ TEST(TokenBook, ALinkReadsOneScanAndEndsWithTheTokenThatMadeIt) {
   ann.revoked = true;
   book.absorb({ann});
   EXPECT_FALSE(book.authenticate(link));
+}
+
+Json claims_of(const std::string& token) {
+  const std::size_t start = token.find('.') + 1;
+  const std::string coded = token.substr(start, token.rfind('.') - start);
+  return Json::parse(jwt::base64_uri_decode(coded.data(), coded.size()));
+}
+
+// A node of 0.7.2 knows only `role` and `prefix`, and its gateway shares work among tokens with one `prefix`.
+TEST(Tokens, AnEarlierReleaseFindsNoRightsInANewOne) {
+  using Texts = std::vector<std::string>;
+  std::set<std::string> prefixes;
+  const std::vector<std::pair<Texts, Texts>> forms{
+      {{"add"}, {}}, {{"add:a"}, {}}, {{"read:a", "admin:b"}, {}}, {{"read"}, {"g"}}, {{}, {"g"}}};
+  for (const auto& [scopes, groups] : forms) {
+    access::Grant grant = access::new_grant("ann", "");
+    ASSERT_TRUE(access::set_rights(grant, scopes, groups));
+    const std::string token = access::sign_token(grant, kKey);
+    const Json claims = claims_of(token);
+    EXPECT_FALSE(claims.contains("role"));
+    EXPECT_TRUE(claims.at("prefix").get<std::string>().starts_with('/'));
+    EXPECT_TRUE(prefixes.insert(claims.at("prefix").get<std::string>()).second);
+    EXPECT_EQ(access::read_token(token, kKey), grant);
+    EXPECT_FALSE(grant.manages());
+  }
+}
+
+TEST(Tokens, TheLargestThatCanBeMadeIsAccepted) {
+  access::Grant grant = access::new_grant(std::string(255, '"'), "");
+  grant.expires_unix_s = INT64_MAX;
+  std::vector<std::string> scopes{"read:a"};
+  while (access::set_rights(grant, scopes, {})) scopes.emplace_back("read:a");
+  EXPECT_GT(grant.scopes.size(), 200);
+  EXPECT_EQ(access::read_token(access::sign_token(grant, kKey), kKey), grant);
+}
+
+TEST(TokenBook, AGroupKeepsItsLatestGrantsInAnyOrderAndAfterARestart) {
+  const Scratch scratch;
+  const access::Grant ann{.id = "1", .name = "ann", .scopes = {"add:c"}, .groups = {"g", "unknown"}};
+  const access::Group wide{"g", {"read"}, 1};
+  const access::Group narrow{"g", {"read:a", "later-role:b"}, 2};
+  access::TokenBook one(scratch.path / "one", kKey, {ann});
+  access::TokenBook other(scratch.path / "other", kKey, {ann});
+  ASSERT_TRUE(one.merge({}, {wide}));
+  ASSERT_TRUE(other.merge({}, {narrow}));
+  EXPECT_NE(one.digest(), other.digest());
+  ASSERT_TRUE(one.merge({}, {narrow}));
+  ASSERT_TRUE(other.merge({}, {wide}));
+  EXPECT_EQ(one.digest(), other.digest());
+  const auto who =
+      access::TokenBook(scratch.path / "other", kKey, {}).authenticate(access::sign_token(ann, kKey));
+  EXPECT_EQ(who->rights.scopes, (std::vector<wire::Scope>{{wire::Role::add, "c"}, {wire::Role::read, "a"}}));
 }
 
 TEST(TokenBook, AMetricsTokenOnlyScrapes) {

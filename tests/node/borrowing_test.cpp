@@ -55,7 +55,7 @@ class Borrowing : public testing::Test {
     EXPECT_NE(::mkdtemp(folder_.data()), nullptr);
     // A token is the prefix of the names that it may read.
     const auto authenticate = [](const std::string& token) -> Result<wire::Principal> {
-      return wire::Principal{"user", token.empty() ? wire::Role::node : wire::Role::read, token};
+      return wire::Principal{"user", {token.empty() ? wire::Role::node : wire::Role::read, token}};
     };
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       auto& [store, server, tiles] = nodes_.at(id);

@@ -86,7 +86,7 @@ class Transfer : public testing::Test, public wire::Router {
   std::uint64_t nonce_ = 7;
   std::uint64_t session_ = 1;
   catalog::Layout layout_{{{0}, {1}}};
-  wire::Principal caller_{"user", wire::Role::ingest, "ct-"};
+  wire::Principal caller_{"user", {wire::Role::ingest, "ct-"}};
   FakeDirectory directory_;
   std::map<std::string, Handler> handlers_;
   std::unique_ptr<store::Store> store_;
@@ -140,7 +140,7 @@ TEST_F(Transfer, NothingIsAddedOnceTheIngestHasEnded) {
 
 TEST_F(Transfer, ATokenReachesOnlyItsPrefix) {
   ASSERT_EQ(call("ingest.open"), "ok");
-  caller_.prefix = "mr-";
+  caller_.rights = {wire::Role::ingest, "mr-"};
   for (const char* method : {"ingest.open", "ingest.put", "ingest.seal", "ingest.discard"}) {
     EXPECT_EQ(call(method, batch(1)), "denied") << method;
   }

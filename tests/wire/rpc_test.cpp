@@ -20,9 +20,9 @@ class RpcTest : public testing::Test {
  protected:
   void SetUp() override {
     const auto authenticate = [this](const std::string& token) -> Result<Principal> {
-      if (token == "confined") return Principal{"tester", Role::admin, "trial-"};
+      if (token == "confined") return Principal{"tester", {Role::admin, "trial-"}};
       if (token != "good" || revoked) return fail(Code::denied, "bad token");
-      return Principal{"tester", Role::ingest, ""};
+      return Principal{"tester", Role::ingest};
     };
     server =
         Server::bind({.id = 7, .listen = "127.0.0.1:0", .threads = 2, .authenticate = authenticate}).value();

@@ -170,9 +170,8 @@ Result<Founding> EtcdSupervisor::found(const wire::Principal& who, const Foundin
   const Duration uptime = config_.local ? Duration::max() : Clock::now() - born_;
   const Situation now = survey(nodes);
   // A node that is alone, or among blank ones, would not know that the token is revoked.
-  if (who.role != wire::Role::node &&
-      (who.doubted() || now.statuses.size() < 2 ||
-       std::ranges::none_of(now.statuses | std::views::values, &MemberStatus::remembers))) {
+  if (!who.is_node() && (who.doubted() || now.statuses.size() < 2 ||
+                         std::ranges::none_of(now.statuses | std::views::values, &MemberStatus::remembers))) {
     return fail(
         Code::unavailable,
         "too few nodes that remember the cluster answer, to learn which tokens are revoked; run `microtome "

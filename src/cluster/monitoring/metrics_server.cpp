@@ -27,7 +27,9 @@ constexpr std::size_t kMaxHeaderBytes = 8192;
 constexpr int kMaxConnections = 256;  // Strangers must not use up the node's descriptors.
 
 Result<> admit(access::TokenBook& book, const std::string& token) {
-  return MT_TRY(book.authenticate(token)).may_call("token.scrape", wire::Role::metrics);
+  const wire::Principal who = MT_TRY(book.authenticate(token));
+  MT_TRY(who.may_call("token.scrape", wire::Role::metrics));
+  return {};
 }
 
 http::response<http::string_body> answer(const http::request<http::empty_body>& request,

@@ -37,8 +37,11 @@ class Sightings {
 };
 
 // Reads the names of the renames again, and follows any version that has moved on by then.
-Result<> follow(const Context& context, std::vector<Renamed> renames, const std::string& prefix,
+Result<> follow(const Context& context, std::vector<Renamed> renames, const Prefixes& prefixes,
                 Sightings& seen) {
+  const auto is_listed = [&](const std::string& name) {
+    return std::ranges::any_of(prefixes, [&](const std::string& prefix) { return name.starts_with(prefix); });
+  };
   std::set<VersionId> sought;
   for (int attempt = 0; !renames.empty(); ++attempt) {
     if (attempt == 4 * kSwapAttempts) return contended("the list of scans");
@@ -48,13 +51,13 @@ Result<> follow(const Context& context, std::vector<Renamed> renames, const std:
       sought.insert(one.id);
     }
     for (const std::string& name : names) {
-      if (name.starts_with(prefix)) seen.add(MT_TRY(read_name(context, name)));
+      if (is_listed(name)) seen.add(MT_TRY(read_name(context, name)));
     }
     // A version that was seen before may have left one of the names just read.
     renames = MT_TRY(renamed_since(context, renames.back().revision));
     std::erase_if(renames, [&](const Renamed& one) {
       const bool missing = (sought.contains(one.id) || seen.has_held(one.id)) && !seen.holds(one.id);
-      return !missing || !one.to.starts_with(prefix);
+      return !missing || !is_listed(one.to);
     });
   }
   return {};
@@ -62,16 +65,16 @@ Result<> follow(const Context& context, std::vector<Renamed> renames, const std:
 
 }  // namespace
 
-Result<Listing> list_names(const Context& context, const Search& search, const Selection& selection,
-                           std::optional<catalog::Revision> mark) {
+Result<Listing> list_names(const Context& context, const Prefixes& prefixes, const Search& search,
+                           const Selection& selection, std::optional<catalog::Revision> mark) {
   const catalog::Revision since = mark ? *mark : MT_TRY(rename_mark(context));
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
-    Found found = MT_TRY(find_names(context, search, selection));
+    Found found = MT_TRY(find_names(context, prefixes, search, selection));
     const std::string last = found.more ? found.rows.back().value.commit.name : "";
     const std::vector<Renamed> renames = MT_TRY(renamed_since(context, since));
     Sightings seen;
     for (ScanRow& row : found.rows) seen.add(std::move(row));
-    MT_TRY(follow(context, renames, search.prefix, seen));
+    MT_TRY(follow(context, renames, prefixes, seen));
     Listing listing{.page = {.more = found.more}, .mark = renames.empty() ? since : renames.back().revision};
     auto& [rows, more] = listing.page;
     for (auto& [name, row] : seen.rows()) {

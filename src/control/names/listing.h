@@ -12,7 +12,7 @@ struct Listing {
 };
 
 // `mark` is that of the page before. Without it, nothing is revised.
-Result<Listing> list_names(const Context& context, const Search& search, const Selection& selection,
-                           std::optional<catalog::Revision> mark);
+Result<Listing> list_names(const Context& context, const Prefixes& prefixes, const Search& search,
+                           const Selection& selection, std::optional<catalog::Revision> mark);
 
 }  // namespace microtome::control

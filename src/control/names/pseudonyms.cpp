@@ -87,7 +87,7 @@ Result<std::vector<std::string>> pseudonymous_filters(const Context& context, co
   for (std::string& filter : where) {
     const std::size_t equals = filter.find('=');
     if (equals == std::string::npos || fold_case(filter.substr(0, equals)) != kPatientKey) continue;
-    if (who.role < wire::Role::ingest)
+    if (!who.stores())
       return fail(Code::denied, "a search by {} needs a token that may ingest; search by {}", kPatientKey,
                   kPseudonym);
     const Attributes found = MT_TRY(with_pseudonym(context, {{kPatientKey, filter.substr(equals + 1)}}));

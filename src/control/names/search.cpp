@@ -92,23 +92,27 @@ bool Selection::takes(const CommitRecord& commit) const {
   }
   if (deleted_) {
     return std::ranges::any_of(commit.deleted, [&](const Deleted& old) {
-      return filter_.takes(old.record.info.name, attributes_of(commit, old.record));
+      if (!visible_) return filter_.takes(old.record.info.name, attributes_of(commit, old.record));
+      catalog::ScanRecord record = old.record;
+      record.info.attributes = attributes_of(commit, old.record);
+      return takes(record);
     });
   }
   return commit.record && takes(*commit.record);
 }
 
 bool Selection::takes(const catalog::ScanRecord& record) const {
-  return filter_.takes(record.info.name, record.info.attributes);
+  return filter_.takes(record.info.name, record.info.attributes) && (!visible_ || visible_(record.info));
 }
 
-Result<Found> find_names(const Context& context, const Search& search, const Selection& selection) {
+Result<Found> find_names(const Context& context, const Prefixes& prefixes, Search search,
+                         const Selection& selection) {
   const auto meta = MT_TRY(read_sound_meta(context));
   const std::uint64_t epoch = context.kv.epoch();
   const auto runs = read_row<Runs>(context.kv, key::kRuns);
   Found found;
   std::size_t bytes = 0;
-  MT_TRY(scan_candidates(context, search, [&](const catalog::Entry& entry) -> Result<bool> {
+  const Visit collect = [&](const catalog::Entry& entry) -> Result<bool> {
     if (!selection.takes_name(std::string_view(entry.key).substr(key::scan("").size()))) return true;
     ScanRow row = MT_TRY(parse_row<ScanEntry>(entry));
     if (!row.value.replicated || row.value.commit.renaming()) MT_TRY(confirm_names(context, {&row, 1}));
@@ -117,14 +121,21 @@ Result<Found> find_names(const Context& context, const Search& search, const Sel
     bytes += entry.value.size();
     if (!found.more) found.rows.push_back(std::move(row));
     return !found.more;
-  }));
+  };
+  std::size_t searched = 0;
+  for (; searched < prefixes.size() && !found.more; ++searched) {
+    search.prefix = prefixes[searched];
+    MT_TRY(scan_candidates(context, search, collect));
+  }
   // Metadata replicas speak only for the names that are listed, and not for one that the catalog has
   // forgotten.
   const bool unbroken = runs && etcd_ran_continuously(context, runs->value, kRunsTime);
   if (!unbroken) {
     const auto assurance = seek_assurance(context, {});
-    const NameRange page{search.prefix, search.after, found.more ? found.rows.back().value.commit.name : ""};
-    if (!assurance || assurance->epoch != epoch) MT_TRY(check_names(context, page));
+    const std::string last = found.more ? found.rows.back().value.commit.name : "";
+    for (const std::string& prefix : std::span(prefixes).first(searched)) {
+      if (!assurance || assurance->epoch != epoch) MT_TRY(check_names(context, {prefix, search.after, last}));
+    }
   }
   // A damaged entry may have been deleted meanwhile.
   if (MT_TRY(read_sound_meta(context)).modified != meta.modified)

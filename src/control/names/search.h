@@ -31,6 +31,9 @@ class Selection {
  public:
   static Result<Selection> of(const Search& search);
 
+  // Leaves out the scans that fail the test, before pages are counted. The controller's index ignores it.
+  void restrict(std::function<bool(const ScanInfo&)> visible) { visible_ = std::move(visible); }
+
   [[nodiscard]] const Filter& filter() const { return filter_; }
   [[nodiscard]] bool takes_name(std::string_view name) const { return filter_.takes_name(name); }
   [[nodiscard]] bool takes(const CommitRecord& commit) const;
@@ -43,6 +46,7 @@ class Selection {
   Filter filter_;
   bool deleted_;
   std::uint64_t former_import_;
+  std::function<bool(const ScanInfo&)> visible_;
 };
 
 struct Candidates {
@@ -63,7 +67,12 @@ struct Found {
   bool more = false;
 };
 
-// Fails as `unavailable` if the catalog may have forgotten a name.
-Result<Found> find_names(const Context& context, const Search& search, const Selection& selection);
+// Disjoint and in order.
+using Prefixes = std::vector<std::string>;
+
+// Searches under each of `prefixes`, in place of the search's own. Fails as `unavailable` if the catalog may
+// have forgotten a name.
+Result<Found> find_names(const Context& context, const Prefixes& prefixes, Search search,
+                         const Selection& selection);
 
 }  // namespace microtome::control

@@ -4,6 +4,7 @@
 #include "catalog/edits.h"
 #include "control/names/corrections.h"
 #include "control/names/names.h"
+#include "control/names/ownership.h"
 #include "control/names/pseudonyms.h"
 #include "control/names/purge_log.h"
 #include "control/names/rename.h"
@@ -89,7 +90,7 @@ class Editor {
   }
 
   Result<std::string> protect(catalog::ScanRecord& record, bool on) const {
-    if (!on && who_.role < wire::Role::admin)
+    if (!on && !who_.has_role(wire::Role::admin, commit_.name))
       return fail(Code::denied, "only an admin may lift a protection");
     if (std::exchange(record.info.is_protected, on) == on && !may_differ_elsewhere()) return "";
     ++record.layout_epoch;
@@ -99,7 +100,7 @@ class Editor {
   // The rest is done by whoever reads either name next. See rename.h.
   Result<std::string> rename(const std::string& new_name) {
     MT_TRY(check_unprotected(commit_));
-    if (who_.role < wire::Role::admin) MT_TRY(check_new_name(new_name));  // As for a restore.
+    if (!who_.has_role(wire::Role::admin, new_name)) MT_TRY(check_new_name(new_name));  // As for a restore.
     const ScanRow to = MT_TRY(read_name(context_, MT_TRY(permitted_name(who_, new_name))));
     MT_TRY(check_rename(context_, settings_, entry_, to.value));
     commit_.renaming_to = new_name;
@@ -130,7 +131,7 @@ class Editor {
     if (tags.empty()) return false;
     bool changed = MT_TRY(tag_replaced(commit_, {commit_.name, 0, commit_.version}, now, tags));
     for (const std::string& name : former_names(commit_)) {
-      if (!who_.may_touch(name)) continue;
+      if (!who_.has_role(wire::Role::ingest, name)) continue;
       ScanRow row = MT_TRY(read_name(context_, name));
       bool reached = false;
       for (const Tenure& tenure : commit_.former_names) {
@@ -155,8 +156,11 @@ class Editor {
 Result<Json> begin(const Context& context, const wire::Principal& who, const Json& in) {
   const CommitRecord commit =
       MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.commit;
+  MT_TRY(check_may_change(who, commit));
   catalog::EditTicket ticket = ticket_for(context, commit);
-  ticket.drafts = MT_TRY(draft_nonces(context, commit.name));
+  // Whoever has a draft's nonce can end it.
+  if (who.has_role(wire::Role::ingest, commit.name))
+    ticket.drafts = MT_TRY(draft_nonces(context, commit.name));
   return ticket;
 }
 
@@ -225,11 +229,25 @@ Result<Json> report(const Context& context, const catalog::EditScan& in,
   return reply_with(context, std::move(made));
 }
 
+// All that the role `add` may edit is what `import` notes of a scan's files.
+Result<> check_kind(const wire::Principal& who, const std::string& name, const Edit& edit) {
+  if (who.has_role(wire::Role::ingest, name)) {
+    if (edit.kind != Edit::Kind::rename || who.has_role(wire::Role::ingest, edit.new_name)) return {};
+    MT_TRY(who.may_touch(edit.new_name));
+  } else if (edit.kind == Edit::Kind::correct &&
+             Json(edit.changes) == Json(ScanChanges{.tags = edit.changes.tags}) &&
+             std::ranges::all_of(edit.changes.tags,
+                                 [](const auto& tag) { return tag.first.starts_with("import_"); })) {
+    return {};
+  }
+  return fail(Code::denied, "this token only adds scans");
+}
+
 // It answers only from what it reads back, so a repeat, or a write that timed out, is settled by the ticket.
 Result<Json> edit(const Context& context, const wire::Principal& who, const Json& fields) {
   auto in = fields.get<catalog::EditScan>();
   const std::string name = MT_TRY(permitted_name(who, in.name));
-  if (in.edit.kind == Edit::Kind::rename) MT_TRY(who.may_touch(in.edit.new_name));
+  MT_TRY(check_kind(who, name, in.edit));
   in.edit.changes.tags = MT_TRY(with_pseudonym(context, in.edit.changes.tags));
   std::optional<catalog::ScanRecord> before;
   std::optional<catalog::ScanRecord> made;
@@ -237,6 +255,7 @@ Result<Json> edit(const Context& context, const wire::Principal& who, const Json
     const auto meta = MT_TRY(read_sound_meta(context));
     ScanRow row = MT_TRY(read_name(context, name));
     CommitRecord& commit = row.value.commit;
+    MT_TRY(check_may_change(who, commit));
     if (MT_TRY(was_made(commit, in.ticket))) return report(context, in, before, made, row.value);
     MT_TRY(check_ticket(commit, in.ticket));
     if (in.edit.kind == Edit::Kind::purge) {

@@ -21,9 +21,9 @@ constexpr std::size_t kAliasDigits = 16;
 // With `traces`, it lists all such names, each with its catalog::Trace or 0, unless they are too many.
 Result<Json> former_name(const Context& context, const wire::Principal& who, const Json& in) {
   const std::uint64_t hash = name_hash(in.at("import_id"));
-  Search search{.prefix = who.prefix, .former_import = hash};
+  Search search{.prefix = "", .former_import = hash};
   if (in.value("traces", false)) search.limit = kMaxPage;
-  const Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
+  const Found found = MT_TRY(find_names(context, who.prefixes(), search, MT_TRY(Selection::of(search))));
   if (found.rows.empty()) return catalog::FormerName(std::nullopt);
   const CommitRecord& commit = found.rows[0].value.commit;
   Json reply = catalog::FormerName(commit.name);
@@ -101,19 +101,21 @@ class Veil {
 Result<Json> former_imports(const Context& context, const TokenPrefixes& prefixes, const wire::Principal& who,
                             const Json& in) {
   std::optional<Veil> veil;
-  Search search{.prefix = who.prefix,
+  const Prefixes own = who.prefixes();
+  Search search{.prefix = "",
                 .after = in.value("after", ""),
                 .limit = std::clamp(in.value("limit", kMaxPage), 1U, kMaxPage),
                 .former_import = kAnyImport};
   if (in.value("aliases", false)) {
     std::set<std::string> known = prefixes();
-    known.insert(who.prefix);
+    known.insert(own.begin(), own.end());
     veil.emplace(context.pass_key, std::move(known));
     search.after = in.contains("place") ? MT_TRY(veil->open(in.at("place"))) : "";
-  } else if (who.role < wire::Role::admin) {
+  } else if (!std::ranges::all_of(
+                 own, [&](const auto& prefix) { return who.has_role(wire::Role::admin, prefix); })) {
     return fail(Code::denied, "only an admin may list former names");
   }
-  const Found found = MT_TRY(find_names(context, search, MT_TRY(Selection::of(search))));
+  const Found found = MT_TRY(find_names(context, own, search, MT_TRY(Selection::of(search))));
   Json reply{{"names", Json::object()}, {"more", found.more}};
   for (const auto& row : found.rows) {
     const CommitRecord& commit = row.value.commit;

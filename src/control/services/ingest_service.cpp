@@ -5,6 +5,7 @@
 #include "catalog/name_taken.h"
 #include "control/members/vitals.h"
 #include "control/names/names.h"
+#include "control/names/ownership.h"
 #include "control/names/pseudonyms.h"
 #include "control/names/version_records.h"
 #include "control/names/versions.h"
@@ -213,9 +214,12 @@ Result<Json> begin(const std::shared_ptr<Surveys>& surveys, const Context& conte
   const auto plan = in.value("plan", catalog::IngestPlan());
   if (plan.shares == 0 || plan.shares > catalog::kMostShares)
     return fail(Code::invalid, "an ingest has 1 to {} shares", catalog::kMostShares);
+  // The commit checks this too. Here it spares the upload, and keeps the caller out of another's draft.
+  if (!who.has_role(wire::Role::ingest, name))
+    MT_TRY(check_may_change(who, MT_TRY(read_name(context, name)).value.commit));
   const Pending pending{.name = name,
                         .replace = in.at("replace"),
-                        .mends = plan.mends && who.role >= wire::Role::admin,
+                        .mends = plan.mends && who.has_role(wire::Role::admin, name),
                         .bytes = plan.bytes};
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     const Settings settings = MT_TRY(read_sound_meta(context)).value.settings;
@@ -236,7 +240,7 @@ Result<Row<Pending>> read_pending(const Context& context, const wire::Principal&
 // The controller watches the row's revision. Every node of an ingest asks this too, only to learn whether it
 // is still pending, so a node's call writes nothing.
 Result<Json> renew(RelayedKv& relay, const Context& context, const wire::Principal& who, const Json& in) {
-  if (who.role == wire::Role::node) {
+  if (who.is_node()) {
     const std::string name = in.at("ingest").at("name");
     if (!MT_TRY(relay.is_pending(catalog::version_id(name, in.at("ingest").at("nonce")))))
       return abandoned(name);
@@ -315,7 +319,9 @@ Result<bool> try_commit(const Context& context, const wire::Principal& who, cons
 }
 
 // The same scan may take a protected one's place, which is how a backup mends it.
-Result<> check_replaceable(const CommitRecord& commit, ScanInfo next, bool mends) {
+Result<> check_replaceable(const wire::Principal& who, const CommitRecord& commit, ScanInfo next,
+                           bool mends) {
+  MT_TRY(check_may_change(who, commit));
   if (!commit.record || !mends) return check_unprotected(commit);
   if (commit.record->info.voxels_hash.empty()) next.voxels_hash.clear();
   return scan_digest(next) == scan_digest(commit.record->info) ? Result<>() : check_unprotected(commit);
@@ -395,7 +401,8 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
     } else if (replaces && *replaces != (current ? current->info.version : 0)) {
       if (*replaces == 0) return name_taken(name);
       return fail(Code::conflict, "{} is no longer at version {}", dump(name), *replaces);
-    } else if (const auto allowed = check_replaceable(row.value.commit, record.info, pending.value.mends);
+    } else if (const auto allowed =
+                   check_replaceable(who, row.value.commit, record.info, pending.value.mends);
                !allowed) {
       if (MT_TRY(abandon(context, pending, Change().require(row)))) return std::unexpected(allowed.error());
       continue;
@@ -405,6 +412,7 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
     } else {
       replaced = current;
       auto next = MT_TRY(as_successor(record, row.value.commit, ingest, pending.value.mends));
+      MT_TRY(note_adder(who, current && !pending.value.mends, next.info));
       swapped = MT_TRY(try_commit(context, who, meta, pending, row, std::move(next), ingest.surplus));
       continue;
     }

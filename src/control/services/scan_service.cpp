@@ -7,6 +7,7 @@
 #include "catalog/edits.h"
 #include "control/names/listing.h"
 #include "control/names/names.h"
+#include "control/names/ownership.h"
 #include "control/names/pseudonyms.h"
 #include "control/names/rename_log.h"
 #include "control/names/search.h"
@@ -54,6 +55,7 @@ Result<Json> open(const std::shared_ptr<Records>& records, const Context& contex
                   const Json& in) {
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
   auto record = MT_TRY(records->get(name));
+  MT_TRY(check_describable(who, record.info));
   if (who.linked_version != 0) record.info.attributes = without_patient(std::move(record.info.attributes));
   if (who.linked_version != 0 && who.linked_version != record.info.version)
     return fail(Code::not_found, "the link is to version {} of {}, which is gone", who.linked_version,
@@ -83,19 +85,21 @@ Result<Json> hints(const Context& context, const wire::Principal& who, const Jso
 }
 
 Result<Json> list(const Context& context, const wire::Principal& who, const Json& in) {
-  const std::string asked = in.at("prefix");
   const Search search{
-      .prefix = asked.size() > who.prefix.size() ? asked : who.prefix,
+      .prefix = in.at("prefix"),
       .after = in.at("after"),
       .limit = std::clamp(in.at("limit").get<std::uint32_t>(), 1U, kMaxPage),
       .contains = in.at("contains"),
       .where = MT_TRY(pseudonymous_filters(context, who, in.value("where", std::vector<std::string>()))),
       .deleted = in.value("deleted", false)};
-  const Selection selection = MT_TRY(Selection::of(search));
+  Selection selection = MT_TRY(Selection::of(search));
+  const Prefixes prefixes = who.prefixes(search.prefix);
+  if (!std::ranges::all_of(prefixes,
+                           [&](const auto& prefix) { return who.has_role(wire::Role::read, prefix); }))
+    selection.restrict([&](const ScanInfo& scan) { return check_describable(who, scan).has_value(); });
   const auto mark = in.value("mark", std::optional<catalog::Revision>());
   Listing listing;
-  if (search.prefix.starts_with(asked) && search.prefix.starts_with(who.prefix))
-    listing = MT_TRY(list_names(context, search, selection, mark));
+  if (!prefixes.empty()) listing = MT_TRY(list_names(context, prefixes, search, selection, mark));
   wire::audit_reading(who, "listed the scans");
   const std::int64_t keep_ms = 1000LL * context.view.get()->settings.keep_deleted_s;
   const auto describe = [&](CommitRecord& commit, Json& scans) {
@@ -118,12 +122,14 @@ Result<Json> list(const Context& context, const wire::Principal& who, const Json
   return reply;
 }
 
-// A caller with a prefix cannot list every name, so it is told which renamed versions have ended since.
+// A caller with a prefix cannot list every name, so it is told which renamed versions have ended since. So is
+// one in a group, which may have had a prefix when it listed.
 Result<catalog::NameHistory> history_of(const Context& context, const CommitRecord& commit,
                                         const wire::Principal& who) {
-  catalog::NameHistory history{commit.skips,     0,           who.prefix.empty(), commit.ended_as,
-                               commit.origin_ms, commit.edits};
+  const bool sees_all = who.has_role(wire::Role::read, "") && !who.rights.by_group;
+  catalog::NameHistory history{commit.skips, 0, sees_all, commit.ended_as, commit.origin_ms, commit.edits};
   history.version_floor = context.view.get()->settings.version_floor;
+  history.foreign = !check_may_change(who, commit);
   std::set<VersionId> departed;
   for (const Numbered& gone : commit.departed) departed.insert(gone.id);
   const auto ended = history.sees_all ? std::set<VersionId>() : MT_TRY(ended_elsewhere(context, departed));
@@ -159,6 +165,7 @@ Result<Json> copies(const Context& context, const wire::Principal& who, const Js
   const auto record =
       MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.commit.record;
   if (!record || record->info.version != in.at("version").get<std::uint64_t>()) return Json{{"whole", false}};
+  MT_TRY(check_describable(who, record->info));
   const auto placement = record->placement();
   std::map<NodeId, Duration> waits;
   for (const NodeId node : placement->nodes()) waits[node] = kLocateTime;

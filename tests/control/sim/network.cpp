@@ -34,9 +34,9 @@ void break_off(World& world, const std::shared_ptr<Call>& call) {
 
 Result<wire::Message> handle(Incarnation& run, Call& call) {
   const auto& method = run.methods.at(call.method);
-  MT_TRY(call.who.may_call(call.method, method.role));
+  const wire::Principal who = MT_TRY(call.who.may_call(call.method, method.role));
   try {
-    return method.handler(call.who, std::move(call.request));
+    return method.handler(who, std::move(call.request));
   } catch (const Json::exception& error) {
     return fail(Code::invalid, "{}", error.what());
   }
