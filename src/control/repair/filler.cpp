@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace microtome::control {
 namespace {
@@ -117,7 +118,9 @@ Copies Filler::survey(const NodeSet& afresh, const Ranges::Run& extents) {
       }
     }
   });
+  const Time start = context_.runtime.now();
   found.merge(locate(context_, {version, extents[0], extents[1]}, waits));
+  spent_.surveying += context_.runtime.now() - start;
   for (const auto& [node, wait] : waits) note_answer(node, Call::survey, found.contains(node));
   return {version, found, extents[0], extents[1]};
 }
@@ -274,10 +277,26 @@ Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t node
       }
     });
   }
+  note_round(transfers, start);
   if (std::ranges::any_of(transfers, [](const auto& each) { return each.second.tried < each.second.total; }))
     return fail(Code::overloaded, "other scans have their turn");
   MT_TRY(whole);
   return gave_up;
+}
+
+void Filler::note_round(const std::map<NodeId, Transfer>& transfers, Time start) {
+  const Time now = context_.runtime.now();
+  spent_.copying += now - start;
+  ++spent_.rounds;
+  std::vector<std::pair<Time, std::size_t>> ends;  // With each taker's extents.
+  ends.reserve(transfers.size());
+  for (const auto& [node, transfer] : transfers)
+    ends.emplace_back(transfer.ended.value_or(now), transfer.total);
+  if (ends.empty()) return;
+  std::ranges::sort(ends);
+  spent_.most_extents += std::ranges::max(ends | std::views::values);
+  spent_.last_takers_extents += ends.back().second;
+  spent_.until_half_ended += ends[ends.size() / 2].first - start;
 }
 
 bool Filler::take_reply(const wire::Calls::Answer& answer, Transfer& transfer) {

@@ -19,6 +19,17 @@ class Filler {
     NodeSet after_a_failure{};  // Once an extent could not be copied.
   };
 
+  // Where the turn's time has gone.
+  struct Spent {
+    Duration surveying{};
+    Duration copying{};
+    std::size_t rounds = 0;
+    // Sums over the rounds, for the taker that was given the most and for the one that ended last.
+    std::size_t most_extents = 0;
+    std::size_t last_takers_extents = 0;
+    Duration until_half_ended{};
+  };
+
   // All must outlive it. `current` is asked twice a second, and false ends the turn as `superseded`.
   Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
          std::atomic<std::uint64_t>& copied, SlowLinks& slow_links, const std::atomic<bool>& stopping,
@@ -38,6 +49,7 @@ class Filler {
   // `overloaded`, once the rest is copied, if some extents must wait for a slow link.
   Result<NodeSet> pull(const Copies& copies, Pulls pulls, std::size_t nodes);
   [[nodiscard]] bool has_copied() const { return has_copied_; }
+  [[nodiscard]] const Spent& spent() const { return spent_; }
 
  private:
   struct Transfer;
@@ -54,6 +66,7 @@ class Filler {
                            Distrust& distrust, std::optional<Copies> known, Scope scope = Scope::all);
   // Has other nodes of `target` take the extents with one copy that those among the `nodes` could not get.
   Pulls relay(const Copies& copies, const catalog::Layout& target, const NodeSet& nodes);
+  void note_round(const std::map<NodeId, Transfer>& transfers, Time start);
   // Returns whether the node can go on.
   bool take_reply(const wire::Calls::Answer& answer, Transfer& transfer);
   [[nodiscard]] std::optional<NodeId> straggler(const std::map<NodeId, Transfer>& transfers,
@@ -74,6 +87,7 @@ class Filler {
   NodeSet afresh_;
   std::shared_ptr<CensusNotes> notes_;
   Time end_ = Time::max();  // A turn counts from its first copy, however long the census took.
+  Spent spent_;
   bool has_copied_ = false;
   bool has_failed_ = false;  // To copy an extent.
 };

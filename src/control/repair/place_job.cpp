@@ -32,9 +32,24 @@ Jobs::Place::Place(Jobs& jobs, const ControllerJob& job, ScanRow row)
       booking_(context_, audit_, record_, jobs.live(holders_)) {}
 
 Result<> Jobs::Place::run() {
+  const Time start = context_.runtime.now();
   const Result<> outcome = take_turn();
+  log_slow_turn(context_.runtime.now() - start);
   if (!outcome && outcome.error().code == Code::overloaded) filler_.leave_notes();
   return outcome;
+}
+
+void Jobs::Place::log_slow_turn(Duration took) const {
+  constexpr Duration kSlowTurn = 1s;
+  const Filler::Spent& spent = filler_.spent();
+  if (took < kSlowTurn || !filler_.has_copied()) return;
+  spdlog::info(
+      "copying for version {:016x} took {} ms: {} in surveys, {} to announce, {} to switch, and {} in {} "
+      "rounds, in which "
+      "half "
+      "of the takers had ended after {} ms, the busiest had {} extents, and the last {}",
+      job_.id, took / 1ms, spent.surveying / 1ms, announcing_ / 1ms, switching_ / 1ms, spent.copying / 1ms,
+      spent.rounds, spent.until_half_ended / 1ms, spent.most_extents, spent.last_takers_extents);
 }
 
 // A move that cannot finish does not keep the present layout from being refilled.
@@ -120,9 +135,11 @@ Result<> Jobs::Place::copy_last_copies(Census& census) {
 // Announce, claim, fill, switch. A trim keeps the share that its node had when it was claimed, so only the
 // nodes whose share grows need a new claim.
 Result<Jobs::Place::Obstacle> Jobs::Place::move(Census& before) {
+  const Time start = context_.runtime.now();
   MT_TRY(announce(target_));
   const NodeSet gainers = MT_TRY(before.demand(target_)).gainers;
   const auto claims = ask_each(context_, gainers, ClaimVersion(job_.id), kClaimTime);
+  announcing_ = context_.runtime.now() - start;
   const bool claimed = claims.size() == gainers.size();
   NodeSet nodes = sharers(record_, target_);
   NodeSet involved = holders_;
@@ -143,7 +160,9 @@ Result<Jobs::Place::Obstacle> Jobs::Place::move(Census& before) {
           "forget them",
           hidden);
     }
+    const Time filled_at = context_.runtime.now();
     MT_TRY(switch_layout(effects.strays));
+    switching_ = context_.runtime.now() - filled_at;
     return std::nullopt;
   }
   Obstacle found = claimed ? MT_TRY(obstacle(target_, after)) : std::nullopt;

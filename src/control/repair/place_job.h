@@ -51,6 +51,7 @@ class Jobs::Place {
   bool uses_ample_room(const Copies::Demand& demand);
 
   Result<> take_turn();
+  void log_slow_turn(Duration took) const;
   Result<> stop_outdated_trims(Census& census);
   Result<> drop_hopeless_rebalance();
   Result<> copy_last_copies(Census& census);
@@ -74,6 +75,8 @@ class Jobs::Place {
   Planner::Limits limits_;
   catalog::Layout target_;
   std::optional<Stall> stall_;
+  Duration announcing_{};  // With the claims.
+  Duration switching_{};
 };
 
 }  // namespace microtome::control
