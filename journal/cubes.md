@@ -42,6 +42,8 @@ With 1,920 disks and 240 nodes, 38.4 disks and 12 nodes die in a year.
 | An unreadable sector | (38.4 × 61 GB + 12 × 488 GB) × 8 × 10⁻¹⁷ |
 
 They come to 0.015%, 0.015% and 0.066%. The sectors dominate, and no placement changes them: only reading less, as compression does, or a third copy. The rates were measured on one machine with no viewers.
+Beside viewers, repair now [gives way](repair-beside-viewers.md), and a busy node of four cores copies 40 MB/s. T is then 1,544 s for a disk and 950 s for a node,
+and the first two rows come to 0.18% and 0.11%. The guarantees gave 0.09% for peak load until 0.8.0, from before that rule.
 Four versions are filled at once, which overlaps one's fetching with another's writing, and by the same sum refills 50 GB in 106 s.
 
 ## On 256 nodes
