@@ -28,3 +28,14 @@ In the profiles, the cipher fell from 2.3% of a storage machine to 0.9%, and fro
 - A client gives OpenSSL the ticket's record too, so that sessions still resume.
 - Keys are updated every 2²² records, which OpenSSL did not do by itself. A peak viewer on few nodes could reach AES-GCM's limit within an hour.
 - ChaCha20 is no longer offered. No client of ours ever chose it.
+
+## Where they departed from RFC 8446
+
+A tester, which is a model, wrote a peer of its own and found three departures. None let unauthentic bytes through.
+
+- A KeyUpdate that spanned two records ended the connection. Messages after the handshake are now joined.
+- A KeyUpdate whose request was neither 0 nor 1 was accepted. That is refused now, as are a record of over 2¹⁴ bytes, one whose outer type is not data, and a KeyUpdate that does not end its record.
+- The gateway did not answer a caller's `close_notify`. It now does, and after an illegal record it sends the alert that names the fault.
+
+A connection that is dropped for being idle or stalled still gets no alert, and neither do those between our own programs. Every frame and every body
+states its length, so a cut cannot pass for an end.

@@ -242,7 +242,11 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       const std::string_view text(static_cast<const char*>(incoming_.data().data()), incoming_.size());
       incoming_.consume(text.find_first_not_of("\r\n"));
       if (incoming_.size() > 0) co_return;
-      incoming_.commit(co_await stream_.async_read_some(incoming_.prepare(kReadBytes), use_awaitable));
+      const auto [error, bytes] =
+          co_await stream_.async_read_some(incoming_.prepare(kReadBytes), asio::as_tuple(use_awaitable));
+      if (error == asio::error::eof) co_await linger();  // TLS answers the caller's close with its own.
+      if (error) throw boost::system::system_error(error);
+      incoming_.commit(bytes);
     }
   }
 

@@ -20,6 +20,16 @@ namespace {
 constexpr std::byte kSessionTicket{4};
 constexpr std::byte kKeyUpdate{24};
 constexpr std::array kKeyUpdateMessage{kKeyUpdate, std::byte{0}, std::byte{0}, std::byte{1}, std::byte{0}};
+constexpr std::size_t kMessageHeaderBytes = 4;  // Its type, and three bytes of length.
+constexpr std::byte kUserCanceled{90};          // The one alert that ends nothing.
+
+// Header included.
+std::size_t length_of_message(ByteView message) {
+  std::size_t length = 0;
+  for (const std::byte digit : message.subspan(1, 3))
+    length = (length << 8) + std::to_integer<std::size_t>(digit);
+  return kMessageHeaderBytes + length;
+}
 
 Tls::Pipes& pipes_of(BIO* bio) { return *static_cast<Tls::Pipes*>(BIO_get_data(bio)); }
 
@@ -259,8 +269,17 @@ Result<> Tls::encrypt(ByteView plain, Bytes& to_peer) {
 
 void Tls::close(Bytes& to_peer) {
   const SharedStateUse use;
-  constexpr std::array kCloseNotify{std::byte{1}, std::byte{0}};
-  outgoing_->seal(Records::Type::alert, kCloseNotify, to_peer);
+  constexpr std::byte kWarning{1};
+  constexpr std::byte kFatal{2};
+  if (!last_word_) return;
+  const std::array alert{last_word_ == Alert::close_notify ? kWarning : kFatal,
+                         static_cast<std::byte>(*last_word_)};
+  outgoing_->seal(Records::Type::alert, alert, to_peer);
+}
+
+std::unexpected<Error> Tls::refuse(Alert alert, std::string_view why) {
+  last_word_ = alert;
+  return fail(Code::unavailable, "TLS failed: {}", why);
 }
 
 void Tls::update_key(Bytes& to_peer) {
@@ -277,7 +296,7 @@ Result<> Tls::decrypt(ByteView from_peer, Bytes& plain, Bytes& to_peer) {
   while (!from_peer.empty()) {
     const std::size_t length = needed(partial_.empty() ? from_peer : partial_.view());
     if (length > Records::kHeaderBytes + Records::kMostSealedBytes)
-      return fail(Code::unavailable, "TLS failed: the peer does not speak it");
+      return refuse(Alert::record_overflow, "the peer does not speak it");
     const ByteView piece = from_peer.first(std::min(from_peer.size(), length - partial_.size()));
     from_peer = from_peer.subspan(piece.size());
     if (piece.size() == length) {
@@ -299,24 +318,36 @@ Result<> Tls::take_record(ByteView record, Bytes& plain, Bytes& to_peer) {
     answered_ = true;
     return shake_hands(record, to_peer);
   }
+  if (record.size() > Records::kHeaderBytes + Records::kMostPlainBytes + 1 + AesGcm::kTagBytes)
+    return refuse(Alert::record_overflow, "a record is too long");
+  if (static_cast<Records::Type>(record.front()) != Records::Type::data)
+    return refuse(Alert::unexpected_message, "a record is not protected");
   const std::size_t start = plain.size();
-  const Records::Type type = MT_TRY(incoming_->open(record, plain));
-  if (type == Records::Type::data) return {};
-  const Bytes message(plain.view().subspan(start));
+  const Result<Records::Type> type = incoming_->open(record, plain);
+  if (!type) return refuse(Alert::bad_record_mac, "a record is not authentic");
+  if (*type == Records::Type::data && message_.empty()) return {};
+  const Bytes content(plain.view().subspan(start));
   plain.resize(start);
-  if (type != Records::Type::handshake || message.empty())
-    return fail(Code::unavailable, "TLS failed: closed by the peer");
-  return take_message(message.view(), record);
+  if (*type == Records::Type::alert) return take_alert(content.view());
+  if (*type != Records::Type::handshake || content.empty())
+    return refuse(Alert::unexpected_message, "unexpected record");
+  return take_message(content.view(), record);
 }
 
-Result<> Tls::take_message(ByteView message, ByteView record) {
-  if (message.size() == kKeyUpdateMessage.size() && message.front() == kKeyUpdate) {
-    incoming_->update_key();
-    update_requested_ = update_requested_ || message.back() != std::byte{0};
-    return {};
-  }
+Result<> Tls::take_alert(ByteView alert) {
+  if (alert.size() != 2) return refuse(Alert::decode_error, "a malformed alert");
+  if (alert.back() == kUserCanceled) return {};  // A close_notify follows.
+  if (static_cast<Alert>(alert.back()) != Alert::close_notify) last_word_.reset();
+  return fail(Code::unavailable, "TLS failed: closed by the peer");
+}
+
+Result<> Tls::take_message(ByteView piece, ByteView record) {
+  message_.append(piece);
+  const ByteView message = message_.view();
+  if (message.front() == kKeyUpdate) return take_key_update();
   if (message.front() != kSessionTicket || side_ != Side::client)
-    return fail(Code::unavailable, "TLS failed: unexpected message");
+    return refuse(Alert::unexpected_message, "unexpected message");
+  if (message.size() >= kMessageHeaderBytes && message.size() >= length_of_message(message)) message_ = {};
   // A node sends its ticket before any data, so OpenSSL can still read that record, and keep the ticket.
   // It must write nothing more, since it would use our nonces.
   Bytes dropped;
@@ -324,6 +355,22 @@ Result<> Tls::take_message(ByteView message, ByteView record) {
   pipes_.out = &dropped;
   char none = 0;
   return check(SSL_read(ssl_, &none, 1));
+}
+
+// RFC 8446, sections 4.6.3 and 5.1.
+Result<> Tls::take_key_update() {
+  const ByteView message = message_.view();
+  if (message.size() < kMessageHeaderBytes) return {};
+  if (length_of_message(message) != kKeyUpdateMessage.size())
+    return refuse(Alert::decode_error, "a malformed key update");
+  if (message.size() < kKeyUpdateMessage.size()) return {};
+  if (message.size() > kKeyUpdateMessage.size())
+    return refuse(Alert::unexpected_message, "a key update does not end its record");
+  if (message.back() > std::byte{1}) return refuse(Alert::illegal_parameter, "a malformed key update");
+  update_requested_ = update_requested_ || message.back() == std::byte{1};
+  incoming_->update_key();
+  message_ = {};
+  return {};
 }
 
 // Gives OpenSSL one record at a time, so that it never sees one that follows the handshake.

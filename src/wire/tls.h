@@ -47,7 +47,8 @@ class Tls {
   // What it appended before a failure, such as the peer's close, is authentic.
   Result<> decrypt(ByteView from_peer, Bytes& plain, Bytes& to_peer);
 
-  // Appends the record that says that nothing more will come. It must be `ready`.
+  // Appends the alert that says that nothing more will come, and why if `decrypt` has failed. It must be
+  // `ready`.
   void close(Bytes& to_peer);
 
   [[nodiscard]] bool ready() const { return outgoing_ != nullptr; }
@@ -65,15 +66,29 @@ class Tls {
   };
 
  private:
+  enum class Alert : std::uint8_t {
+    close_notify = 0,
+    unexpected_message = 10,
+    bad_record_mac = 20,
+    record_overflow = 22,
+    illegal_parameter = 47,
+    decode_error = 50,
+  };
+
+  std::unexpected<Error> refuse(Alert alert, std::string_view why);
   [[nodiscard]] Result<> check(int status) const;
   Result<> take_record(ByteView record, Bytes& plain, Bytes& to_peer);
   Result<> shake_hands(ByteView record, Bytes& to_peer);
-  Result<> take_message(ByteView message, ByteView record);
+  Result<> take_alert(ByteView alert);
+  Result<> take_message(ByteView piece, ByteView record);
+  Result<> take_key_update();
   void update_key(Bytes& to_peer);
 
   std::unique_ptr<Records> outgoing_;  // Both are null until the handshake ends.
   std::unique_ptr<Records> incoming_;
   Bytes partial_;  // The start of the next record.
+  Bytes message_;  // The start of a message that follows the handshake, and may span records.
+  std::optional<Alert> last_word_ = Alert::close_notify;  // None after the peer's own fatal alert.
   const std::uint64_t records_per_key_;
   std::size_t most_plain_bytes_ = Records::kMostPlainBytes;  // In one record that it sends.
   bool update_requested_ = false;

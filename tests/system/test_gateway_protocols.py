@@ -127,6 +127,13 @@ def test_a_request_that_comes_with_close_notify_is_answered(gateway, secure, wit
     assert answer.endswith(gateway.get(PATH).body)
 
 
+def test_a_callers_close_notify_is_answered(secure):
+    secure.tls.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    link = socket.create_connection(secure.address, timeout=30)
+    with secure.tls.wrap_socket(link, server_hostname="127.0.0.1") as tls, tls.unwrap() as plain:
+        assert plain.recv(1) == b""
+
+
 def test_a_key_with_a_passphrase_is_refused_and_never_asked_for(cluster, secure, tmp_path):
     lock(tmp_path / "server-key.pem")
     assert secure.get(PATH).status == 200

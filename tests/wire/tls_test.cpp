@@ -1,8 +1,10 @@
 #include "wire/tls.h"
 
 #include <gtest/gtest.h>
+#include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <cstring>
 #include <random>
 
 #include "access/certificates.h"
@@ -99,6 +101,14 @@ class Peer {
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
 };
 
+Records::Secret clients_secret;  // Of the latest Peer's connection.
+
+void note_clients_secret(const SSL* /*ssl*/, const char* line) {
+  if (!std::string_view(line).starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
+  OPENSSL_hexstr2buf_ex(reinterpret_cast<unsigned char*>(clients_secret.data()), clients_secret.size(),
+                        nullptr, std::strrchr(line, ' ') + 1, '\0');
+}
+
 struct Conversation {
   explicit Conversation(Side side)
       : ours(context_for(side), side, 3),
@@ -115,7 +125,7 @@ struct Conversation {
   [[nodiscard]] TlsContext peer_context(Side side) const {
     TlsContext context = side == Side::client ? node_of(authority, "secret")
                                               : TlsContext(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-    SSL_CTX_set_keylog_callback(context.get(), nullptr);
+    SSL_CTX_set_keylog_callback(context.get(), note_clients_secret);
     return context;
   }
   // Their bytes reach us in pieces of that size.
@@ -151,6 +161,46 @@ TEST(Tls, RecordsAreOpenSslsThroughKeyUpdatesAndAnySplit) {
     }
     EXPECT_TRUE(talk.theirs.heard == all);
     EXPECT_TRUE(text_of(talk.heard.view()) == all);
+  }
+}
+
+TEST(Tls, AKeyUpdateMaySpanRecords) {
+  const ByteView update = bytes_of({"\x18\0\0\1\0", 5});
+  for (std::size_t cut = 1; cut < update.size(); ++cut) {
+    Conversation talk(Side::server);
+    Records client(clients_secret, 0);
+    Bytes records;
+    client.seal(Records::Type::handshake, update.first(cut), records);
+    client.seal(Records::Type::handshake, update.subspan(cut), records);
+    client.update_key();
+    client.seal(Records::Type::data, bytes_of("hello"), records);
+    EXPECT_TRUE(talk.ours.decrypt(records.view(), talk.heard, talk.to_them)) << cut;
+    EXPECT_EQ(text_of(talk.heard.view()), "hello");
+  }
+}
+
+TEST(Tls, AnIllegalRecordEndsTheConnectionWithTheAlertThatOpenSslKnowsForIt) {
+  using namespace std::string_literals;
+  using enum Records::Type;
+  const std::vector<std::pair<std::vector<std::pair<Records::Type, std::string>>, int>> cases{
+      {{{handshake, "\x18\0\0\1\2"s}}, SSL_AD_ILLEGAL_PARAMETER},
+      {{{handshake, "\x18\0\0\2\0"s}}, SSL_AD_DECODE_ERROR},
+      {{{handshake, "\x18\0\0\1\0\x18"s}}, SSL_AD_UNEXPECTED_MESSAGE},
+      {{{handshake, "\x18\0"s}, {data, "between"}}, SSL_AD_UNEXPECTED_MESSAGE},
+      {{{handshake, ""}}, SSL_AD_UNEXPECTED_MESSAGE},
+      {{{handshake, "\4\0\0\0"s}}, SSL_AD_UNEXPECTED_MESSAGE},
+      {{{alert, "\1"}}, SSL_AD_DECODE_ERROR}};
+  for (const auto& [contents, expected] : cases) {
+    Conversation talk(Side::server);
+    Records client(clients_secret, 0);
+    Bytes records;
+    for (const auto& [type, content] : contents) client.seal(type, bytes_of(content), records);
+    EXPECT_FALSE(talk.ours.decrypt(records.view(), talk.heard, talk.to_them));
+    EXPECT_TRUE(talk.heard.empty());
+    talk.ours.close(talk.to_them);
+    ERR_clear_error();
+    talk.theirs.exchange(talk.to_them.view());
+    EXPECT_EQ(ERR_GET_REASON(ERR_get_error()), SSL_AD_REASON_OFFSET + expected);
   }
 }
 
