@@ -1,4 +1,4 @@
-// How well and how quickly blobs and tiles are coded, on the phantom or on a raw file.
+// How well and how quickly blobs, tiles and pieces are coded, on the phantom or on a raw file.
 #include <CLI/CLI.hpp>
 #include <fstream>
 #include <numeric>
@@ -8,6 +8,7 @@
 #include "geometry/cut.h"
 #include "geometry/extent.h"
 #include "geometry/levels.h"
+#include "geometry/piece.h"
 #include "reference/phantom.h"
 #include "reference/reference.h"
 
@@ -77,41 +78,105 @@ void time_blobs(const Shape& shape, ByteView voxels, std::span<std::byte> pool) 
              static_cast<double>(voxels.size()) / coded);
 }
 
-void size_tiles(const Shape& shape, ByteView pool) {
-  std::mt19937 random(1);
-  double raw = 0;
-  Bytes tiles;
-  for (int turn = 0; turn < 50; ++turn) {
-    SliceRequest request{.width = 1024, .height = 1024};
-    turn_at_random(request, random);
-    centre_on(request, {shape.dims[0] / 2.0, shape.dims[1] / 2.0, shape.dims[2] / 2.0});
-    const Cut cut = Cut::make(shape, request).value();
-    std::vector<ExtentView> extents;
-    for (const ExtentId id : cut.plan()) extents.push_back({id, &pool[id * kSlotBytes]});
-    const std::size_t start = tiles.size();
-    cut.cut_tiles(extents, tiles);
-    tiles.spare(64);
-    Bytes image(cut.image_bytes());
-    Canvas canvas(cut, image.span());
-    for (ByteReader reader(tiles.view().subspan(start)); !reader.done();) {
-      const auto header = reader.get<TileHeader>();
-      MT_CHECK(canvas.merge(header.extent, reader.take(header.bytes)));
+struct Tally {
+  double bytes = 0;
+  double cut_ns = 0;
+  double merge_ns = 0;
+};
+
+std::vector<ExtentView> views_of(std::span<const ExtentId> ids, ByteView pool) {
+  std::vector<ExtentView> views;
+  for (const ExtentId id : ids) views.push_back({id, &pool[id * kSlotBytes]});
+  return views;
+}
+
+void add_tiles(const Cut& cut, ByteView pool, Canvas& canvas, Tally& tally) {
+  static Bytes tiles;
+  tiles.clear();
+  add_time(tally.cut_ns, [&] { cut.cut_tiles(views_of(cut.plan(), pool), tiles); });
+  tiles.spare(64);
+  tally.bytes += static_cast<double>(tiles.size());
+  add_time(tally.merge_ns, [&] { MT_CHECK(merge_tiles(canvas, tiles.view()) && canvas.finish()); });
+}
+
+void add_pieces(const Cut& cut, std::uint32_t side, ByteView pool, Canvas& canvas, Tally& tally) {
+  if (!has_pieces(cut.plane())) return add_tiles(cut, pool, canvas, tally);
+  static Bytes pieces;
+  pieces.clear();
+  std::vector<std::pair<Box, std::size_t>> ends;
+  add_time(tally.cut_ns, [&] {
+    for (const CrossedCube& crossed : crossed_cubes(cut.plane(), side)) {
+      const Cells cells = Cells::all(crossed.cube);
+      const auto views = views_of(crossed_extents(cut.plane(), crossed.cube, cells), pool);
+      MT_CHECK(cut_piece(cut.plane(), crossed.cube, cells, views, pieces));
+      ends.emplace_back(crossed.cube, pieces.size());
+    }
+  });
+  pieces.spare(64);
+  // A piece needs a header like a tile's.
+  tally.bytes += static_cast<double>(pieces.size() + (ends.size() * sizeof(TileHeader)));
+  add_time(tally.merge_ns, [&] {
+    for (std::size_t start = 0; const auto& [cube, end] : ends) {
+      Cells owed = Cells::all(cube);
+      MT_CHECK(canvas.merge_piece(cube, pieces.view().subspan(start, end - start), owed));
+      start = end;
     }
     MT_CHECK(canvas.finish());
+  });
+}
+
+// Cuts square pixels of the finest spacing, as tiles and as pieces, and checks that both give one image.
+// Without `turn`'s vectors, the planes have random orientations.
+void compare_cuts(std::string_view view, const std::optional<std::array<Vec3, 2>>& turn, const Shape& shape,
+                  const Vec3& spacing, ByteView pool) {
+  constexpr std::array kSides{1U, 2U, 4U, kMaxCubeSide};
+  std::mt19937 random(1);
+  std::uniform_real_distribution<double> middle(0.3, 0.7);
+  double raw = 0;
+  Tally tiles;
+  std::array<Tally, kSides.size()> pieces;
+  for (int count = 0; count < 50; ++count) {
+    SliceRequest request{.width = 1024, .height = 1024};
+    turn_at_random(request, random);
+    if (turn) std::tie(request.u, request.v) = std::pair((*turn)[0], (*turn)[1]);
+    Vec3 centre{};
+    for (std::size_t axis = 0; axis < 3; ++axis) {
+      request.u[axis] *= std::ranges::min(spacing) / spacing[axis];
+      request.v[axis] *= std::ranges::min(spacing) / spacing[axis];
+      centre[axis] = shape.dims[axis] * middle(random);
+    }
+    centre_on(request, centre);
+    const Cut cut = Cut::make(shape, request).value();
+    static std::array<std::vector<std::byte>, 2> images;
+    for (auto& image : images) image.assign(cut.image_bytes(), std::byte{1});
+    Canvas canvas(cut, images[0]);
+    add_tiles(cut, pool, canvas, tiles);
     raw += static_cast<double>(canvas.inside_pixels() * voxel_bytes(shape.type));
+    for (std::size_t index = 0; index < kSides.size(); ++index) {
+      std::ranges::fill(images[1], std::byte{2});
+      Canvas other(cut, images[1]);
+      add_pieces(cut, kSides.at(index), pool, other, pieces.at(index));
+      MT_CHECK(images[0] == images[1]);
+    }
   }
-  fmt::print("oblique tiles, with headers, are {:.2f} times smaller than their pixels\n",
-             raw / static_cast<double>(tiles.size()));
+  fmt::print("{:9}{:7.2f}", view, raw / tiles.bytes);
+  for (const Tally& tally : pieces) {
+    fmt::print("{:9.2f}{:5.2f}{:5.2f}", tally.bytes / tiles.bytes, tally.cut_ns / tiles.cut_ns,
+               tally.merge_ns / tiles.merge_ns);
+  }
+  fmt::print("\n");
 }
 
 int run(int argc, char** argv) {
   std::string file;
   std::string type = "uint16";
   Dims dims{838, 838, 218};
+  Vec3 spacing{1, 1, 1};
   std::int64_t target = 0;
-  CLI::App app("Times and sizes the blob and tile codes.");
+  CLI::App app("Times and sizes the codes of blobs, tiles and pieces.");
   app.add_option("file", file, "Raw voxels; the phantom by default")->check(CLI::ExistingFile);
   app.add_option("--dims", dims)->delimiter(',');
+  app.add_option("--spacing", spacing)->delimiter(',');
   app.add_option("--type", type)
       ->check(CLI::IsMember({"uint8", "int16", "uint16", "float32", "rgb8"}))
       ->needs("file");
@@ -135,7 +200,11 @@ int run(int argc, char** argv) {
   }
   const HugePages pool(extent_count(shape) * kSlotBytes);
   time_blobs(shape, voxels.view(), pool.span());
-  size_tiles(shape, pool.span());
+  fmt::print("pixels over tiles' bytes; then pieces' bytes, cut and merge over tiles', for cubes of 1, 2, 4 and 12\n");
+  compare_cuts("oblique", {}, shape, spacing, pool.span());
+  compare_cuts("axial", {{{{1, 0, 0}, {0, 1, 0}}}}, shape, spacing, pool.span());
+  compare_cuts("coronal", {{{{1, 0, 0}, {0, 0, -1}}}}, shape, spacing, pool.span());
+  compare_cuts("sagittal", {{{{0, 1, 0}, {0, 0, -1}}}}, shape, spacing, pool.span());
   return 0;
 }
 

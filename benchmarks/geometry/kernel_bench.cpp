@@ -1,9 +1,10 @@
-// The CPU time to plan, cut and merge slices of many shapes, from extents in RAM and with no sockets.
+// The CPU time to plan, cut and merge slices of many shapes, as tiles and as pieces, from extents in RAM and with no sockets.
 // journal/runs/kernels.md has the method and the results.
 #include <malloc.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <fstream>
 #include <latch>
 #include <thread>
 
@@ -12,6 +13,7 @@
 #include "geometry/cut.h"
 #include "geometry/extent.h"
 #include "geometry/lattice.h"
+#include "geometry/piece.h"
 #include "geometry/reformat.h"
 #include "reference/phantom.h"
 
@@ -23,7 +25,13 @@ using namespace geometry;
 constexpr std::uint32_t kSide = 4600;  // Of the scan, so that a 4K slice is wholly inside.
 constexpr std::size_t kNodes = 24;
 constexpr std::size_t kBatch = 56;
-constexpr std::uint32_t kCubeSide = 12;  // In extents.
+
+// How a cube is divided among pieces.
+enum class Parts : std::uint8_t {
+  whole,
+  late,     // One extent in 25 is still being read, so its column follows in a second piece.
+  striped,  // Six holders of second copies have extents at random.
+};
 
 struct Case {
   std::string name;
@@ -34,6 +42,7 @@ struct Case {
   double step = 1;
   double offset = 0.37;      // Of the centre from an extent's corner, in voxels.
   std::uint32_t points = 0;  // If not 0, it is a curved reformat along a path of so many.
+  Parts parts = Parts::whole;
 };
 
 std::vector<Case> all_cases() {
@@ -46,6 +55,8 @@ std::vector<Case> all_cases() {
   const SliceRequest axial_slab{
       .width = 1024, .height = 1024, .slab = SlabMode::max, .samples = 33, .w = {0, 0, 1}};
   return {{.name = "peak"},
+          {.name = "late", .parts = Parts::late},
+          {.name = "striped", .parts = Parts::striped},
           {.name = "axial", .oblique = false},
           {.name = "coronal", .request = aligned({1, 0, 0}, {0, 0, 1}), .oblique = false},
           {.name = "sagittal", .request = aligned({0, 1, 0}, {0, 0, 1}), .oblique = false},
@@ -104,21 +115,37 @@ struct Totals {
   double merge_ns = 0;
 };
 
-// Fills the pool with decoded extents, and returns where they start.
-using Pool = std::vector<const std::byte*>;
-Pool fill_pool(VoxelType type, bool noise, std::span<std::byte> memory) {
-  constexpr std::uint32_t kDistinct = 256;
-  std::vector<Bytes> blobs(kDistinct);
+constexpr std::uint32_t kDistinctExtents = 256;
+
+std::vector<Bytes> made_up_blobs(VoxelType type, bool noise) {
+  std::vector<Bytes> blobs(kDistinctExtents);
   Bytes voxels(extent_bytes(type));
-  for (std::uint32_t index = 0; index < kDistinct; ++index) {
+  for (std::uint32_t index = 0; index < kDistinctExtents; ++index) {
     const Box box{{index * 31, index * 62, 0}, {32, 32, 32}};
     noise ? reference::fill_noise(type, 1, box, voxels.span())
           : reference::fill_phantom(1, box, voxels.span());
     encode_extent(type, voxels.view(), box, box, blobs[index]);
   }
+  return blobs;
+}
+
+// Extents from random places in a file of raw voxels.
+std::vector<Bytes> real_blobs(VoxelType type, const std::string& file, const Dims& dims) {
+  Bytes voxels(Box{.size = dims}.voxels() * voxel_bytes(type));
+  MT_CHECK(std::ifstream(file, std::ios::binary).read(reinterpret_cast<char*>(voxels.data()), std::ssize(voxels)));
+  const Grid grid = grid_of({dims, type}, 0);
+  std::vector<Bytes> blobs(kDistinctExtents);
+  for (std::uint32_t index = 0; index < kDistinctExtents; ++index)
+    encode_extent(type, voxels.view(), {.size = dims}, grid.box(grid.cell(mix64(index) % grid.size())), blobs[index]);
+  return blobs;
+}
+
+// Fills the pool with decoded extents, and returns where they start.
+using Pool = std::vector<const std::byte*>;
+Pool fill_pool(VoxelType type, std::span<const Bytes> blobs, std::span<std::byte> memory) {
   Pool pool;
   while (true) {
-    const ByteView extent = decode_extent(type, blobs[pool.size() % kDistinct].view()).value();
+    const ByteView extent = decode_extent(type, blobs[pool.size() % blobs.size()].view()).value();
     if (extent.size() > memory.size()) return pool;
     store_extent(extent, memory.data());
     pool.push_back(memory.data());
@@ -156,10 +183,9 @@ AnyCut make_cut(const Shape& shape, const SliceRequest& request) {
 
 // Deals cubes of extents among nodes, cuts a batch for each node in turn, and merges each batch as it is cut.
 template <class AnyCut>
-void run_slice(const Case& test, const Pool& pool, std::span<std::byte> image, std::mt19937& random,
-               Totals& totals) {
+void run_tiles(const Case& test, const SliceRequest& request, const Pool& pool, std::span<std::byte> image,
+               std::mt19937& random, Totals& totals) {
   const Shape shape{{kSide, kSide, kSide}, test.type};
-  const SliceRequest request = draw_request(test, random);
   std::array<std::optional<AnyCut>, kNodes> cuts;  // Of the nodes that are asked.
   std::optional<AnyCut> own;
   std::vector<ExtentId> plan;
@@ -168,7 +194,7 @@ void run_slice(const Case& test, const Pool& pool, std::span<std::byte> image, s
   const Grid grid = grid_of(shape, 0);
   for (const ExtentId extent : plan) {
     Dims cube = grid.cell(extent);
-    for (std::uint32_t& coordinate : cube) coordinate /= kCubeSide;
+    for (std::uint32_t& coordinate : cube) coordinate /= kMaxCubeSide;
     shares[mix64(grid.id(cube)) % kNodes].push_back({extent, pool[random() % pool.size()]});
   }
 
@@ -197,45 +223,104 @@ void run_slice(const Case& test, const Pool& pool, std::span<std::byte> image, s
   totals.extents += static_cast<double>(plan.size());
 }
 
+std::vector<Cells> divide(Parts parts, const Plane& plane, const Box& cube, std::span<const ExtentId> extents) {
+  if (parts == Parts::whole) return {Cells::all(cube)};
+  std::vector<Cells> all(parts == Parts::late ? 2 : 6);
+  for (const ExtentId extent : extents) {
+    if (parts == Parts::striped) all[mix64(extent) % all.size()] |= cell_of(plane, cube, extent);
+    if (parts == Parts::late && mix64(extent) % 25 == 0) all[1] |= column_of(plane, cube, extent);
+  }
+  if (parts == Parts::late) all[0] = Cells::all(cube) - all[1];
+  return all;
+}
+
+// Each cube is listed, cut and merged in turn, as if on a node of its own.
+void run_pieces(const Case& test, const SliceRequest& request, const Pool& pool, std::span<std::byte> image,
+                std::mt19937& random, Totals& totals) {
+  const Shape shape{{kSide, kSide, kSide}, test.type};
+  const Cut own = Cut::make(shape, request).value();
+  if (!has_pieces(own.plane())) return;
+  std::vector<CrossedCube> cubes;
+  add_time(totals.plan_ns, [&] { cubes = crossed_cubes(own.plane(), kMaxCubeSide); });
+  std::optional<Canvas> canvas;
+  add_time(totals.merge_ns, [&] { canvas.emplace(own, image.first(own.image_bytes())); });
+  thread_local Bytes piece;
+  for (const CrossedCube& crossed : cubes) {
+    Cells owed = Cells::all(crossed.cube);
+    std::optional<Cut> cut;
+    std::vector<ExtentId> extents;
+    add_time(totals.plan_ns, [&] {
+      cut = Cut::make(shape, request).value();
+      extents = crossed_extents(cut->plane(), crossed.cube, owed);
+    });
+    std::vector<ExtentView> views;
+    for (const ExtentId extent : extents) views.push_back({extent, pool[random() % pool.size()]});
+    for (const Cells& cells : divide(test.parts, own.plane(), crossed.cube, extents)) {
+      piece.clear();
+      add_time(totals.cut_ns, [&] { MT_CHECK(cut_piece(cut->plane(), crossed.cube, cells, views, piece)); });
+      piece.spare(64);
+      totals.tile_bytes += static_cast<double>(piece.size());
+      add_time(totals.merge_ns, [&] { MT_CHECK(canvas->merge_piece(crossed.cube, piece.view(), owed)); });
+    }
+    totals.extents += static_cast<double>(extents.size());
+  }
+  add_time(totals.merge_ns, [&] {
+    MT_CHECK(canvas->finish());
+    canvas.reset();
+  });
+  totals.slices += 1;
+}
+
+void report(const Case& test, std::string_view unit, std::span<const Totals> results) {
+  const auto total = [&](double Totals::* field) {
+    double sum = 0;
+    for (const Totals& result : results) sum += result.*field;
+    return sum;
+  };
+  if (total(&Totals::slices) == 0) return;
+  const auto mean = [&](double Totals::* field) { return total(field) / total(&Totals::slices); };
+  const double pixels = static_cast<double>(test.request.width) * test.request.height;
+  const double samples = pixels * test.request.samples;
+  const double node_ns = mean(&Totals::plan_ns) + mean(&Totals::cut_ns);
+  fmt::print("{:17}{:7}{:8.0f}{:9.3f}{:9.3f}{:9.3f}{:9.3f}{:11.2f}{:9.2f}{:9.2f}\n", test.name, unit,
+             mean(&Totals::extents), mean(&Totals::plan_ns) / 1e6, mean(&Totals::cut_ns) / 1e6,
+             mean(&Totals::merge_ns) / 1e6, (node_ns + mean(&Totals::merge_ns)) / 1e6, node_ns / samples,
+             mean(&Totals::merge_ns) / samples,
+             pixels * static_cast<double>(voxel_bytes(test.type)) / mean(&Totals::tile_bytes));
+}
+
+// Tiles and pieces take turns, on the same planes.
 void run_case(const Case& test, const Pool& pool, std::size_t threads, std::chrono::duration<double> time) {
-  std::vector<Totals> results(threads);
+  std::vector<Totals> tiles(threads);
+  std::vector<Totals> pieces(threads);
   std::latch ready(static_cast<std::ptrdiff_t>(threads));
   std::vector<std::jthread> workers;
   for (std::size_t thread = 0; thread < threads; ++thread) {
     workers.emplace_back([&, thread] {
+      std::mt19937 planes(thread);
       std::mt19937 random(thread);
       // Several images, so that the one being merged is not already in the CPU's cache.
       constexpr std::size_t kImages = 4;
       const std::size_t bytes = voxel_bytes(test.type) * test.request.width * test.request.height;
       const HugePages images(kImages * bytes);
       std::ranges::fill(images.span(), std::byte{1});
-      Totals totals;
-      const auto run_one = test.points > 0 ? run_slice<Reformat> : run_slice<Cut>;
-      run_one(test, pool, images.span(), random, totals);
-      totals = {};
-      ready.arrive_and_wait();
       std::size_t turn = 0;
-      for (const auto end = Clock::now() + time; Clock::now() < end;) {
-        run_one(test, pool, images.span().subspan(++turn % kImages * bytes), random, totals);
-      }
-      results[thread] = totals;
+      const auto run_both = [&] {
+        const SliceRequest request = draw_request(test, planes);
+        const auto image = [&] { return images.span().subspan(++turn % kImages * bytes); };
+        if (test.points > 0) return run_tiles<Reformat>(test, request, pool, image(), random, tiles[thread]);
+        run_tiles<Cut>(test, request, pool, image(), random, tiles[thread]);
+        run_pieces(test, request, pool, image(), random, pieces[thread]);
+      };
+      run_both();
+      tiles[thread] = pieces[thread] = {};
+      ready.arrive_and_wait();
+      for (const auto end = Clock::now() + time; Clock::now() < end;) run_both();
     });
   }
   workers.clear();
-  const auto total = [&](double Totals::* field) {
-    double sum = 0;
-    for (const Totals& result : results) sum += result.*field;
-    return sum;
-  };
-  const auto mean = [&](double Totals::* field) { return total(field) / total(&Totals::slices); };
-  const double pixels = static_cast<double>(test.request.width) * test.request.height;
-  const double samples = pixels * test.request.samples;
-  const double node_ns = mean(&Totals::plan_ns) + mean(&Totals::cut_ns);
-  fmt::print("{:16}{:8.0f}{:9.3f}{:9.3f}{:9.3f}{:9.3f}{:11.2f}{:9.2f}{:9.2f}\n", test.name,
-             mean(&Totals::extents), mean(&Totals::plan_ns) / 1e6, mean(&Totals::cut_ns) / 1e6,
-             mean(&Totals::merge_ns) / 1e6, (node_ns + mean(&Totals::merge_ns)) / 1e6, node_ns / samples,
-             mean(&Totals::merge_ns) / samples,
-             pixels * static_cast<double>(voxel_bytes(test.type)) / mean(&Totals::tile_bytes));
+  report(test, "tiles", tiles);
+  report(test, "pieces", pieces);
 }
 
 int run(int argc, char** argv) {
@@ -244,6 +329,8 @@ int run(int argc, char** argv) {
   std::size_t pool_mib = 4096;
   double seconds = 0.5;
   std::int64_t target = 0;
+  std::string file;
+  Dims dims{};
   CLI::App app("Times planning, cutting and merging.");
   app.add_option("cases", names, "The cases to run; all by default");
   app.add_option("--threads", threads)->check(CLI::Range(1, 1024));
@@ -251,6 +338,9 @@ int run(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--seconds", seconds, "For each case")->check(CLI::PositiveNumber);
   app.add_option("--target", target, "best, avx2 or sse4")->transform(CLI::CheckedTransformer(kTargets));
+  app.add_option("--scan", file, "Raw voxels of the cases' type, in place of made-up ones")
+      ->check(CLI::ExistingFile)
+      ->needs(app.add_option("--dims", dims)->delimiter(','));
   CLI11_PARSE(app, argc, argv);
   hwy::SetSupportedTargetsForTest(target);
   // One heap stands in for every node's, and would otherwise shrink and grow again with each slice.
@@ -260,13 +350,15 @@ int run(int argc, char** argv) {
   const HugePages memory(pool_mib * kMiB);
   Pool pool;
   std::optional<std::pair<VoxelType, bool>> filled;
-  fmt::print("{:16}{:>8}{:>9}{:>9}{:>9}{:>9}{:>11}{:>9}{:>9}\n", "case", "extents", "plan ms", "cut ms",
+  fmt::print("{:17}{:7}{:>8}{:>9}{:>9}{:>9}{:>9}{:>11}{:>9}{:>9}\n", "case", "as", "extents", "plan ms", "cut ms",
              "merge ms", "all ms", "cut ns/smp", "merge ns", "ratio");
   for (const Case& test : all_cases()) {
     if (!names.empty() && std::ranges::find(names, test.name) == names.end()) continue;
     const std::pair content(test.type, test.noise || test.type != VoxelType::uint16);
-    if (std::exchange(filled, content) != content)
-      pool = fill_pool(content.first, content.second, memory.span());
+    if (std::exchange(filled, content) != content) {
+      pool = fill_pool(test.type, file.empty() ? made_up_blobs(test.type, content.second) : real_blobs(test.type, file, dims),
+                       memory.span());
+    }
     run_case(test, pool, threads, std::chrono::duration<double>(seconds));
   }
   return 0;

@@ -65,7 +65,7 @@ def microtome_cpu_ms(kernel_bench: str, case: str, cores: int) -> tuple[float, f
     """The time to plan, cut and code; and the time with the client's merge too."""
     command = [kernel_bench, case, "--seconds", "2", "--pool-mib", "2048", "--threads", str(cores)]
     row = subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines()[-1]
-    plan, cut, _, total = (float(cell) for cell in row.split()[2:6])
+    plan, cut, _, total = (float(cell) for cell in row.split()[3:7])
     return plan + cut, total
 
 

@@ -7,6 +7,8 @@
 #include "geometry/cut.h"
 #include "geometry/extent.h"
 #include "geometry/partials.h"
+#include "geometry/patch.h"
+#include "geometry/piece.h"
 #include "geometry/sample.h"
 #include "geometry/tile.h"
 
@@ -52,6 +54,22 @@ class Canvas::Painter {
     samples_ += shape.samples;
     work_ += shape.samples;
     if (shape.form == TileForm::values) advance();
+    return {};
+  }
+
+  Result<> merge_piece(const Box& cube, ByteView piece, Cells& owed) {
+    if (!has_pieces(plane_)) return fail(Code::damaged, "a piece came for a request that has only tiles");
+    ByteReader reader(piece);
+    boxes_.clear();
+    const Cells cells = MT_TRY(Cells::get(reader, cube, &boxes_));
+    const ByteView code = reader.rest();
+    std::uint64_t pixels = patches_.find(plane_, cube, boxes_);
+    if (!is_code_of(plane_.type, patches_, code)) return fail(Code::damaged, "a piece is malformed");
+    decode_patches(plane_.type, patches_, {code.data(), code.size() + kTileSlackBytes}, image_);
+    work_ += pixels + (boxes_.size() * kVisitWork);
+    if (!(cells - owed).empty()) pixels = patches_.find(plane_, cube, (cells & owed).boxes());
+    samples_ += pixels;
+    owed -= cells;
     return {};
   }
 
@@ -216,6 +234,8 @@ class Canvas::Painter {
   Decoded* waiting_ = &decoded_.back();
 
   // Working memory.
+  std::vector<Box> boxes_;
+  Patches patches_;
   Spans spans_;
   std::vector<Range> ranges_;
   std::vector<std::int32_t> changes_;  // In each row, how the count of samples differs from the last pixel's.
@@ -246,6 +266,9 @@ Result<> Canvas::merge(ExtentId extent, ByteView tile) {
 }
 
 Result<> Canvas::begin_merge(ExtentId extent, ByteView tile) { return painter_->begin_merge(extent, tile); }
+Result<> Canvas::merge_piece(const Box& cube, ByteView piece, Cells& owed) {
+  return painter_->merge_piece(cube, piece, owed);
+}
 bool Canvas::behind() const { return painter_->behind(); }
 bool Canvas::step() { return painter_->step(); }
 Work Canvas::work() const { return painter_->work(); }

@@ -148,15 +148,6 @@ double lines_in_cell(const Gauge& gauge, double step, std::int32_t count) {
   return high - low < std::abs(step) * (count - 1) ? std::floor((high - low) / std::abs(step)) + 1 : count;
 }
 
-// If every sample is on a voxel's centre, blending would change nothing but a float's NaN.
-Plane without_needless_blending(Plane plane) {
-  std::int64_t bits = 0;
-  for (const Fixed& vector : {plane.origin, plane.u, plane.v, plane.w, plane.extra_origin})
-    bits |= vector[0] | vector[1] | vector[2];
-  if (bits % kOne == 0 && plane.type != VoxelType::float32) plane.interp = Interp::nearest;
-  return plane;
-}
-
 }  // namespace
 
 Result<Cut> Cut::make(const Shape& shape, const SliceRequest& request) {

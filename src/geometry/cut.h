@@ -42,6 +42,7 @@ struct Progress {
 };
 
 class Canvas;
+class Cells;
 
 // A checked request, fixed to one level of one shape. Immutable and cheap to make.
 class Cut {
@@ -86,7 +87,7 @@ class Cut {
   Plane plane_;
 };
 
-// Builds one slice from its tiles, which come in any order, each exactly once. Not thread-safe.
+// Builds one slice from tiles and pieces, which come in any order and have each cell once. Not thread-safe.
 class Canvas {
  public:
   // `image` is cut.image_bytes() long, with any content. Both must outlive the canvas.
@@ -99,6 +100,9 @@ class Canvas {
   Result<> merge(ExtentId extent, ByteView tile);
   // The same, but it leaves what would take more than kStepWork to `step`.
   Result<> begin_merge(ExtentId extent, ByteView tile);
+  // Merges what cut_piece made, and takes its cells out of `owed`. Those that are not in it count as merged
+  // before. At least 64 readable bytes follow `piece`. A malformed one fails as `damaged`, and changes nothing.
+  Result<> merge_piece(const Box& cube, ByteView piece, Cells& owed);
   // Whether some merge has been begun and not ended.
   [[nodiscard]] bool behind() const;
   // Does about kStepWork of those merges or, if there are none, of `finish`. Returns whether that is done

@@ -16,24 +16,6 @@ namespace {
 constexpr double kCellUnits = kCell;
 constexpr std::int32_t kBandRows = 32;
 
-// The cells that hold the bounding box of the samples, unless it misses the scan.
-std::optional<Box> bounding_cells(const Plane& plane) {
-  const Region scan = plane.scan_region();
-  Box cells;
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    const std::int64_t first = plane.origin[axis];
-    auto [low, high] = std::minmax({first, first + (plane.w[axis] * (plane.even_planes() - 1)),
-                                    plane.extra == Plane::kNoExtra ? first : plane.extra_origin[axis]});
-    for (const std::int64_t edge : {plane.u[axis] * (plane.width - 1), plane.v[axis] * (plane.height - 1)}) {
-      (edge < 0 ? low : high) += edge;
-    }
-    if (high < scan.low[axis] || low >= scan.high[axis]) return std::nullopt;
-    cells.start[axis] = plane.owner(axis, low);
-    cells.size[axis] = plane.owner(axis, high) + 1 - cells.start[axis];
-  }
-  return cells;
-}
-
 // How many pixels, from the one at `p`, stay in the region.
 std::int64_t run_length(const Plane& plane, const Region& region, const Fixed& p) {
   std::int64_t length = plane.width;
@@ -114,9 +96,8 @@ class RowWalk {
 class CellWalk {
  public:
   CellWalk(const Plane& plane, const Box& cells) : plane_(plane), cells_(cells) {
-    const Vec3& normal = plane.depth.slope;
-    up_ = std::ranges::max_element(normal, {}, [](double x) { return std::abs(x); }) - normal.begin();
-    cells_per_unit_ = 1 / (normal[up_] * kCellUnits);
+    up_ = plane.up;
+    cells_per_unit_ = 1 / (plane.depth.slope[up_] * kCellUnits);
     // Any cell's region lies within half a voxel of the first one's, moved by whole cells.
     const std::int64_t reach = kCell + kHalf;
     const Region first{{-kHalf, -kHalf, -kHalf}, {reach, reach, reach}};
@@ -227,6 +208,23 @@ double likely_work(const Walk& walk) {
 }
 
 }  // namespace
+
+std::optional<Box> bounding_cells(const Plane& plane) {
+  const Region scan = plane.scan_region();
+  Box cells;
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    const std::int64_t first = plane.origin[axis];
+    auto [low, high] = std::minmax({first, first + (plane.w[axis] * (plane.even_planes() - 1)),
+                                    plane.extra == Plane::kNoExtra ? first : plane.extra_origin[axis]});
+    for (const std::int64_t edge : {plane.u[axis] * (plane.width - 1), plane.v[axis] * (plane.height - 1)}) {
+      (edge < 0 ? low : high) += edge;
+    }
+    if (high < scan.low[axis] || low >= scan.high[axis]) return std::nullopt;
+    cells.start[axis] = plane.owner(axis, low);
+    cells.size[axis] = plane.owner(axis, high) + 1 - cells.start[axis];
+  }
+  return cells;
+}
 
 bool owns_sample(const Plane& plane, const Dims& cell, Work& work) {
   thread_local Spans spans;

@@ -2,12 +2,16 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "geometry/plane.h"
 #include "geometry/work.h"
 
 namespace microtome::geometry {
+
+// The cells that hold the bounding box of the samples, unless it misses the scan.
+std::optional<Box> bounding_cells(const Plane& plane);
 
 // Whether the cell owns a sample. Exact. It adds what that took to `work`.
 bool owns_sample(const Plane& plane, const Dims& cell, Work& work);

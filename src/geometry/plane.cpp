@@ -111,6 +111,7 @@ void derive(Plane& plane, const Vec3& normal) {
     plane.columns_per_unit[axis] = plane.u[axis] == 0 ? 0x1p20 : 1 / static_cast<double>(plane.u[axis]);
     plane.vast |=
         (std::abs(plane.u[axis]) * plane.width) + (std::abs(plane.v[axis]) * plane.height) > kOne << 22;
+    if (std::abs(normal[axis]) > std::abs(normal[plane.up])) plane.up = axis;
     if (normal[axis] == 0) continue;
     Vec3 sight{};
     sight[axis] = 1 / normal[axis];
@@ -158,6 +159,14 @@ Result<Plane> Plane::make(const Shape& shape, const SliceRequest& request) {
   const Vec3 normal = cross(plane.u, plane.v);
   if (normal == Vec3{}) return fail(Code::invalid, "u and v are parallel or zero, so they span no plane");
   derive(plane, normal);
+  return plane;
+}
+
+Plane without_needless_blending(Plane plane) {
+  std::int64_t bits = 0;
+  for (const Fixed& vector : {plane.origin, plane.u, plane.v, plane.w, plane.extra_origin})
+    bits |= vector[0] | vector[1] | vector[2];
+  if (bits % kOne == 0 && plane.type != VoxelType::float32) plane.interp = Interp::nearest;
   return plane;
 }
 

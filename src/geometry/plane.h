@@ -81,6 +81,7 @@ struct Plane {
   [[nodiscard]] Region scan_region() const;
   // The points that an extent owns. These regions divide the scan's exactly.
   [[nodiscard]] Region owned_region(const Dims& cell) const;
+  [[nodiscard]] Region owned_region(const Box& cells) const;
   // The cell that owns a coordinate, or the nearest if it is outside the scan.
   [[nodiscard]] std::uint32_t owner(std::size_t axis, std::int64_t coordinate) const;
   // Whether the cell is at a face of the scan, where samples are clamped.
@@ -113,10 +114,14 @@ struct Plane {
   Gauge row;                        // Its j.
   std::array<Gauge, 3> row_seen{};  // The j of a point of the plane, as seen along each axis that shows it.
   std::size_t views = 0;            // How many of those there are: 1 to 3.
+  std::size_t up = 0;  // The axis nearest the normal.
   Vec3 columns_per_unit{};          // 1 / u.
   double pixel_area = 0;            // In square voxels.
   bool vast = false;                // So large that doubles cannot place its pixels exactly.
 };
+
+// If every sample is on a voxel's centre, blending would change nothing but a float's NaN.
+Plane without_needless_blending(Plane plane);
 
 inline Gauge::Reading Gauge::over(const Region& region, const Fixed& origin) const {
   constexpr std::int64_t kSlack = 64;  // Distances are below 2^51, so their error is a few units.
@@ -140,13 +145,16 @@ inline bool Plane::on_rim(const Dims& cell) const {
   return outer(0) || outer(1) || outer(2);
 }
 
-inline Region Plane::owned_region(const Dims& cell) const {
+inline Region Plane::owned_region(const Box& cells) const {
   Region region = scan_region();
   for (std::size_t axis = 0; axis < 3; ++axis) {
-    if (cell[axis] > 0) region.low[axis] = cell[axis] * kCell;
-    if (cell[axis] + 1 < grid.counts[axis]) region.high[axis] = (cell[axis] + 1) * kCell;
+    const std::uint32_t end = cells.start[axis] + cells.size[axis];
+    if (cells.start[axis] > 0) region.low[axis] = cells.start[axis] * kCell;
+    if (end < grid.counts[axis]) region.high[axis] = end * kCell;
   }
   return region;
 }
+
+inline Region Plane::owned_region(const Dims& cell) const { return owned_region(Box{cell, {1, 1, 1}}); }
 
 }  // namespace microtome::geometry

@@ -71,6 +71,15 @@ void widen_rows(const Spans& layer, Spans& outline) {
   }
 }
 
+void move_rows(Spans& spans, std::int32_t right) {
+  for (std::int32_t r = 0, rows = spans.rows; r < rows; r += kIntLanes) {
+    const I32 begin = hn::Load(kI32, &spans.begin[r]);
+    const I32 end = hn::Load(kI32, &spans.end[r]);
+    hn::Store(hn::IfThenElseZero(begin < end, begin + hn::Set(kI32, right)), kI32, &spans.begin[r]);
+    hn::Store(hn::IfThenElseZero(begin < end, end + hn::Set(kI32, right)), kI32, &spans.end[r]);
+  }
+}
+
 // Lists a row of `count` pixels that begins with `first`, and may write 32 more.
 HWY_INLINE std::uint32_t* list_row(std::uint32_t first, std::uint32_t count, U32 steps, U32 stride,
                                    std::uint32_t* out) {
@@ -187,6 +196,7 @@ namespace {
 HWY_EXPORT(solve_rows);
 #endif
 HWY_EXPORT(widen_rows);
+HWY_EXPORT(move_rows);
 HWY_EXPORT(list_pixels);
 HWY_EXPORT(paste_rows);
 
@@ -279,6 +289,11 @@ void Spans::cover(std::span<const Spans> layers, Range window) {
     begin[r] = std::min(begin[r], end[r]);
     pixels += end[r] - begin[r];
   }
+}
+
+void Spans::move(std::int32_t right, std::int32_t down) {
+  top += down;
+  HWY_DYNAMIC_DISPATCH(move_rows)(*this, right);
 }
 
 const std::uint32_t* Spans::list(Order order, Scratch<std::uint32_t>& out) const {

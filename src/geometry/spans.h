@@ -28,6 +28,9 @@ struct Spans {
   // `window`'s rows.
   void cover(std::span<const Spans> layers, Range window);
 
+  // Moves the pixels right and down. Empty rows start at column 0.
+  void move(std::int32_t right, std::int32_t down);
+
   // Each pixel as i + (j << 16). The last is repeated to fill two vectors.
   const std::uint32_t* list(Order order, Scratch<std::uint32_t>& out) const;
 

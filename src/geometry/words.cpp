@@ -100,6 +100,7 @@ HWY_INLINE std::uint16_t accumulate(std::uint16_t* words, std::size_t count, std
 template <Predictor kPredictor>
 HWY_INLINE U16 residual(const std::uint16_t* words) {
   const auto back = [&](std::ptrdiff_t count) HWY_ATTR { return hn::LoadU(kU16, words - count); };
+  if constexpr (kPredictor == Predictor::none) return back(0);
   if constexpr (kPredictor == Predictor::left) return back(0) - back(1);
   if constexpr (kPredictor == Predictor::above) return back(0) - back(kRun);
   return back(0) - back(1) - back(kRun) + back(kRun + 1);
@@ -236,7 +237,7 @@ HWY_INLINE std::size_t decode_run(std::uint32_t codes, const std::uint8_t* in, R
   for (std::size_t at = 0; at < kRun; at += kWordLanes) {
     const U16 zigzag = hn::BitCast(kU16, shuffle(groups[at / kWordLanes], kJoinBytes));
     U16 value = hn::ShiftRight<1>(zigzag) ^ (hn::Zero(kU16) - (zigzag & hn::Set(kU16, 1)));
-    if constexpr (kPredictor != Predictor::left) value = above[at / kWordLanes] += value;
+    if constexpr (kPredictor >= Predictor::above) value = above[at / kWordLanes] += value;
     hn::StoreU(value, kU16, words + at);
   }
   return next - in;
@@ -244,7 +245,7 @@ HWY_INLINE std::size_t decode_run(std::uint32_t codes, const std::uint8_t* in, R
 
 template <Predictor kPredictor>
 void decode_runs(WordReader::State& state, std::size_t runs, std::uint16_t* words) {
-  constexpr std::size_t kAboveVectors = kPredictor == Predictor::left ? 0 : kRun / kWordLanes;
+  constexpr std::size_t kAboveVectors = kPredictor < Predictor::above ? 0 : kRun / kWordLanes;
   Run above;
   for (std::size_t at = 0; at != kAboveVectors; ++at)
     above[at] = hn::LoadU(kU16, &state.above[at * kWordLanes]);
@@ -272,6 +273,7 @@ void decode_runs(WordReader::State& state, std::size_t runs, std::uint16_t* word
 // Calls work.operator()<predictor>().
 template <class Work>
 auto specialise(Predictor predictor, const Work& work) {
+  if (predictor == Predictor::none) return work.template operator()<Predictor::none>();
   if (predictor == Predictor::left) return work.template operator()<Predictor::left>();
   if (predictor == Predictor::above) return work.template operator()<Predictor::above>();
   return work.template operator()<Predictor::both>();
@@ -280,7 +282,7 @@ auto specialise(Predictor predictor, const Work& work) {
 void encode(std::uint16_t* words, std::size_t count, Predictor predictor, bool narrow, Bytes& out) {
   const std::size_t runs = (count + kRun - 1) / kRun;
   std::fill_n(words - kRunBytes, kRunBytes, words[0]);
-  std::fill_n(words + count, kRun, words[count - 1]);
+  std::fill_n(words + count, kRun, predictor == Predictor::none ? 0 : words[count - 1]);
   std::uint8_t* const start = as_u8(out.spare(2 + (runs * (2 + kRunBytes))));
   std::memcpy(start, words, 2);
   const std::uint8_t* const end = specialise(predictor, [&]<Predictor kPredictor> {
@@ -291,9 +293,27 @@ void encode(std::uint16_t* words, std::size_t count, Predictor predictor, bool n
 
 void decode(WordReader::State& state, std::size_t runs, std::uint16_t* words) {
   specialise(state.predictor, [&]<Predictor kPredictor> { decode_runs<kPredictor>(state, runs, words); });
-  if (state.predictor == Predictor::above) return;
+  if (state.predictor == Predictor::none || state.predictor == Predictor::above) return;
   // The two predictions can be undone in either order, and this one is quicker in a loop of its own.
   state.left = accumulate(words, runs * kRun, state.left);
+}
+
+std::size_t sum_widths(ByteView codes) {
+  const U8 widths = hn::LoadDup128(kU8, kWidthOfCode.data());
+  const U8 nibble = hn::Set(kU8, 15);
+  U64 sums = hn::Zero(kU64);
+  std::size_t at = 0;
+  for (; at + kVectorBytes <= codes.size(); at += kVectorBytes) {
+    const U8 both = hn::LoadU(kU8, as_u8(&codes[at]));
+    sums += hn::SumsOf8(hn::TableLookupBytes(widths, both & nibble) +
+                        hn::TableLookupBytes(widths, hn::ShiftRight<4>(both)));
+  }
+  std::size_t sum = hn::GetLane(hn::SumOfLanes(kU64, sums));
+  for (const std::byte byte : codes.subspan(at)) {
+    const auto both = static_cast<std::uint8_t>(byte);
+    sum += kWidthOfCode[both % 16] + kWidthOfCode[both / 16];
+  }
+  return sum;
 }
 
 }  // namespace microtome::geometry::HWY_NAMESPACE
@@ -304,6 +324,7 @@ namespace microtome::geometry {
 
 HWY_EXPORT(encode);
 HWY_EXPORT(decode);
+HWY_EXPORT(sum_widths);
 
 void encode_words(std::uint16_t* words, std::size_t count, Predictor predictor, bool narrow, Bytes& out) {
   HWY_DYNAMIC_DISPATCH(encode)(words, count, predictor, narrow, out);
@@ -317,6 +338,13 @@ WordReader::WordReader(ByteView code, std::size_t start, std::size_t count, Pred
 
 void WordReader::read(std::size_t count, std::uint16_t* words) {
   HWY_DYNAMIC_DISPATCH(decode)(state_, (count + kRun - 1) / kRun, words);
+}
+
+std::size_t skip_words(ByteView code, std::size_t start, std::size_t count) {
+  const std::size_t widths = 2 * ((count + WordReader::kRun - 1) / WordReader::kRun);
+  const std::size_t planes_at = start + 2 + widths;
+  if (planes_at > code.size()) return planes_at;
+  return planes_at + HWY_DYNAMIC_DISPATCH(sum_widths)(code.subspan(start + 2, widths));
 }
 
 std::size_t decode_words(ByteView code, std::size_t start, std::size_t count, Predictor predictor,

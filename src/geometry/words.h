@@ -12,6 +12,7 @@ namespace microtome::geometry {
 
 // What is subtracted from each word. The numbers are stored.
 enum class Predictor : std::uint8_t {
+  none = 0,   // Nothing: the words are residuals already. Blobs do not have it.
   left = 1,   // The word before.
   above = 2,  // The word 32 before: the same column of an extent's last row.
   both = 3,   // One, then the other.
@@ -46,6 +47,9 @@ class WordReader {
  private:
   State state_;
 };
+
+// Where a code ends, found without decoding it. That is past the end of `code` if it is cut short.
+std::size_t skip_words(ByteView code, std::size_t start, std::size_t count);
 
 // Reads all of the words, and returns WordReader::end.
 std::size_t decode_words(ByteView code, std::size_t start, std::size_t count, Predictor predictor,
