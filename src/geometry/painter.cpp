@@ -1,5 +1,6 @@
 #include "geometry/painter.h"
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 
@@ -17,10 +18,16 @@ class TilePainter final : public Painter {
   }
   [[nodiscard]] std::size_t across() const override { return plane_->up == 0 ? 1 : 0; }
 
-  void begin(std::span<const Source> sources) override {
-    sources_ = sources;
-    next_ = 0;
+  void begin(std::span<const Source> sources, std::span<const std::size_t> counts) override {
     for (const Source& source : sources) touch_ends(plane_->type, source.voxels);
+    sources_.clear();
+    for (const Source& source : sources) sources_.push_back({source, depths_->reach(*plane_, source.cell)});
+    // A patch's tiles take their turns by depth, so that each is about the size of the next.
+    for (auto first = sources_.begin(); const std::size_t count : counts) {
+      const auto last = first + static_cast<std::ptrdiff_t>(count);
+      std::ranges::sort(std::exchange(first, last), last, {}, [](const Turn& turn) { return turn.reach.low; });
+    }
+    next_ = 0;
     look_at(0).issue_all();
   }
 
@@ -48,12 +55,16 @@ class TilePainter final : public Painter {
   }
 
  private:
+  struct Turn : Source {
+    BrickDepths::Reach reach;
+  };
+
   Prefetches look_at(std::size_t index) {
     if (index >= sources_.size()) return {};
     if (index + 2 < sources_.size()) prefetch_ends(plane_->type, sources_[index + 2].voxels);
-    const auto& [voxels, cell] = sources_[index];
-    footprints_[index % 2].find(plane_->type, *depths_, depths_->reach(*plane_, cell), voxels);
-    return {voxels, footprints_[index % 2].lines()};
+    const Turn& turn = sources_[index];
+    footprints_[index % 2].find(plane_->type, *depths_, turn.reach, turn.voxels);
+    return {turn.voxels, footprints_[index % 2].lines()};
   }
 
   void paint_tile(const Source& source, const Footprint& footprint, std::size_t words, Prefetches& ahead) {
@@ -75,7 +86,7 @@ class TilePainter final : public Painter {
 
   const Plane* plane_ = nullptr;
   std::optional<BrickDepths> depths_;
-  std::span<const Source> sources_;
+  std::vector<Turn> sources_;
   std::size_t next_ = 0;
   std::array<Footprint, 2> footprints_;
   Spans spans_;

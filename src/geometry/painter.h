@@ -26,8 +26,8 @@ class Painter {
   virtual bool accept(const Plane& plane) = 0;
   // Sources go up each column, and then along this axis.
   [[nodiscard]] virtual std::size_t across() const = 0;
-  // Takes the sources of all of a piece's patches, so that it can fetch ahead.
-  virtual void begin(std::span<const Source> sources) = 0;
+  // Takes the sources of all of a piece's patches, so that it can fetch ahead, and how many each has.
+  virtual void begin(std::span<const Source> sources, std::span<const std::size_t> counts) = 0;
   // The patch has the next `count` of them.
   virtual void paint(const Patch& patch, std::size_t count) = 0;
   // The pixels of some neighbouring blocks of that patch, and of the row above. They last until the next call.

@@ -21,9 +21,11 @@ namespace microtome::geometry::HWY_NAMESPACE {
 constexpr std::int32_t kLanes = kWordLanes;
 constexpr std::int32_t kLineWords = kLineBytes / sizeof(std::uint16_t);
 
-HWY_INLINE auto lanes_before(std::int32_t count) {
-  return hn::RebindMask(kU16, hn::Iota(kI16, 0) < hn::Set(kI16, static_cast<std::int16_t>(count)));
-}
+using I16 = hn::Vec<hn::ScalableTag<std::int16_t>>;
+
+HWY_INLINE I16 all(std::ptrdiff_t column) { return hn::Set(kI16, static_cast<std::int16_t>(column)); }
+HWY_INLINE I16 columns_from(std::ptrdiff_t first) { return hn::Iota(kI16, 0) + all(first); }
+HWY_INLINE auto before(I16 columns, std::ptrdiff_t column) { return hn::RebindMask(kU16, columns < all(column)); }
 
 // The row that predicts row r. Its first and last words stand for those beyond its ends, and the seed stands
 // for all of an empty one.
@@ -39,9 +41,9 @@ struct Above {
     last = hn::Set(kU16, words[end - 1 - left]);
   }
 
-  // `words` was loaded from column i, which may be off the row.
-  [[nodiscard]] HWY_INLINE U16 extend(U16 words, std::int32_t i) const {
-    return hn::IfThenElse(lanes_before(begin - i), first, hn::IfThenElse(lanes_before(end - i), words, last));
+  // `words` was loaded from those columns, which may be off the row.
+  [[nodiscard]] HWY_INLINE U16 extend(U16 words, I16 columns) const {
+    return hn::IfThenElse(before(columns, begin), first, hn::IfThenElse(before(columns, end), words, last));
   }
 
   U16 first;
@@ -67,7 +69,7 @@ void subtract_rows(const Spans& spans, Range rows, const Picture& picture, std::
     std::int32_t i = begin - kept;
     in -= kept;
     const auto at_edge = [&]() HWY_ATTR {
-      return hn::LoadU(kU16, in) - above.extend(hn::LoadU(kU16, in - pitch), i);
+      return hn::LoadU(kU16, in) - above.extend(hn::LoadU(kU16, in - pitch), columns_from(i));
     };
     const auto put = [&](U16 words) HWY_ATTR {
       hn::Store(words, kU16, out);
@@ -75,7 +77,7 @@ void subtract_rows(const Spans& spans, Range rows, const Picture& picture, std::
       out += kLanes;
       i += kLanes;
     };
-    put(hn::IfThenElse(lanes_before(kept), hn::Load(kU16, out), at_edge()));
+    put(hn::IfThenElse(before(columns_from(i), begin), hn::Load(kU16, out), at_edge()));
     while (i < std::min(above.begin, end)) put(at_edge());
     while (i + kLanes <= std::min(above.end, end))
       put(hn::LoadU(kU16, in) - hn::LoadU(kU16, in - pitch));
@@ -84,45 +86,66 @@ void subtract_rows(const Spans& spans, Range rows, const Picture& picture, std::
   }
 }
 
-// Copies the words of one line from `from` up to `to`.
-HWY_INLINE void copy_part(const std::uint16_t* line, std::int32_t from, std::int32_t to, std::byte* out) {
+// Where a decoded row goes: only to the words that predict the next, or also to the image, as bytes, as words,
+// or as words that pass the CPU's cache.
+enum class Output : std::uint8_t { none, bytes, words, streamed };
+
+constexpr std::ptrdiff_t pixel_bytes(Output output) { return output == Output::bytes ? 1 : 2; }
+
+template <Output kOutput>
+HWY_INLINE void put_pixels(U16 words, std::byte* out) {
+  const hn::Rebind<std::uint8_t, hn::ScalableTag<std::uint16_t>> narrow;
+  if (kOutput == Output::bytes) hn::StoreU(hn::TruncateTo(narrow, words), narrow, as_u8(out));
+  if (kOutput == Output::words) hn::StoreU(hn::BitCast(kU8, words), kU8, as_u8(out));
+  if (kOutput == Output::streamed) hn::Stream(hn::BitCast(kU8, words), kU8, as_u8(out));
+}
+
+// The same for only some lanes. The others may be off the image.
+template <Output kOutput>
+HWY_INLINE void put_some(U16 words, hn::Mask<hn::ScalableTag<std::uint16_t>> some, std::byte* out,
+                         [[maybe_unused]] std::span<std::byte> image) {
 #if HWY_TARGET <= HWY_AVX3
-  _mm512_mask_storeu_epi16(out, _bzhi_u32(~0U << from, to), hn::LoadU(kU16, line).raw);
+  if (kOutput == Output::bytes) return _mm512_mask_cvtepi16_storeu_epi8(out, some.raw, words.raw);
+  _mm512_mask_storeu_epi16(out, some.raw, words.raw);
 #else
-  const auto copy = [&]<std::size_t kWords>(std::ptrdiff_t at) HWY_ATTR {
-    std::memcpy(out + (2 * at), line + at, 2 * kWords);
-  };
-  if (to - from < 8) {
-    for (; from < to; ++from) copy.template operator()<1>(from);
-    return;
+  constexpr std::ptrdiff_t kBytes = pixel_bytes(kOutput);
+  const std::ptrdiff_t at = out - image.data();
+  if (HWY_LIKELY(at >= 0 && at + (kBytes * kLanes) <= std::ssize(image))) {
+    const hn::Rebind<std::uint8_t, hn::ScalableTag<std::uint16_t>> narrow;
+    const U16 old = kBytes == 1 ? hn::PromoteTo(kU16, hn::LoadU(narrow, as_u8(out)))
+                                : hn::BitCast(kU16, hn::LoadU(kU8, as_u8(out)));
+    return put_pixels<std::min(kOutput, Output::words)>(hn::IfThenElse(some, words, old), out);
   }
-  for (std::int32_t at = 0; at < kLineWords; at += 8) copy.template operator()<8>(std::min(from + at, to - 8));
+  alignas(64) std::array<std::array<std::uint16_t, kLanes>, 2> lanes;
+  hn::Store(words, kU16, lanes[0].data());
+  hn::Store(hn::VecFromMask(kU16, some), kU16, lanes[1].data());
+  for (std::ptrdiff_t lane = 0; lane < kLanes; ++lane) {
+    if (lanes[1][lane] != 0) std::memcpy(out + (kBytes * lane), &lanes[0][lane], kBytes);
+  }
 #endif
 }
 
-enum class Output : std::uint8_t { none, cached, streamed };
-
 // Turns `words` from row r - 1 into row r, and with an Output also writes that to the image's `row`. Both are
-// indexed by column. It goes by the image's lines.
+// indexed by column. It goes by the image's lines if those have words.
 template <Output kOutput>
 HWY_INLINE void add_row(const Spans& spans, std::int32_t r, std::uint16_t seed,
-                        const std::uint16_t* residuals, std::uint16_t* words, std::byte* row) {
+                        const std::uint16_t* residuals, std::uint16_t* words, std::byte* row, std::span<std::byte> image) {
   const std::int32_t begin = spans.begin[r];
   const std::int32_t end = spans.end[r];
   const Above above(spans, r, words, 0, seed);
-  const auto start = reinterpret_cast<std::uintptr_t>(kOutput == Output::none ? as_u8(words) : as_u8(row));
+  const auto start = reinterpret_cast<std::uintptr_t>(kOutput < Output::words ? as_u8(words) : as_u8(row));
   std::ptrdiff_t i = begin - static_cast<std::ptrdiff_t>(((start / 2) + begin) % kLineWords);
   const std::uint16_t* in = residuals + (i - begin);
   const auto add_edge = [&]() HWY_ATTR __attribute__((always_inline)) {
-    const auto column = static_cast<std::int32_t>(i);
-    for (std::int32_t at = 0; at < kLineWords; at += kLanes) {
-      const U16 predicted = above.extend(hn::LoadU(kU16, words + i + at), column + at);
-      hn::StoreU(predicted + hn::LoadU(kU16, in + at), kU16, words + i + at);
+    const I16 first_columns = columns_from(i);
+    HWY_UNROLL(4)
+    for (std::int32_t at = 0; at < kLineWords; at += kLanes, i += kLanes, in += kLanes) {
+      const I16 columns = first_columns + all(at);
+      const U16 sum = above.extend(hn::LoadU(kU16, words + i), columns) + hn::LoadU(kU16, in);
+      hn::StoreU(sum, kU16, words + i);
+      if (kOutput != Output::none)
+        put_some<kOutput>(sum, hn::AndNot(before(columns, begin), before(columns, end)), row + (pixel_bytes(kOutput) * i), image);
     }
-    if (kOutput != Output::none)
-      copy_part(words + i, std::max(begin - column, 0), std::min(end - column, kLineWords), row + (2 * i));
-    i += kLineWords;
-    in += kLineWords;
   };
   do add_edge();
   while (i < std::min(above.begin, end));
@@ -131,40 +154,25 @@ HWY_INLINE void add_row(const Spans& spans, std::int32_t r, std::uint16_t seed,
     for (std::int32_t at = 0; at < kLineWords; at += kLanes, i += kLanes, in += kLanes) {
       const U16 sum = hn::LoadU(kU16, words + i) + hn::LoadU(kU16, in);
       hn::StoreU(sum, kU16, words + i);
-      if (kOutput == Output::cached) hn::StoreU(hn::BitCast(kU8, sum), kU8, as_u8(row + (2 * i)));
-      if (kOutput == Output::streamed) hn::Stream(hn::BitCast(kU8, sum), kU8, as_u8(row + (2 * i)));
+      put_pixels<kOutput>(sum, row + (pixel_bytes(kOutput) * i));
     }
   }
   while (i < end) add_edge();
 }
 
-// Fetches the lines of a later row that will be written through the CPU's cache.
-template <Output kOutput>
-HWY_INLINE void fetch_row(const Spans& spans, std::int32_t r, const Image& image) {
-  if (r >= spans.rows || spans.begin[r] == spans.end[r]) return;
-  const std::byte* const first = image.at(spans.begin[r], spans.top + r);
-  const std::byte* const last = image.at(spans.end[r], spans.top + r) - 1;
-  fetch_line(first);
-  for (std::ptrdiff_t at = kLineBytes; kOutput != Output::streamed && at < last - first; at += kLineBytes)
-    fetch_line(first + at);
-  fetch_line(last);
-}
-
 template <Output kOutput>
 void add_rows_as(VoxelType type, const Spans& spans, Range rows, const std::array<std::uint16_t, 3>& seeds,
                  const Channels& residuals, const Channels& above, const Image& image) {
-  constexpr std::int32_t kRowsAhead = 8;
   // The words have the image's phase, so that they are aligned too if its rows are whole lines.
   const std::size_t phase = reinterpret_cast<std::uintptr_t>(image.bytes.data()) / 2 % kLineWords;
   const std::size_t channels = kOutput == Output::none ? channel_count(type) : 1;
   std::size_t done = 0;
   for (std::int32_t r = rows.begin; r < rows.end; ++r) {
     const std::uint32_t count = spans.end[r] - spans.begin[r];
-    fetch_row<kOutput>(spans, r + kRowsAhead, image);
     if (count == 0) continue;
     for (std::size_t channel = 0; channel < channels; ++channel) {
       add_row<kOutput>(spans, r, seeds[channel], residuals[channel] + done, above[channel] + phase,
-                       image.at(0, spans.top + r));
+                       image.at(0, spans.top + r), image.bytes);
     }
     if (kOutput == Output::none)
       join_stack(type, above, phase + spans.begin[r], {.size = {count, 1, 1}},
@@ -173,15 +181,31 @@ void add_rows_as(VoxelType type, const Spans& spans, Range rows, const std::arra
   }
 }
 
+// A smaller image can stay in the CPU's cache until it is used.
+bool streams(const Image& image) {
+  constexpr std::size_t kLeastBytes = 4 << 20;
+  return image.pixel_bytes == 2 && image.bytes.size() >= kLeastBytes &&
+         reinterpret_cast<std::uintptr_t>(image.bytes.data()) % 2 == 0;
+}
+
+// Starts to fetch the image's lines that will be written through the CPU's cache.
+void fetch_rows(const Spans& spans, Range rows, const Image& image) {
+  const bool only_ends = streams(image);
+  for (std::int32_t r = rows.begin; r < rows.end; ++r) {
+    if (spans.begin[r] == spans.end[r]) continue;
+    const std::byte* const first = image.at(spans.begin[r], spans.top + r);
+    const std::byte* const last = image.at(spans.end[r], spans.top + r) - 1;
+    __builtin_prefetch(first, 0, 2);
+    for (std::ptrdiff_t at = kLineBytes; !only_ends && at < last - first; at += kLineBytes)
+      __builtin_prefetch(first + at, 0, 2);
+    __builtin_prefetch(last, 0, 2);
+  }
+}
+
 void add_rows(VoxelType type, const Spans& spans, Range rows, const std::array<std::uint16_t, 3>& seeds,
               const Channels& residuals, const Channels& above, const Image& image) {
-  // A smaller image can stay in the CPU's cache until it is used.
-  constexpr std::size_t kLeastStreamedBytes = 4 << 20;
-  const bool streams = image.bytes.size() >= kLeastStreamedBytes &&
-                       reinterpret_cast<std::uintptr_t>(image.bytes.data()) % 2 == 0;
-  auto* const add = voxel_bytes(type) != 2 ? add_rows_as<Output::none>
-                    : streams              ? add_rows_as<Output::streamed>
-                                           : add_rows_as<Output::cached>;
+  auto* add = streams(image) ? add_rows_as<Output::streamed> : add_rows_as<Output::words>;
+  if (image.pixel_bytes != 2) add = image.pixel_bytes == 1 ? add_rows_as<Output::bytes> : add_rows_as<Output::none>;
   add(type, spans, rows, seeds, residuals, above, image);
 }
 
@@ -193,6 +217,7 @@ namespace microtome::geometry {
 namespace {
 
 HWY_EXPORT(subtract_rows);
+HWY_EXPORT(fetch_rows);
 HWY_EXPORT(add_rows);
 
 // A block ends with the row that gives it this many.
@@ -299,8 +324,18 @@ void decode_patches(VoxelType type, const Patches& patches, ByteView code, const
   thread_local Channels above;
   above.reserve(type, (image.row_bytes / image.pixel_bytes) + kLineBytes);
   std::size_t at = 0;
-  for (const Patch& patch : patches.all()) {
+  const auto fetch = [&](const Patch& patch, const Patch::Block& block) {
+    HWY_DYNAMIC_DISPATCH(fetch_rows)(patch.spans, block.rows, image);
+  };
+  const std::span all = patches.all();
+  if (!all.empty()) fetch(all[0], all[0].blocks[0]);
+  for (const Patch& patch : all) {
     for (const Patch::Block& block : patch.blocks) {
+      if (&block != &patch.blocks.back()) {
+        fetch(patch, (&block)[1]);
+      } else if (&patch != &all.back()) {
+        fetch((&patch)[1], (&patch)[1].blocks[0]);
+      }
       residuals.reserve(type, block.pixels);
       std::array<std::uint16_t, 3> seeds{};
       for (std::size_t channel = 0; channel < channel_count(type); ++channel) {

@@ -87,7 +87,7 @@ class PieceCutter {
     if (painter == nullptr || !painter->accept(plane)) (painter = &tile_painter())->accept(plane);
     MT_TRY(list_sources(plane, cube, extents, painter->across()));
     Cells::put_boxes(boxes, out);
-    painter->begin(sources_);
+    painter->begin(sources_, counts_);
     for (std::size_t index = 0; const Patch& patch : patches_.all()) {
       painter->paint(patch, counts_[index++]);
       encode(plane.type, patch, *painter, out);

@@ -29,26 +29,27 @@ HWY_INLINE Vector choose(Vector mask, Vector ones, Vector zeros) {
   return _mm512_ternarylogic_epi32(zeros, ones, mask, 0xD8);
 }
 
-// Lines that will be read soon. Memory bounds the kernel, so every loop fetches some at its own pace.
+// A queue of the lines that will be read soon, which the loops fetch a few at a time. They go to the
+// second-level cache, which can wait for more of them at once. A busy CPU drops some, so each is asked for twice.
 struct Fetches {
-  static constexpr std::size_t kMostAtOnce = 8;  // So many addresses can be read after the end.
+  static constexpr std::ptrdiff_t kRepeatAfter = 64;  // So many addresses can be read before the first.
 
   const std::byte* const* next = nullptr;
-  const std::byte* const* end = nullptr;
+  const std::byte* const* end = nullptr;  // Eight more can be read.
 
-  template <std::size_t kCount>
+  template <std::ptrdiff_t kCount>
   HWY_INLINE void issue() {
     if (next >= end) return;
-    for (std::size_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at], 0, HINT);
+    for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at], 0, 2);
+    for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at - kRepeatAfter], 0, 2);
     next += kCount;
   }
 };
 
 // Puts the listed bricks of one channel in the ring. `height` is that of the extent's centre.
 HWY_NOINLINE void fold(const RingFrame& frame, const Bricks bricks, std::span<const std::uint16_t> list,
-                       const RingFrame::Turn& turn, std::int32_t height, std::byte* ring, Fetches& fetches) {
+                       const RingFrame::Turn& turn, std::int32_t height, std::byte* ring) {
   alignas(64) static constexpr std::array<std::byte, kLineBytes> kNoHighBytes{};
-  Fetches ahead = fetches;
   const std::array bytes{load(turn.bytes.data()), load(&turn.bytes[32])};
   const std::array ceilings{_mm512_sub_epi16(load(turn.ceilings.data()), words(height)),
                             _mm512_sub_epi16(load(&turn.ceilings[32]), words(height))};
@@ -66,14 +67,8 @@ HWY_NOINLINE void fold(const RingFrame& frame, const Bricks bricks, std::span<co
                                _mm512_add_epi16(_mm512_permutex2var_epi8(lows, bytes[half], highs), base));
     }
   };
-  std::size_t at = 0;
-  for (; at + 4 <= list.size(); at += 4) {
-    ahead.issue<FOLD_PACE>();
-    HWY_UNROLL(4)
-    for (std::size_t next = 0; next < 4; ++next) put(list[at + next]);
-  }
-  for (; at < list.size(); ++at) put(list[at]);
-  fetches = ahead;
+  HWY_UNROLL(2)
+  for (const std::size_t brick : list) put(brick);
 }
 
 // Turns the bricks of some pairs of rows into those rows, in place: a transposition of 8 x 8 quadwords.
@@ -82,7 +77,7 @@ HWY_NOINLINE void transpose_rows(std::byte* set, Range pairs, Fetches& fetches) 
   const Vector firsts = _mm512_setr_epi64(0, 1, 8, 9, 4, 5, 12, 13);
   const Vector seconds = _mm512_setr_epi64(2, 3, 10, 11, 6, 7, 14, 15);
   for (std::int32_t pair = pairs.begin; pair < pairs.end; ++pair) {
-    ahead.issue<TURN_PACE>();
+    ahead.issue<1>();
     std::byte* const at = set + (2 * kRingRowBytes * pair);
     std::array<Vector, 8> halves;  // Of bricks n and n + 4, for each row.
     HWY_UNROLL(8)
@@ -155,7 +150,7 @@ class RingSampler {
     for (std::size_t at = 0, count = job.strokes.count; at < count; ++at) {
       const Located now = next;
       next = sampler.locate(at + 1);
-      ahead.issue<kSteep ? PACE + 1 : PACE>();
+      ahead.issue<kSteep ? 5 : 4>();
       sampler.blend(at, now);
     }
     fetches = ahead;

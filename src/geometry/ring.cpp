@@ -5,23 +5,9 @@
 #include <optional>
 
 #include "base/result.h"
+#include "geometry/aligned.h"
 #include "geometry/painter.h"
 #include "geometry/targets.h"
-#ifndef HINT
-#define HINT 2
-#endif
-#ifndef PACE
-#define PACE 2
-#endif
-#ifndef FOLD_PACE
-#define FOLD_PACE 2
-#endif
-#ifndef TURN_PACE
-#define TURN_PACE 2
-#endif
-#ifndef AHEAD
-#define AHEAD 4
-#endif
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "geometry/ring.cpp"
@@ -42,7 +28,8 @@ class Lookahead {
     depths_.emplace(plane);
     sources_ = sources;
     listed_ = 0;
-    fetches = {queue_.data(), queue_.data()};
+    fetches = {&queue_[Fetches::kRepeatAfter], &queue_[Fetches::kRepeatAfter]};
+    ends_.fill(queue_.data());
     for (const Source& source : sources) touch_ends(plane.type, source.voxels);
   }
 
@@ -58,7 +45,7 @@ class Lookahead {
   Fetches fetches;
 
  private:
-  static constexpr std::size_t kAhead = AHEAD;
+  static constexpr std::size_t kAhead = 8;
   static constexpr std::size_t kKept = kAhead + 4;  // A column has at most four.
 
   void list(std::size_t index) {
@@ -80,7 +67,7 @@ class Lookahead {
 
   // Moves what is left to the start, so that the queue takes little of the CPU's cache.
   void rewind() {
-    const std::ptrdiff_t gone = (std::min(fetches.next, fetches.end) - queue_.data()) / 8 * 8;
+    const std::ptrdiff_t gone = (std::min(fetches.next, fetches.end) - &queue_[Fetches::kRepeatAfter]) / 8 * 8;
     if (gone < kUsualLines / 2) return;
     std::copy<const std::byte* const*>(queue_.data() + gone, fetches.end, queue_.data());
     for (auto& end : ends_) end = queue_.data() + std::max<std::ptrdiff_t>(end - queue_.data() - gone, 0);
@@ -94,7 +81,7 @@ class Lookahead {
   std::span<const Source> sources_;
   std::size_t listed_ = 0;
   std::array<Footprint, kKept> footprints_;
-  alignas(64) std::array<const std::byte*, kUsualLines + (kKept * (kMaxPackedLines + 8))> queue_{};
+  alignas(64) std::array<const std::byte*, kUsualLines + ((kKept + 1) * (kMaxPackedLines + 8))> queue_{};
   std::array<const std::byte* const*, kKept> ends_{};  // Of each source's lines.
 };
 
@@ -102,11 +89,13 @@ class RingPainter final : public Painter {
  public:
   bool accept(const Plane& plane) override {
     plane_ = &plane;
+    // The aligned kernel shares work between a magnified plane's rows.
+    if (is_aligned(plane) && plane.pixel_area < 0.5) return false;
     return (voxel_bytes(plane.type) < 4 || plane.interp == Interp::nearest) && frame_.find(plane);
   }
   [[nodiscard]] std::size_t across() const override { return frame_.a; }
 
-  void begin(std::span<const Source> sources) override {
+  void begin(std::span<const Source> sources, std::span<const std::size_t> /*counts*/) override {
     sources_ = sources;
     next_ = 0;
     lookahead_.begin(*plane_, sources);
@@ -228,7 +217,7 @@ class RingPainter final : public Painter {
         centre[axis] = (cell[axis] * kCell) + (kCell / 2) - corner_[axis];
       const auto height = static_cast<std::int32_t>(std::lrint(Gauge{frame_.rise}.at(centre) / kOne));
       fold(frame_, Bricks(voxels, channel), lookahead_.bricks(first + index),
-           frame_.turns[cell[c] - column.front().cell[c]], height, ring_.data(), lookahead_.fetches);
+           frame_.turns[cell[c] - column.front().cell[c]], height, ring_.data());
     }
   }
 

@@ -10,53 +10,49 @@
 #define HWY_TARGET_INCLUDE "geometry/spans.cpp"
 #include <hwy/foreach_target.h>
 
-#include "geometry/blocks-inl.h"
+#include "geometry/bands-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace microtome::geometry::HWY_NAMESPACE {
 
-#if HWY_HAVE_FLOAT64  // Highway 1.0 has no doubles in WebAssembly.
 // On each axis a row enters and leaves the region at a column that is linear in the row. The faces are moved
 // half a unit, so no sample lies on one, and rounding errors stay far below that unless the plane is vast.
 // So neither column is whole, and it is rounded up by adding one and dropping the fraction.
 void solve_rows(const Plane& plane, const Region& region, const Fixed& top_left, Spans& spans) {
-  const hn::ScalableTag<double> d;
-  const hn::Rebind<std::int32_t, decltype(d)> di;
-  std::array<hn::Vec<decltype(d)>, 3> enter;
-  std::array<hn::Vec<decltype(d)>, 3> leave;
-  std::array<hn::Vec<decltype(d)>, 3> drift;
+  std::array<Doubles, 3> enter;
+  std::array<Doubles, 3> leave;
+  std::array<Doubles, 3> drift;
   for (std::size_t axis = 0; axis < 3; ++axis) {
     const double scale = plane.columns_per_unit[axis];
     const double a = ((static_cast<double>(region.low[axis] - top_left[axis]) - 0.5) * scale) + 1;
     const double b = ((static_cast<double>(region.high[axis] - top_left[axis]) - 0.5) * scale) + 1;
-    enter[axis] = hn::Set(d, std::min(a, b));
-    leave[axis] = hn::Set(d, std::max(a, b));
-    drift[axis] = hn::Set(d, static_cast<double>(-plane.v[axis]) * scale);
+    enter[axis] = all(std::min(a, b));
+    leave[axis] = all(std::max(a, b));
+    drift[axis] = all(static_cast<double>(-plane.v[axis]) * scale);
   }
-  const auto width = hn::Set(d, plane.width);
-  const auto rows = hn::Set(d, spans.rows);
-  auto row = hn::Iota(d, 0);
-  auto pixels = hn::Zero(di);
+  static constexpr std::array<double, 8> kFirstRows{0, 1, 2, 3, 4, 5, 6, 7};
+  const Doubles width = all(plane.width);
+  const Doubles rows = all(spans.rows);
+  auto row = load<Doubles>(kFirstRows.data());
+  Ints pixels{};
   std::int32_t* const begins = spans.begin.data();
   std::int32_t* const ends = spans.end.data();
-  for (std::size_t r = 0, count = spans.rows; r < count; r += hn::Lanes(d)) {
-    auto from = hn::Zero(d);
-    auto to = hn::IfThenElseZero(row < rows, width);
+  for (std::size_t r = 0, count = spans.rows; r < count; r += kLines, row += all(kLines)) {
+    Doubles from{};
+    Doubles to = row < rows ? width : Doubles{};
     for (std::size_t axis = 0; axis < 3; ++axis) {
-      from = hn::Max(from, hn::MulAdd(row, drift[axis], enter[axis]));
-      to = hn::Min(to, hn::MulAdd(row, drift[axis], leave[axis]));
+      from = most(from, (row * drift[axis]) + enter[axis]);
+      to = least(to, (row * drift[axis]) + leave[axis]);
     }
-    from = hn::Min(from, width);
-    const auto begin = hn::DemoteTo(di, from);
-    const auto end = hn::DemoteTo(di, hn::Max(from, to));
-    hn::StoreU(begin, di, begins + r);
-    hn::StoreU(end, di, ends + r);
+    from = least(from, width);
+    const Ints begin = whole(from);
+    const Ints end = whole(most(from, to));
+    store(begin, begins + r);
+    store(end, ends + r);
     pixels += end - begin;
-    row += hn::Set(d, static_cast<double>(hn::Lanes(d)));
   }
-  spans.pixels = hn::GetLane(hn::SumOfLanes(di, pixels));
+  for (std::size_t lane = 0; lane < kLines; ++lane) spans.pixels += pixels[lane];
 }
-#endif
 
 void widen_rows(const Spans& layer, Spans& outline) {
   std::int32_t* const begins = &outline.begin[layer.top - outline.top];
@@ -192,9 +188,7 @@ HWY_AFTER_NAMESPACE();
 namespace microtome::geometry {
 namespace {
 
-#if HWY_HAVE_FLOAT64
 HWY_EXPORT(solve_rows);
-#endif
 HWY_EXPORT(widen_rows);
 HWY_EXPORT(move_rows);
 HWY_EXPORT(list_pixels);
@@ -270,9 +264,7 @@ void Spans::find(const Plane& plane, const Region& region, std::int32_t k, Range
   end.reserve(rows);
   Fixed top_left = plane.origin_of(k);
   for (std::size_t axis = 0; axis < 3; ++axis) top_left[axis] += top * plane.v[axis];
-#if HWY_HAVE_FLOAT64
   if (!plane.vast) return HWY_DYNAMIC_DISPATCH(solve_rows)(plane, region, top_left, *this);
-#endif
   divide_rows(plane, region, top_left, *this);
 }
 

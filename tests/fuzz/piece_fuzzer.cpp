@@ -8,7 +8,8 @@
 namespace microtome::geometry {
 namespace {
 
-Bytes sound_piece(const Plane& plane, const Box& cube, const Cells& cells) {
+Bytes sound_piece(const Plane& plane, const Box& cube, bool with_hole) {
+  const Cells cells = Cells::all(cube) - (with_hole ? Cells({{1, 1, 0}, {1, 1, 1}}) : Cells());
   const Box voxel{.size = {1, 1, 1}};
   Bytes blob;
   encode_extent(plane.type, bytes_of("same").first(voxel_bytes(plane.type)), voxel, voxel, blob);
@@ -41,9 +42,12 @@ void fuzz(ByteView input) {
                       .value();
   const Box cube = cube_of(cut.plane().grid, kMaxCubeSide, 0);
   merge(cut, cube, reader.rest());
-  const Cells cells = Cells::get(reader, cube).value_or(Cells::all(cube));
-  Bytes piece = sound_piece(cut.plane(), cube, cells);
-  MT_CHECK(merge(cut, cube, piece.view()));
+  static std::array<Bytes, 256> sound;
+  if (sound[kind].empty()) {
+    sound[kind] = sound_piece(cut.plane(), cube, kind >= 128);
+    MT_CHECK(merge(cut, cube, sound[kind].view()));
+  }
+  Bytes piece(sound[kind].view());
   const std::size_t length = piece.size() + reader.get<std::uint8_t>();
   while (piece.size() < length) piece.put(reader.get<std::uint8_t>());
   while (!reader.done()) {
