@@ -200,7 +200,9 @@ int run(int argc, char** argv) {
   }
   const HugePages pool(extent_count(shape) * kSlotBytes);
   time_blobs(shape, voxels.view(), pool.span());
-  fmt::print("pixels over tiles' bytes; then pieces' bytes, cut and merge over tiles', for cubes of 1, 2, 4 and 12\n");
+  fmt::print(
+      "pixels over tiles' bytes; then pieces' bytes, cut and merge over tiles', for cubes of 1, 2, 4 and "
+      "12\n");
   compare_cuts("oblique", {}, shape, spacing, pool.span());
   compare_cuts("axial", {{{{1, 0, 0}, {0, 1, 0}}}}, shape, spacing, pool.span());
   compare_cuts("coronal", {{{{1, 0, 0}, {0, 0, -1}}}}, shape, spacing, pool.span());

@@ -1,5 +1,5 @@
-// The CPU time to plan, cut and merge slices of many shapes, as tiles and as pieces, from extents in RAM and with no sockets.
-// journal/runs/kernels.md has the method and the results.
+// The CPU time to plan, cut and merge slices of many shapes, as tiles and as pieces, from extents in RAM and
+// with no sockets. journal/runs/kernels.md has the method and the results.
 #include <malloc.h>
 
 #include <CLI/CLI.hpp>
@@ -136,11 +136,13 @@ std::vector<Bytes> made_up_blobs(VoxelType type, bool noise) {
 // Extents from random places in a file of raw voxels.
 std::vector<Bytes> real_blobs(VoxelType type, const std::string& file, const Dims& dims) {
   Bytes voxels(Box{.size = dims}.voxels() * voxel_bytes(type));
-  MT_CHECK(std::ifstream(file, std::ios::binary).read(reinterpret_cast<char*>(voxels.data()), std::ssize(voxels)));
+  MT_CHECK(
+      std::ifstream(file, std::ios::binary).read(reinterpret_cast<char*>(voxels.data()), std::ssize(voxels)));
   const Grid grid = grid_of({dims, type}, 0);
   std::vector<Bytes> blobs(kDistinctExtents);
   for (std::uint32_t index = 0; index < kDistinctExtents; ++index)
-    encode_extent(type, voxels.view(), {.size = dims}, grid.box(grid.cell(mix64(index) % grid.size())), blobs[index]);
+    encode_extent(type, voxels.view(), {.size = dims}, grid.box(grid.cell(mix64(index) % grid.size())),
+                  blobs[index]);
   return blobs;
 }
 
@@ -227,7 +229,8 @@ void run_tiles(const Case& test, const SliceRequest& request, const Pool& pool, 
   totals.extents += static_cast<double>(plan.size());
 }
 
-std::vector<Cells> divide(Parts parts, const Plane& plane, const Box& cube, std::span<const ExtentId> extents) {
+std::vector<Cells> divide(Parts parts, const Plane& plane, const Box& cube,
+                          std::span<const ExtentId> extents) {
   if (parts == Parts::whole) return {Cells::all(cube)};
   std::vector<Cells> all(parts == Parts::late ? 2 : 6);
   for (const ExtentId extent : extents) {
@@ -354,14 +357,16 @@ int run(int argc, char** argv) {
   const HugePages memory(pool_mib * kMiB);
   Pool pool;
   std::optional<std::pair<VoxelType, bool>> filled;
-  fmt::print("{:17}{:7}{:>8}{:>9}{:>9}{:>9}{:>9}{:>11}{:>9}{:>9}\n", "case", "as", "extents", "plan ms", "cut ms",
-             "merge ms", "all ms", "cut ns/smp", "merge ns", "ratio");
+  fmt::print("{:17}{:7}{:>8}{:>9}{:>9}{:>9}{:>9}{:>11}{:>9}{:>9}\n", "case", "as", "extents", "plan ms",
+             "cut ms", "merge ms", "all ms", "cut ns/smp", "merge ns", "ratio");
   for (const Case& test : all_cases()) {
     if (!names.empty() && std::ranges::find(names, test.name) == names.end()) continue;
     const std::pair content(test.type, test.noise || test.type != VoxelType::uint16);
     if (std::exchange(filled, content) != content) {
-      pool = fill_pool(test.type, file.empty() ? made_up_blobs(test.type, content.second) : real_blobs(test.type, file, dims),
-                       memory.span());
+      pool = fill_pool(
+          test.type,
+          file.empty() ? made_up_blobs(test.type, content.second) : real_blobs(test.type, file, dims),
+          memory.span());
     }
     run_case(test, pool, threads, std::chrono::duration<double>(seconds));
   }

@@ -101,7 +101,8 @@ class Canvas {
   // The same, but it leaves what would take more than kStepWork to `step`.
   Result<> begin_merge(ExtentId extent, ByteView tile);
   // Merges what cut_piece made, and takes its cells out of `owed`. Those that are not in it count as merged
-  // before. At least 64 readable bytes follow `piece`. A malformed one fails as `damaged`, and changes nothing.
+  // before. At least 64 readable bytes follow `piece`. A malformed one fails as `damaged`, and changes
+  // nothing.
   Result<> merge_piece(const Box& cube, ByteView piece, Cells& owed);
   // Whether some merge has been begun and not ended.
   [[nodiscard]] bool behind() const;

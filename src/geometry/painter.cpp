@@ -25,7 +25,8 @@ class TilePainter final : public Painter {
     // A patch's tiles take their turns by depth, so that each is about the size of the next.
     for (auto first = sources_.begin(); const std::size_t count : counts) {
       const auto last = first + static_cast<std::ptrdiff_t>(count);
-      std::ranges::sort(std::exchange(first, last), last, {}, [](const Turn& turn) { return turn.reach.low; });
+      std::ranges::sort(std::exchange(first, last), last, {},
+                        [](const Turn& turn) { return turn.reach.low; });
     }
     next_ = 0;
     look_at(0).issue_all();

@@ -30,7 +30,8 @@ class Painter {
   virtual void begin(std::span<const Source> sources, std::span<const std::size_t> counts) = 0;
   // The patch has the next `count` of them.
   virtual void paint(const Patch& patch, std::size_t count) = 0;
-  // The pixels of some neighbouring blocks of that patch, and of the row above. They last until the next call.
+  // The pixels of some neighbouring blocks of that patch, and of the row above. They last until the next
+  // call.
   virtual Picture picture(const Patch& patch, std::span<const Patch::Block> blocks) = 0;
 };
 

@@ -25,7 +25,9 @@ using I16 = hn::Vec<hn::ScalableTag<std::int16_t>>;
 
 HWY_INLINE I16 all(std::ptrdiff_t column) { return hn::Set(kI16, static_cast<std::int16_t>(column)); }
 HWY_INLINE I16 columns_from(std::ptrdiff_t first) { return hn::Iota(kI16, 0) + all(first); }
-HWY_INLINE auto before(I16 columns, std::ptrdiff_t column) { return hn::RebindMask(kU16, columns < all(column)); }
+HWY_INLINE auto before(I16 columns, std::ptrdiff_t column) {
+  return hn::RebindMask(kU16, columns < all(column));
+}
 
 // The row that predicts row r. Its first and last words stand for those beyond its ends, and the seed stands
 // for all of an empty one.
@@ -79,15 +81,14 @@ void subtract_rows(const Spans& spans, Range rows, const Picture& picture, std::
     };
     put(hn::IfThenElse(before(columns_from(i), begin), hn::Load(kU16, out), at_edge()));
     while (i < std::min(above.begin, end)) put(at_edge());
-    while (i + kLanes <= std::min(above.end, end))
-      put(hn::LoadU(kU16, in) - hn::LoadU(kU16, in - pitch));
+    while (i + kLanes <= std::min(above.end, end)) put(hn::LoadU(kU16, in) - hn::LoadU(kU16, in - pitch));
     while (i < end) put(at_edge());
     count += end - begin;
   }
 }
 
-// Where a decoded row goes: only to the words that predict the next, or also to the image, as bytes, as words,
-// or as words that pass the CPU's cache.
+// Where a decoded row goes: only to the words that predict the next, or also to the image, as bytes, as
+// words, or as words that pass the CPU's cache.
 enum class Output : std::uint8_t { none, bytes, words, streamed };
 
 constexpr std::ptrdiff_t pixel_bytes(Output output) { return output == Output::bytes ? 1 : 2; }
@@ -129,7 +130,8 @@ HWY_INLINE void put_some(U16 words, hn::Mask<hn::ScalableTag<std::uint16_t>> som
 // indexed by column. It goes by the image's lines if those have words.
 template <Output kOutput>
 HWY_INLINE void add_row(const Spans& spans, std::int32_t r, std::uint16_t seed,
-                        const std::uint16_t* residuals, std::uint16_t* words, std::byte* row, std::span<std::byte> image) {
+                        const std::uint16_t* residuals, std::uint16_t* words, std::byte* row,
+                        std::span<std::byte> image) {
   const std::int32_t begin = spans.begin[r];
   const std::int32_t end = spans.end[r];
   const Above above(spans, r, words, 0, seed);
@@ -144,7 +146,8 @@ HWY_INLINE void add_row(const Spans& spans, std::int32_t r, std::uint16_t seed,
       const U16 sum = above.extend(hn::LoadU(kU16, words + i), columns) + hn::LoadU(kU16, in);
       hn::StoreU(sum, kU16, words + i);
       if (kOutput != Output::none)
-        put_some<kOutput>(sum, hn::AndNot(before(columns, begin), before(columns, end)), row + (pixel_bytes(kOutput) * i), image);
+        put_some<kOutput>(sum, hn::AndNot(before(columns, begin), before(columns, end)),
+                          row + (pixel_bytes(kOutput) * i), image);
     }
   };
   do add_edge();
@@ -157,7 +160,7 @@ HWY_INLINE void add_row(const Spans& spans, std::int32_t r, std::uint16_t seed,
       put_pixels<kOutput>(sum, row + (pixel_bytes(kOutput) * i));
     }
   }
-  while (i < end) add_edge();
+  while (i < end) add_edge();  // NOLINT(bugprone-infinite-loop): it moves `i` on.
 }
 
 template <Output kOutput>
@@ -205,7 +208,8 @@ void fetch_rows(const Spans& spans, Range rows, const Image& image) {
 void add_rows(VoxelType type, const Spans& spans, Range rows, const std::array<std::uint16_t, 3>& seeds,
               const Channels& residuals, const Channels& above, const Image& image) {
   auto* add = streams(image) ? add_rows_as<Output::streamed> : add_rows_as<Output::words>;
-  if (image.pixel_bytes != 2) add = image.pixel_bytes == 1 ? add_rows_as<Output::bytes> : add_rows_as<Output::none>;
+  if (image.pixel_bytes != 2)
+    add = image.pixel_bytes == 1 ? add_rows_as<Output::bytes> : add_rows_as<Output::none>;
   add(type, spans, rows, seeds, residuals, above, image);
 }
 
@@ -247,8 +251,8 @@ void find_blocks(Patch& patch) {
   patch.rows = {spans.top + patch.blocks.front().rows.begin, spans.top + patch.blocks.back().rows.end};
 }
 
-// Where a scan is smooth, neighbouring residuals are alike, and their differences take fewer bits. It compares
-// the widths of some groups.
+// Where a scan is smooth, neighbouring residuals are alike, and their differences take fewer bits. It
+// compares the widths of some groups.
 Predictor choose_predictor(const std::uint16_t* residuals, std::size_t count, bool narrow) {
   constexpr std::size_t kGroup = 8;
   constexpr std::size_t kSamples = 12;

@@ -40,7 +40,8 @@ void for_each_crossing(const Plane& plane, const Box& box, std::uint32_t side, s
   const std::size_t c = plane.up;
   const std::size_t b = 3 - a - c;
   const Region whole = plane.owned_region(box);
-  const Vec3 rises = {-plane.depth.slope[0] / plane.depth.slope[c], -plane.depth.slope[1] / plane.depth.slope[c],
+  const Vec3 rises = {-plane.depth.slope[0] / plane.depth.slope[c],
+                      -plane.depth.slope[1] / plane.depth.slope[c],
                       -plane.depth.slope[2] / plane.depth.slope[c]};
   const auto rise = [&](std::size_t axis, std::uint32_t cell) {
     constexpr std::int64_t kSlack = 64;  // More than any rounding error.
@@ -203,7 +204,8 @@ std::vector<ExtentId> crossed_extents(const Plane& plane, const Box& cube, const
       const Seen how = all_seen ? Seen::wholly : seen(plane, plane.owned_region(cell));
       if (how == Seen::not_at_all) continue;
       // The exact test is for cells that the plane only grazes, or that the image's edge crosses.
-      const bool deep = crossing.high >= (cell[c] * kCell) + kOne && crossing.low < ((cell[c] + 1) * kCell) - kOne;
+      const bool deep =
+          crossing.high >= (cell[c] * kCell) + kOne && crossing.low < ((cell[c] + 1) * kCell) - kOne;
       const bool plain = how == Seen::wholly && (deep || crossing.end - crossing.first[c] == 1);
       if (Work work = 0; plain || owns_sample(plane, cell, work)) extents.push_back(plane.grid.id(cell));
     }

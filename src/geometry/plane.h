@@ -114,7 +114,7 @@ struct Plane {
   Gauge row;                        // Its j.
   std::array<Gauge, 3> row_seen{};  // The j of a point of the plane, as seen along each axis that shows it.
   std::size_t views = 0;            // How many of those there are: 1 to 3.
-  std::size_t up = 0;  // The axis nearest the normal.
+  std::size_t up = 0;               // The axis nearest the normal.
   Vec3 columns_per_unit{};          // 1 / u.
   double pixel_area = 0;            // In square voxels.
   bool vast = false;                // So large that doubles cannot place its pixels exactly.

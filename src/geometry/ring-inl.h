@@ -30,7 +30,8 @@ HWY_INLINE Vector choose(Vector mask, Vector ones, Vector zeros) {
 }
 
 // A queue of the lines that will be read soon, which the loops fetch a few at a time. They go to the
-// second-level cache, which can wait for more of them at once. A busy CPU drops some, so each is asked for twice.
+// second-level cache, which can wait for more of them at once. A busy CPU drops some, so each is asked for
+// twice.
 struct Fetches {
   static constexpr std::ptrdiff_t kRepeatAfter = 64;  // So many addresses can be read before the first.
 
@@ -170,7 +171,8 @@ class RingSampler {
   };
 
   HWY_INLINE explicit RingSampler(const RingJob& job)
-      : offsets_{job.frame.offsets[kA].data(), (kRim ? job.frame.offsets : job.frame.raised_offsets)[kB].data(),
+      : offsets_{job.frame.offsets[kA].data(),
+                 (kRim ? job.frame.offsets : job.frame.raised_offsets)[kB].data(),
                  (kRim || kSteep ? job.frame.offsets : job.frame.raised_offsets)[kC].data()},
         starts_{job.strokes.starts[0].data(), job.strokes.starts[1].data(), job.strokes.starts[2].data()},
         columns_(job.strokes.columns.data()),
@@ -184,8 +186,8 @@ class RingSampler {
         sign_(job.is_signed ? 0x8000 : 0) {}
 
   static HWY_INLINE Vector half_of(const Points& points, std::uint16_t half) {
-    return _mm512_permutex2var_epi16(points[0], (hn::Iota(kU16, 0) * hn::Set(kU16, 2) + hn::Set(kU16, half)).raw,
-                                     points[1]);
+    return _mm512_permutex2var_epi16(
+        points[0], (hn::Iota(kU16, 0) * hn::Set(kU16, 2) + hn::Set(kU16, half)).raw, points[1]);
   }
   // Twice the weight, below the voxel's parity.
   static HWY_INLINE Vector phase_of(const Points& points, Vector highs) {

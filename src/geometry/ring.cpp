@@ -59,7 +59,8 @@ class Lookahead {
     // There are a whole number of eights.
     const std::span lines = footprint.lines();
     for (std::size_t at = 0; at < lines.size(); at += 8, out += 8) {
-      const Vector eight = _mm512_cvtepu16_epi64(_mm_loadu_si128(reinterpret_cast<const __m128i*>(&lines[at])));
+      const Vector eight =
+          _mm512_cvtepu16_epi64(_mm_loadu_si128(reinterpret_cast<const __m128i*>(&lines[at])));
       store(_mm512_add_epi64(start, _mm512_slli_epi64(eight, std::countr_zero(kFetchUnit))), out);
     }
     ends_[index % kKept] = fetches.end = out;
@@ -67,7 +68,8 @@ class Lookahead {
 
   // Moves what is left to the start, so that the queue takes little of the CPU's cache.
   void rewind() {
-    const std::ptrdiff_t gone = (std::min(fetches.next, fetches.end) - &queue_[Fetches::kRepeatAfter]) / 8 * 8;
+    const std::ptrdiff_t gone =
+        (std::min(fetches.next, fetches.end) - &queue_[Fetches::kRepeatAfter]) / 8 * 8;
     if (gone < kUsualLines / 2) return;
     std::copy<const std::byte* const*>(queue_.data() + gone, fetches.end, queue_.data());
     for (auto& end : ends_) end = queue_.data() + std::max<std::ptrdiff_t>(end - queue_.data() - gone, 0);
@@ -105,7 +107,9 @@ class RingPainter final : public Painter {
     lay_out(patch);
     for (const std::size_t end = next_ + count; next_ < end;) {
       const std::size_t first = next_++;
-      const auto same = [&](std::size_t axis) { return sources_[next_].cell[axis] == sources_[first].cell[axis]; };
+      const auto same = [&](std::size_t axis) {
+        return sources_[next_].cell[axis] == sources_[first].cell[axis];
+      };
       while (next_ < end && same(frame_.a) && same(frame_.b)) ++next_;
       MT_CHECK(next_ - first <= 4);
       lookahead_.reach(next_);
@@ -130,7 +134,8 @@ class RingPainter final : public Painter {
     Picture picture{.pitch = pitch, .left = canvas_.left + first, .top = spans.top + above};
     for (std::size_t channel = 0; channel < channel_count(plane_->type); ++channel) {
       picture.channels[channel] = straight_[channel] + (7 * pitch);
-      for (std::int32_t i = picture.left; i < columns.end; i += kLanes) straighten_strip(channel, i, rows, picture);
+      for (std::int32_t i = picture.left; i < columns.end; i += kLanes)
+        straighten_strip(channel, i, rows, picture);
     }
     return picture;
   }
@@ -139,7 +144,9 @@ class RingPainter final : public Painter {
   static constexpr std::int32_t kLanes = RingFrame::kLanes;
 
   // A pitch of an odd number of cache lines spreads rows over the sets of the CPU's cache.
-  static std::ptrdiff_t odd_lines(std::int32_t words) { return std::ptrdiff_t{(words + kLanes - 1) / kLanes | 1} * kLanes; }
+  static std::ptrdiff_t odd_lines(std::int32_t words) {
+    return std::ptrdiff_t{(words + kLanes - 1) / kLanes | 1} * kLanes;
+  }
 
   // The canvas has a row for each line that the patch needs.
   void lay_out(const Patch& patch) {
@@ -155,7 +162,8 @@ class RingPainter final : public Painter {
     const Range used = lines_between(region.low[frame_.b] - start, region.high[frame_.b] - start,
                                      static_cast<std::int32_t>(lines.size()));
     lines_ = static_cast<std::int32_t>(used.size());
-    canvas_ = {.pitch = odd_lines(width_ + kLanes), .left = patch.columns.begin, .top = lines.begin + used.begin};
+    canvas_ = {
+        .pitch = odd_lines(width_ + kLanes), .left = patch.columns.begin, .top = lines.begin + used.begin};
     for (std::size_t axis = 0; axis < 3; ++axis) corner_[axis] = start_of(axis, canvas_.top);
     // The coder reads the row above the first.
     words_.reserve(plane_->type, canvas_.pitch * (lines_ + (2 * kMarginLines)));
@@ -187,15 +195,18 @@ class RingPainter final : public Painter {
     for (std::size_t n = 0; n < 3; ++n) {
       const std::size_t axis = axes[n];
       const std::int64_t zero = cells.start[axis] * kCell;
-      const std::int64_t limit = std::min(cells.size[axis] * kCell, ((plane.grid.dims[axis] - 1) * kOne) - zero);
+      const std::int64_t limit =
+          std::min(cells.size[axis] * kCell, ((plane.grid.dims[axis] - 1) * kOne) - zero);
       job.faces[n] = {static_cast<std::int32_t>(region.low[axis] - zero),
                       static_cast<std::int32_t>(region.high[axis] - zero), static_cast<std::int32_t>(limit)};
       start[n] = corner_[axis] - zero;
     }
     const auto steep = [](const Source& source) { return Bricks(source.voxels, 0).steep(); };
     Blend blend = Blend::nearest;
-    if (plane.interp != Interp::nearest) blend = std::ranges::any_of(column, steep) ? Blend::wide : Blend::linear;
-    const bool rim = blend == Blend::wide || plane.on_rim(column.front().cell) || plane.on_rim(column.back().cell);
+    if (plane.interp != Interp::nearest)
+      blend = std::ranges::any_of(column, steep) ? Blend::wide : Blend::linear;
+    const bool rim =
+        blend == Blend::wide || plane.on_rim(column.front().cell) || plane.on_rim(column.back().cell);
     const Range rows = list_strokes(start, job.faces, rim);
     if (rows.empty()) return;
     for (std::size_t channel = 0; channel < channel_count(plane.type); ++channel) {
@@ -226,7 +237,8 @@ class RingPainter final : public Painter {
     const Range lines = lines_between(faces[1].low - start[1], faces[1].high - start[1], lines_);
     const std::array downs{frame_.v[frame_.a], frame_.v[frame_.b], frame_.v[frame_.c]};
     const auto floats = [](double each) HWY_ATTR { return _mm512_set1_ps(static_cast<float>(each)); };
-    // Along a and c, the columns where the first line enters and leaves, and how far they move with each line.
+    // Along a and c, the columns where the first line enters and leaves, and how far they move with each
+    // line.
     std::array<std::array<__m512, 3>, 2> edges;
     for (std::size_t n = 0; n < 3; n += 2) {
       constexpr double kSlackVoxels = 0.01;
@@ -236,8 +248,10 @@ class RingPainter final : public Painter {
       // A pixel lies up to one row above its straight line.
       const double lag = frame_.u[frame_.b] == 0 ? 0 : down;
       const std::int64_t first = start[n] + (lines.begin * downs[n]);
-      const double low = (static_cast<double>(faces[n].low - first) / kOne) + std::min(lag, 0.0) - kSlackVoxels;
-      const double high = (static_cast<double>(faces[n].high - first) / kOne) + std::max(lag, 0.0) + kSlackVoxels;
+      const double low =
+          (static_cast<double>(faces[n].low - first) / kOne) + std::min(lag, 0.0) - kSlackVoxels;
+      const double high =
+          (static_cast<double>(faces[n].high - first) / kOne) + std::max(lag, 0.0) + kSlackVoxels;
       edges[n / 2] = {floats((scale > 0 ? low : high) * scale), floats((scale > 0 ? high : low) * scale),
                       floats(-down * scale)};
     }
@@ -283,7 +297,8 @@ class RingPainter final : public Painter {
     if (count == 0) return {};
     packed[count] = 0;  // The sampler looks one ahead.
     unpack_strokes(count, start, downs, rim);
-    return {_mm512_reduce_min_epi32(least), std::min<std::int32_t>(_mm512_reduce_max_epi32(most) + 2, kExtentSide)};
+    return {_mm512_reduce_min_epi32(least),
+            std::min<std::int32_t>(_mm512_reduce_max_epi32(most) + 2, kExtentSide)};
   }
 
   HWY_INLINE void unpack_strokes(std::size_t count, const Fixed& start, const Fixed& downs, bool rim) {
@@ -318,7 +333,8 @@ class RingPainter final : public Painter {
   }
 
   // Makes 32 columns of the picture.
-  void straighten_strip(std::size_t channel, std::int32_t i, std::int32_t rows, const Picture& picture) const {
+  void straighten_strip(std::size_t channel, std::int32_t i, std::int32_t rows,
+                        const Picture& picture) const {
     static constexpr std::array kByLoads{straighten<1>, straighten<2>, straighten<3>, straighten<4>,
                                          straighten<5>, straighten<6>, straighten<7>, straighten<8>};
     const std::int16_t* const shifts = &frame_.shifts[i - canvas_.left];

@@ -42,7 +42,8 @@ bool RingFrame::choose_axes() {
     // The limits keep a line within three voxels along b, a vector's columns within 64 rows, and its
     // coordinates from wrapping round.
     if (down == 0 || down >= 2 || std::abs(u[along]) > 2 * std::abs(v[along])) continue;
-    const double across = std::abs(voxels(u[other]) - (voxels(v[other]) * voxels(u[along]) / voxels(v[along])));
+    const double across =
+        std::abs(voxels(u[other]) - (voxels(v[other]) * voxels(u[along]) / voxels(v[along])));
     if (across > 4 || std::abs(voxels(v[other])) > 4) continue;
     const double pixels = (kExtentStep + (u[along] == 0 ? 0 : std::abs(voxels(v[other])))) / across;
     const double whole = std::floor(pixels / kLanes);
@@ -68,8 +69,8 @@ void RingFrame::place_bricks() {
     const Dims at{static_cast<std::uint32_t>(brick_x(brick)), static_cast<std::uint32_t>(brick_y(brick)),
                   static_cast<std::uint32_t>(brick_z(brick))};
     heights[brick] = static_cast<std::uint16_t>(height(at, kBrickSide, 14)) * 0x10001U;
-    homes[brick] = (at[a] * kLineBytes) + (at[b] * kBrickSide * kRingRowBytes) +
-                   (steep ? at[c] % 2 * kRingSetBytes : 0);
+    homes[brick] =
+        (at[a] * kLineBytes) + (at[b] * kBrickSide * kRingRowBytes) + (steep ? at[c] % 2 * kRingSetBytes : 0);
   }
   // Bricks come in rising order, so a place in the ring ends with its highest voxel below the ceiling.
   const auto ceiling = static_cast<std::int16_t>((steep ? 3.5 : 2) * kHeightsAVoxel);

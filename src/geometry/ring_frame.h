@@ -1,9 +1,9 @@
 // How the ring kernel sees a plane. journal/ring-kernel.md has the reasons and the measurements.
 //
-// Axis c is the one nearest the normal. The plane needs only a few neighbouring voxels from each line along c,
-// so c is taken modulo four, or eight if the plane is steep. That folds a column of extents into one ring of
-// 32 x 32 x 4 voxels. Of a sample's two voxels on an axis, one is even and one odd. So for each corner, all
-// that 32 pixels can need is 16 (a) x 2 (b) x 2 (c) words, which one permute selects from two registers.
+// Axis c is the one nearest the normal. The plane needs only a few neighbouring voxels from each line along
+// c, so c is taken modulo four, or eight if the plane is steep. That folds a column of extents into one ring
+// of 32 x 32 x 4 voxels. Of a sample's two voxels on an axis, one is even and one odd. So for each corner,
+// all that 32 pixels can need is 16 (a) x 2 (b) x 2 (c) words, which one permute selects from two registers.
 //
 // For that, the pixels must lie within two voxels along b. So each column of the image is shifted up or down
 // until rows follow the voxels along a. Those rows are called lines.
@@ -41,7 +41,8 @@ struct RingFrame {
   bool steep = false;
   Vec3 step{};  // In voxels, from one pixel of a line to the next, on average.
 
-  // Pixel i of line t is pixel (i, t + shifts[i]). It lies offsets[axis][i] from the line's start, modulo 2^32.
+  // Pixel i of line t is pixel (i, t + shifts[i]). It lies offsets[axis][i] from the line's start, modulo
+  // 2^32.
   std::int32_t columns = 0;
   Scratch<std::int16_t> shifts;
   std::array<Scratch<std::uint32_t>, 3> offsets;
@@ -49,7 +50,7 @@ struct RingFrame {
   Range b_offsets;  // Bounds those along b.
 
   // A height is a distance from the plane along c. It rises with bricks' numbers.
-  Vec3 rise{};  // For a step of one voxel along each axis.
+  Vec3 rise{};                                               // For a step of one voxel along each axis.
   alignas(64) std::array<std::uint32_t, kBricks> heights{};  // Of each brick above its extent, in both words.
   alignas(64) std::array<std::uint16_t, kBricks> homes{};    // Where each goes in the ring, in bytes.
   // For each word of a brick in the ring: the bytes that make it, and the height of the brick from which on

@@ -37,8 +37,11 @@ void fuzz(ByteView input) {
   ByteReader reader(input);
   const std::uint32_t kind = reader.get<std::uint8_t>();
   const double tilt = (kind / 6 % 7) * 0.15;
-  const Cut cut = Cut::make({{100, 70, 40}, static_cast<VoxelType>(kind % 6)},
-                            {.origin = {9, -9, 3}, .u = {0.9, tilt, 0.1}, .v = {-tilt, 0.8, tilt}, .width = 77 + (kind / 42), .height = 80})
+  const Cut cut = Cut::make({{100, 70, 40}, static_cast<VoxelType>(kind % 6)}, {.origin = {9, -9, 3},
+                                                                                .u = {0.9, tilt, 0.1},
+                                                                                .v = {-tilt, 0.8, tilt},
+                                                                                .width = 77 + (kind / 42),
+                                                                                .height = 80})
                       .value();
   const Box cube = cube_of(cut.plane().grid, kMaxCubeSide, 0);
   merge(cut, cube, reader.rest());

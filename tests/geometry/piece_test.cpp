@@ -82,8 +82,10 @@ SliceRequest viewed_plane(Dice& dice, const Dims& dims) {
   request.u[2] *= z_scale;
   request.v[2] *= z_scale;
   for (std::size_t axis = 0; axis < 3; ++axis) {
-    const double centre = lattice ? dice.pick({-0.5, 0.0, 31.0, 62.0, dims[axis] - 1.0}) : dice.between(0, dims[axis]);
-    request.origin[axis] = centre - (request.u[axis] * (request.width / 2)) - (request.v[axis] * (request.height / 2));
+    const double centre =
+        lattice ? dice.pick({-0.5, 0.0, 31.0, 62.0, dims[axis] - 1.0}) : dice.between(0, dims[axis]);
+    request.origin[axis] =
+        centre - (request.u[axis] * (request.width >> 1)) - (request.v[axis] * (request.height >> 1));
   }
   return request;
 }
@@ -118,7 +120,8 @@ bool check_pieces(Dice& dice, const Scan& scan, const SliceRequest& request) {
   for (const CrossedCube& crossed : crossed_cubes(plane, dice.pick({1U, 2U, 3U, 12U, 12U}))) {
     pixels += crossed.pixels;
     Cells owed = Cells::all(crossed.cube);
-    for (const ExtentId id : crossed_extents(plane, crossed.cube, owed)) EXPECT_TRUE(listed.insert(id).second);
+    for (const ExtentId id : crossed_extents(plane, crossed.cube, owed))
+      EXPECT_TRUE(listed.insert(id).second);
     for (const Cells& cells : divide(dice, plane, crossed.cube))
       EXPECT_TRUE(canvas.merge_piece(crossed.cube, scan.piece(plane, crossed.cube, cells).bytes(), owed));
     EXPECT_TRUE(owed.empty());
@@ -162,7 +165,8 @@ TEST_P(Pieces, OfViewedPlanesMatchTheReference) {
       const SliceRequest request = viewed_plane(dice, scan.shape.dims);
       if (!check_pieces(dice, scan, request)) continue;
       ++checked;
-      if (Painter* ring = ring_painter(); ring != nullptr && ring->accept(Plane::make(scan.shape, request).value()))
+      if (Painter* ring = ring_painter();
+          ring != nullptr && ring->accept(Plane::make(scan.shape, request).value()))
         ++by_rings;
     }
   }
@@ -175,8 +179,12 @@ TEST_P(Pieces, OfLargeImagesMatchTheReference) {
   Dice dice(first_seed(GetParam()));
   const Scan scan = random_scan(dice, VoxelType::uint16, {400, 380, 40});
   for (const std::uint32_t width : {1504, 1501}) {
-    EXPECT_TRUE(check_pieces(
-        dice, scan, {.origin = {60, -30, 2}, .u = {0.24, 0.07, 0.01}, .v = {-0.07, 0.24, 0.02}, .width = width, .height = 1400}));
+    EXPECT_TRUE(check_pieces(dice, scan,
+                             {.origin = {60, -30, 2},
+                              .u = {0.24, 0.07, 0.01},
+                              .v = {-0.07, 0.24, 0.02},
+                              .width = width,
+                              .height = 1400}));
   }
 }
 
@@ -203,7 +211,8 @@ class OneCube : public testing::Test {
  protected:
   Dice dice{1};
   const Scan scan = random_scan(dice, VoxelType::int16, {80, 70, 60});
-  const SliceRequest request{.origin = {9, -8, 11}, .u = {0.9, 0.2, 0.3}, .v = {-0.2, 0.9, 0.2}, .width = 90, .height = 90};
+  const SliceRequest request{
+      .origin = {9, -8, 11}, .u = {0.9, 0.2, 0.3}, .v = {-0.2, 0.9, 0.2}, .width = 90, .height = 90};
   const Cut cut = Cut::make(scan.shape, request).value();
   const Plane& plane = cut.plane();
   const Box cube = cube_of(plane.grid, kMaxCubeSide, 0);
@@ -219,7 +228,8 @@ TEST_F(OneCube, CountsEachPixelOnceWhenPiecesAndTilesOverlap) {
   tile.spare(64);
   ASSERT_TRUE(merge_tiles(canvas, tile.view()));
   owed -= cell_of(plane, cube, ids.front());
-  ASSERT_TRUE(canvas.merge_piece(cube, scan.piece(plane, cube, column_of(plane, cube, ids[3])).bytes(), owed));
+  ASSERT_TRUE(
+      canvas.merge_piece(cube, scan.piece(plane, cube, column_of(plane, cube, ids[3])).bytes(), owed));
   for (int again = 0; again < 2; ++again)
     ASSERT_TRUE(canvas.merge_piece(cube, scan.piece(plane, cube, Cells::all(cube)).bytes(), owed));
   EXPECT_TRUE(canvas.finish());
