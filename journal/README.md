@@ -32,6 +32,8 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 - [The kernel](kernel.md)
 - [Fewer cycles a slice](cycles-a-slice.md)
+- [Pieces: cutting, coding and merging by the cube](pieces.md)
+- [The ring kernel](ring-kernel.md)
 - [A smaller sheet](a-smaller-sheet.md)
 - [Real scans, and a kernel for aligned planes](real-scans.md)
 - [What the cache evicts](cache-replacement.md)

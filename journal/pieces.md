@@ -34,7 +34,7 @@ Every image matched the tiles'. Each piece was charged 8 bytes of framing, as a 
 | 2 | 0.57 to 0.99 | 0.95; 0.80; 0.77 | 0.81; 0.75; 0.87 |
 | 1 | 0.60 to 1.07, but 1.24 and 1.27 for slices one pixel high | 0.99; 1.13; 1.02 | 0.86; 1.22; 1.28 |
 
-**Single extents are quicker as tiles**, and so are stripes. The cut of a magnified axial, coronal or sagittal plane is also up to 1.3 times a tile's, though its merge is less.
+**Single extents are quicker as tiles**, and stripes are no quicker as pieces. The cut of a magnified axial, coronal or sagittal plane is also up to 1.3 times a tile's, though its merge is less.
 `kernel_bench` shows 7% more bytes than tiles. That is its own doing: its neighbouring extents are unrelated, so each seam is an edge.
 
 ## Times
@@ -88,4 +88,4 @@ So a piece merges in half of what 0.7.2's tiles take. The skeleton reached 0.35.
 ## Not done
 
 - A piece for a slab. Its partial results would be merged once for a cube, and not once for each extent.
-- Without AVX-512 a node cuts tiles, pastes them and reads them back, so it pays about what the client saves.
+- Without AVX-512, or for linear samples of 32 bits, a node cuts tiles, pastes them and reads them back, so it pays what the client saves, or more.

@@ -1,7 +1,7 @@
 # The ring kernel
 
 The kernel of tiles makes two loads for each pixel, from bricks that it has first spread over a sheet. Those two stages were two thirds of a cut, and [tuning them was spent](cycles-a-slice.md).
-A probe showed that with AVX-512 a permute can fetch one corner of 32 pixels, and took 0.63 to 0.83 of the time on a Zen 5. `ring_frame.h` has the idea. This is its form in the product, for [pieces](pieces.md), which has the times.
+A probe showed that with AVX-512 a permute can fetch one corner of 32 pixels, and took 0.63 to 0.83 of the time on a Zen 5. `ring_frame.h` has the idea. This is its form in the product, for [pieces](pieces.md), which has the times. It takes 0.61 to 0.68 of the tiles' time from memory, but 0.76 to 0.87 from the CPU's cache, where the probe took 0.63 on its Zen 5.
 
 ## What differs from the probe
 

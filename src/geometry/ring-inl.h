@@ -116,7 +116,7 @@ struct Strokes {
 };
 
 // What a column owns on one axis, and where samples are clamped, from its first voxel.
-struct Faces {
+struct Walls {
   std::int32_t low = 0;
   std::int32_t high = 0;
   std::int32_t limit = 0;
@@ -125,7 +125,7 @@ struct Faces {
 struct RingJob {
   const RingFrame& frame;
   const Strokes& strokes;
-  std::array<Faces, 3> faces;  // Along a, b and c.
+  std::array<Walls, 3> faces;  // Along a, b and c.
   std::int32_t seams = 0;      // Between the column's extents.
   bool is_signed = false;
   const std::byte* ring = nullptr;
@@ -310,7 +310,7 @@ class RingSampler {
   const std::uint32_t* places_;
   const std::byte* ring_;
   std::uint16_t* canvas_;
-  std::array<Faces, 3> faces_;
+  std::array<Walls, 3> faces_;
   std::int32_t seams_;
   std::int32_t sign_;
 };

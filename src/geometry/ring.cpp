@@ -233,7 +233,7 @@ class RingPainter final : public Painter {
   }
 
   // `start` is that of the canvas's first line along a, b and c. Returns the rows that the strokes read.
-  HWY_NOINLINE Range list_strokes(const Fixed& start, const std::array<Faces, 3>& faces, bool rim) {
+  HWY_NOINLINE Range list_strokes(const Fixed& start, const std::array<Walls, 3>& faces, bool rim) {
     const Range lines = lines_between(faces[1].low - start[1], faces[1].high - start[1], lines_);
     const std::array downs{frame_.v[frame_.a], frame_.v[frame_.b], frame_.v[frame_.c]};
     const auto floats = [](double each) HWY_ATTR { return _mm512_set1_ps(static_cast<float>(each)); };
