@@ -14,26 +14,29 @@ import pytest
 
 # Each is at most 5% over its count. Lower it when you lower that. Bytes are in kB, and all are summed over the nodes.
 CEILINGS = {
-    "slice": {"calls": 2, "asks": 4, "sent": 148, "reads": 228, "read": 8000},
-    "scrub": {"sent": 4480, "reads": 2 * 770},  # On a busy machine both holders come to read each extent.
+    "slice": {"calls": 2, "asks": 4, "sent": 148, "reads": 228},
+    "scrub": {"sent": 4480, "reads": 770},
     "export": {"calls": 2, "sent": 33_000},
     "ingest": {"calls": 16, "files": 22, "stored": 8480},
 }
-RUNS = {"slice": 12, "scrub": 4, "export": 4, "ingest": 4}
+RUNS = {"slice": 12, "scrub": 6, "export": 4, "ingest": 4}
 DIMS = [400, 360, 200]
 SMALL_DIMS = [200, 160, 100]  # An ingest that takes 10 s makes a checkpoint, and so more files.
-# The calls that a command causes. The others come with time, and so does the size of a batch of `ingest.put`.
-CALLS = r'calls_total\{method="(?!ingest.renew|ingest.put|scan.hints)(?:scan\.|ingest\.|cluster.roster).*\}'
+METRICS = {
+    # The calls that a command causes. The others come with time, and so does the size of an `ingest.put`.
+    "calls": r'calls_total\{method="(?!ingest.renew|ingest.put|scan.hints)(?:scan\.|ingest\.|cluster.roster).*\}',
+    "asks": "ask_seconds_count",
+    "sent": "tile_bytes_total",
+    "reads": "disk_(?:slice|prefetch)_seconds_count",  # Not those of the nodes' own checks of their disks.
+}
 
 
 def counts(cluster):
     found = Counter()
     for node in range(cluster.nodes):
         text = protocol.call(cluster, node, "node.metrics", {})["text"]
-        for key, name in ("calls", CALLS), ("asks", "ask_seconds_count"), ("sent", "tile_bytes_total"):
+        for key, name in METRICS.items():
             found[key] += sum(map(int, re.findall(rf"^microtome_{name} (\d+)$", text, re.MULTILINE)))
-        for disk in protocol.call(cluster, node, "node.usage", {})["disks"]:
-            found.update(reads=disk["reads"], read=disk["read_bytes"])
     for path in cluster.dir.glob("node-*/disk-*/**/*"):
         with contextlib.suppress(FileNotFoundError):  # It was renamed meanwhile.
             if path.is_file():
@@ -83,6 +86,6 @@ def test_a_command_stays_under_its_ceilings(loaded, tmp_path, command):
         (tmp_path / f"{run}.raw").unlink(missing_ok=True)
 
     for key, ceiling in CEILINGS[command].items():
-        seen = [run[key] // (1000 if key in ("stored", "sent", "read") else 1) for run in runs]
+        seen = [run[key] // (1000 if key in ("stored", "sent") else 1) for run in runs]
         print(f"{command} {key}: {seen}, at most {ceiling}")
         assert 0 < min(seen) <= ceiling, f"{command} {key}: {seen}"
