@@ -191,6 +191,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Running at full size](the-full-size.md)
 - [Timing the phases of every slice](timing-the-phases.md)
 - [Slow machines, on one machine](slow-machines-on-one.md)
+- [A gate on counts, and what a failed test leaves](a-gate-on-counts.md)
 
 ## Past runs
 
