@@ -216,15 +216,15 @@ struct Wide {
     return {join_halves(lows, highs, false), join_halves(lows, highs, true)};
   }
   [[nodiscard]] HWY_INLINE Wide blend(const Wide& other, U16 weights) const {
-    return {blend_wide<kType, kCareful>(even, other.even, weights, false),
-            blend_wide<kType, kCareful>(odd, other.odd, weights, true)};
+    return {blend_wide<kType, kCareful>(lower, other.lower, weights, false),
+            blend_wide<kType, kCareful>(upper, other.upper, weights, true)};
   }
   HWY_INLINE void store(std::uint16_t* lows, std::uint16_t* highs) const {
-    store_halves<kType>(even, odd, lows, highs);
+    store_halves<kType>(lower, upper, lows, highs);
   }
 
-  U32 even;
-  U32 odd;
+  U32 lower;
+  U32 upper;
 };
 
 // Writes the values in raster order. Each blend rounds, so they go along x, then y, then z.

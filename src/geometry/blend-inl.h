@@ -33,11 +33,10 @@ HWY_INLINE U16 blend_words(U16 a, U16 b, U16 weight) {
   return a + scaled((b - a) ^ top) + hn::IfThenElse(falls, hn::Zero(kU16) - weight, weight);
 }
 
-// The 32-bit values of a step's even or odd pixels, from their halves.
-HWY_INLINE U32 join_halves(U16 lows, U16 highs, bool odd) {
-  const U32 low = hn::BitCast(kU32, lows);
-  const U32 high = hn::BitCast(kU32, highs);
-  return odd ? pair_of(hn::ShiftRight<16>(low), high) : pair_of(low, hn::ShiftLeft<16>(high));
+// The 32-bit values of the lower or the upper pixels of each block, from their halves.
+HWY_INLINE U32 join_halves(U16 lows, U16 highs, bool upper) {
+  return hn::BitCast(kU32,
+                     upper ? hn::InterleaveUpper(kU16, lows, highs) : hn::InterleaveLower(kU16, lows, highs));
 }
 
 // With kCareful, a blend that is not finite gives way to the nearer of its two values.
@@ -61,24 +60,27 @@ HWY_INLINE U32 blend_uint32(U32 a, U32 b, I32 weight) {
   return a + highs + hn::BitCast(kU32, hn::ShiftRight<kWeightBits + 1>(lows));
 }
 
-// For the types of 32 bits: a step's even or odd pixels.
+// For the types of 32 bits: the pixels that join_halves gave.
 template <VoxelType kType, bool kCareful>
-HWY_INLINE U32 blend_wide(U32 a, U32 b, U16 weights, bool odd) {
-  const I32 weight = hn::BitCast(kI32, join_halves(weights, hn::Zero(kU16), odd));
+HWY_INLINE U32 blend_wide(U32 a, U32 b, U16 weights, bool upper) {
+  const I32 weight = hn::BitCast(kI32, join_halves(weights, hn::Zero(kU16), upper));
   return kType == VoxelType::float32 ? blend_floats<kCareful>(a, b, weight) : blend_uint32(a, b, weight);
 }
 
 // Stores a step's blended values in their two channels.
 template <VoxelType kType>
-HWY_INLINE void store_halves(U32 even, U32 odd, std::uint16_t* low_out, std::uint16_t* high_out) {
+HWY_INLINE void store_halves(U32 lower, U32 upper, std::uint16_t* low_out, std::uint16_t* high_out) {
   if constexpr (kType == VoxelType::float32) {
-    for (U32* value : {&even, &odd}) {
+    for (U32* value : {&lower, &upper}) {
       const auto is_nan = hn::RebindMask(kU32, hn::IsNaN(hn::BitCast(hn::ScalableTag<float>(), *value)));
       *value = hn::IfThenElse(is_nan, hn::Set(kU32, kNan), *value);
     }
   }
-  hn::StoreU(hn::BitCast(kU16, pair_of(even, hn::ShiftLeft<16>(odd))), kU16, low_out);
-  hn::StoreU(hn::BitCast(kU16, pair_of(hn::ShiftRight<16>(even), odd)), kU16, high_out);
+  alignas(16) static constexpr Block kLowsFirst{0, 1, 4, 5, 8, 9, 12, 13, 2, 3, 6, 7, 10, 11, 14, 15};
+  const U64 first = hn::BitCast(kU64, shuffle(hn::BitCast(kU8, lower), kLowsFirst));
+  const U64 second = hn::BitCast(kU64, shuffle(hn::BitCast(kU8, upper), kLowsFirst));
+  hn::StoreU(hn::BitCast(kU16, hn::InterleaveLower(kU64, first, second)), kU16, low_out);
+  hn::StoreU(hn::BitCast(kU16, hn::InterleaveUpper(kU64, first, second)), kU16, high_out);
 }
 
 }  // namespace microtome::geometry::HWY_NAMESPACE

@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <limits>
 
@@ -41,6 +42,7 @@ HWY_INLINE FloatSums float_sums_of(U32 bits) {
                  with_sign(hn::ShiftRight<16>(lower)), with_sign(upper & all(0xFFFF)),
                  with_sign(hn::ShiftRight<16>(upper))};
   const auto special = exponent == all(255);
+  if (HWY_LIKELY(hn::AllFalse(kU32, special))) return sums;
   const auto infinite = hn::ShiftLeft<9>(bits) == all(0);
   const FloatSums infinity{all((kInfiniteBin << 16) + 1), all(1) + sign, all(0) - sign, all(0), all(0)};
   for (std::size_t field = 0; field < sums.size(); ++field) {
@@ -65,22 +67,20 @@ HWY_INLINE FloatSums add_float_sums(const FloatSums& a, const FloatSums& b) {
   return total;
 }
 
-// The mean of one lane's fields.
-inline float float_mean(const std::array<std::uint32_t, 5>& sum) {
+// The mean of one lane's fields. It has no branches or tables, so that a loop of it is vectorised.
+HWY_INLINE float float_mean(const std::array<std::uint32_t, 5>& sum) {
   constexpr float kInfinity = std::numeric_limits<float>::infinity();
-  const auto bin = static_cast<int>(sum[0] >> 16);
-  const std::uint32_t count = sum[0] & 0xFFFF;
-  if (count == 0) return std::numeric_limits<float>::quiet_NaN();
-  if (sum[0] >> 16 >= kInfiniteBin) return (sum[1] != 0 ? kInfinity : 0) - (sum[2] != 0 ? kInfinity : 0);
-  const auto bin_sum = [&](std::size_t low) {
+  const std::uint32_t bin = sum[0] >> 16;
+  const auto count = static_cast<std::int32_t>(sum[0] & 0xFFFF);
+  const auto bin_sum = [&](std::size_t low) HWY_ATTR {
     return static_cast<std::int32_t>(sum[low]) + (static_cast<std::int32_t>(sum[low + 1]) * 0x1p16);
   };
-  static constexpr auto kUnits = [] {
-    std::array<double, kInfiniteBin> units{0x1p-181};
-    for (std::size_t next = 1; next < units.size(); ++next) units[next] = units[next - 1] * 0x1p32;
-    return units;
-  }();
-  return static_cast<float>((bin_sum(1) + (bin_sum(3) * 0x1p32)) * kUnits[bin] / count);
+  // 2^(32 * bin - 181). A float's bins are below 16.
+  const auto unit = std::bit_cast<double>(std::uint64_t{(32 * (bin % 16)) + 1023 - 181} << 52);
+  const auto mean = static_cast<float>((bin_sum(1) + (bin_sum(3) * 0x1p32)) * unit / count);
+  const float infinite = (sum[1] != 0 ? kInfinity : 0) - (sum[2] != 0 ? kInfinity : 0);
+  const float value = bin >= kInfiniteBin ? infinite : mean;
+  return count == 0 ? std::numeric_limits<float>::quiet_NaN() : value;
 }
 
 }  // namespace microtome::geometry::HWY_NAMESPACE

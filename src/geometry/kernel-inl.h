@@ -110,7 +110,8 @@ class Job {
  public:
   Job(const Plane& plane, const Dims& cell, std::int32_t k, std::span<const std::uint32_t> pixels,
       const Points* points, Prefetches& prefetches)
-      : axes_{Axis(plane, cell, k, 0), Axis(plane, cell, k, 1), Axis(plane, cell, k, 2)},
+      : automatic(plane.interp == Interp::automatic),
+        axes_{Axis(plane, cell, k, 0), Axis(plane, cell, k, 1), Axis(plane, cell, k, 2)},
         pixels_(pixels),
         points_(points),
         prefetches_(&prefetches),
@@ -122,6 +123,8 @@ class Job {
   HWY_INLINE void run(const First& first, const Second& second) const {
     clamped_ ? loop<kType, true>(first, second) : loop<kType, false>(first, second);
   }
+
+  bool automatic;  // Whether the request has that interpolation.
 
  private:
   template <VoxelType kType, bool kClamped, class First, class Second>

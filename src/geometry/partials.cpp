@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "geometry/bricks.h"
 #include "geometry/words.h"
 
 namespace microtome::geometry {
@@ -54,8 +55,22 @@ std::size_t Partials::add_code(const Spans& spans, ByteView code, std::size_t ex
     used = decode_words(code, used, spans.pixels, Predictor::left,
                         work_.words.words[channel].reserve(spans.pixels));
   };
-  for (std::size_t i = 0; i < Results::word_count(*plane_); ++i) decode(i);
+  // The image's results are far larger than the CPU's cache, so each array is fetched while its code is read.
+  const auto fetch = [&]<class T>(const T* results) {
+    for (std::int32_t r = 0; r < spans.rows; ++r) {
+      const T* const row = results + row_starts_[spans.top - top_ + r];
+      constexpr std::int32_t kALine = kLineBytes / sizeof(T);
+      if (spans.begin[r] == spans.end[r]) continue;
+      for (std::int32_t i = spans.begin[r]; i < spans.end[r] + kALine; i += kALine)
+        __builtin_prefetch(row + i, 0, 2);
+    }
+  };
+  for (std::size_t i = 0; i < Results::word_count(*plane_); ++i) {
+    fetch(results_.words[i]);
+    decode(i);
+  }
   for (std::size_t i = 0; i < Results::field_count(*plane_); ++i) {
+    fetch(results_.fields[i].data());
     decode(0);
     decode(1);
     join_voxels(kHalves, work_.words, spans.pixels,

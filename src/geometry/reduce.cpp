@@ -28,26 +28,35 @@ bool has_wide_keys(const Plane& plane) {
   return voxel_bytes(plane.type) == 4 && plane.slab != SlabMode::mean;
 }
 
-HWY_INLINE FloatSums load_sums(const Fields& fields, std::size_t at) {
+// The fields' addresses are copied, or each vector's store would make the compiler load them again.
+using SumArrays = std::array<std::uint32_t*, std::tuple_size_v<FloatSums>>;
+
+SumArrays arrays_of(const Fields& fields) {
+  return {fields[0].data(), fields[1].data(), fields[2].data(), fields[3].data(), fields[4].data()};
+}
+
+HWY_INLINE FloatSums load_sums(const SumArrays& fields, std::size_t at) {
   FloatSums sums;
-  for (std::size_t field = 0; field < sums.size(); ++field) sums[field] = hn::LoadU(kU32, &fields[field][at]);
+  for (std::size_t field = 0; field < sums.size(); ++field) sums[field] = hn::LoadU(kU32, fields[field] + at);
   return sums;
 }
 
 // Adds sums_at(n), for the nth place, into the fields.
 template <class SumsAt>
-void combine_float_sums(const SumsAt& sums_at, Places places, const Fields& into) {
+void combine_float_sums(const SumsAt sums_at, Places places, const SumArrays into) {
+  const std::int32_t* const begins = places.spans.begin.data();
+  const std::int32_t* const ends = places.spans.end.data();
   std::size_t next = 0;
-  for (std::int32_t r = 0; r < places.spans.rows; ++r) {
-    const std::size_t count = places.spans.end[r] - places.spans.begin[r];
-    const std::size_t start = places.row_starts[r] + places.spans.begin[r];
+  for (std::size_t r = 0, rows = places.spans.rows; r < rows; ++r) {
+    const std::size_t count = ends[r] - begins[r];
+    const std::size_t start = places.row_starts[r] + begins[r];
     for (std::size_t done = 0; done < count; done += kIntLanes) {
       FloatSums sums = sums_at(next + done);
       for (U32& field : sums)
         field = hn::IfThenElseZero(hn::FirstN(kU32, std::min(count - done, kIntLanes)), field);
       sums = add_float_sums(sums, load_sums(into, start + done));
       for (std::size_t field = 0; field < sums.size(); ++field)
-        hn::StoreU(sums[field], kU32, &into[field][start + done]);
+        hn::StoreU(sums[field], kU32, into[field] + start + done);
     }
     next += count;
   }
@@ -107,8 +116,9 @@ void combine_keys(const From* from, std::uint32_t flip, Places places, Into* int
 
 void combine_results(const Plane& plane, const Results& others, Places places, Results& results) {
   if (sums_floats(plane)) {
-    return combine_float_sums([&](std::size_t at) HWY_ATTR { return load_sums(others.fields, at); }, places,
-                              results.fields);
+    return combine_float_sums([from = arrays_of(others.fields)](std::size_t at)
+                                  HWY_ATTR { return load_sums(from, at); },
+                              places, arrays_of(results.fields));
   }
   for (std::size_t i = 0; i < Results::word_count(plane); ++i)
     combine_keys<false>(others.words[i], 0, places, results.words[i]);
@@ -140,8 +150,8 @@ void combine_samples(const Plane& plane, const Channels& samples, Places places,
            hn::ShiftLeft<16>(hn::PromoteTo(kU32, hn::LoadU(words, high + at)));
   };
   if (mode == SlabMode::mean) {
-    return combine_float_sums([&](std::size_t at) HWY_ATTR { return float_sums_of(bits(at)); }, places,
-                              results.fields);
+    return combine_float_sums([bits](std::size_t at) HWY_ATTR { return float_sums_of(bits(at)); }, places,
+                              arrays_of(results.fields));
   }
   std::uint32_t* const keys = work.fields[0].reserve(places.spans.pixels);
   const bool floats = plane.type == VoxelType::float32;

@@ -81,20 +81,32 @@ HWY_INLINE U16 blend_integers(const Cube& cube, const Ring& ring, std::size_t at
   });
 }
 
-// For the types of 32 bits, whose halves are two channels.
+// For the types of 32 bits, whose halves are two channels. Returns whether all results, as floats, are
+// finite.
 template <VoxelType kType, bool kCareful>
-HWY_INLINE void blend_halves(const Cube& lows, const Cube& highs, const Ring& ring, std::size_t at,
-                             std::uint16_t* low_out, std::uint16_t* high_out) {
-  const auto half = [&](bool odd) HWY_ATTR __attribute__((always_inline)) {
+HWY_INLINE bool blend_halves(const std::byte* sheet, const Ring& ring, std::size_t at, std::uint16_t* low_out,
+                             std::uint16_t* high_out) {
+  const Cube lows = load_cube(sheet, ring, at);
+  const Cube highs = load_cube(sheet + Sheet::kChannel, ring, at);
+  const auto half = [&](bool upper) HWY_ATTR __attribute__((always_inline)) {
     std::array<U32, 8> cube;
     for (std::size_t corner = 0; corner < 8; ++corner)
-      cube[corner] = join_halves(lows[corner], highs[corner], odd);
+      cube[corner] = join_halves(lows[corner], highs[corner], upper);
     return blend_cube(cube, [&](U32 a, U32 b, std::size_t axis) HWY_ATTR __attribute__((always_inline)) {
-      return blend_wide<kType, kCareful>(a, b, hn::Load(kU16, &ring.weights[axis][at]), odd);
+      return blend_wide<kType, kCareful>(a, b, hn::Load(kU16, &ring.weights[axis][at]), upper);
     });
   };
-  const U32 even = half(false);
-  store_halves<kType>(even, half(true), low_out, high_out);
+  const U32 lower = half(false);
+  const U32 upper = half(true);
+  store_halves<kType>(lower, upper, low_out, high_out);
+  const hn::ScalableTag<float> d;
+  return hn::AllTrue(d, hn::And(hn::IsFinite(hn::BitCast(d, lower)), hn::IsFinite(hn::BitCast(d, upper))));
+}
+
+// A blend that is not finite makes the result so too. So care is needed only for the steps that have one.
+HWY_NOINLINE void blend_floats_carefully(const std::byte* sheet, const Ring& ring, std::size_t at,
+                                         std::uint16_t* low_out, std::uint16_t* high_out) {
+  blend_halves<VoxelType::float32, true>(sheet, ring, at, low_out, high_out);
 }
 
 template <VoxelType kType, bool kCareful = false>
@@ -107,14 +119,15 @@ void linear(const Job& job, const std::byte* sheet, const Channels& values) {
         ring.weigh(points, at);
       },
       [&](std::size_t at, std::size_t index) HWY_ATTR __attribute__((always_inline)) {
-        const auto cube = [&](std::size_t channel) HWY_ATTR __attribute__((always_inline)) {
-          return load_cube(sheet + (channel * Sheet::kChannel), ring, at);
-        };
         if constexpr (voxel_bytes(kType) == 4) {
-          blend_halves<kType, kCareful>(cube(0), cube(1), ring, at, out[0] + index, out[1] + index);
+          const bool finite = blend_halves<kType, false>(sheet, ring, at, out[0] + index, out[1] + index);
+          if (kType == VoxelType::float32 && HWY_UNLIKELY(!finite && job.automatic))
+            blend_floats_carefully(sheet, ring, at, out[0] + index, out[1] + index);
         } else {
-          for (std::size_t channel = 0; channel < channel_count(kType); ++channel)
-            hn::Store(blend_integers<kType, kCareful>(cube(channel), ring, at), kU16, out[channel] + index);
+          for (std::size_t channel = 0; channel < channel_count(kType); ++channel) {
+            const Cube cube = load_cube(sheet + (channel * Sheet::kChannel), ring, at);
+            hn::Store(blend_integers<kType, kCareful>(cube, ring, at), kU16, out[channel] + index);
+          }
         }
       });
 }
@@ -151,7 +164,6 @@ void sample_pixels(const Plane& plane, const Dims& cell, std::int32_t k,
   static constexpr std::array kNearest{nearest<uint16>,  nearest<uint16>, nearest<uint16>,
                                        nearest<float32>, nearest<rgb8>,   nearest<float32>};
   auto* kernel = (plane.interp == Interp::nearest ? kNearest : kLinear)[static_cast<std::size_t>(plane.type)];
-  if (plane.interp == Interp::automatic && plane.type == float32) kernel = linear<float32, true>;
   if (kernel == linear<uint16> && sheet.steep())
     kernel = plane.type == int16 ? linear<int16, true> : linear<uint16, true>;
   kernel(Job(plane, cell, k, pixels, points, prefetches), sheet.data(), values);
