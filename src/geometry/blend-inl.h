@@ -83,6 +83,36 @@ HWY_INLINE void store_halves(U32 lower, U32 upper, std::uint16_t* low_out, std::
   hn::StoreU(hn::BitCast(kU16, hn::InterleaveUpper(kU64, first, second)), kU16, high_out);
 }
 
+// A step's words at each corner of its pixels' cubes, x fastest.
+using Corners = std::array<U16, 8>;
+
+// Blends along x, then y, then z, with blend(a, b, axis).
+template <class Value, class Blend>
+HWY_INLINE Value blend_cube(const std::array<Value, 8>& cube, const Blend& blend) {
+  return blend(blend(blend(cube[0], cube[1], 0), blend(cube[2], cube[3], 0), 1),
+               blend(blend(cube[4], cube[5], 0), blend(cube[6], cube[7], 0), 1), 2);
+}
+
+// For the types of 32 bits, whose halves are two channels. weight(axis) gives that axis's weights. Returns
+// whether all results, as floats, are finite. If so, every blend was, and kCareful would change nothing.
+template <VoxelType kType, bool kCareful, class Weight>
+HWY_INLINE bool blend_halves(const Corners& lows, const Corners& highs, const Weight& weight,
+                             std::uint16_t* low_out, std::uint16_t* high_out) {
+  const auto half = [&](bool upper) HWY_ATTR __attribute__((always_inline)) {
+    std::array<U32, 8> cube;
+    for (std::size_t corner = 0; corner < 8; ++corner)
+      cube[corner] = join_halves(lows[corner], highs[corner], upper);
+    return blend_cube(cube, [&](U32 a, U32 b, std::size_t axis) HWY_ATTR __attribute__((always_inline)) {
+      return blend_wide<kType, kCareful>(a, b, weight(axis), upper);
+    });
+  };
+  const U32 lower = half(false);
+  const U32 upper = half(true);
+  store_halves<kType>(lower, upper, low_out, high_out);
+  const hn::ScalableTag<float> d;
+  return hn::AllTrue(d, hn::And(hn::IsFinite(hn::BitCast(d, lower)), hn::IsFinite(hn::BitCast(d, upper))));
+}
+
 }  // namespace microtome::geometry::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 

@@ -10,7 +10,7 @@
 #include <span>
 #include <utility>
 
-#include "geometry/blocks-inl.h"
+#include "geometry/blend-inl.h"
 #include "geometry/footprint.h"
 #include "geometry/ring_frame.h"
 
@@ -36,7 +36,7 @@ struct Fetches {
   static constexpr std::ptrdiff_t kRepeatAfter = 64;  // So many addresses can be read before the first.
 
   const std::byte* const* next = nullptr;
-  const std::byte* const* end = nullptr;  // Eight more can be read.
+  const std::byte* const* end = nullptr;  // Twelve more can be read.
 
   template <std::ptrdiff_t kCount>
   HWY_INLINE void issue() {
@@ -128,14 +128,19 @@ struct RingJob {
   std::array<Walls, 3> faces;  // Along a, b and c.
   std::int32_t seams = 0;      // Between the column's extents.
   bool is_signed = false;
+  bool automatic = false;  // Whether the request has that interpolation.
   const std::byte* ring = nullptr;
-  std::uint16_t* canvas = nullptr;
+  // A blend of 32 bits takes the low halves and the high ones at once. Their rings lie one after the other.
+  std::array<std::uint16_t*, 2> canvases{};
 };
 
 enum class Blend : std::uint8_t {
   linear,
-  wide,  // The same, for voxels that may differ by 2^15 or more.
   nearest,
+  // These are rare or slow enough to have only the rim's form.
+  wide,  // Linear, of words that may differ by 2^15 or more.
+  float32,
+  uint32,
 };
 
 // kB and kC say which of x, y and z those axes are, since the order of the blends matters.
@@ -151,7 +156,7 @@ class RingSampler {
     for (std::size_t at = 0, count = job.strokes.count; at < count; ++at) {
       const Located now = next;
       next = sampler.locate(at + 1);
-      ahead.issue<kSteep ? 5 : 4>();
+      ahead.issue<kBlend >= Blend::float32 ? 12 : 4 + (kSteep ? 1 : 0)>();
       sampler.blend(at, now);
     }
     fetches = ahead;
@@ -163,7 +168,8 @@ class RingSampler {
 
   struct Located {
     // For x, y and z, in units of 2^-15. Along b it is the second row's. Otherwise it is minus the odd
-    // voxel's, since a whole weight fits a word only if it is negative. For `nearest`, so is b's.
+    // voxel's, since a whole weight fits a word only if it is negative. For `nearest`, so is b's. A blend of
+    // 32 bits is not symmetric, so it has the higher voxel's weight, below the lower one's parity.
     std::array<Vector, 3> weights;
     std::array<std::array<Vector, 2>, 2> places;  // In two registers, for each parity of a and of c.
     std::array<__mmask32, 2> in_second_set;       // For each parity of c.
@@ -180,10 +186,11 @@ class RingSampler {
         bounds_(job.strokes.bounds.data()),
         places_(job.strokes.places.data()),
         ring_(job.ring),
-        canvas_(job.canvas),
+        canvases_(job.canvases),
         faces_(job.faces),
         seams_(job.seams),
-        sign_(job.is_signed ? 0x8000 : 0) {}
+        sign_(job.is_signed ? 0x8000 : 0),
+        automatic_(job.automatic) {}
 
   static HWY_INLINE Vector half_of(const Points& points, std::uint16_t half) {
     return _mm512_permutex2var_epi16(
@@ -194,6 +201,7 @@ class RingSampler {
     return _mm512_shrdi_epi16(half_of(points, 0), highs, 9) & words(0xFFFE);
   }
   static HWY_INLINE Vector odd_weight(Vector phase) {
+    if (kBlend >= Blend::float32) return phase;
     if (kBlend == Blend::nearest) return _mm512_add_epi16(phase, words(0x4000)) & words(0x8000);
     return _mm512_min_epi16(phase, _mm512_sub_epi16(words(0), phase));
   }
@@ -282,24 +290,62 @@ class RingSampler {
                                  weight);
   }
 
-  HWY_INLINE void blend(std::size_t at, const Located& found) const {
+  // `is` has the corner's parities along a and c, and its row along b, for x, y and z.
+  static HWY_INLINE Vector corner(const std::byte* rows, const Located& found,
+                                  const std::array<std::size_t, 3>& is) {
+    const std::byte* const row = rows + (is[kB] * kRingRowBytes) + (((2 * is[kA]) + is[kC]) * kLineBytes);
+    const Vector places = found.places[is[kA]][is[kC]];
+    if (!kSteep) return _mm512_permutex2var_epi16(load(row), places, load(row + kRingRowBytes));
+    // Lanes that a permute skips keep their places for the next.
+    const __mmask32 second = found.in_second_set[is[kC]];
+    const Vector some = _mm512_mask2_permutex2var_epi16(load(row + kRingSetBytes), places, second,
+                                                        load(row + kRingSetBytes + kRingRowBytes));
+    return _mm512_mask2_permutex2var_epi16(load(row), some, ~second, load(row + kRingRowBytes));
+  }
+
+  HWY_INLINE void blend(std::size_t at, const Located& found) const
+    requires(kBlend < Blend::float32)
+  {
     const std::byte* const rows = ring_ + rows_[at];
     const Vector sign = words(kBlend == Blend::wide ? sign_ : 0);
-    const auto corner = [&](const std::array<std::size_t, 3>& is) HWY_ATTR __attribute__((always_inline)) {
-      const std::byte* const row = rows + (is[kB] * kRingRowBytes) + (((2 * is[kA]) + is[kC]) * kLineBytes);
-      const Vector places = found.places[is[kA]][is[kC]];
-      if (!kSteep) return _mm512_permutex2var_epi16(load(row), places, load(row + kRingRowBytes)) ^ sign;
-      // Lanes that a permute skips keep their places for the next.
-      const __mmask32 second = found.in_second_set[is[kC]];
-      const Vector some = _mm512_mask2_permutex2var_epi16(load(row + kRingSetBytes), places, second,
-                                                          load(row + kRingSetBytes + kRingRowBytes));
-      return _mm512_mask2_permutex2var_epi16(load(row), some, ~second, load(row + kRingRowBytes)) ^ sign;
+    const auto line = [&](std::size_t y, std::size_t z) HWY_ATTR __attribute__((always_inline)) {
+      return mix(corner(rows, found, {0, y, z}) ^ sign, corner(rows, found, {1, y, z}) ^ sign, found, 0);
     };
-    const auto layer = [&](std::size_t z) HWY_ATTR __attribute__((always_inline)) {
-      return mix(mix(corner({0, 0, z}), corner({1, 0, z}), found, 0),
-                 mix(corner({0, 1, z}), corner({1, 1, z}), found, 0), found, 1);
-    };
-    _mm512_mask_storeu_epi16(canvas_ + places_[at], found.owned, mix(layer(0), layer(1), found, 2) ^ sign);
+    const Vector pixels =
+        mix(mix(line(0, 0), line(1, 0), found, 1), mix(line(0, 1), line(1, 1), found, 1), found, 2);
+    _mm512_mask_storeu_epi16(canvases_[0] + places_[at], found.owned, pixels ^ sign);
+  }
+
+  // The corners from low to high, x fastest.
+  static HWY_INLINE Corners ordered_corners(const std::byte* rows, const Located& found) {
+    Corners corners;
+    HWY_UNROLL(8)
+    for (std::size_t n = 0; n < 8; ++n) corners[n] = U16{corner(rows, found, {n % 2, n / 2 % 2, n / 4})};
+    HWY_UNROLL(2)
+    for (const std::size_t axis : {kA, kC}) {
+      const __mmask32 odd_is_lower = _mm512_movepi16_mask(found.weights[axis]);
+      const Corners by_parity = corners;
+      HWY_UNROLL(8)
+      for (std::size_t n = 0; n < 8; ++n)
+        corners[n].raw =
+            _mm512_mask_blend_epi16(odd_is_lower, by_parity[n].raw, by_parity[n ^ (1 << axis)].raw);
+    }
+    return corners;
+  }
+
+  HWY_INLINE void blend(std::size_t at, const Located& found) const
+    requires(kBlend >= Blend::float32)
+  {
+    constexpr VoxelType kType = kBlend == Blend::float32 ? VoxelType::float32 : VoxelType::uint32;
+    const Corners lows = ordered_corners(ring_ + rows_[at], found);
+    const Corners highs = ordered_corners(ring_ + kRingBytes + rows_[at], found);
+    const auto weight = [&](std::size_t axis) HWY_ATTR { return U16{found.weights[axis] & words(0x7FFF)}; };
+    alignas(64) std::array<std::array<std::uint16_t, kWordLanes>, 2> halves;
+    const bool finite = blend_halves<kType, false>(lows, highs, weight, halves[0].data(), halves[1].data());
+    if (kBlend == Blend::float32 && HWY_UNLIKELY(!finite && automatic_))
+      blend_halves<kType, true>(lows, highs, weight, halves[0].data(), halves[1].data());
+    for (std::size_t half = 0; half < 2; ++half)
+      _mm512_mask_storeu_epi16(canvases_[half] + places_[at], found.owned, load(halves[half].data()));
   }
 
   std::array<const std::uint32_t*, 3> offsets_;
@@ -309,18 +355,19 @@ class RingSampler {
   const std::uint32_t* bounds_;
   const std::uint32_t* places_;
   const std::byte* ring_;
-  std::uint16_t* canvas_;
+  std::array<std::uint16_t*, 2> canvases_;
   std::array<Walls, 3> faces_;
   std::int32_t seams_;
   std::int32_t sign_;
+  bool automatic_;
 };
 
-// Wide blends are rare enough to have only the rim's form.
+// A blend from `wide` on needs strokes for the rim.
 HWY_INLINE void sample_ring(const RingJob& job, bool rim, Blend blend, Fetches& fetches) {
   static constexpr auto kRuns = []<std::size_t... kAll>(std::index_sequence<kAll...>) {
     return std::array{RingSampler < ((kAll % 3) + 1 + (kAll / 3 % 2)) % 3, kAll % 3, kAll / 6 % 2 == 1,
-                      kAll / 12 % 2 == 1 || kAll / 24 == 1, static_cast<Blend>(kAll / 24) > ::run...};
-  }(std::make_index_sequence<72>());
+                      kAll / 12 % 2 == 1 || kAll / 24 >= 2, static_cast<Blend>(kAll / 24) > ::run...};
+  }(std::make_index_sequence<120>());
   const RingFrame& frame = job.frame;
   kRuns[frame.c + (frame.b == (frame.c + 1) % 3 ? 0 : 3) + (frame.steep ? 6 : 0) + (rim ? 12 : 0) +
         (24 * static_cast<std::size_t>(blend))](job, fetches);

@@ -93,7 +93,7 @@ class RingPainter final : public Painter {
     plane_ = &plane;
     // The aligned kernel shares work between a magnified plane's rows.
     if (is_aligned(plane) && plane.pixel_area < 0.5) return false;
-    return (voxel_bytes(plane.type) < 4 || plane.interp == Interp::nearest) && frame_.find(plane);
+    return frame_.find(plane);
   }
   [[nodiscard]] std::size_t across() const override { return frame_.a; }
 
@@ -190,6 +190,7 @@ class RingPainter final : public Painter {
                 .strokes = strokes_,
                 .seams = static_cast<std::int32_t>(cells.size[frame_.c] - 1),
                 .is_signed = plane.type == VoxelType::int16,
+                .automatic = plane.interp == Interp::automatic,
                 .ring = ring_.data()};
     Fixed start{};
     for (std::size_t n = 0; n < 3; ++n) {
@@ -201,24 +202,32 @@ class RingPainter final : public Painter {
                       static_cast<std::int32_t>(region.high[axis] - zero), static_cast<std::int32_t>(limit)};
       start[n] = corner_[axis] - zero;
     }
-    const auto steep = [](const Source& source) { return Bricks(source.voxels, 0).steep(); };
-    Blend blend = Blend::nearest;
-    if (plane.interp != Interp::nearest)
-      blend = std::ranges::any_of(column, steep) ? Blend::wide : Blend::linear;
+    const Blend blend = blend_for(column);
     const bool rim =
-        blend == Blend::wide || plane.on_rim(column.front().cell) || plane.on_rim(column.back().cell);
+        blend >= Blend::wide || plane.on_rim(column.front().cell) || plane.on_rim(column.back().cell);
     const Range rows = list_strokes(start, job.faces, rim);
     if (rows.empty()) return;
+    const std::size_t at_once = blend >= Blend::float32 ? 2 : 1;
     for (std::size_t channel = 0; channel < channel_count(plane.type); ++channel) {
-      fold_column(first, column, channel);
+      std::byte* const ring = &ring_[channel % at_once * kRingBytes];
+      fold_column(first, column, channel, ring);
       for (std::size_t set = 0; set < (frame_.steep ? 2 : 1); ++set)
-        transpose_rows(&ring_[set * kRingSetBytes], {rows.begin / 2, (rows.end + 1) / 2}, lookahead_.fetches);
-      job.canvas = canvas_.channels[channel];
-      sample_ring(job, rim, blend, lookahead_.fetches);
+        transpose_rows(ring + (set * kRingSetBytes), {rows.begin / 2, (rows.end + 1) / 2},
+                       lookahead_.fetches);
+      job.canvases[channel % at_once] = canvas_.channels[channel];
+      if ((channel + 1) % at_once == 0) sample_ring(job, rim, blend, lookahead_.fetches);
     }
   }
 
-  void fold_column(std::size_t first, std::span<const Source> column, std::size_t channel) {
+  [[nodiscard]] Blend blend_for(std::span<const Source> column) const {
+    if (plane_->interp == Interp::nearest) return Blend::nearest;
+    if (plane_->type == VoxelType::float32) return Blend::float32;
+    if (plane_->type == VoxelType::uint32) return Blend::uint32;
+    const auto steep = [](const Source& source) { return Bricks(source.voxels, 0).steep(); };
+    return std::ranges::any_of(column, steep) ? Blend::wide : Blend::linear;
+  }
+
+  void fold_column(std::size_t first, std::span<const Source> column, std::size_t channel, std::byte* ring) {
     const std::size_t c = frame_.c;
     for (std::size_t turn = 0; turn < column.size(); ++turn) {
       const std::size_t index = frame_.rise[c] > 0 ? turn : column.size() - 1 - turn;
@@ -228,7 +237,7 @@ class RingPainter final : public Painter {
         centre[axis] = (cell[axis] * kCell) + (kCell / 2) - corner_[axis];
       const auto height = static_cast<std::int32_t>(std::lrint(Gauge{frame_.rise}.at(centre) / kOne));
       fold(frame_, Bricks(voxels, channel), lookahead_.bricks(first + index),
-           frame_.turns[cell[c] - column.front().cell[c]], height, ring_.data());
+           frame_.turns[cell[c] - column.front().cell[c]], height, ring);
     }
   }
 
@@ -354,7 +363,7 @@ class RingPainter final : public Painter {
   // How far `straighten` may read outside the canvas.
   static constexpr std::int32_t kMarginLines = (2 * kLanes) + 16;
 
-  alignas(64) std::array<std::byte, 2 * kRingSetBytes> ring_{};
+  alignas(64) std::array<std::byte, 2 * kRingBytes> ring_{};
   RingFrame frame_;
   Lookahead lookahead_;
   const Plane* plane_ = nullptr;

@@ -72,5 +72,6 @@ struct RingFrame {
 // register for each parity of a and c, whose word 2 * (a / 2) + c / 2 % 2 is that voxel.
 inline constexpr std::size_t kRingRowBytes = 4 * kLineBytes;
 inline constexpr std::size_t kRingSetBytes = (kExtentSide + 2) * kRingRowBytes;
+inline constexpr std::size_t kRingBytes = 2 * kRingSetBytes;
 
 }  // namespace microtome::geometry

@@ -16,9 +16,6 @@
 HWY_BEFORE_NAMESPACE();
 namespace microtome::geometry::HWY_NAMESPACE {
 
-// A step's words at each corner of its pixels' cubes, x fastest.
-using Cube = std::array<U16, 8>;
-
 // In each block, the even or the odd 32-bit lanes of `a` and then those of `b`.
 template <bool kOdd>
 HWY_INLINE U16 alternate_lanes(U16 a, U16 b) {
@@ -35,7 +32,7 @@ HWY_INLINE U16 alternate_lanes(U16 a, U16 b) {
 #endif
 }
 
-HWY_INLINE Cube load_cube(const std::byte* channel, const Ring& ring, std::size_t at) {
+HWY_INLINE Corners load_cube(const std::byte* channel, const Ring& ring, std::size_t at) {
   const auto one = [&](std::size_t pixel, std::size_t z,
                        std::ptrdiff_t shift) HWY_ATTR __attribute__((always_inline)) {
     return hn::BitCast(kU32, load_pieces<16>([&](std::size_t block) {
@@ -53,7 +50,7 @@ HWY_INLINE Cube load_cube(const std::byte* channel, const Ring& ring, std::size_
     return layers;
   };
   const std::array pairs{two(0), two(1), two(4), two(5)};
-  Cube cube;
+  Corners cube;
   for (std::size_t z = 0; z < 2; ++z) {
     const auto rows = [&](std::size_t first) HWY_ATTR {
       return std::array{hn::InterleaveLower(kU16, pairs[first][z], pairs[first + 1][z]),
@@ -67,46 +64,25 @@ HWY_INLINE Cube load_cube(const std::byte* channel, const Ring& ring, std::size_
   return cube;
 }
 
-// Blends along x, then y, then z, with blend(a, b, axis).
-template <class Value, class Blend>
-HWY_INLINE Value blend_cube(const std::array<Value, 8>& cube, const Blend& blend) {
-  return blend(blend(blend(cube[0], cube[1], 0), blend(cube[2], cube[3], 0), 1),
-               blend(blend(cube[4], cube[5], 0), blend(cube[6], cube[7], 0), 1), 2);
-}
-
 template <VoxelType kType, bool kCareful>
-HWY_INLINE U16 blend_integers(const Cube& cube, const Ring& ring, std::size_t at) {
+HWY_INLINE U16 blend_integers(const Corners& cube, const Ring& ring, std::size_t at) {
   return blend_cube(cube, [&](U16 a, U16 b, std::size_t axis) HWY_ATTR __attribute__((always_inline)) {
     return blend_words<kType, kCareful>(a, b, hn::Load(kU16, &ring.weights[axis][at]));
   });
 }
 
-// For the types of 32 bits, whose halves are two channels. Returns whether all results, as floats, are
-// finite.
 template <VoxelType kType, bool kCareful>
-HWY_INLINE bool blend_halves(const std::byte* sheet, const Ring& ring, std::size_t at, std::uint16_t* low_out,
-                             std::uint16_t* high_out) {
-  const Cube lows = load_cube(sheet, ring, at);
-  const Cube highs = load_cube(sheet + Sheet::kChannel, ring, at);
-  const auto half = [&](bool upper) HWY_ATTR __attribute__((always_inline)) {
-    std::array<U32, 8> cube;
-    for (std::size_t corner = 0; corner < 8; ++corner)
-      cube[corner] = join_halves(lows[corner], highs[corner], upper);
-    return blend_cube(cube, [&](U32 a, U32 b, std::size_t axis) HWY_ATTR __attribute__((always_inline)) {
-      return blend_wide<kType, kCareful>(a, b, hn::Load(kU16, &ring.weights[axis][at]), upper);
-    });
-  };
-  const U32 lower = half(false);
-  const U32 upper = half(true);
-  store_halves<kType>(lower, upper, low_out, high_out);
-  const hn::ScalableTag<float> d;
-  return hn::AllTrue(d, hn::And(hn::IsFinite(hn::BitCast(d, lower)), hn::IsFinite(hn::BitCast(d, upper))));
+HWY_INLINE bool blend_step(const std::byte* sheet, const Ring& ring, std::size_t at, std::uint16_t* low_out,
+                           std::uint16_t* high_out) {
+  const Corners lows = load_cube(sheet, ring, at);
+  const Corners highs = load_cube(sheet + Sheet::kChannel, ring, at);
+  const auto weight = [&](std::size_t axis) HWY_ATTR { return hn::Load(kU16, &ring.weights[axis][at]); };
+  return blend_halves<kType, kCareful>(lows, highs, weight, low_out, high_out);
 }
 
-// A blend that is not finite makes the result so too. So care is needed only for the steps that have one.
 HWY_NOINLINE void blend_floats_carefully(const std::byte* sheet, const Ring& ring, std::size_t at,
                                          std::uint16_t* low_out, std::uint16_t* high_out) {
-  blend_halves<VoxelType::float32, true>(sheet, ring, at, low_out, high_out);
+  blend_step<VoxelType::float32, true>(sheet, ring, at, low_out, high_out);
 }
 
 template <VoxelType kType, bool kCareful = false>
@@ -120,12 +96,12 @@ void linear(const Job& job, const std::byte* sheet, const Channels& values) {
       },
       [&](std::size_t at, std::size_t index) HWY_ATTR __attribute__((always_inline)) {
         if constexpr (voxel_bytes(kType) == 4) {
-          const bool finite = blend_halves<kType, false>(sheet, ring, at, out[0] + index, out[1] + index);
+          const bool finite = blend_step<kType, false>(sheet, ring, at, out[0] + index, out[1] + index);
           if (kType == VoxelType::float32 && HWY_UNLIKELY(!finite && job.automatic))
             blend_floats_carefully(sheet, ring, at, out[0] + index, out[1] + index);
         } else {
           for (std::size_t channel = 0; channel < channel_count(kType); ++channel) {
-            const Cube cube = load_cube(sheet + (channel * Sheet::kChannel), ring, at);
+            const Corners cube = load_cube(sheet + (channel * Sheet::kChannel), ring, at);
             hn::Store(blend_integers<kType, kCareful>(cube, ring, at), kU16, out[channel] + index);
           }
         }
