@@ -4,5 +4,5 @@ microtome_module(geometry mt_base hwy::hwy)
 target_compile_options(mt_geometry PRIVATE -fno-tree-slp-vectorize)
 if(MICROTOME_SANITIZE MATCHES address)
   # The optimiser spends minutes on the inlined kernels once they are instrumented.
-  set_source_files_properties(aligned.cpp sample.cpp PROPERTIES COMPILE_OPTIONS -O0)
+  set_source_files_properties(aligned.cpp ring.cpp sample.cpp PROPERTIES COMPILE_OPTIONS -O0)
 endif()
