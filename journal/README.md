@@ -43,6 +43,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Reducing slabs](slab-reduction.md)
 - [Coding tiles](tile-coding.md)
 - [Coding blobs](blob-coding.md)
+- [Blobs of thin scans: a design](thin-blobs.md)
 - [Which axes a level halves](level-axes.md)
 - [Default pictures](default-pictures.md)
 - [Fresh memory is slower than the disks](fresh-memory.md)

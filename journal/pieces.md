@@ -58,7 +58,7 @@ Every image matched the tiles'. Each piece was charged 8 bytes of framing, as a 
 | `uint8` | AVX-512 | memory | 25.7; 5.5 | 18.3; 2.2 | 0.59 to 0.83 | 0.37 to 0.42 |
 | `int16` | AVX-512 | memory | 36.8; 6.1 | 25.1; 2.2 | 0.66 to 0.71 | 0.34 to 0.37 |
 | `rgb8` | AVX-512 | memory | 70.4; 12.1 | 62.4; 9.1 | 0.80 to 0.99 | 0.71 to 0.81 |
-| `float32` | AVX-512 | memory | 81.7; 12.3 | 96.5; 10.0 | 1.16 to 1.21 | 0.71 to 0.97 |
+| `float32` | AVX-512 | memory | 67.7; 10.7 | 55.3; 7.0 | 0.75 to 0.92 | 0.63 to 0.70 |
 
 `late` sends each cube as two pieces, the second with the columns of one extent in 25. `striped` sends six random sets. Other types have random voxels.
 
@@ -88,4 +88,4 @@ So a piece merges in half of what 0.7.2's tiles take. The skeleton reached 0.35.
 ## Not done
 
 - A piece for a slab. Its partial results would be merged once for a cube, and not once for each extent.
-- Without AVX-512, or for linear samples of 32 bits, a node cuts tiles, pastes them and reads them back, so it pays what the client saves, or more.
+- Without AVX-512 a node cuts tiles, pastes them and reads them back, so it pays what the client saves, or more.

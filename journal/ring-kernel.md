@@ -5,10 +5,11 @@ A probe showed that with AVX-512 a permute can fetch one corner of 32 pixels, an
 
 ## What differs from the probe
 
-- It takes `int16`, `uint8` and `rgb8`, and nearest samples of every type. Nearest is the same blend with whole weights. Linear `float32` and `uint32` use the kernel of tiles.
+- It takes every voxel type. Nearest is the same blend with whole weights. A float's blend is not symmetric, so its corners are swapped back into order first, which costs 32 instructions.
+  Before that, `float32` pieces used the kernel of tiles, and their cut took 1.2 times the tiles'. It now takes about 0.8.
 - A steep plane has a ring of eight, so a corner is in one of four registers. A permute that leaves its index in the lanes that it skips can feed the next, so two instructions do it, and not three.
 - Clamping at the rim and blending voxels that differ by 2¹⁵ are separate forms. Nearly every column of a small scan is on the rim, and few are so wide.
-- A line may slope by two rows a column, so every plane with square pixels on an even grid has a frame.
+- A line may slope by two rows a column, so every orientation of one-voxel pixels has a frame.
 - The transposition is in place, which halves the ring's share of the first-level cache.
 - Any box of cells can be cut. The kernel does not test which extent of a column owns a pixel: the coder reads only the box's pixels.
 

@@ -41,3 +41,22 @@ Walking each pixel's samples in a register was estimated and not built. It would
 waste about 30% of its lanes, because neighbouring pixels cross an extent by different lengths.
 
 Quads were removed in a35c3c4. Every tile is now unpacked once into a sheet, which makes slabs faster still: see [bricks.md](bricks.md).
+
+## The `float32` mean, again
+
+It took 9.5 times a peak slice, and the aim was to make it much cheaper with the same pixels and the same tiles. **That was missed: it gained about a tenth.**
+In four turns each on a busy Zen 4, the cut went from 206–220 ms to 188–192, and the merge from 36–38 ms to 29–34. One new run took 250 and 38. With AVX2 the cut went from 262–280 to 230–283.
+
+We had expected the sums to be the cost. They were a quarter of it, and sampling was 43%. The changes were made together, so these shares of one profile each are all that separates them:
+
+| Change | Share before | After |
+|---|---|---|
+| `automatic` floats are blended plainly, and again with care only if a result is not finite. Halves are joined by one instruction, not two | 42.8% | 40.2% |
+| Infinities and NaNs are looked for once in a vector | 19.4% | 19.4% |
+| The client fetches its partial results while it decodes a tile | 5.9% | 4.1%, and 1.7% to fetch |
+| The final division is vectorised | 1.8% | 1.0% |
+
+What stands in the way:
+
+- A float is two channels, so 32 samples take 128 loads and 96 merges before any blend. A sheet of whole floats would take half as many loads, and join nothing. The aligned kernel shares the sheet, so both would change.
+- A tile has 20 bytes of sums for each pixel, and a pixel lies in about three tiles, so the client decodes and adds some 60 MB. A [piece](pieces.md) for a slab would add them on the node, and divide there wherever one cube holds all of a pixel's samples. That needs a change of protocol.

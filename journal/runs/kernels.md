@@ -15,6 +15,9 @@ coding the tiles, and merging includes decoding them.
 On a Zen 5 that was busy with other work, an oblique slice of 2560 × 2048 pixels took **0.4 ms to plan, 16.5 ms to cut and 3.5 ms
 to merge**. That is one run. Others, with more threads busy, took 15 to 19 ms to cut. [The journal](../kernel-overheads.md) says what each part costs.
 
+Where a slice has pieces, each plane is then cut and merged by the cube too, and reported in a second row. [The journal](../pieces.md) has those times.
+`--scan FILE --dims X,Y,Z` fills the pool from a file of raw voxels.
+
 ## Slices and slabs, with every core busy
 
     build/benchmarks/kernel_bench --threads 32 --pool-mib 2048 --seconds 0.4 [--target avx2] [CASE...]
