@@ -31,19 +31,18 @@ void read_plane(store::ReadPort& port, const catalog::ScanRecord& scan, const ca
                 const Dims& corner, std::size_t normal, Cost& cost) {
   const geometry::Grid grid = geometry::grid_of(scan.shape(), 0);
   const VersionId id = scan.id();
-  std::vector<store::Read> reads;
   std::size_t left = 0;
+  store::Reads reads{.version = id, .done = [&](std::span<const store::Found> found) {
+                       for (const store::Found& each : found) MT_CHECK(each.outcome == store::Outcome::ok);
+                       left -= found.size();
+                     }};
   for (std::uint32_t k = 0; k < kSliceExtents * kSliceExtents; ++k) {
     Dims cell = corner;
     cell.at(normal == 0 ? 1 : 0) += k % kSliceExtents;
     cell.at(normal == 2 ? 1 : 2) += k / kSliceExtents;
-    if (placement.holders(grid.id(cell))[0] != 0) continue;
-    reads.push_back({.version = id, .extent = grid.id(cell), .done = [&](store::Outcome outcome, ByteView) {
-                       MT_CHECK(outcome == store::Outcome::ok);
-                       --left;
-                     }});
+    if (placement.holders(grid.id(cell))[0] == 0) reads.extents.push_back(grid.id(cell));
   }
-  cost.reads += left = reads.size();
+  cost.reads += left = reads.extents.size();
   const Time start = Clock::now();
   cost.cpu_ms -= cpu_ms();
   port.read(std::move(reads));

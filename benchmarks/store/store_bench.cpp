@@ -94,15 +94,15 @@ void measure_reads(Store& store, std::string_view label, std::size_t per_ask = 7
     pollfd watched{port->descriptor(), POLLIN};
     if (::ppoll(&watched, 1, &timeout, nullptr) > 0) port->complete();
     if (ask * per_ask >= kReads || Clock::now() < before.wall + static_cast<int>(ask) * every) continue;
-    std::vector<Read> reads(per_ask);
-    for (Read& read : reads) {
-      read = {1, static_cast<ExtentId>(random() % kExtents), Priority::slice, true, ask % 40};
-      read.done = [&, asked = Clock::now()](Outcome outcome, ByteView) {
-        MT_CHECK(outcome != Outcome::missing);
-        late += outcome == Outcome::late ? 1 : 0;
-        waits_ms.push_back(to_ms(Clock::now() - asked));
-      };
-    }
+    Reads reads{1, std::vector<ExtentId>(per_ask), Priority::slice, true, ask % 40};
+    for (ExtentId& extent : reads.extents) extent = random() % kExtents;
+    reads.done = [&, asked = Clock::now()](std::span<const Found> found) {
+      for (const Found& each : found) {
+        MT_CHECK(each.outcome != Outcome::missing);
+        late += each.outcome == Outcome::late ? 1 : 0;
+      }
+      waits_ms.insert(waits_ms.end(), found.size(), to_ms(Clock::now() - asked));
+    };
     port->read(std::move(reads));
     ++ask;
   }

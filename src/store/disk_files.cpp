@@ -113,7 +113,8 @@ Result<FreedRanges> Disk::read_freed_lists(const SegmentPtr& segment, const std:
   if (const std::uint64_t offset = name.freed_offset(); file->size_when_opened() > offset) {
     const std::uint64_t bytes = file->size_when_opened() - offset;
     if (bytes > kMaxFreedListBytes) return fail(Code::damaged, "it is longer than its name says");
-    Operation read{.file = file, .offset = offset};
+    Operation read{.file = file};
+    read.offset = offset;
     read.disk = number_;
     read.priority = Priority::slice;  // A first read of the version waits for it.
     read.bytes = block_ceil(bytes);

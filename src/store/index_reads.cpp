@@ -34,7 +34,8 @@ std::vector<Opened> open_all(Context& context, Disks& disks, const std::vector<S
 }  // namespace
 
 Operation read_range(const Index::Source& source, std::uint64_t offset, std::uint64_t bytes) {
-  Operation read{.file = source.file, .offset = block_floor(offset)};
+  Operation read{.file = source.file};
+  read.offset = block_floor(offset);
   read.disk = source.segment->disk;
   read.bytes = block_ceil(offset + bytes) - read.offset;
   return read;

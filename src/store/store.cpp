@@ -98,10 +98,12 @@ class LoopPort final : public ReadPort {
   }
 
   [[nodiscard]] int descriptor() const override { return descriptor_; }
-  void read(std::vector<Read> reads) override {
-    port_.submit(reader_.plan(std::move(reads), port_.mailbox()));
+  void add(Reads reads) override { reader_.plan(std::move(reads), port_.mailbox(), port_.unsubmitted()); }
+  void submit() override { port_.submit(); }
+  void hurry(VersionId version, std::span<const ExtentId> extents) override {
+    port_.submit();
+    reader_.hurry(version, extents);
   }
-  void hurry(VersionId version, ExtentId extent) override { reader_.hurry(version, extent); }
   void complete() override { port_.complete(); }
 
  private:
@@ -171,10 +173,10 @@ class DiskStore final : public Store {
   Result<std::unique_ptr<ReadPort>> open_port() override {
     return std::make_unique<LoopPort>(context_, reader_, MT_TRY(Alarm::make_timer()));
   }
-  void read(std::vector<Read> reads) override {
-    context_.queue.post(context_.io.mailbox(), reader_.plan(std::move(reads), context_.io.mailbox()));
+  void read(Reads reads) override { reader_.post(std::move(reads), context_.io.mailbox()); }
+  void hurry(VersionId version, std::span<const ExtentId> extents) override {
+    reader_.hurry(version, extents);
   }
-  void hurry(VersionId version, ExtentId extent) override { reader_.hurry(version, extent); }
 
   Result<std::unique_ptr<Writer>> write(VersionId version, std::size_t nodes) override {
     refresh(Disk::Look::glance);
@@ -394,10 +396,8 @@ class DiskStore final : public Store {
 
   // A copy that no client asks for would otherwise count as lost until the next scrub.
   void retry_failed_reads() {
-    std::vector<Read> reads;
     for (const auto& [version, extent] : context_.inventory.take_retries(kRetriesAtOnce))
-      reads.push_back({version, extent, Priority::bulk, false, 0, [](Outcome, ByteView) {}});
-    read(std::move(reads));
+      read({version, {extent}, Priority::bulk, false, 0, [](std::span<const Found>) {}});
   }
 
   std::vector<std::future<void>> retiring_;

@@ -29,22 +29,28 @@ ByteView blob_of(VoxelType type, ExtentId extent) {
 
 // Holds reads until the test answers them.
 struct HeldStore : ExtentCache::Reader {
-  void read(std::vector<store::Read> reads) override { std::ranges::move(reads, std::back_inserter(held)); }
-  void hurry(VersionId /*version*/, ExtentId extent) override { hurried.push_back(extent); }
-  void deliver(const Demand& demand, const Arrival& arrival) override {
-    demand.waiter.lock()->arrive(arrival);
+  void read(const Demand& /*demand*/, store::Reads reads) override { held.push_back(std::move(reads)); }
+  void hurry(VersionId /*version*/, std::span<const ExtentId> extents) override {
+    std::ranges::copy(extents, std::back_inserter(hurried));
+  }
+  void deliver(const Demand& demand, std::span<const Arrival> arrivals) override {
+    for (const Arrival& arrival : arrivals) demand.waiter.lock()->arrive(arrival);
   }
 
   // A version's number is its voxel type.
   void answer(store::Outcome outcome = store::Outcome::ok) {
-    for (store::Read& read : std::exchange(held, {})) {
-      Bytes blob(blob_of(static_cast<VoxelType>(read.version), read.extent));
-      blob.spare(64);
-      read.done(outcome, blob.view());
+    for (const store::Reads& reads : std::exchange(held, {})) {
+      std::deque<Bytes> blobs;
+      std::vector<store::Found> found;
+      for (const ExtentId extent : reads.extents) {
+        blobs.emplace_back(blob_of(static_cast<VoxelType>(reads.version), extent)).spare(64);
+        found.push_back({extent, outcome, blobs.back().view()});
+      }
+      reads.done(found);
     }
   }
 
-  std::deque<store::Read> held;
+  std::deque<store::Reads> held;
   std::vector<ExtentId> hurried;
 };
 

@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <latch>
+#include <map>
 #include <numeric>
 #include <random>
 #include <thread>
@@ -52,26 +54,35 @@ inline bool eventually(const std::function<bool()>& condition) {
   return false;
 }
 
+// A `done` that looks at one extent at a time.
+inline auto for_each(std::function<void(const Found&)> visit) {
+  return [visit = std::move(visit)](std::span<const Found> found) { std::ranges::for_each(found, visit); };
+}
+
+// Returns once `visit` has seen each extent.
+inline void read_all(Store& store, Reads reads, const std::function<void(const Found&)>& visit) {
+  const auto left = std::make_shared<std::latch>(std::ssize(reads.extents));
+  reads.done = [left, &visit](std::span<const Found> found) {
+    std::ranges::for_each(found, visit);
+    left->count_down(std::ssize(found));
+  };
+  store.read(std::move(reads));  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): the store owns `done`.
+  left->wait();
+}
+
 // Every blob that arrives must be the right one.
 inline std::vector<Outcome> outcomes(Store& store, VersionId version, std::span<const ExtentId> extents,
                                      bool may_be_late = false) {
-  std::vector<Read> reads;
-  std::vector<std::future<Outcome>> answers;
-  for (const ExtentId extent : extents) {
-    std::promise<Outcome> answer;
-    answers.push_back(answer.get_future());
-    reads.push_back({.version = version,
-                     .extent = extent,
-                     .may_be_late = may_be_late,
-                     .done = [=, answer = std::move(answer)](Outcome outcome, ByteView blob) mutable {
-                       EXPECT_TRUE(outcome != Outcome::ok || text_of(blob) == blob_of(version, extent));
-                       answer.set_value(outcome);
-                     }});
-  }
-  store.read(std::move(reads));
+  std::multimap<ExtentId, Outcome> answers;
+  read_all(
+      store, {version, {extents.begin(), extents.end()}, Priority::slice, may_be_late},
+      [&](const Found& found) {
+        EXPECT_TRUE(found.outcome != Outcome::ok || text_of(found.blob) == blob_of(version, found.extent));
+        answers.emplace(found.extent, found.outcome);
+      });
   std::vector<Outcome> all;
-  all.reserve(answers.size());
-  for (auto& answer : answers) all.push_back(answer.get());
+  all.reserve(extents.size());
+  for (const ExtentId extent : extents) all.push_back(answers.extract(extent).mapped());
   return all;
 }
 

@@ -67,17 +67,10 @@ class LostIndex : public MemoryStore {
   std::set<ExtentId> served() {
     std::set<ExtentId> extents;
     for (const auto& [extent, blob] : blobs) {
-      std::promise<bool> answer;
-      auto found = answer.get_future();
-      std::vector<Read> reads;
-      reads.push_back({.version = 1,
-                       .extent = extent,
-                       .done = [&blob, answer = std::move(answer)](Outcome outcome, ByteView bytes) mutable {
-                         EXPECT_TRUE(outcome != Outcome::ok || text_of(bytes) == blob);
-                         answer.set_value(outcome == Outcome::ok);
-                       }});
-      store->read(std::move(reads));
-      if (found.get()) extents.insert(extent);
+      read_all(*store, {1, {extent}}, [&](const Found& found) {
+        EXPECT_TRUE(found.outcome != Outcome::ok || text_of(found.blob) == blob);
+        if (found.outcome == Outcome::ok) extents.insert(extent);
+      });
     }
     return extents;
   }

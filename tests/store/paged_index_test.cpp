@@ -38,24 +38,14 @@ class PagedIndexes : public MemoryStore {
   }
 
   std::vector<ExtentId> found(std::span<const ExtentId> extents, VersionId version = kVersion) {
-    std::vector<Read> reads;
-    std::vector<std::future<Outcome>> answers;
-    for (const ExtentId extent : extents) {
-      std::promise<Outcome> answer;
-      answers.push_back(answer.get_future());
-      reads.push_back({.version = version,
-                       .extent = extent,
-                       .done = [=, answer = std::move(answer)](Outcome outcome, ByteView blob) mutable {
-                         EXPECT_TRUE(outcome == Outcome::missing ||
-                                     ByteReader(blob).get<ExtentId>() == extent);
-                         answer.set_value(outcome);
-                       }});
-    }
-    store->read(std::move(reads));
+    std::set<ExtentId> answered;
+    read_all(*store, {version, {extents.begin(), extents.end()}}, [&](const Found& each) {
+      EXPECT_TRUE(each.outcome == Outcome::missing || ByteReader(each.blob).get<ExtentId>() == each.extent);
+      if (each.outcome == Outcome::ok) answered.insert(each.extent);
+    });
     std::vector<ExtentId> present;
-    for (std::size_t k = 0; k < extents.size(); ++k) {
-      if (answers[k].get() == Outcome::ok) present.push_back(extents[k]);
-    }
+    std::ranges::copy_if(extents, std::back_inserter(present),
+                         [&](ExtentId extent) { return answered.contains(extent); });
     return present;
   }
 

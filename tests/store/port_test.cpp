@@ -28,21 +28,22 @@ struct Loop {
   explicit Loop(Store& store) : port(store.open_port().value()) {}
 
   void ask(std::span<const ExtentId> extents, Priority priority = Priority::slice, bool may_be_late = false,
-           VersionId version = 7) {
-    std::vector<Read> reads;
-    for (const ExtentId extent : extents) {
-      reads.push_back({version, extent, priority, may_be_late, 1, [=, this](Outcome outcome, ByteView blob) {
-                         EXPECT_EQ(std::this_thread::get_id(), owner);
-                         EXPECT_FALSE(asking);
-                         EXPECT_TRUE(outcome != Outcome::ok || text_of(blob) == blob_of(version, extent));
-                         ++answers[outcome];
-                         order.push_back(extent);
-                       }});
-    }
-    asked += reads.size();
+           VersionId version = 7, std::uint64_t client = 1) {
+    const auto done = for_each([=, this](const Found& found) {
+      EXPECT_EQ(std::this_thread::get_id(), owner);
+      EXPECT_FALSE(asking);
+      EXPECT_TRUE(found.outcome != Outcome::ok || text_of(found.blob) == blob_of(version, found.extent));
+      ++answers[found.outcome];
+      order.push_back(found.extent);
+    });
+    asked += extents.size();
     asking = true;
-    port->read(std::move(reads));
+    port->read({version, {extents.begin(), extents.end()}, priority, may_be_late, client, done});
     asking = false;
+  }
+  // Each for another client, so that none are joined and most have to wait.
+  void ask_apart(std::span<const ExtentId> extents, Priority priority = Priority::slice) {
+    for (const ExtentId& extent : extents) ask({&extent, 1}, priority, false, 7, extent);
   }
   [[nodiscard]] bool readable(int timeout_ms) const {
     return becomes_readable(port->descriptor(), timeout_ms);
@@ -93,9 +94,7 @@ class HeldIoThread {
   ~HeldIoThread() { released_.set_value(); }
 
   void post(const std::function<void()>& done) {
-    std::vector<Read> reads;
-    reads.push_back({8, 0, Priority::slice, false, 1, [done](Outcome, ByteView) { done(); }});
-    store_.read(std::move(reads));
+    store_.read({8, {0}, Priority::slice, false, 1, [done](std::span<const Found>) { done(); }});
   }
   [[nodiscard]] bool woken(int timeout_ms) const { return becomes_readable(timer_, timeout_ms); }
 
@@ -173,9 +172,7 @@ TEST_P(PortTest, TheOwnerRunsEveryCallbackAndThenSleeps) {
 
 TEST_P(PortTest, ACallbackMayReadAgain) {
   Loop loop(*store);
-  std::vector<Read> first;
-  first.push_back({7, 0, Priority::slice, false, 1, [&](Outcome, ByteView) { loop.ask(all); }});
-  loop.port->read(std::move(first));
+  loop.port->read({7, {0}, Priority::slice, false, 1, [&](std::span<const Found>) { loop.ask(all); }});
   loop.run_until(all.size());
   EXPECT_EQ(loop.answers[Outcome::ok], all.size());
 }
@@ -210,10 +207,10 @@ TEST_P(PortTest, ASliceAndAHurriedPrefetchOvertakeQueuedWork) {
   ASSERT_EQ(store->extents(7), all);
   slow_down();
   Loop loop(*store);
-  loop.ask(range(0, 100), Priority::bulk);
-  loop.ask(range(100, 149), Priority::prefetch);
+  loop.ask_apart(range(0, 100), Priority::bulk);
+  loop.ask_apart(range(100, 149), Priority::prefetch);
   loop.ask(range(149, 150));
-  loop.port->hurry(7, 148);
+  loop.port->hurry(7, range(148, 149));
   loop.run_until(60);
   for (const ExtentId extent : {148, 149}) EXPECT_EQ(std::ranges::count(loop.order, extent), 1);
 }
@@ -237,8 +234,8 @@ TEST_P(PortTest, ClosingAnswersItsOwnReadsOnceAndLeavesAnothers) {
     slow_down();
     Loop leaving(*store);
     Loop staying(*store);
-    leaving.ask(all);
-    staying.ask(all);
+    leaving.ask_apart(all);
+    staying.ask_apart(all);
     leaving.port.reset();
     EXPECT_EQ(leaving.order.size(), all.size());
     EXPECT_GT(leaving.answers[Outcome::late], 0);

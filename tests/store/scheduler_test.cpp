@@ -70,10 +70,10 @@ TEST(Scheduler, AClientDoesNotWaitForAnothersBacklog) {
 TEST(Scheduler, SlicesOvertakePrefetchAndAHurriedPrefetchDoesToo) {
   Simulation disk(1, kSsd);
   for (int i = 0; i < 500; ++i) disk.add({.bytes = kRead, .priority = Priority::prefetch});
-  Request& hurried = disk.add({.bytes = kRead, .priority = Priority::prefetch});
+  Request& hurried = disk.add({.bytes = kRead, .priority = Priority::prefetch, .tag = 7});
   disk.run(20ms);
   const Request& slice = disk.add({.bytes = kRead, .priority = Priority::slice});
-  disk.scheduler.hurry(hurried);
+  disk.scheduler.hurry({&hurried.tag, 1});
   disk.drain();
   EXPECT_LT(slice.wait_ms(), 3);
   EXPECT_LT(hurried.wait_ms(), 24);
@@ -83,9 +83,9 @@ TEST(Scheduler, AHurriedBulkReadOvertakesTheOthers) {
   Simulation disk(1, kSsd);
   for (int i = 0; i < 500; ++i) disk.add({.bytes = kRead, .priority = Priority::bulk});
   const Request& left = disk.add({.bytes = kRead, .priority = Priority::bulk});
-  Request& hurried = disk.add({.bytes = kRead, .priority = Priority::bulk});
+  Request& hurried = disk.add({.bytes = kRead, .priority = Priority::bulk, .tag = 7});
   disk.run(20ms);
-  disk.scheduler.hurry(hurried);
+  disk.scheduler.hurry({&hurried.tag, 1});
   disk.drain();
   EXPECT_LT(hurried.wait_ms(), 30);
   EXPECT_GT(left.wait_ms(), 150);

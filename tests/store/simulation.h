@@ -54,15 +54,17 @@ class Simulation {
   void run(Duration duration) {
     for (const Time end = now + duration; now < end; now += Scheduler::kTick) {
       for (; !running_.empty() && running_.begin()->first <= now; running_.erase(running_.begin())) {
-        scheduler.finished(*running_.begin()->second, running_.begin()->first);
-        answer(*running_.begin()->second, false);
+        const Run& run = running_.begin()->second;
+        scheduler.finished(run, running_.begin()->first);
+        for (Job* job = run.jobs; job != nullptr; job = job->next) answer(*job, false);
       }
       Actions actions;
       scheduler.decide(now, actions);
       for (Job* job : actions.late) answer(*job, true);
-      for (Job* job : actions.sample) answer(*job, true);
-      for (const auto* jobs : {&actions.sample, &actions.start}) {
-        for (Job* job : *jobs) running_.emplace(devices[job->disk].admit(now, job->bytes), job);
+      for (const Run& run : actions.sample) answer(*run.jobs, true);
+      for (const auto* started : {&actions.sample, &actions.start}) {
+        for (const Run& run : *started)
+          running_.emplace(devices[run.disk].admit(now, run.bytes), runs.emplace_back(run));
       }
     }
   }
@@ -73,6 +75,7 @@ class Simulation {
   Scheduler scheduler;
   std::vector<DeviceModel> devices;
   std::deque<Request> requests;
+  std::vector<Run> runs;
   std::mt19937_64 random;
   Time now = Time{} + 1h;
 
@@ -86,7 +89,7 @@ class Simulation {
     ++answers_;
   }
 
-  std::multimap<Time, Job*> running_;
+  std::multimap<Time, Run> running_;
   std::size_t answers_ = 0;
 };
 

@@ -15,17 +15,18 @@ class SlowSector : public testing::Test {
   // Plays a port's part. Returns whether the read reached the disk.
   bool read(std::uint64_t offset, bool fails, bool of_index = false, std::uint32_t blocks = 1) {
     DiskQueue::Exchange exchange;
-    exchange.submitted.push_back(
-        std::make_unique<Operation>(Operation{.file = file, .offset = offset, .of_index = of_index}));
-    exchange.submitted.back()->bytes = blocks * kBlockBytes;
+    Operation operation{.file = file, .of_index = of_index};
+    operation.offset = offset;
+    operation.bytes = blocks * kBlockBytes;
+    exchange.submitted.push_back(&operation);
     queue.exchange(mailbox, exchange, now);
     if (exchange.to_start.empty()) return false;
-    const OperationPtr operation = std::move(exchange.to_start.at(0));
+    Transfer transfer = std::move(exchange.to_start.at(0));
     exchange.to_start.clear();
-    operation->due = now += fails ? Duration(15s) : 1ms;
-    operation->result = fails ? -EIO : static_cast<std::int64_t>(kBlockBytes);
-    if (fails) queue.report_slow_failure(*operation, now);
-    exchange.finished.push_back(operation.get());
+    transfer.due = now += fails ? Duration(15s) : 1ms;
+    transfer.result = fails ? -EIO : static_cast<std::int64_t>(kBlockBytes);
+    if (fails) queue.report_slow_failure(transfer, now);
+    exchange.finished.push_back(&transfer);
     queue.exchange(mailbox, exchange, now);
     return true;
   }

@@ -333,14 +333,11 @@ TEST_P(StoreTest, DestructionAnswersEveryReadOnce) {
   options.throttle = {.mb_per_s = 5};
   restart();
   std::atomic<std::size_t> answers = 0;
-  std::vector<Read> reads;
-  reads.reserve(all.size());
-  for (const ExtentId extent : all) {
-    reads.push_back(
-        {7, extent, static_cast<Priority>(extent % 3), false, 0, [&](Outcome, ByteView) { ++answers; }});
-  }
-  store->read(std::move(reads));
-  store->hurry(7, 100);
+  for (const ExtentId extent : all)
+    store->read({7, {extent}, static_cast<Priority>(extent % 3), false, 0, for_each([&](const Found&) {
+                   ++answers;
+                 })});
+  store->hurry(7, range(100, 101));
   store.reset();
   EXPECT_EQ(answers, all.size());
 }

@@ -56,9 +56,9 @@ class Store final : public store::Store {
               [this](const auto&, const wire::Message& in) { return fill(in.fields); });
   }
 
-  void read(std::vector<store::Read> /*reads*/) override { MT_CHECK(false); }
+  void read(store::Reads /*reads*/) override { MT_CHECK(false); }
   Result<std::unique_ptr<store::ReadPort>> open_port() override { return fail(Code::internal, "unused"); }
-  void hurry(VersionId /*version*/, ExtentId /*extent*/) override { MT_CHECK(false); }
+  void hurry(VersionId /*version*/, std::span<const ExtentId> /*extents*/) override { MT_CHECK(false); }
   Result<std::unique_ptr<store::Writer>> write(VersionId /*version*/, std::size_t /*nodes*/) override {
     return unused();
   }
